@@ -1,0 +1,112 @@
+package consent
+
+import (
+	"iter"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Mandate is what coverage depends on in a mandate.
+type Mandate struct {
+	Scope         protocol.Scope
+	GrantPosition uint64
+	ExpiryMs      int64
+}
+
+// entry has no pointers, so the garbage collector does not scan an Index.
+// The zero entry is a mandate that has ended or does not exist.
+type entry struct {
+	grantPosition uint64
+	expiryMs      int64
+	scopeID       uint32
+}
+
+// Index holds the active mandates of one study by mandate index. Active means
+// neither revoked nor superseded; an active mandate may have expired.
+// The zero Index is empty. Concurrent reads are safe; writes need exclusive access.
+type Index struct {
+	entries  []entry
+	scopes   []protocol.Scope
+	scopeIDs map[string]uint32
+}
+
+// Grant activates the mandate with the given index. GrantPosition must be positive.
+func (x *Index) Grant(index uint32, mandate Mandate) {
+	if missing := int(index) + 1 - len(x.entries); missing > 0 {
+		x.entries = append(x.entries, make([]entry, missing)...)
+	}
+	x.entries[index] = entry{mandate.GrantPosition, mandate.ExpiryMs, x.internScope(mandate.Scope)}
+}
+
+func (x *Index) internScope(scope protocol.Scope) uint32 {
+	key := scope.Append(make([]byte, 0, 256))
+	id, ok := x.scopeIDs[string(key)]
+	if !ok {
+		if x.scopeIDs == nil {
+			x.scopeIDs = make(map[string]uint32)
+		}
+		id = uint32(len(x.scopes))
+		x.scopes = append(x.scopes, scope)
+		x.scopeIDs[string(key)] = id
+	}
+	return id
+}
+
+// End records that the mandate was revoked or superseded. An unknown index is ignored.
+func (x *Index) End(index uint32) {
+	if int(index) < len(x.entries) {
+		x.entries[index] = entry{}
+	}
+}
+
+func (x *Index) getEntry(index uint32) entry {
+	if int(index) < len(x.entries) {
+		return x.entries[index]
+	}
+	return entry{}
+}
+
+// Active iterates over the active mandates in index order.
+func (x *Index) Active() iter.Seq2[uint32, Mandate] {
+	return func(yield func(uint32, Mandate) bool) {
+		for index, e := range x.entries {
+			if e.grantPosition != 0 && !yield(uint32(index), Mandate{x.scopes[e.scopeID], e.grantPosition, e.expiryMs}) {
+				return
+			}
+		}
+	}
+}
+
+// isValidThroughout reports whether the mandate was granted before the round
+// opened, is still active, and has not expired at timeMs. An ended mandate never
+// becomes active again and ledger time never decreases, so it was then valid at
+// every position since the open position.
+func (e entry) isValidThroughout(round Round, timeMs int64) bool {
+	return e.grantPosition != 0 && e.grantPosition < round.OpenPosition && !IsExpired(e.expiryMs, timeMs)
+}
+
+// Covers reports whether the mandate covers round both at the round's open
+// position and in the index's current state at ledger time timeMs.
+func (x *Index) Covers(index uint32, round Round, timeMs int64) bool {
+	e := x.getEntry(index)
+	return e.isValidThroughout(round, timeMs) && Permits(x.scopes[e.scopeID], round.Scope)
+}
+
+// FindUncovered returns the indexes in manifest for which Covers is false.
+func (x *Index) FindUncovered(manifest *roaring.Bitmap, round Round, timeMs int64) *roaring.Bitmap {
+	uncovered := roaring.New()
+	// Most mandates of a study share one scope, so remember the last that passed.
+	permittedScopeID := int64(-1)
+	manifest.Iterate(func(index uint32) bool {
+		e := x.getEntry(index)
+		if e.isValidThroughout(round, timeMs) && (int64(e.scopeID) == permittedScopeID || Permits(x.scopes[e.scopeID], round.Scope)) {
+			permittedScopeID = int64(e.scopeID)
+		} else {
+			uncovered.Add(index)
+		}
+		return true
+	})
+	return uncovered
+}

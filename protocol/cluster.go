@@ -1,0 +1,70 @@
+package protocol
+
+import (
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+)
+
+// ClusterFormatVersion is the version of the cluster file that this package reads.
+const ClusterFormatVersion = 1
+
+// Cluster is the public description of an exchange: all that a client needs to
+// reach and authenticate its servers. "fedfence init" writes it to cluster.json.
+type Cluster struct {
+	FormatVersion int       `json:"format_version"`
+	ID            ClusterID `json:"id"`
+	// CACertificate is the PEM certificate that signs every credential.
+	CACertificate string `json:"ca_certificate"`
+	// CheckpointKey verifies the ledger's checkpoints. It is a signed-note verifier key.
+	CheckpointKey string `json:"checkpoint_key"`
+	// Ledgers serve the control API.
+	Ledgers []Server `json:"ledgers"`
+	// Aggregators serve the device API.
+	Aggregators []Server `json:"aggregators"`
+}
+
+// Server is a node and the host:port on which it serves clients.
+type Server struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+}
+
+// LoadCluster reads a cluster file.
+func LoadCluster(path string) (*Cluster, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	cluster := new(Cluster)
+	if err := json.Unmarshal(data, cluster); err != nil {
+		return nil, fmt.Errorf("parse cluster file %s: %w", path, err)
+	}
+	if cluster.FormatVersion != ClusterFormatVersion {
+		return nil, fmt.Errorf("cluster file %s has format_version %d, expected %d", path, cluster.FormatVersion, ClusterFormatVersion)
+	}
+	if len(cluster.Ledgers) == 0 || len(cluster.Aggregators) == 0 {
+		return nil, fmt.Errorf("cluster file %s lists %d ledgers and %d aggregators, expected at least one of each",
+			path, len(cluster.Ledgers), len(cluster.Aggregators))
+	}
+	return cluster, nil
+}
+
+// NewCertPool returns a pool that holds only the cluster's CA certificate.
+func (c *Cluster) NewCertPool() (*x509.CertPool, error) {
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM([]byte(c.CACertificate)) {
+		return nil, errors.New("ca_certificate in the cluster file is not a PEM certificate")
+	}
+	return pool, nil
+}
+
+// TLS server names. Every ledger certificate has the first and every aggregator
+// certificate the second, beside its host names. Clients that ask for them verify
+// the server's role, and resume one TLS session at any server of that role.
+const (
+	LedgerServerName     = "ledger.fedfence.internal"
+	AggregatorServerName = "aggregator.fedfence.internal"
+)
