@@ -1,0 +1,45 @@
+//go:build !purego
+
+package tensor
+
+import "golang.org/x/sys/cpu"
+
+const (
+	// blockValueCount is the number of int16 values in one iteration of a vector kernel.
+	blockValueCount = 16
+	// maxCallValueCount bounds one call to about 50 µs. The runtime cannot
+	// preempt assembly, so a longer call would delay a garbage collection.
+	maxCallValueCount = 1 << 16
+)
+
+// addScaledAVX2 requires that len(sum) is a positive multiple of blockValueCount.
+//
+//go:noescape
+func addScaledAVX2(sum []int64, payload []byte, weight int32)
+
+// sumSquaresAVX2 requires a positive multiple of blockValueCount values.
+//
+//go:noescape
+func sumSquaresAVX2(payload []byte) uint64
+
+func computeCallValueCount(valueCount int) int {
+	return min(valueCount&^(blockValueCount-1), maxCallValueCount)
+}
+
+func addScaled(sum []int64, payload []byte, weight int64) {
+	for cpu.X86.HasAVX2 && weight == int64(int32(weight)) && len(sum) >= blockValueCount {
+		count := computeCallValueCount(len(sum))
+		addScaledAVX2(sum[:count], payload[:quantizedSize*count], int32(weight))
+		sum, payload = sum[count:], payload[quantizedSize*count:]
+	}
+	addScaledPortable(sum, payload, weight)
+}
+
+func sumSquares(payload []byte) (total uint64) {
+	for cpu.X86.HasAVX2 && len(payload) >= quantizedSize*blockValueCount {
+		size := quantizedSize * computeCallValueCount(len(payload)/quantizedSize)
+		total += sumSquaresAVX2(payload[:size])
+		payload = payload[size:]
+	}
+	return total + sumSquaresPortable(payload)
+}

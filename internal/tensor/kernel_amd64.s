@@ -1,0 +1,62 @@
+//go:build !purego
+
+#include "textflag.h"
+
+// ADD_FOUR adds Y0 times the four int16 values of group index to four int64 values.
+#define ADD_FOUR(index, register) \
+	VPMOVSXWQ (index*8)(SI), register;           \
+	VPMULDQ   Y0, register, register;            \
+	VPADDQ    (index*32)(DI), register, register; \
+	VMOVDQU   register, (index*32)(DI)
+
+// func addScaledAVX2(sum []int64, payload []byte, weight int32)
+TEXT ·addScaledAVX2(SB), NOSPLIT, $0-52
+	MOVQ         sum_base+0(FP), DI
+	MOVQ         sum_len+8(FP), CX
+	MOVQ         payload_base+24(FP), SI
+	MOVL         weight+48(FP), AX
+	VMOVD        AX, X0
+	VPBROADCASTD X0, Y0
+
+loop:
+	ADD_FOUR(0, Y1)
+	ADD_FOUR(1, Y2)
+	ADD_FOUR(2, Y3)
+	ADD_FOUR(3, Y4)
+	ADDQ $32, SI
+	ADDQ $128, DI
+	SUBQ $16, CX
+	JNZ  loop
+	VZEROUPPER
+	RET
+
+// func sumSquaresAVX2(payload []byte) uint64
+//
+// VPMADDWD yields a*a + b*b in 32 bits. For a = b = -32768 that is 2^31, which
+// is negative as an int32 and exact as a uint32, so the lanes are zero-extended.
+TEXT ·sumSquaresAVX2(SB), NOSPLIT, $0-32
+	MOVQ  payload_base+0(FP), SI
+	MOVQ  payload_len+8(FP), CX
+	VPXOR Y0, Y0, Y0 // zero
+	VPXOR Y1, Y1, Y1 // totals of the even lanes
+	VPXOR Y2, Y2, Y2 // totals of the odd lanes
+
+loop:
+	VMOVDQU  (SI), Y3
+	VPMADDWD Y3, Y3, Y3
+	VPBLENDD $0xaa, Y0, Y3, Y4
+	VPSRLQ   $32, Y3, Y3
+	VPADDQ   Y4, Y1, Y1
+	VPADDQ   Y3, Y2, Y2
+	ADDQ     $32, SI
+	SUBQ     $32, CX
+	JNZ      loop
+
+	VPADDQ       Y2, Y1, Y1
+	VEXTRACTI128 $1, Y1, X2
+	VPADDQ       X2, X1, X1
+	VPSRLDQ      $8, X1, X2
+	VPADDQ       X2, X1, X1
+	VMOVQ        X1, ret+24(FP)
+	VZEROUPPER
+	RET

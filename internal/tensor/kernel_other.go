@@ -1,0 +1,7 @@
+//go:build !amd64 || purego
+
+package tensor
+
+func addScaled(sum []int64, payload []byte, weight int64) { addScaledPortable(sum, payload, weight) }
+
+func sumSquares(payload []byte) uint64 { return sumSquaresPortable(payload) }

@@ -1,0 +1,107 @@
+package tensor
+
+import (
+	"encoding/binary"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func encodeFile(header string, parameters ...float32) []byte {
+	file := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...)
+	for _, value := range parameters {
+		file = appendParameter(file, value)
+	}
+	return file
+}
+
+const (
+	pairHeader     = `{"w":{"dtype":"F32","shape":[2],"data_offsets":[0,8]}}`
+	unsortedHeader = `{"a":{"dtype":"F32","shape":[],"data_offsets":[8,12]}, "b":{"dtype":"F32","shape":[1,2],"data_offsets":[0,8]}} `
+)
+
+func TestBuildModelRoundTrip(t *testing.T) {
+	tensors := []Tensor{{"bias", []uint64{1}}, {"weight", []uint64{1, 2}}}
+	file, err := BuildModel(tensors, []float32{1, 2, 3}, map[string]string{"key": "value"})
+	require.NoError(t, err)
+	model, err := ParseModel(file)
+	require.NoError(t, err)
+	require.Equal(t, tensors, model.Tensors)
+	require.Equal(t, []float32{1, 2, 3}, model.Parameters)
+	require.Equal(t, map[string]string{"key": "value"}, model.Metadata)
+
+	_, err = BuildModel([]Tensor{tensors[1], tensors[0]}, []float32{1, 2, 3}, nil)
+	require.ErrorContains(t, err, "ascending order")
+	_, err = BuildModel(tensors, []float32{1, 2}, nil)
+	require.ErrorContains(t, err, "exceeds the 2 parameters")
+	_, err = BuildModel(tensors, []float32{1, 2, 3, 4}, nil)
+	require.ErrorContains(t, err, "belong to no tensor")
+}
+
+func TestApplyAddsMeanInFileOrderAndKeepsHeader(t *testing.T) {
+	model, err := ParseModel(encodeFile(unsortedHeader, 1, 2, 3))
+	require.NoError(t, err)
+	require.Equal(t, "b", model.Tensors[0].Name)
+	next, err := model.Apply(Sum{4 * MaxQuantized, -MaxQuantized, 0}, 4, 2)
+	require.NoError(t, err)
+	require.Equal(t, encodeFile(unsortedHeader, 3, 1.5, 3), next)
+	require.Equal(t, []float32{1, 2, 3}, model.Parameters)
+}
+
+func TestApplyRejectsInvalidInput(t *testing.T) {
+	model, err := ParseModel(encodeFile(pairHeader, 0, math.MaxFloat32))
+	require.NoError(t, err)
+	_, err = model.Apply(Sum{0, MaxQuantized}, 1, math.MaxFloat32)
+	require.ErrorContains(t, err, `not finite in tensor "w" at index 1`)
+	_, err = model.Apply(Sum{0}, 1, 1)
+	require.ErrorContains(t, err, "expected 2")
+	_, err = model.Apply(Sum{0, 0}, 0, 1)
+	require.ErrorContains(t, err, "total weight is 0")
+}
+
+var invalidFiles = []struct {
+	message string
+	file    []byte
+}{
+	{"not a valid safetensors", nil},
+	{"header length", []byte("not a model file")},
+	{"not a valid safetensors", encodeFile(pairHeader, 1)},
+	{"not a valid safetensors", encodeFile(pairHeader, 1, 2, 3)},
+	{"no parameters", encodeFile(`{}`)},
+	{"expected F32", encodeFile(`{"w":{"dtype":"I32","shape":[1],"data_offsets":[0,4]}}`, 1)},
+	{`NaN in tensor "w" at index 1`, encodeFile(pairHeader, 1, float32(math.NaN()))},
+	{`-Inf in tensor "a" at index 0`, encodeFile(unsortedHeader, 1, 2, float32(math.Inf(-1)))},
+}
+
+func TestParseModelRejectsInvalidFiles(t *testing.T) {
+	for _, test := range invalidFiles {
+		_, err := ParseModel(test.file)
+		require.ErrorContains(t, err, test.message)
+	}
+	_, err := ParseModel(make([]byte, MaxModelSize+1))
+	require.ErrorContains(t, err, "above the limit")
+}
+
+func FuzzParseModel(f *testing.F) {
+	f.Add(encodeFile(unsortedHeader, 1, 2, 3))
+	for _, test := range invalidFiles {
+		f.Add(test.file)
+	}
+	f.Fuzz(func(t *testing.T, file []byte) {
+		model, err := ParseModel(file)
+		if err != nil {
+			return
+		}
+		valueCount := 0
+		for _, tensor := range model.Tensors {
+			valueCount += tensor.ValueCount()
+		}
+		require.Len(t, model.Parameters, valueCount)
+		next, err := model.Apply(make(Sum, valueCount), 1, 1)
+		require.NoError(t, err)
+		reparsed, err := ParseModel(next)
+		require.NoError(t, err)
+		require.Equal(t, model, reparsed)
+	})
+}

@@ -1,0 +1,44 @@
+package tensor
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+const sumValueSize = 8
+
+// Sum is the weighted sum of quantized updates, one value per parameter.
+// Integer arithmetic is exact, so the order of additions is irrelevant and
+// subtracting an update leaves no residue. With weights below 2^16, a Sum
+// holds 2^32 updates without overflow.
+type Sum []int64
+
+// Add adds weight times the update in payload. A negative weight subtracts.
+// payload needs no alignment. Add panics unless it has one int16 per value of s.
+func (s Sum) Add(payload []byte, weight int64) {
+	if len(payload) != quantizedSize*len(s) {
+		panic(fmt.Sprintf("tensor: payload has %d bytes, expected %d", len(payload), quantizedSize*len(s)))
+	}
+	addScaled(s, payload, weight)
+}
+
+// Append appends s as little-endian int64 values.
+func (s Sum) Append(out []byte) []byte {
+	out = slices.Grow(out, sumValueSize*len(s))
+	for _, value := range s {
+		out = binary.LittleEndian.AppendUint64(out, uint64(value))
+	}
+	return out
+}
+
+// Merge adds a Sum that Append encoded. After an error, s is unchanged.
+func (s Sum) Merge(encoded []byte) error {
+	if len(encoded) != sumValueSize*len(s) {
+		return fmt.Errorf("encoded sum has %d bytes, expected %d", len(encoded), sumValueSize*len(s))
+	}
+	for i := range s {
+		s[i] += int64(binary.LittleEndian.Uint64(encoded[sumValueSize*i:]))
+	}
+	return nil
+}
