@@ -1216,7 +1216,9 @@ type Record struct {
 	// Mandates that this record revoked or superseded.
 	Ended []*MandateRef `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
 	// create_study: the new study.
-	StudyId       uint32 `protobuf:"varint,7,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	StudyId uint32 `protobuf:"varint,7,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	// enroll and rotate_key: the generation of the new key.
+	KeyGeneration uint32 `protobuf:"varint,8,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1296,6 +1298,13 @@ func (x *Record) GetEnded() []*MandateRef {
 func (x *Record) GetStudyId() uint32 {
 	if x != nil {
 		return x.StudyId
+	}
+	return 0
+}
+
+func (x *Record) GetKeyGeneration() uint32 {
+	if x != nil {
+		return x.KeyGeneration
 	}
 	return 0
 }
@@ -1528,7 +1537,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\apublish\x18\r \x01(\v2\x14.fedfence.v1.PublishH\x00R\apublish\x12:\n" +
 	"\vabort_round\x18\x0e \x01(\v2\x17.fedfence.v1.AbortRoundH\x00R\n" +
 	"abortRoundB\x06\n" +
-	"\x04kind\"\x91\x02\n" +
+	"\x04kind\"\xb8\x02\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
@@ -1536,7 +1545,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\acommand\x18\x04 \x01(\v2\x14.fedfence.v1.CommandR\acommand\x121\n" +
 	"\agranted\x18\x05 \x01(\v2\x17.fedfence.v1.MandateRefR\agranted\x12-\n" +
 	"\x05ended\x18\x06 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\x12\x19\n" +
-	"\bstudy_id\x18\a \x01(\rR\astudyId\"\xbd\x01\n" +
+	"\bstudy_id\x18\a \x01(\rR\astudyId\x12%\n" +
+	"\x0ekey_generation\x18\b \x01(\rR\rkeyGeneration\"\xbd\x01\n" +
 	"\tRejection\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.fedfence.v1.RejectionReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12)\n" +
