@@ -1,0 +1,67 @@
+package main
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	clusterFlag     = "cluster"
+	clusterVariable = "FEDFENCE_CLUSTER"
+	credentialFlag  = "credential"
+)
+
+// getFlag returns the value of a flag of cmd or its parents, or "" if there is no such flag.
+func getFlag(cmd *cobra.Command, name string) string {
+	if flag := cmd.Flag(name); flag != nil {
+		return flag.Value.String()
+	}
+	return ""
+}
+
+func getDefaultClusterDirectory() string {
+	return cmp.Or(os.Getenv(clusterVariable), "fedfence-cluster")
+}
+
+func getClusterDirectory(cmd *cobra.Command) string {
+	return cmp.Or(getFlag(cmd, clusterFlag), getDefaultClusterDirectory())
+}
+
+func loadCluster(cmd *cobra.Command) (*protocol.Cluster, error) {
+	path := provision.ClusterPath(getClusterDirectory(cmd))
+	description, err := protocol.LoadCluster(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("cluster file %s does not exist: start a local cluster with 'fedfence up', or name another with --cluster", path)
+	}
+	return description, err
+}
+
+// addCredentialFlag defines --credential on cmd and its subcommands.
+func addCredentialFlag(cmd *cobra.Command, role pki.Role) {
+	cmd.PersistentFlags().String(credentialFlag, "",
+		fmt.Sprintf("credential `file` (default: %s in the cluster directory)", provision.CredentialPath("", role)))
+}
+
+// loadCredential reads the file named by --credential, or else the cluster
+// directory's credential for role. The server decides whether its role suffices.
+func loadCredential(cmd *cobra.Command, role pki.Role) (tls.Certificate, error) {
+	description, err := loadCluster(cmd)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	credential, _, err := pki.LoadCredential(cmp.Or(getFlag(cmd, credentialFlag), provision.CredentialPath(getClusterDirectory(cmd), role)))
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return credential, pki.VerifyCredential(credential, description)
+}

@@ -1,0 +1,66 @@
+// Package freeport reserves loopback TCP ports for servers that bind them later,
+// possibly several times and from other processes.
+//
+// Ports come from below the ephemeral ranges of Linux, macOS and gVisor, so that
+// no outgoing connection takes one while its server is down. A reservation is a UDP
+// socket on the same port number: it excludes other users of this package on the
+// machine, leaves the TCP port free, and ends with the process.
+package freeport
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+)
+
+const (
+	firstPort = 10_000
+	portCount = 6_000
+)
+
+// Pool is a set of reservations. The zero value is empty. It is safe for concurrent use.
+type Pool struct {
+	mutex   sync.Mutex
+	sockets []net.PacketConn
+}
+
+// ReserveAddress returns a loopback host:port that stays reserved until Release.
+func (p *Pool) ReserveAddress() (string, error) {
+	var lastErr error
+	start := rand.IntN(portCount)
+	for offset := range portCount {
+		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(start+offset)%portCount)
+		if lastErr = p.Reserve(address); lastErr == nil {
+			return address, nil
+		}
+	}
+	return "", fmt.Errorf("no free loopback port from %d to %d: %w", firstPort, firstPort+portCount-1, lastErr)
+}
+
+// Reserve reserves a given host:port. It fails if the address is reserved or has a TCP listener.
+func (p *Pool) Reserve(address string) error {
+	socket, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		_ = socket.Close()
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sockets = append(p.sockets, socket)
+	return listener.Close()
+}
+
+// Release ends all reservations of the pool.
+func (p *Pool) Release() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, socket := range p.sockets {
+		_ = socket.Close()
+	}
+	p.sockets = nil
+}

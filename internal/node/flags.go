@@ -1,0 +1,70 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+)
+
+// Flags are the command-line flags that every node accepts.
+type Flags struct {
+	role              pki.Role
+	nodeDirectory     string
+	dataDirectory     string
+	listenAddress     string
+	peerListenAddress string
+	metricsAddress    string
+	routes            []string
+	clockOffset       time.Duration
+}
+
+// AddFlags defines the flags of a node of the given role in set.
+func AddFlags(set *pflag.FlagSet, role pki.Role) *Flags {
+	flags := &Flags{role: role}
+	set.StringVar(&flags.nodeDirectory, "node", "", "node `directory` written by 'fedfence init' (required)")
+	set.StringVar(&flags.dataDirectory, "data", "", "data `directory` (default: data in the node directory)")
+	set.StringVar(&flags.listenAddress, "listen", "", "`host:port` to bind for clients (default: the advertised address)")
+	if role == pki.RoleAggregator {
+		set.StringVar(&flags.peerListenAddress, "peer-listen", "", "`host:port` to bind for other aggregators (default: the advertised peer address)")
+	}
+	set.StringVar(&flags.metricsAddress, "metrics-address", "",
+		"`host:port` for /metrics, /healthz, /readyz and /debug/pprof/ over plain HTTP; the host defaults to loopback (default: disabled)")
+	set.StringArrayVar(&flags.routes, "route", nil, "`ADDRESS=VIA` dials the peer that advertises ADDRESS at VIA (repeatable)")
+	set.DurationVar(&flags.clockOffset, "clock-offset", 0, "offset added to the wall clock, to test clock faults")
+	set.Lookup("clock-offset").Hidden = true
+	return flags
+}
+
+// Load reads the node directory and applies the parsed flags to its configuration.
+func (f *Flags) Load() (*Config, error) {
+	if f.nodeDirectory == "" {
+		return nil, fmt.Errorf("--node is required, for example --node fedfence-cluster/nodes/%s-0", f.role)
+	}
+	config, err := Load(f.nodeDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if config.Role != f.role {
+		return nil, fmt.Errorf("node directory %s has role %s, expected %s", f.nodeDirectory, config.Role, f.role)
+	}
+	for _, route := range f.routes {
+		address, via, _ := strings.Cut(route, "=")
+		_, addressErr := ParseHost(address)
+		_, viaErr := ParseHost(via)
+		if err := cmp.Or(addressErr, viaErr); err != nil {
+			return nil, fmt.Errorf("--route %q is not ADDRESS=VIA: %w", route, err)
+		}
+		config.Routes[address] = via
+	}
+	config.DataDirectory = cmp.Or(f.dataDirectory, config.DataDirectory)
+	config.ListenAddress = cmp.Or(f.listenAddress, config.ListenAddress)
+	config.PeerListenAddress = cmp.Or(f.peerListenAddress, config.PeerListenAddress)
+	config.MetricsAddress = f.metricsAddress
+	config.ClockOffset = f.clockOffset
+	return config, nil
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+)
+
+const (
+	// dialTimeout bounds the TCP and TLS handshakes together.
+	dialTimeout = 2 * time.Second
+	// A peer connection that received nothing for pingInterval sends a ping, and
+	// closes unless the reply arrives within pingTimeout.
+	pingInterval = 500 * time.Millisecond
+	pingTimeout  = time.Second
+	// idleTimeout ends the pings of a connection that carries no requests.
+	idleTimeout = 90 * time.Second
+)
+
+// ParseHost returns the host of an advertised address. It returns an error unless
+// address is a host:port that another machine could dial.
+func ParseHost(address string) (string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host == "" {
+		return "", fmt.Errorf("address %q is malformed, expected HOST:PORT", address)
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return "", fmt.Errorf("address %q has port %q, expected 1 to 65535", address, port)
+	}
+	if net.ParseIP(host).IsUnspecified() {
+		return "", fmt.Errorf("address %q cannot be dialed: advertise a specific host, and pass the wildcard address to --listen", address)
+	}
+	return host, nil
+}
+
+// ServerTLS returns a new server configuration. A client certificate is optional,
+// and verified if given. Any node of the role can resume the sessions of the others.
+func (c *Config) ServerTLS() *tls.Config {
+	config := &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{c.credential},
+		ClientAuth:   tls.VerifyClientCertIfGiven,
+		ClientCAs:    c.roots,
+		Time:         c.Now,
+	}
+	config.SetSessionTicketKeys([][32]byte{c.DeriveKey("fedfence TLS session ticket v1")})
+	return config
+}
+
+// DialPeer opens a mutual TLS connection to a node of the given role, through
+// Routes. If alpn is not empty, the peer must select one of its protocols.
+func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, alpn ...string) (*tls.Conn, error) {
+	if role.ServerName() == "" {
+		return nil, fmt.Errorf("dial %s: role is %q, expected ledger or aggregator", address, role)
+	}
+	destination := address
+	if via, ok := c.Routes[address]; ok {
+		destination = via
+	}
+	dialer := tls.Dialer{
+		NetDialer: &net.Dialer{Timeout: dialTimeout},
+		Config: &tls.Config{
+			MinVersion:   tls.VersionTLS13,
+			Certificates: []tls.Certificate{c.credential},
+			RootCAs:      c.roots,
+			ServerName:   role.ServerName(),
+			NextProtos:   alpn,
+			Time:         c.Now,
+			// Peer connections are long-lived, so small initial records only add system calls.
+			DynamicRecordSizingDisabled: true,
+		},
+	}
+	connection, err := dialer.DialContext(ctx, "tcp", destination)
+	if err != nil {
+		return nil, fmt.Errorf("dial %s at %s: %w", role, address, err)
+	}
+	tlsConnection := connection.(*tls.Conn)
+	if len(alpn) > 0 && tlsConnection.ConnectionState().NegotiatedProtocol == "" {
+		_ = connection.Close()
+		return nil, fmt.Errorf("dial %s at %s: peer selected none of the protocols %q", role, address, alpn)
+	}
+	return tlsConnection, nil
+}
+
+// NewPeerClient returns an HTTP/2 client for nodes of the given role. Its requests
+// fail within pingInterval + pingTimeout after a peer becomes unreachable. It has
+// no request timeout, because it also carries streams: callers set a deadline.
+func (c *Config) NewPeerClient(role pki.Role) *http.Client {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP2(true)
+	return &http.Client{Transport: &http.Transport{
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			connection, err := c.DialPeer(ctx, role, address, "h2")
+			if err != nil {
+				return nil, err
+			}
+			return connection, nil
+		},
+		Protocols:          protocols,
+		DisableCompression: true,
+		IdleConnTimeout:    idleTimeout,
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
+	}}
+}

@@ -1,0 +1,59 @@
+// Package provision creates and extends a cluster directory:
+//
+//	cluster.json          public description for clients
+//	ca.pem                certificate authority, with its key
+//	credentials/ROLE.pem  one credential per client role
+//	nodes/NAME/           one self-contained directory per node
+//
+// Everything except cluster.json is secret, and readable only by its owner.
+package provision
+
+import (
+	"encoding/json"
+	"path/filepath"
+
+	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	publicFileMode      = 0o644
+	secretFileMode      = 0o600
+	secretDirectoryMode = 0o700
+)
+
+// ClusterPath returns the path of the cluster file in a cluster directory.
+func ClusterPath(directory string) string { return filepath.Join(directory, node.ClusterFileName) }
+
+// AuthorityPath returns the path of the certificate authority in a cluster directory.
+func AuthorityPath(directory string) string { return filepath.Join(directory, "ca.pem") }
+
+// CredentialPath returns the path of a client role's credential in a cluster directory.
+func CredentialPath(directory string, role pki.Role) string {
+	return filepath.Join(directory, "credentials", string(role)+".pem")
+}
+
+// NodePath returns the path of a node directory in a cluster directory.
+func NodePath(directory, name string) string { return filepath.Join(directory, "nodes", name) }
+
+func writeClusterFile(directory string, cluster *protocol.Cluster) error {
+	data, err := encodeJSON(cluster)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(ClusterPath(directory), data, publicFileMode)
+}
+
+func writeSecretFile(path string, data []byte) error {
+	if err := durable.MkdirAll(filepath.Dir(path), secretDirectoryMode); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, data, secretFileMode)
+}
+
+func encodeJSON(value any) ([]byte, error) {
+	data, err := json.MarshalIndent(value, "", "  ")
+	return append(data, '\n'), err
+}

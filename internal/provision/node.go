@@ -1,0 +1,177 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Node describes a node to provision.
+type Node struct {
+	Role pki.Role
+	// Address is the host:port that clients dial.
+	Address string
+	// PeerAddress is the host:port of an aggregator that other aggregators dial.
+	PeerAddress string
+}
+
+// PlanNode returns a node whose addresses come from nextAddress.
+func PlanNode(role pki.Role, nextAddress func() (string, error)) (planned Node, err error) {
+	planned.Role = role
+	if planned.Address, err = nextAddress(); err == nil && role == pki.RoleAggregator {
+		planned.PeerAddress, err = nextAddress()
+	}
+	return planned, err
+}
+
+// PlanNodes calls PlanNode for each node of a new cluster.
+func PlanNodes(ledgerCount, aggregatorCount int, nextAddress func() (string, error)) ([]Node, error) {
+	if err := validateCounts(ledgerCount, aggregatorCount); err != nil {
+		return nil, err
+	}
+	nodes := make([]Node, ledgerCount+aggregatorCount)
+	for index := range nodes {
+		role := pki.RoleAggregator
+		if index < ledgerCount {
+			role = pki.RoleLedger
+		}
+		var err error
+		if nodes[index], err = PlanNode(role, nextAddress); err != nil {
+			return nil, err
+		}
+	}
+	return nodes, nil
+}
+
+func (n Node) listAddresses() []string {
+	if n.Role == pki.RoleAggregator {
+		return []string{n.Address, n.PeerAddress}
+	}
+	return []string{n.Address}
+}
+
+// validateAddresses checks that the addresses of nodes are well formed, distinct and not in used.
+func validateAddresses(nodes []Node, used []string) error {
+	for _, planned := range nodes {
+		if planned.Role.ServerName() == "" {
+			return fmt.Errorf("node has role %q, expected ledger or aggregator", planned.Role)
+		}
+		for _, address := range planned.listAddresses() {
+			if _, err := node.ParseHost(address); err != nil {
+				return err
+			}
+			if slices.Contains(used, address) {
+				return fmt.Errorf("address %s is assigned twice", address)
+			}
+			used = append(used, address)
+		}
+	}
+	return nil
+}
+
+func getServers(cluster *protocol.Cluster, role pki.Role) *[]protocol.Server {
+	if role == pki.RoleLedger {
+		return &cluster.Ledgers
+	}
+	return &cluster.Aggregators
+}
+
+// appendServer lists a node in cluster under the first name ROLE-INDEX that neither
+// cluster nor a node directory has, and returns that name.
+func appendServer(directory string, cluster *protocol.Cluster, planned Node) string {
+	servers := getServers(cluster, planned.Role)
+	for index := len(*servers); ; index++ {
+		name := fmt.Sprintf("%s-%d", planned.Role, index)
+		_, err := os.Lstat(NodePath(directory, name))
+		if err != nil && !slices.ContainsFunc(*servers, func(server protocol.Server) bool { return server.Name == name }) {
+			*servers = append(*servers, protocol.Server{Name: name, Address: planned.Address})
+			return name
+		}
+	}
+}
+
+// writeNode writes a node directory with an empty data directory. It takes the role's secrets from settings.
+func writeNode(directory, name string, planned Node, settings node.Settings, authority *pki.Authority, cluster *protocol.Cluster) error {
+	var hosts []string
+	for _, address := range planned.listAddresses() {
+		host, err := node.ParseHost(address)
+		if err != nil {
+			return err
+		}
+		hosts = append(hosts, host)
+	}
+	credential, err := authority.Issue(pki.Identity{Role: planned.Role, Name: name}, slices.Compact(hosts)...)
+	if err != nil {
+		return err
+	}
+	settings.Address, settings.PeerAddress = planned.Address, planned.PeerAddress
+	encodedSettings, err := encodeJSON(settings)
+	if err != nil {
+		return err
+	}
+	nodeDirectory := NodePath(directory, name)
+	if err := durable.MkdirAll(filepath.Join(nodeDirectory, node.DataDirectoryName), secretDirectoryMode); err != nil {
+		return err
+	}
+	return errors.Join(
+		writeSecretFile(filepath.Join(nodeDirectory, node.CredentialFileName), credential),
+		writeSecretFile(filepath.Join(nodeDirectory, node.SettingsFileName), encodedSettings),
+		writeClusterFile(nodeDirectory, cluster),
+	)
+}
+
+// AddNode adds a node with an empty data directory to a cluster directory, lists it
+// in the cluster file and returns its name. It needs the certificate authority and
+// the directory of one node of the same role. Running nodes are not contacted.
+func AddNode(directory string, planned Node) (string, error) {
+	cluster, err := protocol.LoadCluster(ClusterPath(directory))
+	if err != nil {
+		return "", err
+	}
+	authority, err := pki.LoadAuthority(AuthorityPath(directory))
+	if err != nil {
+		return "", err
+	}
+	if authority.EncodeCertificate() != cluster.CACertificate {
+		return "", fmt.Errorf("%s is not the certificate authority of cluster %s", AuthorityPath(directory), cluster.ID)
+	}
+	var used []string
+	var roleSettings *node.Settings
+	for _, server := range slices.Concat(cluster.Ledgers, cluster.Aggregators) {
+		used = append(used, server.Address)
+		settings, err := node.LoadSettings(NodePath(directory, server.Name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // The directory was moved to the node's machine.
+		} else if err != nil {
+			return "", err
+		}
+		used = append(used, settings.PeerAddress)
+		if slices.Contains(*getServers(cluster, planned.Role), server) {
+			roleSettings = settings
+		}
+	}
+	if err := validateAddresses([]Node{planned}, used); err != nil {
+		return "", err
+	}
+	if roleSettings == nil {
+		return "", fmt.Errorf("%s holds no %s directory to copy the role's secret from", NodePath(directory, ""), planned.Role)
+	}
+	name := appendServer(directory, cluster, planned)
+	// Mkdir is exclusive, so concurrent calls cannot write to one node directory.
+	if err := os.Mkdir(NodePath(directory, name), secretDirectoryMode); err != nil {
+		return "", err
+	}
+	err = errors.Join(durable.SyncDirectory(NodePath(directory, "")), writeNode(directory, name, planned, *roleSettings, authority, cluster))
+	if err != nil {
+		return "", errors.Join(err, os.RemoveAll(NodePath(directory, name)))
+	}
+	return name, writeClusterFile(directory, cluster)
+}
