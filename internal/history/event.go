@@ -1,0 +1,186 @@
+// Package history records what clients sent and received during a run, together
+// with the exported ledger and the published models, so that the run can be
+// checked offline. Each generator process writes one shard; the shards of a run
+// are merged by reading them together. The package also derives the seeded
+// updates that a checker regenerates.
+package history
+
+import (
+	"encoding/json"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Header describes a shard. The shards of one run differ only in ShardIndex
+// and ClockUncertainty.
+type Header struct {
+	Cluster protocol.ClusterID `json:"cluster"`
+	Seed    uint64             `json:"seed"`
+	// ShardIndex is in [0, ShardCount).
+	ShardIndex int `json:"shard_index"`
+	ShardCount int `json:"shard_count"`
+	// ClockUncertainty bounds the difference between this shard's clock and
+	// ledger time. It is 0 if the generator and the servers share a machine.
+	ClockUncertainty time.Duration `json:"clock_uncertainty_ns"`
+	LedgerCount      int           `json:"ledger_count"`
+	// RecoveryBound is the workload's max_recovery_seconds.
+	RecoveryBound time.Duration `json:"recovery_bound_ns"`
+	// RecordedUpdates is set if uploads carry their values (Upload.AttachPayload).
+	// Otherwise every valid upload is a SeededUpdate.
+	RecordedUpdates bool `json:"recorded_updates"`
+	// Workload is the workload document. A run without one has no report.
+	Workload       json.RawMessage `json:"workload,omitempty"`
+	ConnectionMode string          `json:"connection_mode,omitempty"`
+	Scale          float64         `json:"scale,omitempty"`
+}
+
+// Event is a pointer to one of the event types of this package.
+type Event interface {
+	getKind() kind
+	// code encodes or decodes the event's fields, depending on the codec.
+	code(c *codec)
+}
+
+// Study declares a study that the run created. Only declared studies are checked.
+type Study struct {
+	ID uint32
+	// Group is the name of the workload's study group, and GroupIndex the
+	// study's index in that group, from 0.
+	Group      string
+	GroupIndex uint32
+}
+
+// TimedPhase is the interval from time 0 of the workload to its duration.
+type TimedPhase struct {
+	Start, End Time
+}
+
+// ConsentWrite is one grant or revocation with all its attempts.
+type ConsentWrite struct {
+	Request
+	// ID is protocol.ComputeWriteID of the payload.
+	ID           protocol.Hash
+	IsRevocation bool
+	// IsResend marks a duplicate or a replay of a write that has its own event.
+	IsResend bool
+	// Position is the position in the receipt, or 0 without a receipt.
+	Position uint64
+}
+
+// CheckIn is one device's request for selection, with all its attempts.
+// The device was selected if an attempt was accepted.
+type CheckIn struct {
+	Request
+	Study uint32
+	// Round is the round of the assignment, or else the round that the device aimed at.
+	Round   uint64
+	Mandate uint32
+}
+
+// Validity says whether, and how, the generator made an upload invalid.
+type Validity uint8
+
+// The kinds of upload.
+const (
+	Valid Validity = iota
+	CorruptSignature
+	IncorrectBaseVersion
+	IncorrectLength
+	NormAboveBound
+)
+
+// Upload is one update with all its attempts. An upload that was scheduled and
+// never sent has no attempts.
+type Upload struct {
+	Request
+	Study    uint32
+	Round    uint64
+	Mandate  uint32
+	Weight   uint32
+	Validity Validity
+	// IsResend marks a duplicate of an upload that has its own event.
+	IsResend bool
+	// Values holds little-endian int16 values in a run with RecordedUpdates:
+	// all coordinates if HasAllValues, otherwise those of SampleCoordinates.
+	Values       []byte
+	HasAllValues bool
+}
+
+// VersionRead is one GetVersion call.
+type VersionRead struct {
+	Request
+	Study uint32
+	// IsHead is set if the call asked for the head, and otherwise it asked for Number.
+	IsHead bool
+	Number uint64
+	// Version is the reply, manifest included. It is nil if the call failed;
+	// an attempt refused with CodeNotFound shows that Number did not exist.
+	Version *fedfencev1.Version
+}
+
+// Audit is one read of a patient's audit.
+type Audit struct {
+	Request
+	Patient protocol.PatientID
+	// Response is the first page, or all pages merged. It is nil if the read failed.
+	Response *fedfencev1.GetAuditResponse
+}
+
+// RoundNotice is one round of a WatchRounds stream.
+type RoundNotice struct {
+	Received Time
+	Round    *fedfencev1.Round
+}
+
+// Fault actions.
+const (
+	ActionCrash     = "crash"
+	ActionPause     = "pause"
+	ActionPartition = "partition"
+	ActionWipe      = "wipe"
+	ActionRollback  = "rollback"
+)
+
+// Fault is one injected fault.
+type Fault struct {
+	Action string
+	// Ledgers and Aggregators are the names of the affected servers.
+	Ledgers, Aggregators []string
+	// Start precedes the injection, and Applied follows it.
+	Start, Applied Time
+	// End is the time immediately before the fault's removal, or 0 if it was never removed.
+	End Time
+}
+
+// ServerUsage is what one server process used in the timed phase. A restarted
+// server has one event per process.
+type ServerUsage struct {
+	Server string
+	// CPUTime is user plus system time.
+	CPUTime      time.Duration
+	PeakRSSBytes uint64
+}
+
+// SkippedArrivals counts arrivals of consent events that had no candidate.
+type SkippedArrivals struct {
+	Count uint64
+}
+
+// LedgerRecord is one exported record. One shard holds all records, in position order.
+type LedgerRecord struct {
+	Record *fedfencev1.Record
+}
+
+// ModelRead is one GetModel reply. One shard holds all of them, in version
+// order within each study.
+type ModelRead struct {
+	Server  string
+	Study   uint32
+	Version uint64
+	// Hash is the SHA-256 digest that the client computed from the reply.
+	Hash protocol.Hash
+	// Model is set in one read of each version, and empty in the others.
+	Model []byte
+}
