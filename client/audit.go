@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// maxAuditSignatureCount allows one correction for a wrong local clock, and one
+// for a request that expired during an outage.
+const maxAuditSignatureCount = 3
+
+// GetAuditPage returns one page of the patient's audit. A pageSize of 0 selects
+// the server's default, and an empty pageToken the first page. If the local
+// clock is wrong, it signs the request again with the ledger's time.
+func (p *Patient) GetAuditPage(ctx context.Context, pageSize uint32, pageToken []byte, options ...CallOption) (*fedfencev1.GetAuditResponse, error) {
+	for signatureCount := 1; ; signatureCount++ {
+		issuedAtMs := p.client.options.Now().UnixMilli() + p.clockOffsetMs.Load()
+		signed, err := Sign(&protocol.AuditRequest{Header: p.newHeader(), IssuedAtMs: issuedAtMs}, p.key)
+		if err != nil {
+			return nil, err
+		}
+		page, err := p.client.requestAuditPage(ctx, p.newCall("GetAudit"), options, &fedfencev1.GetAuditRequest{
+			Subject: &fedfencev1.GetAuditRequest_SignedRequest{SignedRequest: signed}, PageSize: pageSize, PageToken: pageToken,
+		})
+		if !IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED) || signatureCount == maxAuditSignatureCount {
+			return page, err
+		}
+		p.clockOffsetMs.Store(GetRejection(err).GetTimeMs() - p.client.options.Now().UnixMilli())
+	}
+}
+
+// GetAudit returns the patient's audit with the contributions of all pages.
+func (p *Patient) GetAudit(ctx context.Context, options ...CallOption) (*fedfencev1.GetAuditResponse, error) {
+	return mergeAuditPages(func(pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
+		return p.GetAuditPage(ctx, 0, pageToken, options...)
+	})
+}
+
+// GetPatientAudit returns any patient's audit with the contributions of all
+// pages. It requires the registrar or auditor role.
+func (c *Client) GetPatientAudit(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.GetAuditResponse, error) {
+	return mergeAuditPages(func(pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
+		return c.requestAuditPage(ctx, call{operation: "GetAudit"}, options, &fedfencev1.GetAuditRequest{
+			Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: id[:]}, PageToken: pageToken,
+		})
+	})
+}
+
+func (c *Client) requestAuditPage(ctx context.Context, call call, options []CallOption, request *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
+	return callLedger(ctx, c, call, options, func(ctx context.Context, services *controlServices) (*fedfencev1.GetAuditResponse, error) {
+		return services.patient.GetAudit(ctx, request)
+	})
+}
+
+// mergeAuditPages returns the audit at the first page's position. Later pages
+// hold only older contributions, which never change.
+func mergeAuditPages(getPage func(pageToken []byte) (*fedfencev1.GetAuditResponse, error)) (*fedfencev1.GetAuditResponse, error) {
+	audit, err := getPage(nil)
+	if err != nil {
+		return nil, err
+	}
+	for len(audit.GetNextPageToken()) > 0 {
+		page, err := getPage(audit.GetNextPageToken())
+		if err != nil {
+			return nil, err
+		}
+		audit.Contributions, audit.NextPageToken = append(audit.Contributions, page.GetContributions()...), page.GetNextPageToken()
+	}
+	return audit, nil
+}

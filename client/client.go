@@ -1,0 +1,142 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// ConnectionMode says how the Patients and Devices of a Client connect.
+type ConnectionMode int
+
+const (
+	// PerDevice gives each Patient and Device its own TLS connections and
+	// session, as on a phone. An idle one holds no connection.
+	PerDevice ConnectionMode = iota
+	// Pooled shares keep-alive connections, as a gateway for many devices does.
+	Pooled
+)
+
+// ParseConnectionMode returns the mode named "per-device" or "pooled".
+func ParseConnectionMode(name string) (ConnectionMode, error) {
+	for _, mode := range []ConnectionMode{PerDevice, Pooled} {
+		if mode.String() == name {
+			return mode, nil
+		}
+	}
+	return 0, fmt.Errorf("unknown connection mode %q: use per-device or pooled", name)
+}
+
+func (m ConnectionMode) String() string {
+	if m == Pooled {
+		return "pooled"
+	}
+	return "per-device"
+}
+
+// Options configure a Client. The zero value suits a patient's device.
+type Options struct {
+	// CredentialFile is a PEM file with the certificate and key of a role.
+	// Patients and devices have none.
+	CredentialFile string
+	// Connections applies to Patients and Devices. The Client's own methods
+	// always use pooled connections.
+	Connections ConnectionMode
+	// Dial opens a TCP connection. The default is a net.Dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Observer receives every attempt of every call, on the calling goroutine.
+	Observer func(Attempt)
+	// AttemptTimeout is the timeout of an attempt before the allowance of 1 s
+	// per MB. The default is 1 s.
+	AttemptTimeout time.Duration
+	// MaxPooledConnections bounds the pooled connections to one server. The default is 256.
+	MaxPooledConnections int
+	// Now is the local wall clock. Only audit requests read it, and they
+	// correct for its error. The default is time.Now.
+	Now func() time.Time
+}
+
+// Client holds what all callers in a process share: the cluster's description,
+// its parsed CA certificate, and pooled connections. It is safe for concurrent use.
+type Client struct {
+	cluster *protocol.Cluster
+	options Options
+
+	ledgers, aggregators []*server
+	// ledgerTLS and aggregatorTLS have no session cache: each dial supplies its owner's.
+	ledgerTLS, aggregatorTLS *tls.Config
+	controlTransport         *http.Transport
+	pooledAggregatorSession  sessionCache
+}
+
+// server is a ledger replica, which has services, or an aggregator, which has a pool.
+type server struct {
+	protocol.Server
+	services *controlServices
+	pool     *connectionPool
+	// lastFailure is when a pooled attempt last got no answer.
+	lastFailure atomic.Pointer[time.Time]
+}
+
+// New returns a Client of cluster. It opens no connection.
+func New(cluster *protocol.Cluster, options Options) (*Client, error) {
+	if len(cluster.Ledgers) == 0 || len(cluster.Aggregators) == 0 {
+		return nil, fmt.Errorf("cluster lists %d ledgers and %d aggregators, expected at least one of each",
+			len(cluster.Ledgers), len(cluster.Aggregators))
+	}
+	if options.AttemptTimeout < 0 || options.MaxPooledConnections < 0 {
+		return nil, errors.New("options AttemptTimeout and MaxPooledConnections must not be negative")
+	}
+	options.AttemptTimeout = cmp.Or(options.AttemptTimeout, time.Second)
+	options.MaxPooledConnections = cmp.Or(options.MaxPooledConnections, 256)
+	if options.Dial == nil {
+		// Attempt timeouts detect dead peers, so TCP keep-alive would only add system calls.
+		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	roots, err := cluster.NewCertPool()
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{
+		cluster: cluster, options: options,
+		ledgerTLS:     newTLSConfig(roots, protocol.LedgerServerName),
+		aggregatorTLS: newTLSConfig(roots, protocol.AggregatorServerName),
+	}
+	if options.CredentialFile != "" {
+		credential, err := tls.LoadX509KeyPair(options.CredentialFile, options.CredentialFile)
+		if err != nil {
+			return nil, fmt.Errorf("load credential %s: %w", options.CredentialFile, err)
+		}
+		c.ledgerTLS.Certificates = []tls.Certificate{credential}
+	}
+	c.controlTransport = c.newControlTransport()
+	for _, ledger := range cluster.Ledgers {
+		c.ledgers = append(c.ledgers, &server{Server: ledger, services: newControlServices(c, ledger.Address)})
+	}
+	for _, aggregator := range cluster.Aggregators {
+		c.aggregators = append(c.aggregators, &server{Server: aggregator, pool: newConnectionPool(options.MaxPooledConnections)})
+	}
+	return c, nil
+}
+
+// Cluster returns the description that New received. The caller must not modify it.
+func (c *Client) Cluster() *protocol.Cluster { return c.cluster }
+
+// Close closes the pooled connections that no call is using.
+func (c *Client) Close() {
+	c.controlTransport.CloseIdleConnections()
+	for _, aggregator := range c.aggregators {
+		aggregator.pool.closeIdleConnections()
+	}
+}

@@ -1,0 +1,155 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/valyala/bytebufferpool"
+)
+
+func newTLSConfig(roots *x509.CertPool, serverName string) *tls.Config {
+	return &tls.Config{
+		RootCAs: roots, ServerName: serverName, MinVersion: tls.VersionTLS13,
+		NextProtos: []string{"http/1.1"},
+		// P-256 is the key exchange that costs servers least.
+		CurvePreferences: []tls.CurveID{tls.CurveP256},
+		// A server acts on whole requests, so small first records would only add overhead.
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// sessionCache holds one TLS session. All servers of a role share a server
+// name and ticket keys, so one session resumes at any of them.
+type sessionCache struct {
+	session atomic.Pointer[tls.ClientSessionState]
+}
+
+func (c *sessionCache) Get(string) (*tls.ClientSessionState, bool) {
+	session := c.session.Load()
+	return session, session != nil
+}
+
+func (c *sessionCache) Put(_ string, session *tls.ClientSessionState) { c.session.Store(session) }
+
+// connection is a TLS connection for requests and responses in turn, used by one goroutine at a time.
+type connection struct {
+	*tls.Conn
+	socket coalescingConn
+}
+
+func (c *Client) dialTLS(ctx context.Context, address string, template *tls.Config, session *sessionCache) (*connection, error) {
+	socket, err := c.options.Dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	config := template.Clone()
+	config.ClientSessionCache = session
+	conn := &connection{socket: coalescingConn{Conn: socket}}
+	conn.Conn = tls.Client(&conn.socket, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		conn.closeSocket()
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	return conn, nil
+}
+
+// closeSocket is safe during a read or write. It sends no close_notify alert:
+// HTTP messages delimit themselves, and the alert would wake the server once more.
+func (c *connection) closeSocket() { _ = c.socket.Close() }
+
+// maxCoalescedBytes bounds the buffer of a coalescingConn.
+const maxCoalescedBytes = 256 << 10
+
+var socketBuffers bytebufferpool.Pool
+
+// coalescingConn delays writes until the next read. The end of the handshake
+// and all TLS records of a request then leave in one system call, and wake the
+// server once. It holds a buffer only between a write and the next read.
+type coalescingConn struct {
+	net.Conn
+	pending    *bytebufferpool.ByteBuffer
+	writeError error
+}
+
+func (c *coalescingConn) Write(data []byte) (int, error) {
+	if c.pending == nil {
+		c.pending = socketBuffers.Get()
+	}
+	c.pending.B = append(c.pending.B, data...)
+	if c.pending.Len() >= maxCoalescedBytes {
+		c.flush()
+	}
+	return len(data), c.writeError
+}
+
+// Read continues after a failed write, because a server may answer and close
+// before it has read the whole request.
+func (c *coalescingConn) Read(buffer []byte) (int, error) {
+	c.flush()
+	return c.Conn.Read(buffer)
+}
+
+func (c *coalescingConn) flush() {
+	if c.pending == nil {
+		return
+	}
+	if c.writeError == nil {
+		_, c.writeError = c.Conn.Write(c.pending.B)
+	}
+	socketBuffers.Put(c.pending)
+	c.pending = nil
+}
+
+// connectionPool bounds the pooled connections to one aggregator, and keeps the idle ones.
+type connectionPool struct {
+	// slots has one element per request in flight.
+	slots chan struct{}
+	mutex sync.Mutex
+	idle  []*connection
+}
+
+func newConnectionPool(capacity int) *connectionPool {
+	return &connectionPool{slots: make(chan struct{}, capacity)}
+}
+
+// acquireSlot returns the most recently used idle connection, or nil if the
+// caller must dial. After a success the caller must call releaseSlot.
+func (p *connectionPool) acquireSlot(ctx context.Context) (*connection, error) {
+	select {
+	case p.slots <- struct{}{}:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var conn *connection
+	if last := len(p.idle) - 1; last >= 0 {
+		conn, p.idle[last] = p.idle[last], nil
+		p.idle = p.idle[:last]
+	}
+	return conn, nil
+}
+
+// releaseSlot keeps conn for reuse, unless it is nil.
+func (p *connectionPool) releaseSlot(conn *connection) {
+	if conn != nil {
+		p.mutex.Lock()
+		p.idle = append(p.idle, conn)
+		p.mutex.Unlock()
+	}
+	<-p.slots
+}
+
+func (p *connectionPool) closeIdleConnections() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, conn := range p.idle {
+		conn.closeSocket()
+	}
+	p.idle = nil
+}

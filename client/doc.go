@@ -1,0 +1,21 @@
+// Package client is the Go library for a fedfence exchange.
+//
+// A process makes one [Client] per credential. Its methods are the calls of
+// researchers, registrars, auditors and operators. A [Patient] grants, revokes
+// and audits consent. A [Participant] trains in the rounds that its patient's
+// mandate covers, through a [Device], which also exposes check-in and upload
+// as separate steps.
+//
+// # Retries
+//
+// Every call is idempotent, and is retried until it gets a final answer or its
+// context ends, so give the context a deadline. An attempt times out after 1 s
+// plus 1 s per MB transferred. The next attempt goes to another server, 100 to
+// 500 ms later. A [CallOption] selects servers or observes attempts.
+//
+// # Errors
+//
+// After a [*RejectionError] from the ledger or a [*protocol.Refusal] from an
+// aggregator, the request has changed nothing. After an [*UnavailableError]
+// its outcome is unknown: send the same signed bytes again.
+package client

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// RejectionError is the ledger's final answer to a request that changed nothing.
+type RejectionError struct {
+	Rejection *fedfencev1.Rejection
+}
+
+func (e *RejectionError) Error() string {
+	reason := strings.ToLower(strings.TrimPrefix(e.Rejection.GetReason().String(), "REJECTION_REASON_"))
+	return fmt.Sprintf("ledger rejected the request (%s): %s", reason, e.Rejection.GetMessage())
+}
+
+// GetRejection returns the ledger's rejection in err, or nil.
+func GetRejection(err error) *fedfencev1.Rejection {
+	if rejected, ok := errors.AsType[*RejectionError](err); ok {
+		return rejected.Rejection
+	}
+	return nil
+}
+
+// IsRejection reports whether err is a rejection for the given reason.
+func IsRejection(err error, reason fedfencev1.RejectionReason) bool {
+	rejection := GetRejection(err)
+	return rejection != nil && rejection.GetReason() == reason
+}
+
+// UnavailableError reports that a call ended without a final answer. A write
+// may or may not have taken effect.
+type UnavailableError struct {
+	Operation    string
+	AttemptCount int
+	// Cause is the cause of the context's end, or nil if MaxAttempts ended the call.
+	Cause error
+	// ServerErrors has the latest error of each server that was tried, with the server's name.
+	ServerErrors []error
+}
+
+func (e *UnavailableError) Error() string {
+	var message strings.Builder
+	fmt.Fprintf(&message, "%s: no server completed the request in %d attempts", e.Operation, e.AttemptCount)
+	if e.Cause != nil {
+		fmt.Fprintf(&message, " (%v)", e.Cause)
+	}
+	for _, err := range e.ServerErrors {
+		fmt.Fprintf(&message, "; %v", err)
+	}
+	return message.String()
+}
+
+// Unwrap returns Cause and ServerErrors.
+func (e *UnavailableError) Unwrap() []error {
+	if e.Cause == nil {
+		return e.ServerErrors
+	}
+	return append([]error{e.Cause}, e.ServerErrors...)
+}
+
+// finalError marks an error that arose in the client and that no retry can remove.
+type finalError struct{ error }
+
+func (e finalError) Unwrap() error { return e.error }
+
+// classifyError returns the error of an attempt as callers see it, whether a
+// server sent it, and whether another attempt may succeed.
+func classifyError(err error) (converted error, answered, retryable bool) { //nolint:revive,staticcheck // The error is a result, not a failure of this function.
+	if final, ok := errors.AsType[finalError](err); ok {
+		return final.error, true, false
+	}
+	if refusal, ok := errors.AsType[*protocol.Refusal](err); ok {
+		return err, true, refusal.IsRetryable()
+	}
+	connectErr, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return err, false, true
+	}
+	for _, detail := range connectErr.Details() {
+		// A detail of an unknown type is not a rejection, so its decoding error is irrelevant.
+		value, _ := detail.Value()
+		if rejection, ok := value.(*fedfencev1.Rejection); ok {
+			return &RejectionError{Rejection: rejection}, true, false
+		}
+	}
+	answered = connect.IsWireError(err)
+	switch connectErr.Code() {
+	case connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeCanceled,
+		connect.CodeInternal, connect.CodeDataLoss, connect.CodeUnknown:
+		// These describe one replica or one connection, not the request.
+		return err, answered, true
+	case connect.CodeInvalidArgument:
+		// Connect also gives this code to a truncated response.
+		return err, answered, !answered
+	default:
+		return err, true, false
+	}
+}

@@ -1,0 +1,260 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// PatientState is what a Patient must keep across restarts, beside its ID and
+// key. It reveals the patient's studies, so store it as privately as the key.
+type PatientState struct {
+	KeyGeneration uint32 `json:"key_generation"`
+	// AllStudiesPosition is the position of the latest known write that ended all mandates.
+	AllStudiesPosition uint64         `json:"all_studies_position"`
+	Studies            []StudyConsent `json:"studies,omitempty"`
+	// Unacknowledged holds the signed writes that have no receipt, oldest first.
+	Unacknowledged []*fedfencev1.SignedPayload `json:"unacknowledged,omitempty"`
+}
+
+// StudyConsent is the latest known write that names one study.
+type StudyConsent struct {
+	Study        uint32 `json:"study"`
+	MandateIndex uint32 `json:"mandate_index"`
+	Position     uint64 `json:"position"`
+	// Grant is nil unless the write is a grant that this Patient signed.
+	Grant *fedfencev1.SignedPayload `json:"grant,omitempty"`
+}
+
+// Mandate is a grant that the ledger acknowledged.
+type Mandate struct {
+	Index    uint32
+	Position uint64
+	Grant    *protocol.Grant
+}
+
+// RestorePatient returns a patient with a state from GetState. After a key
+// rotation, pass a state with only the new KeyGeneration and, as
+// AllStudiesPosition, the position of the rotation.
+func (c *Client) RestorePatient(id protocol.PatientID, key protocol.Signer, state PatientState) (*Patient, error) {
+	if state.KeyGeneration == 0 {
+		return nil, errors.New("patient state has key_generation 0, expected at least 1")
+	}
+	patient := &Patient{client: c, id: id, key: key, state: state.clone()}
+	writes := slices.Clone(state.Unacknowledged)
+	for _, study := range state.Studies {
+		if study.Grant == nil {
+			continue
+		}
+		if grant, ok := parseStoredWrite(study.Grant).(*protocol.Grant); !ok || grant.Study != study.Study {
+			return nil, fmt.Errorf("patient state for study %d does not hold a grant for that study", study.Study)
+		}
+		writes = append(writes, study.Grant)
+	}
+	for _, write := range writes {
+		if _, err := patient.parseOwnWrite(write); err != nil {
+			return nil, fmt.Errorf("patient state: %w", err)
+		}
+		if !key.PublicKey().Verify(write.GetPayload(), write.GetSignature()) {
+			return nil, errors.New("patient state holds a write that the patient's key did not sign")
+		}
+	}
+	return patient, nil
+}
+
+// GetState returns a copy of the patient's state.
+func (p *Patient) GetState() PatientState {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.state.clone()
+}
+
+// PersistWith makes the Patient call save after it signs a write, before the
+// write is sent, and again after its outcome. save must not call the Patient.
+func (p *Patient) PersistWith(save func(PatientState) error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.save = save
+}
+
+// GetMandate returns the patient's mandate for study, unless this Patient has
+// revoked it or knows of a later write. The mandate may have expired.
+func (p *Patient) GetMandate(study uint32) (Mandate, bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.state.getMandate(study)
+}
+
+// RecordReceipt records the receipt of a write that was sent with WriteBatch.
+// Receipts may arrive in any order and more than once.
+func (p *Patient) RecordReceipt(write *fedfencev1.SignedPayload, receipt *fedfencev1.Receipt) error {
+	payload, err := p.parseOwnWrite(write)
+	if err != nil {
+		return err
+	}
+	return p.recordParsedReceipt(write, payload, receipt)
+}
+
+func (p *Patient) recordParsedReceipt(write *fedfencev1.SignedPayload, payload protocol.Payload, receipt *fedfencev1.Receipt) error {
+	position := receipt.GetPosition()
+	if position == 0 {
+		return errors.New("receipt has no position")
+	}
+	return p.updateState(func(state *PatientState) {
+		state.removeUnacknowledged(write)
+		switch payload := payload.(type) {
+		case *protocol.Grant:
+			state.advanceStudy(StudyConsent{Study: payload.Study, MandateIndex: receipt.GetGranted().GetIndex(), Position: position, Grant: write})
+			// Any other grant that names an earlier position is superseded or can never commit.
+			for _, outdated := range state.listUnacknowledgedGrants(payload.Study, position) {
+				state.removeUnacknowledged(outdated)
+			}
+		case *protocol.Revocation:
+			if payload.Study == protocol.AllStudies {
+				state.AllStudiesPosition = max(state.AllStudiesPosition, position)
+			} else {
+				state.advanceStudy(StudyConsent{Study: payload.Study, Position: position})
+			}
+		}
+	})
+}
+
+func (p *Patient) parseOwnWrite(write *fedfencev1.SignedPayload) (protocol.Payload, error) {
+	payload, err := protocol.ParsePayload(write.GetPayload())
+	if err != nil {
+		return nil, err
+	}
+	if header := payload.GetHeader(); header.Patient != p.id || header.Cluster != p.client.cluster.ID {
+		return nil, errors.New("write names another patient or another cluster")
+	}
+	return payload, nil
+}
+
+func (p *Patient) updateState(update func(*PatientState)) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	update(&p.state)
+	return p.publishStateLocked()
+}
+
+// publishStateLocked follows every change of the state.
+func (p *Patient) publishStateLocked() error {
+	p.stopWatchersLocked()
+	if p.save == nil {
+		return nil
+	}
+	if err := p.save(p.state.clone()); err != nil {
+		return fmt.Errorf("save patient state: %w", err)
+	}
+	return nil
+}
+
+// mandateWatcher cancels a context when the mandate at position ends.
+type mandateWatcher struct {
+	study    uint32
+	position uint64
+	cancel   context.CancelCauseFunc
+}
+
+// watchMandate returns the study's mandate, and calls cancel with ErrNoMandate
+// when it ends, unless stop was called before.
+func (p *Patient) watchMandate(study uint32, cancel context.CancelCauseFunc) (mandate Mandate, stop func(), err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	mandate, ok := p.state.getMandate(study)
+	if !ok {
+		return mandate, nil, ErrNoMandate
+	}
+	watcher := &mandateWatcher{study: study, position: mandate.Position, cancel: cancel}
+	p.watchers = append(p.watchers, watcher)
+	return mandate, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.watchers = slices.DeleteFunc(p.watchers, func(other *mandateWatcher) bool { return other == watcher })
+	}, nil
+}
+
+func (p *Patient) stopWatchersLocked() {
+	for _, watcher := range p.watchers {
+		if mandate, ok := p.state.getMandate(watcher.study); !ok || mandate.Position != watcher.position {
+			watcher.cancel(ErrNoMandate)
+		}
+	}
+}
+
+func (s PatientState) clone() PatientState {
+	s.Studies, s.Unacknowledged = slices.Clone(s.Studies), slices.Clone(s.Unacknowledged)
+	return s
+}
+
+func (s PatientState) findStudy(study uint32) int {
+	return slices.IndexFunc(s.Studies, func(consent StudyConsent) bool { return consent.Study == study })
+}
+
+// getPosition returns the position of the latest known write that affects study.
+func (s PatientState) getPosition(study uint32) uint64 {
+	if index := s.findStudy(study); index >= 0 {
+		return max(s.Studies[index].Position, s.AllStudiesPosition)
+	}
+	return s.AllStudiesPosition
+}
+
+func (s PatientState) getMandate(study uint32) (Mandate, bool) {
+	index := s.findStudy(study)
+	if index < 0 || s.Studies[index].Position < s.AllStudiesPosition || len(s.listUnacknowledgedRevocations(study)) > 0 {
+		return Mandate{}, false
+	}
+	consent := s.Studies[index]
+	grant, ok := parseStoredWrite(consent.Grant).(*protocol.Grant)
+	return Mandate{Index: consent.MandateIndex, Position: consent.Position, Grant: grant}, ok
+}
+
+// advanceStudy ignores a write that is not later than the known one, so the
+// receipt of a resent grant cannot revive a revoked mandate.
+func (s *PatientState) advanceStudy(consent StudyConsent) {
+	if index := s.findStudy(consent.Study); index < 0 {
+		s.Studies = append(s.Studies, consent)
+	} else if consent.Position > s.Studies[index].Position {
+		s.Studies[index] = consent
+	}
+}
+
+func (s *PatientState) removeUnacknowledged(write *fedfencev1.SignedPayload) {
+	s.Unacknowledged = slices.DeleteFunc(s.Unacknowledged, func(other *fedfencev1.SignedPayload) bool {
+		return bytes.Equal(other.GetPayload(), write.GetPayload())
+	})
+	if len(s.Unacknowledged) == 0 {
+		s.Unacknowledged = nil
+	}
+}
+
+// listUnacknowledgedRevocations returns those that affect study.
+func (s PatientState) listUnacknowledgedRevocations(study uint32) (writes []*fedfencev1.SignedPayload) {
+	for _, write := range s.Unacknowledged {
+		if revocation, ok := parseStoredWrite(write).(*protocol.Revocation); ok && (revocation.Study == study || revocation.Study == protocol.AllStudies) {
+			writes = append(writes, write)
+		}
+	}
+	return writes
+}
+
+// listUnacknowledgedGrants returns those for study that name a position below positionLimit.
+func (s PatientState) listUnacknowledgedGrants(study uint32, positionLimit uint64) (writes []*fedfencev1.SignedPayload) {
+	for _, write := range s.Unacknowledged {
+		if grant, ok := parseStoredWrite(write).(*protocol.Grant); ok && grant.Study == study && grant.PreviousPosition < positionLimit {
+			writes = append(writes, write)
+		}
+	}
+	return writes
+}
+
+// parseStoredWrite returns nil for a nil or invalid write.
+func parseStoredWrite(write *fedfencev1.SignedPayload) protocol.Payload {
+	payload, _ := protocol.ParsePayload(write.GetPayload())
+	return payload
+}

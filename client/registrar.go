@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// EnrollPatient binds a patient to a key. Repeating it with the same key
+// returns the original receipt. It requires the registrar role.
+func (c *Client) EnrollPatient(ctx context.Context, id protocol.PatientID, key protocol.PublicKey, options ...CallOption) (*fedfencev1.Receipt, error) {
+	outcomes, err := c.EnrollPatients(ctx, []*fedfencev1.Enroll{{PatientId: id[:], PublicKey: key}}, options...)
+	if err != nil {
+		return nil, err
+	}
+	if rejection := outcomes[0].GetRejection(); rejection != nil {
+		return nil, &RejectionError{Rejection: rejection}
+	}
+	return outcomes[0].GetReceipt(), nil
+}
+
+// RevokePatient ends all mandates of a patient who cannot sign. It requires the registrar role.
+func (c *Client) RevokePatient(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.Receipt, error) {
+	request := &fedfencev1.RevokePatientRequest{RequestId: newRequestID(), PatientId: id[:]}
+	response, err := callLedger(ctx, c, call{operation: "RevokePatient"}, options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.RevokePatientResponse, error) {
+			return services.registrar.RevokePatient(ctx, request)
+		})
+	return response.GetReceipt(), err
+}
+
+// RotatePatientKey replaces a patient's key and ends all mandates. It requires the registrar role.
+func (c *Client) RotatePatientKey(ctx context.Context, id protocol.PatientID, key protocol.PublicKey, options ...CallOption) (*fedfencev1.RotatePatientKeyResponse, error) {
+	request := &fedfencev1.RotatePatientKeyRequest{RequestId: newRequestID(), PatientId: id[:], PublicKey: key}
+	return callLedger(ctx, c, call{operation: "RotatePatientKey"}, options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.RotatePatientKeyResponse, error) {
+			return services.registrar.RotatePatientKey(ctx, request)
+		})
+}
+
+// newRequestID returns the ID that makes all attempts of one call the same command.
+func newRequestID() []byte {
+	id := protocol.NewID()
+	return id[:]
+}

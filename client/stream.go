@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+// WatchRounds calls handle as each round opens and as it ends, in position
+// order and once each, for the studies that the caller may read. It moves to
+// another replica when the stream fails, or is silent for three quarters of the
+// attempt timeout. It returns when handle returns an error or ctx ends.
+func (c *Client) WatchRounds(ctx context.Context, afterPosition uint64, handle func(*fedfencev1.Round) error, options ...CallOption) error {
+	return c.retry(ctx, call{operation: "WatchRounds", servers: c.ledgers}, options, func(attempt *attemptContext) error {
+		stream, err := attempt.server.services.study.WatchRounds(attempt, &fedfencev1.WatchRoundsRequest{AfterPosition: afterPosition})
+		if err != nil {
+			return err
+		}
+		err = receiveMessages(attempt, stream, c.options.AttemptTimeout*3/4, func(message *fedfencev1.WatchRoundsResponse) error {
+			for _, round := range message.GetRounds() {
+				if err := handle(round); err != nil {
+					return finalError{err}
+				}
+			}
+			// A replica that lags reports a position below the requested one.
+			afterPosition = max(afterPosition, message.GetPosition())
+			return nil
+		})
+		if err == nil {
+			return errors.New("replica ended the stream")
+		}
+		return err
+	})
+}
+
+// ExportRecords calls handle once for each record after afterPosition, in order,
+// through a position at or after every write acknowledged before the call. It
+// resumes on another replica after a failure. It requires the auditor role.
+func (c *Client) ExportRecords(ctx context.Context, afterPosition uint64, handle func(*fedfencev1.Record) error, options ...CallOption) error {
+	return c.retry(ctx, call{operation: "ExportRecords", servers: c.ledgers, extraTimeout: slowCallTimeout}, options, func(attempt *attemptContext) error {
+		stream, err := attempt.server.services.auditor.ExportRecords(attempt, &fedfencev1.ExportRecordsRequest{AfterPosition: afterPosition})
+		if err != nil {
+			return err
+		}
+		return receiveMessages(attempt, stream, c.options.AttemptTimeout+slowCallTimeout, func(message *fedfencev1.ExportRecordsResponse) error {
+			for _, record := range message.GetRecords() {
+				if record.GetPosition() != afterPosition+1 {
+					return finalError{fmt.Errorf("%s exported position %d, expected %d", attempt.server.Name, record.GetPosition(), afterPosition+1)}
+				}
+				if err := handle(record); err != nil {
+					return finalError{err}
+				}
+				afterPosition++
+			}
+			return nil
+		})
+	})
+}
+
+// receiveMessages returns nil if the server ends the stream without an error.
+// The time spent in handle does not count as silence.
+func receiveMessages[Message any](attempt *attemptContext, stream *connect.ServerStreamForClient[Message], silenceTimeout time.Duration, handle func(*Message) error) error {
+	defer func() { _ = stream.Close() }()
+	for stream.Receive() {
+		if err := attempt.runWithoutTimeout(silenceTimeout, func() error { return handle(stream.Msg()) }); err != nil {
+			// Close would otherwise wait for the rest of the stream.
+			attempt.finish()
+			return err
+		}
+	}
+	return stream.Err()
+}
