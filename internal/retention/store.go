@@ -1,0 +1,79 @@
+// Package retention keeps the accepted updates of open rounds, so that any of
+// them can be subtracted from its sum. Updates stay in memory up to a budget.
+// Beyond it they go to unlinked files, encrypted under keys that exist only in
+// memory: an update is readable by no one once its round or the process ends.
+package retention
+
+import (
+	"fmt"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// blockSize is the unit of allocation, encryption and disk I/O.
+const blockSize = 256 << 10
+
+// Store owns the memory budget that all rounds share. It is safe for concurrent use.
+type Store struct {
+	spillDirectory string
+	// region is mapped outside the Go heap. On the heap it would raise the
+	// garbage collector's target, and the process would use twice the budget.
+	region []byte
+
+	mu sync.Mutex
+	// free is a stack, so that a process touches only as many pages as its peak needs.
+	free [][]byte
+}
+
+// NewStore returns a store that holds budgetBytes in memory, plus at most two
+// blocks of 256 KiB per Log, and the rest in spillDirectory.
+func NewStore(budgetBytes int64, spillDirectory string) (*Store, error) {
+	store := &Store{spillDirectory: spillDirectory}
+	blockCount := int(budgetBytes / blockSize)
+	if blockCount <= 0 {
+		return store, nil
+	}
+	var err error
+	store.region, err = unix.Mmap(-1, 0, blockCount*blockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return nil, fmt.Errorf("map %d bytes for retained updates: %w", blockCount*blockSize, err)
+	}
+	for i := blockCount; i > 0; i-- {
+		store.free = append(store.free, store.region[(i-1)*blockSize:(i-1)*blockSize:i*blockSize])
+	}
+	return store, nil
+}
+
+// allocate returns an empty block, or nil if the budget is used up.
+func (s *Store) allocate() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.free) == 0 {
+		return nil
+	}
+	block := s.free[len(s.free)-1]
+	s.free = s.free[:len(s.free)-1]
+	return block
+}
+
+func (s *Store) release(blocks [][]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.free = append(s.free, blocks...)
+}
+
+// GetUsedBytes returns the part of the memory budget that is in use.
+func (s *Store) GetUsedBytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return int64(len(s.region) - len(s.free)*blockSize)
+}
+
+// Close unmaps the memory. Every Log must have been released.
+func (s *Store) Close() error {
+	if s.region == nil {
+		return nil
+	}
+	return unix.Munmap(s.region)
+}

@@ -1,0 +1,41 @@
+package view
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const fingerprintSize = len(protocol.ID{})
+
+// deviceIndex maps a mandate index to the fingerprints of its device keys.
+// Most mandates name one device, which is stored without pointers.
+type deviceIndex struct {
+	first  []protocol.ID
+	others map[uint32][]protocol.ID
+}
+
+func (x *deviceIndex) set(mandate uint32, fingerprints []byte) error {
+	if len(fingerprints) == 0 || len(fingerprints)%fingerprintSize != 0 {
+		return fmt.Errorf("device_fingerprints has %d bytes, expected a positive multiple of %d", len(fingerprints), fingerprintSize)
+	}
+	if missing := int(mandate) + 1 - len(x.first); missing > 0 {
+		x.first = append(x.first, make([]protocol.ID, missing)...)
+	}
+	x.first[mandate] = protocol.ID(fingerprints)
+	delete(x.others, mandate)
+	for fingerprint := range slices.Chunk(fingerprints[fingerprintSize:], fingerprintSize) {
+		if x.others == nil {
+			x.others = make(map[uint32][]protocol.ID)
+		}
+		x.others[mandate] = append(x.others[mandate], protocol.ID(fingerprint))
+	}
+	return nil
+}
+
+func (x *deviceIndex) remove(mandate uint32) { delete(x.others, mandate) }
+
+func (x *deviceIndex) contains(mandate uint32, device protocol.ID) bool {
+	return int(mandate) < len(x.first) && (x.first[mandate] == device || slices.Contains(x.others[mandate], device))
+}

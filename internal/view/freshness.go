@@ -1,0 +1,101 @@
+package view
+
+import (
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+const (
+	// FreshnessBound is how long a quorum-confirmed read keeps a view fresh,
+	// measured from the moment the aggregator requested it.
+	FreshnessBound = 2 * time.Second
+	// HeartbeatInterval is the time between such reads.
+	HeartbeatInterval = 250 * time.Millisecond
+)
+
+// freshness tracks quorum-confirmed reads. A read counts only once the view has
+// reached its position: a live stream proves completeness, not freshness, and a
+// read proves nothing about a view that lags behind it.
+type freshness struct {
+	// confirmedAt is the request time of the latest read that counts.
+	confirmedAt time.Time
+	// unreached holds reads whose position is ahead of the view, oldest first.
+	unreached []read
+}
+
+type read struct {
+	position    uint64
+	requestedAt time.Time
+}
+
+// advance counts the reads at or below position, and reports whether there were any.
+func (f *freshness) advance(position uint64) bool {
+	advanced := false
+	for len(f.unreached) > 0 && f.unreached[0].position <= position {
+		if f.unreached[0].requestedAt.After(f.confirmedAt) {
+			f.confirmedAt, advanced = f.unreached[0].requestedAt, true
+		}
+		f.unreached = f.unreached[1:]
+	}
+	return advanced
+}
+
+// Confirm records the reply to a heartbeat that was sent at requestedAt and answered at repliedAt.
+func (v *View) Confirm(reply *fedfencev1.HeartbeatResponse, requestedAt, repliedAt time.Time) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for len(v.unreached) > 0 && repliedAt.Sub(v.unreached[0].requestedAt) > FreshnessBound {
+		v.unreached = v.unreached[1:]
+	}
+	v.unreached = append(v.unreached, read{reply.GetPosition(), requestedAt})
+	if v.current.complete {
+		v.advance(v.current.position)
+	}
+	v.clock.update(reply, requestedAt, repliedAt)
+	v.presence = v.presence.merge(reply)
+	v.notify()
+}
+
+// GetConfirmedAt returns a moment such that the view has every write that was
+// acknowledged before it. It is the zero time before the first confirmation.
+func (v *View) GetConfirmedAt() time.Time {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.confirmedAt
+}
+
+// GetTime returns the estimated ledger time at now, and whether the view is fresh.
+func (v *View) GetTime(now time.Time) (timeMs int64, fresh bool) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.clock.estimate(now).Milliseconds(), !v.confirmedAt.IsZero() && now.Sub(v.confirmedAt) < FreshnessBound
+}
+
+// ledgerClock extrapolates ledger time with the monotonic clock, so that the
+// aggregator's wall clock has no effect.
+type ledgerClock struct {
+	// base is ledger time since the Unix epoch at the moment baseAt.
+	base   time.Duration
+	baseAt time.Time
+}
+
+func (c *ledgerClock) estimate(now time.Time) time.Duration {
+	if c.baseAt.IsZero() {
+		return 0
+	}
+	return c.base + now.Sub(c.baseAt)
+}
+
+// update moves the estimate as little as the reply requires. The leader read
+// its time between the request and the reply, so a slow reply loosens the
+// bounds and does not set the estimate back. Without a confirmed clock ledger
+// time stands still, and is only a lower bound.
+func (c *ledgerClock) update(reply *fedfencev1.HeartbeatResponse, requestedAt, repliedAt time.Time) {
+	lowerBound := time.Duration(reply.GetTimeMs()) * time.Millisecond
+	estimate := max(c.estimate(repliedAt), lowerBound)
+	if reply.GetClockConfirmed() {
+		estimate = min(estimate, lowerBound+repliedAt.Sub(requestedAt)+time.Millisecond)
+	}
+	c.base, c.baseAt = estimate, repliedAt
+}

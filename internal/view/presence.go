@@ -1,0 +1,83 @@
+package view
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+const (
+	// readyTimeout is the silence after which an aggregator is not ready, and
+	// its studies move to other coordinators.
+	readyTimeout = time.Second
+	// forgetTimeout is the silence after which an aggregator is not asked for its updates.
+	forgetTimeout = time.Minute
+)
+
+// Peer is an aggregator, possibly this one.
+type Peer struct {
+	Name        string
+	PeerAddress string
+	// DeclinesCoordination is set while the aggregator drains or has resigned.
+	DeclinesCoordination bool
+	// silence is for how long a ledger leader has listened without hearing from it.
+	silence time.Duration
+}
+
+// IsReady reports whether the ledger leader heard from the aggregator recently.
+func (p Peer) IsReady() bool { return p.silence < readyTimeout }
+
+// Presence is the set of nodes as of the latest heartbeat. It is immutable.
+type Presence struct {
+	// Aggregators is sorted by name.
+	Aggregators []Peer
+	// Complete is true once the leader has listened for long enough that an
+	// aggregator missing from Aggregators is not ready.
+	Complete bool
+	Replicas []*fedfencev1.Member
+}
+
+// merge returns the presence after a heartbeat. A new leader starts with an
+// empty table, so aggregators that it has not heard from yet are carried over.
+func (p Presence) merge(reply *fedfencev1.HeartbeatResponse) Presence {
+	tenure := time.Duration(reply.GetLeaderTenureMs()) * time.Millisecond
+	next := Presence{Complete: tenure >= readyTimeout, Replicas: reply.GetMembers()}
+	for _, reported := range reply.GetAggregators() {
+		next.Aggregators = append(next.Aggregators, Peer{
+			Name: reported.GetName(), PeerAddress: reported.GetPeerAddress(),
+			DeclinesCoordination: reported.GetDeclinesCoordination(),
+			silence:              time.Duration(reported.GetAgeMs()) * time.Millisecond,
+		})
+	}
+	for _, known := range p.Aggregators {
+		known.silence = max(known.silence, tenure)
+		if _, reported := next.FindAggregator(known.Name); !reported && known.silence < forgetTimeout {
+			next.Aggregators = append(next.Aggregators, known)
+		}
+	}
+	slices.SortFunc(next.Aggregators, func(a, b Peer) int { return cmp.Compare(a.Name, b.Name) })
+	return next
+}
+
+// FindAggregator returns the aggregator with the given name.
+func (p Presence) FindAggregator(name string) (Peer, bool) {
+	i := slices.IndexFunc(p.Aggregators, func(peer Peer) bool { return peer.Name == name })
+	if i < 0 {
+		return Peer{}, false
+	}
+	return p.Aggregators[i], true
+}
+
+// ListReady returns the ready aggregators, sorted by name.
+func (p Presence) ListReady() []Peer {
+	return slices.DeleteFunc(slices.Clone(p.Aggregators), func(peer Peer) bool { return !peer.IsReady() })
+}
+
+// GetPresence returns the nodes as of the latest heartbeat.
+func (v *View) GetPresence() Presence {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.presence
+}

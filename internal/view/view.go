@@ -1,0 +1,187 @@
+// Package view is an aggregator's copy of the ledger's consent and study state,
+// with what the aggregator knows of the copy's freshness, of ledger time and of
+// the other aggregators. It performs no I/O: callers supply stream messages,
+// heartbeat replies and readings of a monotonic clock.
+//
+// A view is never an authority. It keeps an aggregator from wasting work; the
+// ledger checks every manifest again when it applies the Publish entry.
+package view
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// View is safe for concurrent use. Messages that its methods return are shared
+// and must not be modified.
+type View struct {
+	mu      sync.RWMutex
+	current *state
+	// pending receives messages until one with a position completes it. It is
+	// current except while a snapshot arrives.
+	pending *state
+	freshness
+	clock    ledgerClock
+	presence Presence
+	changed  chan struct{}
+}
+
+type state struct {
+	position uint64
+	// complete is false until the first message with a position.
+	complete bool
+	studies  map[uint32]*study
+}
+
+type study struct {
+	info     *fedfencev1.Study
+	mandates consent.Index
+	devices  deviceIndex
+}
+
+func newState() *state { return &state{studies: make(map[uint32]*study)} }
+
+func (s *state) getOrAddStudy(id uint32) *study {
+	if s.studies[id] == nil {
+		s.studies[id] = new(study)
+	}
+	return s.studies[id]
+}
+
+// New returns an empty view, which is not fresh.
+func New() *View {
+	initial := newState()
+	return &View{current: initial, pending: initial, changed: make(chan struct{})}
+}
+
+// StartStream discards a partly received snapshot, and returns the
+// after_position of the next Follow request.
+func (v *View) StartStream() uint64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.pending = v.current
+	return v.current.position
+}
+
+// Apply applies the next message of the stream. After an error the caller must
+// start a new stream.
+func (v *View) Apply(message *fedfencev1.FollowResponse) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if message.GetSnapshotStart() {
+		v.pending = newState()
+	}
+	if message.Position != nil && message.GetPosition() < v.current.position {
+		if message.GetSnapshotStart() || v.pending != v.current {
+			return fmt.Errorf("snapshot at position %d is behind the view's position %d", message.GetPosition(), v.current.position)
+		}
+		return fmt.Errorf("stream moved back from position %d to %d", v.current.position, message.GetPosition())
+	}
+	if err := v.pending.apply(message); err != nil {
+		return err
+	}
+	if message.Position == nil {
+		return nil
+	}
+	v.pending.position, v.pending.complete = message.GetPosition(), true
+	replaced := v.current != v.pending
+	v.current = v.pending
+	if confirmed := v.advance(v.current.position); confirmed || replaced || len(message.GetStudies()) > 0 {
+		v.notify()
+	}
+	return nil
+}
+
+func (s *state) apply(message *fedfencev1.FollowResponse) error {
+	for _, info := range message.GetStudies() {
+		s.getOrAddStudy(info.GetId()).info = info
+	}
+	scopes := make([]protocol.Scope, len(message.GetScopes()))
+	for i, scope := range message.GetScopes() {
+		scopes[i] = consent.ScopeFromProto(scope)
+	}
+	for _, mandate := range message.GetGranted() {
+		if int(mandate.GetScopeIndex()) >= len(scopes) {
+			return fmt.Errorf("mandate has scope_index %d, but the message has %d scopes", mandate.GetScopeIndex(), len(scopes))
+		}
+		study := s.getOrAddStudy(mandate.GetStudyId())
+		if err := study.devices.set(mandate.GetIndex(), mandate.GetDeviceFingerprints()); err != nil {
+			return err
+		}
+		study.mandates.Grant(mandate.GetIndex(), consent.Mandate{
+			Scope: scopes[mandate.GetScopeIndex()], GrantPosition: mandate.GetGrantPosition(), ExpiryMs: mandate.GetExpiryMs(),
+		})
+	}
+	for _, mandate := range message.GetEnded() {
+		study := s.getOrAddStudy(mandate.GetStudyId())
+		study.mandates.End(mandate.GetIndex())
+		study.devices.remove(mandate.GetIndex())
+	}
+	return nil
+}
+
+func (v *View) notify() {
+	close(v.changed)
+	v.changed = make(chan struct{})
+}
+
+// Changed returns a channel that is closed at the next change of a study, of
+// freshness or of presence. Grants and revocations alone do not close it.
+func (v *View) Changed() <-chan struct{} {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.changed
+}
+
+// GetPosition returns the ledger position through which the view is complete.
+func (v *View) GetPosition() uint64 {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.current.position
+}
+
+// GetStudy returns the study, or nil if it is unknown or the view has not yet
+// reached the open position of its last round.
+func (v *View) GetStudy(id uint32) *fedfencev1.Study {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	study := v.current.studies[id]
+	if study == nil || study.info.GetLastRound().GetOpenPosition() > v.current.position {
+		return nil
+	}
+	return study.info
+}
+
+// ListStudyIDs returns the IDs of all known studies in ascending order.
+func (v *View) ListStudyIDs() []uint32 {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return slices.Sorted(maps.Keys(v.current.studies))
+}
+
+// Authorizes reports whether the mandate names the device and covers round at ledger time timeMs.
+func (v *View) Authorizes(studyID, mandate uint32, device protocol.ID, round consent.Round, timeMs int64) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	study := v.current.studies[studyID]
+	return study != nil && study.devices.contains(mandate, device) && study.mandates.Covers(mandate, round, timeMs)
+}
+
+// FindUncovered returns the mandates that do not cover round at ledger time timeMs.
+func (v *View) FindUncovered(studyID uint32, mandates *roaring.Bitmap, round consent.Round, timeMs int64) *roaring.Bitmap {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	study := v.current.studies[studyID]
+	if study == nil {
+		return mandates.Clone()
+	}
+	return study.mandates.FindUncovered(mandates, round, timeMs)
+}
