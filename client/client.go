@@ -44,8 +44,9 @@ func (m ConnectionMode) String() string {
 
 // Options configure a Client. The zero value suits a patient's device.
 type Options struct {
-	// CredentialFile is a PEM file with the certificate and key of a role.
-	// Patients and devices have none.
+	// Credential is the certificate and key of a role. Patients and devices have none.
+	Credential *tls.Certificate
+	// CredentialFile is a PEM file from which to read Credential, if that is nil.
 	CredentialFile string
 	// Connections applies to Patients and Devices. The Client's own methods
 	// always use pooled connections.
@@ -113,7 +114,9 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 		ledgerTLS:     newTLSConfig(roots, protocol.LedgerServerName),
 		aggregatorTLS: newTLSConfig(roots, protocol.AggregatorServerName),
 	}
-	if options.CredentialFile != "" {
+	if options.Credential != nil {
+		c.ledgerTLS.Certificates = []tls.Certificate{*options.Credential}
+	} else if options.CredentialFile != "" {
 		credential, err := tls.LoadX509KeyPair(options.CredentialFile, options.CredentialFile)
 		if err != nil {
 			return nil, fmt.Errorf("load credential %s: %w", options.CredentialFile, err)

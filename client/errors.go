@@ -71,24 +71,24 @@ type finalError struct{ error }
 
 func (e finalError) Unwrap() error { return e.error }
 
-// classifyError returns the error of an attempt as callers see it, whether a
-// server sent it, and whether another attempt may succeed.
-func classifyError(err error) (converted error, answered, retryable bool) { //nolint:revive,staticcheck // The error is a result, not a failure of this function.
+// classifyError returns whether a server answered an attempt, whether another
+// attempt may succeed, and the error as callers see it.
+func classifyError(err error) (answered, retryable bool, converted error) {
 	if final, ok := errors.AsType[finalError](err); ok {
-		return final.error, true, false
+		return true, false, final.error
 	}
 	if refusal, ok := errors.AsType[*protocol.Refusal](err); ok {
-		return err, true, refusal.IsRetryable()
+		return true, refusal.IsRetryable(), err
 	}
 	connectErr, ok := errors.AsType[*connect.Error](err)
 	if !ok {
-		return err, false, true
+		return false, true, err
 	}
 	for _, detail := range connectErr.Details() {
 		// A detail of an unknown type is not a rejection, so its decoding error is irrelevant.
 		value, _ := detail.Value()
 		if rejection, ok := value.(*fedfencev1.Rejection); ok {
-			return &RejectionError{Rejection: rejection}, true, false
+			return true, false, &RejectionError{Rejection: rejection}
 		}
 	}
 	answered = connect.IsWireError(err)
@@ -96,11 +96,11 @@ func classifyError(err error) (converted error, answered, retryable bool) { //no
 	case connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeCanceled,
 		connect.CodeInternal, connect.CodeDataLoss, connect.CodeUnknown:
 		// These describe one replica or one connection, not the request.
-		return err, answered, true
+		return answered, true, err
 	case connect.CodeInvalidArgument:
 		// Connect also gives this code to a truncated response.
-		return err, answered, !answered
+		return answered, !answered, err
 	default:
-		return err, true, false
+		return true, false, err
 	}
 }

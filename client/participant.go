@@ -76,6 +76,8 @@ type Participant[F any] struct {
 	// DisconnectWhileTraining closes the check-in's connection before training.
 	// That frees a socket, and costs the server another TLS handshake.
 	DisconnectWhileTraining bool
+	// CallOptions apply to every check-in and upload.
+	CallOptions []CallOption
 	// OnOutcome, if set, receives the result of each participation of Run.
 	OnOutcome func(Outcome, error)
 
@@ -89,6 +91,8 @@ type Participant[F any] struct {
 type Outcome struct {
 	// Round is 0 unless the device was selected.
 	Round uint64
+	// Upload is the signed update, or nil if none was sent.
+	Upload *protocol.Upload
 	// Uploaded reports that an aggregator accepted the update.
 	Uploaded bool
 	// NextCheckIn is the earliest time to participate again.
@@ -151,7 +155,8 @@ func (p *Participant[F]) runWithMandate(ctx context.Context, run func(context.Co
 }
 
 func (p *Participant[F]) participate(ctx context.Context, mandate Mandate) (Outcome, error) {
-	selection, err := p.Device.CheckIn(ctx, p.Study, mandate.Index, func(c *call) { c.honorRetryAfter = true })
+	honorRetryAfter := func(c *call) { c.honorRetryAfter = true }
+	selection, err := p.Device.CheckIn(ctx, p.Study, mandate.Index, append(slices.Clip(p.CallOptions), honorRetryAfter)...)
 	if err != nil {
 		delay := defaultCheckInDelay/2 + rand.N(defaultCheckInDelay)
 		if refusal, ok := errors.AsType[*protocol.Refusal](err); ok && refusal.RetryAfterMs > 0 {
@@ -188,8 +193,8 @@ func (p *Participant[F]) participate(ctx context.Context, mandate Mandate) (Outc
 	if err != nil {
 		return outcome, err
 	}
-	err = selection.Upload(ctx, upload)
-	outcome.Uploaded = err == nil
+	err = selection.Upload(ctx, upload, p.CallOptions...)
+	outcome.Upload, outcome.Uploaded = upload, err == nil
 	return outcome, err
 }
 

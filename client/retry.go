@@ -129,7 +129,7 @@ func (c *Client) runAttempt(ctx context.Context, call *call, target *server, num
 	err := send(attemptCtx)
 	attempt.ReplyTime = time.Now()
 	if err != nil {
-		attempt.Err, attempt.Answered, retryable = classifyError(err)
+		attempt.Answered, retryable, attempt.Err = classifyError(err)
 	}
 	if !attempt.Answered && attemptCtx.Err() != nil {
 		attempt.Err = context.Cause(attemptCtx)

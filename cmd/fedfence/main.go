@@ -18,7 +18,7 @@ func main() {
 	// The first signal starts a graceful shutdown. The second has its default effect.
 	context.AfterFunc(ctx, stopSignals)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "fedfence:", err)
+		fmt.Fprintln(os.Stderr, "fedfence:", escapeText(err.Error(), "\n\t"))
 		os.Exit(1)
 	}
 }
@@ -41,6 +41,11 @@ ended when the version was published.`,
 		return fmt.Errorf("%w\nRun '%s --help' for usage", err, cmd.CommandPath())
 	})
 	root.AddCommand(
+		newStudyCommand(),
+		newPatientCommand(),
+		newModelCommand(),
+		newStatusCommand(),
+		newMemberCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -1,0 +1,182 @@
+// Package identity keeps a patient's keys and signed mandates in one file,
+// readable only by its owner. The fedfence patient commands use these files.
+//
+// A file is never replaced by another identity. Updates are atomic and durable,
+// and a lock on PATH.lock serializes the processes that make them.
+package identity
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// FormatVersion is the version of the files that this package reads and writes.
+const FormatVersion = 1
+
+const (
+	fileMode          = 0o600
+	lockRetryInterval = 20 * time.Millisecond
+)
+
+// Identity is the content of an identity file.
+type Identity struct {
+	FormatVersion int                `json:"format_version"`
+	ClusterID     protocol.ClusterID `json:"cluster_id"`
+	PatientID     protocol.PatientID `json:"patient_id"`
+	// PatientKey signs consent, and DeviceKey signs updates.
+	PatientKey Key `json:"patient_key"`
+	DeviceKey  Key `json:"device_key"`
+	// ReplacesKey is set if PatientKey is for a key rotation, not an enrollment.
+	ReplacesKey bool `json:"replaces_key,omitempty"`
+	// StudyIDs maps the names of granted studies to their IDs, so that a
+	// revocation by name needs no lookup.
+	StudyIDs map[string]uint32 `json:"study_ids,omitempty"`
+	// State has KeyGeneration 0 until the ledger acknowledges PatientKey.
+	State client.PatientState `json:"state"`
+}
+
+// Generate returns an identity with new keys that no ledger knows yet.
+func Generate(cluster protocol.ClusterID, patient protocol.PatientID, algorithm protocol.Algorithm) (*Identity, error) {
+	patientKey, patientErr := protocol.GenerateKey(algorithm)
+	deviceKey, deviceErr := protocol.GenerateKey(algorithm)
+	if err := errors.Join(patientErr, deviceErr); err != nil {
+		return nil, err
+	}
+	return &Identity{FormatVersion: FormatVersion, ClusterID: cluster, PatientID: patient, PatientKey: Key{patientKey}, DeviceKey: Key{deviceKey}}, nil
+}
+
+// Load reads an identity file. To change the file, Lock it first.
+func Load(path string) (*Identity, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read identity file: %w", err)
+	}
+	var header struct {
+		FormatVersion int `json:"format_version"`
+	}
+	if err := json.Unmarshal(data, &header); err != nil {
+		return nil, fmt.Errorf("%s is not an identity file: %w", path, err)
+	}
+	if header.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("%s has format_version %d, expected an identity file of version %d", path, header.FormatVersion, FormatVersion)
+	}
+	identity := new(Identity)
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	// Saving would drop an unknown field.
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(identity); err != nil {
+		return nil, fmt.Errorf("%s is not an identity file: %w", path, err)
+	}
+	if identity.PatientKey.PrivateKey == nil || identity.DeviceKey.PrivateKey == nil {
+		return nil, fmt.Errorf("identity file %s lacks patient_key or device_key", path)
+	}
+	return identity, nil
+}
+
+// IsRegistered reports whether the ledger has acknowledged the patient key.
+func (i *Identity) IsRegistered() bool { return i.State.KeyGeneration > 0 }
+
+// CheckCluster returns an error if the identity belongs to another cluster.
+func (i *Identity) CheckCluster(cluster *protocol.Cluster) error {
+	if i.ClusterID != cluster.ID {
+		return fmt.Errorf("identity belongs to cluster %s, but the cluster file describes %s", i.ClusterID, cluster.ID)
+	}
+	return nil
+}
+
+// NewPatient returns the identity's patient. Its later state is not saved.
+func (i *Identity) NewPatient(c *client.Client) (*client.Patient, error) {
+	if err := i.CheckCluster(c.Cluster()); err != nil {
+		return nil, err
+	}
+	if !i.IsRegistered() {
+		return nil, errors.New("the ledger has not acknowledged this identity's key: repeat the command that created the file")
+	}
+	return c.RestorePatient(i.PatientID, i.PatientKey, i.State)
+}
+
+// File is an identity file that no other process changes until Unlock.
+type File struct {
+	path string
+	lock *os.File
+}
+
+// Lock waits until it has locked the identity file at path, which need not exist.
+func Lock(ctx context.Context, path string) (*File, error) {
+	// An atomic replacement of a symbolic link would detach it from the file.
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	lock, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDWR, fileMode)
+	if err != nil {
+		return nil, fmt.Errorf("lock identity file: %w", err)
+	}
+	for {
+		err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			return &File{path: path, lock: lock}, nil
+		}
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			select {
+			case <-time.After(lockRetryInterval):
+				continue
+			case <-ctx.Done():
+				err = fmt.Errorf("another process holds the lock: %w", context.Cause(ctx))
+			}
+		}
+		_ = lock.Close()
+		return nil, fmt.Errorf("lock identity file %s: %w", path, err)
+	}
+}
+
+// Unlock releases the lock.
+func (f *File) Unlock() { _ = f.lock.Close() }
+
+// Save creates or updates the file. It refuses to replace anything except an
+// earlier state of the same identity.
+func (f *File) Save(identity *Identity) error {
+	if _, err := os.Lstat(f.path); !errors.Is(err, fs.ErrNotExist) {
+		existing, err := Load(f.path)
+		if err != nil {
+			return err
+		}
+		if existing.PatientKey.Seed() != identity.PatientKey.Seed() || existing.DeviceKey.Seed() != identity.DeviceKey.Seed() {
+			return fmt.Errorf("%s holds the keys of another identity", f.path)
+		}
+	}
+	data, err := json.MarshalIndent(identity, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode identity: %w", err)
+	}
+	return durable.WriteFile(f.path, append(data, '\n'), fileMode)
+}
+
+// OpenPatient loads the file, and returns its identity and a patient that saves
+// every change of its state. Do not use the patient after Unlock.
+func (f *File) OpenPatient(c *client.Client) (*Identity, *client.Patient, error) {
+	identity, err := Load(f.path)
+	if err != nil {
+		return nil, nil, err
+	}
+	patient, err := identity.NewPatient(c)
+	if err != nil {
+		return nil, nil, err
+	}
+	patient.PersistWith(func(state client.PatientState) error {
+		identity.State = state
+		return f.Save(identity)
+	})
+	return identity, patient, nil
+}

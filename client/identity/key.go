@@ -1,0 +1,31 @@
+package identity
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Key is a private key whose text form is the algorithm's name, a colon, and the seed in hexadecimal.
+type Key struct{ *protocol.PrivateKey }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Key) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, "%s:%x", k.PublicKey().Algorithm(), k.Seed()), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler. Its errors never quote the text.
+func (k *Key) UnmarshalText(text []byte) error {
+	name, digits, _ := strings.Cut(string(text), ":")
+	algorithm, algorithmErr := protocol.ParseAlgorithm(name)
+	seed, seedErr := hex.DecodeString(digits)
+	if algorithmErr != nil || seedErr != nil || len(seed) != 32 {
+		return errors.New(`private key is not "ed25519:" or "p256:" followed by 64 hexadecimal digits`)
+	}
+	var err error
+	k.PrivateKey, err = protocol.NewPrivateKey(algorithm, [32]byte(seed))
+	return err
+}

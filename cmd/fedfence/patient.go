@@ -1,0 +1,101 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/client/identity"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	patientFlag      = "patient"
+	revocationNotice = "Revocation stops future contributions. It does not erase model versions that are already published."
+)
+
+func newPatientCommand() *cobra.Command {
+	cmd := newGroupCommand("patient", "Enroll patients, and grant, revoke and audit their consent",
+		newPatientEnrollCommand(), newPatientGrantCommand(), newPatientRevokeCommand(), newPatientAuditCommand(), newPatientRotateKeyCommand())
+	addCredentialFlag(cmd, pki.RoleRegistrar)
+	return addRemoteFlags(cmd)
+}
+
+func parsePatientID(text string) (protocol.PatientID, error) {
+	var id protocol.PatientID
+	if err := id.UnmarshalText([]byte(text)); err != nil {
+		return id, fmt.Errorf("patient ID is %q, expected 32 hexadecimal digits", text)
+	}
+	return id, nil
+}
+
+// loadIdentity reads an existing identity file of the selected cluster.
+func loadIdentity(cmd *cobra.Command, path string) (*identity.Identity, error) {
+	description, err := loadCluster(cmd)
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := identity.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return loaded, loaded.CheckCluster(description)
+}
+
+// runWithPatient calls run with the patient of a locked identity file, who saves each change of state.
+func runWithPatient(cmd *cobra.Command, path string, run func(context.Context, *identity.Identity, *client.Patient) error) error {
+	return runWithClient(cmd, noRole, func(ctx context.Context, exchange *client.Client) error {
+		file, err := identity.Lock(ctx, path)
+		if err != nil {
+			return errors.Join(errIdentityNotLocked, err)
+		}
+		defer file.Unlock()
+		opened, patient, err := file.OpenPatient(exchange)
+		if err != nil {
+			return err
+		}
+		return run(ctx, opened, patient)
+	})
+}
+
+var errIdentityNotLocked = errors.New("cannot update the identity file")
+
+// runWithUnsavedPatient is like runWithPatient, but only reads the identity file.
+func runWithUnsavedPatient(cmd *cobra.Command, path string, run func(context.Context, *identity.Identity, *client.Patient) error) error {
+	loaded, err := loadIdentity(cmd, path)
+	if err != nil {
+		return err
+	}
+	return runWithClient(cmd, noRole, func(ctx context.Context, exchange *client.Client) error {
+		patient, err := loaded.NewPatient(exchange)
+		if err != nil {
+			return err
+		}
+		return run(ctx, loaded, patient)
+	})
+}
+
+type mandateReference struct {
+	StudyID      uint32 `json:"study_id"`
+	MandateIndex uint32 `json:"mandate_index"`
+}
+
+func newMandateReference(mandate *fedfencev1.MandateRef) mandateReference {
+	return mandateReference{StudyID: mandate.GetStudyId(), MandateIndex: mandate.GetIndex()}
+}
+
+type receiptRecord struct {
+	PatientID protocol.PatientID `json:"patient_id"`
+	Position  uint64             `json:"position"`
+	TimeMs    int64              `json:"time_ms"`
+	Ended     []mandateReference `json:"ended"`
+}
+
+func newReceiptRecord(patient protocol.PatientID, receipt *fedfencev1.Receipt) receiptRecord {
+	return receiptRecord{PatientID: patient, Position: receipt.GetPosition(), TimeMs: receipt.GetTimeMs(), Ended: convertAll(receipt.GetEnded(), newMandateReference)}
+}

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/client/identity"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func newPatientAuditCommand() *cobra.Command {
+	var patientID string
+	cmd := &cobra.Command{
+		Use:   "audit {IDENTITY_FILE | --patient PATIENT_ID}",
+		Short: "List a patient's mandates, revocations, contributions and earnings",
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			var record auditRecord
+			var err error
+			switch {
+			case patientID == "" && len(arguments) == 1:
+				err = runWithUnsavedPatient(cmd, arguments[0], func(ctx context.Context, loaded *identity.Identity, patient *client.Patient) error {
+					audit, err := patient.GetAudit(ctx)
+					record = newAuditRecord(loaded.PatientID, audit)
+					return err
+				})
+			case patientID != "" && len(arguments) == 0:
+				err = runWithClient(cmd, pki.RoleRegistrar, func(ctx context.Context, exchange *client.Client) error {
+					id, err := parsePatientID(patientID)
+					if err != nil {
+						return err
+					}
+					audit, err := exchange.GetPatientAudit(ctx, id)
+					record = newAuditRecord(id, audit)
+					return err
+				})
+			default:
+				err = fmt.Errorf("expected 'fedfence patient %s'", cmd.Use)
+			}
+			if err != nil {
+				return err
+			}
+			return printResult(cmd, record, record.printText)
+		},
+	}
+	cmd.Flags().StringVar(&patientID, patientFlag, "", "audit the patient with this `ID` (registrar or auditor)")
+	return cmd
+}
+
+type auditRecord struct {
+	PatientID     protocol.PatientID      `json:"patient_id"`
+	Position      uint64                  `json:"position"`
+	KeyGeneration uint32                  `json:"key_generation"`
+	Mandates      []auditMandateRecord    `json:"mandates"`
+	Revocations   []auditRevocationRecord `json:"revocations"`
+	Contributions []contributionRecord    `json:"contributions"`
+	Notice        userText                `json:"notice"`
+}
+
+type auditMandateRecord struct {
+	mandateReference
+	StudyName userText `json:"study_name"`
+	State     string   `json:"state"`
+	protocol.Scope
+	ExpiryMs          int64    `json:"expiry_ms"`
+	DeviceKeys        []string `json:"device_keys"`
+	GrantPosition     uint64   `json:"grant_position"`
+	GrantTimeMs       int64    `json:"grant_time_ms"`
+	EndPosition       uint64   `json:"end_position"`
+	ContributionCount uint64   `json:"contribution_count"`
+	Earned            uint64   `json:"earned"`
+}
+
+type auditRevocationRecord struct {
+	Kind     string             `json:"kind"`
+	StudyID  uint32             `json:"study_id"`
+	Position uint64             `json:"position"`
+	TimeMs   int64              `json:"time_ms"`
+	Ended    []mandateReference `json:"ended"`
+}
+
+type contributionRecord struct {
+	mandateReference
+	Version        uint64 `json:"version"`
+	PinnedPosition uint64 `json:"pinned_position"`
+	PublishTimeMs  int64  `json:"publish_time_ms"`
+	Compensation   uint64 `json:"compensation"`
+	Currency       string `json:"currency"`
+}
+
+func newAuditRecord(patient protocol.PatientID, audit *fedfencev1.GetAuditResponse) auditRecord {
+	return auditRecord{
+		PatientID: patient, Position: audit.GetPosition(), KeyGeneration: audit.GetKeyGeneration(), Notice: userText(audit.GetNotice()),
+		Mandates: convertAll(audit.GetMandates(), func(m *fedfencev1.AuditMandate) auditMandateRecord {
+			return auditMandateRecord{
+				mandateReference: newMandateReference(m.GetMandate()), StudyName: userText(m.GetStudyName()),
+				State: formatEnum(m.GetState(), "MANDATE_STATE_"), Scope: consent.ScopeFromProto(m.GetScope()), ExpiryMs: m.GetExpiryMs(),
+				DeviceKeys: convertAll(m.GetDeviceKeys(), hex.EncodeToString), GrantPosition: m.GetGrantPosition(), GrantTimeMs: m.GetGrantTimeMs(),
+				EndPosition: m.GetEndPosition(), ContributionCount: m.GetContributionCount(), Earned: m.GetEarned(),
+			}
+		}),
+		Revocations: convertAll(audit.GetRevocations(), func(r *fedfencev1.AuditRevocation) auditRevocationRecord {
+			return auditRevocationRecord{
+				Kind: formatEnum(r.GetKind(), "REVOCATION_KIND_"), StudyID: r.GetStudyId(), Position: r.GetPosition(),
+				TimeMs: r.GetTimeMs(), Ended: convertAll(r.GetEnded(), newMandateReference),
+			}
+		}),
+		Contributions: convertAll(audit.GetContributions(), func(c *fedfencev1.Contribution) contributionRecord {
+			return contributionRecord{
+				mandateReference: newMandateReference(c.GetMandate()), Version: c.GetVersion(), PinnedPosition: c.GetPinnedPosition(),
+				PublishTimeMs: c.GetPublishTimeMs(), Compensation: c.GetCompensation(), Currency: c.GetCurrency(),
+			}
+		}),
+	}
+}
+
+func (a auditRecord) printText(writer io.Writer) {
+	studyNames := map[uint32]userText{protocol.AllStudies: "(all)"}
+	for _, m := range a.Mandates {
+		studyNames[m.StudyID] = m.StudyName
+	}
+	getStudyName := func(id uint32) userText { return cmp.Or(studyNames[id], userText(fmt.Sprint(id))) }
+
+	fmt.Fprintf(writer, "Audit of patient %s, key generation %d, complete through position %d\n", a.PatientID, a.KeyGeneration, a.Position)
+	printSection(writer, "Mandates", "STUDY\tMANDATE\tSTATE\tPOSITION\tEXPIRES\tCONTRIBUTIONS\tEARNED\tPURPOSE\tDATA FIELDS", a.Mandates, func(m auditMandateRecord) string {
+		return fmt.Sprintf("%s\t%d\t%s\t%d\t%s\t%d\t%s\t%s\t%s", m.StudyName, m.MandateIndex, m.State, m.GrantPosition, formatTime(m.ExpiryMs),
+			m.ContributionCount, formatMoney(m.Earned, m.Currency), userText(m.Purpose), formatFields(m.Scope))
+	})
+	printSection(writer, "Revocations", "STUDY\tBY\tPOSITION\tTIME\tMANDATES ENDED", a.Revocations, func(r auditRevocationRecord) string {
+		return fmt.Sprintf("%s\t%s\t%d\t%s\t%d", getStudyName(r.StudyID), r.Kind, r.Position, formatTime(r.TimeMs), len(r.Ended))
+	})
+	printSection(writer, "Contributions", "STUDY\tMANDATE\tVERSION\tPINNED POSITION\tPUBLISHED\tEARNED", a.Contributions, func(c contributionRecord) string {
+		return fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s", getStudyName(c.StudyID), c.MandateIndex, c.Version, c.PinnedPosition,
+			formatTime(c.PublishTimeMs), formatMoney(c.Compensation, c.Currency))
+	})
+	fmt.Fprintf(writer, "\n%s\n", a.Notice)
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"syscall"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+)
+
+const (
+	timeoutFlag = "timeout"
+	yesFlag     = "yes"
+	// noRole is the role of patients and of public calls, which need no credential.
+	noRole pki.Role = ""
+)
+
+// addRemoteFlags defines --json and --timeout on a command that calls the ledger, and on its subcommands.
+func addRemoteFlags(cmd *cobra.Command) *cobra.Command {
+	addJSONFlag(cmd)
+	cmd.PersistentFlags().Duration(timeoutFlag, 10*time.Second, "how long to retry before failing")
+	return cmd
+}
+
+// runWithClient calls run with a client of the given role, and a context that
+// ends after --timeout. A command that prompts calls it before and after the prompt.
+func runWithClient(cmd *cobra.Command, role pki.Role, run func(context.Context, *client.Client) error) error {
+	timeout, err := cmd.Flags().GetDuration(timeoutFlag)
+	if err != nil || timeout <= 0 {
+		return fmt.Errorf("--%s is %s, expected a positive duration", timeoutFlag, getFlag(cmd, timeoutFlag))
+	}
+	description, err := loadCluster(cmd)
+	if err != nil {
+		return err
+	}
+	options := client.Options{Connections: client.Pooled}
+	if role != noRole {
+		credential, err := loadCredential(cmd, role)
+		if err != nil {
+			return err
+		}
+		options.Credential = &credential
+	}
+	exchange, err := client.New(description, options)
+	if err != nil {
+		return err
+	}
+	defer exchange.Close()
+	ctx, cancel := context.WithTimeoutCause(cmd.Context(), timeout, fmt.Errorf("--%s of %s elapsed", timeoutFlag, timeout))
+	defer cancel()
+	return explainUnavailability(run(ctx, exchange))
+}
+
+// explainUnavailability adds the likely cause to the error of a call that no replica completed.
+func explainUnavailability(err error) error {
+	unavailable, ok := errors.AsType[*client.UnavailableError](err)
+	if !ok || len(unavailable.ServerErrors) == 0 || errors.Is(unavailable.Cause, context.Canceled) {
+		return err
+	}
+	for _, serverErr := range unavailable.ServerErrors {
+		if !errors.Is(serverErr, syscall.ECONNREFUSED) {
+			return fmt.Errorf("%w\nA majority of the ledger replicas must be running and reachable. 'fedfence status' shows each one", err)
+		}
+	}
+	return fmt.Errorf("%w\nThe cluster is not running. 'fedfence up' starts a local one", err)
+}
+
+func addYesFlag(cmd *cobra.Command) {
+	cmd.Flags().BoolP(yesFlag, "y", false, "do not ask for confirmation")
+}
+
+// confirmAction returns nil if --yes is set or the user answers question with yes.
+func confirmAction(cmd *cobra.Command, question string) error {
+	if getFlag(cmd, yesFlag) == "true" {
+		return nil
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "%s [y/N] ", question)
+	// A read from a terminal cannot be canceled, so it must not block the exit on SIGINT.
+	answers := make(chan string, 1)
+	go func() {
+		answer, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
+		answers <- answer
+	}()
+	select {
+	case <-cmd.Context().Done():
+	case answer := <-answers:
+		if word := strings.ToLower(strings.TrimSpace(answer)); word == "y" || word == "yes" {
+			return nil
+		}
+	}
+	return errors.New("not confirmed, so nothing changed: answer y, or pass --yes")
+}
+
+// printPreview prints what a confirmation is about, beside the prompt on standard error.
+func printPreview(cmd *cobra.Command, printText func(io.Writer)) {
+	table := tabwriter.NewWriter(cmd.ErrOrStderr(), 0, 0, 2, ' ', 0)
+	printText(table)
+	_ = table.Flush()
+}

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// aggregatorSilenceLimit is the freshness bound: an aggregator that has not
+// reached the ledger for this long refuses devices.
+const aggregatorSilenceLimit = 2 * time.Second
+
+type statusRecord struct {
+	ClusterID protocol.ClusterID `json:"cluster_id"`
+	// HasMajority is false if the linearizable read failed. Leader, Position and TimeMs are then zero.
+	HasMajority bool               `json:"has_majority"`
+	Leader      userText           `json:"leader"`
+	Position    uint64             `json:"position"`
+	TimeMs      int64              `json:"time_ms"`
+	Ledgers     []replicaRecord    `json:"ledgers"`
+	Aggregators []aggregatorRecord `json:"aggregators"`
+}
+
+type replicaRecord struct {
+	Name           userText `json:"name"`
+	Address        userText `json:"address"`
+	State          string   `json:"state"`
+	Term           uint64   `json:"term"`
+	Position       uint64   `json:"position"`
+	ClockConfirmed bool     `json:"clock_confirmed"`
+	Detail         userText `json:"detail"`
+}
+
+type aggregatorRecord struct {
+	Name           userText `json:"name"`
+	Address        userText `json:"address"`
+	State          string   `json:"state"`
+	HeartbeatAgeMs *uint32  `json:"heartbeat_age_ms"`
+}
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the state of every ledger replica and aggregator",
+		Long:  "Show the state of every ledger replica and aggregator. The exit status is 1 if no ledger majority answers.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return runWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
+				record, err := getStatus(ctx, exchange)
+				if _, unavailable := errors.AsType[*client.UnavailableError](err); err != nil && !unavailable {
+					return err
+				}
+				if printErr := printResult(cmd, record, record.printText); printErr != nil || err == nil {
+					return printErr
+				}
+				return errors.New("no ledger majority answered, so consent cannot change and no version can be published")
+			})
+		},
+	}
+	addCredentialFlag(cmd, pki.RoleOperator)
+	return addRemoteFlags(cmd)
+}
+
+// getStatus returns what the replicas say about themselves, also with an error from the linearizable read.
+func getStatus(ctx context.Context, exchange *client.Client) (statusRecord, error) {
+	description := exchange.Cluster()
+	replicas := make([]replicaRecord, len(description.Ledgers))
+	var group sync.WaitGroup
+	for i, server := range description.Ledgers {
+		group.Go(func() { replicas[i] = getReplicaRecord(ctx, exchange, server) })
+	}
+	status, err := exchange.GetClusterStatus(ctx, client.MaxAttempts(len(description.Ledgers)+1))
+	group.Wait()
+	return statusRecord{
+		ClusterID: description.ID, HasMajority: err == nil, Leader: userText(status.GetLeader()), Position: status.GetPosition(),
+		TimeMs: status.GetTimeMs(), Ledgers: replicas, Aggregators: listAggregatorRecords(description, status),
+	}, err
+}
+
+func getReplicaRecord(ctx context.Context, exchange *client.Client, server protocol.Server) replicaRecord {
+	var attemptErr error
+	status, err := exchange.GetReplicaStatus(ctx, server.Name, client.MaxAttempts(1), client.Observe(func(attempt client.Attempt) { attemptErr = attempt.Err }))
+	record := replicaRecord{
+		Name: userText(server.Name), Address: userText(server.Address), Term: status.GetTerm(), Position: status.GetPosition(),
+		ClockConfirmed: status.GetClockConfirmed(), Detail: userText(status.GetRecoveryState()),
+	}
+	switch {
+	case err != nil:
+		record.State, record.Detail = "unreachable", userText(cmp.Or(attemptErr, err).Error())
+	case !status.GetServing():
+		record.State = "recovering"
+	case status.GetLeader() == server.Name:
+		record.State = "leader"
+	case status.GetLeader() == "":
+		record.State = "no_leader"
+	default:
+		record.State = "follower"
+	}
+	return record
+}
+
+// listAggregatorRecords lists the cluster file's aggregators, then any others that the leader heard from.
+func listAggregatorRecords(description *protocol.Cluster, status *fedfencev1.GetClusterStatusResponse) []aggregatorRecord {
+	absentState := "silent"
+	if status == nil {
+		absentState = "unknown"
+	}
+	records := convertAll(description.Aggregators, func(server protocol.Server) aggregatorRecord {
+		return aggregatorRecord{Name: userText(server.Name), Address: userText(server.Address), State: absentState}
+	})
+	for _, presence := range status.GetAggregators() {
+		record := aggregatorRecord{
+			Name: userText(presence.GetName()), Address: userText(presence.GetDeviceAddress()), State: "ready", HeartbeatAgeMs: new(presence.GetAgeMs()),
+		}
+		if time.Duration(presence.GetAgeMs())*time.Millisecond > aggregatorSilenceLimit {
+			record.State = "silent"
+		} else if presence.GetDeclinesCoordination() {
+			record.State = "not_coordinating"
+		}
+		if index := slices.IndexFunc(records, func(other aggregatorRecord) bool { return other.Name == record.Name }); index >= 0 {
+			records[index] = record
+		} else {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+func (s statusRecord) printText(writer io.Writer) {
+	if s.HasMajority {
+		fmt.Fprintf(writer, "Cluster %s: leader %s, position %d, ledger time %s\n", s.ClusterID, s.Leader, s.Position, formatTime(s.TimeMs))
+	} else {
+		fmt.Fprintf(writer, "Cluster %s: no ledger majority\n", s.ClusterID)
+	}
+	printSection(writer, "Ledger replicas", "NAME\tADDRESS\tSTATE\tTERM\tPOSITION\tDETAIL", s.Ledgers, func(r replicaRecord) string {
+		if r.State == "unreachable" {
+			return fmt.Sprintf("%s\t%s\t%s\t-\t-\t%s", r.Name, r.Address, r.State, r.Detail)
+		}
+		if r.State == "leader" && !r.ClockConfirmed {
+			r.Detail = "no majority confirms the clock, so rounds wait"
+		}
+		return fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s", r.Name, r.Address, r.State, r.Term, r.Position, r.Detail)
+	})
+	printSection(writer, "Aggregators", "NAME\tADDRESS\tSTATE\tLAST HEARTBEAT", s.Aggregators, func(a aggregatorRecord) string {
+		age := "-"
+		if a.HeartbeatAgeMs != nil {
+			age = fmt.Sprintf("%d ms ago", *a.HeartbeatAgeMs)
+		}
+		return fmt.Sprintf("%s\t%s\t%s\t%s", a.Name, a.Address, a.State, age)
+	})
+}

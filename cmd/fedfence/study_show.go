@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+)
+
+type studyHistoryRecord struct {
+	studyRecord
+	// Rounds is absent without --rounds.
+	Rounds []roundRecord `json:"rounds,omitzero"`
+}
+
+func newStudyShowCommand() *cobra.Command {
+	var roundCount uint64
+	cmd := &cobra.Command{
+		Use:   "show STUDY",
+		Short: "Show a study's terms and progress",
+		Long:  "Show a study's terms and progress. STUDY is a name or an ID.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			role := noRole
+			if roundCount > 0 {
+				role = pki.RoleResearcher
+			}
+			return runWithClient(cmd, role, func(ctx context.Context, exchange *client.Client) error {
+				record, err := getStudyHistory(ctx, exchange, arguments[0], roundCount)
+				if err != nil {
+					return err
+				}
+				return printResult(cmd, record, record.printText)
+			})
+		},
+	}
+	cmd.Flags().Uint64Var(&roundCount, "rounds", 0, "also list the last `N` rounds (needs the owner's, an auditor's or an operator's credential)")
+	return cmd
+}
+
+func getStudyHistory(ctx context.Context, exchange *client.Client, nameOrID string, roundCount uint64) (studyHistoryRecord, error) {
+	study, err := exchange.FindStudy(ctx, nameOrID)
+	if err != nil || roundCount == 0 {
+		return studyHistoryRecord{studyRecord: newStudyRecord(study)}, err
+	}
+	lastNumber := study.GetLastRound().GetNumber()
+	rounds, err := exchange.ListRounds(ctx, study.GetId(), lastNumber-min(roundCount, lastNumber)+1)
+	// A round may have opened between the two reads.
+	rounds = rounds[:min(uint64(len(rounds)), roundCount)]
+	return studyHistoryRecord{studyRecord: newStudyRecord(study), Rounds: convertAll(rounds, newRoundRecord)}, err
+}
+
+func (s studyHistoryRecord) printText(writer io.Writer) {
+	s.studyRecord.printText(writer)
+	if s.Rounds == nil {
+		return
+	}
+	fmt.Fprintln(writer, "\nROUND\tDEADLINE\tSELECTED\tACCEPTED\tEXCLUDED\tRESULT")
+	for _, round := range s.Rounds {
+		counts := fmt.Sprintf("%d\t%d\t%d", round.SelectedCount, round.AcceptedCount, round.ExcludedCount)
+		if round.EndPosition == 0 {
+			counts = "-\t-\t-"
+		}
+		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\n", round.Number, formatTime(round.CloseTimeMs), counts, round.formatState())
+	}
+}
