@@ -1,0 +1,264 @@
+package client_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	mockStudy     = 1
+	mockTimeMs    = 1_800_000_000_000
+	mockExpiryMs  = mockTimeMs + 3_600_000
+	mockMaxWeight = 10
+)
+
+var mockScope = protocol.Scope{Purpose: "research", Fields: []string{"ecg", "labels"}, Compensation: 5, Currency: "USD"}
+
+// middleware decides how a mock server answers. It calls next for the normal answer.
+type middleware func(server string, writer http.ResponseWriter, request *http.Request, next http.Handler)
+
+// mockExchange is three ledger servers and two aggregators on loopback that share one state.
+type mockExchange struct {
+	cluster    *protocol.Cluster
+	servers    map[string]*httptest.Server
+	middleware atomic.Pointer[middleware]
+	// dialCount and openSocketCount count the sockets of the clients from newClient.
+	dialCount, openSocketCount atomic.Int64
+
+	mutex sync.Mutex
+	// positions has the position of the latest write per study, for all patients together.
+	positions map[uint32]uint64
+	receipts  map[protocol.Hash]*fedfencev1.Receipt
+	task      protocol.Task
+	token     protocol.MAC
+	checkIns  []receivedCheckIn
+	uploads   []protocol.Upload
+}
+
+type receivedCheckIn struct {
+	hasToken, resumed bool
+}
+
+func startMockExchange(t testing.TB) *mockExchange {
+	nodes := nodetest.NewCluster(t, 3, 2)
+	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{2}}}, []float32{1, 2}, nil)
+	require.NoError(t, err)
+	m := &mockExchange{
+		cluster: nodes.Description, servers: map[string]*httptest.Server{}, token: protocol.MAC{1},
+		positions: map[uint32]uint64{}, receipts: map[protocol.Hash]*fedfencev1.Receipt{},
+		task: protocol.Task{
+			Round: 7, CloseTimeMs: mockTimeMs + 60_000, TermsVersion: 1, Scope: mockScope, ParentModelHash: sha256.Sum256(model),
+			ParameterCount: 2, ClipNorm: 1, MaxWeight: mockMaxWeight, Model: model,
+		},
+	}
+	routes := http.NewServeMux()
+	routes.Handle(fedfencev1connect.PatientServiceWriteProcedure, connect.NewUnaryHandlerSimple(fedfencev1connect.PatientServiceWriteProcedure, m.handleWrite))
+	routes.HandleFunc(protocol.CheckInPath, m.handleCheckIn)
+	routes.HandleFunc(protocol.UploadPath, m.handleUpload)
+	for _, config := range append(nodes.Ledgers, nodes.Aggregators...) {
+		m.startServer(t, config, routes)
+	}
+	return m
+}
+
+func (m *mockExchange) startServer(t testing.TB, config *node.Config, routes http.Handler) {
+	listener, err := net.Listen("tcp", config.Address)
+	require.NoError(t, err)
+	server := &httptest.Server{Listener: listener, TLS: config.ServerTLS(), Config: &http.Server{
+		ErrorLog: log.New(io.Discard, "", 0),
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if intercept := m.middleware.Load(); intercept != nil {
+				(*intercept)(config.Name, writer, request, routes)
+			} else {
+				routes.ServeHTTP(writer, request)
+			}
+		}),
+	}}
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	m.servers[config.Name] = server
+}
+
+func (m *mockExchange) setMiddleware(intercept middleware) { m.middleware.Store(&intercept) }
+
+// serveHandler answers every request with handler.
+func (m *mockExchange) serveHandler(handler http.Handler) {
+	m.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+func (m *mockExchange) runLocked(run func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	run()
+}
+
+type countedSocket struct {
+	net.Conn
+	closeOnce       sync.Once
+	openSocketCount *atomic.Int64
+}
+
+func (s *countedSocket) Close() error {
+	s.closeOnce.Do(func() { s.openSocketCount.Add(-1) })
+	return s.Conn.Close()
+}
+
+// newClient defaults to an attempt timeout that a loaded machine does not reach.
+func (m *mockExchange) newClient(t testing.TB, options client.Options) *client.Client {
+	if options.AttemptTimeout == 0 {
+		options.AttemptTimeout = time.Minute
+	}
+	options.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		m.dialCount.Add(1)
+		m.openSocketCount.Add(1)
+		return &countedSocket{Conn: socket, openSocketCount: &m.openSocketCount}, nil
+	}
+	c, err := client.New(m.cluster, options)
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func (m *mockExchange) handleWrite(_ context.Context, request *fedfencev1.WriteRequest) (*fedfencev1.WriteResponse, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	id := protocol.ComputeWriteID(request.GetWrite().GetPayload())
+	if receipt := m.receipts[id]; receipt != nil {
+		return &fedfencev1.WriteResponse{Receipt: receipt}, nil
+	}
+	payload, err := protocol.ParsePayload(request.GetWrite().GetPayload())
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	receipt := &fedfencev1.Receipt{Position: uint64(len(m.receipts) + 1), TimeMs: mockTimeMs}
+	switch payload := payload.(type) {
+	case *protocol.Grant:
+		if current := max(m.positions[payload.Study], m.positions[protocol.AllStudies]); payload.PreviousPosition != current {
+			return nil, newRejection(&fedfencev1.Rejection{Reason: fedfencev1.RejectionReason_REJECTION_REASON_GRANT_CONFLICT, CurrentPosition: current})
+		}
+		m.positions[payload.Study] = receipt.GetPosition()
+		receipt.Granted = &fedfencev1.MandateRef{StudyId: payload.Study, Index: uint32(100 + receipt.GetPosition())}
+	case *protocol.Revocation:
+		m.positions[payload.Study] = receipt.GetPosition()
+	}
+	m.receipts[id] = receipt
+	return &fedfencev1.WriteResponse{Receipt: receipt}, nil
+}
+
+func newRejection(rejection *fedfencev1.Rejection) error {
+	rejected := connect.NewError(connect.CodeFailedPrecondition, errors.New("rejected"))
+	detail, err := connect.NewErrorDetail(rejection)
+	if err != nil {
+		return err
+	}
+	rejected.AddDetail(detail)
+	return rejected
+}
+
+func (m *mockExchange) handleCheckIn(writer http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	checkIn, err := protocol.ParseCheckIn(body)
+	if err != nil {
+		writeRefusal(writer, request, protocol.CodeMalformed, 0)
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.checkIns = append(m.checkIns, receivedCheckIn{hasToken: len(checkIn.Proof) == protocol.MACSize, resumed: request.TLS.DidResume})
+	if string(checkIn.Proof) != string(m.token[:]) && !checkIn.Key.Verify(checkIn.SignedBytes(m.cluster.ID), checkIn.Proof) {
+		writeRefusal(writer, request, protocol.CodeBadSignature, 0)
+		return
+	}
+	if request.TLS.CurveID != tls.CurveP256 {
+		http.Error(writer, fmt.Sprintf("key exchange is %v, expected P-256", request.TLS.CurveID), http.StatusBadRequest)
+		return
+	}
+	assignment := protocol.Assignment{Ticket: protocol.MAC{9}, Token: m.token, TimeMs: mockTimeMs}
+	response := m.task.Append(assignment.AppendPrefix(nil))
+	writer.Header().Set("Content-Length", strconv.Itoa(len(response)))
+	_, _ = writer.Write(response)
+}
+
+func (m *mockExchange) handleUpload(writer http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	upload, err := protocol.ParseUpload(body)
+	if err != nil || !upload.Key.Verify(upload.SignedBytes(m.cluster.ID), upload.Signature[:]) {
+		writeRefusal(writer, request, protocol.CodeBadSignature, 0)
+		return
+	}
+	m.runLocked(func() { m.uploads = append(m.uploads, upload) })
+}
+
+func writeRefusal(writer http.ResponseWriter, request *http.Request, code protocol.RefusalCode, retryAfterMs int64) {
+	_, _ = io.Copy(io.Discard, request.Body)
+	refusal := &protocol.Refusal{Code: code, Message: "refused by the mock", RetryAfterMs: retryAfterMs}
+	writer.WriteHeader(refusal.HTTPStatus())
+	_ = json.NewEncoder(writer).Encode(refusal)
+}
+
+// stallRequest returns once the client has closed the connection.
+func stallRequest(request *http.Request) {
+	_, _ = io.Copy(io.Discard, request.Body)
+	<-request.Context().Done()
+}
+
+func generateKey(t testing.TB) *protocol.PrivateKey {
+	key, err := protocol.GenerateKey(protocol.Ed25519)
+	require.NoError(t, err)
+	return key
+}
+
+func newGrantRequest(deviceKey protocol.Signer) client.GrantRequest {
+	return client.GrantRequest{Study: mockStudy, Scope: mockScope, ExpiryMs: mockExpiryMs, DeviceKeys: []protocol.PublicKey{deviceKey.PublicKey()}}
+}
+
+func recordAttempts(attempts *[]client.Attempt) client.CallOption {
+	return client.Observe(func(attempt client.Attempt) { *attempts = append(*attempts, attempt) })
+}
+
+func runInBothModes(t *testing.T, run func(t *testing.T, mode client.ConnectionMode)) {
+	for _, mode := range []client.ConnectionMode{client.PerDevice, client.Pooled} {
+		t.Run(mode.String(), func(t *testing.T) {
+			t.Parallel()
+			run(t, mode)
+		})
+	}
+}
+
+func requireRefusal(t *testing.T, err error, code protocol.RefusalCode) {
+	t.Helper()
+	var refusal *protocol.Refusal
+	require.ErrorAs(t, err, &refusal)
+	require.Equal(t, code, refusal.Code)
+}

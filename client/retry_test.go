@@ -1,0 +1,136 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func writeConnectError(writer http.ResponseWriter, request *http.Request, code connect.Code) {
+	_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(code, errors.New("mock failure")))
+}
+
+func TestWriteFailsOverFromStalledAndUnavailableReplicas(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode client.ConnectionMode) {
+		mock := startMockExchange(t)
+		mock.setMiddleware(func(server string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			switch server {
+			case "ledger-0":
+				stallRequest(request)
+			case "ledger-1":
+				writeConnectError(writer, request, connect.CodeUnavailable)
+			default:
+				next.ServeHTTP(writer, request)
+			}
+		})
+		var attempts []client.Attempt
+		c := mock.newClient(t, client.Options{Connections: mode, AttemptTimeout: time.Second, Observer: func(attempt client.Attempt) { attempts = append(attempts, attempt) }})
+		receipt, err := c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(t.Context(), mockStudy, client.StartAt("ledger-0"))
+		require.NoError(t, err)
+		require.EqualValues(t, 1, receipt.GetPosition())
+
+		require.Equal(t, "ledger-0", attempts[0].Server)
+		require.False(t, attempts[0].Answered)
+		require.ErrorContains(t, attempts[0].Err, "attempt timeout")
+		last := attempts[len(attempts)-1]
+		require.Equal(t, client.Attempt{Operation: "Write", Server: "ledger-2", Number: len(attempts), SendTime: last.SendTime, ReplyTime: last.ReplyTime, Answered: true}, last)
+		for i := 1; i < len(attempts); i++ {
+			require.NotEqual(t, attempts[i-1].Server, attempts[i].Server)
+			require.GreaterOrEqual(t, attempts[i].SendTime.Sub(attempts[i-1].ReplyTime), 100*time.Millisecond)
+		}
+	})
+}
+
+func TestUnavailableErrorNamesEveryServer(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode client.ConnectionMode) {
+		mock := startMockExchange(t)
+		for _, server := range mock.servers {
+			server.Close()
+		}
+		patient := mock.newClient(t, client.Options{Connections: mode}).NewPatient(protocol.NewID(), generateKey(t))
+		_, err := patient.Revoke(t.Context(), mockStudy, client.MaxAttempts(3))
+		var unavailable *client.UnavailableError
+		require.ErrorAs(t, err, &unavailable)
+		require.Equal(t, 3, unavailable.AttemptCount)
+		require.ErrorIs(t, err, syscall.ECONNREFUSED)
+		for _, ledger := range mock.cluster.Ledgers {
+			require.ErrorContains(t, err, ledger.Name+" ("+ledger.Address+")")
+		}
+	})
+}
+
+func TestCancellationEndsAStalledCall(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode client.ConnectionMode) {
+		mock := startMockExchange(t)
+		c := mock.newClient(t, client.Options{Connections: mode})
+		for _, send := range []func(context.Context) error{
+			func(ctx context.Context) error {
+				_, err := c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy)
+				return err
+			},
+			func(ctx context.Context) error {
+				_, err := c.NewDevice(generateKey(t)).CheckIn(ctx, mockStudy, 0)
+				return err
+			},
+		} {
+			ctx, cancel := context.WithCancel(t.Context())
+			mock.serveHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				cancel()
+				stallRequest(request)
+			}))
+			require.ErrorIs(t, send(ctx), context.Canceled)
+		}
+	})
+}
+
+func TestFinalErrorIsNotRetried(t *testing.T) {
+	t.Parallel()
+	mock := startMockExchange(t)
+	c := mock.newClient(t, client.Options{})
+	for _, code := range []connect.Code{connect.CodePermissionDenied, connect.CodeInvalidArgument, connect.CodeResourceExhausted} {
+		mock.serveHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { writeConnectError(writer, request, code) }))
+		var attempts []client.Attempt
+		_, err := c.ListStudies(t.Context(), recordAttempts(&attempts), client.MaxAttempts(2))
+		require.Equal(t, code, connect.CodeOf(err))
+		require.Len(t, attempts, 1)
+	}
+}
+
+func TestCallOptionsSelectServers(t *testing.T) {
+	t.Parallel()
+	mock := startMockExchange(t)
+	mock.serveHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writeConnectError(writer, request, connect.CodeUnavailable)
+	}))
+	c := mock.newClient(t, client.Options{})
+	listServers := func(option client.CallOption) (servers []string) {
+		_, err := c.ListStudies(t.Context(), option, client.MaxAttempts(3), client.Observe(func(attempt client.Attempt) { servers = append(servers, attempt.Server) }))
+		require.Error(t, err)
+		return servers
+	}
+	require.Equal(t, []string{"ledger-1", "ledger-1", "ledger-1"}, listServers(client.OnlyAt("ledger-1")))
+	rotated := listServers(client.StartAfter("ledger-2"))
+	require.Equal(t, "ledger-0", rotated[0])
+	require.ElementsMatch(t, []string{"ledger-0", "ledger-1", "ledger-2"}, rotated)
+	require.Empty(t, listServers(client.StartAt("aggregator-0")))
+}
+
+func TestServerOfAnotherClusterOrRoleIsNotTrusted(t *testing.T) {
+	t.Parallel()
+	mock, other := startMockExchange(t), startMockExchange(t)
+	for _, aggregators := range [][]protocol.Server{other.cluster.Aggregators, mock.cluster.Ledgers} {
+		mock.cluster.Aggregators = aggregators
+		_, err := mock.newClient(t, client.Options{}).NewDevice(generateKey(t)).CheckIn(t.Context(), mockStudy, 0, client.MaxAttempts(1))
+		require.ErrorContains(t, err, "x509")
+	}
+	require.Zero(t, mock.openSocketCount.Load())
+}

@@ -1,0 +1,124 @@
+package studyfile_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/studyfile"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+)
+
+const validDefinition = `name: sleep
+title: Sleep stages
+terms:
+  purpose: sleep_research
+  fields: [pulse, motion]
+  compensation: 010
+  currency: EUR
+  description: |
+    Trains on your nights.
+schedule:
+  round_duration: 1m30s
+cohort_size: 1_000
+clip_norm: 0.5
+model:
+  file: initial.safetensors
+`
+
+// writeStudy writes definition beside a model file, and returns its path and the model.
+func writeStudy(t testing.TB, definition string) (string, []byte) {
+	directory := t.TempDir()
+	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{2}}}, []float32{1, 2}, nil)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "initial.safetensors"), model, 0o600))
+	path := filepath.Join(directory, "study.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(definition), 0o600))
+	return path, model
+}
+
+func TestLoadSortsFieldsAndFillsDefaults(t *testing.T) {
+	for _, definition := range []string{validDefinition, "\ufeff" + strings.ReplaceAll(validDefinition, "\n", "\r\n")} {
+		path, model := writeStudy(t, definition)
+		request, err := studyfile.Load(path)
+		require.NoError(t, err)
+		expected := &fedfencev1.CreateStudyRequest{
+			Name: "sleep", Title: "Sleep stages", InitialModel: model,
+			Terms: &fedfencev1.Terms{
+				Scope:       &fedfencev1.Scope{Purpose: "sleep_research", Fields: []string{"motion", "pulse"}, Compensation: 10, Currency: "EUR"},
+				Description: "Trains on your nights.",
+			},
+			Config: &fedfencev1.RoundConfig{DurationMs: 90_000, CohortSize: 1000, MinContributorCount: 20, ClipNorm: 0.5, MaxWeight: 1},
+		}
+		require.True(t, proto.Equal(expected, request), "request: %v", request)
+	}
+}
+
+func TestBuiltInModelSuppliesTheFields(t *testing.T) {
+	path, _ := writeStudy(t, strings.NewReplacer("  fields: [pulse, motion]\n", "", "file: initial.safetensors", "{architecture: logistic, preset: ecg_beats}").Replace(validDefinition))
+	request, err := studyfile.Load(path)
+	require.NoError(t, err)
+	require.Equal(t, []string{"beat_labels", "ecg_waveform", "rr_intervals"}, request.GetTerms().GetScope().GetFields())
+	_, err = tensor.ParseModel(request.GetInitialModel())
+	require.NoError(t, err)
+}
+
+func TestExamplesLoad(t *testing.T) {
+	paths, err := filepath.Glob("../../examples/*/study.yaml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		_, err := studyfile.Load(path)
+		require.NoError(t, err)
+	}
+}
+
+func TestLoadNamesTheDefect(t *testing.T) {
+	for _, test := range []struct{ original, replacement, expected string }{
+		{validDefinition, "", "file is empty"},
+		{validDefinition, "- a list", "line 1: expected keys with values"},
+		{"clip_norm", "clipnorm", `line 13: unknown key "clipnorm"`},
+		{"  file:", "  files:", `line 15: unknown key "files"`},
+		{"title: Sleep stages", "name: again", `"name" already defined`},
+		{"title: Sleep stages\n", "", "required keys are missing, empty or 0: title"},
+		{"010", "1.50", `line 6: value is "1.50", expected a whole number`},
+		{"1_000", "-5", `line 12: value is "-5"`},
+		{"1_000", "5", "min_contributors is 20"},
+		{"1m30s", "90", `line 11: value is "90", expected a duration`},
+		{"0.5", ".nan", "clip_norm is NaN"},
+		{"0.5", "large", "line 13: expected a number"},
+		{"0.5", "0.5\nmax_weight: 70000", "max_weight is 70000"},
+		{"[pulse, motion]", "pulse", "line 5: expected a list"},
+		{"[pulse, motion]", "[]", "terms: scope has 0 fields"},
+		{"EUR", "euro", `terms: currency "euro"`},
+		{"initial.safetensors", "absent.safetensors", "no such file"},
+		{"initial.safetensors", "study.yaml", "not a valid safetensors file"},
+		{"initial.safetensors", "initial.safetensors\n  architecture: mlp", "file excludes"},
+		{"initial.safetensors", "initial.safetensors\n---\nname: second", "more than one YAML document"},
+		{"file: initial.safetensors", "{architecture: mlp, preset: ecg_beats}", `fields lack "beat_labels"`},
+	} {
+		path, _ := writeStudy(t, strings.Replace(validDefinition, test.original, test.replacement, 1))
+		_, err := studyfile.Load(path)
+		require.ErrorContains(t, err, path)
+		require.ErrorContains(t, err, test.expected)
+	}
+}
+
+func FuzzLoad(f *testing.F) {
+	f.Add(validDefinition)
+	f.Fuzz(func(t *testing.T, definition string) {
+		if strings.ContainsAny(definition, `/\!`) {
+			t.Skip("definition could name a file outside the test's directory")
+		}
+		path, _ := writeStudy(t, definition)
+		if request, err := studyfile.Load(path); err == nil {
+			require.GreaterOrEqual(t, request.GetConfig().GetCohortSize(), request.GetConfig().GetMinContributorCount())
+			require.Positive(t, request.GetConfig().GetDurationMs())
+		}
+	})
+}
