@@ -22,7 +22,7 @@ type userText string
 func (t userText) String() string { return escapeText(string(t), "") }
 
 // MarshalJSON escapes what encoding/json leaves: DEL, C1 controls and bidirectional overrides.
-func (t userText) MarshalJSON() ([]byte, error) {
+func (t userText) MarshalJSON() ([]byte, error) { //nolint:unparam // json.Marshaler fixes the signature.
 	out := []byte{'"'}
 	for _, character := range t {
 		switch {

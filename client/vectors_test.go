@@ -1,0 +1,54 @@
+package client_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// TestDocumentedVectors checks the test vectors of docs/device-protocol.md.
+func TestDocumentedVectors(t *testing.T) {
+	document, err := os.ReadFile("../docs/device-protocol.md")
+	require.NoError(t, err)
+	compact := strings.Join(strings.Fields(string(document)), "")
+	repeatByte := func(value byte) protocol.ID { return protocol.ID(bytes.Repeat([]byte{value}, 16)) }
+	key, err := protocol.NewPrivateKey(protocol.Ed25519, [32]byte(bytes.Repeat([]byte{0x44}, 32)))
+	require.NoError(t, err)
+	header := protocol.Header{Cluster: repeatByte(0x11), Nonce: repeatByte(0x22), Patient: repeatByte(0x33), KeyGeneration: 1}
+
+	grant, err := client.Sign(&protocol.Grant{
+		Header: header, Study: 7, PreviousPosition: 9, Scope: mockScope, ExpiryMs: mockTimeMs, DeviceKeys: []protocol.PublicKey{key.PublicKey()},
+	}, key)
+	require.NoError(t, err)
+	revocation, err := client.Sign(&protocol.Revocation{Header: header, Study: 7}, key)
+	require.NoError(t, err)
+	audit, err := client.Sign(&protocol.AuditRequest{Header: header, IssuedAtMs: mockTimeMs}, key)
+	require.NoError(t, err)
+	checkIn := protocol.CheckIn{Study: 7, Mandate: 5, Key: key.PublicKey()}
+	checkIn.Proof, err = key.Sign(checkIn.SignedBytes(header.Cluster))
+	require.NoError(t, err)
+	upload := protocol.Upload{Study: 7, Round: 3, ParentModelHash: sha256.Sum256(nil), TermsVersion: 1, Mandate: 5, Weight: 2, Key: key.PublicKey(), Ticket: repeatByte(0x55)}
+	upload.Payload, err = tensor.Quantize([]float32{0.25, -0.125}, 1)
+	require.NoError(t, err)
+	signature, err := key.Sign(upload.SignedBytes(header.Cluster))
+	require.NoError(t, err)
+	copy(upload.Signature[:], signature)
+
+	for name, vector := range map[string][]byte{
+		"grant": grant.GetPayload(), "grant_signature": grant.GetSignature(), "revocation": revocation.GetPayload(),
+		"audit_request": audit.GetPayload(), "check_in_body": checkIn.Append(nil), "upload_body": upload.Append(nil),
+	} {
+		if expected := name + ":" + hex.EncodeToString(vector); !strings.Contains(compact, expected) {
+			t.Errorf("document lacks the vector %s", expected)
+		}
+	}
+}
