@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -11,14 +12,20 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/cluster"
 )
 
 func main() {
+	cluster.WatchParent()
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts a graceful shutdown. The second has its default effect.
 	context.AfterFunc(ctx, stopSignals)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "fedfence:", escapeText(err.Error(), "\n\t"))
+		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+			os.Exit(cluster.InterruptedExitCode)
+		}
 		os.Exit(1)
 	}
 }

@@ -58,7 +58,7 @@ func (p *process) sampleUsage() (Usage, error) {
 	if isClosed(p.exited) {
 		return p.mergeUsage(Usage{}), nil
 	}
-	sample, err := readUsage(p.command.Process.Pid)
+	sample, err := ReadUsage(p.command.Process.Pid)
 	if err == nil {
 		return p.mergeUsage(sample), nil
 	}

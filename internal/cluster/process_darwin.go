@@ -54,8 +54,9 @@ func waitUntilStopped(pid int) error {
 	}
 }
 
-// readUsage reports the current RSS as the peak. The true peak is known only after the exit.
-func readUsage(pid int) (Usage, error) {
+// ReadUsage returns the usage of a live process, with its current RSS as the peak.
+// The true peak is known only after the exit.
+func ReadUsage(pid int) (Usage, error) {
 	cpuTime, err := readColumn(pid, "time")
 	if err != nil {
 		return Usage{}, err

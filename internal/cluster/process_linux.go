@@ -47,7 +47,8 @@ func waitUntilStopped(pid int) error {
 	}
 }
 
-func readUsage(pid int) (Usage, error) {
+// ReadUsage returns the usage of a live process.
+func ReadUsage(pid int) (Usage, error) {
 	// This is the clock of clock_getcpuclockid(3). It counts nanoseconds, where /proc counts 10 ms ticks.
 	const schedulerClock = 2
 	var cpuTime unix.Timespec

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -23,12 +24,17 @@ const (
 	idleTimeout = 90 * time.Second
 )
 
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+
 // ParseHost returns the host of an advertised address. It returns an error unless
 // address is a host:port that another machine could dial.
 func ParseHost(address string) (string, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil || host == "" {
 		return "", fmt.Errorf("address %q is malformed, expected HOST:PORT", address)
+	}
+	if net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) {
+		return "", fmt.Errorf("host %q is malformed, expected a DNS name or an IP address", host)
 	}
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
 		return "", fmt.Errorf("address %q has port %q, expected 1 to 65535", address, port)

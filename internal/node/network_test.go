@@ -1,0 +1,141 @@
+package node_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+)
+
+// serveIdentity answers each request with its protocol, the caller's identity and whether the session was resumed.
+func serveIdentity(t *testing.T, config *node.Config) {
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	require.NoError(t, err)
+	server := &http.Server{
+		TLSConfig: config.ServerTLS(),
+		ErrorLog:  slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+		Handler: pki.Middleware(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			identity, _ := pki.IdentityFromContext(request.Context())
+			fmt.Fprint(writer, request.Proto, " ", identity, " resumed=", request.TLS.DidResume)
+		})),
+	}
+	go func() { _ = server.ServeTLS(listener, "", "") }()
+	t.Cleanup(func() { _ = server.Close() })
+}
+
+func fetchText(client *http.Client, address string) (string, error) {
+	response, err := client.Get("https://" + address)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	return string(body), err
+}
+
+func getTLSConfig(client *http.Client) *tls.Config {
+	return client.Transport.(*http.Transport).TLSClientConfig
+}
+
+func TestPeerClientAuthenticatesThroughARouteWithWrongClocks(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 3, 1)
+	ledger, aggregator, downLedger := cluster.Ledgers[0], cluster.Aggregators[0], cluster.Ledgers[1]
+	ledger.ClockOffset, aggregator.ClockOffset = 8760*time.Hour, -8760*time.Hour
+	aggregator.Routes[downLedger.Address] = ledger.Address
+	serveIdentity(t, ledger)
+	for _, address := range []string{ledger.Address, downLedger.Address} {
+		text, err := fetchText(aggregator.NewPeerClient(pki.RoleLedger), address)
+		require.NoError(t, err)
+		require.Equal(t, "HTTP/2.0 aggregator/aggregator-0 resumed=false", text)
+	}
+}
+
+func TestDialPeerRefusesTheWrongPeer(t *testing.T) {
+	cluster, otherCluster := nodetest.NewCluster(t, 1, 1), nodetest.NewCluster(t, 1, 1)
+	ledger, aggregator := cluster.Ledgers[0], cluster.Aggregators[0]
+	serveIdentity(t, aggregator)
+	var hostnameErr *tls.CertificateVerificationError
+	_, err := ledger.DialPeer(t.Context(), pki.RoleLedger, aggregator.Address)
+	require.ErrorAs(t, err, &hostnameErr)
+	_, err = otherCluster.Ledgers[0].DialPeer(t.Context(), pki.RoleAggregator, aggregator.Address)
+	require.ErrorContains(t, err, "unknown authority")
+	_, err = ledger.DialPeer(t.Context(), pki.RoleAggregator, aggregator.Address, "unsupported/1")
+	require.ErrorContains(t, err, "no application protocol")
+	_, err = ledger.DialPeer(t.Context(), pki.RoleOperator, aggregator.Address)
+	require.ErrorContains(t, err, "expected ledger or aggregator")
+}
+
+func TestServerAcceptsAnonymousClientsButNotForeignCredentialsOrTLS12(t *testing.T) {
+	cluster, otherCluster := nodetest.NewCluster(t, 1, 1), nodetest.NewCluster(t, 1, 1)
+	address := cluster.Ledgers[0].Address
+	serveIdentity(t, cluster.Ledgers[0])
+	text, err := fetchText(cluster.NewHTTPClient(t, "", pki.RoleLedger), address)
+	require.NoError(t, err)
+	require.Equal(t, "HTTP/2.0 / resumed=false", text)
+
+	foreignClient := cluster.NewHTTPClient(t, "", pki.RoleLedger)
+	foreignCredential := otherCluster.LoadCredential(t, pki.RoleOperator)
+	getTLSConfig(foreignClient).GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &foreignCredential, nil }
+	_, err = fetchText(foreignClient, address)
+	require.Error(t, err)
+
+	oldClient := cluster.NewHTTPClient(t, "", pki.RoleLedger)
+	getTLSConfig(oldClient).MinVersion, getTLSConfig(oldClient).MaxVersion = tls.VersionTLS12, tls.VersionTLS12
+	_, err = fetchText(oldClient, address)
+	require.ErrorContains(t, err, "protocol version")
+}
+
+func TestSessionResumesAtAnotherNodeWithItsIdentity(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 1, 2)
+	client := cluster.NewHTTPClient(t, pki.RoleAuditor, pki.RoleAggregator)
+	getTLSConfig(client).ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	for index, aggregator := range cluster.Aggregators {
+		serveIdentity(t, aggregator)
+		text, err := fetchText(client, aggregator.Address)
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprint("HTTP/2.0 auditor/auditor resumed=", index > 0), text)
+	}
+}
+
+// The requests have no deadline, so only the client's own timeouts can end them.
+func TestPeerClientDetectsAnUnresponsivePeer(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		completesHandshake bool
+		expected           string
+	}{
+		"before the handshake": {false, "deadline exceeded"},
+		"after the handshake":  {true, "connection lost"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := nodetest.NewCluster(t, 1, 1)
+			ledger := cluster.Ledgers[0]
+			listener, err := net.Listen("tcp", ledger.Address)
+			require.NoError(t, err)
+			defer listener.Close()
+			if testCase.completesHandshake {
+				config := ledger.ServerTLS()
+				config.NextProtos = []string{"h2"}
+				listener = tls.NewListener(listener, config)
+			}
+			go func() {
+				if connection, err := listener.Accept(); err == nil {
+					defer connection.Close()
+					_, _ = io.Copy(io.Discard, connection)
+				}
+			}()
+			_, err = fetchText(cluster.Aggregators[0].NewPeerClient(pki.RoleLedger), ledger.Address)
+			require.ErrorContains(t, err, testCase.expected)
+		})
+	}
+}
