@@ -32,11 +32,12 @@ func TestDeviceUsesOneConnectionPerRoundAndResumesAcrossAggregators(t *testing.T
 	c := mock.newClient(t, client.Options{})
 	device := c.NewDevice(generateKey(t))
 	for i, server := range []string{"aggregator-0", "aggregator-1"} {
-		selection, upload := checkInAndSign(t, device, []byte{1, 0, 2, 0}, client.StartAt(server))
+		selection, upload := checkInAndSign(t, device, make([]byte, 50_000), client.StartAt(server))
 		require.Equal(t, server, selection.Server)
 		require.EqualValues(t, 1, mock.openSocketCount.Load())
 		require.NoError(t, selection.Upload(t.Context(), upload))
 		require.EqualValues(t, i+1, mock.dialCount.Load())
+		require.EqualValues(t, 3, mock.writeCount.Swap(0), "one write each for the ClientHello, the check-in and the upload")
 		require.Zero(t, mock.openSocketCount.Load())
 	}
 	selection, _ := checkInAndSign(t, c.NewDevice(generateKey(t)), nil)
@@ -194,13 +195,15 @@ func TestTimeoutGrowsWithTheBytesReceived(t *testing.T) {
 func BenchmarkParticipation(b *testing.B) {
 	for _, mode := range []client.ConnectionMode{client.PerDevice, client.Pooled} {
 		b.Run(mode.String(), func(b *testing.B) {
-			device := startMockExchange(b).newClient(b, client.Options{Connections: mode}).NewDevice(generateKey(b))
+			mock := startMockExchange(b)
+			device := mock.newClient(b, client.Options{Connections: mode}).NewDevice(generateKey(b))
 			payload := make([]byte, 20_000)
 			b.ReportAllocs()
 			for b.Loop() {
 				selection, upload := checkInAndSign(b, device, payload)
 				require.NoError(b, selection.Upload(b.Context(), upload))
 			}
+			b.ReportMetric(float64(mock.writeCount.Load())/float64(b.N), "writes/op")
 		})
 	}
 }

@@ -47,8 +47,8 @@ type mockExchange struct {
 	cluster    *protocol.Cluster
 	servers    map[string]*httptest.Server
 	middleware atomic.Pointer[middleware]
-	// dialCount and openSocketCount count the sockets of the clients from newClient.
-	dialCount, openSocketCount atomic.Int64
+	// These count for the sockets of the clients from newClient.
+	dialCount, openSocketCount, writeCount atomic.Int64
 
 	mutex sync.Mutex
 	// positions has the position of the latest write per study, for all patients together.
@@ -121,12 +121,17 @@ func (m *mockExchange) runLocked(run func()) {
 
 type countedSocket struct {
 	net.Conn
-	closeOnce       sync.Once
-	openSocketCount *atomic.Int64
+	closeOnce sync.Once
+	mock      *mockExchange
+}
+
+func (s *countedSocket) Write(data []byte) (int, error) {
+	s.mock.writeCount.Add(1)
+	return s.Conn.Write(data)
 }
 
 func (s *countedSocket) Close() error {
-	s.closeOnce.Do(func() { s.openSocketCount.Add(-1) })
+	s.closeOnce.Do(func() { s.mock.openSocketCount.Add(-1) })
 	return s.Conn.Close()
 }
 
@@ -142,7 +147,7 @@ func (m *mockExchange) newClient(t testing.TB, options client.Options) *client.C
 		}
 		m.dialCount.Add(1)
 		m.openSocketCount.Add(1)
-		return &countedSocket{Conn: socket, openSocketCount: &m.openSocketCount}, nil
+		return &countedSocket{Conn: socket, mock: m}, nil
 	}
 	c, err := client.New(m.cluster, options)
 	require.NoError(t, err)

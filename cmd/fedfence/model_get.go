@@ -1,0 +1,114 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+)
+
+type modelRecord struct {
+	StudyID          uint32   `json:"study_id"`
+	Version          uint64   `json:"version"`
+	Round            uint64   `json:"round"`
+	TermsVersion     uint32   `json:"terms_version"`
+	ModelHash        string   `json:"model_hash"`
+	ParentModelHash  string   `json:"parent_model_hash"`
+	OpenPosition     uint64   `json:"open_position"`
+	PinnedPosition   uint64   `json:"pinned_position"`
+	PublishTimeMs    int64    `json:"publish_time_ms"`
+	ContributorCount uint32   `json:"contributor_count"`
+	TotalWeight      uint64   `json:"total_weight"`
+	Manifest         []uint32 `json:"manifest"`
+	File             userText `json:"file"`
+}
+
+func newModelGetCommand() *cobra.Command {
+	var number uint64
+	var outputPath string
+	var force bool
+	cmd := &cobra.Command{
+		Use:   "get STUDY",
+		Short: "Save a version's safetensors file, checked against its hash in the ledger",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			if !cmd.Flags().Changed("version") {
+				number = client.HeadVersion
+			}
+			return runWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) error {
+				record, model, err := downloadModel(ctx, exchange, arguments[0], number)
+				if err != nil {
+					return err
+				}
+				record.File = cmp.Or(userText(outputPath), record.File)
+				if err := saveModel(string(record.File), model, force); err != nil {
+					return err
+				}
+				return printResult(cmd, record, func(writer io.Writer) {
+					fmt.Fprintf(writer, "File:\t%s\nVersion:\t%d\nSHA-256:\t%s\nPinned position:\t%d\nContributors:\t%d\n",
+						record.File, record.Version, record.ModelHash, record.PinnedPosition, record.ContributorCount)
+				})
+			})
+		},
+	}
+	cmd.Flags().Uint64Var(&number, "version", 0, "version `number`; 0 is the initial model (default: the latest)")
+	cmd.Flags().StringVarP(&outputPath, "output", "o", "", "output `file` (default: STUDY-vVERSION.safetensors)")
+	cmd.Flags().BoolVar(&force, "force", false, "replace an output file that has other content")
+	return cmd
+}
+
+func downloadModel(ctx context.Context, exchange *client.Client, nameOrID string, number uint64) (modelRecord, []byte, error) {
+	study, err := exchange.FindStudy(ctx, nameOrID)
+	if err != nil {
+		return modelRecord{}, nil, err
+	}
+	version, err := exchange.GetVersion(ctx, study.GetId(), number)
+	if err != nil {
+		return modelRecord{}, nil, err
+	}
+	manifest, err := client.ParseManifest(version)
+	if err != nil {
+		return modelRecord{}, nil, err
+	}
+	model, err := exchange.GetModel(ctx, study.GetId(), version.GetNumber())
+	if err != nil {
+		return modelRecord{}, nil, err
+	}
+	if !bytes.Equal(model.GetModelHash(), version.GetModelHash()) {
+		return modelRecord{}, nil, fmt.Errorf("model has hash %x, but version %d records %x", model.GetModelHash(), version.GetNumber(), version.GetModelHash())
+	}
+	return modelRecord{
+		StudyID: study.GetId(), Version: version.GetNumber(), Round: version.GetRound(), TermsVersion: version.GetTermsVersion(),
+		ModelHash: hex.EncodeToString(version.GetModelHash()), ParentModelHash: hex.EncodeToString(version.GetParentModelHash()),
+		OpenPosition: version.GetOpenPosition(), PinnedPosition: version.GetPinnedPosition(), PublishTimeMs: version.GetPublishTimeMs(),
+		ContributorCount: version.GetContributorCount(), TotalWeight: version.GetTotalWeight(), Manifest: append([]uint32{}, manifest.ToArray()...),
+		File: userText(fmt.Sprintf("%s-v%d.safetensors", study.GetName(), version.GetNumber())),
+	}, model.GetModel(), nil
+}
+
+func saveModel(path string, model []byte, force bool) error {
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("output %s is not a regular file", path)
+	case !force:
+		if existing, err := os.ReadFile(path); err != nil || !bytes.Equal(existing, model) {
+			return fmt.Errorf("%s exists with other content: name another file with --output, or pass --force", path)
+		}
+	}
+	return durable.WriteFile(path, model, 0o600)
+}

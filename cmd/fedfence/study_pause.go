@@ -1,0 +1,19 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+func newStudyPauseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "pause STUDY",
+		Short: "Open no more rounds until the study is resumed",
+		Long:  "Open no more rounds until the study is resumed. An open round finishes, and patients can still grant.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return setStudyState(cmd, arguments[0], fedfencev1.StudyState_STUDY_STATE_PAUSED, 0)
+		},
+	}
+}

@@ -1,0 +1,41 @@
+# Connections of the client library
+
+## Problem
+
+One load generator holds up to 2 million devices, each with its own TLS session, and must not be
+the bottleneck. What a device sends also sets the server's cost: each separate write can wake the
+server once. An `http.Transport` per device has maps, and two goroutines and two buffers per open
+connection, so it was ruled out by design and not measured.
+
+## Choice
+
+One `Client` per process holds the parsed CA certificate and the pools. A `Device` holds a key, a
+token and one TLS session. It writes each request into one buffer, parses the response with
+fasthttp's codec on a `tls.Conn` that it owns, and borrows buffers only during an exchange.
+
+An idle device that has taken part once occupies 541 bytes without its key, so 2 million need 1.1 GB
+(`go test ./client -run '^$' -bench IdleDeviceMemory -benchtime 2000x`).
+
+Socket writes for one participation (resumed handshake, check-in, upload of 20,000 bytes), from
+`go test ./client -run '^$' -bench Participation/per -benchtime 1000x -cpu 2`, three alternating
+runs on a shared 32-core AMD EPYC. Times include the mock net/http server.
+
+| Variant | Writes | Time (ms) |
+| --- | --- | --- |
+| crypto/tls defaults | 8 | 1.38, 1.49, 1.30 |
+| Dynamic record sizing off | 5 | 1.19, 0.91, 1.45 |
+| Also delay writes until the next read (chosen) | 3 | 1.16, 1.56, 1.23 |
+
+The write counts are exact. The times are within the machine's noise, so they show no gain by
+themselves, and the effect on a real aggregator's CPU time was not measured separately.
+
+## Other decisions, not measured
+
+- An upload carries `Connection: close`, and no `close_notify` is sent. The server then needs no
+  further wakeup, and TIME_WAIT usually stays on its side instead of consuming the generator's ports.
+- Pooled control calls use HTTP/1.1. A timeout closes the one affected connection, whereas an
+  HTTP/2 connection to a paused server would keep taking requests until a ping failed.
+- An attempt's timeout grows by 1 µs per byte actually received, not by the announced length, so a
+  stalled 64 MB transfer does not wait for 65 s.
+- Only pooled calls avoid a server that recently gave no answer. Sharing that knowledge between
+  per-device handles would make a benchmark's failover look better than that of real phones.
