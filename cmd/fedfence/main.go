@@ -53,6 +53,7 @@ ended when the version was published.`,
 		newModelCommand(),
 		newStatusCommand(),
 		newMemberCommand(),
+		newAggregatorCommand(),
 		newVersionCommand(),
 	)
 	return root

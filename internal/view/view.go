@@ -185,3 +185,9 @@ func (v *View) FindUncovered(studyID uint32, mandates *roaring.Bitmap, round con
 	}
 	return study.mandates.FindUncovered(mandates, round, timeMs)
 }
+
+// OpensRounds reports whether the study will open another round without a change by its researcher.
+func OpensRounds(study *fedfencev1.Study) bool {
+	limit := study.GetConfig().GetVersionLimit()
+	return study.GetState() == fedfencev1.StudyState_STUDY_STATE_ACTIVE && (limit == 0 || study.GetHeadVersion() < limit)
+}

@@ -138,8 +138,9 @@ func (x *RequestQuotaRequest) GetUsage() *QuotaUsage {
 type RequestQuotaResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller may select devices until its selected_count reaches this value.
-	// The cohort is full if it does not exceed the selected_count of the request.
 	SelectedLimit uint32 `protobuf:"varint,1,opt,name=selected_limit,json=selectedLimit,proto3" json:"selected_limit,omitempty"`
+	// No more quota will follow.
+	CohortFull    bool `protobuf:"varint,2,opt,name=cohort_full,json=cohortFull,proto3" json:"cohort_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +180,13 @@ func (x *RequestQuotaResponse) GetSelectedLimit() uint32 {
 		return x.SelectedLimit
 	}
 	return 0
+}
+
+func (x *RequestQuotaResponse) GetCohortFull() bool {
+	if x != nil {
+		return x.CohortFull
+	}
+	return false
 }
 
 type ReturnQuotaRequest struct {
@@ -283,7 +291,7 @@ type CollectRequest struct {
 	Round   uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	// Bitmap of mandates to leave out of this reply only.
 	Omitted []byte `protobuf:"bytes,3,opt,name=omitted,proto3" json:"omitted,omitempty"`
-	// Return the bitmaps without the sum.
+	// Return only accepted, excluded and selected.
 	BitmapsOnly   bool `protobuf:"varint,4,opt,name=bitmaps_only,json=bitmapsOnly,proto3" json:"bitmaps_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -448,9 +456,11 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\x13RequestQuotaRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
-	"\x05usage\x18\x03 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"=\n" +
+	"\x05usage\x18\x03 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"^\n" +
 	"\x14RequestQuotaResponse\x12%\n" +
-	"\x0eselected_limit\x18\x01 \x01(\rR\rselectedLimit\"E\n" +
+	"\x0eselected_limit\x18\x01 \x01(\rR\rselectedLimit\x12\x1f\n" +
+	"\vcohort_full\x18\x02 \x01(\bR\n" +
+	"cohortFull\"E\n" +
 	"\x12ReturnQuotaRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"D\n" +

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/aggregatornode"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+)
+
+func newAggregatorCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "aggregator --node DIRECTORY",
+		Short: "Run an aggregator",
+		Long: `Run an aggregator: serve devices, and coordinate a share of the studies.
+
+On SIGTERM it refuses devices, hands its studies to other aggregators, and exits
+once the rounds that hold its updates have ended. A second signal stops it at once.`,
+		Args: cobra.NoArgs,
+	}
+	flags := node.AddFlags(command.Flags(), pki.RoleAggregator)
+	memoryBudgetMiB := command.Flags().Uint32("memory-budget-mib", aggregatornode.DefaultMemoryBudgetBytes>>20,
+		"memory for updates in `MiB`; retained updates beyond it are encrypted and written to the data directory")
+	command.RunE = func(cmd *cobra.Command, _ []string) error {
+		config, err := flags.Load()
+		if err != nil {
+			return err
+		}
+		// Device connections have idle timeouts, so TCP keep-alive would only add system calls.
+		deviceListener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(cmd.Context(), "tcp", config.ListenAddress)
+		if err != nil {
+			return fmt.Errorf("open device port: %w", err)
+		}
+		peerListener, err := net.Listen("tcp", config.PeerListenAddress)
+		if err != nil {
+			return errors.Join(fmt.Errorf("open peer port: %w", err), deviceListener.Close())
+		}
+		options := aggregatornode.Options{MemoryBudgetBytes: int64(*memoryBudgetMiB) << 20}
+		return aggregatornode.Run(cmd.Context(), config, options, deviceListener, peerListener)
+	}
+	return command
+}

@@ -1,0 +1,136 @@
+package aggregator
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/retention"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// round is one aggregator's share of an open round.
+type round struct {
+	info           *fedfencev1.Round
+	config         *fedfencev1.RoundConfig
+	coverage       consent.Round
+	parameterCount int
+	// task is the encoded protocol.Task, or nil until the first selection needs it.
+	task atomic.Pointer[[]byte]
+
+	mu sync.Mutex
+	// closed is set by the first collection. The accepted set is final from then on.
+	closed   bool
+	selected *roaring.Bitmap
+	// selectedCount may grow up to selectedLimit.
+	selectedCount, selectedLimit uint32
+	cohortFull                   bool
+
+	// updates has an entry for every accepted mandate.
+	updates      map[uint32]update
+	log          *retention.Log
+	contributors *roaring.Bitmap
+	excluded     *roaring.Bitmap
+	sum          tensor.Sum
+	totalWeight  uint64
+	// failure is the cause of a subtraction that could not be done, or of the round's end.
+	failure error
+	// payload is the buffer for reading a retained update.
+	payload []byte
+}
+
+type update struct {
+	offset int64
+	weight uint32
+	// digest tells a repeated upload from a different one.
+	digest protocol.ID
+}
+
+func newRound(study *fedfencev1.Study, log *retention.Log) *round {
+	return &round{
+		info: study.GetLastRound(), config: study.GetConfig(), coverage: consent.RoundFromProto(study.GetLastRound()),
+		parameterCount: int(study.GetParameterCount()), selected: roaring.New(),
+		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(),
+	}
+}
+
+func (r *round) getPayloadSize() int { return 2 * r.parameterCount }
+
+// add retains a verified update and adds it to the sum.
+func (r *round) add(upload *protocol.Upload, digest protocol.ID, timeMs int64) *protocol.Refusal {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.closed {
+		return r.refuseClosed(timeMs)
+	}
+	if earlier, ok := r.updates[upload.Mandate]; ok {
+		if earlier.digest != digest {
+			return refuse(protocol.CodeConflictingUpdate, "a different update was already accepted for this mandate in round %d", upload.Round)
+		}
+		return nil
+	}
+	if r.failure != nil {
+		return refuseForNow(protocol.CodeUnavailable, "this aggregator has lost its share of the round")
+	}
+	offset, err := r.log.Append(upload.Payload)
+	if err != nil {
+		return refuseForNow(protocol.CodeOverloaded, "this aggregator has no space to retain the update")
+	}
+	if r.sum == nil {
+		r.sum = make(tensor.Sum, r.parameterCount)
+	}
+	r.updates[upload.Mandate] = update{offset, upload.Weight, digest}
+	r.contributors.Add(upload.Mandate)
+	r.sum.Add(upload.Payload, int64(upload.Weight))
+	r.totalWeight += uint64(upload.Weight)
+	return nil
+}
+
+// exclude removes a mandate's update from the round for good, if it has one.
+func (r *round) exclude(mandate uint32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.excludeLocked(mandate)
+}
+
+func (r *round) excludeLocked(mandate uint32) {
+	if r.contributors.CheckedRemove(mandate) {
+		r.excluded.Add(mandate)
+		r.totalWeight -= r.subtract(r.sum, mandate)
+	}
+}
+
+// subtract subtracts a retained update from sum and returns its weight. If the
+// update cannot be read, the round fails.
+func (r *round) subtract(sum tensor.Sum, mandate uint32) uint64 {
+	if r.failure != nil {
+		return 0
+	}
+	if r.payload == nil {
+		r.payload = make([]byte, r.getPayloadSize())
+	}
+	retained := r.updates[mandate]
+	if r.failure = r.log.ReadAt(r.payload, retained.offset); r.failure != nil {
+		return 0
+	}
+	sum.Add(r.payload, -int64(retained.weight))
+	return uint64(retained.weight)
+}
+
+func (r *round) hasContributors() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.contributors.IsEmpty()
+}
+
+// discard frees the updates of a round that has ended.
+func (r *round) discard() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.closed, r.failure = true, ErrRoundEnded
+	r.log.Release()
+}

@@ -1,0 +1,99 @@
+package aggregatornode
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/coordinator"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/view"
+)
+
+const (
+	// viewLagTimeout is how long a quota request waits for this aggregator's
+	// view to show the round that the caller's view already shows.
+	viewLagTimeout = 200 * time.Millisecond
+	// maxPeerRequestBytes admits the largest bitmap.
+	maxPeerRequestBytes = 64 << 20
+	peerRequestTimeout  = 30 * time.Second
+	peerIdleTimeout     = 2 * time.Minute
+)
+
+// peerService implements AggregatorService.
+type peerService struct{ *server }
+
+func (s peerService) RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
+	timeout := time.After(viewLagTimeout)
+	for {
+		changed := s.view.Changed()
+		response, err := s.coordinator.GrantQuota(ctx, request)
+		if !errors.Is(err, coordinator.ErrNotCoordinating) {
+			return response, err
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+		}
+	}
+}
+
+func (s peerService) ReturnQuota(_ context.Context, request *fedfencev1.ReturnQuotaRequest) (*fedfencev1.ReturnQuotaResponse, error) {
+	return s.aggregator.ReturnQuota(request), nil
+}
+
+func (s peerService) Collect(_ context.Context, request *fedfencev1.CollectRequest) (*fedfencev1.CollectResponse, error) {
+	response, err := s.aggregator.Collect(request)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return response, nil
+}
+
+// newPeerServer returns the server of the peer port. Only aggregators may call
+// it, because the difference between two collections is one patient's update.
+func (s *server) newPeerServer() *http.Server {
+	_, handler := fedfencev1connect.NewAggregatorServiceHandler(peerService{s},
+		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxPeerRequestBytes))
+	errorWriter := connect.NewErrorWriter()
+	return &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if identity, _ := pki.IdentityFromState(request.TLS); identity.Role != pki.RoleAggregator {
+				_ = errorWriter.Write(writer, request, connect.NewError(connect.CodePermissionDenied, errors.New("this call requires the aggregator role")))
+				return
+			}
+			handler.ServeHTTP(writer, request)
+		}),
+		TLSConfig:   s.config.ServerTLS(),
+		ReadTimeout: peerRequestTimeout, WriteTimeout: peerRequestTimeout, IdleTimeout: peerIdleTimeout,
+		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// peerClients reaches each aggregator by its address, and this one directly.
+type peerClients struct {
+	localName  string
+	local      fedfencev1connect.AggregatorServiceClient
+	httpClient *http.Client
+	// remote maps a peer address to its client.
+	remote sync.Map
+}
+
+func (c *peerClients) getClient(peer view.Peer) fedfencev1connect.AggregatorServiceClient {
+	if peer.Name == c.localName {
+		return c.local
+	}
+	client, ok := c.remote.Load(peer.PeerAddress)
+	if !ok {
+		client, _ = c.remote.LoadOrStore(peer.PeerAddress, fedfencev1connect.NewAggregatorServiceClient(c.httpClient, "https://"+peer.PeerAddress, clientOptions))
+	}
+	return client.(fedfencev1connect.AggregatorServiceClient)
+}

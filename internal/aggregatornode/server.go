@@ -1,0 +1,187 @@
+// Package aggregatornode runs an aggregator process. It connects the view, the
+// aggregator and the coordinator, which perform no network I/O, to the ledger,
+// to the other aggregators and to the device API.
+package aggregatornode
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vuong-health-commons/fedfence/internal/aggregator"
+	"github.com/vuong-health-commons/fedfence/internal/coordinator"
+	"github.com/vuong-health-commons/fedfence/internal/deviceapi"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/retention"
+	"github.com/vuong-health-commons/fedfence/internal/view"
+)
+
+// DefaultMemoryBudgetBytes is the default of Options.MemoryBudgetBytes.
+const DefaultMemoryBudgetBytes = 2 << 30
+
+const (
+	// uploadBudgetDivisor gives uploads in transit an eighth of the memory budget.
+	uploadBudgetDivisor = 8
+	// drainStaleTimeout ends a drain during which no ledger majority is reachable.
+	drainStaleTimeout = 5 * time.Second
+	drainPollInterval = 50 * time.Millisecond
+)
+
+// Options are the settings that only aggregators have.
+type Options struct {
+	// MemoryBudgetBytes bounds the memory for updates, retained and in transit.
+	// Retained updates beyond it are encrypted and written to the data directory.
+	MemoryBudgetBytes int64
+}
+
+type server struct {
+	config      *node.Config
+	view        *view.View
+	aggregator  *aggregator.Aggregator
+	coordinator *coordinator.Coordinator
+	ledger      *ledgerLink
+	peers       *peerClients
+}
+
+func newServer(config *node.Config, store *retention.Store) *server {
+	s := &server{config: config, view: view.New(), ledger: newLedgerLink(config.NewPeerClient(pki.RoleLedger), config.Cluster.Ledgers)}
+	s.peers = &peerClients{localName: config.Name, local: peerService{s}, httpClient: config.NewPeerClient(pki.RoleAggregator)}
+	environment := &environment{server: s}
+	s.aggregator = aggregator.New(aggregator.Config{
+		Cluster: config.Cluster.ID, MACKey: config.DeriveKey("fedfence device MAC v1"), ProcessID: rand.Uint64(),
+		View: s.view, Retention: store, Environment: environment,
+	})
+	s.coordinator = coordinator.New(coordinator.Config{Name: config.Name, View: s.view, Environment: environment, Logger: config.Logger})
+	return s
+}
+
+// Run serves until ctx ends. It then drains: it refuses devices, hands its
+// studies to other coordinators, and returns once every round that holds its
+// updates has ended. Run closes both listeners.
+func Run(ctx context.Context, config *node.Config, options Options, deviceListener, peerListener net.Listener) error {
+	defer deviceListener.Close()
+	defer peerListener.Close()
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return fmt.Errorf("create data directory: %w", err)
+	}
+	uploadBudgetBytes := options.MemoryBudgetBytes / uploadBudgetDivisor
+	store, err := retention.NewStore(options.MemoryBudgetBytes-uploadBudgetBytes, config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	s := newServer(config, store)
+	defer s.aggregator.Close()
+	defer s.ledger.httpClient.CloseIdleConnections()
+	defer s.peers.httpClient.CloseIdleConnections()
+	s.registerMetrics(store)
+	stopMetrics, err := config.StartMetricsServer(s.checkReady)
+	if err != nil {
+		return err
+	}
+	defer stopMetrics()
+
+	deviceTLS := config.ServerTLS()
+	deviceTLS.ClientAuth = tls.NoClientCert
+	peerServer := s.newPeerServer()
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	tasks, serving := errgroup.WithContext(serving)
+	tasks.Go(func() error { s.runHeartbeats(serving); return nil })
+	tasks.Go(func() error { s.runStream(serving); return nil })
+	tasks.Go(func() error { s.runDrivers(serving, tasks); return nil })
+	tasks.Go(func() error {
+		return deviceapi.Serve(serving, deviceListener, deviceapi.Config{
+			Handler: s.aggregator, TLS: deviceTLS, UploadBudgetBytes: uploadBudgetBytes, Metrics: config.Metrics, Logger: config.Logger,
+		})
+	})
+	tasks.Go(func() error {
+		if err := peerServer.ServeTLS(peerListener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+			return fmt.Errorf("serve peer port: %w", err)
+		}
+		return nil
+	})
+	config.Logger.Info("aggregator started", "address", config.Address, "peer_address", config.PeerAddress)
+	select {
+	case <-ctx.Done():
+		s.drain(serving)
+	case <-serving.Done():
+	}
+	stopServing()
+	return errors.Join(peerServer.Close(), tasks.Wait())
+}
+
+// checkReady fails while the aggregator refuses all devices or no coordinator knows of it.
+func (s *server) checkReady() error {
+	if _, refusal := s.aggregator.CheckAdmission(); refusal != nil {
+		return refusal
+	}
+	if self, ok := s.view.GetPresence().FindAggregator(s.config.Name); !ok || !self.IsReady() {
+		return errors.New("the ledger leader has not yet recorded this aggregator")
+	}
+	return nil
+}
+
+// runDrivers runs one goroutine per study, so that a slow study delays no other.
+func (s *server) runDrivers(ctx context.Context, tasks *errgroup.Group) {
+	started := make(map[uint32]bool)
+	for {
+		changed := s.view.Changed()
+		for _, studyID := range s.view.ListStudyIDs() {
+			if !started[studyID] {
+				started[studyID] = true
+				tasks.Go(func() error { s.runDriver(ctx, s.coordinator.NewDriver(studyID)); return nil })
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *server) runDriver(ctx context.Context, driver *coordinator.Driver) {
+	timer := time.NewTimer(coordinator.UntilViewChanges)
+	defer timer.Stop()
+	for {
+		changed := s.view.Changed()
+		timer.Reset(driver.Step(ctx))
+		select {
+		case <-changed:
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *server) drain(ctx context.Context) {
+	s.config.Logger.Info("draining; a second signal stops at once and loses the accepted updates")
+	s.aggregator.Drain()
+	s.coordinator.Retire()
+	for (s.aggregator.HoldsUpdates() || s.awaitsSuccessor()) && sleep(ctx, drainPollInterval) {
+		if time.Since(s.view.GetConfirmedAt()) > drainStaleTimeout {
+			s.config.Logger.Warn("drain abandoned because no ledger majority is reachable")
+			return
+		}
+	}
+}
+
+// awaitsSuccessor reports whether this aggregator coordinates a running study that another would take over.
+func (s *server) awaitsSuccessor() bool {
+	return s.coordinator.HasSuccessor() && slices.ContainsFunc(s.view.ListStudyIDs(), func(studyID uint32) bool {
+		study := s.view.GetStudy(studyID)
+		return study.GetCoordinator() == s.config.Name && coordinator.NeedsCoordinator(study)
+	})
+}

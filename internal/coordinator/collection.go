@@ -1,0 +1,185 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/internal/view"
+)
+
+const (
+	// collectTimeout is the wait for a ready aggregator, before time for its sum is added.
+	collectTimeout = time.Second
+	// silentCollectTimeout is the wait for an aggregator that the ledger leader
+	// no longer hears. It may still hold updates, but most likely it is down.
+	silentCollectTimeout = 100 * time.Millisecond
+	// timeoutPerParameter allows for a sum that travels at 40 MB/s.
+	timeoutPerParameter = 200 * time.Nanosecond
+	// maxPassCount bounds the passes of one collection beyond one per aggregator that drops out.
+	maxPassCount = 4
+)
+
+// part is the latest whole reply of one aggregator. The coordinator replaces
+// parts and never edits one, so each sum stays tied to its contributors.
+type part struct {
+	peer                                       view.Peer
+	response                                   *fedfencev1.CollectResponse
+	contributors, accepted, excluded, selected *roaring.Bitmap
+}
+
+func parsePart(peer view.Peer, response *fedfencev1.CollectResponse) (part, error) {
+	var errs []error
+	parse := func(data []byte) *roaring.Bitmap {
+		bitmap, err := consent.ParseBitmap(data)
+		errs = append(errs, err)
+		return bitmap
+	}
+	p := part{
+		peer: peer, response: response, contributors: parse(response.GetContributors()),
+		accepted: parse(response.GetAccepted()), excluded: parse(response.GetExcluded()), selected: parse(response.GetSelected()),
+	}
+	return p, errors.Join(errs...)
+}
+
+// collection gathers the aggregators' shares of one round.
+type collection struct {
+	environment Environment
+	study       *fedfencev1.Study
+	// parts are sorted by aggregator name. An aggregator that fails to answer is removed.
+	parts []part
+	// uncovered are the mandates that the ledger or an aggregator found not to cover the round.
+	uncovered *roaring.Bitmap
+	// readyCount is the number of aggregators that were ready at the start.
+	readyCount int
+}
+
+func newCollection(environment Environment, study *fedfencev1.Study, presence view.Presence) *collection {
+	c := &collection{environment: environment, study: study, uncovered: roaring.New(), readyCount: len(presence.ListReady())}
+	for _, peer := range presence.Aggregators {
+		c.parts = append(c.parts, part{peer: peer, accepted: roaring.New()})
+	}
+	return c
+}
+
+// countUnreachable returns the number of ready aggregators that were left out.
+func (c *collection) countUnreachable() int {
+	count := c.readyCount
+	for _, p := range c.parts {
+		if p.peer.IsReady() {
+			count--
+		}
+	}
+	return count
+}
+
+// collect asks until it has sums with disjoint contributors. A mandate accepted
+// by several aggregators is kept by the one with the lowest name, so the first
+// pass fetches only bitmaps, to learn of the overlap without moving any sum twice.
+func (c *collection) collect(ctx context.Context) error {
+	bitmapsOnly := len(c.parts) > 1 && c.parts[0].response == nil
+	for range maxPassCount + len(c.parts) {
+		stable, err := c.runPass(ctx, bitmapsOnly)
+		if err != nil {
+			return err
+		}
+		if !bitmapsOnly && stable {
+			return nil
+		}
+		bitmapsOnly = false
+	}
+	return errors.New("the aggregators' accepted sets keep changing after the round closed")
+}
+
+// runPass replaces all parts. It reports whether the accepted sets from which it
+// derived its requests still hold: they change when an aggregator drops out or restarts.
+func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool, err error) {
+	calls := make([]CollectCall, len(c.parts))
+	taken := c.uncovered.Clone()
+	for i, p := range c.parts {
+		calls[i] = CollectCall{Peer: p.peer, Timeout: c.getTimeout(p, bitmapsOnly), Request: &fedfencev1.CollectRequest{
+			StudyId: c.study.GetId(), Round: c.study.GetLastRound().GetNumber(),
+			Omitted: consent.MarshalBitmap(roaring.And(taken, p.accepted)), BitmapsOnly: bitmapsOnly,
+		}}
+		taken.Or(p.accepted)
+	}
+	responses := c.environment.Collect(ctx, calls)
+	if err := ctx.Err(); err != nil {
+		return false, err
+	}
+	stable = true
+	var parts []part
+	for i, response := range responses {
+		if response == nil {
+			stable = stable && c.parts[i].accepted.IsEmpty()
+			continue
+		}
+		p, err := parsePart(calls[i].Peer, response)
+		if err != nil {
+			return false, fmt.Errorf("reply of %s: %w", p.peer.Name, err)
+		}
+		stable = stable && p.accepted.Equals(c.parts[i].accepted)
+		c.uncovered.Or(p.excluded)
+		parts = append(parts, p)
+	}
+	c.parts = parts
+	return stable || len(calls) == 1, nil
+}
+
+func (c *collection) getTimeout(p part, bitmapsOnly bool) time.Duration {
+	timeout := collectTimeout
+	if !p.peer.IsReady() && p.response == nil {
+		timeout = silentCollectTimeout
+	}
+	if !bitmapsOnly {
+		timeout += time.Duration(c.study.GetParameterCount()) * timeoutPerParameter
+	}
+	return timeout
+}
+
+// aggregate is the disjoint union of a collection's parts.
+type aggregate struct {
+	manifest    *roaring.Bitmap
+	sum         tensor.Sum
+	totalWeight uint64
+}
+
+func (c *collection) merge() (*aggregate, error) {
+	a := &aggregate{manifest: roaring.New(), sum: make(tensor.Sum, c.study.GetParameterCount())}
+	for _, p := range c.parts {
+		if p.contributors.IsEmpty() {
+			continue
+		}
+		if a.manifest.Intersects(p.contributors) {
+			return nil, fmt.Errorf("contributors of %s overlap with those of another aggregator", p.peer.Name)
+		}
+		if err := a.sum.Merge(p.response.GetSum()); err != nil {
+			return nil, fmt.Errorf("sum of %s: %w", p.peer.Name, err)
+		}
+		a.manifest.Or(p.contributors)
+		a.totalWeight += p.response.GetTotalWeight()
+	}
+	a.manifest.RunOptimize()
+	return a, nil
+}
+
+// count returns the round's statistics for a manifest.
+func (c *collection) count(manifest *roaring.Bitmap) *fedfencev1.RoundCounts {
+	selected, accepted := roaring.New(), roaring.New()
+	for _, p := range c.parts {
+		selected.Or(p.selected)
+		accepted.Or(p.accepted)
+	}
+	// An aggregator that was left out may have selected a device that uploaded here.
+	selected.Or(accepted)
+	return &fedfencev1.RoundCounts{
+		Selected: uint32(selected.GetCardinality()), Accepted: uint32(accepted.GetCardinality()),
+		Excluded: uint32(accepted.GetCardinality() - manifest.GetCardinality()),
+	}
+}

@@ -1,0 +1,163 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+)
+
+const (
+	// minPublicationWindowMs is the least time after its close in which a round
+	// may still be published. A longer round has its own duration.
+	minPublicationWindowMs = 30_000
+	// abortDelayMs is how long after its close a round with too few contributors
+	// waits for ready aggregators that did not answer.
+	abortDelayMs = 3_000
+	// maxAttemptCount bounds the Publish entries of one step.
+	maxAttemptCount = 8
+	minHoldTimeout  = 50 * time.Millisecond
+	maxHoldTimeout  = time.Second
+)
+
+// publication is one run at ending a closed round.
+//
+// Two facts make its result safe. The model is computed from whole replies with
+// disjoint contributors, which ties the sum to the manifest. The ledger accepts
+// Publish only if every mandate in the manifest covers the round at that entry,
+// which ties the manifest to consent. The hold adds only progress: without it,
+// revocations that arrive faster than one per attempt would reject every attempt.
+//
+// A rejected design fixes the manifest with a ledger entry before the model is
+// computed. It needs no hold, but acknowledges revocations and then publishes
+// versions that include them.
+type publication struct {
+	*Driver
+	study        *fedfencev1.Study
+	round        *fedfencev1.Round
+	collection   *collection
+	parent       *tensor.Model
+	attemptCount uint32
+}
+
+// finishRound publishes or aborts the study's closed round.
+func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) error {
+	p := &publication{
+		Driver: d, study: study, round: study.GetLastRound(),
+		collection: newCollection(d.config.Environment, study, d.config.View.GetPresence()),
+	}
+	if p.getDelayMs() > max(int64(study.GetConfig().GetDurationMs()), minPublicationWindowMs) {
+		return p.abort(ctx, "publication deadline missed", nil)
+	}
+	file, err := d.config.Environment.FetchParentModel(ctx, p.round)
+	if err != nil {
+		return fmt.Errorf("fetch version %d: %w", p.round.GetParentVersion(), err)
+	}
+	if p.parent, err = tensor.ParseModel(file); err != nil {
+		return fmt.Errorf("parse version %d: %w", p.round.GetParentVersion(), err)
+	}
+	for {
+		startedAt := d.config.Environment.Now()
+		manifest, err := p.attempt(ctx)
+		var rejection rejectionError
+		if !errors.As(err, &rejection) || rejection.GetReason() != fedfencev1.RejectionReason_REJECTION_REASON_MANDATE_NOT_COVERING ||
+			p.attemptCount == maxAttemptCount {
+			return err
+		}
+		if err := p.addUncovered(rejection.GetUncovered()); err != nil {
+			return err
+		}
+		if err := p.hold(ctx, manifest, d.config.Environment.Now().Sub(startedAt)); err != nil {
+			return err
+		}
+	}
+}
+
+// getDelayMs returns the time since the round closed.
+func (p *publication) getDelayMs() int64 {
+	timeMs, _ := p.config.View.GetTime(p.config.Environment.Now())
+	return timeMs - p.round.GetCloseTimeMs()
+}
+
+// attempt collects, and then proposes Publish or AbortRound. It returns the manifest that it proposed.
+func (p *publication) attempt(ctx context.Context) (*roaring.Bitmap, error) {
+	if err := p.collection.collect(ctx); err != nil {
+		return nil, fmt.Errorf("collect: %w", err)
+	}
+	unreachableCount := p.collection.countUnreachable()
+	if 2*unreachableCount > p.collection.readyCount {
+		if p.resign(); p.HasSuccessor() {
+			return nil, fmt.Errorf("resigned: %d of %d ready aggregators did not answer", unreachableCount, p.collection.readyCount)
+		}
+	}
+	result, err := p.collection.merge()
+	if err != nil {
+		return nil, err
+	}
+	counts := p.collection.count(result.manifest)
+	if count, minimum := result.manifest.GetCardinality(), p.study.GetConfig().GetMinContributorCount(); count < uint64(minimum) {
+		reason := fmt.Sprintf("%d contributors, below the minimum of %d", count, minimum)
+		if unreachableCount > 0 && p.getDelayMs() < abortDelayMs {
+			return nil, fmt.Errorf("%s, and %d ready aggregators did not answer", reason, unreachableCount)
+		}
+		return nil, p.abort(ctx, reason, counts)
+	}
+	model, err := p.parent.Apply(result.sum, result.totalWeight, p.study.GetConfig().GetClipNorm())
+	if err != nil {
+		return nil, p.abort(ctx, err.Error(), counts)
+	}
+	holders, err := p.config.Environment.StageModel(ctx, &fedfencev1.StageModelRequest{StudyId: p.studyID, Round: p.round.GetNumber(), Model: model})
+	if err != nil {
+		return nil, fmt.Errorf("stage model: %w", err)
+	}
+	modelHash := sha256.Sum256(model)
+	p.attemptCount++
+	counts.PublishAttempts = p.attemptCount
+	return result.manifest, p.commit(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
+		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(), ParentVersion: p.round.GetParentVersion(),
+		ModelHash: modelHash[:], ModelHolders: holders,
+		Manifest: consent.MarshalBitmap(result.manifest), TotalWeight: result.totalWeight, Counts: counts,
+	}}})
+}
+
+// hold asks the leader to delay revocations of the manifest's mandates for one more attempt.
+func (p *publication) hold(ctx context.Context, manifest *roaring.Bitmap, attemptTime time.Duration) error {
+	timeout := min(minHoldTimeout<<(p.attemptCount-1)+2*attemptTime, maxHoldTimeout)
+	response, err := p.config.Environment.Hold(ctx, &fedfencev1.HoldRequest{
+		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(),
+		Manifest: consent.MarshalBitmap(manifest), TimeoutMs: uint32(timeout.Milliseconds()),
+	})
+	if err != nil {
+		return fmt.Errorf("hold: %w", err)
+	}
+	if response.GetRejection() != nil {
+		return rejectionError{response.GetRejection()}
+	}
+	return p.addUncovered(response.GetUncovered())
+}
+
+func (p *publication) addUncovered(data []byte) error {
+	uncovered, err := consent.ParseBitmap(data)
+	if err != nil {
+		return fmt.Errorf("uncovered mandates from the ledger: %w", err)
+	}
+	p.collection.uncovered.Or(uncovered)
+	return nil
+}
+
+func (p *publication) abort(ctx context.Context, reason string, counts *fedfencev1.RoundCounts) error {
+	p.config.Logger.Info("aborting round", "study_id", p.studyID, "round", p.round.GetNumber(), "reason", reason)
+	if counts != nil {
+		counts.PublishAttempts = p.attemptCount
+	}
+	return p.commit(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_AbortRound{AbortRound: &fedfencev1.AbortRound{
+		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(), Reason: reason, Counts: counts,
+	}}})
+}
