@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+)
+
+// executeCommand makes the changes of a command that passed its checks, and completes its record.
+func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
+	if c.endsMandates {
+		t.changeConsent(c, record)
+	}
+	switch kind := c.Kind.(type) {
+	case *fedfencev1.Command_Enroll:
+		record.KeyGeneration = t.addPatientKey(c, kind.Enroll.PublicKey)
+	case *fedfencev1.Command_RotateKey:
+		record.KeyGeneration = t.addPatientKey(c, kind.RotateKey.PublicKey)
+	case *fedfencev1.Command_CreateStudy:
+		record.StudyId = t.createStudy(c.Actor, kind.CreateStudy)
+	case *fedfencev1.Command_AmendTerms:
+		t.updateStudy(kind.AmendTerms.StudyId, func(study *fedfencev1.Study) { study.Terms = kind.AmendTerms.Terms })
+	case *fedfencev1.Command_SetStudyState:
+		t.updateStudy(kind.SetStudyState.StudyId, func(study *fedfencev1.Study) {
+			study.State, study.StartTimeMs = kind.SetStudyState.State, kind.SetStudyState.StartTimeMs
+		})
+	case *fedfencev1.Command_AcquireEpoch:
+		t.updateStudy(kind.AcquireEpoch.StudyId, func(study *fedfencev1.Study) { study.Epoch, study.Coordinator = study.Epoch+1, c.Actor })
+	case *fedfencev1.Command_OpenRound:
+		t.updateStudy(kind.OpenRound.StudyId, t.openRound)
+	case *fedfencev1.Command_Publish:
+		t.updateStudy(kind.Publish.StudyId, func(study *fedfencev1.Study) {
+			t.publishVersion(study, kind.Publish, uint32(c.manifest.GetCardinality()))
+			t.endRound(study.LastRound, roundPublished, kind.Publish.Counts)
+		})
+	case *fedfencev1.Command_AbortRound:
+		t.updateStudy(kind.AbortRound.StudyId, func(study *fedfencev1.Study) {
+			study.LastRound.AbortReason = kind.AbortRound.Reason
+			t.endRound(study.LastRound, roundAborted, kind.AbortRound.Counts)
+		})
+	}
+}
+
+// addPatientKey starts the patient's next key generation, and returns it.
+func (t *transaction) addPatientKey(c *command, publicKey []byte) uint32 {
+	generation := t.store.patients.getKeyGeneration(c.patient) + 1
+	t.store.patients.setKeyGeneration(c.patient, generation)
+	t.setRow(getPatientKeyKey(c.patient, generation), append(bigEndian.AppendUint64(t.buffer[:0], t.Position), publicKey...))
+	return generation
+}
+
+// changeConsent ends the mandates that a grant supersedes or a revocation names,
+// and activates the mandate of a grant.
+func (t *transaction) changeConsent(c *command, record *fedfencev1.Record) {
+	record.Ended = t.store.patients.listActiveMandates(c.patient, c.consentStudy)
+	for _, ended := range record.Ended {
+		t.store.mandates[ended.StudyId-1].active.End(ended.Index)
+		t.deleteRow(getMandateKey(ended.StudyId, ended.Index))
+	}
+	event := consentEvent{study: c.consentStudy}
+	if grant := c.grant; grant != nil {
+		mandates := &t.store.mandates[grant.Study-1]
+		event.isGrant, event.index = true, mandates.grantCount
+		mandates.grantCount++
+		mandates.active.Grant(event.index, consent.Mandate{Scope: grant.Scope, GrantPosition: t.Position, ExpiryMs: grant.ExpiryMs})
+		t.setRow(getMandateKey(grant.Study, event.index), newMandateRow(grant, event.index, t.Position).appendValue(t.buffer[:0]))
+		record.Granted = &fedfencev1.MandateRef{StudyId: grant.Study, Index: event.index}
+	}
+	t.store.patients.addEvent(c.patient, t.Position, event)
+	t.setRow(historyTable.newKey().addBytes(c.patient[:]).addUint64(t.Position), event.appendValue(t.buffer[:0]))
+}
+
+// setStudy stores a new study, or replaces one, without changing what earlier heads refer to.
+func (t *transaction) setStudy(study *fedfencev1.Study) {
+	if !t.ownsStudies {
+		t.studies, t.ownsStudies = slices.Clone(t.studies), true
+	}
+	if t.getStudy(study.Id) == nil {
+		t.studies = append(t.studies, studyHead{})
+	}
+	t.studies[study.Id-1] = studyHead{study, t.Position}
+	t.setMessage(studyTable.newKey().addUint32(study.Id), study)
+}
+
+func (t *transaction) updateStudy(id uint32, update func(*fedfencev1.Study)) {
+	study := proto.CloneOf(t.getStudy(id))
+	update(study)
+	t.setStudy(study)
+}
+
+func (t *transaction) createStudy(owner string, create *fedfencev1.CreateStudy) uint32 {
+	study := &fedfencev1.Study{
+		Id: uint32(len(t.studies) + 1), Name: create.Name, Title: create.Title, Owner: owner,
+		Terms: proto.CloneOf(create.Terms), Config: addConfigDefaults(create.Config), State: studyActive,
+		ParameterCount: create.ParameterCount, HeadModelHash: create.ModelHash,
+	}
+	study.Terms.Version = 1
+	if create.Paused {
+		study.State = studyPaused
+	}
+	t.setStudy(study)
+	t.store.mandates = append(t.store.mandates, mandateTable{})
+	t.addVersion(&fedfencev1.Version{StudyId: study.Id, TermsVersion: 1, ModelHash: create.ModelHash}, 0)
+	return study.Id
+}
+
+func (t *transaction) openRound(study *fedfencev1.Study) {
+	study.LastRound = &fedfencev1.Round{
+		StudyId: study.Id, Number: study.LastRound.GetNumber() + 1, State: roundOpen, Terms: study.Terms,
+		ParentVersion: study.HeadVersion, ParentModelHash: study.HeadModelHash,
+		OpenPosition: t.Position, OpenTimeMs: t.TimeMs, CloseTimeMs: t.TimeMs + int64(study.Config.DurationMs),
+	}
+	t.setRound(study.LastRound)
+}
+
+func (t *transaction) endRound(round *fedfencev1.Round, state fedfencev1.RoundState, counts *fedfencev1.RoundCounts) {
+	round.State, round.Counts, round.EndPosition, round.EndTimeMs = state, counts, t.Position, t.TimeMs
+	t.setRound(round)
+}
+
+func (t *transaction) setRound(round *fedfencev1.Round) {
+	t.setMessage(roundTable.newKey().addUint32(round.StudyId).addUint64(round.Number), round)
+	t.setRow(roundEventTable.newKey().addUint64(t.Position), t.buffer)
+}
+
+func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev1.Publish, contributorCount uint32) {
+	round := study.LastRound
+	study.HeadVersion, study.HeadModelHash = study.HeadVersion+1, publish.ModelHash
+	t.addVersion(&fedfencev1.Version{
+		StudyId: study.Id, Number: study.HeadVersion, Round: round.Number, TermsVersion: round.Terms.Version,
+		ModelHash: publish.ModelHash, ParentModelHash: round.ParentModelHash, OpenPosition: round.OpenPosition,
+		ContributorCount: contributorCount, TotalWeight: publish.TotalWeight,
+	}, round.Terms.Scope.Compensation)
+	if study.HeadVersion%auditindex.BlockSize == 0 {
+		t.completedBlock = true
+	}
+}
+
+// addVersion pins a version at the current record, and references its model.
+func (t *transaction) addVersion(version *fedfencev1.Version, compensation uint64) {
+	version.PinnedPosition, version.PublishTimeMs = t.Position, t.TimeMs
+	t.setRow(getVersionKey(version.StudyId, version.Number), versionRow{version, compensation}.appendValue(t.buffer[:0]))
+	t.setRow(modelTable.newKey().addBytes(version.ModelHash), nil)
+}

@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"log/slog"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+)
+
+// runAuditIndexer adds complete blocks of versions to the audit index, outside
+// Apply, until the store stops. No answer depends on its progress, only an audit's cost.
+func (s *store) runAuditIndexer(logger *slog.Logger) {
+	for {
+		for _, entry := range s.head.Load().studies {
+			if err := s.indexStudy(entry.study.Id, entry.study.HeadVersion); err != nil {
+				logger.Error("build audit index", "study_id", entry.study.Id, "error", s.reportError(err))
+			}
+		}
+		select {
+		case <-s.indexSignal:
+		case <-s.lifetime.Done():
+			return
+		}
+	}
+}
+
+func (s *store) wakeAuditIndexer() {
+	select {
+	case s.indexSignal <- struct{}{}:
+	default:
+	}
+}
+
+func (s *store) indexStudy(studyID uint32, headVersion uint64) error {
+	blockCount, err := auditindex.ReadBlockCount(s.db, studyID)
+	for ; err == nil && uint64(blockCount) < headVersion/auditindex.BlockSize && s.getFailure() == nil; blockCount++ {
+		err = s.indexBlock(studyID, blockCount+1)
+	}
+	return err
+}
+
+func (s *store) indexBlock(studyID, block uint32) error {
+	lastVersion := uint64(block) * auditindex.BlockSize
+	rows, err := readVersionRows(s.db, studyID, lastVersion-auditindex.BlockSize, lastVersion)
+	if err != nil {
+		return err
+	}
+	var versions [auditindex.BlockSize]auditindex.Version
+	for i, row := range rows {
+		versions[i].Compensation = row.compensation
+		if versions[i].Manifest, err = readManifest(s.db, row); err != nil {
+			return err
+		}
+	}
+	return auditindex.AddBlock(s.db, studyID, block, &versions)
+}
+
+// readVersionRows returns all versions after afterNumber, through throughNumber.
+func readVersionRows(reader pebble.Reader, studyID uint32, afterNumber, throughNumber uint64) ([]versionRow, error) {
+	if afterNumber >= throughNumber {
+		return nil, nil
+	}
+	count := int(throughNumber - afterNumber)
+	start, end := getVersionKey(studyID, afterNumber+1), getVersionKey(studyID, throughNumber+1)
+	rows, err := listRows(reader, start, end, count, func(_ key, value []byte) (row versionRow, err error) {
+		err = row.parseValue(value)
+		return row, err
+	})
+	if err == nil && len(rows) != count {
+		return nil, newRowError(versionTable, "missing")
+	}
+	return rows, err
+}
+
+// readManifest does not validate the bitmap again: Apply did, and Pebble verifies checksums.
+func readManifest(reader pebble.Reader, version versionRow) (*roaring.Bitmap, error) {
+	record, err := readRecord(reader, version.PinnedPosition)
+	if err != nil {
+		return nil, err
+	}
+	manifest := roaring.New()
+	if _, err := manifest.FromBuffer(record.Command.GetPublish().GetManifest()); err != nil {
+		return nil, newMalformedRowError(recordTable)
+	}
+	return manifest, nil
+}

@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// consentEvent is a grant or a revocation in a patient's history.
+type consentEvent struct {
+	// study is protocol.AllStudies for a revocation of all mandates.
+	study   uint32
+	isGrant bool
+	// index is that of the granted mandate.
+	index uint32
+}
+
+func (e consentEvent) appendValue(out []byte) []byte {
+	out = bigEndian.AppendUint32(out, e.study)
+	if e.isGrant {
+		out = bigEndian.AppendUint32(out, e.index)
+	}
+	return out
+}
+
+func parseConsentEvent(value []byte) (consentEvent, error) {
+	switch len(value) {
+	case 4:
+		return consentEvent{study: bigEndian.Uint32(value)}, nil
+	case 8:
+		return consentEvent{study: bigEndian.Uint32(value), isGrant: true, index: bigEndian.Uint32(value[4:])}, nil
+	}
+	return consentEvent{}, newMalformedRowError(historyTable)
+}
+
+// patientTable holds what Apply must know about each patient, so that a grant
+// reads no row. Its elements have no pointers for the garbage collector to scan.
+type patientTable struct {
+	patients map[protocol.PatientID]patientState
+	// links holds one linked list per patient, in study order. Element 0 ends every list.
+	links []studyLink
+}
+
+type patientState struct {
+	// revokeAllPosition is that of the last revocation of all studies.
+	revokeAllPosition uint64
+	// keyGeneration is 0 for an unknown patient.
+	keyGeneration uint32
+	firstLink     uint32
+}
+
+// studyLink is a patient's last event that named one study.
+type studyLink struct {
+	position uint64
+	study    uint32
+	next     uint32
+	index    uint32
+	isActive bool
+}
+
+func newPatientTable() patientTable {
+	return patientTable{patients: make(map[protocol.PatientID]patientState), links: make([]studyLink, 1)}
+}
+
+func (t *patientTable) getKeyGeneration(patient protocol.PatientID) uint32 {
+	return t.patients[patient].keyGeneration
+}
+
+func (t *patientTable) setKeyGeneration(patient protocol.PatientID, generation uint32) {
+	state := t.patients[patient]
+	state.keyGeneration = generation
+	t.patients[patient] = state
+}
+
+// findLink returns the first link of state whose study is not below study, and
+// the link before it. Either is 0 if there is none.
+func (t *patientTable) findLink(state patientState, study uint32) (previous, link uint32) {
+	for link = state.firstLink; link != 0 && t.links[link].study < study; link = t.links[link].next {
+		previous = link
+	}
+	return previous, link
+}
+
+// getLastPosition returns the position that the patient's next grant for study must name.
+func (t *patientTable) getLastPosition(patient protocol.PatientID, study uint32) uint64 {
+	state := t.patients[patient]
+	if _, link := t.findLink(state, study); t.links[link].study == study {
+		return max(state.revokeAllPosition, t.links[link].position)
+	}
+	return state.revokeAllPosition
+}
+
+// listActiveMandates returns the patient's active mandates for study, or for
+// protocol.AllStudies, in study order.
+func (t *patientTable) listActiveMandates(patient protocol.PatientID, study uint32) []*fedfencev1.MandateRef {
+	var mandates []*fedfencev1.MandateRef
+	for i := t.patients[patient].firstLink; i != 0; i = t.links[i].next {
+		if link := t.links[i]; link.isActive && (study == protocol.AllStudies || study == link.study) {
+			mandates = append(mandates, &fedfencev1.MandateRef{StudyId: link.study, Index: link.index})
+		}
+	}
+	return mandates
+}
+
+// addEvent applies the patient's next event.
+func (t *patientTable) addEvent(patient protocol.PatientID, position uint64, event consentEvent) {
+	state := t.patients[patient]
+	if event.study == protocol.AllStudies {
+		for i := state.firstLink; i != 0; i = t.links[i].next {
+			t.links[i].isActive = false
+		}
+		state.revokeAllPosition = position
+		t.patients[patient] = state
+		return
+	}
+	previous, link := t.findLink(state, event.study)
+	if t.links[link].study != event.study {
+		t.links = append(t.links, studyLink{study: event.study, next: link})
+		link = uint32(len(t.links) - 1)
+		if previous == 0 {
+			state.firstLink = link
+			t.patients[patient] = state
+		} else {
+			t.links[previous].next = link
+		}
+	}
+	t.links[link].position, t.links[link].index, t.links[link].isActive = position, event.index, event.isGrant
+}

@@ -1,0 +1,243 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// GetPatientKey returns the patient's key of any generation, or ErrNotFound.
+func (l *Ledger) GetPatientKey(patient protocol.PatientID, generation uint32) (protocol.PublicKey, error) {
+	return readStore(l, func(s *store) (publicKey protocol.PublicKey, err error) {
+		err = readRow(s.db, getPatientKeyKey(patient, generation), func(value []byte) error {
+			if len(value) < 8 {
+				return newMalformedRowError(patientKeyTable)
+			}
+			publicKey = bytes.Clone(value[8:])
+			return nil
+		})
+		return publicKey, err
+	})
+}
+
+// GetKeyGeneration returns the generation of the patient's current key, or 0 for an unknown patient.
+func (l *Ledger) GetKeyGeneration(patient protocol.PatientID) uint32 {
+	r := l.lockRules()
+	defer r.store.tableMutex.RUnlock()
+	return r.store.patients.getKeyGeneration(patient)
+}
+
+// GetStudy returns the study, or ErrNotFound.
+func (l *Ledger) GetStudy(id uint32) (*fedfencev1.Study, error) {
+	if study := l.getHead().getStudy(id); study != nil {
+		return study, nil
+	}
+	return nil, fmt.Errorf("study %d: %w", id, ErrNotFound)
+}
+
+// GetStudyByName returns the study, or ErrNotFound.
+func (l *Ledger) GetStudyByName(name string) (*fedfencev1.Study, error) {
+	if study := l.getHead().findStudyByName(name); study != nil {
+		return study, nil
+	}
+	return nil, fmt.Errorf("study %.80q: %w", name, ErrNotFound)
+}
+
+func (h *head) findStudyByName(name string) *fedfencev1.Study {
+	for _, entry := range h.studies {
+		if entry.study.Name == name {
+			return entry.study
+		}
+	}
+	return nil
+}
+
+// ListStudies returns all studies in ID order.
+func (l *Ledger) ListStudies() []*fedfencev1.Study { return l.getHead().listStudiesChangedAfter(0) }
+
+func (h *head) listStudiesChangedAfter(position uint64) []*fedfencev1.Study {
+	var studies []*fedfencev1.Study
+	for _, entry := range h.studies {
+		if entry.changePosition > position {
+			studies = append(studies, entry.study)
+		}
+	}
+	return studies
+}
+
+// IsRoundOpen reports whether the round has opened and has not ended. Once it
+// returns false for a published round, IsModelReferenced is true for its model.
+func (l *Ledger) IsRoundOpen(studyID uint32, round uint64) bool {
+	return l.getHead().isRoundOpen(studyID, round)
+}
+
+func (h *head) isRoundOpen(studyID uint32, round uint64) bool {
+	last := h.getStudy(studyID).GetLastRound()
+	return last.GetState() == roundOpen && last.GetNumber() == round
+}
+
+// listRows returns the first limit rows from start up to, but excluding, end.
+func listRows[T any](reader pebble.Reader, start, end key, limit int, parse func(k key, value []byte) (T, error)) ([]T, error) {
+	var rows []T
+	err := scanRows(reader, start, end, func(k key, value []byte) error {
+		if len(rows) >= limit {
+			return errStopScan
+		}
+		row, err := parse(k, value)
+		rows = append(rows, row)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return rows, nil
+}
+
+func parseRoundRow(k key, value []byte) (*fedfencev1.Round, error) {
+	round := new(fedfencev1.Round)
+	return round, parseMessage(table(k[0]), value, round)
+}
+
+// ListRounds returns up to limit rounds of a study, from firstNumber.
+func (l *Ledger) ListRounds(studyID uint32, firstNumber uint64, limit int) ([]*fedfencev1.Round, error) {
+	return readStore(l, func(s *store) ([]*fedfencev1.Round, error) {
+		prefix := roundTable.newKey().addUint32(studyID)
+		return listRows(s.db, prefix.addUint64(firstNumber), prefix.getPrefixEnd(), limit, parseRoundRow)
+	})
+}
+
+// ListRoundEvents returns up to limit rounds, each as it opened or ended after
+// afterPosition, in position order. The list is complete through the returned position.
+func (l *Ledger) ListRoundEvents(afterPosition uint64, limit int) ([]*fedfencev1.Round, uint64, error) {
+	throughPosition := l.GetState().Position
+	if throughPosition <= afterPosition || limit <= 0 {
+		return nil, afterPosition, nil
+	}
+	rounds, err := readStore(l, func(s *store) ([]*fedfencev1.Round, error) {
+		start, end := roundEventTable.newKey().addUint64(afterPosition+1), roundEventTable.newKey().addUint64(throughPosition+1)
+		return listRows(s.db, start, end, limit, parseRoundRow)
+	})
+	if err != nil {
+		return nil, afterPosition, err
+	}
+	if len(rounds) == limit {
+		throughPosition = max(rounds[limit-1].OpenPosition, rounds[limit-1].EndPosition)
+	}
+	return rounds, throughPosition, nil
+}
+
+// GetVersion returns a version with its manifest, or ErrNotFound. Version 0 is the initial model.
+func (l *Ledger) GetVersion(studyID uint32, number uint64) (*fedfencev1.Version, error) {
+	return readStore(l, func(s *store) (*fedfencev1.Version, error) {
+		var row versionRow
+		if err := readRow(s.db, getVersionKey(studyID, number), row.parseValue); err != nil {
+			return nil, fmt.Errorf("version %d of study %d: %w", number, studyID, err)
+		}
+		record, err := readRecord(s.db, row.PinnedPosition)
+		if err != nil {
+			return nil, err
+		}
+		row.Manifest = record.Command.GetPublish().GetManifest()
+		return row.Version, nil
+	})
+}
+
+// ListVersions returns up to limit versions of a study, from firstNumber, without manifests.
+func (l *Ledger) ListVersions(studyID uint32, firstNumber uint64, limit int) ([]*fedfencev1.Version, error) {
+	return readStore(l, func(s *store) ([]*fedfencev1.Version, error) {
+		end := versionTable.newKey().addUint32(studyID).getPrefixEnd()
+		return listRows(s.db, getVersionKey(studyID, firstNumber), end, limit, func(_ key, value []byte) (*fedfencev1.Version, error) {
+			var row versionRow
+			err := row.parseValue(value)
+			return row.Version, err
+		})
+	})
+}
+
+func readRecord(reader pebble.Reader, position uint64) (*fedfencev1.Record, error) {
+	record := new(fedfencev1.Record)
+	return record, readMessage(reader, getRecordKey(position), record)
+}
+
+// ListRecords returns the applied records after afterPosition, through
+// throughPosition. It stops after the record with which their size reaches maxBytes.
+func (l *Ledger) ListRecords(afterPosition, throughPosition uint64, maxBytes int) ([]*fedfencev1.Record, error) {
+	return readStore(l, func(s *store) ([]*fedfencev1.Record, error) {
+		throughPosition = min(throughPosition, s.head.Load().Position)
+		if afterPosition >= throughPosition {
+			return nil, nil
+		}
+		var records []*fedfencev1.Record
+		var sizeBytes int
+		err := scanRows(s.db, getRecordKey(afterPosition+1), getRecordKey(throughPosition+1), func(_ key, value []byte) error {
+			record := new(fedfencev1.Record)
+			if err := parseMessage(recordTable, value, record); err != nil {
+				return err
+			}
+			records = append(records, record)
+			if sizeBytes += len(value); sizeBytes >= maxBytes {
+				return errStopScan
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if len(records) == 0 || records[len(records)-1].Position != afterPosition+uint64(len(records)) {
+			return nil, newRowError(recordTable, "missing")
+		}
+		return records, nil
+	})
+}
+
+// IsModelReferenced reports whether a version of any study has the model.
+func (l *Ledger) IsModelReferenced(hash protocol.Hash) (bool, error) {
+	return readStore(l, func(s *store) (bool, error) {
+		err := readRow(s.db, modelTable.newKey().addBytes(hash[:]), func([]byte) error { return nil })
+		if errors.Is(err, ErrNotFound) {
+			return false, nil
+		}
+		return err == nil, err
+	})
+}
+
+// ListModels returns up to limit hashes of referenced models, above after, in ascending order.
+func (l *Ledger) ListModels(after protocol.Hash, limit int) ([]protocol.Hash, error) {
+	return readStore(l, func(s *store) ([]protocol.Hash, error) {
+		start := modelTable.newKey().addBytes(after[:]).getSuccessor()
+		return listRows(s.db, start, modelTable.newKey().getPrefixEnd(), limit, func(k key, _ []byte) (protocol.Hash, error) {
+			if len(k) != 1+len(after) {
+				return protocol.Hash{}, newMalformedRowError(modelTable)
+			}
+			return protocol.Hash(k[1:]), nil
+		})
+	})
+}
+
+// CountAmendmentImpact counts the study's active mandates that are unexpired at
+// timeMs and permit the scope previous, and those of them that do not permit next.
+func (l *Ledger) CountAmendmentImpact(studyID uint32, previous, next protocol.Scope, timeMs int64) (coveringCount, uncoveredCount uint32, err error) {
+	s, err := l.acquireStore()
+	if err != nil {
+		return 0, 0, err
+	}
+	defer s.release()
+	timeMs = max(timeMs, s.head.Load().TimeMs)
+	// Scanning the in-memory index instead would block Apply.
+	err = scanMandates(s.db, mandateRowTable.newKey().addUint32(studyID), func(_, _ uint32, mandate consent.Mandate) error {
+		if !consent.IsExpired(mandate.ExpiryMs, timeMs) && consent.Permits(mandate.Scope, previous) {
+			coveringCount++
+			if !consent.Permits(mandate.Scope, next) {
+				uncoveredCount++
+			}
+		}
+		return nil
+	})
+	return coveringCount, uncoveredCount, s.reportError(err)
+}

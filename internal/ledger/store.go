@@ -1,0 +1,153 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+)
+
+const (
+	// blockCacheBytes includes the memtables, which Pebble charges to the cache.
+	blockCacheBytes = 160 << 20
+	memTableBytes   = 16 << 20
+)
+
+// store is one Pebble database with the in-memory tables loaded from it.
+// Restore replaces the store as a whole.
+type store struct {
+	db   *pebble.DB
+	head atomic.Pointer[head]
+
+	// lifetime ends, with a cause, when the store fails, is replaced or is closed.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	// references counts the goroutines that use db, other than Apply.
+	references sync.WaitGroup
+	// indexSignal wakes the audit indexer.
+	indexSignal chan struct{}
+
+	// tableMutex guards patients and mandates, which can be one entry ahead of head.
+	tableMutex sync.RWMutex
+	patients   patientTable
+	// mandates is indexed by study ID minus 1.
+	mandates []mandateTable
+
+	// frontier holds the roots of the Merkle tree's maximal complete subtrees,
+	// from left to right. Only Apply uses it.
+	frontier []tlog.Hash
+}
+
+// mandateTable holds the mandates of one study.
+type mandateTable struct {
+	active consent.Index
+	// grantCount is the index of the next mandate.
+	grantCount uint32
+}
+
+func newPebbleOptions(options Options, onCorruption func(error)) *pebble.Options {
+	pebbleOptions := &pebble.Options{
+		FS:                          options.FS,
+		Logger:                      pebbleLogger{options.Logger},
+		FormatMajorVersion:          pebble.FormatVirtualSSTables,
+		DisableWAL:                  true,
+		CacheSize:                   blockCacheBytes,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		// A compaction backlog slows reads rather than stopping revocations.
+		L0StopWritesThreshold:      1000,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				onCorruption(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
+			},
+		},
+	}
+	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	return pebbleOptions
+}
+
+// openStore opens and loads the database in directory, and starts its audit indexer.
+func openStore(options Options, directory string, mustExist bool) (*store, error) {
+	s := &store{indexSignal: make(chan struct{}, 1)}
+	s.lifetime, s.stop = context.WithCancelCause(context.Background())
+	pebbleOptions := newPebbleOptions(options, s.stop)
+	pebbleOptions.ErrorIfNotExists = mustExist
+	var err error
+	if s.db, err = pebble.Open(directory, pebbleOptions); err != nil {
+		s.stop(err)
+		return nil, classifyOpenError(err)
+	}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(s.reportError(err), s.close())
+	}
+	s.references.Go(func() { s.runAuditIndexer(options.Logger) })
+	return s, nil
+}
+
+func (s *store) release() { s.references.Done() }
+
+// close waits for the last reference. No new one may be taken.
+func (s *store) close() error {
+	s.stop(ErrClosed)
+	s.references.Wait()
+	return s.db.Close()
+}
+
+// getFailure returns nil while the store is usable.
+func (s *store) getFailure() error { return context.Cause(s.lifetime) }
+
+// reportError returns err, marked with ErrCorrupt if it shows damaged data.
+// Corruption stops the store, so that the replica replaces its state.
+func (s *store) reportError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if !errors.Is(err, ErrCorrupt) && (pebble.IsCorruptionError(err) || errors.Is(err, auditindex.ErrCorrupt)) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		s.stop(err)
+	}
+	return err
+}
+
+// flush makes every committed batch durable.
+func (s *store) flush(ctx context.Context) error {
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return fmt.Errorf("flush ledger: %w", err)
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-s.lifetime.Done():
+		return fmt.Errorf("flush ledger: %w", s.getFailure())
+	case <-ctx.Done():
+		return fmt.Errorf("flush ledger: %w", ctx.Err())
+	}
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (p pebbleLogger) Infof(format string, arguments ...any) {
+	p.logger.Debug("ledger storage", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (p pebbleLogger) Errorf(format string, arguments ...any) {
+	p.logger.Error("ledger storage", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when it cannot tell what is on disk.
+func (p pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("ledger storage: " + fmt.Sprintf(format, arguments...))
+}
