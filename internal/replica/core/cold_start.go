@@ -1,0 +1,116 @@
+package core
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+)
+
+const (
+	// Without all replicas, wait this long for more of them, and for aggregators, to report.
+	evidenceDelay = 500 * time.Millisecond
+	// If the others are a majority, wait this long for them to elect a leader.
+	electionDelay = 2 * time.Second
+)
+
+// coldStart is the decision to join Raft although no leader has admitted this replica.
+type coldStart struct {
+	// obstacle is empty if the replica may join.
+	obstacle string
+	// The highest term and the most up-to-date log among the reachable replicas.
+	term      uint64
+	bestEntry *peerv1.EntryID
+}
+
+// survey summarizes the reachable members, this replica included.
+type survey struct {
+	coldStart
+	isComplete  bool
+	maxPosition uint64
+	// Voters that still have their Raft ID, those of them that are not suspected
+	// of a rollback, and those that already take part in Raft.
+	voterCount, trustedVoterCount, activeVoterCount int
+}
+
+func (c *Core) surveyMembers() survey {
+	result := survey{isComplete: true}
+	for _, member := range c.latestMembership.members {
+		var status *peerv1.Probe
+		if member.Name == c.name {
+			status = c.newProbe()
+		} else if status = c.getFreshStatus(c.findPeer(member.Name)); status.GetEchoMonotonicNs() < int64(c.recovery.startedAt) {
+			status = nil
+		}
+		if status == nil {
+			// A learner that never started holds nothing.
+			result.isComplete = result.isComplete && !member.Voter && member.Incarnation == 0
+			continue
+		}
+		result.addStatus(status, member.Voter && member.RaftId == status.RaftId)
+	}
+	return result
+}
+
+func (s *survey) addStatus(status *peerv1.Probe, isVoter bool) {
+	s.term, s.maxPosition = max(s.term, status.Term), max(s.maxPosition, status.MaxPosition)
+	if isBefore(s.bestEntry, status.LastEntry) {
+		s.bestEntry = status.LastEntry
+	}
+	if !isVoter {
+		return
+	}
+	s.voterCount++
+	if status.Active || !status.RollbackSuspected {
+		s.trustedVoterCount++
+	}
+	if status.Active {
+		s.activeVoterCount++
+	}
+}
+
+// evaluateColdStart decides for a replica that sees no leader. If every member
+// is reachable, the best log holds every committed entry unless a majority of
+// disks went back in time. With fewer, one such disk can hide a committed entry,
+// so any evidence of a rollback means waiting.
+func (c *Core) evaluateColdStart() coldStart {
+	result, quorum := c.surveyMembers(), c.latestMembership.getQuorum()
+	elapsed := c.now - c.recovery.startedAt
+	switch {
+	case c.latestMembership.findByID(c.identity.RaftId) == nil:
+		result.obstacle = "waiting for a leader: this replica has no current Raft ID"
+	case result.voterCount < quorum:
+		result.obstacle = fmt.Sprintf("waiting for a majority: %d voters with their data are reachable, %d are needed", result.voterCount, quorum)
+	case result.isComplete:
+	case c.identity.RollbackSuspected:
+		result.obstacle = "waiting for a leader or for all replicas: the data directory is a copy"
+	case result.trustedVoterCount < quorum:
+		result.obstacle = "waiting for more replicas: the data directory of another replica is a copy"
+	case c.recovery.knownIndex > result.bestEntry.GetIndex() || c.recovery.knownPosition > result.maxPosition:
+		result.obstacle = "waiting for more replicas: a peer or an aggregator has seen entries beyond every reachable log"
+	case elapsed < evidenceDelay, result.activeVoterCount >= quorum && elapsed < electionDelay:
+		result.obstacle = "waiting briefly for a leader or for more replicas"
+	}
+	return result.coldStart
+}
+
+// computeMaxPosition bounds the ledger position at the end of the log.
+func (c *Core) computeMaxPosition() uint64 {
+	state := c.config.Ledger.GetState()
+	if state.AppliedIndex < c.log.getBaseIndex() {
+		// A snapshot is about to be restored.
+		return math.MaxUint64
+	}
+	position := state.Position
+	for _, entry := range toLogEntries(c.log.listEntriesAfter(state.AppliedIndex)) {
+		if !entry.MembershipChange {
+			batch := new(peerv1.Batch)
+			requireNoError(proto.Unmarshal(entry.Data, batch))
+			position += uint64(len(batch.Commands))
+		}
+	}
+	return position
+}

@@ -1,0 +1,218 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+const (
+	// Beyond maxLeaderQueueBytes of unanswered requests the leader drops new ones. Their senders repeat them.
+	maxLeaderQueueBytes = 128 << 20
+	maxBatchBytes       = 1 << 20
+	maxUnappliedBatches = 64
+	// The leader steps aside if a follower's disk is ahead of its own, or its
+	// ledger applies nothing, for this long.
+	maxWriteLagTicks = 8
+	maxApplyLagTicks = 40
+)
+
+// leadership is the memory of a leader in one term. Losing it costs retries, never safety.
+type leadership struct {
+	term      uint64
+	startedAt time.Duration
+	// isReady is set once an entry of this term is applied. Until then requests wait in early.
+	isReady bool
+	early   []leaderRequest
+
+	// Requests that have no response yet, so that a repeated one is ignored.
+	active      map[requestKey]bool
+	activeBytes int
+
+	// Proposals move from queue to batches. The counts tell a hold when all earlier ones are applied.
+	queue                     []leaderRequest
+	batches                   []proposedBatch
+	queuedCount, appliedCount uint64
+
+	reads reads
+	holds holds
+
+	membershipRequests []leaderRequest
+	// Index of the membership for which a successor has been proposed.
+	replacedMembershipIndex uint64
+	acknowledged            map[uint64]*peerv1.EntryID
+	commitAtLastTick        uint64
+
+	writeLagTicks, applyLagTicks int
+}
+
+type leaderRequest struct {
+	*peerv1.Request
+	origin string
+}
+
+type requestKey struct{ bootID, id uint64 }
+
+type proposedBatch struct {
+	index    uint64
+	requests []leaderRequest
+}
+
+func (l *leadership) recordAcknowledgement(raftID uint64, entry *peerv1.EntryID) {
+	if entry.Index > l.acknowledged[raftID].GetIndex() {
+		l.acknowledged[raftID] = entry
+	}
+}
+
+func (c *Core) updateLeadership() {
+	status := c.node.BasicStatus()
+	switch {
+	case status.RaftState != raft.StateLeader:
+		c.leadership = nil
+	case c.leadership == nil || c.leadership.term != status.GetTerm():
+		c.leadership = &leadership{
+			term:         status.GetTerm(),
+			startedAt:    c.now,
+			active:       map[requestKey]bool{},
+			acknowledged: map[uint64]*peerv1.EntryID{},
+		}
+		c.sendProbes()
+	}
+}
+
+// tickLeadership detects a stalled disk, which Raft would not: heartbeats need no
+// disk. If all disks are slow, no follower is ahead and the leader stays.
+func (c *Core) tickLeadership() {
+	l := c.leadership
+	l.commitAtLastTick = c.log.hardState.Commit
+	lastIndex := c.log.getLastEntry().Index
+	successor := c.membership.findMember(func(member *v1.Member) bool {
+		return member.Voter && l.acknowledged[member.RaftId].GetIndex() == lastIndex && c.getFreshStatus(c.findPeer(member.Name)).GetActive()
+	})
+	if successor != nil && c.writes.inFlight != nil {
+		l.writeLagTicks++
+	}
+	if successor != nil && c.applies.started {
+		l.applyLagTicks++
+	}
+	if successor != nil && (l.writeLagTicks > maxWriteLagTicks || l.applyLagTicks > maxApplyLagTicks) {
+		c.config.Logger.Warn("transferring leadership because the disk is stalled", "successor", successor.Name)
+		l.writeLagTicks, l.applyLagTicks = 0, 0
+		c.node.TransferLeader(successor.RaftId)
+	}
+}
+
+func (c *Core) receiveRequest(origin string, request *peerv1.Request) {
+	l, key := c.leadership, requestKey{request.BootId, request.Id}
+	if l == nil || l.active[key] || l.activeBytes > maxLeaderQueueBytes {
+		return
+	}
+	l.active[key] = true
+	l.activeBytes += getRequestBytes(request)
+	if l.isReady {
+		c.dispatchRequest(leaderRequest{request, origin})
+	} else {
+		l.early = append(l.early, leaderRequest{request, origin})
+	}
+}
+
+func (c *Core) dispatchRequest(request leaderRequest) {
+	l := c.leadership
+	switch request.Kind.(type) {
+	case *peerv1.Request_Proposal:
+		c.admitProposal(request)
+	case *peerv1.Request_Read, *peerv1.Request_Heartbeat:
+		c.queueRead(request)
+	case *peerv1.Request_Hold:
+		c.startHold(request)
+	case *peerv1.Request_Join, *peerv1.Request_AddMember, *peerv1.Request_RemoveMember:
+		l.membershipRequests = append(l.membershipRequests, request)
+	default:
+		c.respond(request, &peerv1.Response{Refusal: "the leader does not know this kind of request"})
+	}
+}
+
+func (c *Core) respond(request leaderRequest, response *peerv1.Response) {
+	l, sizeBytes := c.leadership, getRequestBytes(request.Request)
+	delete(l.active, requestKey{request.BootId, request.Id})
+	l.activeBytes -= sizeBytes
+	response.BootId, response.Id = request.BootId, request.Id
+	if request.origin == c.name {
+		c.receiveResponse(response)
+	} else if recipient := c.findPeer(request.origin); recipient != nil {
+		envelope := c.getEnvelope(recipient)
+		envelope.Responses = append(envelope.Responses, response)
+		// A result repeats its command.
+		c.addEnvelopeBytes(recipient, sizeBytes)
+	}
+}
+
+// advanceLeadership does what the leader can do now, and reports whether Raft has new output.
+func (c *Core) advanceLeadership() bool {
+	if c.leadership == nil || !c.leadership.isReady {
+		return false
+	}
+	c.advanceHolds()
+	c.advanceReads()
+	// proposeBatch derives the entry's index from the log, so it must precede other proposals.
+	c.proposeBatch()
+	c.advanceMembership()
+	return c.node != nil && c.node.HasReady()
+}
+
+func (l *leadership) queueProposal(request leaderRequest) {
+	l.queue = append(l.queue, request)
+	l.queuedCount++
+}
+
+// proposeBatch is the group commit: proposals collect while the leader's previous
+// write is in flight, and then share one entry. Followers receive it during the leader's fsync.
+func (c *Core) proposeBatch() {
+	l := c.leadership
+	if len(l.queue) == 0 || c.writes.inFlight != nil || len(l.batches) >= maxUnappliedBatches {
+		return
+	}
+	batch := new(peerv1.Batch)
+	if timeMs, confirmed := c.GetLedgerTime(); confirmed {
+		batch.TimeMs = timeMs
+	}
+	count := 0
+	for sizeBytes := 0; count < len(l.queue) && sizeBytes < maxBatchBytes; count++ {
+		batch.Commands = append(batch.Commands, l.queue[count].GetProposal().GetCommands()...)
+		sizeBytes += getRequestBytes(l.queue[count].Request)
+	}
+	// Raft refuses proposals during a leadership transfer.
+	if c.node.Propose(mustMarshal(batch)) == nil {
+		l.batches = append(l.batches, proposedBatch{index: c.log.getLastEntry().Index + 1, requests: l.queue[:count:count]})
+		l.queue = l.queue[count:]
+	}
+}
+
+func (c *Core) finishLeaderEntry(entry *peerv1.LogEntry, results []*v1.Result) {
+	l := c.leadership
+	l.applyLagTicks = 0
+	if entry.Term != l.term {
+		return
+	}
+	if !l.isReady {
+		l.isReady = true
+		for _, request := range l.early {
+			c.dispatchRequest(request)
+		}
+		l.early = nil
+	}
+	if len(l.batches) == 0 || l.batches[0].index != entry.Index {
+		return
+	}
+	for _, request := range l.batches[0].requests {
+		count := len(request.GetProposal().GetCommands())
+		c.respond(request, &peerv1.Response{Results: results[:count:count]})
+		results = results[count:]
+		l.appliedCount++
+	}
+	clear(l.batches[0].requests)
+	l.batches = l.batches[1:]
+}

@@ -1,0 +1,134 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+// membershipPlan is the leader's next step for a membership request: a change to
+// propose, a response, or neither if the request has to wait. After the change
+// is applied the request is planned again, which makes repetition harmless.
+type membershipPlan struct {
+	members  []*v1.Member
+	response *peerv1.Response
+}
+
+func planRefusal(format string, values ...any) membershipPlan {
+	return membershipPlan{response: &peerv1.Response{Refusal: fmt.Sprintf(format, values...)}}
+}
+
+// advanceMembership proposes at most one change, and only after the previous one is applied.
+func (c *Core) advanceMembership() {
+	l := c.leadership
+	if l.replacedMembershipIndex == c.membership.entry.GetIndex() || c.applies.appliedIndex < c.membership.entry.GetIndex() {
+		return
+	}
+	var plan membershipPlan
+	for len(l.membershipRequests) > 0 {
+		request := l.membershipRequests[0]
+		if plan = c.planMembershipChange(request.Request); plan.response == nil {
+			break
+		}
+		l.membershipRequests = l.membershipRequests[1:]
+		c.respond(request, plan.response)
+	}
+	if len(l.membershipRequests) == 0 {
+		plan = c.planPromotion()
+	}
+	if plan.members != nil && c.node.ProposeConfChange(newConfChange(plan.members)) == nil {
+		l.replacedMembershipIndex = c.membership.entry.GetIndex()
+	}
+}
+
+func (c *Core) planMembershipChange(request *peerv1.Request) membershipPlan {
+	switch kind := request.Kind.(type) {
+	case *peerv1.Request_Join:
+		return c.planJoin(kind.Join)
+	case *peerv1.Request_AddMember:
+		return c.planAddition(kind.AddMember)
+	default:
+		return c.planRemoval(request.GetRemoveMember())
+	}
+}
+
+// newRaftID is never reused: each committed change has a different predecessor.
+func (c *Core) newRaftID() uint64 {
+	return maxMemberCount + c.membership.entry.GetIndex()
+}
+
+func (c *Core) planJoin(join *peerv1.Join) membershipPlan {
+	joining := join.GetMember()
+	member := c.membership.findByName(joining.GetName())
+	switch p := c.findPeer(joining.GetName()); {
+	case member == nil:
+		return planRefusal("waiting to be added: %s is not a member", joining.GetName())
+	case joining.Incarnation < member.Incarnation || p != nil && joining.Incarnation < p.incarnation:
+		return planRefusal("incarnation %d has been superseded", joining.Incarnation)
+	case joining.Incarnation == member.Incarnation:
+		return membershipPlan{response: &peerv1.Response{Admission: &peerv1.Admission{
+			RaftId:       member.RaftId,
+			Committed:    &peerv1.EntryID{Term: c.leadership.term, Index: c.applies.appliedIndex},
+			Acknowledged: c.leadership.acknowledged[member.RaftId],
+		}}}
+	}
+	next := &v1.Member{Name: member.Name, Address: joining.Address, RaftId: member.RaftId, Incarnation: joining.Incarnation, Voter: member.Voter}
+	if join.Replace || joining.RaftId != member.RaftId {
+		next.RaftId, next.Voter = c.newRaftID(), false
+	}
+	return membershipPlan{members: c.membership.withMember(next)}
+}
+
+func (c *Core) planAddition(member *v1.Member) membershipPlan {
+	if existing := c.membership.findByName(member.GetName()); existing != nil && existing.Address == member.GetAddress() {
+		return membershipPlan{response: new(peerv1.Response)}
+	}
+	if refusal := c.membership.checkNewMember(member); refusal != "" {
+		return planRefusal("%s", refusal)
+	}
+	return membershipPlan{members: c.membership.withMember(&v1.Member{Name: member.Name, Address: member.Address, RaftId: c.newRaftID()})}
+}
+
+func (c *Core) planRemoval(name string) membershipPlan {
+	member := c.membership.findByName(name)
+	if member == nil {
+		return membershipPlan{response: new(peerv1.Response)}
+	}
+	remaining := committedMembership{members: slices.DeleteFunc(slices.Clone(c.membership.members), func(other *v1.Member) bool { return other == member })}
+	var activeVoters []uint64
+	for _, other := range remaining.members {
+		if other.Voter && (other.Name == c.name || c.getFreshStatus(c.findPeer(other.Name)).GetActive()) {
+			activeVoters = append(activeVoters, other.RaftId)
+		}
+	}
+	if len(activeVoters) < remaining.getQuorum() {
+		return planRefusal("removing %s would leave %d reachable voters, and a majority needs %d", name, len(activeVoters), remaining.getQuorum())
+	}
+	if name == c.name {
+		// The next leader removes this replica, and can still answer afterwards.
+		c.node.TransferLeader(activeVoters[0])
+		return membershipPlan{}
+	}
+	return membershipPlan{members: remaining.members}
+}
+
+// planPromotion promotes a learner that has caught up, models too.
+func (c *Core) planPromotion() membershipPlan {
+	for _, member := range c.membership.members {
+		if member.Voter {
+			continue
+		}
+		p := c.findPeer(member.Name)
+		if status := c.getFreshStatus(p); status.GetModelsRepaired() && status.RaftId == member.RaftId && p.incarnation == member.Incarnation &&
+			c.leadership.acknowledged[member.RaftId].GetIndex() >= c.leadership.commitAtLastTick {
+			voter := proto.CloneOf(member)
+			voter.Voter = true
+			return membershipPlan{members: c.membership.withMember(voter)}
+		}
+	}
+	return membershipPlan{}
+}

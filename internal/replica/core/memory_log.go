@@ -1,0 +1,96 @@
+package core
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/replica/raftlog"
+)
+
+// entryOverheadBytes approximates the memory of an entry beyond its data.
+const entryOverheadBytes = 128
+
+// memoryLog is Raft's view of the log. It includes writes that are not yet
+// durable, which is safe because Raft reads those from its own unstable log.
+type memoryLog struct {
+	*raft.MemoryStorage
+	// hardState is replaced, never modified.
+	hardState *peerv1.HardState
+	confState *raftpb.ConfState
+}
+
+func newMemoryLog(content *raftlog.Content, appliedIndex uint64) (*memoryLog, error) {
+	log := &memoryLog{
+		MemoryStorage: raft.NewMemoryStorage(),
+		hardState:     &peerv1.HardState{Term: content.HardState.GetTerm(), Vote: content.HardState.GetVote(), Commit: appliedIndex},
+	}
+	if err := log.ApplySnapshot(newRaftSnapshot(content.Base, nil)); err != nil {
+		return nil, fmt.Errorf("load raft log: %w", err)
+	}
+	return log, log.Append(toRaftEntries(content.Entries))
+}
+
+func newRaftSnapshot(entry *peerv1.EntryID, confState *raftpb.ConfState) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(entry.GetIndex()), Term: new(entry.GetTerm()), ConfState: confState}}
+}
+
+// InitialState implements raft.Storage.
+func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	state := l.hardState
+	return &raftpb.HardState{Term: new(state.Term), Vote: new(state.Vote), Commit: new(state.Commit)}, l.confState, nil
+}
+
+// Snapshot implements raft.Storage. It is a lower bound: the host sends a checkpoint of the current ledger.
+func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
+	return newRaftSnapshot(l.getEntryID(l.getBaseIndex()), l.confState), nil
+}
+
+func (l *memoryLog) getBaseIndex() uint64 {
+	index, _ := l.FirstIndex()
+	return index - 1
+}
+
+func (l *memoryLog) getLastEntry() *peerv1.EntryID {
+	index, _ := l.LastIndex()
+	return l.getEntryID(index)
+}
+
+// getEntryID returns term 0 for an index outside the log.
+func (l *memoryLog) getEntryID(index uint64) *peerv1.EntryID {
+	term, _ := l.Term(index)
+	return &peerv1.EntryID{Term: term, Index: index}
+}
+
+// containsEntry reports whether the log holds entry, or has committed its index.
+func (l *memoryLog) containsEntry(entry *peerv1.EntryID) bool {
+	return entry.GetIndex() <= l.hardState.Commit || entry.Term != 0 && l.getEntryID(entry.Index).Term == entry.Term
+}
+
+// listEntriesAfter returns the entries after index, which must be at or after the base.
+func (l *memoryLog) listEntriesAfter(index uint64) []*raftpb.Entry {
+	lastIndex, _ := l.LastIndex()
+	if index >= lastIndex {
+		return nil
+	}
+	entries, err := l.Entries(index+1, lastIndex+1, math.MaxUint64)
+	requireNoError(err)
+	return entries
+}
+
+// compactThrough drops entries at or below durableIndex, except for the last
+// retainedBytes of the log. It returns the new base index, or 0 if nothing was dropped.
+func (l *memoryLog) compactThrough(durableIndex uint64, retainedBytes int) uint64 {
+	entries := l.listEntriesAfter(l.getBaseIndex())
+	for i := len(entries) - 1; i >= 0; i-- {
+		retainedBytes -= len(entries[i].GetData()) + entryOverheadBytes
+		if index := entries[i].GetIndex(); retainedBytes < 0 && index <= durableIndex {
+			requireNoError(l.Compact(index))
+			return index
+		}
+	}
+	return 0
+}

@@ -1,0 +1,156 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+)
+
+const (
+	minRetryInterval = 200 * time.Millisecond
+	maxRetryInterval = time.Second
+)
+
+// requestTable holds this replica's requests until they are answered or canceled.
+type requestTable struct {
+	lastID  uint64
+	pending map[uint64]*pendingRequest
+	// Confirmed reads that wait for the local ledger.
+	unappliedReads []*peerv1.Response
+	leader         leaderID
+}
+
+type pendingRequest struct {
+	request       *peerv1.Request
+	retryAt       time.Duration
+	retryInterval time.Duration
+}
+
+// leaderID names a leader in one term. The name is empty if no leader is known.
+type leaderID struct {
+	name string
+	term uint64
+}
+
+// Submit starts a request, of which only the kind must be set, and returns its ID.
+// The request is repeated until Output.Responses answers it or until Cancel.
+func (c *Core) Submit(request *peerv1.Request) uint64 {
+	c.requests.lastID++
+	request.BootId, request.Id = c.bootID, c.requests.lastID
+	c.recovery.knownPosition = max(c.recovery.knownPosition, request.GetHeartbeat().GetKnownPosition())
+	pending := &pendingRequest{request: request, retryInterval: minRetryInterval}
+	c.requests.pending[request.Id] = pending
+	c.sendRequest(pending)
+	return request.Id
+}
+
+// Cancel stops repeating a request. It may still take effect.
+func (c *Core) Cancel(id uint64) {
+	delete(c.requests.pending, id)
+}
+
+// findLeader asks Raft, or the probes while this replica takes no part in Raft.
+func (c *Core) findLeader() leaderID {
+	if c.node != nil {
+		status := c.node.BasicStatus()
+		if status.Lead == raft.None {
+			return leaderID{}
+		}
+		return leaderID{name: c.latestMembership.findByID(status.Lead).GetName(), term: status.GetTerm()}
+	}
+	var leader leaderID
+	for _, p := range c.peers {
+		if status := c.getFreshStatus(p); status.GetLeader() && status.Term > leader.term {
+			leader = leaderID{name: p.name, term: status.Term}
+		}
+	}
+	return leader
+}
+
+func (c *Core) followLeaderChange() {
+	leader := c.findLeader()
+	if leader == c.requests.leader {
+		return
+	}
+	c.config.Logger.Info("leader changed", "leader", leader.name, "term", c.log.hardState.Term)
+	c.requests.leader = leader
+	c.retryRequests(true)
+}
+
+// retryRequests resends the requests that are due, or all of them, in the order of submission.
+func (c *Core) retryRequests(all bool) {
+	if c.requests.leader.name == "" {
+		return
+	}
+	var ids []uint64
+	for id, pending := range c.requests.pending {
+		if all || c.now >= pending.retryAt {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		if pending := c.requests.pending[id]; pending != nil {
+			c.sendRequest(pending)
+		}
+	}
+}
+
+func (c *Core) sendRequest(pending *pendingRequest) {
+	request, leader := pending.request, c.requests.leader.name
+	// A removed replica stops serving, and may still need the response to its own removal.
+	if leader == "" || !c.IsServing() && request.GetJoin() == nil && request.GetRemoveMember() == "" {
+		return
+	}
+	pending.retryAt = c.now + pending.retryInterval
+	pending.retryInterval = min(2*pending.retryInterval, maxRetryInterval)
+	if leader == c.name {
+		c.receiveRequest(c.name, request)
+	} else if recipient := c.findPeer(leader); recipient != nil {
+		envelope := c.getEnvelope(recipient)
+		envelope.Requests = append(envelope.Requests, request)
+		c.addEnvelopeBytes(recipient, getRequestBytes(request))
+	}
+}
+
+// getRequestBytes approximates the encoded size of request.
+func getRequestBytes(request *peerv1.Request) int {
+	const overheadBytes = 32
+	sizeBytes := overheadBytes + len(request.GetHold().GetManifest())
+	for _, command := range request.GetProposal().GetCommands() {
+		sizeBytes += len(command)
+	}
+	return sizeBytes
+}
+
+func (c *Core) receiveResponse(response *peerv1.Response) {
+	pending := c.requests.pending[response.Id]
+	if response.BootId != c.bootID || pending == nil {
+		return
+	}
+	if pending.request.GetJoin() != nil {
+		if c.receiveAdmission(response) {
+			c.Cancel(response.Id)
+		}
+		return
+	}
+	if response.ReadIndex > c.applies.appliedIndex {
+		c.requests.unappliedReads = append(c.requests.unappliedReads, response)
+	} else {
+		c.output.Responses = append(c.output.Responses, response)
+	}
+	c.Cancel(response.Id)
+}
+
+func (c *Core) deliverAppliedReads() {
+	c.requests.unappliedReads = slices.DeleteFunc(c.requests.unappliedReads, func(response *peerv1.Response) bool {
+		isApplied := response.ReadIndex <= c.applies.appliedIndex
+		if isApplied {
+			c.output.Responses = append(c.output.Responses, response)
+		}
+		return isApplied
+	})
+}
