@@ -10,6 +10,7 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -67,7 +68,7 @@ func parseHold(request *v1.HoldRequest) (*roaring.Bitmap, *v1.Rejection) {
 		rejection.Message = fmt.Sprintf("timeout_ms is %d, above the limit of %d", request.TimeoutMs, maxHoldTimeoutMs)
 		return nil, rejection
 	}
-	mandates, err := PARSEBITMAP(request.Manifest)
+	mandates, err := consent.ParseBitmap(request.Manifest)
 	if err != nil {
 		rejection.Message = fmt.Sprintf("manifest: %v", err)
 		return nil, rejection
@@ -193,7 +194,7 @@ func (c *Core) answerHold(h *hold) {
 	uncovered, rejection := c.config.Ledger.FindUncovered(h.StudyId, h.Epoch, h.Round, h.mandates, timeMs+max(h.deadline-c.now, 0).Milliseconds())
 	response := &v1.HoldResponse{Rejection: rejection}
 	if rejection == nil {
-		response.Uncovered = ENCODEBITMAP(uncovered)
+		response.Uncovered = consent.MarshalBitmap(uncovered)
 	} else {
 		c.endHolds(func(other *hold) bool { return other == h })
 	}

@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+// MaxProposalBytes limits the encoded commands of one Propose call.
+const MaxProposalBytes = 8 << 20
+
+// Every call in this file works on any replica. It waits through elections and
+// recovery, and is retried until ctx ends. Its outcome is then unknown.
+
+// Propose commits commands in one entry and returns a result for each. The
+// results may precede the local ledger: call ReadBarrier before reading it.
+func (r *Replica) Propose(ctx context.Context, commands ...*v1.Command) ([]*v1.Result, error) {
+	proposal := &peerv1.Proposal{Commands: make([][]byte, len(commands))}
+	sizeBytes := 0
+	for i, command := range commands {
+		data, err := proto.Marshal(command)
+		if err != nil {
+			return nil, fmt.Errorf("encode command %d: %w", i, err)
+		}
+		proposal.Commands[i] = data
+		sizeBytes += len(data)
+	}
+	if sizeBytes > MaxProposalBytes {
+		return nil, fmt.Errorf("proposal has %d bytes, above the limit of %d", sizeBytes, MaxProposalBytes)
+	}
+	response, err := r.call(ctx, &peerv1.Request{Kind: &peerv1.Request_Proposal{Proposal: proposal}})
+	return response.GetResults(), err
+}
+
+// ReadBarrier returns once the local ledger holds every write acknowledged before the call.
+func (r *Replica) ReadBarrier(ctx context.Context) error {
+	_, err := r.call(ctx, &peerv1.Request{Kind: &peerv1.Request_Read{Read: new(peerv1.Read)}})
+	return err
+}
+
+// Heartbeat is a ReadBarrier that also records an aggregator's presence and returns the leader's view.
+func (r *Replica) Heartbeat(ctx context.Context, request *v1.HeartbeatRequest) (*v1.HeartbeatResponse, error) {
+	owned := new(v1.HeartbeatRequest)
+	if err := copyMessage(owned, request); err != nil {
+		return nil, err
+	}
+	response, err := r.call(ctx, &peerv1.Request{Kind: &peerv1.Request_Heartbeat{Heartbeat: owned}})
+	return response.GetHeartbeat(), err
+}
+
+// Hold delays consent writes that end a mandate in the manifest until the round's
+// Publish or AbortRound is proposed, or until the timeout.
+func (r *Replica) Hold(ctx context.Context, request *v1.HoldRequest) (*v1.HoldResponse, error) {
+	owned := new(v1.HoldRequest)
+	if err := copyMessage(owned, request); err != nil {
+		return nil, err
+	}
+	response, err := r.call(ctx, &peerv1.Request{Kind: &peerv1.Request_Hold{Hold: owned}})
+	return response.GetHold(), err
+}
+
+// AddMember admits a replica, which joins as a learner and is promoted once it has caught up.
+func (r *Replica) AddMember(ctx context.Context, name, address string) error {
+	member := new(v1.Member)
+	if err := copyMessage(member, &v1.Member{Name: name, Address: address}); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidMembership, err)
+	}
+	return r.changeMembership(ctx, &peerv1.Request{Kind: &peerv1.Request_AddMember{AddMember: member}})
+}
+
+// RemoveMember removes a replica, unless the remaining voters would lack a reachable majority.
+func (r *Replica) RemoveMember(ctx context.Context, name string) error {
+	if err := r.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(r.Members(), func(member *v1.Member) bool { return member.Name == name }) {
+		return fmt.Errorf("%w: %q is not a member", ErrInvalidMembership, name)
+	}
+	return r.changeMembership(ctx, &peerv1.Request{Kind: &peerv1.Request_RemoveMember{RemoveMember: name}})
+}
+
+func (r *Replica) changeMembership(ctx context.Context, request *peerv1.Request) error {
+	response, err := r.call(ctx, request)
+	if err == nil && response.Refusal != "" {
+		return fmt.Errorf("%w: %s", ErrInvalidMembership, response.Refusal)
+	}
+	return err
+}
+
+// copyMessage copies a request that may outlive its call. It goes through the
+// wire format, because a message that cannot be encoded would break a peer connection.
+func copyMessage(destination, source proto.Message) error {
+	data, err := proto.Marshal(source)
+	if err == nil {
+		err = proto.Unmarshal(data, destination)
+	}
+	if err == nil && len(data) > MaxProposalBytes {
+		err = fmt.Errorf("request has %d bytes, above the limit of %d", len(data), MaxProposalBytes)
+	}
+	return err
+}
+
+func (r *Replica) call(ctx context.Context, request *peerv1.Request) (*peerv1.Response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	waiter := make(chan *peerv1.Response, 1)
+	var id uint64
+	r.step(func() {
+		id = r.core.Submit(request)
+		r.waiters[id] = waiter
+	})
+	select {
+	case response := <-waiter:
+		return response, nil
+	case <-r.lifetime.Done():
+		return nil, r.Err()
+	case <-ctx.Done():
+		r.step(func() {
+			r.core.Cancel(id)
+			delete(r.waiters, id)
+		})
+		return nil, ctx.Err()
+	}
+}

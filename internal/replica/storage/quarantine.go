@@ -1,0 +1,74 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vuong-health-commons/fedfence/internal/ledger"
+	"github.com/vuong-health-commons/fedfence/internal/replica/raftlog"
+)
+
+// damageMarkerName is a file in the state directory that records damage found
+// while running, which the next Open would not necessarily read again.
+const damageMarkerName = "DAMAGED"
+
+func isCorruption(err error) bool {
+	return errors.Is(err, ledger.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt)
+}
+
+// CheckLedger returns an error if a read or a compaction has found the ledger corrupt. The error is fatal.
+func (s *Storage) CheckLedger() error {
+	if _, err := s.ledger.ListRecords(0, 0, 0); isCorruption(err) {
+		return s.recordDamage(err)
+	}
+	return nil
+}
+
+// recordDamage returns cause, after it has arranged for the next Open to quarantine corrupt state.
+func (s *Storage) recordDamage(cause error) error {
+	if !isCorruption(cause) || !s.options.HasPeers {
+		return cause
+	}
+	file, err := s.options.FS.Create(s.options.getPath(StateDirectoryName, damageMarkerName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(file.Close(), raftlog.SyncDirectory(s.options.FS, s.options.getPath(StateDirectoryName)))
+	}
+	return errors.Join(cause, err)
+}
+
+func (s *Storage) checkDamageMarker() error {
+	if _, err := s.options.FS.Stat(s.options.getPath(StateDirectoryName, damageMarkerName)); err == nil {
+		return fmt.Errorf("%w: the previous run found it damaged", ledger.ErrCorrupt)
+	}
+	return nil
+}
+
+// quarantine moves the log and the ledger to a new numbered directory. They are
+// never deleted: they may hold the last copy of an entry. If a crash separates
+// the moves, the next Open finds the remainder inconsistent and moves that too.
+func (s *Storage) quarantine(cause error) error {
+	options := s.options
+	// Closing damaged data may fail for the same reason.
+	_ = s.closeData()
+	var destination string
+	for number := 1; ; number++ {
+		destination = options.getPath(QuarantineDirectoryName, strconv.Itoa(number))
+		if _, err := options.FS.Stat(destination); err != nil {
+			break
+		}
+	}
+	options.Logger.Error("setting damaged data aside and rejoining empty", "destination", destination, "error", cause)
+	if err := raftlog.CreateDirectory(options.FS, destination); err != nil {
+		return errors.Join(cause, err)
+	}
+	for _, name := range []string{LogDirectoryName, snapshotDirectoryName, StateDirectoryName} {
+		if err := options.FS.Rename(options.getPath(name), options.FS.PathJoin(destination, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return errors.Join(cause, err)
+		}
+	}
+	return errors.Join(raftlog.SyncDirectory(options.FS, destination), raftlog.SyncDirectory(options.FS, options.Directory))
+}

@@ -1,0 +1,60 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Two mechanisms keep disk space for consent writes. Models and snapshots are
+// refused first, and a ballast file is given up when something else fills the disk.
+const (
+	// ReservedBytes of free space are not available to models and snapshots.
+	ReservedBytes = 512 << 20
+	ballastName   = "ballast"
+	ballastBytes  = 128 << 20
+)
+
+// ErrDiskReserved reports that only the space for consent writes is left.
+var ErrDiskReserved = errors.New("remaining disk space is reserved for consent writes")
+
+// CheckDiskSpace returns ErrDiskReserved if sizeBytes more would use the reserve.
+// A file system that does not report its usage has no reserve.
+func (s *Storage) CheckDiskSpace(sizeBytes uint64) error {
+	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+	if err == nil && (usage.AvailBytes < ReservedBytes || usage.AvailBytes-ReservedBytes < sizeBytes) {
+		return fmt.Errorf("%w: %d bytes are free, %d are reserved and %d were requested", ErrDiskReserved, usage.AvailBytes, ReservedBytes, sizeBytes)
+	}
+	return nil
+}
+
+// AdjustBallast deletes the ballast file when the disk is nearly full, and creates it when there is room.
+func (s *Storage) AdjustBallast() {
+	fileSystem, path := s.options.FS, s.options.getPath(ballastName)
+	usage, err := fileSystem.GetDiskUsage(s.options.Directory)
+	if err != nil {
+		return
+	}
+	_, err = fileSystem.Stat(path)
+	switch exists := err == nil; {
+	case exists && usage.AvailBytes < ballastBytes:
+		s.options.Logger.Warn("the disk is nearly full: releasing the ballast file", "available_bytes", usage.AvailBytes)
+		err = fileSystem.Remove(path)
+	case !exists && usage.AvailBytes > ReservedBytes+ballastBytes:
+		err = createBallast(fileSystem, path)
+	default:
+		return
+	}
+	if err != nil {
+		s.options.Logger.Warn("cannot adjust the ballast file", "error", err)
+	}
+}
+
+func createBallast(fileSystem vfs.FS, path string) error {
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Preallocate(0, ballastBytes), file.Close())
+}

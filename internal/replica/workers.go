@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"time"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/replica/core"
+)
+
+const (
+	maintenanceInterval = 250 * time.Millisecond
+	// snapshotRetryDelay keeps a failing transfer from creating a checkpoint on every heartbeat.
+	snapshotRetryDelay = 500 * time.Millisecond
+)
+
+func (r *Replica) lockCore() {
+	r.mutex.Lock()
+	r.core.SetTime(time.Since(r.startedAt), r.config.Now().UnixMilli())
+}
+
+// step gives the core an input and hands out its output. A stopped replica takes no input.
+func (r *Replica) step(input func()) {
+	r.lockCore()
+	defer r.mutex.Unlock()
+	if r.lifetime.Err() != nil {
+		return
+	}
+	input()
+	output := r.core.TakeOutput()
+	r.serving.Store(r.core.IsServing())
+	for _, message := range output.Messages {
+		r.transport.Send(message.Address, message.Envelope)
+	}
+	if output.Write != nil {
+		r.writes <- output.Write
+	}
+	if output.Apply != nil {
+		r.applies <- output.Apply
+	}
+	if output.Flush {
+		r.flushes <- struct{}{}
+	}
+	for _, task := range output.Snapshots {
+		r.workers.Go(func() { r.sendSnapshot(task) })
+	}
+	for _, response := range output.Responses {
+		if waiter := r.waiters[response.Id]; waiter != nil {
+			delete(r.waiters, response.Id)
+			waiter <- response
+		}
+	}
+	r.setDeadline(output.Deadline)
+}
+
+func (r *Replica) setDeadline(deadline time.Duration) {
+	if deadline == r.deadline {
+		return
+	}
+	if r.deadlineTimer != nil {
+		r.deadlineTimer.Stop()
+	}
+	if r.deadline = deadline; deadline != 0 {
+		r.deadlineTimer = time.AfterFunc(deadline-time.Since(r.startedAt), func() { r.step(func() {}) })
+	}
+}
+
+func (r *Replica) startWorkers() {
+	startWorker(r, r.writes, r.writeLog)
+	startWorker(r, r.applies, r.applyEntries)
+	startWorker(r, r.flushes, r.flushLedger)
+	r.startPeriodicWorker(core.TickInterval, func() error {
+		r.step(r.core.Tick)
+		return nil
+	})
+	r.startPeriodicWorker(maintenanceInterval, r.maintainDisk)
+	r.startPeriodicWorker(maintenanceInterval, r.pollModels)
+	r.step(r.core.Tick)
+}
+
+// startWorker runs each task until the replica stops. An error stops the replica.
+func startWorker[Task any](r *Replica, tasks <-chan Task, run func(Task) error) {
+	r.workers.Go(func() {
+		for {
+			select {
+			case <-r.lifetime.Done():
+				return
+			case task := <-tasks:
+				if err := run(task); err != nil {
+					r.config.Logger.Error("stopping the replica", "error", err)
+					r.stop(fmt.Errorf("%w: %w", ErrClosed, err))
+					return
+				}
+			}
+		}
+	})
+}
+
+func (r *Replica) startPeriodicWorker(interval time.Duration, run func() error) {
+	startWorker(r, time.Tick(interval), func(time.Time) error { return run() })
+}
+
+func (r *Replica) writeLog(task *core.WriteTask) error {
+	start := time.Now()
+	if err := r.storage.Write(task); err != nil {
+		return err
+	}
+	r.metrics.writeSeconds.Observe(time.Since(start).Seconds())
+	r.step(r.core.FinishWrite)
+	return nil
+}
+
+func (r *Replica) applyEntries(task *core.ApplyTask) error {
+	results, err := r.storage.Apply(task)
+	if err == nil {
+		r.step(func() { r.core.FinishApply(results) })
+	}
+	return err
+}
+
+func (r *Replica) flushLedger(struct{}) error {
+	durableIndex, err := r.storage.Flush(r.lifetime)
+	if err != nil && r.lifetime.Err() == nil {
+		r.config.Logger.Warn("flushing the ledger failed", "error", err)
+	}
+	r.step(func() { r.core.FinishFlush(durableIndex) })
+	return nil
+}
+
+func (r *Replica) maintainDisk() error {
+	r.storage.AdjustBallast()
+	if err := r.storage.PrepareSegment(); err != nil {
+		// The log allocates the segment itself when it needs it, and fails then.
+		r.config.Logger.Warn("preparing a log segment failed", "error", err)
+	}
+	return r.storage.CheckLedger()
+}
+
+func (r *Replica) pollModels() error {
+	status := r.Status()
+	if !status.Serving || status.Member.Voter {
+		return nil
+	}
+	repaired := r.config.AreModelsRepaired == nil || r.config.AreModelsRepaired()
+	r.step(func() { r.core.SetModelsRepaired(repaired) })
+	return nil
+}
+
+func (r *Replica) sendSnapshot(task core.SnapshotTask) {
+	start := time.Now()
+	err := r.transport.SendSnapshot(task.Address, func(writer io.Writer) error {
+		return r.storage.WriteSnapshot(r.lifetime, task, writer)
+	})
+	if err == nil {
+		r.metrics.sentSnapshots.Inc()
+		r.config.Logger.Info("sent a snapshot", "address", task.Address, "duration", time.Since(start))
+	} else {
+		r.config.Logger.Warn("sending a snapshot failed", "address", task.Address, "error", err)
+		select {
+		case <-time.After(snapshotRetryDelay):
+		case <-r.lifetime.Done():
+		}
+	}
+	r.step(func() { r.core.FinishSnapshot(task, err == nil) })
+}
+
+// peerHandler keeps the methods of transport.Handler out of Replica's API.
+type peerHandler struct{ replica *Replica }
+
+func (h peerHandler) ReceiveEnvelopes(sender string, envelopes []*peerv1.Envelope) {
+	h.replica.step(func() {
+		for _, envelope := range envelopes {
+			h.replica.core.Receive(sender, envelope)
+		}
+	})
+}
+
+func (h peerHandler) ReceiveSnapshot(sender string, reader *bufio.Reader) error {
+	header, err := h.replica.storage.ReadSnapshot(reader)
+	if err != nil {
+		return err
+	}
+	if header.From != sender {
+		return fmt.Errorf("snapshot names the sender %q, expected %q", header.From, sender)
+	}
+	h.replica.step(func() { h.replica.core.ReceiveSnapshot(header) })
+	return nil
+}
