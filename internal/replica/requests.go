@@ -9,10 +9,11 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/replica/core"
 )
 
 // MaxProposalBytes limits the encoded commands of one Propose call.
-const MaxProposalBytes = 8 << 20
+const MaxProposalBytes = core.MaxProposalBytes
 
 // Every call in this file works on any replica. It waits through elections and
 // recovery, and is retried until ctx ends. Its outcome is then unknown.
@@ -20,20 +21,11 @@ const MaxProposalBytes = 8 << 20
 // Propose commits commands in one entry and returns a result for each. The
 // results may precede the local ledger: call ReadBarrier before reading it.
 func (r *Replica) Propose(ctx context.Context, commands ...*v1.Command) ([]*v1.Result, error) {
-	proposal := &peerv1.Proposal{Commands: make([][]byte, len(commands))}
-	sizeBytes := 0
-	for i, command := range commands {
-		data, err := proto.Marshal(command)
-		if err != nil {
-			return nil, fmt.Errorf("encode command %d: %w", i, err)
-		}
-		proposal.Commands[i] = data
-		sizeBytes += len(data)
+	request, err := core.NewProposal(commands)
+	if err != nil {
+		return nil, err
 	}
-	if sizeBytes > MaxProposalBytes {
-		return nil, fmt.Errorf("proposal has %d bytes, above the limit of %d", sizeBytes, MaxProposalBytes)
-	}
-	response, err := r.call(ctx, &peerv1.Request{Kind: &peerv1.Request_Proposal{Proposal: proposal}})
+	response, err := r.call(ctx, request)
 	return response.GetResults(), err
 }
 

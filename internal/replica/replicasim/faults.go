@@ -1,0 +1,119 @@
+package replicasim
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	maxFaultInterval = 1200 * time.Millisecond
+	maxFaultDuration = 2500 * time.Millisecond
+	year             = 365 * 24 * time.Hour
+)
+
+// faultInjector draws faults within the fault model: any number of crashes,
+// pauses and partitions, but lost data and wrong clocks on a minority only.
+type faultInjector struct {
+	*Cluster
+	images map[*Replica]DiskImage
+	// Replicas that lost data since the cluster was last healthy.
+	damaged map[*Replica]bool
+}
+
+// RunWithFaults advances time by duration under random faults, and then ends them all.
+func (c *Cluster) RunWithFaults(duration time.Duration) {
+	f := &faultInjector{Cluster: c, images: map[*Replica]DiskImage{}, damaged: map[*Replica]bool{}}
+	for _, replica := range c.Replicas {
+		f.images[replica] = replica.CopyDisk()
+	}
+	faults := []func(*Replica){
+		f.crashReplica, f.crashReplica, f.crashSeveral, f.pauseReplica, f.stallDisk, f.Isolate, f.blockLinks,
+		f.healNetwork, f.healNetwork, f.degradeNetwork, f.skewClock, f.copyDisk, f.damageDisk, f.damageDisk, f.endFaults,
+	}
+	for deadline := c.now + duration; c.now < deadline; c.RunFor(c.DrawDuration(maxFaultInterval)) {
+		target := c.FindLeader()
+		if target == nil || c.Random.IntN(2) == 0 {
+			target = drawElement(c.Random, c.Replicas)
+		}
+		if c.IsHealthy() {
+			clear(f.damaged)
+		}
+		drawElement(c.Random, faults)(target)
+	}
+	f.endFaults(nil)
+}
+
+func drawElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func (f *faultInjector) getMinorityCount() int {
+	return (len(f.Replicas) - 1) / 2
+}
+
+func (f *faultInjector) crashReplica(target *Replica) {
+	target.Crash()
+	f.Schedule(f.DrawDuration(drawElement(f.Random, []time.Duration{10 * time.Millisecond, maxFaultDuration})), target.Start)
+}
+
+func (f *faultInjector) crashSeveral(*Replica) {
+	for _, replica := range f.Replicas {
+		if f.Random.IntN(4) > 0 {
+			f.crashReplica(replica)
+		}
+	}
+}
+
+func (f *faultInjector) pauseReplica(target *Replica) {
+	target.Pause(f.DrawDuration(maxFaultDuration))
+}
+
+func (f *faultInjector) stallDisk(target *Replica) {
+	target.MinDiskLatency = f.DrawDuration(maxFaultDuration)
+	f.Schedule(f.DrawDuration(maxFaultDuration), func() { target.MinDiskLatency = 0 })
+}
+
+func (f *faultInjector) blockLinks(*Replica) {
+	for range len(f.Replicas) {
+		f.Network.Block(drawElement(f.Random, f.Replicas).Name, drawElement(f.Random, f.Replicas).Name)
+	}
+}
+
+func (f *faultInjector) healNetwork(*Replica) {
+	f.Network = Network{MaxDelay: time.Millisecond}
+}
+
+func (f *faultInjector) degradeNetwork(*Replica) {
+	f.Network.MaxDelay = f.DrawDuration(150 * time.Millisecond)
+	f.Network.LossProbability = f.Random.Float64() * 0.3
+	f.Network.DuplicateProbability = f.Random.Float64() * 0.2
+}
+
+// skewClock always picks from the same minority, since clock samples outlive the fault.
+func (f *faultInjector) skewClock(*Replica) {
+	for _, replica := range f.Replicas[:f.getMinorityCount()] {
+		replica.ClockOffset = drawElement(f.Random, []time.Duration{-year, -time.Second, time.Second, year})
+	}
+}
+
+func (f *faultInjector) copyDisk(target *Replica) {
+	f.images[target] = target.CopyDisk()
+}
+
+func (f *faultInjector) damageDisk(target *Replica) {
+	if !f.damaged[target] && len(f.damaged) >= f.getMinorityCount() {
+		return
+	}
+	f.damaged[target] = true
+	drawElement(f.Random, []func(){target.Wipe, target.CorruptLog, func() { target.RestoreFiles(f.images[target]) }})()
+	f.crashReplica(target)
+}
+
+func (f *faultInjector) endFaults(*Replica) {
+	f.healNetwork(nil)
+	for _, replica := range f.Replicas {
+		replica.ClockOffset, replica.MinDiskLatency = 0, 0
+		replica.Pause(0)
+		replica.Start()
+	}
+}

@@ -1,0 +1,139 @@
+package replicasim
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"time"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/replica/core"
+	"github.com/vuong-health-commons/fedfence/internal/replica/storage"
+)
+
+// maxSnapshotDuration bounds the simulated transfer of a snapshot.
+const maxSnapshotDuration = 200 * time.Millisecond
+
+// process is one run of a replica, from Start to Crash. It is the simulated host of the core.
+type process struct {
+	replica                *Replica
+	startedAt, pausedUntil time.Duration
+	storage                *storage.Storage
+	core                   *core.Core
+	callbacks              map[uint64]func(*peerv1.Response)
+	// write is the task in flight, if any.
+	write    *core.WriteTask
+	deadline time.Duration
+}
+
+func (p *process) setTime() {
+	c := p.replica.cluster
+	p.core.SetTime(c.now-p.startedAt, c.GetTrueTimeMs()+p.replica.ClockOffset.Milliseconds())
+}
+
+func (p *process) schedule(delay time.Duration, input func()) {
+	p.replica.cluster.Schedule(delay, func() { p.step(input) })
+}
+
+// step gives the core an input, unless the process has crashed, and carries out its output.
+func (p *process) step(input func()) {
+	r, c := p.replica, p.replica.cluster
+	if r.process != p {
+		return
+	}
+	if c.now < p.pausedUntil {
+		p.schedule(p.pausedUntil-c.now, input)
+		return
+	}
+	p.setTime()
+	input()
+	output := p.core.TakeOutput()
+	for _, message := range output.Messages {
+		p.sendMessage(message)
+	}
+	p.startStorageTasks(output)
+	for _, task := range output.Snapshots {
+		p.schedule(c.DrawDuration(maxSnapshotDuration), func() { p.sendSnapshot(task) })
+	}
+	if output.Deadline != 0 && output.Deadline != p.deadline {
+		p.schedule(p.startedAt+output.Deadline-c.now, func() {})
+	}
+	p.deadline = output.Deadline
+	for _, response := range output.Responses {
+		if callback := p.callbacks[response.Id]; callback != nil {
+			delete(p.callbacks, response.Id)
+			// A callback may crash this process, so it runs outside the step.
+			c.Schedule(0, func() { callback(response) })
+		}
+	}
+}
+
+func (p *process) tick() {
+	p.core.SetModelsRepaired(!p.replica.ModelsMissing)
+	p.core.Tick()
+	p.schedule(core.TickInterval, p.tick)
+}
+
+func (p *process) sendMessage(message core.Message) {
+	c, sender := p.replica.cluster, p.replica.Name
+	recipient := c.findReplica(message.Address)
+	if recipient == nil {
+		return
+	}
+	c.Transmit(sender, recipient.Name, func() {
+		if target := recipient.process; target != nil {
+			target.step(func() { target.core.Receive(sender, message.Envelope) })
+		}
+	})
+}
+
+// startStorageTasks runs each task at the end of its latency, so that an earlier crash loses it.
+func (p *process) startStorageTasks(output core.Output) {
+	r, c := p.replica, p.replica.cluster
+	if output.Write != nil {
+		p.write = output.Write
+		p.schedule(r.MinDiskLatency+c.DrawDuration(r.MaxDiskLatency), func() {
+			p.write = nil
+			if c.checkError(p.storage.Write(output.Write)) {
+				p.core.FinishWrite()
+			}
+		})
+	}
+	if output.Apply != nil {
+		p.schedule(c.DrawDuration(r.MaxDiskLatency/4), func() {
+			if results, err := p.storage.Apply(output.Apply); c.checkError(err) {
+				p.core.FinishApply(results)
+			}
+		})
+	}
+	if output.Flush {
+		p.schedule(r.MinDiskLatency+c.DrawDuration(r.MaxDiskLatency), func() {
+			if durableIndex, err := p.storage.Flush(context.Background()); c.checkError(err) {
+				p.core.FinishFlush(durableIndex)
+			}
+		})
+	}
+}
+
+// sendSnapshot reports a failure unless the recipient's confirmation arrives in time.
+func (p *process) sendSnapshot(task core.SnapshotTask) {
+	c, sender := p.replica.cluster, p.replica.Name
+	recipient, isDelivered := c.findReplica(task.Address), false
+	p.schedule(maxSnapshotDuration+c.Network.MinDelay, func() { p.core.FinishSnapshot(task, isDelivered) })
+	var stream bytes.Buffer
+	if !recipient.IsRunning() || !c.checkError(p.storage.WriteSnapshot(context.Background(), task, &stream)) {
+		return
+	}
+	c.Transmit(sender, recipient.Name, func() {
+		target := recipient.process
+		if target == nil {
+			return
+		}
+		target.step(func() {
+			if header, err := target.storage.ReadSnapshot(bufio.NewReader(bytes.NewReader(stream.Bytes()))); c.checkError(err) {
+				target.core.ReceiveSnapshot(header)
+				isDelivered = true
+			}
+		})
+	})
+}

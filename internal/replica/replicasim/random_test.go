@@ -1,0 +1,59 @@
+package replicasim_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults")
+	seedCount = flag.Uint64("seed-count", 20, "number of seeds of TestRandomFaults")
+)
+
+// runRandomFaults returns a summary of every acknowledgement and of the final state.
+func runRandomFaults(t *testing.T, seed uint64) string {
+	s := newSimulation(t, seed, []int{3, 5, 3, 5, 3, 3, 1}[seed%7])
+	isLoaded := true
+	var sendRequest func()
+	sendRequest = func() {
+		replica := s.Replicas[s.Random.IntN(len(s.Replicas))]
+		if s.Random.IntN(3) == 0 {
+			s.startRead(replica)
+		} else {
+			s.startWrite(replica, s.newEnrollment(s.newID()))
+		}
+		if isLoaded {
+			s.Schedule(s.DrawDuration(60*time.Millisecond), sendRequest)
+		}
+	}
+	sendRequest()
+	s.RunWithFaults(20 * time.Second)
+	s.waitUntilHealthy()
+	isLoaded = false
+	for _, replica := range s.Replicas {
+		result := s.startWrite(replica, s.newEnrollment(s.newID()))
+		s.waitUntil(recoveryTimeout, result.isAnswered)
+	}
+	s.waitUntilHealthy()
+	s.checkHistory(s.Replicas...)
+	return fmt.Sprint(s.Now(), s.acknowledged, s.listStatuses())
+}
+
+func TestRandomFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, seed)
+		})
+	}
+}
+
+func TestSeedReproducesRun(t *testing.T) {
+	for seed := range uint64(2) {
+		require.Equal(t, runRandomFaults(t, seed), runRandomFaults(t, seed))
+	}
+}

@@ -1,0 +1,197 @@
+package replicasim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger"
+	"github.com/vuong-health-commons/fedfence/internal/replica/core"
+	"github.com/vuong-health-commons/fedfence/internal/replica/raftlog"
+	"github.com/vuong-health-commons/fedfence/internal/replica/storage"
+)
+
+// Small limits, so that short runs rotate segments, compact and send snapshots.
+const (
+	dataDirectory      = "data"
+	segmentBytes       = 8 << 10
+	flushIntervalBytes = 24 << 10
+	retainedLogBytes   = 8 << 10
+)
+
+// Replica is a simulated machine. Its exported fields may be changed at any time.
+type Replica struct {
+	Name, Address string
+	// ClockOffset is the error of the wall clock.
+	ClockOffset time.Duration
+	// A disk operation takes MinDiskLatency plus up to MaxDiskLatency.
+	MinDiskLatency, MaxDiskLatency time.Duration
+	// ModelsMissing keeps a learner from being promoted.
+	ModelsMissing bool
+
+	cluster *Cluster
+	disk    *vfs.MemFS
+	// copyCount stands for the inodes of the disk's files.
+	copyCount uint64
+	// process is nil while the replica is stopped.
+	process *process
+}
+
+// DiskImage is a copy of a replica's disk.
+type DiskImage struct {
+	files     *vfs.MemFS
+	copyCount uint64
+}
+
+func (r *Replica) getStorageOptions() storage.Options {
+	return storage.Options{
+		FS:           r.disk,
+		Directory:    dataDirectory,
+		Name:         r.Name,
+		Cluster:      r.cluster.options.ClusterID,
+		HasPeers:     len(r.cluster.Replicas) > 1,
+		SegmentBytes: segmentBytes,
+		GetFileID:    func(string) (raftlog.FileID, error) { return raftlog.FileID{Inode: r.copyCount}, nil },
+		Logger:       r.cluster.options.Logger.With("replica", r.Name),
+	}
+}
+
+// IsRunning reports whether the replica's process exists.
+func (r *Replica) IsRunning() bool {
+	return r != nil && r.process != nil
+}
+
+// Start starts the replica if it is stopped.
+func (r *Replica) Start() {
+	if r.IsRunning() {
+		return
+	}
+	c, options := r.cluster, r.getStorageOptions()
+	store, content, err := storage.Open(options)
+	if !c.checkError(err) {
+		return
+	}
+	p := &process{replica: r, startedAt: c.now, storage: store, callbacks: map[uint64]func(*peerv1.Response){}}
+	p.core, err = core.New(core.Config{
+		Address:            r.Address,
+		Seeds:              c.seeds,
+		Ledger:             store.GetLedger(),
+		Random:             rand.New(rand.NewPCG(c.Random.Uint64(), 0)),
+		Logger:             options.Logger,
+		FlushIntervalBytes: flushIntervalBytes,
+		RetainedLogBytes:   retainedLogBytes,
+	}, content, 0)
+	if err != nil {
+		c.checkError(errors.Join(err, store.Close()))
+		return
+	}
+	r.process = p
+	p.schedule(c.DrawDuration(core.TickInterval), p.tick)
+}
+
+// Crash cuts the power: unsynced writes are lost, and a write in flight may or may not be durable.
+func (r *Replica) Crash() {
+	if !r.IsRunning() {
+		return
+	}
+	c, p := r.cluster, r.process
+	if p.write != nil && c.Random.IntN(2) == 0 {
+		c.checkError(p.storage.Write(p.write))
+	}
+	r.disk, r.process = r.disk.CrashClone(vfs.CrashCloneCfg{}), nil
+	c.checkError(p.storage.Close())
+}
+
+// Pause stops the process for duration. Its clocks run, and its inputs queue up.
+func (r *Replica) Pause(duration time.Duration) {
+	if r.IsRunning() {
+		r.process.pausedUntil = r.cluster.now + duration
+	}
+}
+
+// Wipe crashes the replica and empties its disk.
+func (r *Replica) Wipe() {
+	r.Crash()
+	r.disk = vfs.NewCrashableMem()
+}
+
+// CopyDisk returns what is durable on the disk now.
+func (r *Replica) CopyDisk() DiskImage {
+	return DiskImage{files: r.disk.CrashClone(vfs.CrashCloneCfg{}), copyCount: r.copyCount}
+}
+
+// RestoreFiles crashes the replica and copies the files of image to it, which gives them new inodes.
+func (r *Replica) RestoreFiles(image DiskImage) {
+	r.RestoreVolume(image)
+	r.copyCount = r.cluster.Random.Uint64()
+}
+
+// RestoreVolume crashes the replica and returns its disk to image, file metadata included.
+func (r *Replica) RestoreVolume(image DiskImage) {
+	r.Crash()
+	r.disk, r.copyCount = image.files.CrashClone(vfs.CrashCloneCfg{}), image.copyCount
+}
+
+// CorruptLog crashes the replica and damages the first record of its oldest log segment.
+func (r *Replica) CorruptLog() {
+	r.Crash()
+	directory := r.disk.PathJoin(dataDirectory, storage.LogDirectoryName)
+	names, err := r.disk.List(directory)
+	if err != nil || len(names) == 0 {
+		// The disk was wiped and has not been used since.
+		return
+	}
+	file, err := r.disk.OpenReadWrite(r.disk.PathJoin(directory, slices.Min(names)), vfs.WriteCategoryUnspecified)
+	if r.cluster.checkError(err) {
+		_, err = file.WriteAt([]byte("corrupt"), 16)
+		r.cluster.checkError(errors.Join(err, file.Sync(), file.Close()))
+	}
+}
+
+// GetStatus returns nil if the replica is nil or stopped.
+func (r *Replica) GetStatus() *v1.ReplicaStatus {
+	if !r.IsRunning() {
+		return nil
+	}
+	r.process.setTime()
+	return r.process.core.GetStatus()
+}
+
+// GetLedger returns the ledger of the running process.
+func (r *Replica) GetLedger() *ledger.Ledger {
+	return r.process.storage.GetLedger()
+}
+
+// Submit starts a request at the replica, which retries it until cancel is called.
+// callback runs at most once, and never if the replica is stopped or crashes first.
+func (r *Replica) Submit(request *peerv1.Request, callback func(*peerv1.Response)) (cancel func()) {
+	p := r.process
+	if p == nil {
+		return func() {}
+	}
+	var id uint64
+	p.schedule(0, func() {
+		id = p.core.Submit(request)
+		p.callbacks[id] = callback
+	})
+	return func() {
+		p.schedule(0, func() {
+			p.core.Cancel(id)
+			delete(p.callbacks, id)
+		})
+	}
+}
+
+// Propose is Submit for commands.
+func (r *Replica) Propose(commands []*v1.Command, callback func([]*v1.Result)) (cancel func()) {
+	request, err := core.NewProposal(commands)
+	if !r.cluster.checkError(err) {
+		return func() {}
+	}
+	return r.Submit(request, func(response *peerv1.Response) { callback(response.Results) })
+}
