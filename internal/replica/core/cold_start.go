@@ -21,7 +21,7 @@ const (
 type coldStart struct {
 	// obstacle is empty if the replica may join.
 	obstacle string
-	// The highest term and the most up-to-date log among the reachable replicas.
+	// The highest term and the most up-to-date voter log among the reachable replicas.
 	term      uint64
 	bestEntry *peerv1.EntryID
 }
@@ -56,12 +56,14 @@ func (c *Core) surveyMembers() survey {
 }
 
 func (s *survey) addStatus(status *peerv1.Probe, isVoter bool) {
-	s.term, s.maxPosition = max(s.term, status.Term), max(s.maxPosition, status.MaxPosition)
-	if isBefore(s.bestEntry, status.LastEntry) {
-		s.bestEntry = status.LastEntry
-	}
+	s.term = max(s.term, status.Term)
+	// A learner cannot win an election, and what only it holds is not committed.
 	if !isVoter {
 		return
+	}
+	s.maxPosition = max(s.maxPosition, status.MaxPosition)
+	if isBefore(s.bestEntry, status.LastEntry) {
+		s.bestEntry = status.LastEntry
 	}
 	s.voterCount++
 	if status.Active || !status.RollbackSuspected {

@@ -170,9 +170,12 @@ func (l *leadership) queueProposal(request leaderRequest) {
 
 // proposeBatch is the group commit: proposals collect while the leader's previous
 // write is in flight, and then share one entry. Followers receive it during the leader's fsync.
+//
+// No batch follows an uncommitted membership change. A promoted learner therefore
+// knows that it is a voter before its copy of a batch counts, which evaluateColdStart relies on.
 func (c *Core) proposeBatch() {
 	l := c.leadership
-	if len(l.queue) == 0 || c.writes.inFlight != nil || len(l.batches) >= maxUnappliedBatches {
+	if len(l.queue) == 0 || c.writes.inFlight != nil || len(l.batches) >= maxUnappliedBatches || c.isMembershipChanging() {
 		return
 	}
 	batch := new(peerv1.Batch)

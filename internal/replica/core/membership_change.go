@@ -22,10 +22,15 @@ func planRefusal(format string, values ...any) membershipPlan {
 	return membershipPlan{response: &peerv1.Response{Refusal: fmt.Sprintf(format, values...)}}
 }
 
+// isMembershipChanging reports whether the leader has proposed a change that is not yet committed.
+func (c *Core) isMembershipChanging() bool {
+	return c.leadership.replacedMembershipIndex == c.membership.entry.GetIndex()
+}
+
 // advanceMembership proposes at most one change, and only after the previous one is applied.
 func (c *Core) advanceMembership() {
 	l := c.leadership
-	if l.replacedMembershipIndex == c.membership.entry.GetIndex() || c.applies.appliedIndex < c.membership.entry.GetIndex() {
+	if c.isMembershipChanging() || c.applies.appliedIndex < c.membership.entry.GetIndex() {
 		return
 	}
 	var plan membershipPlan

@@ -164,11 +164,13 @@ func (s *simulation) checkHistory(replicas ...*replicasim.Replica) {
 	s.t.Helper()
 	require.NotEmpty(s.t, s.acknowledged)
 	for _, replica := range replicas {
+		// The read covers what was acknowledged before it began.
+		acknowledged, maxPosition := s.acknowledged, s.maxPosition
 		s.call(replica, newHeartbeat(new(v1.HeartbeatRequest)))
-		records, err := replica.GetLedger().ListRecords(0, s.maxPosition, math.MaxInt)
+		records, err := replica.GetLedger().ListRecords(0, maxPosition, math.MaxInt)
 		require.NoError(s.t, err)
-		require.GreaterOrEqual(s.t, uint64(len(records)), s.maxPosition, "%s lost acknowledged records", replica.Name)
-		for _, expected := range s.acknowledged {
+		require.GreaterOrEqual(s.t, uint64(len(records)), maxPosition, "%s lost acknowledged records", replica.Name)
+		for _, expected := range acknowledged {
 			require.True(s.t, proto.Equal(expected, records[expected.Position-1]), "%s differs at position %d", replica.Name, expected.Position)
 		}
 	}

@@ -1,0 +1,153 @@
+package replicasim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+)
+
+func TestPartialPartitionIsRelayed(t *testing.T) {
+	for _, isSymmetric := range []bool{false, true} {
+		forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
+			replicas := s.listByRole()
+			leader, follower, term := replicas[0], replicas[1], replicas[0].GetStatus().Term
+			s.Network.Block(follower.Name, leader.Name)
+			if isSymmetric {
+				s.Network.Block(leader.Name, follower.Name)
+			}
+			s.requireWriteWithin(time.Second, follower)
+			follower.Crash()
+			follower.Start()
+			s.requireWriteWithin(time.Second, follower)
+			s.checkHistory(s.Replicas...)
+			require.Equal(t, term, leader.GetStatus().Term)
+		})
+	}
+}
+
+func TestIsolatedLeaderAnswersNoRead(t *testing.T) {
+	forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		s.Isolate(replicas[0])
+		replicas[0].Submit(newHeartbeat(new(v1.HeartbeatRequest)), func(*peerv1.Response) { t.Error("a minority answered a read") })
+		s.requireWriteWithin(time.Second, replicas[1])
+		s.requireNoWrite(replicas[0])
+	})
+}
+
+func TestStalledLeaderDiskCausesFailover(t *testing.T) {
+	forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
+		leader := s.FindLeader()
+		leader.MinDiskLatency = time.Minute
+		s.requireWriteWithin(time.Second, leader)
+		require.NotEqual(t, leader.Name, s.FindLeader().Name)
+	})
+}
+
+func TestSlowDisksAndLinksCauseNoElection(t *testing.T) {
+	forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
+		term := s.FindLeader().GetStatus().Term
+		s.Network.MinDelay = 40 * time.Millisecond
+		for _, replica := range s.Replicas {
+			replica.MinDiskLatency = 700 * time.Millisecond
+		}
+		s.enroll(s.Replicas[0], 20)
+		s.Replicas[1].Pause(200 * time.Millisecond)
+		s.enroll(s.Replicas[0], 1)
+		require.Equal(t, term, s.FindLeader().GetStatus().Term)
+	})
+}
+
+func TestElectionCompletesOnSlowDisks(t *testing.T) {
+	forEachSeed(t, []int{3, 5}, func(_ *testing.T, s *simulation) {
+		for _, replica := range s.Replicas {
+			replica.Crash()
+			replica.MinDiskLatency = 500 * time.Millisecond
+			replica.Start()
+		}
+		s.waitUntilHealthy()
+	})
+}
+
+func TestOneWrongClockIsOutvoted(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, offset := range []time.Duration{-year, -time.Second, time.Second, year} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
+				leader := s.FindLeader()
+				leader.ClockOffset = offset
+				for range 30 {
+					record := s.commit(leader, s.newEnrollment(s.newID()))
+					require.InDelta(t, s.GetTrueTimeMs(), record.TimeMs, consent.MaxClockOffsetMs)
+					s.RunFor(500 * time.Millisecond)
+				}
+			})
+		})
+	}
+}
+
+func TestWritesCommitAtUnchangedTimeWithoutClockMajority(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	timeMs := s.commit(s.Replicas[0], s.newEnrollment(s.newID())).TimeMs
+	s.Replicas[0].ClockOffset, s.Replicas[1].ClockOffset = time.Hour, -time.Hour
+	s.RunFor(11 * time.Second)
+	require.Equal(t, timeMs, s.commit(s.Replicas[0], s.newEnrollment(s.newID())).TimeMs)
+	require.False(t, s.call(s.Replicas[0], newHeartbeat(new(v1.HeartbeatRequest))).Heartbeat.ClockConfirmed)
+}
+
+func TestHeartbeatListsRecentAggregators(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	sendHeartbeat := func(name string) []*v1.AggregatorPresence {
+		return s.call(s.listByRole()[1], newHeartbeat(&v1.HeartbeatRequest{Presence: &v1.AggregatorPresence{Name: name}})).Heartbeat.Aggregators
+	}
+	sendHeartbeat("aggregator-1")
+	s.RunFor(40 * time.Second)
+	aggregators := sendHeartbeat("aggregator-0")
+	require.Len(t, aggregators, 2)
+	require.Equal(t, "aggregator-1", aggregators[1].Name)
+	require.InDelta(t, 40_000, aggregators[1].AgeMs, 50)
+	s.RunFor(30 * time.Second)
+	require.Len(t, sendHeartbeat("aggregator-0"), 1)
+}
+
+func newRemoval(name string) *peerv1.Request {
+	return &peerv1.Request{Kind: &peerv1.Request_RemoveMember{RemoveMember: name}}
+}
+
+func TestMembersAreAddedAndRemoved(t *testing.T) {
+	forEachSeed(t, []int{1, 3}, func(t *testing.T, s *simulation) {
+		leader := s.FindLeader()
+		s.enroll(leader, 200)
+		added := s.AddReplica()
+		added.Start()
+		s.RunFor(time.Second)
+		require.Contains(t, added.GetStatus().RecoveryState, "not a member")
+		addition := &peerv1.Request{Kind: &peerv1.Request_AddMember{AddMember: &v1.Member{Name: added.Name, Address: added.Address}}}
+		require.Empty(t, s.call(leader, addition).Refusal)
+		s.waitUntilHealthy()
+		require.True(t, added.GetStatus().Member.Voter)
+
+		require.Empty(t, s.call(leader, newRemoval(leader.Name)).Refusal)
+		s.enroll(added, 1)
+		s.checkHistory(added)
+		s.requireNoWrite(leader)
+		require.False(t, leader.GetStatus().Serving)
+	})
+}
+
+func TestRemovalKeepsReachableMajority(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	replicas := s.listByRole()
+	replicas[2].Crash()
+	s.RunFor(time.Second)
+	require.Contains(t, s.call(replicas[0], newRemoval(replicas[1].Name)).Refusal, "1 reachable voters")
+	require.Empty(t, s.call(replicas[0], newRemoval(replicas[2].Name)).Refusal)
+	require.Empty(t, s.call(replicas[0], newRemoval(replicas[1].Name)).Refusal)
+	require.Contains(t, s.call(replicas[0], newRemoval(replicas[0].Name)).Refusal, "0 reachable voters")
+}
