@@ -86,6 +86,9 @@ func (c *Core) evaluateColdStart() coldStart {
 		result.obstacle = "waiting for a leader: this replica has no current Raft ID"
 	case result.voterCount < quorum:
 		result.obstacle = fmt.Sprintf("waiting for a majority: %d voters with their data are reachable, %d are needed", result.voterCount, quorum)
+	case c.identity.RollbackSuspected && result.trustedVoterCount >= quorum && elapsed < electionDelay:
+		// Rejoining as a learner also repairs the models before this replica counts again.
+		result.obstacle = "waiting for the others to elect a leader: the data directory is a copy"
 	case result.isComplete:
 	case c.identity.RollbackSuspected:
 		result.obstacle = "waiting for a leader or for all replicas: the data directory is a copy"
