@@ -48,6 +48,8 @@ ended when the version was published.`,
 		return fmt.Errorf("%w\nRun '%s --help' for usage", err, cmd.CommandPath())
 	})
 	root.AddCommand(
+		newInitCommand(),
+		newUpCommand(),
 		newStudyCommand(),
 		newPatientCommand(),
 		newModelCommand(),

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/cluster"
+)
+
+func newUpCommand() *cobra.Command {
+	options := cluster.Options{RestartOnExit: true}
+	var startTimeout time.Duration
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a cluster on this machine until interrupted",
+		Long: `Run every node of the cluster directory as a child process, and restart any that
+exits. A missing directory is initialized on free loopback ports. Ctrl-C stops the
+nodes and keeps their data.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runUp(cmd, options, startTimeout) },
+	}
+	addNodeCountFlags(cmd, &options.LedgerCount, &options.AggregatorCount)
+	cmd.Flags().DurationVar(&startTimeout, "start-timeout", 2*time.Minute, "time limit for all nodes to become ready")
+	return cmd
+}
+
+func runUp(cmd *cobra.Command, options cluster.Options, startTimeout time.Duration) error {
+	options.Directory = getClusterDirectory(cmd)
+	if err := checkNodeCounts(cmd, options); err != nil {
+		return err
+	}
+	logArguments := []string{"--log-level", getFlag(cmd, "log-level"), "--log-format", getFlag(cmd, "log-format")}
+	options.LedgerArguments, options.AggregatorArguments = logArguments, logArguments
+
+	fmt.Fprintf(cmd.OutOrStdout(), "Starting the cluster in %s.\n", options.Directory)
+	startCtx, cancel := context.WithTimeout(cmd.Context(), startTimeout)
+	defer cancel()
+	running, err := cluster.Start(startCtx, options)
+	if err != nil {
+		return fmt.Errorf("start cluster: %w", err)
+	}
+	if err := printResult(cmd, nil, func(writer io.Writer) { printRunningCluster(writer, cmd, running) }); err != nil {
+		return errors.Join(err, running.Stop())
+	}
+	select {
+	case <-cmd.Context().Done():
+	case <-running.Failed():
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), "Stopping the cluster. Its data is kept.")
+	return running.Stop()
+}
+
+// checkNodeCounts refuses count flags that an existing cluster would ignore.
+func checkNodeCounts(cmd *cobra.Command, options cluster.Options) error {
+	description, _ := loadCluster(cmd) // cluster.Start initializes a missing cluster and reports a damaged one.
+	if description == nil {
+		return nil
+	}
+	ledgerCount, aggregatorCount := len(description.Ledgers), len(description.Aggregators)
+	if cmd.Flags().Changed("ledgers") && options.LedgerCount != ledgerCount ||
+		cmd.Flags().Changed("aggregators") && options.AggregatorCount != aggregatorCount {
+		return fmt.Errorf("%s already has %d ledgers and %d aggregators: add a node with 'fedfence init add', or choose another directory with --cluster",
+			options.Directory, ledgerCount, aggregatorCount)
+	}
+	return nil
+}
+
+func printRunningCluster(writer io.Writer, cmd *cobra.Command, running *cluster.Cluster) {
+	fmt.Fprintln(writer, "\nNODE\tADDRESS\tMETRICS\tLOG")
+	for _, server := range slices.Concat(running.Description.Ledgers, running.Description.Aggregators) {
+		fmt.Fprintf(writer, "%s\t%s\thttp://%s/metrics\t%s\n", server.Name, server.Address, running.GetMetricsAddress(server.Name), running.GetLogPath(server.Name))
+	}
+	fmt.Fprint(writer, "\nThe cluster is ready. Press Ctrl-C to stop it. In another terminal, try:\n\n")
+	if running.Directory != cmd.Flag(clusterFlag).DefValue {
+		fmt.Fprintf(writer, "  export %s=%s\n", clusterVariable, quoteArgument(running.Directory))
+	}
+	fmt.Fprint(writer, `  fedfence status
+  fedfence study create examples/arrhythmia/study.yaml
+  fedfence patient enroll patient.json
+  fedfence patient grant patient.json rare-arrhythmia
+  fedfence patient revoke patient.json rare-arrhythmia
+  fedfence patient audit patient.json
+
+`)
+}
+
+var plainArgumentPattern = regexp.MustCompile(`^[\w./-]+$`)
+
+// quoteArgument returns argument as one word of a POSIX shell command.
+func quoteArgument(argument string) string {
+	if plainArgumentPattern.MatchString(argument) {
+		return argument
+	}
+	return "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
+}
