@@ -1,0 +1,61 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/provision"
+)
+
+// executeRootCommand runs a command line in this process and returns its standard output.
+func executeRootCommand(t *testing.T, arguments ...string) (string, error) {
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(&output)
+	err := root.ExecuteContext(t.Context())
+	return output.String(), err
+}
+
+func TestVersionPrintsTheToolchain(t *testing.T) {
+	output, err := executeRootCommand(t, "version", "--json")
+	require.NoError(t, err)
+	var build buildDescription
+	require.NoError(t, json.Unmarshal([]byte(output), &build))
+	require.Equal(t, runtime.Version(), build.GoVersion)
+	require.NotEmpty(t, build.Version)
+}
+
+func TestUsageErrorsNameTheCause(t *testing.T) {
+	existing, foreign := nodetest.NewCluster(t, 1, 1).Directory, nodetest.NewCluster(t, 1, 1).Directory
+	t.Setenv(clusterVariable, filepath.Join(t.TempDir(), "from-environment"))
+	for expected, arguments := range map[string][]string{
+		`unknown command "stat"`:                       {"stat"},
+		`unknown command "make" for "fedfence study"`:  {"study", "make"},
+		"Run 'fedfence version --help'":                {"version", "--verbose"},
+		`--log-level is "loud"`:                        {"version", "--log-level", "loud"},
+		`--log-format is "xml"`:                        {"version", "--log-format", "xml"},
+		"from-environment/cluster.json does not exist": {"status"},
+		"already has 1 ledgers and 1 aggregators":      {"up", "--cluster", existing, "--ledgers", "3"},
+		"was not issued by cluster":                    {"status", "--cluster", existing, "--credential", provision.CredentialPath(foreign, pki.RoleOperator)},
+	} {
+		_, err := executeRootCommand(t, arguments...)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestQuotedArgumentIsOneShellWord(t *testing.T) {
+	for _, argument := range []string{"plain/path-1", "", "two words", "Lan's $HOME *"} {
+		output, err := exec.Command("sh", "-c", "printf '[%s]' "+quoteArgument(argument)).Output()
+		require.NoError(t, err)
+		require.Equal(t, "["+argument+"]", string(output))
+	}
+}
