@@ -1,0 +1,91 @@
+package retention
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestLogsReturnWhatWasAppendedWithinTheBudget(t *testing.T) {
+	directory := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		budgetBytes := int64(rapid.IntRange(0, 6).Draw(t, "budget_blocks")) * blockSize
+		store, err := NewStore(budgetBytes, directory)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, store.Close()) }()
+		random := rand.NewChaCha8([32]byte{rapid.Byte().Draw(t, "seed")})
+		logs := []*Log{store.NewLog(), store.NewLog()}
+		expected := []map[int64][]byte{{}, {}}
+		for range rapid.IntRange(1, 12).Draw(t, "step_count") {
+			i := rapid.IntRange(0, 1).Draw(t, "log")
+			if rapid.IntRange(0, 5).Draw(t, "action") == 5 {
+				logs[i].Release()
+				clear(expected[i])
+			}
+			data := make([]byte, rapid.SampledFrom([]int{1, 8192, blockSize - 1, blockSize, 2*blockSize + 7}).Draw(t, "size"))
+			_, _ = random.Read(data)
+			offset, err := logs[i].Append(data)
+			require.NoError(t, err)
+			expected[i][offset] = data
+			require.LessOrEqual(t, store.GetUsedBytes(), budgetBytes)
+		}
+		for i, log := range logs {
+			for offset, data := range expected[i] {
+				buffer := make([]byte, len(data))
+				require.NoError(t, log.ReadAt(buffer, offset))
+				require.True(t, bytes.Equal(data, buffer), "log %d differs at offset %d", i, offset)
+			}
+			log.Release()
+		}
+		require.Zero(t, store.GetUsedBytes())
+	})
+}
+
+func TestSpilledBlocksAreUnlinkedEncryptedAndAuthenticated(t *testing.T) {
+	directory := t.TempDir()
+	store, err := NewStore(0, directory)
+	require.NoError(t, err)
+	log := store.NewLog()
+	defer log.Release()
+	plaintext := []byte("a patient's update")
+	_, err = log.Append(bytes.Repeat(plaintext, blockSize/8))
+	require.NoError(t, err)
+
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+	stored := make([]byte, blockSize)
+	_, err = log.spill.file.ReadAt(stored, 0)
+	require.NoError(t, err)
+	require.False(t, bytes.Contains(stored, plaintext))
+
+	_, err = log.spill.file.WriteAt([]byte{^stored[100]}, 100)
+	require.NoError(t, err)
+	require.ErrorContains(t, log.ReadAt(make([]byte, 10), 0), "authentication failed")
+}
+
+func TestFailedAppendKeepsEarlierData(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "missing")
+	store, err := NewStore(0, directory)
+	require.NoError(t, err)
+	log := store.NewLog()
+	defer log.Release()
+	firstOffset, err := log.Append([]byte("first"))
+	require.NoError(t, err)
+	_, err = log.Append(make([]byte, blockSize))
+	require.ErrorIs(t, err, os.ErrNotExist)
+
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	otherOffset, err := log.Append([]byte("other"))
+	require.NoError(t, err)
+	for offset, expected := range map[int64]string{firstOffset: "first", otherOffset: "other"} {
+		buffer := make([]byte, len(expected))
+		require.NoError(t, log.ReadAt(buffer, offset))
+		require.Equal(t, expected, string(buffer))
+	}
+}

@@ -1,0 +1,117 @@
+package view
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+var (
+	start = time.Unix(1000, 0)
+	scope = protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Currency: "USD"}
+	round = consent.Round{Scope: scope, OpenPosition: 100}
+)
+
+func newGrantMessage(index uint32, devices ...protocol.ID) *fedfencev1.FollowResponse {
+	mandate := &fedfencev1.ViewMandate{StudyId: 1, Index: index, GrantPosition: 5, ExpiryMs: 1 << 50}
+	for _, device := range devices {
+		mandate.DeviceFingerprints = append(mandate.DeviceFingerprints, device[:]...)
+	}
+	return &fedfencev1.FollowResponse{Scopes: []*fedfencev1.Scope{consent.ScopeToProto(scope)}, Granted: []*fedfencev1.ViewMandate{mandate}}
+}
+
+func advanceTo(t *testing.T, v *View, position uint64) {
+	t.Helper()
+	require.NoError(t, v.Apply(&fedfencev1.FollowResponse{Position: &position}))
+}
+
+func isFresh(v *View, now time.Time) bool {
+	_, fresh := v.GetTime(now)
+	return fresh
+}
+
+func TestFreshnessNeedsAReachedReadAndCountsFromItsRequest(t *testing.T) {
+	v := New()
+	advanceTo(t, v, 10)
+	require.False(t, isFresh(v, start), "a live stream alone")
+
+	v.Confirm(&fedfencev1.HeartbeatResponse{Position: 12}, start, start.Add(time.Second))
+	require.False(t, isFresh(v, start.Add(time.Second)), "a read that the view has not reached")
+
+	advanceTo(t, v, 12)
+	require.True(t, isFresh(v, start.Add(2*time.Second-time.Millisecond)))
+	advanceTo(t, v, 20)
+	require.False(t, isFresh(v, start.Add(2*time.Second)))
+}
+
+func TestSnapshotReplacesTheViewOnlyWhenComplete(t *testing.T) {
+	v := New()
+	first, second := protocol.ID{1}, protocol.ID{2}
+	require.NoError(t, v.Apply(newGrantMessage(0, first)))
+	advanceTo(t, v, 10)
+	snapshot := newGrantMessage(3, first, second)
+	snapshot.SnapshotStart = true
+
+	require.NoError(t, v.Apply(snapshot))
+	require.EqualValues(t, 10, v.StartStream())
+	advanceTo(t, v, 11)
+	require.True(t, v.Authorizes(1, 0, first, round, 0), "after an interrupted snapshot")
+	require.False(t, v.Authorizes(1, 3, first, round, 0))
+
+	require.NoError(t, v.Apply(snapshot))
+	advanceTo(t, v, 50)
+	require.False(t, v.Authorizes(1, 0, first, round, 0), "a mandate that the snapshot lacks")
+	require.True(t, v.Authorizes(1, 3, second, round, 0))
+	require.False(t, v.Authorizes(1, 3, protocol.ID{3}, round, 0))
+
+	require.NoError(t, v.Apply(snapshot))
+	require.ErrorContains(t, v.Apply(&fedfencev1.FollowResponse{Position: new(uint64(49))}), "behind")
+	require.EqualValues(t, 50, v.GetPosition())
+}
+
+func TestRoundIsHiddenUntilItsOpenPosition(t *testing.T) {
+	v := New()
+	study := &fedfencev1.Study{Id: 1, LastRound: &fedfencev1.Round{OpenPosition: 100}}
+	require.NoError(t, v.Apply(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{study}}))
+	require.Nil(t, v.GetStudy(1))
+	advanceTo(t, v, 100)
+	require.Same(t, study, v.GetStudy(1))
+}
+
+func TestLedgerTimeSurvivesSlowAndUnconfirmedReplies(t *testing.T) {
+	v := New()
+	confirm := func(timeMs int64, confirmed bool, requestedMs, repliedMs time.Duration) int64 {
+		repliedAt := start.Add(repliedMs * time.Millisecond)
+		v.Confirm(&fedfencev1.HeartbeatResponse{TimeMs: timeMs, ClockConfirmed: confirmed}, start.Add(requestedMs*time.Millisecond), repliedAt)
+		estimateMs, _ := v.GetTime(repliedAt)
+		return estimateMs
+	}
+	require.EqualValues(t, 5000, confirm(5000, true, 0, 0))
+	require.EqualValues(t, 5900, confirm(5100, true, 100, 900), "slow reply")
+	require.EqualValues(t, 7000, confirm(5900, false, 2000, 2000), "unconfirmed clock")
+	require.EqualValues(t, 7801, confirm(7800, true, 3000, 3000), "leader with an earlier clock")
+}
+
+func TestNewLeaderDoesNotMakeAggregatorsUnready(t *testing.T) {
+	v := New()
+	listReady := func(tenureMs uint64, names ...string) (ready []string) {
+		reply := &fedfencev1.HeartbeatResponse{LeaderTenureMs: tenureMs}
+		for _, name := range names {
+			reply.Aggregators = append(reply.Aggregators, &fedfencev1.AggregatorPresence{Name: name})
+		}
+		v.Confirm(reply, start, start)
+		for _, peer := range v.GetPresence().ListReady() {
+			ready = append(ready, peer.Name)
+		}
+		return ready
+	}
+	require.Equal(t, []string{"a", "b"}, listReady(9000, "b", "a"))
+	require.Equal(t, []string{"a", "b"}, listReady(100, "b"))
+	require.Equal(t, []string{"b"}, listReady(1000, "b"))
+	require.Len(t, v.GetPresence().Aggregators, 2)
+}
