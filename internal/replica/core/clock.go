@@ -22,10 +22,6 @@ type clockSample struct {
 	validUntil    time.Duration
 }
 
-// clock is the last sample that a majority confirmed. The local wall clock is
-// only one vote, so a step in it moves nothing.
-type clock = clockSample
-
 // sampleClock reads the peer's wall clock from a probe that completes a round trip.
 func (c *Core) sampleClock(origin *peer, probe *peerv1.Probe) {
 	roundTrip := c.now - time.Duration(probe.EchoMonotonicNs+probe.EchoDelayNs)
@@ -56,7 +52,7 @@ func (c *Core) updateClock() {
 		// Visit the median first, then its neighbors on alternating sides.
 		index := (len(samples)-1)/2 + (rank+1)/2*(rank%2*2-1)
 		if len(c.latestMembership.members) > 0 && countAgreeingSamples(samples, index) >= c.latestMembership.getQuorum() {
-			c.clock = clock{originMs: samples[index].originMs, validUntil: c.now + clockTimeout}
+			c.clock = clockSample{originMs: samples[index].originMs, validUntil: c.now + clockTimeout}
 			return
 		}
 	}

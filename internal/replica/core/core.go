@@ -121,8 +121,9 @@ type Core struct {
 	latestMembership committedMembership
 	modelsRepaired   bool
 
-	peers    []*peer
-	clock    clock
+	peers []*peer
+	// clock is the last sample that a majority confirmed. The local wall clock is only one vote.
+	clock    clockSample
 	requests requestTable
 	output   Output
 }
@@ -144,7 +145,7 @@ func New(config Config, content *raftlog.Content, now time.Duration) (*Core, err
 		incarnation:        content.Identity.GetIncarnation(),
 		applies:            applyQueue{appliedIndex: state.AppliedIndex},
 		snapshotRecipients: map[uint64]bool{},
-		requests:           requestTable{pending: map[uint64]*pendingRequest{}},
+		requests:           requestTable{pending: map[uint64]*pendingRequest{}, unappliedReads: map[uint64]*peerv1.Response{}},
 	}
 	if c.log, err = newMemoryLog(content, state.AppliedIndex); err != nil {
 		return nil, err

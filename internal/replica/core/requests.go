@@ -1,6 +1,7 @@
 package core
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ type requestTable struct {
 	lastID  uint64
 	pending map[uint64]*pendingRequest
 	// Confirmed reads that wait for the local ledger.
-	unappliedReads []*peerv1.Response
+	unappliedReads map[uint64]*peerv1.Response
 	leader         leaderID
 }
 
@@ -50,6 +51,7 @@ func (c *Core) Submit(request *peerv1.Request) uint64 {
 // Cancel stops repeating a request. It may still take effect.
 func (c *Core) Cancel(id uint64) {
 	delete(c.requests.pending, id)
+	delete(c.requests.unappliedReads, id)
 }
 
 // findLeader asks Raft, or the probes while this replica takes no part in Raft.
@@ -137,20 +139,20 @@ func (c *Core) receiveResponse(response *peerv1.Response) {
 		}
 		return
 	}
+	c.Cancel(response.Id)
 	if response.ReadIndex > c.applies.appliedIndex {
-		c.requests.unappliedReads = append(c.requests.unappliedReads, response)
+		c.requests.unappliedReads[response.Id] = response
 	} else {
 		c.output.Responses = append(c.output.Responses, response)
 	}
-	c.Cancel(response.Id)
 }
 
 func (c *Core) deliverAppliedReads() {
-	c.requests.unappliedReads = slices.DeleteFunc(c.requests.unappliedReads, func(response *peerv1.Response) bool {
-		isApplied := response.ReadIndex <= c.applies.appliedIndex
-		if isApplied {
+	reads := c.requests.unappliedReads
+	for _, id := range slices.Sorted(maps.Keys(reads)) {
+		if response := reads[id]; response.ReadIndex <= c.applies.appliedIndex {
 			c.output.Responses = append(c.output.Responses, response)
+			delete(reads, id)
 		}
-		return isApplied
-	})
+	}
 }

@@ -10,11 +10,15 @@ import (
 // Two mechanisms keep disk space for consent writes. Models and snapshots are
 // refused first, and a ballast file is given up when something else fills the disk.
 const (
-	// ReservedBytes of free space are not available to models and snapshots.
-	ReservedBytes = 512 << 20
-	ballastName   = "ballast"
-	ballastBytes  = 128 << 20
+	maxReservedBytes = 512 << 20
+	ballastName      = "ballast"
 )
+
+// computeReserve returns the free space that models and snapshots may not use, and the size of the ballast.
+func computeReserve(usage vfs.DiskUsage) (reservedBytes, ballastBytes uint64) {
+	reservedBytes = min(maxReservedBytes, usage.TotalBytes/8)
+	return reservedBytes, reservedBytes / 4
+}
 
 // ErrDiskReserved reports that only the space for consent writes is left.
 var ErrDiskReserved = errors.New("remaining disk space is reserved for consent writes")
@@ -23,8 +27,9 @@ var ErrDiskReserved = errors.New("remaining disk space is reserved for consent w
 // A file system that does not report its usage has no reserve.
 func (s *Storage) CheckDiskSpace(sizeBytes uint64) error {
 	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
-	if err == nil && (usage.AvailBytes < ReservedBytes || usage.AvailBytes-ReservedBytes < sizeBytes) {
-		return fmt.Errorf("%w: %d bytes are free, %d are reserved and %d were requested", ErrDiskReserved, usage.AvailBytes, ReservedBytes, sizeBytes)
+	reservedBytes, _ := computeReserve(usage)
+	if err == nil && (usage.AvailBytes < reservedBytes || usage.AvailBytes-reservedBytes < sizeBytes) {
+		return fmt.Errorf("%w: %d bytes are free, %d are reserved and %d were requested", ErrDiskReserved, usage.AvailBytes, reservedBytes, sizeBytes)
 	}
 	return nil
 }
@@ -36,13 +41,14 @@ func (s *Storage) AdjustBallast() {
 	if err != nil {
 		return
 	}
+	reservedBytes, ballastBytes := computeReserve(usage)
 	_, err = fileSystem.Stat(path)
 	switch exists := err == nil; {
 	case exists && usage.AvailBytes < ballastBytes:
 		s.options.Logger.Warn("the disk is nearly full: releasing the ballast file", "available_bytes", usage.AvailBytes)
 		err = fileSystem.Remove(path)
-	case !exists && usage.AvailBytes > ReservedBytes+ballastBytes:
-		err = createBallast(fileSystem, path)
+	case !exists && usage.AvailBytes > reservedBytes+ballastBytes:
+		err = createBallast(fileSystem, path, ballastBytes)
 	default:
 		return
 	}
@@ -51,10 +57,10 @@ func (s *Storage) AdjustBallast() {
 	}
 }
 
-func createBallast(fileSystem vfs.FS, path string) error {
+func createBallast(fileSystem vfs.FS, path string, sizeBytes uint64) error {
 	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Preallocate(0, ballastBytes), file.Close())
+	return errors.Join(file.Preallocate(0, int64(sizeBytes)), file.Close())
 }

@@ -96,11 +96,11 @@ func TestDiskSpaceIsReservedForConsentWrites(t *testing.T) {
 		return err == nil
 	}
 	require.True(t, hasBallastWith(1<<30))
-	require.True(t, hasBallastWith(ReservedBytes+100))
+	require.True(t, hasBallastWith(maxReservedBytes+100))
 	require.NoError(t, s.CheckDiskSpace(100))
 	require.ErrorIs(t, s.CheckDiskSpace(101), ErrDiskReserved)
 	_, err := s.ReadSnapshot(bufio.NewReader(bytes.NewReader(createSnapshot(t))))
 	require.ErrorIs(t, err, ErrDiskReserved)
-	require.False(t, hasBallastWith(ballastBytes-1))
-	require.False(t, hasBallastWith(2*ballastBytes))
+	require.False(t, hasBallastWith(maxReservedBytes/4-1))
+	require.False(t, hasBallastWith(maxReservedBytes/2))
 }
