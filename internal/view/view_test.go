@@ -85,9 +85,9 @@ func TestRoundIsHiddenUntilItsOpenPosition(t *testing.T) {
 
 func TestLedgerTimeSurvivesSlowAndUnconfirmedReplies(t *testing.T) {
 	v := New()
-	confirm := func(timeMs int64, confirmed bool, requestedMs, repliedMs time.Duration) int64 {
-		repliedAt := start.Add(repliedMs * time.Millisecond)
-		v.Confirm(&fedfencev1.HeartbeatResponse{TimeMs: timeMs, ClockConfirmed: confirmed}, start.Add(requestedMs*time.Millisecond), repliedAt)
+	confirm := func(timeMs int64, confirmed bool, requestedMs, repliedMs int64) int64 {
+		repliedAt := start.Add(time.Duration(repliedMs) * time.Millisecond)
+		v.Confirm(&fedfencev1.HeartbeatResponse{TimeMs: timeMs, ClockConfirmed: confirmed}, start.Add(time.Duration(requestedMs)*time.Millisecond), repliedAt)
 		estimateMs, _ := v.GetTime(repliedAt)
 		return estimateMs
 	}
