@@ -1,0 +1,37 @@
+package main
+
+import (
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/ledgerapi"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+)
+
+func newLedgerCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "ledger --node DIRECTORY",
+		Short: "Run one ledger replica",
+		Long: `Run one ledger replica: the Raft log, the consent state, the model store and the control API.
+
+On SIGTERM or SIGINT it refuses new calls, finishes those in progress, and exits.`,
+		Example: "  fedfence ledger --node fedfence-cluster/nodes/ledger-0",
+		Args:    cobra.NoArgs,
+	}
+	flags := node.AddFlags(cmd.Flags(), pki.RoleLedger)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config, err := flags.Load()
+		if err != nil {
+			return err
+		}
+		listener, err := net.Listen("tcp", config.ListenAddress)
+		if err != nil {
+			return fmt.Errorf("start ledger %s: %w", config.Name, err)
+		}
+		return ledgerapi.Run(cmd.Context(), config, listener)
+	}
+	return cmd
+}

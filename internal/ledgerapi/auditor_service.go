@@ -1,0 +1,41 @@
+package ledgerapi
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+const exportMessageBytes = 256 << 10
+
+type auditorService struct{ *server }
+
+func (s auditorService) ExportRecords(ctx context.Context, request *fedfencev1.ExportRecordsRequest, stream *connect.ServerStream[fedfencev1.ExportRecordsResponse]) error {
+	if err := s.awaitBarrier(ctx); err != nil {
+		return err
+	}
+	endPosition := s.ledger.GetState().Position
+	for position := request.GetAfterPosition(); position < endPosition; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		var records []*fedfencev1.Record
+		if err := runInSlot(ctx, s.auditSlots, func() (err error) {
+			records, err = s.ledger.ListRecords(position, endPosition, exportMessageBytes)
+			return err
+		}); err != nil {
+			return err
+		}
+		if len(records) == 0 {
+			return fmt.Errorf("export records: no record follows position %d, expected records through %d", position, endPosition)
+		}
+		if err := stream.Send(&fedfencev1.ExportRecordsResponse{Records: records}); err != nil {
+			return err
+		}
+		position = records[len(records)-1].GetPosition()
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package ledgerapi
+
+import (
+	"context"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+)
+
+type modelTransferService struct{ *server }
+
+func (s modelTransferService) StageInitialModel(ctx context.Context, request *fedfencev1.StageInitialModelRequest) (*fedfencev1.StageInitialModelResponse, error) {
+	holder, err := s.stageModel(ctx, request.GetModel(), func() error {
+		return s.models.StageInitial(request.GetStudyName(), request.GetModel())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.StageInitialModelResponse{Holder: holder}, nil
+}
+
+func (s modelTransferService) FetchModel(_ context.Context, request *fedfencev1.FetchModelRequest) (*fedfencev1.FetchModelResponse, error) {
+	model, err := s.models.ReadLocal(request.GetStudyId(), request.GetVersion())
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.FetchModelResponse{Model: model}, nil
+}
+
+// stageModel calls stage, and returns the incarnation that vouches for the file.
+func (s *server) stageModel(ctx context.Context, model []byte, stage func() error) (*fedfencev1.ModelHolder, error) {
+	if len(model) == 0 || len(model) > tensor.MaxModelSize {
+		return nil, rejectRequest(reasonInvalidArgument, "model has %d bytes, expected 1 to %d", len(model), tensor.MaxModelSize)
+	}
+	// Read first: an incarnation that begins during the write has not seen all of it.
+	holder, serving := s.replica.Holder()
+	if !serving {
+		return nil, errRecovering
+	}
+	return holder, runInSlot(ctx, s.stagingSlots, stage)
+}

@@ -1,0 +1,160 @@
+package ledgerapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/modelstore"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/replica"
+)
+
+const (
+	drainTimeout      = quorumTimeout
+	drainPollInterval = 5 * time.Millisecond
+	// flushTimeout lets finished handlers' responses reach the sockets.
+	flushTimeout = 250 * time.Millisecond
+)
+
+// Run serves one ledger node on listener, which it closes. When ctx ends, it
+// refuses new calls, lets those in progress finish, and returns nil. It returns
+// an error if the node cannot start or its storage fails.
+func Run(ctx context.Context, config *node.Config, listener net.Listener) (err error) {
+	defer listener.Close()
+	ctx, beginDrain := context.WithCancel(ctx)
+	defer beginDrain()
+	var modelsRepaired atomic.Bool
+	r, err := startReplica(config, modelsRepaired.Load)
+	if err != nil {
+		return fmt.Errorf("start replica %s: %w", config.Name, err)
+	}
+	closeReplica := sync.OnceValue(r.Close)
+	defer func() { err = errors.Join(err, closeReplica()) }()
+
+	s, err := newServer(ctx, config, r)
+	if err != nil {
+		return err
+	}
+	defer s.peerClient.CloseIdleConnections()
+	stopMetrics, err := config.StartMetricsServer(s.checkReady)
+	if err != nil {
+		return err
+	}
+	defer stopMetrics()
+
+	httpServer := s.newHTTPServer(config.ServerTLS())
+	serveErr := make(chan error, 1)
+	go func() { serveErr <- httpServer.ServeTLS(listener, "", "") }()
+	var maintenance sync.WaitGroup
+	maintenance.Go(func() { (&modelMaintainer{server: s, repaired: &modelsRepaired}).runUntilDone(ctx) })
+	s.logger.Info("ledger is listening", "address", listener.Addr().String())
+
+	select {
+	case <-ctx.Done():
+	case <-r.Done():
+		err = r.Err()
+	case err = <-serveErr:
+	}
+	// The listener stays open during the drain, because Raft peers share it.
+	beginDrain()
+	for deadline := time.Now().Add(drainTimeout); s.activeCount.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(drainPollInterval)
+	}
+	maintenance.Wait()
+	_ = closeReplica() // The deferred call returns its error.
+	flushCtx, cancel := context.WithTimeout(context.Background(), flushTimeout)
+	defer cancel()
+	if httpServer.Shutdown(flushCtx) != nil {
+		_ = httpServer.Close() // Shutdown has closed the listener.
+	}
+	return err
+}
+
+func startReplica(config *node.Config, areModelsRepaired func() bool) (*replica.Replica, error) {
+	var seeds []*fedfencev1.Member
+	for _, seed := range config.Cluster.Ledgers {
+		seeds = append(seeds, &fedfencev1.Member{Name: seed.Name, Address: seed.Address})
+	}
+	return replica.Start(replica.Config{
+		Name: config.Name, Address: config.Address, Seeds: seeds, Directory: config.DataDirectory,
+		Now: config.Now, AreModelsRepaired: areModelsRepaired, Logger: config.Logger, Metrics: config.Metrics,
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := config.DialPeer(ctx, pki.RoleLedger, address, replica.ALPN)
+			if err != nil {
+				return nil, err
+			}
+			return conn, nil
+		},
+	})
+}
+
+func newServer(draining context.Context, config *node.Config, r *replica.Replica) (*server, error) {
+	s := &server{
+		name: config.Name, cluster: config.Cluster.ID, logger: config.Logger,
+		replica: r, ledger: r.Ledger(), peerClient: config.NewPeerClient(pki.RoleLedger), draining: draining,
+	}
+	var err error
+	if s.models, err = modelstore.Open(modelstore.Config{
+		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, "models"), Ledger: s.ledger,
+		ListPeers: s.listModelPeers, CheckDiskSpace: r.CheckDiskSpace, Logger: config.Logger,
+	}); err != nil {
+		return nil, err
+	}
+	s.createLimiters()
+	s.registerMetrics(config.Metrics, config.DataDirectory)
+	return s, nil
+}
+
+func (s *server) checkReady() error {
+	switch status := s.replica.Status(); {
+	case s.draining.Err() != nil:
+		return errDraining
+	case !status.GetServing():
+		return fmt.Errorf("replica is recovering: %s", status.GetRecoveryState())
+	case status.GetLeader() == "":
+		return errNoLeader
+	}
+	return nil
+}
+
+func (s *server) newHTTPServer(tlsConfig *tls.Config) *http.Server {
+	connections := newConnectionLimiter(getConnectionLimit())
+	servePeer := func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+		state := conn.ConnectionState()
+		if identity, _ := pki.IdentityFromState(&state); identity.Role == pki.RoleLedger {
+			connections.removeConnection(conn)
+			s.replica.ServePeer(conn, identity.Name)
+		}
+	}
+	tlsConfig.NextProtos = []string{replica.ALPN, "h2", "http/1.1"}
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	return &http.Server{
+		Handler: s.newHandler(), TLSConfig: tlsConfig, Protocols: protocols, ConnState: connections.observeState,
+		TLSNextProto:      map[string]func(*http.Server, *tls.Conn, http.Handler){replica.ALPN: servePeer},
+		ReadHeaderTimeout: quorumTimeout, ReadTimeout: shortTimeout, WriteTimeout: shortTimeout + writeGracePeriod,
+		IdleTimeout: time.Minute, MaxHeaderBytes: 8 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 1024, WriteByteTimeout: shortTimeout,
+			// A call that waits for a slot leaves its body unread. The connection's
+			// window is far larger than a stream's, so that other calls still proceed.
+			MaxReceiveBufferPerStream: 1 << 20, MaxReceiveBufferPerConnection: 64 << 20,
+		},
+		// Any client can cause handshake errors, so they are not worth a warning.
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+	}
+}

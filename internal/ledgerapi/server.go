@@ -1,0 +1,141 @@
+// Package ledgerapi serves the control API of one ledger replica.
+//
+// A request passes three layers. The guard applies the procedure's policy (role,
+// size, timeout, concurrency) before any byte of the body is read. The service
+// authorizes what depends on the message (study ownership, a patient's
+// signature) and turns it into commands or reads. The replica orders commands
+// and confirms reads with a majority.
+//
+// Consent writes share no queue or limit with any other kind of request.
+package ledgerapi
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/ledger"
+	"github.com/vuong-health-commons/fedfence/internal/modelstore"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/replica"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// quorumTimeout is how long a request waits for a majority before it fails
+// with Unavailable. It spans several elections.
+const quorumTimeout = 5 * time.Second
+
+// server holds what the services share.
+type server struct {
+	name       string
+	cluster    protocol.ClusterID
+	logger     *slog.Logger
+	replica    *replica.Replica
+	ledger     *ledger.Ledger
+	models     *modelstore.Store
+	peerClient *http.Client
+	metrics    *metrics
+
+	verifier     *signatureVerifier
+	writeLimiter *writeLimiter
+	// auditSlots bounds the cores that audits and other scans occupy.
+	auditSlots *semaphore.Weighted
+	// stagingSlots bounds the model writes that compete with the Raft log for the disk.
+	stagingSlots *semaphore.Weighted
+
+	// draining ends when the node begins to shut down.
+	draining    context.Context
+	activeCount atomic.Int64
+}
+
+const maxConcurrentStagings = 8
+
+func (s *server) createLimiters() {
+	coreCount := runtime.GOMAXPROCS(0)
+	s.verifier = newSignatureVerifier(coreCount)
+	s.writeLimiter = newWriteLimiter()
+	s.auditSlots = semaphore.NewWeighted(int64(max(1, coreCount/2)))
+	s.stagingSlots = semaphore.NewWeighted(maxConcurrentStagings)
+}
+
+func (s *server) newHandler() http.Handler {
+	options := connect.WithHandlerOptions(
+		// Compression costs more CPU than the rest of a request, and defeats size limits.
+		connect.WithCompression("gzip", nil, nil),
+		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
+			return []connect.HandlerOption{connect.WithReadMaxBytes(policies[spec.Procedure].maxRequestBytes)}
+		}),
+		connect.WithInterceptors(errorTranslator{s.logger}),
+	)
+	mux := http.NewServeMux()
+	mux.Handle(fedfencev1connect.NewPatientServiceHandler(patientService{s}, options))
+	mux.Handle(fedfencev1connect.NewRegistrarServiceHandler(registrarService{s}, options))
+	mux.Handle(fedfencev1connect.NewStudyServiceHandler(studyService{s}, options))
+	mux.Handle(fedfencev1connect.NewRoundServiceHandler(roundService{s}, options))
+	mux.Handle(fedfencev1connect.NewOperatorServiceHandler(operatorService{s}, options))
+	mux.Handle(fedfencev1connect.NewAuditorServiceHandler(auditorService{s}, options))
+	mux.Handle(fedfencev1connect.NewModelTransferServiceHandler(modelTransferService{s}, options))
+	return pki.Middleware(newGuard(s, mux))
+}
+
+// getCaller returns the zero Identity for a caller without a certificate.
+func getCaller(ctx context.Context) pki.Identity {
+	identity, _ := pki.IdentityFromContext(ctx)
+	return identity
+}
+
+// awaitBarrier makes the local reads that follow it linearizable.
+func (s *server) awaitBarrier(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	return s.replica.ReadBarrier(ctx)
+}
+
+func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Command) ([]*fedfencev1.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	return s.replica.Propose(ctx, commands...)
+}
+
+// proposeAsCaller proposes a command in the name of the caller's credential.
+// A malformed command is rejected without entering the log.
+func (s *server) proposeAsCaller(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.Result, error) {
+	command.Actor = getCaller(ctx).Name
+	if rejection := ledger.ValidateCommand(s.cluster, command); rejection != nil {
+		return &fedfencev1.Result{Rejection: rejection}, nil
+	}
+	results, err := s.proposeCommands(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
+}
+
+// commitAsCaller is proposeAsCaller with a rejection returned as an error.
+func (s *server) commitAsCaller(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.Record, error) {
+	result, err := s.proposeAsCaller(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	if rejection := result.GetRejection(); rejection != nil {
+		return nil, newRejectionError(rejection)
+	}
+	return result.GetRecord(), nil
+}
+
+// runInSlot calls work while it holds one of slots.
+func runInSlot(ctx context.Context, slots *semaphore.Weighted, work func() error) error {
+	if err := acquireSlot(ctx, slots); err != nil {
+		return err
+	}
+	defer slots.Release(1)
+	return work()
+}

@@ -1,0 +1,118 @@
+package modelstore
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strconv"
+	"strings"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+// roundsPerDirectory bounds both the rounds in a directory and the
+// subdirectories of its parent.
+const roundsPerDirectory = 256
+
+func (s *Store) getRoundDirectory(studyID uint32, round uint64) string {
+	shard := round / roundsPerDirectory
+	return s.config.FS.PathJoin(s.config.Directory, "studies", strconv.FormatUint(uint64(studyID), 10),
+		strconv.FormatUint(shard/roundsPerDirectory, 10), strconv.FormatUint(shard%roundsPerDirectory, 10))
+}
+
+func (s *Store) getRoundPath(studyID uint32, round uint64, hash []byte) string {
+	return s.config.FS.PathJoin(s.getRoundDirectory(studyID, round), formatRoundName(round, hash))
+}
+
+func formatRoundName(round uint64, hash []byte) string { return fmt.Sprintf("%d-%x", round, hash) }
+
+// parseRound returns the round in a name from formatRoundName.
+func parseRound(name string) (uint64, bool) {
+	prefix, _, _ := strings.Cut(name, "-")
+	round, err := strconv.ParseUint(prefix, 10, 64)
+	return round, err == nil
+}
+
+func (s *Store) getInitialDirectory() string {
+	return s.config.FS.PathJoin(s.config.Directory, "initial")
+}
+
+// formatInitialPrefix hashes the study name, so that no input can name a path.
+func formatInitialPrefix(studyName string) string {
+	digest := sha256.Sum256([]byte(studyName))
+	return fmt.Sprintf("%x-", digest[:16])
+}
+
+func formatInitialName(studyName string, hash []byte) string {
+	return fmt.Sprintf("%s%x", formatInitialPrefix(studyName), hash)
+}
+
+// findStudy returns nil for a study that the local ledger does not have.
+func (s *Store) findStudy(id uint32) *fedfencev1.Study {
+	if studies := s.config.Ledger.ListStudies(); id >= 1 && int(id) <= len(studies) {
+		return studies[id-1]
+	}
+	return nil
+}
+
+// committedModel is a model that an applied version references.
+type committedModel struct {
+	version *fedfencev1.Version
+	path    string
+}
+
+// listCommitted returns the models of up to limit versions, from firstNumber.
+func (s *Store) listCommitted(study *fedfencev1.Study, firstNumber uint64, limit int) ([]committedModel, error) {
+	versions, err := s.config.Ledger.ListVersions(study.GetId(), firstNumber, limit)
+	if err != nil {
+		return nil, fmt.Errorf("list versions of study %d from %d: %w", study.GetId(), firstNumber, err)
+	}
+	models := make([]committedModel, len(versions))
+	for i, version := range versions {
+		path := s.getRoundPath(study.GetId(), version.GetRound(), version.GetModelHash())
+		if version.GetNumber() == 0 {
+			path = s.config.FS.PathJoin(s.getInitialDirectory(), formatInitialName(study.GetName(), version.GetModelHash()))
+		}
+		models[i] = committedModel{version, path}
+	}
+	return models, nil
+}
+
+func (s *Store) getCommitted(studyID uint32, number uint64) (committedModel, error) {
+	if study := s.findStudy(studyID); study != nil && number <= study.GetHeadVersion() {
+		models, err := s.listCommitted(study, number, 1)
+		if err != nil {
+			return committedModel{}, err
+		}
+		if len(models) == 1 {
+			return models[0], nil
+		}
+	}
+	return committedModel{}, fmt.Errorf("study %d, version %d: %w", studyID, number, ErrNotCommitted)
+}
+
+// getPublishedPath returns the path of the model that an ended round published,
+// or "" if the round was aborted.
+func (s *Store) getPublishedPath(studyID uint32, number uint64) (string, error) {
+	rounds, err := s.config.Ledger.ListRounds(studyID, number, 1)
+	if err != nil {
+		return "", fmt.Errorf("read round %d of study %d: %w", number, studyID, err)
+	}
+	if len(rounds) == 0 || rounds[0].GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
+		return "", fmt.Errorf("round %d of study %d has not ended on this replica", number, studyID)
+	}
+	round := rounds[0]
+	if round.GetState() == fedfencev1.RoundState_ROUND_STATE_ABORTED {
+		return "", nil
+	}
+	model, err := s.getCommitted(studyID, round.GetParentVersion()+1)
+	return model.path, err
+}
+
+// getLastEndedRound returns the highest number of an ended round, or 0.
+func getLastEndedRound(study *fedfencev1.Study) uint64 {
+	round := study.GetLastRound()
+	if round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
+		return round.GetNumber() - 1
+	}
+	return round.GetNumber()
+}

@@ -1,0 +1,198 @@
+package modelstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"golang.org/x/sync/errgroup"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+)
+
+const (
+	repairPageSize = 256
+	// maxParallelFetches and maxParallelFetchBytes bound the memory and the
+	// bandwidth of a replica that catches up.
+	maxParallelFetches    = 8
+	maxParallelFetchBytes = 16 << 20
+)
+
+func (m committedModel) matchesHash(data []byte) bool {
+	hash := sha256.Sum256(data)
+	return bytes.Equal(hash[:], m.version.GetModelHash())
+}
+
+func (m committedModel) String() string {
+	return fmt.Sprintf("study %d, version %d", m.version.GetStudyId(), m.version.GetNumber())
+}
+
+func (s *Store) readVerified(model committedModel) ([]byte, error) {
+	data, err := readFile(s.config.FS, model.path, tensor.MaxModelSize)
+	if err == nil && !model.matchesHash(data) {
+		err = errors.New("content does not match the hash")
+	}
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			s.config.Logger.Warn("model file is unreadable", "path", model.path, "error", err)
+		}
+		return nil, fmt.Errorf("%v: %w", model, ErrMissing)
+	}
+	return data, nil
+}
+
+// ReadLocal returns this replica's copy of a committed model, and never asks a peer.
+func (s *Store) ReadLocal(studyID uint32, version uint64) ([]byte, error) {
+	model, err := s.getCommitted(studyID, version)
+	if err != nil {
+		return nil, err
+	}
+	return s.readVerified(model)
+}
+
+// Read returns a committed model and its hash, and repairs a missing or corrupt
+// copy from a peer. It returns ErrMissing only if no replica has an intact copy.
+func (s *Store) Read(ctx context.Context, studyID uint32, version uint64) (data, hash []byte, err error) {
+	model, err := s.getCommitted(studyID, version)
+	if err != nil {
+		return nil, nil, err
+	}
+	if data, err = s.readVerified(model); err != nil {
+		if data, err = s.fetchModel(ctx, model); err != nil {
+			return nil, nil, err
+		}
+		if err := s.storeFetched(model, data); err != nil {
+			s.config.Logger.Warn("repaired model was not stored", "error", err)
+		}
+	}
+	return data, model.version.GetModelHash(), nil
+}
+
+// fetchModel tries each peer once, beginning with the last that succeeded, so
+// that an unreachable peer costs one timeout and not one per model.
+func (s *Store) fetchModel(ctx context.Context, model committedModel) ([]byte, error) {
+	peers, firstIndex := s.config.ListPeers(), int(s.preferredPeer.Load())
+	cause := ErrMissing
+	for offset := range peers {
+		index := (firstIndex + offset) % len(peers)
+		data, err := peers[index](ctx, model.version.GetStudyId(), model.version.GetNumber())
+		if err == nil && model.matchesHash(data) {
+			s.preferredPeer.Store(int32(index))
+			return data, nil
+		}
+		if err != nil && !errors.Is(err, ErrMissing) {
+			cause = err
+		}
+		if ctx.Err() != nil {
+			s.preferredPeer.Store(int32(index + 1))
+			cause = ctx.Err()
+			break
+		}
+	}
+	return nil, fmt.Errorf("fetch model of %v from %d peers: %w", model, len(peers), cause)
+}
+
+func (s *Store) storeFetched(model committedModel, data []byte) error {
+	if err := s.storeModel(model.path, data, func() error { return nil }); err != nil {
+		return fmt.Errorf("store model of %v: %w", model, err)
+	}
+	s.repairCount.Add(1)
+	return nil
+}
+
+// repairModel replaces the local copy. A model that every replica has lost is
+// logged and is not an error: it must not block the promotion of a learner, and
+// the scrub tries it again.
+func (s *Store) repairModel(ctx context.Context, model committedModel) error {
+	if err := s.config.CheckDiskSpace(0); err != nil {
+		return fmt.Errorf("repair model of %v: %w", model, err)
+	}
+	data, err := s.fetchModel(ctx, model)
+	if errors.Is(err, ErrMissing) {
+		s.config.Logger.Error("no replica has an intact copy of a model: restore the file from a backup", "path", model.path)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return s.storeFetched(model, data)
+}
+
+// RepairNewVersions fetches the missing models among the versions that no
+// earlier call has covered. If it returns nil, the store holds every model that
+// the ledger had applied at the time of the call and that any replica holds.
+func (s *Store) RepairNewVersions(ctx context.Context) error {
+	var firstErr error
+	for _, study := range s.config.Ledger.ListStudies() {
+		if err := s.repairStudy(ctx, study); firstErr == nil {
+			firstErr = err
+		}
+	}
+	return firstErr
+}
+
+func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error {
+	for next := s.getProgress(study.GetId()).NextVersion; next <= study.GetHeadVersion(); {
+		models, err := s.listCommitted(study, next, repairPageSize)
+		if err != nil {
+			return err
+		}
+		if len(models) == 0 {
+			return fmt.Errorf("study %d, version %d: %w", study.GetId(), next, ErrNotCommitted)
+		}
+		group, groupCtx := errgroup.WithContext(ctx)
+		modelSizeBytes := 4*int(study.GetParameterCount()) + 1
+		group.SetLimit(min(1+maxParallelFetchBytes/modelSizeBytes, maxParallelFetches))
+		for _, model := range models {
+			if _, err := s.config.FS.Stat(model.path); err != nil {
+				group.Go(func() error { return s.repairModel(groupCtx, model) })
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		next += uint64(len(models))
+		s.updateProgress(study.GetId(), func(p *studyProgress) { p.NextVersion = max(p.NextVersion, next) })
+	}
+	return nil
+}
+
+// ScrubNextModel verifies one model and repairs it if necessary. Successive
+// calls cycle through all committed models. It returns the bytes that it read,
+// by which the caller paces it, and whether it completed a cycle.
+func (s *Store) ScrubNextModel(ctx context.Context) (sizeBytes int, cycleComplete bool, err error) {
+	cursor, cycleComplete := s.advanceScrubCursor()
+	model, err := s.getCommitted(cursor.StudyID, cursor.Version)
+	if errors.Is(err, ErrNotCommitted) {
+		return 0, cycleComplete, nil
+	}
+	if err != nil {
+		return 0, cycleComplete, err
+	}
+	data, err := s.readVerified(model)
+	if err != nil {
+		err = s.repairModel(ctx, model)
+	}
+	return len(data), cycleComplete, err
+}
+
+// advanceScrubCursor returns the model to verify, and whether it is the last of a cycle.
+func (s *Store) advanceScrubCursor() (current scrubCursor, isLast bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current = s.progress.Scrub
+	current.StudyID = max(current.StudyID, 1)
+	switch {
+	case current.Version < s.findStudy(current.StudyID).GetHeadVersion():
+		s.progress.Scrub = scrubCursor{current.StudyID, current.Version + 1}
+	case s.findStudy(current.StudyID+1) != nil:
+		s.progress.Scrub = scrubCursor{current.StudyID + 1, 0}
+	default:
+		s.progress.Scrub, isLast = scrubCursor{}, true
+	}
+	return current, isLast
+}
