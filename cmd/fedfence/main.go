@@ -50,12 +50,13 @@ ended when the version was published.`,
 	root.AddCommand(
 		newInitCommand(),
 		newUpCommand(),
+		newLedgerCommand(),
+		newAggregatorCommand(),
 		newStudyCommand(),
 		newPatientCommand(),
 		newModelCommand(),
 		newStatusCommand(),
 		newMemberCommand(),
-		newAggregatorCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -72,6 +72,9 @@ func (l *Ledger) Apply(entry Entry) ([]*fedfencev1.Result, error) {
 	}
 	s.head.Store(t.head)
 	close(previous.superseded)
+	if t.ownsStudies {
+		l.announceStudyChange()
+	}
 	if t.completedBlock {
 		s.wakeAuditIndexer()
 	}

@@ -24,6 +24,7 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 		record.StudyId = t.createStudy(c.Actor, kind.CreateStudy)
 	case *fedfencev1.Command_AmendTerms:
 		t.updateStudy(kind.AmendTerms.StudyId, func(study *fedfencev1.Study) { study.Terms = kind.AmendTerms.Terms })
+		t.setMessage(getTermsKey(kind.AmendTerms.StudyId, kind.AmendTerms.Terms.Version), kind.AmendTerms.Terms)
 	case *fedfencev1.Command_SetStudyState:
 		t.updateStudy(kind.SetStudyState.StudyId, func(study *fedfencev1.Study) {
 			study.State, study.StartTimeMs = kind.SetStudyState.State, kind.SetStudyState.StartTimeMs
@@ -103,6 +104,7 @@ func (t *transaction) createStudy(owner string, create *fedfencev1.CreateStudy) 
 		study.State = studyPaused
 	}
 	t.setStudy(study)
+	t.setMessage(getTermsKey(study.Id, 1), study.Terms)
 	t.store.mandates = append(t.store.mandates, mandateTable{})
 	t.addVersion(&fedfencev1.Version{StudyId: study.Id, TermsVersion: 1, ModelHash: create.ModelHash}, 0)
 	return study.Id

@@ -115,6 +115,9 @@ type Ledger struct {
 	current   atomic.Pointer[store]
 	// retirements counts replaced stores that wait for their last reader.
 	retirements sync.WaitGroup
+
+	// studiesChanged is closed and replaced, under writeMutex, after a study changes.
+	studiesChanged atomic.Pointer[chan struct{}]
 }
 
 // Open loads the ledger in options.Directory, or creates an empty one.
@@ -126,6 +129,7 @@ func Open(options Options) (*Ledger, error) {
 		options.Logger = slog.Default()
 	}
 	l := &Ledger{options: options, limits: defaultStreamLimits}
+	l.studiesChanged.Store(new(make(chan struct{})))
 	if err := l.openDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger in %s: %w", options.Directory, err), l.closeDirectory())
 	}
@@ -201,3 +205,9 @@ func (l *Ledger) WaitForPosition(ctx context.Context, position uint64) error {
 		}
 	}
 }
+
+// WatchStudies returns a channel that is closed once the next change of a study,
+// or of its round, is readable.
+func (l *Ledger) WatchStudies() <-chan struct{} { return *l.studiesChanged.Load() }
+
+func (l *Ledger) announceStudyChange() { close(*l.studiesChanged.Swap(new(make(chan struct{})))) }

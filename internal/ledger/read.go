@@ -41,6 +41,29 @@ func (l *Ledger) GetStudy(id uint32) (*fedfencev1.Study, error) {
 	return nil, fmt.Errorf("study %d: %w", id, ErrNotFound)
 }
 
+// GetTerms returns any version of a study's terms, or ErrNotFound.
+func (l *Ledger) GetTerms(studyID, version uint32) (*fedfencev1.Terms, error) {
+	return readStore(l, func(s *store) (*fedfencev1.Terms, error) {
+		terms := new(fedfencev1.Terms)
+		return terms, readRow(s.db, getTermsKey(studyID, version), func(value []byte) error { return parseMessage(termsTable, value, terms) })
+	})
+}
+
+// IsRecorded reports whether a command with the same identity was accepted.
+func (l *Ledger) IsRecorded(message *fedfencev1.Command) (bool, error) {
+	c, rejection := parseCommand(l.options.Cluster, message)
+	if rejection != nil {
+		return false, nil
+	}
+	return readStore(l, func(s *store) (bool, error) {
+		err := readRow(s.db, c.identityKey, func([]byte) error { return nil })
+		if errors.Is(err, ErrNotFound) {
+			return false, nil
+		}
+		return err == nil, err
+	})
+}
+
 // GetStudyByName returns the study, or ErrNotFound.
 func (l *Ledger) GetStudyByName(name string) (*fedfencev1.Study, error) {
 	if study := l.getHead().findStudyByName(name); study != nil {

@@ -37,6 +37,7 @@ const (
 	recordTable     table = 'r' // position -> Record
 	studyTable      table = 's' // study -> Study
 	treeHashTable   table = 't' // tlog.StoredHashIndex -> hash
+	termsTable      table = 'u' // study, version -> Terms
 	versionTable    table = 'v' // study, number -> compensation, Version without manifest
 	writeTable      table = 'w' // write ID -> position
 )
@@ -72,6 +73,10 @@ func getPatientKeyKey(patient protocol.PatientID, generation uint32) key {
 
 func getMandateKey(study, index uint32) key {
 	return mandateRowTable.newKey().addUint32(study).addUint32(index)
+}
+
+func getTermsKey(study, version uint32) key {
+	return termsTable.newKey().addUint32(study).addUint32(version)
 }
 
 func getVersionKey(study uint32, number uint64) key {
