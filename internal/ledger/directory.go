@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -108,8 +109,10 @@ func syncDirectory(fileSystem vfs.FS, path string) error {
 }
 
 // classifyOpenError marks an error of pebble.Open that shows damaged or missing files.
+// Pebble leaves some damage unmarked, such as a truncated table, so every error
+// counts except one from the operating system.
 func classifyOpenError(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
@@ -185,6 +188,7 @@ func (l *Ledger) Restore(directory string, appliedIndex uint64) error {
 	l.current.Store(next)
 	previous.stop(errReplaced)
 	l.swapMutex.Unlock()
+	l.announceStudyChange()
 	l.retirements.Go(func() {
 		if err := errors.Join(previous.close(), l.options.FS.RemoveAll(previousPath)); err != nil {
 			l.options.Logger.Warn("remove replaced ledger state", "directory", previousPath, "error", err)
