@@ -1,0 +1,141 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// A researcher creates a study. A patient grants consent, trains until a
+// version includes their update, revokes, and reads their audit.
+func Example() {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	directory, stopCluster := startExampleCluster(ctx) // As "fedfence up" does.
+	defer stopCluster()
+	researcher, registrar, phone := newExampleClient(directory, "researcher"), newExampleClient(directory, "registrar"), newExampleClient(directory, "")
+	study := createExampleStudy(ctx, researcher)
+
+	id, patientKey, deviceKey := protocol.NewID(), mustSucceed(protocol.GenerateKey(protocol.P256)), mustSucceed(protocol.GenerateKey(protocol.P256))
+	mustSucceed(registrar.EnrollPatient(ctx, id, patientKey.PublicKey()))
+	patient := phone.NewPatient(id, patientKey)
+	mustSucceed(patient.Grant(ctx, client.GrantRequest{
+		Study: study.GetId(), Scope: client.GetStudyScope(study), ExpiryMs: time.Now().AddDate(1, 0, 0).UnixMilli(),
+		DeviceKeys: []protocol.PublicKey{deviceKey.PublicKey()},
+	}))
+
+	data := map[string]float32{"pulse": 0.25, "location": 0.5}
+	participant := client.Participant[float32]{
+		Patient: patient, Device: phone.NewDevice(deviceKey), Study: study.GetId(),
+		ReadField: func(name string) (float32, error) { return data[name], nil },
+		Trainer: client.TrainerFunc[float32](func(_ context.Context, task *client.TrainingTask[float32]) (client.Update, error) {
+			// task.Data has the pulse only, because the terms ask for nothing else.
+			return client.Update{Delta: []float32{task.Data["pulse"] - task.Parameters[0], 0}}, nil
+		}),
+	}
+	stopped := make(chan error)
+	go func() { stopped <- participant.Run(ctx) }()
+
+	errPublished := errors.New("published")
+	fmt.Println(researcher.WatchRounds(ctx, 0, func(round *fedfencev1.Round) error {
+		if round.GetState() == fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
+			return errPublished
+		}
+		return nil
+	}))
+	version := mustSucceed(researcher.GetVersion(ctx, study.GetId(), client.HeadVersion))
+	fmt.Println("version", version.GetNumber(), "has the mandates", mustSucceed(client.ParseManifest(version)))
+
+	mustSucceed(patient.Revoke(ctx, protocol.AllStudies))
+	fmt.Println("training stopped:", errors.Is(<-stopped, client.ErrNoMandate))
+	mandate := mustSucceed(patient.GetAudit(ctx)).GetMandates()[0]
+	fmt.Println(mandate.GetState(), "contributions:", mandate.GetContributionCount(), "earned:", mandate.GetEarned())
+	// Output:
+	// published
+	// version 1 has the mandates {0}
+	// training stopped: true
+	// MANDATE_STATE_REVOKED contributions: 1 earned: 5
+}
+
+// A grant cannot undo a revocation that the patient's device has not seen.
+func ExamplePatient_AcceptConflict() {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	directory, stopCluster := startExampleCluster(ctx)
+	defer stopCluster()
+	registrar, study := newExampleClient(directory, "registrar"), createExampleStudy(ctx, newExampleClient(directory, "researcher"))
+	id, key := protocol.NewID(), mustSucceed(protocol.GenerateKey(protocol.Ed25519))
+	mustSucceed(registrar.EnrollPatient(ctx, id, key.PublicKey()))
+	mustSucceed(registrar.RevokePatient(ctx, id))
+
+	patient := newExampleClient(directory, "").NewPatient(id, key)
+	request := client.GrantRequest{
+		Study: study.GetId(), Scope: client.GetStudyScope(study), ExpiryMs: time.Now().AddDate(1, 0, 0).UnixMilli(),
+		DeviceKeys: []protocol.PublicKey{key.PublicKey()},
+	}
+	_, err := patient.Grant(ctx, request)
+	rejection := client.GetRejection(err)
+	fmt.Println(rejection.GetReason())
+
+	// The patient has seen the revocation, and wants to grant anyway.
+	patient.AcceptConflict(study.GetId(), rejection.GetCurrentPosition())
+	fmt.Println("granted mandate", mustSucceed(patient.Grant(ctx, request)).GetGranted().GetIndex())
+	// Output:
+	// REJECTION_REASON_GRANT_CONFLICT
+	// granted mandate 0
+}
+
+// newExampleClient returns a client with the credential of role, or with none.
+func newExampleClient(directory, role string) *client.Client {
+	var options client.Options
+	if role != "" {
+		options.CredentialFile = filepath.Join(directory, "credentials", role+".pem")
+	}
+	return mustSucceed(client.New(mustSucceed(protocol.LoadCluster(filepath.Join(directory, "cluster.json"))), options))
+}
+
+func createExampleStudy(ctx context.Context, researcher *client.Client) *fedfencev1.Study {
+	return mustSucceed(researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
+		Name: "resting-pulse", Title: "Mean resting pulse",
+		Terms: &fedfencev1.Terms{
+			Scope:       &fedfencev1.Scope{Purpose: "pulse_research", Fields: []string{"pulse"}, Compensation: 5, Currency: "USD"},
+			Description: "Your device contributes to an average of resting pulses.",
+		},
+		Config:       &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10, MinContributorCount: 1, ClipNorm: 1, VersionLimit: 1},
+		InitialModel: mustSucceed(os.ReadFile("../examples/device/initial.safetensors")),
+	}))
+}
+
+// buildExampleBinary builds beside the test binary, whose directory go test deletes.
+var buildExampleBinary = sync.OnceValue(func() string {
+	path := mustSucceed(os.Executable()) + ".example"
+	mustSucceed(exec.Command("go", "build", "-buildvcs=false", "-o", path, "../cmd/fedfence").Output())
+	return path
+})
+
+func startExampleCluster(ctx context.Context) (directory string, stop func()) {
+	directory = mustSucceed(os.MkdirTemp("", "fedfence-example"))
+	started := mustSucceed(cluster.Start(ctx, cluster.Options{Executable: buildExampleBinary(), Directory: directory, LedgerCount: 3, AggregatorCount: 1, GOMAXPROCS: 2}))
+	return directory, func() {
+		if err := errors.Join(started.Stop(), os.RemoveAll(directory)); err != nil {
+			panic(err)
+		}
+	}
+}
+
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

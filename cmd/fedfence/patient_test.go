@@ -1,0 +1,84 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/client/identity"
+)
+
+func TestPatientCommands(t *testing.T) {
+	t.Parallel()
+	cli, _ := startRemoteCLI(t, 1)
+	cli.requireSuccess("study", "create", cli.writeStudy("Your device fits a line to your doses and responses.", `"Trains\u202e locally."`))
+	phone, replacement := cli.getPath("phone.json"), cli.getPath("replacement.json")
+	id := decodeRemoteJSON[registrationRecord](cli, "patient", "enroll", phone, "--algorithm=p256").PatientID.String()
+	cli.requireFailure("never overwritten", "patient", "enroll", phone)
+	cli.requireFailure("never overwritten", "patient", "rotate-key", id, phone)
+	cli.requireFailure("never overwritten", "patient", "enroll", cli.getPath("study.yaml"))
+	cli.requireFailure("in the future", "patient", "grant", phone, "dose-response", "--expires=2001-01-01")
+
+	_, stderr, err := cli.execute("no\n", "patient", "grant", phone, "dose-response")
+	require.ErrorContains(t, err, "not confirmed")
+	for _, expected := range []string{"dose_research", "dose, response", `Trains\u202e locally.`, "does not erase"} {
+		require.Contains(t, stderr, expected)
+	}
+	require.Empty(t, decodeRemoteJSON[auditRecord](cli, "patient", "audit", phone).Mandates)
+
+	granted := decodeRemoteJSON[grantRecord](cli, "patient", "grant", phone, "dose-response", "--yes")
+	cli.requireFailure("nothing was revoked", "patient", "revoke", phone)
+	cli.requireFailure("not_found", "patient", "revoke", phone, "0")
+	require.Equal(t, []mandateReference{granted.mandateReference}, decodeRemoteJSON[revocationRecord](cli, "patient", "revoke", phone, "dose-response").Ended)
+	cli.requireSuccess("patient", "grant", phone, "1", "--yes")
+
+	byRegistrar := decodeRemoteJSON[revocationRecord](cli, "patient", "revoke", "--patient", id)
+	require.Len(t, byRegistrar.Ended, 1)
+	override := fmt.Sprint(byRegistrar.Position)
+	cli.requireFailure("add --override "+override, "patient", "grant", phone, "1", "--yes")
+	cli.requireFailure("add --override "+override, "patient", "grant", phone, "1", "--yes", "--override=99999")
+	cli.requireSuccess("patient", "grant", phone, "1", "--yes", "--override", override)
+
+	rotated := decodeRemoteJSON[registrationRecord](cli, "patient", "rotate-key", id, replacement)
+	require.EqualValues(t, 2, rotated.KeyGeneration)
+	require.Len(t, rotated.Ended, 1)
+	cli.requireFailure("stale_key_generation", "patient", "grant", phone, "1", "--yes")
+	cli.requireSuccess("patient", "grant", replacement, "dose-response", "--yes")
+
+	// A directory at the lock's path makes the identity file impossible to update.
+	require.NoError(t, os.Remove(replacement+".lock"))
+	require.NoError(t, os.Mkdir(replacement+".lock", 0o700))
+	require.Contains(t, cli.requireSuccess("patient", "revoke", replacement, "--all"), "Mandates ended: 1.")
+
+	audit := decodeRemoteJSON[auditRecord](cli, "patient", "audit", replacement)
+	require.Equal(t, []string{"revoked", "revoked", "revoked", "revoked"}, convertAll(audit.Mandates, func(m auditMandateRecord) string { return m.State }))
+	require.ElementsMatch(t, []string{"patient", "registrar", "key_rotation", "patient"}, convertAll(audit.Revocations, func(r auditRevocationRecord) string { return r.Kind }))
+	require.Equal(t, audit.Mandates, decodeRemoteJSON[auditRecord](cli, "patient", "audit", "--patient", id).Mandates)
+	require.Contains(t, cli.requireSuccess("patient", "audit", replacement), "does not erase")
+}
+
+func TestPatientCommandsResumeAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	cli, started := startRemoteCLI(t, 1)
+	cli.requireSuccess("study", "create", cli.writeStudy())
+	enrolled, pending := cli.getPath("enrolled.json"), cli.getPath("pending.json")
+	cli.requireSuccess("patient", "enroll", enrolled)
+	cli.requireSuccess("patient", "grant", enrolled, "dose-response", "--yes")
+
+	require.NoError(t, started.Kill("ledger-0"))
+	cli.requireFailure("Repeating this command uses them again", "patient", "enroll", pending, "--timeout=300ms")
+	cli.requireFailure("NOT acknowledged", "patient", "revoke", enrolled, "dose-response", "--timeout=300ms")
+	unregistered, err := identity.Load(pending)
+	require.NoError(t, err)
+	revoking, err := identity.Load(enrolled)
+	require.NoError(t, err)
+	require.Len(t, revoking.State.Unacknowledged, 1)
+
+	require.NoError(t, started.Restart("ledger-0"))
+	require.Equal(t, unregistered.PatientID, decodeRemoteJSON[registrationRecord](cli, "patient", "enroll", pending).PatientID)
+	cli.requireSuccess("patient", "grant", pending, "dose-response", "--yes")
+	require.Len(t, decodeRemoteJSON[revocationRecord](cli, "patient", "revoke", enrolled, "dose-response").Ended, 1)
+	cli.requireSuccess("patient", "grant", enrolled, "dose-response", "--yes")
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
+)
+
+// remoteCLI runs commands in this process against a cluster directory.
+type remoteCLI struct {
+	t                *testing.T
+	clusterDirectory string
+	fileDirectory    string
+}
+
+func startRemoteCLI(t *testing.T, ledgerCount int) (*remoteCLI, *cluster.Cluster) {
+	started := clustertest.Start(t, cluster.Options{LedgerCount: ledgerCount, AggregatorCount: 1})
+	return &remoteCLI{t, started.Directory, t.TempDir()}, started
+}
+
+func (c *remoteCLI) getPath(name string) string { return filepath.Join(c.fileDirectory, name) }
+
+func (c *remoteCLI) execute(input string, arguments ...string) (stdout, stderr string, err error) {
+	var output, errorOutput bytes.Buffer
+	root := newRootCommand()
+	root.SetArgs(append([]string{"--cluster", c.clusterDirectory, "--timeout=1m"}, arguments...))
+	root.SetIn(strings.NewReader(input))
+	root.SetOut(&output)
+	root.SetErr(&errorOutput)
+	err = root.ExecuteContext(c.t.Context())
+	return output.String(), errorOutput.String(), err
+}
+
+func (c *remoteCLI) requireSuccess(arguments ...string) string {
+	c.t.Helper()
+	stdout, _, err := c.execute("", arguments...)
+	require.NoError(c.t, err)
+	return stdout
+}
+
+func (c *remoteCLI) requireFailure(expected string, arguments ...string) {
+	c.t.Helper()
+	_, _, err := c.execute("", arguments...)
+	require.ErrorContains(c.t, err, expected)
+}
+
+// decodeRemoteJSON also checks that docs/cli.md names every key of the output.
+func decodeRemoteJSON[Record any](c *remoteCLI, arguments ...string) (record Record) {
+	c.t.Helper()
+	stdout := c.requireSuccess(append(arguments, "--json")...)
+	require.NoError(c.t, json.Unmarshal([]byte(stdout), &record))
+	document, err := os.ReadFile("../../docs/cli.md")
+	require.NoError(c.t, err)
+	for _, match := range regexp.MustCompile(`(?m)^ *"(\w+)":`).FindAllStringSubmatch(stdout, -1) {
+		require.True(c.t, bytes.Contains(document, []byte("`"+match[1]+"`")), "key %s is undocumented", match[1])
+	}
+	return record
+}
+
+// writeStudy writes the device example's study with replacements, and returns its path.
+func (c *remoteCLI) writeStudy(replacements ...string) string {
+	directory, err := filepath.Abs("../../examples/device")
+	require.NoError(c.t, err)
+	definition, err := os.ReadFile(filepath.Join(directory, "study.yaml"))
+	require.NoError(c.t, err)
+	replacer := strings.NewReplacer(append(replacements, "file: ", "file: "+directory+"/")...)
+	require.NoError(c.t, os.WriteFile(c.getPath("study.yaml"), []byte(replacer.Replace(string(definition))), 0o600))
+	return c.getPath("study.yaml")
+}
+
+func TestRemoteCommandsNameAStoppedCluster(t *testing.T) {
+	t.Parallel()
+	cli := &remoteCLI{t, nodetest.NewCluster(t, 3, 1).Directory, t.TempDir()}
+	cli.requireFailure("The cluster is not running", "study", "list", "--timeout=1s")
+	cli.requireFailure("expected a positive duration", "study", "list", "--timeout=0")
+	stdout, _, err := cli.execute("", "status")
+	require.ErrorContains(t, err, "no ledger majority")
+	require.Equal(t, 3, strings.Count(stdout, "connection refused"))
+}
+
+func TestStatusAndMemberCommands(t *testing.T) {
+	t.Parallel()
+	cli, started := startRemoteCLI(t, 3)
+	status := decodeRemoteJSON[statusRecord](cli, "status")
+	require.True(t, status.HasMajority)
+	require.Len(t, status.Ledgers, 3)
+	require.NotNil(t, status.Aggregators[0].HeartbeatAgeMs)
+	require.Len(t, decodeRemoteJSON[[]memberRecord](cli, "member", "list"), 3)
+	cli.requireFailure("permission_denied", "status", "--credential", filepath.Join(started.Directory, "credentials", "researcher.pem"))
+
+	require.NoError(t, started.Kill("ledger-2"))
+	cli.requireFailure("not confirmed", "member", "remove", "ledger-2")
+	cli.requireFailure("is not a member", "member", "remove", "ledger-9", "--yes")
+	require.Len(t, decodeRemoteJSON[[]memberRecord](cli, "member", "remove", "ledger-2", "--yes"), 2)
+	cli.requireFailure("ADDRESS is required", "member", "add", "ledger-9")
+	require.Contains(t, cli.requireSuccess("member", "add", "ledger-2"), "learner")
+
+	require.NoError(t, started.Kill("ledger-1"))
+	stdout, _, err := cli.execute("", "status")
+	require.ErrorContains(t, err, "no ledger majority")
+	require.Equal(t, 2, strings.Count(stdout, "unreachable"))
+	cli.requireFailure("A majority of the ledger replicas must be running", "study", "list", "--timeout=2s")
+}
