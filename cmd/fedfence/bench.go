@@ -1,0 +1,144 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/bench"
+	"github.com/vuong-health-commons/fedfence/internal/bench/config"
+	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/report"
+	"github.com/vuong-health-commons/fedfence/internal/workload"
+)
+
+func newBenchCommand() *cobra.Command {
+	var options bench.Options
+	var reportPath string
+	command := &cobra.Command{
+		Use:   "bench WORKLOAD.json",
+		Short: "Run a workload on a new local cluster, and check every promise",
+		Long: `bench starts servers and load generators on this machine, runs the workload,
+checks the recorded history and prints a summary. It exits 0 only if there is no
+violation and every expectation is met.
+
+To run on many machines, use the steps setup, shard, record, collect and check.`,
+		Example: "  fedfence bench workloads/smoke.json\n  fedfence bench workloads/reference.json --connections pooled --report report.json",
+		Args:    requireWorkloadArgument,
+	}
+	set := command.Flags()
+	flags := config.AddFlags(set)
+	set.StringVar(&reportPath, "report", "", "write the report as JSON to `file`")
+	set.StringVar(&options.HistoryPath, "history", "", "write the history to `file`, for 'fedfence bench check'")
+	set.IntVar(&options.ServerCores, "server-cores", 4, "GOMAXPROCS of each server")
+	set.BoolVar(&options.Floor, "floor", false, "send the device traffic to minimal servers without consent")
+	set.IntVar(&options.ShardCount, "shard-count", 0, "number of generator processes (default: as the open file limit requires)")
+	set.StringArrayVar(&options.LedgerArguments, "ledger-flag", nil, "pass `--name=value` to each ledger (repeatable)")
+	set.StringArrayVar(&options.AggregatorArguments, "aggregator-flag", nil, "pass `--name=value` to each aggregator (repeatable)")
+	set.StringVar(&options.ProfileDirectory, "cpu-profiles", "", "write each server's CPU profile of the timed phase to `directory`")
+	set.StringVar(&options.WorkDirectory, "work-directory", "", "keep server data and logs in this new `directory`")
+	command.RunE = func(cmd *cobra.Command, arguments []string) error {
+		if cmd.Flags().Changed(clusterFlag) {
+			return errors.New("bench starts its own cluster: to use --cluster, run the steps that 'fedfence bench --help' lists")
+		}
+		run, err := flags.Load(arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := checkOutputPaths(reportPath, options.HistoryPath); err != nil {
+			return err
+		}
+		result, err := bench.Run(cmd.Context(), run, options)
+		if err != nil {
+			return err
+		}
+		return printBenchReport(cmd, result, reportPath)
+	}
+	command.AddCommand(
+		newBenchSetupCommand(), newBenchShardCommand(), newBenchRecordCommand(), newBenchCollectCommand(),
+		newBenchCheckCommand(), newBenchGenerateFaultsCommand(), newBenchFloorServerCommand(),
+	)
+	return command
+}
+
+func requireWorkloadArgument(cmd *cobra.Command, arguments []string) error {
+	if len(arguments) != 1 {
+		return fmt.Errorf("%s takes one workload file, such as workloads/smoke.json, but has %d arguments", cmd.CommandPath(), len(arguments))
+	}
+	return nil
+}
+
+// checkOutputPaths finds a mistyped path before a long run instead of after it.
+func checkOutputPaths(paths ...string) error {
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			return fmt.Errorf("output file %s is a directory", path)
+		}
+		if _, err := os.Stat(filepath.Dir(path)); err != nil {
+			return fmt.Errorf("output file %s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func printBenchReport(cmd *cobra.Command, result bench.Report, reportPath string) error {
+	err := result.WriteSummary(cmd.OutOrStdout())
+	if reportPath != "" {
+		err = errors.Join(err, result.WriteFile(reportPath))
+	}
+	if !result.IsPassing() {
+		err = errors.Join(err, errors.New("the run has a violation or misses an expectation"))
+	}
+	return err
+}
+
+func newBenchCheckCommand() *cobra.Command {
+	var reportPath string
+	command := &cobra.Command{
+		Use:   "check HISTORY...",
+		Short: "Check the history files of a run, offline",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			if err := checkOutputPaths(reportPath); err != nil {
+				return err
+			}
+			recorded, err := history.Open(paths...)
+			if err != nil {
+				return err
+			}
+			result, err := report.Build(recorded)
+			if err != nil {
+				return err
+			}
+			return printBenchReport(cmd, result, reportPath)
+		},
+	}
+	command.Flags().StringVar(&reportPath, "report", "", "write the report as JSON to `file`")
+	return command
+}
+
+func newBenchGenerateFaultsCommand() *cobra.Command {
+	var seed uint64
+	command := &cobra.Command{
+		Use:     "generate-faults WORKLOAD.json",
+		Short:   "Print a workload with its faults replaced by a seeded random schedule",
+		Example: "  fedfence bench generate-faults workloads/faults.json --seed 7 > faults-7.json",
+		Args:    requireWorkloadArgument,
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			base, err := workload.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			generated := base.GenerateFaults(seed)
+			if len(generated.Faults) == 0 {
+				return fmt.Errorf("duration_seconds %v is too short for the first fault of seed %d and its recovery", base.DurationSeconds, seed)
+			}
+			return printJSON(cmd.OutOrStdout(), generated)
+		},
+	}
+	command.Flags().Uint64Var(&seed, "seed", 1, "seed of the schedule")
+	return command
+}

@@ -1,0 +1,92 @@
+package config
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	clockSampleCount = 8
+	clockTimeout     = 30 * time.Second
+	// clockAllowance covers the resolution of ledger time, drift during a run,
+	// and the step between two leaders whose clocks are synchronized by NTP.
+	clockAllowance = 5 * time.Millisecond
+)
+
+// Clock converts between this process's monotonic clock and ledger time. The
+// zero value is exact on the machine that runs the ledger.
+type Clock struct {
+	// Offset is ledger time minus local time, to within Uncertainty.
+	Offset, Uncertainty time.Duration
+}
+
+// ToLedger converts a local time to ledger time.
+func (c Clock) ToLedger(t time.Time) history.Time { return history.FromTime(t).Add(c.Offset) }
+
+// ToLocal converts a ledger time to a local time with a monotonic reading.
+func (c Clock) ToLocal(t history.Time) time.Time {
+	now := time.Now()
+	return now.Add(t.Sub(c.ToLedger(now)))
+}
+
+// ObserveRequest returns a call option that appends each attempt to request.
+func (c Clock) ObserveRequest(request *history.Request) client.CallOption {
+	return client.Observe(func(attempt client.Attempt) { c.AppendAttempt(request, attempt) })
+}
+
+// AppendAttempt appends attempt to request, in ledger time.
+func (c Clock) AppendAttempt(request *history.Request, attempt client.Attempt) {
+	request.Attempts = append(request.Attempts,
+		history.NewAttempt(attempt.Server, c.ToLedger(attempt.SendTime), c.ToLedger(attempt.ReplyTime), attempt.Err))
+}
+
+// WaitUntil returns at ledger time t, or with the error of ctx.
+func (c Clock) WaitUntil(ctx context.Context, t history.Time) error {
+	select {
+	case <-time.After(time.Until(c.ToLocal(t))):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// MeasureClock estimates the offset of ledger time from the status read with the
+// shortest round trip. A cluster on loopback shares this machine's clock.
+func (r *Run) MeasureClock(ctx context.Context) (Clock, error) {
+	isRemote := func(server protocol.Server) bool {
+		address, err := netip.ParseAddrPort(server.Address)
+		return err != nil || !address.Addr().IsLoopback()
+	}
+	if !slices.ContainsFunc(r.Cluster.Ledgers, isRemote) {
+		return Clock{}, nil
+	}
+	operator, err := r.NewClient(pki.RoleOperator, client.Options{})
+	if err != nil {
+		return Clock{}, err
+	}
+	defer operator.Close()
+	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+	defer cancel()
+	best := Clock{Uncertainty: math.MaxInt64}
+	for range clockSampleCount {
+		sendTime := time.Now()
+		status, err := operator.GetClusterStatus(ctx)
+		if err != nil {
+			return Clock{}, fmt.Errorf("read ledger time: %w", err)
+		}
+		if halfTrip := time.Since(sendTime) / 2; halfTrip+clockAllowance < best.Uncertainty {
+			offset := history.FromLedgerTime(status.GetTimeMs()).Sub(history.FromTime(sendTime.Add(halfTrip)))
+			best = Clock{Offset: offset, Uncertainty: halfTrip + clockAllowance}
+		}
+	}
+	return best, nil
+}

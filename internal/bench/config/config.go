@@ -1,0 +1,140 @@
+// Package config holds the settings that all processes of one benchmark run
+// share, and creates the clients and history files that depend on them.
+package config
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/internal/workload"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Flags are the command-line flags that every step of a run must repeat.
+type Flags struct {
+	Scale        float64
+	Connections  string
+	KeyAlgorithm string
+	Train        bool
+}
+
+// AddFlags defines the flags on set.
+func AddFlags(set *pflag.FlagSet) *Flags {
+	f := new(Flags)
+	set.Float64Var(&f.Scale, "scale", 1, "multiply every patient, enrollment and cohort count by `factor`")
+	set.StringVar(&f.Connections, "connections", client.PerDevice.String(), "connection `mode`: per-device or pooled")
+	set.StringVar(&f.KeyAlgorithm, "key-algorithm", protocol.Ed25519.String(), "`algorithm` of the patients' keys: ed25519 or p256")
+	set.BoolVar(&f.Train, "train", false, "compute updates with SGD instead of deriving them from the seed")
+	return f
+}
+
+// Run is the validated configuration of a run.
+type Run struct {
+	// Workload is scaled.
+	Workload     *workload.Workload
+	Scale        float64
+	Connections  client.ConnectionMode
+	KeyAlgorithm protocol.Algorithm
+	Train        bool
+	// Cluster is nil until LoadCluster is called.
+	Cluster *protocol.Cluster
+	// StartTimeMs is time 0 of the workload in ledger time. It is 0 during setup.
+	StartTimeMs int64
+
+	unscaled         *workload.Workload
+	clusterDirectory string
+}
+
+// Load reads the workload file and validates the flags.
+func (f *Flags) Load(workloadPath string) (*Run, error) {
+	run := &Run{Scale: f.Scale, Train: f.Train}
+	var err error
+	if run.Connections, err = client.ParseConnectionMode(f.Connections); err != nil {
+		return nil, err
+	}
+	if run.KeyAlgorithm, err = protocol.ParseAlgorithm(f.KeyAlgorithm); err != nil {
+		return nil, err
+	}
+	if run.unscaled, err = workload.Load(workloadPath); err != nil {
+		return nil, err
+	}
+	if run.Workload, err = run.unscaled.Scale(f.Scale); err != nil {
+		return nil, fmt.Errorf("scale workload %s: %w", workloadPath, err)
+	}
+	return run, nil
+}
+
+// LoadCluster selects the cluster directory whose servers and credentials the run uses.
+func (r *Run) LoadCluster(directory string) (err error) {
+	r.clusterDirectory = directory
+	r.Cluster, err = protocol.LoadCluster(provision.ClusterPath(directory))
+	return err
+}
+
+// FormatArguments returns the flags that give a child process the same configuration.
+func (r *Run) FormatArguments() []string {
+	return []string{
+		"--scale=" + strconv.FormatFloat(r.Scale, 'g', -1, 64),
+		"--connections=" + r.Connections.String(),
+		"--key-algorithm=" + r.KeyAlgorithm.String(),
+		"--train=" + strconv.FormatBool(r.Train),
+		"--cluster=" + r.clusterDirectory,
+		"--start-time-ms=" + strconv.FormatInt(r.StartTimeMs, 10),
+	}
+}
+
+// EncodeWorkload returns the workload document before scaling.
+func (r *Run) EncodeWorkload() ([]byte, error) { return json.Marshal(r.unscaled) }
+
+// GetTimedPhase returns the timed phase in ledger time.
+func (r *Run) GetTimedPhase() history.TimedPhase {
+	start := history.FromLedgerTime(r.StartTimeMs)
+	return history.TimedPhase{Start: start, End: start.Add(r.Workload.DurationSeconds.Duration())}
+}
+
+// NewClient returns a client with the cluster directory's credential for role.
+func (r *Run) NewClient(role pki.Role, options client.Options) (*client.Client, error) {
+	options.CredentialFile = provision.CredentialPath(r.clusterDirectory, role)
+	return client.New(r.Cluster, options)
+}
+
+// CreateHistory creates file fileIndex of a history that has fileCount files.
+func (r *Run) CreateHistory(path string, fileIndex, fileCount int, clockUncertainty time.Duration) (*history.Recorder, error) {
+	document, err := r.EncodeWorkload()
+	if err != nil {
+		return nil, err
+	}
+	return history.Create(path, history.Header{
+		Cluster:          r.Cluster.ID,
+		Seed:             uint64(r.Workload.Seed),
+		ShardIndex:       fileIndex,
+		ShardCount:       fileCount,
+		ClockUncertainty: clockUncertainty,
+		LedgerCount:      len(r.Cluster.Ledgers),
+		RecoveryBound:    r.Workload.Expectations.MaxRecoverySeconds.Duration(),
+		RecordedUpdates:  r.Train,
+		Workload:         document,
+		ConnectionMode:   r.Connections.String(),
+		Scale:            r.Scale,
+	})
+}
+
+// GetConnectionLimit returns how many idle connections one process can keep,
+// with a quarter of its open files in reserve for requests in flight.
+func GetConnectionLimit() (int, error) {
+	const maxFileCount = 1 << 20
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, fmt.Errorf("read the open file limit: %w", err)
+	}
+	return int(min(limit.Cur, maxFileCount)) * 3 / 4, nil
+}

@@ -1,0 +1,115 @@
+package floor
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/bench/config"
+	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/history"
+)
+
+// Report is the result of a floor run. Keys mean what they do in a benchmark report.
+type Report struct {
+	Floor          bool    `json:"floor"`
+	ConnectionMode string  `json:"connection_mode"`
+	Scale          float64 `json:"scale"`
+	// PublishedUpdateCount counts the distinct valid updates that were
+	// acknowledged in the rounds that closed in the timed phase.
+	PublishedUpdateCount int `json:"published_update_count"`
+	// IncludedUpdateFraction compares them with all valid updates of those rounds
+	// that were scheduled at least eligibilityMargin before the close.
+	IncludedUpdateFraction    float64 `json:"included_update_fraction"`
+	ServerCPUSeconds          float64 `json:"server_cpu_seconds"`
+	UpdatesPerServerCPUSecond float64 `json:"updates_per_server_cpu_second"`
+	PeakServerRSSBytes        uint64  `json:"peak_server_rss_bytes"`
+	GeneratorLagP99Ms         float64 `json:"generator_lag_p99_ms"`
+	ExpectationsMet           bool    `json:"expectations_met"`
+}
+
+const eligibilityMargin = 100 * time.Millisecond
+
+// BuildReport computes the report of a floor run from its history.
+func BuildReport(run *config.Run, h *history.History) (*Report, error) {
+	r := &Report{Floor: true, ConnectionMode: h.ConnectionMode, Scale: h.Scale}
+	err := h.Scan(history.RunSection, func(_ *history.Shard, event history.Event) {
+		if usage, ok := event.(*history.ServerUsage); ok {
+			r.ServerCPUSeconds += usage.CPUTime.Seconds()
+			r.PeakServerRSSBytes = max(r.PeakServerRSSBytes, usage.PeakRSSBytes)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := r.measureDevices(run, h); err != nil {
+		return nil, err
+	}
+	if r.ServerCPUSeconds > 0 {
+		r.UpdatesPerServerCPUSecond = float64(r.PublishedUpdateCount) / r.ServerCPUSeconds
+	}
+	r.ExpectationsMet = r.PublishedUpdateCount > 0 && r.IncludedUpdateFraction >= run.Workload.Expectations.MinIncludedUpdateFraction
+	return r, nil
+}
+
+func (r *Report) measureDevices(run *config.Run, h *history.History) error {
+	studies := run.Workload.ListStudies()
+	var lags []time.Duration
+	var eligibleCount, includedCount int
+	err := h.Scan(history.DeviceSection, func(_ *history.Shard, event history.Event) {
+		if request := event.(interface{ GetRequest() *history.Request }).GetRequest(); len(request.Attempts) > 0 {
+			lags = append(lags, request.Attempts[0].Sent.Sub(request.Scheduled))
+		}
+		upload, ok := event.(*history.Upload)
+		if !ok || upload.Validity != history.Valid || upload.IsResend {
+			return
+		}
+		closeTime := history.FromLedgerTime(GetRound(run, studies[upload.Study-1], upload.Round).GetCloseTimeMs())
+		if closeTime >= run.GetTimedPhase().End {
+			return
+		}
+		_, isAccepted := upload.FindAccepted()
+		if isAccepted {
+			r.PublishedUpdateCount++
+		}
+		if closeTime.Sub(upload.Scheduled) >= eligibilityMargin {
+			if eligibleCount++; isAccepted {
+				includedCount++
+			}
+		}
+	})
+	if eligibleCount > 0 {
+		r.IncludedUpdateFraction = float64(includedCount) / float64(eligibleCount)
+	}
+	if slices.Sort(lags); len(lags) > 0 {
+		r.GeneratorLagP99Ms = 1000 * lags[len(lags)*99/100].Seconds()
+	}
+	return err
+}
+
+// IsPassing reports whether the floor kept up with the load.
+func (r *Report) IsPassing() bool { return r.ExpectationsMet }
+
+// WriteFile writes the report as JSON.
+func (r *Report) WriteFile(path string) error {
+	data, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(data, '\n'), 0o644)
+}
+
+// WriteSummary writes the report as text.
+func (r *Report) WriteSummary(output io.Writer) error {
+	_, err := fmt.Fprintf(output, `Floor (no consent), %s connections, scale %v
+Updates per server CPU second  %.0f
+Updates                        %d (%.2f%% of eligible)
+Server CPU                     %.1f s
+Peak server RSS                %d MiB
+Generator lag p99              %.1f ms
+`, r.ConnectionMode, r.Scale, r.UpdatesPerServerCPUSecond, r.PublishedUpdateCount, 100*r.IncludedUpdateFraction,
+		r.ServerCPUSeconds, r.PeakServerRSSBytes>>20, r.GeneratorLagP99Ms)
+	return err
+}

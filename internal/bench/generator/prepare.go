@@ -1,0 +1,96 @@
+package generator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/bench/floor"
+	"github.com/vuong-health-commons/fedfence/internal/bench/setup"
+	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+)
+
+const prepareTimeout = time.Minute
+
+// runAgainstLedger restores the result of setup, starts the studies and generates all traffic.
+func (g *generator) runAgainstLedger(statePath string) error {
+	researcher, err := g.run.NewClient(pki.RoleResearcher, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer researcher.Close()
+	ctx, cancel := context.WithTimeout(g.drainContext, prepareTimeout)
+	defer cancel()
+	studyIDs, err := setup.FindStudyIDs(ctx, researcher, g.run.Workload)
+	if err != nil {
+		return err
+	}
+	g.population = newPopulation(g.plan, studyIDs)
+	lastPosition, err := g.restoreMandates(statePath)
+	if err != nil {
+		return err
+	}
+	watcher := newRoundWatcher(g, researcher)
+	if err := watcher.startStudies(ctx); err != nil {
+		return err
+	}
+	g.scheduleConsentEvents()
+	g.generateTraffic(func() { watcher.watchRounds(lastPosition) })
+	g.recorder.Record(&history.SkippedArrivals{Count: g.skippedCount.Load()})
+	return nil
+}
+
+// restoreMandates applies and records the initial grants. It returns the
+// position of the last one, which precedes every round.
+func (g *generator) restoreMandates(statePath string) (lastPosition uint64, err error) {
+	err = setup.ReadState(statePath, g.run, g.plan, func(batch *setup.Batch) {
+		event := history.ConsentWrite{Request: batch.Request}
+		event.Scheduled = event.Scheduled.Add(g.clock.Offset)
+		for i := range event.Attempts {
+			attempt := &event.Attempts[i]
+			attempt.Sent, attempt.Received = attempt.Sent.Add(g.clock.Offset), attempt.Received.Add(g.clock.Offset)
+		}
+		memberships := g.population.studies[batch.Study].memberships[batch.FirstMember:]
+		for i, initial := range batch.Mandates {
+			granted := mandate{position: initial.Position, expiryMs: setup.DistantExpiryMs, index: initial.Index, satisfiesTerms: true}
+			if initial.Payload != nil {
+				granted.write = &fedfencev1.SignedPayload{Payload: initial.Payload, Signature: initial.Signature}
+			}
+			g.population.applyGrant(&memberships[i], granted)
+			event.ID, event.Position = initial.WriteID, initial.Position
+			g.recorder.Record(&event)
+			lastPosition = max(lastPosition, initial.Position)
+		}
+	})
+	if err != nil {
+		return 0, fmt.Errorf("restore initial mandates: %w", err)
+	}
+	return lastPosition, nil
+}
+
+// prepareFloor schedules the floor's fixed rounds. The floor has no mandates, so
+// a device presents its patient's index as the mandate index.
+func (g *generator) prepareFloor() {
+	var studyIDs []uint32
+	for _, s := range g.plan.Studies {
+		studyIDs = append(studyIDs, floor.GetStudyID(s.Study))
+	}
+	g.population = newPopulation(g.plan, studyIDs)
+	for _, s := range g.population.studies {
+		for i := range s.memberships {
+			s.memberships[i].latest = mandate{position: 1, index: s.Members[i].Patient}
+		}
+		g.scheduleFloorRound(s, 1)
+	}
+}
+
+func (g *generator) scheduleFloorRound(s *study, number uint64) {
+	round := floor.GetRound(g.run, s.Study.Study, number)
+	g.scheduler.addTask(task{time: g.clock.ToLocal(history.FromLedgerTime(round.GetOpenTimeMs())), run: func() {
+		g.scheduleCheckIns(s, round)
+		g.scheduleFloorRound(s, number+1)
+	}})
+}

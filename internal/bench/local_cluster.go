@@ -1,0 +1,132 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vuong-health-commons/fedfence/internal/bench/faults"
+	"github.com/vuong-health-commons/fedfence/internal/bench/plan"
+	"github.com/vuong-health-commons/fedfence/internal/bench/setup"
+	"github.com/vuong-health-commons/fedfence/internal/bench/usage"
+	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/history"
+)
+
+const (
+	readinessTimeout = 2 * time.Minute
+	// setupBatchCount is the number of setup batches in flight, over all shards.
+	setupBatchCount = 16
+	// Generators need time to start and to load what setup wrote. That is a
+	// small share of the time that setup took, on any machine and at any size.
+	minStartDelay      = 1500 * time.Millisecond
+	setupPerStartDelay = 8
+)
+
+func (l *localRun) runCluster(ctx context.Context) (err error) {
+	w := l.run.Workload
+	slog.Info("starting servers", "ledger_count", w.LedgerReplicaCount, "aggregator_count", w.AggregatorCount, "directory", l.WorkDirectory)
+	startContext, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	servers, err := cluster.Start(startContext, cluster.Options{
+		Directory: l.getClusterDirectory(), LedgerCount: w.LedgerReplicaCount, AggregatorCount: w.AggregatorCount,
+		GOMAXPROCS: l.ServerCores, Proxies: faults.NeedsProxies(w.Faults),
+		LedgerArguments: l.LedgerArguments, AggregatorArguments: l.AggregatorArguments,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		// Nothing on the servers is needed any more, so they need not drain.
+		for _, name := range servers.ListNodes("") {
+			err = errors.Join(err, servers.Kill(name))
+		}
+		if failure := servers.Stop(); failure != nil {
+			err = failure
+		}
+	}()
+	if err := l.run.LoadCluster(servers.Directory); err != nil {
+		return err
+	}
+	ctx, stopRun := context.WithCancel(ctx)
+	defer stopRun()
+	go func() {
+		select {
+		case <-servers.Failed():
+			stopRun()
+		case <-ctx.Done():
+		}
+	}()
+	return l.runWorkload(ctx, servers)
+}
+
+func (l *localRun) runWorkload(ctx context.Context, servers *cluster.Cluster) (err error) {
+	setupStart := time.Now()
+	if err := l.setUpShards(ctx); err != nil {
+		return err
+	}
+	setupDuration := time.Since(setupStart)
+	injector, err := faults.NewInjector(servers, l.run.Workload.Faults, filepath.Join(l.WorkDirectory, "copies"))
+	if err != nil {
+		return err
+	}
+	if err := waitUntilReady(ctx, servers); err != nil {
+		return fmt.Errorf("after setup: %w", err)
+	}
+	recorder, err := l.run.CreateHistory(l.getHistoryPath(l.ShardCount), l.ShardCount, l.ShardCount+1, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, recorder.Close()) }()
+
+	l.run.StartTimeMs = time.Now().Add(minStartDelay + setupDuration/setupPerStartDelay).UnixMilli()
+	slog.Info("starting the timed phase", "setup_duration", setupDuration.Round(time.Millisecond),
+		"duration_seconds", l.run.Workload.DurationSeconds, "shard_count", l.ShardCount)
+	if err := l.runTimedPhase(ctx, servers, injector, recorder); err != nil {
+		return err
+	}
+	if err := waitUntilReady(ctx, servers); err != nil {
+		return fmt.Errorf("after the timed phase: %w", err)
+	}
+	return collectEvidence(ctx, l.run, recorder)
+}
+
+func waitUntilReady(ctx context.Context, servers *cluster.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	return servers.WaitUntilReady(ctx)
+}
+
+func (l *localRun) setUpShards(ctx context.Context) error {
+	slog.Info("enrolling patients and granting mandates", "patient_count", l.run.Workload.Population.PatientCount)
+	const maxConcurrentShardCount = 2
+	concurrentShardCount := min(l.ShardCount, maxConcurrentShardCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentShardCount)
+	for index := range l.ShardCount {
+		group.Go(func() error {
+			return setup.Run(ctx, l.run, setup.Options{
+				Shard: plan.Shard{Index: index, Count: l.ShardCount}, StatePath: l.getStatePath(index),
+				Concurrency: setupBatchCount / concurrentShardCount,
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (l *localRun) runTimedPhase(ctx context.Context, servers *cluster.Cluster, injector *faults.Injector, recorder *history.Recorder) error {
+	phase := l.run.GetTimedPhase()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return l.runGenerators(ctx, &injector.Uploads) })
+	group.Go(func() error { return injector.InjectFaults(ctx, phase.Start, recorder) })
+	group.Go(func() error { return usage.RecordUsage(ctx, phase, servers.GetUsage, recorder) })
+	if l.ProfileDirectory != "" {
+		group.Go(func() error { return takeProfiles(ctx, servers, phase, l.ProfileDirectory) })
+	}
+	return group.Wait()
+}

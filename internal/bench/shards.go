@@ -1,0 +1,78 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vuong-health-commons/fedfence/internal/bench/faults"
+	"github.com/vuong-health-commons/fedfence/internal/bench/generator"
+	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/workload"
+)
+
+// chooseShardCount allows for the worst case, in which every selected device of
+// every study that does not drop out holds its connection at the same time.
+// Pooled runs get the same count, so that the modes differ only in connections.
+func chooseShardCount(w *workload.Workload, connectionLimit int) int {
+	selectedCount := 0
+	for _, study := range w.ListStudies() {
+		selectedCount += min(study.CohortSize, w.Population.PatientCount)
+	}
+	connectionCount := float64(selectedCount) * (1 - w.DeviceBehavior.DropoutFraction)
+	return max(1, int(math.Ceil(connectionCount/float64(connectionLimit))))
+}
+
+// newCommand returns "fedfence bench STEP" with the run's workload and flags.
+func (l *localRun) newCommand(ctx context.Context, coreCount int, step string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, l.executable, slices.Concat([]string{"bench", step, l.getWorkloadPath()}, l.run.FormatArguments(), arguments)...)
+	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(coreCount))
+	command.Stderr = os.Stderr
+	return command
+}
+
+// runGenerators runs one process per shard to completion.
+func (l *localRun) runGenerators(ctx context.Context, uploads *faults.UploadWindow) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range l.ShardCount {
+		group.Go(func() error {
+			if err := l.runGenerator(ctx, index, uploads); err != nil {
+				return fmt.Errorf("generator of shard %d: %w", index, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (l *localRun) runGenerator(ctx context.Context, index int, uploads *faults.UploadWindow) error {
+	// With fewer than 4 cores, a garbage collection takes a large share of them and delays arrivals.
+	const minCoreCount = 4
+	coreCount := min(runtime.GOMAXPROCS(0), max(minCoreCount, runtime.GOMAXPROCS(0)/l.ShardCount))
+	command := l.newCommand(ctx, coreCount, "shard",
+		"--shard-index", strconv.Itoa(index), "--shard-count", strconv.Itoa(l.ShardCount), "--floor="+strconv.FormatBool(l.Floor),
+		"--state", l.getStatePath(index), "--history", l.getHistoryPath(index), "--progress")
+	output, err := command.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := cluster.StartChild(command); err != nil {
+		return err
+	}
+	for decoder := json.NewDecoder(output); ; {
+		var progress generator.Progress
+		if decoder.Decode(&progress) != nil {
+			return command.Wait()
+		}
+		uploads.AddCounts(progress.AcknowledgedUploads, time.Now())
+	}
+}
