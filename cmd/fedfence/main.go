@@ -57,6 +57,7 @@ ended when the version was published.`,
 		newModelCommand(),
 		newStatusCommand(),
 		newMemberCommand(),
+		newBenchCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -65,7 +65,9 @@ func (l *localRun) runFloor(ctx context.Context) (err error) {
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return l.runGenerators(groupContext, new(faults.UploadWindow)) })
-	group.Go(func() error { return usage.RecordUsage(groupContext, l.run.GetTimedPhase(), newProcessSampler(processes), recorder) })
+	group.Go(func() error {
+		return usage.RecordUsage(groupContext, l.run.GetTimedPhase(), newProcessSampler(processes), recorder)
+	})
 	return group.Wait()
 }
 

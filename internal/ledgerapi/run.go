@@ -89,7 +89,8 @@ func startReplica(config *node.Config, areModelsRepaired func() bool) (*replica.
 		seeds = append(seeds, &fedfencev1.Member{Name: seed.Name, Address: seed.Address})
 	}
 	return replica.Start(replica.Config{
-		Name: config.Name, Address: config.Address, Seeds: seeds, Directory: config.DataDirectory,
+		Cluster: config.Cluster.ID,
+		Name:    config.Name, Address: config.Address, Seeds: seeds, Directory: config.DataDirectory,
 		Now: config.Now, AreModelsRepaired: areModelsRepaired, Logger: config.Logger, Metrics: config.Metrics,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := config.DialPeer(ctx, pki.RoleLedger, address, replica.ALPN)
