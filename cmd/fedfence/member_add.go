@@ -18,7 +18,7 @@ func newMemberAddCommand() *cobra.Command {
 		Short: "Admit a replica",
 		Long: `Admit the replica whose credential has the given NAME. Once started, it joins as a
 learner, and votes when it has caught up. ADDRESS defaults to the cluster file's.`,
-		Args: cobra.RangeArgs(1, 2),
+		Args: requireArguments(1, 2),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			return runWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
 				member, ledgers := protocol.Server{Name: arguments[0]}, exchange.Cluster().Ledgers

@@ -16,7 +16,7 @@ func newMemberRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Remove a replica",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			name := arguments[0]
 			if err := confirmAction(cmd, fmt.Sprintf("Fewer replicas tolerate fewer failures. Remove %s?", userText(name))); err != nil {

@@ -41,7 +41,7 @@ func newModelGetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "get STUDY",
 		Short: "Save a version's safetensors file, checked against its hash in the ledger",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			if !cmd.Flags().Changed("version") {
 				number = client.HeadVersion

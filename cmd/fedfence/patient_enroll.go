@@ -30,7 +30,7 @@ func newPatientEnrollCommand() *cobra.Command {
 		Short: "Create a patient's keys and register them (registrar)",
 		Long: `Create a patient ID, a patient key and a device key in a new IDENTITY_FILE, and
 register the patient key. If the ledger does not answer, repeat the command.`,
-		Args: cobra.ExactArgs(1),
+		Args: requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			record, err := registerKey(cmd, arguments[0], nil)
 			if err != nil {

@@ -31,7 +31,7 @@ func newPatientGrantCommand() *cobra.Command {
 		Short: "Consent to a study's current terms",
 		Long: `Show a study's terms and, once confirmed, sign a mandate for exactly those terms.
 The mandate supersedes the patient's previous one for the study.`,
-		Args: cobra.ExactArgs(2),
+		Args: requireArguments(2, 2),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			now := time.Now()
 			expiry, err := parseTime("expires", expires, now)

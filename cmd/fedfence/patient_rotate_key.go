@@ -14,7 +14,7 @@ func newPatientRotateKeyCommand() *cobra.Command {
 		Long: `Create new keys in NEW_IDENTITY_FILE and make them the patient's. The same ledger
 entry ends all of the patient's mandates, and the old keys stop working. The
 patient keeps their audit history, and grants again with the new file.`,
-		Args: cobra.ExactArgs(2),
+		Args: requireArguments(2, 2),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			id, err := parsePatientID(arguments[0])
 			if err != nil {

@@ -106,3 +106,13 @@ func printPreview(cmd *cobra.Command, printText func(io.Writer)) {
 	printText(table)
 	_ = table.Flush()
 }
+
+// requireArguments accepts minCount to maxCount arguments, and otherwise shows the command's usage line.
+func requireArguments(minCount, maxCount int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, arguments []string) error {
+		if len(arguments) < minCount || len(arguments) > maxCount {
+			return fmt.Errorf("argument count is %d, expected '%s'", len(arguments), cmd.UseLine())
+		}
+		return nil
+	}
+}

@@ -83,6 +83,7 @@ func TestRemoteCommandsNameAStoppedCluster(t *testing.T) {
 	cli := &remoteCLI{t, nodetest.NewCluster(t, 3, 1).Directory, t.TempDir()}
 	cli.requireFailure("The cluster is not running", "study", "list", "--timeout=1s")
 	cli.requireFailure("expected a positive duration", "study", "list", "--timeout=0")
+	cli.requireFailure("fedfence patient grant IDENTITY_FILE STUDY", "patient", "grant", "patient.json")
 	stdout, _, err := cli.execute("", "status")
 	require.ErrorContains(t, err, "no ledger majority")
 	require.Equal(t, 3, strings.Count(stdout, "connection refused"))

@@ -30,7 +30,7 @@ func newStudyAmendCommand() *cobra.Command {
 		Long: `Replace the terms of the study that STUDY.yaml names with the file's terms.
 The command first shows how many mandates would stop covering the study. Those
 patients contribute again only after a new grant. An open round keeps its terms.`,
-		Args: cobra.ExactArgs(1),
+		Args: requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error { return amendStudy(cmd, arguments[0], dryRun) },
 	}
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show the effect and change nothing")

@@ -13,7 +13,7 @@ func newStudyCloseCommand() *cobra.Command {
 		Use:   "close STUDY",
 		Short: "End a study permanently",
 		Long:  "End a study permanently. An open round finishes. Versions and audits stay readable.",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			if err := confirmAction(cmd, fmt.Sprintf("A closed study cannot be resumed. Close study %s?", userText(arguments[0]))); err != nil {
 				return err

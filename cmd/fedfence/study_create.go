@@ -30,7 +30,7 @@ func newStudyCreateCommand() *cobra.Command {
   clip_norm: 1.0
   model:
     file: initial.safetensors`,
-		Args: cobra.ExactArgs(1),
+		Args: requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			request, err := studyfile.Load(arguments[0])
 			if err != nil {

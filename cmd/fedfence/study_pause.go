@@ -11,7 +11,7 @@ func newStudyPauseCommand() *cobra.Command {
 		Use:   "pause STUDY",
 		Short: "Open no more rounds until the study is resumed",
 		Long:  "Open no more rounds until the study is resumed. An open round finishes, and patients can still grant.",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			return setStudyState(cmd, arguments[0], fedfencev1.StudyState_STUDY_STATE_PAUSED, 0)
 		},

@@ -13,7 +13,7 @@ func newStudyResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resume STUDY",
 		Short: "Open rounds again",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			var startTimeMs int64
 			if startTime != "" {

@@ -23,7 +23,7 @@ func newStudyShowCommand() *cobra.Command {
 		Use:   "show STUDY",
 		Short: "Show a study's terms and progress",
 		Long:  "Show a study's terms and progress. STUDY is a name or an ID.",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			role := noRole
 			if roundCount > 0 {
