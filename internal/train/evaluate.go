@@ -35,9 +35,13 @@ type Evaluator struct {
 	examples examples
 }
 
-// NewEvaluator prepares the evaluation on a table with the columns of s.
+// NewEvaluator prepares the evaluation on a table, which must have every column of s.
 func (s *Spec) NewEvaluator(table *Table) *Evaluator {
-	return &Evaluator{spec: s, examples: s.buildExamples(table.values)}
+	var columns [][]float32
+	for _, column := range s.listColumns() {
+		columns = append(columns, table.ReadField(column.Field)[column.Name])
+	}
+	return &Evaluator{spec: s, examples: s.buildExamples(columns)}
 }
 
 // Evaluate scores the parameters of a model that has the evaluator's Spec.
