@@ -57,6 +57,8 @@ ended when the version was published.`,
 		newModelCommand(),
 		newStatusCommand(),
 		newMemberCommand(),
+		newFleetCommand(),
+		newDemoCommand(),
 		newBenchCommand(),
 		newVersionCommand(),
 	)

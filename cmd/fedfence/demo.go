@@ -1,0 +1,62 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/demo"
+	"github.com/vuong-health-commons/fedfence/internal/report"
+)
+
+func newDemoCommand() *cobra.Command {
+	var options demo.Options
+	var reportPath string
+	command := &cobra.Command{
+		Use:   "demo",
+		Short: "Train three studies on a local cluster, through a revocation storm and a crash",
+		Long: `Start three ledger replicas and three aggregators, enroll simulated patients in
+three studies, and train while patients revoke and the ledger leader is killed.
+It ends with a revoked patient's audit and the verdict of the history checker.`,
+		Args: cobra.NoArgs,
+	}
+	set := command.Flags()
+	set.StringVar(&options.TrainDataPath, "train-data", "", "beat table `file` to divide among the devices (default: synthetic beats)")
+	set.StringVar(&options.TestDataPath, "test-data", "", "beat table `file` on which each version is scored")
+	set.IntVar(&options.RoundCount, "rounds", 24, "number of versions of the arrhythmia study")
+	set.DurationVar(&options.RoundDuration, "round-duration", 1500*time.Millisecond, "time from the opening of a round to its upload deadline")
+	set.Uint64Var(&options.Seed, "seed", 1, "seed of the data, the initial models, the cohorts and the storm")
+	set.StringVar(&reportPath, "report", "", "write the report as JSON to `file`")
+	command.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := checkOutputPaths(reportPath); err != nil {
+			return err
+		}
+		options.Output = cmd.OutOrStdout()
+		result, err := demo.Run(cmd.Context(), options)
+		if err != nil {
+			return err
+		}
+		err = printResult(cmd, result, func(writer io.Writer) { printDemoResult(writer, result) })
+		if reportPath != "" {
+			err = errors.Join(err, report.WriteJSON(reportPath, result))
+		}
+		if result.ViolationCount > 0 {
+			err = errors.Join(err, fmt.Errorf("the checker found %d violations", result.ViolationCount))
+		}
+		return err
+	}
+	return command
+}
+
+func printDemoResult(writer io.Writer, result *demo.Result) {
+	fmt.Fprint(writer, "\nAudit of a patient who revoked:\n\n")
+	newAuditRecord(result.RevokedPatient, result.Audit).printText(writer)
+	fmt.Fprintf(writer, "\nChecker: %d violations in %d versions. %d accepted updates were excluded because their patients revoked.\n",
+		result.ViolationCount, result.PublishedVersionCount, result.ExcludedUpdateCount)
+	for _, violation := range result.Violations {
+		fmt.Fprintf(writer, "  %v\n", violation)
+	}
+}
