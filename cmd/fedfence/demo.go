@@ -27,7 +27,7 @@ It ends with a revoked patient's audit and the verdict of the history checker.`,
 	set.StringVar(&options.TrainDataPath, "train-data", "", "beat table `file` to divide among the devices (default: synthetic beats)")
 	set.StringVar(&options.TestDataPath, "test-data", "", "beat table `file` on which each version is scored")
 	set.IntVar(&options.RoundCount, "rounds", 24, "number of versions of the arrhythmia study")
-	set.DurationVar(&options.RoundDuration, "round-duration", 1500*time.Millisecond, "time from the opening of a round to its upload deadline")
+	set.DurationVar(&options.RoundDuration, "round-duration", 2*time.Second, "time from the opening of a round to its upload deadline")
 	set.Uint64Var(&options.Seed, "seed", 1, "seed of the data, the initial models, the cohorts and the storm")
 	set.StringVar(&reportPath, "report", "", "write the report as JSON to `file`")
 	command.RunE = func(cmd *cobra.Command, _ []string) error {

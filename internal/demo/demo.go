@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -31,8 +32,10 @@ const (
 	// stepTimeout bounds each step that does not depend on the number of rounds.
 	stepTimeout = time.Minute
 	// recoveryBound is the time after a fault in which a cohort need not be full.
-	recoveryBound      = 4 * time.Second
-	maxConnectionCount = 800
+	recoveryBound = 4 * time.Second
+	// connectionsPerCore bounds the devices at work, which share the cores with the
+	// servers. On a slow machine fewer devices then take part, and none times out.
+	connectionsPerCore = 24
 	minRoundDuration   = 100 * time.Millisecond
 	// maxAbortCount is the number of consecutive aborted rounds of a study that ends the demo.
 	maxAbortCount = 10
@@ -183,7 +186,7 @@ func (d *demo) enrollPatients(ctx context.Context, registrar *client.Client, pla
 	defer cancel()
 	d.fleet, err = fleet.Enroll(ctx, fleet.Config{
 		DeviceClient: d.devices, Registrar: registrar, Reader: d.researcher, Algorithm: protocol.Ed25519,
-		Seed: d.options.Seed, DropoutFraction: dropoutFraction, MaxConnectionCount: maxConnectionCount,
+		Seed: d.options.Seed, DropoutFraction: dropoutFraction, MaxConnectionCount: connectionsPerCore * runtime.GOMAXPROCS(0),
 		OnGrant: d.recordGrant, OnParticipation: d.recordParticipation,
 	}, d.data.deviceCount)
 	if err != nil {
