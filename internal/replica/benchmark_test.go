@@ -2,9 +2,11 @@ package replica_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -77,4 +79,50 @@ func BenchmarkFailover(b *testing.B) {
 		require.NoError(b, servers[0].ReadBarrier(c.ctx))
 	}
 	reportLatencies(b, latencies)
+}
+
+func getCPUMs(b *testing.B) float64 {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e6
+}
+
+// BenchmarkCPUAtRate measures the CPU time of three replicas under Poisson
+// arrivals of revocations. One iteration is one second.
+func BenchmarkCPUAtRate(b *testing.B) {
+	for _, writesPerSecond := range []int{0, 300, 2000} {
+		b.Run(fmt.Sprintf("writes=%d", writesPerSecond), func(b *testing.B) {
+			c, patient := newTestCluster(b, 3, nil), protocol.NewID()
+			_, err := c.servers[0].Propose(c.ctx, c.newEnrollment(patient))
+			require.NoError(b, err)
+			// The first second includes the allocation of a log segment.
+			time.Sleep(time.Second)
+			var latencies []time.Duration
+			startMs := getCPUMs(b)
+			for b.Loop() {
+				latencies = append(latencies, sendForOneSecond(c, patient, writesPerSecond)...)
+			}
+			b.ReportMetric((getCPUMs(b)-startMs)/b.Elapsed().Seconds(), "cpu-ms/s")
+			if len(latencies) > 0 {
+				reportLatencies(b, latencies)
+			}
+		})
+	}
+}
+
+func sendForOneSecond(c *testCluster, patient protocol.PatientID, count int) []time.Duration {
+	latencies := make([]time.Duration, count)
+	var writers sync.WaitGroup
+	for i := range count {
+		writers.Go(func() {
+			time.Sleep(rand.N(time.Second))
+			var err error
+			if latencies[i], err = measureRevocation(c, c.servers[i%len(c.servers)], patient); err != nil {
+				c.t.Error(err)
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	writers.Wait()
+	return latencies
 }
