@@ -261,6 +261,12 @@ func (c *Core) describeSelf() *v1.Member {
 	}
 }
 
+func (c *Core) requestDeadline(deadline time.Duration) {
+	if c.output.Deadline == 0 || deadline < c.output.Deadline {
+		c.output.Deadline = deadline
+	}
+}
+
 // stepLocal delivers a message that Raft addressed to itself.
 func (c *Core) stepLocal(message *raftpb.Message) {
 	if c.node != nil {

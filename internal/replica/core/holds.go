@@ -82,7 +82,7 @@ func (c *Core) admitProposal(request leaderRequest) {
 	l := c.leadership
 	c.expireHolds()
 	if len(l.holds.active) == 0 && len(l.holds.writes) == 0 {
-		l.queueProposal(request)
+		c.queueProposal(request)
 		return
 	}
 	write := &heldWrite{request: request}
@@ -95,7 +95,7 @@ func (c *Core) admitProposal(request leaderRequest) {
 		l.holds.addWrite(write)
 		return
 	}
-	l.queueProposal(request)
+	c.queueProposal(request)
 	c.endHolds(func(h *hold) bool { return slices.ContainsFunc(write.commands, h.isEndedBy) })
 }
 
@@ -158,7 +158,7 @@ func (c *Core) releaseWrites() {
 		if c.now < write.deadline && c.findHoldDeadline(write) != 0 {
 			l.holds.addWrite(write)
 		} else {
-			l.queueProposal(write.request)
+			c.queueProposal(write.request)
 		}
 	}
 }
@@ -180,12 +180,11 @@ func (c *Core) advanceHolds() {
 	if len(state.writes) == 0 {
 		return
 	}
-	c.output.Deadline = state.writes[0].deadline
 	for _, write := range state.writes {
-		c.output.Deadline = min(c.output.Deadline, write.deadline)
+		c.requestDeadline(write.deadline)
 	}
 	for _, h := range state.active {
-		c.output.Deadline = min(c.output.Deadline, h.deadline)
+		c.requestDeadline(h.deadline)
 	}
 }
 

@@ -14,6 +14,14 @@ const (
 	maxLeaderQueueBytes = 128 << 20
 	maxBatchBytes       = 1 << 20
 	maxUnappliedBatches = 64
+	// An entry costs three fsyncs and several messages whatever its size, so small
+	// batches are at least batchInterval apart. That applies only for concurrencyTimeout
+	// after proposals overlapped: a sequential writer has nothing to share an entry with.
+	batchInterval      = 4 * time.Millisecond
+	concurrencyTimeout = 100 * time.Millisecond
+	minUnpacedBytes    = 4 << 10
+	// At this rate of batches, followers learn of a commit with the next batch.
+	busyInterval = 20 * time.Millisecond
 	// The leader steps aside if a follower's disk is ahead of its own, or its
 	// ledger applies nothing, for this long.
 	maxWriteLagTicks = 8
@@ -36,6 +44,12 @@ type leadership struct {
 	queue                     []leaderRequest
 	batches                   []proposedBatch
 	queuedCount, appliedCount uint64
+	// isBusy is set if the last two batches were less than busyInterval apart.
+	isBusy     bool
+	proposedAt time.Duration
+	// Batches are paced until concurrentUntil.
+	concurrentUntil time.Duration
+	queuedBytes     int
 
 	reads reads
 	holds holds
@@ -163,7 +177,12 @@ func (c *Core) advanceLeadership() bool {
 	return c.node != nil && c.node.HasReady()
 }
 
-func (l *leadership) queueProposal(request leaderRequest) {
+func (c *Core) queueProposal(request leaderRequest) {
+	l := c.leadership
+	if l.queuedCount > l.appliedCount {
+		l.concurrentUntil = c.now + concurrencyTimeout
+	}
+	l.queuedBytes += getRequestBytes(request.Request)
 	l.queue = append(l.queue, request)
 	l.queuedCount++
 }
@@ -178,19 +197,24 @@ func (c *Core) proposeBatch() {
 	if len(l.queue) == 0 || c.writes.inFlight != nil || len(l.batches) >= maxUnappliedBatches || c.isMembershipChanging() {
 		return
 	}
+	if dueAt := l.proposedAt + batchInterval; c.now < min(dueAt, l.concurrentUntil) && l.queuedBytes < minUnpacedBytes {
+		c.requestDeadline(dueAt)
+		return
+	}
 	batch := new(peerv1.Batch)
 	if timeMs, confirmed := c.GetLedgerTime(); confirmed {
 		batch.TimeMs = timeMs
 	}
-	count := 0
-	for sizeBytes := 0; count < len(l.queue) && sizeBytes < maxBatchBytes; count++ {
+	count, sizeBytes := 0, 0
+	for ; count < len(l.queue) && sizeBytes < maxBatchBytes; count++ {
 		batch.Commands = append(batch.Commands, l.queue[count].GetProposal().GetCommands()...)
 		sizeBytes += getRequestBytes(l.queue[count].Request)
 	}
 	// Raft refuses proposals during a leadership transfer.
 	if c.node.Propose(mustMarshal(batch)) == nil {
 		l.batches = append(l.batches, proposedBatch{index: c.log.getLastEntry().Index + 1, requests: l.queue[:count:count]})
-		l.queue = l.queue[count:]
+		l.queue, l.queuedBytes = l.queue[count:], l.queuedBytes-sizeBytes
+		l.isBusy, l.proposedAt = c.now-l.proposedAt < busyInterval, c.now
 	}
 }
 

@@ -37,6 +37,14 @@ type peer struct {
 
 	envelope      *peerv1.Envelope
 	envelopeBytes int
+	// Raft messages that wait for the next envelope.
+	deferredMessages   [][]byte
+	lastAppendResponse appendResponse
+}
+
+type appendResponse struct {
+	term, index uint64
+	isRejection bool
 }
 
 // observeIncarnation reports whether incarnation is the peer's latest.
@@ -161,7 +169,8 @@ func (c *Core) receiveProbe(origin *peer, probe *peerv1.Probe, isCurrent bool) {
 // getEnvelope returns the envelope that is being filled for recipient.
 func (c *Core) getEnvelope(recipient *peer) *peerv1.Envelope {
 	if recipient.envelope == nil {
-		recipient.envelope = &peerv1.Envelope{From: c.name, To: recipient.name, Incarnation: c.incarnation}
+		recipient.envelope = &peerv1.Envelope{From: c.name, To: recipient.name, Incarnation: c.incarnation, RaftMessages: recipient.deferredMessages}
+		recipient.deferredMessages = nil
 	}
 	return recipient.envelope
 }

@@ -160,10 +160,31 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 	if message.GetTo() == c.identity.RaftId {
 		c.stepLocal(message)
 	} else if recipient := c.findPeer(c.latestMembership.findByID(message.GetTo()).GetName()); recipient != nil {
-		envelope := c.getEnvelope(recipient)
 		data := mustMarshal(message)
+		if c.canDefer(recipient, message) {
+			recipient.deferredMessages = append(recipient.deferredMessages, data)
+			return
+		}
+		envelope := c.getEnvelope(recipient)
 		envelope.RaftMessages = append(envelope.RaftMessages, data)
 		c.addEnvelopeBytes(recipient, len(data))
+	}
+}
+
+// canDefer reports whether message may wait for the next envelope, which the
+// heartbeats bound to one tick. Raft follows every commit with an empty append and
+// its acknowledgement, and a message costs far more CPU time than its content.
+func (c *Core) canDefer(recipient *peer, message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		return len(message.GetEntries()) == 0 && c.leadership != nil && c.leadership.isBusy
+	case raftpb.MsgAppResp:
+		response := appendResponse{term: message.GetTerm(), index: message.GetIndex(), isRejection: message.GetReject()}
+		isRepeated := response == recipient.lastAppendResponse && !response.isRejection
+		recipient.lastAppendResponse = response
+		return isRepeated
+	default:
+		return false
 	}
 }
 

@@ -52,6 +52,10 @@ type recovery struct {
 func (c *Core) startProbing(reason string) {
 	c.config.Logger.Info("recovering", "reason", reason, "raft_id", c.identity.RaftId, "rollback_suspected", c.identity.RollbackSuspected)
 	c.node, c.leadership, c.modelsRepaired = nil, nil, false
+	for _, p := range c.peers {
+		// They must not leave under the next incarnation.
+		p.deferredMessages = nil
+	}
 	r := &c.recovery
 	c.Cancel(r.joinRequestID)
 	r.phase, r.startedAt, r.description = phaseProbing, c.now, "waiting for other replicas"

@@ -1,0 +1,37 @@
+# Group commit
+
+## Problem
+
+Consent writes arrive at hundreds per second, and replica CPU time counts in the main number. The first
+design proposed a batch as soon as the leader's previous fsync ended. An fsync takes well under a
+millisecond here, so nearly every write had its own entry. A profile at 300 writes per second showed no
+hot spot: 25% log writes, 11% apply, and the rest messages and wakeups. The cost is per entry and per message.
+
+## Options
+
+`BenchmarkCPUAtRate`: three replicas in one process, GOMAXPROCS 4, real disk, mutual TLS on loopback.
+Three runs of 2 s, the variants side by side. The 32-vCPU guest had a load average near 47, so compare
+only within the table. CPU is milliseconds per second for all three replicas.
+
+| Variant | CPU at 300/s | CPU at 2,000/s | p50 ms | p99 ms |
+| --- | --- | --- | --- | --- |
+| Propose after each fsync | 833-854 | 2,223-2,306 | 1.7-2.6 | 3.7-15.7 |
+| Small batches at least 4 ms apart | 767-820 | 1,080-1,248 | 4.5-5.6 | 7.6-12.0 |
+| **The same, and commit-only appends wait for the next envelope** | 702-720 | 1,028-1,232 | 4.5-5.5 | 7.9-15.1 |
+| The same, with segments zeroed in 4 KiB instead of 256 KiB writes | 692-698 | 1,021-1,204 | 4.7-5.7 | 8.0-13.1 |
+
+Deferring the commit-only appends without pacing was lost in the noise of an earlier, sequential
+comparison: 655-824 against 657-913 at 300 per second.
+
+## Choice
+
+Pacing and deferral. They cost 3 ms of median latency, and a follower may learn of a commit one heartbeat
+(50 ms) late while the leader is busy. Reads are not delayed, since their response carries the deferred
+append. A sequential writer and a batch of 4 KiB or more are not paced. The smaller zeroing writes gained
+2%, within the variation, and were dropped.
+
+An idle replica uses 23-26 ms of CPU per second, nearly all for about 100 heartbeats and probes that it sends
+or receives. Heartbeats every 100 ms would cut that, but leave only three within an election timeout; not tried.
+
+At saturation the limit is the ledger's serial apply, not replication: `BenchmarkRevocations` with 1,024
+writers reached 41,600 writes per second, and half of apply was the lookup for a repeated write.
