@@ -29,7 +29,9 @@ type share struct {
 }
 
 func newQuota(study *fedfencev1.Study, round uint64, inherited bool) *quota {
-	return &quota{study.GetEpoch(), round, study.GetConfig().GetCohortSize(), inherited, make(map[uint64]share)}
+	cohortSize := study.GetConfig().GetCohortSize()
+	// A device that misses its reply uses quota twice, or without training. Another 0.5% makes up for those.
+	return &quota{study.GetEpoch(), round, cohortSize + cohortSize/200, inherited, make(map[uint64]share)}
 }
 
 // startQuota records that this coordinator is about to open the round, so no one has quota for it.
