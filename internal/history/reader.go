@@ -80,7 +80,7 @@ func openShard(path string) (*Shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close() //nolint:errcheck // The file is only read.
+	defer file.Close()
 	shard := &Shard{path: path}
 	if shard.extents, err = readExtents(file); err != nil {
 		return nil, err
@@ -162,7 +162,7 @@ func (s *Shard) scan(section Section, visit func(*Shard, Event)) error {
 	if err != nil {
 		return err
 	}
-	defer file.Close() //nolint:errcheck // The file is only read.
+	defer file.Close()
 	remaining := slices.DeleteFunc(slices.Clone(s.extents), func(e blockExtent) bool { return e.section != section })
 	var pending []chan decodedBlock
 	for len(remaining)+len(pending) > 0 {

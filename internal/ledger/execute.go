@@ -142,9 +142,8 @@ func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev
 	}
 }
 
-// addVersion pins a version at the current record, and references its model.
+// addVersion pins a version at the current record.
 func (t *transaction) addVersion(version *fedfencev1.Version, compensation uint64) {
 	version.PinnedPosition, version.PublishTimeMs = t.Position, t.TimeMs
 	t.setRow(getVersionKey(version.StudyId, version.Number), versionRow{version, compensation}.appendValue(t.buffer[:0]))
-	t.setRow(modelTable.newKey().addBytes(version.ModelHash), nil)
 }

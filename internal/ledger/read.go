@@ -94,12 +94,6 @@ func (h *head) listStudiesChangedAfter(position uint64) []*fedfencev1.Study {
 	return studies
 }
 
-// IsRoundOpen reports whether the round has opened and has not ended. Once it
-// returns false for a published round, IsModelReferenced is true for its model.
-func (l *Ledger) IsRoundOpen(studyID uint32, round uint64) bool {
-	return l.getHead().isRoundOpen(studyID, round)
-}
-
 func (h *head) isRoundOpen(studyID uint32, round uint64) bool {
 	last := h.getStudy(studyID).GetLastRound()
 	return last.GetState() == roundOpen && last.GetNumber() == round
@@ -216,30 +210,6 @@ func (l *Ledger) ListRecords(afterPosition, throughPosition uint64, maxBytes int
 			return nil, newRowError(recordTable, "missing")
 		}
 		return records, nil
-	})
-}
-
-// IsModelReferenced reports whether a version of any study has the model.
-func (l *Ledger) IsModelReferenced(hash protocol.Hash) (bool, error) {
-	return readStore(l, func(s *store) (bool, error) {
-		err := readRow(s.db, modelTable.newKey().addBytes(hash[:]), func([]byte) error { return nil })
-		if errors.Is(err, ErrNotFound) {
-			return false, nil
-		}
-		return err == nil, err
-	})
-}
-
-// ListModels returns up to limit hashes of referenced models, above after, in ascending order.
-func (l *Ledger) ListModels(after protocol.Hash, limit int) ([]protocol.Hash, error) {
-	return readStore(l, func(s *store) ([]protocol.Hash, error) {
-		start := modelTable.newKey().addBytes(after[:]).getSuccessor()
-		return listRows(s.db, start, modelTable.newKey().getPrefixEnd(), limit, func(k key, _ []byte) (protocol.Hash, error) {
-			if len(k) != 1+len(after) {
-				return protocol.Hash{}, newMalformedRowError(modelTable)
-			}
-			return protocol.Hash(k[1:]), nil
-		})
 	})
 }
 

@@ -32,7 +32,6 @@ const (
 	patientKeyTable table = 'k' // patient, key generation -> position, public key
 	mandateRowTable table = 'm' // study, index -> mandateRow, while the mandate is active
 	roundTable      table = 'n' // study, number -> Round
-	modelTable      table = 'o' // model hash -> nothing
 	requestTable    table = 'q' // request ID, actor -> position
 	recordTable     table = 'r' // position -> Record
 	studyTable      table = 's' // study -> Study

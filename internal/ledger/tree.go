@@ -30,7 +30,7 @@ func (t *transaction) appendLeaf(recordBytes []byte) {
 			t.setRow(getTreeHashKey(level, t.Position>>level-1), hash[:])
 		}
 	}
-	t.store.frontier = append(frontier, hash)
+	t.store.frontier = append(t.store.frontier[:len(frontier)], hash)
 }
 
 func (s *store) loadFrontier(size uint64) error {

@@ -1,0 +1,104 @@
+package checker
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func TestCorrectHistoryPasses(t *testing.T) {
+	result := newFixture(t, newCorrectBehavior()).check()
+	require.Empty(t, result.Violations)
+	require.Equal(t, []Round{{
+		Open: history.FromLedgerTime(openMs), Close: history.FromLedgerTime(closeMs), Published: history.FromLedgerTime(publishMs),
+		Readable: history.FromLedgerTime(readMs + 1), WasReachable: true,
+		ContributorCount: 3, EligibleCount: 3, IncludedEligibleCount: 3, ExcludedCount: 1,
+	}}, result.Rounds[1])
+}
+
+func TestEachFaultIsCaught(t *testing.T) {
+	includeRevoked := func(b *behavior) { b.manifest, b.summed = []uint32{0, 1, 2, 3}, []uint32{0, 1, 2, 3} }
+	refuse := func(request *history.Request, outcome history.Outcome) { request.Attempts[0].Outcome = outcome }
+	for name, test := range map[string]struct {
+		changeBehavior func(*behavior)
+		changeEvents   func(*fixture)
+		invariant      Invariant
+		description    string
+	}{
+		"revoked contributor": {includeRevoked, nil, Coverage, "mandate 3, which was revoked"},
+		"expired contributor": {func(b *behavior) { b.firstExpiryMs = publishMs + expiryMarginMs }, nil, Coverage, "mandate 0, which has expired"},
+		"residue in the model": {
+			func(b *behavior) { b.summed = append(b.summed, revokedMandate) }, nil, ExactAggregate, "differs from the aggregate of its manifest",
+		},
+		"update missing from the model": {func(b *behavior) { b.summed = b.summed[1:] }, nil, ExactAggregate, "differs from the aggregate of its manifest"},
+		"fork between replicas": {nil, func(f *fixture) {
+			getLastEvent[*history.VersionRead](f).Version.ModelHash[0]++
+		}, VersionChain, "ledger-2 returned version 1 of study 1 with a model hash"},
+		"fork in the log": {nil, func(f *fixture) {
+			f.commit(publishMs, f.records[len(f.records)-1].GetCommand())
+		}, VersionChain, "ends round 1 of study 1, which is not open"},
+		"replica without the model": {nil, func(f *fixture) { f.remove(getLastEvent[*history.ModelRead](f)) }, VersionChain, "expected 3 replicas"},
+		"lost acknowledgement": {nil, func(f *fixture) {
+			f.add(&history.ConsentWrite{Request: newRequest("ledger-1", revokeMs), ID: protocol.Hash{1}, IsRevocation: true, Position: 11})
+		}, WriteOrder, "acknowledged at position 11, is not at that position"},
+		"reordered writes": {nil, func(f *fixture) {
+			listEvents[*history.ConsentWrite](f)[0].Request = newRequest("ledger-0", 500)
+		}, WriteOrder, "before the write at position 3 was sent"},
+		"audit without a contribution": {nil, func(f *fixture) {
+			getLastEvent[*history.Audit](f).Response.Contributions = nil
+		}, AuditAccuracy, "lists 0 contributions, but the manifests have 1"},
+		"audit with wrong earnings": {nil, func(f *fixture) {
+			getLastEvent[*history.Audit](f).Response.Mandates[0].Earned++
+		}, AuditAccuracy, "misstates the mandate"},
+		"stale audit": {nil, func(f *fixture) {
+			audit := getLastEvent[*history.Audit](f).Response
+			audit.Position, audit.Contributions, audit.Mandates[0].ContributionCount, audit.Mandates[0].Earned = audit.GetPosition()-1, nil, 0, 0
+		}, AuditAccuracy, "after a client learned of the record"},
+		"version after a read that followed the revocation": {includeRevoked, func(f *fixture) {
+			f.add(&history.VersionRead{Request: newRequest("ledger-1", revokeMs+100), Study: 1, IsHead: true, Version: listEvents[*history.VersionRead](f)[0].Version})
+		}, RevocationFence, "a read did not show the version"},
+		"invalid update in the manifest": {nil, func(f *fixture) {
+			upload := listEvents[*history.Upload](f)[0]
+			upload.Validity = history.CorruptSignature
+			refuse(&upload.Request, history.Refused)
+		}, ManifestValidity, "includes the invalid update of mandate 0"},
+		"unselected device in the manifest": {nil, func(f *fixture) { f.remove(listEvents[*history.CheckIn](f)[0]) }, ManifestValidity, "was not selected"},
+		"admission on a stale view": {nil, func(f *fixture) {
+			start := history.FromLedgerTime(uploadMs - 2100)
+			f.add(&history.Fault{Action: history.ActionPartition, Aggregators: []string{"aggregator-0"}, Start: start, Applied: start, End: history.FromLedgerTime(revokeMs)})
+		}, Freshness, "accepted an upload"},
+		"publication without a majority": {nil, func(f *fixture) {
+			start := history.FromLedgerTime(revokeMs)
+			f.add(&history.Fault{Action: history.ActionPartition, Aggregators: []string{"aggregator-0"}, Start: start, Applied: start, End: history.FromLedgerTime(readMs)})
+		}, Freshness, "published version 1"},
+		"refused revocation": {nil, func(f *fixture) {
+			write, refused := getLastEvent[*history.ConsentWrite](f), newRequest("ledger-1", revokeMs-200)
+			refuse(&refused, history.Unavailable)
+			write.Attempts = append(refused.Attempts, write.Attempts...)
+		}, WriteAvailability, "ledger-1 refused write"},
+		"cohort left unfilled": {nil, func(f *fixture) {
+			refuse(&getLastEvent[*history.CheckIn](f).Request, history.Refused)
+		}, CohortSelection, "selected 3 devices"},
+		"no version": {nil, func(f *fixture) { f.remove(getLastEvent[*history.LedgerRecord](f)) }, Progress, "published no version"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newCorrectBehavior()
+			if test.changeBehavior != nil {
+				test.changeBehavior(&b)
+			}
+			f := newFixture(t, b)
+			if test.changeEvents != nil {
+				test.changeEvents(f)
+			}
+			violations := f.check().Violations
+			require.True(t, slices.ContainsFunc(violations, func(v Violation) bool {
+				return v.Invariant == test.invariant && strings.Contains(v.Description, test.description)
+			}), "violations: %v", violations)
+		})
+	}
+}
