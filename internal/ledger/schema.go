@@ -61,9 +61,6 @@ func (k key) getPrefixEnd() key {
 	return end
 }
 
-// getSuccessor returns the lowest key above k.
-func (k key) getSuccessor() key { return append(k[:len(k):len(k)], 0) }
-
 func getRecordKey(position uint64) key { return recordTable.newKey().addUint64(position) }
 
 func getPatientKeyKey(patient protocol.PatientID, generation uint32) key {

@@ -32,6 +32,8 @@ type Options struct {
 	ClusterID    protocol.ClusterID
 	// Logger may be nil.
 	Logger *slog.Logger
+	// OnStart, unless nil, is called with each replica that starts, and its disk.
+	OnStart func(*Replica, vfs.FS)
 }
 
 // Cluster is a simulation of replicas.

@@ -25,6 +25,11 @@ func (n *Network) Block(from, to string) {
 	n.blocked[link{from, to}] = true
 }
 
+// IsBlocked reports whether Block drops what from sends to to.
+func (n *Network) IsBlocked(from, to string) bool {
+	return n.blocked[link{from, to}]
+}
+
 // Heal removes all blocks.
 func (n *Network) Heal() {
 	n.blocked = nil

@@ -66,6 +66,11 @@ func (r *Replica) IsRunning() bool {
 	return r != nil && r.process != nil
 }
 
+// IsPaused reports whether the replica's process exists and is paused.
+func (r *Replica) IsPaused() bool {
+	return r.IsRunning() && r.cluster.now < r.process.pausedUntil
+}
+
 // Start starts the replica if it is stopped.
 func (r *Replica) Start() {
 	if r.IsRunning() {
@@ -91,6 +96,9 @@ func (r *Replica) Start() {
 		return
 	}
 	r.process = p
+	if c.options.OnStart != nil {
+		c.options.OnStart(r, r.disk)
+	}
 	p.schedule(c.DrawDuration(core.TickInterval), p.tick)
 }
 

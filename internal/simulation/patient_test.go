@@ -1,0 +1,150 @@
+package simulation
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	checkInInterval = 300 * time.Millisecond
+	longLifetime    = 1000 * time.Hour
+)
+
+// patient has one device, which ignores revocations as a faulty one would.
+type patient struct {
+	*exchange
+	index int
+	key   protocol.PublicKey
+	// The slices are indexed by study ID.
+	previousPositions []uint64
+	mandates          []uint32
+	selectedRounds    []uint64
+	isOffline         bool
+}
+
+func (e *exchange) enrollPatient(index int) {
+	key, err := protocol.NewPrivateKey(protocol.Ed25519, [32]byte{byte(index)})
+	require.NoError(e.t, err)
+	size := e.studyCount + 1
+	p := &patient{
+		exchange: e, index: index, key: key.PublicKey(),
+		previousPositions: make([]uint64, size), mandates: make([]uint32, size), selectedRounds: make([]uint64, size),
+	}
+	e.patients = append(e.patients, p)
+	e.requireCommit(&fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{
+		PatientId: new(p.newHeader().Patient)[:], PublicKey: p.key,
+	}}})
+	for study := uint32(1); study < uint32(size); study++ {
+		p.grant(study, scope, longLifetime)
+	}
+	e.waitUntil("the grants are acknowledged", func() bool { return p.previousPositions[size-1] > 0 })
+	for study := uint32(1); study < uint32(size); study++ {
+		p.pollStudy(study)
+	}
+}
+
+func (p *patient) newHeader() protocol.Header {
+	return protocol.Header{Nonce: protocol.ID(p.newRequestID()), Patient: protocol.PatientID{byte(p.index)}, KeyGeneration: 1}
+}
+
+func (p *patient) sign(payload protocol.Payload) *fedfencev1.SignedPayload {
+	data, err := payload.Marshal()
+	p.checkNoError(err)
+	return &fedfencev1.SignedPayload{Payload: data, Signature: make([]byte, protocol.SignatureSize)}
+}
+
+// grant retries after a conflict, so that it always ends in a new mandate.
+func (p *patient) grant(study uint32, scope protocol.Scope, lifetime time.Duration) {
+	signed := p.sign(&protocol.Grant{
+		Header: p.newHeader(), Study: study, PreviousPosition: p.previousPositions[study], Scope: scope,
+		ExpiryMs: p.GetTrueTimeMs() + lifetime.Milliseconds(), DeviceKeys: []protocol.PublicKey{p.key},
+	})
+	p.commit(&fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: signed}}, func(result *fedfencev1.Result) {
+		if rejection := result.GetRejection(); rejection != nil {
+			p.previousPositions[study] = rejection.GetCurrentPosition()
+			p.grant(study, scope, lifetime)
+			return
+		}
+		p.previousPositions[study] = result.GetRecord().GetPosition()
+		p.mandates[study] = max(p.mandates[study], result.GetRecord().GetGranted().GetIndex())
+	})
+}
+
+func (p *patient) revoke(study uint32) {
+	signed := p.sign(&protocol.Revocation{Header: p.newHeader(), Study: study})
+	p.commit(&fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: signed}}, func(result *fedfencev1.Result) {
+		if result.GetRejection() != nil {
+			p.addViolation("revocation was rejected: %v", result.GetRejection())
+		}
+	})
+}
+
+// pollStudy checks in at intervals until the run ends, and uploads once in each round that selects the device.
+func (p *patient) pollStudy(study uint32) {
+	p.Schedule(p.DrawDuration(2*checkInInterval), func() { p.pollStudy(study) })
+	target := p.processes[p.chooseAggregator()]
+	if target == nil || p.isOffline {
+		return
+	}
+	request := &protocol.CheckIn{Study: study, Mandate: p.mandates[study], Key: p.key, Proof: make([]byte, protocol.SignatureSize)}
+	if round := target.view.GetStudy(study).GetLastRound(); round.GetNumber() <= p.selectedRounds[study] {
+		return
+	}
+	target.spawn(func(ctx context.Context) {
+		selection, refusal := target.aggregator.CheckIn(ctx, request.Append(nil))
+		if refusal != nil || ctx.Err() != nil {
+			return
+		}
+		assignment, err := protocol.ParseAssignment(append(selection.Prefix, selection.Task...))
+		p.checkNoError(err)
+		p.checkFreshness(target)
+		if assignment.Round > p.selectedRounds[study] {
+			p.selectedRounds[study] = assignment.Round
+			p.train(request, assignment)
+		}
+	})
+}
+
+// train uploads an update, often to a second aggregator too. Patient 0 then sends a different one.
+func (p *patient) train(request *protocol.CheckIn, assignment *protocol.Assignment) {
+	var upload *protocol.Upload
+	for copyIndex := range 1 + p.Random.IntN(2) {
+		if copyIndex == 0 || p.index == 0 {
+			upload = &protocol.Upload{
+				Study: request.Study, Round: assignment.Round, ParentModelHash: assignment.ParentModelHash, TermsVersion: assignment.TermsVersion,
+				Mandate: request.Mandate, Weight: 1 + p.Random.Uint32N(maxWeight), Key: p.key, Ticket: assignment.Ticket,
+			}
+			for range parameterCount {
+				upload.Payload = binary.LittleEndian.AppendUint16(upload.Payload, uint16(p.Random.IntN(20_000)-10_000))
+			}
+			key := updateKey{upload.Study, upload.Round, upload.Mandate}
+			p.updates[key] = append(p.updates[key], upload)
+		}
+		p.sendUpload(upload)
+	}
+}
+
+// sendUpload retries for as long as the refusal allows it.
+func (p *patient) sendUpload(upload *protocol.Upload) {
+	p.Schedule(p.DrawDuration(roundDuration/4), func() {
+		target := p.processes[p.chooseAggregator()]
+		if target.ctx.Err() != nil {
+			p.sendUpload(upload)
+			return
+		}
+		target.deliver(func() {
+			if refusal := target.aggregator.Upload(upload.Append(nil)); refusal == nil {
+				p.checkFreshness(target)
+				p.admissions = append(p.admissions, admission{upload, p.Now()})
+			} else if refusal.IsRetryable() {
+				p.sendUpload(upload)
+			}
+		})
+	})
+}
