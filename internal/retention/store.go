@@ -39,6 +39,7 @@ func NewStore(budgetBytes int64, spillDirectory string) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes for retained updates: %w", blockCount*blockSize, err)
 	}
+	adviseHugePages(store.region)
 	for i := blockCount; i > 0; i-- {
 		store.free = append(store.free, store.region[(i-1)*blockSize:(i-1)*blockSize:i*blockSize])
 	}
