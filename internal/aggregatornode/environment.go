@@ -26,6 +26,7 @@ const (
 // environment implements aggregator.Environment and coordinator.Environment over the network.
 type environment struct {
 	*server
+	verifier batchVerifier
 	// flights merges concurrent model fetches and quota requests for one round.
 	flights singleflight.Group
 	// models maps a study ID to its latest *cachedModel.
@@ -40,7 +41,7 @@ type cachedModel struct {
 func (*environment) Now() time.Time { return time.Now() }
 
 func (e *environment) Verify(message protocol.SignedMessage) bool {
-	return message.Key.Verify(message.Message, message.Signature)
+	return e.verifier.verify(message)
 }
 
 func (e *environment) FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error) {
