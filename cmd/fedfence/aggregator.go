@@ -30,8 +30,10 @@ once the rounds that hold its updates have ended. A second signal stops it at on
 		if err != nil {
 			return err
 		}
-		// Device connections have idle timeouts, so TCP keep-alive would only add system calls.
-		deviceListener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(cmd.Context(), "tcp", config.ListenAddress)
+		// Go listens with Multipath TCP by default, which adds work to every accept.
+		var listenConfig net.ListenConfig
+		listenConfig.SetMultipathTCP(false)
+		deviceListener, err := listenConfig.Listen(cmd.Context(), "tcp", config.ListenAddress)
 		if err != nil {
 			return fmt.Errorf("open device port: %w", err)
 		}
@@ -40,7 +42,7 @@ once the rounds that hold its updates have ended. A second signal stops it at on
 			return errors.Join(fmt.Errorf("open peer port: %w", err), deviceListener.Close())
 		}
 		options := aggregatornode.Options{MemoryBudgetBytes: int64(*memoryBudgetMiB) << 20}
-		return aggregatornode.Run(cmd.Context(), config, options, deviceListener, peerListener)
+		return aggregatornode.Run(cmd.Context(), config, options, deviceListener.(*net.TCPListener), peerListener)
 	}
 	return command
 }

@@ -68,7 +68,7 @@ func newServer(config *node.Config, store *retention.Store) *server {
 // Run serves until ctx ends. It then drains: it refuses devices, hands its
 // studies to other coordinators, and returns once every round that holds its
 // updates has ended. Run closes both listeners.
-func Run(ctx context.Context, config *node.Config, options Options, deviceListener, peerListener net.Listener) error {
+func Run(ctx context.Context, config *node.Config, options Options, deviceListener *net.TCPListener, peerListener net.Listener) error {
 	defer deviceListener.Close()
 	defer peerListener.Close()
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
@@ -102,7 +102,7 @@ func Run(ctx context.Context, config *node.Config, options Options, deviceListen
 	tasks.Go(func() error { s.runDrivers(serving, tasks); return nil })
 	tasks.Go(func() error {
 		return deviceapi.Serve(serving, deviceListener, deviceapi.Config{
-			Handler: s.aggregator, TLS: deviceTLS, UploadBudgetBytes: uploadBudgetBytes, Metrics: config.Metrics, Logger: config.Logger,
+			Handler: s.aggregator, TLS: deviceTLS, UploadBudgetBytes: uploadBudgetBytes, Metrics: config.Metrics,
 		})
 	})
 	tasks.Go(func() error {

@@ -6,33 +6,24 @@ package deviceapi
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"fmt"
-	"io"
-	"log/slog"
 	"net"
-	"time"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/vuong-health-commons/fedfence/internal/aggregator"
-	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/internal/poller"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
-	maxCheckInSize = 256
-	maxUploadSize  = protocol.MaxUploadHeaderSize + tensor.MaxModelSize/2
-	requestTimeout = 10 * time.Second
-	// transferTimeout bounds one upload or model download.
-	transferTimeout = time.Minute
-	// idleTimeout is how long a connection waits for the upload that follows a check-in.
-	idleTimeout = 3 * time.Minute
 	// reservedFileCount is kept free for peers, the ledger and spill files.
 	reservedFileCount = 512
+	// maxConnectionCount bounds the memory of connections where the limit on open files does not.
+	maxConnectionCount = 100_000
 )
 
 // Handler decides requests. *aggregator.Aggregator implements it.
@@ -45,130 +36,46 @@ type Handler interface {
 // Config holds the parameters of Serve.
 type Config struct {
 	Handler Handler
-	TLS     *tls.Config
+	// TLS must not be used elsewhere: Serve changes it.
+	TLS *tls.Config
 	// UploadBudgetBytes bounds the memory of the uploads that are being received.
 	UploadBudgetBytes int64
 	Metrics           prometheus.Registerer
-	Logger            *slog.Logger
 }
 
 type server struct {
 	Config
 	ctx          context.Context
-	http         *fasthttp.Server
 	uploadBudget *semaphore.Weighted
-	// maxIdleCount is the number of connections above which none is kept alive.
-	maxIdleCount int32
-	requests     *prometheus.CounterVec
+	// maxKeptCount is the number of open connections above which none is kept
+	// alive. The rest of the limit serves devices that come back to upload.
+	maxKeptCount           int
+	requests               *prometheus.CounterVec
+	exchanges, largeBodies sync.Pool
 }
 
-type quietLogger struct{}
-
-func (quietLogger) Printf(string, ...any) {}
-
-// Serve serves the listener until ctx ends.
-func Serve(ctx context.Context, listener net.Listener, config Config) error {
+// Serve serves the listener until ctx ends, and closes it.
+func Serve(ctx context.Context, listener *net.TCPListener, config Config) error {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return fmt.Errorf("read the limit on open files: %w", err)
 	}
-	maxConnectionCount := int(min(limit.Cur, 1<<20)) - reservedFileCount
+	fileCount := int(min(limit.Cur, maxConnectionCount+reservedFileCount))
+	connectionLimit := max(fileCount-reservedFileCount, fileCount/2)
 	s := &server{
-		Config: config, ctx: ctx, maxIdleCount: int32(maxConnectionCount * 9 / 10),
+		Config: config, ctx: ctx, maxKeptCount: connectionLimit * 9 / 10,
 		uploadBudget: semaphore.NewWeighted(max(config.UploadBudgetBytes, maxUploadSize)),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "fedfence_aggregator_device_requests_total", Help: "Device requests by path and outcome.",
 		}, []string{"path", "outcome"}),
+		exchanges:   sync.Pool{New: func() any { return newExchange() }},
+		largeBodies: sync.Pool{New: func() any { return new([]byte) }},
 	}
 	config.Metrics.MustRegister(s.requests)
-	s.http = &fasthttp.Server{
-		Handler: s.handle, Concurrency: maxConnectionCount, Logger: quietLogger{},
-		ReadTimeout: requestTimeout, WriteTimeout: transferTimeout, IdleTimeout: idleTimeout,
-		StreamRequestBody: true, DisablePreParseMultipartForm: true, MaxRequestBodySize: maxCheckInSize,
-		NoDefaultServerHeader: true, NoDefaultDate: true, NoDefaultContentType: true,
-	}
-	stop := context.AfterFunc(ctx, func() { _ = s.http.ShutdownWithContext(ctx); _ = listener.Close() })
-	defer stop()
+	// Small first records let a browser start rendering early. A device needs the whole model.
 	config.TLS.DynamicRecordSizingDisabled = true
-	if err := s.http.Serve(tls.NewListener(listener, config.TLS)); err != nil && ctx.Err() == nil {
+	if err := poller.Serve(ctx, listener, poller.Config{NewSession: s.newSession, MaxConnectionCount: connectionLimit}); err != nil {
 		return fmt.Errorf("serve device port: %w", err)
 	}
 	return nil
-}
-
-func (s *server) handle(request *fasthttp.RequestCtx) {
-	var refusal *protocol.Refusal
-	path, size := string(request.Path()), request.Request.Header.ContentLength()
-	switch {
-	case !request.IsPost() || (path != protocol.CheckInPath && path != protocol.UploadPath):
-		path, refusal = "other", &protocol.Refusal{Code: protocol.CodeMalformed, Message: "expected POST " + protocol.CheckInPath + " or POST " + protocol.UploadPath}
-	case size <= 0:
-		refusal = &protocol.Refusal{Code: protocol.CodeMalformed, Message: "the request needs a body and a Content-Length header"}
-	case path == protocol.CheckInPath:
-		refusal = s.checkIn(request, size)
-	default:
-		refusal = s.upload(request, size)
-	}
-	outcome := "accepted"
-	if refusal != nil {
-		outcome = string(refusal.Code)
-		request.SetStatusCode(refusal.HTTPStatus())
-		request.SetContentType("application/json")
-		_ = json.NewEncoder(request).Encode(refusal) // Writes to memory.
-	}
-	s.requests.WithLabelValues(path, outcome).Inc()
-	if s.http.GetOpenConnectionsCount() > s.maxIdleCount {
-		request.SetConnectionClose()
-	}
-}
-
-func refuseSize(size, limit int) *protocol.Refusal {
-	return &protocol.Refusal{Code: protocol.CodeTooLarge, Message: fmt.Sprintf("the body has %d bytes, above the limit of %d", size, limit)}
-}
-
-func readBody(request *fasthttp.RequestCtx, buffer []byte) *protocol.Refusal {
-	if _, err := io.ReadFull(request.RequestBodyStream(), buffer); err != nil {
-		return &protocol.Refusal{Code: protocol.CodeMalformed, Message: "the body is shorter than its Content-Length"}
-	}
-	return nil
-}
-
-func (s *server) checkIn(request *fasthttp.RequestCtx, size int) *protocol.Refusal {
-	if size > maxCheckInSize {
-		return refuseSize(size, maxCheckInSize)
-	}
-	body := make([]byte, size)
-	if refusal := readBody(request, body); refusal != nil {
-		return refusal
-	}
-	selection, refusal := s.Handler.CheckIn(s.ctx, body)
-	request.Response.AppendBody(selection.Prefix)
-	request.Response.AppendBody(selection.Task)
-	return refusal
-}
-
-func (s *server) upload(request *fasthttp.RequestCtx, size int) *protocol.Refusal {
-	if size > maxUploadSize {
-		return refuseSize(size, maxUploadSize)
-	}
-	_ = request.Conn().SetReadDeadline(time.Now().Add(transferTimeout)) // The next read reports a broken connection.
-	prefix := make([]byte, min(size, protocol.MaxUploadHeaderSize))
-	if refusal := readBody(request, prefix); refusal != nil {
-		return refusal
-	}
-	refusal := s.Handler.ScreenUpload(prefix, size)
-	if refusal == nil && !s.uploadBudget.TryAcquire(int64(size)) {
-		refusal = aggregator.RefuseOverload()
-	}
-	if refusal != nil {
-		// A client that is still sending would see a reset instead of the refusal.
-		_, _ = io.Copy(io.Discard, request.RequestBodyStream())
-		return refusal
-	}
-	defer s.uploadBudget.Release(int64(size))
-	body := make([]byte, size)
-	if refusal := readBody(request, body[copy(body, prefix):]); refusal != nil {
-		return refusal
-	}
-	return s.Handler.Upload(body)
 }

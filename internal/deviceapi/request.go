@@ -1,0 +1,114 @@
+package deviceapi
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/aggregator"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	maxCheckInSize = 256
+	maxUploadSize  = protocol.MaxUploadHeaderSize + tensor.MaxModelSize/2
+	// budgetTimeout is how long an upload waits for memory before it is refused.
+	budgetTimeout = time.Second
+	// otherPath labels the metrics of requests that have no valid path.
+	otherPath = "other"
+)
+
+func refuseMalformed(message string) *protocol.Refusal {
+	return &protocol.Refusal{Code: protocol.CodeMalformed, Message: message}
+}
+
+// handle reads one request, as far as it needs to, and decides it.
+func (s *session) handle(x *exchange) (path string, selection aggregator.Selection, refusal *protocol.Refusal) {
+	x.unreadSize = -1
+	if err := x.header.Read(x.reader); err != nil {
+		return otherPath, selection, refuseMalformed(fmt.Sprintf("the request has no valid HTTP/1.1 header of at most %d bytes", maxHeaderSize))
+	}
+	size, limit := x.header.ContentLength(), maxCheckInSize
+	switch target := x.header.RequestURI(); {
+	case x.header.IsPost() && string(target) == protocol.CheckInPath:
+		path = protocol.CheckInPath
+	case x.header.IsPost() && string(target) == protocol.UploadPath:
+		path, limit = protocol.UploadPath, maxUploadSize
+	default:
+		return otherPath, selection, refuseMalformed("expected POST " + protocol.CheckInPath + " or POST " + protocol.UploadPath)
+	}
+	if size <= 0 {
+		return path, selection, refuseMalformed("the request needs a body and a Content-Length header")
+	}
+	if size <= maxUploadSize && !x.isContinueExpected() {
+		x.unreadSize = size
+	}
+	if size > limit {
+		return path, selection, &protocol.Refusal{Code: protocol.CodeTooLarge, Message: fmt.Sprintf("the body has %d bytes, above the limit of %d", size, limit)}
+	}
+	if x.unreadSize = size; x.isContinueExpected() {
+		_, _ = io.WriteString(s.tls, "HTTP/1.1 100 Continue\r\n\r\n") // The next read reports a broken connection.
+	}
+	if path == protocol.UploadPath {
+		return path, selection, s.upload(x, size)
+	}
+	selection, refusal = s.checkIn(x, size)
+	return path, selection, refusal
+}
+
+func (x *exchange) isContinueExpected() bool { return len(x.header.Peek("Expect")) > 0 }
+
+func (s *session) checkIn(x *exchange, size int) (aggregator.Selection, *protocol.Refusal) {
+	// Under overload uploads go first, because their downloads are already paid
+	// for. So is most of the cost of a new connection's first check-in.
+	if s.served && s.conn.IsOverloaded() {
+		return aggregator.Selection{}, aggregator.RefuseOverload()
+	}
+	x.body = slices.Grow(x.body[:0], size)[:size]
+	if refusal := x.readBody(x.body); refusal != nil {
+		return aggregator.Selection{}, refusal
+	}
+	return s.Handler.CheckIn(s.ctx, x.body)
+}
+
+// maxPooledBodySize is the largest body buffer that an exchange keeps. Larger
+// ones are shared between exchanges, so that their number follows the budget.
+const maxPooledBodySize = 128 << 10
+
+func (s *session) upload(x *exchange, size int) *protocol.Refusal {
+	prefixSize := min(size, protocol.MaxUploadHeaderSize)
+	x.body = slices.Grow(x.body[:0], prefixSize)[:prefixSize]
+	if refusal := x.readBody(x.body); refusal != nil {
+		return refusal
+	}
+	if refusal := s.Handler.ScreenUpload(x.body, size); refusal != nil {
+		return refusal
+	}
+	if !s.acquireBudget(size) {
+		return aggregator.RefuseOverload()
+	}
+	defer s.uploadBudget.Release(int64(size))
+	s.setTimeout(getTransferTimeout(size))
+	body := &x.body
+	if size > maxPooledBodySize {
+		body = s.largeBodies.Get().(*[]byte)
+		defer s.largeBodies.Put(body)
+	}
+	*body = append(slices.Grow((*body)[:0], size), x.body...)[:size]
+	if refusal := x.readBody((*body)[prefixSize:]); refusal != nil {
+		return refusal
+	}
+	return s.Handler.Upload(*body)
+}
+
+func (s *session) acquireBudget(size int) bool {
+	if s.uploadBudget.TryAcquire(int64(size)) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, budgetTimeout)
+	defer cancel()
+	return s.uploadBudget.Acquire(ctx, int64(size)) == nil
+}

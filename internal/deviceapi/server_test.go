@@ -1,0 +1,181 @@
+package deviceapi
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vuong-health-commons/fedfence/internal/aggregator"
+	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+var task = bytes.Repeat([]byte("model"), 100_000)
+
+// mockHandler answers a check-in with its body and the task, and accepts uploads that consist of the letter u.
+type mockHandler struct{}
+
+func (mockHandler) CheckIn(_ context.Context, body []byte) (aggregator.Selection, *protocol.Refusal) {
+	return aggregator.Selection{Prefix: bytes.Clone(body), Task: task}, nil
+}
+
+func (mockHandler) ScreenUpload(prefix []byte, _ int) *protocol.Refusal {
+	if prefix[0] != 'u' {
+		return &protocol.Refusal{Code: protocol.CodeBadTicket}
+	}
+	return nil
+}
+
+func (mockHandler) Upload(body []byte) *protocol.Refusal {
+	if bytes.Count(body, []byte("u")) != len(body) {
+		return &protocol.Refusal{Code: protocol.CodeBadSignature}
+	}
+	return nil
+}
+
+type connection struct {
+	*tls.Conn
+	reader *bufio.Reader
+}
+
+// startServer returns a function that opens a connection to a new server.
+func startServer(tb testing.TB) func(testing.TB) connection {
+	nodes := nodetest.NewCluster(tb, 1, 1)
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(tb, err)
+	address := listener.Addr().String()
+	var server errgroup.Group
+	server.Go(func() error {
+		return Serve(tb.Context(), listener, Config{Handler: mockHandler{}, TLS: nodes.Aggregators[0].ServerTLS(), Metrics: prometheus.NewRegistry()})
+	})
+	tb.Cleanup(func() { require.NoError(tb, server.Wait()) })
+	roots, err := nodes.Description.NewCertPool()
+	require.NoError(tb, err)
+	return func(tb testing.TB) connection {
+		conn, err := tls.Dial("tcp", address, &tls.Config{RootCAs: roots, ServerName: protocol.AggregatorServerName})
+		require.NoError(tb, err)
+		tb.Cleanup(func() { _ = conn.Close() })
+		require.NoError(tb, conn.SetDeadline(time.Now().Add(time.Minute)))
+		return connection{conn, bufio.NewReader(conn)}
+	}
+}
+
+func formatRequest(path, body string, headers ...string) string {
+	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: a\r\n%sContent-Length: %d\r\n\r\n%s", path, strings.Join(headers, ""), len(body), body)
+}
+
+func (c connection) send(t *testing.T, text string) {
+	_, err := io.WriteString(c, text)
+	require.NoError(t, err)
+}
+
+// receive returns the refusal code of the next response, which is empty for a success, and its body.
+func (c connection) receive(t *testing.T) (protocol.RefusalCode, []byte) {
+	response, err := http.ReadResponse(c.reader, nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	var refusal protocol.Refusal
+	if response.StatusCode >= http.StatusBadRequest {
+		require.NoError(t, json.Unmarshal(body, &refusal))
+		require.Equal(t, refusal.HTTPStatus(), response.StatusCode)
+	}
+	return refusal.Code, body
+}
+
+func TestOneConnectionServesPipelinedAndRefusedRequests(t *testing.T) {
+	c := startServer(t)(t)
+	c.send(t, formatRequest(protocol.CheckInPath, "first")+formatRequest(protocol.CheckInPath, "second"))
+	for _, prefix := range []string{"first", "second"} {
+		_, body := c.receive(t)
+		require.True(t, bytes.Equal(append([]byte(prefix), task...), body))
+	}
+	large := strings.Repeat("u", 3<<20)
+	for _, test := range []struct {
+		path, body string
+		expected   protocol.RefusalCode
+	}{
+		{protocol.UploadPath, "u", ""},
+		{protocol.UploadPath, large, ""},
+		{protocol.UploadPath, "x" + large, protocol.CodeBadTicket},
+		{protocol.UploadPath, large + "x", protocol.CodeBadSignature},
+		{protocol.CheckInPath, large[:maxCheckInSize+1], protocol.CodeTooLarge},
+		{protocol.UploadPath, large[:10_000], ""},
+	} {
+		c.send(t, formatRequest(test.path, test.body))
+		code, _ := c.receive(t)
+		require.Equal(t, test.expected, code)
+	}
+}
+
+func TestRequestWithoutFramingIsRefusedAndEndsTheConnection(t *testing.T) {
+	dial := startServer(t)
+	for request, expected := range map[string]protocol.RefusalCode{
+		"GET /v1/check-in HTTP/1.1\r\nHost: a\r\n\r\n":                                  protocol.CodeMalformed,
+		formatRequest("/v1/other", "u"):                                                 protocol.CodeMalformed,
+		formatRequest(protocol.UploadPath, ""):                                          protocol.CodeMalformed,
+		formatRequest(protocol.UploadPath, "u", "X: "+strings.Repeat("x", 5000)+"\r\n"): protocol.CodeMalformed,
+		"POST /v1/upload HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n":     protocol.CodeMalformed,
+		"POST /v1/upload HTTP/1.1\r\nHost: a\r\nContent-Length: 99999999999\r\n\r\n":    protocol.CodeTooLarge,
+		formatRequest(protocol.UploadPath, "u", "Connection: close\r\n"):                "",
+	} {
+		c := dial(t)
+		c.send(t, request)
+		code, _ := c.receive(t)
+		require.Equal(t, expected, code, "%.60q", request)
+		_, err := c.reader.ReadByte()
+		require.ErrorIs(t, err, io.EOF)
+	}
+}
+
+func TestTruncatedBodyIsRefused(t *testing.T) {
+	c := startServer(t)(t)
+	request := formatRequest(protocol.UploadPath, strings.Repeat("u", 1000))
+	c.send(t, request[:len(request)-1])
+	require.NoError(t, c.CloseWrite())
+	code, _ := c.receive(t)
+	require.Equal(t, protocol.CodeMalformed, code)
+}
+
+func TestStalledClientsDelayNoOther(t *testing.T) {
+	dial := startServer(t)
+	request := formatRequest(protocol.UploadPath, strings.Repeat("u", 1000), "Expect: 100-continue\r\n")
+	for i := range 100 {
+		// One stalls within its request, and the other never reads its responses.
+		dial(t).send(t, []string{request[:len(request)-10*i-1], strings.Repeat(formatRequest(protocol.CheckInPath, "c"), 20)}[i%2])
+	}
+	c := dial(t)
+	c.send(t, request[:len(request)-1000])
+	c.receive(t)
+	c.send(t, request[len(request)-1000:])
+	code, _ := c.receive(t)
+	require.Empty(t, code)
+}
+
+func FuzzRequest(f *testing.F) {
+	dial := startServer(f)
+	f.Add(formatRequest(protocol.UploadPath, "u") + formatRequest(protocol.CheckInPath, "c"))
+	f.Fuzz(func(t *testing.T, request string) {
+		c := dial(t)
+		// The server may close the connection before it has read everything.
+		_, _ = io.WriteString(c, request)
+		_ = c.CloseWrite()
+		if output, _ := io.ReadAll(c.reader); len(output) > 0 {
+			require.True(t, bytes.HasPrefix(output, []byte("HTTP/1.1 ")))
+		}
+	})
+}

@@ -1,0 +1,150 @@
+// Package poller serves many short, mostly idle TCP connections at a low CPU cost.
+//
+// A server at moderate load spends much of its time waking threads: each packet
+// ends a sleep, starts the scheduler's search for work, and runs with cold caches.
+// On Linux this package therefore collects readiness events at a fixed interval
+// and serves them together, and an idle connection holds neither a goroutine nor
+// a buffer. The price is up to one interval of latency per round trip. Other
+// systems get one goroutine per connection.
+package poller
+
+import (
+	"net"
+	"sync"
+	"time"
+)
+
+// Session serves one connection. It returns nil when a Read returned ErrIdle,
+// and is called again when input arrives. Any error closes the connection.
+type Session func() error
+
+// Config holds the parameters of Serve.
+type Config struct {
+	// NewSession is called once for each connection.
+	NewSession func(*Conn) Session
+	// MaxConnectionCount bounds open connections. Further ones wait in the listen queue.
+	MaxConnectionCount int
+}
+
+// idleError is temporary, so crypto/tls passes it on and keeps the connection usable.
+type idleError struct{}
+
+func (idleError) Error() string   { return "connection has no input" }
+func (idleError) Timeout() bool   { return true }
+func (idleError) Temporary() bool { return true }
+
+// ErrIdle is the error of a Read that would wait, after MarkIdle.
+var ErrIdle net.Error = idleError{}
+
+// bufferSize holds most requests and responses, so that each takes one system call.
+const bufferSize = 64 << 10
+
+var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+
+// Conn is a buffered net.Conn with one deadline for reads and writes. Written
+// bytes are sent when the buffer is full, before a Read waits, and at the close.
+// Only its Session may use it.
+type Conn struct {
+	socket
+	idle bool
+	// The buffers are borrowed only while they hold bytes.
+	inputBuffer, outputBuffer *[bufferSize]byte
+	input                     []byte
+	outputSize                int
+}
+
+// MarkIdle allows a Read that needs more input to return ErrIdle instead of waiting.
+func (c *Conn) MarkIdle() { c.idle = true }
+
+// MarkBusy makes Read wait for input, as it does at first.
+func (c *Conn) MarkBusy() { c.idle = false }
+
+// Read implements net.Conn.
+func (c *Conn) Read(p []byte) (int, error) {
+	if len(c.input) == 0 {
+		if err := c.fill(); err != nil {
+			return 0, err
+		}
+	}
+	count := copy(p, c.input)
+	if c.input = c.input[count:]; len(c.input) == 0 {
+		c.releaseInput()
+	}
+	return count, nil
+}
+
+func (c *Conn) fill() error {
+	if err := c.Flush(); err != nil {
+		return err
+	}
+	for {
+		if err := c.awaitInput(c.idle); err != nil {
+			return err
+		}
+		c.inputBuffer = buffers.Get().(*[bufferSize]byte)
+		count, err := c.receive(c.inputBuffer[:])
+		if c.input = c.inputBuffer[:count]; count > 0 {
+			return nil
+		}
+		if c.releaseInput(); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Conn) releaseInput() {
+	if c.inputBuffer != nil {
+		buffers.Put(c.inputBuffer)
+		c.inputBuffer, c.input = nil, nil
+	}
+}
+
+// Write implements net.Conn.
+func (c *Conn) Write(p []byte) (int, error) {
+	for written := 0; written < len(p); {
+		if c.outputBuffer == nil {
+			c.outputBuffer = buffers.Get().(*[bufferSize]byte)
+		}
+		count := copy(c.outputBuffer[c.outputSize:], p[written:])
+		written += count
+		if c.outputSize += count; c.outputSize == bufferSize {
+			if err := c.Flush(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(p), nil
+}
+
+// Flush sends the buffered bytes.
+func (c *Conn) Flush() error {
+	if c.outputBuffer == nil {
+		return nil
+	}
+	err := c.send(c.outputBuffer[:c.outputSize])
+	buffers.Put(c.outputBuffer)
+	c.outputBuffer, c.outputSize = nil, 0
+	return err
+}
+
+// Close does nothing: the connection closes when its Session returns an error.
+func (*Conn) Close() error { return nil }
+
+// finish sends what is buffered and closes the socket.
+func (c *Conn) finish() {
+	_ = c.Flush() // The peer may be gone already.
+	c.releaseInput()
+	c.close()
+}
+
+// SetReadDeadline is SetDeadline.
+func (c *Conn) SetReadDeadline(t time.Time) error { return c.SetDeadline(t) }
+
+// SetWriteDeadline is SetDeadline.
+func (c *Conn) SetWriteDeadline(t time.Time) error { return c.SetDeadline(t) }
+
+// LocalAddr returns an empty address. Asking the system would cost a call per connection.
+func (*Conn) LocalAddr() net.Addr { return &net.TCPAddr{} }
+
+// RemoteAddr returns an empty address, as LocalAddr does.
+func (*Conn) RemoteAddr() net.Addr { return &net.TCPAddr{} }

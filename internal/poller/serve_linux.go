@@ -1,0 +1,195 @@
+package poller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// pollInterval is the time between two collections of events. It is far below
+	// the round trip of a phone, and collects about 100 events at the design load.
+	pollInterval = 10 * time.Millisecond
+	// sweepInterval is the precision of deadlines, and the longest delay of a stop.
+	sweepInterval = 250 * time.Millisecond
+	// maxQueuedPerCore is the number of sessions waiting for a core, about 25 ms of
+	// handshakes, above which no connection is accepted. Started work then goes first.
+	maxQueuedPerCore = 128
+	// maxBacklogPerCore is the length of the listen queue, about 150 ms of
+	// handshakes, above which its oldest connections are closed. Their clients would
+	// otherwise time out after the server has paid for the handshake.
+	maxBacklogPerCore = 768
+	// overloadDelay is how long accepting must have been throttled to count as overload.
+	overloadDelay = 100 * time.Millisecond
+	// deferAcceptSeconds is how long the kernel keeps a silent connection from the server.
+	deferAcceptSeconds = 5
+)
+
+// loop owns the listener, the epoll set and the table of connections.
+type loop struct {
+	config          Config
+	listener, epoll int
+	coreCount       int
+	startedAt       time.Time
+	// connections is indexed by descriptor. An entry outlives its connection
+	// until a sweep after its deadline, and an event for it then has no effect.
+	connections []*connection
+	workers     workerPool
+	// keptUpAt is when the loop last found the queue of sessions short.
+	keptUpAt time.Time
+
+	// sweptAt is in nanoseconds since startedAt.
+	sweptAt                atomic.Int64
+	openCount, queuedCount atomic.Int64
+	overloaded, stopped    atomic.Bool
+}
+
+// Serve serves the listener until ctx ends, then closes it and every connection,
+// and waits for the running sessions.
+func Serve(ctx context.Context, listener *net.TCPListener, config Config) error {
+	l := &loop{config: config, coreCount: runtime.GOMAXPROCS(0), startedAt: time.Now(), keptUpAt: time.Now()}
+	var err error
+	if l.listener, err = detachListener(listener); err != nil {
+		return fmt.Errorf("take over listener: %w", err)
+	}
+	defer closeDescriptor(l.listener)
+	if l.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return os.NewSyscallError("epoll_create1", err)
+	}
+	defer closeDescriptor(l.epoll)
+	// Accepted sockets inherit TCP_NODELAY, and arrive together with their first bytes.
+	if err := errors.Join(
+		unix.SetsockoptInt(l.listener, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		unix.SetsockoptInt(l.listener, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferAcceptSeconds),
+		unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, l.listener, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.listener)}),
+	); err != nil {
+		return fmt.Errorf("configure listener: %w", err)
+	}
+	defer func() {
+		l.stopped.Store(true)
+		l.sweep()
+		l.workers.stop()
+	}()
+	return l.run(ctx)
+}
+
+// detachListener moves the socket out of the Go runtime's poller, which would
+// otherwise wake a thread for every new connection.
+func detachListener(listener *net.TCPListener) (descriptor int, err error) {
+	defer listener.Close()
+	raw, err := listener.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	return descriptor, errors.Join(controlErr, err)
+}
+
+func (l *loop) run(ctx context.Context) error {
+	events := make([]unix.EpollEvent, 4096)
+	for ctx.Err() == nil {
+		count, err := l.poll(events)
+		if err != nil {
+			return err
+		}
+		l.dispatch(events[:count])
+		if now := time.Since(l.startedAt); now-time.Duration(l.sweptAt.Load()) >= sweepInterval {
+			l.sweptAt.Store(int64(now))
+			l.sweep()
+		}
+		if 0 < count && count < len(events) {
+			time.Sleep(pollInterval)
+		}
+	}
+	return nil
+}
+
+// poll returns the pending events. Only if there are none does it block, so that
+// an idle server neither spins nor delays its next request.
+func (l *loop) poll(events []unix.EpollEvent) (int, error) {
+	pending, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno == 0 && pending > 0 {
+		return int(pending), nil
+	}
+	count, err := unix.EpollWait(l.epoll, events, int(sweepInterval.Milliseconds()))
+	if errors.Is(err, unix.EINTR) {
+		return 0, nil
+	}
+	return count, os.NewSyscallError("epoll_wait", err)
+}
+
+func (l *loop) dispatch(events []unix.EpollEvent) {
+	capacity := maxQueuedPerCore*l.coreCount - int(l.queuedCount.Load())
+	if capacity > 0 {
+		l.keptUpAt = time.Now()
+	}
+	l.overloaded.Store(capacity <= 0 && time.Since(l.keptUpAt) > overloadDelay)
+	acceptable := false
+	for _, event := range events {
+		if int(event.Fd) == l.listener {
+			acceptable = true
+		} else if c := l.connections[event.Fd]; c != nil {
+			if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+				c.hungUp.Store(true)
+			}
+			l.notify(c)
+		}
+	}
+	if acceptable {
+		l.acceptUpTo(min(capacity, l.config.MaxConnectionCount-int(l.openCount.Load())))
+	}
+}
+
+// acceptUpTo accepts at most limit connections, after shortening a listen queue that is too long.
+func (l *loop) acceptUpTo(limit int) {
+	info, err := unix.GetsockoptTCPInfo(l.listener, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return
+	}
+	// For a listener these fields hold the queue's length and capacity.
+	backlog, maxBacklog := int(info.Unacked), min(maxBacklogPerCore*l.coreCount, int(info.Sacked)*3/4)
+	excess := max(backlog-max(limit, 0)-maxBacklog, 0)
+	for i := range excess + max(min(limit, backlog), 0) {
+		descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(l.listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+		switch {
+		case errno != 0:
+			// The listener is level-triggered, so the next poll tries again.
+			return
+		case i < excess:
+			closeDescriptor(int(descriptor))
+		default:
+			l.add(int(descriptor))
+		}
+	}
+}
+
+func (l *loop) add(descriptor int) {
+	if missing := descriptor + 1 - len(l.connections); missing > 0 {
+		l.connections = append(l.connections, make([]*connection, missing)...)
+	}
+	c := new(connection)
+	c.loop, c.descriptor = l, descriptor
+	l.connections[descriptor] = c
+	l.openCount.Add(1)
+	l.notify(c)
+}
+
+// sweep wakes the connections whose deadline has passed, or all after a stop.
+func (l *loop) sweep() {
+	for descriptor, c := range l.connections {
+		if c != nil && c.checkUsable() != nil {
+			l.notify(c)
+			if c.isClosed() {
+				l.connections[descriptor] = nil
+			}
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package poller
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// socket is a non-blocking descriptor in the loop's edge-triggered epoll set.
+// At most one worker runs its session at a time, and only that worker uses the descriptor.
+type socket struct {
+	loop       *loop
+	descriptor int
+	// events is the registered interest, or 0 before the first wait.
+	events uint32
+	// drained is set when the last read emptied the kernel's buffer, so that
+	// another can succeed only after an event.
+	drained bool
+	// deadline is in nanoseconds since loop.startedAt, or 0 for none.
+	deadline atomic.Int64
+	// hungUp is set once the peer has closed. No event follows that one.
+	hungUp atomic.Bool
+
+	mu sync.Mutex
+	// wake holds an event that the running worker has not seen. It is nil while no worker runs.
+	wake   chan struct{}
+	closed bool
+}
+
+const inputEvents = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
+
+// GetOpenCount returns the number of open connections of the listener.
+func (s *socket) GetOpenCount() int { return int(s.loop.openCount.Load()) }
+
+// IsOverloaded reports whether input has been waiting for CPU time for a while.
+func (s *socket) IsOverloaded() bool { return s.loop.overloaded.Load() }
+
+// SetDeadline implements net.Conn. The deadline takes effect up to sweepInterval late.
+func (s *socket) SetDeadline(t time.Time) error {
+	var deadline time.Duration
+	if !t.IsZero() {
+		deadline = max(t.Sub(s.loop.startedAt), 1)
+	}
+	s.deadline.Store(int64(deadline))
+	return nil
+}
+
+func (s *socket) isExpired() bool {
+	deadline := s.deadline.Load()
+	return deadline != 0 && deadline < s.loop.sweptAt.Load()
+}
+
+func (s *socket) register(events uint32) error {
+	operation := unix.EPOLL_CTL_MOD
+	switch {
+	case s.events&events == events:
+		return nil
+	case s.events == 0:
+		operation = unix.EPOLL_CTL_ADD
+	}
+	s.events |= events
+	event := unix.EpollEvent{Events: s.events, Fd: int32(s.descriptor)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.loop.epoll, operation, s.descriptor, &event))
+}
+
+func (s *socket) checkUsable() error {
+	switch {
+	case s.loop.stopped.Load():
+		return net.ErrClosed
+	case s.isExpired():
+		return os.ErrDeadlineExceeded
+	}
+	return nil
+}
+
+// wait returns after the next event, which may be one of another kind.
+func (s *socket) wait(events uint32) error {
+	if err := s.register(events); err != nil {
+		return err
+	}
+	<-s.wake
+	s.drained = false
+	return s.checkUsable()
+}
+
+// awaitInput returns when a read may succeed, or with ErrIdle if idle is set and it would have to wait.
+func (s *socket) awaitInput(idle bool) error {
+	if err := s.checkUsable(); err != nil || !s.drained {
+		return err
+	}
+	if !idle {
+		return s.wait(inputEvents)
+	}
+	if err := s.register(inputEvents); err != nil {
+		return err
+	}
+	return ErrIdle
+}
+
+// transfer makes a raw system call. It cannot block, so telling the scheduler
+// would only make it hand the thread's work to another thread.
+func (s *socket) transfer(trap uintptr, p []byte) (int, unix.Errno) {
+	count, _, errno := unix.RawSyscall6(trap, uintptr(s.descriptor), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+	return int(count), errno
+}
+
+// receive returns 0 and no error if there is no input.
+func (s *socket) receive(p []byte) (int, error) {
+	switch count, errno := s.transfer(unix.SYS_RECVFROM, p); {
+	case errno == unix.EAGAIN || errno == unix.EINTR:
+		s.drained = errno == unix.EAGAIN
+		return 0, nil
+	case errno != 0:
+		return 0, os.NewSyscallError("recvfrom", errno)
+	case count == 0:
+		return 0, io.EOF
+	default:
+		s.drained = count < len(p) && !s.hungUp.Load()
+		return count, nil
+	}
+}
+
+func (s *socket) send(p []byte) error {
+	for len(p) > 0 {
+		switch count, errno := s.transfer(unix.SYS_SENDTO, p); errno {
+		case 0:
+			p = p[count:]
+		case unix.EINTR:
+		case unix.EAGAIN:
+			if err := s.checkUsable(); err != nil {
+				return err
+			}
+			if err := s.wait(inputEvents | unix.EPOLLOUT); err != nil {
+				return err
+			}
+		default:
+			return os.NewSyscallError("sendto", errno)
+		}
+	}
+	return nil
+}
+
+// close also removes the descriptor from the epoll set.
+func (s *socket) close() {
+	s.mu.Lock()
+	s.closed, s.wake = true, nil
+	s.mu.Unlock()
+	closeDescriptor(s.descriptor)
+	s.loop.openCount.Add(-1)
+}
+
+func closeDescriptor(descriptor int) {
+	unix.RawSyscallNoError(unix.SYS_CLOSE, uintptr(descriptor), 0, 0)
+}
+
+// suspend detaches the worker, unless an event arrived that it has not seen.
+func (s *socket) suspend() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.drained = false
+	select {
+	case <-s.wake:
+		return false
+	default:
+		s.wake = nil
+		return true
+	}
+}
+
+func (s *socket) isClosed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.closed
+}
