@@ -1,6 +1,7 @@
 package modelstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -79,7 +80,8 @@ func (w *fileWriter) writeAndSync(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(data); err == nil {
+	// vfs.File.Write may modify its argument, so it gets a copy, in bounded chunks.
+	if _, err = io.Copy(file, io.LimitReader(bytes.NewReader(data), int64(len(data)))); err == nil {
 		err = file.SyncData()
 	}
 	return errors.Join(err, file.Close())
