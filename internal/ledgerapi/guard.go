@@ -76,8 +76,6 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 	if !p.servedWhileRecovering && !g.server.replica.IsServing() {
 		return errRecovering
 	}
-	// The slack lets Connect report the exact limit for a message just above it.
-	r.Body = http.MaxBytesReader(w, r.Body, int64(p.maxRequestBytes)+1024)
 
 	var ctx context.Context
 	var cancel context.CancelFunc
@@ -89,6 +87,11 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 		extendDeadlines(w, r, p.timeout)
 	}
 	defer cancel()
+	// Only a copy of the request may get another Body: net/http inspects the
+	// original to close a connection on which part of the body is unread.
+	r = r.WithContext(ctx)
+	// The slack lets Connect report the exact limit for a message just above it.
+	r.Body = http.MaxBytesReader(w, r.Body, int64(p.maxRequestBytes)+1024)
 
 	if slots := g.slots[slotKey{procedure, role}]; slots != nil {
 		if err := acquireSlot(ctx, slots); err != nil {
@@ -104,7 +107,7 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 	if p.timeout == 0 {
 		w = newStreamWriter(w)
 	}
-	g.next.ServeHTTP(w, r.WithContext(ctx))
+	g.next.ServeHTTP(w, r)
 	return nil
 }
 

@@ -19,18 +19,13 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 	addGauge := func(name, help string, read func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}
-	addFlag := func(name, help string, read func() bool) {
-		addGauge(name, help, func() float64 {
-			if read() {
-				return 1
-			}
-			return 0
-		})
-	}
-	addFlag("serving", "1 once this replica has recovered.", s.replica.IsServing)
-	addFlag("is_leader", "1 while this replica is the Raft leader.", func() bool { return s.replica.Status().GetLeader() == s.name })
-	addFlag("has_quorum", "1 while this replica serves and has a leader. A leader without a majority steps down.", s.hasLeader)
-	addGauge("position", "Position of the last record that this replica applied.", func() float64 { return float64(s.ledger.GetState().Position) })
+	// The replica registers its own gauges for leadership, recovery and position.
+	addGauge("has_quorum", "1 while this replica serves and has a leader. A leader without a majority steps down.", func() float64 {
+		if s.hasLeader() {
+			return 1
+		}
+		return 0
+	})
 	addGauge("active_requests", "Control API calls and streams in progress.", func() float64 { return float64(s.activeCount.Load()) })
 	addGauge("disk_free_bytes", "Available space on the file system of the data directory.", func() float64 {
 		usage, err := vfs.Default.GetDiskUsage(dataDirectory)

@@ -152,8 +152,8 @@ func (s *server) newHTTPServer(tlsConfig *tls.Config) *http.Server {
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: 1024, WriteByteTimeout: shortTimeout,
 			// A call that waits for a slot leaves its body unread. The connection's
-			// window is far larger than a stream's, so that other calls still proceed.
-			MaxReceiveBufferPerStream: 1 << 20, MaxReceiveBufferPerConnection: 64 << 20,
+			// window is larger than a stream's, so that other calls still proceed.
+			MaxReceiveBufferPerStream: 1 << 20, MaxReceiveBufferPerConnection: 4<<20 - 1,
 		},
 		// Any client can cause handshake errors, so they are not worth a warning.
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),

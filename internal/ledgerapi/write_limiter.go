@@ -60,12 +60,12 @@ func (l *writeLimiter) getRefillTime(patient protocol.PatientID) *time.Duration 
 
 // awaitWriteTokens delays authenticated writes while one of their patients
 // floods the ledger, unless they include a revocation that ends a mandate.
-func (s *server) awaitWriteTokens(ctx context.Context, patients []protocol.PatientID, commands []*fedfencev1.Command) error {
+func (s *server) awaitWriteTokens(ctx context.Context, patients []protocol.PatientID, commands []*fedfencev1.Command, awaitBarrier func(context.Context) error) error {
 	for attempt := 0; !s.writeLimiter.takeTokens(patients, time.Now()); attempt++ {
 		if attempt == 0 {
 			s.metrics.delayedWrites.Inc()
 			// Stale state could hide the mandate that a revocation ends.
-			if err := s.awaitBarrier(ctx); err != nil {
+			if err := awaitBarrier(ctx); err != nil {
 				return err
 			}
 		}
