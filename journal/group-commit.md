@@ -35,3 +35,5 @@ or receives. Heartbeats every 100 ms would cut that, but leave only three within
 
 At saturation the limit is the ledger's serial apply, not replication: `BenchmarkRevocations` with 1,024
 writers reached 41,600 writes per second, and half of apply was the lookup for a repeated write.
+A later run with pacing, on a later ledger commit and at another machine load, reached 59,400 at a p99 of 29 ms.
+That is one run, and the gain is not attributed to any one change.

@@ -60,3 +60,13 @@ Three replicas in one process on a shared 32-vCPU AMD EPYC guest, real disk, mut
 
 `BenchmarkFailover`, 20 stops of the leader: the next write is acknowledged after a median of 336 ms, at
 most 766 ms. The leader is closed, not killed; followers use only timeouts, so they cannot tell.
+
+Three `fedfence ledger` processes without other load, timed with one `fedfence patient enroll`, which takes 0.03 s by itself:
+
+| Fault | Time to an acknowledged write |
+| --- | --- |
+| SIGKILL of the leader, 11 times | median 0.36 s, range 0.30-0.37 s |
+| SIGKILL and restart of all, 3 times | 0.32-0.46 s |
+| One replica dead and another restarted, once | 0.97 s |
+
+Seeds 0 to 3,999 of `TestRandomFaults` pass, each with 20 simulated seconds of faults.
