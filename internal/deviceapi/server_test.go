@@ -56,10 +56,10 @@ func startServer(tb testing.TB) func(testing.TB) connection {
 	nodes := nodetest.NewCluster(tb, 1, 1)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(tb, err)
-	address := listener.Addr().String()
+	address, ctx := listener.Addr().String(), tb.Context()
 	var server errgroup.Group
 	server.Go(func() error {
-		return Serve(tb.Context(), listener, Config{Handler: mockHandler{}, TLS: nodes.Aggregators[0].ServerTLS(), Metrics: prometheus.NewRegistry()})
+		return Serve(ctx, listener, Config{Handler: mockHandler{}, TLS: nodes.Aggregators[0].ServerTLS(), Metrics: prometheus.NewRegistry()})
 	})
 	tb.Cleanup(func() { require.NoError(tb, server.Wait()) })
 	roots, err := nodes.Description.NewCertPool()

@@ -1,0 +1,3 @@
+// Package acceptance tests real server processes through their public
+// interfaces, over loopback TLS. It has only tests.
+package acceptance
