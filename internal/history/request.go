@@ -7,7 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -53,7 +53,7 @@ const (
 // Values of Attempt.Code that the checker interprets.
 const (
 	CodeGrantConflict = "REJECTION_REASON_GRANT_CONFLICT"
-	CodeNotFound      = "not_found"
+	CodeNotFound      = "REJECTION_REASON_NOT_FOUND"
 )
 
 // Attempt is one request to one server.
@@ -72,39 +72,32 @@ func NewAttempt(server string, sent, received Time, err error) Attempt {
 	attempt := Attempt{Server: server, Sent: sent, Received: received}
 	var refusal *protocol.Refusal
 	var connectError *connect.Error
-	switch {
+	switch rejection := client.GetRejection(err); {
 	case err == nil:
 		attempt.Outcome = Accepted
+	case rejection != nil:
+		attempt.Outcome, attempt.Code = Refused, rejection.GetReason().String()
 	case errors.As(err, &refusal):
 		attempt.Outcome, attempt.Code = Refused, string(refusal.Code)
 		if refusal.IsRetryable() {
 			attempt.Outcome = Unavailable
 		}
 	case errors.As(err, &connectError) && connect.IsWireError(connectError):
-		attempt.Outcome, attempt.Code = classifyConnectError(connectError)
+		attempt.Outcome, attempt.Code = classifyConnectCode(connectError.Code()), connectError.Code().String()
 	case errors.Is(err, context.Canceled):
 		attempt.Outcome = Canceled
 	}
 	return attempt
 }
 
-func classifyConnectError(err *connect.Error) (Outcome, string) {
-	code := err.Code()
+func classifyConnectCode(code connect.Code) Outcome {
 	switch code {
 	case connect.CodeDeadlineExceeded, connect.CodeCanceled:
-		return NoAnswer, code.String()
-	case connect.CodeUnavailable, connect.CodeResourceExhausted:
-		return Unavailable, code.String()
-	case connect.CodeNotFound:
-		return Refused, CodeNotFound
+		return NoAnswer
+	case connect.CodeUnavailable, connect.CodeInternal, connect.CodeUnknown, connect.CodeDataLoss:
+		return Unavailable
 	}
-	for _, detail := range err.Details() {
-		value, _ := detail.Value() // A detail of an unknown type is not a Rejection.
-		if rejection, ok := value.(*fedfencev1.Rejection); ok {
-			return Refused, rejection.GetReason().String()
-		}
-	}
-	return Refused, code.String()
+	return Refused
 }
 
 // Request is the timing of one client operation.
