@@ -66,7 +66,7 @@ type Config struct {
 	// AreModelsRepaired is polled on a learner that has caught up, which is
 	// promoted once it returns true. If it is nil, there is nothing to wait for.
 	AreModelsRepaired func() bool
-	// RetainedLogBytes is how far a follower may lag before it needs a snapshot. It defaults to 32 MiB.
+	// RetainedLogBytes bounds how far a follower may lag before it needs a snapshot. It defaults to 32 MiB.
 	RetainedLogBytes int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger

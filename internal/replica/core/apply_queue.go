@@ -85,10 +85,17 @@ func (c *Core) FinishApply(results [][]*v1.Result) {
 	c.deliverAppliedReads()
 }
 
+// Applying a record takes about ten times as long as copying it in a snapshot,
+// so a replica that lacks more than a tenth of the records gets a snapshot.
+const (
+	retainedBytesPerRecord = 20
+	minRetainedLogBytes    = 1 << 20
+)
+
 // FinishFlush reports that the ledger is durable through durableIndex.
 func (c *Core) FinishFlush(durableIndex uint64) {
 	c.applies.flushing = false
-	retainedBytes := c.config.RetainedLogBytes
+	retainedBytes := min(c.config.RetainedLogBytes, minRetainedLogBytes+retainedBytesPerRecord*int(c.config.Ledger.GetState().Position))
 	if len(c.snapshotRecipients) > 0 {
 		retainedBytes *= snapshotRetentionFactor
 	}

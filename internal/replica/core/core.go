@@ -43,7 +43,7 @@ type Config struct {
 	Logger *slog.Logger
 	// FlushIntervalBytes of applied entries trigger a ledger flush. It bounds the replay at a restart.
 	FlushIntervalBytes int
-	// RetainedLogBytes of flushed entries are kept, so that a slow follower needs no snapshot.
+	// At most RetainedLogBytes of flushed entries are kept, so that a slow follower needs no snapshot.
 	RetainedLogBytes int
 }
 
