@@ -15,7 +15,7 @@ const (
 	// followCoalesceInterval is the least time between two messages that carry
 	// only consent changes. The delay cannot admit a revoked update to a version,
 	// because the ledger checks every manifest at Publish.
-	followCoalesceInterval  = 10 * time.Millisecond
+	followCoalesceInterval  = 40 * time.Millisecond
 	followKeepaliveInterval = 900 * time.Millisecond
 	// followLeaderlessTimeout outlasts an election. After it, the aggregator is
 	// better served by another replica.
