@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/bench/floor"
@@ -25,6 +26,8 @@ type Options struct {
 	ServerCores int
 	// ShardCount is the number of generator processes. 0 selects as many as the open file limit requires.
 	ShardCount int
+	// LinkDelay is added to each direction of every link between servers.
+	LinkDelay time.Duration
 	// Floor replaces the cluster with floor servers.
 	Floor bool
 	// LedgerArguments and AggregatorArguments are appended to the servers' command lines.
@@ -92,6 +95,8 @@ func (l *localRun) applyDefaults() (err error) {
 	switch {
 	case l.ServerCores < 1:
 		return fmt.Errorf("--server-cores is %d, expected at least 1", l.ServerCores)
+	case l.LinkDelay < 0 || (l.Floor && l.LinkDelay > 0):
+		return fmt.Errorf("--link-delay is %v, expected at least 0, and 0 with --floor", l.LinkDelay)
 	case l.ShardCount < 0:
 		return fmt.Errorf("--shard-count is %d, expected at least 0", l.ShardCount)
 	case l.Floor && (l.ProfileDirectory != "" || l.HistoryPath != "" || len(l.LedgerArguments)+len(l.AggregatorArguments) > 0):

@@ -35,7 +35,7 @@ func (l *localRun) runCluster(ctx context.Context) (err error) {
 	defer cancel()
 	servers, err := cluster.Start(startContext, cluster.Options{
 		Directory: l.getClusterDirectory(), LedgerCount: w.LedgerReplicaCount, AggregatorCount: w.AggregatorCount,
-		GOMAXPROCS: l.ServerCores, Proxies: faults.NeedsProxies(w.Faults),
+		GOMAXPROCS: l.ServerCores, Proxies: faults.NeedsProxies(w.Faults) || l.LinkDelay > 0,
 		LedgerArguments: l.LedgerArguments, AggregatorArguments: l.AggregatorArguments,
 	})
 	if err != nil {
@@ -50,6 +50,11 @@ func (l *localRun) runCluster(ctx context.Context) (err error) {
 			err = failure
 		}
 	}()
+	if l.LinkDelay > 0 {
+		if err := servers.SetDelay(l.LinkDelay); err != nil {
+			return err
+		}
+	}
 	if err := l.run.LoadCluster(servers.Directory); err != nil {
 		return err
 	}
