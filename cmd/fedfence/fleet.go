@@ -52,7 +52,7 @@ credentials in the cluster directory, and prints a line per round.`,
 	set.StringVar(&flags.testDataPath, "test-data", "", "CSV `file` on which each version is scored")
 	set.IntVar(&flags.deviceCount, "devices", 0, "number of devices (default: enough for the cohort and the data)")
 	set.Uint64Var(&flags.versionCount, "versions", 0, "stop after this many versions (default: run until interrupted)")
-	set.Float64Var(&flags.config.DropoutFraction, "dropout", 0.1, "`fraction` of selected devices that never upload")
+	set.Float64Var(&flags.config.DropoutFraction, "dropout", 0, "`fraction` of selected devices that never upload")
 	set.Uint64Var(&flags.config.Seed, "seed", 1, "seed of the synthetic data, the cohorts and the dropouts")
 	set.StringVar(&flags.algorithm, "key-algorithm", protocol.Ed25519.String(), "`algorithm` of the keys: ed25519 or p256")
 	addCredentialFlag(command, pki.RoleResearcher)
@@ -71,7 +71,8 @@ func (f *fleetFlags) validate() (err error) {
 	if f.config.Algorithm, err = protocol.ParseAlgorithm(f.algorithm); err != nil {
 		return err
 	}
-	f.config.MaxConnectionCount, err = config.GetConnectionLimit()
+	connectionLimit, err := config.GetConnectionLimit()
+	f.config.MaxConnectionCount = min(connectionLimit, fleet.ChooseConnectionCount())
 	return err
 }
 

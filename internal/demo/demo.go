@@ -10,7 +10,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"time"
 
@@ -32,11 +31,8 @@ const (
 	// stepTimeout bounds each step that does not depend on the number of rounds.
 	stepTimeout = time.Minute
 	// recoveryBound is the time after a fault in which a cohort need not be full.
-	recoveryBound = 4 * time.Second
-	// connectionsPerCore bounds the devices at work, which share the cores with the
-	// servers. On a slow machine fewer devices then take part, and none times out.
-	connectionsPerCore = 24
-	minRoundDuration   = 100 * time.Millisecond
+	recoveryBound    = 4 * time.Second
+	minRoundDuration = 100 * time.Millisecond
 	// maxAbortCount is the number of consecutive aborted rounds of a study that ends the demo.
 	maxAbortCount = 10
 )
@@ -141,6 +137,16 @@ func (d *demo) runCluster(ctx context.Context, plans []studyPlan, directory, his
 		return err
 	}
 	defer func() { err = errors.Join(err, d.cluster.Stop()) }()
+	// Without its servers the fleet would wait forever. Stop reports which one exited.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-d.cluster.Failed():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	d.printf("Cluster: %d ledger replicas and %d aggregators, each its own process.\n", serverCount, serverCount)
 	d.recorder, err = history.Create(historyPath, history.Header{
 		Cluster: d.cluster.Description.ID, Seed: d.options.Seed, ShardCount: 1,
@@ -186,7 +192,7 @@ func (d *demo) enrollPatients(ctx context.Context, registrar *client.Client, pla
 	defer cancel()
 	d.fleet, err = fleet.Enroll(ctx, fleet.Config{
 		DeviceClient: d.devices, Registrar: registrar, Reader: d.researcher, Algorithm: protocol.Ed25519,
-		Seed: d.options.Seed, DropoutFraction: dropoutFraction, MaxConnectionCount: connectionsPerCore * runtime.GOMAXPROCS(0),
+		Seed: d.options.Seed, DropoutFraction: dropoutFraction, MaxConnectionCount: fleet.ChooseConnectionCount(),
 		OnGrant: d.recordGrant, OnParticipation: d.recordParticipation,
 	}, d.data.deviceCount)
 	if err != nil {
@@ -213,6 +219,10 @@ func (d *demo) trainStudies(ctx context.Context) error {
 		}
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
+	stormVersion := uint64(d.options.RoundCount / 4)
+	if stormVersion == 0 {
+		tasks.Go(func() error { return d.runStorm(ctx) })
+	}
 	abortCounts := make(map[uint32]int)
 	tasks.Go(func() error {
 		return d.fleet.Run(ctx, func(result *fleet.RoundResult) error {
@@ -228,7 +238,7 @@ func (d *demo) trainStudies(ctx context.Context) error {
 			abortCounts[id] = 0
 			if id == d.studyIDs[0] {
 				d.result.F1ByClass = result.Metrics.F1ByClass
-				if result.Version.GetNumber() == uint64(max(1, d.options.RoundCount/4)) {
+				if result.Version.GetNumber() == stormVersion {
 					tasks.Go(func() error { return d.runStorm(ctx) })
 				}
 			}

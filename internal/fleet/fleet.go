@@ -30,6 +30,14 @@ const (
 	mandateLifetime = 7 * 24 * time.Hour
 )
 
+// ChooseConnectionCount returns a MaxConnectionCount for this machine. Devices
+// share its cores: with many more at work, their requests time out and are
+// repeated, and fewer updates arrive.
+func ChooseConnectionCount() int {
+	const connectionsPerCore = 24
+	return connectionsPerCore * runtime.GOMAXPROCS(0)
+}
+
 // Config describes a fleet.
 type Config struct {
 	// DeviceClient has no credential. Registrar enrolls the patients, and

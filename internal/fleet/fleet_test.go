@@ -1,0 +1,159 @@
+package fleet
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/internal/train"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// countingDialer records the largest number of open connections to one address.
+type countingDialer struct {
+	address              string
+	mutex                sync.Mutex
+	openCount, peakCount int
+}
+
+type countedConn struct {
+	net.Conn
+	release func()
+}
+
+func (c countedConn) Close() error {
+	c.release()
+	return c.Conn.Close()
+}
+
+func (d *countingDialer) addConnections(count int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.openCount += count
+	d.peakCount = max(d.peakCount, d.openCount)
+}
+
+func (d *countingDialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil || address != d.address {
+		return conn, err
+	}
+	d.addConnections(1)
+	return countedConn{conn, sync.OnceFunc(func() { d.addConnections(-1) })}, nil
+}
+
+func TestFleetTrainsWithConsentingDevicesWithinConnectionLimit(t *testing.T) {
+	const deviceCount, revokedCount = 40, 10
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	servers := clustertest.Start(t, cluster.Options{LedgerCount: 3, AggregatorCount: 1})
+	newClient := func(options client.Options) *client.Client {
+		created, err := client.New(servers.Description, options)
+		require.NoError(t, err)
+		t.Cleanup(created.Close)
+		return created
+	}
+	dialer := &countingDialer{address: servers.Description.Aggregators[0].Address}
+	var progress, uploadCount, dropoutCount atomic.Int64
+	config := Config{
+		DeviceClient: newClient(client.Options{Dial: dialer.dial}),
+		Registrar:    newClient(client.Options{CredentialFile: provision.CredentialPath(servers.Directory, pki.RoleRegistrar)}),
+		Reader:       newClient(client.Options{CredentialFile: provision.CredentialPath(servers.Directory, pki.RoleResearcher)}),
+		Algorithm:    protocol.P256, Seed: 1, DropoutFraction: 0.3, MaxConnectionCount: 2,
+		OnProgress: func(count int) { progress.Add(int64(count)) },
+		OnParticipation: func(p Participation) {
+			if p.Uploaded {
+				uploadCount.Add(1)
+			} else if p.Round != 0 && p.Upload == nil {
+				dropoutCount.Add(1)
+			}
+		},
+	}
+	spec, err := train.Definition{Architecture: "logistic", Preset: train.PresetBeats}.BuildSpec("")
+	require.NoError(t, err)
+	model, err := spec.BuildModel(1)
+	require.NoError(t, err)
+	createStudy := func(name string, fields []string) Study {
+		created, err := config.Reader.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
+			Name: name, Title: name, InitialModel: model, Paused: true,
+			Terms:  &fedfencev1.Terms{Description: name, Scope: &fedfencev1.Scope{Purpose: "test", Fields: fields, Currency: "USD"}},
+			Config: &fedfencev1.RoundConfig{DurationMs: 1500, CohortSize: deviceCount, MinContributorCount: 2, ClipNorm: 1},
+		})
+		require.NoError(t, err)
+		return Study{Study: created, Spec: spec, ReadTable: GenerateBeats(1), VersionCount: 2, Evaluator: spec.NewEvaluator(train.GenerateBeats(1, 100, 20, 32))}
+	}
+
+	devices, err := Enroll(ctx, config, deviceCount)
+	require.NoError(t, err)
+	require.ErrorContains(t, devices.Grant(ctx, createStudy("narrow", []string{"beat_labels"}), nil), `"ecg_waveform", which its terms do not ask for`)
+	study := createStudy("beats", spec.ListFields())
+	require.NoError(t, devices.Grant(ctx, study, nil))
+	require.EqualValues(t, 2*deviceCount, progress.Load())
+	var revoked []uint32
+	for index := range revokedCount {
+		_, patient := devices.GetPatient(index)
+		receipt, err := patient.Revoke(ctx, study.GetId())
+		require.NoError(t, err)
+		revoked = append(revoked, receipt.GetEnded()[0].GetIndex())
+	}
+	_, err = config.Reader.SetStudyState(ctx, study.GetId(), fedfencev1.StudyState_STUDY_STATE_ACTIVE, 0)
+	require.NoError(t, err)
+
+	var published []*RoundResult
+	require.NoError(t, devices.Run(ctx, func(result *RoundResult) error {
+		if result.Version != nil {
+			published = append(published, result)
+		}
+		return nil
+	}))
+	require.Len(t, published, 2)
+	var includedCount int64
+	for _, result := range published {
+		manifest, err := client.ParseManifest(result.Version)
+		require.NoError(t, err)
+		require.False(t, slices.ContainsFunc(revoked, manifest.Contains))
+		require.NotEqual(t, result.Version.GetParentModelHash(), result.Version.GetModelHash())
+		require.Greater(t, result.Metrics.Accuracy, 0.5)
+		includedCount += int64(manifest.GetCardinality())
+	}
+	require.Positive(t, includedCount)
+	require.Positive(t, uploadCount.Load())
+	require.Positive(t, dropoutCount.Load())
+	require.Zero(t, dialer.openCount)
+	require.Positive(t, dialer.peakCount)
+	require.LessOrEqual(t, dialer.peakCount, config.MaxConnectionCount)
+}
+
+func TestPartitionTableUsesEveryRow(t *testing.T) {
+	table := train.GenerateBeats(1, 0, 1, 10)
+	readIntervals := func(deviceCount int) (values []float32) {
+		for index := range deviceCount {
+			part := PartitionTable(table, deviceCount)(index)
+			require.Positive(t, part.CountRows())
+			values = append(values, part.ReadField("rr_intervals")["rr_next"]...)
+		}
+		return values
+	}
+	expected := table.ReadField("rr_intervals")["rr_next"]
+	require.Equal(t, expected, readIntervals(3))
+	require.Equal(t, expected, slices.Compact(readIntervals(25)))
+}
+
+func TestChooseDeviceCount(t *testing.T) {
+	config := &fedfencev1.RoundConfig{CohortSize: 100, MinContributorCount: 20}
+	for rowCount, expected := range map[int]int{10: 40, 80: 80, 1000: 125, 64_000: 2000} {
+		require.Equal(t, expected, ChooseDeviceCount(config, rowCount), "rowCount %d", rowCount)
+	}
+}
