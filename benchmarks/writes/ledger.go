@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/bench/setup"
+	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/internal/workload"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// startLedger gives each writer its own HTTP/1.1 connection over TLS.
+func startLedger(ctx context.Context, s *system, o options, directory string) error {
+	servers, err := cluster.Start(ctx, cluster.Options{
+		Executable: o.fedfencePath, Directory: filepath.Join(directory, "cluster"),
+		LedgerCount: replicaCount, AggregatorCount: 1, GOMAXPROCS: replicaCores,
+	})
+	if err != nil {
+		return err
+	}
+	s.cleanups = append(s.cleanups, func() { _ = servers.Stop() })
+	// A cluster must list an aggregator, but etcd has no subscriber either.
+	if err := servers.Kill(servers.ListNodes(pki.RoleAggregator)[0]); err != nil {
+		return err
+	}
+	revocations, err := prepareRevocations(ctx, servers, o.writeCount+o.writerCount)
+	if err != nil {
+		return err
+	}
+	ledgers := slices.Clone(servers.Description.Ledgers)
+	if o.leaderOnly {
+		leader, err := servers.FindLeader(ctx)
+		if err != nil {
+			return err
+		}
+		ledgers = slices.DeleteFunc(ledgers, func(server protocol.Server) bool { return server.Name != leader })
+	}
+	roots, err := servers.Description.NewCertPool()
+	if err != nil {
+		return err
+	}
+	for i := range o.writerCount {
+		transport := &http.Transport{TLSClientConfig: &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: protocol.LedgerServerName}}
+		s.cleanups = append(s.cleanups, transport.CloseIdleConnections)
+		service := fedfencev1connect.NewPatientServiceClient(&http.Client{Transport: transport},
+			"https://"+ledgers[i%len(ledgers)].Address, connect.WithAcceptCompression("gzip", nil, nil))
+		s.writers = append(s.writers, func(ctx context.Context, writeIndex int) error {
+			response, err := service.Write(ctx, &fedfencev1.WriteRequest{Write: revocations[writeIndex]})
+			if endedCount := len(response.GetReceipt().GetEnded()); err == nil && endedCount != 1 {
+				return fmt.Errorf("revocation ended %d mandates, expected 1", endedCount)
+			}
+			return err
+		})
+	}
+	return nil
+}
+
+func newRoleClient(servers *cluster.Cluster, role pki.Role) (*client.Client, error) {
+	return client.New(servers.Description, client.Options{CredentialFile: provision.CredentialPath(servers.Directory, role), AttemptTimeout: time.Minute})
+}
+
+func createStudy(ctx context.Context, servers *cluster.Cluster) (*fedfencev1.Study, error) {
+	researcher, err := newRoleClient(servers, pki.RoleResearcher)
+	if err != nil {
+		return nil, err
+	}
+	defer researcher.Close()
+	var shape workload.Study
+	shape.ParameterCount = 16
+	model, err := setup.BuildInitialModel(1, shape)
+	if err != nil {
+		return nil, err
+	}
+	return researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
+		Name: "writes", Title: "Consent write benchmark", Paused: true, InitialModel: model,
+		Terms:  &fedfencev1.Terms{Scope: consent.ScopeToProto(setup.GetScope())},
+		Config: &fedfencev1.RoundConfig{DurationMs: 10_000, CohortSize: 100, ClipNorm: setup.ClipNorm},
+	})
+}
+
+// prepareRevocations enrolls patientCount patients with one mandate each, and returns their signed revocations.
+func prepareRevocations(ctx context.Context, servers *cluster.Cluster, patientCount int) ([]*fedfencev1.SignedPayload, error) {
+	const batchSize, concurrentBatchCount = 1000, 16
+	study, err := createStudy(ctx, servers)
+	if err != nil {
+		return nil, err
+	}
+	registrar, err := newRoleClient(servers, pki.RoleRegistrar)
+	if err != nil {
+		return nil, err
+	}
+	defer registrar.Close()
+	revocations := make([]*fedfencev1.SignedPayload, patientCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentBatchCount)
+	for batch := range slices.Chunk(revocations, batchSize) {
+		group.Go(func() error { return prepareBatch(ctx, registrar, study.GetId(), batch) })
+	}
+	return revocations, group.Wait()
+}
+
+// prepareBatch fills revocations. A rejected enrollment or grant fails the later revocation.
+func prepareBatch(ctx context.Context, registrar *client.Client, studyID uint32, revocations []*fedfencev1.SignedPayload) error {
+	clusterID := registrar.Cluster().ID
+	enrollments := make([]*fedfencev1.Enroll, len(revocations))
+	grants := make([]*fedfencev1.SignedPayload, len(revocations))
+	for i := range revocations {
+		key, err := protocol.GenerateKey(protocol.Ed25519)
+		if err != nil {
+			return err
+		}
+		patient := setup.Identity{ID: protocol.NewID(), Key: key}
+		enrollments[i] = &fedfencev1.Enroll{PatientId: patient.ID[:], PublicKey: key.PublicKey()}
+		if grants[i], err = client.Sign(patient.NewGrant(clusterID, studyID), key); err != nil {
+			return err
+		}
+		if revocations[i], err = client.Sign(&protocol.Revocation{Header: patient.NewHeader(clusterID), Study: studyID}, key); err != nil {
+			return err
+		}
+	}
+	if _, err := registrar.EnrollPatients(ctx, enrollments); err != nil {
+		return err
+	}
+	_, err := registrar.WriteBatch(ctx, grants)
+	return err
+}
