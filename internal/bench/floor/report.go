@@ -1,15 +1,13 @@
 package floor
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/bench/config"
-	"github.com/vuong-health-commons/fedfence/internal/durable"
 	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/report"
 )
 
 // Report is the result of a floor run. Keys mean what they do in a benchmark report.
@@ -56,11 +54,11 @@ func BuildReport(run *config.Run, h *history.History) (*Report, error) {
 
 func (r *Report) measureDevices(run *config.Run, h *history.History) error {
 	studies := run.Workload.ListStudies()
-	var lags []time.Duration
+	lags := report.NewDistribution()
 	var eligibleCount, includedCount int
 	err := h.Scan(history.DeviceSection, func(_ *history.Shard, event history.Event) {
 		if request := event.(interface{ GetRequest() *history.Request }).GetRequest(); len(request.Attempts) > 0 {
-			lags = append(lags, request.Attempts[0].Sent.Sub(request.Scheduled))
+			lags.Add(request.Attempts[0].Sent.Sub(request.Scheduled))
 		}
 		upload, ok := event.(*history.Upload)
 		if !ok || upload.Validity != history.Valid || upload.IsResend {
@@ -83,9 +81,7 @@ func (r *Report) measureDevices(run *config.Run, h *history.History) error {
 	if eligibleCount > 0 {
 		r.IncludedUpdateFraction = float64(includedCount) / float64(eligibleCount)
 	}
-	if slices.Sort(lags); len(lags) > 0 {
-		r.GeneratorLagP99Ms = 1000 * lags[len(lags)*99/100].Seconds()
-	}
+	r.GeneratorLagP99Ms = lags.Summarize().P99Ms
 	return err
 }
 
@@ -93,13 +89,7 @@ func (r *Report) measureDevices(run *config.Run, h *history.History) error {
 func (r *Report) IsPassing() bool { return r.ExpectationsMet }
 
 // WriteFile writes the report as JSON.
-func (r *Report) WriteFile(path string) error {
-	data, err := json.MarshalIndent(r, "", "  ")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, append(data, '\n'), 0o644)
-}
+func (r *Report) WriteFile(path string) error { return report.WriteJSON(path, r) }
 
 // WriteSummary writes the report as text.
 func (r *Report) WriteSummary(output io.Writer) error {
