@@ -130,9 +130,7 @@ func (t *transaction) applyCommands(commands []*command, results []*fedfencev1.R
 
 func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.Rejection, error) {
 	rejection := t.checkCommand(c)
-	// An accepted enrollment or grant falsifies its own precondition forever.
-	// One that passes the check is therefore new, and needs no read.
-	if rejection != nil || (c.grant == nil && c.GetEnroll() == nil) {
+	if rejection != nil || t.canBeRepetition(c) {
 		original, err := t.findOriginal(c)
 		switch {
 		case err != nil:
@@ -156,6 +154,16 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 	t.setMessage(getRecordKey(record.Position), record)
 	t.appendLeaf(t.buffer)
 	return record, nil, nil
+}
+
+// canBeRepetition reports whether a command that passed its check may have been
+// accepted before. It reads only memory.
+func (t *transaction) canBeRepetition(c *command) bool {
+	if c.GetRevocation() != nil {
+		return t.store.patients.hasRevocation(c.patient, c.consentStudy)
+	}
+	// An accepted enrollment or grant falsifies its own precondition forever.
+	return c.grant == nil && c.GetEnroll() == nil
 }
 
 // findOriginal returns the record that has the command's identity, or nil.

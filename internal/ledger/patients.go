@@ -55,6 +55,8 @@ type studyLink struct {
 	next     uint32
 	index    uint32
 	isActive bool
+	// hasRevocation is set if any event that named the study was a revocation.
+	hasRevocation bool
 }
 
 func newPatientTable() patientTable {
@@ -87,6 +89,16 @@ func (t *patientTable) getLastPosition(patient protocol.PatientID, study uint32)
 		return max(state.revokeAllPosition, t.links[link].position)
 	}
 	return state.revokeAllPosition
+}
+
+// hasRevocation reports whether a revocation of the patient named study, which may be protocol.AllStudies.
+func (t *patientTable) hasRevocation(patient protocol.PatientID, study uint32) bool {
+	state := t.patients[patient]
+	if study == protocol.AllStudies {
+		return state.revokeAllPosition != 0
+	}
+	_, link := t.findLink(state, study)
+	return t.links[link].study == study && t.links[link].hasRevocation
 }
 
 // listActiveMandates returns the patient's active mandates for study, or for
@@ -124,4 +136,7 @@ func (t *patientTable) addEvent(patient protocol.PatientID, position uint64, eve
 		}
 	}
 	t.links[link].position, t.links[link].index, t.links[link].isActive = position, event.index, event.isGrant
+	if !event.isGrant {
+		t.links[link].hasRevocation = true
+	}
 }
