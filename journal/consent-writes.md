@@ -35,6 +35,17 @@ if the patient has an earlier revocation that names the same study. The patient 
 padding, and rebuilds it from the history at a start. The median rate rose by 16%. The benchmark has only first
 revocations; a patient's later revocations of a study still pay for the lookup.
 
+## Measured, not adopted
+
+A second alternating series, during a concurrent build. Every row has the lookup for every revocation.
+Neither change was combined with the choice above, and the memory cost of GOGC=400 was not measured.
+
+| Variant | Writes/s | p50 ms | p99 ms |
+| --- | --- | --- | --- |
+| Unchanged | 27,144 / 27,191 / 30,031 | 36.7 / 36.3 / 32.3 | 75.6 / 73.9 / 64.4 |
+| GOGC=400 | 29,428 / 28,994 / 29,272 | 33.5 / 33.7 / 33.1 | 69.2 / 74.4 / 71.0 |
+| Two signature verification slots instead of one | 27,020 / 26,590 / 25,914 | 36.8 / 38.1 / 38.1 | 76.4 / 75.6 / 84.4 |
+
 ## Not tried
 
 No profile was taken under this benchmark, so the remaining bottleneck is unknown. Candidates: a cheaper path than
