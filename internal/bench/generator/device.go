@@ -43,7 +43,8 @@ func (g *generator) checkInDevice(m *membership, round uint64, scheduled, closeT
 	if latest.position == 0 || phone == nil {
 		return // The patient's first grant is still in flight.
 	}
-	ctx, cancel := context.WithDeadline(g.phaseContext, closeTime)
+	// The end of the timed phase must not cancel a retry: the check-in would count as covered but not selected.
+	ctx, cancel := context.WithDeadline(g.drainContext, closeTime)
 	defer cancel()
 	event := history.CheckIn{Request: g.newRequest(scheduled), Study: m.study.id, Round: round, Mandate: latest.index}
 	selection, err := phone.device.CheckIn(ctx, m.study.id, latest.index, g.clock.ObserveRequest(&event.Request))
