@@ -44,10 +44,9 @@ func (m ConnectionMode) String() string {
 
 // Options configure a Client. The zero value suits a patient's device.
 type Options struct {
-	// Credential is the certificate and key of a role. Patients and devices have none.
+	// Credential is the certificate and key of a role, usually from LoadCredential.
+	// Patients and devices have none.
 	Credential *tls.Certificate
-	// CredentialFile is a PEM file from which to read Credential, if that is nil.
-	CredentialFile string
 	// Connections applies to Patients and Devices. The Client's own methods
 	// always use pooled connections.
 	Connections ConnectionMode
@@ -63,6 +62,15 @@ type Options struct {
 	// Now is the local wall clock. Only audit requests read it, and they
 	// correct for its error. The default is time.Now.
 	Now func() time.Time
+}
+
+// LoadCredential reads a PEM file that holds a role's certificate and key.
+func LoadCredential(path string) (*tls.Certificate, error) {
+	credential, err := tls.LoadX509KeyPair(path, path)
+	if err != nil {
+		return nil, fmt.Errorf("load credential %s: %w", path, err)
+	}
+	return &credential, nil
 }
 
 // Client holds what all callers in a process share: the cluster's description,
@@ -116,12 +124,6 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 	}
 	if options.Credential != nil {
 		c.ledgerTLS.Certificates = []tls.Certificate{*options.Credential}
-	} else if options.CredentialFile != "" {
-		credential, err := tls.LoadX509KeyPair(options.CredentialFile, options.CredentialFile)
-		if err != nil {
-			return nil, fmt.Errorf("load credential %s: %w", options.CredentialFile, err)
-		}
-		c.ledgerTLS.Certificates = []tls.Certificate{credential}
 	}
 	c.controlTransport = c.newControlTransport()
 	for _, ledger := range cluster.Ledgers {

@@ -99,7 +99,7 @@ func ExamplePatient_AcceptConflict() {
 func newExampleClient(directory, role string) *client.Client {
 	var options client.Options
 	if role != "" {
-		options.CredentialFile = filepath.Join(directory, "credentials", role+".pem")
+		options.Credential = mustSucceed(client.LoadCredential(filepath.Join(directory, "credentials", role+".pem")))
 	}
 	return mustSucceed(client.New(mustSucceed(protocol.LoadCluster(filepath.Join(directory, "cluster.json"))), options))
 }

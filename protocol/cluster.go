@@ -16,6 +16,9 @@ const ClusterFormatVersion = 1
 type Cluster struct {
 	FormatVersion int       `json:"format_version"`
 	ID            ClusterID `json:"id"`
+	// PreviousIDs are the clusters that this one replaces through restores from
+	// backups. The first is the one that began the ledger.
+	PreviousIDs []ClusterID `json:"previous_ids,omitempty"`
 	// CACertificate is the PEM certificate that signs every credential.
 	CACertificate string `json:"ca_certificate"`
 	// CheckpointKey verifies the ledger's checkpoints. It is a signed-note verifier key.

@@ -71,7 +71,11 @@ func startLedger(ctx context.Context, s *system, o options, directory string) er
 }
 
 func newRoleClient(servers *cluster.Cluster, role pki.Role) (*client.Client, error) {
-	return client.New(servers.Description, client.Options{CredentialFile: provision.CredentialPath(servers.Directory, role), AttemptTimeout: time.Minute})
+	credential, err := client.LoadCredential(provision.CredentialPath(servers.Directory, role))
+	if err != nil {
+		return nil, err
+	}
+	return client.New(servers.Description, client.Options{Credential: credential, AttemptTimeout: time.Minute})
 }
 
 func createStudy(ctx context.Context, servers *cluster.Cluster) (*fedfencev1.Study, error) {

@@ -88,10 +88,14 @@ func runFleet(cmd *cobra.Command, flags fleetFlags) error {
 	if err != nil {
 		return err
 	}
+	registrar, err := client.LoadCredential(provision.CredentialPath(getClusterDirectory(cmd), pki.RoleRegistrar))
+	if err != nil {
+		return err
+	}
 	for target, options := range map[**client.Client]client.Options{
 		&flags.config.DeviceClient: {},
 		&flags.config.Reader:       {Credential: &researcher},
-		&flags.config.Registrar:    {CredentialFile: provision.CredentialPath(getClusterDirectory(cmd), pki.RoleRegistrar)},
+		&flags.config.Registrar:    {Credential: registrar},
 	} {
 		if *target, err = client.New(description, options); err != nil {
 			return err

@@ -65,12 +65,17 @@ func TestFleetTrainsWithConsentingDevicesWithinConnectionLimit(t *testing.T) {
 		t.Cleanup(created.Close)
 		return created
 	}
+	newRoleClient := func(role pki.Role) *client.Client {
+		credential, err := client.LoadCredential(provision.CredentialPath(servers.Directory, role))
+		require.NoError(t, err)
+		return newClient(client.Options{Credential: credential})
+	}
 	dialer := &countingDialer{address: servers.Description.Aggregators[0].Address}
 	var progress, uploadCount, dropoutCount atomic.Int64
 	config := Config{
 		DeviceClient: newClient(client.Options{Dial: dialer.dial}),
-		Registrar:    newClient(client.Options{CredentialFile: provision.CredentialPath(servers.Directory, pki.RoleRegistrar)}),
-		Reader:       newClient(client.Options{CredentialFile: provision.CredentialPath(servers.Directory, pki.RoleResearcher)}),
+		Registrar:    newRoleClient(pki.RoleRegistrar),
+		Reader:       newRoleClient(pki.RoleResearcher),
 		Algorithm:    protocol.P256, Seed: 1, DropoutFraction: 0.3, MaxConnectionCount: 2,
 		OnProgress: func(count int) { progress.Add(int64(count)) },
 		OnParticipation: func(p Participation) {

@@ -29,6 +29,8 @@ const (
 	MandateState_MANDATE_STATE_REVOKED     MandateState = 2
 	MandateState_MANDATE_STATE_SUPERSEDED  MandateState = 3
 	MandateState_MANDATE_STATE_EXPIRED     MandateState = 4
+	// Ended by a restore from a backup. The patient must grant again.
+	MandateState_MANDATE_STATE_SUSPENDED MandateState = 5
 )
 
 // Enum value maps for MandateState.
@@ -39,6 +41,7 @@ var (
 		2: "MANDATE_STATE_REVOKED",
 		3: "MANDATE_STATE_SUPERSEDED",
 		4: "MANDATE_STATE_EXPIRED",
+		5: "MANDATE_STATE_SUSPENDED",
 	}
 	MandateState_value = map[string]int32{
 		"MANDATE_STATE_UNSPECIFIED": 0,
@@ -46,6 +49,7 @@ var (
 		"MANDATE_STATE_REVOKED":     2,
 		"MANDATE_STATE_SUPERSEDED":  3,
 		"MANDATE_STATE_EXPIRED":     4,
+		"MANDATE_STATE_SUSPENDED":   5,
 	}
 )
 
@@ -83,6 +87,8 @@ const (
 	RevocationKind_REVOCATION_KIND_PATIENT      RevocationKind = 1
 	RevocationKind_REVOCATION_KIND_REGISTRAR    RevocationKind = 2
 	RevocationKind_REVOCATION_KIND_KEY_ROTATION RevocationKind = 3
+	// The ledger was restored from a backup, and lost what followed time_ms.
+	RevocationKind_REVOCATION_KIND_RESTORE RevocationKind = 4
 )
 
 // Enum value maps for RevocationKind.
@@ -92,12 +98,14 @@ var (
 		1: "REVOCATION_KIND_PATIENT",
 		2: "REVOCATION_KIND_REGISTRAR",
 		3: "REVOCATION_KIND_KEY_ROTATION",
+		4: "REVOCATION_KIND_RESTORE",
 	}
 	RevocationKind_value = map[string]int32{
 		"REVOCATION_KIND_UNSPECIFIED":  0,
 		"REVOCATION_KIND_PATIENT":      1,
 		"REVOCATION_KIND_REGISTRAR":    2,
 		"REVOCATION_KIND_KEY_ROTATION": 3,
+		"REVOCATION_KIND_RESTORE":      4,
 	}
 )
 
@@ -538,7 +546,7 @@ type AuditMandate struct {
 	State         MandateState           `protobuf:"varint,6,opt,name=state,proto3,enum=fedfence.v1.MandateState" json:"state,omitempty"`
 	GrantPosition uint64                 `protobuf:"varint,7,opt,name=grant_position,json=grantPosition,proto3" json:"grant_position,omitempty"`
 	GrantTimeMs   int64                  `protobuf:"varint,8,opt,name=grant_time_ms,json=grantTimeMs,proto3" json:"grant_time_ms,omitempty"`
-	// 0 unless revoked or superseded.
+	// 0 unless revoked, superseded or suspended.
 	EndPosition uint64 `protobuf:"varint,9,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
 	// Totals over all pages.
 	ContributionCount uint64 `protobuf:"varint,10,opt,name=contribution_count,json=contributionCount,proto3" json:"contribution_count,omitempty"`
@@ -977,18 +985,20 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\vrevocations\x18\x04 \x03(\v2\x1c.fedfence.v1.AuditRevocationR\vrevocations\x12?\n" +
 	"\rcontributions\x18\x05 \x03(\v2\x19.fedfence.v1.ContributionR\rcontributions\x12&\n" +
 	"\x0fnext_page_token\x18\x06 \x01(\fR\rnextPageToken\x12\x16\n" +
-	"\x06notice\x18\a \x01(\tR\x06notice*\x9b\x01\n" +
+	"\x06notice\x18\a \x01(\tR\x06notice*\xb8\x01\n" +
 	"\fMandateState\x12\x1d\n" +
 	"\x19MANDATE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MANDATE_STATE_ACTIVE\x10\x01\x12\x19\n" +
 	"\x15MANDATE_STATE_REVOKED\x10\x02\x12\x1c\n" +
 	"\x18MANDATE_STATE_SUPERSEDED\x10\x03\x12\x19\n" +
-	"\x15MANDATE_STATE_EXPIRED\x10\x04*\x8f\x01\n" +
+	"\x15MANDATE_STATE_EXPIRED\x10\x04\x12\x1b\n" +
+	"\x17MANDATE_STATE_SUSPENDED\x10\x05*\xac\x01\n" +
 	"\x0eRevocationKind\x12\x1f\n" +
 	"\x1bREVOCATION_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REVOCATION_KIND_PATIENT\x10\x01\x12\x1d\n" +
 	"\x19REVOCATION_KIND_REGISTRAR\x10\x02\x12 \n" +
-	"\x1cREVOCATION_KIND_KEY_ROTATION\x10\x032\xe8\x01\n" +
+	"\x1cREVOCATION_KIND_KEY_ROTATION\x10\x03\x12\x1b\n" +
+	"\x17REVOCATION_KIND_RESTORE\x10\x042\xe8\x01\n" +
 	"\x0ePatientService\x12>\n" +
 	"\x05Write\x12\x19.fedfence.v1.WriteRequest\x1a\x1a.fedfence.v1.WriteResponse\x12M\n" +
 	"\n" +

@@ -937,6 +937,125 @@ func (x *AbortRound) GetCounts() *RoundCounts {
 	return nil
 }
 
+// Restore follows the last record of a backup, and has that record's time. Later
+// revocations may be lost, so it suspends every active mandate, although
+// Record.ended is empty. Payloads after it are signed for cluster_id.
+type Restore struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	PreviousClusterId []byte                 `protobuf:"bytes,1,opt,name=previous_cluster_id,json=previousClusterId,proto3" json:"previous_cluster_id,omitempty"`
+	ClusterId         []byte                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// By the operator's clock. It has no effect on ledger time.
+	RestoreTimeMs int64 `protobuf:"varint,3,opt,name=restore_time_ms,json=restoreTimeMs,proto3" json:"restore_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Restore) GetPreviousClusterId() []byte {
+	if x != nil {
+		return x.PreviousClusterId
+	}
+	return nil
+}
+
+func (x *Restore) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
+}
+
+func (x *Restore) GetRestoreTimeMs() int64 {
+	if x != nil {
+		return x.RestoreTimeMs
+	}
+	return 0
+}
+
+// RevokeCredential makes the ledger refuse a client certificate.
+type RevokeCredential struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Big-endian, without leading zeros.
+	SerialNumber []byte `protobuf:"bytes,1,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
+	// ROLE/NAME in the certificate.
+	Holder        string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeCredential) Reset() {
+	*x = RevokeCredential{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeCredential) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeCredential) ProtoMessage() {}
+
+func (x *RevokeCredential) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeCredential.ProtoReflect.Descriptor instead.
+func (*RevokeCredential) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RevokeCredential) GetSerialNumber() []byte {
+	if x != nil {
+		return x.SerialNumber
+	}
+	return nil
+}
+
+func (x *RevokeCredential) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
 // Command is one input of the ledger state machine. Repeating an accepted
 // command returns its original record and changes nothing.
 type Command struct {
@@ -961,6 +1080,8 @@ type Command struct {
 	//	*Command_OpenRound
 	//	*Command_Publish
 	//	*Command_AbortRound
+	//	*Command_Restore
+	//	*Command_RevokeCredential
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -968,7 +1089,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[13]
+	mi := &file_fedfence_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1101,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[13]
+	mi := &file_fedfence_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1114,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Command) GetRequestId() []byte {
@@ -1125,6 +1246,24 @@ func (x *Command) GetAbortRound() *AbortRound {
 	return nil
 }
 
+func (x *Command) GetRestore() *Restore {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeCredential() *RevokeCredential {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RevokeCredential); ok {
+			return x.RevokeCredential
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1177,6 +1316,14 @@ type Command_AbortRound struct {
 	AbortRound *AbortRound `protobuf:"bytes,14,opt,name=abort_round,json=abortRound,proto3,oneof"`
 }
 
+type Command_Restore struct {
+	Restore *Restore `protobuf:"bytes,15,opt,name=restore,proto3,oneof"`
+}
+
+type Command_RevokeCredential struct {
+	RevokeCredential *RevokeCredential `protobuf:"bytes,16,opt,name=revoke_credential,json=revokeCredential,proto3,oneof"`
+}
+
 func (*Command_Enroll) isCommand_Kind() {}
 
 func (*Command_Grant) isCommand_Kind() {}
@@ -1200,6 +1347,10 @@ func (*Command_OpenRound) isCommand_Kind() {}
 func (*Command_Publish) isCommand_Kind() {}
 
 func (*Command_AbortRound) isCommand_Kind() {}
+
+func (*Command_Restore) isCommand_Kind() {}
+
+func (*Command_RevokeCredential) isCommand_Kind() {}
 
 // Record is an accepted command. Records are never changed or deleted.
 // A rejected command has no record.
@@ -1225,7 +1376,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[14]
+	mi := &file_fedfence_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1388,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[14]
+	mi := &file_fedfence_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1401,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -1327,7 +1478,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[15]
+	mi := &file_fedfence_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1490,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[15]
+	mi := &file_fedfence_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1503,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rejection) GetReason() RejectionReason {
@@ -1401,7 +1552,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[16]
+	mi := &file_fedfence_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1564,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[16]
+	mi := &file_fedfence_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1577,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Result) GetRecord() *Record {
@@ -1513,7 +1664,15 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x120\n" +
-	"\x06counts\x18\x05 \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\"\x95\x06\n" +
+	"\x06counts\x18\x05 \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\"\x80\x01\n" +
+	"\aRestore\x12.\n" +
+	"\x13previous_cluster_id\x18\x01 \x01(\fR\x11previousClusterId\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\fR\tclusterId\x12&\n" +
+	"\x0frestore_time_ms\x18\x03 \x01(\x03R\rrestoreTimeMs\"O\n" +
+	"\x10RevokeCredential\x12#\n" +
+	"\rserial_number\x18\x01 \x01(\fR\fserialNumber\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\"\x95\a\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
@@ -1536,7 +1695,9 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"open_round\x18\f \x01(\v2\x16.fedfence.v1.OpenRoundH\x00R\topenRound\x120\n" +
 	"\apublish\x18\r \x01(\v2\x14.fedfence.v1.PublishH\x00R\apublish\x12:\n" +
 	"\vabort_round\x18\x0e \x01(\v2\x17.fedfence.v1.AbortRoundH\x00R\n" +
-	"abortRoundB\x06\n" +
+	"abortRound\x120\n" +
+	"\arestore\x18\x0f \x01(\v2\x14.fedfence.v1.RestoreH\x00R\arestore\x12L\n" +
+	"\x11revoke_credential\x18\x10 \x01(\v2\x1d.fedfence.v1.RevokeCredentialH\x00R\x10revokeCredentialB\x06\n" +
 	"\x04kind\"\xb8\x02\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
@@ -1590,40 +1751,42 @@ func file_fedfence_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fedfence_v1_record_proto_goTypes = []any{
-	(RejectionReason)(0),    // 0: fedfence.v1.RejectionReason
-	(*SignedPayload)(nil),   // 1: fedfence.v1.SignedPayload
-	(*MandateRef)(nil),      // 2: fedfence.v1.MandateRef
-	(*Enroll)(nil),          // 3: fedfence.v1.Enroll
-	(*RegistrarRevoke)(nil), // 4: fedfence.v1.RegistrarRevoke
-	(*RotateKey)(nil),       // 5: fedfence.v1.RotateKey
-	(*ModelHolder)(nil),     // 6: fedfence.v1.ModelHolder
-	(*CreateStudy)(nil),     // 7: fedfence.v1.CreateStudy
-	(*AmendTerms)(nil),      // 8: fedfence.v1.AmendTerms
-	(*SetStudyState)(nil),   // 9: fedfence.v1.SetStudyState
-	(*AcquireEpoch)(nil),    // 10: fedfence.v1.AcquireEpoch
-	(*OpenRound)(nil),       // 11: fedfence.v1.OpenRound
-	(*Publish)(nil),         // 12: fedfence.v1.Publish
-	(*AbortRound)(nil),      // 13: fedfence.v1.AbortRound
-	(*Command)(nil),         // 14: fedfence.v1.Command
-	(*Record)(nil),          // 15: fedfence.v1.Record
-	(*Rejection)(nil),       // 16: fedfence.v1.Rejection
-	(*Result)(nil),          // 17: fedfence.v1.Result
-	(*Terms)(nil),           // 18: fedfence.v1.Terms
-	(*RoundConfig)(nil),     // 19: fedfence.v1.RoundConfig
-	(StudyState)(0),         // 20: fedfence.v1.StudyState
-	(*RoundCounts)(nil),     // 21: fedfence.v1.RoundCounts
+	(RejectionReason)(0),     // 0: fedfence.v1.RejectionReason
+	(*SignedPayload)(nil),    // 1: fedfence.v1.SignedPayload
+	(*MandateRef)(nil),       // 2: fedfence.v1.MandateRef
+	(*Enroll)(nil),           // 3: fedfence.v1.Enroll
+	(*RegistrarRevoke)(nil),  // 4: fedfence.v1.RegistrarRevoke
+	(*RotateKey)(nil),        // 5: fedfence.v1.RotateKey
+	(*ModelHolder)(nil),      // 6: fedfence.v1.ModelHolder
+	(*CreateStudy)(nil),      // 7: fedfence.v1.CreateStudy
+	(*AmendTerms)(nil),       // 8: fedfence.v1.AmendTerms
+	(*SetStudyState)(nil),    // 9: fedfence.v1.SetStudyState
+	(*AcquireEpoch)(nil),     // 10: fedfence.v1.AcquireEpoch
+	(*OpenRound)(nil),        // 11: fedfence.v1.OpenRound
+	(*Publish)(nil),          // 12: fedfence.v1.Publish
+	(*AbortRound)(nil),       // 13: fedfence.v1.AbortRound
+	(*Restore)(nil),          // 14: fedfence.v1.Restore
+	(*RevokeCredential)(nil), // 15: fedfence.v1.RevokeCredential
+	(*Command)(nil),          // 16: fedfence.v1.Command
+	(*Record)(nil),           // 17: fedfence.v1.Record
+	(*Rejection)(nil),        // 18: fedfence.v1.Rejection
+	(*Result)(nil),           // 19: fedfence.v1.Result
+	(*Terms)(nil),            // 20: fedfence.v1.Terms
+	(*RoundConfig)(nil),      // 21: fedfence.v1.RoundConfig
+	(StudyState)(0),          // 22: fedfence.v1.StudyState
+	(*RoundCounts)(nil),      // 23: fedfence.v1.RoundCounts
 }
 var file_fedfence_v1_record_proto_depIdxs = []int32{
-	18, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
-	19, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
+	20, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
+	21, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
 	6,  // 2: fedfence.v1.CreateStudy.model_holders:type_name -> fedfence.v1.ModelHolder
-	18, // 3: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
-	20, // 4: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
+	20, // 3: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
+	22, // 4: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
 	6,  // 5: fedfence.v1.Publish.model_holders:type_name -> fedfence.v1.ModelHolder
-	21, // 6: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
-	21, // 7: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
+	23, // 6: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
+	23, // 7: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
 	3,  // 8: fedfence.v1.Command.enroll:type_name -> fedfence.v1.Enroll
 	1,  // 9: fedfence.v1.Command.grant:type_name -> fedfence.v1.SignedPayload
 	1,  // 10: fedfence.v1.Command.revocation:type_name -> fedfence.v1.SignedPayload
@@ -1636,17 +1799,19 @@ var file_fedfence_v1_record_proto_depIdxs = []int32{
 	11, // 17: fedfence.v1.Command.open_round:type_name -> fedfence.v1.OpenRound
 	12, // 18: fedfence.v1.Command.publish:type_name -> fedfence.v1.Publish
 	13, // 19: fedfence.v1.Command.abort_round:type_name -> fedfence.v1.AbortRound
-	14, // 20: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
-	2,  // 21: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
-	2,  // 22: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
-	0,  // 23: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
-	15, // 24: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
-	16, // 25: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	14, // 20: fedfence.v1.Command.restore:type_name -> fedfence.v1.Restore
+	15, // 21: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
+	16, // 22: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
+	2,  // 23: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
+	2,  // 24: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
+	0,  // 25: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
+	17, // 26: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
+	18, // 27: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_record_proto_init() }
@@ -1655,7 +1820,7 @@ func file_fedfence_v1_record_proto_init() {
 		return
 	}
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_record_proto_msgTypes[13].OneofWrappers = []any{
+	file_fedfence_v1_record_proto_msgTypes[15].OneofWrappers = []any{
 		(*Command_Enroll)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Revocation)(nil),
@@ -1668,6 +1833,8 @@ func file_fedfence_v1_record_proto_init() {
 		(*Command_OpenRound)(nil),
 		(*Command_Publish)(nil),
 		(*Command_AbortRound)(nil),
+		(*Command_Restore)(nil),
+		(*Command_RevokeCredential)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1675,7 +1842,7 @@ func file_fedfence_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_record_proto_rawDesc), len(file_fedfence_v1_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

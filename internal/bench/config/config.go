@@ -102,8 +102,10 @@ func (r *Run) GetTimedPhase() history.TimedPhase {
 }
 
 // NewClient returns a client with the cluster directory's credential for role.
-func (r *Run) NewClient(role pki.Role, options client.Options) (*client.Client, error) {
-	options.CredentialFile = provision.CredentialPath(r.clusterDirectory, role)
+func (r *Run) NewClient(role pki.Role, options client.Options) (_ *client.Client, err error) {
+	if options.Credential, err = client.LoadCredential(provision.CredentialPath(r.clusterDirectory, role)); err != nil {
+		return nil, err
+	}
 	return client.New(r.Cluster, options)
 }
 
