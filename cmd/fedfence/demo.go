@@ -29,6 +29,7 @@ It ends with a revoked patient's audit and the verdict of the history checker.`,
 	set.IntVar(&options.RoundCount, "rounds", 24, "number of versions of the arrhythmia study")
 	set.DurationVar(&options.RoundDuration, "round-duration", 2*time.Second, "time from the opening of a round to its upload deadline")
 	set.Uint64Var(&options.Seed, "seed", 1, "seed of the data, the initial models, the cohorts and the storm")
+	set.StringVar(&options.ServerOptimizer, "server-optimizer", "fedavg", "`optimizer` of the arrhythmia study: fedavg or fedadam")
 	set.StringVar(&reportPath, "report", "", "write the report as JSON to `file`")
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := checkOutputPaths(reportPath); err != nil {

@@ -11,6 +11,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -39,23 +40,32 @@ func (t termsRecord) printText(writer io.Writer) {
 }
 
 type studyRecord struct {
-	ID              uint32       `json:"id"`
-	Name            userText     `json:"name"`
-	Title           userText     `json:"title"`
-	Owner           userText     `json:"owner"`
-	State           string       `json:"state"`
-	StartTimeMs     int64        `json:"start_time_ms"`
-	Terms           termsRecord  `json:"terms"`
-	RoundDurationMs uint32       `json:"round_duration_ms"`
-	VersionLimit    uint64       `json:"version_limit"`
-	CohortSize      uint32       `json:"cohort_size"`
-	MinContributors uint32       `json:"min_contributors"`
-	ClipNorm        float64      `json:"clip_norm"`
-	MaxWeight       uint32       `json:"max_weight"`
-	ParameterCount  uint32       `json:"parameter_count"`
-	HeadVersion     uint64       `json:"head_version"`
-	HeadModelHash   string       `json:"head_model_hash"`
-	LastRound       *roundRecord `json:"last_round"`
+	ID              uint32         `json:"id"`
+	Name            userText       `json:"name"`
+	Title           userText       `json:"title"`
+	Owner           userText       `json:"owner"`
+	State           string         `json:"state"`
+	StartTimeMs     int64          `json:"start_time_ms"`
+	Terms           termsRecord    `json:"terms"`
+	RoundDurationMs uint32         `json:"round_duration_ms"`
+	VersionLimit    uint64         `json:"version_limit"`
+	CohortSize      uint32         `json:"cohort_size"`
+	MinContributors uint32         `json:"min_contributors"`
+	ClipNorm        float64        `json:"clip_norm"`
+	MaxWeight       uint32         `json:"max_weight"`
+	ServerOptimizer string         `json:"server_optimizer"`
+	FedAdam         *fedAdamRecord `json:"fedadam"`
+	ParameterCount  uint32         `json:"parameter_count"`
+	HeadVersion     uint64         `json:"head_version"`
+	HeadModelHash   string         `json:"head_model_hash"`
+	LastRound       *roundRecord   `json:"last_round"`
+}
+
+type fedAdamRecord struct {
+	LearningRate float64 `json:"learning_rate"`
+	Beta1        float64 `json:"beta1"`
+	Beta2        float64 `json:"beta2"`
+	Tau          float64 `json:"tau"`
 }
 
 func newStudyRecord(study *fedfencev1.Study) studyRecord {
@@ -66,6 +76,11 @@ func newStudyRecord(study *fedfencev1.Study) studyRecord {
 		RoundDurationMs: config.GetDurationMs(), VersionLimit: config.GetVersionLimit(), CohortSize: config.GetCohortSize(),
 		MinContributors: config.GetMinContributorCount(), ClipNorm: config.GetClipNorm(), MaxWeight: config.GetMaxWeight(),
 		ParameterCount: study.GetParameterCount(), HeadVersion: study.GetHeadVersion(), HeadModelHash: hex.EncodeToString(study.GetHeadModelHash()),
+	}
+	record.ServerOptimizer = tensor.FedAvgName
+	if adam := config.GetFedAdam(); adam != nil {
+		record.ServerOptimizer = tensor.FedAdamName
+		record.FedAdam = &fedAdamRecord{adam.GetLearningRate(), adam.GetBeta1(), adam.GetBeta2(), adam.GetTau()}
 	}
 	if study.GetLastRound() != nil {
 		record.LastRound = new(newRoundRecord(study.GetLastRound()))
@@ -80,7 +95,11 @@ func (s studyRecord) printText(writer io.Writer) {
 	}
 	fmt.Fprintf(writer, "Rounds:\t%s each, %d devices, at least %d contributors\n", time.Duration(s.RoundDurationMs)*time.Millisecond, s.CohortSize, s.MinContributors)
 	fmt.Fprintf(writer, "Updates:\t%d parameters, clip norm %v, weight at most %d\n", s.ParameterCount, s.ClipNorm, s.MaxWeight)
-	fmt.Fprintf(writer, "Head:\tversion %d, SHA-256 %s\n", s.HeadVersion, s.HeadModelHash)
+	fmt.Fprintf(writer, "Optimizer:\t%s", s.ServerOptimizer)
+	if adam := s.FedAdam; adam != nil {
+		fmt.Fprintf(writer, ", learning rate %v, beta1 %v, beta2 %v, tau %v", adam.LearningRate, adam.Beta1, adam.Beta2, adam.Tau)
+	}
+	fmt.Fprintf(writer, "\nHead:\tversion %d, SHA-256 %s\n", s.HeadVersion, s.HeadModelHash)
 	if s.VersionLimit > 0 {
 		fmt.Fprintf(writer, "Version limit:\t%d\n", s.VersionLimit)
 	}

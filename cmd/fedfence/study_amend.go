@@ -81,7 +81,7 @@ func amendStudy(cmd *cobra.Command, path string, dryRun bool) error {
 // buildAmendment returns the dry run of the change from study to definition.
 func buildAmendment(study *fedfencev1.Study, definition *fedfencev1.CreateStudyRequest) (*fedfencev1.AmendTermsRequest, error) {
 	if study.GetTitle() != definition.GetTitle() || !proto.Equal(study.GetConfig(), definition.GetConfig()) {
-		return nil, fmt.Errorf("only terms can be amended, but title, schedule, cohort_size, min_contributors, clip_norm or max_weight differs from 'fedfence study show %s'", study.GetName())
+		return nil, fmt.Errorf("only terms can be amended, but title, schedule, cohort_size, min_contributors, clip_norm, max_weight or the server optimizer differs from 'fedfence study show %s'", study.GetName())
 	}
 	terms := proto.CloneOf(definition.GetTerms())
 	terms.Version = study.GetTerms().GetVersion()

@@ -20,14 +20,22 @@ type model struct {
 	header, data []byte
 }
 
-func parseModel(file []byte, version uint64, parameterCount int) (*model, error) {
+// countStoredValues includes the two moments that FedAdam stores after the parameters.
+func (s *study) countStoredValues() int {
+	if s.config.GetFedAdam() != nil {
+		return 3 * s.parameterCount
+	}
+	return s.parameterCount
+}
+
+func parseModel(file []byte, version uint64, valueCount int) (*model, error) {
 	const lengthSize = 8
 	if len(file) < lengthSize || binary.LittleEndian.Uint64(file) > uint64(len(file)-lengthSize) {
 		return nil, fmt.Errorf("file of %d bytes is truncated in its header", len(file))
 	}
 	dataOffset := lengthSize + int(binary.LittleEndian.Uint64(file))
-	if dataSize := len(file) - dataOffset; dataSize != float32Size*parameterCount {
-		return nil, fmt.Errorf("data section has %d bytes, expected %d", dataSize, float32Size*parameterCount)
+	if dataSize := len(file) - dataOffset; dataSize != float32Size*valueCount {
+		return nil, fmt.Errorf("data section has %d bytes, expected %d", dataSize, float32Size*valueCount)
 	}
 	// Later versions are required to have the header of their parent.
 	if version == 0 {
@@ -46,6 +54,28 @@ func parseModel(file []byte, version uint64, parameterCount int) (*model, error)
 
 func (m *model) getBits(coordinate int) uint32 {
 	return binary.LittleEndian.Uint32(m.data[float32Size*coordinate:])
+}
+
+func (m *model) getValue(coordinate int) float64 {
+	return float64(math.Float32frombits(m.getBits(coordinate)))
+}
+
+func (m *model) hasValue(coordinate int, expected float64) bool {
+	return m.getBits(coordinate) == math.Float32bits(float32(expected))
+}
+
+// isOptimizerStep reports whether one coordinate of child, with its optimizer
+// state, follows from parent and the mean update by the formulas of docs/training.md.
+func (s *study) isOptimizerStep(parent, child *model, coordinate int, mean float64) bool {
+	adam := s.config.GetFedAdam()
+	if adam == nil {
+		return child.hasValue(coordinate, parent.getValue(coordinate)+mean)
+	}
+	first, second := s.parameterCount+coordinate, 2*s.parameterCount+coordinate
+	change := float64(adam.GetLearningRate()*child.getValue(first)) / (math.Sqrt(child.getValue(second)) + adam.GetTau())
+	return child.hasValue(first, float64(adam.GetBeta1()*parent.getValue(first))+float64((1-adam.GetBeta1())*mean)) &&
+		child.hasValue(second, float64(adam.GetBeta2()*parent.getValue(second))+float64((1-adam.GetBeta2())*float64(mean*mean))) &&
+		child.hasValue(coordinate, parent.getValue(coordinate)+change)
 }
 
 func (c *checker) observeModel(read *history.ModelRead) {
@@ -69,7 +99,7 @@ func (c *checker) observeModel(read *history.ModelRead) {
 	}
 	parent := s.lastModel
 	var err error
-	if s.lastModel, err = parseModel(read.Model, v.number, s.parameterCount); err != nil {
+	if s.lastModel, err = parseModel(read.Model, v.number, s.countStoredValues()); err != nil {
 		c.addViolation(ExactAggregate, "model of version %d of study %d: %v", v.number, s.id, err)
 	} else if s.isDeclared && parent != nil && parent.version+1 == v.number {
 		v.isModelChecked = true
@@ -100,8 +130,7 @@ func (c *checker) checkAggregate(v *version, parent, child *model) {
 		}
 		// Each explicit conversion rounds, which forbids a fused multiply-add.
 		mean := float64(float64(float64(sum)*step) / float64(v.weightSum))
-		expected := float32(float64(math.Float32frombits(parent.getBits(coordinate))) + mean)
-		if math.Float32bits(expected) != child.getBits(coordinate) {
+		if !s.isOptimizerStep(parent, child, coordinate, mean) {
 			if mismatchCount++; mismatchCount == 1 {
 				firstMismatch = coordinate
 			}

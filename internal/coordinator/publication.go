@@ -109,7 +109,7 @@ func (p *publication) attempt(ctx context.Context) (*roaring.Bitmap, error) {
 		}
 		return nil, p.abort(ctx, reason, counts)
 	}
-	model, err := p.parent.Apply(result.sum, result.totalWeight, p.study.GetConfig().GetClipNorm())
+	model, err := p.parent.ComputeNextVersion(result.sum, result.totalWeight, p.study.GetConfig())
 	if err != nil {
 		return nil, p.abort(ctx, err.Error(), counts)
 	}

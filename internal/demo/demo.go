@@ -47,6 +47,8 @@ type Options struct {
 	RoundCount    int
 	RoundDuration time.Duration
 	Seed          uint64
+	// ServerOptimizer names the optimizer of the main study. Empty selects FedAvg.
+	ServerOptimizer string
 	// Output receives the progress.
 	Output io.Writer
 }
@@ -97,7 +99,7 @@ func Run(ctx context.Context, options Options) (_ *Result, err error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	plans, err := planStudies()
+	plans, err := planStudies(options.ServerOptimizer)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/fleet"
 	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/internal/train"
 )
 
@@ -75,10 +76,16 @@ type studyPlan struct {
 	// compensationCents is paid per included update.
 	compensationCents uint64
 	spec              *train.Spec
+	// fedAdam is nil for FedAvg.
+	fedAdam *fedfencev1.FedAdam
 }
 
 // planStudies returns the main study, followed by two side studies that ask for fewer data fields.
-func planStudies() ([]studyPlan, error) {
+func planStudies(mainOptimizer string) ([]studyPlan, error) {
+	fedAdam, err := tensor.ParseServerOptimizer(mainOptimizer)
+	if err != nil {
+		return nil, err
+	}
 	arrhythmia, err := train.Definition{Architecture: "mlp", Preset: train.PresetBeats}.BuildSpec("")
 	if err != nil {
 		return nil, err
@@ -94,9 +101,9 @@ func planStudies() ([]studyPlan, error) {
 	heartRate.Features, heartRate.Label, heartRate.Classes = []train.Column{intervals[0], intervals[2]}, intervals[1], nil
 	heartRate.LearningRate = 0.05
 	return []studyPlan{
-		{"arrhythmia", "Dr. Vu Lan's rare-arrhythmia study", "arrhythmia-detection", 25, arrhythmia},
-		{"morphology", "Beat classes from the waveform alone", "ecg-morphology", 10, &morphology},
-		{"heart-rate", "Prediction of the next RR interval", "heart-rate-variability", 5, &heartRate},
+		{"arrhythmia", "Dr. Vu Lan's rare-arrhythmia study", "arrhythmia-detection", 25, arrhythmia, fedAdam},
+		{"morphology", "Beat classes from the waveform alone", "ecg-morphology", 10, &morphology, tensor.NewFedAdam()},
+		{"heart-rate", "Prediction of the next RR interval", "heart-rate-variability", 5, &heartRate, nil},
 	}, nil
 }
 
@@ -105,7 +112,7 @@ func planStudies() ([]studyPlan, error) {
 func (d *demo) createStudy(ctx context.Context, index int, plan studyPlan) (*fedfencev1.Study, error) {
 	config := &fedfencev1.RoundConfig{
 		DurationMs: uint32(d.options.RoundDuration / time.Millisecond), CohortSize: mainCohortSize,
-		ClipNorm: 1, VersionLimit: uint64(d.options.RoundCount),
+		ClipNorm: 1, VersionLimit: uint64(d.options.RoundCount), FedAdam: plan.fedAdam,
 	}
 	members := rand.New(rand.NewPCG(d.options.Seed, uint64(index))).Perm(d.data.deviceCount)
 	if index > 0 {

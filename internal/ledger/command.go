@@ -12,6 +12,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -247,7 +248,7 @@ func validateRoundConfig(config *fedfencev1.RoundConfig) error {
 	case config.MaxWeight > maxUpdateWeight:
 		return fmt.Errorf("max_weight is %d, above the limit of %d", config.MaxWeight, maxUpdateWeight)
 	}
-	return nil
+	return tensor.ValidateFedAdam(config.FedAdam)
 }
 
 func validateSetStudyState(set *fedfencev1.SetStudyState) error {

@@ -14,14 +14,14 @@ import (
 type studyService struct{ *server }
 
 func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.CreateStudyRequest) (*fedfencev1.CreateStudyResponse, error) {
-	model, err := tensor.ParseModel(request.GetInitialModel())
+	file, parameterCount, err := tensor.PrepareInitialModel(request.GetInitialModel(), request.GetConfig())
 	if err != nil {
 		return nil, rejectRequest(reasonInvalidArgument, "initial_model: %v", err)
 	}
-	hash := sha256.Sum256(request.GetInitialModel())
+	hash := sha256.Sum256(file)
 	create := &fedfencev1.CreateStudy{
 		Name: request.GetName(), Title: request.GetTitle(), Terms: request.GetTerms(), Config: request.GetConfig(),
-		Paused: request.GetPaused(), ParameterCount: uint32(len(model.Parameters)), ModelHash: hash[:],
+		Paused: request.GetPaused(), ParameterCount: uint32(parameterCount), ModelHash: hash[:],
 	}
 	command := &fedfencev1.Command{
 		RequestId: request.GetRequestId(), Actor: getCaller(ctx).Name,
@@ -36,7 +36,7 @@ func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.Creat
 	}
 	// If the name exists, the ledger returns the record of the original request, or refuses.
 	if _, err := s.ledger.GetStudyByName(request.GetName()); err != nil {
-		staging := &fedfencev1.StageInitialModelRequest{StudyName: request.GetName(), Model: request.GetInitialModel()}
+		staging := &fedfencev1.StageInitialModelRequest{StudyName: request.GetName(), Model: file}
 		if create.ModelHolders, err = s.stageOnMajority(ctx, staging); err != nil {
 			return nil, err
 		}

@@ -49,6 +49,7 @@ type definition struct {
 	MinContributorCount wholeNumber `yaml:"min_contributors"`
 	ClipNorm            float64     `yaml:"clip_norm"`
 	MaxWeight           wholeNumber `yaml:"max_weight"`
+	Optimizer           optimizer   `yaml:",inline"`
 	Model               struct {
 		File             string `yaml:"file"`
 		train.Definition `yaml:",inline"`
@@ -139,6 +140,10 @@ func (d *definition) buildRequest(directory string) (*fedfencev1.CreateStudyRequ
 	if err := d.validateParameters(); err != nil {
 		return nil, err
 	}
+	fedAdam, err := d.Optimizer.buildFedAdam()
+	if err != nil {
+		return nil, err
+	}
 	model, modelFields, err := d.buildModel(directory)
 	if err != nil {
 		return nil, fmt.Errorf("model: %w", err)
@@ -153,7 +158,7 @@ func (d *definition) buildRequest(directory string) (*fedfencev1.CreateStudyRequ
 		Config: &fedfencev1.RoundConfig{
 			DurationMs: uint32(time.Duration(d.Schedule.RoundDuration).Milliseconds()), VersionLimit: uint64(d.Schedule.VersionLimit),
 			CohortSize: uint32(d.CohortSize), MinContributorCount: uint32(d.MinContributorCount),
-			ClipNorm: d.ClipNorm, MaxWeight: uint32(d.MaxWeight),
+			ClipNorm: d.ClipNorm, MaxWeight: uint32(d.MaxWeight), FedAdam: fedAdam,
 		},
 	}, nil
 }

@@ -68,6 +68,15 @@ func TestBuiltInModelSuppliesTheFields(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestFedAdamKeepsAnExplicitZero(t *testing.T) {
+	path, _ := writeStudy(t, validDefinition+"server_optimizer: FedAdam\nfedadam: {beta1: 0, tau: 1e-4}\n")
+	request, err := studyfile.Load(path)
+	require.NoError(t, err)
+	expected := tensor.NewFedAdam()
+	expected.Beta1, expected.Tau = 0, 1e-4
+	require.True(t, proto.Equal(expected, request.GetConfig().GetFedAdam()), "config: %v", request.GetConfig())
+}
+
 func TestExamplesLoad(t *testing.T) {
 	paths, err := filepath.Glob("../../examples/*/study.yaml")
 	require.NoError(t, err)
@@ -93,6 +102,12 @@ func TestLoadNamesTheDefect(t *testing.T) {
 		{"0.5", ".nan", "clip_norm is NaN"},
 		{"0.5", "large", "line 13: expected a number"},
 		{"0.5", "0.5\nmax_weight: 70000", "max_weight is 70000"},
+		{"0.5", "0.5\nserver_optimizer: adam", `server optimizer is "adam", expected fedavg or fedadam`},
+		{"0.5", "0.5\nfedadam: {tau: 1}", "requires server_optimizer: fedadam"},
+		{"0.5", "0.5\nserver_optimizer: fedadam\nfedadam: {eta: 1}", `line 15: unknown key "eta"`},
+		{"0.5", "0.5\nserver_optimizer: fedadam\nfedadam: {learning_rate: .nan}", "learning_rate is NaN"},
+		{"0.5", "0.5\nserver_optimizer: fedadam\nfedadam: {beta2: 1}", "beta2 is 1"},
+		{"0.5", "0.5\nserver_optimizer: fedadam\nfedadam: {tau: 0}", "tau is 0"},
 		{"[pulse, motion]", "pulse", "line 5: expected a list"},
 		{"[pulse, motion]", "[]", "terms: scope has 0 fields"},
 		{"EUR", "euro", `terms: currency "euro"`},

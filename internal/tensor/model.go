@@ -1,8 +1,9 @@
 // Package tensor holds the arithmetic of a round: safetensors models, the
 // quantization of updates to int16, and their exact integer sums.
 //
-// The parameter vector of a model is the data section of its file. The package
-// attaches no meaning to tensors, so the servers work with any architecture.
+// The parameter vector of a model is the data section of its file, without a
+// final OptimizerStateTensor. The package attaches no meaning to other tensors,
+// so the servers work with any architecture.
 package tensor
 
 import (
@@ -51,6 +52,8 @@ type Model struct {
 	Parameters []float32
 	Metadata   map[string]string
 
+	// optimizerState is empty, or the first moments of FedAdam followed by the second moments.
+	optimizerState []float32
 	// header is every byte before the data section. All versions of a study share it.
 	header []byte
 }
@@ -89,6 +92,9 @@ func ParseModel(file []byte) (*Model, error) {
 			return nil, fmt.Errorf("model has the non-finite value %v in %s", value, model.describeParameter(i))
 		}
 		model.Parameters[i] = value
+	}
+	if err := model.splitOptimizerState(); err != nil {
+		return nil, err
 	}
 	return model, nil
 }
@@ -141,32 +147,6 @@ func BuildModel(tensors []Tensor, parameters []float32, metadata map[string]stri
 	}
 	if _, err := ParseModel(file); err != nil {
 		return nil, err
-	}
-	return file, nil
-}
-
-// Apply returns the file of the next version: m plus the weighted mean of the
-// updates in sum. The result is the same, bit for bit, on every platform.
-func (m *Model) Apply(sum Sum, totalWeight uint64, clipNorm float64) ([]byte, error) {
-	if len(sum) != len(m.Parameters) {
-		return nil, fmt.Errorf("sum has %d values, expected %d", len(sum), len(m.Parameters))
-	}
-	if totalWeight == 0 {
-		return nil, errors.New("total weight is 0, expected at least 1")
-	}
-	if err := checkClipNorm(clipNorm); err != nil {
-		return nil, err
-	}
-	step, weight := clipNorm/MaxQuantized, float64(totalWeight)
-	file := append(make([]byte, 0, len(m.header)+parameterSize*len(sum)), m.header...)
-	for i, parent := range m.Parameters {
-		// The explicit conversions round each step, which forbids a fused multiply-add.
-		mean := float64(float64(float64(sum[i])*step) / weight)
-		value := float32(float64(parent) + mean)
-		if !isFinite(value) {
-			return nil, fmt.Errorf("aggregate is not finite in %s", m.describeParameter(i))
-		}
-		file = appendParameter(file, value)
 	}
 	return file, nil
 }

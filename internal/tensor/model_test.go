@@ -103,5 +103,11 @@ func FuzzParseModel(f *testing.F) {
 		reparsed, err := ParseModel(next)
 		require.NoError(t, err)
 		require.Equal(t, model, reparsed)
+		if prepared, _, err := PrepareInitialModel(file, adamConfig); err == nil {
+			reparsed, err = ParseModel(prepared)
+			require.NoError(t, err)
+			require.Equal(t, model.Tensors, reparsed.Tensors)
+			require.Equal(t, model.Parameters, reparsed.Parameters)
+		}
 	})
 }

@@ -279,7 +279,9 @@ type RoundConfig struct {
 	// Bound on the weight of an update, at most 65535. 0 selects the default, 1.
 	MaxWeight uint32 `protobuf:"varint,5,opt,name=max_weight,json=maxWeight,proto3" json:"max_weight,omitempty"`
 	// No round opens once the head has this version number. 0 means no limit.
-	VersionLimit  uint64 `protobuf:"varint,6,opt,name=version_limit,json=versionLimit,proto3" json:"version_limit,omitempty"`
+	VersionLimit uint64 `protobuf:"varint,6,opt,name=version_limit,json=versionLimit,proto3" json:"version_limit,omitempty"`
+	// The server optimizer. Unset selects FedAvg.
+	FedAdam       *FedAdam `protobuf:"bytes,7,opt,name=fed_adam,json=fedAdam,proto3" json:"fed_adam,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,87 @@ func (x *RoundConfig) GetVersionLimit() uint64 {
 	return 0
 }
 
+func (x *RoundConfig) GetFedAdam() *FedAdam {
+	if x != nil {
+		return x.FedAdam
+	}
+	return nil
+}
+
+// FedAdam holds the hyperparameters of Adam on the server. No value selects a
+// default. The ledger appends the optimizer's state to the initial model, as the
+// tensor "fedfence.optimizer_state", and every version carries its own.
+type FedAdam struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Positive.
+	LearningRate float64 `protobuf:"fixed64,1,opt,name=learning_rate,json=learningRate,proto3" json:"learning_rate,omitempty"`
+	// Decay of the first and of the second moment, each at least 0 and below 1.
+	Beta1 float64 `protobuf:"fixed64,2,opt,name=beta1,proto3" json:"beta1,omitempty"`
+	Beta2 float64 `protobuf:"fixed64,3,opt,name=beta2,proto3" json:"beta2,omitempty"`
+	// Positive. Added to the square root of the second moment.
+	Tau           float64 `protobuf:"fixed64,4,opt,name=tau,proto3" json:"tau,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FedAdam) Reset() {
+	*x = FedAdam{}
+	mi := &file_fedfence_v1_study_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FedAdam) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FedAdam) ProtoMessage() {}
+
+func (x *FedAdam) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FedAdam.ProtoReflect.Descriptor instead.
+func (*FedAdam) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FedAdam) GetLearningRate() float64 {
+	if x != nil {
+		return x.LearningRate
+	}
+	return 0
+}
+
+func (x *FedAdam) GetBeta1() float64 {
+	if x != nil {
+		return x.Beta1
+	}
+	return 0
+}
+
+func (x *FedAdam) GetBeta2() float64 {
+	if x != nil {
+		return x.Beta2
+	}
+	return 0
+}
+
+func (x *FedAdam) GetTau() float64 {
+	if x != nil {
+		return x.Tau
+	}
+	return 0
+}
+
 // Study is the current state of a study.
 type Study struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -386,7 +469,7 @@ type Study struct {
 
 func (x *Study) Reset() {
 	*x = Study{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[3]
+	mi := &file_fedfence_v1_study_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +481,7 @@ func (x *Study) String() string {
 func (*Study) ProtoMessage() {}
 
 func (x *Study) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[3]
+	mi := &file_fedfence_v1_study_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +494,7 @@ func (x *Study) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Study.ProtoReflect.Descriptor instead.
 func (*Study) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{3}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Study) GetId() uint32 {
@@ -528,7 +611,7 @@ type RoundCounts struct {
 
 func (x *RoundCounts) Reset() {
 	*x = RoundCounts{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[4]
+	mi := &file_fedfence_v1_study_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +623,7 @@ func (x *RoundCounts) String() string {
 func (*RoundCounts) ProtoMessage() {}
 
 func (x *RoundCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[4]
+	mi := &file_fedfence_v1_study_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +636,7 @@ func (x *RoundCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundCounts.ProtoReflect.Descriptor instead.
 func (*RoundCounts) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RoundCounts) GetSelected() uint32 {
@@ -610,7 +693,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[5]
+	mi := &file_fedfence_v1_study_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +705,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[5]
+	mi := &file_fedfence_v1_study_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +718,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Round) GetStudyId() uint32 {
@@ -753,7 +836,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[6]
+	mi := &file_fedfence_v1_study_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +848,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[6]
+	mi := &file_fedfence_v1_study_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +861,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Version) GetStudyId() uint32 {
@@ -878,7 +961,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x05Terms\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x05scope\x18\x02 \x01(\v2\x12.fedfence.v1.ScopeR\x05scope\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xe4\x01\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"\x95\x02\n" +
 	"\vRoundConfig\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\rR\n" +
 	"durationMs\x12\x1f\n" +
@@ -888,7 +971,13 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\tclip_norm\x18\x04 \x01(\x01R\bclipNorm\x12\x1d\n" +
 	"\n" +
 	"max_weight\x18\x05 \x01(\rR\tmaxWeight\x12#\n" +
-	"\rversion_limit\x18\x06 \x01(\x04R\fversionLimit\"\xe5\x03\n" +
+	"\rversion_limit\x18\x06 \x01(\x04R\fversionLimit\x12/\n" +
+	"\bfed_adam\x18\a \x01(\v2\x14.fedfence.v1.FedAdamR\afedAdam\"l\n" +
+	"\aFedAdam\x12#\n" +
+	"\rlearning_rate\x18\x01 \x01(\x01R\flearningRate\x12\x14\n" +
+	"\x05beta1\x18\x02 \x01(\x01R\x05beta1\x12\x14\n" +
+	"\x05beta2\x18\x03 \x01(\x01R\x05beta2\x12\x10\n" +
+	"\x03tau\x18\x04 \x01(\x01R\x03tau\"\xe5\x03\n" +
 	"\x05Study\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -970,32 +1059,34 @@ func file_fedfence_v1_study_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fedfence_v1_study_proto_goTypes = []any{
 	(StudyState)(0),     // 0: fedfence.v1.StudyState
 	(RoundState)(0),     // 1: fedfence.v1.RoundState
 	(*Scope)(nil),       // 2: fedfence.v1.Scope
 	(*Terms)(nil),       // 3: fedfence.v1.Terms
 	(*RoundConfig)(nil), // 4: fedfence.v1.RoundConfig
-	(*Study)(nil),       // 5: fedfence.v1.Study
-	(*RoundCounts)(nil), // 6: fedfence.v1.RoundCounts
-	(*Round)(nil),       // 7: fedfence.v1.Round
-	(*Version)(nil),     // 8: fedfence.v1.Version
+	(*FedAdam)(nil),     // 5: fedfence.v1.FedAdam
+	(*Study)(nil),       // 6: fedfence.v1.Study
+	(*RoundCounts)(nil), // 7: fedfence.v1.RoundCounts
+	(*Round)(nil),       // 8: fedfence.v1.Round
+	(*Version)(nil),     // 9: fedfence.v1.Version
 }
 var file_fedfence_v1_study_proto_depIdxs = []int32{
 	2, // 0: fedfence.v1.Terms.scope:type_name -> fedfence.v1.Scope
-	3, // 1: fedfence.v1.Study.terms:type_name -> fedfence.v1.Terms
-	4, // 2: fedfence.v1.Study.config:type_name -> fedfence.v1.RoundConfig
-	0, // 3: fedfence.v1.Study.state:type_name -> fedfence.v1.StudyState
-	7, // 4: fedfence.v1.Study.last_round:type_name -> fedfence.v1.Round
-	1, // 5: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
-	3, // 6: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
-	6, // 7: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5, // 1: fedfence.v1.RoundConfig.fed_adam:type_name -> fedfence.v1.FedAdam
+	3, // 2: fedfence.v1.Study.terms:type_name -> fedfence.v1.Terms
+	4, // 3: fedfence.v1.Study.config:type_name -> fedfence.v1.RoundConfig
+	0, // 4: fedfence.v1.Study.state:type_name -> fedfence.v1.StudyState
+	8, // 5: fedfence.v1.Study.last_round:type_name -> fedfence.v1.Round
+	1, // 6: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
+	3, // 7: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
+	7, // 8: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_study_proto_init() }
@@ -1009,7 +1100,7 @@ func file_fedfence_v1_study_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_study_proto_rawDesc), len(file_fedfence_v1_study_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
