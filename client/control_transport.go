@@ -25,22 +25,28 @@ const (
 
 // controlServices are the Connect clients of one ledger replica.
 type controlServices struct {
-	patient   fedfencev1connect.PatientServiceClient
-	registrar fedfencev1connect.RegistrarServiceClient
-	study     fedfencev1connect.StudyServiceClient
-	auditor   fedfencev1connect.AuditorServiceClient
-	operator  fedfencev1connect.OperatorServiceClient
+	patient    fedfencev1connect.PatientServiceClient
+	registrar  fedfencev1connect.RegistrarServiceClient
+	enrollment fedfencev1connect.EnrollmentServiceClient
+	device     fedfencev1connect.DeviceServiceClient
+	progress   fedfencev1connect.ProgressServiceClient
+	study      fedfencev1connect.StudyServiceClient
+	auditor    fedfencev1connect.AuditorServiceClient
+	operator   fedfencev1connect.OperatorServiceClient
 }
 
 func newControlServices(c *Client, address string) *controlServices {
 	httpClient, baseURL := controlHTTPClient{c}, "https://"+address
 	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	return &controlServices{
-		patient:   fedfencev1connect.NewPatientServiceClient(httpClient, baseURL, options),
-		registrar: fedfencev1connect.NewRegistrarServiceClient(httpClient, baseURL, options),
-		study:     fedfencev1connect.NewStudyServiceClient(httpClient, baseURL, options),
-		auditor:   fedfencev1connect.NewAuditorServiceClient(httpClient, baseURL, options),
-		operator:  fedfencev1connect.NewOperatorServiceClient(httpClient, baseURL, options),
+		patient:    fedfencev1connect.NewPatientServiceClient(httpClient, baseURL, options),
+		registrar:  fedfencev1connect.NewRegistrarServiceClient(httpClient, baseURL, options),
+		enrollment: fedfencev1connect.NewEnrollmentServiceClient(httpClient, baseURL, options),
+		device:     fedfencev1connect.NewDeviceServiceClient(httpClient, baseURL, options),
+		progress:   fedfencev1connect.NewProgressServiceClient(httpClient, baseURL, options),
+		study:      fedfencev1connect.NewStudyServiceClient(httpClient, baseURL, options),
+		auditor:    fedfencev1connect.NewAuditorServiceClient(httpClient, baseURL, options),
+		operator:   fedfencev1connect.NewOperatorServiceClient(httpClient, baseURL, options),
 	}
 }
 

@@ -42,6 +42,7 @@ func (a *Aggregator) Collect(request *fedfencev1.CollectRequest) (*fedfencev1.Co
 		Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),
 		Excluded: consent.MarshalBitmap(r.excluded),
 		Selected: consent.MarshalBitmap(r.selected),
+		Refused:  r.listRefusedLocked(),
 	}
 	if !request.GetBitmapsOnly() {
 		r.fillSum(response, omitted)

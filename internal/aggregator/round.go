@@ -30,6 +30,9 @@ type round struct {
 	selectedCount, selectedLimit uint32
 	cohortFull                   bool
 
+	// refused has, by code, the selected mandates of which an upload was refused.
+	refused map[protocol.RefusalCode]*roaring.Bitmap
+
 	// updates has an entry for every accepted mandate.
 	updates      map[uint32]update
 	log          *retention.Log
@@ -53,7 +56,7 @@ type update struct {
 func newRound(study *fedfencev1.Study, log *retention.Log) *round {
 	return &round{
 		info: study.GetLastRound(), config: study.GetConfig(), coverage: consent.RoundFromProto(study.GetLastRound()),
-		parameterCount: int(study.GetParameterCount()), selected: roaring.New(),
+		parameterCount: int(study.GetParameterCount()), selected: roaring.New(), refused: make(map[protocol.RefusalCode]*roaring.Bitmap),
 		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(),
 	}
 }

@@ -19,12 +19,16 @@ func (a *Aggregator) ScreenUpload(prefix []byte, bodySize int) *protocol.Refusal
 		return refuse(protocol.CodeMalformed, "%v", err)
 	}
 	_, refusal := a.admitUpload(&upload, bodySize-len(prefix)+len(upload.Payload))
-	return refusal
+	return a.recordRefusal(prefix, refusal)
 }
 
 // Upload verifies an upload request body and adds its update to the round's sum.
 // A refused upload changes nothing. body is not used after the call.
 func (a *Aggregator) Upload(body []byte) *protocol.Refusal {
+	return a.recordRefusal(body, a.acceptUpload(body))
+}
+
+func (a *Aggregator) acceptUpload(body []byte) *protocol.Refusal {
 	upload, err := protocol.ParseUpload(body)
 	if err != nil {
 		return refuse(protocol.CodeMalformed, "%v", err)
@@ -57,7 +61,7 @@ func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*rou
 		return nil, refusal
 	}
 	device := upload.Key.Fingerprint()
-	if ticket := a.macs.computeTicket(device, upload.Study, upload.Round, upload.Mandate); !hmac.Equal(ticket[:], upload.Ticket[:]) {
+	if !a.hasValidTicket(upload, device) {
 		return nil, refuse(protocol.CodeBadTicket, "the ticket was not issued to this key and mandate for round %d of study %d", upload.Round, upload.Study)
 	}
 	study, r := a.getOpenRound(upload.Study)
@@ -79,6 +83,11 @@ func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*rou
 		return nil, r.refuseNotCovered(timeMs)
 	}
 	return r, nil
+}
+
+func (a *Aggregator) hasValidTicket(upload *protocol.Upload, device protocol.ID) bool {
+	ticket := a.macs.computeTicket(device, upload.Study, upload.Round, upload.Mandate)
+	return hmac.Equal(ticket[:], upload.Ticket[:])
 }
 
 // checkRoundNumber refuses a valid ticket for any round but the open one.

@@ -58,15 +58,24 @@ func (s peerService) Collect(_ context.Context, request *fedfencev1.CollectReque
 	return response, nil
 }
 
-// newPeerServer returns the server of the peer port. Only aggregators may call
-// it, because the difference between two collections is one patient's update.
+func (s peerService) GetProgress(_ context.Context, request *fedfencev1.GetProgressRequest) (*fedfencev1.GetProgressResponse, error) {
+	return s.aggregator.GetProgress(request), nil
+}
+
+// isCallPermitted admits a ledger only to the counts, which it relays to a study's readers.
+func isCallPermitted(role pki.Role, procedure string) bool {
+	return role == pki.RoleAggregator || role == pki.RoleLedger && procedure == fedfencev1connect.AggregatorServiceGetProgressProcedure
+}
+
+// newPeerServer returns the server of the peer port. Only aggregators may
+// collect, because the difference between two collections is one patient's update.
 func (s *server) newPeerServer() *http.Server {
 	_, handler := fedfencev1connect.NewAggregatorServiceHandler(peerService{s},
 		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxPeerRequestBytes))
 	errorWriter := connect.NewErrorWriter()
 	return &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if identity, _ := pki.IdentityFromState(request.TLS); identity.Role != pki.RoleAggregator {
+			if identity, _ := pki.IdentityFromState(request.TLS); !isCallPermitted(identity.Role, request.URL.Path) {
 				_ = errorWriter.Write(writer, request, connect.NewError(connect.CodePermissionDenied, errors.New("this call requires the aggregator role")))
 				return
 			}

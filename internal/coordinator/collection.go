@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/roundcount"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/internal/view"
 )
@@ -29,9 +30,9 @@ const (
 // part is the latest whole reply of one aggregator. The coordinator replaces
 // parts and never edits one, so each sum stays tied to its contributors.
 type part struct {
-	peer                                       view.Peer
-	response                                   *fedfencev1.CollectResponse
-	contributors, accepted, excluded, selected *roaring.Bitmap
+	peer                             view.Peer
+	response                         *fedfencev1.CollectResponse
+	contributors, accepted, excluded *roaring.Bitmap
 }
 
 func parsePart(peer view.Peer, response *fedfencev1.CollectResponse) (part, error) {
@@ -43,7 +44,7 @@ func parsePart(peer view.Peer, response *fedfencev1.CollectResponse) (part, erro
 	}
 	p := part{
 		peer: peer, response: response, contributors: parse(response.GetContributors()),
-		accepted: parse(response.GetAccepted()), excluded: parse(response.GetExcluded()), selected: parse(response.GetSelected()),
+		accepted: parse(response.GetAccepted()), excluded: parse(response.GetExcluded()),
 	}
 	return p, errors.Join(errs...)
 }
@@ -169,17 +170,13 @@ func (c *collection) merge() (*aggregate, error) {
 	return a, nil
 }
 
-// count returns the round's statistics for a manifest.
-func (c *collection) count(manifest *roaring.Bitmap) *fedfencev1.RoundCounts {
-	selected, accepted := roaring.New(), roaring.New()
+// countMandates returns the round's statistics for a manifest, and the accepted mandates that it lacks.
+func (c *collection) countMandates(manifest *roaring.Bitmap) (*fedfencev1.RoundCounts, *roaring.Bitmap) {
+	tally := roundcount.NewTally()
 	for _, p := range c.parts {
-		selected.Or(p.selected)
-		accepted.Or(p.accepted)
+		_ = tally.AddShare(p.response) // Incomplete statistics must not prevent a publication.
 	}
-	// An aggregator that was left out may have selected a device that uploaded here.
-	selected.Or(accepted)
-	return &fedfencev1.RoundCounts{
-		Selected: uint32(selected.GetCardinality()), Accepted: uint32(accepted.GetCardinality()),
-		Excluded: uint32(accepted.GetCardinality() - manifest.GetCardinality()),
-	}
+	counts, excluded := tally.CountMandates(), roaring.AndNot(tally.Accepted, manifest)
+	counts.Excluded = uint32(excluded.GetCardinality())
+	return counts, excluded
 }

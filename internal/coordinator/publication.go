@@ -101,7 +101,8 @@ func (p *publication) attempt(ctx context.Context) (*roaring.Bitmap, error) {
 	if err != nil {
 		return nil, err
 	}
-	counts := p.collection.count(result.manifest)
+	counts, excluded := p.collection.countMandates(result.manifest)
+	counts.Expired = p.countExpired(excluded)
 	if count, minimum := result.manifest.GetCardinality(), p.study.GetConfig().GetMinContributorCount(); count < uint64(minimum) {
 		reason := fmt.Sprintf("%d contributors, below the minimum of %d", count, minimum)
 		if unreachableCount > 0 && p.getDelayMs() < abortDelayMs {
@@ -125,6 +126,16 @@ func (p *publication) attempt(ctx context.Context) (*roaring.Bitmap, error) {
 		ModelHash: modelHash[:], ModelHolders: holders,
 		Manifest: consent.MarshalBitmap(result.manifest), TotalWeight: result.totalWeight, Counts: counts,
 	}}})
+}
+
+// countExpired counts the excluded mandates that the view has as active, and that expire at the latest during a hold.
+func (p *publication) countExpired(excluded *roaring.Bitmap) uint32 {
+	countUncovered := func(timeMs int64) uint64 {
+		return p.config.View.FindUncovered(p.studyID, excluded, consent.RoundFromProto(p.round), timeMs).GetCardinality()
+	}
+	uncoveredCount := countUncovered(p.round.GetCloseTimeMs() + p.getDelayMs() + maxHoldTimeout.Milliseconds())
+	// The view may apply a revocation between the two reads.
+	return uint32(uncoveredCount - min(countUncovered(0), uncoveredCount))
 }
 
 // hold asks the leader to delay revocations of the manifest's mandates for one more attempt.

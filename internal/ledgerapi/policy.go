@@ -63,6 +63,12 @@ var policies = map[string]policy{
 	rpc.RegistrarServiceRevokePatientProcedure:    {roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.RegistrarServiceRotatePatientKeyProcedure: {roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
+	rpc.EnrollmentServiceIssueEnrollmentCodeProcedure:  {roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.EnrollmentServiceRedeemEnrollmentCodeProcedure: {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+
+	rpc.DeviceServiceListDeviceMandatesProcedure: {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.ProgressServiceGetRoundProgressProcedure: {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 8},
+
 	rpc.StudyServiceCreateStudyProcedure:   {roles: researchers, maxRequestBytes: modelRequestBytes, timeout: transferTimeout, maxConcurrentPerRole: 4},
 	rpc.StudyServiceAmendTermsProcedure:    {roles: researchers, maxRequestBytes: termsRequestBytes, timeout: shortTimeout},
 	rpc.StudyServiceSetStudyStateProcedure: {roles: researchers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},

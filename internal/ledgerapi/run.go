@@ -49,6 +49,7 @@ func Run(ctx context.Context, config *node.Config, listener net.Listener) (err e
 		return err
 	}
 	defer s.peerClient.CloseIdleConnections()
+	defer s.aggregatorClient.CloseIdleConnections()
 	stopMetrics, err := config.StartMetricsServer(s.checkReady)
 	if err != nil {
 		return err
@@ -106,6 +107,7 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 	s := &server{
 		name: config.Name, cluster: config.Cluster.ID, logger: config.Logger,
 		replica: r, ledger: r.Ledger(), peerClient: config.NewPeerClient(pki.RoleLedger), draining: draining,
+		aggregatorClient: config.NewPeerClient(pki.RoleAggregator), enrollmentKey: config.DeriveKey("fedfence enrollment code v1"),
 	}
 	var err error
 	if s.models, err = modelstore.Open(modelstore.Config{

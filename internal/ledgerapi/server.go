@@ -44,6 +44,10 @@ type server struct {
 	peerClient *http.Client
 	metrics    *metrics
 
+	aggregatorClient *http.Client
+	// enrollmentKey authenticates enrollment codes. All replicas have the same.
+	enrollmentKey [32]byte
+
 	verifier     *signatureVerifier
 	writeLimiter *writeLimiter
 	// auditSlots bounds the cores that audits and other scans occupy.
@@ -78,6 +82,9 @@ func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(fedfencev1connect.NewPatientServiceHandler(patientService{s}, options))
 	mux.Handle(fedfencev1connect.NewRegistrarServiceHandler(registrarService{s}, options))
+	mux.Handle(fedfencev1connect.NewEnrollmentServiceHandler(enrollmentService{s}, options))
+	mux.Handle(fedfencev1connect.NewDeviceServiceHandler(deviceService{s}, options))
+	mux.Handle(fedfencev1connect.NewProgressServiceHandler(progressService{s}, options))
 	mux.Handle(fedfencev1connect.NewStudyServiceHandler(studyService{s}, options))
 	mux.Handle(fedfencev1connect.NewRoundServiceHandler(roundService{s}, options))
 	mux.Handle(fedfencev1connect.NewOperatorServiceHandler(operatorService{s}, options))

@@ -365,8 +365,9 @@ type CollectResponse struct {
 	// Mandates whose upload was accepted, including those excluded or omitted since.
 	Accepted []byte `protobuf:"bytes,4,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	// Accepted mandates that no longer cover the round in the aggregator's view.
-	Excluded      []byte `protobuf:"bytes,5,opt,name=excluded,proto3" json:"excluded,omitempty"`
-	Selected      []byte `protobuf:"bytes,6,opt,name=selected,proto3" json:"selected,omitempty"`
+	Excluded      []byte            `protobuf:"bytes,5,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	Selected      []byte            `protobuf:"bytes,6,opt,name=selected,proto3" json:"selected,omitempty"`
+	Refused       []*RefusedUploads `protobuf:"bytes,7,rep,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +444,187 @@ func (x *CollectResponse) GetSelected() []byte {
 	return nil
 }
 
+func (x *CollectResponse) GetRefused() []*RefusedUploads {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+// RefusedUploads are the selected mandates of which an upload got one refusal code.
+type RefusedUploads struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Mandates      []byte                 `protobuf:"bytes,2,opt,name=mandates,proto3" json:"mandates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedUploads) Reset() {
+	*x = RefusedUploads{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedUploads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedUploads) ProtoMessage() {}
+
+func (x *RefusedUploads) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedUploads.ProtoReflect.Descriptor instead.
+func (*RefusedUploads) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RefusedUploads) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *RefusedUploads) GetMandates() []byte {
+	if x != nil {
+		return x.Mandates
+	}
+	return nil
+}
+
+type GetProgressRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetProgressRequest) Reset() {
+	*x = GetProgressRequest{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetProgressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetProgressRequest) ProtoMessage() {}
+
+func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
+func (*GetProgressRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetProgressRequest) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *GetProgressRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+// GetProgressResponse has the bitmaps of CollectResponse.
+type GetProgressResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Selected      []byte                 `protobuf:"bytes,1,opt,name=selected,proto3" json:"selected,omitempty"`
+	Accepted      []byte                 `protobuf:"bytes,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Excluded      []byte                 `protobuf:"bytes,3,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	Refused       []*RefusedUploads      `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetProgressResponse) Reset() {
+	*x = GetProgressResponse{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetProgressResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetProgressResponse) ProtoMessage() {}
+
+func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetProgressResponse.ProtoReflect.Descriptor instead.
+func (*GetProgressResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetProgressResponse) GetSelected() []byte {
+	if x != nil {
+		return x.Selected
+	}
+	return nil
+}
+
+func (x *GetProgressResponse) GetAccepted() []byte {
+	if x != nil {
+		return x.Accepted
+	}
+	return nil
+}
+
+func (x *GetProgressResponse) GetExcluded() []byte {
+	if x != nil {
+		return x.Excluded
+	}
+	return nil
+}
+
+func (x *GetProgressResponse) GetRefused() []*RefusedUploads {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
 var File_fedfence_v1_aggregator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
@@ -470,18 +652,31 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x18\n" +
 	"\aomitted\x18\x03 \x01(\fR\aomitted\x12!\n" +
-	"\fbitmaps_only\x18\x04 \x01(\bR\vbitmapsOnly\"\xbe\x01\n" +
+	"\fbitmaps_only\x18\x04 \x01(\bR\vbitmapsOnly\"\xf5\x01\n" +
 	"\x0fCollectResponse\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x04R\vtotalWeight\x12\"\n" +
 	"\fcontributors\x18\x03 \x01(\fR\fcontributors\x12\x1a\n" +
 	"\baccepted\x18\x04 \x01(\fR\baccepted\x12\x1a\n" +
 	"\bexcluded\x18\x05 \x01(\fR\bexcluded\x12\x1a\n" +
-	"\bselected\x18\x06 \x01(\fR\bselected2\x80\x02\n" +
+	"\bselected\x18\x06 \x01(\fR\bselected\x125\n" +
+	"\arefused\x18\a \x03(\v2\x1b.fedfence.v1.RefusedUploadsR\arefused\"@\n" +
+	"\x0eRefusedUploads\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
+	"\bmandates\x18\x02 \x01(\fR\bmandates\"E\n" +
+	"\x12GetProgressRequest\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\xa0\x01\n" +
+	"\x13GetProgressResponse\x12\x1a\n" +
+	"\bselected\x18\x01 \x01(\fR\bselected\x12\x1a\n" +
+	"\baccepted\x18\x02 \x01(\fR\baccepted\x12\x1a\n" +
+	"\bexcluded\x18\x03 \x01(\fR\bexcluded\x125\n" +
+	"\arefused\x18\x04 \x03(\v2\x1b.fedfence.v1.RefusedUploadsR\arefused2\xd2\x02\n" +
 	"\x11AggregatorService\x12S\n" +
 	"\fRequestQuota\x12 .fedfence.v1.RequestQuotaRequest\x1a!.fedfence.v1.RequestQuotaResponse\x12P\n" +
 	"\vReturnQuota\x12\x1f.fedfence.v1.ReturnQuotaRequest\x1a .fedfence.v1.ReturnQuotaResponse\x12D\n" +
-	"\aCollect\x12\x1b.fedfence.v1.CollectRequest\x1a\x1c.fedfence.v1.CollectResponseB\xbb\x01\n" +
+	"\aCollect\x12\x1b.fedfence.v1.CollectRequest\x1a\x1c.fedfence.v1.CollectResponse\x12P\n" +
+	"\vGetProgress\x12\x1f.fedfence.v1.GetProgressRequest\x1a .fedfence.v1.GetProgressResponseB\xbb\x01\n" +
 	"\x0fcom.fedfence.v1B\x16AggregatorServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -496,7 +691,7 @@ func file_fedfence_v1_aggregator_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_aggregator_service_proto_rawDescData
 }
 
-var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fedfence_v1_aggregator_service_proto_goTypes = []any{
 	(*QuotaUsage)(nil),           // 0: fedfence.v1.QuotaUsage
 	(*RequestQuotaRequest)(nil),  // 1: fedfence.v1.RequestQuotaRequest
@@ -505,21 +700,28 @@ var file_fedfence_v1_aggregator_service_proto_goTypes = []any{
 	(*ReturnQuotaResponse)(nil),  // 4: fedfence.v1.ReturnQuotaResponse
 	(*CollectRequest)(nil),       // 5: fedfence.v1.CollectRequest
 	(*CollectResponse)(nil),      // 6: fedfence.v1.CollectResponse
+	(*RefusedUploads)(nil),       // 7: fedfence.v1.RefusedUploads
+	(*GetProgressRequest)(nil),   // 8: fedfence.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),  // 9: fedfence.v1.GetProgressResponse
 }
 var file_fedfence_v1_aggregator_service_proto_depIdxs = []int32{
 	0, // 0: fedfence.v1.RequestQuotaRequest.usage:type_name -> fedfence.v1.QuotaUsage
 	0, // 1: fedfence.v1.ReturnQuotaResponse.usage:type_name -> fedfence.v1.QuotaUsage
-	1, // 2: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
-	3, // 3: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
-	5, // 4: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
-	2, // 5: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
-	4, // 6: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
-	6, // 7: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7, // 2: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	7, // 3: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	1, // 4: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
+	3, // 5: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
+	5, // 6: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
+	8, // 7: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
+	2, // 8: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
+	4, // 9: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
+	6, // 10: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
+	9, // 11: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
+	8, // [8:12] is the sub-list for method output_type
+	4, // [4:8] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_aggregator_service_proto_init() }
@@ -533,7 +735,7 @@ func file_fedfence_v1_aggregator_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_aggregator_service_proto_rawDesc), len(file_fedfence_v1_aggregator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

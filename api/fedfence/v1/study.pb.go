@@ -605,8 +605,12 @@ type RoundCounts struct {
 	Excluded uint32 `protobuf:"varint,3,opt,name=excluded,proto3" json:"excluded,omitempty"`
 	// Publish entries proposed, rejected ones included.
 	PublishAttempts uint32 `protobuf:"varint,4,opt,name=publish_attempts,json=publishAttempts,proto3" json:"publish_attempts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part of excluded that expired. The rest were revoked or superseded.
+	Expired uint32 `protobuf:"varint,5,opt,name=expired,proto3" json:"expired,omitempty"`
+	// The part of selected minus accepted whose upload was refused. The rest sent none in time.
+	Refused       []*RefusalCount `protobuf:"bytes,6,rep,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoundCounts) Reset() {
@@ -667,6 +671,73 @@ func (x *RoundCounts) GetPublishAttempts() uint32 {
 	return 0
 }
 
+func (x *RoundCounts) GetExpired() uint32 {
+	if x != nil {
+		return x.Expired
+	}
+	return 0
+}
+
+func (x *RoundCounts) GetRefused() []*RefusalCount {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+type RefusalCount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A refusal code of the device API.
+	Code          string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusalCount) Reset() {
+	*x = RefusalCount{}
+	mi := &file_fedfence_v1_study_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusalCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusalCount) ProtoMessage() {}
+
+func (x *RefusalCount) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusalCount.ProtoReflect.Descriptor instead.
+func (*RefusalCount) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RefusalCount) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *RefusalCount) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type Round struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
@@ -693,7 +764,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[6]
+	mi := &file_fedfence_v1_study_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +776,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[6]
+	mi := &file_fedfence_v1_study_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +789,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Round) GetStudyId() uint32 {
@@ -836,7 +907,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[7]
+	mi := &file_fedfence_v1_study_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +919,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[7]
+	mi := &file_fedfence_v1_study_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +932,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Version) GetStudyId() uint32 {
@@ -994,12 +1065,17 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\fhead_version\x18\f \x01(\x04R\vheadVersion\x12&\n" +
 	"\x0fhead_model_hash\x18\r \x01(\fR\rheadModelHash\x121\n" +
 	"\n" +
-	"last_round\x18\x0e \x01(\v2\x12.fedfence.v1.RoundR\tlastRound\"\x8c\x01\n" +
+	"last_round\x18\x0e \x01(\v2\x12.fedfence.v1.RoundR\tlastRound\"\xdb\x01\n" +
 	"\vRoundCounts\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\rR\bselected\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\rR\baccepted\x12\x1a\n" +
 	"\bexcluded\x18\x03 \x01(\rR\bexcluded\x12)\n" +
-	"\x10publish_attempts\x18\x04 \x01(\rR\x0fpublishAttempts\"\xe9\x03\n" +
+	"\x10publish_attempts\x18\x04 \x01(\rR\x0fpublishAttempts\x12\x18\n" +
+	"\aexpired\x18\x05 \x01(\rR\aexpired\x123\n" +
+	"\arefused\x18\x06 \x03(\v2\x19.fedfence.v1.RefusalCountR\arefused\"8\n" +
+	"\fRefusalCount\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xe9\x03\n" +
 	"\x05Round\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -1059,34 +1135,36 @@ func file_fedfence_v1_study_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fedfence_v1_study_proto_goTypes = []any{
-	(StudyState)(0),     // 0: fedfence.v1.StudyState
-	(RoundState)(0),     // 1: fedfence.v1.RoundState
-	(*Scope)(nil),       // 2: fedfence.v1.Scope
-	(*Terms)(nil),       // 3: fedfence.v1.Terms
-	(*RoundConfig)(nil), // 4: fedfence.v1.RoundConfig
-	(*FedAdam)(nil),     // 5: fedfence.v1.FedAdam
-	(*Study)(nil),       // 6: fedfence.v1.Study
-	(*RoundCounts)(nil), // 7: fedfence.v1.RoundCounts
-	(*Round)(nil),       // 8: fedfence.v1.Round
-	(*Version)(nil),     // 9: fedfence.v1.Version
+	(StudyState)(0),      // 0: fedfence.v1.StudyState
+	(RoundState)(0),      // 1: fedfence.v1.RoundState
+	(*Scope)(nil),        // 2: fedfence.v1.Scope
+	(*Terms)(nil),        // 3: fedfence.v1.Terms
+	(*RoundConfig)(nil),  // 4: fedfence.v1.RoundConfig
+	(*FedAdam)(nil),      // 5: fedfence.v1.FedAdam
+	(*Study)(nil),        // 6: fedfence.v1.Study
+	(*RoundCounts)(nil),  // 7: fedfence.v1.RoundCounts
+	(*RefusalCount)(nil), // 8: fedfence.v1.RefusalCount
+	(*Round)(nil),        // 9: fedfence.v1.Round
+	(*Version)(nil),      // 10: fedfence.v1.Version
 }
 var file_fedfence_v1_study_proto_depIdxs = []int32{
-	2, // 0: fedfence.v1.Terms.scope:type_name -> fedfence.v1.Scope
-	5, // 1: fedfence.v1.RoundConfig.fed_adam:type_name -> fedfence.v1.FedAdam
-	3, // 2: fedfence.v1.Study.terms:type_name -> fedfence.v1.Terms
-	4, // 3: fedfence.v1.Study.config:type_name -> fedfence.v1.RoundConfig
-	0, // 4: fedfence.v1.Study.state:type_name -> fedfence.v1.StudyState
-	8, // 5: fedfence.v1.Study.last_round:type_name -> fedfence.v1.Round
-	1, // 6: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
-	3, // 7: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
-	7, // 8: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: fedfence.v1.Terms.scope:type_name -> fedfence.v1.Scope
+	5,  // 1: fedfence.v1.RoundConfig.fed_adam:type_name -> fedfence.v1.FedAdam
+	3,  // 2: fedfence.v1.Study.terms:type_name -> fedfence.v1.Terms
+	4,  // 3: fedfence.v1.Study.config:type_name -> fedfence.v1.RoundConfig
+	0,  // 4: fedfence.v1.Study.state:type_name -> fedfence.v1.StudyState
+	9,  // 5: fedfence.v1.Study.last_round:type_name -> fedfence.v1.Round
+	8,  // 6: fedfence.v1.RoundCounts.refused:type_name -> fedfence.v1.RefusalCount
+	1,  // 7: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
+	3,  // 8: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
+	7,  // 9: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_study_proto_init() }
@@ -1100,7 +1178,7 @@ func file_fedfence_v1_study_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_study_proto_rawDesc), len(file_fedfence_v1_study_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

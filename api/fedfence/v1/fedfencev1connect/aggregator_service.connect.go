@@ -42,6 +42,9 @@ const (
 	// AggregatorServiceCollectProcedure is the fully-qualified name of the AggregatorService's Collect
 	// RPC.
 	AggregatorServiceCollectProcedure = "/fedfence.v1.AggregatorService/Collect"
+	// AggregatorServiceGetProgressProcedure is the fully-qualified name of the AggregatorService's
+	// GetProgress RPC.
+	AggregatorServiceGetProgressProcedure = "/fedfence.v1.AggregatorService/GetProgress"
 )
 
 // AggregatorServiceClient is a client for the fedfence.v1.AggregatorService service.
@@ -52,6 +55,9 @@ type AggregatorServiceClient interface {
 	ReturnQuota(context.Context, *v1.ReturnQuotaRequest) (*v1.ReturnQuotaResponse, error)
 	// Collect closes the round on an aggregator and returns its share. It is idempotent.
 	Collect(context.Context, *v1.CollectRequest) (*v1.CollectResponse, error)
+	// GetProgress returns an aggregator's share of the counts, and leaves the
+	// round open. It is the only call that the ledger role may make.
+	GetProgress(context.Context, *v1.GetProgressRequest) (*v1.GetProgressResponse, error)
 }
 
 // NewAggregatorServiceClient constructs a client for the fedfence.v1.AggregatorService service. By
@@ -83,6 +89,12 @@ func NewAggregatorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(aggregatorServiceMethods.ByName("Collect")),
 			connect.WithClientOptions(opts...),
 		),
+		getProgress: connect.NewClient[v1.GetProgressRequest, v1.GetProgressResponse](
+			httpClient,
+			baseURL+AggregatorServiceGetProgressProcedure,
+			connect.WithSchema(aggregatorServiceMethods.ByName("GetProgress")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -91,6 +103,7 @@ type aggregatorServiceClient struct {
 	requestQuota *connect.Client[v1.RequestQuotaRequest, v1.RequestQuotaResponse]
 	returnQuota  *connect.Client[v1.ReturnQuotaRequest, v1.ReturnQuotaResponse]
 	collect      *connect.Client[v1.CollectRequest, v1.CollectResponse]
+	getProgress  *connect.Client[v1.GetProgressRequest, v1.GetProgressResponse]
 }
 
 // RequestQuota calls fedfence.v1.AggregatorService.RequestQuota.
@@ -120,6 +133,15 @@ func (c *aggregatorServiceClient) Collect(ctx context.Context, req *v1.CollectRe
 	return nil, err
 }
 
+// GetProgress calls fedfence.v1.AggregatorService.GetProgress.
+func (c *aggregatorServiceClient) GetProgress(ctx context.Context, req *v1.GetProgressRequest) (*v1.GetProgressResponse, error) {
+	response, err := c.getProgress.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AggregatorServiceHandler is an implementation of the fedfence.v1.AggregatorService service.
 type AggregatorServiceHandler interface {
 	// RequestQuota asks a study's coordinator for the right to select more devices.
@@ -128,6 +150,9 @@ type AggregatorServiceHandler interface {
 	ReturnQuota(context.Context, *v1.ReturnQuotaRequest) (*v1.ReturnQuotaResponse, error)
 	// Collect closes the round on an aggregator and returns its share. It is idempotent.
 	Collect(context.Context, *v1.CollectRequest) (*v1.CollectResponse, error)
+	// GetProgress returns an aggregator's share of the counts, and leaves the
+	// round open. It is the only call that the ledger role may make.
+	GetProgress(context.Context, *v1.GetProgressRequest) (*v1.GetProgressResponse, error)
 }
 
 // NewAggregatorServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -155,6 +180,12 @@ func NewAggregatorServiceHandler(svc AggregatorServiceHandler, opts ...connect.H
 		connect.WithSchema(aggregatorServiceMethods.ByName("Collect")),
 		connect.WithHandlerOptions(opts...),
 	)
+	aggregatorServiceGetProgressHandler := connect.NewUnaryHandlerSimple(
+		AggregatorServiceGetProgressProcedure,
+		svc.GetProgress,
+		connect.WithSchema(aggregatorServiceMethods.ByName("GetProgress")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fedfence.v1.AggregatorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AggregatorServiceRequestQuotaProcedure:
@@ -163,6 +194,8 @@ func NewAggregatorServiceHandler(svc AggregatorServiceHandler, opts ...connect.H
 			aggregatorServiceReturnQuotaHandler.ServeHTTP(w, r)
 		case AggregatorServiceCollectProcedure:
 			aggregatorServiceCollectHandler.ServeHTTP(w, r)
+		case AggregatorServiceGetProgressProcedure:
+			aggregatorServiceGetProgressHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -182,4 +215,8 @@ func (UnimplementedAggregatorServiceHandler) ReturnQuota(context.Context, *v1.Re
 
 func (UnimplementedAggregatorServiceHandler) Collect(context.Context, *v1.CollectRequest) (*v1.CollectResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.AggregatorService.Collect is not implemented"))
+}
+
+func (UnimplementedAggregatorServiceHandler) GetProgress(context.Context, *v1.GetProgressRequest) (*v1.GetProgressResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.AggregatorService.GetProgress is not implemented"))
 }

@@ -1,0 +1,32 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// IssueEnrollmentCode returns a one-time code with which a new patient enrolls,
+// or, if patient is not nil, with which that patient replaces their key. It
+// requires the registrar role.
+func (c *Client) IssueEnrollmentCode(ctx context.Context, patient *protocol.PatientID, lifetime time.Duration, options ...CallOption) (*fedfencev1.IssueEnrollmentCodeResponse, error) {
+	request := &fedfencev1.IssueEnrollmentCodeRequest{LifetimeMs: lifetime.Milliseconds()}
+	if patient != nil {
+		request.PatientId = patient[:]
+	}
+	return callLedger(ctx, c, call{operation: "IssueEnrollmentCode"}, options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.IssueEnrollmentCodeResponse, error) {
+			return services.enrollment.IssueEnrollmentCode(ctx, request)
+		})
+}
+
+// RedeemEnrollmentCode registers key as the patient key that code allows. Store
+// the private key first. Repeating the call with the same key changes nothing.
+func (c *Client) RedeemEnrollmentCode(ctx context.Context, code string, key protocol.PublicKey, options ...CallOption) (*fedfencev1.RedeemEnrollmentCodeResponse, error) {
+	return callLedger(ctx, c, call{operation: "RedeemEnrollmentCode"}, options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.RedeemEnrollmentCodeResponse, error) {
+			return services.enrollment.RedeemEnrollmentCode(ctx, &fedfencev1.RedeemEnrollmentCodeRequest{Code: code, PublicKey: key})
+		})
+}

@@ -1,0 +1,71 @@
+package identity
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const deviceFormatVersion = 1
+
+// Device is the content of a device file: the key of a device whose patient
+// signs elsewhere, such as in the portal.
+type Device struct {
+	// FormatVersion has its own JSON key, which tells a device file from an identity file.
+	FormatVersion int `json:"device_format_version"`
+	DeviceKey     Key `json:"device_key"`
+	// Pairing is nil until the device is linked.
+	Pairing *protocol.Pairing `json:"pairing_code,omitempty"`
+}
+
+// LoadDevice reads a device file.
+func LoadDevice(path string) (*Device, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read device file: %w", err)
+	}
+	device := new(Device)
+	if err := json.Unmarshal(data, device); err != nil {
+		return nil, fmt.Errorf("%s is not a device file: %w", path, err)
+	}
+	if device.FormatVersion != deviceFormatVersion || device.DeviceKey.PrivateKey == nil {
+		return nil, fmt.Errorf("%s is not a device file: expected device_format_version %d and a device_key", path, deviceFormatVersion)
+	}
+	return device, nil
+}
+
+// CreateDevice returns the file's device, which it first creates if the file does not exist.
+func (f *File) CreateDevice(algorithm protocol.Algorithm) (*Device, error) {
+	if existing, err := LoadDevice(f.path); !errors.Is(err, fs.ErrNotExist) {
+		return existing, err
+	}
+	key, err := protocol.GenerateKey(algorithm)
+	if err != nil {
+		return nil, err
+	}
+	device := &Device{FormatVersion: deviceFormatVersion, DeviceKey: Key{key}}
+	return device, f.writeDevice(device)
+}
+
+// LinkDevice replaces the pairing of an existing device file.
+func (f *File) LinkDevice(pairing protocol.Pairing) error {
+	device, err := LoadDevice(f.path)
+	if err != nil {
+		return err
+	}
+	device.Pairing = &pairing
+	return f.writeDevice(device)
+}
+
+func (f *File) writeDevice(device *Device) error {
+	data, err := json.MarshalIndent(device, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode device: %w", err)
+	}
+	return durable.WriteFile(f.path, append(data, '\n'), fileMode)
+}

@@ -1,0 +1,16 @@
+package client
+
+import (
+	"context"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+// GetRoundProgress returns a study with the counts of its open round so far.
+// The caller must be a reader of the study.
+func (c *Client) GetRoundProgress(ctx context.Context, study uint32, options ...CallOption) (*fedfencev1.GetRoundProgressResponse, error) {
+	return callLedger(ctx, c, call{operation: "GetRoundProgress", extraTimeout: c.options.AttemptTimeout}, options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.GetRoundProgressResponse, error) {
+			return services.progress.GetRoundProgress(ctx, &fedfencev1.GetRoundProgressRequest{StudyId: study})
+		})
+}

@@ -1,0 +1,53 @@
+package aggregator
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// GetProgress returns this aggregator's share of a round's counts. Unlike
+// Collect, it leaves the round open and reveals nothing about an update.
+func (a *Aggregator) GetProgress(request *fedfencev1.GetProgressRequest) *fedfencev1.GetProgressResponse {
+	r := a.getRound(request.GetStudyId())
+	if r == nil || r.info.GetNumber() != request.GetRound() {
+		return new(fedfencev1.GetProgressResponse)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return &fedfencev1.GetProgressResponse{
+		Selected: consent.MarshalBitmap(r.selected), Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),
+		Excluded: consent.MarshalBitmap(r.excluded), Refused: r.listRefusedLocked(),
+	}
+}
+
+// recordRefusal notes, for the round's counts, a refused upload of a selected device. It returns refusal.
+func (a *Aggregator) recordRefusal(body []byte, refusal *protocol.Refusal) *protocol.Refusal {
+	if refusal == nil {
+		return nil
+	}
+	upload, err := protocol.ParseUpload(body)
+	r := a.getRound(upload.Study)
+	if err != nil || r == nil || r.info.GetNumber() != upload.Round || !a.hasValidTicket(&upload, upload.Key.Fingerprint()) {
+		return refusal
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.refused[refusal.Code] == nil {
+		r.refused[refusal.Code] = roaring.New()
+	}
+	r.refused[refusal.Code].Add(upload.Mandate)
+	return refusal
+}
+
+func (r *round) listRefusedLocked() (refused []*fedfencev1.RefusedUploads) {
+	for _, code := range slices.Sorted(maps.Keys(r.refused)) {
+		refused = append(refused, &fedfencev1.RefusedUploads{Code: string(code), Mandates: consent.MarshalBitmap(r.refused[code])})
+	}
+	return refused
+}
