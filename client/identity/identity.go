@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -88,8 +89,13 @@ func Load(path string) (*Identity, error) {
 // IsRegistered reports whether the ledger has acknowledged the patient key.
 func (i *Identity) IsRegistered() bool { return i.State.KeyGeneration > 0 }
 
-// CheckCluster returns an error if the identity belongs to another cluster.
-func (i *Identity) CheckCluster(cluster *protocol.Cluster) error {
+// BindCluster returns an error if the identity belongs to another cluster. An
+// identity of a cluster that was restored as this one keeps its keys, and drops
+// its mandates and positions: the restore ended the former and reuses the latter.
+func (i *Identity) BindCluster(cluster *protocol.Cluster) error {
+	if slices.Contains(cluster.PreviousIDs, i.ClusterID) {
+		i.ClusterID, i.StudyIDs, i.State = cluster.ID, nil, client.PatientState{KeyGeneration: i.State.KeyGeneration}
+	}
 	if i.ClusterID != cluster.ID {
 		return fmt.Errorf("identity belongs to cluster %s, but the cluster file describes %s", i.ClusterID, cluster.ID)
 	}
@@ -98,7 +104,7 @@ func (i *Identity) CheckCluster(cluster *protocol.Cluster) error {
 
 // NewPatient returns the identity's patient. Its later state is not saved.
 func (i *Identity) NewPatient(c *client.Client) (*client.Patient, error) {
-	if err := i.CheckCluster(c.Cluster()); err != nil {
+	if err := i.BindCluster(c.Cluster()); err != nil {
 		return nil, err
 	}
 	if !i.IsRegistered() {

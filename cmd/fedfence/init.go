@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
@@ -56,18 +55,22 @@ loopback unless you give their addresses. An existing directory is never overwri
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runInit(cmd, &options) },
 	}
-	addNodeCountFlags(cmd, &options.ledgerCount, &options.aggregatorCount)
-	cmd.Flags().IntVar(&options.basePort, "base-port", 7400, "first of the consecutive loopback ports")
-	cmd.Flags().StringArrayVar(&options.ledgerAddresses, "ledger-address", nil, "`HOST:PORT` of a ledger replica (repeatable)")
-	cmd.Flags().StringArrayVar(&options.aggregatorAddresses, "aggregator-address", nil,
+	options.addFlags(cmd)
+	cmd.AddCommand(newInitAddCommand())
+	return cmd
+}
+
+func (o *initOptions) addFlags(cmd *cobra.Command) {
+	addNodeCountFlags(cmd, &o.ledgerCount, &o.aggregatorCount)
+	cmd.Flags().IntVar(&o.basePort, "base-port", 7400, "first of the consecutive loopback ports")
+	cmd.Flags().StringArrayVar(&o.ledgerAddresses, "ledger-address", nil, "`HOST:PORT` of a ledger replica (repeatable)")
+	cmd.Flags().StringArrayVar(&o.aggregatorAddresses, "aggregator-address", nil,
 		"`HOST:PORT[,PEER_HOST:PEER_PORT]` of an aggregator; the peer address defaults to the next port (repeatable)")
 	cmd.MarkFlagsRequiredTogether("ledger-address", "aggregator-address")
 	for _, loopbackFlag := range []string{"ledgers", "aggregators", "base-port"} {
 		cmd.MarkFlagsMutuallyExclusive("ledger-address", loopbackFlag)
 	}
 	addJSONFlag(cmd)
-	cmd.AddCommand(newInitAddCommand())
-	return cmd
 }
 
 func runInit(cmd *cobra.Command, options *initOptions) error {
@@ -75,11 +78,15 @@ func runInit(cmd *cobra.Command, options *initOptions) error {
 	if err != nil {
 		return err
 	}
-	directory := getClusterDirectory(cmd)
-	description, err := provision.CreateCluster(directory, planned, bootstrapLedger)
+	description, err := provision.CreateCluster(getClusterDirectory(cmd), planned, bootstrapLedger)
 	if err != nil {
 		return err
 	}
+	return printNewCluster(cmd, description, planned)
+}
+
+func printNewCluster(cmd *cobra.Command, description *protocol.Cluster, planned []provision.Node) error {
+	directory := getClusterDirectory(cmd)
 	result := struct {
 		ID    protocol.ClusterID `json:"id"`
 		Nodes []provisionedNode  `json:"nodes"`
@@ -133,11 +140,7 @@ func parseNode(role pki.Role, addresses string) provision.Node {
 }
 
 func bootstrapLedger(config *node.Config) error {
-	var members []*v1.Member
-	for _, server := range config.Cluster.Ledgers {
-		members = append(members, &v1.Member{Name: server.Name, Address: server.Address})
-	}
-	return replica.Bootstrap(vfs.Default, config.DataDirectory, config.Name, members)
+	return replica.Bootstrap(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers())
 }
 
 func newInitAddCommand() *cobra.Command {

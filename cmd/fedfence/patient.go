@@ -44,7 +44,7 @@ func loadIdentity(cmd *cobra.Command, path string) (*identity.Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	return loaded, loaded.CheckCluster(description)
+	return loaded, loaded.BindCluster(description)
 }
 
 // runWithPatient calls run with the patient of a locked identity file, who saves each change of state.

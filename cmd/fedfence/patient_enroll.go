@@ -99,7 +99,7 @@ func prepareIdentity(cluster *protocol.Cluster, path string, algorithm protocol.
 	if err != nil || existing.IsRegistered() || existing.ReplacesKey != isRotation || isRotation && existing.PatientID != *rotatedPatient {
 		return nil, errors.Join(fmt.Errorf("%s exists, and is never overwritten: name a new file", path), err)
 	}
-	return existing, existing.CheckCluster(cluster)
+	return existing, existing.BindCluster(cluster)
 }
 
 // sendRegistration sets the state of created once the ledger acknowledges its key.

@@ -24,6 +24,7 @@ var revocationKinds = map[entryKind]fedfencev1.RevocationKind{
 	revocationEntry:          fedfencev1.RevocationKind_REVOCATION_KIND_PATIENT,
 	registrarRevocationEntry: fedfencev1.RevocationKind_REVOCATION_KIND_REGISTRAR,
 	keyRotationEntry:         fedfencev1.RevocationKind_REVOCATION_KIND_KEY_ROTATION,
+	restoreEntry:             fedfencev1.RevocationKind_REVOCATION_KIND_RESTORE,
 }
 
 func (c *checker) observeAudit(shard *history.Shard, audit *history.Audit) {
@@ -59,7 +60,7 @@ func (c *checker) observeAudit(shard *history.Shard, audit *history.Audit) {
 func (c *checker) findAuditDifference(actual *fedfencev1.GetAuditResponse, observation auditObservation) string {
 	var contributions []*fedfencev1.Contribution
 	var mandateCount int
-	var revocations []position
+	revocations := c.ledger.listRestores(c.ledger.patients[observation.patient], observation.position)
 	ended := make(map[position][]mandateRef)
 	for at, e := range c.ledger.iterateBackward(observation.lastWrite) {
 		if e.kind != grantEntry {
@@ -146,7 +147,9 @@ func (c *checker) isSameMandate(actual *fedfencev1.AuditMandate, m *mandate, con
 	case fedfencev1.MandateState_MANDATE_STATE_SUPERSEDED:
 		isStateRight = endPosition != 0 && c.ledger.entries[endPosition].kind == grantEntry
 	case fedfencev1.MandateState_MANDATE_STATE_REVOKED:
-		isStateRight = endPosition != 0 && c.ledger.entries[endPosition].kind != grantEntry
+		isStateRight = endPosition != 0 && !slices.Contains([]entryKind{grantEntry, restoreEntry}, c.ledger.entries[endPosition].kind)
+	case fedfencev1.MandateState_MANDATE_STATE_SUSPENDED:
+		isStateRight = endPosition != 0 && c.ledger.entries[endPosition].kind == restoreEntry
 	}
 	return isStateRight && actual.GetGrantPosition() == uint64(m.grantPosition) && actual.GetEndPosition() == uint64(endPosition) &&
 		actual.GetExpiryMs() == m.expiryMs && proto.Equal(actual.GetScope(), c.ledger.scopes[m.scopeIndex]) &&

@@ -25,6 +25,7 @@ const (
 	revocationEntry
 	registrarRevocationEntry
 	keyRotationEntry
+	restoreEntry
 )
 
 // entry is what is kept of one record. It has no pointers.
@@ -78,7 +79,8 @@ type ledger struct {
 	// is applied twice fails its precondition.
 	revocationPositions map[protocol.Hash]position
 	// studies holds study n at index n-1.
-	studies []*study
+	studies  []*study
+	restores []restore
 }
 
 func newLedger(log *violationLog) *ledger {
@@ -135,6 +137,8 @@ func (l *ledger) applyRecord(record *fedfencev1.Record) {
 		l.applyRegistrarCommand(record, command.RegistrarRevoke.GetPatientId(), registrarRevocationEntry)
 	case *fedfencev1.Command_RotateKey:
 		l.applyRegistrarCommand(record, command.RotateKey.GetPatientId(), keyRotationEntry)
+	case *fedfencev1.Command_Restore:
+		l.applyRestore(command.Restore)
 	default:
 		l.applyStudyRecord(record)
 	}
@@ -165,7 +169,7 @@ func (l *ledger) applyGrant(record *fedfencev1.Record, data []byte) {
 			break
 		}
 	}
-	if grant.previousPosition != uint64(latest) {
+	if latest = l.checkGrantAfterRestore(grant, signer, latest); grant.previousPosition != uint64(latest) {
 		l.addViolation(WriteOrder, "grant at position %d names previous position %d, but follows the patient's write at position %d",
 			at, grant.previousPosition, latest)
 	}

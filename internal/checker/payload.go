@@ -12,6 +12,7 @@ import (
 
 // consentPayload is the part of a signed grant or revocation that the invariants depend on.
 type consentPayload struct {
+	cluster       protocol.ClusterID
 	patient       protocol.PatientID
 	keyGeneration uint32
 	study         uint32
@@ -33,9 +34,9 @@ func readString(in *cryptobyte.String, out *string) bool {
 }
 
 func readHeader(in *cryptobyte.String, expectedTag string, payload *consentPayload) bool {
-	const clusterAndNonceSize = 32
+	const nonceSize = 16
 	var tag cryptobyte.String
-	return in.ReadUint8LengthPrefixed(&tag) && string(tag) == expectedTag && in.Skip(clusterAndNonceSize) &&
+	return in.ReadUint8LengthPrefixed(&tag) && string(tag) == expectedTag && in.CopyBytes(payload.cluster[:]) && in.Skip(nonceSize) &&
 		in.CopyBytes(payload.patient[:]) && in.ReadUint32(&payload.keyGeneration) && in.ReadUint32(&payload.study)
 }
 

@@ -112,7 +112,7 @@ func (r rules) checkWrite(c *command) *fedfencev1.Rejection {
 	if rejection := r.checkStudyNotClosed(c.consentStudy); rejection != nil {
 		return rejection
 	}
-	if position := r.store.patients.getLastPosition(c.patient, c.consentStudy); position != c.grant.PreviousPosition {
+	if position := r.store.patients.getLastPosition(c.patient, c.consentStudy); position != c.grant.PreviousPosition && !r.isFirstAfterRestore(c.grant, position) {
 		rejection := newRejection(reasonGrantConflict, "grant names previous position %d, expected %d", c.grant.PreviousPosition, position)
 		rejection.CurrentPosition = position
 		return rejection

@@ -117,7 +117,7 @@ func (c *command) parse(cluster protocol.ClusterID) error {
 		return err
 	}
 	c.identityKey = requestTable.newKey().addBytes(c.RequestId).addBytes([]byte(c.Actor))
-	return c.parseRequest()
+	return c.parseRequest(cluster)
 }
 
 func (c *command) parseWrite(cluster protocol.ClusterID, signed *fedfencev1.SignedPayload) error {
@@ -166,7 +166,7 @@ func (c *command) parsePatient(patientID []byte) (err error) {
 }
 
 // parseRequest parses the kinds that a request ID identifies.
-func (c *command) parseRequest() (err error) {
+func (c *command) parseRequest(cluster protocol.ClusterID) (err error) {
 	switch kind := c.Kind.(type) {
 	case *fedfencev1.Command_RegistrarRevoke:
 		c.endsMandates = true
@@ -187,6 +187,10 @@ func (c *command) parseRequest() (err error) {
 		return validateModelHash(kind.Publish.GetModelHash())
 	case *fedfencev1.Command_AbortRound:
 		return validateText("reason", kind.AbortRound.GetReason(), 1, maxAbortReasonBytes)
+	case *fedfencev1.Command_Restore:
+		return validateRestore(cluster, kind.Restore)
+	case *fedfencev1.Command_RevokeCredential:
+		return validateRevokeCredential(kind.RevokeCredential)
 	}
 	return nil
 }

@@ -43,6 +43,10 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 			study.LastRound.AbortReason = kind.AbortRound.Reason
 			t.endRound(study.LastRound, roundAborted, kind.AbortRound.Counts)
 		})
+	case *fedfencev1.Command_Restore:
+		t.suspendMandates()
+	case *fedfencev1.Command_RevokeCredential:
+		t.setRow(getCredentialKey(kind.RevokeCredential.SerialNumber), nil)
 	}
 }
 

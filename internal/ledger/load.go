@@ -42,6 +42,7 @@ func (s *store) load() error {
 	group.Go(func() error { return s.loadPatients(h) })
 	group.Go(func() error { return s.loadMandates(h) })
 	group.Go(func() error { return s.loadFrontier(state.Position) })
+	group.Go(s.loadRestorePosition)
 	return group.Wait()
 }
 

@@ -39,6 +39,8 @@ const (
 	termsTable      table = 'u' // study, version -> Terms
 	versionTable    table = 'v' // study, number -> compensation, Version without manifest
 	writeTable      table = 'w' // write ID -> position
+	restoreTable    table = 'x' // -> position of the last restore
+	credentialTable table = 'y' // serial number of a revoked certificate ->
 )
 
 var bigEndian = binary.BigEndian

@@ -41,6 +41,8 @@ type store struct {
 	patients   patientTable
 	// mandates is indexed by study ID minus 1.
 	mandates []mandateTable
+	// restorePosition is that of the last restore from a backup, or 0.
+	restorePosition uint64
 
 	// frontier holds the roots of the Merkle tree's maximal complete subtrees,
 	// from left to right. Only Apply uses it.

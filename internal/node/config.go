@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/mod/sumdb/note"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -30,6 +31,9 @@ const (
 	ClusterFileName    = "cluster.json"
 	DataDirectoryName  = "data"
 )
+
+// ModelDirectoryName is that of the model store in a ledger's data directory.
+const ModelDirectoryName = "models"
 
 const (
 	// SettingsFormatVersion is the version of node.json that this package reads.
@@ -160,6 +164,14 @@ func (c *Config) parseSettings(settings *Settings) (err error) {
 	}
 	_, err = ParseHost(c.Address)
 	return err
+}
+
+// ListLedgerMembers returns the names and addresses of the cluster file's ledgers.
+func (c *Config) ListLedgerMembers() (members []*fedfencev1.Member) {
+	for _, server := range c.Cluster.Ledgers {
+		members = append(members, &fedfencev1.Member{Name: server.Name, Address: server.Address})
+	}
+	return members
 }
 
 // Now returns the node's wall clock.

@@ -24,8 +24,8 @@ const (
 // CreateCluster writes a new cluster directory, which must be missing or empty,
 // and calls bootstrap with the configuration of each ledger. It writes the cluster
 // file last, so a directory that has one is complete. After an error the
-// directory is empty.
-func CreateCluster(directory string, nodes []Node, bootstrap func(*node.Config) error) (*protocol.Cluster, error) {
+// directory is empty. previousIDs are the clusters that a restored one replaces.
+func CreateCluster(directory string, nodes []Node, bootstrap func(*node.Config) error, previousIDs ...protocol.ClusterID) (*protocol.Cluster, error) {
 	if err := validateAddresses(nodes, nil); err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func CreateCluster(directory string, nodes []Node, bootstrap func(*node.Config) 
 	if err := lockEmptyDirectory(directory); err != nil {
 		return nil, err
 	}
-	cluster, err := writeCluster(directory, nodes, bootstrap)
+	cluster, err := writeCluster(directory, nodes, bootstrap, previousIDs)
 	if err != nil {
 		for _, path := range []string{ClusterPath(directory), AuthorityPath(directory), filepath.Dir(CredentialPath(directory, "")), NodePath(directory, "")} {
 			err = errors.Join(err, os.RemoveAll(path))
@@ -74,8 +74,8 @@ func lockEmptyDirectory(directory string) error {
 	return os.Mkdir(NodePath(directory, ""), secretDirectoryMode)
 }
 
-func writeCluster(directory string, nodes []Node, bootstrap func(*node.Config) error) (*protocol.Cluster, error) {
-	cluster := &protocol.Cluster{FormatVersion: protocol.ClusterFormatVersion, ID: protocol.NewID()}
+func writeCluster(directory string, nodes []Node, bootstrap func(*node.Config) error, previousIDs []protocol.ClusterID) (*protocol.Cluster, error) {
+	cluster := &protocol.Cluster{FormatVersion: protocol.ClusterFormatVersion, ID: protocol.NewID(), PreviousIDs: previousIDs}
 	authority, err := writeCredentials(directory, cluster.ID)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
 	"github.com/vuong-health-commons/fedfence/internal/replica/core"
@@ -66,10 +67,18 @@ func (o Options) openLog() (*raftlog.Log, *raftlog.Content, error) {
 
 // Bootstrap prepares the directory of one member of a new cluster.
 func Bootstrap(options Options, members []*v1.Member) error {
+	return BootstrapAfter(options, members, nil)
+}
+
+// BootstrapAfter is Bootstrap for a ledger that has applied the entries through base, unless that is nil.
+func BootstrapAfter(options Options, members []*v1.Member, base *peerv1.EntryID) error {
 	record, err := core.NewBootstrapRecord(options.Name, members)
 	if err != nil {
 		return err
 	}
+	record.Snapshot = base
+	record.Entries[0].Index += base.GetIndex()
+	record.HardState.Commit += base.GetIndex()
 	if names, _ := options.FS.List(options.getPath(LogDirectoryName)); len(names) > 0 {
 		return fmt.Errorf("%s already holds a Raft log", options.Directory)
 	}

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/backup"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func newBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup DIRECTORY",
+		Short: "Copy the ledger and all models of a running cluster (auditor)",
+		Long: `Copy every record and model to DIRECTORY while the cluster serves. A later run with
+the same DIRECTORY adds only what is new. A backup holds no key, but it links
+patients to studies: it needs the auditor's credential, and must be kept private.`,
+		Args: requireArguments(1, 1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return runWithClient(cmd, pki.RoleAuditor, func(ctx context.Context, auditor *client.Client) error {
+				var progress stageProgress
+				manifest, err := backup.Update(ctx, arguments[0], auditor, progress.startStage)
+				progress.finishStage()
+				if err != nil {
+					return err
+				}
+				return printBackup(cmd, "Backed up", manifest)
+			})
+		},
+	}
+	cmd.Flags().Duration(timeoutFlag, 24*time.Hour, "limit on the whole backup")
+	addCredentialFlag(cmd, pki.RoleAuditor)
+	addJSONFlag(cmd)
+	cmd.AddCommand(newBackupVerifyCommand())
+	return cmd
+}
+
+func printBackup(cmd *cobra.Command, verb string, manifest *backup.Manifest) error {
+	record := struct {
+		ClusterID      protocol.ClusterID `json:"cluster_id"`
+		Position       uint64             `json:"position"`
+		TimeMs         int64              `json:"time_ms"`
+		LostModelCount int                `json:"lost_model_count"`
+	}{manifest.Cluster.ID, manifest.Position, manifest.TimeMs, len(manifest.LostModels)}
+	return printResult(cmd, record, func(writer io.Writer) {
+		fmt.Fprintf(writer, "%s cluster %s through %s.\n", verb, record.ClusterID, describeBackupEnd(manifest))
+		if record.LostModelCount > 0 {
+			fmt.Fprintf(writer, "Warning: no replica had an intact copy of %d models. manifest.json lists them.\n", record.LostModelCount)
+		}
+	})
+}
+
+func describeBackupEnd(manifest *backup.Manifest) string {
+	if manifest.Position == 0 {
+		return "position 0 (the ledger is empty)"
+	}
+	return fmt.Sprintf("position %d, at %s", manifest.Position, formatTime(manifest.TimeMs))
+}

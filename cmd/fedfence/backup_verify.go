@@ -1,0 +1,24 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/backup"
+)
+
+func newBackupVerifyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify DIRECTORY",
+		Short: "Check every file of a backup against its hash, offline",
+		Args:  requireArguments(1, 1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			var progress stageProgress
+			manifest, err := backup.Verify(cmd.Context(), arguments[0], progress.startStage)
+			progress.finishStage()
+			if err != nil {
+				return err
+			}
+			return printBackup(cmd, "Verified the backup of", manifest)
+		},
+	}
+}

@@ -1,0 +1,187 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/durable"
+)
+
+const (
+	lockName = "LOCK"
+	// maxAttemptCount outlasts an election, and ends a backup of a cluster that is down.
+	maxAttemptCount = 30
+	// modelConcurrency stays below a replica's limit on the downloads of one role.
+	modelConcurrency = 3
+)
+
+// Update brings the backup in directory, which may be missing or empty, to a
+// position at or after every write acknowledged before the call. auditor must have that role.
+func Update(ctx context.Context, directory string, auditor *client.Client, startStage StartStage) (*Manifest, error) {
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	manifest, err := LoadManifest(directory)
+	switch source := auditor.Cluster(); {
+	case errors.Is(err, fs.ErrNotExist):
+		manifest = &Manifest{FormatVersion: formatVersion}
+	case err != nil:
+		return nil, err
+	case manifest.Cluster.ID != source.ID:
+		return nil, fmt.Errorf("%s is a backup of cluster %s, not of %s: name another directory", directory, manifest.Cluster.ID, source.ID)
+	}
+	manifest.Cluster = auditor.Cluster()
+	models, err := manifest.addSegment(ctx, directory, auditor, startStage("records", -1))
+	if err != nil {
+		return nil, err
+	}
+	if err := manifest.addModels(ctx, directory, auditor, models, startStage("models", len(models))); err != nil {
+		return nil, err
+	}
+	return manifest, manifest.save(directory)
+}
+
+// lockDirectory refuses a directory with other content, and deletes the incomplete files of an interrupted run.
+func lockDirectory(directory string) (io.Closer, error) {
+	if err := durable.MkdirAll(directory, directoryMode); err != nil {
+		return nil, err
+	}
+	names, err := vfs.Default.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	if len(names) > 0 && !slices.Contains(names, lockName) && !slices.Contains(names, manifestName) {
+		return nil, fmt.Errorf("%s is neither empty nor a backup: name another directory", directory)
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(directory, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("lock %s, which another backup may be using: %w", directory, err)
+	}
+	segmentDirectory := filepath.Dir(getSegmentPath(directory, 0))
+	err = durable.MkdirAll(segmentDirectory, directoryMode)
+	names, _ = vfs.Default.List(segmentDirectory)
+	for _, name := range names {
+		if durable.IsTemporary(name) {
+			err = errors.Join(err, os.Remove(filepath.Join(segmentDirectory, name)))
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func hashRecord(record *fedfencev1.Record) (string, error) {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
+	hash := sha256.Sum256(data)
+	return hex.EncodeToString(hash[:]), err
+}
+
+// addSegment writes the records that the backup lacks, and returns the models that they name.
+func (m *Manifest) addSegment(ctx context.Context, directory string, auditor *client.Client, advance func(int)) (models []modelReference, err error) {
+	var last *fedfencev1.Record
+	digest, path := sha256.New(), getSegmentPath(directory, m.Position+1)
+	errDiverged := fmt.Errorf("the ledger lacks the last record of the backup, at position %d: keep %s, and back up to another directory", m.Position, directory)
+	err = durable.WriteStream(path, fileMode, func(file io.Writer) error {
+		writer := bufio.NewWriterSize(io.MultiWriter(file, digest), bufferBytes)
+		// The export repeats the backup's last record, which shows that the ledger continues the backup.
+		err := auditor.ExportRecords(ctx, max(m.Position, 1)-1, func(record *fedfencev1.Record) error {
+			if last = record; record.GetPosition() == m.Position {
+				if hash, err := hashRecord(record); err != nil || hash != m.LastRecordHash {
+					return errors.Join(errDiverged, err)
+				}
+				return nil
+			}
+			models = appendModelReference(models, record)
+			advance(1)
+			_, err := protodelim.MarshalTo(writer, record)
+			return err
+		}, client.MaxAttempts(maxAttemptCount))
+		if err == nil && last.GetPosition() < m.Position {
+			return errDiverged
+		}
+		return errors.Join(err, writer.Flush())
+	})
+	if err != nil {
+		return nil, err
+	}
+	if last.GetPosition() == m.Position {
+		return nil, os.Remove(path)
+	}
+	m.Segments = append(m.Segments, Segment{FirstPosition: m.Position + 1, Hash: hex.EncodeToString(digest.Sum(nil))})
+	m.Position, m.TimeMs = last.GetPosition(), last.GetTimeMs()
+	m.LastRecordHash, err = hashRecord(last)
+	return models, err
+}
+
+func (m *Manifest) addModels(ctx context.Context, directory string, auditor *client.Client, models []modelReference, advance func(int)) error {
+	var lostMutex sync.Mutex
+	return forEachModel(ctx, models, advance, func(ctx context.Context, model modelReference) error {
+		if _, err := readModel(directory, model); err == nil {
+			return nil
+		}
+		err := downloadModel(ctx, directory, auditor, model)
+		// One lost model must not prevent every later backup of consent.
+		if unavailable, ok := errors.AsType[*client.UnavailableError](err); ok && ctx.Err() == nil &&
+			!slices.ContainsFunc(unavailable.ServerErrors, func(err error) bool { return connect.CodeOf(err) != connect.CodeDataLoss }) {
+			lostMutex.Lock()
+			defer lostMutex.Unlock()
+			m.LostModels = append(m.LostModels, hex.EncodeToString(model.hash[:]))
+			return nil
+		}
+		return err
+	})
+}
+
+func forEachModel(ctx context.Context, models []modelReference, advance func(int), run func(context.Context, modelReference) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(modelConcurrency)
+	for _, model := range models {
+		if groupCtx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			defer advance(1)
+			return run(groupCtx, model)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+func downloadModel(ctx context.Context, directory string, auditor *client.Client, model modelReference) error {
+	response, err := auditor.GetModel(ctx, model.studyID, model.version, client.MaxAttempts(maxAttemptCount))
+	if err != nil {
+		return fmt.Errorf("download %v: %w", model, err)
+	}
+	if sha256.Sum256(response.GetModel()) != model.hash {
+		return fmt.Errorf("downloaded %v does not match the hash in its record", model)
+	}
+	path := getModelPath(directory, model.hash)
+	if err := durable.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, response.GetModel(), fileMode)
+}

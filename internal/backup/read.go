@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	bufferBytes = 256 << 10
+	// maxRecordBytes admits a Publish record with the largest manifest.
+	maxRecordBytes = 8 << 20
+	batchLength    = 1000
+)
+
+// modelReference is a version and the hash of its model.
+type modelReference struct {
+	studyID uint32
+	version uint64
+	hash    protocol.Hash
+}
+
+func (r modelReference) String() string {
+	return fmt.Sprintf("model of study %d, version %d", r.studyID, r.version)
+}
+
+// appendModelReference appends the version that record creates, if any.
+func appendModelReference(models []modelReference, record *fedfencev1.Record) []modelReference {
+	var model modelReference
+	if create := record.GetCommand().GetCreateStudy(); create != nil {
+		model.studyID = record.GetStudyId()
+		copy(model.hash[:], create.GetModelHash())
+	} else if publish := record.GetCommand().GetPublish(); publish != nil {
+		model.studyID, model.version = publish.GetStudyId(), publish.GetParentVersion()+1
+		copy(model.hash[:], publish.GetModelHash())
+	} else {
+		return models
+	}
+	return append(models, model)
+}
+
+func (m *Manifest) isLost(model modelReference) bool {
+	return slices.Contains(m.LostModels, hex.EncodeToString(model.hash[:]))
+}
+
+func readModel(directory string, model modelReference) ([]byte, error) {
+	path := getModelPath(directory, model.hash)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("backup lacks the %v: %w", model, err)
+	}
+	if sha256.Sum256(data) != model.hash {
+		return nil, fmt.Errorf("backup is damaged: %s, the %v, does not match its hash", path, model)
+	}
+	return data, nil
+}
+
+// scanRecords passes all records to handle, in order and in batches, and returns
+// the models that they name. A segment's hash is checked before its first record is read.
+func (m *Manifest) scanRecords(ctx context.Context, directory string, startStage StartStage, handle func([]*fedfencev1.Record) error) (models []modelReference, err error) {
+	advance := startStage("records", int(m.Position))
+	var last *fedfencev1.Record
+	for _, segment := range m.Segments {
+		err := scanSegment(getSegmentPath(directory, segment.FirstPosition), segment.Hash, func(batch []*fedfencev1.Record) error {
+			for _, record := range batch {
+				if record.GetPosition() != last.GetPosition()+1 {
+					return fmt.Errorf("backup is damaged: position %d follows position %d", record.GetPosition(), last.GetPosition())
+				}
+				models, last = appendModelReference(models, record), record
+			}
+			advance(len(batch))
+			return errors.Join(context.Cause(ctx), handle(batch))
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if last.GetPosition() != m.Position {
+		return nil, fmt.Errorf("backup is damaged: its records end at position %d, but %s names position %d", last.GetPosition(), manifestName, m.Position)
+	}
+	return models, nil
+}
+
+func scanSegment(path, expectedHash string, handle func([]*fedfencev1.Record) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("backup lacks a segment: %w", err)
+	}
+	defer file.Close()
+	digest := sha256.New()
+	size, err := io.Copy(digest, file)
+	if err != nil {
+		return err
+	}
+	if hex.EncodeToString(digest.Sum(nil)) != expectedHash {
+		return fmt.Errorf("backup is damaged: %s does not match its hash in %s", path, manifestName)
+	}
+	reader := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), bufferBytes)
+	for {
+		var batch []*fedfencev1.Record
+		for len(batch) < batchLength {
+			record := new(fedfencev1.Record)
+			err := protodelim.UnmarshalOptions{MaxSize: maxRecordBytes}.UnmarshalFrom(reader, record)
+			if errors.Is(err, io.EOF) {
+				return handle(batch)
+			} else if err != nil {
+				return fmt.Errorf("parse %s: %w", path, err)
+			}
+			batch = append(batch, record)
+		}
+		if err := handle(batch); err != nil {
+			return err
+		}
+	}
+}
+
+// Verify reads every file of the backup in directory, and checks it against its hash.
+func Verify(ctx context.Context, directory string, startStage StartStage) (*Manifest, error) {
+	manifest, err := LoadManifest(directory)
+	if err != nil {
+		return nil, err
+	}
+	models, err := manifest.scanRecords(ctx, directory, startStage, func([]*fedfencev1.Record) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	models = slices.DeleteFunc(models, manifest.isLost)
+	return manifest, forEachModel(ctx, models, startStage("models", len(models)), func(_ context.Context, model modelReference) error {
+		_, err := readModel(directory, model)
+		return err
+	})
+}

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger"
+	"github.com/vuong-health-commons/fedfence/internal/replica/storage"
+)
+
+const transferPollInterval = 5 * time.Millisecond
+
+// BootstrapFromState is Bootstrap for a directory that holds a ledger rebuilt from
+// a backup, through appliedIndex. Every replica must hold the same one.
+func BootstrapFromState(fs vfs.FS, directory, name string, members []*v1.Member, appliedIndex uint64) error {
+	base := &peerv1.EntryID{Term: ledger.ReplayTerm, Index: appliedIndex}
+	if err := storage.BootstrapAfter(newStorageOptions(fs, directory, name), members, base); err != nil {
+		return fmt.Errorf("bootstrap replica %s: %w", name, err)
+	}
+	return nil
+}
+
+// TransferLeadership makes another voter the leader, so that stopping this replica
+// costs no election timeout. It returns at once if the replica does not lead or has
+// no successor, and otherwise when another replica leads or ctx ends.
+func (r *Replica) TransferLeadership(ctx context.Context) {
+	for hasStarted := false; ctx.Err() == nil; time.Sleep(transferPollInterval) {
+		var isTransferring bool
+		r.step(func() { isTransferring = r.core.TransferLeadership() })
+		hasStarted = hasStarted || isTransferring
+		// Until it knows the successor, the replica could not forward the requests that it holds.
+		if !isTransferring && (!hasStarted || r.Status().GetLeader() != "") {
+			return
+		}
+	}
+}
