@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -15,31 +17,38 @@ const maxAuditSignatureCount = 3
 // the server's default, and an empty pageToken the first page. If the local
 // clock is wrong, it signs the request again with the ledger's time.
 func (p *Patient) GetAuditPage(ctx context.Context, pageSize uint32, pageToken []byte, options ...CallOption) (*fedfencev1.GetAuditResponse, error) {
+	return sendAuditRequest(p, func(signed *fedfencev1.SignedPayload) (*fedfencev1.GetAuditResponse, error) {
+		return p.client.requestAuditPage(ctx, p.newCall("GetAudit"), options, &fedfencev1.GetAuditRequest{
+			Subject: &fedfencev1.GetAuditRequest_SignedRequest{SignedRequest: signed}, PageSize: pageSize, PageToken: pageToken,
+		})
+	})
+}
+
+// sendAuditRequest calls send with a signed audit request, and again if the ledger finds it expired.
+func sendAuditRequest[Response any](p *Patient, send func(*fedfencev1.SignedPayload) (*Response, error)) (*Response, error) {
 	for signatureCount := 1; ; signatureCount++ {
 		issuedAtMs := p.client.options.Now().UnixMilli() + p.clockOffsetMs.Load()
 		signed, err := Sign(&protocol.AuditRequest{Header: p.newHeader(), IssuedAtMs: issuedAtMs}, p.key)
 		if err != nil {
 			return nil, err
 		}
-		page, err := p.client.requestAuditPage(ctx, p.newCall("GetAudit"), options, &fedfencev1.GetAuditRequest{
-			Subject: &fedfencev1.GetAuditRequest_SignedRequest{SignedRequest: signed}, PageSize: pageSize, PageToken: pageToken,
-		})
+		response, err := send(signed)
 		if !IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED) || signatureCount == maxAuditSignatureCount {
-			return page, err
+			return response, err
 		}
 		p.clockOffsetMs.Store(GetRejection(err).GetTimeMs() - p.client.options.Now().UnixMilli())
 	}
 }
 
-// GetAudit returns the patient's audit with the contributions of all pages.
+// GetAudit returns the patient's audit, merged from all pages.
 func (p *Patient) GetAudit(ctx context.Context, options ...CallOption) (*fedfencev1.GetAuditResponse, error) {
 	return mergeAuditPages(func(pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
 		return p.GetAuditPage(ctx, 0, pageToken, options...)
 	})
 }
 
-// GetPatientAudit returns any patient's audit with the contributions of all
-// pages. It requires the registrar or auditor role.
+// GetPatientAudit returns any patient's audit, merged from all pages.
+// It requires the registrar or auditor role.
 func (c *Client) GetPatientAudit(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.GetAuditResponse, error) {
 	return mergeAuditPages(func(pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
 		return c.requestAuditPage(ctx, call{operation: "GetAudit"}, options, &fedfencev1.GetAuditRequest{
@@ -54,8 +63,7 @@ func (c *Client) requestAuditPage(ctx context.Context, call call, options []Call
 	})
 }
 
-// mergeAuditPages returns the audit at the first page's position. Later pages
-// hold only older contributions, which never change.
+// mergeAuditPages returns the audit at the first page's position, which all pages describe.
 func mergeAuditPages(getPage func(pageToken []byte) (*fedfencev1.GetAuditResponse, error)) (*fedfencev1.GetAuditResponse, error) {
 	audit, err := getPage(nil)
 	if err != nil {
@@ -66,7 +74,12 @@ func mergeAuditPages(getPage func(pageToken []byte) (*fedfencev1.GetAuditRespons
 		if err != nil {
 			return nil, err
 		}
+		audit.Mandates = append(audit.Mandates, page.GetMandates()...)
+		audit.Revocations = append(audit.Revocations, page.GetRevocations()...)
 		audit.Contributions, audit.NextPageToken = append(audit.Contributions, page.GetContributions()...), page.GetNextPageToken()
 	}
+	slices.SortStableFunc(audit.Contributions, func(x, y *fedfencev1.Contribution) int {
+		return cmp.Compare(y.GetPinnedPosition(), x.GetPinnedPosition())
+	})
 	return audit, nil
 }

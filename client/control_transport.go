@@ -32,6 +32,7 @@ type controlServices struct {
 	progress   fedfencev1connect.ProgressServiceClient
 	study      fedfencev1connect.StudyServiceClient
 	auditor    fedfencev1connect.AuditorServiceClient
+	receipt    fedfencev1connect.ReceiptServiceClient
 	operator   fedfencev1connect.OperatorServiceClient
 }
 
@@ -46,6 +47,7 @@ func newControlServices(c *Client, address string) *controlServices {
 		progress:   fedfencev1connect.NewProgressServiceClient(httpClient, baseURL, options),
 		study:      fedfencev1connect.NewStudyServiceClient(httpClient, baseURL, options),
 		auditor:    fedfencev1connect.NewAuditorServiceClient(httpClient, baseURL, options),
+		receipt:    fedfencev1connect.NewReceiptServiceClient(httpClient, baseURL, options),
 		operator:   fedfencev1connect.NewOperatorServiceClient(httpClient, baseURL, options),
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
@@ -42,17 +43,26 @@ func (c *Client) WatchRounds(ctx context.Context, afterPosition uint64, handle f
 // through a position at or after every write acknowledged before the call. It
 // resumes on another replica after a failure. It requires the auditor role.
 func (c *Client) ExportRecords(ctx context.Context, afterPosition uint64, handle func(*fedfencev1.Record) error, options ...CallOption) error {
+	return c.ExportLeaves(ctx, afterPosition, func(record *fedfencev1.Record, _ []byte) error { return handle(record) }, options...)
+}
+
+// ExportLeaves is like ExportRecords, and also passes each record's bytes in the ledger's Merkle tree.
+func (c *Client) ExportLeaves(ctx context.Context, afterPosition uint64, handle func(record *fedfencev1.Record, leaf []byte) error, options ...CallOption) error {
 	return c.retry(ctx, call{operation: "ExportRecords", servers: c.ledgers, extraTimeout: slowCallTimeout}, options, func(attempt *attemptContext) error {
 		stream, err := attempt.server.services.auditor.ExportRecords(attempt, &fedfencev1.ExportRecordsRequest{AfterPosition: afterPosition})
 		if err != nil {
 			return err
 		}
 		return receiveMessages(attempt, stream, c.options.AttemptTimeout+slowCallTimeout, func(message *fedfencev1.ExportRecordsResponse) error {
-			for _, record := range message.GetRecords() {
+			for _, leaf := range message.GetRecords() {
+				record := new(fedfencev1.Record)
+				if err := proto.Unmarshal(leaf, record); err != nil {
+					return fmt.Errorf("parse record at position %d: %w", afterPosition+1, err)
+				}
 				if record.GetPosition() != afterPosition+1 {
 					return finalError{fmt.Errorf("%s exported position %d, expected %d", attempt.server.Name, record.GetPosition(), afterPosition+1)}
 				}
-				if err := handle(record); err != nil {
+				if err := handle(record, leaf); err != nil {
 					return finalError{err}
 				}
 				afterPosition++

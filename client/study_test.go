@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
@@ -60,7 +61,8 @@ func TestExportRecordsResumesAndDetectsAGap(t *testing.T) {
 			if after == 100 {
 				second++
 			}
-			if err := stream.Send(&fedfencev1.ExportRecordsResponse{Records: []*fedfencev1.Record{{Position: after + 1}, {Position: second}}}); err != nil || after > 0 {
+			leaves := [][]byte{mustSucceed(proto.Marshal(&fedfencev1.Record{Position: after + 1})), mustSucceed(proto.Marshal(&fedfencev1.Record{Position: second}))}
+			if err := stream.Send(&fedfencev1.ExportRecordsResponse{Records: leaves}); err != nil || after > 0 {
 				return err
 			}
 			return connect.NewError(connect.CodeUnavailable, errors.New("draining"))

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,87 +21,147 @@ const AuditNotice = "Revocation stops future contributions. It does not erase pa
 const (
 	defaultAuditPageSize = 1000
 	maxAuditPageSize     = 10_000
+	// auditWindowSize bounds the grants and revocations that one page reads.
+	auditWindowSize = 1000
 )
 
-// GetAudit returns the patient's mandates and revocations, and one page of
-// contributions, all from one state. A mandate is shown as expired by nowMs or
-// by ledger time, whichever is later. Later pages omit versions that were
-// published after the first. It returns ErrNotFound for an unknown patient.
+// GetAudit returns one page of the patient's audit, or ErrNotFound.
+//
+// The patient's grants and revocations are divided into windows, oldest first.
+// The first page of a window lists them, and its pages list the contributions
+// of those mandates, newest first. All pages describe the state at the position
+// of the first. A mandate is shown as expired by nowMs or by ledger time,
+// whichever is later.
 func (l *Ledger) GetAudit(ctx context.Context, patient protocol.PatientID, nowMs int64, pageSize uint32, pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
-	if pageSize == 0 {
-		pageSize = defaultAuditPageSize
-	}
-	return readStore(l, func(s *store) (response *fedfencev1.GetAuditResponse, err error) {
-		snapshot := s.db.NewSnapshot()
-		defer func() { err = errors.Join(err, snapshot.Close()) }()
-		a := &audit{reader: snapshot, response: &fedfencev1.GetAuditResponse{Notice: AuditNotice}, studies: make(map[uint32]*studyAudit)}
-		if err := a.readHistory(ctx, patient, nowMs); err != nil {
+	limits := auditLimits{windowSize: auditWindowSize, pageSize: int(min(cmp.Or(pageSize, defaultAuditPageSize), maxAuditPageSize))}
+	return l.readAuditPage(ctx, patient, nowMs, limits, pageToken)
+}
+
+type auditLimits struct{ windowSize, pageSize int }
+
+func (l *Ledger) readAuditPage(ctx context.Context, patient protocol.PatientID, nowMs int64, limits auditLimits, encodedToken []byte) (*fedfencev1.GetAuditResponse, error) {
+	return readSnapshot(l, func(reader pebble.Reader) (*fedfencev1.GetAuditResponse, error) {
+		var state State
+		if err := readRow(reader, progressTable.newKey(), func(value []byte) error { return parseProgress(value, &state) }); err != nil {
+			return nil, fmt.Errorf("read audit: %w", err)
+		}
+		token, err := parsePageToken(encodedToken, state.Position)
+		if err != nil {
 			return nil, err
 		}
-		if err := a.readContributions(ctx, int(min(pageSize, maxAuditPageSize)), pageToken); err != nil {
+		a := newAudit(reader, patient, token.position, max(nowMs, state.TimeMs))
+		if err := a.readKeyGeneration(); err != nil {
 			return nil, err
 		}
-		return a.response, nil
+		if err := a.readWindow(ctx, token.windowStart, limits.windowSize); err != nil {
+			return nil, err
+		}
+		return a.response, a.readContributions(ctx, limits.pageSize, token)
 	})
 }
 
-// audit builds one response from a snapshot.
-type audit struct {
-	reader   pebble.Reader
-	response *fedfencev1.GetAuditResponse
-	// studies holds those for which the patient has granted a mandate.
-	studies map[uint32]*studyAudit
+func readSnapshot[T any](l *Ledger, read func(pebble.Reader) (T, error)) (T, error) {
+	return readStore(l, func(s *store) (T, error) {
+		snapshot := s.db.NewSnapshot()
+		value, err := read(snapshot)
+		return value, errors.Join(err, snapshot.Close())
+	})
 }
 
-func (a *audit) readHistory(ctx context.Context, patient protocol.PatientID, nowMs int64) error {
-	var state State
-	if err := readRow(a.reader, progressTable.newKey(), func(value []byte) error { return parseProgress(value, &state) }); err != nil {
-		return fmt.Errorf("read audit: %w", err)
+// audit reads one window of a patient's history, as it was at response.Position.
+type audit struct {
+	reader   pebble.Reader
+	patient  protocol.PatientID
+	timeMs   int64
+	response *fedfencev1.GetAuditResponse
+	// studies holds those for which the window has a grant.
+	studies map[uint32]*studyAudit
+	// unended holds the window's mandates that no event has ended so far, by study.
+	unended map[uint32]*fedfencev1.AuditMandate
+	// nextWindowStart is 0 in the last window.
+	nextWindowStart uint64
+}
+
+func newAudit(reader pebble.Reader, patient protocol.PatientID, position uint64, timeMs int64) *audit {
+	return &audit{
+		reader: reader, patient: patient, timeMs: timeMs,
+		response: &fedfencev1.GetAuditResponse{Position: position, Notice: AuditNotice},
+		studies:  make(map[uint32]*studyAudit), unended: make(map[uint32]*fedfencev1.AuditMandate),
 	}
-	a.response.Position = state.Position
-	err := scanPrefix(a.reader, patientKeyTable.newKey().addBytes(patient[:]), func(key, []byte) error {
+}
+
+func getHistoryKey(patient protocol.PatientID, position uint64) key {
+	return historyTable.newKey().addBytes(patient[:]).addUint64(position)
+}
+
+func (a *audit) readKeyGeneration() error {
+	err := scanPrefix(a.reader, patientKeyTable.newKey().addBytes(a.patient[:]), func(key, []byte) error {
 		a.response.KeyGeneration++
+		return nil
+	})
+	if err == nil && a.response.KeyGeneration == 0 {
+		return fmt.Errorf("patient: %w", ErrNotFound)
+	}
+	return err
+}
+
+// readWindow lists the first size events from startPosition, with each mandate's
+// totals. It reads later events only to find the ends of those mandates.
+func (a *audit) readWindow(ctx context.Context, startPosition uint64, size int) error {
+	start, end := getHistoryKey(a.patient, startPosition), getHistoryKey(a.patient, a.response.Position+1)
+	err := scanRows(a.reader, start, end, func(k key, value []byte) error {
+		event, err := parseConsentEvent(value)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		position := bigEndian.Uint64(k[len(k)-8:])
+		a.endMandates(position, event)
+		if len(a.response.Mandates)+len(a.response.Revocations) < size {
+			return a.addEvent(position, event)
+		}
+		a.nextWindowStart = cmp.Or(a.nextWindowStart, position)
+		if len(a.unended) == 0 {
+			return errStopScan
+		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	if a.response.KeyGeneration == 0 {
-		return fmt.Errorf("patient: %w", ErrNotFound)
-	}
-	return scanHistory(a.reader, historyTable.newKey().addBytes(patient[:]), func(_ protocol.PatientID, position uint64, event consentEvent) error {
-		record, err := readRecord(a.reader, position)
-		if err = errors.Join(err, ctx.Err()); err != nil {
+	for _, study := range a.studies {
+		if err := study.readTotals(ctx); err != nil {
 			return err
-		}
-		if err := a.endMandates(record); err != nil {
-			return err
-		}
-		if event.isGrant {
-			return a.addMandate(record, max(nowMs, state.TimeMs))
-		}
-		a.addRevocation(record, event.study)
-		return nil
-	})
-}
-
-// endMandates marks the mandates that record ended. Each is the last of its study.
-func (a *audit) endMandates(record *fedfencev1.Record) error {
-	for _, ended := range record.Ended {
-		study := a.studies[ended.StudyId]
-		if study == nil {
-			return newRowError(historyTable, "missing")
-		}
-		mandate := study.mandates[len(study.mandates)-1]
-		mandate.State, mandate.EndPosition = fedfencev1.MandateState_MANDATE_STATE_REVOKED, record.Position
-		if record.Granted != nil {
-			mandate.State = fedfencev1.MandateState_MANDATE_STATE_SUPERSEDED
 		}
 	}
 	return nil
 }
 
-func (a *audit) addMandate(record *fedfencev1.Record, timeMs int64) error {
+func (a *audit) endMandates(position uint64, event consentEvent) {
+	for study, mandate := range a.unended {
+		if event.study != study && event.study != protocol.AllStudies {
+			continue
+		}
+		mandate.State, mandate.EndPosition = fedfencev1.MandateState_MANDATE_STATE_REVOKED, position
+		if event.isGrant {
+			mandate.State = fedfencev1.MandateState_MANDATE_STATE_SUPERSEDED
+		}
+		delete(a.unended, study)
+	}
+}
+
+func (a *audit) addEvent(position uint64, event consentEvent) error {
+	record, err := readRecord(a.reader, position)
+	if err != nil {
+		return err
+	}
+	if event.isGrant {
+		return a.addMandate(record)
+	}
+	a.addRevocation(record, event.study)
+	return nil
+}
+
+func (a *audit) addMandate(record *fedfencev1.Record) error {
 	grant, err := parseRecordedPayload[*protocol.Grant](record.Command.GetGrant())
 	if err != nil {
 		return err
@@ -117,7 +178,7 @@ func (a *audit) addMandate(record *fedfencev1.Record, timeMs int64) error {
 		Mandate: record.Granted, StudyName: study.study.Name, Scope: consent.ScopeToProto(grant.Scope), ExpiryMs: grant.ExpiryMs,
 		State: fedfencev1.MandateState_MANDATE_STATE_ACTIVE, GrantPosition: record.Position, GrantTimeMs: record.TimeMs,
 	}
-	if consent.IsExpired(grant.ExpiryMs, timeMs) {
+	if consent.IsExpired(grant.ExpiryMs, a.timeMs) {
 		mandate.State = fedfencev1.MandateState_MANDATE_STATE_EXPIRED
 	}
 	for _, deviceKey := range grant.DeviceKeys {
@@ -125,6 +186,7 @@ func (a *audit) addMandate(record *fedfencev1.Record, timeMs int64) error {
 	}
 	study.mandates = append(study.mandates, &mandateAudit{AuditMandate: mandate})
 	a.response.Mandates = append(a.response.Mandates, mandate)
+	a.unended[grant.Study] = mandate
 	return nil
 }
 

@@ -13,13 +13,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
 
-// A page token is a format byte, and then the next contribution (study, mandate
-// index, version) in each study that has one left, in study order.
-const (
-	pageTokenFormatVersion = 1
-	pageTokenElementSize   = 4 + 4 + 8
-)
-
 // mandateAudit iterates over the versions that include one mandate, newest first.
 type mandateAudit struct {
 	*fedfencev1.AuditMandate
@@ -39,34 +32,35 @@ type studyAudit struct {
 	current *fedfencev1.Contribution
 }
 
-// readContributions fills in each mandate's totals, and merges one page from the studies.
-func (a *audit) readContributions(ctx context.Context, pageSize int, pageToken []byte) error {
+// readContributions merges one page from the studies, and sets the token of the next.
+func (a *audit) readContributions(ctx context.Context, pageSize int, token pageToken) error {
 	studies := slices.SortedFunc(maps.Values(a.studies), func(x, y *studyAudit) int { return cmp.Compare(x.study.Id, y.study.Id) })
-	for _, study := range studies {
-		for _, mandate := range study.mandates {
-			if err := errors.Join(study.readTotals(mandate), ctx.Err()); err != nil {
-				return err
-			}
-		}
-	}
-	if len(pageToken) > 0 {
+	if len(token.cursors) > 0 {
 		var err error
-		if studies, err = a.seekPageToken(pageToken); err != nil {
+		if studies, err = a.seekCursors(token.cursors); err != nil {
 			return err
 		}
+		a.response.Mandates, a.response.Revocations = nil, nil
 	}
 	for _, study := range studies {
-		if err := study.advanceContribution(); err != nil {
+		if err := study.startContributions(ctx, token.position); err != nil {
 			return err
 		}
 	}
 	for {
 		studies = slices.DeleteFunc(studies, func(study *studyAudit) bool { return study.current == nil })
 		if len(studies) == 0 {
+			if a.nextWindowStart != 0 {
+				a.response.NextPageToken = pageToken{position: token.position, windowStart: a.nextWindowStart}.encodeToken()
+			}
 			return nil
 		}
 		if len(a.response.Contributions) == pageSize {
-			a.response.NextPageToken = newPageToken(studies)
+			token.cursors = nil
+			for _, study := range studies {
+				token.cursors = append(token.cursors, contributionCursor{study.study.Id, study.current.Mandate.Index, study.current.Version})
+			}
+			a.response.NextPageToken = token.encodeToken()
 			return nil
 		}
 		newest := slices.MaxFunc(studies, func(x, y *studyAudit) int { return cmp.Compare(x.current.PinnedPosition, y.current.PinnedPosition) })
@@ -77,67 +71,81 @@ func (a *audit) readContributions(ctx context.Context, pageSize int, pageToken [
 	}
 }
 
-func newPageToken(studies []*studyAudit) []byte {
-	token := []byte{pageTokenFormatVersion}
-	for _, study := range studies {
-		token = bigEndian.AppendUint32(token, study.current.Mandate.StudyId)
-		token = bigEndian.AppendUint32(token, study.current.Mandate.Index)
-		token = bigEndian.AppendUint64(token, study.current.Version)
-	}
-	return token
-}
-
-// seekPageToken positions and returns the studies that the token names. It
-// accepts only the patient's own contributions, so a forged token reveals nothing.
-func (a *audit) seekPageToken(token []byte) ([]*studyAudit, error) {
-	if token[0] != pageTokenFormatVersion || len(token) == 1 || (len(token)-1)%pageTokenElementSize != 0 {
-		return nil, ErrInvalidPageToken
-	}
+// seekCursors positions and returns the studies that the cursors name. It accepts
+// only the patient's own contributions, so a forged token reveals nothing.
+func (a *audit) seekCursors(cursors []contributionCursor) ([]*studyAudit, error) {
 	var studies []*studyAudit
-	var previousID uint32
-	for element := range slices.Chunk(token[1:], pageTokenElementSize) {
-		study := a.studies[bigEndian.Uint32(element)]
-		if study == nil || study.study.Id <= previousID {
+	for _, cursor := range cursors {
+		study := a.studies[cursor.study]
+		if study == nil {
 			return nil, ErrInvalidPageToken
 		}
-		found, err := study.seekContribution(bigEndian.Uint32(element[4:]), bigEndian.Uint64(element[8:]))
+		found, err := study.seekContribution(cursor.mandateIndex, cursor.version)
 		if err != nil {
 			return nil, err
 		}
 		if !found {
 			return nil, ErrInvalidPageToken
 		}
-		studies, previousID = append(studies, study), study.study.Id
+		studies = append(studies, study)
 	}
 	return studies, nil
 }
 
 // readTotals adds the manifests that are not yet indexed to the index's totals.
-func (s *studyAudit) readTotals(mandate *mandateAudit) (err error) {
-	if mandate.indexed, err = auditindex.NewCursor(s.reader, s.study.Id, mandate.Mandate.Index); err != nil {
-		return err
-	}
-	mandate.ContributionCount, mandate.Earned = mandate.indexed.ContributionCount, mandate.indexed.Earned
-	versions, err := readVersionRows(s.reader, s.study.Id, mandate.indexed.IndexedVersion, s.study.HeadVersion)
+func (s *studyAudit) readTotals(ctx context.Context) error {
+	blockCount, err := auditindex.ReadBlockCount(s.reader, s.study.Id)
 	if err != nil {
 		return err
 	}
-	for _, version := range versions {
-		// Publish rejects a mandate outside its lifetime, so those manifests need no read.
-		if version.OpenPosition < mandate.GrantPosition || (mandate.EndPosition != 0 && version.PinnedPosition > mandate.EndPosition) {
-			continue
-		}
-		manifest, err := readManifest(s.reader, version)
-		if err != nil {
+	versions, err := readVersionRows(s.reader, s.study.Id, uint64(blockCount)*auditindex.BlockSize, s.study.HeadVersion)
+	if err != nil {
+		return err
+	}
+	for _, mandate := range s.mandates {
+		if err := errors.Join(mandate.readTotals(s.reader, versions), ctx.Err()); err != nil {
 			return err
-		}
-		if manifest.Contains(mandate.Mandate.Index) {
-			mandate.recentVersions = append(mandate.recentVersions, version.Number)
-			mandate.ContributionCount++
-			mandate.Earned += version.compensation
 		}
 	}
 	return nil
+}
+
+// readTotals takes all versions after the study's last completely indexed block.
+func (m *mandateAudit) readTotals(reader pebble.Reader, versions []versionRow) (err error) {
+	if m.indexed, err = auditindex.NewCursor(reader, m.Mandate.StudyId, m.Mandate.Index); err != nil {
+		return err
+	}
+	m.ContributionCount, m.Earned = m.indexed.ContributionCount, m.indexed.Earned
+	for _, version := range versions {
+		// Publish rejects a mandate outside its lifetime, so those manifests need no read.
+		if version.Number <= m.indexed.IndexedVersion || version.OpenPosition < m.GrantPosition ||
+			(m.EndPosition != 0 && version.PinnedPosition > m.EndPosition) {
+			continue
+		}
+		manifest, err := readManifest(reader, version)
+		if err != nil {
+			return err
+		}
+		if manifest.Contains(m.Mandate.Index) {
+			m.recentVersions = append(m.recentVersions, version.Number)
+			m.ContributionCount++
+			m.Earned += version.compensation
+		}
+	}
+	return nil
+}
+
+// startContributions sets current to the newest remaining contribution through
+// position, and removes later ones from the totals.
+func (s *studyAudit) startContributions(ctx context.Context, position uint64) error {
+	for {
+		if err := errors.Join(s.advanceContribution(), ctx.Err()); err != nil || s.current.GetPinnedPosition() <= position {
+			return err
+		}
+		mandate := s.mandates[len(s.mandates)-1]
+		mandate.ContributionCount--
+		mandate.Earned -= s.current.Compensation
+	}
 }
 
 // seekContribution reports whether version includes the patient's mandate with

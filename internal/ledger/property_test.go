@@ -264,28 +264,24 @@ func (m *machine) compareView(t *rapid.T) {
 func (m *machine) compareAudits(t require.TestingT, pageSize uint32) {
 	for patient := range testPatientCount {
 		var actual []contribution
-		var page *fedfencev1.GetAuditResponse
-		for page == nil || len(page.GetNextPageToken()) > 0 {
-			var err error
-			page, err = m.ledger.GetAudit(context.Background(), protocol.PatientID{byte(patient)}, 0, pageSize, page.GetNextPageToken())
-			require.NoError(t, err)
-			for _, c := range page.GetContributions() {
-				actual = append(actual, contribution{c.GetMandate().GetStudyId(), c.GetMandate().GetIndex(), c.GetVersion(), c.GetPinnedPosition(), c.GetCompensation()})
-			}
+		merged := m.readAudit(t, patient, pageSize, func() {})
+		for _, c := range merged.GetContributions() {
+			actual = append(actual, contribution{c.GetMandate().GetStudyId(), c.GetMandate().GetIndex(), c.GetVersion(), c.GetPinnedPosition(), c.GetCompensation()})
 		}
 		require.Equal(t, m.log.listContributions(patient), actual)
 		var expectedEarned, actualEarned uint64
 		for _, c := range actual {
 			expectedEarned += c.compensation
 		}
-		for _, mandate := range page.GetMandates() {
+		for _, mandate := range merged.GetMandates() {
 			actualEarned += mandate.GetEarned()
 			isLatest := m.log.getPreviousPosition(patient, mandate.GetMandate().GetStudyId()) == mandate.GetGrantPosition()
 			require.Equal(t, isLatest, mandate.GetEndPosition() == 0)
 		}
 		require.Equal(t, expectedEarned, actualEarned)
-		require.Len(t, page.GetMandates(), m.log.count(func(o operation) bool { return o.patient == patient && o.grant != nil }))
-		require.Len(t, page.GetRevocations(), m.log.count(func(o operation) bool { return o.patient == patient && o.grant == nil }))
+		m.compareLastVersions(t, patient, merged.GetRevocations())
+		require.Len(t, merged.GetMandates(), m.log.count(func(o operation) bool { return o.patient == patient && o.grant != nil }))
+		require.Len(t, merged.GetRevocations(), m.log.count(func(o operation) bool { return o.patient == patient && o.grant == nil }))
 	}
 }
 

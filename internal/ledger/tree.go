@@ -118,16 +118,28 @@ func (l *Ledger) ProveConsistency(oldSize, size uint64) (tlog.TreeProof, error) 
 	})
 }
 
-// GetRecordBytes returns the serialized record at position: a leaf of the tree.
-func (l *Ledger) GetRecordBytes(position uint64) ([]byte, error) {
-	return readStore(l, func(s *store) (recordBytes []byte, err error) {
-		if position == 0 || position > s.head.Load().Position {
-			return nil, fmt.Errorf("record at position %d: %w", position, ErrNotFound)
+// ListLeaves returns the serialized records after afterPosition, through
+// throughPosition. It stops after the record with which their size reaches
+// maxBytes. The range must be applied and not empty, or the error is ErrNotFound.
+func (l *Ledger) ListLeaves(afterPosition, throughPosition uint64, maxBytes int) ([][]byte, error) {
+	return readStore(l, func(s *store) (leaves [][]byte, err error) {
+		if afterPosition >= throughPosition || throughPosition > s.head.Load().Position {
+			return nil, fmt.Errorf("records after position %d through %d: %w", afterPosition, throughPosition, ErrNotFound)
 		}
-		err = readRequiredRow(s.db, getRecordKey(position), func(value []byte) error {
-			recordBytes = bytes.Clone(value)
+		var sizeBytes int
+		err = scanRows(s.db, getRecordKey(afterPosition+1), getRecordKey(throughPosition+1), func(k key, value []byte) error {
+			if !bytes.Equal(k, getRecordKey(afterPosition+uint64(len(leaves))+1)) {
+				return newRowError(recordTable, "missing")
+			}
+			leaves = append(leaves, bytes.Clone(value))
+			if sizeBytes += len(value); sizeBytes >= maxBytes {
+				return errStopScan
+			}
 			return nil
 		})
-		return recordBytes, err
+		if err == nil && len(leaves) == 0 {
+			err = newRowError(recordTable, "missing")
+		}
+		return leaves, err
 	})
 }

@@ -36,6 +36,7 @@ var expectedRoles = map[protoreflect.Name]string{
 	"ListStudies":     "public", "GetStudy": "public",
 	"GetVersion": "researcher auditor operator", "ListVersions": "researcher auditor operator",
 	"ListRounds": "researcher auditor operator", "WatchRounds": "researcher auditor operator",
+	"GetReceipt": "public", "GetCheckpoint": "public", "GetVersionReceipt": "researcher auditor operator",
 	"GetModel": "researcher auditor operator aggregator",
 }
 

@@ -2,7 +2,6 @@ package ledgerapi
 
 import (
 	"context"
-	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -22,20 +21,17 @@ func (s auditorService) ExportRecords(ctx context.Context, request *fedfencev1.E
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		var records []*fedfencev1.Record
+		var records [][]byte
 		if err := runInSlot(ctx, s.auditSlots, func() (err error) {
-			records, err = s.ledger.ListRecords(position, endPosition, exportMessageBytes)
+			records, err = s.ledger.ListLeaves(position, endPosition, exportMessageBytes)
 			return err
 		}); err != nil {
 			return err
 		}
-		if len(records) == 0 {
-			return fmt.Errorf("export records: no record follows position %d, expected records through %d", position, endPosition)
-		}
 		if err := stream.Send(&fedfencev1.ExportRecordsResponse{Records: records}); err != nil {
 			return err
 		}
-		position = records[len(records)-1].GetPosition()
+		position += uint64(len(records))
 	}
 	return nil
 }

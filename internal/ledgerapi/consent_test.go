@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
@@ -162,7 +163,9 @@ func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
 	require.NoError(t, err)
 	entry := ledger.Entry{Index: 1, Term: 1, Membership: &fedfencev1.Membership{}}
 	for export.Receive() {
-		for _, record := range export.Msg().GetRecords() {
+		for _, leaf := range export.Msg().GetRecords() {
+			record := new(fedfencev1.Record)
+			require.NoError(t, proto.Unmarshal(leaf, record))
 			entry.Commands = append(entry.Commands, record.GetCommand())
 			for _, holder := range record.GetCommand().GetCreateStudy().GetModelHolders() {
 				entry.Membership.Members = append(entry.Membership.Members, &fedfencev1.Member{RaftId: holder.GetRaftId(), Incarnation: holder.GetIncarnation(), Voter: true})

@@ -91,6 +91,10 @@ var policies = map[string]policy{
 	rpc.OperatorServiceAddMemberProcedure:        {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.OperatorServiceRemoveMemberProcedure:     {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
+	rpc.ReceiptServiceGetReceiptProcedure:        {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.ReceiptServiceGetVersionReceiptProcedure: {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 16},
+	rpc.ReceiptServiceGetCheckpointProcedure:     {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+
 	rpc.AuditorServiceExportRecordsProcedure: {roles: auditors, maxRequestBytes: smallRequestBytes, maxConcurrentPerRole: 4},
 
 	rpc.ModelTransferServiceStageInitialModelProcedure: {roles: ledgers, maxRequestBytes: modelRequestBytes, timeout: transferTimeout},

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/sync/semaphore"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -43,6 +44,8 @@ type server struct {
 	models     *modelstore.Store
 	peerClient *http.Client
 	metrics    *metrics
+	// checkpointSigner signs checkpoints and receipts.
+	checkpointSigner note.Signer
 
 	aggregatorClient *http.Client
 	// enrollmentKey authenticates enrollment codes. All replicas have the same.
@@ -89,6 +92,7 @@ func (s *server) newHandler() http.Handler {
 	mux.Handle(fedfencev1connect.NewRoundServiceHandler(roundService{s}, options))
 	mux.Handle(fedfencev1connect.NewOperatorServiceHandler(operatorService{s}, options))
 	mux.Handle(fedfencev1connect.NewAuditorServiceHandler(auditorService{s}, options))
+	mux.Handle(fedfencev1connect.NewReceiptServiceHandler(receiptService{s}, options))
 	mux.Handle(fedfencev1connect.NewModelTransferServiceHandler(modelTransferService{s}, options))
 	return pki.Middleware(newGuard(s, mux))
 }

@@ -476,99 +476,11 @@ func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
 	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{8}
 }
 
-type ExportRecordsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AfterPosition uint64                 `protobuf:"varint,1,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExportRecordsRequest) Reset() {
-	*x = ExportRecordsRequest{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExportRecordsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExportRecordsRequest) ProtoMessage() {}
-
-func (x *ExportRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExportRecordsRequest.ProtoReflect.Descriptor instead.
-func (*ExportRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *ExportRecordsRequest) GetAfterPosition() uint64 {
-	if x != nil {
-		return x.AfterPosition
-	}
-	return 0
-}
-
-type ExportRecordsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExportRecordsResponse) Reset() {
-	*x = ExportRecordsResponse{}
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExportRecordsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExportRecordsResponse) ProtoMessage() {}
-
-func (x *ExportRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_operator_service_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExportRecordsResponse.ProtoReflect.Descriptor instead.
-func (*ExportRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *ExportRecordsResponse) GetRecords() []*Record {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
 var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xee\x01\n" +
+	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\"\xee\x01\n" +
 	"\rReplicaStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
@@ -593,18 +505,12 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\x11AddMemberResponse\")\n" +
 	"\x13RemoveMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
-	"\x14RemoveMemberResponse\"=\n" +
-	"\x14ExportRecordsRequest\x12%\n" +
-	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\"F\n" +
-	"\x15ExportRecordsResponse\x12-\n" +
-	"\arecords\x18\x01 \x03(\v2\x13.fedfence.v1.RecordR\arecords2\xf4\x02\n" +
+	"\x14RemoveMemberResponse2\xf4\x02\n" +
 	"\x0fOperatorService\x12_\n" +
 	"\x10GetReplicaStatus\x12$.fedfence.v1.GetReplicaStatusRequest\x1a%.fedfence.v1.GetReplicaStatusResponse\x12_\n" +
 	"\x10GetClusterStatus\x12$.fedfence.v1.GetClusterStatusRequest\x1a%.fedfence.v1.GetClusterStatusResponse\x12J\n" +
 	"\tAddMember\x12\x1d.fedfence.v1.AddMemberRequest\x1a\x1e.fedfence.v1.AddMemberResponse\x12S\n" +
-	"\fRemoveMember\x12 .fedfence.v1.RemoveMemberRequest\x1a!.fedfence.v1.RemoveMemberResponse2j\n" +
-	"\x0eAuditorService\x12X\n" +
-	"\rExportRecords\x12!.fedfence.v1.ExportRecordsRequest\x1a\".fedfence.v1.ExportRecordsResponse0\x01B\xb9\x01\n" +
+	"\fRemoveMember\x12 .fedfence.v1.RemoveMemberRequest\x1a!.fedfence.v1.RemoveMemberResponseB\xb9\x01\n" +
 	"\x0fcom.fedfence.v1B\x14OperatorServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -619,7 +525,7 @@ func file_fedfence_v1_operator_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_operator_service_proto_rawDescData
 }
 
-var file_fedfence_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fedfence_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fedfence_v1_operator_service_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),            // 0: fedfence.v1.ReplicaStatus
 	(*GetReplicaStatusRequest)(nil),  // 1: fedfence.v1.GetReplicaStatusRequest
@@ -630,33 +536,27 @@ var file_fedfence_v1_operator_service_proto_goTypes = []any{
 	(*AddMemberResponse)(nil),        // 6: fedfence.v1.AddMemberResponse
 	(*RemoveMemberRequest)(nil),      // 7: fedfence.v1.RemoveMemberRequest
 	(*RemoveMemberResponse)(nil),     // 8: fedfence.v1.RemoveMemberResponse
-	(*ExportRecordsRequest)(nil),     // 9: fedfence.v1.ExportRecordsRequest
-	(*ExportRecordsResponse)(nil),    // 10: fedfence.v1.ExportRecordsResponse
-	(*Member)(nil),                   // 11: fedfence.v1.Member
-	(*AggregatorPresence)(nil),       // 12: fedfence.v1.AggregatorPresence
-	(*Record)(nil),                   // 13: fedfence.v1.Record
+	(*Member)(nil),                   // 9: fedfence.v1.Member
+	(*AggregatorPresence)(nil),       // 10: fedfence.v1.AggregatorPresence
 }
 var file_fedfence_v1_operator_service_proto_depIdxs = []int32{
-	11, // 0: fedfence.v1.ReplicaStatus.member:type_name -> fedfence.v1.Member
+	9,  // 0: fedfence.v1.ReplicaStatus.member:type_name -> fedfence.v1.Member
 	0,  // 1: fedfence.v1.GetReplicaStatusResponse.status:type_name -> fedfence.v1.ReplicaStatus
-	11, // 2: fedfence.v1.GetClusterStatusResponse.members:type_name -> fedfence.v1.Member
-	12, // 3: fedfence.v1.GetClusterStatusResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
-	13, // 4: fedfence.v1.ExportRecordsResponse.records:type_name -> fedfence.v1.Record
-	1,  // 5: fedfence.v1.OperatorService.GetReplicaStatus:input_type -> fedfence.v1.GetReplicaStatusRequest
-	3,  // 6: fedfence.v1.OperatorService.GetClusterStatus:input_type -> fedfence.v1.GetClusterStatusRequest
-	5,  // 7: fedfence.v1.OperatorService.AddMember:input_type -> fedfence.v1.AddMemberRequest
-	7,  // 8: fedfence.v1.OperatorService.RemoveMember:input_type -> fedfence.v1.RemoveMemberRequest
-	9,  // 9: fedfence.v1.AuditorService.ExportRecords:input_type -> fedfence.v1.ExportRecordsRequest
-	2,  // 10: fedfence.v1.OperatorService.GetReplicaStatus:output_type -> fedfence.v1.GetReplicaStatusResponse
-	4,  // 11: fedfence.v1.OperatorService.GetClusterStatus:output_type -> fedfence.v1.GetClusterStatusResponse
-	6,  // 12: fedfence.v1.OperatorService.AddMember:output_type -> fedfence.v1.AddMemberResponse
-	8,  // 13: fedfence.v1.OperatorService.RemoveMember:output_type -> fedfence.v1.RemoveMemberResponse
-	10, // 14: fedfence.v1.AuditorService.ExportRecords:output_type -> fedfence.v1.ExportRecordsResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	9,  // 2: fedfence.v1.GetClusterStatusResponse.members:type_name -> fedfence.v1.Member
+	10, // 3: fedfence.v1.GetClusterStatusResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
+	1,  // 4: fedfence.v1.OperatorService.GetReplicaStatus:input_type -> fedfence.v1.GetReplicaStatusRequest
+	3,  // 5: fedfence.v1.OperatorService.GetClusterStatus:input_type -> fedfence.v1.GetClusterStatusRequest
+	5,  // 6: fedfence.v1.OperatorService.AddMember:input_type -> fedfence.v1.AddMemberRequest
+	7,  // 7: fedfence.v1.OperatorService.RemoveMember:input_type -> fedfence.v1.RemoveMemberRequest
+	2,  // 8: fedfence.v1.OperatorService.GetReplicaStatus:output_type -> fedfence.v1.GetReplicaStatusResponse
+	4,  // 9: fedfence.v1.OperatorService.GetClusterStatus:output_type -> fedfence.v1.GetClusterStatusResponse
+	6,  // 10: fedfence.v1.OperatorService.AddMember:output_type -> fedfence.v1.AddMemberResponse
+	8,  // 11: fedfence.v1.OperatorService.RemoveMember:output_type -> fedfence.v1.RemoveMemberResponse
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_operator_service_proto_init() }
@@ -665,16 +565,15 @@ func file_fedfence_v1_operator_service_proto_init() {
 		return
 	}
 	file_fedfence_v1_membership_proto_init()
-	file_fedfence_v1_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_operator_service_proto_rawDesc), len(file_fedfence_v1_operator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   9,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_fedfence_v1_operator_service_proto_goTypes,
 		DependencyIndexes: file_fedfence_v1_operator_service_proto_depIdxs,

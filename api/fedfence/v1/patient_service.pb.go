@@ -825,6 +825,9 @@ func (x *Contribution) GetCurrency() string {
 	return ""
 }
 
+// Every mandate, revocation and contribution is on exactly one page. Grants and
+// revocations come in windows of 1,000, oldest first. The first page of a window
+// lists them, and its pages list the contributions of those mandates.
 type GetAuditResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The audit is complete through this position.
@@ -832,7 +835,7 @@ type GetAuditResponse struct {
 	KeyGeneration uint32             `protobuf:"varint,2,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	Mandates      []*AuditMandate    `protobuf:"bytes,3,rep,name=mandates,proto3" json:"mandates,omitempty"`
 	Revocations   []*AuditRevocation `protobuf:"bytes,4,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	// Newest first.
+	// Newest first within a window.
 	Contributions []*Contribution `protobuf:"bytes,5,rep,name=contributions,proto3" json:"contributions,omitempty"`
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,6,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`

@@ -23,8 +23,6 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// OperatorServiceName is the fully-qualified name of the OperatorService service.
 	OperatorServiceName = "fedfence.v1.OperatorService"
-	// AuditorServiceName is the fully-qualified name of the AuditorService service.
-	AuditorServiceName = "fedfence.v1.AuditorService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -47,9 +45,6 @@ const (
 	// OperatorServiceRemoveMemberProcedure is the fully-qualified name of the OperatorService's
 	// RemoveMember RPC.
 	OperatorServiceRemoveMemberProcedure = "/fedfence.v1.OperatorService/RemoveMember"
-	// AuditorServiceExportRecordsProcedure is the fully-qualified name of the AuditorService's
-	// ExportRecords RPC.
-	AuditorServiceExportRecordsProcedure = "/fedfence.v1.AuditorService/ExportRecords"
 )
 
 // OperatorServiceClient is a client for the fedfence.v1.OperatorService service.
@@ -220,76 +215,4 @@ func (UnimplementedOperatorServiceHandler) AddMember(context.Context, *v1.AddMem
 
 func (UnimplementedOperatorServiceHandler) RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.OperatorService.RemoveMember is not implemented"))
-}
-
-// AuditorServiceClient is a client for the fedfence.v1.AuditorService service.
-type AuditorServiceClient interface {
-	// ExportRecords streams all records after a position, through a linearizable read position.
-	ExportRecords(context.Context, *v1.ExportRecordsRequest) (*connect.ServerStreamForClient[v1.ExportRecordsResponse], error)
-}
-
-// NewAuditorServiceClient constructs a client for the fedfence.v1.AuditorService service. By
-// default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses,
-// and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
-// connect.WithGRPC() or connect.WithGRPCWeb() options.
-//
-// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
-// http://api.acme.com or https://acme.com/grpc).
-func NewAuditorServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) AuditorServiceClient {
-	baseURL = strings.TrimRight(baseURL, "/")
-	auditorServiceMethods := v1.File_fedfence_v1_operator_service_proto.Services().ByName("AuditorService").Methods()
-	return &auditorServiceClient{
-		exportRecords: connect.NewClient[v1.ExportRecordsRequest, v1.ExportRecordsResponse](
-			httpClient,
-			baseURL+AuditorServiceExportRecordsProcedure,
-			connect.WithSchema(auditorServiceMethods.ByName("ExportRecords")),
-			connect.WithClientOptions(opts...),
-		),
-	}
-}
-
-// auditorServiceClient implements AuditorServiceClient.
-type auditorServiceClient struct {
-	exportRecords *connect.Client[v1.ExportRecordsRequest, v1.ExportRecordsResponse]
-}
-
-// ExportRecords calls fedfence.v1.AuditorService.ExportRecords.
-func (c *auditorServiceClient) ExportRecords(ctx context.Context, req *v1.ExportRecordsRequest) (*connect.ServerStreamForClient[v1.ExportRecordsResponse], error) {
-	return c.exportRecords.CallServerStream(ctx, connect.NewRequest(req))
-}
-
-// AuditorServiceHandler is an implementation of the fedfence.v1.AuditorService service.
-type AuditorServiceHandler interface {
-	// ExportRecords streams all records after a position, through a linearizable read position.
-	ExportRecords(context.Context, *v1.ExportRecordsRequest, *connect.ServerStream[v1.ExportRecordsResponse]) error
-}
-
-// NewAuditorServiceHandler builds an HTTP handler from the service implementation. It returns the
-// path on which to mount the handler and the handler itself.
-//
-// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
-// and JSON codecs. They also support gzip compression.
-func NewAuditorServiceHandler(svc AuditorServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
-	auditorServiceMethods := v1.File_fedfence_v1_operator_service_proto.Services().ByName("AuditorService").Methods()
-	auditorServiceExportRecordsHandler := connect.NewServerStreamHandlerSimple(
-		AuditorServiceExportRecordsProcedure,
-		svc.ExportRecords,
-		connect.WithSchema(auditorServiceMethods.ByName("ExportRecords")),
-		connect.WithHandlerOptions(opts...),
-	)
-	return "/fedfence.v1.AuditorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch r.URL.Path {
-		case AuditorServiceExportRecordsProcedure:
-			auditorServiceExportRecordsHandler.ServeHTTP(w, r)
-		default:
-			http.NotFound(w, r)
-		}
-	})
-}
-
-// UnimplementedAuditorServiceHandler returns CodeUnimplemented from all methods.
-type UnimplementedAuditorServiceHandler struct{}
-
-func (UnimplementedAuditorServiceHandler) ExportRecords(context.Context, *v1.ExportRecordsRequest, *connect.ServerStream[v1.ExportRecordsResponse]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.AuditorService.ExportRecords is not implemented"))
 }

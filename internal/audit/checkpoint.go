@@ -1,0 +1,98 @@
+// Package audit holds what lets patients and auditors check the ledger without
+// trusting its servers: signed checkpoints, receipts, exports and their replay,
+// and compensation statements. It performs no network I/O.
+package audit
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Checkpoint is the Merkle tree of the first Size records.
+type Checkpoint struct {
+	Size uint64
+	Root tlog.Hash
+}
+
+// SignCheckpoint returns a c2sp.org/tlog-checkpoint note. Its origin is the signer's name.
+func SignCheckpoint(signer note.Signer, checkpoint Checkpoint) ([]byte, error) {
+	return note.Sign(&note.Note{Text: formatCheckpoint(signer.Name(), checkpoint)}, signer)
+}
+
+func formatCheckpoint(origin string, checkpoint Checkpoint) string {
+	return fmt.Sprintf("%s\n%d\n%s\n", origin, checkpoint.Size, checkpoint.Root)
+}
+
+// Verifier checks the checkpoints, receipts and exports of one cluster.
+type Verifier struct {
+	cluster protocol.ClusterID
+	key     note.Verifier
+}
+
+// NewVerifier trusts only the ID and the checkpoint key in description.
+func NewVerifier(description *protocol.Cluster) (*Verifier, error) {
+	key, err := note.NewVerifier(description.CheckpointKey)
+	if err != nil {
+		return nil, fmt.Errorf("checkpoint_key in the cluster file: %w", err)
+	}
+	return &Verifier{cluster: description.ID, key: key}, nil
+}
+
+// openNote returns the text of a note that the cluster's key signed.
+func (v *Verifier) openNote(description string, signed []byte) (string, error) {
+	opened, err := note.Open(signed, note.VerifierList(v.key))
+	if _, ok := errors.AsType[*note.UnverifiedNoteError](err); ok {
+		origin, _, _ := bytes.Cut(signed, []byte("\n"))
+		return "", fmt.Errorf("%s of %.80q is not signed by the checkpoint key of cluster %v: is this the right cluster file?", description, origin, v.cluster)
+	}
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", description, err)
+	}
+	return opened.Text, nil
+}
+
+// OpenCheckpoint verifies and parses a signed checkpoint.
+func (v *Verifier) OpenCheckpoint(signed []byte) (Checkpoint, error) {
+	text, err := v.openNote("checkpoint", signed)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	if lines := strings.Split(text, "\n"); len(lines) == 4 {
+		size, sizeErr := strconv.ParseUint(lines[1], 10, 62)
+		root, rootErr := tlog.ParseHash(lines[2])
+		if checkpoint := (Checkpoint{size, root}); sizeErr == nil && rootErr == nil && formatCheckpoint(v.key.Name(), checkpoint) == text {
+			return checkpoint, nil
+		}
+	}
+	return Checkpoint{}, fmt.Errorf("signed note is not a checkpoint: expected three lines with origin %s, a size and a root hash", v.key.Name())
+}
+
+// CheckConsistency verifies that the tree of later begins with that of earlier.
+func CheckConsistency(earlier, later Checkpoint, proof [][]byte) error {
+	if earlier.Size > later.Size {
+		return fmt.Errorf("ledger has %d records, but an earlier checkpoint has %d: records were lost or withheld", later.Size, earlier.Size)
+	}
+	hashes := make(tlog.TreeProof, len(proof))
+	for i, hash := range proof {
+		if len(hash) != tlog.HashSize {
+			return fmt.Errorf("hash %d of the consistency proof has %d bytes, expected %d", i, len(hash), tlog.HashSize)
+		}
+		hashes[i] = tlog.Hash(hash)
+	}
+	if earlier.Size > 0 && tlog.CheckTree(hashes, int64(later.Size), later.Root, int64(earlier.Size), earlier.Root) != nil {
+		return newForkError(earlier)
+	}
+	return nil
+}
+
+func newForkError(earlier Checkpoint) error {
+	return fmt.Errorf("ledger does not extend the earlier checkpoint of size %d: a record at or before position %d was rewritten", earlier.Size, earlier.Size)
+}

@@ -1,0 +1,83 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const recordFormatVersion = 1
+
+// PositionError names the first position at which a ledger is wrong.
+type PositionError struct {
+	Position uint64
+	Err      error
+}
+
+func (e *PositionError) Error() string { return fmt.Sprintf("position %d: %v", e.Position, e.Err) }
+
+func (e *PositionError) Unwrap() error { return e.Err }
+
+// Entry is a well-formed record with its parsed parts.
+type Entry struct {
+	Record *fedfencev1.Record
+	// Patient is zero unless the record concerns one patient.
+	Patient protocol.PatientID
+	// StudyID is that of a grant or revocation. It is protocol.AllStudies for a
+	// registrar's revocation, a key rotation, and every other kind of record.
+	StudyID uint32
+	// Payload is nil unless the patient signed the record.
+	Payload protocol.Payload
+}
+
+// getSignedPayload returns nil unless the patient signed the record.
+func (e Entry) getSignedPayload() *fedfencev1.SignedPayload {
+	if grant := e.Record.GetCommand().GetGrant(); grant != nil {
+		return grant
+	}
+	return e.Record.GetCommand().GetRevocation()
+}
+
+// IsRevocation reports whether the record is a patient's or registrar's revocation, or a key rotation.
+func (e Entry) IsRevocation() bool {
+	command := e.Record.GetCommand()
+	return command.GetRevocation() != nil || command.GetRegistrarRevoke() != nil || command.GetRotateKey() != nil
+}
+
+// parseEntry makes the checks that need no earlier record.
+func parseEntry(cluster protocol.ClusterID, position uint64, leaf []byte) (entry Entry, err error) {
+	entry.Record = new(fedfencev1.Record)
+	if err := proto.Unmarshal(leaf, entry.Record); err != nil {
+		return entry, fmt.Errorf("parse record: %w", err)
+	}
+	if version := entry.Record.GetFormatVersion(); version != recordFormatVersion {
+		return entry, fmt.Errorf("record has format_version %d, expected %d", version, recordFormatVersion)
+	}
+	if actual := entry.Record.GetPosition(); actual != position {
+		return entry, fmt.Errorf("found the record of position %d instead: records were removed, inserted or reordered", actual)
+	}
+	if rejection := ledger.ValidateCommand(cluster, entry.Record.GetCommand()); rejection != nil {
+		return entry, errors.New(rejection.GetMessage())
+	}
+	signed := entry.getSignedPayload()
+	if signed == nil {
+		entry.Patient, _ = ledger.GetPatient(entry.Record.GetCommand())
+		return entry, nil
+	}
+	if entry.Payload, err = protocol.ParsePayload(signed.GetPayload()); err != nil {
+		return entry, err
+	}
+	entry.Patient = entry.Payload.GetHeader().Patient
+	switch payload := entry.Payload.(type) {
+	case *protocol.Grant:
+		entry.StudyID = payload.Study
+	case *protocol.Revocation:
+		entry.StudyID = payload.Study
+	}
+	return entry, nil
+}

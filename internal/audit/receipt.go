@@ -1,0 +1,131 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+const (
+	receiptHeader = "c2sp.org/tlog-proof@v1\n"
+	// contentHeader is the first line of the note in a receipt's extra line. It
+	// is no checkpoint's origin, so that note cannot pass for a checkpoint.
+	contentHeader = "fedfence/receipt/1\n"
+)
+
+// Tree is the ledger's Merkle tree. Position p is leaf p-1.
+type Tree interface {
+	GetTreeHash(size uint64) (tlog.Hash, error)
+	ProveInclusion(position, size uint64) (tlog.RecordProof, error)
+}
+
+// SignTree returns the signed checkpoint of the first size records.
+func SignTree(signer note.Signer, tree Tree, size uint64) ([]byte, error) {
+	root, err := tree.GetTreeHash(size)
+	if err != nil {
+		return nil, err
+	}
+	return SignCheckpoint(signer, Checkpoint{Size: size, Root: root})
+}
+
+// IssueReceipt returns a c2sp.org/tlog-proof file that proves content.Record at
+// position in the tree of the first size records. The format does not
+// authenticate its extra line, so that line holds a signed note.
+func IssueReceipt(signer note.Signer, tree Tree, position, size uint64, content *fedfencev1.ReceiptContent) ([]byte, error) {
+	proof, proofErr := tree.ProveInclusion(position, size)
+	checkpoint, checkpointErr := SignTree(signer, tree, size)
+	contentBytes, contentErr := proto.Marshal(content)
+	extra, extraErr := note.Sign(&note.Note{Text: contentHeader + base64.StdEncoding.EncodeToString(contentBytes) + "\n"}, signer)
+	if err := errors.Join(proofErr, checkpointErr, contentErr, extraErr); err != nil {
+		return nil, fmt.Errorf("issue receipt: %w", err)
+	}
+	out := fmt.Appendf(nil, "%sextra %s\nindex %d\n", receiptHeader, base64.StdEncoding.EncodeToString(extra), position-1)
+	for _, hash := range proof {
+		out = fmt.Appendf(out, "%s\n", hash)
+	}
+	return append(append(out, '\n'), checkpoint...), nil
+}
+
+// Receipt is a record that the tree of Checkpoint provably contains.
+type Receipt struct {
+	Checkpoint Checkpoint
+	Entry
+	StudyName string
+	// LastVersions is signed by the ledger. Only a replay can prove it.
+	LastVersions []*fedfencev1.LastVersion
+}
+
+// OpenReceipt verifies and parses a receipt.
+func (v *Verifier) OpenReceipt(data []byte) (*Receipt, error) {
+	extra, index, proof, signedCheckpoint, err := splitReceipt(data)
+	if err != nil {
+		return nil, fmt.Errorf("receipt is malformed: %w", err)
+	}
+	checkpoint, err := v.OpenCheckpoint(signedCheckpoint)
+	if err != nil {
+		return nil, err
+	}
+	content, err := v.openContent(extra)
+	if err != nil {
+		return nil, err
+	}
+	if tlog.CheckRecord(proof, int64(checkpoint.Size), checkpoint.Root, int64(index), tlog.RecordHash(content.GetRecord())) != nil {
+		return nil, fmt.Errorf("inclusion proof does not place the record at position %d in the checkpoint of size %d", index+1, checkpoint.Size)
+	}
+	entry, err := parseEntry(v.cluster, index+1, content.GetRecord())
+	if err != nil {
+		return nil, &PositionError{Position: index + 1, Err: err}
+	}
+	return &Receipt{Checkpoint: checkpoint, Entry: entry, StudyName: content.GetStudyName(), LastVersions: content.GetLastVersions()}, nil
+}
+
+func splitReceipt(data []byte) (extra []byte, index uint64, proof tlog.RecordProof, signedCheckpoint []byte, err error) {
+	body, hasHeader := bytes.CutPrefix(data, []byte(receiptHeader))
+	body, signedCheckpoint, hasCheckpoint := bytes.Cut(body, []byte("\n\n"))
+	lines := strings.Split(string(body), "\n")
+	if !hasHeader || !hasCheckpoint || len(lines) < 2 {
+		return nil, 0, nil, nil, errors.New("expected a header, an extra line, an index line, hashes, an empty line and a checkpoint")
+	}
+	encodedExtra, hasExtra := strings.CutPrefix(lines[0], "extra ")
+	if extra, err = base64.StdEncoding.DecodeString(encodedExtra); err != nil || !hasExtra {
+		return nil, 0, nil, nil, errors.New(`line 2 is not "extra" and base64 data`)
+	}
+	digits, hasIndex := strings.CutPrefix(lines[1], "index ")
+	if index, err = strconv.ParseUint(digits, 10, 62); err != nil || !hasIndex {
+		return nil, 0, nil, nil, errors.New(`line 3 is not "index" and a decimal number`)
+	}
+	for i, line := range lines[2:] {
+		hash, err := tlog.ParseHash(line)
+		if err != nil {
+			return nil, 0, nil, nil, fmt.Errorf("line %d is not a base64 SHA-256 hash", i+4)
+		}
+		proof = append(proof, hash)
+	}
+	return extra, index, proof, signedCheckpoint, nil
+}
+
+func (v *Verifier) openContent(signed []byte) (*fedfencev1.ReceiptContent, error) {
+	text, err := v.openNote("extra line", signed)
+	if err != nil {
+		return nil, err
+	}
+	encoded, hasHeader := strings.CutPrefix(text, contentHeader)
+	if !hasHeader {
+		return nil, fmt.Errorf("extra line begins with %.40q, expected %q", text, contentHeader)
+	}
+	data, err := base64.StdEncoding.DecodeString(encoded)
+	content := new(fedfencev1.ReceiptContent)
+	if err = errors.Join(err, proto.Unmarshal(data, content)); err != nil {
+		return nil, fmt.Errorf("extra line: %w", err)
+	}
+	return content, nil
+}

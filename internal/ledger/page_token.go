@@ -1,0 +1,58 @@
+package ledger
+
+import "slices"
+
+// An encoded page token is a format byte, position, windowStart, and the cursors.
+const (
+	pageTokenFormatVersion = 1
+	pageTokenHeaderSize    = 1 + 8 + 8
+	pageTokenCursorSize    = 4 + 4 + 8
+)
+
+// pageToken names a page of an audit.
+type pageToken struct {
+	// position is that of the audit's first page.
+	position uint64
+	// windowStart is at or before the position of the window's first event.
+	windowStart uint64
+	// cursors holds the next contribution of each study that has one left, in
+	// study order. It is empty for the first page of a window.
+	cursors []contributionCursor
+}
+
+type contributionCursor struct {
+	study, mandateIndex uint32
+	version             uint64
+}
+
+func (t pageToken) encodeToken() []byte {
+	out := bigEndian.AppendUint64(bigEndian.AppendUint64([]byte{pageTokenFormatVersion}, t.position), t.windowStart)
+	for _, cursor := range t.cursors {
+		out = bigEndian.AppendUint32(bigEndian.AppendUint32(out, cursor.study), cursor.mandateIndex)
+		out = bigEndian.AppendUint64(out, cursor.version)
+	}
+	return out
+}
+
+// parsePageToken takes empty data for the first page of an audit at currentPosition.
+func parsePageToken(data []byte, currentPosition uint64) (pageToken, error) {
+	if len(data) == 0 {
+		return pageToken{position: currentPosition}, nil
+	}
+	if len(data) < pageTokenHeaderSize || data[0] != pageTokenFormatVersion || (len(data)-pageTokenHeaderSize)%pageTokenCursorSize != 0 {
+		return pageToken{}, ErrInvalidPageToken
+	}
+	token := pageToken{position: bigEndian.Uint64(data[1:]), windowStart: bigEndian.Uint64(data[9:])}
+	if token.position > currentPosition || token.windowStart > token.position {
+		return pageToken{}, ErrInvalidPageToken
+	}
+	var previousStudy uint32
+	for element := range slices.Chunk(data[pageTokenHeaderSize:], pageTokenCursorSize) {
+		cursor := contributionCursor{bigEndian.Uint32(element), bigEndian.Uint32(element[4:]), bigEndian.Uint64(element[8:])}
+		if cursor.study <= previousStudy {
+			return pageToken{}, ErrInvalidPageToken
+		}
+		token.cursors, previousStudy = append(token.cursors, cursor), cursor.study
+	}
+	return token, nil
+}

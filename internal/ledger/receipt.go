@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// DescribeConsentEvent returns the content of a receipt, without the record, for
+// the patient's grant or revocation at position. It returns ErrNotFound for
+// every other position, whatever its record is.
+func (l *Ledger) DescribeConsentEvent(ctx context.Context, patient protocol.PatientID, position uint64) (*fedfencev1.ReceiptContent, error) {
+	return readSnapshot(l, func(reader pebble.Reader) (*fedfencev1.ReceiptContent, error) {
+		var event consentEvent
+		err := readRow(reader, getHistoryKey(patient, position), func(value []byte) (err error) {
+			event, err = parseConsentEvent(value)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		content := &fedfencev1.ReceiptContent{StudyName: l.getHead().getStudy(event.study).GetName()}
+		if !event.isGrant {
+			content.LastVersions, err = listLastVersions(ctx, reader, patient, event.study, position, auditWindowSize)
+		}
+		return content, err
+	})
+}
+
+// listLastVersions returns the patient's last contribution through position to
+// studyID, or to protocol.AllStudies. It omits a study without a grant.
+func listLastVersions(ctx context.Context, reader pebble.Reader, patient protocol.PatientID, studyID uint32, position uint64, windowSize int) ([]*fedfencev1.LastVersion, error) {
+	lastVersions := make(map[uint32]*fedfencev1.LastVersion)
+	for windowStart := uint64(1); windowStart != 0; {
+		a := newAudit(reader, patient, position, 0)
+		if err := a.readWindow(ctx, windowStart, windowSize); err != nil {
+			return nil, err
+		}
+		for id, study := range a.studies {
+			if studyID != id && studyID != protocol.AllStudies {
+				continue
+			}
+			if err := study.startContributions(ctx, position); err != nil {
+				return nil, err
+			}
+			version := max(lastVersions[id].GetVersion(), study.current.GetVersion())
+			lastVersions[id] = &fedfencev1.LastVersion{StudyId: id, StudyName: study.study.Name, Version: version}
+		}
+		windowStart = a.nextWindowStart
+	}
+	return slices.SortedFunc(maps.Values(lastVersions), func(x, y *fedfencev1.LastVersion) int { return cmp.Compare(x.StudyId, y.StudyId) }), nil
+}
