@@ -4,6 +4,7 @@ import (
 	"context"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // GetClusterStatus returns the members and aggregators, as a ledger majority
@@ -42,4 +43,24 @@ func (c *Client) RemoveMember(ctx context.Context, name string, options ...CallO
 			return services.operator.RemoveMember(ctx, &fedfencev1.RemoveMemberRequest{Name: name})
 		})
 	return err
+}
+
+// RevokeCredential makes the ledger refuse the certificate with serialNumber,
+// whose holder is ROLE/NAME. It requires the operator role.
+func (c *Client) RevokeCredential(ctx context.Context, serialNumber []byte, holder string, options ...CallOption) error {
+	requestID := protocol.NewID()
+	_, err := callLedger(ctx, c, call{operation: "RevokeCredential"}, options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.RevokeCredentialResponse, error) {
+			return services.operator.RevokeCredential(ctx, &fedfencev1.RevokeCredentialRequest{RequestId: requestID[:], SerialNumber: serialNumber, Holder: holder})
+		})
+	return err
+}
+
+// ListRevokedCredentials returns the serial numbers of all revoked certificates. It requires the operator role.
+func (c *Client) ListRevokedCredentials(ctx context.Context, options ...CallOption) ([][]byte, error) {
+	response, err := callLedger(ctx, c, call{operation: "ListRevokedCredentials"}, options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.ListRevokedCredentialsResponse, error) {
+			return services.operator.ListRevokedCredentials(ctx, &fedfencev1.ListRevokedCredentialsRequest{})
+		})
+	return response.GetSerialNumbers(), err
 }

@@ -17,7 +17,8 @@ func newLedgerCommand() *cobra.Command {
 		Short: "Run one ledger replica",
 		Long: `Run one ledger replica: the Raft log, the consent state, the model store and the control API.
 
-On SIGTERM or SIGINT it refuses new calls, finishes those in progress, and exits.`,
+On SIGTERM or SIGINT it hands leadership to another replica, refuses new calls,
+finishes those in progress, and exits.`,
 		Example: "  fedfence ledger --node fedfence-cluster/nodes/ledger-0",
 		Args:    cobra.NoArgs,
 	}

@@ -33,11 +33,14 @@ func (l *Ledger) IsCredentialRevoked(serialNumber []byte) (bool, error) {
 	})
 }
 
-// ListRevokedCredentials returns the serial numbers of all revoked certificates.
-func (l *Ledger) ListRevokedCredentials() ([][]byte, error) {
+// ListRevokedCredentials returns the serial numbers of the revoked certificates
+// of holder, or of all holders if that is empty.
+func (l *Ledger) ListRevokedCredentials(holder string) ([][]byte, error) {
 	return readStore(l, func(s *store) (serialNumbers [][]byte, err error) {
-		err = scanPrefix(s.db, credentialTable.newKey(), func(k key, _ []byte) error {
-			serialNumbers = append(serialNumbers, bytes.Clone(k[1:]))
+		err = scanPrefix(s.db, credentialTable.newKey(), func(k key, value []byte) error {
+			if holder == "" || holder == string(value) {
+				serialNumbers = append(serialNumbers, bytes.Clone(k[1:]))
+			}
 			return nil
 		})
 		return serialNumbers, err

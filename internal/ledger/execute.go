@@ -46,7 +46,7 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 	case *fedfencev1.Command_Restore:
 		t.suspendMandates()
 	case *fedfencev1.Command_RevokeCredential:
-		t.setRow(getCredentialKey(kind.RevokeCredential.SerialNumber), nil)
+		t.setRow(getCredentialKey(kind.RevokeCredential.SerialNumber), []byte(kind.RevokeCredential.Holder))
 	}
 }
 

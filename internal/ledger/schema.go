@@ -40,7 +40,7 @@ const (
 	versionTable    table = 'v' // study, number -> compensation, Version without manifest
 	writeTable      table = 'w' // write ID -> position
 	restoreTable    table = 'x' // -> position of the last restore
-	credentialTable table = 'y' // serial number of a revoked certificate ->
+	credentialTable table = 'y' // serial number of a revoked certificate -> holder
 )
 
 var bigEndian = binary.BigEndian

@@ -91,6 +91,9 @@ var policies = map[string]policy{
 	rpc.OperatorServiceAddMemberProcedure:        {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.OperatorServiceRemoveMemberProcedure:     {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
+	rpc.OperatorServiceRevokeCredentialProcedure:       {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.OperatorServiceListRevokedCredentialsProcedure: {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+
 	rpc.ReceiptServiceGetReceiptProcedure:        {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.ReceiptServiceGetVersionReceiptProcedure: {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 16},
 	rpc.ReceiptServiceGetCheckpointProcedure:     {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},

@@ -15,7 +15,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
@@ -23,18 +22,20 @@ import (
 )
 
 const (
-	drainTimeout      = quorumTimeout
-	drainPollInterval = 5 * time.Millisecond
+	// leadershipTransferTimeout allows three attempts.
+	leadershipTransferTimeout = 1500 * time.Millisecond
+	drainTimeout              = quorumTimeout
+	drainPollInterval         = 5 * time.Millisecond
 	// flushTimeout lets finished handlers' responses reach the sockets.
 	flushTimeout = 250 * time.Millisecond
 )
 
-// Run serves one ledger node on listener, which it closes. When ctx ends, it
-// refuses new calls, lets those in progress finish, and returns nil. It returns
+// Run serves one ledger node on listener, which it closes. When ctx ends, it hands
+// over leadership, refuses new calls, lets those in progress finish, and returns nil. It returns
 // an error if the node cannot start or its storage fails.
 func Run(ctx context.Context, config *node.Config, listener net.Listener) (err error) {
 	defer listener.Close()
-	ctx, beginDrain := context.WithCancel(ctx)
+	draining, beginDrain := context.WithCancel(context.WithoutCancel(ctx))
 	defer beginDrain()
 	var modelsRepaired atomic.Bool
 	r, err := startReplica(config, modelsRepaired.Load)
@@ -44,7 +45,7 @@ func Run(ctx context.Context, config *node.Config, listener net.Listener) (err e
 	closeReplica := sync.OnceValue(r.Close)
 	defer func() { err = errors.Join(err, closeReplica()) }()
 
-	s, err := newServer(ctx, config, r)
+	s, err := newServer(draining, config, r)
 	if err != nil {
 		return err
 	}
@@ -60,11 +61,12 @@ func Run(ctx context.Context, config *node.Config, listener net.Listener) (err e
 	serveErr := make(chan error, 1)
 	go func() { serveErr <- httpServer.ServeTLS(listener, "", "") }()
 	var maintenance sync.WaitGroup
-	maintenance.Go(func() { (&modelMaintainer{server: s, repaired: &modelsRepaired}).runUntilDone(ctx) })
+	maintenance.Go(func() { (&modelMaintainer{server: s, repaired: &modelsRepaired}).runUntilDone(draining) })
 	s.logger.Info("ledger is listening", "address", listener.Addr().String())
 
 	select {
 	case <-ctx.Done():
+		r.TransferLeadership(leadershipTransferTimeout)
 	case <-r.Done():
 		err = r.Err()
 	case err = <-serveErr:
@@ -85,13 +87,9 @@ func Run(ctx context.Context, config *node.Config, listener net.Listener) (err e
 }
 
 func startReplica(config *node.Config, areModelsRepaired func() bool) (*replica.Replica, error) {
-	var seeds []*fedfencev1.Member
-	for _, seed := range config.Cluster.Ledgers {
-		seeds = append(seeds, &fedfencev1.Member{Name: seed.Name, Address: seed.Address})
-	}
 	return replica.Start(replica.Config{
 		Cluster: config.Cluster.ID,
-		Name:    config.Name, Address: config.Address, Seeds: seeds, Directory: config.DataDirectory,
+		Name:    config.Name, Address: config.Address, Seeds: config.ListLedgerMembers(), Directory: config.DataDirectory,
 		Now: config.Now, AreModelsRepaired: areModelsRepaired, Logger: config.Logger, Metrics: config.Metrics,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := config.DialPeer(ctx, pki.RoleLedger, address, replica.ALPN)
@@ -111,7 +109,7 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 	}
 	var err error
 	if s.models, err = modelstore.Open(modelstore.Config{
-		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, "models"), Ledger: s.ledger,
+		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: s.ledger,
 		ListPeers: s.listModelPeers, CheckDiskSpace: r.CheckDiskSpace, Logger: config.Logger,
 	}); err != nil {
 		return nil, err

@@ -94,7 +94,7 @@ func (s *server) newHandler() http.Handler {
 	mux.Handle(fedfencev1connect.NewAuditorServiceHandler(auditorService{s}, options))
 	mux.Handle(fedfencev1connect.NewReceiptServiceHandler(receiptService{s}, options))
 	mux.Handle(fedfencev1connect.NewModelTransferServiceHandler(modelTransferService{s}, options))
-	return pki.Middleware(newGuard(s, mux))
+	return pki.Middleware(newGuard(s, s.refuseRevokedCredentials(mux)))
 }
 
 // getCaller returns the zero Identity for a caller without a certificate.

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"crypto/hkdf"
 	"crypto/sha256"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
@@ -80,7 +79,7 @@ type Config struct {
 	Metrics     *prometheus.Registry
 	Logger      *slog.Logger
 
-	credential tls.Certificate
+	credential *credentialFile
 	roots      *x509.CertPool
 }
 
@@ -116,7 +115,8 @@ func Load(directory string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	credential, identity, err := pki.LoadCredential(filepath.Join(directory, CredentialFileName))
+	credentialPath := filepath.Join(directory, CredentialFileName)
+	credential, identity, err := pki.LoadCredential(credentialPath)
 	if err != nil {
 		return nil, err
 	}
@@ -133,18 +133,18 @@ func Load(directory string) (*Config, error) {
 		Routes:            map[string]string{},
 		Metrics:           prometheus.NewRegistry(),
 		Logger:            slog.With("node", identity.Name),
-		credential:        credential,
+		credential:        newCredentialFile(credentialPath, credential),
 	}
 	if err := config.parseSettings(settings); err != nil {
 		return nil, fmt.Errorf("node directory %s: %w", directory, err)
 	}
-	config.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	config.Metrics.MustRegister(config.newExpiryGauge(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return config, nil
 }
 
 // parseSettings validates the role's settings and parses its keys.
 func (c *Config) parseSettings(settings *Settings) (err error) {
-	if err := pki.VerifyCredential(c.credential, c.Cluster); err != nil {
+	if err := pki.VerifyCredential(*c.GetCredential(), c.Cluster); err != nil {
 		return err
 	}
 	if c.roots, err = c.Cluster.NewCertPool(); err != nil {

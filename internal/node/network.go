@@ -49,11 +49,11 @@ func ParseHost(address string) (string, error) {
 // and verified if given. Any node of the role can resume the sessions of the others.
 func (c *Config) ServerTLS() *tls.Config {
 	config := &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.credential},
-		ClientAuth:   tls.VerifyClientCertIfGiven,
-		ClientCAs:    c.roots,
-		Time:         c.Now,
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.GetCredential(), nil },
+		ClientAuth:     tls.VerifyClientCertIfGiven,
+		ClientCAs:      c.roots,
+		Time:           c.Now,
 	}
 	config.SetSessionTicketKeys([][32]byte{c.DeriveKey("fedfence TLS session ticket v1")})
 	return config
@@ -73,7 +73,7 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 		NetDialer: &net.Dialer{Timeout: dialTimeout},
 		Config: &tls.Config{
 			MinVersion:   tls.VersionTLS13,
-			Certificates: []tls.Certificate{c.credential},
+			Certificates: []tls.Certificate{*c.GetCredential()},
 			RootCAs:      c.roots,
 			ServerName:   role.ServerName(),
 			NextProtos:   alpn,

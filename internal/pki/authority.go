@@ -56,19 +56,31 @@ func LoadAuthority(path string) (*Authority, error) {
 
 // EncodeCertificate returns the CA's PEM certificate, without its key.
 func (a *Authority) EncodeCertificate() string {
-	return string(encodeCertificate(a.keyPair.Leaf.Raw))
+	return string(EncodeCertificate(a.keyPair.Leaf.Raw))
 }
 
-// Issue returns a new PEM credential. A node's credential is also a server
+// GetDefaultExpiry returns the expiry of the credentials that a new cluster or node gets.
+func GetDefaultExpiry() time.Time { return time.Now().AddDate(credentialValidityYears, 0, 0) }
+
+// Issue is IssueUntil with the default expiry.
+func (a *Authority) Issue(identity Identity, hosts ...string) ([]byte, error) {
+	return a.IssueUntil(identity, GetDefaultExpiry(), hosts...)
+}
+
+// IssueUntil returns a new PEM credential. A node's credential is also a server
 // certificate for its role's server name and for hosts, which are DNS names or IP
 // addresses. Other roles ignore hosts.
-func (a *Authority) Issue(identity Identity, hosts ...string) ([]byte, error) {
+func (a *Authority) IssueUntil(identity Identity, expiry time.Time, hosts ...string) ([]byte, error) {
 	if err := identity.Validate(); err != nil {
 		return nil, err
 	}
+	if limit := a.keyPair.Leaf.NotAfter; !expiry.After(time.Now()) || expiry.After(limit) {
+		return nil, fmt.Errorf("expiry is %s, expected a future time before the certificate authority expires, at %s",
+			expiry.UTC().Format(time.RFC3339), limit.Format(time.RFC3339))
+	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: identity.Name},
-		NotAfter:    time.Now().AddDate(credentialValidityYears, 0, 0),
+		NotAfter:    expiry,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
@@ -117,10 +129,11 @@ func generateKeyPair(template *x509.Certificate, issuer *tls.Certificate) ([]byt
 	if err != nil {
 		return nil, fmt.Errorf("encode key: %w", err)
 	}
-	return append(encodeCertificate(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...), nil
+	return append(EncodeCertificate(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...), nil
 }
 
-func encodeCertificate(der []byte) []byte {
+// EncodeCertificate returns the PEM form of a DER certificate.
+func EncodeCertificate(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }
 
@@ -130,7 +143,7 @@ func LoadCredential(path string) (tls.Certificate, Identity, error) {
 	if err != nil {
 		return tls.Certificate{}, Identity{}, fmt.Errorf("load credential: %w", err)
 	}
-	identity, ok := parseIdentity(keyPair.Leaf)
+	identity, ok := ParseIdentity(keyPair.Leaf)
 	if !ok {
 		return tls.Certificate{}, Identity{}, fmt.Errorf("load credential: the certificate in %s names no role", path)
 	}

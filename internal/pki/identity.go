@@ -76,7 +76,8 @@ func (i Identity) toURI() *url.URL {
 	return &url.URL{Scheme: identityScheme, Host: string(i.Role), Path: "/" + i.Name}
 }
 
-func parseIdentity(certificate *x509.Certificate) (Identity, bool) {
+// ParseIdentity returns the holder that a certificate names, or false if it names none.
+func ParseIdentity(certificate *x509.Certificate) (Identity, bool) {
 	if len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != identityScheme {
 		return Identity{}, false
 	}
@@ -90,7 +91,7 @@ func IdentityFromState(state *tls.ConnectionState) (Identity, bool) {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return Identity{}, false
 	}
-	return parseIdentity(state.VerifiedChains[0][0])
+	return ParseIdentity(state.VerifiedChains[0][0])
 }
 
 type identityKey struct{}

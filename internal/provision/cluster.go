@@ -41,7 +41,7 @@ func CreateCluster(directory string, nodes []Node, bootstrap func(*node.Config) 
 	}
 	cluster, err := writeCluster(directory, nodes, bootstrap, previousIDs)
 	if err != nil {
-		for _, path := range []string{ClusterPath(directory), AuthorityPath(directory), filepath.Dir(CredentialPath(directory, "")), NodePath(directory, "")} {
+		for _, path := range []string{ClusterPath(directory), AuthorityPath(directory), getCertificateDirectory(directory), filepath.Dir(CredentialPath(directory, "")), NodePath(directory, "")} {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
 		return nil, err
@@ -76,11 +76,11 @@ func lockEmptyDirectory(directory string) error {
 
 func writeCluster(directory string, nodes []Node, bootstrap func(*node.Config) error, previousIDs []protocol.ClusterID) (*protocol.Cluster, error) {
 	cluster := &protocol.Cluster{FormatVersion: protocol.ClusterFormatVersion, ID: protocol.NewID(), PreviousIDs: previousIDs}
-	authority, err := writeCredentials(directory, cluster.ID)
+	signer, err := writeCredentials(directory, cluster.ID)
 	if err != nil {
 		return nil, err
 	}
-	cluster.CACertificate = authority.EncodeCertificate()
+	cluster.CACertificate = signer.EncodeCertificate()
 	signingKey, verifierKey, err := note.GenerateKey(rand.Reader, "fedfence/"+cluster.ID.String())
 	if err != nil {
 		return nil, fmt.Errorf("generate checkpoint key: %w", err)
@@ -95,7 +95,7 @@ func writeCluster(directory string, nodes []Node, bootstrap func(*node.Config) e
 		names[index] = appendServer(directory, cluster, planned)
 	}
 	for index, planned := range nodes {
-		if err := writeNode(directory, names[index], planned, settings[planned.Role], authority, cluster); err != nil {
+		if err := writeNode(directory, names[index], planned, settings[planned.Role], signer, cluster); err != nil {
 			return nil, err
 		}
 	}
@@ -112,28 +112,25 @@ func writeCluster(directory string, nodes []Node, bootstrap func(*node.Config) e
 }
 
 // writeCredentials writes a new certificate authority and a credential for each client role.
-func writeCredentials(directory string, clusterID protocol.ClusterID) (*pki.Authority, error) {
+func writeCredentials(directory string, clusterID protocol.ClusterID) (issuer, error) {
 	encodedAuthority, err := pki.GenerateAuthority(clusterID)
 	if err != nil {
-		return nil, err
+		return issuer{}, err
 	}
 	if err := writeSecretFile(AuthorityPath(directory), encodedAuthority); err != nil {
-		return nil, err
+		return issuer{}, err
 	}
 	authority, err := pki.LoadAuthority(AuthorityPath(directory))
 	if err != nil {
-		return nil, err
+		return issuer{}, err
 	}
+	signer := issuer{authority, directory}
 	for _, role := range pki.ClientRoles {
-		credential, err := authority.Issue(pki.Identity{Role: role, Name: string(role)})
-		if err != nil {
-			return nil, err
-		}
-		if err := writeSecretFile(CredentialPath(directory, role), credential); err != nil {
-			return nil, err
+		if _, err := signer.writeCredential(CredentialPath(directory, role), pki.Identity{Role: role, Name: string(role)}, pki.GetDefaultExpiry()); err != nil {
+			return issuer{}, err
 		}
 	}
-	return authority, nil
+	return signer, nil
 }
 
 func generateSecret() []byte {

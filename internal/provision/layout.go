@@ -2,6 +2,7 @@
 //
 //	cluster.json          public description for clients
 //	ca.pem                certificate authority, with its key
+//	certificates/         every issued certificate, without its key
 //	credentials/ROLE.pem  one credential per client role
 //	nodes/NAME/           one self-contained directory per node
 //

@@ -99,7 +99,7 @@ func appendServer(directory string, cluster *protocol.Cluster, planned Node) str
 }
 
 // writeNode writes a node directory with an empty data directory. It takes the role's secrets from settings.
-func writeNode(directory, name string, planned Node, settings node.Settings, authority *pki.Authority, cluster *protocol.Cluster) error {
+func writeNode(directory, name string, planned Node, settings node.Settings, signer issuer, cluster *protocol.Cluster) error {
 	var hosts []string
 	for _, address := range planned.listAddresses() {
 		host, err := node.ParseHost(address)
@@ -107,10 +107,6 @@ func writeNode(directory, name string, planned Node, settings node.Settings, aut
 			return err
 		}
 		hosts = append(hosts, host)
-	}
-	credential, err := authority.Issue(pki.Identity{Role: planned.Role, Name: name}, slices.Compact(hosts)...)
-	if err != nil {
-		return err
 	}
 	settings.Address, settings.PeerAddress = planned.Address, planned.PeerAddress
 	encodedSettings, err := encodeJSON(settings)
@@ -121,8 +117,11 @@ func writeNode(directory, name string, planned Node, settings node.Settings, aut
 	if err := durable.MkdirAll(filepath.Join(nodeDirectory, node.DataDirectoryName), secretDirectoryMode); err != nil {
 		return err
 	}
+	identity := pki.Identity{Role: planned.Role, Name: name}
+	if _, err := signer.writeCredential(filepath.Join(nodeDirectory, node.CredentialFileName), identity, pki.GetDefaultExpiry(), slices.Compact(hosts)...); err != nil {
+		return err
+	}
 	return errors.Join(
-		writeSecretFile(filepath.Join(nodeDirectory, node.CredentialFileName), credential),
 		writeSecretFile(filepath.Join(nodeDirectory, node.SettingsFileName), encodedSettings),
 		writeClusterFile(nodeDirectory, cluster),
 	)
@@ -132,16 +131,9 @@ func writeNode(directory, name string, planned Node, settings node.Settings, aut
 // in the cluster file and returns its name. It needs the certificate authority and
 // the directory of one node of the same role. Running nodes are not contacted.
 func AddNode(directory string, planned Node) (string, error) {
-	cluster, err := protocol.LoadCluster(ClusterPath(directory))
+	signer, cluster, err := loadIssuer(directory)
 	if err != nil {
 		return "", err
-	}
-	authority, err := pki.LoadAuthority(AuthorityPath(directory))
-	if err != nil {
-		return "", err
-	}
-	if authority.EncodeCertificate() != cluster.CACertificate {
-		return "", fmt.Errorf("%s is not the certificate authority of cluster %s", AuthorityPath(directory), cluster.ID)
 	}
 	var used []string
 	var roleSettings *node.Settings
@@ -169,7 +161,7 @@ func AddNode(directory string, planned Node) (string, error) {
 	if err := os.Mkdir(NodePath(directory, name), secretDirectoryMode); err != nil {
 		return "", err
 	}
-	err = errors.Join(durable.SyncDirectory(NodePath(directory, "")), writeNode(directory, name, planned, *roleSettings, authority, cluster))
+	err = errors.Join(durable.SyncDirectory(NodePath(directory, "")), writeNode(directory, name, planned, *roleSettings, signer, cluster))
 	if err != nil {
 		return "", errors.Join(err, os.RemoveAll(NodePath(directory, name)))
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -27,9 +26,10 @@ func BootstrapFromState(fs vfs.FS, directory, name string, members []*v1.Member,
 
 // TransferLeadership makes another voter the leader, so that stopping this replica
 // costs no election timeout. It returns at once if the replica does not lead or has
-// no successor, and otherwise when another replica leads or ctx ends.
-func (r *Replica) TransferLeadership(ctx context.Context) {
-	for hasStarted := false; ctx.Err() == nil; time.Sleep(transferPollInterval) {
+// no successor, and otherwise when another replica leads or after timeout.
+func (r *Replica) TransferLeadership(timeout time.Duration) {
+	hasStarted := false
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(transferPollInterval) {
 		var isTransferring bool
 		r.step(func() { isTransferring = r.core.TransferLeadership() })
 		hasStarted = hasStarted || isTransferring

@@ -476,6 +476,185 @@ func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
 	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{8}
 }
 
+type RevokeCredentialRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 random bytes.
+	RequestId []byte `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Big-endian, without leading zeros.
+	SerialNumber []byte `protobuf:"bytes,2,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
+	// ROLE/NAME in the certificate.
+	Holder        string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeCredentialRequest) Reset() {
+	*x = RevokeCredentialRequest{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeCredentialRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeCredentialRequest) ProtoMessage() {}
+
+func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
+func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RevokeCredentialRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *RevokeCredentialRequest) GetSerialNumber() []byte {
+	if x != nil {
+		return x.SerialNumber
+	}
+	return nil
+}
+
+func (x *RevokeCredentialRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+type RevokeCredentialResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeCredentialResponse) Reset() {
+	*x = RevokeCredentialResponse{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeCredentialResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeCredentialResponse) ProtoMessage() {}
+
+func (x *RevokeCredentialResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeCredentialResponse.ProtoReflect.Descriptor instead.
+func (*RevokeCredentialResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{10}
+}
+
+type ListRevokedCredentialsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevokedCredentialsRequest) Reset() {
+	*x = ListRevokedCredentialsRequest{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevokedCredentialsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevokedCredentialsRequest) ProtoMessage() {}
+
+func (x *ListRevokedCredentialsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevokedCredentialsRequest.ProtoReflect.Descriptor instead.
+func (*ListRevokedCredentialsRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{11}
+}
+
+type ListRevokedCredentialsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SerialNumbers [][]byte               `protobuf:"bytes,1,rep,name=serial_numbers,json=serialNumbers,proto3" json:"serial_numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevokedCredentialsResponse) Reset() {
+	*x = ListRevokedCredentialsResponse{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevokedCredentialsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevokedCredentialsResponse) ProtoMessage() {}
+
+func (x *ListRevokedCredentialsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevokedCredentialsResponse.ProtoReflect.Descriptor instead.
+func (*ListRevokedCredentialsResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListRevokedCredentialsResponse) GetSerialNumbers() [][]byte {
+	if x != nil {
+		return x.SerialNumbers
+	}
+	return nil
+}
+
 var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
@@ -505,12 +684,23 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\x11AddMemberResponse\")\n" +
 	"\x13RemoveMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
-	"\x14RemoveMemberResponse2\xf4\x02\n" +
+	"\x14RemoveMemberResponse\"u\n" +
+	"\x17RevokeCredentialRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12#\n" +
+	"\rserial_number\x18\x02 \x01(\fR\fserialNumber\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\tR\x06holder\"\x1a\n" +
+	"\x18RevokeCredentialResponse\"\x1f\n" +
+	"\x1dListRevokedCredentialsRequest\"G\n" +
+	"\x1eListRevokedCredentialsResponse\x12%\n" +
+	"\x0eserial_numbers\x18\x01 \x03(\fR\rserialNumbers2\xc8\x04\n" +
 	"\x0fOperatorService\x12_\n" +
 	"\x10GetReplicaStatus\x12$.fedfence.v1.GetReplicaStatusRequest\x1a%.fedfence.v1.GetReplicaStatusResponse\x12_\n" +
 	"\x10GetClusterStatus\x12$.fedfence.v1.GetClusterStatusRequest\x1a%.fedfence.v1.GetClusterStatusResponse\x12J\n" +
 	"\tAddMember\x12\x1d.fedfence.v1.AddMemberRequest\x1a\x1e.fedfence.v1.AddMemberResponse\x12S\n" +
-	"\fRemoveMember\x12 .fedfence.v1.RemoveMemberRequest\x1a!.fedfence.v1.RemoveMemberResponseB\xb9\x01\n" +
+	"\fRemoveMember\x12 .fedfence.v1.RemoveMemberRequest\x1a!.fedfence.v1.RemoveMemberResponse\x12_\n" +
+	"\x10RevokeCredential\x12$.fedfence.v1.RevokeCredentialRequest\x1a%.fedfence.v1.RevokeCredentialResponse\x12q\n" +
+	"\x16ListRevokedCredentials\x12*.fedfence.v1.ListRevokedCredentialsRequest\x1a+.fedfence.v1.ListRevokedCredentialsResponseB\xb9\x01\n" +
 	"\x0fcom.fedfence.v1B\x14OperatorServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -525,35 +715,43 @@ func file_fedfence_v1_operator_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_operator_service_proto_rawDescData
 }
 
-var file_fedfence_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fedfence_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fedfence_v1_operator_service_proto_goTypes = []any{
-	(*ReplicaStatus)(nil),            // 0: fedfence.v1.ReplicaStatus
-	(*GetReplicaStatusRequest)(nil),  // 1: fedfence.v1.GetReplicaStatusRequest
-	(*GetReplicaStatusResponse)(nil), // 2: fedfence.v1.GetReplicaStatusResponse
-	(*GetClusterStatusRequest)(nil),  // 3: fedfence.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 4: fedfence.v1.GetClusterStatusResponse
-	(*AddMemberRequest)(nil),         // 5: fedfence.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),        // 6: fedfence.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),      // 7: fedfence.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),     // 8: fedfence.v1.RemoveMemberResponse
-	(*Member)(nil),                   // 9: fedfence.v1.Member
-	(*AggregatorPresence)(nil),       // 10: fedfence.v1.AggregatorPresence
+	(*ReplicaStatus)(nil),                  // 0: fedfence.v1.ReplicaStatus
+	(*GetReplicaStatusRequest)(nil),        // 1: fedfence.v1.GetReplicaStatusRequest
+	(*GetReplicaStatusResponse)(nil),       // 2: fedfence.v1.GetReplicaStatusResponse
+	(*GetClusterStatusRequest)(nil),        // 3: fedfence.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),       // 4: fedfence.v1.GetClusterStatusResponse
+	(*AddMemberRequest)(nil),               // 5: fedfence.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),              // 6: fedfence.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),            // 7: fedfence.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),           // 8: fedfence.v1.RemoveMemberResponse
+	(*RevokeCredentialRequest)(nil),        // 9: fedfence.v1.RevokeCredentialRequest
+	(*RevokeCredentialResponse)(nil),       // 10: fedfence.v1.RevokeCredentialResponse
+	(*ListRevokedCredentialsRequest)(nil),  // 11: fedfence.v1.ListRevokedCredentialsRequest
+	(*ListRevokedCredentialsResponse)(nil), // 12: fedfence.v1.ListRevokedCredentialsResponse
+	(*Member)(nil),                         // 13: fedfence.v1.Member
+	(*AggregatorPresence)(nil),             // 14: fedfence.v1.AggregatorPresence
 }
 var file_fedfence_v1_operator_service_proto_depIdxs = []int32{
-	9,  // 0: fedfence.v1.ReplicaStatus.member:type_name -> fedfence.v1.Member
+	13, // 0: fedfence.v1.ReplicaStatus.member:type_name -> fedfence.v1.Member
 	0,  // 1: fedfence.v1.GetReplicaStatusResponse.status:type_name -> fedfence.v1.ReplicaStatus
-	9,  // 2: fedfence.v1.GetClusterStatusResponse.members:type_name -> fedfence.v1.Member
-	10, // 3: fedfence.v1.GetClusterStatusResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
+	13, // 2: fedfence.v1.GetClusterStatusResponse.members:type_name -> fedfence.v1.Member
+	14, // 3: fedfence.v1.GetClusterStatusResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
 	1,  // 4: fedfence.v1.OperatorService.GetReplicaStatus:input_type -> fedfence.v1.GetReplicaStatusRequest
 	3,  // 5: fedfence.v1.OperatorService.GetClusterStatus:input_type -> fedfence.v1.GetClusterStatusRequest
 	5,  // 6: fedfence.v1.OperatorService.AddMember:input_type -> fedfence.v1.AddMemberRequest
 	7,  // 7: fedfence.v1.OperatorService.RemoveMember:input_type -> fedfence.v1.RemoveMemberRequest
-	2,  // 8: fedfence.v1.OperatorService.GetReplicaStatus:output_type -> fedfence.v1.GetReplicaStatusResponse
-	4,  // 9: fedfence.v1.OperatorService.GetClusterStatus:output_type -> fedfence.v1.GetClusterStatusResponse
-	6,  // 10: fedfence.v1.OperatorService.AddMember:output_type -> fedfence.v1.AddMemberResponse
-	8,  // 11: fedfence.v1.OperatorService.RemoveMember:output_type -> fedfence.v1.RemoveMemberResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
+	9,  // 8: fedfence.v1.OperatorService.RevokeCredential:input_type -> fedfence.v1.RevokeCredentialRequest
+	11, // 9: fedfence.v1.OperatorService.ListRevokedCredentials:input_type -> fedfence.v1.ListRevokedCredentialsRequest
+	2,  // 10: fedfence.v1.OperatorService.GetReplicaStatus:output_type -> fedfence.v1.GetReplicaStatusResponse
+	4,  // 11: fedfence.v1.OperatorService.GetClusterStatus:output_type -> fedfence.v1.GetClusterStatusResponse
+	6,  // 12: fedfence.v1.OperatorService.AddMember:output_type -> fedfence.v1.AddMemberResponse
+	8,  // 13: fedfence.v1.OperatorService.RemoveMember:output_type -> fedfence.v1.RemoveMemberResponse
+	10, // 14: fedfence.v1.OperatorService.RevokeCredential:output_type -> fedfence.v1.RevokeCredentialResponse
+	12, // 15: fedfence.v1.OperatorService.ListRevokedCredentials:output_type -> fedfence.v1.ListRevokedCredentialsResponse
+	10, // [10:16] is the sub-list for method output_type
+	4,  // [4:10] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -571,7 +769,7 @@ func file_fedfence_v1_operator_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_operator_service_proto_rawDesc), len(file_fedfence_v1_operator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

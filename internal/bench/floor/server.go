@@ -46,7 +46,7 @@ func Serve(ctx context.Context, run *config.Run, aggregator *node.Config) error 
 				connectionCount.Add(-1)
 			}
 		},
-		TLSConfig:    &tls.Config{Certificates: aggregator.ServerTLS().Certificates},
+		TLSConfig:    &tls.Config{Certificates: []tls.Certificate{*aggregator.GetCredential()}},
 		ReadTimeout:  requestTimeout,
 		WriteTimeout: requestTimeout,
 		// A device keeps its connection while it trains.

@@ -67,9 +67,9 @@ func (c *Cluster) LoadCredential(t testing.TB, role pki.Role) tls.Certificate {
 	t.Helper()
 	switch role {
 	case pki.RoleLedger:
-		return c.Ledgers[0].ServerTLS().Certificates[0]
+		return *c.Ledgers[0].GetCredential()
 	case pki.RoleAggregator:
-		return c.Aggregators[0].ServerTLS().Certificates[0]
+		return *c.Aggregators[0].GetCredential()
 	default:
 		credential, _, err := pki.LoadCredential(provision.CredentialPath(c.Directory, role))
 		require.NoError(t, err)

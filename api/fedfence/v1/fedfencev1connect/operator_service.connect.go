@@ -45,6 +45,12 @@ const (
 	// OperatorServiceRemoveMemberProcedure is the fully-qualified name of the OperatorService's
 	// RemoveMember RPC.
 	OperatorServiceRemoveMemberProcedure = "/fedfence.v1.OperatorService/RemoveMember"
+	// OperatorServiceRevokeCredentialProcedure is the fully-qualified name of the OperatorService's
+	// RevokeCredential RPC.
+	OperatorServiceRevokeCredentialProcedure = "/fedfence.v1.OperatorService/RevokeCredential"
+	// OperatorServiceListRevokedCredentialsProcedure is the fully-qualified name of the
+	// OperatorService's ListRevokedCredentials RPC.
+	OperatorServiceListRevokedCredentialsProcedure = "/fedfence.v1.OperatorService/ListRevokedCredentials"
 )
 
 // OperatorServiceClient is a client for the fedfence.v1.OperatorService service.
@@ -56,6 +62,10 @@ type OperatorServiceClient interface {
 	// AddMember admits a replica, which joins as a learner and is promoted once it has caught up.
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error)
+	// RevokeCredential makes every replica refuse a certificate of a client role.
+	RevokeCredential(context.Context, *v1.RevokeCredentialRequest) (*v1.RevokeCredentialResponse, error)
+	// ListRevokedCredentials is linearizable.
+	ListRevokedCredentials(context.Context, *v1.ListRevokedCredentialsRequest) (*v1.ListRevokedCredentialsResponse, error)
 }
 
 // NewOperatorServiceClient constructs a client for the fedfence.v1.OperatorService service. By
@@ -93,15 +103,29 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("RemoveMember")),
 			connect.WithClientOptions(opts...),
 		),
+		revokeCredential: connect.NewClient[v1.RevokeCredentialRequest, v1.RevokeCredentialResponse](
+			httpClient,
+			baseURL+OperatorServiceRevokeCredentialProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("RevokeCredential")),
+			connect.WithClientOptions(opts...),
+		),
+		listRevokedCredentials: connect.NewClient[v1.ListRevokedCredentialsRequest, v1.ListRevokedCredentialsResponse](
+			httpClient,
+			baseURL+OperatorServiceListRevokedCredentialsProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ListRevokedCredentials")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // operatorServiceClient implements OperatorServiceClient.
 type operatorServiceClient struct {
-	getReplicaStatus *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
-	getClusterStatus *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
-	addMember        *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
-	removeMember     *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
+	getReplicaStatus       *connect.Client[v1.GetReplicaStatusRequest, v1.GetReplicaStatusResponse]
+	getClusterStatus       *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
+	addMember              *connect.Client[v1.AddMemberRequest, v1.AddMemberResponse]
+	removeMember           *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
+	revokeCredential       *connect.Client[v1.RevokeCredentialRequest, v1.RevokeCredentialResponse]
+	listRevokedCredentials *connect.Client[v1.ListRevokedCredentialsRequest, v1.ListRevokedCredentialsResponse]
 }
 
 // GetReplicaStatus calls fedfence.v1.OperatorService.GetReplicaStatus.
@@ -140,6 +164,24 @@ func (c *operatorServiceClient) RemoveMember(ctx context.Context, req *v1.Remove
 	return nil, err
 }
 
+// RevokeCredential calls fedfence.v1.OperatorService.RevokeCredential.
+func (c *operatorServiceClient) RevokeCredential(ctx context.Context, req *v1.RevokeCredentialRequest) (*v1.RevokeCredentialResponse, error) {
+	response, err := c.revokeCredential.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListRevokedCredentials calls fedfence.v1.OperatorService.ListRevokedCredentials.
+func (c *operatorServiceClient) ListRevokedCredentials(ctx context.Context, req *v1.ListRevokedCredentialsRequest) (*v1.ListRevokedCredentialsResponse, error) {
+	response, err := c.listRevokedCredentials.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // OperatorServiceHandler is an implementation of the fedfence.v1.OperatorService service.
 type OperatorServiceHandler interface {
 	// GetReplicaStatus answers from local state, also without a majority.
@@ -149,6 +191,10 @@ type OperatorServiceHandler interface {
 	// AddMember admits a replica, which joins as a learner and is promoted once it has caught up.
 	AddMember(context.Context, *v1.AddMemberRequest) (*v1.AddMemberResponse, error)
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error)
+	// RevokeCredential makes every replica refuse a certificate of a client role.
+	RevokeCredential(context.Context, *v1.RevokeCredentialRequest) (*v1.RevokeCredentialResponse, error)
+	// ListRevokedCredentials is linearizable.
+	ListRevokedCredentials(context.Context, *v1.ListRevokedCredentialsRequest) (*v1.ListRevokedCredentialsResponse, error)
 }
 
 // NewOperatorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -182,6 +228,18 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("RemoveMember")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceRevokeCredentialHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceRevokeCredentialProcedure,
+		svc.RevokeCredential,
+		connect.WithSchema(operatorServiceMethods.ByName("RevokeCredential")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceListRevokedCredentialsHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceListRevokedCredentialsProcedure,
+		svc.ListRevokedCredentials,
+		connect.WithSchema(operatorServiceMethods.ByName("ListRevokedCredentials")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fedfence.v1.OperatorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case OperatorServiceGetReplicaStatusProcedure:
@@ -192,6 +250,10 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceAddMemberHandler.ServeHTTP(w, r)
 		case OperatorServiceRemoveMemberProcedure:
 			operatorServiceRemoveMemberHandler.ServeHTTP(w, r)
+		case OperatorServiceRevokeCredentialProcedure:
+			operatorServiceRevokeCredentialHandler.ServeHTTP(w, r)
+		case OperatorServiceListRevokedCredentialsProcedure:
+			operatorServiceListRevokedCredentialsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -215,4 +277,12 @@ func (UnimplementedOperatorServiceHandler) AddMember(context.Context, *v1.AddMem
 
 func (UnimplementedOperatorServiceHandler) RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.RemoveMemberResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.OperatorService.RemoveMember is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) RevokeCredential(context.Context, *v1.RevokeCredentialRequest) (*v1.RevokeCredentialResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.OperatorService.RevokeCredential is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ListRevokedCredentials(context.Context, *v1.ListRevokedCredentialsRequest) (*v1.ListRevokedCredentialsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.OperatorService.ListRevokedCredentials is not implemented"))
 }

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/provision"
+)
+
+func newCredentialListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List every credential that the cluster directory has issued, with its state",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return runWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
+				certificates, err := provision.ListCertificates(getClusterDirectory(cmd))
+				if err != nil {
+					return err
+				}
+				revoked, err := exchange.ListRevokedCredentials(ctx)
+				if err != nil {
+					return err
+				}
+				return printCredentials(cmd, convertAll(certificates, func(certificate provision.Certificate) credentialRecord {
+					serialNumber := certificate.SerialNumber.Bytes()
+					return newCredentialRecord(certificate, slices.ContainsFunc(revoked, func(other []byte) bool { return slices.Equal(other, serialNumber) }))
+				}))
+			})
+		},
+	}
+	addCredentialFlag(cmd, pki.RoleOperator)
+	return addRemoteFlags(cmd)
+}
