@@ -1,0 +1,178 @@
+package main
+
+import (
+	"cmp"
+	"math"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/promisecheck/faults"
+	"github.com/vuong-health-commons/fedfence/promisecheck/rules"
+	"github.com/vuong-health-commons/fedfence/promisecheck/trace"
+	"github.com/vuong-health-commons/fedfence/promisecheck/workload"
+)
+
+// recordTrace saves a short run of a real cluster without faults.
+func recordTrace(t *testing.T) (path string) {
+	directory, recorded := t.TempDir(), trace.New()
+	program, err := buildProgram(t.Context(), directory)
+	require.NoError(t, err)
+	cluster, err := faults.StartCluster(t.Context(), recorded, program, filepath.Join(directory, "cluster"), 3)
+	require.NoError(t, err)
+	defer cluster.Stop()
+	require.NoError(t, workload.Run(t.Context(), recorded, workload.Options{ClusterDirectory: cluster.Directory, PatientCount: 100}, func() error { return nil }))
+	path = filepath.Join(directory, "trace")
+	require.NoError(t, recorded.Save(path))
+	return path
+}
+
+func findLast[Element any](t *testing.T, elements []Element, matches func(Element) bool) *Element {
+	t.Helper()
+	for i, element := range slices.Backward(elements) {
+		if matches(element) {
+			return &elements[i]
+		}
+	}
+	t.Fatal("the trace has no event to alter")
+	return nil
+}
+
+// alteration finds the events of a trace that the test cases alter.
+type alteration struct {
+	*trace.Trace
+	t *testing.T
+}
+
+func (a alteration) findPublish() *v1.Publish {
+	return findLast(a.t, a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetPublish() != nil }).GetCommand().GetPublish()
+}
+
+func (a alteration) findGrant() *trace.Write {
+	return findLast(a.t, a.Writes, func(w trace.Write) bool { return w.Receipt.GetGranted() != nil })
+}
+
+func (a alteration) findAudit() *trace.Audit {
+	return findLast(a.t, a.Audits, func(audit trace.Audit) bool {
+		return len(audit.Response.GetContributions()) > 0 && len(audit.Response.GetRevocations()) > 0
+	})
+}
+
+func (a alteration) findRead(operation string) *trace.Read {
+	return findLast(a.t, a.Reads, func(r trace.Read) bool { return r.Operation == operation && r.Outcome == trace.Succeeded })
+}
+
+func (a alteration) findCheckIn() *trace.CheckIn {
+	return findLast(a.t, a.CheckIns, func(c trace.CheckIn) bool { return c.Outcome == trace.Succeeded })
+}
+
+// alterManifest replaces the last manifest with the result of alter.
+func (a alteration) alterManifest(alter func(*roaring.Bitmap)) {
+	publish, manifest := a.findPublish(), roaring.New()
+	require.NoError(a.t, manifest.UnmarshalBinary(publish.GetManifest()))
+	alter(manifest)
+	publish.Manifest, _ = manifest.ToBytes()
+}
+
+func (a alteration) isolate(server string) {
+	a.Faults = []trace.Fault{{Begin: -time.Hour, End: time.Hour, Isolated: []string{server}}}
+}
+
+// alterations maps each rule to a change of the trace that the rule must detect.
+var alterations = map[string]func(a alteration){
+	"P1/durable": func(a alteration) { a.Log = a.Log[:a.findGrant().Receipt.GetPosition()-a.Log[0].GetPosition()] },
+	"P1/applied-once": func(a alteration) {
+		a.Log = append(a.Log, a.Log[a.findGrant().Receipt.GetPosition()-a.Log[0].GetPosition()])
+	},
+	"P1/real-time-order":           func(a alteration) { a.Audits[0].Response, a.Audits[0].Reply = a.findAudit().Response, 0 },
+	"P1/rejected-is-absent":        func(a alteration) { a.findGrant().Outcome = trace.Refused },
+	"P1/replicas-agree":            func(a alteration) { a.findRead("ExportRecords").RecordHashes[0][0]++ },
+	"P1/no-write-without-majority": func(a alteration) { a.isolate(a.findGrant().Server) },
+	"P2/fence": func(a alteration) {
+		// Revocations by all patients precede the last Publish record.
+		publish := *findLast(a.t, a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetPublish() != nil })
+		a.Log = a.Log[:publish.GetPosition()-a.Log[0].GetPosition()]
+		for _, id := range a.Patients {
+			command := &v1.Command{Kind: &v1.Command_RegistrarRevoke{RegistrarRevoke: &v1.RegistrarRevoke{PatientId: id[:]}}}
+			a.Log = append(a.Log, trace.LogRecord{Record: &v1.Record{Position: publish.GetPosition(), Command: command}})
+			publish.Position++
+		}
+		a.Log = append(a.Log, publish)
+	},
+	"P3/linear-chain":               func(a alteration) { a.findPublish().ParentVersion-- },
+	"P3/version-matches-log":        func(a alteration) { a.findRead("GetVersion").Versions[0].Manifest = nil },
+	"P3/audit-matches-manifests":    func(a alteration) { a.findAudit().Response.Contributions = nil },
+	"P4/write-completes":            func(a alteration) { a.HasFaultSchedule, a.Writes[0].Reply = true, time.Minute },
+	"P4/refusal-is-justified":       func(a alteration) { a.findGrant().Outcome = trace.Refused },
+	"P4/no-device-without-majority": func(a alteration) { a.isolate(a.findCheckIn().Server) },
+	"P4/fresh-view": func(a alteration) {
+		for i := range a.CheckIns {
+			a.CheckIns[i].LastSend = time.Hour
+		}
+	},
+	"P5/notice":                func(a alteration) { a.findAudit().Response.Notice = "" },
+	"P6/contributor-uploaded":  func(a alteration) { a.Uploads = nil },
+	"P6/only-published-models": func(a alteration) { a.findRead("GetModel").ModelHash[0]++ },
+	"P6/model-intact":          func(a alteration) { a.findRead("GetModel").Error = "data_loss" },
+	"P6/bit-exact": func(a alteration) {
+		// The model keeps an update that its manifest omits.
+		a.alterManifest(func(manifest *roaring.Bitmap) { manifest.Remove(manifest.Minimum()) })
+	},
+	"rounds/min-contributors": func(a alteration) { a.alterManifest(func(manifest *roaring.Bitmap) { manifest.Clear() }) },
+	"rounds/end":              func(a alteration) { a.findPublish().Epoch-- },
+	"audit/mandates":          func(a alteration) { a.findAudit().Response.Mandates[0].Earned++ },
+	"audit/revocations":       func(a alteration) { a.findAudit().Response.Revocations = nil },
+	"consent/authentic":       func(a alteration) { a.Writes = nil },
+	"consent/grant-precondition": func(a alteration) {
+		a.Log = slices.DeleteFunc(a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetRevocation() != nil })
+	},
+	"linearizable/audit": func(a alteration) { a.findAudit().Response.Position = a.Log[0].GetPosition() },
+	"linearizable/version": func(a alteration) {
+		read := a.findRead("GetModel")
+		read.Number, read.ModelVersion = client.HeadVersion, 0
+	},
+	"linearizable/not-found": func(a alteration) {
+		read := a.findRead("GetVersion")
+		read.Outcome, read.Rejection = trace.Refused, &v1.Rejection{Reason: v1.RejectionReason_REJECTION_REASON_NOT_FOUND}
+	},
+	"linearizable/export":                   func(a alteration) { a.findRead("ExportRecords").RecordHashes = nil },
+	"linearizable/rounds":                   func(a alteration) { a.findRead("ListRounds").Rounds[0].State = v1.RoundState_ROUND_STATE_OPEN },
+	"linearizable/no-read-without-majority": func(a alteration) { a.isolate(a.findAudit().Server) },
+	"device/admission":                      func(a alteration) { a.findCheckIn().Key = nil },
+	"device/assignment":                     func(a alteration) { a.findCheckIn().Task.ParentModelHash[0]++ },
+	"device/invalid-refused":                func(a alteration) { a.Uploads[0].Defect, a.Uploads[0].Outcome = "signature", trace.Succeeded },
+	"time/not-ahead":                        func(a alteration) { a.Start = a.Start.Add(-time.Minute) },
+	"time/not-behind":                       func(a alteration) { a.Start = a.Start.Add(time.Minute) },
+	"access/role":                           func(a alteration) { a.ForbiddenCalls = []trace.Call{{Outcome: trace.Succeeded}} },
+	"recovery/incidents":                    func(a alteration) { a.AddIncident("ledger-0 exited") },
+}
+
+func TestCheckAcceptsRealTraceAndDetectsAlterations(t *testing.T) {
+	path := recordTrace(t)
+	countViolations := func(t *testing.T, rule string, alter func(alteration)) int {
+		loaded, err := trace.Load(path)
+		require.NoError(t, err)
+		alter(alteration{loaded, t})
+		return cmp.Or(rules.Check(loaded).Rules[rule], &rules.Rule{}).ViolationCount
+	}
+	original, err := trace.Load(path)
+	require.NoError(t, err)
+	for name, rule := range rules.Check(original).Rules {
+		require.Empty(t, rule.Examples, name)
+	}
+	for rule, alter := range alterations {
+		t.Run(rule, func(t *testing.T) { require.Positive(t, countViolations(t, rule, alter)) })
+	}
+	t.Run("P6/bit-exact with a float32 step", func(t *testing.T) {
+		require.Positive(t, countViolations(t, "P6/bit-exact", func(a alteration) {
+			config := a.Studies[2].GetConfig()
+			config.ClipNorm = float64(float32(config.GetClipNorm()/math.MaxInt16)) * math.MaxInt16
+		}))
+	})
+}

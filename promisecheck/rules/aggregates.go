@@ -1,0 +1,93 @@
+package rules
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/promisecheck/trace"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+type uploadKey struct {
+	study, mandate uint32
+	round          uint64
+}
+
+// checkAggregates recomputes every version from the updates that devices sent.
+func (c *checker) checkAggregates() {
+	// candidates holds the distinct valid updates that an aggregator may have kept.
+	candidates := map[uploadKey][]trace.Upload{}
+	accepted := map[uploadKey]bool{}
+	for _, upload := range c.Uploads {
+		key := uploadKey{upload.Study, upload.Mandate, upload.Round}
+		if upload.Defect != "" || upload.Outcome == trace.Refused && upload.AttemptCount == 1 {
+			continue
+		}
+		accepted[key] = accepted[key] || upload.Outcome == trace.Succeeded
+		if !slices.ContainsFunc(candidates[key], func(other trace.Upload) bool { return other.Seed == upload.Seed }) {
+			candidates[key] = append(candidates[key], upload)
+		}
+	}
+	for _, s := range c.studies {
+		for _, version := range s.versions[1:] {
+			var choices [][]trace.Upload
+			for _, index := range parseManifest(version.GetManifest()) {
+				key := uploadKey{s.GetId(), index, version.GetRound()}
+				c.expect("P6/contributor-uploaded", candidates[key] != nil, "study %d version %d includes mandate %d, which has no valid upload", s.GetId(), version.GetNumber(), index)
+				choices = append(choices, candidates[key])
+				delete(accepted, key)
+			}
+			// A version that was published after the last read has no child, so its hash suffices.
+			parent := c.Models[protocol.Hash(version.GetParentModelHash())]
+			c.expect("P6/bit-exact", parent != nil && matchesAnyChoice(s, version, parent, choices, nil),
+				"study %d version %d is not the aggregate of its manifest's updates (parent model has %d bytes)", s.GetId(), version.GetNumber(), len(parent))
+		}
+	}
+	for key, isAccepted := range accepted {
+		s := c.studies[key.study]
+		round, m := getElement(s.rounds, key.round-1), getElement(s.mandates, uint64(key.mandate))
+		if isAccepted && m != nil && round.GetState() == v1.RoundState_ROUND_STATE_PUBLISHED {
+			if m.coversRound(round, round.GetEndPosition(), round.GetEndTimeMs()) {
+				c.report.Counts["updates/accepted-then-lost"]++
+			} else {
+				c.report.Counts["updates/accepted-then-fenced"]++
+			}
+		}
+	}
+}
+
+// matchesAnyChoice reports whether version results from selected and one upload of each element of choices.
+func matchesAnyChoice(s *study, version *v1.Version, parent []byte, choices [][]trace.Upload, selected []trace.Upload) bool {
+	if len(choices) == 0 {
+		model, totalWeight := computeModel(s, parent, selected)
+		hash := sha256.Sum256(model)
+		return totalWeight == version.GetTotalWeight() && bytes.Equal(hash[:], version.GetModelHash())
+	}
+	return slices.ContainsFunc(choices[0], func(upload trace.Upload) bool {
+		return matchesAnyChoice(s, version, parent, choices[1:], append(selected, upload))
+	})
+}
+
+// computeModel implements "The aggregate" of docs/architecture.md. The float64
+// conversions prevent fused multiply-add instructions.
+func computeModel(s *study, parent []byte, uploads []trace.Upload) (model []byte, totalWeight uint64) {
+	sums := make([]int64, s.GetParameterCount())
+	for _, upload := range uploads {
+		totalWeight += uint64(upload.Weight)
+		for i, value := range trace.GenerateUpdate(upload.Seed, len(sums)) {
+			sums[i] += int64(upload.Weight) * int64(value)
+		}
+	}
+	model = slices.Clone(parent)
+	data, step := model[len(model)-4*len(sums):], s.GetConfig().GetClipNorm()/math.MaxInt16
+	for i, sum := range sums {
+		previous := float64(math.Float32frombits(binary.LittleEndian.Uint32(data[4*i:])))
+		mean := float64(float64(float64(sum)*step) / float64(totalWeight))
+		binary.LittleEndian.PutUint32(data[4*i:], math.Float32bits(float32(previous+mean)))
+	}
+	return model, totalWeight
+}

@@ -1,0 +1,86 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/promisecheck/trace"
+)
+
+// checkAudits compares each audit with the model at the position that it names.
+func (c *checker) checkAudits() {
+	for _, audit := range c.Audits {
+		c.countCall("GetAudit", audit.Call)
+		c.expect("audit/served", audit.Outcome != trace.Refused, "authorized audit was refused: %+v", audit.Call)
+		if audit.Outcome != trace.Succeeded {
+			continue
+		}
+		response, p := audit.Response, c.patients[audit.Patient]
+		position, known := response.GetPosition(), c.getKnownPosition(audit.FirstSend)
+		c.expect("linearizable/audit", position >= known && c.getRecord(position) != nil, "%+v returned position %d, expected at least %d and in the log", audit.Call, position, known)
+		c.expect("P5/notice", strings.Contains(response.GetNotice(), "does not erase"), "audit has notice %q", response.GetNotice())
+
+		revocations := slices.DeleteFunc(slices.Clone(p.revocations), func(r *v1.AuditRevocation) bool { return r.GetPosition() > position })
+		actualRevocations := proto.CloneOf(&v1.GetAuditResponse{Revocations: response.GetRevocations()}).GetRevocations()
+		for _, revocation := range actualRevocations {
+			revocation.Ended = sortReferences(revocation.GetEnded())
+		}
+		c.expect("audit/revocations", areMessagesEqual(actualRevocations, revocations) && response.GetKeyGeneration() == p.getKeyGeneration(position),
+			"%+v at position %d has key generation %d and revocations %v, expected %v", audit.Call, position, response.GetKeyGeneration(), actualRevocations, revocations)
+
+		contributions := c.checkAuditMandates(audit, p)
+		slices.SortFunc(contributions, func(a, b *v1.Contribution) int { return cmp.Compare(b.GetPinnedPosition(), a.GetPinnedPosition()) })
+		if len(response.GetNextPageToken()) > 0 {
+			contributions = contributions[:min(len(contributions), len(response.GetContributions()))]
+		}
+		c.expect("P3/audit-matches-manifests", areMessagesEqual(response.GetContributions(), contributions),
+			"%+v at position %d has %d contributions that differ from the %d of the manifests", audit.Call, position, len(response.GetContributions()), len(contributions))
+	}
+}
+
+// checkAuditMandates returns the contributions that the audit must list.
+func (c *checker) checkAuditMandates(audit trace.Audit, p *patient) (contributions []*v1.Contribution) {
+	position := audit.Response.GetPosition()
+	listed := map[uint64]*v1.AuditMandate{}
+	for _, actual := range audit.Response.GetMandates() {
+		listed[actual.GetGrantPosition()] = actual
+	}
+	mandateCount := 0
+	for _, m := range p.mandates {
+		if m.record.GetPosition() > position {
+			break
+		}
+		mandateCount++
+		actual := listed[m.record.GetPosition()]
+		expected := &v1.AuditMandate{
+			Mandate: m.reference, StudyName: c.studies[m.Study].GetName(), ExpiryMs: m.ExpiryMs, State: v1.MandateState_MANDATE_STATE_ACTIVE,
+			Scope:         &v1.Scope{Purpose: m.Scope.Purpose, Fields: m.Scope.Fields, Compensation: m.Scope.Compensation, Currency: m.Scope.Currency},
+			GrantPosition: m.record.GetPosition(), GrantTimeMs: m.record.GetTimeMs(),
+		}
+		for _, key := range m.DeviceKeys {
+			expected.DeviceKeys = append(expected.DeviceKeys, key)
+		}
+		// The audit's ledger time is between that of its position and that of its reply.
+		latestTimeMs := c.ConvertToUnixMs(audit.Reply + maxClockOffset + c.ClockTolerance)
+		if m.endPosition <= position {
+			expected.State, expected.EndPosition = m.endState, m.endPosition
+		} else if m.isExpired(c.getRecord(position).GetTimeMs()) || m.isExpired(latestTimeMs) && actual.GetState() == v1.MandateState_MANDATE_STATE_EXPIRED {
+			expected.State = v1.MandateState_MANDATE_STATE_EXPIRED
+		}
+		for _, contribution := range m.contributions {
+			if contribution.GetPinnedPosition() <= position {
+				contributions = append(contributions, contribution)
+				expected.ContributionCount++
+				expected.Earned += contribution.GetCompensation()
+			}
+		}
+		c.expect("audit/mandates", proto.Equal(actual, expected), "audit by %s at position %d has mandate %v, expected %v", audit.Server, position, actual, expected)
+	}
+	c.expect("audit/mandates", len(audit.Response.GetMandates()) == mandateCount,
+		"%+v at position %d has %d mandates, expected %d", audit.Call, position, len(audit.Response.GetMandates()), mandateCount)
+	return contributions
+}

@@ -1,0 +1,195 @@
+package rules
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// replayLog builds the model, and checks that each record was permitted at its
+// position. It skips the patients and studies of other clients.
+func (c *checker) replayLog() {
+	c.ledger = ledger{patients: map[protocol.PatientID]*patient{}, studies: map[uint32]*study{}, writeRecords: map[protocol.Hash]*v1.Record{}}
+	for _, id := range c.Patients {
+		c.patients[id] = &patient{active: map[uint32]*mandate{}}
+	}
+	for _, created := range c.Studies {
+		initial := &v1.Version{StudyId: created.GetId(), ModelHash: created.GetHeadModelHash()}
+		c.studies[created.GetId()] = &study{Study: proto.CloneOf(created), versions: []*v1.Version{initial}}
+		c.studies[created.GetId()].Epoch = 0
+	}
+	for i, record := range c.Log {
+		if i > 0 {
+			previous := c.Log[i-1]
+			c.expect("ledger/dense-positions", record.GetPosition() == previous.GetPosition()+1, "position %d follows %d", record.GetPosition(), previous.GetPosition())
+			c.expect("time/nondecreasing", record.GetTimeMs() >= previous.GetTimeMs(), "time_ms decreases at position %d", record.GetPosition())
+		}
+		c.applyConsentRecord(record.Record)
+		c.applyStudyRecord(record.Record)
+	}
+}
+
+func (c *checker) getPatient(id []byte) *patient {
+	patientID, _ := protocol.IDFromBytes(id)
+	return c.patients[patientID]
+}
+
+func (c *checker) applyConsentRecord(record *v1.Record) {
+	command := record.GetCommand()
+	if p := c.getPatient(command.GetRegistrarRevoke().GetPatientId()); p != nil {
+		c.applyRevocation(record, p, v1.RevocationKind_REVOCATION_KIND_REGISTRAR, protocol.AllStudies)
+	}
+	if p := c.getPatient(command.GetRotateKey().GetPatientId()); p != nil {
+		c.applyRevocation(record, p, v1.RevocationKind_REVOCATION_KIND_KEY_ROTATION, protocol.AllStudies)
+		p.keyPositions = append(p.keyPositions, record.GetPosition())
+	}
+	if p := c.getPatient(command.GetEnroll().GetPatientId()); p != nil {
+		p.keyPositions = append(p.keyPositions, record.GetPosition())
+	}
+	data := cmp.Or(command.GetGrant(), command.GetRevocation()).GetPayload()
+	payload, err := protocol.ParsePayload(data)
+	if err != nil || c.patients[payload.GetHeader().Patient] == nil {
+		return
+	}
+	p, id := c.patients[payload.GetHeader().Patient], sha256.Sum256(data)
+	c.expect("P1/applied-once", c.writeRecords[id] == nil, "position %d repeats the write at %d", record.GetPosition(), c.writeRecords[id].GetPosition())
+	c.writeRecords[id] = record
+	c.expect("consent/key-generation", payload.GetHeader().KeyGeneration == uint32(len(p.keyPositions)),
+		"position %d has key generation %d, expected %d", record.GetPosition(), payload.GetHeader().KeyGeneration, len(p.keyPositions))
+	switch payload := payload.(type) {
+	case *protocol.Grant:
+		c.applyGrant(record, p, payload)
+	case *protocol.Revocation:
+		c.applyRevocation(record, p, v1.RevocationKind_REVOCATION_KIND_PATIENT, payload.Study)
+	}
+}
+
+func (c *checker) applyGrant(record *v1.Record, p *patient, grant *protocol.Grant) {
+	s, previous := c.studies[grant.Study], p.getPreviousPosition(grant.Study, record.GetPosition())
+	c.expect("consent/grant-precondition", grant.PreviousPosition == previous,
+		"grant at position %d names position %d, expected %d", record.GetPosition(), grant.PreviousPosition, previous)
+	m := &mandate{Grant: grant, record: record, endPosition: notEnded, reference: &v1.MandateRef{StudyId: grant.Study, Index: uint32(len(s.mandates))}}
+	c.expect("consent/dense-indexes", proto.Equal(record.GetGranted(), m.reference), "position %d granted %v, expected %v", record.GetPosition(), record.GetGranted(), m.reference)
+	c.endMandates(record, p, grant.Study, v1.MandateState_MANDATE_STATE_SUPERSEDED)
+	s.mandates, p.mandates, p.active[grant.Study] = append(s.mandates, m), append(p.mandates, m), m
+	c.report.Counts["log/grants"]++
+}
+
+func (c *checker) applyRevocation(record *v1.Record, p *patient, kind v1.RevocationKind, study uint32) {
+	p.revocations = append(p.revocations, &v1.AuditRevocation{
+		Kind: kind, StudyId: study, Position: record.GetPosition(), TimeMs: record.GetTimeMs(),
+		Ended: c.endMandates(record, p, study, v1.MandateState_MANDATE_STATE_REVOKED),
+	})
+	c.report.Counts["log/revocations"]++
+}
+
+func (c *checker) endMandates(record *v1.Record, p *patient, study uint32, state v1.MandateState) (ended []*v1.MandateRef) {
+	for _, id := range slices.Sorted(maps.Keys(p.active)) {
+		if m := p.active[id]; id == study || study == protocol.AllStudies {
+			m.endPosition, m.endState = record.GetPosition(), state
+			ended = append(ended, m.reference)
+			delete(p.active, id)
+		}
+	}
+	p.changes = append(p.changes, change{study, record.GetPosition()})
+	c.expect("consent/ended-mandates", areMessagesEqual(sortReferences(record.GetEnded()), ended),
+		"position %d ended %v, expected %v", record.GetPosition(), record.GetEnded(), ended)
+	return ended
+}
+
+func (c *checker) applyStudyRecord(record *v1.Record) {
+	command := record.GetCommand()
+	if s := c.studies[command.GetAmendTerms().GetStudyId()]; s != nil {
+		s.Terms = command.GetAmendTerms().GetTerms()
+	}
+	if s := c.studies[command.GetSetStudyState().GetStudyId()]; s != nil {
+		s.State, s.StartTimeMs = command.GetSetStudyState().GetState(), command.GetSetStudyState().GetStartTimeMs()
+	}
+	if s := c.studies[command.GetAcquireEpoch().GetStudyId()]; s != nil {
+		s.Epoch++
+		c.report.Counts["log/epochs"]++
+	}
+	if s := c.studies[command.GetOpenRound().GetStudyId()]; s != nil {
+		c.openRound(record, s)
+	}
+	if abort := command.GetAbortRound(); c.studies[abort.GetStudyId()] != nil {
+		c.endRound(record, c.studies[abort.GetStudyId()], abort.GetEpoch(), abort.GetRound(), v1.RoundState_ROUND_STATE_ABORTED)
+		c.report.Counts["log/aborted-rounds"]++
+	}
+	if s := c.studies[command.GetPublish().GetStudyId()]; s != nil {
+		c.publishVersion(record, s)
+	}
+}
+
+func (c *checker) openRound(record *v1.Record, s *study) {
+	open, head := record.GetCommand().GetOpenRound(), s.versions[len(s.versions)-1]
+	c.expect("rounds/open", open.GetEpoch() == s.GetEpoch() && open.GetRound() == uint64(len(s.rounds))+1 &&
+		getElement(s.rounds, uint64(len(s.rounds))-1).GetState() != v1.RoundState_ROUND_STATE_OPEN &&
+		s.GetState() == v1.StudyState_STUDY_STATE_ACTIVE && record.GetTimeMs() >= s.GetStartTimeMs(),
+		"%v is not permitted in epoch %d, state %v, after %d rounds", record, s.GetEpoch(), s.GetState(), len(s.rounds))
+	s.rounds = append(s.rounds, &v1.Round{
+		StudyId: s.GetId(), Number: open.GetRound(), State: v1.RoundState_ROUND_STATE_OPEN, Terms: s.GetTerms(),
+		ParentVersion: head.GetNumber(), ParentModelHash: head.GetModelHash(), OpenPosition: record.GetPosition(),
+		OpenTimeMs: record.GetTimeMs(), CloseTimeMs: record.GetTimeMs() + int64(s.GetConfig().GetDurationMs()),
+	})
+}
+
+func (c *checker) endRound(record *v1.Record, s *study, epoch, number uint64, state v1.RoundState) *v1.Round {
+	round := getElement(s.rounds, number-1)
+	if c.expect("rounds/end", epoch == s.GetEpoch() && round.GetState() == v1.RoundState_ROUND_STATE_OPEN,
+		"position %d ends round %d in state %v with epoch %d, expected an open round and epoch %d", record.GetPosition(), number, round.GetState(), epoch, s.GetEpoch()) {
+		round.State, round.EndPosition, round.EndTimeMs = state, record.GetPosition(), record.GetTimeMs()
+	}
+	return round
+}
+
+func (c *checker) publishVersion(record *v1.Record, s *study) {
+	publish, head, position := record.GetCommand().GetPublish(), s.versions[len(s.versions)-1], record.GetPosition()
+	round := c.endRound(record, s, publish.GetEpoch(), publish.GetRound(), v1.RoundState_ROUND_STATE_PUBLISHED)
+	c.expect("P3/linear-chain", publish.GetParentVersion() == head.GetNumber(), "position %d has parent_version %d, expected %d", position, publish.GetParentVersion(), head.GetNumber())
+	indexes := parseManifest(publish.GetManifest())
+	c.expect("rounds/min-contributors", len(indexes) >= int(cmp.Or(s.GetConfig().GetMinContributorCount(), 20)), "position %d has %d contributors", position, len(indexes))
+	version := &v1.Version{
+		StudyId: s.GetId(), Number: head.GetNumber() + 1, Round: publish.GetRound(), TermsVersion: round.GetTerms().GetVersion(),
+		ModelHash: publish.GetModelHash(), ParentModelHash: head.GetModelHash(), OpenPosition: round.GetOpenPosition(), PinnedPosition: position,
+		PublishTimeMs: record.GetTimeMs(), ContributorCount: uint32(len(indexes)), TotalWeight: publish.GetTotalWeight(), Manifest: publish.GetManifest(),
+	}
+	s.versions = append(s.versions, version)
+	for _, index := range indexes {
+		m := getElement(s.mandates, uint64(index))
+		if c.expect("P2/fence", m != nil && m.coversRound(round, position, record.GetTimeMs()),
+			"study %d version %d at position %d includes mandate %d, which does not cover the round: %+v", s.GetId(), version.GetNumber(), position, index, m) {
+			m.contributions = append(m.contributions, &v1.Contribution{
+				Mandate: m.reference, Version: version.GetNumber(), PinnedPosition: position, PublishTimeMs: record.GetTimeMs(),
+				Compensation: round.GetTerms().GetScope().GetCompensation(), Currency: round.GetTerms().GetScope().GetCurrency(),
+			})
+		}
+	}
+	c.report.Counts["log/versions"]++
+	c.report.Counts["log/contributions"] += len(indexes)
+	c.report.Counts["log/repeated-publish-attempts"] += max(int(publish.GetCounts().GetPublishAttempts())-1, 0)
+}
+
+// parseManifest returns no indexes for a malformed bitmap.
+func parseManifest(data []byte) []uint32 {
+	bitmap := roaring.New()
+	if bitmap.UnmarshalBinary(data) != nil {
+		return nil
+	}
+	return bitmap.ToArray()
+}
+
+func sortReferences(references []*v1.MandateRef) []*v1.MandateRef {
+	return slices.SortedFunc(slices.Values(references), func(a, b *v1.MandateRef) int { return cmp.Compare(a.GetStudyId(), b.GetStudyId()) })
+}
+
+func areMessagesEqual[Message proto.Message](a, b []Message) bool {
+	return slices.EqualFunc(a, b, func(a, b Message) bool { return proto.Equal(a, b) })
+}

@@ -1,0 +1,84 @@
+// Package rules checks a trace against the documented promises. It replays the
+// exported log through its own model of the ledger, which was written from the
+// documentation, and compares every recorded reply with that model.
+package rules
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/promisecheck/trace"
+)
+
+// Documented limits.
+const (
+	maxClockOffset   = 250 * time.Millisecond
+	freshnessTimeout = 2 * time.Second
+)
+
+const maxExampleCount = 5
+
+// Rule is the result of one rule over a trace.
+type Rule struct {
+	CheckCount     int      `json:"check_count"`
+	ViolationCount int      `json:"violation_count"`
+	Examples       []string `json:"examples,omitempty"`
+}
+
+// Report is the verdict on a trace.
+type Report struct {
+	// Rules is keyed by rule name, which begins with the promise.
+	Rules map[string]*Rule `json:"rules"`
+	// Counts describes the operations, faults and ledger events of the run.
+	Counts         map[string]int `json:"counts"`
+	ViolationCount int            `json:"violation_count"`
+}
+
+type checker struct {
+	*trace.Trace
+	ledger
+	report *Report
+	// observations are sorted by time, with nondecreasing positions.
+	observations []observation
+}
+
+// Check returns the verdict on t.
+func Check(t *trace.Trace) *Report {
+	c := &checker{Trace: t, report: &Report{Rules: map[string]*Rule{}, Counts: map[string]int{}}}
+	c.replayLog()
+	c.collectObservations()
+	c.checkWrites()
+	c.checkLedgerTime()
+	c.checkAudits()
+	c.checkReads()
+	c.checkDevices()
+	c.checkAggregates()
+	c.checkAvailability()
+	for _, call := range t.ForbiddenCalls {
+		c.countCall("forbidden", call)
+		c.expect("access/role", call.Outcome != trace.Succeeded, "forbidden call succeeded: %+v", call)
+	}
+	return c.report
+}
+
+// expect counts a check of the named rule, and returns condition.
+func (c *checker) expect(name string, condition bool, format string, arguments ...any) bool {
+	rule := c.report.Rules[name]
+	if rule == nil {
+		rule = &Rule{}
+		c.report.Rules[name] = rule
+	}
+	rule.CheckCount++
+	if !condition {
+		rule.ViolationCount++
+		c.report.ViolationCount++
+		if len(rule.Examples) < maxExampleCount {
+			rule.Examples = append(rule.Examples, fmt.Sprintf("%.900s", fmt.Sprintf(format, arguments...)))
+		}
+	}
+	return condition
+}
+
+func (c *checker) countCall(name string, call trace.Call) {
+	c.report.Counts["calls/"+name+"/"+[]string{"unknown", "succeeded", "refused"}[call.Outcome]]++
+}

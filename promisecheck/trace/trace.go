@@ -1,0 +1,200 @@
+// Package trace defines the record of one run: what each client sent and
+// received, and which faults were active. It makes no judgment.
+package trace
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const formatVersion = 1
+
+// Trace is the record of one run. Every time.Duration in it is monotonic time since Start.
+type Trace struct {
+	Start time.Time
+	// ClockTolerance bounds the offset between the recorder's clock and correct server clocks.
+	ClockTolerance time.Duration
+	// HasFaultSchedule is false if another program injected the faults.
+	HasFaultSchedule bool
+	Studies          []*v1.Study
+	Patients         []protocol.PatientID
+	// Log is the ledger from before the first call, exported after all other calls.
+	Log []LogRecord
+	// Models maps the SHA-256 digest of every model received to its bytes.
+	Models map[protocol.Hash][]byte
+
+	Writes   []Write
+	Audits   []Audit
+	Reads    []Read
+	CheckIns []CheckIn
+	Uploads  []Upload
+	// ForbiddenCalls lack the role or the key that they require.
+	ForbiddenCalls []Call
+	Faults         []Fault
+	// Incidents are node crashes, recovery timeouts and patient IDs in server logs.
+	Incidents []string
+
+	mutex sync.Mutex
+}
+
+// Outcome classifies the end of a call.
+type Outcome int
+
+// Unknown covers timeouts, connection errors and retryable errors. Refused is a final error.
+const (
+	Unknown Outcome = iota
+	Succeeded
+	Refused
+)
+
+// Call is one request with all of its attempts.
+type Call struct {
+	Operation string
+	// Server and LastSend describe the last attempt.
+	Server                     string
+	FirstSend, LastSend, Reply time.Duration
+	AttemptCount               int
+	Outcome                    Outcome
+	Error                      string
+	Rejection                  *v1.Rejection
+}
+
+// Write is a grant, a revocation, a registrar's revocation or a key rotation.
+type Write struct {
+	Call
+	Patient protocol.PatientID
+	// Payload is nil for a registrar's call.
+	Payload []byte
+	// Forged means a wrong signature or a wrong cluster ID.
+	Forged bool
+	// Abandoned means that the client stopped retrying on purpose.
+	Abandoned bool
+	Receipt   *v1.Receipt
+}
+
+// Audit holds the merged pages that were read. Call describes the first page.
+type Audit struct {
+	Call
+	Patient  protocol.PatientID
+	Response *v1.GetAuditResponse
+}
+
+// Read is a read of versions, rounds, a model or log records.
+type Read struct {
+	Call
+	Study uint32
+	// Number is the requested version, the first of a list, or client.HeadVersion.
+	Number   uint64
+	Versions []*v1.Version
+	Rounds   []*v1.Round
+	// ModelVersion and ModelHash describe the model received.
+	ModelVersion uint64
+	ModelHash    protocol.Hash
+	// RecordHashes are the digests of the exported records after position Number.
+	RecordHashes []protocol.Hash
+}
+
+// CheckIn is a check-in and, if it succeeded, the round that it was assigned.
+type CheckIn struct {
+	Call
+	Study, Mandate uint32
+	Key            protocol.PublicKey
+	// Task has no model: the client library checks the model against ParentModelHash.
+	Task protocol.Task
+}
+
+// Upload is one update. GenerateUpdate restores its values from Seed.
+type Upload struct {
+	Call
+	Study, Mandate, Weight uint32
+	Round, Seed            uint64
+	Key                    protocol.PublicKey
+	// Defect names how the upload violates the device protocol, or is empty.
+	Defect string
+}
+
+// Fault is one stage of an injected fault. It held throughout Begin to End.
+type Fault struct {
+	Name       string
+	Begin, End time.Duration
+	// Isolated are the nodes that could not reach a ledger majority.
+	Isolated []string
+	// NoMajority means that no ledger majority was able to serve.
+	NoMajority bool
+}
+
+// LogRecord lets gob encode a record, whose oneof field it cannot handle.
+type LogRecord struct{ *v1.Record }
+
+// MarshalBinary implements encoding.BinaryMarshaler. Equal records have equal encodings.
+func (r LogRecord) MarshalBinary() ([]byte, error) {
+	return proto.MarshalOptions{Deterministic: true}.Marshal(r.Record)
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (r *LogRecord) UnmarshalBinary(data []byte) error {
+	r.Record = new(v1.Record)
+	return proto.Unmarshal(data, r.Record)
+}
+
+// New returns an empty trace that starts now.
+func New() *Trace { return &Trace{Start: time.Now(), Models: map[protocol.Hash][]byte{}} }
+
+// GetElapsed returns the current time of a trace that is being recorded.
+func (t *Trace) GetElapsed() time.Duration { return time.Since(t.Start) }
+
+// ConvertToUnixMs returns the recorder's wall clock at elapsed.
+func (t *Trace) ConvertToUnixMs(elapsed time.Duration) int64 { return t.Start.Add(elapsed).UnixMilli() }
+
+// Append adds event to events, which is a field of t. It is safe for concurrent use.
+func Append[Event any](t *Trace, events *[]Event, event Event) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	*events = append(*events, event)
+}
+
+// AddIncident is safe for concurrent use.
+func (t *Trace) AddIncident(format string, arguments ...any) {
+	Append(t, &t.Incidents, fmt.Sprintf("at %v: ", t.GetElapsed())+fmt.Sprintf(format, arguments...))
+}
+
+// Save writes the trace to a file.
+func (t *Trace) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed)
+	encoder := gob.NewEncoder(compressor)
+	return errors.Join(encoder.Encode(formatVersion), encoder.Encode(t), compressor.Close(), file.Close())
+}
+
+// Load reads a file that Save wrote.
+func Load(path string) (*Trace, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decompressor, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, fmt.Errorf("read trace %s: %w", path, err)
+	}
+	decoder := gob.NewDecoder(decompressor)
+	var version int
+	if err := decoder.Decode(&version); err != nil || version != formatVersion {
+		return nil, errors.Join(fmt.Errorf("trace %s has format version %d, expected %d", path, version, formatVersion), err)
+	}
+	t := new(Trace)
+	return t, decoder.Decode(t)
+}
