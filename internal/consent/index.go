@@ -28,8 +28,16 @@ type entry struct {
 // The zero Index is empty. Concurrent reads are safe; writes need exclusive access.
 type Index struct {
 	entries  []entry
-	scopes   []protocol.Scope
+	scopes   []sharedScope
 	scopeIDs map[string]uint32
+	// freeScopeIDs are the elements of scopes that no active mandate uses.
+	freeScopeIDs []uint32
+}
+
+// sharedScope is freed with its last active mandate, because a patient can put a new scope in every grant.
+type sharedScope struct {
+	protocol.Scope
+	mandateCount uint32
 }
 
 // Grant activates the mandate with the given index. GrantPosition must be positive.
@@ -37,6 +45,7 @@ func (x *Index) Grant(index uint32, mandate Mandate) {
 	if missing := int(index) + 1 - len(x.entries); missing > 0 {
 		x.entries = append(x.entries, make([]entry, missing)...)
 	}
+	x.End(index)
 	x.entries[index] = entry{mandate.GrantPosition, mandate.ExpiryMs, x.internScope(mandate.Scope)}
 }
 
@@ -47,17 +56,28 @@ func (x *Index) internScope(scope protocol.Scope) uint32 {
 		if x.scopeIDs == nil {
 			x.scopeIDs = make(map[string]uint32)
 		}
-		id = uint32(len(x.scopes))
-		x.scopes = append(x.scopes, scope)
-		x.scopeIDs[string(key)] = id
+		if last := len(x.freeScopeIDs) - 1; last >= 0 {
+			id, x.freeScopeIDs = x.freeScopeIDs[last], x.freeScopeIDs[:last]
+		} else {
+			id, x.scopes = uint32(len(x.scopes)), append(x.scopes, sharedScope{})
+		}
+		x.scopes[id].Scope, x.scopeIDs[string(key)] = scope, id
 	}
+	x.scopes[id].mandateCount++
 	return id
 }
 
 // End records that the mandate was revoked or superseded. An unknown index is ignored.
 func (x *Index) End(index uint32) {
-	if int(index) < len(x.entries) {
-		x.entries[index] = entry{}
+	e := x.getEntry(index)
+	if e.grantPosition == 0 {
+		return
+	}
+	x.entries[index] = entry{}
+	shared := &x.scopes[e.scopeID]
+	if shared.mandateCount--; shared.mandateCount == 0 {
+		delete(x.scopeIDs, string(shared.Append(nil)))
+		*shared, x.freeScopeIDs = sharedScope{}, append(x.freeScopeIDs, e.scopeID)
 	}
 }
 
@@ -72,7 +92,7 @@ func (x *Index) getEntry(index uint32) entry {
 func (x *Index) Active() iter.Seq2[uint32, Mandate] {
 	return func(yield func(uint32, Mandate) bool) {
 		for index, e := range x.entries {
-			if e.grantPosition != 0 && !yield(uint32(index), Mandate{x.scopes[e.scopeID], e.grantPosition, e.expiryMs}) {
+			if e.grantPosition != 0 && !yield(uint32(index), Mandate{x.scopes[e.scopeID].Scope, e.grantPosition, e.expiryMs}) {
 				return
 			}
 		}
@@ -91,7 +111,7 @@ func (e entry) isValidThroughout(round Round, timeMs int64) bool {
 // position and in the index's current state at ledger time timeMs.
 func (x *Index) Covers(index uint32, round Round, timeMs int64) bool {
 	e := x.getEntry(index)
-	return e.isValidThroughout(round, timeMs) && Permits(x.scopes[e.scopeID], round.Scope)
+	return e.isValidThroughout(round, timeMs) && Permits(x.scopes[e.scopeID].Scope, round.Scope)
 }
 
 // FindUncovered returns the indexes in manifest for which Covers is false.
@@ -101,7 +121,7 @@ func (x *Index) FindUncovered(manifest *roaring.Bitmap, round Round, timeMs int6
 	permittedScopeID := int64(-1)
 	manifest.Iterate(func(index uint32) bool {
 		e := x.getEntry(index)
-		if e.isValidThroughout(round, timeMs) && (int64(e.scopeID) == permittedScopeID || Permits(x.scopes[e.scopeID], round.Scope)) {
+		if e.isValidThroughout(round, timeMs) && (int64(e.scopeID) == permittedScopeID || Permits(x.scopes[e.scopeID].Scope, round.Scope)) {
 			permittedScopeID = int64(e.scopeID)
 		} else {
 			uncovered.Add(index)
