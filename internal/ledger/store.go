@@ -7,9 +7,11 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -20,6 +22,9 @@ const (
 	// blockCacheBytes includes the memtables, which Pebble charges to the cache.
 	blockCacheBytes = 160 << 20
 	memTableBytes   = 16 << 20
+	// diskFullRetryDelay precedes the one retry of a write that found no space. The replica
+	// releases its ballast meanwhile, and Pebble would otherwise repeat a failed flush without a pause.
+	diskFullRetryDelay = 500 * time.Millisecond
 )
 
 // store is one Pebble database with the in-memory tables loaded from it.
@@ -58,7 +63,7 @@ type mandateTable struct {
 
 func newPebbleOptions(options Options, onCorruption func(error)) *pebble.Options {
 	pebbleOptions := &pebble.Options{
-		FS:                          options.FS,
+		FS:                          vfs.OnDiskFull(options.FS, func() { time.Sleep(diskFullRetryDelay) }),
 		Logger:                      pebbleLogger{options.Logger},
 		FormatMajorVersion:          pebble.FormatVirtualSSTables,
 		DisableWAL:                  true,

@@ -11,7 +11,9 @@ import (
 // refused first, and a ballast file is given up when something else fills the disk.
 const (
 	maxReservedBytes = 512 << 20
-	ballastName      = "ballast"
+	// minStartBytes is the free space for the files that Pebble writes when it opens. It panics without it.
+	minStartBytes = 1 << 20
+	ballastName   = "ballast"
 )
 
 // computeReserve returns the free space that models and snapshots may not use, and the size of the ballast.
@@ -30,6 +32,13 @@ func (s *Storage) CheckDiskSpace(sizeBytes uint64) error {
 	reservedBytes, _ := computeReserve(usage)
 	if err == nil && (usage.AvailBytes < reservedBytes || usage.AvailBytes-reservedBytes < sizeBytes) {
 		return fmt.Errorf("%w: %d bytes are free, %d are reserved and %d were requested", ErrDiskReserved, usage.AvailBytes, reservedBytes, sizeBytes)
+	}
+	return nil
+}
+
+func (s *Storage) checkStartSpace() error {
+	if usage, err := s.options.FS.GetDiskUsage(s.options.Directory); err == nil && usage.AvailBytes < minStartBytes {
+		return fmt.Errorf("the disk of %s is full: %d bytes are free, and a start needs %d", s.options.Directory, usage.AvailBytes, minStartBytes)
 	}
 	return nil
 }

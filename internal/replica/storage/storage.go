@@ -4,6 +4,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,7 +116,7 @@ func Open(options Options) (*Storage, *raftlog.Content, error) {
 
 func (s *Storage) load() (content *raftlog.Content, err error) {
 	options := s.options
-	if err := s.checkDamageMarker(); err != nil {
+	if err := cmp.Or(s.checkStartSpace(), s.checkDamageMarker()); err != nil {
 		return nil, err
 	}
 	if s.log, content, err = options.openLog(); err != nil {
