@@ -14,7 +14,7 @@ import (
 func newLedgerCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "ledger --node DIRECTORY",
-		Short: "Run one ledger replica",
+		Short: "Run one ledger replica, or export the ledger",
 		Long: `Run one ledger replica: the Raft log, the consent state, the model store and the control API.
 
 On SIGTERM or SIGINT it hands leadership to another replica, refuses new calls,
@@ -22,6 +22,7 @@ finishes those in progress, and exits.`,
 		Example: "  fedfence ledger --node fedfence-cluster/nodes/ledger-0",
 		Args:    cobra.NoArgs,
 	}
+	cmd.AddCommand(newLedgerExportCommand(), newLedgerCheckpointCommand())
 	flags := node.AddFlags(cmd.Flags(), pki.RoleLedger)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := flags.Load()

@@ -7,7 +7,7 @@ import (
 )
 
 func newModelCommand() *cobra.Command {
-	cmd := newGroupCommand("model", "Download published models", newModelGetCommand())
+	cmd := newGroupCommand("model", "Download published models and their receipts", newModelGetCommand(), newModelReceiptCommand())
 	addCredentialFlag(cmd, pki.RoleResearcher)
 	return addRemoteFlags(cmd)
 }

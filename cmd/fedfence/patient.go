@@ -21,7 +21,8 @@ const (
 
 func newPatientCommand() *cobra.Command {
 	cmd := newGroupCommand("patient", "Enroll patients, and grant, revoke and audit their consent",
-		newPatientEnrollCommand(), newPatientGrantCommand(), newPatientRevokeCommand(), newPatientAuditCommand(), newPatientRotateKeyCommand())
+		newPatientEnrollCommand(), newPatientGrantCommand(), newPatientRevokeCommand(), newPatientAuditCommand(),
+		newPatientReceiptCommand(), newPatientFHIRCommand(), newPatientRotateKeyCommand())
 	addCredentialFlag(cmd, pki.RoleRegistrar)
 	return addRemoteFlags(cmd)
 }

@@ -10,48 +10,26 @@ import (
 	"github.com/spf13/cobra"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/client/identity"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func newPatientAuditCommand() *cobra.Command {
-	var patientID string
 	cmd := &cobra.Command{
 		Use:   "audit {IDENTITY_FILE | --patient PATIENT_ID}",
 		Short: "List a patient's mandates, revocations, contributions and earnings",
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			var record auditRecord
-			var err error
-			switch {
-			case patientID == "" && len(arguments) == 1:
-				err = runWithUnsavedPatient(cmd, arguments[0], func(ctx context.Context, loaded *identity.Identity, patient *client.Patient) error {
-					audit, err := patient.GetAudit(ctx)
-					record = newAuditRecord(loaded.PatientID, audit)
+			return runWithSubject(cmd, arguments, func(ctx context.Context, subject auditSubject) error {
+				audit, err := subject.getAudit(ctx)
+				if err != nil {
 					return err
-				})
-			case patientID != "" && len(arguments) == 0:
-				err = runWithClient(cmd, pki.RoleRegistrar, func(ctx context.Context, exchange *client.Client) error {
-					id, err := parsePatientID(patientID)
-					if err != nil {
-						return err
-					}
-					audit, err := exchange.GetPatientAudit(ctx, id)
-					record = newAuditRecord(id, audit)
-					return err
-				})
-			default:
-				err = fmt.Errorf("expected 'fedfence patient %s'", cmd.Use)
-			}
-			if err != nil {
-				return err
-			}
-			return printResult(cmd, record, record.printText)
+				}
+				record := newAuditRecord(subject.id, audit)
+				return printResult(cmd, record, record.printText)
+			})
 		},
 	}
-	cmd.Flags().StringVar(&patientID, patientFlag, "", "audit the patient with this `ID` (registrar or auditor)")
+	addSubjectFlag(cmd)
 	return cmd
 }
 

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -34,16 +35,19 @@ func formatCheckpoint(origin string, checkpoint Checkpoint) string {
 // Verifier checks the checkpoints, receipts and exports of one cluster.
 type Verifier struct {
 	cluster protocol.ClusterID
-	key     note.Verifier
+	// firstCluster began the ledger. It differs from cluster after a restore.
+	firstCluster protocol.ClusterID
+	key          note.Verifier
 }
 
-// NewVerifier trusts only the ID and the checkpoint key in description.
+// NewVerifier trusts only the IDs and the checkpoint key in description.
 func NewVerifier(description *protocol.Cluster) (*Verifier, error) {
 	key, err := note.NewVerifier(description.CheckpointKey)
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint_key in the cluster file: %w", err)
 	}
-	return &Verifier{cluster: description.ID, key: key}, nil
+	clusters := slices.Concat(description.PreviousIDs, []protocol.ClusterID{description.ID})
+	return &Verifier{cluster: description.ID, firstCluster: clusters[0], key: key}, nil
 }
 
 // openNote returns the text of a note that the cluster's key signed.

@@ -33,6 +33,8 @@ type Entry struct {
 	StudyID uint32
 	// Payload is nil unless the patient signed the record.
 	Payload protocol.Payload
+	// cluster is the ID that a payload names, or that a restore replaces.
+	cluster protocol.ClusterID
 }
 
 // getSignedPayload returns nil unless the patient signed the record.
@@ -43,14 +45,14 @@ func (e Entry) getSignedPayload() *fedfencev1.SignedPayload {
 	return e.Record.GetCommand().GetRevocation()
 }
 
-// IsRevocation reports whether the record is a patient's or registrar's revocation, or a key rotation.
+// IsRevocation reports whether the record is a revocation, a key rotation or a restore.
 func (e Entry) IsRevocation() bool {
 	command := e.Record.GetCommand()
-	return command.GetRevocation() != nil || command.GetRegistrarRevoke() != nil || command.GetRotateKey() != nil
+	return command.GetRevocation() != nil || command.GetRegistrarRevoke() != nil || command.GetRotateKey() != nil || command.GetRestore() != nil
 }
 
 // parseEntry makes the checks that need no earlier record.
-func parseEntry(cluster protocol.ClusterID, position uint64, leaf []byte) (entry Entry, err error) {
+func parseEntry(position uint64, leaf []byte) (entry Entry, err error) {
 	entry.Record = new(fedfencev1.Record)
 	if err := proto.Unmarshal(leaf, entry.Record); err != nil {
 		return entry, fmt.Errorf("parse record: %w", err)
@@ -61,23 +63,23 @@ func parseEntry(cluster protocol.ClusterID, position uint64, leaf []byte) (entry
 	if actual := entry.Record.GetPosition(); actual != position {
 		return entry, fmt.Errorf("found the record of position %d instead: records were removed, inserted or reordered", actual)
 	}
-	if rejection := ledger.ValidateCommand(cluster, entry.Record.GetCommand()); rejection != nil {
-		return entry, errors.New(rejection.GetMessage())
-	}
-	signed := entry.getSignedPayload()
-	if signed == nil {
+	if signed := entry.getSignedPayload(); signed != nil {
+		if entry.Payload, err = protocol.ParsePayload(signed.GetPayload()); err != nil {
+			return entry, err
+		}
+		entry.Patient, entry.cluster = entry.Payload.GetHeader().Patient, entry.Payload.GetHeader().Cluster
+	} else {
 		entry.Patient, _ = ledger.GetPatient(entry.Record.GetCommand())
-		return entry, nil
+		copy(entry.cluster[:], entry.Record.GetCommand().GetRestore().GetPreviousClusterId())
 	}
-	if entry.Payload, err = protocol.ParsePayload(signed.GetPayload()); err != nil {
-		return entry, err
-	}
-	entry.Patient = entry.Payload.GetHeader().Patient
 	switch payload := entry.Payload.(type) {
 	case *protocol.Grant:
 		entry.StudyID = payload.Study
 	case *protocol.Revocation:
 		entry.StudyID = payload.Study
+	}
+	if rejection := ledger.ValidateCommand(entry.cluster, entry.Record.GetCommand()); rejection != nil {
+		return entry, errors.New(rejection.GetMessage())
 	}
 	return entry, nil
 }

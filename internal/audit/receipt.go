@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	receiptHeader = "c2sp.org/tlog-proof@v1\n"
+	receiptHeaderPrefix = "c2sp.org/tlog-proof@"
+	receiptHeader       = receiptHeaderPrefix + "v1\n"
 	// contentHeader is the first line of the note in a receipt's extra line. It
 	// is no checkpoint's origin, so that note cannot pass for a checkpoint.
 	contentHeader = "fedfence/receipt/1\n"
@@ -81,7 +82,7 @@ func (v *Verifier) OpenReceipt(data []byte) (*Receipt, error) {
 	if tlog.CheckRecord(proof, int64(checkpoint.Size), checkpoint.Root, int64(index), tlog.RecordHash(content.GetRecord())) != nil {
 		return nil, fmt.Errorf("inclusion proof does not place the record at position %d in the checkpoint of size %d", index+1, checkpoint.Size)
 	}
-	entry, err := parseEntry(v.cluster, index+1, content.GetRecord())
+	entry, err := parseEntry(index+1, content.GetRecord())
 	if err != nil {
 		return nil, &PositionError{Position: index + 1, Err: err}
 	}
@@ -93,7 +94,7 @@ func splitReceipt(data []byte) (extra []byte, index uint64, proof tlog.RecordPro
 	body, signedCheckpoint, hasCheckpoint := bytes.Cut(body, []byte("\n\n"))
 	lines := strings.Split(string(body), "\n")
 	if !hasHeader || !hasCheckpoint || len(lines) < 2 {
-		return nil, 0, nil, nil, errors.New("expected a header, an extra line, an index line, hashes, an empty line and a checkpoint")
+		return nil, 0, nil, nil, errors.New("expected the header of version 1, an extra line, an index line, hashes, an empty line and a checkpoint")
 	}
 	encodedExtra, hasExtra := strings.CutPrefix(lines[0], "extra ")
 	if extra, err = base64.StdEncoding.DecodeString(encodedExtra); err != nil || !hasExtra {

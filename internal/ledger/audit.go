@@ -50,7 +50,7 @@ func (l *Ledger) readAuditPage(ctx context.Context, patient protocol.PatientID, 
 			return nil, err
 		}
 		a := newAudit(reader, patient, token.position, max(nowMs, state.TimeMs))
-		if err := a.readKeyGeneration(); err != nil {
+		if err := errors.Join(a.readKeyGeneration(), a.addRestoreNotice()); err != nil {
 			return nil, err
 		}
 		if err := a.readWindow(ctx, token.windowStart, limits.windowSize); err != nil {
@@ -115,7 +115,9 @@ func (a *audit) readWindow(ctx context.Context, startPosition uint64, size int) 
 			return err
 		}
 		position := bigEndian.Uint64(k[len(k)-8:])
-		a.endMandates(position, event)
+		if err := a.endMandates(position, event); err != nil {
+			return err
+		}
 		if len(a.response.Mandates)+len(a.response.Revocations) < size {
 			return a.addEvent(position, event)
 		}
@@ -136,17 +138,40 @@ func (a *audit) readWindow(ctx context.Context, startPosition uint64, size int) 
 	return nil
 }
 
-func (a *audit) endMandates(position uint64, event consentEvent) {
-	for study, mandate := range a.unended {
-		if event.study != study && event.study != protocol.AllStudies {
-			continue
-		}
-		mandate.State, mandate.EndPosition = fedfencev1.MandateState_MANDATE_STATE_REVOKED, position
-		if event.isGrant {
-			mandate.State = fedfencev1.MandateState_MANDATE_STATE_SUPERSEDED
-		}
-		delete(a.unended, study)
+// addRestoreNotice extends the notice if the patient was enrolled at the last restore.
+func (a *audit) addRestoreNotice() error {
+	err := readRow(a.reader, restoreTable.newKey(), func(position []byte) error {
+		return readRow(a.reader, historyTable.newKey().addBytes(a.patient[:]).addBytes(position), func([]byte) error {
+			a.response.Notice += " " + RestoreNotice
+			return nil
+		})
+	})
+	if errors.Is(err, ErrNotFound) {
+		return nil
 	}
+	return err
+}
+
+func (a *audit) endMandates(position uint64, event consentEvent) error {
+	state := fedfencev1.MandateState_MANDATE_STATE_REVOKED
+	if event.isGrant {
+		state = fedfencev1.MandateState_MANDATE_STATE_SUPERSEDED
+	} else if event.study == protocol.AllStudies && len(a.unended) > 0 {
+		record, err := readRecord(a.reader, position)
+		if err != nil {
+			return err
+		}
+		if record.Command.GetRestore() != nil {
+			state = fedfencev1.MandateState_MANDATE_STATE_SUSPENDED
+		}
+	}
+	for study, mandate := range a.unended {
+		if event.study == study || event.study == protocol.AllStudies {
+			mandate.State, mandate.EndPosition = state, position
+			delete(a.unended, study)
+		}
+	}
+	return nil
 }
 
 func (a *audit) addEvent(position uint64, event consentEvent) error {
@@ -157,8 +182,7 @@ func (a *audit) addEvent(position uint64, event consentEvent) error {
 	if event.isGrant {
 		return a.addMandate(record)
 	}
-	a.addRevocation(record, event.study)
-	return nil
+	return a.addRevocation(record, event.study)
 }
 
 func (a *audit) addMandate(record *fedfencev1.Record) error {
@@ -190,15 +214,33 @@ func (a *audit) addMandate(record *fedfencev1.Record) error {
 	return nil
 }
 
-func (a *audit) addRevocation(record *fedfencev1.Record, studyID uint32) {
+func (a *audit) addRevocation(record *fedfencev1.Record, studyID uint32) (err error) {
 	kind := fedfencev1.RevocationKind_REVOCATION_KIND_PATIENT
 	switch record.Command.GetKind().(type) {
 	case *fedfencev1.Command_RegistrarRevoke:
 		kind = fedfencev1.RevocationKind_REVOCATION_KIND_REGISTRAR
 	case *fedfencev1.Command_RotateKey:
 		kind = fedfencev1.RevocationKind_REVOCATION_KIND_KEY_ROTATION
+	case *fedfencev1.Command_Restore:
+		kind = fedfencev1.RevocationKind_REVOCATION_KIND_RESTORE
+		record.Ended, err = a.listSuspendedMandates(record.Position)
 	}
 	a.response.Revocations = append(a.response.Revocations, &fedfencev1.AuditRevocation{
 		Kind: kind, StudyId: studyID, Position: record.Position, TimeMs: record.TimeMs, Ended: record.Ended,
 	})
+	return err
+}
+
+// listSuspendedMandates returns the mandates that were active before the restore
+// at position, whose record does not list them.
+func (a *audit) listSuspendedMandates(position uint64) ([]*fedfencev1.MandateRef, error) {
+	patients := newPatientTable()
+	err := scanHistory(a.reader, historyTable.newKey().addBytes(a.patient[:]), func(patient protocol.PatientID, eventPosition uint64, event consentEvent) error {
+		if eventPosition == position {
+			return errStopScan
+		}
+		patients.addEvent(patient, eventPosition, event)
+		return nil
+	})
+	return patients.listActiveMandates(a.patient, protocol.AllStudies), err
 }

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/audit"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// documentRecord describes a verified file.
+type documentRecord struct {
+	File     userText       `json:"file"`
+	Type     string         `json:"type"`
+	TreeSize uint64         `json:"tree_size"`
+	RootHash string         `json:"root_hash"`
+	Receipt  *provenRecord  `json:"receipt"`
+	Replay   *audit.Summary `json:"replay"`
+}
+
+type provenRecord struct {
+	Kind         string              `json:"kind"`
+	Position     uint64              `json:"position"`
+	TimeMs       int64               `json:"time_ms"`
+	PatientID    string              `json:"patient_id"`
+	StudyName    userText            `json:"study_name"`
+	Granted      *provenGrant        `json:"granted"`
+	Ended        []mandateReference  `json:"ended"`
+	LastVersions []lastVersionRecord `json:"last_versions"`
+	Published    *provenVersion      `json:"published"`
+}
+
+type provenGrant struct {
+	mandateReference
+	protocol.Scope
+	ExpiryMs int64 `json:"expiry_ms"`
+}
+
+type lastVersionRecord struct {
+	StudyID   uint32   `json:"study_id"`
+	StudyName userText `json:"study_name"`
+	Version   uint64   `json:"version"`
+}
+
+type provenVersion struct {
+	StudyID   uint32 `json:"study_id"`
+	Version   uint64 `json:"version"`
+	ModelHash string `json:"model_hash"`
+}
+
+func newDocumentRecord(path userText, document *audit.Document) documentRecord {
+	record := documentRecord{File: path, Type: "checkpoint", TreeSize: document.Checkpoint.Size, RootHash: hex.EncodeToString(document.Checkpoint.Root[:])}
+	if document.IsExport() {
+		record.Type = "export"
+	} else if document.Receipt != nil {
+		record.Type, record.Receipt = "receipt", newProvenRecord(document.Receipt)
+	}
+	return record
+}
+
+func newProvenRecord(receipt *audit.Receipt) *provenRecord {
+	record, command := receipt.Record, receipt.Record.GetCommand()
+	message := command.ProtoReflect()
+	proven := &provenRecord{
+		Kind:     string(message.WhichOneof(message.Descriptor().Oneofs().ByName("kind")).Name()),
+		Position: record.GetPosition(), TimeMs: record.GetTimeMs(), StudyName: userText(receipt.StudyName),
+		Ended: convertAll(record.GetEnded(), newMandateReference),
+		LastVersions: convertAll(receipt.LastVersions, func(last *fedfencev1.LastVersion) lastVersionRecord {
+			return lastVersionRecord{last.GetStudyId(), userText(last.GetStudyName()), last.GetVersion()}
+		}),
+	}
+	if receipt.Patient != (protocol.PatientID{}) {
+		proven.PatientID = receipt.Patient.String()
+	}
+	if grant, ok := receipt.Payload.(*protocol.Grant); ok {
+		proven.Granted = &provenGrant{newMandateReference(record.GetGranted()), grant.Scope, grant.ExpiryMs}
+	} else if publish := command.GetPublish(); publish != nil {
+		proven.Published = &provenVersion{publish.GetStudyId(), publish.GetParentVersion() + 1, hex.EncodeToString(publish.GetModelHash())}
+	} else if create := command.GetCreateStudy(); create != nil {
+		proven.Published = &provenVersion{record.GetStudyId(), 0, hex.EncodeToString(create.GetModelHash())}
+	}
+	return proven
+}
+
+func printDocument(cmd *cobra.Command, record documentRecord) error {
+	return printResult(cmd, record, func(writer io.Writer) {
+		fmt.Fprintf(writer, "File:\t%s (%s)\nCheckpoint:\t%d records, root hash %s\n", record.File, record.Type, record.TreeSize, record.RootHash)
+		if replay := record.Replay; replay != nil {
+			fmt.Fprintf(writer, "Verified:\t%d signatures, %d versions, %d contributions\n", replay.SignatureCount, replay.VersionCount, replay.ContributionCount)
+			if replay.RestoreCount > 0 {
+				fmt.Fprintf(writer, "Restores:\t%d, each of which may have lost later records\n", replay.RestoreCount)
+			}
+		}
+		if record.Receipt != nil {
+			record.Receipt.printText(writer)
+		}
+	})
+}
+
+func (p *provenRecord) printText(writer io.Writer) {
+	fmt.Fprintf(writer, "Proves:\t%s at position %d, %s\nStudy:\t%s\n", p.Kind, p.Position, formatTime(p.TimeMs), cmp.Or(p.StudyName, "(all)"))
+	if p.PatientID != "" {
+		fmt.Fprintf(writer, "Patient:\t%s\nMandates ended:\t%d\n", p.PatientID, len(p.Ended))
+	}
+	switch grant, version := p.Granted, p.Published; {
+	case grant != nil:
+		fmt.Fprintf(writer, "Mandate:\t%d, until %s\nPurpose:\t%s\nData fields:\t%s\nCompensation:\t%s per included update\n",
+			grant.MandateIndex, formatTime(grant.ExpiryMs), grant.Purpose, formatFields(grant.Scope), formatMoney(grant.Compensation, grant.Currency))
+	case version != nil:
+		fmt.Fprintf(writer, "Version:\t%d, SHA-256 %s\n", version.Version, version.ModelHash)
+	default:
+		printSection(writer, "Last version that includes the patient", "STUDY\tVERSION", p.LastVersions, func(last lastVersionRecord) string {
+			if last.Version == 0 {
+				return fmt.Sprintf("%s\tnone", last.StudyName)
+			}
+			return fmt.Sprintf("%s\t%d", last.StudyName, last.Version)
+		})
+		fmt.Fprintf(writer, "\n%s\n", revocationNotice)
+	}
+}

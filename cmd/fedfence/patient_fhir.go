@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/audit/fhir"
+)
+
+func newPatientFHIRCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "fhir {IDENTITY_FILE | --patient PATIENT_ID}",
+		Short: "Print a patient's mandates as a bundle of FHIR R4 Consent resources",
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			description, err := loadCluster(cmd)
+			if err != nil {
+				return err
+			}
+			return runWithSubject(cmd, arguments, func(ctx context.Context, subject auditSubject) error {
+				source := fhir.Source{Cluster: description.ID, Patient: subject.id, Receipts: make(map[uint64]string)}
+				if source.Audit, err = subject.getAudit(ctx); err != nil {
+					return err
+				}
+				if source.Studies, err = subject.exchange.ListStudies(ctx); err != nil {
+					return err
+				}
+				for _, mandate := range source.Audit.GetMandates() {
+					response, err := subject.getReceipt(ctx, mandate.GetGrantPosition())
+					if err != nil {
+						return err
+					}
+					source.Receipts[mandate.GetGrantPosition()] = response.GetReceipt()
+				}
+				return printJSON(cmd.OutOrStdout(), fhir.BuildBundle(source))
+			})
+		},
+	}
+	addSubjectFlag(cmd)
+	return cmd
+}

@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/audit"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+)
+
+type statementRecord struct {
+	FromMs   int64                 `json:"from_ms"`
+	ToMs     *int64                `json:"to_ms"`
+	Position uint64                `json:"position"`
+	Lines    []statementLineRecord `json:"lines"`
+	// Totals is in minor units, by currency.
+	Totals map[string]uint64 `json:"totals"`
+}
+
+type statementLineRecord struct {
+	*audit.StatementLine
+	StudyTitle userText `json:"study_title"`
+}
+
+func newStatementCommand() *cobra.Command {
+	var study, exportPath string
+	cmd := &cobra.Command{
+		Use:   "statement {IDENTITY_FILE | --patient PATIENT_ID | --study STUDY | --export FILE}",
+		Short: "Print the compensation earned in a period, as CSV or JSON",
+		Long: `Print one line per mandate with the compensation that it earned, in minor units
+such as cents. A version counts in the period in which it was published.
+
+A study's statement has mandate indexes, but no patient IDs. The statement of a
+ledger export has both, is computed offline, and is printed only if the export verifies.`,
+		Example: "  fedfence statement patient.json --from 2030-01-01 --to 2030-02-01\n  fedfence statement --study rare-arrhythmia --json",
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			statement, err := newStatement(cmd)
+			switch {
+			case err != nil:
+			case len(arguments) > 0 && (study != "" || exportPath != ""):
+				err = errors.New("IDENTITY_FILE cannot be combined with --study or --export")
+			case study != "":
+				err = addStudyContributions(cmd, statement, study)
+			case exportPath != "":
+				err = addExportContributions(cmd, statement, exportPath)
+			default:
+				err = addPatientContributions(cmd, statement, arguments)
+			}
+			if err != nil {
+				return err
+			}
+			return printStatement(cmd, statement)
+		},
+	}
+	addSubjectFlag(cmd)
+	cmd.Flags().StringVar(&study, "study", "", "`name` or ID of a study (its owner, an auditor or an operator)")
+	cmd.Flags().StringVar(&exportPath, "export", "", "ledger export `file`, for all patients and studies")
+	cmd.MarkFlagsMutuallyExclusive(patientFlag, "study", "export")
+	cmd.Flags().String("from", "", "start `time` of the period: a date in UTC or an RFC 3339 time (default: the first version)")
+	cmd.Flags().String("to", "", "end `time`, which the period excludes (default: after the latest version)")
+	cmd.Flags().String(credentialFlag, "", "credential `file` (default: the cluster directory's registrar for --patient, and researcher for --study)")
+	return addRemoteFlags(cmd)
+}
+
+func newStatement(cmd *cobra.Command) (*audit.Statement, error) {
+	statement := audit.NewStatement(0, math.MaxInt64)
+	for name, boundMs := range map[string]*int64{"from": &statement.FromMs, "to": &statement.ToMs} {
+		if cmd.Flags().Changed(name) {
+			bound, err := parseTime(name, getFlag(cmd, name), time.Now())
+			if err != nil {
+				return nil, err
+			}
+			*boundMs = bound.UnixMilli()
+		}
+	}
+	if statement.FromMs >= statement.ToMs {
+		return nil, fmt.Errorf("--from (%s) must be before --to (%s), which the period excludes", formatTime(statement.FromMs), formatTime(statement.ToMs))
+	}
+	return statement, nil
+}
+
+func addPatientContributions(cmd *cobra.Command, statement *audit.Statement, arguments []string) error {
+	return runWithSubject(cmd, arguments, func(ctx context.Context, subject auditSubject) error {
+		patientAudit, err := subject.getAudit(ctx)
+		if err != nil {
+			return err
+		}
+		statement.AddAudit(subject.id, patientAudit)
+		studies, err := subject.exchange.ListStudies(ctx)
+		statement.NameStudies(studies...)
+		return err
+	})
+}
+
+func addStudyContributions(cmd *cobra.Command, statement *audit.Statement, nameOrID string) error {
+	return runWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) error {
+		study, err := exchange.FindStudy(ctx, nameOrID)
+		if err != nil {
+			return err
+		}
+		return runUntilStalled(cmd, func(ctx context.Context, reportProgress func()) error {
+			observeProgress := client.Observe(func(attempt client.Attempt) {
+				if attempt.Err == nil {
+					reportProgress()
+				}
+			})
+			rounds, err := exchange.ListRounds(ctx, study.GetId(), 1, observeProgress)
+			if err != nil {
+				return err
+			}
+			for _, round := range rounds {
+				statement.Position = max(round.GetOpenPosition(), round.GetEndPosition())
+				if round.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED || !statement.IsInPeriod(round.GetEndTimeMs()) {
+					continue
+				}
+				version, err := exchange.GetVersion(ctx, study.GetId(), round.GetParentVersion()+1, observeProgress)
+				if err != nil {
+					return err
+				}
+				manifest, err := client.ParseManifest(version)
+				if err != nil {
+					return err
+				}
+				statement.AddManifest(study.GetId(), manifest, version.GetPublishTimeMs(), consent.RoundFromProto(round).Scope)
+			}
+			statement.NameStudies(study)
+			return nil
+		})
+	})
+}
+
+func addExportContributions(cmd *cobra.Command, statement *audit.Statement, path string) error {
+	verifier, err := loadVerifier(cmd)
+	if err != nil {
+		return err
+	}
+	return readDocument(verifier, path, func(export *audit.Document) error {
+		_, err := verifier.ReplayExport(cmd.Context(), export, audit.ReplayOptions{Statement: statement})
+		return err
+	})
+}
+
+func printStatement(cmd *cobra.Command, statement *audit.Statement) error {
+	lines := statement.ListLines()
+	if !isJSONRequested(cmd) {
+		return audit.WriteCSV(cmd.OutOrStdout(), lines)
+	}
+	record := statementRecord{FromMs: statement.FromMs, Position: statement.Position, Totals: make(map[string]uint64)}
+	if statement.ToMs != math.MaxInt64 {
+		record.ToMs = &statement.ToMs
+	}
+	record.Lines = convertAll(lines, func(line *audit.StatementLine) statementLineRecord {
+		record.Totals[line.Currency] += line.Amount
+		return statementLineRecord{line, userText(line.StudyTitle)}
+	})
+	return printJSON(cmd.OutOrStdout(), record)
+}

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/audit"
+)
+
+func newVerifyCommand() *cobra.Command {
+	var earlierPaths []string
+	cmd := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check a receipt, a checkpoint or a whole ledger export, offline",
+		Long: `Check a receipt or a checkpoint, or replay an export: every patient signature,
+every link of each version chain, and every manifest against the mandates at its
+pinned position. It needs only cluster.json, and contacts no server.
+
+It cannot prove that a file is recent, that every request was recorded, or that a
+model was computed from its manifest's updates.`,
+		Example: "  fedfence verify receipt-42.tlog-proof\n  fedfence verify ledger-9000.export --since ledger-5000.checkpoint",
+		Args:    requireArguments(1, 1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			verifier, err := loadVerifier(cmd)
+			if err != nil {
+				return err
+			}
+			earlier, err := readEarlierDocuments(verifier, earlierPaths)
+			if err != nil {
+				return err
+			}
+			return readDocument(verifier, arguments[0], func(document *audit.Document) error {
+				record := newDocumentRecord(userText(arguments[0]), document)
+				if document.IsExport() {
+					summary, err := verifier.ReplayExport(cmd.Context(), document, audit.ReplayOptions{Earlier: earlier})
+					if err != nil {
+						return err
+					}
+					record.Replay = &summary
+				} else if len(earlier) > 0 {
+					return errors.New("--since needs an export: without one, 'fedfence ledger checkpoint --since FILE' asks the ledger for a proof")
+				}
+				return printDocument(cmd, record)
+			})
+		},
+	}
+	cmd.Flags().StringArrayVar(&earlierPaths, sinceFlag, nil, "earlier checkpoint, receipt or export `file` that the export must be consistent with (repeatable)")
+	addJSONFlag(cmd)
+	return cmd
+}

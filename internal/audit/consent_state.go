@@ -1,0 +1,216 @@
+package audit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// state is the auditor's own copy of keys, consent and version chains. With the
+// ledger it shares the syntax of commands and the coverage rule, but no state transition.
+type state struct {
+	cluster         protocol.ClusterID
+	timeMs          int64
+	restorePosition uint64
+	patients        map[protocol.PatientID]*patientState
+	// studies is indexed by study ID minus 1.
+	studies []*studyState
+	// revocations holds write IDs. A grant cannot recur, because it falsifies its own precondition.
+	revocations map[protocol.Hash]struct{}
+	statement   *Statement
+	summary     Summary
+}
+
+type patientState struct {
+	key               protocol.PublicKey
+	keyGeneration     uint32
+	revokeAllPosition uint64
+	// studies is in ID order.
+	studies []studyConsent
+}
+
+// studyConsent is a patient's last grant or revocation that named one study.
+type studyConsent struct {
+	study, mandateIndex uint32
+	position            uint64
+	isActive            bool
+}
+
+// effect is what a record must state about its command.
+type effect struct {
+	granted, ended         []mandateKey
+	studyID, keyGeneration uint32
+}
+
+type mandateKey struct{ study, index uint32 }
+
+func (k mandateKey) String() string { return fmt.Sprintf("mandate %d of study %d", k.index, k.study) }
+
+func newState(cluster protocol.ClusterID, statement *Statement) *state {
+	return &state{
+		cluster: cluster, statement: statement,
+		patients: make(map[protocol.PatientID]*patientState), revocations: make(map[protocol.Hash]struct{}),
+	}
+}
+
+// applyEntry makes every check except that of the signature. After an error the state must be discarded.
+func (s *state) applyEntry(entry Entry) (err error) {
+	record := entry.Record
+	if record.GetTimeMs() < s.timeMs {
+		return fmt.Errorf("time_ms is %d, before that of the previous record, %d", record.GetTimeMs(), s.timeMs)
+	}
+	s.timeMs = record.GetTimeMs()
+	if (entry.Payload != nil || record.GetCommand().GetRestore() != nil) && entry.cluster != s.cluster {
+		return fmt.Errorf("record names cluster %v, expected %v", entry.cluster, s.cluster)
+	}
+	var expected effect
+	switch kind := record.GetCommand().GetKind().(type) {
+	case *fedfencev1.Command_Enroll:
+		if s.patients[entry.Patient] != nil {
+			return errors.New("patient is already enrolled")
+		}
+		s.patients[entry.Patient], expected.keyGeneration = &patientState{key: kind.Enroll.GetPublicKey(), keyGeneration: 1}, 1
+	case *fedfencev1.Command_Grant, *fedfencev1.Command_Revocation, *fedfencev1.Command_RegistrarRevoke, *fedfencev1.Command_RotateKey:
+		expected, err = s.changeConsent(entry)
+	case *fedfencev1.Command_Restore:
+		for _, patient := range s.patients {
+			s.endMandates(patient, protocol.AllStudies, record.GetPosition())
+		}
+		s.cluster, s.restorePosition = protocol.ClusterID(kind.Restore.GetClusterId()), record.GetPosition()
+		s.summary.RestoreCount++
+	case *fedfencev1.Command_CreateStudy:
+		expected.studyID, err = s.createStudy(record.GetCommand().GetActor(), kind.CreateStudy)
+	default:
+		err = s.changeStudy(record)
+	}
+	if err != nil {
+		return err
+	}
+	return compareEffects(record, expected)
+}
+
+func compareEffects(record *fedfencev1.Record, expected effect) error {
+	actual := effect{studyID: record.GetStudyId(), keyGeneration: record.GetKeyGeneration()}
+	if granted := record.GetGranted(); granted != nil {
+		actual.granted = []mandateKey{{granted.GetStudyId(), granted.GetIndex()}}
+	}
+	for _, ended := range record.GetEnded() {
+		actual.ended = append(actual.ended, mandateKey{ended.GetStudyId(), ended.GetIndex()})
+	}
+	switch {
+	case !slices.Equal(actual.granted, expected.granted):
+		return fmt.Errorf("record grants %v, expected %v", actual.granted, expected.granted)
+	case !slices.Equal(actual.ended, expected.ended):
+		return fmt.Errorf("record ends %v, expected %v", actual.ended, expected.ended)
+	case actual.studyID != expected.studyID:
+		return fmt.Errorf("record has study_id %d, expected %d", actual.studyID, expected.studyID)
+	case actual.keyGeneration != expected.keyGeneration:
+		return fmt.Errorf("record has key_generation %d, expected %d", actual.keyGeneration, expected.keyGeneration)
+	}
+	return nil
+}
+
+func (s *state) changeConsent(entry Entry) (expected effect, err error) {
+	patient, position := s.patients[entry.Patient], entry.Record.GetPosition()
+	switch {
+	case patient == nil:
+		return expected, errors.New("patient is not enrolled")
+	case entry.Payload != nil && entry.Payload.GetHeader().KeyGeneration != patient.keyGeneration:
+		return expected, fmt.Errorf("payload names key generation %d, expected %d", entry.Payload.GetHeader().KeyGeneration, patient.keyGeneration)
+	case uint64(entry.StudyID) > uint64(len(s.studies)):
+		return expected, fmt.Errorf("study %d does not exist", entry.StudyID)
+	}
+	switch payload := entry.Payload.(type) {
+	case *protocol.Grant:
+		return s.applyGrant(patient, payload, position)
+	case *protocol.Revocation:
+		writeID := protocol.ComputeWriteID(entry.getSignedPayload().GetPayload())
+		if _, isRecorded := s.revocations[writeID]; isRecorded {
+			return expected, errors.New("revocation repeats an earlier record")
+		}
+		s.revocations[writeID] = struct{}{}
+	}
+	if rotation := entry.Record.GetCommand().GetRotateKey(); rotation != nil {
+		patient.key, patient.keyGeneration = rotation.GetPublicKey(), patient.keyGeneration+1
+		expected.keyGeneration = patient.keyGeneration
+	}
+	expected.ended = s.endMandates(patient, entry.StudyID, position)
+	return expected, nil
+}
+
+func (s *state) applyGrant(patient *patientState, grant *protocol.Grant, position uint64) (expected effect, err error) {
+	study, last := s.studies[grant.Study-1], patient.getConsent(grant.Study)
+	previousPosition := max(last.position, patient.revokeAllPosition)
+	isFirstAfterRestore := grant.PreviousPosition == 0 && previousPosition == s.restorePosition
+	if grant.PreviousPosition != previousPosition && !isFirstAfterRestore {
+		return expected, fmt.Errorf("grant names previous position %d, expected %d", grant.PreviousPosition, previousPosition)
+	}
+	if study.state == fedfencev1.StudyState_STUDY_STATE_CLOSED {
+		return expected, fmt.Errorf("study %d is closed", grant.Study)
+	}
+	expected.ended = s.endMandates(patient, grant.Study, position)
+	last.mandateIndex, last.isActive = uint32(len(study.mandates)), true
+	study.mandates = append(study.mandates, mandateState{patient: grant.Patient})
+	study.active.Grant(last.mandateIndex, consent.Mandate{Scope: grant.Scope, GrantPosition: position, ExpiryMs: grant.ExpiryMs})
+	expected.granted = []mandateKey{{grant.Study, last.mandateIndex}}
+	return expected, nil
+}
+
+// getConsent adds an element if the patient has none for study.
+func (p *patientState) getConsent(study uint32) *studyConsent {
+	i, found := slices.BinarySearchFunc(p.studies, study, func(c studyConsent, study uint32) int { return cmp.Compare(c.study, study) })
+	if !found {
+		p.studies = slices.Insert(p.studies, i, studyConsent{study: study})
+	}
+	return &p.studies[i]
+}
+
+// endMandates ends the patient's active mandates for studyID, or for protocol.AllStudies.
+func (s *state) endMandates(patient *patientState, studyID uint32, position uint64) (ended []mandateKey) {
+	if studyID == protocol.AllStudies {
+		patient.revokeAllPosition = position
+	} else {
+		patient.getConsent(studyID).position = position
+	}
+	for i, last := range patient.studies {
+		if last.isActive && (studyID == last.study || studyID == protocol.AllStudies) {
+			study := s.studies[last.study-1]
+			study.active.End(last.mandateIndex)
+			study.mandates[last.mandateIndex].endPosition, patient.studies[i].isActive = position, false
+			ended = append(ended, mandateKey{last.study, last.mandateIndex})
+		}
+	}
+	return ended
+}
+
+// checkLastVersions compares a receipt with the state after its record.
+func (s *state) checkLastVersions(receipt *Receipt) error {
+	// A restore record does not name the patient of its receipt.
+	if !receipt.IsRevocation() || receipt.Record.GetCommand().GetRestore() != nil {
+		return nil
+	}
+	claimed, expected := make(map[uint32]uint64), make(map[uint32]uint64)
+	for _, last := range receipt.LastVersions {
+		claimed[last.GetStudyId()] = last.GetVersion()
+	}
+	for _, study := range s.studies {
+		if receipt.StudyID != study.id && receipt.StudyID != protocol.AllStudies {
+			continue
+		}
+		for _, mandate := range study.mandates {
+			if mandate.patient == receipt.Patient {
+				expected[study.id] = max(expected[study.id], mandate.lastVersion)
+			}
+		}
+	}
+	if !maps.Equal(claimed, expected) {
+		return fmt.Errorf("receipt names the last versions %v by study ID, but the manifests give %v", claimed, expected)
+	}
+	return nil
+}

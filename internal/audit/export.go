@@ -1,0 +1,119 @@
+package audit
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+// An export is the header line, a frame with a signed checkpoint, and for each
+// of its records a frame with the record, followed by the record's leaf hash. A
+// frame is a 4-byte big-endian length and that many bytes. The root alone
+// would detect an altered record, but could not name it.
+const (
+	exportHeaderPrefix = "fedfence/export/"
+	exportHeader       = exportHeaderPrefix + "1\n"
+	maxFrameBytes      = 8 << 20
+	exportBufferBytes  = 1 << 20
+)
+
+// treeHasher computes the root of a Merkle tree from its leaf hashes, in logarithmic memory.
+type treeHasher struct {
+	size uint64
+	// frontier has the root of each complete subtree, largest first.
+	frontier []tlog.Hash
+}
+
+func (t *treeHasher) appendHash(hash tlog.Hash) {
+	t.size++
+	start := len(t.frontier) - bits.TrailingZeros64(t.size)
+	t.frontier = append(t.frontier[:start], foldHashes(t.frontier[start:], hash))
+}
+
+func foldHashes(left []tlog.Hash, right tlog.Hash) tlog.Hash {
+	for _, hash := range slices.Backward(left) {
+		right = tlog.NodeHash(hash, right)
+	}
+	return right
+}
+
+func (t *treeHasher) getCheckpoint() Checkpoint {
+	last := len(t.frontier) - 1
+	if last < 0 {
+		root, _ := tlog.TreeHash(0, nil) // The empty tree reads no hash.
+		return Checkpoint{Root: root}
+	}
+	return Checkpoint{Size: t.size, Root: foldHashes(t.frontier[:last], t.frontier[last])}
+}
+
+// ExportWriter writes an export.
+type ExportWriter struct {
+	writer *bufio.Writer
+	tree   treeHasher
+}
+
+// NewExportWriter starts an export of the records that signedCheckpoint covers.
+func NewExportWriter(destination io.Writer, signedCheckpoint []byte) *ExportWriter {
+	w := &ExportWriter{writer: bufio.NewWriterSize(destination, exportBufferBytes)}
+	_, _ = w.writer.Write(appendFrame([]byte(exportHeader), signedCheckpoint)) // Later writes repeat the error.
+	return w
+}
+
+func appendFrame(out, data []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(out, uint32(len(data))), data...)
+}
+
+// AppendLeaf writes the next serialized record.
+func (w *ExportWriter) AppendLeaf(leaf []byte) error {
+	hash := tlog.RecordHash(leaf)
+	w.tree.appendHash(hash)
+	_, err := w.writer.Write(append(appendFrame(w.writer.AvailableBuffer(), leaf), hash[:]...))
+	return err
+}
+
+// FinishExport flushes the export, and fails unless its records form the tree of expected.
+func (w *ExportWriter) FinishExport(expected Checkpoint) error {
+	return errors.Join(w.writer.Flush(), compareRoots(w.tree.getCheckpoint(), expected))
+}
+
+func compareRoots(actual, expected Checkpoint) error {
+	if actual != expected {
+		return fmt.Errorf("the %d records have root hash %s, but the signed checkpoint of size %d has %s", actual.Size, actual.Root, expected.Size, expected.Root)
+	}
+	return nil
+}
+
+func (v *Verifier) readExportHeader(reader *bufio.Reader) (Checkpoint, error) {
+	if line, _ := reader.ReadSlice('\n'); string(line) != exportHeader {
+		return Checkpoint{}, fmt.Errorf("export begins with %.40q, expected %q", line, exportHeader)
+	}
+	signed, err := readFrame(reader, 0)
+	if err != nil {
+		return Checkpoint{}, fmt.Errorf("checkpoint: %w", err)
+	}
+	return v.OpenCheckpoint(signed)
+}
+
+// readFrame returns a frame's bytes, and the trailerSize bytes after them.
+func readFrame(reader io.Reader, trailerSize int) ([]byte, error) {
+	data := make([]byte, 4)
+	_, err := io.ReadFull(reader, data)
+	if err == nil {
+		size := binary.BigEndian.Uint32(data)
+		if size > maxFrameBytes {
+			return nil, fmt.Errorf("frame length is %d, above the limit of %d", size, maxFrameBytes)
+		}
+		data = make([]byte, int(size)+trailerSize)
+		_, err = io.ReadFull(reader, data)
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, errors.New("export is truncated")
+	}
+	return data, err
+}

@@ -1,0 +1,164 @@
+// Package fhir converts a patient's mandates to FHIR R4 Consent resources.
+package fhir
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	// baseURL begins the canonical URLs of local extensions and code systems. They are names, and need not resolve.
+	baseURL     = "https://github.com/vuong-health-commons/fedfence/fhir/"
+	terminology = "http://terminology.hl7.org/CodeSystem/"
+	duoSystem   = "http://purl.obolibrary.org/obo/duo.owl"
+
+	healthResearchCode  = "DUO:0000006"
+	diseaseResearchCode = "DUO:0000007"
+	projectSpecificCode = "DUO:0000027"
+	timeLimitCode       = "DUO:0000025"
+	// maxTimeMs is the end of the year 9999, the last that FHIR can express.
+	maxTimeMs = 253402300799999
+)
+
+// permissionCodes are the purposes that are DUO data use permissions.
+var permissionCodes = []string{"DUO:0000004", healthResearchCode, diseaseResearchCode, "DUO:0000011", "DUO:0000042"}
+
+// Object is a FHIR resource or element, for encoding/json.
+type Object = map[string]any
+
+// Source is one patient's consent history.
+type Source struct {
+	Cluster protocol.ClusterID
+	Patient protocol.PatientID
+	// Audit is merged from all pages.
+	Audit   *fedfencev1.GetAuditResponse
+	Studies []*fedfencev1.Study
+	// Receipts holds each grant's receipt, by position. It contains the bytes that the patient signed.
+	Receipts map[uint64]string
+}
+
+// BuildBundle returns a collection with one Consent per mandate.
+func BuildBundle(source Source) Object {
+	eventTimesMs, owners := make(map[uint64]int64), make(map[uint32]string)
+	for _, revocation := range source.Audit.GetRevocations() {
+		eventTimesMs[revocation.GetPosition()] = revocation.GetTimeMs()
+	}
+	for _, mandate := range source.Audit.GetMandates() {
+		eventTimesMs[mandate.GetGrantPosition()] = mandate.GetGrantTimeMs()
+	}
+	for _, study := range source.Studies {
+		owners[study.GetId()] = study.GetOwner()
+	}
+	var entries []Object
+	for _, mandate := range source.Audit.GetMandates() {
+		consent := source.buildConsent(mandate, owners[mandate.GetMandate().GetStudyId()], eventTimesMs[mandate.GetEndPosition()])
+		entries = append(entries, Object{"fullUrl": fmt.Sprintf("%sConsent/%s", baseURL, consent["id"]), "resource": consent})
+	}
+	bundle := Object{"resourceType": "Bundle", "type": "collection"}
+	if len(entries) > 0 { // FHIR forbids an empty array.
+		bundle["entry"] = entries
+	}
+	return bundle
+}
+
+func (s Source) buildConsent(mandate *fedfencev1.AuditMandate, owner string, endTimeMs int64) Object {
+	status, position := "inactive", mandate.GetGrantPosition()
+	if mandate.GetState() == fedfencev1.MandateState_MANDATE_STATE_ACTIVE {
+		status = "active"
+	}
+	patient := s.newReference("Patient", "patient", s.Patient.String())
+	return Object{
+		"resourceType": "Consent",
+		"id":           fmt.Sprintf("%v-%d", s.Cluster, position),
+		"extension":    s.buildExtensions(mandate, endTimeMs),
+		"identifier":   []Object{s.newIdentifier("mandate", fmt.Sprintf("%d/%d", mandate.GetMandate().GetStudyId(), mandate.GetMandate().GetIndex()))},
+		"status":       status,
+		"scope":        newConcept(terminology+"consentscope", "research"),
+		"category":     []Object{newConcept("http://loinc.org", "59284-0")},
+		"patient":      patient,
+		"dateTime":     formatTime(mandate.GetGrantTimeMs()),
+		"performer":    []Object{patient},
+		"sourceAttachment": Object{
+			"contentType": "text/plain; charset=utf-8", "title": fmt.Sprintf("receipt-%d.tlog-proof", position), "data": []byte(s.Receipts[position]),
+		},
+		"policyRule": newConcept(terminology+"v3-ActCode", "OPTIN"),
+		"provision":  Object{"period": buildPeriod(mandate), "provision": []Object{s.buildPermission(mandate.GetScope(), owner)}},
+	}
+}
+
+// buildPeriod converts the exclusive expiry to FHIR's inclusive end.
+func buildPeriod(mandate *fedfencev1.AuditMandate) Object {
+	period := Object{"end": formatTime(mandate.GetExpiryMs() - 1)}
+	if mandate.GetGrantTimeMs() < mandate.GetExpiryMs() { // FHIR forbids a start after the end.
+		period["start"] = formatTime(mandate.GetGrantTimeMs())
+	}
+	return period
+}
+
+func (s Source) buildPermission(scope *fedfencev1.Scope, owner string) Object {
+	permission, reason := healthResearchCode, "HRESCH"
+	if slices.Contains(permissionCodes, scope.GetPurpose()) {
+		permission = scope.GetPurpose()
+	}
+	if permission == diseaseResearchCode {
+		reason = "DSRCH"
+	}
+	var fields []Object
+	for _, field := range scope.GetFields() {
+		fields = append(fields, newConcept(baseURL+"CodeSystem/data-field", field))
+	}
+	return Object{
+		"type":   "permit",
+		"actor":  []Object{{"role": newConcept(terminology+"v3-ParticipationType", "IRCP"), "reference": s.newReference("Organization", "researcher", owner)}},
+		"action": []Object{newConcept(terminology+"consentaction", "use")},
+		"purpose": []Object{
+			newCoding(terminology+"v3-ActReason", reason), newCoding(baseURL+"CodeSystem/purpose", scope.GetPurpose()),
+			newCoding(duoSystem, permission), newCoding(duoSystem, projectSpecificCode), newCoding(duoSystem, timeLimitCode),
+		},
+		"code": fields,
+	}
+}
+
+func (s Source) buildExtensions(mandate *fedfencev1.AuditMandate, endTimeMs int64) []Object {
+	const prefix = baseURL + "StructureDefinition/"
+	scope := mandate.GetScope()
+	extensions := []Object{
+		{"url": prefix + "study", "valueReference": s.newReference("ResearchStudy", "study", mandate.GetStudyName())},
+		{"url": prefix + "state", "valueCode": strings.ToLower(strings.TrimPrefix(mandate.GetState().String(), "MANDATE_STATE_"))},
+		{"url": prefix + "compensation", "extension": []Object{
+			{"url": "minorUnits", "valueUnsignedInt": scope.GetCompensation()}, {"url": "currency", "valueCode": scope.GetCurrency()},
+		}},
+	}
+	if mandate.GetEndPosition() != 0 {
+		// A position can exceed FHIR's 32-bit integers.
+		extensions = append(extensions, Object{"url": prefix + "end", "extension": []Object{
+			{"url": "time", "valueDateTime": formatTime(endTimeMs)}, {"url": "position", "valueString": strconv.FormatUint(mandate.GetEndPosition(), 10)},
+		}})
+	}
+	return extensions
+}
+
+func (s Source) newIdentifier(kind, value string) Object {
+	return Object{"system": fmt.Sprintf("%s%v/%s", baseURL, s.Cluster, kind), "value": value}
+}
+
+// newReference returns a logical reference: the ledger holds no resource to point to.
+func (s Source) newReference(resourceType, kind, value string) Object {
+	return Object{"type": resourceType, "identifier": s.newIdentifier(kind, value)}
+}
+
+func newCoding(system, code string) Object { return Object{"system": system, "code": code} }
+
+func newConcept(system, code string) Object {
+	return Object{"coding": []Object{newCoding(system, code)}}
+}
+
+func formatTime(timeMs int64) string {
+	return time.UnixMilli(min(timeMs, maxTimeMs)).UTC().Format("2006-01-02T15:04:05.000Z")
+}

@@ -1,0 +1,175 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	// A batch is the records that are in memory at once.
+	maxBatchRecordCount = 16384
+	maxBatchBytes       = 32 << 20
+	// chunkLength is the number of records that one goroutine parses, or of signatures that it verifies.
+	chunkLength = 128
+)
+
+// ReplayOptions add to what ReplayExport does.
+type ReplayOptions struct {
+	// Earlier documents must have checkpoints that the export extends. The last
+	// versions in a revocation's receipt must match the manifests.
+	Earlier []*Document
+	// Statement, unless nil, receives every contribution.
+	Statement *Statement
+}
+
+// Summary counts what a replay verified.
+type Summary struct {
+	SignatureCount    uint64 `json:"signature_count"`
+	VersionCount      uint64 `json:"version_count"`
+	ContributionCount uint64 `json:"contribution_count"`
+	RestoreCount      uint64 `json:"restore_count"`
+}
+
+// ReplayExport reads the records of an export, and verifies every signature,
+// every change of consent, every version's parent and manifest, and the
+// checkpoint. An error about one record is a PositionError for the first such record.
+func (v *Verifier) ReplayExport(ctx context.Context, export *Document, options ReplayOptions) (Summary, error) {
+	if !export.IsExport() {
+		return Summary{}, errors.New("file is not a ledger export: 'fedfence ledger export' writes one")
+	}
+	for _, earlier := range options.Earlier {
+		if earlier.Checkpoint.Size > export.Checkpoint.Size {
+			return Summary{}, CheckConsistency(earlier.Checkpoint, export.Checkpoint, nil)
+		}
+	}
+	r := &replay{state: newState(v.firstCluster, options.Statement), earlier: options.Earlier}
+	for r.tree.size < export.Checkpoint.Size {
+		if err := errors.Join(r.replayBatch(readBatch(export.records, export.Checkpoint.Size-r.tree.size)), ctx.Err()); err != nil {
+			return Summary{}, err
+		}
+	}
+	if _, err := export.records.Peek(1); !errors.Is(err, io.EOF) {
+		return Summary{}, errors.Join(&PositionError{r.tree.size + 1, errors.New("export continues past its checkpoint")}, err)
+	}
+	if r.state.cluster != v.cluster {
+		return Summary{}, fmt.Errorf("export ends in cluster %v, expected %v: a restore record is missing", r.state.cluster, v.cluster)
+	}
+	r.state.completeStatement(r.tree.size)
+	return r.state.summary, compareRoots(r.tree.getCheckpoint(), export.Checkpoint)
+}
+
+// pendingRecord is one record of a batch.
+type pendingRecord struct {
+	// frame is the record followed by its leaf hash.
+	frame []byte
+	hash  tlog.Hash
+	entry Entry
+	// err is the first check that the record failed.
+	err error
+}
+
+// readBatch reads up to maxCount records. A read error is that of the last.
+func readBatch(reader io.Reader, maxCount uint64) []pendingRecord {
+	batch := make([]pendingRecord, 0, min(maxCount, maxBatchRecordCount))
+	for sizeBytes := 0; len(batch) < cap(batch) && sizeBytes < maxBatchBytes; {
+		frame, err := readFrame(reader, tlog.HashSize)
+		if batch = append(batch, pendingRecord{frame: frame, err: err}); err != nil {
+			break
+		}
+		sizeBytes += len(frame)
+	}
+	return batch
+}
+
+func (p *pendingRecord) parseFrame(position uint64) {
+	if p.err != nil {
+		return
+	}
+	leaf := p.frame[:len(p.frame)-tlog.HashSize]
+	if p.hash = tlog.RecordHash(leaf); p.hash != tlog.Hash(p.frame[len(leaf):]) {
+		p.err = errors.New("record does not match its leaf hash: it was altered")
+		return
+	}
+	p.entry, p.err = parseEntry(position, leaf)
+}
+
+type replay struct {
+	state   *state
+	tree    treeHasher
+	earlier []*Document
+}
+
+// replayBatch parses records in parallel, applies them in order, and verifies their signatures in parallel.
+func (r *replay) replayBatch(batch []pendingRecord) error {
+	firstPosition := r.tree.size + 1
+	forEachChunk(len(batch), func(start, end int) {
+		for i := start; i < end; i++ {
+			batch[i].parseFrame(firstPosition + uint64(i))
+		}
+	})
+	var messages []protocol.SignedMessage
+	var signedRecords []*pendingRecord
+	var historyErr error
+	for i := 0; i < len(batch) && batch[i].err == nil && historyErr == nil; i++ {
+		record := &batch[i]
+		if record.err = r.state.applyEntry(record.entry); record.err != nil {
+			break
+		}
+		if signed := record.entry.getSignedPayload(); signed != nil {
+			key := r.state.patients[record.entry.Patient].key
+			messages = append(messages, protocol.SignedMessage{Key: key, Message: signed.GetPayload(), Signature: signed.GetSignature()})
+			signedRecords = append(signedRecords, record)
+		}
+		r.tree.appendHash(record.hash)
+		historyErr = r.checkEarlierDocuments()
+	}
+	forEachChunk(len(messages), func(start, end int) {
+		for i, isValid := range protocol.VerifyBatch(messages[start:end]) {
+			if !isValid {
+				signedRecords[start+i].err = errors.New("signature is not from the patient's enrolled key")
+			}
+		}
+	})
+	r.state.summary.SignatureCount += uint64(len(messages))
+	if i := slices.IndexFunc(batch, func(record pendingRecord) bool { return record.err != nil }); i >= 0 {
+		return &PositionError{Position: firstPosition + uint64(i), Err: batch[i].err}
+	}
+	return historyErr
+}
+
+// checkEarlierDocuments compares the state after a record with what the ledger signed about it before.
+func (r *replay) checkEarlierDocuments() error {
+	for _, earlier := range r.earlier {
+		if earlier.Checkpoint.Size == r.tree.size && earlier.Checkpoint != r.tree.getCheckpoint() {
+			return newForkError(earlier.Checkpoint)
+		}
+		if receipt := earlier.Receipt; receipt != nil && receipt.Record.GetPosition() == r.tree.size {
+			if err := r.state.checkLastVersions(receipt); err != nil {
+				return &PositionError{Position: r.tree.size, Err: err}
+			}
+		}
+	}
+	return nil
+}
+
+// forEachChunk divides the indexes below count among all cores.
+func forEachChunk(count int, process func(start, end int)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for start := 0; start < count; start += chunkLength {
+		group.Go(func() error {
+			process(start, min(start+chunkLength, count))
+			return nil
+		})
+	}
+	_ = group.Wait() // No goroutine returns an error.
+}

@@ -1,0 +1,126 @@
+package audit
+
+import (
+	"cmp"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Statement sums compensation over the versions published from FromMs up to, but excluding, ToMs.
+type Statement struct {
+	FromMs, ToMs int64
+	// Position is the one through which the statement is complete.
+	Position uint64
+	lines    map[mandateKey]*StatementLine
+}
+
+// StatementLine is what one mandate earned. Coverage ties a mandate to one currency.
+type StatementLine struct {
+	// PatientID is empty in a statement for a researcher.
+	PatientID         string `json:"patient_id"`
+	StudyID           uint32 `json:"study_id"`
+	StudyName         string `json:"study_name"`
+	StudyTitle        string `json:"study_title"`
+	MandateIndex      uint32 `json:"mandate_index"`
+	ContributionCount uint64 `json:"contribution_count"`
+	// Amount is in minor units of Currency.
+	Amount   uint64 `json:"amount"`
+	Currency string `json:"currency"`
+}
+
+// NewStatement returns an empty statement.
+func NewStatement(fromMs, toMs int64) *Statement {
+	return &Statement{FromMs: fromMs, ToMs: toMs, lines: make(map[mandateKey]*StatementLine)}
+}
+
+// IsInPeriod reports whether a version published at timeMs counts.
+func (s *Statement) IsInPeriod(timeMs int64) bool { return timeMs >= s.FromMs && timeMs < s.ToMs }
+
+func (s *Statement) addContribution(key mandateKey, compensation uint64, currency string) {
+	line := s.lines[key]
+	if line == nil {
+		line = &StatementLine{StudyID: key.study, MandateIndex: key.index, Currency: currency}
+		s.lines[key] = line
+	}
+	line.ContributionCount++
+	line.Amount += compensation
+}
+
+// AddManifest credits each contributor to a version with the compensation in its round's terms.
+func (s *Statement) AddManifest(studyID uint32, manifest *roaring.Bitmap, publishTimeMs int64, terms protocol.Scope) {
+	if s.IsInPeriod(publishTimeMs) {
+		for index := range roaring.Values(manifest) {
+			s.addContribution(mandateKey{studyID, index}, terms.Compensation, terms.Currency)
+		}
+	}
+}
+
+// AddAudit credits the contributions in a patient's complete audit.
+func (s *Statement) AddAudit(patient protocol.PatientID, audit *fedfencev1.GetAuditResponse) {
+	s.Position = audit.GetPosition()
+	for _, contribution := range audit.GetContributions() {
+		if s.IsInPeriod(contribution.GetPublishTimeMs()) {
+			key := mandateKey{contribution.GetMandate().GetStudyId(), contribution.GetMandate().GetIndex()}
+			s.addContribution(key, contribution.GetCompensation(), contribution.GetCurrency())
+			s.lines[key].PatientID = patient.String()
+		}
+	}
+}
+
+// NameStudies fills in the name and title of each line whose study is in studies.
+func (s *Statement) NameStudies(studies ...*fedfencev1.Study) {
+	for _, study := range studies {
+		for _, line := range s.lines {
+			if line.StudyID == study.GetId() {
+				line.StudyName, line.StudyTitle = study.GetName(), study.GetTitle()
+			}
+		}
+	}
+}
+
+// ListLines returns the lines in order of patient, study and mandate.
+func (s *Statement) ListLines() []*StatementLine {
+	return slices.SortedFunc(maps.Values(s.lines), func(x, y *StatementLine) int {
+		return cmp.Or(cmp.Compare(x.PatientID, y.PatientID), cmp.Compare(x.StudyID, y.StudyID), cmp.Compare(x.MandateIndex, y.MandateIndex))
+	})
+}
+
+// WriteCSV writes a header and the lines.
+func WriteCSV(destination io.Writer, lines []*StatementLine) error {
+	writer := csv.NewWriter(destination)
+	// Error reports the first failed write.
+	_ = writer.Write([]string{"patient_id", "study_id", "study_name", "study_title", "mandate_index", "contribution_count", "amount", "currency"})
+	for _, line := range lines {
+		_ = writer.Write([]string{
+			line.PatientID, fmt.Sprint(line.StudyID), escapeCell(line.StudyName), escapeCell(line.StudyTitle),
+			fmt.Sprint(line.MandateIndex), fmt.Sprint(line.ContributionCount), fmt.Sprint(line.Amount), escapeCell(line.Currency),
+		})
+	}
+	writer.Flush()
+	return writer.Error()
+}
+
+// formulaPattern also matches after a semicolon, where a spreadsheet in many locales begins a cell.
+var formulaPattern = regexp.MustCompile(`(^|;)([\pZ"]*[-=+@＝＋－＠])`)
+
+// escapeCell returns one line that neither a spreadsheet nor a terminal acts on.
+func escapeCell(text string) string {
+	text = strings.Map(func(character rune) rune {
+		if unicode.IsGraphic(character) {
+			return character
+		}
+		return ' '
+	}, text)
+	return formulaPattern.ReplaceAllString(text, "$1'$2")
+}
