@@ -32,6 +32,8 @@ const DefaultMemoryBudgetBytes = 2 << 30
 const (
 	// uploadBudgetDivisor gives uploads in transit an eighth of the memory budget.
 	uploadBudgetDivisor = 8
+	// heapReserveDivisor leaves another eighth for sums, models and garbage.
+	heapReserveDivisor = 8
 	// drainStaleTimeout ends a drain during which no ledger majority is reachable.
 	drainStaleTimeout = 5 * time.Second
 	drainPollInterval = 50 * time.Millisecond
@@ -75,7 +77,7 @@ func Run(ctx context.Context, config *node.Config, options Options, deviceListen
 		return fmt.Errorf("create data directory: %w", err)
 	}
 	uploadBudgetBytes := options.MemoryBudgetBytes / uploadBudgetDivisor
-	store, err := retention.NewStore(options.MemoryBudgetBytes-uploadBudgetBytes, config.DataDirectory)
+	store, err := retention.NewStore(options.MemoryBudgetBytes-uploadBudgetBytes-options.MemoryBudgetBytes/heapReserveDivisor, config.DataDirectory)
 	if err != nil {
 		return err
 	}

@@ -23,10 +23,13 @@ const (
 	// maxQueuedPerCore is the number of sessions waiting for a core, about 25 ms of
 	// handshakes, above which no connection is accepted. Started work then goes first.
 	maxQueuedPerCore = 128
-	// maxBacklogPerCore is the length of the listen queue, about 150 ms of
-	// handshakes, above which its oldest connections are closed. Their clients would
-	// otherwise time out after the server has paid for the handshake.
+	// maxBacklogPerCore is the length of the listen queue, about 300 ms of handshakes.
+	// The kernel drops further connection requests, which costs this process nothing.
+	// Accepting and closing them took half of its time: see journal/overload.md.
 	maxBacklogPerCore = 768
+	// maxBacklogDelay is the wait in the listen queue after which a connection is closed.
+	// Its client would otherwise time out after the server has paid for the handshake.
+	maxBacklogDelay = 500 * time.Millisecond
 	// overloadDelay is how long accepting must have been throttled to count as overload.
 	overloadDelay = 100 * time.Millisecond
 	// deferAcceptSeconds is how long the kernel keeps a silent connection from the server.
@@ -69,6 +72,7 @@ func Serve(ctx context.Context, listener *net.TCPListener, config Config) error 
 	if err := errors.Join(
 		unix.SetsockoptInt(l.listener, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
 		unix.SetsockoptInt(l.listener, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferAcceptSeconds),
+		unix.Listen(l.listener, maxBacklogPerCore*l.coreCount),
 		unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, l.listener, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.listener)}),
 	); err != nil {
 		return fmt.Errorf("configure listener: %w", err)
@@ -148,27 +152,34 @@ func (l *loop) dispatch(events []unix.EpollEvent) {
 	}
 }
 
-// acceptUpTo accepts at most limit connections, after shortening a listen queue that is too long.
+// acceptUpTo starts at most limit sessions.
 func (l *loop) acceptUpTo(limit int) {
 	info, err := unix.GetsockoptTCPInfo(l.listener, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return
 	}
-	// For a listener these fields hold the queue's length and capacity.
-	backlog, maxBacklog := int(info.Unacked), min(maxBacklogPerCore*l.coreCount, int(info.Sacked)*3/4)
-	excess := max(backlog-max(limit, 0)-maxBacklog, 0)
-	for i := range excess + max(min(limit, backlog), 0) {
+	// For a listener this field holds the queue's length.
+	backlog := int(info.Unacked)
+	mayBeAbandoned := backlog > maxQueuedPerCore*l.coreCount
+	for ; backlog > 0 && limit > 0; backlog-- {
 		descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(l.listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
 		switch {
 		case errno != 0:
 			// The listener is level-triggered, so the next poll tries again.
 			return
-		case i < excess:
+		case mayBeAbandoned && isAbandoned(int(descriptor)):
 			closeDescriptor(int(descriptor))
 		default:
 			l.add(int(descriptor))
+			limit--
 		}
 	}
+}
+
+// isAbandoned reports whether the client of a new connection has closed it, or has waited longer than maxBacklogDelay.
+func isAbandoned(descriptor int) bool {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err != nil || info.State != unix.BPF_TCP_ESTABLISHED || time.Duration(info.Last_data_recv)*time.Millisecond > maxBacklogDelay
 }
 
 func (l *loop) add(descriptor int) {
