@@ -83,12 +83,12 @@ func TestFullDisksStopModelsButNotRevocations(t *testing.T) {
 	}
 	require.NoError(t, e.Restart(replicas[0]))
 	e.waitUntilVoter(replicas[0])
-	s.waitForRevocations(20)
+	s.waitForRevocations()
 
 	e.resumeStudy()
 	parent := e.contribute(p, "aggregator-0", 1)
 	e.waitUntil("the model is refused", func() bool { return e.countLogLines("aggregator-0", "reserved for consent writes") > 0 })
-	s.waitForRevocations(20)
+	s.waitForRevocations()
 	study, err := e.public.GetStudy(e.ctx, e.study.GetId())
 	require.NoError(t, err)
 	require.Equal(t, parent, study.GetHeadVersion())
@@ -110,7 +110,7 @@ func TestLeaderWithoutAnyDiskSpaceExitsAndLosesNothing(t *testing.T) {
 		e.extendLog()
 		return e.countLogLines(leader, "stopping the replica") > 0
 	})
-	s.waitForRevocations(20)
+	s.waitForRevocations()
 	e.waitUntil("a start fails", func() bool {
 		e.fillDisk(leader)
 		return e.countLogLines(leader, "is full: 0 bytes are free") > 0

@@ -58,9 +58,9 @@ func (e *exchange) startStorm() *storm {
 	return s
 }
 
-func (s *storm) waitForRevocations(count int64) {
+func (s *storm) waitForRevocations() {
 	s.t.Helper()
-	target := s.revocationCount.Load() + count
+	target := s.revocationCount.Load() + 20
 	s.waitUntil("more revocations are acknowledged", func() bool { return s.revocationCount.Load() >= target })
 }
 
@@ -163,7 +163,7 @@ func TestSnapshotIsSentAndStreamResumesDuringStorm(t *testing.T) {
 	require.NoError(t, e.Restart(followers[0]))
 	e.waitUntilVoter(followers[0])
 	e.waitUntil("a snapshot is counted", func() bool { return slices.ContainsFunc(e.ListNodes(pki.RoleLedger), e.hasSentSnapshot) })
-	s.waitForRevocations(20)
+	s.waitForRevocations()
 
 	require.NoError(t, e.Resume("aggregator-0"))
 	e.resumeStudy()

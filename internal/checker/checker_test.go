@@ -62,6 +62,15 @@ func TestEachFaultIsCaught(t *testing.T) {
 		"version after a read that followed the revocation": {includeRevoked, func(f *fixture) {
 			f.add(&history.VersionRead{Request: newRequest("ledger-1", revokeMs+100), Study: 1, IsHead: true, Version: listEvents[*history.VersionRead](f)[0].Version})
 		}, RevocationFence, "a read did not show the version"},
+		"head that moves back": {nil, func(f *fixture) {
+			f.add(&history.VersionRead{Request: newRequest("ledger-1", readMs+100), Study: 1, IsHead: true, Version: listEvents[*history.VersionRead](f)[0].Version})
+		}, VersionChain, "version reads of study 1 are not shown to be linearizable"},
+		"grant sent after its revocation was acknowledged": {nil, func(f *fixture) {
+			listEvents[*history.ConsentWrite](f)[revokedMandate].Request = newRequest("ledger-0", revokeMs+100)
+		}, WriteOrder, "writes of the patient enrolled"},
+		"audit that shows a grant before it was sent": {nil, func(f *fixture) {
+			getLastEvent[*history.Audit](f).Request = newRequest("ledger-0", 1)
+		}, AuditAccuracy, "audits of the patient enrolled"},
 		"invalid update in the manifest": {nil, func(f *fixture) {
 			upload := listEvents[*history.Upload](f)[0]
 			upload.Validity = history.CorruptSignature

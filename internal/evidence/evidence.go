@@ -21,7 +21,7 @@ const (
 	// auditSampleSize is the number of audits of granting patients, and of revoking patients.
 	auditSampleSize = 200
 	// concurrency bounds the studies, or the audits, that are read at once.
-	concurrency = 4
+	concurrency = 16
 )
 
 type collector struct {

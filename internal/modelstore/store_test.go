@@ -240,3 +240,20 @@ func TestMaintenanceCostIsIndependentOfAge(t *testing.T) {
 	countOperations()
 	f.requireLocalModel(1, []byte("model 0"))
 }
+
+// FuzzLoadProgress requires that no content of the progress file costs a committed model.
+func FuzzLoadProgress(f *testing.F) {
+	f.Add(`{"format_version":1,"studies":{"1":{"initial_cleaned":true,"cleaned_round":1,"next_version":2}},"scrub":{"study_id":1,"version":1}}`)
+	f.Add(`{"format_version":1,"studies":null}`)
+	f.Add(`{"format_version":1,"studies":{"1":{"cleaned_round":18446744073709551615}}}`)
+	f.Fuzz(func(t *testing.T, content string) {
+		s := newStudyFixture(t)
+		s.publishModel([]byte("model"))
+		s.overwriteFile(s.getProgressPath(), content)
+		s.openStore()
+		_, _, scrubErr := s.ScrubNextModel(t.Context())
+		require.NoError(t, errors.Join(s.DeleteEndedCandidates(), s.RepairNewVersions(t.Context()), scrubErr))
+		s.requireLocalModel(0, initialModel)
+		s.requireLocalModel(1, []byte("model"))
+	})
+}

@@ -240,17 +240,20 @@ func (e *exchange) maintainModels() {
 	e.Schedule(maintenanceInterval, e.maintainModels)
 }
 
-// block drops all traffic between the named nodes and all other nodes. Devices still reach them.
-func (e *exchange) block(names ...string) {
-	var all []string
+func (e *exchange) listNodeNames() (all []string) {
 	for _, replica := range e.Replicas {
 		all = append(all, replica.Name)
 	}
 	for _, p := range e.processes {
 		all = append(all, p.name)
 	}
+	return all
+}
+
+// block drops all traffic between the named nodes and all other nodes. Devices still reach them.
+func (e *exchange) block(names ...string) {
 	for _, inside := range names {
-		for _, outside := range all {
+		for _, outside := range e.listNodeNames() {
 			if !slices.Contains(names, outside) {
 				e.Network.Block(inside, outside)
 				e.Network.Block(outside, inside)

@@ -1,10 +1,13 @@
 package view
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -114,4 +117,28 @@ func TestNewLeaderDoesNotMakeAggregatorsUnready(t *testing.T) {
 	require.Equal(t, []string{"a", "b"}, listReady(100, "b"))
 	require.Equal(t, []string{"b"}, listReady(1000, "b"))
 	require.Len(t, v.GetPresence().Aggregators, 2)
+}
+
+// FuzzApply requires that no stream message moves the view back, or authorizes a device that it does not name.
+func FuzzApply(f *testing.F) {
+	valid := newGrantMessage(0, protocol.ID{1})
+	valid.Position = new(uint64(9))
+	data, err := proto.Marshal(valid)
+	require.NoError(f, err)
+	f.Add(data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		message, device := new(fedfencev1.FollowResponse), protocol.ID{0xfe}
+		// Mandate indexes are dense and come from a trusted replica, so the view allocates up to any index.
+		hasLargeIndex := func(mandate *fedfencev1.ViewMandate) bool { return mandate.GetIndex() > 1<<16 }
+		if proto.Unmarshal(data, message) != nil || slices.ContainsFunc(message.GetGranted(), hasLargeIndex) || bytes.Contains(data, device[:]) {
+			return
+		}
+		v := New()
+		advanceTo(t, v, 5)
+		_ = v.Apply(message)
+		require.GreaterOrEqual(t, v.StartStream(), uint64(5))
+		for _, mandate := range message.GetGranted() {
+			require.False(t, v.Authorizes(mandate.GetStudyId(), mandate.GetIndex(), device, consent.Round{OpenPosition: 1 << 62}, 0))
+		}
+	})
 }

@@ -132,6 +132,7 @@ func (p *process) sendSnapshot(task core.SnapshotTask) {
 		target.step(func() {
 			if header, err := target.storage.ReadSnapshot(bufio.NewReader(bytes.NewReader(stream.Bytes()))); c.checkError(err) {
 				target.core.ReceiveSnapshot(header)
+				recipient.ReceivedSnapshotCount++
 				isDelivered = true
 			}
 		})

@@ -189,3 +189,42 @@ func TestEmptyMajorityNeverStartsNewHistory(t *testing.T) {
 		s.requireNoWrite(s.Replicas...)
 	})
 }
+
+// Three of five commit a write while two are cut off. The leader dies, and the other two return from older copies.
+func TestTwoRolledBackReplicasOfFiveDoNotLoseWrite(t *testing.T) {
+	forEachSeed(t, []int{5}, func(_ *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		s.enroll(replicas[0], 3)
+		s.RunFor(time.Second)
+		images := []replicasim.DiskImage{replicas[1].CopyDisk(), replicas[2].CopyDisk()}
+		s.Isolate(replicas[3])
+		s.Isolate(replicas[4])
+		s.enroll(replicas[1], 1)
+		replicas[0].Crash()
+		for i, image := range images {
+			replicas[1+i].RestoreFiles(image)
+			replicas[1+i].Start()
+		}
+		s.Network.Heal()
+		s.requireNoWrite(replicas[1:]...)
+		replicas[0].Start()
+		s.waitUntilHealthy()
+		s.checkHistory(s.Replicas...)
+	})
+}
+
+func TestWritesResumeAfterCrashOfMajority(t *testing.T) {
+	forEachSeed(t, []int{3, 5}, func(_ *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		majority, minority := replicas[:len(replicas)/2+1], replicas[len(replicas)/2+1:]
+		s.enroll(minority[0], 50)
+		for _, replica := range majority {
+			replica.Crash()
+		}
+		s.requireNoWrite(minority...)
+		// One follower completes a majority. The former leader stays down.
+		majority[1].Start()
+		s.requireWriteWithin(2*time.Second, minority[0])
+		s.checkHistory(append(minority, majority[1])...)
+	})
+}

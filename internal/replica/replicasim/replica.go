@@ -33,6 +33,8 @@ type Replica struct {
 	MinDiskLatency, MaxDiskLatency time.Duration
 	// ModelsMissing keeps a learner from being promoted.
 	ModelsMissing bool
+	// ReceivedSnapshotCount covers all of the replica's processes.
+	ReceivedSnapshotCount int
 
 	cluster *Cluster
 	disk    *vfs.MemFS

@@ -1,0 +1,26 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+// FuzzDecodeEntry requires that an entry changes either the membership or the records, never both.
+func FuzzDecodeEntry(f *testing.F) {
+	f.Add(mustMarshal(newConfChange([]*v1.Member{{Name: "a"}})), true)
+	f.Add(mustMarshal(&peerv1.Batch{TimeMs: 1, Commands: [][]byte{mustMarshal(&v1.Command{Actor: "a"})}}), false)
+	f.Fuzz(func(t *testing.T, data []byte, isMembershipChange bool) {
+		entry, err := DecodeEntry(&peerv1.LogEntry{Term: 1, Index: 7, MembershipChange: isMembershipChange, Data: data})
+		if err != nil {
+			require.ErrorContains(t, err, "raft entry 7")
+			return
+		}
+		require.Equal(t, isMembershipChange, entry.Membership != nil)
+		require.False(t, isMembershipChange && (entry.ClockConfirmed || len(entry.Commands) > 0))
+		require.NotContains(t, entry.Commands, (*v1.Command)(nil))
+	})
+}
