@@ -42,10 +42,29 @@ func TestDocumentedVectors(t *testing.T) {
 	signature, err := key.Sign(upload.SignedBytes(header.Cluster))
 	require.NoError(t, err)
 	copy(upload.Signature[:], signature)
+	assignment := protocol.Assignment{Ticket: upload.Ticket, Token: repeatByte(0x66), TimeMs: mockTimeMs - 60_000}
+	task := protocol.Task{
+		Round: 3, CloseTimeMs: mockTimeMs - 30_000, TermsVersion: 1, Scope: mockScope,
+		ParentVersion: 2, ParentModelHash: upload.ParentModelHash, ParameterCount: 2, ClipNorm: 1, MaxWeight: 100,
+	}
+	clipped, err := tensor.Quantize([]float32{3, -3}, 1)
+	require.NoError(t, err)
+	pairingCode, err := protocol.Pairing{Patient: header.Patient, KeyFingerprint: key.PublicKey().Fingerprint()}.MarshalText()
+	require.NoError(t, err)
+	require.Contains(t, compact, "pairing_code:"+string(pairingCode))
+	p256Key, err := protocol.NewPrivateKey(protocol.P256, key.Seed())
+	require.NoError(t, err)
+	// ECDSA signatures are random, so the vector is verified and not reproduced.
+	_, digits, _ := strings.Cut(compact, "p256_grant_signature:")
+	p256Signature, err := hex.DecodeString(digits[:2*protocol.SignatureSize])
+	require.NoError(t, err)
+	require.True(t, p256Key.PublicKey().Verify(grant.GetPayload(), p256Signature))
 
 	for name, vector := range map[string][]byte{
 		"grant": grant.GetPayload(), "grant_signature": grant.GetSignature(), "revocation": revocation.GetPayload(),
 		"audit_request": audit.GetPayload(), "check_in_body": checkIn.Append(nil), "upload_body": upload.Append(nil),
+		"assignment": task.Append(assignment.AppendPrefix(nil)), "clipped_payload": clipped, "p256_public_key": p256Key.PublicKey(),
+		"mandate_request": protocol.EncodeMandateRequest(header.Cluster, header.Patient, key.PublicKey()),
 	} {
 		if expected := name + ":" + hex.EncodeToString(vector); !strings.Contains(compact, expected) {
 			t.Errorf("document lacks the vector %s", expected)

@@ -1,0 +1,132 @@
+"""A patient's audit: mandates, revocations, and the versions that include them."""
+
+import time
+from dataclasses import dataclass
+
+from fedfence.client import Client
+from fedfence.consent import Scope, SignedPayload, encode_audit_request
+from fedfence.encoding import JsonObject, decode_base64, get_integer
+from fedfence.errors import RejectionError
+from fedfence.identity import Identity
+
+
+@dataclass(frozen=True)
+class AuditMandate:
+    study_id: int
+    mandate_index: int
+    study_name: str
+    state: str
+    """"active", "revoked", "superseded", "expired" or "suspended"."""
+    scope: Scope
+    expiry_ms: int
+    device_keys: tuple[bytes, ...]
+    grant_position: int
+    grant_time_ms: int
+    end_position: int
+    contribution_count: int
+    earned: int
+    """Minor units of the scope's currency."""
+
+
+@dataclass(frozen=True)
+class AuditRevocation:
+    kind: str
+    """"patient", "registrar", "key_rotation" or "restore"."""
+    study_id: int
+    """0 means all studies."""
+    position: int
+    time_ms: int
+
+
+@dataclass(frozen=True)
+class Contribution:
+    study_id: int
+    mandate_index: int
+    version: int
+    pinned_position: int
+    publish_time_ms: int
+    compensation: int
+    currency: str
+
+
+@dataclass(frozen=True)
+class Audit:
+    position: int
+    """The audit is complete through this position."""
+    mandates: list[AuditMandate]
+    revocations: list[AuditRevocation]
+    contributions: list[Contribution]
+    """Newest first."""
+    notice: str
+
+
+def call_as_patient(client: Client, identity: Identity, procedure: str, request: JsonObject) -> JsonObject:
+    """Add a signed audit request. If the local clock is wrong, sign it again with the ledger's time."""
+
+    def send_request(time_ms: int) -> JsonObject:
+        signed = SignedPayload.sign_payload(
+            encode_audit_request(identity.build_header(), time_ms), identity.patient_key
+        )
+        return client.call_ledger(procedure, request | {"signedRequest": signed.format_json()})
+
+    try:
+        return send_request(int(1000 * time.time()))
+    except RejectionError as error:
+        if error.reason != "request_expired":
+            raise
+        return send_request(error.time_ms)
+
+
+def fetch_audit(client: Client, identity: Identity, page_size: int = 0) -> Audit:
+    pages: list[JsonObject] = []
+    page_token = ""
+    while not pages or page_token:
+        request = {"pageSize": page_size, "pageToken": page_token}
+        pages.append(call_as_patient(client, identity, "PatientService/GetAudit", request))
+        page_token = pages[-1].get("nextPageToken", "")
+    contributions = [_parse_contribution(item) for page in pages for item in page.get("contributions", [])]
+    return Audit(
+        position=get_integer(pages[0], "position"),
+        mandates=[_parse_mandate(item) for page in pages for item in page.get("mandates", [])],
+        revocations=[_parse_revocation(item) for page in pages for item in page.get("revocations", [])],
+        contributions=sorted(contributions, key=lambda contribution: -contribution.pinned_position),
+        notice=pages[0]["notice"],
+    )
+
+
+def _parse_mandate(message: JsonObject) -> AuditMandate:
+    return AuditMandate(
+        study_id=message["mandate"]["studyId"],
+        mandate_index=get_integer(message["mandate"], "index"),
+        study_name=message["studyName"],
+        state=message["state"].removeprefix("MANDATE_STATE_").lower(),
+        scope=Scope.parse_json(message["scope"]),
+        expiry_ms=get_integer(message, "expiryMs"),
+        device_keys=tuple(map(decode_base64, message["deviceKeys"])),
+        grant_position=get_integer(message, "grantPosition"),
+        grant_time_ms=get_integer(message, "grantTimeMs"),
+        end_position=get_integer(message, "endPosition"),
+        contribution_count=get_integer(message, "contributionCount"),
+        earned=get_integer(message, "earned"),
+    )
+
+
+def _parse_revocation(message: JsonObject) -> AuditRevocation:
+    return AuditRevocation(
+        kind=message["kind"].removeprefix("REVOCATION_KIND_").lower(),
+        study_id=get_integer(message, "studyId"),
+        position=get_integer(message, "position"),
+        time_ms=get_integer(message, "timeMs"),
+    )
+
+
+def _parse_contribution(message: JsonObject) -> Contribution:
+    return Contribution(
+        study_id=message["mandate"]["studyId"],
+        mandate_index=get_integer(message["mandate"], "index"),
+        version=get_integer(message, "version"),
+        pinned_position=get_integer(message, "pinnedPosition"),
+        publish_time_ms=get_integer(message, "publishTimeMs"),
+        compensation=get_integer(message, "compensation"),
+        currency=message["currency"],
+    )

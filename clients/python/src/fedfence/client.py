@@ -1,0 +1,152 @@
+"""The connection to a cluster, and calls to its ledger."""
+
+import json
+import ssl
+import time
+from dataclasses import dataclass
+from http import HTTPStatus
+from pathlib import Path
+
+from fedfence.consent import Scope
+from fedfence.encoding import JsonObject, Reader, decode_base64, decode_id, get_integer
+from fedfence.errors import InvalidDataError, RejectionError, report_malformed
+from fedfence.files import FilePath, read_json_file
+from fedfence.transport import Connection, RetryableError, Server, ServerGroup
+
+# Values of fedfence.v1.RejectionReason that a patient's requests can get.
+_REJECTION_REASONS = {
+    1: "invalid_argument",
+    2: "bad_signature",
+    3: "stale_key_generation",
+    4: "grant_conflict",
+    5: "not_found",
+    6: "already_exists",
+    8: "study_not_active",
+    16: "request_expired",
+}
+# These Connect codes describe one replica or one connection, not the request.
+_RETRYABLE_CODES = {"unavailable", "deadline_exceeded", "canceled", "internal", "data_loss", "unknown"}
+
+
+@dataclass(frozen=True)
+class Study:
+    """A study with its current terms. Show `description` and `scope` to the patient before a grant."""
+
+    id: int
+    name: str
+    title: str
+    owner: str
+    state: str
+    """"active", "paused" or "closed"."""
+    terms_version: int
+    scope: Scope
+    description: str
+    head_version: int
+
+
+class Client:
+    """Reaches the cluster that a cluster.json describes. It is safe for concurrent use."""
+
+    def __init__(
+        self,
+        cluster_file: FilePath = "fedfence-cluster/cluster.json",
+        *,
+        credential_file: FilePath | None = None,
+        timeout_seconds: float = 30.0,
+        attempt_timeout_seconds: float = 1.0,
+    ) -> None:
+        """A ledger call is retried across replicas for `timeout_seconds`. Only a registrar needs `credential_file`."""
+        self.timeout_seconds = timeout_seconds
+
+        def build_group(key: str, server_name: str, credential: FilePath | None) -> ServerGroup:
+            servers = [Server(server["name"], server["address"]) for server in cluster[key]]
+            if not servers:
+                raise InvalidDataError(f"{key} is empty")
+            context = _build_tls_context(cluster["ca_certificate"], credential)
+            return ServerGroup(servers, server_name, context, attempt_timeout_seconds)
+
+        with report_malformed(f"cluster file {cluster_file}"):
+            cluster = read_json_file(Path(cluster_file))
+            self.cluster_id = decode_id(cluster["id"])
+            self.previous_cluster_ids = [decode_id(text) for text in cluster.get("previous_ids", [])]
+            self.ledgers = build_group("ledgers", "ledger.fedfence.internal", credential_file)
+            self.aggregators = build_group("aggregators", "aggregator.fedfence.internal", None)
+
+    def call_ledger(self, procedure: str, request: JsonObject) -> JsonObject:
+        """Call a unary procedure of the control API, such as "StudyService/ListStudies", in Connect JSON."""
+        path, body = f"/fedfence.v1.{procedure}", json.dumps(request).encode()
+
+        def send_request(connection: Connection) -> JsonObject:
+            headers = {"Content-Type": "application/json", "Connection": "close"}
+            status, response_body = connection.post_request(path, body, headers)
+            try:
+                response: JsonObject = json.loads(response_body)
+                if status == HTTPStatus.OK:
+                    return response
+                error = _parse_error(response)
+            except (KeyError, TypeError, ValueError):
+                raise RetryableError(f"response has HTTP status {status} and is not Connect JSON") from None
+            raise error
+
+        return self.ledgers.retry_request(send_request, time.monotonic() + self.timeout_seconds)
+
+    def list_studies(self) -> list[Study]:
+        return [_parse_study(study) for study in self.call_ledger("StudyService/ListStudies", {}).get("studies", [])]
+
+    def get_study(self, name_or_id: str | int) -> Study:
+        request = {"name" if isinstance(name_or_id, str) else "id": name_or_id}
+        return _parse_study(self.call_ledger("StudyService/GetStudy", request)["study"])
+
+
+def _build_tls_context(ca_certificate: str, credential_file: FilePath | None) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.set_ecdh_curve("prime256v1")
+    try:
+        context.load_verify_locations(cadata=ca_certificate)
+    except ssl.SSLError as error:
+        raise InvalidDataError("ca_certificate is not a PEM certificate") from error
+    if credential_file is not None:
+        try:
+            context.load_cert_chain(credential_file)
+        except OSError as error:
+            raise OSError(f"cannot load the credential {credential_file}: {error}") from error
+    return context
+
+
+def _parse_study(study: JsonObject) -> Study:
+    terms = study["terms"]
+    return Study(
+        id=study["id"],
+        name=study["name"],
+        title=study.get("title", ""),
+        owner=study.get("owner", ""),
+        state=study["state"].removeprefix("STUDY_STATE_").lower(),
+        terms_version=terms["version"],
+        scope=Scope.parse_json(terms["scope"]),
+        description=terms.get("description", ""),
+        head_version=get_integer(study, "headVersion"),
+    )
+
+
+def _parse_error(response: JsonObject) -> RejectionError | RetryableError:
+    code, message = response["code"], response.get("message", "")
+    for detail in response.get("details", []):
+        if detail["type"] == "fedfence.v1.Rejection":
+            fields = _parse_varint_fields(decode_base64(detail["value"]))
+            reason = _REJECTION_REASONS.get(fields.get(1, 0)) or code
+            return RejectionError(reason, message, current_position=fields.get(3, 0), time_ms=fields.get(5, 0))
+    return RetryableError(f"{code}: {message}") if code in _RETRYABLE_CODES else RejectionError(code, message)
+
+
+def _parse_varint_fields(data: bytes) -> dict[int, int]:
+    """Return the integers, by field number, of a Protobuf message of varint and length-delimited fields."""
+    reader, fields = Reader(data), {}
+    while reader.count_remaining():
+        number, wire_type = divmod(reader.read_varint(), 8)
+        value = reader.read_varint()
+        if wire_type == 0:
+            fields[number] = value
+        else:
+            reader.read_bytes(value)
+    return fields

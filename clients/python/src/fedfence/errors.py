@@ -1,0 +1,62 @@
+"""The exceptions of the library."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+
+class FedfenceError(Exception):
+    """Base class of the library's exceptions."""
+
+
+class InvalidDataError(FedfenceError, ValueError):
+    """A file, a message, an argument or an update violates its format."""
+
+
+class UnavailableError(FedfenceError):
+    """No server gave a final answer before the timeout. A write may or may not have taken effect."""
+
+
+class RejectionError(FedfenceError):
+    """The ledger's final answer to a request that changed nothing.
+
+    `reason` is a rejection reason such as "grant_conflict", or else the Connect error code.
+    `current_position` is set for "grant_conflict", and `time_ms` for "request_expired".
+    """
+
+    def __init__(self, reason: str, message: str, current_position: int = 0, time_ms: int = 0) -> None:
+        super().__init__(f"ledger rejected the request ({reason}): {message}")
+        self.reason = reason
+        self.current_position = current_position
+        self.time_ms = time_ms
+
+
+class RefusalError(FedfenceError):
+    """An aggregator's answer to a request that changed nothing. `code` is a refusal code such as "cohort_full"."""
+
+    def __init__(self, code: str, message: str, retry_after_ms: int = 0) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+        self.retry_after_ms = retry_after_ms
+
+
+class NoMandateError(FedfenceError):
+    """The patient has no mandate for the study that names this device, or has revoked it."""
+
+
+class MandateExpiredError(NoMandateError):
+    """The patient's mandate for the study has expired."""
+
+
+class NotPermittedError(FedfenceError):
+    """The round exceeds the patient's mandate, or the training code reads a field outside the round."""
+
+
+@contextmanager
+def report_malformed(source: str) -> Iterator[None]:
+    """Convert the exceptions of reading decoded JSON into an InvalidDataError that names `source`."""
+    try:
+        yield
+    except KeyError as error:
+        raise InvalidDataError(f"{source} lacks the key {error}") from error
+    except (AttributeError, IndexError, RecursionError, TypeError, ValueError) as error:
+        raise InvalidDataError(f"{source} is invalid: {error}") from error

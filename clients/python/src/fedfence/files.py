@@ -1,0 +1,64 @@
+"""Versioned JSON files, and updates that are atomic, durable and serialized across processes."""
+
+import fcntl
+import json
+import os
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from fedfence.encoding import JsonObject
+from fedfence.errors import InvalidDataError
+
+FilePath = str | os.PathLike[str]
+
+FORMAT_VERSION = 1
+
+_LOCK_RETRY_SECONDS = 0.02
+
+
+def read_json_file(path: Path, version_key: str = "format_version") -> JsonObject:
+    content: JsonObject = json.loads(path.read_bytes())
+    if content[version_key] != FORMAT_VERSION:
+        raise InvalidDataError(f"{version_key} is {content[version_key]!r}, expected {FORMAT_VERSION}")
+    return content
+
+
+def write_json_file(path: Path, content: JsonObject) -> None:
+    write_file(path, json.dumps(content, indent=2).encode() + b"\n")
+
+
+def write_file(path: Path, data: bytes) -> None:
+    """Replace `path` with a file of mode 0600. After a crash, it has either its old or its new content."""
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=path.name + ".tmp-")
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(descriptor)
+        Path(temporary_name).replace(path)
+    finally:
+        Path(temporary_name).unlink(missing_ok=True)
+    directory = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(directory)
+    finally:
+        os.close(directory)
+
+
+@contextmanager
+def lock_file(path: Path, timeout_seconds: float) -> Iterator[None]:
+    """Hold the lock on PATH.lock, which the fedfence command takes too."""
+    deadline = time.monotonic() + timeout_seconds
+    with os.fdopen(os.open(f"{path}.lock", os.O_CREAT | os.O_RDWR, 0o600)) as lock:
+        while True:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() >= deadline:
+                    raise TimeoutError(f"another process held {path}.lock for {timeout_seconds} s") from None
+                time.sleep(_LOCK_RETRY_SECONDS)
+        yield

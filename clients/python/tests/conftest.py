@@ -1,0 +1,118 @@
+import itertools
+import json
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+import fedfence
+from fedfence.encoding import encode_base64
+
+ROOT = Path(__file__).parents[3]
+# It only ends a test that hangs.
+TIMEOUT_SECONDS = 120
+
+
+def wait_until(get_value):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (value := get_value()):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+    return value
+
+
+def build_program(package, directory):
+    path = directory / Path(package).name
+    subprocess.run(["go", "build", "-buildvcs=false", "-o", path, package], cwd=ROOT, check=True)
+    return path
+
+
+class Cluster:
+    """The processes of `fedfence up`."""
+
+    def __init__(self, binary, directory):
+        self.binary, self.directory = binary, directory
+        self.cluster_file = directory / "cluster" / "cluster.json"
+        self.numbers = itertools.count()
+
+    def build_client(self, **options):
+        return fedfence.Client(self.cluster_file, **{"timeout_seconds": TIMEOUT_SECONDS, **options})
+
+    def run_command(self, *arguments):
+        flags = ["--cluster", self.cluster_file.parent, "--json", f"--timeout={TIMEOUT_SECONDS}s"]
+        return json.loads(subprocess.check_output([self.binary, *map(str, arguments), *flags]))
+
+    def create_study(self, tensors, **overrides):
+        name = f"study-{next(self.numbers)}"
+        fedfence.save_model(self.directory / f"{name}.safetensors", tensors)
+        definition = {
+            "name": name,
+            "title": "Test",
+            "terms": {
+                "purpose": "test",
+                "fields": ["x", "y"],
+                "compensation": 3,
+                "currency": "USD",
+                "description": ".",
+            },
+            "schedule": {"round_duration": "1500ms"},
+            "cohort_size": 10,
+            "min_contributors": 1,
+            "clip_norm": 1,
+            "max_weight": 5,
+            "model": {"file": f"{name}.safetensors"},
+        } | overrides
+        path = self.directory / f"{name}.yaml"
+        path.write_text(json.dumps(definition))
+        return self.build_client().get_study(self.run_command("study", "create", path)["id"])
+
+    def build_registrar(self):
+        return self.build_client(credential_file=self.cluster_file.parent / "credentials/registrar.pem")
+
+    def issue_code(self, patient_id=b""):
+        request = {"patientId": encode_base64(patient_id), "lifetimeMs": 1000 * TIMEOUT_SECONDS}
+        return self.build_registrar().call_ledger("EnrollmentService/IssueEnrollmentCode", request)["code"]
+
+    def enroll_patient(self, path, algorithm="ed25519"):
+        code = self.issue_code()
+        return fedfence.Patient.enroll_identity(self.build_client(), path, code=code, algorithm=algorithm)
+
+    def wait_for_round_end(self, study, number):
+        def find_round():
+            rounds = self.run_command("study", "show", study.id, "--rounds=1000")["rounds"]
+            return next((item for item in rounds if item["number"] == number and item["state"] != "open"), None)
+
+        return wait_until(find_round)
+
+    def download_version(self, study, number):
+        path = self.directory / f"{study.name}-{number}.safetensors"
+        return self.run_command("model", "get", study.id, "--version", number, "--output", path)
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("cluster")
+    started = Cluster(build_program("./cmd/fedfence", directory), directory)
+    command = [started.binary, "up", "--cluster", started.cluster_file.parent, "--aggregators=2"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert any("is ready" in line for line in process.stdout)
+            yield started
+        finally:
+            process.terminate()
+
+
+@pytest.fixture
+def study(cluster):
+    return cluster.create_study({"weights": [0.0, 0.0]})
+
+
+@pytest.fixture
+def identity_file(tmp_path):
+    return tmp_path / "patient.json"
+
+
+@pytest.fixture
+def patient(cluster, identity_file):
+    return cluster.enroll_patient(identity_file)

@@ -1,0 +1,169 @@
+import dataclasses
+import socket
+import threading
+from contextlib import suppress
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import safetensors.numpy
+from conftest import TIMEOUT_SECONDS, wait_until
+
+import fedfence.device
+from fedfence import (
+    InvalidDataError,
+    MandateExpiredError,
+    NoMandateError,
+    NotPermittedError,
+    Participant,
+    RefusalError,
+    Scope,
+    UnavailableError,
+    load_model,
+)
+from fedfence.transport import Connection
+
+
+def run_round(participant):
+    """Repeat a round that closes too early on a slow machine."""
+
+    def try_round():
+        try:
+            return participant.run_round(timeout_seconds=TIMEOUT_SECONDS)
+        except UnavailableError:
+            return None
+        except RefusalError as error:
+            if error.code not in ("round_closed", "not_covered"):
+                raise
+
+    return wait_until(try_round)
+
+
+def build_participant(patient, study, fit=lambda parameters, config: (parameters, 1, {}), fields=("x",)):
+    return Participant.wrap_client(patient, study, SimpleNamespace(fit=fit), fields=fields)
+
+
+@pytest.fixture
+def request_log(monkeypatch):
+    """The path, body, socket and TLS resumption of each accepted device request."""
+    requests, exchange_messages = [], Connection._exchange_messages
+
+    def log_request(connection, path, body, headers):
+        entry = SimpleNamespace(path=path, body=body, socket=connection.sock, is_resumed=connection.sock.session_reused)
+        status, response = exchange_messages(connection, path, body, headers)
+        if path.startswith("/v1/") and status == 200:
+            requests.append(entry)
+        return status, response
+
+    monkeypatch.setattr(Connection, "_exchange_messages", log_request)
+    return requests
+
+
+def test_flower_client_trains_a_fedadam_study_on_the_rounds_fields_only(cluster, identity_file, request_log):
+    initial = {"weight": np.ones((2, 3)), "bias": np.zeros(2)}
+    adam = {"learning_rate": 0.5, "beta1": 0.5, "beta2": 0.75, "tau": 0.1}
+    study = cluster.create_study(initial, server_optimizer="fedadam", fedadam=adam)
+    patient = cluster.enroll_patient(identity_file, "p256")
+    patient.grant_consent(dataclasses.replace(study, scope=dataclasses.replace(study.scope, fields=["x", "y", "z"])))
+
+    class FlowerClient:
+        def __init__(self, data):
+            assert data == {"x": "X", "y": "Y"}
+
+        def fit(self, parameters, config):
+            assert [(array.shape, array.dtype) for array in parameters] == [((2, 3), "float32"), ((2,), "float32")]
+            parameters[1] += config["step"]
+            return parameters, 1000, {"round": config["server_round"]}
+
+    participant = Participant(patient, study.name, FlowerClient, str.upper, config={"step": 0.2})
+    outcome = run_round(participant)
+    assert (outcome.weight, outcome.metrics) == (5, {"round": outcome.round})
+    assert run_round(participant).round > outcome.round
+    check_in, upload = request_log[-2:]
+    assert check_in.is_resumed
+    assert check_in.socket is upload.socket
+    assert check_in.body[-17] == 16, "the proof is a token"
+
+    wait_until(lambda: run_round(participant) and len(patient.get_audit().contributions) >= 2)
+    assert [item.version for item in patient.get_audit(page_size=1).contributions][-2:] == [2, 1]
+    path = cluster.download_version(study, 1)["file"]
+    assert list(load_model(path)) == ["weight", "bias"]
+    published = safetensors.numpy.load_file(path)
+    np.testing.assert_array_equal(published["weight"], initial["weight"])
+    np.testing.assert_allclose(published["bias"], 0.5 * 0.1 / (0.1 + 0.1), rtol=1e-3)
+    np.testing.assert_allclose(published["fedfence.optimizer_state"][:, -1], [0.1, 0.01], rtol=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"scope": Scope("test", ["genome", "x"], 3, "USD")}, NotPermittedError),
+        ({"scope": Scope("marketing", ["x"], 3, "USD")}, NotPermittedError),
+        ({"time_ms": 2**62}, MandateExpiredError),
+    ],
+)
+def test_no_data_is_read_for_an_assignment_outside_the_mandate(study, patient, monkeypatch, changes, expected):
+    parse_assignment = fedfence.device.parse_assignment
+    monkeypatch.setattr(
+        fedfence.device, "parse_assignment", lambda body: dataclasses.replace(parse_assignment(body), **changes)
+    )
+    patient.grant_consent(study)
+    with pytest.raises(expected):
+        run_round(Participant(patient, study, pytest.fail, pytest.fail))
+
+
+def test_client_that_reads_another_field_is_not_called(study, patient):
+    participant = build_participant(patient, study, pytest.fail, fields=["x", "genome"])
+    with pytest.raises(NoMandateError):
+        participant.run_round()
+    patient.grant_consent(study)
+    with pytest.raises(NotPermittedError, match="genome"):
+        run_round(participant)
+
+
+def test_invalid_update_is_not_uploaded(study, patient, request_log):
+    patient.grant_consent(study)
+    with pytest.raises(InvalidDataError, match="NaN"):
+        run_round(build_participant(patient, study, lambda *_: ([[0, np.nan]], 1, {})))
+    assert [request.path for request in request_log] == ["/v1/check-in"]
+
+
+def test_revocation_by_another_process_during_fit_stops_the_device(cluster, study, patient, identity_file, request_log):
+    def fit(parameters, config):
+        cluster.run_command("patient", "revoke", identity_file, study.name)
+        return parameters, 1, {}
+
+    patient.grant_consent(study)
+    with pytest.raises(NoMandateError):
+        build_participant(patient, study, fit).run_rounds()
+    assert [request.path for request in request_log] == ["/v1/check-in"]
+
+
+def test_device_recovers_from_an_invalid_token_and_a_closed_connection(study, patient, request_log):
+    def fit(parameters, config):
+        with suppress(OSError):
+            socket.socket.shutdown(request_log[-1].socket, socket.SHUT_RDWR)
+        return parameters, 1, {}
+
+    patient.grant_consent(study)
+    participant = build_participant(patient, study, fit)
+    participant._device._token = bytes(16)
+    run_round(participant)
+    check_in, upload = request_log[-2:]
+    assert check_in.socket is not upload.socket
+
+
+def test_run_rounds_continues_under_a_new_mandate_until_it_is_stopped(study, patient):
+    stop_event, mandate_indexes = threading.Event(), []
+
+    def fit(parameters, config):
+        mandate_indexes.append(patient.get_mandate(study.id).index)
+        if len(mandate_indexes) == 1:
+            patient.grant_consent(study)
+        else:
+            stop_event.set()
+        return parameters, 1, {}
+
+    patient.grant_consent(study)
+    build_participant(patient, study, fit).run_rounds(stop_event=stop_event)
+    assert mandate_indexes == [0, 1]

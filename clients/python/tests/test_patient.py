@@ -1,0 +1,183 @@
+import json
+import shutil
+import socket
+import time
+from contextlib import contextmanager
+from datetime import timedelta
+
+import pytest
+
+from fedfence import (
+    Client,
+    InvalidDataError,
+    LinkedPatient,
+    Patient,
+    RejectionError,
+    UnavailableError,
+    prepare_device_file,
+)
+from fedfence.files import lock_file
+from fedfence.keys import compute_fingerprint
+
+
+@contextmanager
+def expect_lost_message(client, *, is_delivered):
+    """Lose the next request of `client`, or only its response."""
+    call_ledger = client.call_ledger
+
+    def lose_message(procedure, request):
+        if is_delivered:
+            call_ledger(procedure, request)
+        raise UnavailableError("lost")
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(UnavailableError):  # noqa: PT012
+        patch.setattr(client, "call_ledger", lose_message)
+        yield
+
+
+def list_states(patient):
+    return [mandate.state for mandate in sorted(patient.get_audit().mandates, key=lambda item: item.grant_position)]
+
+
+@pytest.mark.parametrize("algorithm", ["ed25519", "p256"])
+def test_identity_file_alternates_between_python_and_go(cluster, study, identity_file, algorithm):
+    patient = cluster.enroll_patient(identity_file, algorithm)
+    assert study in patient.client.list_studies()
+    assert patient.grant_consent(study).mandate_index == 0
+    assert cluster.run_command("patient", "revoke", identity_file, study.name)["ended"] != []
+    assert patient.get_mandate(study.id) is None
+    cluster.run_command("patient", "grant", identity_file, study.name, "--yes")
+    assert patient.get_mandate(study.id).index == 1
+    assert patient.revoke_all_consent().ended_count == 1
+    cluster.run_command("patient", "grant", identity_file, study.name, "--yes")
+    assert patient.grant_consent(study).ended_count == 1
+    assert list_states(patient) == ["revoked", "revoked", "superseded", "active"]
+    assert identity_file.stat().st_mode & 0o777 == 0o600
+
+
+def test_enrollment_is_repeatable_and_overwrites_nothing(cluster, identity_file, tmp_path):
+    registrar = cluster.build_registrar()
+    with pytest.raises(RejectionError, match="unauthenticated"):
+        Patient.enroll_identity(cluster.build_client(), identity_file)
+    with expect_lost_message(registrar, is_delivered=True):
+        Patient.enroll_identity(registrar, identity_file)
+    with pytest.raises(InvalidDataError, match="repeat the enrollment"):
+        Patient(registrar, identity_file)
+    patient_id = json.loads(identity_file.read_text())["patient_id"]
+    assert Patient.enroll_identity(registrar, identity_file).id.hex() == patient_id
+    with pytest.raises(FileExistsError):
+        Patient.enroll_identity(registrar, identity_file)
+    (notes := tmp_path / "notes.txt").write_text("notes")
+    with pytest.raises(InvalidDataError, match=r"notes\.txt is invalid"):
+        Patient.enroll_identity(registrar, notes)
+    assert notes.read_text() == "notes"
+
+
+def test_recovery_code_replaces_the_key(cluster, study, patient, tmp_path):
+    patient.grant_consent(study)
+    code = cluster.issue_code(patient.id)
+    recovered = Patient.enroll_identity(patient.client, tmp_path / "new.json", code=code)
+    recovered.grant_consent(study)
+    assert list_states(recovered) == ["revoked", "active"]
+    with pytest.raises(RejectionError, match="stale_key_generation"):
+        patient.grant_consent(study)
+
+
+def test_grant_does_not_undo_a_revocation_from_another_device(study, patient, identity_file, tmp_path):
+    patient.grant_consent(study)
+    other = Patient(patient.client, shutil.copy(identity_file, tmp_path / "copy.json"))
+    position = other.revoke_consent(study.name).position
+    for wrong_position in (None, position + 1):
+        with pytest.raises(RejectionError, match="grant_conflict") as conflict:
+            patient.grant_consent(study, override_position=wrong_position)
+        assert conflict.value.current_position == position
+    assert list_states(patient) == ["revoked"]
+    patient.grant_consent(study, override_position=position)
+    assert list_states(patient) == ["revoked", "active"]
+
+
+@pytest.mark.parametrize("is_delivered", [False, True])
+def test_writes_without_a_receipt_survive_a_restart(cluster, study, patient, identity_file, is_delivered):
+    with expect_lost_message(patient.client, is_delivered=is_delivered):
+        patient.grant_consent(study)
+    restarted = Patient(patient.client, identity_file)
+    assert restarted.get_mandate(study.id) is None
+    assert restarted.grant_consent(study).mandate_index == int(is_delivered)
+    with expect_lost_message(patient.client, is_delivered=is_delivered):
+        restarted.revoke_consent(study)
+    restarted = Patient(patient.client, identity_file)
+    assert restarted.get_mandate(study.id) is None
+    assert [receipt.ended_count for receipt in restarted.resend_revocations()] == [1]
+    assert len(restarted.get_audit().revocations) == 1
+    assert json.loads(identity_file.read_text())["state"]["unacknowledged"] == []
+
+
+def test_revocation_proceeds_while_the_file_is_locked(study, patient, identity_file):
+    patient.grant_consent(study)
+    with lock_file(identity_file, 1):
+        assert patient.revoke_consent(study).ended_count == 1
+        assert patient.get_mandate(study.id) is None
+    patient.grant_consent(study)
+    assert patient.get_mandate(study.id).index == 1
+
+
+def test_invalid_input_signs_nothing(study, patient, identity_file):
+    content = identity_file.read_bytes()
+    with pytest.raises(InvalidDataError, match="in the future"):
+        patient.grant_consent(study, expiry=timedelta(days=-1))
+    with pytest.raises(InvalidDataError, match="device key"):
+        patient.grant_consent(study, device_keys=[b"short"])
+    with pytest.raises(RejectionError, match="not_found"):
+        patient.revoke_consent("absent")
+    assert identity_file.read_bytes() == content
+
+
+def test_audit_and_receipt_correct_a_wrong_clock(patient, monkeypatch):
+    position = patient.revoke_all_consent().position
+    monkeypatch.setattr(time, "time", lambda: 1e9)
+    assert "does not erase" in patient.get_audit().notice
+    assert f"\nindex {position - 1}\n" in patient.fetch_receipt_file(position)
+
+
+def test_identity_is_bound_to_its_cluster_and_keeps_no_mandate_after_a_restore(cluster, study, patient, identity_file):
+    patient.grant_consent(study)
+    other = cluster.build_client()
+    other.cluster_id = bytes(16)
+    with pytest.raises(InvalidDataError, match="cluster_id is"):
+        Patient(other, identity_file)
+    other.previous_cluster_ids = [patient.client.cluster_id]
+    assert Patient(other, identity_file).get_mandate(study.id) is None
+
+
+def test_calls_fail_over_from_refusing_silent_and_wrong_servers(cluster, study, tmp_path):
+    description = json.loads(cluster.cluster_file.read_text())
+    path = tmp_path / "cluster.json"
+    with socket.socket() as refusing, socket.create_server(("127.0.0.1", 0)) as silent:
+        refusing.bind(("127.0.0.1", 0))
+        failing = [
+            {"name": name, "address": f"127.0.0.1:{server.getsockname()[1]}"}
+            for name, server in {"refusing": refusing, "silent": silent}.items()
+        ] + description["aggregators"][:1]
+        path.write_text(json.dumps(description | {"ledgers": failing + description["ledgers"][:1]}))
+        for _ in range(3):
+            assert Client(path, timeout_seconds=120).get_study(study.name).id == study.id
+        path.write_text(json.dumps(description | {"ledgers": failing}))
+        with pytest.raises(UnavailableError) as unavailable:
+            Client(path, timeout_seconds=4).list_studies()
+    for cause in ("ConnectionRefusedError", "timed out", "not valid for 'ledger.fedfence.internal'"):
+        assert cause in str(unavailable.value)
+
+
+def test_linked_device_follows_the_patients_mandates(cluster, study, patient, tmp_path):
+    path = tmp_path / "device.json"
+    device_key = bytes.fromhex(prepare_device_file(path, algorithm="p256"))
+    patient.grant_consent(study, device_keys=[device_key])
+    prepare_device_file(path, pairing_code="01" + patient.id.hex() + bytes(16).hex())
+    with pytest.raises(InvalidDataError, match="does not match the pairing code"):
+        LinkedPatient(patient.client, path)
+    fingerprint = compute_fingerprint(patient._identity.patient_key.public_key)
+    assert prepare_device_file(path, pairing_code=f"01 {patient.id.hex()} {fingerprint.hex()}") == device_key.hex()
+    linked = LinkedPatient(patient.client, path, sync_interval_seconds=0)
+    assert linked.get_mandate(study.id) == patient.get_mandate(study.id) is not None
+    patient.revoke_consent(study)
+    assert linked.get_mandate(study.id) is None

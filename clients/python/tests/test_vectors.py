@@ -1,0 +1,101 @@
+"""The test vectors of docs/device-protocol.md, which the Go library passes too."""
+
+import dataclasses
+import hashlib
+import re
+
+import numpy as np
+import pytest
+from conftest import ROOT
+
+from fedfence import Grant, InvalidDataError, PrivateKey, Scope
+from fedfence.consent import Header, Revocation, SignedPayload, encode_audit_request
+from fedfence.device_messages import MandateSigner, encode_mandate_request, parse_assignment
+from fedfence.keys import compute_fingerprint, verify_signature
+from fedfence.linked_patient import parse_pairing_code
+from fedfence.model import quantize_delta
+
+DOCUMENT = (ROOT / "docs/device-protocol.md").read_text(encoding="utf-8")
+VECTORS = {name: bytes.fromhex(digits) for name, digits in re.findall(r"(?m)^(\w+):\n((?:  [0-9a-f]+\n)+)", DOCUMENT)}
+
+KEY = PrivateKey("ed25519", b"\x44" * 32)
+HEADER = Header(cluster_id=b"\x11" * 16, nonce=b"\x22" * 16, patient_id=b"\x33" * 16, key_generation=1)
+SCOPE = Scope("research", ["labels", "ecg"], 5, "USD")
+TIME_MS = 1_800_000_000_000
+GRANT = Grant(HEADER, 7, 9, SCOPE, TIME_MS, (KEY.public_key,))
+
+
+def test_encoded_bytes_equal_the_vectors():
+    signer = MandateSigner(HEADER.cluster_id, KEY, study_id=7, mandate_index=5)
+    payload = quantize_delta(np.array([0.25, -0.125]), 1)
+    actual = {
+        "grant": GRANT.encode_bytes(),
+        "grant_signature": KEY.sign_message(GRANT.encode_bytes()),
+        "revocation": Revocation(HEADER, 7).encode_bytes(),
+        "audit_request": encode_audit_request(HEADER, TIME_MS),
+        "check_in_body": signer.encode_check_in(None),
+        "upload_body": signer.encode_upload(parse_assignment(VECTORS["assignment"]), 2, payload),
+        "clipped_payload": quantize_delta(np.array([3.0, -3.0]), 1),
+        "mandate_request": encode_mandate_request(HEADER.cluster_id, HEADER.patient_id, KEY.public_key),
+        "p256_public_key": PrivateKey("p256", b"\x44" * 32).public_key,
+    }
+    parsed_only = {"assignment", "pairing_code", "p256_grant_signature"}
+    assert actual == {name: vector for name, vector in VECTORS.items() if name not in parsed_only}
+
+
+def test_vectors_parse():
+    assert SignedPayload(VECTORS["grant"], VECTORS["grant_signature"]).parse_write() == GRANT
+    assert parse_pairing_code(VECTORS["pairing_code"].hex("-").upper()) == (
+        HEADER.patient_id,
+        compute_fingerprint(KEY.public_key),
+    )
+    assert vars(parse_assignment(VECTORS["assignment"])) == {
+        "ticket": b"\x55" * 16,
+        "token": b"\x66" * 16,
+        "time_ms": TIME_MS - 60_000,
+        "round": 3,
+        "close_time_ms": TIME_MS - 30_000,
+        "terms_version": 1,
+        "scope": SCOPE,
+        "parent_version": 2,
+        "parent_model_hash": hashlib.sha256().digest(),
+        "parameter_count": 2,
+        "clip_norm": 1,
+        "max_weight": 100,
+        "model": b"",
+    }
+
+
+@pytest.mark.parametrize(
+    ("public_key", "name"), [(KEY.public_key, "grant_signature"), (VECTORS["p256_public_key"], "p256_grant_signature")]
+)
+def test_signatures_verify_only_for_their_message(public_key, name):
+    assert verify_signature(public_key, VECTORS["grant"], VECTORS[name])
+    assert not verify_signature(public_key, VECTORS["revocation"], VECTORS[name])
+
+
+def test_messages_of_another_length_are_rejected():
+    for name, parse in {
+        "grant": lambda data: SignedPayload(data, b"").parse_write(),
+        "assignment": parse_assignment,
+    }.items():
+        vector = VECTORS[name]
+        for data in [vector + b"\x00", *(vector[:size] for size in range(len(vector)))]:
+            with pytest.raises(InvalidDataError):
+                parse(data)
+
+
+@pytest.mark.parametrize(
+    ("changes", "is_permitted"),
+    [
+        ({}, True),
+        ({"fields": ["ecg"]}, True),
+        ({"compensation": 6}, True),
+        ({"fields": ["ecg", "genome"]}, False),
+        ({"compensation": 4}, False),
+        ({"currency": "EUR"}, False),
+        ({"purpose": "marketing"}, False),
+    ],
+)
+def test_coverage_rule(changes, is_permitted):
+    assert SCOPE.permits_use(dataclasses.replace(SCOPE, **changes)) == is_permitted
