@@ -12,6 +12,7 @@ import (
 
 func TestFedAdamStepDetectsAnyChangedValue(t *testing.T) {
 	s := &study{parameterCount: 1, config: &fedfencev1.RoundConfig{ClipNorm: tensor.MaxQuantized, FedAdam: tensor.NewFedAdam()}}
+	s.config.FedAdam.Beta1 = 0.9
 	file, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{1}}}, []float32{1}, nil)
 	require.NoError(t, err)
 	file, _, err = tensor.PrepareInitialModel(file, s.config)

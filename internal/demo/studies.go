@@ -100,9 +100,11 @@ func planStudies(mainOptimizer string) ([]studyPlan, error) {
 	heartRate := morphology
 	heartRate.Features, heartRate.Label, heartRate.Classes = []train.Column{intervals[0], intervals[2]}, intervals[1], nil
 	heartRate.LearningRate = 0.05
+	withMomentum := tensor.NewFedAdam()
+	withMomentum.Beta1 = 0.5
 	return []studyPlan{
 		{"arrhythmia", "Dr. Vu Lan's rare-arrhythmia study", "arrhythmia-detection", 25, arrhythmia, fedAdam},
-		{"morphology", "Beat classes from the waveform alone", "ecg-morphology", 10, &morphology, tensor.NewFedAdam()},
+		{"morphology", "Beat classes from the waveform alone", "ecg-morphology", 10, &morphology, withMomentum},
 		{"heart-rate", "Prediction of the next RR interval", "heart-rate-variability", 5, &heartRate, nil},
 	}, nil
 }

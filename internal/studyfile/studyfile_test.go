@@ -69,11 +69,11 @@ func TestBuiltInModelSuppliesTheFields(t *testing.T) {
 }
 
 func TestFedAdamKeepsAnExplicitZero(t *testing.T) {
-	path, _ := writeStudy(t, validDefinition+"server_optimizer: FedAdam\nfedadam: {beta1: 0, tau: 1e-4}\n")
+	path, _ := writeStudy(t, validDefinition+"server_optimizer: FedAdam\nfedadam: {beta1: 0.9, beta2: 0, tau: 1e-4}\n")
 	request, err := studyfile.Load(path)
 	require.NoError(t, err)
 	expected := tensor.NewFedAdam()
-	expected.Beta1, expected.Tau = 0, 1e-4
+	expected.Beta1, expected.Beta2, expected.Tau = 0.9, 0, 1e-4
 	require.True(t, proto.Equal(expected, request.GetConfig().GetFedAdam()), "config: %v", request.GetConfig())
 }
 

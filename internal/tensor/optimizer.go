@@ -17,8 +17,10 @@ const (
 )
 
 // NewFedAdam returns the default hyperparameters, which journal/server-optimizer.md derives.
+// Momentum is off: it trained no better there, and it keeps moving later
+// versions along a published update after its patient has revoked.
 func NewFedAdam() *fedfencev1.FedAdam {
-	return &fedfencev1.FedAdam{LearningRate: 0.01, Beta1: 0.9, Beta2: 0.99, Tau: 0.001}
+	return &fedfencev1.FedAdam{LearningRate: 0.01, Beta1: 0, Beta2: 0.99, Tau: 0.001}
 }
 
 // ParseServerOptimizer returns NewFedAdam for FedAdamName, and nil for FedAvgName or the empty name.

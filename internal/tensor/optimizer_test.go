@@ -57,7 +57,7 @@ func TestNewStudyDoesNotInheritOptimizerState(t *testing.T) {
 
 // The two products cancel only if each is rounded before the addition.
 func TestFedAdamDoesNotFuseMultiplyAndAdd(t *testing.T) {
-	adam, sensitiveCount := NewFedAdam(), 0
+	adam, sensitiveCount := &fedfencev1.FedAdam{LearningRate: 1, Beta1: 0.9, Tau: 1}, 0
 	for moment := float32(1); moment < 100; moment++ {
 		product := float64(adam.GetBeta1() * float64(moment))
 		mean := -product / (1 - adam.GetBeta1())
