@@ -132,9 +132,9 @@ func newBenchCollectCommand() *cobra.Command {
 	step.addStartTimeFlag()
 	step.Flags().IntVar(&options.ShardCount, "shard-count", 1, "number of shards")
 	step.Flags().StringVar(&options.HistoryPath, "history", "", "write the last part of the history to `file`")
-	step.Flags().StringSliceVar(&options.UsagePaths, "usage", nil, "`files` that 'fedfence bench record' wrote")
+	step.Flags().StringSliceVar(&options.UsagePaths, "usage", nil, "`files` that 'fedfence bench record' wrote; without them the report has no CPU time or memory")
 	step.Flags().StringVar(&options.FaultsPath, "faults", "", "JSON `file` that lists the faults you injected")
-	step.requireFlags("history", "usage")
+	step.requireFlags("history")
 	return step.Command
 }
 

@@ -21,7 +21,9 @@ import (
 )
 
 // chooseShardCount allows for the worst case, in which every selected device of
-// every study that does not drop out holds its connection at the same time.
+// every study that does not drop out holds its connection at the same time, as
+// far as the aggregators keep connections: they have the same limit as a shard.
+// More shards than needed would waste the machine on wakeups.
 // Pooled runs get the same count, so that the modes differ only in connections.
 func chooseShardCount(w *workload.Workload, connectionLimit int) int {
 	selectedCount := 0
@@ -29,7 +31,9 @@ func chooseShardCount(w *workload.Workload, connectionLimit int) int {
 		selectedCount += min(study.CohortSize, w.Population.PatientCount)
 	}
 	connectionCount := float64(selectedCount) * (1 - w.DeviceBehavior.DropoutFraction)
-	return max(1, int(math.Ceil(connectionCount/float64(connectionLimit))))
+	// The factor leaves room for connections that wait in a listen queue or go to the ledger.
+	maxShardCount := 2 * w.AggregatorCount
+	return min(max(1, int(math.Ceil(connectionCount/float64(connectionLimit)))), maxShardCount)
 }
 
 // newCommand returns "fedfence bench STEP" with the run's workload and flags.
