@@ -21,7 +21,7 @@ const (
 
 func newPatientCommand() *cobra.Command {
 	cmd := newGroupCommand("patient", "Enroll patients, and grant, revoke and audit their consent",
-		newPatientEnrollCommand(), newPatientGrantCommand(), newPatientRevokeCommand(), newPatientAuditCommand(),
+		newPatientInviteCommand(), newPatientEnrollCommand(), newPatientGrantCommand(), newPatientRevokeCommand(), newPatientAuditCommand(),
 		newPatientReceiptCommand(), newPatientFHIRCommand(), newPatientRotateKeyCommand())
 	addCredentialFlag(cmd, pki.RoleRegistrar)
 	return addRemoteFlags(cmd)

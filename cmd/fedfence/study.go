@@ -18,7 +18,7 @@ import (
 func newStudyCommand() *cobra.Command {
 	cmd := newGroupCommand("study", "Create, inspect and manage studies",
 		newStudyCreateCommand(), newStudyListCommand(), newStudyShowCommand(), newStudyAmendCommand(),
-		newStudyPauseCommand(), newStudyResumeCommand(), newStudyCloseCommand())
+		newStudyPauseCommand(), newStudyResumeCommand(), newStudyCloseCommand(), newStudyDashboardCommand())
 	addCredentialFlag(cmd, pki.RoleResearcher)
 	return addRemoteFlags(cmd)
 }

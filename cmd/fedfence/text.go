@@ -87,27 +87,12 @@ func formatMoney(minorUnits uint64, code string) string {
 	if err != nil {
 		return fmt.Sprintf("%d minor units of %s", minorUnits, userText(code))
 	}
-	scale := getCurrencyScale(unit.String())
+	scale := protocol.GetCurrencyScale(unit.String())
 	digits := fmt.Sprintf("%0*d", scale+1, minorUnits)
 	if scale > 0 {
 		digits = digits[:len(digits)-scale] + "." + digits[len(digits)-scale:]
 	}
 	return digits + " " + unit.String()
-}
-
-// getCurrencyScale returns the number of digits in a currency's ISO 4217 minor
-// unit. Package currency has only the digits in customary use, which can be fewer.
-func getCurrencyScale(code string) int {
-	switch code {
-	case "BIF", "CLP", "DJF", "GNF", "ISK", "JPY", "KMF", "KRW", "PYG", "RWF", "UGX", "UYI", "VND", "VUV", "XAF", "XOF", "XPF":
-		return 0
-	case "BHD", "IQD", "JOD", "KWD", "LYD", "OMR", "TND":
-		return 3
-	case "CLF", "UYW":
-		return 4
-	default:
-		return 2
-	}
 }
 
 // formatEnum returns the name of a Protobuf enum value without its prefix, in lower case.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/freeport"
 )
 
 func newUpCommand() *cobra.Command {
@@ -22,8 +24,8 @@ func newUpCommand() *cobra.Command {
 		Use:   "up",
 		Short: "Run a cluster on this machine until interrupted",
 		Long: `Run every node of the cluster directory as a child process, and restart any that
-exits. A missing directory is initialized on free loopback ports. Ctrl-C stops the
-nodes and keeps their data.`,
+exits. A missing directory is initialized on free loopback ports. It also serves the
+patient portal. Ctrl-C stops the nodes and keeps their data.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runUp(cmd, options, startTimeout) },
 	}
@@ -47,15 +49,33 @@ func runUp(cmd *cobra.Command, options cluster.Options, startTimeout time.Durati
 	if err != nil {
 		return fmt.Errorf("start cluster: %w", err)
 	}
-	if err := printResult(cmd, nil, func(writer io.Writer) { printRunningCluster(writer, cmd, running) }); err != nil {
-		return errors.Join(err, running.Stop())
-	}
-	select {
-	case <-cmd.Context().Done():
-	case <-running.Failed():
-	}
+	err = serveLocalPortal(cmd, running)
 	fmt.Fprintln(cmd.OutOrStdout(), "Stopping the cluster. Its data is kept.")
-	return running.Stop()
+	return errors.Join(err, running.Stop())
+}
+
+// serveLocalPortal prints the cluster's addresses, and returns at an interrupt or when the cluster fails.
+func serveLocalPortal(cmd *cobra.Command, running *cluster.Cluster) error {
+	var ports freeport.Pool
+	defer ports.Release()
+	listener, err := listenForLocalPortal(running.Directory, &ports)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if err := printResult(cmd, nil, func(writer io.Writer) { printRunningCluster(writer, cmd, running, listener.Addr()) }); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(cmd.Context())
+	defer cancel()
+	go func() {
+		select {
+		case <-ctx.Done():
+		case <-running.Failed():
+			cancel()
+		}
+	}()
+	return servePortal(ctx, running.Description, listener, nil)
 }
 
 // checkNodeCounts refuses count flags that an existing cluster would ignore.
@@ -73,11 +93,12 @@ func checkNodeCounts(cmd *cobra.Command, options cluster.Options) error {
 	return nil
 }
 
-func printRunningCluster(writer io.Writer, cmd *cobra.Command, running *cluster.Cluster) {
+func printRunningCluster(writer io.Writer, cmd *cobra.Command, running *cluster.Cluster, portalAddress net.Addr) {
 	fmt.Fprintln(writer, "\nNODE\tADDRESS\tMETRICS\tLOG")
 	for _, server := range slices.Concat(running.Description.Ledgers, running.Description.Aggregators) {
 		fmt.Fprintf(writer, "%s\t%s\thttp://%s/metrics\t%s\n", server.Name, server.Address, running.GetMetricsAddress(server.Name), running.GetLogPath(server.Name))
 	}
+	fmt.Fprintf(writer, "\nPatient portal: http://%s/ ('fedfence patient invite' prints a one-time code for it)\n", portalAddress)
 	fmt.Fprint(writer, "\nThe cluster is ready. Press Ctrl-C to stop it. In another terminal, try:\n\n")
 	if running.Directory != cmd.Flag(clusterFlag).DefValue {
 		fmt.Fprintf(writer, "  export %s=%s\n", clusterVariable, quoteArgument(running.Directory))

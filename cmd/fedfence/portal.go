@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/web"
+	"github.com/vuong-health-commons/fedfence/internal/web/portal"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// portalAddressFileName is the file in a cluster directory that holds the local
+// portal's address. A browser binds keys to the address, so it must not change.
+const portalAddressFileName = "portal-address"
+
+func newPortalCommand() *cobra.Command {
+	var address, certificatePath, keyPath string
+	cmd := &cobra.Command{
+		Use:   "portal",
+		Short: "Serve the patient portal",
+		Long: `Serve the web page on which patients enroll, grant, revoke and read their audit.
+The server has no state and needs only cluster.json. Browsers keep a patient's key
+per origin, so give all portal servers one DNS name and never change it.
+
+Without a certificate it serves plain HTTP, and only on a loopback address: for
+this machine, or behind a reverse proxy that terminates TLS.`,
+		Example: "  fedfence portal --listen :443 --tls-certificate fullchain.pem --tls-key privkey.pem",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runPortal(cmd, address, certificatePath, keyPath) },
+	}
+	cmd.Flags().StringVar(&address, "listen", "127.0.0.1:7480", "`host:port` to bind")
+	cmd.Flags().StringVar(&certificatePath, "tls-certificate", "", "PEM `file` with a certificate chain that browsers trust; reread every 10 s")
+	cmd.Flags().StringVar(&keyPath, "tls-key", "", "PEM `file` with the certificate's private key")
+	cmd.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	return cmd
+}
+
+func runPortal(cmd *cobra.Command, address, certificatePath, keyPath string) error {
+	description, err := loadCluster(cmd)
+	if err != nil {
+		return err
+	}
+	var tlsConfig *tls.Config
+	if certificatePath != "" {
+		if tlsConfig, err = web.LoadServerTLS(certificatePath, keyPath); err != nil {
+			return err
+		}
+	}
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return fmt.Errorf("--listen is %q, expected HOST:PORT: %w", address, err)
+	}
+	if tlsConfig == nil && !resolved.IP.IsLoopback() {
+		return fmt.Errorf("--listen is %q, which is not a loopback address: pass --tls-certificate and --tls-key, because browsers create keys only over HTTPS", address)
+	}
+	listener, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return fmt.Errorf("start portal: %w", err)
+	}
+	slog.Info("portal is listening", "address", listener.Addr().String(), "tls", tlsConfig != nil)
+	return servePortal(cmd.Context(), description, listener, tlsConfig)
+}
+
+func servePortal(ctx context.Context, description *protocol.Cluster, listener net.Listener, tlsConfig *tls.Config) error {
+	handler, err := portal.New(description)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer handler.Close()
+	return web.Serve(ctx, listener, handler, tlsConfig)
+}
+
+func readLocalPortalAddress(directory string) (string, error) {
+	content, err := os.ReadFile(filepath.Join(directory, portalAddressFileName))
+	return strings.TrimSpace(string(content)), err
+}
+
+// listenForLocalPortal binds the address in the cluster directory, which it first chooses if there is none.
+func listenForLocalPortal(directory string, ports *freeport.Pool) (net.Listener, error) {
+	path := filepath.Join(directory, portalAddressFileName)
+	address, err := readLocalPortalAddress(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		if address, err = ports.ReserveAddress(); err == nil {
+			err = durable.WriteFile(path, []byte(address+"\n"), 0o644)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("start portal at the address in %s: %w", path, err)
+	}
+	return listener, nil
+}

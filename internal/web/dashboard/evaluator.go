@@ -1,0 +1,87 @@
+package dashboard
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/internal/train"
+)
+
+const (
+	commandTimeout = 10 * time.Minute
+	// maxQuotedBytes bounds the output of a command that an error quotes.
+	maxQuotedBytes = 500
+)
+
+// Evaluator returns the named metrics of a safetensors file.
+type Evaluator func(ctx context.Context, model []byte) (map[string]float64, error)
+
+// NewTableEvaluator scores versions of a built-in model on a CSV file.
+func NewTableEvaluator(initialModel *tensor.Model, path string) (Evaluator, error) {
+	spec, err := train.ParseSpec(initialModel)
+	if err != nil {
+		return nil, err
+	}
+	table, err := spec.LoadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	evaluator := spec.NewEvaluator(table)
+	return func(_ context.Context, file []byte) (map[string]float64, error) {
+		model, err := tensor.ParseModel(file)
+		if err != nil {
+			return nil, err
+		}
+		metrics := evaluator.Evaluate(model.Parameters)
+		name, value := metrics.Summarize()
+		values := map[string]float64{name: value}
+		if metrics.F1ByClass != nil {
+			values["accuracy"] = metrics.Accuracy
+		}
+		return values, nil
+	}, nil
+}
+
+// NewCommandEvaluator runs a shell command with the path of a model file as an
+// additional argument. The last line of its output must be a JSON object of numbers.
+func NewCommandEvaluator(commandLine string) Evaluator {
+	return func(ctx context.Context, model []byte) (values map[string]float64, err error) {
+		directory, err := os.MkdirTemp("", "fedfence-evaluation-")
+		if err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+		path := filepath.Join(directory, "model.safetensors")
+		if err := os.WriteFile(path, model, 0o600); err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+		defer cancel()
+		command := exec.CommandContext(ctx, "sh", "-c", commandLine+` "$1"`, "sh", path)
+		command.WaitDelay = time.Second
+		output, err := command.Output()
+		if exitErr, ok := errors.AsType[*exec.ExitError](err); ok {
+			return nil, fmt.Errorf("evaluation command failed (%w): %s", err, getTail(exitErr.Stderr))
+		} else if err != nil {
+			return nil, fmt.Errorf("run evaluation command: %w", err)
+		}
+		output = bytes.TrimSpace(output)
+		lastLine := output[bytes.LastIndexByte(output, '\n')+1:]
+		if json.Unmarshal(lastLine, &values) != nil || len(values) == 0 {
+			return nil, fmt.Errorf(`evaluation command's last line is %q, expected a JSON object of numbers such as {"accuracy": 0.9}`, getTail(lastLine))
+		}
+		return values, nil
+	}
+}
+
+func getTail(output []byte) []byte {
+	return bytes.TrimSpace(output[max(0, len(output)-maxQuotedBytes):])
+}

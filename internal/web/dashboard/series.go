@@ -1,0 +1,121 @@
+package dashboard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// maxPointCount bounds the evaluations of a study that already has many versions.
+	maxPointCount    = 200
+	headPollInterval = time.Second
+)
+
+// metricPoint is the result of one evaluation. A version that failed is not evaluated again.
+type metricPoint struct {
+	Version uint64             `json:"version"`
+	Values  map[string]float64 `json:"values,omitempty"`
+	Error   string             `json:"error,omitempty"`
+}
+
+type metricSeries struct {
+	evaluate Evaluator
+	mutex    sync.Mutex
+	points   map[uint64]metricPoint
+}
+
+type metricReport struct {
+	IsEnabled bool          `json:"isEnabled"`
+	Points    []metricPoint `json:"points"`
+}
+
+func (s *metricSeries) getReport() metricReport {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	report := metricReport{IsEnabled: s.evaluate != nil, Points: []metricPoint{}}
+	for _, version := range slices.Sorted(maps.Keys(s.points)) {
+		report.Points = append(report.Points, s.points[version])
+	}
+	return report
+}
+
+// listPlottedVersions returns head, and then every stride-th version downward. The
+// stride is a power of two, so that earlier results stay in use as the chain grows.
+func listPlottedVersions(head uint64) []uint64 {
+	stride := uint64(1)
+	for head/stride > maxPointCount {
+		stride *= 2
+	}
+	versions := []uint64{head}
+	for version := head; version > 0; {
+		version = (version - 1) / stride * stride
+		versions = append(versions, version)
+	}
+	return versions
+}
+
+// listMissingVersions also discards the points that the plot of head no longer has.
+func (s *metricSeries) listMissingVersions(head uint64) []uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	versions := listPlottedVersions(head)
+	maps.DeleteFunc(s.points, func(version uint64, _ metricPoint) bool { return !slices.Contains(versions, version) })
+	return slices.DeleteFunc(versions, func(version uint64) bool {
+		_, isEvaluated := s.points[version]
+		return isEvaluated
+	})
+}
+
+func (s *metricSeries) evaluateVersion(ctx context.Context, version uint64, model []byte) {
+	values, err := s.evaluate(ctx, model)
+	for name, value := range values {
+		if math.IsNaN(value) || math.IsInf(value, 0) {
+			err = errors.Join(err, fmt.Errorf("metric %s is %v, expected a finite number", name, value))
+		}
+	}
+	point := metricPoint{Version: version, Values: values}
+	if err != nil {
+		point = metricPoint{Version: version, Error: err.Error()}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.points[version] = point
+}
+
+// RunEvaluation evaluates the study's versions, newest first, until ctx ends.
+func (d *Dashboard) RunEvaluation(ctx context.Context) {
+	for d.series.evaluate != nil && ctx.Err() == nil {
+		if !d.evaluateNextVersion(ctx) {
+			select {
+			case <-ctx.Done():
+			case <-time.After(headPollInterval):
+			}
+		}
+	}
+}
+
+// evaluateNextVersion returns false if no version is missing or the ledger is unavailable, which the page reports.
+func (d *Dashboard) evaluateNextVersion(ctx context.Context) bool {
+	readCtx, cancel := context.WithTimeout(ctx, modelTimeout)
+	defer cancel()
+	study, err := d.reader.GetStudy(readCtx, d.studyID)
+	if err != nil {
+		return false
+	}
+	missing := d.series.listMissingVersions(study.GetHeadVersion())
+	if len(missing) == 0 {
+		return false
+	}
+	response, err := d.reader.GetModel(readCtx, d.studyID, missing[0])
+	if err != nil {
+		return false
+	}
+	d.series.evaluateVersion(ctx, missing[0], response.GetModel())
+	return true
+}

@@ -1,0 +1,103 @@
+// Polls the dashboard's server, and renders the study.
+
+import { createPlot, formatMetric } from './plot.js';
+import { formatCount, renderEndedRounds, renderLiveRound } from './rounds.js';
+import { decodeBase64, encodeHex } from './shared/bytes.js';
+import { createButton, createElement, createTable, createUserText, renderInto, saveFile, sleep } from './shared/dom.js';
+
+const POLL_INTERVAL_MS = 1_000;
+const MAX_ROW_COUNT = 1_000;
+
+let rowCount = 10;
+let selectedMetric;
+let downloadError;
+
+async function fetchAuthorized(path) {
+  const token = new URLSearchParams(location.hash.slice(1)).get('token');
+  const response = await fetch(path, { headers: { Authorization: `Bearer ${token}` } });
+  if (!response.ok) throw new Error((await response.json()).message);
+  return response;
+}
+
+async function downloadModel(study, version) {
+  try {
+    saveFile(`${study.name}-v${version}.safetensors`, await (await fetchAuthorized(`/api/models/${version}`)).blob());
+    downloadError = undefined;
+  } catch (error) {
+    downloadError = `Version ${version} was not downloaded: ${error.message}`;
+  }
+}
+
+function renderHeader(study) {
+  document.title = `${study.name} · Study dashboard`;
+  const state = study.state.replace('STUDY_STATE_', '').toLowerCase();
+  renderInto('header',
+    createElement('img', { src: '/shared/icon.svg', alt: '', width: 32, height: 32 }),
+    createElement('div', { class: 'grow' },
+      createElement('h1', {}, createUserText(study.title)),
+      createElement('p', { class: 'muted' }, `${study.name} · ${state} · ${formatCount(study.parameterCount)} parameters`)),
+    createButton('download-head', 'primary', `Download version ${study.headVersion}`, () => downloadModel(study, study.headVersion)));
+}
+
+function renderEvaluation(evaluation) {
+  const names = [...new Set(evaluation.points.flatMap(({ values }) => Object.keys(values ?? {})))];
+  const name = names.includes(selectedMetric) ? selectedMetric : names[0];
+  const points = evaluation.points.map(({ version, values }) => ({ version, value: values?.[name] })).filter(({ value }) => value !== undefined);
+  const failure = evaluation.points.findLast(({ error }) => error);
+  const selectMetric = (other) => {
+    selectedMetric = other;
+    renderEvaluation(evaluation);
+  };
+  renderInto('evaluation',
+    createElement('div', { class: 'row spread' },
+      createElement('h2', {}, name ? [createUserText(name), `: ${formatMetric(points.at(-1).value)} at version ${points.at(-1).version}`] : 'Evaluation'),
+      names.length > 1 && createElement('div', { class: 'row' }, names.map((other, index) =>
+        createButton(`metric-${index}`, '', other, () => selectMetric(other), { 'aria-pressed': String(other === name) })))),
+    failure && createElement('p', { class: 'banner error' }, `Version ${failure.version} was not evaluated: ${failure.error}`),
+    name && createPlot(name, points),
+    evaluation.points.length === 0 && createElement('p', { class: 'muted' },
+      evaluation.isEnabled ? 'Evaluating…' : 'To plot a metric for each version, start the dashboard with --evaluation-data or --evaluation-command.'));
+}
+
+function createHash(base64) {
+  const digits = encodeHex(decodeBase64(base64));
+  return digits ? createElement('code', { title: digits }, digits.slice(0, 10)) : '–';
+}
+
+function renderVersions(study, versions) {
+  const formatIfTrained = (formatCell) => (version) => (version.number === '0' ? '–' : formatCell(version));
+  renderInto('versions', createTable([
+    ['Version', ({ number }) => number],
+    ['Published', ({ publishTimeMs }) => new Date(Number(publishTimeMs)).toLocaleString('en', { dateStyle: 'medium', timeStyle: 'medium' })],
+    ['Round', formatIfTrained(({ round }) => round), 'number'],
+    ['Contributors', formatIfTrained(({ contributorCount }) => formatCount(contributorCount)), 'number'],
+    ['Open position', formatIfTrained(({ openPosition }) => openPosition), 'number'],
+    ['Pinned position', ({ pinnedPosition }) => pinnedPosition, 'number'],
+    ['SHA-256', ({ modelHash }) => createHash(modelHash)],
+    ['Parent', ({ parentModelHash }) => createHash(parentModelHash)],
+    ['Model', ({ number }) => createButton(`download-${number}`, 'link', 'Download', () => downloadModel(study, number), { 'aria-label': `Download version ${number}` })],
+  ], versions.slice(-rowCount).reverse()));
+}
+
+async function refreshPage() {
+  let message;
+  try {
+    const { progress, evaluation, versions, rounds } = await (await fetchAuthorized(`/api/state?rows=${rowCount}`)).json();
+    renderHeader(progress.study);
+    renderLiveRound(progress);
+    renderEvaluation(evaluation);
+    renderVersions(progress.study, versions.versions);
+    renderEndedRounds(rounds.rounds, rowCount);
+    renderInto('paging', rowCount < Math.min(progress.study.lastRound?.number ?? 0, MAX_ROW_COUNT) &&
+      createButton('show-more', '', 'Show older rounds and versions', () => { rowCount = Math.min(10 * rowCount, MAX_ROW_COUNT); }));
+  } catch (error) {
+    message = `This page is not up to date. Still trying. Cause: ${error.message}`;
+  }
+  renderInto('status', [message, downloadError].map((text) => text && createElement('p', { class: 'banner warning' }, text)));
+}
+
+await refreshPage();
+for (;;) {
+  await sleep(POLL_INTERVAL_MS);
+  if (!document.hidden) await refreshPage();
+}

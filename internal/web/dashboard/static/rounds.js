@@ -1,0 +1,77 @@
+// The live round and the ended rounds, with the reason for every missing update.
+
+import { createElement, createTable, renderInto } from './shared/dom.js';
+
+const REFUSAL_DESCRIPTIONS = {
+  not_covered: 'consent ended before the upload',
+  round_closed: 'uploaded after the deadline',
+  norm_exceeded: 'update exceeded the clip norm',
+  wrong_length: 'update had the wrong length',
+  wrong_parent: 'trained another version',
+  wrong_terms: 'named other terms',
+  bad_weight: 'weight was out of range',
+  bad_signature: 'signature was invalid',
+  overloaded: 'aggregator was overloaded',
+  stale_view: 'aggregator had no ledger majority',
+  unavailable: 'aggregator was unavailable',
+};
+
+export const formatCount = (count) => Number(count).toLocaleString('en');
+
+/** Before the deadline, a device that has sent nothing is still training and has not dropped. */
+function classifyDevices(counts, isBeforeDeadline) {
+  const refusedCount = counts.refused.reduce((sum, { count }) => sum + count, 0);
+  const silentCount = counts.selected - counts.accepted - refusedCount;
+  const reasons = [
+    [silentCount, isBeforeDeadline ? 'training: no upload yet' : 'dropped: no upload by the deadline'],
+    ...counts.refused.map(({ code, count }) => [count, `dropped: ${REFUSAL_DESCRIPTIONS[code] ?? code}`]),
+    [counts.excluded - counts.expired, 'excluded: consent revoked or replaced'],
+    [counts.expired, 'excluded: consent expired'],
+  ].filter(([count]) => count > 0);
+  return { ...counts, dropped: refusedCount + (isBeforeDeadline ? 0 : silentCount), reasons };
+}
+
+function createReasonList({ reasons }) {
+  return createElement('ul', {}, reasons.map(([count, reason]) => createElement('li', {}, createElement('strong', {}, formatCount(count)), ` ${reason}`)));
+}
+
+function describeIdleStudy(study, timeMs) {
+  if (study.state === 'STUDY_STATE_CLOSED') return 'The study is closed.';
+  if (study.state === 'STUDY_STATE_PAUSED') return 'The study is paused.';
+  if (Number(study.config.versionLimit) > 0 && Number(study.headVersion) >= Number(study.config.versionLimit)) return 'The study has reached its version limit.';
+  return Number(study.startTimeMs) > timeMs ? `The next round opens at ${new Date(Number(study.startTimeMs)).toLocaleString()}.` : 'The next round is about to open.';
+}
+
+export function renderLiveRound({ study, counts, timeMs, unreachableAggregatorCount }) {
+  if (!counts) {
+    renderInto('live-round', createElement('h2', {}, 'No open round'), createElement('p', { class: 'muted' }, describeIdleStudy(study, Number(timeMs))));
+    return;
+  }
+  const round = study.lastRound;
+  const remainingMs = round.closeTimeMs - timeMs;
+  const devices = classifyDevices(counts, remainingMs > 0);
+  renderInto('live-round',
+    createElement('div', { class: 'row spread' },
+      createElement('h2', {}, `Round ${round.number}`),
+      createElement('span', { class: 'badge success' }, remainingMs > 0 ? `Closes in ${Math.ceil(remainingMs / 1000)} s` : 'Publishing')),
+    createElement('progress', { max: round.closeTimeMs - round.openTimeMs, value: timeMs - round.openTimeMs, 'aria-label': 'Elapsed part of the round' }),
+    createElement('dl', { class: 'counts' }, ['Selected', 'Accepted', 'Dropped', 'Excluded'].map((label) =>
+      createElement('div', {}, createElement('dt', {}, label), createElement('dd', { id: `live-${label.toLowerCase()}` }, formatCount(devices[label.toLowerCase()]))))),
+    createReasonList(devices),
+    unreachableAggregatorCount > 0 && createElement('p', { class: 'banner warning' }, `Aggregators that did not answer: ${unreachableAggregatorCount}. Their devices are not counted.`),
+    createElement('p', { class: 'muted' },
+      `Trains version ${round.parentVersion} under terms ${round.terms.version}, and opened at position ${round.openPosition}. `,
+      `It selects up to ${formatCount(study.config.cohortSize)} devices, and needs ${formatCount(study.config.minContributorCount)} contributors.`));
+}
+
+export function renderEndedRounds(rounds, rowCount) {
+  const rows = rounds.filter(({ state }) => state !== 'ROUND_STATE_OPEN').slice(-rowCount).reverse()
+    .map((round) => ({ ...round, devices: round.counts && classifyDevices(round.counts, false) }));
+  const createCountColumn = (heading) => [heading, ({ devices }) => (devices ? formatCount(devices[heading.toLowerCase()]) : '–'), 'number'];
+  renderInto('rounds', rows.length === 0 ? createElement('p', { class: 'muted' }, 'No round has ended.') : createTable([
+    ['Round', ({ number }) => number],
+    ['Outcome', (round) => (round.state === 'ROUND_STATE_PUBLISHED' ? `Version ${Number(round.parentVersion) + 1}` : `Aborted: ${round.abortReason}`)],
+    ...['Selected', 'Accepted', 'Dropped', 'Excluded'].map(createCountColumn),
+    ['Reasons', ({ devices }) => devices && createReasonList(devices)],
+  ], rows));
+}

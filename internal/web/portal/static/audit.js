@@ -1,0 +1,78 @@
+// The patient's audit in the form that the page stores, and questions about it.
+// Amounts stay decimal strings, because a sum may exceed the integers of a double.
+
+import { ALL_STUDIES } from './payload.js';
+import { decodeBase64, encodeHex } from './shared/bytes.js';
+
+const parseScope = (scope) => ({ compensation: '0', ...scope });
+
+export function parseStudy(study) {
+  return {
+    id: study.id, title: study.title, owner: study.owner, state: study.state.replace('STUDY_STATE_', ''),
+    description: study.terms.description, scope: parseScope(study.terms.scope),
+  };
+}
+
+/** Merges the pages of a GetAudit call. Protobuf JSON omits zero values and empty lists. */
+export function parseAudit(pages) {
+  const concatenate = (key) => pages.flatMap((page) => page[key] ?? []);
+  return {
+    position: Number(pages[0].position),
+    hasMoreContributions: Boolean(pages.at(-1).nextPageToken),
+    mandates: concatenate('mandates').map((mandate) => ({
+      studyId: mandate.mandate.studyId, state: mandate.state.replace('MANDATE_STATE_', ''), scope: parseScope(mandate.scope),
+      position: Number(mandate.grantPosition), timeMs: Number(mandate.grantTimeMs ?? 0), expiryMs: Number(mandate.expiryMs),
+      deviceKeys: mandate.deviceKeys.map((key) => encodeHex(decodeBase64(key))),
+      contributionCount: Number(mandate.contributionCount ?? 0), earned: mandate.earned ?? '0',
+    })),
+    revocations: concatenate('revocations').map((revocation) => ({
+      studyId: revocation.studyId ?? ALL_STUDIES, kind: revocation.kind.replace('REVOCATION_KIND_', ''),
+      position: Number(revocation.position), timeMs: Number(revocation.timeMs ?? 0),
+    })),
+    contributions: concatenate('contributions').map((contribution) => ({
+      studyId: contribution.mandate.studyId, version: contribution.version, position: Number(contribution.pinnedPosition),
+      timeMs: Number(contribution.publishTimeMs), compensation: contribution.compensation ?? '0', currency: contribution.currency,
+    })).sort((first, second) => second.position - first.position),
+  };
+}
+
+/** Reports whether a grant or revocation concerns the study. */
+export const affectsStudy = (event, studyId) => event.studyId === studyId || event.studyId === ALL_STUDIES;
+
+/** Returns the grants and revocations, newest first. */
+export function listEvents(audit) {
+  return [...audit.mandates, ...audit.revocations].sort((first, second) => second.position - first.position);
+}
+
+/** Returns the position that the patient's next grant for the study must name. */
+export function getPreviousPosition(audit, studyId) {
+  return listEvents(audit).find((event) => affectsStudy(event, studyId))?.position ?? 0;
+}
+
+export const getLatestMandate = (audit, studyId) => listEvents(audit).find((event) => event.scope && event.studyId === studyId);
+
+/** Adds an acknowledged write to an audit that predates it, so that the page is right even if no new audit arrives. */
+export function applyReceipt(audit, write, receipt) {
+  const event = { studyId: write.studyId, position: Number(receipt.position), timeMs: Number(receipt.timeMs ?? 0) };
+  if (audit.position >= event.position) return;
+  for (const mandate of audit.mandates) {
+    if (mandate.state === 'ACTIVE' && mandate.position < event.position && affectsStudy(write, mandate.studyId)) {
+      mandate.state = write.grant ? 'SUPERSEDED' : 'REVOKED';
+    }
+  }
+  if (write.grant) audit.mandates.push({ ...write.grant, ...event, state: 'ACTIVE', contributionCount: 0, earned: '0' });
+  else audit.revocations.push({ ...event, kind: 'PATIENT' });
+}
+
+/** Reports whether a mandate's scope allows a study's terms. It only selects a label: the ledger enforces the rule. */
+export function permitsTerms(mandate, terms) {
+  return mandate.purpose === terms.purpose && mandate.currency === terms.currency &&
+    BigInt(terms.compensation) >= BigInt(mandate.compensation) && terms.fields.every((field) => mandate.fields.includes(field));
+}
+
+/** Returns [currency, minor units] pairs. */
+export function sumEarnings(mandates) {
+  const totals = new Map();
+  for (const { scope, earned } of mandates) totals.set(scope.currency, (totals.get(scope.currency) ?? 0n) + BigInt(earned));
+  return [...totals];
+}

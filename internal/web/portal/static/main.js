@@ -1,0 +1,82 @@
+// Starts the portal, and renders it after every change of the state.
+
+import { getLanguage, getOtherLanguage, switchLanguage, translateKey } from './language.js';
+import { refreshState, resumePendingWork } from './patient.js';
+import { createButton, createElement, renderInto, sleep } from './shared/dom.js';
+import { getState, openStore } from './store.js';
+import { renderAccount, renderEnrollment } from './view-account.js';
+import { openDeviceLink, renderDevices } from './view-devices.js';
+import { renderEarnings, renderHistory } from './view-history.js';
+import { renderStatus } from './view-status.js';
+import { renderStudies } from './view-studies.js';
+
+const REFRESH_INTERVAL_MS = 15_000;
+
+// A link carries a code or a device key in its fragment, which a browser never sends.
+let linkCode = null;
+let linkDeviceKey = null;
+
+function readFragment() {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  linkCode = parameters.get('code');
+  linkDeviceKey = parameters.get('device');
+  history.replaceState(null, '', location.pathname);
+}
+
+function renderHeader() {
+  const changeLanguage = () => {
+    try {
+      switchLanguage();
+    } finally {
+      renderPage();
+    }
+  };
+  document.documentElement.lang = getLanguage();
+  document.title = translateKey('title').join('');
+  renderInto('header',
+    createElement('img', { src: '/shared/icon.svg', alt: '', width: 32, height: 32 }),
+    createElement('h1', { class: 'grow' }, translateKey('title')),
+    createButton('language', '', translateKey('otherLanguage'), changeLanguage, { lang: getOtherLanguage() }));
+}
+
+function renderPage() {
+  const state = getState();
+  renderHeader();
+  renderStatus(state, linkCode !== null);
+  renderEnrollment(state, linkCode, () => { linkCode = null; });
+  for (const renderSection of [renderStudies, renderEarnings, renderDevices, renderHistory, renderAccount]) renderSection(state);
+  if (linkDeviceKey && state.identity) {
+    openDeviceLink(linkDeviceKey);
+    linkDeviceKey = null;
+  }
+}
+
+function registerServiceWorker() {
+  const rules = { createScriptURL: () => '/service-worker.js' };
+  const url = (window.trustedTypes?.createPolicy('service-worker', rules) ?? rules).createScriptURL('');
+  // Without a worker the page only needs its server in order to load.
+  navigator.serviceWorker?.register(url).catch(() => {});
+}
+
+async function startPortal() {
+  readFragment();
+  await openStore(() => {
+    resumePendingWork();
+    renderPage();
+  });
+  registerServiceWorker();
+  window.addEventListener('hashchange', () => {
+    readFragment();
+    renderPage();
+  });
+  window.addEventListener('online', refreshState);
+  document.addEventListener('visibilitychange', () => document.hidden || refreshState());
+  await refreshState();
+  for (;;) {
+    await sleep(REFRESH_INTERVAL_MS);
+    if (!document.hidden) await refreshState();
+  }
+}
+
+if (window.isSecureContext) startPortal();
+else renderInto('status', createElement('p', { class: 'banner error' }, translateKey('insecure')));

@@ -1,0 +1,48 @@
+// The enrollment form, and the patient's ID and key.
+
+import { createCodeInput, createField, openDialog } from './dialog.js';
+import { translateKey, translateValue } from './language.js';
+import { enrollWithCode } from './patient.js';
+import { createButton, createElement, renderInto } from './shared/dom.js';
+import { createEmptyState, getState, hasStorageFailed, updateState } from './store.js';
+
+/** linkCode is the code from the page's URL, and handleSubmit is called when the patient submits any code. */
+export function renderEnrollment(state, linkCode, handleSubmit) {
+  const typedCode = document.getElementById('code')?.value;
+  const submitForm = (event) => {
+    event.preventDefault();
+    handleSubmit();
+    enrollWithCode(event.target.elements.code.value.trim());
+  };
+  const { code, rejectionReason } = state.enrollment ?? {};
+  renderInto('enrollment', !state.identity && createElement('form', { class: 'card stack', onsubmit: submitForm },
+    createElement('h2', {}, translateKey('enrollTitle')),
+    createElement('p', {}, translateKey('enrollIntroduction')),
+    createField('enrollCode', createCodeInput('code', linkCode ?? code ?? '')),
+    createElement('p', { class: 'muted' }, translateKey('enrollKeyNotice')),
+    rejectionReason && createElement('p', { class: 'form-error', role: 'alert' }, translateValue('enrollRejected.', rejectionReason)),
+    code && !hasStorageFailed() && createElement('p', { class: 'banner warning', role: 'status' }, translateKey('enrollPending')),
+    createElement('button', { id: 'enroll', class: 'primary', disabled: hasStorageFailed() }, translateKey('enroll'))));
+  const input = document.getElementById('code');
+  if (input && typedCode && !linkCode) input.value = typedCode;
+}
+
+function openKeyRemoval() {
+  openDialog({
+    title: translateKey('removeKey'), content: createElement('p', {}, translateKey('removeKeyNotice')), submitKey: 'confirmRemoveKey', submitClass: 'danger',
+    handleSubmit: async () => {
+      await updateState((state) => {
+        if (state.pendingWrites.length === 0) Object.assign(state, createEmptyState());
+      });
+      return getState().identity && translateKey('removeKeyPending');
+    },
+  });
+}
+
+export function renderAccount({ identity }) {
+  renderInto('account', identity && [
+    createElement('p', {}, translateKey('patientId', { id: createElement('code', { id: 'patient-id' }, identity.patientId) })),
+    createElement('p', { class: 'muted' }, translateKey('lostPhone')),
+    createButton('remove-key', 'link', translateKey('removeKey'), openKeyRemoval),
+  ]);
+}

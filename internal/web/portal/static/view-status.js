@@ -1,0 +1,43 @@
+// The messages at the top of the page: pending writes, their outcomes, and failures.
+
+import { getLatestMandate } from './audit.js';
+import { translateKey, translateValue } from './language.js';
+import { isOutdated } from './patient.js';
+import { ALL_STUDIES } from './payload.js';
+import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
+import { hasStorageFailed, updateState } from './store.js';
+
+export function formatStudy(state, studyId) {
+  if (studyId === ALL_STUDIES) return createElement('span', {}, translateKey('allStudies'));
+  return createElement('q', {}, createUserText(state.studies.find(({ id }) => id === studyId)?.title ?? String(studyId)));
+}
+
+function createBanner(className, headingKey, paragraphs, button) {
+  return createElement('div', { class: `banner row ${className}` },
+    createElement('div', { class: 'grow' },
+      headingKey && createElement('strong', {}, translateKey(headingKey)),
+      paragraphs.filter(Boolean).map((paragraph) => createElement('p', {}, paragraph))),
+    button);
+}
+
+function createOutcomeBanner(state, outcome, index) {
+  const study = formatStudy(state, outcome.studyId);
+  const dismissButton = createButton(`dismiss-${index}`, 'link', translateKey('close'),
+    () => updateState((stored) => { stored.outcomes = stored.outcomes.filter(({ id }) => id !== outcome.id); }), { 'data-id': outcome.id });
+  if (outcome.result !== 'SAVED') return createBanner('error', 'rejectedHeading', [translateValue('rejected.', outcome.result, { study })], dismissButton);
+  if (!outcome.isGrant) return createBanner('success', 'savedHeading', [translateKey('savedRevocation', { study }), translateKey('notErased')], dismissButton);
+  const isStillActive = state.audit && getLatestMandate(state.audit, outcome.studyId)?.state === 'ACTIVE';
+  return isStillActive && createBanner('success', 'savedHeading', [translateKey('savedGrant', { study })], dismissButton);
+}
+
+export function renderStatus(state, hasUnusedCode) {
+  const hasPendingWrites = state.pendingWrites.length > 0;
+  renderInto('status',
+    hasStorageFailed() && createBanner('error', null, [translateKey('storageFailed')]),
+    state.keyProblem && createBanner('error', null, [translateKey(`keyProblem.${state.keyProblem}`)]),
+    state.identity && hasUnusedCode && createBanner('warning', null, [translateKey('alreadyEnrolled')]),
+    state.pendingWrites.map((write) => createBanner('warning pending', 'pendingHeading',
+      [translateKey(write.grant ? 'pendingGrant' : 'pendingRevocation', { study: formatStudy(state, write.studyId) })])),
+    state.outcomes.map((outcome, index) => createOutcomeBanner(state, outcome, index)),
+    state.identity && isOutdated() && !hasPendingWrites && createBanner('warning', null, [translateKey('outdated')]));
+}
