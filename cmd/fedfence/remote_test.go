@@ -59,12 +59,17 @@ func decodeRemoteJSON[Record any](c *remoteCLI, arguments ...string) (record Rec
 	c.t.Helper()
 	stdout := c.requireSuccess(append(arguments, "--json")...)
 	require.NoError(c.t, json.Unmarshal([]byte(stdout), &record))
-	document, err := os.ReadFile("../../docs/cli.md")
-	require.NoError(c.t, err)
-	for _, match := range regexp.MustCompile(`(?m)^ *"(\w+)":`).FindAllStringSubmatch(stdout, -1) {
-		require.True(c.t, bytes.Contains(document, []byte("`"+match[1]+"`")), "key %s is undocumented", match[1])
-	}
+	requireDocumentedKeys(c.t, "cli.md", stdout)
 	return record
+}
+
+func requireDocumentedKeys(t *testing.T, pageName, stdout string) {
+	t.Helper()
+	document, err := os.ReadFile("../../docs/" + pageName)
+	require.NoError(t, err)
+	for _, match := range regexp.MustCompile(`(?m)^ *"(\w+)":`).FindAllStringSubmatch(stdout, -1) {
+		require.True(t, bytes.Contains(document, []byte("`"+match[1]+"`")), "key %s is undocumented", match[1])
+	}
 }
 
 // writeStudy writes the device example's study with replacements, and returns its path.

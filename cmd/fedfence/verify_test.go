@@ -1,0 +1,156 @@
+package main
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/client/identity"
+	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// decodeAuditingJSON runs a command without --timeout, which offline commands
+// lack, and checks that docs/auditing.md names every key of the output.
+func decodeAuditingJSON[Record any](c *remoteCLI, arguments ...string) (record Record) {
+	c.t.Helper()
+	stdout, err := executeRootCommand(c.t, append(arguments, "--cluster", c.clusterDirectory, "--json")...)
+	require.NoError(c.t, err)
+	require.NoError(c.t, json.Unmarshal([]byte(stdout), &record))
+	requireDocumentedKeys(c.t, "auditing.md", strings.ReplaceAll(stdout, `"USD":`, ""))
+	return record
+}
+
+// contributeUntil uploads an update of each identity to every round, until each has minCount contributions.
+func contributeUntil(cli *remoteCLI, started *cluster.Cluster, minCount int, paths ...string) {
+	exchange, err := client.New(started.Description, client.Options{})
+	require.NoError(cli.t, err)
+	defer exchange.Close()
+	for deadline := time.Now().Add(2 * time.Minute); len(paths) > 0; time.Sleep(50 * time.Millisecond) {
+		require.True(cli.t, time.Now().Before(deadline), "no version includes %v", paths)
+		paths = slices.DeleteFunc(paths, func(path string) bool {
+			patientAudit := decodeRemoteJSON[auditRecord](cli, "patient", "audit", path)
+			if len(patientAudit.Contributions) >= minCount {
+				return true
+			}
+			loaded, err := identity.Load(path)
+			require.NoError(cli.t, err)
+			device := exchange.NewDevice(loaded.DeviceKey)
+			// After a refusal, the next iteration tries again.
+			if selection, err := device.CheckIn(cli.t.Context(), 1, patientAudit.Mandates[0].MandateIndex, client.MaxAttempts(1)); err == nil {
+				upload := selection.NewUpload(1, []byte{1, 0, 1, 0})
+				require.NoError(cli.t, device.SignUpload(upload))
+				_ = selection.Upload(cli.t.Context(), upload, client.MaxAttempts(1))
+			}
+			return false
+		})
+	}
+}
+
+func TestAuditingCommands(t *testing.T) {
+	t.Parallel()
+	cli, started := startRemoteCLI(t, 3)
+	const title = "=1+1"
+	cli.requireSuccess("study", "create", cli.writeStudy("Response to a dose", `"`+title+`"`))
+	leaving, lostPhone, staying := cli.getPath("leaving.json"), cli.getPath("lost.json"), cli.getPath("staying.json")
+	ids, grants := make(map[string]protocol.PatientID), make(map[string]grantRecord)
+	for _, path := range []string{leaving, lostPhone, staying} {
+		ids[path] = decodeRemoteJSON[registrationRecord](cli, "patient", "enroll", path).PatientID
+		cli.requireFailure("no grant or revocation", "patient", "receipt", path)
+		grants[path] = decodeRemoteJSON[grantRecord](cli, "patient", "grant", path, "1", "--yes")
+	}
+	// saveDocument returns the path of the file that a command wrote, and its description.
+	saveDocument := func(name string, arguments ...string) (string, documentRecord) {
+		return cli.getPath(name), decodeAuditingJSON[documentRecord](cli, append(arguments, "--timeout=1m", "--output", cli.getPath(name))...)
+	}
+	checkpointPath, _ := saveDocument("checkpoint", "ledger", "checkpoint")
+	contributeUntil(cli, started, 2, leaving, lostPhone, staying)
+	cli.requireSuccess("patient", "revoke", leaving, "1")
+	cli.requireSuccess("patient", "rotate-key", ids[lostPhone].String(), cli.getPath("new.json"))
+	contributeUntil(cli, started, 4, staying)
+	cli.requireSuccess("patient", "revoke", "--patient", ids[staying].String())
+
+	// Each way to revoke shows in the audit, keeps the earnings, and has a receipt.
+	earlierArguments, earned := []string{"--since", checkpointPath}, uint64(0)
+	for path, kinds := range map[string][2]string{
+		leaving: {"patient", "revocation"}, cli.getPath("new.json"): {"key_rotation", "rotate_key"}, staying: {"registrar", "registrar_revoke"},
+	} {
+		patientAudit := decodeRemoteJSON[auditRecord](cli, "patient", "audit", path)
+		require.Equal(t, kinds[0], patientAudit.Revocations[0].Kind)
+		receiptPath, saved := saveDocument(kinds[0], "patient", "receipt", path)
+		require.Equal(t, kinds[1], saved.Receipt.Kind)
+		require.Equal(t, []lastVersionRecord{{1, "dose-response", patientAudit.Contributions[0].Version}}, saved.Receipt.LastVersions)
+		require.Equal(t, saved, decodeAuditingJSON[documentRecord](cli, "verify", receiptPath))
+		statement := decodeAuditingJSON[statementRecord](cli, "statement", path)
+		require.Equal(t, map[string]uint64{"USD": 10 * uint64(len(patientAudit.Contributions))}, statement.Totals)
+		earlierArguments, earned = append(earlierArguments, "--since", receiptPath), earned+statement.Totals["USD"]
+	}
+	_, saved := saveDocument("grant", "patient", "receipt", "--patient", ids[leaving].String(), "--position", fmt.Sprint(grants[leaving].Position))
+	require.Equal(t, grants[leaving].mandateReference, saved.Receipt.Granted.mandateReference)
+	for _, version := range []string{"0", "1"} {
+		model := decodeRemoteJSON[modelRecord](cli, "model", "get", "1", "--version", version, "--output", cli.getPath("model"+version))
+		_, saved = saveDocument("version"+version, "model", "receipt", "1", "--version", version)
+		require.Equal(t, &provenVersion{1, model.Version, model.ModelHash}, saved.Receipt.Published)
+	}
+
+	// A patient gets one answer for every record that is not their own.
+	for _, position := range []uint64{0, grants[staying].Position, saved.Receipt.Position, 1 << 63} {
+		cli.requireFailure(fmt.Sprintf("position %d is not a grant or revocation of this patient", position), "patient", "receipt", leaving, "--position", fmt.Sprint(position))
+	}
+	researcher := provision.CredentialPath(started.Directory, pki.RoleResearcher)
+	cli.requireFailure("stale_key_generation", "patient", "receipt", lostPhone, "--position", fmt.Sprint(grants[lostPhone].Position))
+	cli.requireFailure("permission_denied", "patient", "receipt", "--patient", ids[leaving].String(), "--position=3", "--credential", researcher)
+	cli.requireFailure("permission_denied", "ledger", "export", "--credential", researcher, "--output", cli.getPath("refused"))
+	require.NoFileExists(t, cli.getPath("refused"))
+	cli.requireFailure("pass --force", "ledger", "checkpoint", "--output", checkpointPath)
+	cli.requireFailure("must be before --to", "statement", "--study=1", "--from=2030-01-01", "--to=2030-01-01")
+
+	var bundle struct {
+		Entry []struct {
+			Resource struct {
+				Status           string
+				SourceAttachment struct{ Data []byte }
+			}
+		}
+	}
+	require.NoError(t, json.Unmarshal([]byte(cli.requireSuccess("patient", "fhir", leaving)), &bundle))
+	require.Equal(t, "inactive", bundle.Entry[0].Resource.Status)
+	require.NoError(t, os.WriteFile(cli.getPath("attachment"), bundle.Entry[0].Resource.SourceAttachment.Data, 0o600))
+	require.Equal(t, grants[leaving].Position, decodeAuditingJSON[documentRecord](cli, "verify", cli.getPath("attachment")).Receipt.Position)
+
+	require.NoError(t, started.Kill("ledger-0"))
+	saveDocument("later", "ledger", "checkpoint", "--since", checkpointPath)
+	exportPath, _ := saveDocument("export", "ledger", "export")
+	byStudy := decodeAuditingJSON[statementRecord](cli, "statement", "--study", "dose-response")
+	require.Equal(t, earned, byStudy.Totals["USD"])
+	require.Empty(t, byStudy.Lines[0].PatientID)
+	require.Empty(t, decodeAuditingJSON[statementRecord](cli, "statement", "--study=1", "--to=2001-01-01").Lines)
+
+	// The rest needs no server, and no file of the cluster but its description.
+	require.NoError(t, started.Stop())
+	description, err := os.ReadFile(provision.ClusterPath(started.Directory))
+	require.NoError(t, err)
+	cli.clusterDirectory = t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(cli.clusterDirectory, "cluster.json"), description, 0o600))
+	replay := decodeAuditingJSON[documentRecord](cli, append([]string{"verify", exportPath}, earlierArguments...)...).Replay
+	require.Equal(t, earned, 10*replay.ContributionCount)
+	require.EqualValues(t, 4, replay.SignatureCount)
+	rows, err := csv.NewReader(strings.NewReader(cli.requireSuccess("statement", "--export", exportPath))).ReadAll()
+	require.NoError(t, err)
+	require.Len(t, rows, 4)
+	for path, grant := range grants {
+		line := byStudy.Lines[grant.MandateIndex]
+		require.Contains(t, rows, []string{ids[path].String(), "1", "dose-response", "'" + title, fmt.Sprint(line.MandateIndex), fmt.Sprint(line.ContributionCount), fmt.Sprint(line.Amount), "USD"})
+	}
+}

@@ -1,0 +1,62 @@
+package audit
+
+import (
+	"encoding/csv"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStatementsSumToTheManifests(t *testing.T) {
+	f := newFixture(t)
+	export, version2Ms, version4Ms := f.writeExport(f.listLeaves()), int64(f.positions["version 2"])*stepMs, int64(f.positions["version 4"])*stepMs
+	for _, test := range []struct {
+		fromMs, toMs int64
+		// Each element is patient/mandate: contributions, amount.
+		expected []string
+	}{
+		{0, distantExpiryMs, []string{"0/0: 3, 18 USD", "0/6: 1, 70 VND", "1/1: 1, 5 USD", "2/2: 2, 10 USD", "2/5: 1, 8 USD", "3/3: 2, 10 USD"}},
+		{0, version2Ms, []string{"0/0: 1, 5 USD", "1/1: 1, 5 USD", "2/2: 1, 5 USD", "3/3: 1, 5 USD"}},
+		{version2Ms, version4Ms, []string{"0/0: 2, 13 USD", "2/2: 1, 5 USD", "2/5: 1, 8 USD", "3/3: 1, 5 USD"}},
+		{version4Ms, distantExpiryMs, []string{"0/6: 1, 70 VND"}},
+		{version4Ms + 1, distantExpiryMs, nil},
+	} {
+		fromExport, fromAudits := NewStatement(test.fromMs, test.toMs), NewStatement(test.fromMs, test.toMs)
+		_, err := f.replayExport(export, ReplayOptions{Statement: fromExport})
+		require.NoError(t, err)
+		patientIndexes := make(map[string]int)
+		for i, patient := range f.patients {
+			patientIndexes[patient.id.String()] = i
+			fromAudits.AddAudit(patient.id, mustSucceed(f.ledger.GetAudit(t.Context(), patient.id, 0, 0, nil)))
+		}
+		fromAudits.NameStudies(f.ledger.ListStudies()...)
+		require.Equal(t, fromExport, fromAudits)
+		var actual []string
+		for _, line := range fromExport.ListLines() {
+			actual = append(actual, fmt.Sprintf("%d/%d: %d, %d %s", patientIndexes[line.PatientID], line.MandateIndex, line.ContributionCount, line.Amount, line.Currency))
+		}
+		require.Equal(t, test.expected, actual)
+	}
+}
+
+func TestFormulaStaysTextInCSV(t *testing.T) {
+	for title, expected := range map[string]string{
+		formulaTitle:          "'" + formulaTitle,
+		"+1+1":                "'+1+1",
+		"-2+3":                "'-2+3",
+		"@SUM(A1)":            "'@SUM(A1)",
+		"＝1+1":                "'＝1+1",
+		"\t=1+1":              "' =1+1",
+		"\r\n =1+1":           "'   =1+1",
+		`a;=1+1;"=2`:          `a;'=1+1;'"=2`,
+		"line\n=1+1\x1b[2J":   "line =1+1 [2J",
+		`Nhịp tim, "A-B" = 1`: `Nhịp tim, "A-B" = 1`,
+	} {
+		var output strings.Builder
+		require.NoError(t, WriteCSV(&output, []*StatementLine{{StudyID: 1, StudyName: "heart", StudyTitle: title, MandateIndex: 2, ContributionCount: 3, Amount: 1 << 60, Currency: "VND"}}))
+		rows := mustSucceed(csv.NewReader(strings.NewReader(output.String())).ReadAll())
+		require.Equal(t, [][]string{{"", "1", "heart", expected, "2", "3", "1152921504606846976", "VND"}}, rows[1:])
+	}
+}
