@@ -4,7 +4,6 @@ import (
 	"context"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // GetClusterStatus returns the members and aggregators, as a ledger majority
@@ -48,10 +47,10 @@ func (c *Client) RemoveMember(ctx context.Context, name string, options ...CallO
 // RevokeCredential makes the ledger refuse the certificate with serialNumber,
 // whose holder is ROLE/NAME. It requires the operator role.
 func (c *Client) RevokeCredential(ctx context.Context, serialNumber []byte, holder string, options ...CallOption) error {
-	requestID := protocol.NewID()
+	requestID := newRequestID()
 	_, err := callLedger(ctx, c, call{operation: "RevokeCredential"}, options,
 		func(ctx context.Context, services *controlServices) (*fedfencev1.RevokeCredentialResponse, error) {
-			return services.operator.RevokeCredential(ctx, &fedfencev1.RevokeCredentialRequest{RequestId: requestID[:], SerialNumber: serialNumber, Holder: holder})
+			return services.operator.RevokeCredential(ctx, &fedfencev1.RevokeCredentialRequest{RequestId: requestID, SerialNumber: serialNumber, Holder: holder})
 		})
 	return err
 }

@@ -5,12 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/bench/config"
@@ -106,8 +103,7 @@ func runFleet(cmd *cobra.Command, flags fleetFlags) error {
 	if err != nil {
 		return explainUnavailability(err)
 	}
-	progress := progressbar.NewOptions(2*flags.deviceCount, progressbar.OptionSetDescription("enrolling and granting"),
-		progressbar.OptionSetWriter(os.Stderr), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
+	progress := newProgressBar("enrolling and granting", 2*flags.deviceCount)
 	flags.config.OnProgress = func(count int) { _ = progress.Add(count) }
 	devices, err := fleet.Enroll(cmd.Context(), flags.config, flags.deviceCount)
 	if err != nil {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -102,10 +103,11 @@ func (m *Manifest) addSegment(ctx context.Context, directory string, auditor *cl
 	var last *fedfencev1.Record
 	digest, path := sha256.New(), getSegmentPath(directory, m.Position+1)
 	errDiverged := fmt.Errorf("the ledger lacks the last record of the backup, at position %d: keep %s, and back up to another directory", m.Position, directory)
+	var exportErr error
 	err = durable.WriteStream(path, fileMode, func(file io.Writer) error {
 		writer := bufio.NewWriterSize(io.MultiWriter(file, digest), bufferBytes)
 		// The export repeats the backup's last record, which shows that the ledger continues the backup.
-		err := auditor.ExportRecords(ctx, max(m.Position, 1)-1, func(record *fedfencev1.Record) error {
+		exportErr = auditor.ExportRecords(ctx, max(m.Position, 1)-1, func(record *fedfencev1.Record) error {
 			if last = record; record.GetPosition() == m.Position {
 				if hash, err := hashRecord(record); err != nil || hash != m.LastRecordHash {
 					return errors.Join(errDiverged, err)
@@ -117,13 +119,13 @@ func (m *Manifest) addSegment(ctx context.Context, directory string, auditor *cl
 			_, err := protodelim.MarshalTo(writer, record)
 			return err
 		}, client.MaxAttempts(maxAttemptCount))
-		if err == nil && last.GetPosition() < m.Position {
-			return errDiverged
+		if exportErr == nil && last.GetPosition() < m.Position {
+			exportErr = errDiverged
 		}
-		return errors.Join(err, writer.Flush())
+		return errors.Join(exportErr, writer.Flush())
 	})
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(exportErr, err)
 	}
 	if last.GetPosition() == m.Position {
 		return nil, os.Remove(path)

@@ -141,7 +141,7 @@ func ListCertificates(directory string) ([]Certificate, error) {
 		certificates = append(certificates, certificate)
 	}
 	slices.SortFunc(certificates, func(a, b Certificate) int {
-		return cmp.Or(strings.Compare(a.Identity.String(), b.Identity.String()), a.NotAfter.Compare(b.NotAfter))
+		return cmp.Or(strings.Compare(a.String(), b.String()), a.NotAfter.Compare(b.NotAfter))
 	})
 	return certificates, nil
 }

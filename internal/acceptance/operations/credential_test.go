@@ -1,0 +1,151 @@
+package operations
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/provision"
+)
+
+type credentialRecord struct {
+	Role, Name, State string
+	SerialNumber      string `json:"serial_number"`
+}
+
+func (e *exchange) issueCredential(role pki.Role, name string) (path string) {
+	path = filepath.Join(e.t.TempDir(), "credential.pem")
+	requireSuccess[any](e.t, e.Directory, "credential", "issue", string(role), name, "--output", path)
+	return path
+}
+
+func (e *exchange) newTLSConfig() *tls.Config {
+	roots, err := e.Description.NewCertPool()
+	require.NoError(e.t, err)
+	return &tls.Config{RootCAs: roots}
+}
+
+func requireRevoked(t *testing.T, err error) {
+	t.Helper()
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), err)
+	require.ErrorContains(t, err, "is revoked")
+}
+
+func TestRevokedCredentialIsRefusedOnOpenConnectionsAndAfterARestart(t *testing.T) {
+	e := startExchange(t, cluster.Options{AggregatorCount: 1})
+	path := e.issueCredential(pki.RoleResearcher, "vu-lan")
+	researcher := e.newClient(path)
+	e.createStudy(researcher, "study")
+	callEveryReplica := func(caller *client.Client, requireOutcome func(error)) {
+		for _, name := range e.ListNodes(pki.RoleLedger) {
+			_, err := caller.ListVersions(e.ctx, studyID, 0, client.OnlyAt(name))
+			requireOutcome(err)
+			_, err = caller.SetStudyState(e.ctx, studyID, fedfencev1.StudyState_STUDY_STATE_ACTIVE, 0, client.OnlyAt(name))
+			requireOutcome(err)
+		}
+	}
+	callEveryReplica(researcher, func(err error) { require.NoError(t, err) })
+	// This stream has no retries, so only the server can end it.
+	credential, err := client.LoadCredential(path)
+	require.NoError(t, err)
+	transport := &http.Transport{TLSClientConfig: e.newTLSConfig(), ForceAttemptHTTP2: true}
+	transport.TLSClientConfig.Certificates = []tls.Certificate{*credential}
+	defer transport.CloseIdleConnections()
+	stream, err := fedfencev1connect.NewStudyServiceClient(&http.Client{Transport: transport}, "https://"+e.Description.Ledgers[0].Address).
+		WatchRounds(e.ctx, &fedfencev1.WatchRoundsRequest{})
+	require.NoError(t, err)
+	require.True(t, stream.Receive(), stream.Err())
+
+	requireSuccess[any](t, e.Directory, "credential", "revoke", "researcher", "vu-lan", "--yes")
+	callEveryReplica(researcher, func(err error) { requireRevoked(t, err) })
+	for stream.Receive() {
+		require.NoError(t, e.ctx.Err())
+	}
+	require.Error(t, stream.Err())
+	require.NoError(t, e.ctx.Err())
+
+	// A new credential of the same name owns the study, and the old one stays revoked.
+	callEveryReplica(e.newClient(e.issueCredential(pki.RoleResearcher, "vu-lan")), func(err error) { require.NoError(t, err) })
+	for _, name := range e.ListNodes(pki.RoleLedger) {
+		require.NoError(t, e.Restart(name))
+	}
+	callEveryReplica(researcher, func(err error) { requireRevoked(t, err) })
+	var states []string
+	for _, record := range requireSuccess[[]credentialRecord](t, e.Directory, "credential", "list", "--timeout", "1m") {
+		if record.Name == "vu-lan" {
+			states = append(states, record.State)
+		}
+	}
+	require.ElementsMatch(t, []string{"revoked", "valid"}, states)
+}
+
+func TestCredentialCommandsRefuseMistakes(t *testing.T) {
+	e := startExchange(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	existing, missing := e.issueCredential(pki.RoleAuditor, "board"), filepath.Join(t.TempDir(), "new.pem")
+	for expected, arguments := range map[string][]string{
+		"is never overwritten":                   {"issue", "auditor", "board", "-o", existing},
+		"'fedfence init add' creates a node":     {"issue", "ledger", "ledger-0", "-o", missing},
+		`name "Vu Lan" is malformed`:             {"issue", "researcher", "Vu Lan", "-o", missing},
+		"expected a future time":                 {"renew", existing, "--expires", "2001-01-01"},
+		"names no role":                          {"renew", provision.AuthorityPath(e.Directory)},
+		`no issued credential of "auditor/bord"`: {"revoke", "auditor", "bord", "--yes"},
+		"no issued credential":                   {"revoke", "auditor", "board", "--serial", "", "--yes"},
+		`role is "ledger"`:                       {"revoke", "ledger", "ledger-0", "--yes"},
+		"uses a credential of operator/operator": {"revoke", "operator", "operator", "--yes"},
+		"not confirmed":                          {"revoke", "auditor", "board"},
+	} {
+		requireFailure(t, expected, e.Directory, append([]string{"credential"}, arguments...)...)
+	}
+	require.NoFileExists(t, missing)
+	requireSuccess[any](t, e.Directory, "backup", t.TempDir(), "--credential", existing)
+}
+
+func TestRenewedNodeCertificatesTakeEffectWithoutARestart(t *testing.T) {
+	e := startExchange(t, cluster.Options{AggregatorCount: 1})
+	e.createStudy(e.researcher, "study")
+	start, log := history.Now(), new(eventLog)
+	stopLoad := e.startLoad(log, e.enrollPatients(5), e.enrollPatients(2))
+	getSerialNumber := func(address string) string {
+		conn, err := tls.Dial("tcp", address, e.newTLSConfig())
+		require.NoError(t, err)
+		defer conn.Close()
+		return fmt.Sprintf("%x", conn.ConnectionState().PeerCertificates[0].SerialNumber.Bytes())
+	}
+	getPath := func(name string) string {
+		return filepath.Join(provision.NodePath(e.Directory, name), node.CredentialFileName)
+	}
+	for _, server := range append(e.Description.Aggregators[:1:1], e.Description.Ledgers...) {
+		renewed := requireSuccess[credentialRecord](t, e.Directory, "credential", "renew", getPath(server.Name))
+		e.waitUntil("the node presents the renewed certificate", func() bool { return getSerialNumber(server.Address) == renewed.SerialNumber })
+	}
+
+	// The credential of another node is ignored.
+	address := e.Description.Ledgers[0].Address
+	expected := getSerialNumber(address)
+	foreign, err := os.ReadFile(getPath("ledger-1"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(getPath("ledger-0"), foreign, 0o600))
+	e.waitUntil("the node logs the mistake", func() bool {
+		require.Equal(t, expected, getSerialNumber(address))
+		return strings.Contains(cluster.ReadLogTail(e.GetLogPath("ledger-0"), 100), "keeping the previous credential")
+	})
+	// A restarted node has to make new connections, with and to renewed certificates.
+	e.restartNode(log, "ledger-2", &history.Fault{Ledgers: []string{"ledger-2"}})
+	e.waitForNewVersion()
+	stopLoad()
+	require.Empty(t, e.checkHistory(start, log.events).Violations)
+}

@@ -1,0 +1,40 @@
+# Backup and restore
+
+## Problem
+
+A restore takes the ledger back. Revocations after the backup are lost, so restored mandates cannot be
+trusted. Ending them is easy. The hard part is that the ledger then assigns positions, mandate indexes,
+study IDs and round numbers a second time. Reading the code for what depends on those showed:
+
+- A grant's only protection against replay is the previous position that it names. A lost first grant
+  names 0, and is valid again. Any other lost grant is valid if its position happens to recur.
+- Clients ignore a receipt below the highest position that they know, so they would ignore a new grant.
+- A ticket is a MAC of study, round and mandate index. All three recur.
+- An aggregator refuses a view that moves back, and a surviving replica's longer log would win a cold start.
+- One checkpoint key would sign two different trees of the same size.
+- A revoked credential would be valid again.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| One record that ends all mandates, same cluster | Solves none of the six. A second restore of the same backup even gets the same position. |
+| Skip positions past any that could be lost | Positions are Merkle leaf indexes, and dense in the export, the checker and the receipts. It also leaves the other identifiers. |
+| A restore epoch in each grant | Changes the signed format in three client libraries, and solves only the first two. |
+| **A new cluster ID, authority and keys** | Chosen. |
+
+Every signed payload, ticket and TLS session already depends on the cluster ID or on its keys, so the last
+option solves all six with no new check on the write path. Its cost is that clients need a new
+`cluster.json`. Patients have to act after a restore anyway.
+
+Not solved by any option: a lost key rotation makes the replaced key valid again. Only the registrar knows of it.
+
+The restore record lists no mandates, because millions would exceed every message limit. It keeps the time of the
+preceding record, because the operator's clock is not confirmed by a majority and could expire every later mandate.
+
+## Backup format
+
+A Pebble checkpoint would restore faster, but it needs a new streaming procedure, ties backups to the storage
+format, and is copied whole each time. Records and models already have resumable, linearizable procedures, and
+never change. So a backup is a prefix of the export, and a later run appends. A restore replays it through the
+state machine and compares every resulting record, which also checks the backup.
