@@ -13,6 +13,8 @@ import (
 func (n *node) getDataPath() string   { return filepath.Join(n.Directory, "data") }
 func (n *node) getBackupPath() string { return filepath.Join(n.Directory, "backup") }
 
+func keepData(*node) error { return nil }
+
 func wipeData(n *node) error {
 	return errors.Join(os.RemoveAll(n.getDataPath()), os.Mkdir(n.getDataPath(), 0o700))
 }

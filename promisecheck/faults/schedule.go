@@ -41,16 +41,16 @@ var scenarios = []scenario{
 		f.start(f.exclude(f.anyMinority)...)
 		f.holdFor(12*time.Second, nil, false)
 	}},
+	{"overlap", func(f *injection) { f.overlapFaults(nil) }},
+	{"overlap-with-disk-loss", func(f *injection) { f.overlapFaults(f.anyMinority) }},
 	{"kill-repeatedly", func(f *injection) {
+		begin := f.trace.GetElapsed()
 		for range 8 {
-			target := f.ledgers[f.random.IntN(len(f.ledgers))]
-			f.kill(target)
-			f.start(target)
-			begin := f.trace.GetElapsed()
+			f.restartWith(keepData, selectRandom(f.random, f.ledgers))
 			time.Sleep(time.Duration(f.random.IntN(800)) * time.Millisecond)
-			// A replica that still recovers does not count toward a majority.
-			f.record(trace.Fault{Begin: begin, NoMajority: true})
 		}
+		// A replica that still recovers does not count toward a majority.
+		f.record(trace.Fault{Begin: begin, NoMajority: true})
 	}},
 	{"terminate-leader-and-aggregator", func(f *injection) { f.stop(syscall.SIGTERM, f.ledgers[0], f.aggregators[0]); f.hold(nil) }},
 	{"pause-minority", func(f *injection) { sendSignal(syscall.SIGSTOP, f.minority...); f.hold(nil) }},
@@ -196,6 +196,42 @@ func (f *injection) loseDiskWithStalePeers(loseData func(*node) error) {
 	f.holdFor(4*time.Second, f.getNodes(), true)
 }
 
+// overlapFaults kills, pauses and disconnects random nodes without waiting for
+// recovery. It wipes or rolls back each of diskTargets once.
+func (f *injection) overlapFaults(diskTargets []*node) {
+	begin, nodes := f.trace.GetElapsed(), f.getNodes()
+	f.restartWith(backUpData, diskTargets...)
+	for range 50 {
+		// Half of the steps choose among the replicas only.
+		candidates := selectRandom(f.random, [][]*node{f.ledgers, nodes})
+		target := selectRandom(f.random, candidates)
+		switch percent := f.random.IntN(100); {
+		case percent < 10 && len(diskTargets) > 0:
+			f.restartWith(selectRandom(f.random, []func(*node) error{wipeData, restoreData}), diskTargets[0])
+			diskTargets = diskTargets[1:]
+		case percent < 40:
+			f.restartWith(keepData, target)
+		case percent < 50:
+			sendSignal(syscall.SIGSTOP, target)
+		case percent < 60:
+			f.network.block([]*node{target}, []*node{selectRandom(f.random, nodes)})
+		case percent < 70:
+			f.network.partition([]*node{target}, nodes)
+		case percent < 85:
+			sendSignal(syscall.SIGCONT, nodes...)
+		default:
+			f.network.blocked.Clear()
+		}
+		time.Sleep(time.Duration(f.random.IntN(600)) * time.Millisecond)
+	}
+	// It is unknown when a majority was able to serve.
+	f.record(trace.Fault{Begin: begin, NoMajority: true})
+}
+
+func selectRandom[Element any](random *rand.Rand, elements []Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
 func (f *injection) corrupt(subdirectory string) {
 	f.restartWith(func(n *node) error { return corruptData(n, subdirectory, f.random) }, f.anyMinority[0])
 	f.hold(nil)
@@ -213,7 +249,7 @@ func (f *injection) offsetClocks(offset string) {
 		if f.waitForAllVoters(); slices.Contains(targets, f.ledgers[0]) {
 			break
 		}
-		f.restartWith(func(*node) error { return nil }, f.ledgers[0])
+		f.restartWith(keepData, f.ledgers[0])
 	}
 	f.hold(nil)
 	f.kill(targets...)
