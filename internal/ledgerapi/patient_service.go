@@ -17,6 +17,9 @@ const maxBatchCount = 1000
 type patientService struct{ *server }
 
 func (s patientService) Write(ctx context.Context, request *fedfencev1.WriteRequest) (*fedfencev1.WriteResponse, error) {
+	if !s.replica.IsServing() {
+		return s.relayWrite(ctx, request)
+	}
 	startTime := time.Now()
 	outcomes, err := s.commitWrites(ctx, []*fedfencev1.SignedPayload{request.GetWrite()})
 	if err != nil {

@@ -21,7 +21,7 @@ type policy struct {
 	// maxConcurrentPerRole makes further calls wait. 0 means no limit. Each role
 	// has its own slots, so that a researcher cannot starve the aggregators.
 	maxConcurrentPerRole int64
-	// servedWhileRecovering marks a procedure that answers from local state alone.
+	// servedWhileRecovering marks a procedure that needs no current state: it answers locally or is relayed.
 	servedWhileRecovering bool
 }
 
@@ -55,7 +55,7 @@ var (
 // policies is the only source of access rules by role. A procedure that it
 // does not list is refused for every caller.
 var policies = map[string]policy{
-	rpc.PatientServiceWriteProcedure:      {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.PatientServiceWriteProcedure:      {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, servedWhileRecovering: true},
 	rpc.PatientServiceWriteBatchProcedure: {public: true, maxRequestBytes: batchRequestBytes, timeout: longTimeout},
 	rpc.PatientServiceGetAuditProcedure:   {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 

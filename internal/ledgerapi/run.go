@@ -104,7 +104,7 @@ func startReplica(config *node.Config, areModelsRepaired func() bool) (*replica.
 func newServer(draining context.Context, config *node.Config, r *replica.Replica) (*server, error) {
 	s := &server{
 		name: config.Name, cluster: config.Cluster.ID, logger: config.Logger, checkpointSigner: config.CheckpointSigner,
-		replica: r, ledger: r.Ledger(), peerClient: config.NewPeerClient(pki.RoleLedger), draining: draining,
+		seeds: config.ListLedgerMembers(), replica: r, ledger: r.Ledger(), peerClient: config.NewPeerClient(pki.RoleLedger), draining: draining,
 		aggregatorClient: config.NewPeerClient(pki.RoleAggregator), enrollmentKey: config.DeriveKey("fedfence enrollment code v1"),
 	}
 	var err error

@@ -44,6 +44,8 @@ type server struct {
 	models     *modelstore.Store
 	peerClient *http.Client
 	metrics    *metrics
+	// seeds are the members that the cluster file lists.
+	seeds []*fedfencev1.Member
 	// checkpointSigner signs checkpoints and receipts.
 	checkpointSigner note.Signer
 
