@@ -17,9 +17,11 @@ import (
 const (
 	clockSampleCount = 8
 	clockTimeout     = 30 * time.Second
-	// clockAllowance covers the resolution of ledger time, drift during a run,
-	// and the step between two leaders whose clocks are synchronized by NTP.
+	// clockAllowance covers the resolution of ledger time, and the step between
+	// two leaders whose clocks are synchronized by NTP.
 	clockAllowance = 5 * time.Millisecond
+	// maxDriftPerSecond is the frequency error of a common quartz oscillator, 50 ppm.
+	maxDriftPerSecond = 50 * time.Microsecond
 )
 
 // Clock converts between this process's monotonic clock and ledger time. The
@@ -60,7 +62,8 @@ func (c Clock) WaitUntil(ctx context.Context, t history.Time) error {
 }
 
 // MeasureClock estimates the offset of ledger time from the status read with the
-// shortest round trip. A cluster on loopback shares this machine's clock.
+// shortest round trip. The uncertainty includes the drift until the end of the run.
+// A cluster on loopback shares this machine's clock.
 func (r *Run) MeasureClock(ctx context.Context) (Clock, error) {
 	isRemote := func(server protocol.Server) bool {
 		address, err := netip.ParseAddrPort(server.Address)
@@ -88,5 +91,7 @@ func (r *Run) MeasureClock(ctx context.Context) (Clock, error) {
 			best = Clock{Offset: offset, Uncertainty: halfTrip + clockAllowance}
 		}
 	}
+	remaining := max(time.Until(time.UnixMilli(r.StartTimeMs)), 0) + r.Workload.DurationSeconds.Duration()
+	best.Uncertainty += time.Duration(remaining.Seconds()) * maxDriftPerSecond
 	return best, nil
 }
