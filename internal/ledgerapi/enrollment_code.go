@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -24,7 +25,7 @@ const (
 // enrollmentEncoding is Crockford's Base32, which has no letter that resembles a digit.
 var (
 	enrollmentEncoding   = base32.NewEncoding("0123456789ABCDEFGHJKMNPQRSTVWXYZ").WithPadding(base32.NoPadding)
-	enrollmentNormalizer = strings.NewReplacer("-", "", "O", "0", "I", "1", "L", "1")
+	enrollmentNormalizer = strings.NewReplacer("O", "0", "I", "1", "L", "1")
 )
 
 // enrollmentCode is the right to create one key generation of one patient. The
@@ -62,9 +63,10 @@ func (c enrollmentCode) formatText() string {
 	return c.registrar + ":" + strings.Join(groups, "-")
 }
 
-// parseEnrollmentCode ignores case and white space. It does not check the MAC.
+// parseEnrollmentCode ignores case, white space, and punctuation among the digits. It does not check the MAC.
 func parseEnrollmentCode(text string) (enrollmentCode, error) {
 	registrar, digits, _ := strings.Cut(strings.Join(strings.Fields(text), ""), ":")
+	digits = strings.Join(strings.FieldsFunc(digits, unicode.IsPunct), "")
 	data, err := enrollmentEncoding.DecodeString(enrollmentNormalizer.Replace(strings.ToUpper(digits)))
 	if err != nil || len(data) != enrollmentBodySize+enrollmentMACSize || data[0] != enrollmentCodeVersion {
 		return enrollmentCode{}, errors.New("code is malformed, expected the registrar's name, a colon, and 48 letters and digits")

@@ -39,7 +39,11 @@ func (s enrollmentService) IssueEnrollmentCode(ctx context.Context, request *fed
 			return nil, rejectRequest(reasonNotFound, "patient_id is not enrolled")
 		}
 	}
-	code.mac = code.computeMAC(s.enrollmentKey, currentGeneration+1)
+	key, err := s.deriveCodeKey(code.registrar)
+	if err != nil {
+		return nil, err
+	}
+	code.mac = code.computeMAC(key, currentGeneration+1)
 	return &fedfencev1.IssueEnrollmentCodeResponse{
 		Code: code.formatText(), PatientId: code.patient[:], KeyGeneration: currentGeneration + 1, ExpiryMs: code.getExpiryMs(),
 	}, nil
@@ -53,11 +57,15 @@ func (s enrollmentService) RedeemEnrollmentCode(ctx context.Context, request *fe
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
 	}
+	key, err := s.deriveCodeKey(code.registrar)
+	if err != nil {
+		return nil, err
+	}
 	generation := s.ledger.GetKeyGeneration(code.patient)
 	switch {
-	case code.isForGeneration(s.enrollmentKey, generation+1):
+	case code.isForGeneration(key, generation+1):
 		generation, err = s.registerKey(ctx, code, generation+1, request.GetPublicKey())
-	case code.isForGeneration(s.enrollmentKey, generation):
+	case code.isForGeneration(key, generation):
 		err = s.checkRepetition(code.patient, generation, request.GetPublicKey())
 	default:
 		err = rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "code is mistyped, or is not a current code of this cluster")
@@ -66,6 +74,13 @@ func (s enrollmentService) RedeemEnrollmentCode(ctx context.Context, request *fe
 		return nil, err
 	}
 	return &fedfencev1.RedeemEnrollmentCodeResponse{PatientId: code.patient[:], KeyGeneration: generation}, nil
+}
+
+// deriveCodeKey returns a key that changes whenever a credential of the
+// registrar is revoked, which cancels that registrar's unused codes.
+func (s enrollmentService) deriveCodeKey(registrar string) ([32]byte, error) {
+	revoked, err := s.ledger.ListRevokedCredentials(pki.Identity{Role: pki.RoleRegistrar, Name: registrar}.String())
+	return sha256.Sum256(fmt.Appendf(nil, "%x %d", s.enrollmentKey, len(revoked))), err
 }
 
 // checkRepetition succeeds also after the code's expiry, so that a lost reply never loses a registered key.

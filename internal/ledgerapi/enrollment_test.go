@@ -47,7 +47,7 @@ func TestEnrollmentCodeRegistersExactlyOneKey(t *testing.T) {
 		group.Wait()
 		successCount := 0
 		for index, err := range errs {
-			repeated, repeatedErr := c.redeemCode(0, " "+strings.ToLower(codes[index])+"\n", candidates[index])
+			repeated, repeatedErr := c.redeemCode(0, " "+strings.ReplaceAll(strings.ToLower(codes[index]), "-", " – ")+".\n", candidates[index])
 			if err != nil {
 				requireRejection(t, err, connect.CodeAlreadyExists, "ALREADY_EXISTS")
 				requireRejection(t, repeatedErr, connect.CodeAlreadyExists, "ALREADY_EXISTS")

@@ -169,6 +169,7 @@ func TestHoldEndsStarvationAndDelaysOnlyTheAcknowledgement(t *testing.T) {
 	requirePublished(t, round)
 	require.EqualValues(t, 2, round.GetCounts().GetPublishAttempts())
 	require.EqualValues(t, 1, round.GetCounts().GetExcluded())
+	require.Zero(t, round.GetCounts().GetExpired())
 	e.RunFor(commitTime)
 	held := e.acknowledgements[len(e.acknowledgements)-1].record
 	require.NotNil(t, held.GetCommand().GetRevocation())
@@ -259,6 +260,7 @@ func TestMandateExpiresWithoutLedgerTraffic(t *testing.T) {
 	requirePublished(t, round)
 	require.Equal(t, round.GetOpenPosition()+1, round.GetEndPosition(), "records in the round")
 	require.Positive(t, round.GetCounts().GetExcluded())
+	require.Equal(t, round.GetCounts().GetExcluded(), round.GetCounts().GetExpired())
 }
 
 func TestBrokenStudyDelaysNoOther(t *testing.T) {

@@ -59,7 +59,7 @@ func addStudyMember(ctx context.Context, t *testing.T, registrar *client.Client,
 
 func TestDashboardShowsLiveCountsWithReasons(t *testing.T) {
 	t.Parallel()
-	e := startExchange(t)
+	e := startExchange(t, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 	defer cancel()
 	// The round outlasts the test, so that its counts do not depend on timing.
@@ -122,7 +122,7 @@ model: {architecture: logistic, preset: ecg_beats}`)
 
 func TestDashboardPlotsAndDownloadsVersions(t *testing.T) {
 	t.Parallel()
-	e := startExchange(t)
+	e := startExchange(t, 1)
 	const dataPath = "../../../examples/table/sample.csv"
 	example, err := os.ReadFile("../../../examples/table/study.yaml")
 	require.NoError(t, err)
@@ -130,7 +130,7 @@ func TestDashboardPlotsAndDownloadsVersions(t *testing.T) {
 	require.NoError(t, err)
 	_, model, _ := strings.Cut(string(example), "\nmodel:")
 	e.createStudy("blood-pressure", "Predicting high blood pressure", `terms: {purpose: research, currency: USD, description: Test.}
-schedule: {round_duration: 2s}
+schedule: {round_duration: 2s, version_limit: 4}
 model:`+strings.Replace(model, "sample.csv", workingDirectory+"/"+dataPath, 1))
 	fleet := e.startProcess("fleet", "--study", "blood-pressure", "--data", dataPath, "--test-data", dataPath, "--dropout", "0.3")
 	p := openPage(t, e.startProcess("study", "dashboard", "blood-pressure", "--evaluation-data", dataPath).waitForOutput("Dashboard: "))
@@ -141,7 +141,7 @@ model:`+strings.Replace(model, "sample.csv", workingDirectory+"/"+dataPath, 1))
 	p.pressButtons("#metric-1")
 	p.waitUntil("[0, 1, 2, 3, 4].every((version) => document.querySelector('#evaluation svg')?.textContent.includes(`at version ${version}`))")
 	p.checkLayout("dashboard")
-	callLedger[any](e, "study", "pause", "blood-pressure")
+	p.waitForText("#live-round", "reached its version limit")
 	require.Contains(t, p.getText("#evaluation h2"), "macro F1")
 	difference := evaluateScript[float64](p, "parseFloat([...document.querySelectorAll('circle')].find((circle) => circle.textContent.endsWith('version 4')).textContent) - "+line[3])
 	require.InDelta(t, 0, difference, 0.0006)

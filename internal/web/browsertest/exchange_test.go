@@ -30,13 +30,13 @@ type exchange struct {
 	portalAddress string
 }
 
-func startExchange(t *testing.T) *exchange {
+func startExchange(t *testing.T, ledgerCount int) *exchange {
 	findChromium(t)
 	var ports freeport.Pool
 	t.Cleanup(ports.Release)
 	address, err := ports.ReserveAddress()
 	require.NoError(t, err)
-	return &exchange{Cluster: clustertest.Start(t, cluster.Options{}), t: t, portalAddress: address}
+	return &exchange{Cluster: clustertest.Start(t, cluster.Options{LedgerCount: ledgerCount}), t: t, portalAddress: address}
 }
 
 func (e *exchange) newCommand(arguments ...string) *exec.Cmd {
@@ -110,15 +110,16 @@ func (e *exchange) startPortal() *process {
 	return portal
 }
 
-// createStudy creates a study from YAML that lacks the keys which no test varies.
-func (e *exchange) createStudy(name, title, rest string) {
+// createStudy creates a study from YAML that lacks the keys which no test varies, and returns the study file.
+func (e *exchange) createStudy(name, title, rest string) string {
 	path := filepath.Join(e.t.TempDir(), "study.yaml")
 	require.NoError(e.t, os.WriteFile(path, fmt.Appendf(nil, "name: %s\ntitle: %q\ncohort_size: 40\nmin_contributors: 1\nclip_norm: 1\n%s", name, title, rest), 0o600))
 	callLedger[any](e, "study", "create", path)
+	return path
 }
 
-func (e *exchange) createBeatStudy(name, title, description, currency string, compensation int) {
-	e.createStudy(name, title, fmt.Sprintf(`terms: {purpose: arrhythmia_research, compensation: %d, currency: %s, description: %q}
+func (e *exchange) createBeatStudy(name, title, description, currency string, compensation int) string {
+	return e.createStudy(name, title, fmt.Sprintf(`terms: {purpose: arrhythmia_research, compensation: %d, currency: %s, description: %q}
 schedule: {round_duration: 2s}
 model: {architecture: logistic, preset: ecg_beats}`, compensation, currency, description))
 }

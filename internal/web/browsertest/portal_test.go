@@ -27,7 +27,7 @@ type invitation struct {
 
 type audit struct {
 	Mandates []struct {
-		State             string
+		State, Purpose    string
 		Earned            int
 		ContributionCount int `json:"contribution_count"`
 	}
@@ -38,7 +38,7 @@ type audit struct {
 }
 
 func startPortalExchange(t *testing.T) (*exchange, *process) {
-	e := startExchange(t)
+	e := startExchange(t, 3)
 	e.createBeatStudy("heart", heartTitle, heartDescription, "USD", 5)
 	e.createBeatStudy("screening", "Sàng lọc rung nhĩ bằng đồng hồ thông minh", "Thiết bị của bạn huấn luyện mô hình phát hiện rung nhĩ.", "VND", 2000)
 	return e, e.startPortal()
@@ -62,7 +62,6 @@ func (e *exchange) linkDevice(p *page) string {
 	p.typeText("#device-name", "My watch")
 	p.pressButtons("#dialog-submit")
 	p.waitForText("#pairing-code", "01")
-	p.checkLayout("pairing")
 	e.runCommand(append([]string{"device", "link", path}, strings.Fields(p.getText("#pairing-code"))...)...)
 	p.pressButtons("#dialog-cancel")
 	return path
@@ -76,6 +75,14 @@ func (e *exchange) enrollAndGrant(invited invitation) (*page, string) {
 	p.pressButtons("#review-1", "#dialog-submit")
 	p.waitForText("#status", "Saved.")
 	return p, devicePath
+}
+
+// refreshUntil makes the page visible again and again, because it otherwise refreshes only every 15 s.
+func (p *page) refreshUntil(selector, text string) {
+	p.t.Helper()
+	timerID := evaluateScript[int](p, "setInterval(() => document.dispatchEvent(new Event('visibilitychange')), 500)")
+	p.waitForText(selector, text)
+	evaluateScript[bool](p, fmt.Sprintf("clearInterval(%d), true", timerID))
 }
 
 func (p *page) checkLayoutInBothLanguages(name string, openDialog ...string) {
@@ -99,7 +106,7 @@ func TestPatientEnrollsGrantsContributesRevokesAndAudits(t *testing.T) {
 	p.pressButtons("#enroll")
 	p.waitForText("#enrollment", "This code is not valid")
 	p.checkLayoutInBothLanguages("enroll")
-	p.typeText("#code", strings.ToLower(invited.Code))
+	p.typeText("#code", strings.ToLower(invited.Link))
 	p.pressButtons("#enroll")
 	p.waitForText("#patient-id", invited.PatientID)
 	require.Equal(t, "ECDSA P-256 InvalidAccessError", evaluateScript[string](p, `import('/store.js').then(async ({ getState }) => {
@@ -110,9 +117,10 @@ func TestPatientEnrollsGrantsContributesRevokesAndAudits(t *testing.T) {
 	p.checkLayoutInBothLanguages("new-patient")
 
 	device := e.startProcess("device", "run", e.linkDevice(p), "--synthetic", "--sync-interval", "200ms")
+	p.checkLayoutInBothLanguages("pairing", "#show-pairing-code")
 	p.checkLayoutInBothLanguages("terms", "#review-1")
 	p.pressButtons("#review-1")
-	for _, text := range []string{heartDescription, "Arrhythmia research", "Ecg waveform", "USD\u00a00.05", "(1 year)", notErased} {
+	for _, text := range []string{heartDescription, "Arrhythmia research", "ECG waveform", "USD\u00a00.05", "(1 year)", notErased} {
 		require.Contains(t, p.getText("dialog"), text)
 	}
 	require.Empty(t, e.getAudit(invited.PatientID).Mandates)
@@ -120,8 +128,7 @@ func TestPatientEnrollsGrantsContributesRevokesAndAudits(t *testing.T) {
 	p.waitForText("#status", "Saved.")
 	p.waitForText("#study-1", "Taking part until")
 
-	// The page refreshes when it becomes visible, and otherwise only every 15 s.
-	p.waitUntil("document.dispatchEvent(new Event('visibilitychange')) && document.querySelector('#earnings').innerText.includes('Model version 2')")
+	p.refreshUntil("#earnings", "Version 2")
 	p.checkLayoutInBothLanguages("active")
 	p.checkLayoutInBothLanguages("revoke", "#revoke-1")
 	p.pressButtons("#revoke-1", "#dialog-submit")
@@ -228,7 +235,7 @@ func TestLostPhoneIsRevokedAndReplaced(t *testing.T) {
 
 func TestMarkupStaysTextAndLanguagesHaveEqualKeys(t *testing.T) {
 	t.Parallel()
-	e := startExchange(t)
+	e := startExchange(t, 1)
 	title := markup + "{study}" + strings.Repeat("W", 80)
 	e.createBeatStudy("markup", title, markup, "USD", 0)
 	e.startPortal()
@@ -239,7 +246,7 @@ func TestMarkupStaysTextAndLanguagesHaveEqualKeys(t *testing.T) {
 	}
 	require.Equal(t, markup, p.getText("dialog blockquote"))
 	require.Zero(t, p.countElements("main img, dialog img, body script"))
-	require.Equal(t, "My research consent", evaluateScript[string](p, "document.title"))
+	require.Equal(t, "My consent", evaluateScript[string](p, "document.title"))
 	p.checkLayout("markup")
 
 	listKeys := func(language string) []string {

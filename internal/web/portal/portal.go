@@ -47,7 +47,8 @@ var (
 // Portal is the portal of one cluster.
 type Portal struct {
 	http.Handler
-	exchange *client.Client
+	// writer has its own connections, so that a revocation never waits behind audits.
+	reader, writer *client.Client
 }
 
 // New returns the portal of cluster. It opens no connection.
@@ -61,8 +62,10 @@ func New(cluster *protocol.Cluster) (*Portal, error) {
 		return nil, err
 	}
 	p := new(Portal)
-	if p.exchange, err = client.New(cluster, client.Options{Connections: client.Pooled}); err != nil {
-		return nil, err
+	for _, target := range []**client.Client{&p.reader, &p.writer} {
+		if *target, err = client.New(cluster, client.Options{Connections: client.Pooled}); err != nil {
+			return nil, err
+		}
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(staticFiles))
@@ -84,7 +87,10 @@ func New(cluster *protocol.Cluster) (*Portal, error) {
 }
 
 // Close closes the idle connections to the ledger.
-func (p *Portal) Close() { p.exchange.Close() }
+func (p *Portal) Close() {
+	p.reader.Close()
+	p.writer.Close()
+}
 
 func (p *Portal) relayCall(writer http.ResponseWriter, request *http.Request, procedure string) {
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
@@ -94,7 +100,11 @@ func (p *Portal) relayCall(writer http.ResponseWriter, request *http.Request, pr
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), relayTimeout)
 	defer cancel()
-	statusCode, response, err := p.exchange.RelayJSON(ctx, procedure, body)
+	exchange := p.reader
+	if procedure == rpc.PatientServiceWriteProcedure {
+		exchange = p.writer
+	}
+	statusCode, response, err := exchange.RelayJSON(ctx, procedure, body)
 	if err != nil {
 		// err names the replicas' addresses, which the public need not learn here.
 		slog.Debug("relay failed", "error", err)

@@ -68,7 +68,7 @@ function renderVersions(study, versions) {
   const formatIfTrained = (formatCell) => (version) => (version.number === '0' ? '–' : formatCell(version));
   renderInto('versions', createTable([
     ['Version', ({ number }) => number],
-    ['Published', ({ publishTimeMs }) => new Date(Number(publishTimeMs)).toLocaleString('en', { dateStyle: 'medium', timeStyle: 'medium' })],
+    ['Published', ({ publishTimeMs }) => new Date(Number(publishTimeMs)).toLocaleString('en', { dateStyle: 'medium', timeStyle: 'medium', hourCycle: 'h23' })],
     ['Round', formatIfTrained(({ round }) => round), 'number'],
     ['Contributors', formatIfTrained(({ contributorCount }) => formatCount(contributorCount)), 'number'],
     ['Open position', formatIfTrained(({ openPosition }) => openPosition), 'number'],

@@ -17,6 +17,7 @@ const REFUSAL_DESCRIPTIONS = {
 };
 
 export const formatCount = (count) => Number(count).toLocaleString('en');
+const formatSeconds = (seconds) => (seconds < 60 ? `${seconds} s` : `${Math.floor(seconds / 60)} min ${seconds % 60} s`);
 
 /** Before the deadline, a device that has sent nothing is still training and has not dropped. */
 function classifyDevices(counts, isBeforeDeadline) {
@@ -53,15 +54,15 @@ export function renderLiveRound({ study, counts, timeMs, unreachableAggregatorCo
   renderInto('live-round',
     createElement('div', { class: 'row spread' },
       createElement('h2', {}, `Round ${round.number}`),
-      createElement('span', { class: 'badge success' }, remainingMs > 0 ? `Closes in ${Math.ceil(remainingMs / 1000)} s` : 'Publishing')),
+      createElement('span', { class: 'badge success' }, remainingMs > 0 ? `Closes in ${formatSeconds(Math.ceil(remainingMs / 1000))}` : 'Publishing')),
     createElement('progress', { max: round.closeTimeMs - round.openTimeMs, value: timeMs - round.openTimeMs, 'aria-label': 'Elapsed part of the round' }),
     createElement('dl', { class: 'counts' }, ['Selected', 'Accepted', 'Dropped', 'Excluded'].map((label) =>
       createElement('div', {}, createElement('dt', {}, label), createElement('dd', { id: `live-${label.toLowerCase()}` }, formatCount(devices[label.toLowerCase()]))))),
     createReasonList(devices),
     unreachableAggregatorCount > 0 && createElement('p', { class: 'banner warning' }, `Aggregators that did not answer: ${unreachableAggregatorCount}. Their devices are not counted.`),
     createElement('p', { class: 'muted' },
-      `Trains version ${round.parentVersion} under terms ${round.terms.version}, and opened at position ${round.openPosition}. `,
-      `It selects up to ${formatCount(study.config.cohortSize)} devices, and needs ${formatCount(study.config.minContributorCount)} contributors.`));
+      `Parent version ${round.parentVersion} · Terms version ${round.terms.version} · Open position ${round.openPosition} · `,
+      `Cohort size ${formatCount(study.config.cohortSize)} · Minimum contributors ${formatCount(study.config.minContributorCount)}`));
 }
 
 export function renderEndedRounds(rounds, rowCount) {
@@ -70,7 +71,7 @@ export function renderEndedRounds(rounds, rowCount) {
   const createCountColumn = (heading) => [heading, ({ devices }) => (devices ? formatCount(devices[heading.toLowerCase()]) : '–'), 'number'];
   renderInto('rounds', rows.length === 0 ? createElement('p', { class: 'muted' }, 'No round has ended.') : createTable([
     ['Round', ({ number }) => number],
-    ['Outcome', (round) => (round.state === 'ROUND_STATE_PUBLISHED' ? `Version ${Number(round.parentVersion) + 1}` : `Aborted: ${round.abortReason}`)],
+    ['Outcome', (round) => (round.state === 'ROUND_STATE_PUBLISHED' ? `Version ${Number(round.parentVersion) + 1}` : `Aborted: ${round.abortReason}`), 'outcome'],
     ...['Selected', 'Accepted', 'Dropped', 'Excluded'].map(createCountColumn),
     ['Reasons', ({ devices }) => devices && createReasonList(devices)],
   ], rows));

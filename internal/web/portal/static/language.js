@@ -6,6 +6,7 @@ import { getState } from './store.js';
 
 const MESSAGES = { en: english, vi: vietnamese };
 const DEFAULT_CURRENCY_SCALE = 2;
+const ACRONYM_PATTERN = /\b(bmi|bp|ct|dna|ecg|eeg|gps|hdl|hiv|hrv|id|ldl|mri|ppg|rr)\b/g;
 
 let language = [readStoredLanguage(), ...navigator.languages.map((tag) => tag.split('-')[0])].find((code) => code in MESSAGES) ?? 'en';
 
@@ -45,9 +46,10 @@ export function formatMoney(minorUnits, currency) {
   return format.format(`${minorUnits}E-${scale}`);
 }
 
-/** Turns an identifier such as blood_pressure into "Blood pressure". */
+/** Turns an identifier such as resting_ecg into "Resting ECG". */
 export function formatIdentifier(identifier) {
-  return identifier[0].toUpperCase() + identifier.slice(1).replaceAll('_', ' ');
+  const text = identifier.replaceAll('_', ' ').replace(ACRONYM_PATTERN, (acronym) => acronym.toUpperCase());
+  return text[0].toUpperCase() + text.slice(1);
 }
 
 /** Splits hexadecimal digits into groups that a person can compare or type. */

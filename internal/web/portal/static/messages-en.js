@@ -1,7 +1,7 @@
 // The portal's text in English. Every language has the same keys and the same {parameters}.
 
 export default {
-  title: 'My research consent',
+  title: 'My consent',
   otherLanguage: 'Tiếng Việt',
   cancel: 'Cancel',
   close: 'Close',
@@ -58,7 +58,8 @@ export default {
   revokeQuestion: 'Revoke consent for {study}?',
   keepConsent: 'Keep consent',
 
-  description: 'In the words of the researcher ({owner})',
+  description: 'In the researcher’s words',
+  owner: 'Run by',
   purpose: 'Your data is used only for',
   fields: 'Your device reads only',
   privacy: 'What leaves your device',
@@ -94,9 +95,9 @@ export default {
   deviceInUseNotice: 'To remove it, first revoke these studies, or sign them again without this device:',
 
   earnings: 'Contributions and earnings',
-  earnedFrom: 'Earned so far. Contributions: {count}',
+  earnedFrom: 'Earned so far · Contributions: {count}',
   noContributions: 'No model includes an update from you yet.',
-  contribution: 'Model version {version} · {time}',
+  contribution: 'Version {version} · {time}',
   showMore: 'Show more',
   history: 'History',
   'event.GRANT': 'You gave consent for {study}, until {date}.',

@@ -1,7 +1,7 @@
 // The portal's text in Vietnamese. Every language has the same keys and the same {parameters}.
 
 export default {
-  title: 'Đồng ý tham gia nghiên cứu',
+  title: 'Sự đồng ý của tôi',
   otherLanguage: 'English',
   cancel: 'Hủy',
   close: 'Đóng',
@@ -13,7 +13,7 @@ export default {
 
   enrollTitle: 'Đăng ký trên trình duyệt này',
   enrollIntroduction: 'Thiết bị của bạn có thể giúp huấn luyện các mô hình y khoa, trong khi dữ liệu sức khỏe vẫn ở lại trên thiết bị. Bạn tự chọn nghiên cứu và có thể dừng bất cứ lúc nào. Đăng ký chưa có nghĩa là tham gia nghiên cứu nào.',
-  enrollCode: 'Mã dùng một lần do bộ phận đăng ký cấp',
+  enrollCode: 'Mã một lần từ bộ phận đăng ký',
   enrollKeyNotice: 'Thao tác này tạo một khóa ký không bao giờ rời khỏi trình duyệt này. Hãy dùng điện thoại hoặc máy tính của riêng bạn, và đừng dùng cửa sổ ẩn danh.',
   enroll: 'Đăng ký',
   enrollPending: 'Chưa đăng ký xong. Vẫn đang thử…',
@@ -58,7 +58,8 @@ export default {
   revokeQuestion: 'Rút lại đồng ý đối với {study}?',
   keepConsent: 'Giữ nguyên',
 
-  description: 'Mô tả của nhà nghiên cứu ({owner})',
+  description: 'Mô tả của nhà nghiên cứu',
+  owner: 'Người thực hiện',
   purpose: 'Dữ liệu của bạn chỉ được dùng cho',
   fields: 'Thiết bị của bạn chỉ đọc',
   privacy: 'Những gì rời khỏi thiết bị của bạn',
@@ -94,9 +95,9 @@ export default {
   deviceInUseNotice: 'Để gỡ thiết bị, trước hết hãy rút lại đồng ý với các nghiên cứu sau, hoặc ký lại mà không chọn thiết bị này:',
 
   earnings: 'Đóng góp và thù lao',
-  earnedFrom: 'Thù lao đến nay. Số lần đóng góp: {count}',
+  earnedFrom: 'Thù lao đến nay · Số lần đóng góp: {count}',
   noContributions: 'Chưa có mô hình nào chứa đóng góp của bạn.',
-  contribution: 'Phiên bản mô hình {version} · {time}',
+  contribution: 'Phiên bản {version} · {time}',
   showMore: 'Xem thêm',
   history: 'Lịch sử',
   'event.GRANT': 'Bạn đã đồng ý tham gia {study}, đến {date}.',

@@ -12,7 +12,9 @@ export function renderEnrollment(state, linkCode, handleSubmit) {
   const submitForm = (event) => {
     event.preventDefault();
     handleSubmit();
-    enrollWithCode(event.target.elements.code.value.trim());
+    // A patient may paste the whole link.
+    const code = event.target.elements.code.value.split('#code=').at(-1).trim();
+    if (code) enrollWithCode(code);
   };
   const { code, rejectionReason } = state.enrollment ?? {};
   renderInto('enrollment', !state.identity && createElement('form', { class: 'card stack', onsubmit: submitForm },

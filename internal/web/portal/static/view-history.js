@@ -10,11 +10,11 @@ import { formatStudy } from './view-status.js';
 export const formatEarnings = (totals) => totals.map(([currency, minorUnits]) => formatMoney(minorUnits, currency)).join(' + ');
 
 function createContributionItem(state, { studyId, version, timeMs, compensation, currency }) {
-  return createElement('li', { class: 'row' },
-    createElement('div', { class: 'grow' },
-      createElement('p', {}, formatStudy(state, studyId)),
-      createElement('p', { class: 'muted' }, translateKey('contribution', { version, time: formatTime(timeMs) }))),
-    createElement('p', { class: 'number' }, formatMoney(compensation, currency)));
+  return createElement('li', {},
+    createElement('p', { class: 'unquoted' }, formatStudy(state, studyId)),
+    createElement('div', { class: 'row spread' },
+      createElement('p', { class: 'muted' }, translateKey('contribution', { version, time: formatTime(timeMs) })),
+      createElement('p', { class: 'number' }, formatMoney(compensation, currency))));
 }
 
 export function renderEarnings(state) {

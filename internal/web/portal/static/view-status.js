@@ -13,15 +13,15 @@ export function formatStudy(state, studyId) {
 }
 
 function createBanner(className, headingKey, paragraphs, button) {
-  return createElement('div', { class: `banner row ${className}` },
-    createElement('div', { class: 'grow' },
-      headingKey && createElement('strong', {}, translateKey(headingKey)),
-      paragraphs.filter(Boolean).map((paragraph) => createElement('p', {}, paragraph))),
-    button);
+  return createElement('div', { class: `banner ${className}` },
+    button,
+    headingKey && createElement('strong', {}, translateKey(headingKey)),
+    paragraphs.map((paragraph) => createElement('p', {}, paragraph)));
 }
 
 function createOutcomeBanner(state, outcome, index) {
   const study = formatStudy(state, outcome.studyId);
+  // data-id makes renderInto replace the button, and so its listener, when the outcome changes.
   const dismissButton = createButton(`dismiss-${index}`, 'link', translateKey('close'),
     () => updateState((stored) => { stored.outcomes = stored.outcomes.filter(({ id }) => id !== outcome.id); }), { 'data-id': outcome.id });
   if (outcome.result !== 'SAVED') return createBanner('error', 'rejectedHeading', [translateValue('rejected.', outcome.result, { study })], dismissButton);
@@ -36,7 +36,7 @@ export function renderStatus(state, hasUnusedCode) {
     hasStorageFailed() && createBanner('error', null, [translateKey('storageFailed')]),
     state.keyProblem && createBanner('error', null, [translateKey(`keyProblem.${state.keyProblem}`)]),
     state.identity && hasUnusedCode && createBanner('warning', null, [translateKey('alreadyEnrolled')]),
-    state.pendingWrites.map((write) => createBanner('warning pending', 'pendingHeading',
+    state.pendingWrites.map((write) => createBanner('warning', 'pendingHeading',
       [translateKey(write.grant ? 'pendingGrant' : 'pendingRevocation', { study: formatStudy(state, write.studyId) })])),
     state.outcomes.map((outcome, index) => createOutcomeBanner(state, outcome, index)),
     state.identity && isOutdated() && !hasPendingWrites && createBanner('warning', null, [translateKey('outdated')]));

@@ -21,9 +21,10 @@ function formatPayment({ compensation, currency }) {
 }
 
 function createTerms(study) {
-  const createTerm = (key, definition) => [createElement('dt', {}, translateKey(key, { owner: study.owner })), createElement('dd', {}, definition)];
+  const createTerm = (key, definition) => [createElement('dt', {}, translateKey(key)), createElement('dd', {}, definition)];
   return createElement('dl', {},
     createTerm('description', createElement('blockquote', {}, createUserText(study.description.trim()))),
+    createTerm('owner', study.owner),
     createTerm('purpose', formatIdentifier(study.scope.purpose)),
     createTerm('fields', createElement('ul', {}, study.scope.fields.map((field) => createElement('li', {}, formatIdentifier(field))))),
     createTerm('privacy', translateKey('privacyNotice')),

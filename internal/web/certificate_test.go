@@ -1,0 +1,61 @@
+package web
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
+	"github.com/vuong-health-commons/fedfence/internal/provision"
+)
+
+func TestServeUsesTLSAndFollowsARenewal(t *testing.T) {
+	// Any server certificate will do, and a node's credential is one.
+	nodes := nodetest.NewCluster(t, 1, 1)
+	getCredentialPath := func(name string) string {
+		return filepath.Join(provision.NodePath(nodes.Directory, name), node.CredentialFileName)
+	}
+	path := getCredentialPath("ledger-0")
+	config, err := LoadServerTLS(path, path)
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	serveErr := make(chan error, 1)
+	go func() { serveErr <- Serve(ctx, listener, NewHandler(http.NewServeMux()), config) }()
+	roots, err := nodes.Description.NewCertPool()
+	require.NoError(t, err)
+	browser := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
+	response, err := browser.Get("https://" + listener.Addr().String() + "/shared/base.css")
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.NotEmpty(t, response.Header.Get("Strict-Transport-Security"))
+	cancel()
+	require.NoError(t, <-serveErr)
+
+	synctest.Test(t, func(t *testing.T) {
+		config, err := LoadServerTLS(path, path)
+		require.NoError(t, err)
+		getNextName := func() string {
+			time.Sleep(certificateReloadInterval)
+			certificate, err := config.GetCertificate(nil)
+			require.NoError(t, err)
+			return certificate.Leaf.Subject.CommonName
+		}
+		require.NoError(t, os.WriteFile(path, []byte("truncated"), 0o600))
+		require.Equal(t, "ledger-0", getNextName())
+		require.NoError(t, os.Rename(getCredentialPath("aggregator-0"), path))
+		require.Equal(t, "aggregator-0", getNextName())
+	})
+}
