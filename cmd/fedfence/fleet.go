@@ -149,6 +149,7 @@ func (f *fleetFlags) loadStudy(cmd *cobra.Command) (study fleet.Study, err error
 	if study.Spec, err = train.ParseSpec(model); err != nil {
 		return study, fmt.Errorf("simulated devices cannot train study %s: %w", study.GetName(), err)
 	}
+	cmd.Printf("Model: %s.\n", study.Spec.DescribeTask())
 	if f.testDataPath != "" {
 		table, err := study.Spec.LoadFile(f.testDataPath)
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -26,8 +27,9 @@ import (
 const MaxTextSize = 1 << 30
 
 var (
-	gzipMagic   = []byte{0x1f, 0x8b}
-	lineEndings = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	gzipMagic     = []byte{0x1f, 0x8b}
+	separatorLine = regexp.MustCompile(`^sep=[,;\t]\n`)
+	lineEndings   = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 )
 
 // File is the text of a CSV file that has at least one non-empty row.
@@ -53,6 +55,8 @@ func Read(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Excel reads a first line such as "sep=;" as the separator. Its line ending stays, for the line numbers.
+	text = separatorLine.ReplaceAllString(text, "\n")
 	file := &File{text: text, separator: detectSeparator(text)}
 	file.FirstRow, err = readRow(file.newReader())
 	if errors.Is(err, io.EOF) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -50,6 +51,7 @@ func TestVariantsEqualCleanFile(t *testing.T) {
 		"decomposed accent":  "age,label\n41,e\u0301\n,b\n",
 		"mixed line endings": "age,label\r\n41,é\r,b",
 		"semicolons":         "age;label\n41;é\n;b\n",
+		"separator line":     "sep=;\r\nage;label\n41;é\n;b\n",
 		"tabs":               "age\tlabel\n41\té\n\tb\n",
 		"quotes and spaces":  "\"age\", \"label\"\n 41 , \"é\"\n\"\", b\n",
 		"empty rows":         "\n,\nage,label\n  \n41,é\n\n,b\n,\n,\n",
@@ -90,7 +92,7 @@ func parseNumbers(cells ...string) (values []float64, err error) {
 }
 
 func TestNumberParser(t *testing.T) {
-	values, err := parseNumbers("1,250", "-0,5", "2e3", "N/A")
+	values, err := parseNumbers("1,250", "\u22120,5", "2e3", "N/A")
 	require.NoError(t, err)
 	require.Equal(t, []float64{1.25, -0.5, 2000}, values[:3])
 	require.True(t, math.IsNaN(values[3]))
@@ -107,4 +109,36 @@ func TestNumberParser(t *testing.T) {
 		_, err := parseNumbers(cells...)
 		require.ErrorContains(t, err, message)
 	}
+}
+
+// FuzzRead checks that a file which is read at all has rectangular, non-empty rows in line order.
+func FuzzRead(f *testing.F) {
+	for _, seed := range []string{cleanText, "sep=;\na;b\r\n1,5;\"x\ny\"\r", "\xff\xfea\x00\t\x00b\x00", "\x1f\x8b", "a,b,\n\n1.250,NA\n"} {
+		f.Add(seed, true)
+	}
+	path := filepath.Join(f.TempDir(), "data.csv")
+	f.Fuzz(func(t *testing.T, content string, hasHeader bool) {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		file, err := Read(path)
+		if err != nil {
+			return
+		}
+		numbers, previousLine := file.NewNumberParser(), 0
+		err = file.ForEachRow(hasHeader, func(row Row) error {
+			require.Greater(t, row.Line, previousLine)
+			require.Len(t, row.Cells, len(file.FirstRow.Cells))
+			require.Positive(t, countCells(row.Cells))
+			for _, cell := range row.Cells {
+				require.True(t, utf8.ValidString(cell))
+				if value, err := numbers.Parse(cell, row.Line); err == nil {
+					require.Equal(t, IsMissing(cell), !(math.Abs(value) <= math.MaxFloat32), "cell %q", cell)
+				}
+			}
+			previousLine = row.Line
+			return nil
+		})
+		if err != nil {
+			require.Regexp(t, `line \d+|no data rows`, err.Error())
+		}
+	})
 }

@@ -36,6 +36,8 @@ type Definition struct {
 	Label   string   `json:"label" yaml:"label"`
 	// Task is classification or regression. By default the label's values decide.
 	Task string `json:"task" yaml:"task"`
+	// Classes lists the values of Label. By default they are those of the sample.
+	Classes []string `json:"classes" yaml:"classes"`
 	// Fields maps each data field to column names or path.Match patterns. By
 	// default every column is a field of its own.
 	Fields map[string][]string `json:"fields" yaml:"fields"`
@@ -79,8 +81,8 @@ func (d Definition) BuildSpec(directory string) (*Spec, error) {
 
 func (d Definition) describeData(spec *Spec, directory string) error {
 	switch {
-	case d.Preset != "" && (d.SampleData != "" || d.Label != "" || d.Task != "" || d.Fields != nil || d.Columns != nil):
-		return errors.New("a preset defines the columns: remove sample_data, columns, label, task and fields")
+	case d.Preset != "" && (d.SampleData != "" || d.Label != "" || d.Task != "" || d.Fields != nil || d.Columns != nil || d.Classes != nil):
+		return errors.New("a preset defines the columns: remove sample_data, columns, label, task, classes and fields")
 	case d.Preset != "":
 		describeBeats(spec)
 		return nil
@@ -90,7 +92,9 @@ func (d Definition) describeData(spec *Spec, directory string) error {
 		return fmt.Errorf("task is %q, expected %s or %s", d.Task, taskClassification, taskRegression)
 	case d.Architecture == "logistic" && d.Task == taskRegression:
 		return errors.New("the architecture logistic classifies: use linear for regression")
-	case d.Architecture == "logistic":
+	case d.Classes != nil && d.Task == taskRegression:
+		return errors.New("regression has no classes: remove classes or task")
+	case d.Architecture == "logistic" || d.Classes != nil:
 		d.Task = taskClassification
 	}
 	path := d.SampleData

@@ -7,7 +7,6 @@ import (
 	"path"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 
@@ -15,12 +14,6 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/csvfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
-)
-
-const (
-	maxClassCount = 1000
-	// maxInferredClassCount is the most distinct integers that count as classes when no task is given.
-	maxInferredClassCount = 10
 )
 
 var fieldNamePattern = regexp.MustCompile(`[a-z][a-z0-9]*|[0-9]+`)
@@ -126,47 +119,6 @@ func deriveFields(names []string) (map[string]string, error) {
 
 func isNonASCIILetter(character rune) bool {
 	return character > unicode.MaxASCII && unicode.IsLetter(character)
-}
-
-// listClasses returns the sorted values of the label, or nil for regression.
-func (d Definition) listClasses(file *csvfile.File, hasHeader bool, labelIndex int) ([]string, error) {
-	if d.Task == taskRegression {
-		return nil, nil
-	}
-	distinct := map[string]bool{}
-	err := file.ForEachRow(hasHeader, func(row csvfile.Row) error {
-		if cell := row.Cells[labelIndex]; !csvfile.IsMissing(cell) {
-			distinct[normalizeClass(cell)] = true
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	classes := slices.Sorted(maps.Keys(distinct))
-	if d.Task == "" && isQuantity(classes) {
-		return nil, nil
-	}
-	if len(classes) < 2 || len(classes) > maxClassCount {
-		return nil, fmt.Errorf("label column %q has %d distinct values, expected 2 to %d classes", d.Label, len(classes), maxClassCount)
-	}
-	return classes, nil
-}
-
-// isQuantity reports whether the distinct values of a label are measurements
-// and not class codes. A majority of numbers suffices, so that one malformed
-// number is reported with its line and does not turn the others into classes.
-func isQuantity(values []string) bool {
-	numberCount, integerCount := 0, 0
-	for _, value := range values {
-		if isNumber(value) {
-			numberCount++
-		}
-		if _, err := strconv.Atoi(value); err == nil {
-			integerCount++
-		}
-	}
-	return 2*numberCount > len(values) && (integerCount < numberCount || integerCount > maxInferredClassCount)
 }
 
 // fitStatistics sets the mean and the scale of the features, and of a numeric label.

@@ -118,6 +118,16 @@ func (s *Spec) validate() error {
 // listColumns returns the features, followed by the label.
 func (s *Spec) listColumns() []Column { return append(slices.Clip(s.Features), s.Label) }
 
+// DescribeTask returns a line that lets a researcher check what was inferred from the sample.
+func (s *Spec) DescribeTask() string {
+	const maxListedCount = 20
+	if len(s.Classes) == 0 {
+		return fmt.Sprintf("regression of %q on %d features", s.Label.Name, len(s.Features))
+	}
+	return fmt.Sprintf("classification of %q by %d features, into %d classes: %.40q",
+		s.Label.Name, len(s.Features), len(s.Classes), s.Classes[:min(len(s.Classes), maxListedCount)])
+}
+
 // ListFields returns the sorted data fields that training reads.
 func (s *Spec) ListFields() []string {
 	var fields []string

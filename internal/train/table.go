@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/vuong-health-commons/fedfence/internal/csvfile"
 )
@@ -98,12 +99,12 @@ func (s *Spec) loadTable(file *csvfile.File) (*Table, error) {
 			return nil, err
 		}
 	}
-	var numbers csvfile.NumberParser
+	numbers := file.NewNumberParser()
 	values, record := make([]float32, len(indexes)), ""
 	recordIndex := slices.Index(layout.names, beatRecordColumn)
 	err = file.ForEachRow(layout.hasHeader, func(row csvfile.Row) error {
 		for i, index := range indexes {
-			if values[i], err = s.parseCell(i, row.Cells[index], row.Line, &numbers); err != nil {
+			if values[i], err = s.parseCell(i, row.Cells[index], row.Line, numbers); err != nil {
 				return fmt.Errorf("column %q: %w", table.columns[i].Name, err)
 			}
 		}
@@ -144,10 +145,13 @@ func (s *Spec) parseCell(columnIndex int, cell string, line int, numbers *csvfil
 	return float32(class), nil
 }
 
-// normalizeClass makes 1.0 and 1 the same class. Codes such as 007 or 250.10 stay text.
+// normalizeClass makes 1.0 and 1 the same class, and TRUE and true. Codes such as 007 or 250.10 stay text.
 func normalizeClass(cell string) string {
 	if match := wholeNumberPattern.FindStringSubmatch(cell); match != nil {
 		return match[1]
+	}
+	if strings.EqualFold(cell, "true") || strings.EqualFold(cell, "false") {
+		return strings.ToLower(cell)
 	}
 	return cell
 }

@@ -1,8 +1,10 @@
 package train
 
 import (
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,14 +58,48 @@ func TestDefinitionMapsColumnsToFields(t *testing.T) {
 
 func TestDefinitionInfersTask(t *testing.T) {
 	for text, classes := range map[string][]string{
-		"x,y\n1,0\n2,1\n3,1.0\n": {"0", "1"},
-		"x,y\n1,0.5\n2,1\n":      nil,
+		"x,y\n1,0\n2,1\n3,1.0\n":         {"0", "1"},
+		"x,y\n1,TRUE\n2,False\n3,true\n": {"false", "true"},
+		"x,y\n1,0.5\n2,1\n":              nil,
 		"x,y\n1,1\n1,2\n1,3\n1,4\n1,5\n1,6\n1,7\n1,8\n1,9\n1,10\n1,11\n": nil,
 	} {
 		_, spec := buildModel(t, Definition{Architecture: "linear", SampleData: writeFile(t, text), Label: "y"})
 		require.Equal(t, classes, spec.Classes, text)
 		require.Equal(t, []string{"x", "y"}, spec.ListFields())
 	}
+}
+
+func TestSimilarClassesMustBeListed(t *testing.T) {
+	definition := Definition{Architecture: "linear", SampleData: writeFile(t, "x,y\n1,AA\n2,AA\n3,Aa\n"), Label: "y"}
+	_, err := definition.BuildSpec("")
+	require.ErrorContains(t, err, `line 4: the label "Aa" resembles "AA" on line 2`)
+	definition.Classes = []string{"aa", "Aa", "AA"}
+	_, spec := buildModel(t, definition)
+	require.Equal(t, `classification of "y" by 1 features, into 3 classes: ["AA" "Aa" "aa"]`, spec.DescribeTask())
+	definition.Classes = []string{"aa", "AA"}
+	_, err = definition.BuildSpec("")
+	require.ErrorContains(t, err, `line 4: column "y": "Aa" is not one of the model's classes`)
+}
+
+// FuzzTrainOnSample checks that a file which defines a model also trains it.
+func FuzzTrainOnSample(f *testing.F) {
+	f.Add("x,z,y\n1,2.5,a\n2,,b\n")
+	f.Add("X;y\n1,5;0,5\n3e38;7\n-3e38;\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		definition := Definition{Architecture: "linear", SampleData: writeFile(t, text), Label: "y"}
+		if _, err := definition.BuildSpec(""); err != nil {
+			return
+		}
+		model, spec := buildModel(t, definition)
+		table, err := spec.LoadFile(definition.SampleData)
+		require.NoError(t, err)
+		examples := spec.buildExamples(table.values)
+		for _, value := range slices.Concat(examples.inputs.Data, examples.targets) {
+			require.LessOrEqual(t, math.Abs(float64(value)), math.MaxFloat32)
+		}
+		_, score := spec.NewEvaluator(table).Evaluate(model.Parameters).Summarize()
+		require.GreaterOrEqual(t, score, 0.0)
+	})
 }
 
 func TestDefinitionErrors(t *testing.T) {
@@ -115,6 +151,7 @@ func TestLoadFileErrors(t *testing.T) {
 		header + "40,120,80,unknown\n":   `line 2: column "diagnosis": "unknown" is not one of the model's classes`,
 		header + "40,#DIV/0!,80,well\n":  `line 2: column "bp_high": "#DIV/0!" is not a number`,
 		header + "40,\"1,200\",8,well\n": `line 2: the comma in "1,200"`,
+		"p1;40;1.200;8;well\n":           `line 1: the point in "1.200"`,
 		header + "40,120,80,\n":          "no row has a value in the label column",
 	} {
 		_, err := spec.LoadFile(writeFile(t, text))
