@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -25,6 +26,7 @@ func TestRecoveringReplicaRelaysConsentWrites(t *testing.T) {
 	require.NoError(t, err)
 	config := c.Ledgers[2]
 	config.ListenAddress, config.DataDirectory = address, t.TempDir()
+	config.Metrics = prometheus.NewRegistry()
 	c.startNode(2, config)
 	recovering := newServices(c.httpClients[""], "https://"+config.ListenAddress)
 
