@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,12 +24,21 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-var task = bytes.Repeat([]byte("model"), 100_000)
+const shortTaskRequest = "short"
+
+var (
+	task = bytes.Repeat([]byte("model"), 100_000)
+	// shortTask fits the connection's output buffer, so only the last flush sends it.
+	shortTask = task[:60_000]
+)
 
 // mockHandler answers a check-in with its body and the task, and accepts uploads that consist of the letter u.
 type mockHandler struct{}
 
 func (mockHandler) CheckIn(_ context.Context, body []byte) (aggregator.Selection, *protocol.Refusal) {
+	if string(body) == shortTaskRequest {
+		return aggregator.Selection{Task: shortTask}, nil
+	}
 	return aggregator.Selection{Prefix: bytes.Clone(body), Task: task}, nil
 }
 
@@ -53,19 +63,24 @@ type connection struct {
 
 // startServer returns a function that opens a connection to a new server.
 func startServer(tb testing.TB) func(testing.TB) connection {
+	return startServerWithSocketOptions(tb, nil)
+}
+
+// startServerWithSocketOptions calls setOptions, unless nil, for the sockets of both sides.
+func startServerWithSocketOptions(tb testing.TB, setOptions func(_, _ string, socket syscall.RawConn) error) func(testing.TB) connection {
 	nodes := nodetest.NewCluster(tb, 1, 1)
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	listener, err := (&net.ListenConfig{Control: setOptions}).Listen(tb.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(tb, err)
 	address, ctx := listener.Addr().String(), tb.Context()
 	var server errgroup.Group
 	server.Go(func() error {
-		return Serve(ctx, listener, Config{Handler: mockHandler{}, TLS: nodes.Aggregators[0].ServerTLS(), Metrics: prometheus.NewRegistry()})
+		return Serve(ctx, listener.(*net.TCPListener), Config{Handler: mockHandler{}, TLS: nodes.Aggregators[0].ServerTLS(), Metrics: prometheus.NewRegistry()})
 	})
 	tb.Cleanup(func() { require.NoError(tb, server.Wait()) })
 	roots, err := nodes.Description.NewCertPool()
 	require.NoError(tb, err)
 	return func(tb testing.TB) connection {
-		conn, err := tls.Dial("tcp", address, &tls.Config{RootCAs: roots, ServerName: protocol.AggregatorServerName})
+		conn, err := tls.DialWithDialer(&net.Dialer{Control: setOptions}, "tcp", address, &tls.Config{RootCAs: roots, ServerName: protocol.AggregatorServerName})
 		require.NoError(tb, err)
 		tb.Cleanup(func() { _ = conn.Close() })
 		require.NoError(tb, conn.SetDeadline(time.Now().Add(time.Minute)))
@@ -140,6 +155,20 @@ func TestRequestWithoutFramingIsRefusedAndEndsTheConnection(t *testing.T) {
 		_, err := c.reader.ReadByte()
 		require.ErrorIs(t, err, io.EOF)
 	}
+}
+
+func TestSlowReaderReceivesTheWholeResponseBeforeTheClose(t *testing.T) {
+	c := startServerWithSocketOptions(t, func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			for _, option := range []int{syscall.SO_SNDBUF, syscall.SO_RCVBUF} {
+				require.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, option, 4096))
+			}
+		})
+	})(t)
+	c.send(t, formatRequest(protocol.CheckInPath, shortTaskRequest, "Connection: close\r\n"))
+	time.Sleep(time.Second) // An expired deadline takes effect within this time.
+	_, body := c.receive(t)
+	require.Equal(t, shortTask, body)
 }
 
 func TestTruncatedBodyIsRefused(t *testing.T) {

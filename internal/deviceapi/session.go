@@ -116,7 +116,10 @@ func (s *session) serveRequest(x *exchange) error {
 	if keepAlive {
 		return s.conn.Flush()
 	}
-	return errors.Join(errDone, s.tls.CloseWrite())
+	err := s.tls.CloseWrite()
+	// CloseWrite leaves an expired deadline, but the end of the response is still in the buffer.
+	s.setTimeout(getTransferTimeout(len(selection.Task)))
+	return errors.Join(errDone, err)
 }
 
 func (s *session) respond(x *exchange, selection aggregator.Selection, refusal *protocol.Refusal, keepAlive bool) error {
