@@ -136,6 +136,9 @@ func (c *Core) commitMembership(entry *peerv1.LogEntry) {
 		}
 	}
 	c.setMembership(next)
+	if c.leadership != nil {
+		c.leadership.reads.restartConfirmation()
+	}
 	// Store the commit index, so that a restart does not return to the previous configuration.
 	c.getNextRecord()
 }

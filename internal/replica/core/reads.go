@@ -61,6 +61,12 @@ func (c *Core) confirmReads(state raft.ReadState) {
 	}
 }
 
+// restartConfirmation gives the batch a new quorum round. Raft ends a round only
+// at a peer's response, which never arrives once the last peer is removed.
+func (r *reads) restartConfirmation() {
+	r.waiting, r.confirming = append(r.confirming, r.waiting...), nil
+}
+
 func (c *Core) advanceReads() {
 	r := &c.leadership.reads
 	for len(r.confirmed) > 0 && r.confirmed[0].index <= c.applies.appliedIndex {

@@ -141,6 +141,23 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 	})
 }
 
+func TestReadsInFlightCompleteWhenTheLastPeerIsRemoved(t *testing.T) {
+	forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		var readCount int
+		var startRead func(*peerv1.Response)
+		startRead = func(*peerv1.Response) {
+			readCount++
+			s.Schedule(100*time.Microsecond, func() { replicas[0].Submit(newHeartbeat(new(v1.HeartbeatRequest)), startRead) })
+		}
+		startRead(nil)
+		s.call(replicas[0], newRemoval(replicas[2].Name))
+		s.call(replicas[0], newRemoval(replicas[1].Name))
+		targetCount := readCount + 10
+		s.waitUntil(requestTimeout, func() bool { return readCount >= targetCount })
+	})
+}
+
 func TestRemovalKeepsReachableMajority(t *testing.T) {
 	s := newSimulation(t, 1, 3)
 	replicas := s.listByRole()
