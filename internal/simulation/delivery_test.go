@@ -77,6 +77,7 @@ func TestOneWayPartitionOfCoordinatorCostsNoRevocation(t *testing.T) {
 			e.patients[1].revoke(1)
 			e.RunFor(freshnessBound)
 			_, refusal := isolated.aggregator.CheckAdmission()
+			require.NotNil(t, refusal)
 			require.Equal(t, protocol.CodeStaleView, refusal.Code)
 			e.waitForVersions(3)
 			require.False(t, e.getManifest(e.getRoundNumber()).Contains(e.patients[1].mandates[1]))

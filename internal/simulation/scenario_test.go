@@ -193,6 +193,7 @@ func TestAggregatorIsCutOffForMinutes(t *testing.T) {
 			e.RunFor(3 * time.Minute)
 			require.Greater(t, e.getStudy(1).GetHeadVersion(), head+150)
 			_, refusal := isolated.aggregator.CheckAdmission()
+			require.NotNil(t, refusal)
 			require.Equal(t, protocol.CodeStaleView, refusal.Code)
 			e.Network.Heal()
 			e.waitForVersions(2)
