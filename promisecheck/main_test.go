@@ -72,6 +72,10 @@ func (a alteration) findCheckIn() *trace.CheckIn {
 	return findLast(a.t, a.CheckIns, func(c trace.CheckIn) bool { return c.Outcome == trace.Succeeded })
 }
 
+func (a alteration) findProof() *trace.Proof {
+	return findLast(a.t, a.Proofs, func(p trace.Proof) bool { return p.Outcome == trace.Succeeded })
+}
+
 // alterManifest replaces the last manifest with the result of alter.
 func (a alteration) alterManifest(alter func(*roaring.Bitmap)) {
 	publish, manifest := a.findPublish(), roaring.New()
@@ -150,6 +154,8 @@ var alterations = map[string]func(a alteration){
 	"time/not-ahead":                        func(a alteration) { a.Start = a.Start.Add(-time.Minute) },
 	"time/not-behind":                       func(a alteration) { a.Start = a.Start.Add(time.Minute) },
 	"access/role":                           func(a alteration) { a.ForbiddenCalls = []trace.Call{{Outcome: trace.Succeeded}} },
+	"receipt/verifies":                      func(a alteration) { a.findProof().Position-- },
+	"receipt/last-versions":                 func(a alteration) { a.Studies[0].Name, a.Studies[1].Name, a.Studies[2].Name = "", "", "" },
 	"recovery/incidents":                    func(a alteration) { a.AddIncident("ledger-0 exited") },
 }
 
@@ -167,7 +173,10 @@ func TestCheckAcceptsRealTraceAndDetectsAlterations(t *testing.T) {
 		require.Empty(t, rule.Examples, name)
 	}
 	for rule, alter := range alterations {
-		t.Run(rule, func(t *testing.T) { require.Positive(t, countViolations(t, rule, alter)) })
+		t.Run(rule, func(t *testing.T) {
+			t.Parallel()
+			require.Positive(t, countViolations(t, rule, alter))
+		})
 	}
 	t.Run("P6/bit-exact with a float32 step", func(t *testing.T) {
 		require.Positive(t, countViolations(t, "P6/bit-exact", func(a alteration) {

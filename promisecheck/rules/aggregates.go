@@ -72,8 +72,8 @@ func matchesAnyChoice(s *study, version *v1.Version, parent []byte, choices [][]
 	})
 }
 
-// computeModel implements "The aggregate" of docs/architecture.md. The float64
-// conversions prevent fused multiply-add instructions.
+// computeModel implements "The aggregate" of docs/architecture.md and "Server
+// optimizers" of docs/training.md. The float64 conversions prevent fused multiply-add instructions.
 func computeModel(s *study, parent []byte, uploads []trace.Upload) (model []byte, totalWeight uint64) {
 	sums := make([]int64, s.GetParameterCount())
 	for _, upload := range uploads {
@@ -82,12 +82,28 @@ func computeModel(s *study, parent []byte, uploads []trace.Upload) (model []byte
 			sums[i] += int64(upload.Weight) * int64(value)
 		}
 	}
+	// FedAdam appends its two moments to the parameters.
+	adam, count, rowCount := s.GetConfig().GetFedAdam(), len(sums), 1
+	if adam != nil {
+		rowCount = 3
+	}
 	model = slices.Clone(parent)
-	data, step := model[len(model)-4*len(sums):], s.GetConfig().GetClipNorm()/math.MaxInt16
+	data, step := model[len(model)-4*rowCount*count:], s.GetConfig().GetClipNorm()/math.MaxInt16
+	// update stores the float32 nearest to decay * value + change, and returns it.
+	update := func(index int, decay, change float64) float64 {
+		previous := float64(math.Float32frombits(binary.LittleEndian.Uint32(data[4*index:])))
+		next := float32(float64(decay*previous) + change)
+		binary.LittleEndian.PutUint32(data[4*index:], math.Float32bits(next))
+		return float64(next)
+	}
 	for i, sum := range sums {
-		previous := float64(math.Float32frombits(binary.LittleEndian.Uint32(data[4*i:])))
-		mean := float64(float64(float64(sum)*step) / float64(totalWeight))
-		binary.LittleEndian.PutUint32(data[4*i:], math.Float32bits(float32(previous+mean)))
+		change := float64(float64(sum)*step) / float64(totalWeight)
+		if adam != nil {
+			first := update(count+i, adam.GetBeta1(), float64((1-adam.GetBeta1())*change))
+			second := update(2*count+i, adam.GetBeta2(), float64((1-adam.GetBeta2())*float64(change*change)))
+			change = float64(adam.GetLearningRate()*first) / (math.Sqrt(second) + adam.GetTau())
+		}
+		update(i, 1, change)
 	}
 	return model, totalWeight
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/promisecheck/trace"
 )
 
+// auditWindowSize is the documented number of grants and revocations on the first page.
+const auditWindowSize = 1000
+
 // checkAudits compares each audit with the model at the position that it names.
 func (c *checker) checkAudits() {
 	for _, audit := range c.Audits {
@@ -24,7 +27,11 @@ func (c *checker) checkAudits() {
 		c.expect("linearizable/audit", position >= known && c.getRecord(position) != nil, "%+v returned position %d, expected at least %d and in the log", audit.Call, position, known)
 		c.expect("P5/notice", strings.Contains(response.GetNotice(), "does not erase"), "audit has notice %q", response.GetNotice())
 
-		revocations := slices.DeleteFunc(slices.Clone(p.revocations), func(r *v1.AuditRevocation) bool { return r.GetPosition() > position })
+		windowEnd := position
+		if len(response.GetNextPageToken()) > 0 && len(p.changes) >= auditWindowSize {
+			windowEnd = min(position, p.changes[auditWindowSize-1].position)
+		}
+		revocations := slices.DeleteFunc(slices.Clone(p.revocations), func(r *v1.AuditRevocation) bool { return r.GetPosition() > windowEnd })
 		actualRevocations := proto.CloneOf(&v1.GetAuditResponse{Revocations: response.GetRevocations()}).GetRevocations()
 		for _, revocation := range actualRevocations {
 			revocation.Ended = sortReferences(revocation.GetEnded())
@@ -32,7 +39,7 @@ func (c *checker) checkAudits() {
 		c.expect("audit/revocations", areMessagesEqual(actualRevocations, revocations) && response.GetKeyGeneration() == p.getKeyGeneration(position),
 			"%+v at position %d has key generation %d and revocations %v, expected %v", audit.Call, position, response.GetKeyGeneration(), actualRevocations, revocations)
 
-		contributions := c.checkAuditMandates(audit, p)
+		contributions := c.checkAuditMandates(audit, p, windowEnd)
 		slices.SortFunc(contributions, func(a, b *v1.Contribution) int { return cmp.Compare(b.GetPinnedPosition(), a.GetPinnedPosition()) })
 		if len(response.GetNextPageToken()) > 0 {
 			contributions = contributions[:min(len(contributions), len(response.GetContributions()))]
@@ -43,7 +50,7 @@ func (c *checker) checkAudits() {
 }
 
 // checkAuditMandates returns the contributions that the audit must list.
-func (c *checker) checkAuditMandates(audit trace.Audit, p *patient) (contributions []*v1.Contribution) {
+func (c *checker) checkAuditMandates(audit trace.Audit, p *patient, windowEnd uint64) (contributions []*v1.Contribution) {
 	position := audit.Response.GetPosition()
 	listed := map[uint64]*v1.AuditMandate{}
 	for _, actual := range audit.Response.GetMandates() {
@@ -51,7 +58,7 @@ func (c *checker) checkAuditMandates(audit trace.Audit, p *patient) (contributio
 	}
 	mandateCount := 0
 	for _, m := range p.mandates {
-		if m.record.GetPosition() > position {
+		if m.record.GetPosition() > windowEnd {
 			break
 		}
 		mandateCount++

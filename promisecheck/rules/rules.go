@@ -50,6 +50,7 @@ func Check(t *trace.Trace) *Report {
 	c.checkWrites()
 	c.checkLedgerTime()
 	c.checkAudits()
+	c.checkProofs()
 	c.checkReads()
 	c.checkDevices()
 	c.checkAggregates()
@@ -58,6 +59,7 @@ func Check(t *trace.Trace) *Report {
 		c.countCall("forbidden", call)
 		c.expect("access/role", call.Outcome != trace.Succeeded, "forbidden call succeeded: %+v", call)
 	}
+	c.report.Counts["max-recorder-stall-ms"] = int(t.MaxStall.Milliseconds())
 	return c.report
 }
 

@@ -26,8 +26,11 @@ type Trace struct {
 	ClockTolerance time.Duration
 	// HasFaultSchedule is false if another program injected the faults.
 	HasFaultSchedule bool
-	Studies          []*v1.Study
-	Patients         []protocol.PatientID
+	// MaxStall is the longest time for which the recorder waited for a CPU. It explains, but never excuses, a delay.
+	MaxStall      time.Duration
+	CheckpointKey string
+	Studies       []*v1.Study
+	Patients      []protocol.PatientID
 	// Log is the ledger from before the first call, exported after all other calls.
 	Log []LogRecord
 	// Models maps the SHA-256 digest of every model received to its bytes.
@@ -35,6 +38,7 @@ type Trace struct {
 
 	Writes   []Write
 	Audits   []Audit
+	Proofs   []Proof
 	Reads    []Read
 	CheckIns []CheckIn
 	Uploads  []Upload
@@ -82,11 +86,19 @@ type Write struct {
 	Receipt   *v1.Receipt
 }
 
-// Audit holds the merged pages that were read. Call describes the first page.
+// Audit holds all pages, or some pages of the first window. Call describes the first page.
 type Audit struct {
 	Call
 	Patient  protocol.PatientID
 	Response *v1.GetAuditResponse
+}
+
+// Proof is a request for the receipt file of a revocation.
+type Proof struct {
+	Call
+	Patient  protocol.PatientID
+	Position uint64
+	File     string
 }
 
 // Read is a read of versions, rounds, a model or log records.

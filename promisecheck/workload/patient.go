@@ -57,10 +57,12 @@ func (p *patient) runStep(ctx context.Context, random *rand.Rand) {
 		p.send(ctx, p.signGrant(study, selectRandom(random, variedScopes), 24*time.Hour))
 	case percent < 55:
 		p.send(ctx, p.signGrant(study, baseScope, time.Duration(random.IntN(6000))*time.Millisecond))
-	case percent < 67:
+	case percent < 64:
 		p.send(ctx, p.signRevocation(study))
+	case percent < 67:
+		p.readProof(ctx, p.send(ctx, p.signRevocation(study)))
 	case percent < 69:
-		p.send(ctx, p.signRevocation(protocol.AllStudies))
+		p.readProof(ctx, p.send(ctx, p.signRevocation(protocol.AllStudies)))
 	case percent < 73:
 		delayedGrant := p.signGrant(study, baseScope, 24*time.Hour)
 		p.send(ctx, p.signRevocation(study))
@@ -118,11 +120,11 @@ func (p *patient) signRevocation(study uint32) *v1.SignedPayload {
 	return p.sign(&protocol.Revocation{Header: p.newHeader(), Study: study})
 }
 
-func (p *patient) send(ctx context.Context, write *v1.SignedPayload) {
-	p.sendEvent(ctx, write, trace.Write{})
+func (p *patient) send(ctx context.Context, write *v1.SignedPayload) *v1.Receipt {
+	return p.sendEvent(ctx, write, trace.Write{})
 }
 
-func (p *patient) sendEvent(ctx context.Context, write *v1.SignedPayload, event trace.Write) {
+func (p *patient) sendEvent(ctx context.Context, write *v1.SignedPayload, event trace.Write) *v1.Receipt {
 	event.Payload = write.GetPayload()
 	event.Call = p.recordCall(func(observe client.CallOption) (err error) {
 		event.Receipt, err = p.sender.Send(ctx, write, observe)
@@ -131,6 +133,7 @@ func (p *patient) sendEvent(ctx context.Context, write *v1.SignedPayload, event 
 	if event.AttemptCount > 0 {
 		p.recordWrite(event)
 	}
+	return event.Receipt
 }
 
 // recordWrite adds event to the trace, and learns the next grant's previous position from it.
@@ -176,7 +179,20 @@ func (p *patient) rotateKey(ctx context.Context, key *protocol.PrivateKey) {
 	}
 }
 
-// readAudit reads up to pageCount small pages with the patient's key.
+func (p *patient) readProof(ctx context.Context, receipt *v1.Receipt) {
+	if receipt == nil {
+		return
+	}
+	event := trace.Proof{Patient: p.id, Position: receipt.GetPosition()}
+	event.Call = p.recordCall(func(observe client.CallOption) error {
+		response, err := p.sender.GetReceipt(ctx, event.Position, observe)
+		event.File = response.GetReceipt()
+		return err
+	})
+	trace.Append(p.trace, &p.trace.Proofs, event)
+}
+
+// readAudit reads up to pageCount small pages of the first window with the patient's key.
 func (p *patient) readAudit(ctx context.Context, pageCount int) {
 	const pageSize = 7
 	event := trace.Audit{Patient: p.id}
@@ -185,7 +201,7 @@ func (p *patient) readAudit(ctx context.Context, pageCount int) {
 		return err
 	})
 	for audit := event.Response; pageCount > 1 && len(audit.GetNextPageToken()) > 0; pageCount-- {
-		if page, err := p.sender.GetAuditPage(ctx, pageSize, audit.GetNextPageToken()); err == nil {
+		if page, err := p.sender.GetAuditPage(ctx, pageSize, audit.GetNextPageToken()); err == nil && len(page.GetMandates())+len(page.GetRevocations()) == 0 {
 			audit.Contributions, audit.NextPageToken = append(audit.Contributions, page.GetContributions()...), page.GetNextPageToken()
 		}
 	}

@@ -35,11 +35,12 @@ func newTerms(version uint32, scope protocol.Scope) *v1.Terms {
 // createStudies uses parameter counts that are not multiples of a vector width.
 func (r *run) createStudies(ctx context.Context) error {
 	cohortSize := uint32(4 * len(r.patients))
+	fedAdam := &v1.FedAdam{LearningRate: 0.01, Beta1: 0.9, Beta2: 0.99, Tau: 0.001}
 	for _, study := range []struct {
 		parameterCount int
 		config         *v1.RoundConfig
 	}{
-		{37, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 5, ClipNorm: 0.3, MaxWeight: 65535}},
+		{37, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 5, ClipNorm: 0.3, MaxWeight: 65535, FedAdam: fedAdam}},
 		{4099, &v1.RoundConfig{DurationMs: 4000, CohortSize: cohortSize, ClipNorm: 1, MaxWeight: 1}},
 		{515, &v1.RoundConfig{DurationMs: 1500, CohortSize: cohortSize / 10, MinContributorCount: 3, ClipNorm: 7.7, MaxWeight: 100}},
 	} {

@@ -82,6 +82,12 @@ func Run(ctx context.Context, t *trace.Trace, options Options, injectFaults func
 			startActor(30*time.Millisecond, r.newReader(ledger.Name).runStep)
 		}
 	}
+	actors.Go(func() {
+		const interval = 20 * time.Millisecond
+		for start := time.Now(); sleep(loadCtx, interval); start = time.Now() {
+			t.MaxStall = max(t.MaxStall, time.Since(start)-interval)
+		}
+	})
 	startActor(500*time.Millisecond, r.writeBatch)
 	startActor(3*time.Second, r.changeStudy)
 	startActor(300*time.Millisecond, r.sendForbiddenCall)
@@ -99,6 +105,7 @@ func (r *run) connect(directory string) (err error) {
 	if r.cluster, err = protocol.LoadCluster(filepath.Join(directory, "cluster.json")); err != nil {
 		return err
 	}
+	r.trace.CheckpointKey = r.cluster.CheckpointKey
 	newClient := func(options client.Options) *client.Client {
 		c, clientErr := client.New(r.cluster, options)
 		err = errors.Join(err, clientErr)
