@@ -60,6 +60,13 @@ func readEarlierDocuments(verifier *audit.Verifier, paths []string) (documents [
 	return documents, nil
 }
 
+func replayExport(cmd *cobra.Command, verifier *audit.Verifier, export *audit.Document, options audit.ReplayOptions) (audit.Summary, error) {
+	var progress stageProgress
+	defer progress.finishStage()
+	options.OnProgress = progress.startStage("verifying records", int(export.Checkpoint.Size))
+	return verifier.ReplayExport(cmd.Context(), export, options)
+}
+
 func addOutputFlags(cmd *cobra.Command, defaultName string) {
 	cmd.Flags().StringP(outputFlag, "o", "", "output `file` (default: "+defaultName+")")
 	cmd.Flags().Bool(forceFlag, false, "replace an existing output file")
@@ -104,8 +111,9 @@ func saveReceipt(cmd *cobra.Command, text string) error {
 	return printDocument(cmd, newDocumentRecord(path, &audit.Document{Checkpoint: receipt.Checkpoint, Receipt: receipt}))
 }
 
-// runUntilStalled calls run with a context that ends once reportProgress has not been called for --timeout.
-func runUntilStalled(cmd *cobra.Command, run func(ctx context.Context, reportProgress func()) error) error {
+// runUntilStalled shows a progress bar with one step per call of reportProgress,
+// and ends the context of run once there has been no call for --timeout.
+func runUntilStalled(cmd *cobra.Command, description string, stepCount int, run func(ctx context.Context, reportProgress func()) error) error {
 	timeout, err := cmd.Flags().GetDuration(timeoutFlag)
 	if err != nil {
 		return err
@@ -114,5 +122,11 @@ func runUntilStalled(cmd *cobra.Command, run func(ctx context.Context, reportPro
 	defer cancel(nil)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress for the --%s of %s", timeoutFlag, timeout)) })
 	defer timer.Stop()
-	return run(ctx, func() { timer.Reset(timeout) })
+	var progress stageProgress
+	defer progress.finishStage()
+	advance := progress.startStage(description, stepCount)
+	return run(ctx, func() {
+		timer.Reset(timeout)
+		advance(1)
+	})
 }

@@ -44,7 +44,7 @@ The file links patient IDs to studies, so keep it private.`,
 }
 
 func writeExport(cmd *cobra.Command, exchange *client.Client, writer *audit.ExportWriter, checkpoint audit.Checkpoint) error {
-	if err := runUntilStalled(cmd, func(ctx context.Context, reportProgress func()) error {
+	if err := runUntilStalled(cmd, "exporting records", int(checkpoint.Size), func(ctx context.Context, reportProgress func()) error {
 		return exchange.ExportLeaves(ctx, 0, func(record *fedfencev1.Record, leaf []byte) error {
 			reportProgress()
 			if record.GetPosition() > checkpoint.Size {

@@ -106,7 +106,7 @@ func addStudyContributions(cmd *cobra.Command, statement *audit.Statement, nameO
 		if err != nil {
 			return err
 		}
-		return runUntilStalled(cmd, func(ctx context.Context, reportProgress func()) error {
+		return runUntilStalled(cmd, "reading manifests", -1, func(ctx context.Context, reportProgress func()) error {
 			observeProgress := client.Observe(func(attempt client.Attempt) {
 				if attempt.Err == nil {
 					reportProgress()
@@ -143,7 +143,7 @@ func addExportContributions(cmd *cobra.Command, statement *audit.Statement, path
 		return err
 	}
 	return readDocument(verifier, path, func(export *audit.Document) error {
-		_, err := verifier.ReplayExport(cmd.Context(), export, audit.ReplayOptions{Statement: statement})
+		_, err := replayExport(cmd, verifier, export, audit.ReplayOptions{Statement: statement})
 		return err
 	})
 }

@@ -33,7 +33,7 @@ model was computed from its manifest's updates.`,
 			return readDocument(verifier, arguments[0], func(document *audit.Document) error {
 				record := newDocumentRecord(userText(arguments[0]), document)
 				if document.IsExport() {
-					summary, err := verifier.ReplayExport(cmd.Context(), document, audit.ReplayOptions{Earlier: earlier})
+					summary, err := replayExport(cmd, verifier, document, audit.ReplayOptions{Earlier: earlier})
 					if err != nil {
 						return err
 					}

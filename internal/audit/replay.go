@@ -29,6 +29,8 @@ type ReplayOptions struct {
 	Earlier []*Document
 	// Statement, unless nil, receives every contribution.
 	Statement *Statement
+	// OnProgress, unless nil, receives the number of records verified since its last call.
+	OnProgress func(recordCount int)
 }
 
 // Summary counts what a replay verified.
@@ -53,8 +55,12 @@ func (v *Verifier) ReplayExport(ctx context.Context, export *Document, options R
 	}
 	r := &replay{state: newState(v.firstCluster, options.Statement), earlier: options.Earlier}
 	for r.tree.size < export.Checkpoint.Size {
-		if err := errors.Join(r.replayBatch(readBatch(export.records, export.Checkpoint.Size-r.tree.size)), ctx.Err()); err != nil {
+		batch := readBatch(export.records, export.Checkpoint.Size-r.tree.size)
+		if err := errors.Join(r.replayBatch(batch), ctx.Err()); err != nil {
 			return Summary{}, err
+		}
+		if options.OnProgress != nil {
+			options.OnProgress(len(batch))
 		}
 	}
 	if _, err := export.records.Peek(1); !errors.Is(err, io.EOF) {
