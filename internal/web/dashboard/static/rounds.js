@@ -61,7 +61,7 @@ export function renderLiveRound({ study, counts, timeMs, unreachableAggregatorCo
     createReasonList(devices),
     unreachableAggregatorCount > 0 && createElement('p', { class: 'banner warning' }, `Aggregators that did not answer: ${unreachableAggregatorCount}. Their devices are not counted.`),
     createElement('p', { class: 'muted' },
-      `Parent version ${round.parentVersion} · Terms version ${round.terms.version} · Open position ${round.openPosition} · `,
+      `Parent version ${round.parentVersion} · Terms version ${round.terms.version} · Open position ${round.openPosition}`, createElement('br'),
       `Cohort size ${formatCount(study.config.cohortSize)} · Minimum contributors ${formatCount(study.config.minContributorCount)}`));
 }
 
