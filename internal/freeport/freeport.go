@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	firstPort = 10_000
-	portCount = 6_000
+	// firstPort is above 10080, the highest port to which browsers refuse to connect.
+	firstPort = 10_100
+	portCount = 5_900
 )
 
 // Pool is a set of reservations. The zero value is empty. It is safe for concurrent use.
