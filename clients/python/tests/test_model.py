@@ -45,3 +45,8 @@ def test_quantized_update_is_within_the_bound_and_near_the_clipped_delta(size, n
 def test_invalid_updates_are_rejected(trained, message):
     with pytest.raises(InvalidDataError, match=message):
         quantize_delta(compute_delta({"weight": np.zeros(2, np.float32)}, trained), 1)
+
+
+def test_integer_counter_is_not_trained():
+    parent = {"weight": np.ones(2, np.float32), "batch_count": np.zeros((), np.float32)}
+    assert compute_delta(parent, [[2, 1], np.array(50)]).tolist() == [1, 0, 0]

@@ -1,6 +1,7 @@
 import dataclasses
 import socket
 import threading
+import time
 from contextlib import suppress
 from types import SimpleNamespace
 
@@ -24,14 +25,15 @@ from fedfence import (
 from fedfence.transport import Connection
 
 
-def run_round(participant):
+def run_round(participant, *, repeats_late_round=True):
     """Repeat a round that closes too early on a slow machine."""
 
     def try_round():
         try:
             return participant.run_round(timeout_seconds=TIMEOUT_SECONDS)
         except UnavailableError:
-            return None
+            if not repeats_late_round:
+                raise
         except RefusalError as error:
             if error.code not in ("round_closed", "not_covered"):
                 raise
@@ -78,6 +80,7 @@ def test_flower_client_trains_a_fedadam_study_on_the_rounds_fields_only(cluster,
     participant = Participant(patient, study.name, FlowerClient, str.upper, config={"step": 0.2})
     outcome = run_round(participant)
     assert (outcome.weight, outcome.metrics) == (5, {"round": outcome.round})
+    assert outcome.norm_ratio == pytest.approx(0.2 * 2**0.5)
     assert run_round(participant).round > outcome.round
     check_in, upload = request_log[-2:]
     assert check_in.is_resumed
@@ -126,6 +129,16 @@ def test_invalid_update_is_not_uploaded(study, patient, request_log):
     with pytest.raises(InvalidDataError, match="NaN"):
         run_round(build_participant(patient, study, lambda *_: ([[0, np.nan]], 1, {})))
     assert [request.path for request in request_log] == ["/v1/check-in"]
+
+
+def test_late_update_is_not_uploaded(study, patient):
+    def fit(parameters, config):
+        time.sleep(max(0, config["remaining_seconds"]))
+        return parameters, 1, {}
+
+    patient.grant_consent(study)
+    with pytest.raises(UnavailableError, match="after the round's upload deadline"):
+        run_round(build_participant(patient, study, fit), repeats_late_round=False)
 
 
 def test_revocation_by_another_process_during_fit_stops_the_device(cluster, study, patient, identity_file, request_log):

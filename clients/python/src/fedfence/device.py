@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from http import HTTPStatus
 
 from fedfence.device_messages import Assignment, MandateSigner, parse_assignment
-from fedfence.errors import InvalidDataError, RefusalError
+from fedfence.errors import InvalidDataError, RefusalError, UnavailableError
 from fedfence.transport import Connection, RetryableError, ServerGroup
 
 _CONTENT_TYPE = {"Content-Type": "application/octet-stream"}
@@ -65,6 +65,9 @@ class Device:
                 raise _parse_refusal(status, response, honor_retry_after=False)
 
         deadline = selection.convert_ledger_time(selection.assignment.close_time_ms)
+        check_cancellation()
+        if (overrun_seconds := time.monotonic() - deadline) >= 0:
+            raise UnavailableError(f"training ended {overrun_seconds:.1f} s after the round's upload deadline")
         self._aggregators.retry_request(
             send_upload, deadline, kept_connection=selection.connection, check_cancellation=check_cancellation
         )

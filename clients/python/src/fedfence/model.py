@@ -72,7 +72,11 @@ def _convert_tensor(name: str, values: ArrayLike) -> NDArray[np.float32]:
 
 
 def compute_delta(parent: Tensors, trained: Sequence[ArrayLike]) -> NDArray[np.float64]:
-    """Return `trained` minus `parent` as one vector."""
+    """Return `trained` minus `parent` as one vector.
+
+    An integer array is a counter, such as the batch count of batch normalization. Its delta is 0, because
+    it would otherwise dominate the norm, and clipping would shrink the change of the real parameters.
+    """
     if len(trained) != len(parent):
         raise InvalidDataError(f"fit returned {len(trained)} arrays, expected {len(parent)}")
     deltas = []
@@ -80,7 +84,8 @@ def compute_delta(parent: Tensors, trained: Sequence[ArrayLike]) -> NDArray[np.f
         array = np.asarray(values, np.float64)
         if array.shape != tensor.shape:
             raise InvalidDataError(f"fit returned the shape {array.shape} for {name!r}, expected {tensor.shape}")
-        deltas.append(np.ravel(array - tensor))
+        is_counter = isinstance(values, np.ndarray | np.generic) and values.dtype.kind in "iu"
+        deltas.append(np.zeros(tensor.size) if is_counter else np.ravel(array - tensor))
     return np.concatenate(deltas)
 
 

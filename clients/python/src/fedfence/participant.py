@@ -10,6 +10,7 @@ from contextlib import closing, suppress
 from dataclasses import dataclass
 from typing import Any, Protocol
 
+import numpy as np
 from numpy.typing import ArrayLike
 
 from fedfence.client import Client, Study
@@ -62,6 +63,8 @@ class Outcome:
     round: int
     parent_version: int
     weight: int
+    norm_ratio: float
+    """L2 norm of the update, divided by the study's clip_norm. An update above 1 was scaled down by this factor."""
     metrics: Any
 
 
@@ -136,7 +139,10 @@ class Participant:
         with suppress(_StopError):
             while True:
                 try:
-                    _logger.info("round %d: update accepted", self._run_round(math.inf, stop_event).round)
+                    outcome = self._run_round(math.inf, stop_event)
+                    _logger.info(
+                        "round %d: update accepted, at %.3g times clip_norm", outcome.round, outcome.norm_ratio
+                    )
                 except NoMandateError:
                     # This raises unless a new grant has replaced the mandate.
                     self._get_mandate()
@@ -204,7 +210,9 @@ class Participant:
         }
         # The copies allow fit to train in place.
         trained, example_count, metrics = client.fit([tensor.copy() for tensor in parent.values()], config)
-        payload = quantize_delta(compute_delta(parent, trained), assignment.clip_norm)
+        delta = compute_delta(parent, trained)
+        payload = quantize_delta(delta, assignment.clip_norm)
         weight = max(1, min(int(example_count), assignment.max_weight))
         self._device.upload_update(selection, signer.encode_upload(assignment, weight, payload), check_cancellation)
-        return Outcome(assignment.round, assignment.parent_version, weight, metrics)
+        norm_ratio = float(np.linalg.norm(delta)) / assignment.clip_norm
+        return Outcome(assignment.round, assignment.parent_version, weight, norm_ratio, metrics)
