@@ -82,6 +82,7 @@ func (s *server) newHandler() http.Handler {
 		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
 			return []connect.HandlerOption{connect.WithReadMaxBytes(policies[spec.Procedure].maxRequestBytes)}
 		}),
+		limitRequestValues(),
 		connect.WithInterceptors(errorTranslator{s.logger}),
 	)
 	mux := http.NewServeMux()
