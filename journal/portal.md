@@ -15,6 +15,8 @@ Browsers do not trust the cluster's CA, and they bind IndexedDB keys to one orig
 The relay holds no credential. A relay with the registrar's credential would have needed no new procedure, but would have
 put the power to read every audit and to replace every key on the most exposed process.
 
+In one trial `up` chose port 10080 for the portal, and Chromium refused it as an unsafe port. Reserved ports now begin above it.
+
 ## Enrollment codes
 
 A table of codes in the ledger would allow short codes and the cancellation of a single one. It would also add record kinds

@@ -159,7 +159,11 @@ func TestRevocationWithoutMajorityIsPendingUntilAcknowledged(t *testing.T) {
 	p.waitForText("#study-2", "Taking part until")
 
 	require.NoError(t, e.Kill(ledgers[1]))
+	// A renewal that is still pending at the revocation must not outlast it, whichever commits first.
+	p.pressButtons("#review-1", "#dialog-submit")
+	p.waitForText("#study-1", "Joining: not saved yet")
 	p.pressButtons("#revoke-all", "#dialog-submit")
+	p.waitForText("#status", "You asked to revoke")
 	requirePending := func() {
 		p.waitForText("#status", "Not saved yet. Still trying")
 		require.Contains(t, p.getText("#study-1"), "Revoking: not saved yet")
@@ -184,7 +188,10 @@ func TestRevocationWithoutMajorityIsPendingUntilAcknowledged(t *testing.T) {
 	require.NoError(t, e.WaitUntilReady(ctx, ledgers...))
 	recorded := e.getAudit(invited.PatientID)
 	require.Len(t, recorded.Revocations, 1)
-	require.Equal(t, []string{"revoked", "revoked"}, []string{recorded.Mandates[0].State, recorded.Mandates[1].State})
+	require.Equal(t, "revoked", recorded.Mandates[1].State)
+	for _, mandate := range recorded.Mandates {
+		require.NotEqual(t, "active", mandate.State)
+	}
 }
 
 func TestLostPhoneIsRevokedAndReplaced(t *testing.T) {
