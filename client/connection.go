@@ -5,11 +5,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 
-	"github.com/valyala/bytebufferpool"
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 )
 
 func newTLSConfig(roots *x509.CertPool, serverName string) *tls.Config {
@@ -39,7 +38,7 @@ func (c *sessionCache) Put(_ string, session *tls.ClientSessionState) { c.sessio
 // connection is a TLS connection for requests and responses in turn, used by one goroutine at a time.
 type connection struct {
 	*tls.Conn
-	socket coalescingConn
+	socket netconn.Coalescing
 }
 
 func (c *Client) dialTLS(ctx context.Context, address string, template *tls.Config, session *sessionCache) (*connection, error) {
@@ -49,7 +48,7 @@ func (c *Client) dialTLS(ctx context.Context, address string, template *tls.Conf
 	}
 	config := template.Clone()
 	config.ClientSessionCache = session
-	conn := &connection{socket: coalescingConn{Conn: socket}}
+	conn := &connection{socket: netconn.Coalescing{Conn: socket}}
 	conn.Conn = tls.Client(&conn.socket, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		conn.closeSocket()
@@ -61,49 +60,6 @@ func (c *Client) dialTLS(ctx context.Context, address string, template *tls.Conf
 // closeSocket is safe during a read or write. It sends no close_notify alert:
 // HTTP messages delimit themselves, and the alert would wake the server once more.
 func (c *connection) closeSocket() { _ = c.socket.Close() }
-
-// maxCoalescedBytes bounds the buffer of a coalescingConn.
-const maxCoalescedBytes = 256 << 10
-
-var socketBuffers bytebufferpool.Pool
-
-// coalescingConn delays writes until the next read. The end of the handshake
-// and all TLS records of a request then leave in one system call, and wake the
-// server once. It holds a buffer only between a write and the next read.
-type coalescingConn struct {
-	net.Conn
-	pending    *bytebufferpool.ByteBuffer
-	writeError error
-}
-
-func (c *coalescingConn) Write(data []byte) (int, error) {
-	if c.pending == nil {
-		c.pending = socketBuffers.Get()
-	}
-	c.pending.B = append(c.pending.B, data...)
-	if c.pending.Len() >= maxCoalescedBytes {
-		c.flush()
-	}
-	return len(data), c.writeError
-}
-
-// Read continues after a failed write, because a server may answer and close
-// before it has read the whole request.
-func (c *coalescingConn) Read(buffer []byte) (int, error) {
-	c.flush()
-	return c.Conn.Read(buffer)
-}
-
-func (c *coalescingConn) flush() {
-	if c.pending == nil {
-		return
-	}
-	if c.writeError == nil {
-		_, c.writeError = c.Conn.Write(c.pending.B)
-	}
-	socketBuffers.Put(c.pending)
-	c.pending = nil
-}
 
 // connectionPool bounds the pooled connections to one aggregator, and keeps the idle ones.
 type connectionPool struct {

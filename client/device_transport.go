@@ -111,7 +111,7 @@ func exchangeMessages(attempt *attemptContext, conn *connection, request []byte)
 	if err != nil {
 		return response, fmt.Errorf("read response: %w", err)
 	}
-	reusable = !message.ConnectionClose() && reader.Buffered() == 0 && conn.socket.writeError == nil
+	reusable = !message.ConnectionClose() && reader.Buffered() == 0 && conn.socket.Flush() == nil
 	if message.StatusCode() != fasthttp.StatusOK {
 		return response, parseRefusal(message.StatusCode(), body)
 	}

@@ -4,16 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/bench/setup"
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
@@ -54,14 +51,15 @@ func startLedger(ctx context.Context, s *system, o options, directory string) er
 	if err != nil {
 		return err
 	}
+	config := &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: protocol.LedgerServerName}
 	for i := range o.writerCount {
-		transport := &http.Transport{TLSClientConfig: &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: protocol.LedgerServerName}}
-		s.cleanups = append(s.cleanups, transport.CloseIdleConnections)
-		service := fedfencev1connect.NewPatientServiceClient(&http.Client{Transport: transport},
-			"https://"+ledgers[i%len(ledgers)].Address, connect.WithAcceptCompression("gzip", nil, nil))
-		s.writers = append(s.writers, func(ctx context.Context, writeIndex int) error {
-			response, err := service.Write(ctx, &fedfencev1.WriteRequest{Write: revocations[writeIndex]})
-			if endedCount := len(response.GetReceipt().GetEnded()); err == nil && endedCount != 1 {
+		conn, err := dialLedger(ctx, ledgers[i%len(ledgers)].Address, config)
+		if err != nil {
+			return err
+		}
+		s.writers = append(s.writers, func(_ context.Context, writeIndex int) error {
+			receipt, err := conn.sendWrite(revocations[writeIndex])
+			if endedCount := len(receipt.GetEnded()); err == nil && endedCount != 1 {
 				return fmt.Errorf("revocation ended %d mandates, expected 1", endedCount)
 			}
 			return err

@@ -106,6 +106,7 @@ func measureSystem(ctx context.Context, o options, name string, start startFunc)
 	if err := warmup.Wait(); err != nil {
 		return fmt.Errorf("warm up: %w", err)
 	}
+	fmt.Fprintf(os.Stderr, "%s: starting %d timed writes\n", name, o.writeCount)
 	startTime := time.Now()
 	latencies, err := runWriters(ctx, s.writers, o.writeCount)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/internal/aggregatornode"
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
@@ -30,10 +31,7 @@ once the rounds that hold its updates have ended. A second signal stops it at on
 		if err != nil {
 			return err
 		}
-		// Go listens with Multipath TCP by default, which adds work to every accept.
-		var listenConfig net.ListenConfig
-		listenConfig.SetMultipathTCP(false)
-		deviceListener, err := listenConfig.Listen(cmd.Context(), "tcp", config.ListenAddress)
+		deviceListener, err := netconn.Listen(cmd.Context(), config.ListenAddress)
 		if err != nil {
 			return fmt.Errorf("open device port: %w", err)
 		}
@@ -42,7 +40,7 @@ once the rounds that hold its updates have ended. A second signal stops it at on
 			return errors.Join(fmt.Errorf("open peer port: %w", err), deviceListener.Close())
 		}
 		options := aggregatornode.Options{MemoryBudgetBytes: int64(*memoryBudgetMiB) << 20}
-		return aggregatornode.Run(cmd.Context(), config, options, deviceListener.(*net.TCPListener), peerListener)
+		return aggregatornode.Run(cmd.Context(), config, options, deviceListener, peerListener)
 	}
 	return command
 }

@@ -1,9 +1,6 @@
 package main
 
 import (
-	"fmt"
-	"net"
-
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/internal/ledgerapi"
@@ -29,11 +26,7 @@ finishes those in progress, and exits.`,
 		if err != nil {
 			return err
 		}
-		listener, err := net.Listen("tcp", config.ListenAddress)
-		if err != nil {
-			return fmt.Errorf("start ledger %s: %w", config.Name, err)
-		}
-		return ledgerapi.Run(cmd.Context(), config, listener)
+		return ledgerapi.Run(cmd.Context(), config)
 	}
 	return cmd
 }

@@ -54,6 +54,7 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 func (t *transaction) addPatientKey(c *command, publicKey []byte) uint32 {
 	generation := t.store.patients.getKeyGeneration(c.patient) + 1
 	t.store.patients.setKeyGeneration(c.patient, generation)
+	t.store.keys.setKey(c.patient, generation, publicKey)
 	t.setRow(getPatientKeyKey(c.patient, generation), append(bigEndian.AppendUint64(t.buffer[:0], t.Position), publicKey...))
 	return generation
 }

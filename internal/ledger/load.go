@@ -65,20 +65,68 @@ func readState(reader pebble.Reader) (State, error) {
 	})
 }
 
-// loadPatients replays each patient's keys and consent events in order.
+// loadedPatient is an element of a list in patient order, which sizes a map before it is filled.
+type loadedPatient[T any] struct {
+	id    protocol.PatientID
+	value T
+}
+
+// getOrAppendPatient returns the value of the last element, after appending one unless that is the patient's.
+func getOrAppendPatient[T any](list *[]loadedPatient[T], patient protocol.PatientID) *T {
+	if len(*list) == 0 || (*list)[len(*list)-1].id != patient {
+		*list = append(*list, loadedPatient[T]{id: patient})
+	}
+	return &(*list)[len(*list)-1].value
+}
+
+// loadPatients scans the keys and the consent events in parallel, and then
+// writes each patient to each map once: a write costs a cache miss.
 func (s *store) loadPatients(h *head) error {
-	s.patients = newPatientTable()
-	err := scanPrefix(s.db, patientKeyTable.newKey(), func(k key, _ []byte) error {
-		if len(k) != 1+patientIDSize+4 {
-			return newMalformedRowError(patientKeyTable)
-		}
-		s.patients.setKeyGeneration(protocol.PatientID(k[1:]), bigEndian.Uint32(k[1+patientIDSize:]))
-		return nil
-	})
-	if err != nil {
+	var locations []loadedPatient[keyLocation]
+	var states []loadedPatient[patientState]
+	var group errgroup.Group
+	group.Go(func() (err error) { locations, err = s.loadKeys(); return err })
+	group.Go(func() (err error) { states, err = s.loadHistory(h); return err })
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	return scanHistory(s.db, historyTable.newKey(), func(patient protocol.PatientID, position uint64, event consentEvent) error {
+	group.Go(func() error {
+		s.keys.locations = make(map[protocol.PatientID]keyLocation, len(locations))
+		for _, patient := range locations {
+			s.keys.locations[patient.id] = patient.value
+		}
+		return nil
+	})
+	s.patients.patients = make(map[protocol.PatientID]patientState, len(locations))
+	for _, patient := range locations {
+		var state patientState
+		if len(states) > 0 && states[0].id == patient.id {
+			state, states = states[0].value, states[1:]
+		}
+		state.keyGeneration = patient.value.generation
+		s.patients.patients[patient.id] = state
+	}
+	if err := group.Wait(); err != nil || len(states) == 0 {
+		return err
+	}
+	return newRowError(patientKeyTable, "missing")
+}
+
+func (s *store) loadKeys() (locations []loadedPatient[keyLocation], err error) {
+	err = scanPrefix(s.db, patientKeyTable.newKey(), func(k key, value []byte) error {
+		if len(k) != 1+patientIDSize+4 || len(value) < 8 || protocol.PublicKey(value[8:]).Algorithm() == 0 {
+			return newMalformedRowError(patientKeyTable)
+		}
+		*getOrAppendPatient(&locations, protocol.PatientID(k[1:])) = s.keys.appendKey(bigEndian.Uint32(k[1+patientIDSize:]), value[8:])
+		return nil
+	})
+	return locations, err
+}
+
+// loadHistory replays each patient's consent events in order.
+func (s *store) loadHistory(h *head) (states []loadedPatient[patientState], err error) {
+	s.patients = newPatientTable()
+	err = scanHistory(s.db, historyTable.newKey(), func(patient protocol.PatientID, position uint64, event consentEvent) error {
 		if event.isGrant {
 			if h.getStudy(event.study) == nil {
 				return newRowError(studyTable, "missing")
@@ -86,9 +134,11 @@ func (s *store) loadPatients(h *head) error {
 			mandates := &s.mandates[event.study-1]
 			mandates.grantCount = max(mandates.grantCount, event.index+1)
 		}
-		s.patients.addEvent(patient, position, event)
+		state := getOrAppendPatient(&states, patient)
+		*state = s.patients.updateLinks(*state, position, event)
 		return nil
 	})
+	return states, err
 }
 
 // scanHistory visits the consent events whose keys begin with prefix.

@@ -115,14 +115,17 @@ func (t *patientTable) listActiveMandates(patient protocol.PatientID, study uint
 
 // addEvent applies the patient's next event.
 func (t *patientTable) addEvent(patient protocol.PatientID, position uint64, event consentEvent) {
-	state := t.patients[patient]
+	t.patients[patient] = t.updateLinks(t.patients[patient], position, event)
+}
+
+// updateLinks applies an event to a patient's list, and returns the patient's new state.
+func (t *patientTable) updateLinks(state patientState, position uint64, event consentEvent) patientState {
 	if event.study == protocol.AllStudies {
 		for i := state.firstLink; i != 0; i = t.links[i].next {
 			t.links[i].isActive = false
 		}
 		state.revokeAllPosition = position
-		t.patients[patient] = state
-		return
+		return state
 	}
 	previous, link := t.findLink(state, event.study)
 	if t.links[link].study != event.study {
@@ -130,7 +133,6 @@ func (t *patientTable) addEvent(patient protocol.PatientID, position uint64, eve
 		link = uint32(len(t.links) - 1)
 		if previous == 0 {
 			state.firstLink = link
-			t.patients[patient] = state
 		} else {
 			t.links[previous].next = link
 		}
@@ -139,4 +141,5 @@ func (t *patientTable) addEvent(patient protocol.PatientID, position uint64, eve
 	if !event.isGrant {
 		t.links[link].hasRevocation = true
 	}
+	return state
 }

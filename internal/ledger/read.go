@@ -15,6 +15,12 @@ import (
 // GetPatientKey returns the patient's key of any generation, or ErrNotFound.
 func (l *Ledger) GetPatientKey(patient protocol.PatientID, generation uint32) (protocol.PublicKey, error) {
 	return readStore(l, func(s *store) (publicKey protocol.PublicKey, err error) {
+		switch currentKey, currentGeneration := s.keys.getCurrentKey(patient); {
+		case generation == 0 || generation > currentGeneration:
+			return nil, ErrNotFound
+		case generation == currentGeneration:
+			return currentKey, nil
+		}
 		err = readRow(s.db, getPatientKeyKey(patient, generation), func(value []byte) error {
 			if len(value) < 8 {
 				return newMalformedRowError(patientKeyTable)

@@ -49,6 +49,9 @@ type store struct {
 	// restorePosition is that of the last restore from a backup, or 0.
 	restorePosition uint64
 
+	// keys, too, can be one entry ahead of head.
+	keys keyTable
+
 	// frontier holds the roots of the Merkle tree's maximal complete subtrees,
 	// from left to right. Only Apply uses it.
 	frontier []tlog.Hash

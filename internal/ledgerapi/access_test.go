@@ -216,7 +216,7 @@ func TestConnectionLimiterClosesLeastRecentlyUsed(t *testing.T) {
 	addConnection := func() *tls.Conn {
 		socket, _ := net.Pipe()
 		conn := tls.Server(socket, new(tls.Config))
-		limiter.observeState(conn, http.StateNew)
+		limiter.addSocket(socket)
 		return conn
 	}
 	active, stalled := addConnection(), addConnection()

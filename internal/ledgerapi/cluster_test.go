@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync"
 	"testing"
@@ -71,11 +70,9 @@ func startCluster(t testing.TB) *testCluster {
 
 func (c *testCluster) startNode(index int, config *node.Config) {
 	config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
-	listener, err := net.Listen("tcp", config.ListenAddress)
-	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	runErr := make(chan error, 1)
-	go func() { runErr <- Run(ctx, config, listener) }()
+	go func() { runErr <- Run(ctx, config) }()
 	c.stopFuncs[index] = sync.OnceFunc(func() {
 		cancel()
 		require.NoError(c.t, <-runErr)

@@ -2,13 +2,10 @@ package ledgerapi
 
 import (
 	"container/list"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
 	"syscall"
-
-	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
 
 // maxAnonymousConnections bounds their memory at about 400 MB.
@@ -29,7 +26,7 @@ func getConnectionLimit() int {
 type connectionLimiter struct {
 	limit int
 	mutex sync.Mutex
-	// order holds *tls.Conn values, least recently used first.
+	// order holds sockets, least recently used first.
 	order    list.List
 	elements map[net.Conn]*list.Element
 }
@@ -38,53 +35,45 @@ func newConnectionLimiter(limit int) *connectionLimiter {
 	return &connectionLimiter{limit: limit, elements: make(map[net.Conn]*list.Element)}
 }
 
-// observeState is an http.Server.ConnState hook.
+// observeState is an http.Server.ConnState hook for TLS connections.
 func (l *connectionLimiter) observeState(conn net.Conn, state http.ConnState) {
+	socket := conn.(interface{ NetConn() net.Conn }).NetConn()
 	switch state {
-	case http.StateNew:
-		if evicted := l.addConnection(conn); evicted != nil {
-			// Closing the TLS layer would write an alert, which can block.
-			_ = evicted.NetConn().Close()
-		}
 	case http.StateActive:
-		if l.touchConnection(conn) {
-			tlsState := conn.(*tls.Conn).ConnectionState()
-			if _, authenticated := pki.IdentityFromState(&tlsState); authenticated {
-				l.removeConnection(conn)
-			}
-		}
+		l.touchSocket(socket)
 	case http.StateClosed, http.StateHijacked:
-		l.removeConnection(conn)
+		l.removeSocket(socket)
 	}
 }
 
-func (l *connectionLimiter) addConnection(conn net.Conn) (evicted *tls.Conn) {
+// addSocket takes the connection below TLS, whose Close writes no alert and so cannot block.
+func (l *connectionLimiter) addSocket(socket net.Conn) {
+	var evicted net.Conn
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.elements[conn] = l.order.PushBack(conn)
+	l.elements[socket] = l.order.PushBack(socket)
 	if l.order.Len() > l.limit {
-		evicted = l.order.Remove(l.order.Front()).(*tls.Conn)
+		evicted = l.order.Remove(l.order.Front()).(net.Conn)
 		delete(l.elements, evicted)
 	}
-	return evicted
+	l.mutex.Unlock()
+	if evicted != nil {
+		_ = evicted.Close()
+	}
 }
 
-// touchConnection reports whether the connection counts toward the limit.
-func (l *connectionLimiter) touchConnection(conn net.Conn) bool {
+func (l *connectionLimiter) touchSocket(socket net.Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	element, tracked := l.elements[conn]
-	if tracked {
+	if element, tracked := l.elements[socket]; tracked {
 		l.order.MoveToBack(element)
 	}
-	return tracked
 }
 
-func (l *connectionLimiter) removeConnection(conn net.Conn) {
+func (l *connectionLimiter) removeSocket(socket net.Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if element, tracked := l.elements[conn]; tracked {
+	if element, tracked := l.elements[socket]; tracked {
 		l.order.Remove(element)
-		delete(l.elements, conn)
+		delete(l.elements, socket)
 	}
 }

@@ -70,11 +70,8 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if g.server.draining.Err() != nil {
-		return errDraining
-	}
-	if !p.servedWhileRecovering && !g.server.replica.IsServing() {
-		return errRecovering
+	if err := g.server.checkServing(p); err != nil {
+		return err
 	}
 
 	var ctx context.Context
@@ -108,6 +105,17 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 		w = newStreamWriter(w)
 	}
 	g.next.ServeHTTP(w, r)
+	return nil
+}
+
+// checkServing returns an error if the replica's state rules out a call with policy p.
+func (s *server) checkServing(p policy) error {
+	if s.draining.Err() != nil {
+		return errDraining
+	}
+	if !p.servedWhileRecovering && !s.replica.IsServing() {
+		return errRecovering
+	}
 	return nil
 }
 

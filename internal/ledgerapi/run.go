@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vuong-health-commons/fedfence/internal/modelstore"
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/replica"
@@ -28,13 +29,13 @@ const (
 	drainPollInterval         = 5 * time.Millisecond
 	// flushTimeout lets finished handlers' responses reach the sockets.
 	flushTimeout = 250 * time.Millisecond
+	idleTimeout  = time.Minute
 )
 
-// Run serves one ledger node on listener, which it closes. When ctx ends, it hands
+// Run serves one ledger node at config.ListenAddress. When ctx ends, it hands
 // over leadership, refuses new calls, lets those in progress finish, and returns nil. It returns
 // an error if the node cannot start or its storage fails.
-func Run(ctx context.Context, config *node.Config, listener net.Listener) (err error) {
-	defer listener.Close()
+func Run(ctx context.Context, config *node.Config) (err error) {
 	draining, beginDrain := context.WithCancel(context.WithoutCancel(ctx))
 	defer beginDrain()
 	var modelsRepaired atomic.Bool
@@ -51,15 +52,23 @@ func Run(ctx context.Context, config *node.Config, listener net.Listener) (err e
 	}
 	defer s.peerClient.CloseIdleConnections()
 	defer s.aggregatorClient.CloseIdleConnections()
+	// Loading the state takes seconds. Until now, clients were refused at once and tried another replica.
+	listener, err := netconn.Listen(draining, config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("start ledger %s: %w", config.Name, err)
+	}
+	defer listener.Close()
 	stopMetrics, err := config.StartMetricsServer(s.checkReady)
 	if err != nil {
 		return err
 	}
 	defer stopMetrics()
 
-	httpServer := s.newHTTPServer(config.ServerTLS())
+	tlsConfig, connections := config.ServerTLS(), newConnectionLimiter(getConnectionLimit())
+	tlsConfig.NextProtos = []string{replica.ALPN, "h2", "http/1.1"}
+	httpServer := s.newHTTPServer(connections)
 	serveErr := make(chan error, 1)
-	go func() { serveErr <- httpServer.ServeTLS(listener, "", "") }()
+	go func() { serveErr <- httpServer.Serve(newRoutingListener(s, listener, tlsConfig, connections)) }()
 	var maintenance sync.WaitGroup
 	maintenance.Go(func() { (&modelMaintainer{server: s, repaired: &modelsRepaired}).runUntilDone(draining) })
 	s.logger.Info("ledger is listening", "address", listener.Addr().String())
@@ -131,24 +140,21 @@ func (s *server) checkReady() error {
 	return nil
 }
 
-func (s *server) newHTTPServer(tlsConfig *tls.Config) *http.Server {
-	connections := newConnectionLimiter(getConnectionLimit())
+func (s *server) newHTTPServer(connections *connectionLimiter) *http.Server {
 	servePeer := func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 		state := conn.ConnectionState()
 		if identity, _ := pki.IdentityFromState(&state); identity.Role == pki.RoleLedger {
-			connections.removeConnection(conn)
 			s.replica.ServePeer(conn, identity.Name)
 		}
 	}
-	tlsConfig.NextProtos = []string{replica.ALPN, "h2", "http/1.1"}
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	return &http.Server{
-		Handler: s.newHandler(), TLSConfig: tlsConfig, Protocols: protocols, ConnState: connections.observeState,
+		Handler: s.newHandler(), Protocols: protocols, ConnState: connections.observeState,
 		TLSNextProto:      map[string]func(*http.Server, *tls.Conn, http.Handler){replica.ALPN: servePeer},
 		ReadHeaderTimeout: quorumTimeout, ReadTimeout: shortTimeout, WriteTimeout: shortTimeout + writeGracePeriod,
-		IdleTimeout: time.Minute, MaxHeaderBytes: 8 << 10,
+		IdleTimeout: idleTimeout, MaxHeaderBytes: 8 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: 1024, WriteByteTimeout: shortTimeout,
 			// A call that waits for a slot leaves its body unread. The connection's

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
 
@@ -69,26 +70,28 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 	if via, ok := c.Routes[address]; ok {
 		destination = via
 	}
-	dialer := tls.Dialer{
-		NetDialer: &net.Dialer{Timeout: dialTimeout},
-		Config: &tls.Config{
-			MinVersion:   tls.VersionTLS13,
-			Certificates: []tls.Certificate{*c.GetCredential()},
-			RootCAs:      c.roots,
-			ServerName:   role.ServerName(),
-			NextProtos:   alpn,
-			Time:         c.Now,
-			// Peer connections are long-lived, so small initial records only add system calls.
-			DynamicRecordSizingDisabled: true,
-		},
-	}
-	connection, err := dialer.DialContext(ctx, "tcp", destination)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", destination)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s at %s: %w", role, address, err)
 	}
-	tlsConnection := connection.(*tls.Conn)
+	tlsConnection := tls.Client(netconn.UseRawCalls(socket), &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{*c.GetCredential()},
+		RootCAs:      c.roots,
+		ServerName:   role.ServerName(),
+		NextProtos:   alpn,
+		Time:         c.Now,
+		// Peer connections are long-lived, so small initial records only add system calls.
+		DynamicRecordSizingDisabled: true,
+	})
+	if err := tlsConnection.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("dial %s at %s: %w", role, address, err)
+	}
 	if len(alpn) > 0 && tlsConnection.ConnectionState().NegotiatedProtocol == "" {
-		_ = connection.Close()
+		_ = tlsConnection.Close()
 		return nil, fmt.Errorf("dial %s at %s: peer selected none of the protocols %q", role, address, alpn)
 	}
 	return tlsConnection, nil

@@ -1,0 +1,65 @@
+// Package netconn has net.Conn wrappers that save system calls and thread wakeups.
+package netconn
+
+import (
+	"net"
+
+	"github.com/valyala/bytebufferpool"
+)
+
+// maxCoalescedBytes bounds the buffer of a Coalescing.
+const maxCoalescedBytes = 256 << 10
+
+var buffers bytebufferpool.Pool
+
+// Coalescing delays writes until the next read. The end of a TLS handshake and
+// all records of a message then leave in one system call, and wake the peer
+// once. It holds a buffer only between a write and the next read.
+//
+// Until StopCoalescing, only Close and the deadlines are safe for concurrent use.
+type Coalescing struct {
+	net.Conn
+	pending    *bytebufferpool.ByteBuffer
+	writeError error
+	stopped    bool
+}
+
+// Write implements net.Conn. It reports the error of an earlier flush.
+func (c *Coalescing) Write(data []byte) (int, error) {
+	if c.stopped {
+		return c.Conn.Write(data)
+	}
+	if c.pending == nil {
+		c.pending = buffers.Get()
+	}
+	c.pending.B = append(c.pending.B, data...)
+	if c.pending.Len() >= maxCoalescedBytes {
+		return len(data), c.Flush()
+	}
+	return len(data), c.writeError
+}
+
+// Read continues after a failed write, because a server may answer and close
+// before it has read the whole request.
+func (c *Coalescing) Read(buffer []byte) (int, error) {
+	_ = c.Flush()
+	return c.Conn.Read(buffer)
+}
+
+// Flush sends the delayed bytes, and returns the first error of any flush.
+func (c *Coalescing) Flush() error {
+	if c.pending != nil {
+		if c.writeError == nil {
+			_, c.writeError = c.Conn.Write(c.pending.B)
+		}
+		buffers.Put(c.pending)
+		c.pending = nil
+	}
+	return c.writeError
+}
+
+// StopCoalescing flushes, and makes every later write immediate.
+func (c *Coalescing) StopCoalescing() {
+	_ = c.Flush() // The next read or write reports a broken connection.
+	c.stopped = true
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package netconn
+
+import "net"
+
+// UseRawCalls returns conn. Only Linux has a stable system call interface.
+func UseRawCalls(conn net.Conn) net.Conn { return conn }
