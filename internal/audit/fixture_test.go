@@ -3,10 +3,10 @@ package audit
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -48,8 +48,10 @@ type fixture struct {
 	t           testing.TB
 	description *protocol.Cluster
 	signer      note.Signer
-	ledger      *ledger.Ledger
-	patients    []*testPatient
+	// random makes IDs and keys equal in all processes, so that a fuzzer's seeds are valid in its workers.
+	random   *rand.ChaCha8
+	ledger   *ledger.Ledger
+	patients []*testPatient
 	// positions names the records that tests refer to.
 	positions map[string]uint64
 }
@@ -66,12 +68,16 @@ type testPatient struct {
 //	version 2:  5 USD to mandates 0, 2, 3  (patient 1 revoked while the round was open)
 //	version 3:  8 USD to mandates 0, 5     (patient 2 lost a phone and holds mandate 5; mandate 4 has expired)
 //	version 4: 70 VND to mandate 6         (of patient 0)
-func newFixture(t testing.TB) *fixture {
-	id := protocol.NewID()
-	signingKey, verifierKey, err := note.GenerateKey(rand.Reader, "fedfence/"+id.String())
+func newFixture(t testing.TB) *fixture { return newClusterFixture(t, protocol.ClusterID{1}) }
+
+func newForeignFixture(t testing.TB) *fixture { return newClusterFixture(t, protocol.ClusterID{2}) }
+
+func newClusterFixture(t testing.TB, id protocol.ClusterID) *fixture {
+	random := rand.NewChaCha8([32]byte{id[0]})
+	signingKey, verifierKey, err := note.GenerateKey(random, "fedfence/"+id.String())
 	require.NoError(t, err)
 	f := &fixture{
-		t: t, description: &protocol.Cluster{ID: id, CheckpointKey: verifierKey}, signer: mustSucceed(note.NewSigner(signingKey)), positions: make(map[string]uint64),
+		t: t, random: random, description: &protocol.Cluster{ID: id, CheckpointKey: verifierKey}, signer: mustSucceed(note.NewSigner(signingKey)), positions: make(map[string]uint64),
 		ledger: mustSucceed(ledger.Open(ledger.Options{FS: vfs.NewMem(), Directory: "state", Cluster: id, Logger: slog.New(slog.DiscardHandler)})),
 	}
 	t.Cleanup(func() { require.NoError(t, f.ledger.Close()) })
@@ -92,7 +98,7 @@ func newFixture(t testing.TB) *fixture {
 	f.amendTerms("amend", 2, newScope(8, "USD"))
 	f.commit("registrar revoke 3", &fedfencev1.Command{Kind: &fedfencev1.Command_RegistrarRevoke{RegistrarRevoke: &fedfencev1.RegistrarRevoke{PatientId: f.patients[3].id[:]}}})
 	rotated := f.patients[2]
-	rotated.key, rotated.keyGeneration = mustSucceed(protocol.GenerateKey(protocol.Ed25519)), 2
+	rotated.key, rotated.keyGeneration = f.generateKey(protocol.Ed25519), 2
 	f.commit("rotate 2", &fedfencev1.Command{Kind: &fedfencev1.Command_RotateKey{RotateKey: &fedfencev1.RotateKey{PatientId: rotated.id[:], PublicKey: rotated.key.PublicKey()}}})
 	f.commit("regrant 2", f.signGrant(rotated, f.positions["rotate 2"], newScope(5, "USD"), distantExpiryMs))
 	f.openRound("open 3")
@@ -107,6 +113,12 @@ func newFixture(t testing.TB) *fixture {
 	f.commit("pause", &fedfencev1.Command{Kind: &fedfencev1.Command_SetStudyState{SetStudyState: &fedfencev1.SetStudyState{StudyId: fixtureStudyID, State: fedfencev1.StudyState_STUDY_STATE_PAUSED}}})
 	f.commit("revoke credential", &fedfencev1.Command{Kind: &fedfencev1.Command_RevokeCredential{RevokeCredential: &fedfencev1.RevokeCredential{SerialNumber: []byte{1}, Holder: "auditor/a"}}})
 	return f
+}
+
+func (f *fixture) generateKey(algorithm protocol.Algorithm) *protocol.PrivateKey {
+	var seed [32]byte
+	mustSucceed(f.random.Read(seed[:]))
+	return mustSucceed(protocol.NewPrivateKey(algorithm, seed))
 }
 
 func (f *fixture) commit(name string, command *fedfencev1.Command) {
@@ -126,7 +138,7 @@ func (f *fixture) commit(name string, command *fedfencev1.Command) {
 }
 
 func (f *fixture) enrollPatient(algorithm protocol.Algorithm) *testPatient {
-	p := &testPatient{id: protocol.PatientID{1, byte(len(f.patients) >> 8), byte(len(f.patients))}, key: mustSucceed(protocol.GenerateKey(algorithm)), keyGeneration: 1}
+	p := &testPatient{id: protocol.PatientID{1, byte(len(f.patients) >> 8), byte(len(f.patients))}, key: f.generateKey(algorithm), keyGeneration: 1}
 	f.commit(fmt.Sprint("enroll ", len(f.patients)), &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: p.id[:], PublicKey: p.key.PublicKey()}}})
 	f.patients = append(f.patients, p)
 	return p

@@ -49,7 +49,7 @@ func TestAlteredReceiptIsRejected(t *testing.T) {
 	}
 	_, err := f.openDocument(f.issueReceipt(1, "revoke 1", func(content *fedfencev1.ReceiptContent) { content.Record = f.listLeaves()[0] }))
 	require.ErrorContains(t, err, "inclusion proof")
-	_, err = newFixture(t).openDocument(receipt)
+	_, err = newForeignFixture(t).openDocument(receipt)
 	require.ErrorContains(t, err, "not signed by the checkpoint key")
 
 	// One key signs both kinds of note, and neither may pass for the other.
@@ -102,13 +102,12 @@ func TestCheckConsistencyDetectsAFork(t *testing.T) {
 
 func FuzzOpenDocument(fuzzer *testing.F) {
 	f := newFixture(fuzzer)
-	expected := Checkpoint{f.getSize(), mustSucceed(f.ledger.GetTreeHash(f.getSize()))}
 	fuzzer.Add(f.issueReceipt(1, "revoke 1", nil))
-	fuzzer.Add(mustSucceed(SignCheckpoint(f.signer, expected)))
+	fuzzer.Add(mustSucceed(SignTree(f.signer, f.ledger, f.getSize())))
 	fuzzer.Add(f.writeExport(nil))
 	fuzzer.Fuzz(func(t *testing.T, data []byte) {
 		if document, err := f.openDocument(data); err == nil {
-			require.Equal(t, expected, document.Checkpoint)
+			require.Equal(t, f.getSize(), document.Checkpoint.Size, "no other size was signed")
 		}
 	})
 }

@@ -52,7 +52,7 @@ func TestReplayNamesEveryAlteredRemovedOrReorderedRecord(t *testing.T) {
 }
 
 func TestReplayNamesTheViolationOfADishonestLedger(t *testing.T) {
-	f, foreign := newFixture(t), newFixture(t)
+	f, foreign := newFixture(t), newForeignFixture(t)
 	type record = fedfencev1.Record
 	setManifest := func(mandates ...uint32) func(*record) {
 		return func(r *record) {
