@@ -51,11 +51,17 @@ func (c *Core) updateClock() {
 	for rank := range samples {
 		// Visit the median first, then its neighbors on alternating sides.
 		index := (len(samples)-1)/2 + (rank+1)/2*(rank%2*2-1)
-		if len(c.latestMembership.members) > 0 && countAgreeingSamples(samples, index) >= c.latestMembership.getQuorum() {
+		if len(c.latestMembership.members) > 0 && countAgreeingSamples(samples, index) >= c.getClockQuorum() {
 			c.clock = clockSample{originMs: samples[index].originMs, validUntil: c.now + clockTimeout}
 			return
 		}
 	}
+}
+
+// getClockQuorum counts learners too: replicas that rejoin after losing their disks
+// leave fewer voters, among which a minority of wrong clocks could be a majority.
+func (c *Core) getClockQuorum() int {
+	return max(c.latestMembership.getQuorum(), (len(c.latestMembership.members)+1)/2)
 }
 
 func countAgreeingSamples(samples []clockSample, index int) int {
