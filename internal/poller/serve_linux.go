@@ -20,9 +20,11 @@ const (
 	pollInterval = 10 * time.Millisecond
 	// sweepInterval is the precision of deadlines, and the longest delay of a stop.
 	sweepInterval = 250 * time.Millisecond
-	// maxQueuedPerCore is the number of sessions waiting for a core, about 25 ms of
-	// handshakes, above which no connection is accepted. Started work then goes first.
-	maxQueuedPerCore = 128
+	// batchSizePerCore is the number of sessions made runnable at once, about 3 ms of
+	// handshakes. It bounds how long the process's other goroutines wait for a core.
+	batchSizePerCore = 16
+	// shortBacklogPerCore is a length of the listen queue at which no client has waited long.
+	shortBacklogPerCore = 128
 	// maxBacklogPerCore is the length of the listen queue, about 300 ms of handshakes.
 	// The kernel drops further connection requests, which costs this process nothing.
 	// Accepting and closing them took half of its time: see journal/overload.md.
@@ -30,7 +32,7 @@ const (
 	// maxBacklogDelay is the wait in the listen queue after which a connection is closed.
 	// Its client would otherwise time out after the server has paid for the handshake.
 	maxBacklogDelay = 500 * time.Millisecond
-	// overloadDelay is how long accepting must have been throttled to count as overload.
+	// overloadDelay is how long input must have been waiting to count as overload.
 	overloadDelay = 100 * time.Millisecond
 	// deferAcceptSeconds is how long the kernel keeps a silent connection from the server.
 	deferAcceptSeconds = 5
@@ -46,19 +48,17 @@ type loop struct {
 	// until a sweep after its deadline, and an event for it then has no effect.
 	connections []*connection
 	workers     workerPool
-	// keptUpAt is when the loop last found the queue of sessions short.
-	keptUpAt time.Time
+	yielder     *yielder
 
 	// sweptAt is in nanoseconds since startedAt.
-	sweptAt                atomic.Int64
-	openCount, queuedCount atomic.Int64
-	overloaded, stopped    atomic.Bool
+	sweptAt, openCount  atomic.Int64
+	overloaded, stopped atomic.Bool
 }
 
 // Serve serves the listener until ctx ends, then closes it and every connection,
 // and waits for the running sessions.
 func Serve(ctx context.Context, listener *net.TCPListener, config Config) error {
-	l := &loop{config: config, coreCount: runtime.GOMAXPROCS(0), startedAt: time.Now(), keptUpAt: time.Now()}
+	l := &loop{config: config, coreCount: runtime.GOMAXPROCS(0), startedAt: time.Now()}
 	var err error
 	if l.listener, err = detachListener(listener); err != nil {
 		return fmt.Errorf("take over listener: %w", err)
@@ -68,6 +68,10 @@ func Serve(ctx context.Context, listener *net.TCPListener, config Config) error 
 		return os.NewSyscallError("epoll_create1", err)
 	}
 	defer closeDescriptor(l.epoll)
+	if l.yielder, err = newYielder(); err != nil {
+		return err
+	}
+	defer l.yielder.close()
 	// Accepted sockets inherit TCP_NODELAY, and arrive together with their first bytes.
 	if err := errors.Join(
 		unix.SetsockoptInt(l.listener, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
@@ -97,19 +101,31 @@ func detachListener(listener *net.TCPListener) (descriptor int, err error) {
 	return descriptor, errors.Join(controlErr, err)
 }
 
+// run leaves waiting input in the kernel's queues. In the scheduler's queue it
+// would delay heartbeats and collections by seconds: see journal/overload.md.
 func (l *loop) run(ctx context.Context) error {
-	events := make([]unix.EpollEvent, 4096)
+	events := make([]unix.EpollEvent, batchSizePerCore*l.coreCount)
+	keptUpAt, wasBehind := time.Now(), false
 	for ctx.Err() == nil {
 		count, err := l.poll(events)
 		if err != nil {
 			return err
 		}
-		l.dispatch(events[:count])
-		if now := time.Since(l.startedAt); now-time.Duration(l.sweptAt.Load()) >= sweepInterval {
-			l.sweptAt.Store(int64(now))
+		isBehind, now := l.dispatch(events[:count], len(events)), time.Now()
+		if !isBehind || !wasBehind {
+			keptUpAt = now
+		}
+		wasBehind = isBehind
+		l.overloaded.Store(now.Sub(keptUpAt) > overloadDelay)
+		if age := now.Sub(l.startedAt); age-time.Duration(l.sweptAt.Load()) >= sweepInterval {
+			l.sweptAt.Store(int64(age))
 			l.sweep()
 		}
-		if 0 < count && count < len(events) {
+		if isBehind {
+			if err := l.yielder.waitForIdleCore(); err != nil {
+				return err
+			}
+		} else if count > 0 {
 			time.Sleep(pollInterval)
 		}
 	}
@@ -130,17 +146,16 @@ func (l *loop) poll(events []unix.EpollEvent) (int, error) {
 	return count, os.NewSyscallError("epoll_wait", err)
 }
 
-func (l *loop) dispatch(events []unix.EpollEvent) {
-	capacity := maxQueuedPerCore*l.coreCount - int(l.queuedCount.Load())
-	if capacity > 0 {
-		l.keptUpAt = time.Now()
-	}
-	l.overloaded.Store(capacity <= 0 && time.Since(l.keptUpAt) > overloadDelay)
-	acceptable := false
+// dispatch wakes at most batchSize sessions, started ones first, and reports whether more may be waiting.
+func (l *loop) dispatch(events []unix.EpollEvent, batchSize int) bool {
+	acceptable, isFull := false, len(events) == batchSize
 	for _, event := range events {
 		if int(event.Fd) == l.listener {
 			acceptable = true
-		} else if c := l.connections[event.Fd]; c != nil {
+			continue
+		}
+		batchSize--
+		if c := l.connections[event.Fd]; c != nil {
 			if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 				c.hungUp.Store(true)
 			}
@@ -148,32 +163,34 @@ func (l *loop) dispatch(events []unix.EpollEvent) {
 		}
 	}
 	if acceptable {
-		l.acceptUpTo(min(capacity, l.config.MaxConnectionCount-int(l.openCount.Load())))
+		batchSize -= l.acceptUpTo(min(batchSize, l.config.MaxConnectionCount-int(l.openCount.Load())))
 	}
+	return isFull || batchSize == 0
 }
 
-// acceptUpTo starts at most limit sessions.
-func (l *loop) acceptUpTo(limit int) {
+// acceptUpTo starts at most limit sessions, and returns their number.
+func (l *loop) acceptUpTo(limit int) (count int) {
 	info, err := unix.GetsockoptTCPInfo(l.listener, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return
+		return 0
 	}
 	// For a listener this field holds the queue's length.
 	backlog := int(info.Unacked)
-	mayBeAbandoned := backlog > maxQueuedPerCore*l.coreCount
-	for ; backlog > 0 && limit > 0; backlog-- {
+	mayBeAbandoned := backlog > shortBacklogPerCore*l.coreCount
+	for ; backlog > 0 && count < limit; backlog-- {
 		descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(l.listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
 		switch {
 		case errno != 0:
 			// The listener is level-triggered, so the next poll tries again.
-			return
+			return count
 		case mayBeAbandoned && isAbandoned(int(descriptor)):
 			closeDescriptor(int(descriptor))
 		default:
 			l.add(int(descriptor))
-			limit--
+			count++
 		}
 	}
+	return count
 }
 
 // isAbandoned reports whether the client of a new connection has closed it, or has waited longer than maxBacklogDelay.

@@ -15,7 +15,7 @@ func TestLongListenQueueDropsConnectionsThatWaitedTooLong(t *testing.T) {
 	address, _, _ := startEchoServer(t, 1, time.Minute)
 	first := dialAndSend(t, address)
 	require.NoError(t, readByte(first, time.Minute))
-	queued := make([]net.Conn, 2*maxQueuedPerCore)
+	queued := make([]net.Conn, 2*shortBacklogPerCore)
 	for i := range queued {
 		queued[i] = dialAndSend(t, address)
 	}

@@ -40,7 +40,6 @@ func (l *loop) notify(c *connection) {
 	default:
 		w := l.acquireWorker()
 		c.wake = w.wake
-		l.queuedCount.Add(1)
 		w.work <- c
 	}
 }
@@ -56,7 +55,6 @@ func (l *loop) acquireWorker() *worker {
 	w := &worker{work: make(chan *connection, 1), wake: make(chan struct{}, 1)}
 	l.workers.running.Go(func() {
 		for c := range w.work {
-			l.queuedCount.Add(-1)
 			if l.runSession(c); !l.workers.release(w) {
 				return
 			}
