@@ -33,6 +33,8 @@ var (
 		"GetVersion": readers, "ListVersions": readers, "ListRounds": readers, "WatchRounds": readers,
 		"RegistrarService": {pki.RoleRegistrar}, "OperatorService": {pki.RoleOperator}, "AuditorService": {pki.RoleAuditor},
 		"RoundService": {pki.RoleAggregator}, "AggregatorService": {pki.RoleAggregator}, "ModelTransferService": {pki.RoleLedger},
+		"EnrollmentService": {pki.RoleRegistrar}, "RedeemEnrollmentCode": allRoles, "DeviceService": allRoles,
+		"ProgressService": readers, "ReceiptService": allRoles, "GetVersionReceipt": readers,
 	}
 )
 

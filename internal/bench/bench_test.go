@@ -105,10 +105,12 @@ func TestSeparateStepsHaveNoViolation(t *testing.T) {
 
 func TestShardCountKeepsConnectionsBelowTheLimit(t *testing.T) {
 	w := &workload.Workload{
-		Population:     workload.Population{PatientCount: 100_000},
-		StudyGroups:    []workload.StudyGroup{{StudyCount: 4, CohortSize: 10_000}},
-		DeviceBehavior: workload.DeviceBehavior{DropoutFraction: 0.25},
+		AggregatorCount: 3,
+		Population:      workload.Population{PatientCount: 100_000},
+		StudyGroups:     []workload.StudyGroup{{StudyCount: 4, CohortSize: 10_000}},
+		DeviceBehavior:  workload.DeviceBehavior{DropoutFraction: 0.25},
 	}
 	require.Equal(t, 1, chooseShardCount(w, 30_000))
 	require.Equal(t, 2, chooseShardCount(w, 29_999))
+	require.Equal(t, 6, chooseShardCount(w, 100), "the aggregators keep no more connections")
 }
