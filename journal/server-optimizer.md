@@ -35,7 +35,7 @@ fails, with -4.0e-18 in place of 0.
 
 Offline, with the servers' own arithmetic: 3-fold cross-validation by record on the MIT-BIH training table,
 300 devices per round, `beta2` 0.99, one run per fold. Each cell is the mean F1 of class V after 10, 30 and 100 rounds.
-The table shows 11 of the 29 settings that were tried for each model.
+The table shows 10 of the 27 FedAdam settings that were tried for each model.
 
 | `learning_rate` | `tau` | `beta1` | MLP | Logistic |
 | --- | --- | --- | --- | --- |

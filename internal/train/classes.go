@@ -40,6 +40,9 @@ func (d Definition) listClasses(file *csvfile.File, hasHeader bool, labelIndex i
 	switch {
 	case d.Task == "" && isQuantity(classes):
 		return nil, nil
+	case d.Task == "" && len(classes) > maxInferredClassCount && !slices.ContainsFunc(classes, lacksDigit):
+		return nil, fmt.Errorf("line %d: label column %q has %d distinct values such as %.40q: write numbers without units or thousands separators, or set task: %s",
+			firstLines[classes[0]], d.Label, len(classes), classes[0], taskClassification)
 	case len(classes) < 2 || len(classes) > maxClassCount:
 		return nil, fmt.Errorf("label column %q has %d distinct values, expected 2 to %d classes", d.Label, len(classes), maxClassCount)
 	case d.Classes != nil:
@@ -47,6 +50,8 @@ func (d Definition) listClasses(file *csvfile.File, hasHeader bool, labelIndex i
 	}
 	return classes, checkSpellings(classes, firstLines)
 }
+
+func lacksDigit(value string) bool { return !strings.ContainsAny(value, "0123456789") }
 
 // checkSpellings rejects classes such as "High" and "high." that may be one class.
 // They are not merged, because the genotypes AA and Aa are two.

@@ -1,6 +1,7 @@
 package train
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -79,6 +80,19 @@ func TestSimilarClassesMustBeListed(t *testing.T) {
 	definition.Classes = []string{"aa", "AA"}
 	_, err = definition.BuildSpec("")
 	require.ErrorContains(t, err, `line 4: column "y": "Aa" is not one of the model's classes`)
+}
+
+func TestLabelWithUnitsIsNotTakenForClasses(t *testing.T) {
+	text := "x,y\n"
+	for value := range maxInferredClassCount + 1 {
+		text += fmt.Sprintf("1,%d kg\n", 50+value)
+	}
+	definition := Definition{Architecture: "linear", SampleData: writeFile(t, text), Label: "y"}
+	_, err := definition.BuildSpec("")
+	require.ErrorContains(t, err, `line 2: label column "y" has 11 distinct values such as "50 kg"`)
+	definition.Task = taskClassification
+	_, spec := buildModel(t, definition)
+	require.Len(t, spec.Classes, 11)
 }
 
 // FuzzTrainOnSample checks that a file which defines a model also trains it.
