@@ -7,15 +7,11 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const (
-	// maxBatchSize is where a larger batch stops lowering the cost per signature.
-	maxBatchSize = 64
-	// batchDelay is how long the first signature of a batch waits for others.
-	batchDelay = 5 * time.Millisecond
-)
+// batchDelay is how long the first signature of a batch waits for others.
+const batchDelay = 5 * time.Millisecond
 
 // batchVerifier verifies the Ed25519 signatures of concurrent requests together.
-// It trades latency, which a device does not notice, for half the CPU time.
+// It trades latency, which a device does not notice, for half the CPU time or less.
 type batchVerifier struct {
 	mu   sync.Mutex
 	open *batch
@@ -23,9 +19,10 @@ type batchVerifier struct {
 
 type batch struct {
 	messages []protocol.SignedMessage
-	// full is closed when no message can be added, and done when valid is set.
-	full, done chan struct{}
-	valid      []bool
+	timer    *time.Timer
+	// done is closed when valid is set.
+	done  chan struct{}
+	valid []bool
 }
 
 func (v *batchVerifier) verify(message protocol.SignedMessage) bool {
@@ -33,34 +30,42 @@ func (v *batchVerifier) verify(message protocol.SignedMessage) bool {
 		return message.Key.Verify(message.Message, message.Signature)
 	}
 	b, index := v.add(message)
-	if index > 0 {
-		<-b.done
-		return b.valid[index]
+	if index == protocol.GetFullBatchSize()-1 {
+		b.timer.Stop()
+		b.verifyMessages()
 	}
-	select {
-	case <-b.full:
-	case <-time.After(batchDelay):
-	}
-	v.mu.Lock()
-	if v.open == b {
-		v.open = nil
-	}
-	v.mu.Unlock()
-	b.valid = protocol.VerifyBatch(b.messages)
-	close(b.done)
+	<-b.done
 	return b.valid[index]
 }
 
+// add closes the batch that message fills.
 func (v *batchVerifier) add(message protocol.SignedMessage) (b *batch, index int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.open == nil {
-		v.open = &batch{messages: make([]protocol.SignedMessage, 0, maxBatchSize), full: make(chan struct{}), done: make(chan struct{})}
+	if b = v.open; b == nil {
+		b = &batch{messages: make([]protocol.SignedMessage, 0, protocol.GetFullBatchSize()), done: make(chan struct{})}
+		b.timer = time.AfterFunc(batchDelay, func() { v.verifyIfOpen(b) })
+		v.open = b
 	}
-	b = v.open
-	if b.messages = append(b.messages, message); len(b.messages) == maxBatchSize {
+	if b.messages = append(b.messages, message); len(b.messages) == protocol.GetFullBatchSize() {
 		v.open = nil
-		close(b.full)
 	}
 	return b, len(b.messages) - 1
+}
+
+func (v *batchVerifier) verifyIfOpen(b *batch) {
+	v.mu.Lock()
+	isOpen := v.open == b
+	if isOpen {
+		v.open = nil
+	}
+	v.mu.Unlock()
+	if isOpen {
+		b.verifyMessages()
+	}
+}
+
+func (b *batch) verifyMessages() {
+	b.valid = protocol.VerifyBatch(b.messages)
+	close(b.done)
 }

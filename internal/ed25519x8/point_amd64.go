@@ -1,0 +1,146 @@
+package ed25519x8
+
+// point is one curve point per lane in extended coordinates. The formulas are
+// those of RFC 8032, section 5.1.4, which have no exceptional inputs.
+type point struct{ x, y, z, t element }
+
+// addend is a point prepared for addition.
+type addend struct{ yPlusX, yMinusX, twiceZ, twiceDT element }
+
+// multiples holds 0 to 15 times a point.
+type multiples [16]addend
+
+// arithmetic holds the temporaries of point operations. On the stack they would not be aligned.
+type arithmetic struct {
+	a, b, c, d, e, f, g, h element
+	multiple               point
+	selected               addend
+	u, v, product, root    elementPair
+	scratch                [2]elementPair
+}
+
+func (p *point) setIdentity() { p.x, p.y, p.z, p.t = *zero, *one, *one, *zero }
+
+// isIdentity is false for coordinates that are all 0, which are no point.
+func (p *point) isIdentity(lane int) bool {
+	z := p.z.getLane(lane)
+	return p.x.getLane(lane) == limbs{} && p.y.getLane(lane) == z && z != limbs{}
+}
+
+func (q *addend) setPoint(p *point) {
+	add(&q.yPlusX, &p.y, &p.x)
+	subtract(&q.yMinusX, &p.y, &p.x)
+	add(&q.twiceZ, &p.z, &p.z)
+	multiply(&q.twiceDT, &p.t, twiceCurveD)
+}
+
+func (w *arithmetic) addPoint(p *point, q *addend) {
+	subtract(&w.a, &p.y, &p.x)
+	add(&w.b, &p.y, &p.x)
+	multiply(&w.c, &p.t, &q.twiceDT)
+	multiply(&w.d, &p.z, &q.twiceZ)
+	multiply(&w.a, &w.a, &q.yMinusX)
+	multiply(&w.b, &w.b, &q.yPlusX)
+	subtract(&w.f, &w.d, &w.c)
+	add(&w.g, &w.d, &w.c)
+	subtract(&w.e, &w.b, &w.a)
+	add(&w.h, &w.b, &w.a)
+	w.finishPoint(p)
+	multiply(&p.t, &w.e, &w.h)
+}
+
+// doublePoint multiplies p by 2^count.
+func (w *arithmetic) doublePoint(p *point, count int) {
+	for range count {
+		add(&w.e, &p.x, &p.y)
+		multiply(&w.a, &p.x, &p.x)
+		multiply(&w.b, &p.y, &p.y)
+		multiply(&w.c, &p.z, &p.z)
+		multiply(&w.e, &w.e, &w.e)
+		add(&w.h, &w.a, &w.b)
+		subtract(&w.g, &w.a, &w.b)
+		add(&w.c, &w.c, &w.c)
+		subtract(&w.e, &w.h, &w.e)
+		add(&w.f, &w.c, &w.g)
+		w.finishPoint(p)
+	}
+	multiply(&p.t, &w.e, &w.h)
+}
+
+// finishPoint leaves out t, which doubling does not read.
+func (w *arithmetic) finishPoint(p *point) {
+	multiply(&p.y, &w.g, &w.h)
+	multiply(&p.x, &w.e, &w.f)
+	multiply(&p.z, &w.f, &w.g)
+}
+
+func (w *arithmetic) computeMultiples(table *multiples, p *point) {
+	w.multiple.setIdentity()
+	table[0].setPoint(&w.multiple)
+	table[1].setPoint(p)
+	w.multiple = *p
+	for i := 2; i < len(table); i++ {
+		w.addPoint(&w.multiple, &table[1])
+		table[i].setPoint(&w.multiple)
+	}
+}
+
+// addMultiple adds to each lane the multiple that one hexadecimal digit of its little-endian scalar selects.
+func (w *arithmetic) addMultiple(p *point, table *multiples, scalars *[LaneCount][32]byte, digitIndex int) {
+	for lane := range LaneCount {
+		entry := &table[scalars[lane][digitIndex/2]>>(digitIndex%2*4)&15]
+		w.selected.yPlusX.copyLane(lane, &entry.yPlusX)
+		w.selected.yMinusX.copyLane(lane, &entry.yMinusX)
+		w.selected.twiceZ.copyLane(lane, &entry.twiceZ)
+		w.selected.twiceDT.copyLane(lane, &entry.twiceDT)
+	}
+	w.addPoint(p, &w.selected)
+}
+
+// decodeNegated sets points to the negations of the encoded ones (RFC 8032,
+// section 5.1.3). It clears accepted for a lane with an encoding that is not
+// canonical or not on the curve, or that has x = 0.
+func (w *arithmetic) decodeNegated(points *[2]point, encodings *[2][LaneCount][32]byte, accepted *[LaneCount]bool) {
+	// x^2 = u/v, and a root of u/v or of -u/v is u * (uv)^((p-5)/8).
+	for i := range points {
+		p := &points[i]
+		for lane := range LaneCount {
+			y := parseLimbs(&encodings[i][lane])
+			p.y.setLane(lane, y)
+			accepted[lane] = accepted[lane] && p.y.getLane(lane) == y
+		}
+		multiply(&w.a, &p.y, &p.y)
+		subtract(&w.u[i], &w.a, one)
+		multiply(&w.a, &w.a, curveD)
+		add(&w.v[i], &w.a, one)
+		multiply(&w.product[i], &w.u[i], &w.v[i])
+	}
+	w.root.raiseForSquareRoot(&w.product, &w.scratch)
+	for i := range points {
+		p := &points[i]
+		multiply(&p.x, &w.root[i], &w.u[i])
+		multiply(&w.b, &p.x, sqrtMinusOne)
+		multiply(&w.a, &p.x, &p.x)
+		multiply(&w.a, &w.a, &w.v[i])
+		subtract(&w.c, zero, &w.a)
+		for lane := range LaneCount {
+			switch w.u[i].getLane(lane) {
+			case w.a.getLane(lane):
+			case w.c.getLane(lane):
+				p.x.copyLane(lane, &w.b)
+			default:
+				accepted[lane] = false
+			}
+		}
+		subtract(&w.b, zero, &p.x)
+		for lane := range LaneCount {
+			x := p.x.getLane(lane)
+			accepted[lane] = accepted[lane] && x != limbs{}
+			if byte(x[0]&1) == encodings[i][lane][31]>>7 {
+				p.x.copyLane(lane, &w.b)
+			}
+		}
+		p.z = *one
+		multiply(&p.t, &p.x, &p.y)
+	}
+}

@@ -1,0 +1,56 @@
+package protocol
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var batchMethods = map[string]func([]SignedMessage, []int, []bool){"lanes": verifyInLanes, "combined": verifyCombined}
+
+func newSignedMessage(t testing.TB, algorithm Algorithm) SignedMessage {
+	key, err := GenerateKey(algorithm)
+	require.NoError(t, err)
+	message := make([]byte, 200)
+	signature, err := key.Sign(message)
+	require.NoError(t, err)
+	return SignedMessage{Key: key.PublicKey(), Message: message, Signature: signature}
+}
+
+func TestBatchMethodsFindEachInvalidSignature(t *testing.T) {
+	var messages []SignedMessage
+	expected := []bool{}
+	for i := range 30 {
+		for name, method := range batchMethods {
+			require.Equal(t, expected, verifyBatchWith(method, messages), "%s with %d messages", name, i)
+		}
+		message := newSignedMessage(t, Ed25519)
+		switch i % 7 {
+		case 2:
+			message.Message[0]++
+		case 4:
+			message.Signature = message.Signature[:SignatureSize-1]
+		case 5:
+			message = newSignedMessage(t, P256)
+		}
+		messages, expected = append(messages, message), append(expected, i%7 != 2 && i%7 != 4)
+	}
+}
+
+func BenchmarkBatchMethods(b *testing.B) {
+	var messages []SignedMessage
+	for range 64 {
+		messages = append(messages, newSignedMessage(b, Ed25519))
+	}
+	for _, size := range []int{1, 2, 8, 64} {
+		for name, method := range batchMethods {
+			b.Run(fmt.Sprintf("%s/%d", name, size), func(b *testing.B) {
+				for b.Loop() {
+					verifyBatchWith(method, messages[:size])
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size)/1000, "µs/signature")
+			})
+		}
+	}
+}
