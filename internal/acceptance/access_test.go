@@ -34,7 +34,7 @@ var (
 		"RegistrarService": {pki.RoleRegistrar}, "OperatorService": {pki.RoleOperator}, "AuditorService": {pki.RoleAuditor},
 		"RoundService": {pki.RoleAggregator}, "AggregatorService": {pki.RoleAggregator}, "ModelTransferService": {pki.RoleLedger},
 		"EnrollmentService": {pki.RoleRegistrar}, "RedeemEnrollmentCode": allRoles, "DeviceService": allRoles,
-		"ProgressService": readers, "ReceiptService": allRoles, "GetVersionReceipt": readers,
+		"ProgressService": readers, "GetProgress": {pki.RoleLedger, pki.RoleAggregator}, "ReceiptService": allRoles, "GetVersionReceipt": readers,
 	}
 )
 
