@@ -32,8 +32,9 @@ const DefaultMemoryBudgetBytes = 2 << 30
 const (
 	// uploadBudgetDivisor gives uploads in transit an eighth of the memory budget.
 	uploadBudgetDivisor = 8
-	// heapReserveDivisor leaves another eighth for sums, models and garbage.
-	heapReserveDivisor = 8
+	// heapReserveBytes is the part of the budget that is left for sums, models and
+	// garbage. It suffices for one model of a million parameters: see journal/large-models.md.
+	heapReserveBytes = 224 << 20
 	// drainStaleTimeout ends a drain during which no ledger majority is reachable.
 	drainStaleTimeout = 5 * time.Second
 	drainPollInterval = 50 * time.Millisecond
@@ -77,7 +78,7 @@ func Run(ctx context.Context, config *node.Config, options Options, deviceListen
 		return fmt.Errorf("create data directory: %w", err)
 	}
 	uploadBudgetBytes := options.MemoryBudgetBytes / uploadBudgetDivisor
-	store, err := retention.NewStore(options.MemoryBudgetBytes-uploadBudgetBytes-options.MemoryBudgetBytes/heapReserveDivisor, config.DataDirectory)
+	store, err := retention.NewStore(options.MemoryBudgetBytes-uploadBudgetBytes-heapReserveBytes, config.DataDirectory)
 	if err != nil {
 		return err
 	}

@@ -47,10 +47,24 @@ large-model)
   run_side_by_side '' 'large default' 'large-int8 int8'
   run_side_by_side '--aggregator-flag=--memory-budget-mib=512' 'large-512 default'
   ;;
+large-only)
+  jq 'del(.study_groups[1])' workloads/large_model.json >"$workload"
+  run_side_by_side '' 'large-only default' 'large-only-512 default --aggregator-flag=--memory-budget-mib=512'
+  ;;
 overload)
   cp workloads/overload.json "$workload"
-  run_side_by_side '--server-cores 1' 'x0.6 default --scale 0.6' 'x0.8 default --scale 0.8' 'x1 default'
-  run_side_by_side '--server-cores 1' 'x1.5 default --scale 1.5' 'x2 default --scale 2'
+  run_side_by_side '--server-cores 1' 'x0.8 default --scale 0.8' 'x1 default' 'x1.2 default --scale 1.2'
+  run_side_by_side '--server-cores 1' 'x1.6 default --scale 1.6' 'x2.2 default --scale 2.2'
+  ;;
+overload-pooled)
+  cp workloads/overload.json "$workload"
+  run_side_by_side '--server-cores 1 --connections pooled' 'x3 default --scale 3' 'x4 default --scale 4'
+  run_side_by_side '--server-cores 1 --connections pooled' 'x8 default --scale 8'
+  ;;
+overload-three)
+  jq '.aggregator_count = 3' workloads/overload.json >"$workload"
+  run_side_by_side '--server-cores 1' 'x3 default --scale 3'
+  run_side_by_side '--server-cores 1' 'x6 default --scale 6'
   ;;
 *)
   echo "unknown series: $2" >&2
