@@ -14,7 +14,7 @@ staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 
 build_binary() {
-  CGO_ENABLED=0 go build -trimpath -ldflags=-s -o "$1" ./cmd/fedfence
+  CGO_ENABLED=0 go build -buildvcs=true -trimpath -ldflags=-s -o "$1" ./cmd/fedfence
 }
 
 host_binary=$staging_directory/fedfence
