@@ -114,6 +114,23 @@ func TestCredentialCommandsRefuseMistakes(t *testing.T) {
 	requireSuccess[any](t, e.Directory, "backup", t.TempDir(), "--credential", existing)
 }
 
+func TestRevocationOfARegistrarCancelsItsEnrollmentCodes(t *testing.T) {
+	e := startExchange(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	redeemCode := func(credentialPath string, beforeRedemption func()) error {
+		code := requireSuccess[struct{ Code string }](t, e.Directory, "patient", "invite", "--credential", credentialPath).Code
+		beforeRedemption()
+		transport := &http.Transport{TLSClientConfig: e.newTLSConfig()}
+		defer transport.CloseIdleConnections()
+		_, err := fedfencev1connect.NewEnrollmentServiceClient(&http.Client{Transport: transport}, "https://"+e.Description.Ledgers[0].Address).
+			RedeemEnrollmentCode(e.ctx, &fedfencev1.RedeemEnrollmentCodeRequest{Code: code, PublicKey: e.enrollPatients(1)[0].key.PublicKey()})
+		return err
+	}
+	require.ErrorContains(t, redeemCode(e.issueCredential(pki.RoleRegistrar, "clinic"), func() {
+		requireSuccess[any](t, e.Directory, "credential", "revoke", "registrar", "clinic", "--yes")
+	}), "is not a current code")
+	require.NoError(t, redeemCode(e.issueCredential(pki.RoleRegistrar, "clinic"), func() {}))
+}
+
 func TestRenewedNodeCertificatesTakeEffectWithoutARestart(t *testing.T) {
 	e := startExchange(t, cluster.Options{AggregatorCount: 1})
 	e.createStudy(e.researcher, "study")
