@@ -38,3 +38,17 @@ A Pebble checkpoint would restore faster, but it needs a new streaming procedure
 format, and is copied whole each time. Records and models already have resumable, linearizable procedures, and
 never change. So a backup is a prefix of the export, and a later run appends. A restore replays it through the
 state machine and compares every resulting record, which also checks the backup.
+
+## Measurements
+
+One run on 12 cores of a machine with a load average near 90. The ledger had 300,015 records
+(150,000 patients with one mandate each) and three models.
+
+| Step | Time |
+| --- | --- |
+| First backup, 55 MB | 1.9 s |
+| Next backup, nothing new | 0.05 s |
+| `backup verify` | 1.0 s |
+| `restore` to three replicas, with 132 MB of memory | 7.1 s |
+
+Each model costs two fsyncs in the backup, and more in the restore. A history of millions of models was not measured.

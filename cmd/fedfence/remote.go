@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -57,7 +58,12 @@ func runWithClient(cmd *cobra.Command, role pki.Role, run func(context.Context, 
 	defer exchange.Close()
 	ctx, cancel := context.WithTimeoutCause(cmd.Context(), timeout, fmt.Errorf("--%s of %s elapsed", timeoutFlag, timeout))
 	defer cancel()
-	return explainUnavailability(run(ctx, exchange))
+	err = run(ctx, exchange)
+	// Only the servers' clocks decide, so the local one just explains a failure.
+	if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable && role != noRole && time.Now().After(options.Credential.Leaf.NotAfter) {
+		return fmt.Errorf("%w\nThe credential expired at %s. The operator can renew it", err, formatTime(options.Credential.Leaf.NotAfter.UnixMilli()))
+	}
+	return explainUnavailability(err)
 }
 
 // explainUnavailability adds the likely cause to the error of a call that no replica completed.
@@ -65,6 +71,9 @@ func explainUnavailability(err error) error {
 	unavailable, ok := errors.AsType[*client.UnavailableError](err)
 	if !ok || len(unavailable.ServerErrors) == 0 || errors.Is(unavailable.Cause, context.Canceled) {
 		return err
+	}
+	if _, isForeign := errors.AsType[x509.UnknownAuthorityError](err); isForeign {
+		return fmt.Errorf("%w\nThese servers belong to another cluster. After a restore from a backup, get the new cluster.json from the operator", err)
 	}
 	for _, serverErr := range unavailable.ServerErrors {
 		if !errors.Is(serverErr, syscall.ECONNREFUSED) {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -112,6 +113,21 @@ func TestCredentialCommandsRefuseMistakes(t *testing.T) {
 	}
 	require.NoFileExists(t, missing)
 	requireSuccess[any](t, e.Directory, "backup", t.TempDir(), "--credential", existing)
+}
+
+func TestExpiredCredentialAndOutdatedClusterFileAreNamed(t *testing.T) {
+	t.Parallel()
+	e := startExchange(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	path := e.issueCredential(pki.RoleOperator, "brief")
+	requireSuccess[any](t, e.Directory, "credential", "renew", path, "--expires", "2s")
+	time.Sleep(3 * time.Second)
+	requireFailure(t, "The credential expired at", e.Directory, "member", "list", "--credential", path, "--timeout", "1s")
+	requireSuccess[any](t, e.Directory, "credential", "renew", path)
+	requireSuccess[any](t, e.Directory, "member", "list", "--credential", path)
+
+	outdated := t.TempDir()
+	requireSuccess[any](t, outdated, "init", "--ledger-address", e.Description.Ledgers[0].Address, "--aggregator-address", e.Description.Aggregators[0].Address)
+	requireFailure(t, "get the new cluster.json", outdated, "study", "list", "--timeout", "3s")
 }
 
 func TestRevocationOfARegistrarCancelsItsEnrollmentCodes(t *testing.T) {

@@ -97,7 +97,9 @@ func TestRestoreRevivesNoConsentAndPassesTheChecker(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_SUSPENDED, audit.GetMandates()[0].GetState())
 	require.Equal(t, fedfencev1.RevocationKind_REVOCATION_KIND_RESTORE, audit.GetRevocations()[0].GetKind())
-	require.Less(t, audit.GetContributions()[0].GetPinnedPosition(), position+1)
+	for _, contribution := range audit.GetContributions() {
+		require.LessOrEqual(t, contribution.GetPinnedPosition(), position)
+	}
 	require.Contains(t, audit.GetNotice(), "restored from a backup")
 
 	require.Empty(t, e.checkHistory(start, append(removeLostEvents(log.events, backedUp), restoredLog.events...)).Violations)
