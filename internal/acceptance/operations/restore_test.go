@@ -149,6 +149,8 @@ func TestIdentityFileGrantsAgainAfterEachRestore(t *testing.T) {
 	}
 	runPatient(original, "enroll")
 	runPatient(original, "grant", "kept", "--yes")
+	requireSuccess[any](t, original.Directory, "credential", "revoke", "registrar", "registrar", "--yes")
+	original.registrar = original.newClient(original.issueCredential(pki.RoleRegistrar, "clinic"))
 	original.backUp(firstBackup)
 	// The identity file now remembers a study ID and positions that the restored ledger assigns again.
 	original.createStudy(original.researcher, "lost")
