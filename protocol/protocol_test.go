@@ -27,7 +27,7 @@ func FuzzParsePayload(f *testing.F) {
 		parsed, err := ParsePayload(data)
 		require.NoError(f, err)
 		require.Equal(f, payload, parsed)
-		for size := range len(data) {
+		for size := range data {
 			_, err := ParsePayload(data[:size])
 			require.ErrorContains(f, err, "truncated")
 		}

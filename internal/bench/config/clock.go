@@ -20,8 +20,8 @@ const (
 	// clockAllowance covers the resolution of ledger time, and the step between
 	// two leaders whose clocks are synchronized by NTP.
 	clockAllowance = 5 * time.Millisecond
-	// maxDriftPerSecond is the frequency error of a common quartz oscillator, 50 ppm.
-	maxDriftPerSecond = 50 * time.Microsecond
+	// maxDriftRate is the frequency error of a common quartz oscillator, 50 ppm.
+	maxDriftRate = 50e-6
 )
 
 // Clock converts between this process's monotonic clock and ledger time. The
@@ -92,6 +92,6 @@ func (r *Run) MeasureClock(ctx context.Context) (Clock, error) {
 		}
 	}
 	remaining := max(time.Until(time.UnixMilli(r.StartTimeMs)), 0) + r.Workload.DurationSeconds.Duration()
-	best.Uncertainty += time.Duration(remaining.Seconds()) * maxDriftPerSecond
+	best.Uncertainty += time.Duration(float64(remaining) * maxDriftRate)
 	return best, nil
 }
