@@ -111,6 +111,7 @@ func TestRevocationsAreNeverRefusedBesideStalledAndFloodingClients(t *testing.T)
 	_, err := flooder.Revoke(e.ctx, e.study.GetId())
 	require.NoError(t, err)
 	address, tlsConfig := e.Description.Ledgers[0].Address, e.newTLSConfig(noRole)
+	var slowConns []*tls.Conn
 	for i := range 200 {
 		conn, err := tls.Dial("tcp", address, tlsConfig)
 		require.NoError(t, err)
@@ -118,11 +119,21 @@ func TestRevocationsAreNeverRefusedBesideStalledAndFloodingClients(t *testing.T)
 		header := "POST " + fedfencev1connect.PatientServiceWriteBatchProcedure + " HTTP/1.1\r\nHost: a\r\nContent-Type: application/proto\r\nContent-Length: 4000000\r\n\r\n"
 		_, err = io.WriteString(conn, []string{header[:20], header + strings.Repeat("x", 1000)}[i%2])
 		require.NoError(t, err)
+		if i%4 >= 2 {
+			slowConns = append(slowConns, conn)
+		}
 	}
 	floodCtx, stopFlood := context.WithCancel(e.ctx)
 	var flood sync.WaitGroup
 	defer flood.Wait()
 	defer stopFlood()
+	flood.Go(func() {
+		for ; floodCtx.Err() == nil; time.Sleep(pollInterval) {
+			for _, conn := range slowConns {
+				_, _ = io.WriteString(conn, "x") // The server ends a request at its timeout.
+			}
+		}
+	})
 	for i := range 16 {
 		flood.Go(func() {
 			for impostor := e.public.NewPatient(other.id, flooder.key); floodCtx.Err() == nil; {

@@ -50,10 +50,13 @@ func readEvents(path string) (events []Event, err error) {
 // A damaged file must give an error or the original events, never other ones.
 func FuzzOpen(f *testing.F) {
 	path := filepath.Join(f.TempDir(), "history")
-	recorder, err := Create(path, Header{ShardCount: 1})
+	recorder, err := Create(path, Header{ShardCount: 1, LedgerCount: 1})
 	require.NoError(f, err)
 	recorder.Record(sampleUpload)
 	require.NoError(f, recorder.Close())
+	events, err := readEvents(path)
+	require.NoError(f, err)
+	require.Equal(f, []Event{sampleUpload}, events)
 	data, err := os.ReadFile(path)
 	require.NoError(f, err)
 	f.Add(data)
