@@ -12,6 +12,10 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+// maxCombinationCount bounds the search over conflicting updates. The workload
+// stays far below it, unless a forked ledger ran one round number twice.
+const maxCombinationCount = 4096
+
 type uploadKey struct {
 	study, mandate uint32
 	round          uint64
@@ -35,16 +39,19 @@ func (c *checker) checkAggregates() {
 	for _, s := range c.studies {
 		for _, version := range s.versions[1:] {
 			var choices [][]trace.Upload
+			combinationCount := 1
 			for _, index := range parseManifest(version.GetManifest()) {
 				key := uploadKey{s.GetId(), index, version.GetRound()}
 				c.expect("P6/contributor-uploaded", candidates[key] != nil, "study %d version %d includes mandate %d, which has no valid upload", s.GetId(), version.GetNumber(), index)
 				choices = append(choices, candidates[key])
+				combinationCount = min(combinationCount*len(candidates[key]), maxCombinationCount)
 				delete(accepted, key)
 			}
 			// A version that was published after the last read has no child, so its hash suffices.
 			parent := c.Models[protocol.Hash(version.GetParentModelHash())]
-			c.expect("P6/bit-exact", parent != nil && matchesAnyChoice(s, version, parent, choices, nil),
-				"study %d version %d is not the aggregate of its manifest's updates (parent model has %d bytes)", s.GetId(), version.GetNumber(), len(parent))
+			c.expect("P6/bit-exact", parent != nil && 0 < combinationCount && combinationCount < maxCombinationCount && matchesAnyChoice(s, version, parent, choices, nil),
+				"study %d version %d is not the aggregate of its manifest's updates (parent model of %d bytes, %d combinations)",
+				s.GetId(), version.GetNumber(), len(parent), combinationCount)
 		}
 	}
 	for key, isAccepted := range accepted {
