@@ -1,0 +1,114 @@
+# Independent check of the promises
+
+`promisecheck/` was written from the documentation by someone who wrote none of the servers and did
+not read `internal/checker`. It imports only `client`, `protocol` and `api`.
+
+    go run ./promisecheck local --seeds 1,2 --ledgers 3,5     # about 5 minutes a run
+    go run ./promisecheck remote CLUSTER --duration 4m        # another program injects the faults
+
+## Method
+
+**Clients.** 200 patients, with both key types, grant (also with other scopes and short expiries),
+revoke, race their own writes, replay, forge, rotate keys and audit. Another 100 write in batches.
+600 devices ignore consent and upload seeded updates: valid, repeated, conflicting, and with 13 kinds
+of defect. Three studies use FedAvg and FedAdam; one is amended and paused. Readers poll every replica.
+
+**Verdict.** The checker replays the final log through its own model, and compares every recorded reply
+with that model. A reply that reveals a position is a lower bound for every call sent later. The log
+orders all writes, so that test replaces a linearizability search. All calls share one clock.
+
+**Faults.** A run injects each of 31 kinds once, in seeded order, for 1 to 12 s:
+
+| Kind | Faults |
+| --- | --- |
+| Process | SIGKILL of the leader, a minority, a majority, all, all with only a majority restarted, repeatedly, one aggregator, all aggregators. SIGSTOP of a minority, a majority, an aggregator. SIGTERM. |
+| Network | Isolated minority with an aggregator; all replicas apart; leader inbound only, outbound only, with one link; an aggregator cut from the ledger, or from its peers. |
+| Disk | Wiped or rolled-back minority; wipe and then kill all; wipe or rollback of the only running holder of recent writes; corrupt models, log or state. |
+| Clock | A minority and an aggregator 1 h ahead or behind, with elections forced until one of them leads (at most four). |
+| Overlap | 50 random kills, pauses and partitions without waiting for recovery, with and without lost disks. |
+
+## Promises
+
+| Promise | Rules | Check |
+| --- | --- | --- |
+| P1: saved once acknowledged, never lost or reordered | `P1/durable`, `real-time-order`, `replicas-agree`, `no-write-without-majority` | Each receipt equals the final record at its position, after all that was known at its sending. Each export equals the final log. |
+| A resend returns the original receipt; a rejection changes nothing | `P1/applied-once`, `durable`, `rejected-is-absent` | By write ID. |
+| Grant precondition, dense indexes, one active mandate, key rotation, signatures | `consent/*` | Replay. No forged write is in the log. |
+| P2: every contributor covers the round at both positions | `P2/fence` | The checker's own coverage rule, on every manifest. With P1's order, it covers revocations acknowledged before publication. |
+| P3: one chain; audits match manifests | `P3/*`, `audit/*` | Versions equal the log at every replica. Audits equal the model at their position: states, contributions, earnings, pages. |
+| Epochs, one open round, minimum contributors, pauses, terms | `rounds/*`, `device/assignment` | Replay. |
+| Reads are linearizable | `linearizable/*` | Audits, versions, models, rounds, exports and `not_found`. An isolated replica answers none. |
+| P4: an aggregator never guesses | `P4/no-device-without-majority`, `fresh-view` | 2 s after isolation it gives no answer from its view. None admits a mandate 2 s after its end was known. |
+| P4: no write is refused with a majority, also through a relay | `P4/refusal-is-justified`, `write-completes` | Each rejection's reason held. Each write ends, a single one within 10 s of available majority (`local` only). The documents give no figure. |
+| P5: past versions remain, and audits say so | `P5/notice`, `P3/audit-matches-manifests` | Contributions stay listed after a revocation. |
+| P6: bit for bit, no residue | `P6/bit-exact`, `contributor-uploaded` | Every version is recomputed from the updates sent, and compared by SHA-256. |
+| P6: models are durable; candidates are never served | `P6/only-published-models`, `model-intact` | At the end every replica serves every model. Readers also ask for the next version. |
+| Only covering mandates and valid uploads are admitted | `device/admission`, `invalid-refused` | Every check-in and upload. |
+| Ledger time is nondecreasing and within 250 ms | `time/*` | Against the recorder's clock. |
+| Receipts verify offline and name the last version | `receipt/*` | Signatures, inclusion proof and content, for revocations. |
+| Roles; no patient ID in logs | `access/role`, `recovery/incidents` | Six kinds of forbidden call; a search of the logs. |
+| Recovery needs no command | `recovery/incidents` | All replicas vote within 60 s of each fault, no node exits by itself, and every study publishes again. |
+
+**Not checked here:** power loss, failed fsync, stalled and full disks; no majority of clocks; the 1 s bound on a
+hold, the 500 ms election, per-patient fairness, size and connection limits, cohort quota, abort timing; that an
+aggregator keeps the first of two conflicting updates (either is accepted); encryption of retained updates; that the
+device libraries stop and expose only mandated fields; member changes by an operator, backups, credential revocation,
+enrollment codes, linked devices, `WatchRounds`, `verify`, statements, FHIR, the portal, metrics, the commands; and all
+load and speed targets. [Guarantees](../docs/guarantees.md) names the product's own tests for the fault cases.
+
+## Results
+
+Each run is on one machine. Device calls include refused check-ins. The delay is the slowest single write, less the time without a majority.
+
+| Machine | Replicas | Seed | Fault stages | Writes | Device calls | Reads | Versions | Delay | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Shared | 3 | 2 | 33 | 82,563 | 341,716 | 54,692 | 368 | 2.6 s | 0 |
+| Shared | 5 | 2 | 33 | 81,906 | 337,842 | 87,478 | 388 | 3.9 s | 0 |
+| Shared | 3 | 7 | 33 | 71,522 | 301,326 | 51,706 | 330 | 3.8 s | 0 |
+| Shared | 5 | 7 | 33 | 73,874 | 327,863 | 80,794 | 366 | 3.7 s | 0 |
+| Shared, only overlapping faults | 3 | 3 | 12 | 40,182 | 261,658 | 38,261 | 162 | 2.2 s | 0 |
+| Shared, only overlapping faults | 5 | 3 | 12 | 47,862 | 284,703 | 60,575 | 218 | 1.9 s | 0 |
+| Idle | 5 | 3 | 33 | 89,433 | 332,599 | 100,500 | 409 | 3.6 s | 0 |
+| Idle | 3 | 4 | 33 | 91,127 | 314,595 | 64,722 | 379 | 3.0 s | 0 |
+| Idle | 5 | 5 | 33 | 79,737 | 293,976 | 98,991 | 346 | 3.0 s | 0 |
+| Idle | 3 | 6 | 33 | 81,821 | 281,502 | 56,395 | 342 | 1.8 s | 0 |
+
+In the six runs on the shared machine, 1,832 versions had 85,508 contributions. 12,312 accepted updates were fenced
+out, and 906 publication attempts were repeated. Another 2,307 accepted updates were left out although their mandates
+still covered the round, which the documents allow after an aggregator fails.
+
+Ten earlier runs, with earlier checkers:
+
+- Two passed (seed 1).
+- Four (seeds 2 and 3) failed `P4/write-completes` with delays of 34 to 82 s, one also missed the 60 s recovery, and in two a node
+  got SIGHUP from the launching shell. They ran at low priority with a load average above 200, which also starves the proxies.
+  The limits were kept. The same seeds pass above, on later commits and with more CPU, so starvation is the likely cause, but it was not measured then.
+  The report now has `max-recorder-stall-ms`. One log showed a real cost: a replica's recovery timeout expired 0.6 s after a
+  leader had appeared, it went back to probing, and the leader lost its majority for another second.
+- Four on idle machines, and one of the previous four, failed only or also the audit rules. Audits had just been divided into
+  windows of 1,000 writes, and the checker still expected all mandates on the first page. It now follows the documented windows.
+
+## The checker can fail
+
+`go test ./promisecheck` records a real run, alters it in 41 ways, and requires the matching rule to report each.
+Six servers with one line changed were also run:
+
+| Change | Detected by |
+| --- | --- |
+| `Publish` skips the fence | `P2/fence`, 83 of 3,478 contributions |
+| An excluded update is not subtracted | `P6/bit-exact`, 50 of 53 versions |
+| Audits skip the read barrier | `linearizable/audit`, 54 of 1,200 |
+| A cold start ignores rollback evidence | `P1/durable`, 1,379 of 3,284 receipts. At first the checker did not finish: its search over conflicting updates is now bounded. |
+| The leader stamps its own clock | `time/not-behind`, 4 of 89 |
+| The freshness bound is 200 s | **Missed at first**, because the rounds had closed after 2 s. Now any answer from the view counts: 3,970 of 3,970. |
+
+## Assumptions about libraries
+
+The code was compared with the source of raft 3.7.0 and crypto/tls, and read for its use of Pebble, net/http and Connect.
+Three faults were reproduced, and each reproduction was repeated after its fix. The fault runs found none of them.
+
+| Assumption | Fact | Before | After |
+| --- | --- | --- | --- |
+| `tls.Conn.CloseWrite` leaves the deadline alone | It sets the write deadline to now, and the poller flushes its buffer only afterwards | At 1 Mbit/s with `Connection: close`, 5 of 6 models of 125 to 450 KB were truncated | 0 of 6 |
+| Raft repeats a ReadIndex until it succeeds | Only a heartbeat response completes one, and a sole member gets none | After a removal down to one replica, reads stopped for good in 8 of 10 seeds | 0 of 10 |
+| Connect's read limit bounds a request's memory | It bounds encoded bytes; 4 MiB of empty writes decode to 180 MB | 16 anonymous batches took a replica to 3.0 GB | 264 MB |
