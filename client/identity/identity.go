@@ -70,6 +70,9 @@ func Load(path string) (*Identity, error) {
 	if err := json.Unmarshal(data, &header); err != nil {
 		return nil, fmt.Errorf("%s is not an identity file: %w", path, err)
 	}
+	if header.FormatVersion == 0 {
+		return nil, fmt.Errorf("%s is not an identity file: it has no format_version", path)
+	}
 	if header.FormatVersion != FormatVersion {
 		return nil, fmt.Errorf("%s has format_version %d, expected an identity file of version %d", path, header.FormatVersion, FormatVersion)
 	}

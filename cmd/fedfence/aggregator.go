@@ -21,7 +21,7 @@ func newAggregatorCommand() *cobra.Command {
 
 On SIGTERM it refuses devices, hands its studies to other aggregators, and exits
 once the rounds that hold its updates have ended. A second signal stops it at once.`,
-		Args: cobra.NoArgs,
+		Args: requireArguments(0, 0),
 	}
 	flags := node.AddFlags(command.Flags(), pki.RoleAggregator)
 	memoryBudgetMiB := command.Flags().Uint32("memory-budget-mib", aggregatornode.DefaultMemoryBudgetBytes>>20,

@@ -15,7 +15,7 @@ func newCredentialListCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "list",
 		Short: "List every credential that the cluster directory has issued, with its state",
-		Args:  cobra.NoArgs,
+		Args:  requireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return runWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
 				certificates, err := provision.ListCertificates(getClusterDirectory(cmd))

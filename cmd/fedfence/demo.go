@@ -21,7 +21,7 @@ func newDemoCommand() *cobra.Command {
 		Long: `Start three ledger replicas and three aggregators, enroll simulated patients in
 three studies, and train while patients revoke and the ledger leader is killed.
 It ends with a revoked patient's audit and the verdict of the history checker.`,
-		Args: cobra.NoArgs,
+		Args: requireArguments(0, 0),
 	}
 	set := command.Flags()
 	set.StringVar(&options.TrainDataPath, "train-data", "", "beat table `file` to divide among the devices (default: synthetic beats)")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -42,6 +43,9 @@ func loadCluster(cmd *cobra.Command) (*protocol.Cluster, error) {
 	description, err := protocol.LoadCluster(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("cluster file %s does not exist: start a local cluster with 'fedfence up', or name another with --cluster", path)
+	}
+	if errors.Is(err, syscall.ENOTDIR) {
+		return nil, fmt.Errorf("--cluster is %s, expected the directory that contains cluster.json", getClusterDirectory(cmd))
 	}
 	return description, err
 }

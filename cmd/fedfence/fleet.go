@@ -40,7 +40,7 @@ func newFleetCommand() *cobra.Command {
 built-in model on their devices. It uses the registrar's and the researcher's
 credentials in the cluster directory, and prints a line per round.`,
 		Example: "  fedfence fleet --study rare-arrhythmia --versions 5\n  fedfence fleet --study diabetes --data patients.csv",
-		Args:    cobra.NoArgs,
+		Args:    requireArguments(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runFleet(cmd, flags) },
 	}
 	set := command.Flags()

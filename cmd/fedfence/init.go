@@ -52,7 +52,7 @@ loopback unless you give their addresses. An existing directory is never overwri
 		Example: `  fedfence init
   fedfence init --ledger-address a.example:7400 --ledger-address b.example:7400 \
       --ledger-address c.example:7400 --aggregator-address a.example:7410`,
-		Args: cobra.NoArgs,
+		Args: requireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error { return runInit(cmd, &options) },
 	}
 	options.addFlags(cmd)

@@ -15,7 +15,7 @@ func newLedgerCheckpointCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "checkpoint",
 		Short: "Save the ledger's signed checkpoint, and check that it extends an earlier one",
-		Args:  cobra.NoArgs,
+		Args:  requireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return runWithClient(cmd, noRole, func(ctx context.Context, exchange *client.Client) error {
 				signed, checkpoint, err := fetchCheckpoint(ctx, cmd, exchange, earlierPath)

@@ -19,7 +19,7 @@ func newLedgerExportCommand() *cobra.Command {
 		Short: "Save every record with a signed checkpoint, for 'fedfence verify' (auditor)",
 		Long: `Save every record of the ledger with a signed checkpoint, for 'fedfence verify'.
 The file links patient IDs to studies, so keep it private.`,
-		Args: cobra.NoArgs,
+		Args: requireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return runWithClient(cmd, pki.RoleAuditor, func(ctx context.Context, exchange *client.Client) error {
 				signed, checkpoint, err := fetchCheckpoint(ctx, cmd, exchange, "")

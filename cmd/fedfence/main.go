@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		Long: `fedfence is a federated training exchange. Patients grant and revoke consent in
 a replicated ledger, and no model version includes an update whose consent had
 ended when the version was published.`,
+		Version:           describeBuild().Version,
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		PersistentPreRunE: configureLogging,

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -32,10 +33,16 @@ func TestVersionPrintsTheToolchain(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(output), &build))
 	require.Equal(t, runtime.Version(), build.GoVersion)
 	require.NotEmpty(t, build.Version)
+
+	output, err = executeRootCommand(t, "--version")
+	require.NoError(t, err)
+	require.Contains(t, output, build.Version)
 }
 
 func TestUsageErrorsNameTheCause(t *testing.T) {
 	existing, foreign := nodetest.NewCluster(t, 1, 1).Directory, nodetest.NewCluster(t, 1, 1).Directory
+	emptyObject := filepath.Join(t.TempDir(), "device.json")
+	require.NoError(t, os.WriteFile(emptyObject, []byte("{}"), 0o600))
 	t.Setenv(clusterVariable, filepath.Join(t.TempDir(), "from-environment"))
 	for expected, arguments := range map[string][]string{
 		`unknown command "stat"`:                       {"stat"},
@@ -44,6 +51,10 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 		`--log-level is "loud"`:                        {"version", "--log-level", "loud"},
 		`--log-format is "xml"`:                        {"version", "--log-format", "xml"},
 		"from-environment/cluster.json does not exist": {"status"},
+		"expected the directory that contains":         {"status", "--cluster", provision.ClusterPath(existing)},
+		"expected 'fedfence fleet --study NAME":        {"fleet", "rare-arrhythmia"},
+		"expected a directory such as":                 {"ledger", "--node", existing},
+		"is not an identity file":                      {"patient", "audit", emptyObject, "--cluster", existing},
 		"already has 1 ledgers and 1 aggregators":      {"up", "--cluster", existing, "--ledgers", "3"},
 		"was not issued by cluster":                    {"status", "--cluster", existing, "--credential", provision.CredentialPath(foreign, pki.RoleOperator)},
 	} {

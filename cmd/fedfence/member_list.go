@@ -13,7 +13,7 @@ func newMemberListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
 		Short: "List the ledger's members",
-		Args:  cobra.NoArgs,
+		Args:  requireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return runWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
 				return printMembers(ctx, cmd, exchange)

@@ -37,7 +37,7 @@ per origin, so give all portal servers one DNS name and never change it.
 Without a certificate it serves plain HTTP, and only on a loopback address: for
 this machine, or behind a reverse proxy that terminates TLS.`,
 		Example: "  fedfence portal --listen :443 --tls-certificate fullchain.pem --tls-key privkey.pem",
-		Args:    cobra.NoArgs,
+		Args:    requireArguments(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runPortal(cmd, address, certificatePath, keyPath) },
 	}
 	cmd.Flags().StringVar(&address, "listen", "127.0.0.1:7480", "`host:port` to bind")

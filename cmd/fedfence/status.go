@@ -55,7 +55,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the state of every ledger replica and aggregator",
 		Long:  "Show the state of every ledger replica and aggregator. The exit status is 1 if no ledger majority answers.",
-		Args:  cobra.NoArgs,
+		Args:  requireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return runWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
 				record, err := getStatus(ctx, exchange)

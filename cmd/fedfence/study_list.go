@@ -14,7 +14,7 @@ func newStudyListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
 		Short: "List all studies",
-		Args:  cobra.NoArgs,
+		Args:  requireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return runWithClient(cmd, noRole, func(ctx context.Context, exchange *client.Client) error {
 				studies, err := exchange.ListStudies(ctx)

@@ -26,7 +26,7 @@ func newUpCommand() *cobra.Command {
 		Long: `Run every node of the cluster directory as a child process, and restart any that
 exits. A missing directory is initialized on free loopback ports. It also serves the
 patient portal. Ctrl-C stops the nodes and keeps their data.`,
-		Args: cobra.NoArgs,
+		Args: requireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error { return runUp(cmd, options, startTimeout) },
 	}
 	addNodeCountFlags(cmd, &options.LedgerCount, &options.AggregatorCount)

@@ -36,7 +36,7 @@ func newVersionCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "version",
 		Short: "Print the version of this binary",
-		Args:  cobra.NoArgs,
+		Args:  requireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			build := describeBuild()
 			return printResult(cmd, build, func(writer io.Writer) {

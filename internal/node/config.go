@@ -88,7 +88,7 @@ func LoadSettings(directory string) (*Settings, error) {
 	path := filepath.Join(directory, SettingsFileName)
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("read node settings: %w", err)
+		return nil, fmt.Errorf("read node settings, expected a directory such as fedfence-cluster/nodes/ledger-0: %w", err)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
