@@ -59,8 +59,12 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 	case *fedfencev1.Command_Grant, *fedfencev1.Command_Revocation:
 		return r.checkWrite(c)
 	case *fedfencev1.Command_RegistrarRevoke, *fedfencev1.Command_RotateKey:
-		if r.store.patients.getKeyGeneration(c.patient) == 0 {
+		generation := r.store.patients.getKeyGeneration(c.patient)
+		if generation == 0 {
 			return newRejection(reasonNotFound, "patient_id is not enrolled")
+		}
+		if requested := c.GetRotateKey().GetKeyGeneration(); requested != 0 && requested != generation+1 {
+			return newRejection(reasonAlreadyExists, "rotation is to key generation %d, but the next one is %d", requested, generation+1)
 		}
 	case *fedfencev1.Command_CreateStudy:
 		if r.findStudyByName(kind.CreateStudy.Name) != nil {

@@ -159,6 +159,7 @@ func TestEachRejectionNamesItsCauseAndChangesNothing(t *testing.T) {
 		{"enroll", func(c *command) { c.GetEnroll().PatientId[0], c.GetEnroll().PublicKey = 0, otherKey.PublicKey() }, reasonAlreadyExists, "another key"},
 		{"registrar revoke", func(c *command) { c.GetRegistrarRevoke().PatientId[0] = 9 }, reasonNotFound, "not enrolled"},
 		{"rotate", func(c *command) { c.GetRotateKey().PatientId[0] = 9 }, reasonNotFound, "not enrolled"},
+		{"rotate", func(c *command) { c.GetRotateKey().KeyGeneration = 1 }, reasonAlreadyExists, "key generation 1"},
 		{"rotate", func(c *command) { c.GetRotateKey().PublicKey = nil }, reasonInvalidArgument, "key"},
 
 		{"grant", func(c *command) { c.GetGrant().Payload = c.GetGrant().Payload[:90] }, reasonInvalidArgument, "truncated"},

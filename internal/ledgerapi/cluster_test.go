@@ -21,7 +21,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
 	"github.com/vuong-health-commons/fedfence/internal/replica"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -110,16 +109,16 @@ func newServices(client *http.Client, url string) services {
 	}
 }
 
-func (c *testCluster) connectAsOtherResearcher() services {
-	authority, err := pki.LoadAuthority(provision.AuthorityPath(c.Directory))
-	require.NoError(c.t, err)
-	credential, err := authority.Issue(pki.Identity{Role: pki.RoleResearcher, Name: "other"})
-	require.NoError(c.t, err)
-	certificate, err := tls.X509KeyPair(credential, credential)
-	require.NoError(c.t, err)
+// newOtherHTTPClient has the credential of a second holder of role.
+func (c *testCluster) newOtherHTTPClient(role pki.Role) *http.Client {
 	client := c.NewHTTPClient(c.t, "", pki.RoleLedger)
-	client.Transport.(*http.Transport).TLSClientConfig.Certificates = []tls.Certificate{certificate}
-	return newServices(client, c.getURL(0))
+	credential := nodetest.IssueCredential(c.t, c.Directory, pki.Identity{Role: role, Name: "other"})
+	client.Transport.(*http.Transport).TLSClientConfig.Certificates = []tls.Certificate{credential}
+	return client
+}
+
+func (c *testCluster) connectAsOtherResearcher() services {
+	return newServices(c.newOtherHTTPClient(pki.RoleResearcher), c.getURL(0))
 }
 
 func (c *testCluster) getPosition() uint64 {

@@ -93,8 +93,8 @@ func (s enrollmentService) checkRepetition(patient protocol.PatientID, generatio
 }
 
 // registerKey returns the generation of the new key. Of concurrent calls for one
-// generation the state machine accepts one: a patient ID enrolls once, and
-// rotations share a request ID.
+// generation the state machine accepts one: a patient ID enrolls once, and a
+// rotation names its generation. The request ID makes concurrent repetitions one command.
 func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode, generation uint32, publicKey []byte) (uint32, error) {
 	if nowMs, _ := s.replica.Now(); nowMs >= code.getExpiryMs() {
 		rejection := newRejection(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED, "code expired at %d, and ledger time is %d", code.getExpiryMs(), nowMs)
@@ -105,7 +105,7 @@ func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode,
 	if generation > 1 {
 		digest := sha256.Sum256(fmt.Appendf(nil, "fedfence key rotation %v %d", code.patient, generation))
 		command.RequestId = digest[:len(protocol.ID{})]
-		command.Kind = &fedfencev1.Command_RotateKey{RotateKey: &fedfencev1.RotateKey{PatientId: code.patient[:], PublicKey: publicKey}}
+		command.Kind = &fedfencev1.Command_RotateKey{RotateKey: &fedfencev1.RotateKey{PatientId: code.patient[:], PublicKey: publicKey, KeyGeneration: generation}}
 	}
 	record, err := s.commitAsCaller(pki.WithIdentity(ctx, pki.Identity{Role: pki.RoleRegistrar, Name: code.registrar}), command)
 	return record.GetKeyGeneration(), err

@@ -63,6 +63,36 @@ func TestEnrollmentCodeRegistersExactlyOneKey(t *testing.T) {
 	}
 }
 
+func TestEnrollmentCodeCreatesOnlyItsOwnKeyGeneration(t *testing.T) {
+	c := startCluster(t)
+	p := c.newPatient(protocol.Ed25519)
+	c.enrollPatients(p)
+	otherRegistrar := rpc.NewEnrollmentServiceClient(c.newOtherHTTPClient(pki.RoleRegistrar), c.getURL(0))
+	// Each iteration races the codes of two registrars with a registrar's own rotation.
+	for range 10 {
+		first, err := c.issueCode(p.id[:], time.Hour)
+		require.NoError(t, err)
+		second, err := otherRegistrar.IssueEnrollmentCode(c.ctx, &fedfencev1.IssueEnrollmentCodeRequest{PatientId: p.id[:], LifetimeMs: 3_600_000})
+		require.NoError(t, err)
+		redeemed := make([]*fedfencev1.RedeemEnrollmentCodeResponse, 2)
+		var group sync.WaitGroup
+		for index, issued := range []*fedfencev1.IssueEnrollmentCodeResponse{first, second} {
+			candidate := c.newPatient(protocol.Ed25519)
+			group.Go(func() { redeemed[index], _ = c.redeemCode(index, issued.GetCode(), candidate) })
+		}
+		rotated, err := c.connectAs(pki.RoleRegistrar, 2).RotatePatientKey(c.ctx,
+			&fedfencev1.RotatePatientKeyRequest{RequestId: newRequestID(), PatientId: p.id[:], PublicKey: p.key.PublicKey()})
+		group.Wait()
+		require.NoError(t, err)
+		for _, response := range redeemed {
+			if response != nil {
+				require.Equal(t, first.GetKeyGeneration(), response.GetKeyGeneration())
+			}
+		}
+		require.EqualValues(t, rotated.GetKeyGeneration(), c.getPosition(), "the registrar's rotation is the last record")
+	}
+}
+
 func TestInvalidEnrollmentCodeChangesNothing(t *testing.T) {
 	c := startCluster(t)
 	p := c.newPatient(protocol.P256)

@@ -321,9 +321,11 @@ func (x *RegistrarRevoke) GetPatientId() []byte {
 
 // RotateKey starts the patient's next key generation and ends all mandates.
 type RotateKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PatientId     []byte                 `protobuf:"bytes,1,opt,name=patient_id,json=patientId,proto3" json:"patient_id,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PatientId []byte                 `protobuf:"bytes,1,opt,name=patient_id,json=patientId,proto3" json:"patient_id,omitempty"`
+	PublicKey []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// If not 0, the command is rejected unless this is the patient's next key generation.
+	KeyGeneration uint32 `protobuf:"varint,3,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *RotateKey) GetPublicKey() []byte {
 		return x.PublicKey
 	}
 	return nil
+}
+
+func (x *RotateKey) GetKeyGeneration() uint32 {
+	if x != nil {
+		return x.KeyGeneration
+	}
+	return 0
 }
 
 // ModelHolder is a replica incarnation that has fsynced a model.
@@ -1613,12 +1622,13 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\"0\n" +
 	"\x0fRegistrarRevoke\x12\x1d\n" +
 	"\n" +
-	"patient_id\x18\x01 \x01(\fR\tpatientId\"I\n" +
+	"patient_id\x18\x01 \x01(\fR\tpatientId\"p\n" +
 	"\tRotateKey\x12\x1d\n" +
 	"\n" +
 	"patient_id\x18\x01 \x01(\fR\tpatientId\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"H\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12%\n" +
+	"\x0ekey_generation\x18\x03 \x01(\rR\rkeyGeneration\"H\n" +
 	"\vModelHolder\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xb2\x02\n" +

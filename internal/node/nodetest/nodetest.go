@@ -90,3 +90,15 @@ func (c *Cluster) NewHTTPClient(t testing.TB, role, serverRole pki.Role) *http.C
 	t.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport}
 }
+
+// IssueCredential returns a new credential from the authority in a cluster directory.
+func IssueCredential(t testing.TB, directory string, identity pki.Identity) tls.Certificate {
+	t.Helper()
+	authority, err := pki.LoadAuthority(provision.AuthorityPath(directory))
+	require.NoError(t, err)
+	encoded, err := authority.IssueUntil(identity, pki.GetDefaultExpiry())
+	require.NoError(t, err)
+	credential, err := tls.X509KeyPair(encoded, encoded)
+	require.NoError(t, err)
+	return credential
+}
