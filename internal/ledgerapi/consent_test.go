@@ -178,14 +178,45 @@ func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
 	require.Equal(t, c.getPosition(), state.GetState().Position)
 	s := &server{ledger: state, writeLimiter: newWriteLimiter(), metrics: &metrics{delayedWrites: prometheus.NewCounter(prometheus.CounterOpts{})}}
 	*s.writeLimiter.getRefillTime(patient.id) = time.Hour
-	awaitTokens := func(revocation *fedfencev1.SignedPayload) error {
+	var proposed []*fedfencev1.Command
+	awaitTokens := func(revocations ...*fedfencev1.SignedPayload) error {
 		ctx, cancel := context.WithTimeout(c.ctx, 2*limiterRetryInterval)
 		defer cancel()
-		commands := []*fedfencev1.Command{{Kind: &fedfencev1.Command_Revocation{Revocation: revocation}}}
-		return s.awaitWriteTokens(ctx, []protocol.PatientID{patient.id}, commands, func(context.Context) error { return nil })
+		var commands []*fedfencev1.Command
+		for _, revocation := range revocations {
+			commands = append(commands, &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: revocation}})
+		}
+		return s.awaitWriteTokens(ctx, []protocol.PatientID{patient.id}, commands, func(context.Context) error { return nil },
+			func(_ context.Context, exempt ...*fedfencev1.Command) ([]*fedfencev1.Result, error) {
+				proposed = exempt
+				return make([]*fedfencev1.Result, len(exempt)), nil
+			})
 	}
 	require.NoError(t, awaitTokens(patient.signRevocation()))
 	require.ErrorIs(t, awaitTokens(oldRevocation), errWriteRate)
+	require.Empty(t, proposed)
+
+	ending := patient.signRevocation()
+	require.ErrorIs(t, awaitTokens(oldRevocation, ending, patient.signRevocation()), errWriteRate)
+	require.Len(t, proposed, 1)
+	require.Same(t, ending, proposed[0].GetRevocation())
+}
+
+func TestRevocationDoesNotExemptItsBatchFromWriteLimiter(t *testing.T) {
+	c := startCluster(t)
+	c.createStudy()
+	patient := c.addParticipant()
+	conflictingGrants := slices.Repeat([]*fedfencev1.SignedPayload{patient.signGrant(0)}, maxBatchCount)
+	revocations := []*fedfencev1.SignedPayload{patient.signRevocation(), patient.signRevocation()}
+
+	startTime := time.Now()
+	_, err := c.connectAs("", 0).WriteBatch(c.ctx, &fedfencev1.WriteBatchRequest{Writes: conflictingGrants})
+	require.NoError(t, err)
+	response, err := c.connectAs("", 0).WriteBatch(c.ctx, &fedfencev1.WriteBatchRequest{Writes: revocations})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(startTime), maxWriteDebt)
+	require.Len(t, response.GetOutcomes()[0].GetReceipt().GetEnded(), 1)
+	require.Equal(t, response.GetOutcomes()[0].GetReceipt().GetPosition()+1, response.GetOutcomes()[1].GetReceipt().GetPosition())
 }
 
 func TestConcurrentVerificationReturnsEachCallersResult(t *testing.T) {

@@ -71,7 +71,7 @@ func (s patientService) commitWrites(ctx context.Context, writes []*fedfencev1.S
 	if len(commands) == 0 {
 		return outcomes, nil
 	}
-	if err := s.awaitWriteTokens(ctx, patients, commands, s.awaitBarrier); err != nil {
+	if err := s.awaitWriteTokens(ctx, patients, commands, s.awaitBarrier, s.proposeCommands); err != nil {
 		return nil, err
 	}
 	results, err := s.proposeCommands(ctx, commands...)

@@ -58,9 +58,12 @@ func (l *writeLimiter) getRefillTime(patient protocol.PatientID) *time.Duration 
 	return &l.refillTimes[maphash.Bytes(l.seed, patient[:])%limiterSlotCount]
 }
 
-// awaitWriteTokens delays authenticated writes while one of their patients
-// floods the ledger, unless they include a revocation that ends a mandate.
-func (s *server) awaitWriteTokens(ctx context.Context, patients []protocol.PatientID, commands []*fedfencev1.Command, awaitBarrier func(context.Context) error) error {
+type proposeFunc func(context.Context, ...*fedfencev1.Command) ([]*fedfencev1.Result, error)
+
+// awaitWriteTokens delays authenticated writes while one of their patients floods
+// the ledger, except revocations that end a mandate. If commands has both kinds, it
+// proposes those revocations at once. Proposing them again returns their records.
+func (s *server) awaitWriteTokens(ctx context.Context, patients []protocol.PatientID, commands []*fedfencev1.Command, awaitBarrier func(context.Context) error, propose proposeFunc) error {
 	for attempt := 0; !s.writeLimiter.takeTokens(patients, time.Now()); attempt++ {
 		if attempt == 0 {
 			s.metrics.delayedWrites.Inc()
@@ -69,8 +72,14 @@ func (s *server) awaitWriteTokens(ctx context.Context, patients []protocol.Patie
 				return err
 			}
 		}
-		if ends, err := s.endsActiveMandate(commands); ends || err != nil {
+		exempt, err := s.selectExemptRevocations(commands)
+		if err != nil || len(exempt) == len(commands) {
 			return err
+		}
+		if len(exempt) > 0 {
+			if _, err := propose(ctx, exempt...); err != nil {
+				return err
+			}
 		}
 		if sleepContext(ctx, limiterRetryInterval) != nil {
 			return errWriteRate
@@ -79,15 +88,31 @@ func (s *server) awaitWriteTokens(ctx context.Context, patients []protocol.Patie
 	return nil
 }
 
-func (s *server) endsActiveMandate(commands []*fedfencev1.Command) (bool, error) {
+// selectExemptRevocations returns, for each active mandate that commands revoke, the first revocation that ends it.
+func (s *server) selectExemptRevocations(commands []*fedfencev1.Command) (exempt []*fedfencev1.Command, err error) {
+	ended := make(map[[2]uint32]bool)
 	for _, command := range commands {
-		if command.GetRevocation() != nil && len(s.ledger.FindEndedMandates(command)) > 0 {
-			if recorded, err := s.ledger.IsRecorded(command); !recorded || err != nil {
-				return !recorded, err
-			}
+		if command.GetRevocation() == nil {
+			continue
+		}
+		mandates := s.ledger.FindEndedMandates(command)
+		if len(mandates) == 0 {
+			continue
+		}
+		if isRecorded, err := s.ledger.IsRecorded(command); err != nil {
+			return nil, err
+		} else if isRecorded {
+			continue
+		}
+		previousCount := len(ended)
+		for _, mandate := range mandates {
+			ended[[2]uint32{mandate.GetStudyId(), mandate.GetIndex()}] = true
+		}
+		if len(ended) > previousCount {
+			exempt = append(exempt, command)
 		}
 	}
-	return false, nil
+	return exempt, nil
 }
 
 func sleepContext(ctx context.Context, duration time.Duration) error {
