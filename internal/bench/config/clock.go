@@ -17,22 +17,24 @@ import (
 const (
 	clockSampleCount = 8
 	clockTimeout     = 30 * time.Second
-	// clockAllowance covers the resolution of ledger time, and the step between
-	// two leaders whose clocks are synchronized by NTP.
+	// clockAllowance covers the resolution of ledger time, the error of TrackDrift,
+	// and the step between two leaders whose clocks are synchronized by NTP.
 	clockAllowance = 5 * time.Millisecond
-	// maxDriftRate is the frequency error of a common quartz oscillator, 50 ppm.
-	maxDriftRate = 50e-6
 )
 
 // Clock converts between this process's monotonic clock and ledger time. The
 // zero value is exact on the machine that runs the ledger.
 type Clock struct {
-	// Offset is ledger time minus local time, to within Uncertainty.
+	// Offset is ledger time minus local time at the measurement, to within Uncertainty.
 	Offset, Uncertainty time.Duration
+	// drift is the change of the offset since then. It is nil for the zero Clock.
+	drift *driftCurve
 }
 
 // ToLedger converts a local time to ledger time.
-func (c Clock) ToLedger(t time.Time) history.Time { return history.FromTime(t).Add(c.Offset) }
+func (c Clock) ToLedger(t time.Time) history.Time {
+	return history.FromTime(t.Add(c.Offset + c.drift.getValue(t)))
+}
 
 // ToLocal converts a ledger time to a local time with a monotonic reading.
 func (c Clock) ToLocal(t history.Time) time.Time {
@@ -62,8 +64,7 @@ func (c Clock) WaitUntil(ctx context.Context, t history.Time) error {
 }
 
 // MeasureClock estimates the offset of ledger time from the status read with the
-// shortest round trip. The uncertainty includes the drift until the end of the run.
-// A cluster on loopback shares this machine's clock.
+// shortest round trip. A cluster on loopback shares this machine's clock.
 func (r *Run) MeasureClock(ctx context.Context) (Clock, error) {
 	isRemote := func(server protocol.Server) bool {
 		address, err := netip.ParseAddrPort(server.Address)
@@ -81,17 +82,24 @@ func (r *Run) MeasureClock(ctx context.Context) (Clock, error) {
 	defer cancel()
 	best := Clock{Uncertainty: math.MaxInt64}
 	for range clockSampleCount {
-		sendTime := time.Now()
-		status, err := operator.GetClusterStatus(ctx)
+		offset, halfTrip, err := sampleOffset(ctx, operator)
 		if err != nil {
-			return Clock{}, fmt.Errorf("read ledger time: %w", err)
+			return Clock{}, err
 		}
-		if halfTrip := time.Since(sendTime) / 2; halfTrip+clockAllowance < best.Uncertainty {
-			offset := history.FromLedgerTime(status.GetTimeMs()).Sub(history.FromTime(sendTime.Add(halfTrip)))
-			best = Clock{Offset: offset, Uncertainty: halfTrip + clockAllowance}
+		if halfTrip+clockAllowance < best.Uncertainty {
+			best = Clock{Offset: offset, Uncertainty: halfTrip + clockAllowance, drift: new(driftCurve)}
 		}
 	}
-	remaining := max(time.Until(time.UnixMilli(r.StartTimeMs)), 0) + r.Workload.DurationSeconds.Duration()
-	best.Uncertainty += time.Duration(float64(remaining) * maxDriftRate)
 	return best, nil
+}
+
+// sampleOffset returns ledger time minus local time, to within halfTrip.
+func sampleOffset(ctx context.Context, operator *client.Client) (offset, halfTrip time.Duration, err error) {
+	sendTime := time.Now()
+	status, err := operator.GetClusterStatus(ctx)
+	if err != nil {
+		return 0, 0, fmt.Errorf("read ledger time: %w", err)
+	}
+	halfTrip = time.Since(sendTime) / 2
+	return history.FromLedgerTime(status.GetTimeMs()).Sub(history.FromTime(sendTime.Add(halfTrip))), halfTrip, nil
 }

@@ -83,6 +83,11 @@ func Run(ctx context.Context, run *config.Run, options Options) (err error) {
 	ctx, g.failRun = context.WithCancelCause(ctx)
 	defer g.failRun(nil)
 	defer g.createContexts(ctx)()
+	go func() {
+		if err := run.TrackDrift(g.drainContext, g.clock); err != nil {
+			g.failRun(err)
+		}
+	}()
 	if options.Progress != nil {
 		go g.progress.writeProgress(g.phaseContext, options.Progress)
 	}
