@@ -67,7 +67,7 @@ func selectPath(value any, path string) (values []any) {
 func TestBundlePassesTheR4Schema(t *testing.T) {
 	path := os.Getenv(schemaVariable)
 	if path == "" {
-		require.Empty(t, os.Getenv("CI"), "%s must be set in CI", schemaVariable)
+		require.Empty(t, os.Getenv("FEDFENCE_REQUIRE_DEPENDENCIES"), "%s is not set", schemaVariable)
 		t.Skip(schemaVariable + " is not set")
 	}
 	schema, err := jsonschema.NewCompiler().Compile(path)

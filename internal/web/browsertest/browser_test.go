@@ -35,7 +35,7 @@ type page struct {
 
 func findChromium(t *testing.T) string {
 	path, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") == "" {
+	if err != nil && os.Getenv("FEDFENCE_REQUIRE_DEPENDENCIES") == "" {
 		t.Skip("chromium is not on PATH")
 	}
 	require.NoError(t, err)

@@ -38,6 +38,10 @@ func TestPatientSignsAgainAfterAmendmentAndRestore(t *testing.T) {
 	invited := e.invitePatient()
 	p, _ := e.enrollAndGrant(invited)
 
+	// The banner of the first grant would satisfy the wait for the second.
+	p.pressButtons("#dismiss-0")
+	p.waitUntil("!document.querySelector('#status').innerText.includes('Saved.')")
+
 	// Terms that change while the patient reads are not the ones that get signed.
 	p.pressButtons("#review-1")
 	content, err := os.ReadFile(studyPath)
