@@ -2,6 +2,7 @@ package ledgerapi
 
 import (
 	"context"
+	"runtime"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -79,6 +80,8 @@ func (v *signatureVerifier) drainQueue(batch []queuedSignature) {
 		for i, valid := range protocol.VerifyBatch(messages) {
 			batch[i].valid <- valid
 		}
+		// The requests that are runnable now join the next batch.
+		runtime.Gosched()
 	}
 }
 
