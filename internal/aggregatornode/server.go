@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -35,6 +36,9 @@ const (
 	// heapReserveBytes is the part of the budget that is left for sums, models and
 	// garbage. It suffices for one model of a million parameters: see journal/large-models.md.
 	heapReserveBytes = 224 << 20
+	// ballastDivisor leaves a sixteenth, up to maxBallastBytes, for more garbage.
+	ballastDivisor  = 16
+	maxBallastBytes = 128 << 20
 	// drainStaleTimeout ends a drain during which no ledger majority is reachable.
 	drainStaleTimeout = 5 * time.Second
 	drainPollInterval = 50 * time.Millisecond
@@ -78,7 +82,11 @@ func Run(ctx context.Context, config *node.Config, options Options, deviceListen
 		return fmt.Errorf("create data directory: %w", err)
 	}
 	uploadBudgetBytes := options.MemoryBudgetBytes / uploadBudgetDivisor
-	store, err := retention.NewStore(options.MemoryBudgetBytes-uploadBudgetBytes-heapReserveBytes, config.DataDirectory)
+	// The ballast is never touched, and delays each garbage collection by its size.
+	// A TLS handshake leaves much garbage, and a higher GOGC would have no bound.
+	ballast := make([]byte, min(options.MemoryBudgetBytes/ballastDivisor, maxBallastBytes))
+	defer runtime.KeepAlive(ballast)
+	store, err := retention.NewStore(options.MemoryBudgetBytes-uploadBudgetBytes-heapReserveBytes-int64(len(ballast)), config.DataDirectory)
 	if err != nil {
 		return err
 	}
@@ -105,7 +113,7 @@ func Run(ctx context.Context, config *node.Config, options Options, deviceListen
 	tasks.Go(func() error { s.runDrivers(serving, tasks); return nil })
 	tasks.Go(func() error {
 		return deviceapi.Serve(serving, deviceListener, deviceapi.Config{
-			Handler: s.aggregator, TLS: deviceTLS, UploadBudgetBytes: uploadBudgetBytes, Metrics: config.Metrics,
+			Handler: s.aggregator, TLS: deviceTLS, UploadBudgetBytes: uploadBudgetBytes, AdjustsCoreCount: true, Metrics: config.Metrics,
 		})
 	})
 	tasks.Go(func() error {

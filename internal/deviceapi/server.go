@@ -40,7 +40,9 @@ type Config struct {
 	TLS *tls.Config
 	// UploadBudgetBytes bounds the memory of the uploads that are being received.
 	UploadBudgetBytes int64
-	Metrics           prometheus.Registerer
+	// AdjustsCoreCount is that of poller.Config.
+	AdjustsCoreCount bool
+	Metrics          prometheus.Registerer
 }
 
 type server struct {
@@ -74,7 +76,7 @@ func Serve(ctx context.Context, listener *net.TCPListener, config Config) error 
 	config.Metrics.MustRegister(s.requests)
 	// Small first records let a browser start rendering early. A device needs the whole model.
 	config.TLS.DynamicRecordSizingDisabled = true
-	if err := poller.Serve(ctx, listener, poller.Config{NewSession: s.newSession, MaxConnectionCount: connectionLimit}); err != nil {
+	if err := poller.Serve(ctx, listener, poller.Config{NewSession: s.newSession, MaxConnectionCount: connectionLimit, AdjustsCoreCount: config.AdjustsCoreCount}); err != nil {
 		return fmt.Errorf("serve device port: %w", err)
 	}
 	return nil

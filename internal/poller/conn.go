@@ -24,6 +24,8 @@ type Config struct {
 	NewSession func(*Conn) Session
 	// MaxConnectionCount bounds open connections. Further ones wait in the listen queue.
 	MaxConnectionCount int
+	// AdjustsCoreCount lets Serve lower the GOMAXPROCS of the process while the load is light, on Linux.
+	AdjustsCoreCount bool
 }
 
 // idleError is temporary, so crypto/tls passes it on and keeps the connection usable.

@@ -49,6 +49,7 @@ type loop struct {
 	connections []*connection
 	workers     workerPool
 	yielder     *yielder
+	governor    *governor
 
 	// sweptAt is in nanoseconds since startedAt.
 	sweptAt, openCount  atomic.Int64
@@ -86,6 +87,12 @@ func Serve(ctx context.Context, listener *net.TCPListener, config Config) error 
 		l.sweep()
 		l.workers.stop()
 	}()
+	l.governor = newGovernor(l.coreCount)
+	if config.AdjustsCoreCount {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go l.governor.run(ctx)
+	}
 	return l.run(ctx)
 }
 
@@ -115,8 +122,9 @@ func (l *loop) run(ctx context.Context) error {
 		if !isBehind || !wasBehind {
 			keptUpAt = now
 		}
+		l.governor.reportDelay(now.Sub(keptUpAt))
 		wasBehind = isBehind
-		l.overloaded.Store(now.Sub(keptUpAt) > overloadDelay)
+		l.overloaded.Store(now.Sub(keptUpAt) > overloadDelay && !l.governor.isReduced.Load())
 		if age := now.Sub(l.startedAt); age-time.Duration(l.sweptAt.Load()) >= sweepInterval {
 			l.sweptAt.Store(int64(age))
 			l.sweep()
