@@ -53,6 +53,8 @@ type Aggregator struct {
 	macs     *authenticator
 	draining atomic.Bool
 
+	overloadRefusals refusalCounter
+
 	mu sync.RWMutex
 	// rounds holds the open round of each study.
 	rounds map[uint32]*round

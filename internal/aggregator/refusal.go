@@ -26,11 +26,6 @@ func refuseForNow(code protocol.RefusalCode, message string) *protocol.Refusal {
 	return &protocol.Refusal{Code: code, Message: message, RetryAfterMs: minRetryMs + rand.Int64N(retryJitterMs)}
 }
 
-// RefuseOverload returns the refusal for a request that the server has no capacity for.
-func RefuseOverload() *protocol.Refusal {
-	return refuseForNow(protocol.CodeOverloaded, "this aggregator is at capacity")
-}
-
 // refuseForRound returns a refusal whose retry time is uniform in the first
 // quarter of the next round, so that every device has the same chance of selection.
 func (r *round) refuseForRound(code protocol.RefusalCode, message string, timeMs int64) *protocol.Refusal {

@@ -62,14 +62,14 @@ func (s *session) handle(x *exchange) (path string, selection aggregator.Selecti
 func (x *exchange) isContinueExpected() bool { return len(x.header.Peek("Expect")) > 0 }
 
 func (s *session) checkIn(x *exchange, size int) (aggregator.Selection, *protocol.Refusal) {
-	// Under overload uploads go first, because their downloads are already paid
-	// for. So is most of the cost of a new connection's first check-in.
-	if s.served && s.conn.IsOverloaded() {
-		return aggregator.Selection{}, aggregator.RefuseOverload()
-	}
 	x.body = slices.Grow(x.body[:0], size)[:size]
 	if refusal := x.readBody(x.body); refusal != nil {
 		return aggregator.Selection{}, refusal
+	}
+	// Under overload uploads go first, because their downloads are already paid
+	// for. So is most of the cost of a new connection's first check-in.
+	if s.served && s.conn.IsOverloaded() {
+		return aggregator.Selection{}, s.Handler.RefuseExcessCheckIn(x.body)
 	}
 	return s.Handler.CheckIn(s.ctx, x.body)
 }

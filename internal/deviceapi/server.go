@@ -29,6 +29,7 @@ const (
 // Handler decides requests. *aggregator.Aggregator implements it.
 type Handler interface {
 	CheckIn(ctx context.Context, body []byte) (aggregator.Selection, *protocol.Refusal)
+	RefuseExcessCheckIn(body []byte) *protocol.Refusal
 	ScreenUpload(prefix []byte, bodySize int) *protocol.Refusal
 	Upload(body []byte) *protocol.Refusal
 }

@@ -42,6 +42,8 @@ func (mockHandler) CheckIn(_ context.Context, body []byte) (aggregator.Selection
 	return aggregator.Selection{Prefix: bytes.Clone(body), Task: task}, nil
 }
 
+func (mockHandler) RefuseExcessCheckIn([]byte) *protocol.Refusal { return aggregator.RefuseOverload() }
+
 func (mockHandler) ScreenUpload(prefix []byte, _ int) *protocol.Refusal {
 	if prefix[0] != 'u' {
 		return &protocol.Refusal{Code: protocol.CodeBadTicket}

@@ -58,8 +58,8 @@ overload)
   ;;
 overload-pooled)
   cp workloads/overload.json "$workload"
-  run_side_by_side '--server-cores 1 --connections pooled' 'x3 default --scale 3' 'x4 default --scale 4'
-  run_side_by_side '--server-cores 1 --connections pooled' 'x8 default --scale 8'
+  run_side_by_side '--server-cores 1 --connections pooled' 'x2 default --scale 2' 'x2.5 default --scale 2.5' 'x3 default --scale 3'
+  run_side_by_side '--server-cores 1 --connections pooled' 'x4 default --scale 4' 'x5 default --scale 5'
   ;;
 overload-three)
   jq '.aggregator_count = 3' workloads/overload.json >"$workload"

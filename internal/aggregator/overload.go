@@ -1,0 +1,54 @@
+package aggregator
+
+import (
+	"sync"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// maxOverloadRefusalsPerSecond bounds the check-ins that are told to retry at once.
+// Unbounded, their retries alone keep the aggregator overloaded: see journal/overload.md.
+const maxOverloadRefusalsPerSecond = 2000
+
+// refusalCounter counts the refusals in a window of one second.
+type refusalCounter struct {
+	mu          sync.Mutex
+	windowStart time.Time
+	count       int
+}
+
+func (c *refusalCounter) increment(now time.Time) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.Sub(c.windowStart) >= time.Second {
+		c.windowStart, c.count = now, 0
+	}
+	c.count++
+	return c.count
+}
+
+// RefuseOverload returns the refusal for a request that the server has no capacity for.
+func RefuseOverload() *protocol.Refusal {
+	return refuseForNow(protocol.CodeOverloaded, "this aggregator is at capacity")
+}
+
+// RefuseExcessCheckIn answers a check-in that the server has no capacity for. After
+// a short burst the device may retry at once. Otherwise it is sent to the next round.
+func (a *Aggregator) RefuseExcessCheckIn(body []byte) *protocol.Refusal {
+	if a.overloadRefusals.increment(a.config.Environment.Now()) <= maxOverloadRefusalsPerSecond {
+		return RefuseOverload()
+	}
+	request, err := protocol.ParseCheckIn(body)
+	if err != nil {
+		return refuse(protocol.CodeMalformed, "%v", err)
+	}
+	timeMs, refusal := a.CheckAdmission()
+	if refusal != nil {
+		return refusal
+	}
+	if _, r := a.getOpenRound(request.Study); r != nil {
+		return r.refuseForRound(protocol.CodeCohortFull, "this aggregator has no capacity for more devices in the open round", timeMs)
+	}
+	return RefuseOverload()
+}
