@@ -11,6 +11,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -112,7 +113,7 @@ func (p *Participant[F]) Run(ctx context.Context) error {
 			if errors.Is(err, ErrMandateExpired) {
 				return err
 			}
-			sleep(ctx, time.Until(outcome.NextCheckIn))
+			_ = timeutil.Sleep(ctx, time.Until(outcome.NextCheckIn))
 			return nil
 		})
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -115,7 +116,7 @@ func (c *Client) retry(ctx context.Context, call call, options []CallOption, sen
 		if attemptCount == call.maxAttempts {
 			break
 		}
-		sleep(ctx, call.computeDelay(attempt))
+		_ = timeutil.Sleep(ctx, call.computeDelay(attempt))
 	}
 	return &UnavailableError{
 		Operation: call.operation, AttemptCount: attemptCount, Cause: context.Cause(ctx),
@@ -187,14 +188,4 @@ func (c *call) computeDelay(failed Attempt) time.Duration {
 		return max(delay, time.Duration(refusal.RetryAfterMs)*time.Millisecond)
 	}
 	return delay
-}
-
-// sleep returns after duration or when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/view"
 )
 
@@ -17,15 +18,6 @@ const (
 	// streamSilenceTimeout ends a consent stream. Replicas send a message every second.
 	streamSilenceTimeout = 5 * time.Second
 )
-
-// sleep waits for duration, and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
-}
 
 // runHeartbeats keeps the view fresh and the aggregator present until ctx ends.
 func (s *server) runHeartbeats(ctx context.Context) {
@@ -52,7 +44,7 @@ func (s *server) runHeartbeats(ctx context.Context) {
 			failing = !failing
 			s.config.Logger.Info("ledger reachability changed", "reachable", !failing, "error", err)
 		}
-		if !sleep(ctx, delay) {
+		if timeutil.Sleep(ctx, delay) != nil {
 			return
 		}
 	}
@@ -63,7 +55,7 @@ func (s *server) runStream(ctx context.Context) {
 	for {
 		err := s.followOnce(ctx)
 		s.config.Logger.Debug("consent stream ended", "position", s.view.GetPosition(), "error", err)
-		if !sleep(ctx, retryDelay) {
+		if timeutil.Sleep(ctx, retryDelay) != nil {
 			return
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/retention"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/view"
 )
 
@@ -181,7 +182,7 @@ func (s *server) drain(ctx context.Context) {
 	s.config.Logger.Info("draining; a second signal stops at once and loses the accepted updates")
 	s.aggregator.Drain()
 	s.coordinator.Retire()
-	for (s.aggregator.HoldsUpdates() || s.awaitsSuccessor()) && sleep(ctx, drainPollInterval) {
+	for (s.aggregator.HoldsUpdates() || s.awaitsSuccessor()) && timeutil.Sleep(ctx, drainPollInterval) == nil {
 		if time.Since(s.view.GetConfirmedAt()) > drainStaleTimeout {
 			s.config.Logger.Warn("drain abandoned because no ledger majority is reachable")
 			return

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 )
 
 // Each direction of a connection buffers at most maxQueuedSegments * maxSegmentBytes.
@@ -102,12 +104,8 @@ func (n *network) deliverSegments(ctx context.Context, segments <-chan segment, 
 		case <-ctx.Done():
 			return
 		}
-		if delay := time.Until(next.deliveryTime); delay > 0 {
-			select {
-			case <-time.After(delay):
-			case <-ctx.Done():
-				return
-			}
+		if delay := time.Until(next.deliveryTime); delay > 0 && timeutil.Sleep(ctx, delay) != nil {
+			return
 		}
 		if !n.waitUntilOpen(ctx, path) || len(next.data) == 0 {
 			closeConnection()

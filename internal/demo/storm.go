@@ -13,6 +13,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/fleet"
 	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -85,7 +86,7 @@ func (d *demo) runStorm(ctx context.Context) error {
 	d.printf("Storm: %d patients revoke within %v, half of them right after an upload.\n", count, duration)
 	group, groupCtx := errgroup.WithContext(ctx)
 	start := time.Now()
-	for i := 0; i < count && sleep(groupCtx, time.Until(start.Add(duration*time.Duration(i)/time.Duration(count)))); i++ {
+	for i := 0; i < count && timeutil.Sleep(groupCtx, time.Until(start.Add(duration*time.Duration(i)/time.Duration(count)))) == nil; i++ {
 		deviceIndex := d.storm.selectDevice(i%2 == 0)
 		group.Go(func() error { return d.revokeMandates(groupCtx, deviceIndex) })
 		if i == count/2 {
@@ -130,8 +131,8 @@ func (d *demo) crashLeader(ctx context.Context) error {
 	}
 	fault.Applied = history.Now()
 	d.printf("Fault: killed the ledger leader, %s, with SIGKILL.\n", leader)
-	if !sleep(ctx, 2*d.options.RoundDuration) {
-		return context.Cause(ctx)
+	if err := timeutil.Sleep(ctx, 2*d.options.RoundDuration); err != nil {
+		return err
 	}
 	fault.End = history.Now()
 	d.recorder.Record(fault)
@@ -143,14 +144,4 @@ func (d *demo) crashLeader(ctx context.Context) error {
 	}
 	d.printf("Fault: restarted %s from its disk, and it has caught up.\n", leader)
 	return nil
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

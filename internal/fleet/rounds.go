@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 )
 
 const (
@@ -150,12 +151,8 @@ func (r *openRound) inviteDevices(ctx context.Context) {
 	start := time.Now()
 	interval := r.closeTime.Sub(start) / 4 / time.Duration(count)
 	for i, index := range rand.New(rand.NewPCG(r.seed, math.MaxUint64)).Perm(len(members))[:count] {
-		if delay := time.Until(start.Add(time.Duration(i) * interval)); delay > time.Millisecond {
-			select {
-			case <-time.After(delay):
-			case <-ctx.Done():
-				return
-			}
+		if delay := time.Until(start.Add(time.Duration(i) * interval)); delay > time.Millisecond && timeutil.Sleep(ctx, delay) != nil {
+			return
 		}
 		select {
 		case members[index].invitations <- r:

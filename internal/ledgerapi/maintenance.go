@@ -8,6 +8,7 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 )
 
 const (
@@ -41,7 +42,7 @@ func (m *modelMaintainer) runUntilDone(ctx context.Context) {
 			interval /= 10
 			m.repaired.Store(false)
 		}
-		stopping := sleepContext(ctx, interval) != nil
+		stopping := timeutil.Sleep(ctx, interval) != nil
 		if stopping || time.Since(savedTime) >= progressSaveInterval {
 			savedTime, err = time.Now(), errors.Join(err, m.models.SaveProgress())
 		}

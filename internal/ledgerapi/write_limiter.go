@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -81,7 +82,7 @@ func (s *server) awaitWriteTokens(ctx context.Context, patients []protocol.Patie
 				return err
 			}
 		}
-		if sleepContext(ctx, limiterRetryInterval) != nil {
+		if timeutil.Sleep(ctx, limiterRetryInterval) != nil {
 			return errWriteRate
 		}
 	}
@@ -113,13 +114,4 @@ func (s *server) selectExemptRevocations(commands []*fedfencev1.Command) (exempt
 		}
 	}
 	return exempt, nil
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/fleet"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/train"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -70,10 +71,8 @@ func Run(ctx context.Context, exchange *client.Client, config Config) error {
 				})
 			}
 		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(config.SyncInterval):
+		if timeutil.Sleep(ctx, config.SyncInterval) != nil {
+			return nil //nolint:nilerr // The end of ctx is the normal exit.
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	"github.com/vuong-health-commons/fedfence/internal/replica/core"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 )
 
 const (
@@ -158,10 +159,7 @@ func (r *Replica) sendSnapshot(task core.SnapshotTask) {
 		r.config.Logger.Info("sent a snapshot", "address", task.Address, "duration", time.Since(start))
 	} else {
 		r.config.Logger.Warn("sending a snapshot failed", "address", task.Address, "error", err)
-		select {
-		case <-time.After(snapshotRetryDelay):
-		case <-r.lifetime.Done():
-		}
+		_ = timeutil.Sleep(r.lifetime, snapshotRetryDelay)
 	}
 	r.step(func() { r.core.FinishSnapshot(task, err == nil) })
 }

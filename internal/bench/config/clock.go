@@ -11,6 +11,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/history"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -55,12 +56,7 @@ func (c Clock) AppendAttempt(request *history.Request, attempt client.Attempt) {
 
 // WaitUntil returns at ledger time t, or with the error of ctx.
 func (c Clock) WaitUntil(ctx context.Context, t history.Time) error {
-	select {
-	case <-time.After(time.Until(c.ToLocal(t))):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return timeutil.Sleep(ctx, time.Until(c.ToLocal(t)))
 }
 
 // MeasureClock estimates the offset of ledger time from the status read with the

@@ -10,6 +10,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/bench/plan"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/workload"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -112,9 +113,7 @@ func prepareStudies(ctx context.Context, researcher *client.Client, p *plan.Plan
 		if len(ids) == len(studies) {
 			return ids, nil
 		}
-		select {
-		case <-time.After(studyPollInterval):
-		case <-ctx.Done():
+		if timeutil.Sleep(ctx, studyPollInterval) != nil {
 			return nil, fmt.Errorf("wait for the setup of shard 0 to create the studies: %w", ctx.Err())
 		}
 	}

@@ -4,11 +4,11 @@ import (
 	"bufio"
 	"io"
 	"net"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 )
 
 // maxQueueCount bounds a queue. Raft bounds the bytes of its own messages, and
@@ -53,10 +53,7 @@ func (t *Transport) runSender(address string, s *sender) {
 		release()
 	}
 	t.logger.Debug("connection to a replica ended", "address", address, "error", err)
-	select {
-	case <-time.After(redialInterval):
-	case <-t.lifetime.Done():
-	}
+	_ = timeutil.Sleep(t.lifetime, redialInterval)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.senders, address)

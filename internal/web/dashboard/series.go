@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 )
 
 const (
@@ -92,10 +94,7 @@ func (s *metricSeries) evaluateVersion(ctx context.Context, version uint64, mode
 func (d *Dashboard) RunEvaluation(ctx context.Context) {
 	for d.series.evaluate != nil && ctx.Err() == nil {
 		if !d.evaluateNextVersion(ctx) {
-			select {
-			case <-ctx.Done():
-			case <-time.After(headPollInterval):
-			}
+			_ = timeutil.Sleep(ctx, headPollInterval)
 		}
 	}
 }
