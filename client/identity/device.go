@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -63,9 +63,5 @@ func (f *File) LinkDevice(pairing protocol.Pairing) error {
 }
 
 func (f *File) writeDevice(device *Device) error {
-	data, err := json.MarshalIndent(device, "", "  ")
-	if err != nil {
-		return fmt.Errorf("encode device: %w", err)
-	}
-	return durable.WriteFile(f.path, append(data, '\n'), fileMode)
+	return jsonfile.Write(f.path, device, fileMode)
 }

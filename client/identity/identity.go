@@ -6,9 +6,7 @@
 package identity
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,7 +17,7 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -60,28 +58,12 @@ func Generate(cluster protocol.ClusterID, patient protocol.PatientID, algorithm 
 
 // Load reads an identity file. To change the file, Lock it first.
 func Load(path string) (*Identity, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read identity file: %w", err)
-	}
-	var header struct {
-		FormatVersion int `json:"format_version"`
-	}
-	if err := json.Unmarshal(data, &header); err != nil {
-		return nil, fmt.Errorf("%s is not an identity file: %w", path, err)
-	}
-	if header.FormatVersion == 0 {
-		return nil, fmt.Errorf("%s is not an identity file: it has no format_version", path)
-	}
-	if header.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("%s has format_version %d, expected an identity file of version %d", path, header.FormatVersion, FormatVersion)
-	}
 	identity := new(Identity)
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	// Saving would drop an unknown field.
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(identity); err != nil {
-		return nil, fmt.Errorf("%s is not an identity file: %w", path, err)
+	err := jsonfile.Read(path, FormatVersion, identity)
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); isUnreadable {
+		return nil, fmt.Errorf("read identity file: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("file is not an identity file of this release: %w", err)
 	}
 	if identity.PatientKey.PrivateKey == nil || identity.DeviceKey.PrivateKey == nil {
 		return nil, fmt.Errorf("identity file %s lacks patient_key or device_key", path)
@@ -165,11 +147,7 @@ func (f *File) Save(identity *Identity) error {
 			return fmt.Errorf("%s holds the keys of another identity", f.path)
 		}
 	}
-	data, err := json.MarshalIndent(identity, "", "  ")
-	if err != nil {
-		return fmt.Errorf("encode identity: %w", err)
-	}
-	return durable.WriteFile(f.path, append(data, '\n'), fileMode)
+	return jsonfile.Write(f.path, identity, fileMode)
 }
 
 // OpenPatient loads the file, and returns its identity and a patient that saves

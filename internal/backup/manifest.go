@@ -11,16 +11,13 @@
 package backup
 
 import (
-	"bytes"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
-	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -68,26 +65,11 @@ func getModelPath(directory string, hash protocol.Hash) string {
 // LoadManifest reads the manifest of a backup directory.
 func LoadManifest(directory string) (*Manifest, error) {
 	path := filepath.Join(directory, manifestName)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	manifest := new(Manifest)
+	if err := jsonfile.Read(path, formatVersion, manifest); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no complete backup: %w", directory, err)
 	} else if err != nil {
 		return nil, err
-	}
-	var header struct {
-		FormatVersion int `json:"format_version"`
-	}
-	if err := json.Unmarshal(data, &header); err != nil {
-		return nil, fmt.Errorf("parse %s: %w", path, err)
-	}
-	if header.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("%s has format_version %d, expected %d", path, header.FormatVersion, formatVersion)
-	}
-	manifest := new(Manifest)
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(manifest); err != nil {
-		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
 	if manifest.Cluster == nil {
 		return nil, fmt.Errorf("%s names no cluster", path)
@@ -96,11 +78,7 @@ func LoadManifest(directory string) (*Manifest, error) {
 }
 
 func (m *Manifest) save(directory string) error {
-	data, err := json.MarshalIndent(m, "", "  ")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(directory, manifestName), append(data, '\n'), fileMode)
+	return jsonfile.Write(filepath.Join(directory, manifestName), m, fileMode)
 }
 
 // ListClusterIDs returns the source cluster and those that it replaced. The first began the ledger.

@@ -3,14 +3,11 @@
 package node
 
 import (
-	"bytes"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/x509"
-	"encoding/json"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -19,6 +16,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -86,18 +84,9 @@ type Config struct {
 // LoadSettings reads node.json from a node directory.
 func LoadSettings(directory string) (*Settings, error) {
 	path := filepath.Join(directory, SettingsFileName)
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read node settings, expected a directory such as fedfence-cluster/nodes/ledger-0: %w", err)
-	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
 	settings := new(Settings)
-	if err := decoder.Decode(settings); err != nil {
-		return nil, fmt.Errorf("parse %s: %w", path, err)
-	}
-	if settings.FormatVersion != SettingsFormatVersion {
-		return nil, fmt.Errorf("%s has format_version %d, expected %d", path, settings.FormatVersion, SettingsFormatVersion)
+	if err := jsonfile.Read(path, SettingsFormatVersion, settings); err != nil {
+		return nil, fmt.Errorf("read node settings: %w", err)
 	}
 	if len(settings.Secret) != SecretSize {
 		return nil, fmt.Errorf("%s has a secret of %d bytes, expected %d", path, len(settings.Secret), SecretSize)

@@ -10,10 +10,10 @@
 package provision
 
 import (
-	"encoding/json"
 	"path/filepath"
 
 	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -40,11 +40,7 @@ func CredentialPath(directory string, role pki.Role) string {
 func NodePath(directory, name string) string { return filepath.Join(directory, "nodes", name) }
 
 func writeClusterFile(directory string, cluster *protocol.Cluster) error {
-	data, err := encodeJSON(cluster)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(ClusterPath(directory), data, publicFileMode)
+	return jsonfile.Write(ClusterPath(directory), cluster, publicFileMode)
 }
 
 func writeSecretFile(path string, data []byte) error {
@@ -52,9 +48,4 @@ func writeSecretFile(path string, data []byte) error {
 		return err
 	}
 	return durable.WriteFile(path, data, secretFileMode)
-}
-
-func encodeJSON(value any) ([]byte, error) {
-	data, err := json.MarshalIndent(value, "", "  ")
-	return append(data, '\n'), err
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -109,10 +110,6 @@ func writeNode(directory, name string, planned Node, settings node.Settings, sig
 		hosts = append(hosts, host)
 	}
 	settings.Address, settings.PeerAddress = planned.Address, planned.PeerAddress
-	encodedSettings, err := encodeJSON(settings)
-	if err != nil {
-		return err
-	}
 	nodeDirectory := NodePath(directory, name)
 	if err := durable.MkdirAll(filepath.Join(nodeDirectory, node.DataDirectoryName), secretDirectoryMode); err != nil {
 		return err
@@ -122,7 +119,7 @@ func writeNode(directory, name string, planned Node, settings node.Settings, sig
 		return err
 	}
 	return errors.Join(
-		writeSecretFile(filepath.Join(nodeDirectory, node.SettingsFileName), encodedSettings),
+		jsonfile.Write(filepath.Join(nodeDirectory, node.SettingsFileName), settings, secretFileMode),
 		writeClusterFile(nodeDirectory, cluster),
 	)
 }

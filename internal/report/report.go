@@ -3,13 +3,12 @@
 package report
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/vuong-health-commons/fedfence/internal/checker"
-	"github.com/vuong-health-commons/fedfence/internal/durable"
 	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/workload"
 )
 
@@ -129,9 +128,5 @@ func (r *Report) WriteFile(path string) error { return WriteJSON(path, r) }
 
 // WriteJSON writes a report of any kind as indented JSON.
 func WriteJSON(path string, report any) error {
-	data, err := json.MarshalIndent(report, "", "  ")
-	if err != nil {
-		return fmt.Errorf("encode report: %w", err)
-	}
-	return durable.WriteFile(path, append(data, '\n'), 0o644)
+	return jsonfile.Write(path, report, 0o644)
 }
