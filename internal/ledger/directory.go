@@ -9,8 +9,9 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/vuong-health-commons/fedfence/internal/durable/durablevfs"
 )
 
 // The ledger's directory holds a lock file, one subdirectory per store, and a
@@ -35,7 +36,7 @@ func (l *Ledger) openDirectory() error {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if err := syncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
+	if err := durablevfs.SyncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
 		return err
 	}
 	lock, err := fileSystem.Lock(l.getPath(lockFileName))
@@ -98,14 +99,6 @@ func (l *Ledger) closeDirectory() error {
 	}
 	l.marker, l.directoryLock = nil, nil
 	return errors.Join(markerErr, lockErr)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // classifyOpenError marks an error of pebble.Open that shows damaged or missing files.
@@ -203,7 +196,7 @@ func (l *Ledger) importStore(directory, name string, appliedIndex uint64) (*stor
 	if err := fileSystem.Rename(directory, path); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(syncDirectory(fileSystem, path), syncDirectory(fileSystem, l.options.Directory)); err != nil {
+	if err := errors.Join(durablevfs.SyncDirectory(fileSystem, path), durablevfs.SyncDirectory(fileSystem, l.options.Directory)); err != nil {
 		return nil, err
 	}
 	s, err := openStore(l.options, path, true)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/durable/durablevfs"
 )
 
 // DeleteEndedCandidates deletes the candidates that applied entries have made
@@ -88,7 +89,7 @@ func (s *Store) deleteFiles(directory string, isObsolete func(name string) (bool
 	if deletedCount == 0 {
 		return nil
 	}
-	return syncDirectory(s.config.FS, directory)
+	return durablevfs.SyncDirectory(s.config.FS, directory)
 }
 
 func (s *Store) removeFile(directory, name string) error {

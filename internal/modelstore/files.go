@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vuong-health-commons/fedfence/internal/durable/durablevfs"
 )
 
 // fileWriter replaces files atomically and durably. A write into an existing
@@ -49,7 +51,7 @@ func (w *fileWriter) createDirectory(directory string) error {
 	if err := w.fs.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if err := syncDirectory(w.fs, parent); err != nil {
+	if err := durablevfs.SyncDirectory(w.fs, parent); err != nil {
 		return err
 	}
 	w.durableDirectories.Store(directory, true)
@@ -72,7 +74,7 @@ func (w *fileWriter) writeFile(path string, data []byte, commit func(rename func
 		_ = w.fs.Remove(temporaryPath) // Open removes what this leaves.
 		return err
 	}
-	return syncDirectory(w.fs, directory)
+	return durablevfs.SyncDirectory(w.fs, directory)
 }
 
 func (w *fileWriter) writeAndSync(path string, data []byte) error {
@@ -85,14 +87,6 @@ func (w *fileWriter) writeAndSync(path string, data []byte) error {
 		err = file.SyncData()
 	}
 	return errors.Join(err, file.Close())
-}
-
-func syncDirectory(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 // readFile returns the content of a file of at most maxSizeBytes.

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/durable/durablevfs"
 )
 
 const formatVersion = 1
@@ -81,7 +82,7 @@ func (l *Log) Compact(index uint64) error {
 			return fmt.Errorf("compact raft log: %w", err)
 		}
 		// One sync per removal: a crash must not leave a gap between segments.
-		if err := SyncDirectory(l.options.FS, l.options.Directory); err != nil {
+		if err := durablevfs.SyncDirectory(l.options.FS, l.options.Directory); err != nil {
 			return err
 		}
 		l.segments = l.segments[1:]

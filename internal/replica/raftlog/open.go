@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/durable/durablevfs"
 )
 
 // Content is the durable state of a log.
@@ -58,7 +59,7 @@ func Open(options Options, name string) (*Log, *Content, error) {
 }
 
 func (l *Log) load(content *Content) error {
-	if err := CreateDirectory(l.options.FS, l.options.Directory); err != nil {
+	if err := durablevfs.CreateDirectory(l.options.FS, l.options.Directory); err != nil {
 		return err
 	}
 	names, err := l.options.FS.List(l.options.Directory)
@@ -150,7 +151,7 @@ func (l *Log) resumeSegment(tail segmentTail) error {
 	if l.file, err = l.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 		return fmt.Errorf("open raft log: %w", err)
 	}
-	if err := errors.Join(l.file.Sync(), SyncDirectory(l.options.FS, l.options.Directory)); err != nil {
+	if err := errors.Join(l.file.Sync(), durablevfs.SyncDirectory(l.options.FS, l.options.Directory)); err != nil {
 		return fmt.Errorf("sync raft log: %w", err)
 	}
 	if fingerprint == tail.fingerprint {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/durable/durablevfs"
 )
 
 const (
@@ -104,7 +105,7 @@ func (l *Log) publishSegment(file vfs.File, number uint64) (headerSize int, err 
 	if err := l.options.FS.Rename(l.getPath(spareName), l.getSegmentPath(number)); err != nil {
 		return 0, fmt.Errorf("rename raft log segment %d: %w", number, err)
 	}
-	return headerSize, SyncDirectory(l.options.FS, l.options.Directory)
+	return headerSize, durablevfs.SyncDirectory(l.options.FS, l.options.Directory)
 }
 
 // computeFingerprint digests the marker's inode and change time, which reveal a
@@ -128,32 +129,5 @@ func (l *Log) createMarker() error {
 	if err != nil {
 		return fmt.Errorf("create raft log marker: %w", err)
 	}
-	return SyncDirectory(l.options.FS, l.options.Directory)
-}
-
-// SyncDirectory makes the entries of directory durable.
-func SyncDirectory(fs vfs.FS, directory string) error {
-	file, err := fs.OpenDir(directory)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("sync directory %s: %w", directory, err)
-	}
-	return nil
-}
-
-// CreateDirectory durably creates directory and its missing parents.
-func CreateDirectory(fs vfs.FS, directory string) error {
-	parent := fs.PathDir(directory)
-	if _, err := fs.Stat(directory); err == nil || parent == directory {
-		return nil
-	}
-	if err := CreateDirectory(fs, parent); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(directory, 0o700); err != nil {
-		return fmt.Errorf("create directory %s: %w", directory, err)
-	}
-	return SyncDirectory(fs, parent)
+	return durablevfs.SyncDirectory(l.options.FS, l.options.Directory)
 }

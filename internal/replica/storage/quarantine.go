@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vuong-health-commons/fedfence/internal/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
 	"github.com/vuong-health-commons/fedfence/internal/replica/raftlog"
 )
@@ -35,7 +36,7 @@ func (s *Storage) recordDamage(cause error) error {
 	}
 	file, err := s.options.FS.Create(s.options.getPath(StateDirectoryName, damageMarkerName), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = errors.Join(file.Close(), raftlog.SyncDirectory(s.options.FS, s.options.getPath(StateDirectoryName)))
+		err = errors.Join(file.Close(), durablevfs.SyncDirectory(s.options.FS, s.options.getPath(StateDirectoryName)))
 	}
 	return errors.Join(cause, err)
 }
@@ -62,7 +63,7 @@ func (s *Storage) quarantine(cause error) error {
 		}
 	}
 	options.Logger.Error("setting damaged data aside and rejoining empty", "destination", destination, "error", cause)
-	if err := raftlog.CreateDirectory(options.FS, destination); err != nil {
+	if err := durablevfs.CreateDirectory(options.FS, destination); err != nil {
 		return errors.Join(cause, err)
 	}
 	for _, name := range []string{LogDirectoryName, snapshotDirectoryName, StateDirectoryName} {
@@ -70,5 +71,5 @@ func (s *Storage) quarantine(cause error) error {
 			return errors.Join(cause, err)
 		}
 	}
-	return errors.Join(raftlog.SyncDirectory(options.FS, destination), raftlog.SyncDirectory(options.FS, options.Directory))
+	return errors.Join(durablevfs.SyncDirectory(options.FS, destination), durablevfs.SyncDirectory(options.FS, options.Directory))
 }

@@ -17,8 +17,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/replica/core"
-	"github.com/vuong-health-commons/fedfence/internal/replica/raftlog"
 )
 
 // A snapshot stream is a length-delimited SnapshotHeader, the files, and the
@@ -126,7 +126,7 @@ func (s *Storage) ReadSnapshot(reader *bufio.Reader) (header *peerv1.SnapshotHea
 			return nil, err
 		}
 	}
-	return header, raftlog.SyncDirectory(fileSystem, s.options.getPath(snapshotDirectoryName))
+	return header, durablevfs.SyncDirectory(fileSystem, s.options.getPath(snapshotDirectoryName))
 }
 
 func receiveFiles(fileSystem vfs.FS, directory string, files []*peerv1.SnapshotFile, reader io.Reader) error {
@@ -151,7 +151,7 @@ func receiveFiles(fileSystem vfs.FS, directory string, files []*peerv1.SnapshotF
 	if !slices.Equal(digest.Sum(nil), expected[:]) {
 		return errors.New("snapshot files do not match their checksum")
 	}
-	return raftlog.SyncDirectory(fileSystem, directory)
+	return durablevfs.SyncDirectory(fileSystem, directory)
 }
 
 // restoreSnapshot gives the ledger a linked copy to consume, so that a crash
@@ -170,7 +170,7 @@ func (s *Storage) restoreSnapshot(index uint64) error {
 
 // removeTransfers deletes what interrupted transfers left behind.
 func (s *Storage) removeTransfers() error {
-	if err := raftlog.CreateDirectory(s.options.FS, s.options.getPath(snapshotDirectoryName)); err != nil {
+	if err := durablevfs.CreateDirectory(s.options.FS, s.options.getPath(snapshotDirectoryName)); err != nil {
 		return err
 	}
 	return s.removeSnapshots(func(name string) bool { return strings.HasPrefix(name, transferPrefix) })
@@ -197,7 +197,7 @@ func (s *Storage) removeSnapshots(isObsolete func(name string) bool) error {
 		path := fileSystem.PathJoin(directory, name)
 		if !strings.HasPrefix(name, transferPrefix) {
 			renamed := s.newTransferPath()
-			if err := errors.Join(fileSystem.Rename(path, renamed), raftlog.SyncDirectory(fileSystem, directory)); err != nil {
+			if err := errors.Join(fileSystem.Rename(path, renamed), durablevfs.SyncDirectory(fileSystem, directory)); err != nil {
 				return err
 			}
 			path = renamed

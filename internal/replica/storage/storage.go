@@ -17,6 +17,7 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
 	"github.com/vuong-health-commons/fedfence/internal/replica/core"
 	"github.com/vuong-health-commons/fedfence/internal/replica/raftlog"
@@ -93,7 +94,7 @@ func BootstrapAfter(options Options, members []*v1.Member, base *peerv1.EntryID)
 // Open opens or creates the directory, and applies the committed entries that
 // the ledger lost in a crash. Damaged data is quarantined, which leaves an empty replica.
 func Open(options Options) (*Storage, *raftlog.Content, error) {
-	if err := raftlog.CreateDirectory(options.FS, options.Directory); err != nil {
+	if err := durablevfs.CreateDirectory(options.FS, options.Directory); err != nil {
 		return nil, nil, err
 	}
 	lock, err := options.FS.Lock(options.getPath(lockName))
