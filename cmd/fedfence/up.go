@@ -66,15 +66,8 @@ func serveLocalPortal(cmd *cobra.Command, running *cluster.Cluster) error {
 	if err := printResult(cmd, nil, func(writer io.Writer) { printRunningCluster(writer, cmd, running, listener.Addr()) }); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(cmd.Context())
+	ctx, cancel := running.CancelOnFailure(cmd.Context())
 	defer cancel()
-	go func() {
-		select {
-		case <-ctx.Done():
-		case <-running.Failed():
-			cancel()
-		}
-	}()
 	return servePortal(ctx, running.Description, listener, nil)
 }
 

@@ -58,15 +58,8 @@ func (l *localRun) runCluster(ctx context.Context) (err error) {
 	if err := l.run.LoadCluster(servers.Directory); err != nil {
 		return err
 	}
-	ctx, stopRun := context.WithCancel(ctx)
+	ctx, stopRun := servers.CancelOnFailure(ctx)
 	defer stopRun()
-	go func() {
-		select {
-		case <-servers.Failed():
-			stopRun()
-		case <-ctx.Done():
-		}
-	}()
 	return l.runWorkload(ctx, servers)
 }
 

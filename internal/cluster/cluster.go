@@ -199,6 +199,19 @@ func (c *Cluster) Err() error {
 // Failed returns a channel that is closed once Err is not nil.
 func (c *Cluster) Failed() <-chan struct{} { return c.failed }
 
+// CancelOnFailure returns a context that also ends once Err is not nil.
+func (c *Cluster) CancelOnFailure(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		select {
+		case <-c.failed:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}
+
 func (c *Cluster) recordFailure(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -20,7 +20,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
@@ -127,13 +127,13 @@ func runMockNode(arguments []string) error {
 }
 
 // GetReplicaStatus claims leadership in the term that the file "term" holds, if it exists.
-func (m *mockNode) GetReplicaStatus(context.Context, *v1.GetReplicaStatusRequest) (*v1.GetReplicaStatusResponse, error) {
-	status := &v1.ReplicaStatus{Serving: true, Leader: "ledger-0"}
+func (m *mockNode) GetReplicaStatus(context.Context, *fedfencev1.GetReplicaStatusRequest) (*fedfencev1.GetReplicaStatusResponse, error) {
+	status := &fedfencev1.ReplicaStatus{Serving: true, Leader: "ledger-0"}
 	text, _ := os.ReadFile(filepath.Join(m.config.DataDirectory, "term"))
 	if status.Term, _ = strconv.ParseUint(string(text), 10, 64); status.Term > 0 {
 		status.Leader = m.config.Name
 	}
-	return &v1.GetReplicaStatusResponse{Status: status}, nil
+	return &fedfencev1.GetReplicaStatusResponse{Status: status}, nil
 }
 
 // The /consume handler uses at least these resources.

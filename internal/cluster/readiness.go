@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"time"
 
-	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
@@ -105,14 +105,14 @@ func (c *Cluster) FindLeader(ctx context.Context) (string, error) {
 		return "", err
 	}
 	defer client.CloseIdleConnections()
-	var leader *v1.ReplicaStatus
+	var leader *fedfencev1.ReplicaStatus
 	err = c.pollUntil(ctx, func() error {
 		probeErrs := []error{errors.New("no replica reports that it is the leader")}
 		for _, node := range c.nodes {
 			if node.role != pki.RoleLedger || !node.isResponsive() {
 				continue
 			}
-			reply, err := fedfencev1connect.NewOperatorServiceClient(client, "https://"+node.address).GetReplicaStatus(ctx, &v1.GetReplicaStatusRequest{})
+			reply, err := fedfencev1connect.NewOperatorServiceClient(client, "https://"+node.address).GetReplicaStatus(ctx, &fedfencev1.GetReplicaStatusRequest{})
 			probeErrs = append(probeErrs, err)
 			if status := reply.GetStatus(); status.GetServing() && status.GetLeader() == node.name && status.GetTerm() >= leader.GetTerm() {
 				leader = status

@@ -140,15 +140,8 @@ func (d *demo) runCluster(ctx context.Context, plans []studyPlan, directory, his
 	}
 	defer func() { err = errors.Join(err, d.cluster.Stop()) }()
 	// Without its servers the fleet would wait forever. Stop reports which one exited.
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := d.cluster.CancelOnFailure(ctx)
 	defer cancel()
-	go func() {
-		select {
-		case <-d.cluster.Failed():
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
 	d.printf("Cluster: %d ledger replicas and %d aggregators, each its own process.\n", serverCount, serverCount)
 	d.recorder, err = history.Create(historyPath, history.Header{
 		Cluster: d.cluster.Description.ID, Seed: d.options.Seed, ShardCount: 1,
