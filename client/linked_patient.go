@@ -1,11 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -66,7 +64,7 @@ func (l *LinkedPatient) verifyMandates(response *fedfencev1.ListDeviceMandatesRe
 		payload, _ := l.Patient.parseOwnWrite(listed.GetGrant())
 		grant, isGrant := payload.(*protocol.Grant)
 		if !isGrant || !patientKey.Verify(listed.GetGrant().GetPayload(), listed.GetGrant().GetSignature()) ||
-			!slices.ContainsFunc(grant.DeviceKeys, func(key protocol.PublicKey) bool { return bytes.Equal(key, deviceKey) }) {
+			!grant.NamesDevice(deviceKey) {
 			return nil, nil, fmt.Errorf("mandate at position %d is not the paired patient's signed grant for this device", listed.GetPosition())
 		}
 		mandates = append(mandates, Mandate{Index: listed.GetIndex(), Position: listed.GetPosition(), Grant: grant})

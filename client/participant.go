@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -146,7 +145,7 @@ func (p *Participant[F]) runWithMandate(ctx context.Context, run func(context.Co
 	}
 	defer stopWatching()
 	deviceKey := p.Device.key.PublicKey()
-	if !slices.ContainsFunc(mandate.Grant.DeviceKeys, func(key protocol.PublicKey) bool { return bytes.Equal(key, deviceKey) }) {
+	if !mandate.Grant.NamesDevice(deviceKey) {
 		return ErrNoMandate
 	}
 	if p.expiryPosition == mandate.Position && !time.Now().Before(p.expiryTime) {

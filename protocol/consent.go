@@ -1,9 +1,11 @@
 package protocol
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -54,6 +56,11 @@ type Grant struct {
 	// ExpiryMs is ledger time in Unix milliseconds.
 	ExpiryMs   int64
 	DeviceKeys []PublicKey
+}
+
+// NamesDevice reports whether key is one of the grant's device keys.
+func (g *Grant) NamesDevice(key PublicKey) bool {
+	return slices.ContainsFunc(g.DeviceKeys, func(named PublicKey) bool { return bytes.Equal(named, key) })
 }
 
 func (g *Grant) validate() error {

@@ -15,12 +15,9 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/view"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
-
-// aggregatorSilenceLimit is the freshness bound: an aggregator that has not
-// reached the ledger for this long refuses devices.
-const aggregatorSilenceLimit = 2 * time.Second
 
 type statusRecord struct {
 	ClusterID protocol.ClusterID `json:"cluster_id"`
@@ -124,7 +121,7 @@ func listAggregatorRecords(description *protocol.Cluster, status *fedfencev1.Get
 		record := aggregatorRecord{
 			Name: userText(presence.GetName()), Address: userText(presence.GetDeviceAddress()), State: "ready", HeartbeatAgeMs: new(presence.GetAgeMs()),
 		}
-		if time.Duration(presence.GetAgeMs())*time.Millisecond > aggregatorSilenceLimit {
+		if time.Duration(presence.GetAgeMs())*time.Millisecond > view.FreshnessBound {
 			record.State = "silent"
 		} else if presence.GetDeclinesCoordination() {
 			record.State = "not_coordinating"

@@ -15,9 +15,8 @@ import (
 func convertAttempts(attempts []client.Attempt) history.Request {
 	request := history.Request{Scheduled: history.Now()}
 	for _, attempt := range attempts {
-		sent := history.FromTime(attempt.SendTime)
-		request.Scheduled = min(request.Scheduled, sent)
-		request.Attempts = append(request.Attempts, history.NewAttempt(attempt.Server, sent, history.FromTime(attempt.ReplyTime), attempt.Err))
+		request.Scheduled = min(request.Scheduled, history.FromTime(attempt.SendTime))
+		request.Attempts = append(request.Attempts, history.ConvertAttempt(attempt))
 	}
 	return request
 }

@@ -100,8 +100,7 @@ func (c *collector) exportRecords(ctx context.Context, position uint64) (uint64,
 func StartRequest(request *history.Request) client.CallOption {
 	request.Scheduled = history.Now()
 	return client.Observe(func(attempt client.Attempt) {
-		request.Attempts = append(request.Attempts,
-			history.NewAttempt(attempt.Server, history.FromTime(attempt.SendTime), history.FromTime(attempt.ReplyTime), attempt.Err))
+		request.Attempts = append(request.Attempts, history.ConvertAttempt(attempt))
 	})
 }
 

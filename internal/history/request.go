@@ -67,6 +67,11 @@ type Attempt struct {
 	Code string
 }
 
+// ConvertAttempt returns a client's attempt with times of the local clock.
+func ConvertAttempt(attempt client.Attempt) Attempt {
+	return NewAttempt(attempt.Server, FromTime(attempt.SendTime), FromTime(attempt.ReplyTime), attempt.Err)
+}
+
 // NewAttempt classifies the error of a device API or control API call.
 func NewAttempt(server string, sent, received Time, err error) Attempt {
 	attempt := Attempt{Server: server, Sent: sent, Received: received}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -35,8 +34,7 @@ func (l *Ledger) ListDeviceMandates(ctx context.Context, patient protocol.Patien
 			if err != nil {
 				return nil, err
 			}
-			namesDevice := slices.ContainsFunc(grant.DeviceKeys, func(key protocol.PublicKey) bool { return bytes.Equal(key, deviceKey) })
-			if namesDevice && !consent.IsExpired(grant.ExpiryMs, max(nowMs, r.TimeMs)) {
+			if grant.NamesDevice(deviceKey) && !consent.IsExpired(grant.ExpiryMs, max(nowMs, r.TimeMs)) {
 				response.Mandates = append(response.Mandates, &fedfencev1.DeviceMandate{Grant: record.Command.GetGrant(), Index: record.Granted.Index, Position: position})
 			}
 		}

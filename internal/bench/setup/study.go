@@ -9,6 +9,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/bench/plan"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/workload"
@@ -124,12 +125,11 @@ func createStudy(ctx context.Context, researcher *client.Client, w *workload.Wor
 	if err != nil {
 		return nil, err
 	}
-	scope := GetScope()
 	created, err := researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
 		Name:  formatStudyName(w.Seed, study),
 		Title: fmt.Sprintf("Benchmark study %d", study.Index),
 		Terms: &fedfencev1.Terms{
-			Scope:       &fedfencev1.Scope{Purpose: scope.Purpose, Fields: scope.Fields, Compensation: scope.Compensation, Currency: scope.Currency},
+			Scope:       consent.ScopeToProto(GetScope()),
 			Description: "Synthetic load. The study uses no patient data.",
 		},
 		Config: &fedfencev1.RoundConfig{
