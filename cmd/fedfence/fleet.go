@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/fleet"
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/provision"
 	"github.com/vuong-health-commons/fedfence/internal/train"
@@ -68,7 +68,7 @@ func (f *fleetFlags) validate() (err error) {
 	if f.config.Algorithm, err = protocol.ParseAlgorithm(f.algorithm); err != nil {
 		return err
 	}
-	connectionLimit, err := config.GetConnectionLimit()
+	connectionLimit, err := netconn.GetIdleConnectionLimit()
 	f.config.MaxConnectionCount = min(connectionLimit, fleet.ChooseConnectionCount())
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/bench/floor"
 	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/report"
 )
 
@@ -106,7 +107,7 @@ func (l *localRun) applyDefaults() (err error) {
 		return fmt.Errorf("locate the fedfence binary: %w", err)
 	}
 	if l.ShardCount == 0 {
-		connectionLimit, err := config.GetConnectionLimit()
+		connectionLimit, err := netconn.GetIdleConnectionLimit()
 		if err != nil {
 			return err
 		}

@@ -5,7 +5,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
+
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 )
 
 // maxAnonymousConnections bounds their memory at about 400 MB.
@@ -13,11 +14,11 @@ const maxAnonymousConnections = 10_000
 
 // getConnectionLimit leaves half of the file descriptors to storage and to peers.
 func getConnectionLimit() int {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+	fileLimit, err := netconn.GetOpenFileLimit()
+	if err != nil {
 		return maxAnonymousConnections
 	}
-	return int(min(limit.Cur/2, maxAnonymousConnections))
+	return min(fileLimit/2, maxAnonymousConnections)
 }
 
 // connectionLimiter bounds the connections that have shown no certificate. At

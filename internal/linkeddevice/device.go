@@ -12,14 +12,16 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/fleet"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/train"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const syncTimeout = 10 * time.Second
+const (
+	syncTimeout        = 10 * time.Second
+	syntheticBeatCount = 32
+)
 
 // Config holds the parameters of Run.
 type Config struct {
@@ -136,5 +138,5 @@ func (r *runner) loadTable(spec *train.Spec) (*train.Table, error) {
 	if spec.Preset != train.PresetBeats {
 		return nil, errors.New("model does not read ECG beats, so it needs a data file")
 	}
-	return fleet.GenerateBeats(uint64(r.Pairing.Patient[0]))(0), nil
+	return train.GenerateBeats(uint64(r.Pairing.Patient[0]), 0, 1, syntheticBeatCount), nil
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -128,15 +127,4 @@ func (r *Run) CreateHistory(path string, fileIndex, fileCount int, clockUncertai
 		ConnectionMode:   r.Connections.String(),
 		Scale:            r.Scale,
 	})
-}
-
-// GetConnectionLimit returns how many idle connections one process can keep,
-// with a quarter of its open files in reserve for requests in flight.
-func GetConnectionLimit() (int, error) {
-	const maxFileCount = 1 << 20
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return 0, fmt.Errorf("read the open file limit: %w", err)
-	}
-	return int(min(limit.Cur, maxFileCount)) * 3 / 4, nil
 }

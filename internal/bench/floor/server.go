@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/bench/config"
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 
@@ -25,7 +26,7 @@ func Serve(ctx context.Context, run *config.Run, aggregator *node.Config) error 
 	if err != nil {
 		return err
 	}
-	connectionLimit, err := config.GetConnectionLimit()
+	connectionLimit, err := netconn.GetIdleConnectionLimit()
 	if err != nil {
 		return err
 	}
