@@ -3,16 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/internal/bench"
 	"github.com/vuong-health-commons/fedfence/internal/bench/config"
-	"github.com/vuong-health-commons/fedfence/internal/history"
-	"github.com/vuong-health-commons/fedfence/internal/report"
-	"github.com/vuong-health-commons/fedfence/internal/workload"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -72,19 +67,6 @@ func requireWorkloadArgument(cmd *cobra.Command, arguments []string) error {
 	return nil
 }
 
-// checkOutputPaths finds a mistyped path before a long run instead of after it.
-func checkOutputPaths(paths ...string) error {
-	for _, path := range paths {
-		if info, err := os.Stat(path); err == nil && info.IsDir() {
-			return fmt.Errorf("output file %s is a directory", path)
-		}
-		if _, err := os.Stat(filepath.Dir(path)); err != nil {
-			return fmt.Errorf("output file %s: %w", path, err)
-		}
-	}
-	return nil
-}
-
 func printBenchReport(cmd *cobra.Command, result bench.Report, reportPath string) error {
 	err := result.WriteSummary(cmd.OutOrStdout())
 	if reportPath != "" {
@@ -94,52 +76,4 @@ func printBenchReport(cmd *cobra.Command, result bench.Report, reportPath string
 		err = errors.Join(err, errors.New("the run has a violation or misses an expectation"))
 	}
 	return err
-}
-
-func newBenchCheckCommand() *cobra.Command {
-	var reportPath string
-	command := &cobra.Command{
-		Use:   "check HISTORY...",
-		Short: "Check the history files of a run, offline",
-		Args:  cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, paths []string) error {
-			if err := checkOutputPaths(reportPath); err != nil {
-				return err
-			}
-			recorded, err := history.Open(paths...)
-			if err != nil {
-				return err
-			}
-			result, err := report.Build(recorded)
-			if err != nil {
-				return err
-			}
-			return printBenchReport(cmd, result, reportPath)
-		},
-	}
-	command.Flags().StringVar(&reportPath, "report", "", "write the report as JSON to `file`")
-	return command
-}
-
-func newBenchGenerateFaultsCommand() *cobra.Command {
-	var seed uint64
-	command := &cobra.Command{
-		Use:     "generate-faults WORKLOAD.json",
-		Short:   "Print a workload with its faults replaced by a seeded random schedule",
-		Example: "  fedfence bench generate-faults workloads/faults.json --seed 7 > faults-7.json",
-		Args:    requireWorkloadArgument,
-		RunE: func(cmd *cobra.Command, arguments []string) error {
-			base, err := workload.Load(arguments[0])
-			if err != nil {
-				return err
-			}
-			generated := base.GenerateFaults(seed)
-			if len(generated.Faults) == 0 {
-				return fmt.Errorf("duration_seconds %v is too short for the first fault of seed %d and its recovery", base.DurationSeconds, seed)
-			}
-			return printJSON(cmd.OutOrStdout(), generated)
-		},
-	}
-	command.Flags().Uint64Var(&seed, "seed", 1, "seed of the schedule")
-	return command
 }

@@ -69,3 +69,13 @@ func loadCredential(cmd *cobra.Command, role pki.Role) (tls.Certificate, error) 
 	}
 	return credential, pki.VerifyCredential(credential, description)
 }
+
+// requireArguments accepts minCount to maxCount arguments, and otherwise shows the command's usage line.
+func requireArguments(minCount, maxCount int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, arguments []string) error {
+		if len(arguments) < minCount || len(arguments) > maxCount {
+			return fmt.Errorf("argument count is %d, expected '%s'", len(arguments), cmd.UseLine())
+		}
+		return nil
+	}
+}

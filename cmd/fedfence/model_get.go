@@ -5,10 +5,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -98,14 +96,11 @@ func downloadModel(ctx context.Context, exchange *client.Client, nameOrID string
 }
 
 func saveModel(path string, model []byte, force bool) error {
-	info, err := os.Lstat(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
+	exists, err := checkOutputFile(path)
+	if err != nil {
 		return err
-	case !info.Mode().IsRegular():
-		return fmt.Errorf("output %s is not a regular file", path)
-	case !force:
+	}
+	if exists && !force {
 		if existing, err := os.ReadFile(path); err != nil || !bytes.Equal(existing, model) {
 			return fmt.Errorf("%s exists with other content: name another file with --output, or pass --force", path)
 		}

@@ -1,15 +1,11 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
-	"strings"
 	"syscall"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,7 +16,6 @@ import (
 
 const (
 	timeoutFlag = "timeout"
-	yesFlag     = "yes"
 	// noRole is the role of patients and of public calls, which need no credential.
 	noRole pki.Role = ""
 )
@@ -81,47 +76,4 @@ func explainUnavailability(err error) error {
 		}
 	}
 	return fmt.Errorf("%w\nThe cluster is not running. 'fedfence up' starts a local one", err)
-}
-
-func addYesFlag(cmd *cobra.Command) {
-	cmd.Flags().BoolP(yesFlag, "y", false, "do not ask for confirmation")
-}
-
-// confirmAction returns nil if --yes is set or the user answers question with yes.
-func confirmAction(cmd *cobra.Command, question string) error {
-	if getFlag(cmd, yesFlag) == "true" {
-		return nil
-	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "%s [y/N] ", question)
-	// A read from a terminal cannot be canceled, so it must not block the exit on SIGINT.
-	answers := make(chan string, 1)
-	go func() {
-		answer, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
-		answers <- answer
-	}()
-	select {
-	case <-cmd.Context().Done():
-	case answer := <-answers:
-		if word := strings.ToLower(strings.TrimSpace(answer)); word == "y" || word == "yes" {
-			return nil
-		}
-	}
-	return errors.New("not confirmed, so nothing changed: answer y, or pass --yes")
-}
-
-// printPreview prints what a confirmation is about, beside the prompt on standard error.
-func printPreview(cmd *cobra.Command, printText func(io.Writer)) {
-	table := tabwriter.NewWriter(cmd.ErrOrStderr(), 0, 0, 2, ' ', 0)
-	printText(table)
-	_ = table.Flush()
-}
-
-// requireArguments accepts minCount to maxCount arguments, and otherwise shows the command's usage line.
-func requireArguments(minCount, maxCount int) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, arguments []string) error {
-		if len(arguments) < minCount || len(arguments) > maxCount {
-			return fmt.Errorf("argument count is %d, expected '%s'", len(arguments), cmd.UseLine())
-		}
-		return nil
-	}
 }

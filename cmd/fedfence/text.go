@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -121,4 +122,14 @@ func printSection[Row any](writer io.Writer, title, header string, rows []Row, f
 	for _, row := range rows {
 		fmt.Fprintf(writer, "  %s\n", formatRow(row))
 	}
+}
+
+var plainArgumentPattern = regexp.MustCompile(`^[\w./-]+$`)
+
+// quoteArgument returns argument as one word of a POSIX shell command.
+func quoteArgument(argument string) string {
+	if plainArgumentPattern.MatchString(argument) {
+		return argument
+	}
+	return "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
 }

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -104,14 +102,4 @@ func printRunningCluster(writer io.Writer, cmd *cobra.Command, running *cluster.
   fedfence patient audit patient.json
 
 `)
-}
-
-var plainArgumentPattern = regexp.MustCompile(`^[\w./-]+$`)
-
-// quoteArgument returns argument as one word of a POSIX shell command.
-func quoteArgument(argument string) string {
-	if plainArgumentPattern.MatchString(argument) {
-		return argument
-	}
-	return "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
 }

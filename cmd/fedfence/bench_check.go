@@ -1,0 +1,33 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/report"
+)
+
+func newBenchCheckCommand() *cobra.Command {
+	var reportPath string
+	command := &cobra.Command{
+		Use:   "check HISTORY...",
+		Short: "Check the history files of a run, offline",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			if err := checkOutputPaths(reportPath); err != nil {
+				return err
+			}
+			recorded, err := history.Open(paths...)
+			if err != nil {
+				return err
+			}
+			result, err := report.Build(recorded)
+			if err != nil {
+				return err
+			}
+			return printBenchReport(cmd, result, reportPath)
+		},
+	}
+	command.Flags().StringVar(&reportPath, "report", "", "write the report as JSON to `file`")
+	return command
+}

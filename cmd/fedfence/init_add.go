@@ -1,0 +1,58 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/provision"
+)
+
+func newInitAddCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "add {ledger | aggregator} [HOST:PORT[,PEER_HOST:PEER_PORT]]",
+		Short: "Add a node directory to an existing cluster directory",
+		Long: `Add a node with an empty data directory, and list it in cluster.json. In a loopback
+cluster its addresses default to free ports. An aggregator joins when it starts. A
+ledger joins once 'fedfence member add' admits it.`,
+		Args: cobra.RangeArgs(1, 2),
+		RunE: runInitAdd,
+	}
+}
+
+func runInitAdd(cmd *cobra.Command, arguments []string) error {
+	description, err := loadCluster(cmd)
+	if err != nil {
+		return err
+	}
+	var planned provision.Node
+	switch role := pki.Role(arguments[0]); {
+	case len(arguments) == 2:
+		planned = parseNode(role, arguments[1])
+	case !isLoopbackCluster(description):
+		return errors.New("HOST:PORT is required, because the cluster has nodes on other machines")
+	default:
+		var ports freeport.Pool
+		defer ports.Release()
+		if planned, err = provision.PlanNode(role, ports.ReserveAddress); err != nil {
+			return err
+		}
+	}
+	directory := getClusterDirectory(cmd)
+	name, err := provision.AddNode(directory, planned)
+	if err != nil {
+		return err
+	}
+	added := describeProvisionedNode(directory, name, planned)
+	return printResult(cmd, added, func(writer io.Writer) {
+		printProvisionedNodes(writer, added)
+		if added.Role == pki.RoleLedger {
+			fmt.Fprintf(writer, "\nAdmit it with: fedfence member add %s --cluster %s\n", name, quoteArgument(directory))
+		}
+		fmt.Fprintf(writer, "\nGive clients the new %s.\n", provision.ClusterPath(directory))
+	})
+}
