@@ -14,8 +14,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -65,13 +65,7 @@ func (e *exchange) issueCredential(identity pki.Identity) []tls.Certificate {
 	if identity.Role == noRole {
 		return nil
 	}
-	authority, err := pki.LoadAuthority(provision.AuthorityPath(e.Directory))
-	require.NoError(e.t, err)
-	credential, err := authority.Issue(identity)
-	require.NoError(e.t, err)
-	certificate, err := tls.X509KeyPair(credential, credential)
-	require.NoError(e.t, err)
-	return []tls.Certificate{certificate}
+	return []tls.Certificate{nodetest.IssueCredential(e.t, e.Directory, identity)}
 }
 
 func (e *exchange) newClient(role pki.Role) *client.Client {

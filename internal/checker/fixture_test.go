@@ -133,7 +133,7 @@ func buildModels(t *testing.T, summed []uint32) (initial, published []byte) {
 		history.NewSeededUpdate(seed, 1, 1, mandate, parameterCount).Fill(payload)
 		sum.Add(payload, 1)
 	}
-	published, err = model.Apply(sum, uint64(len(summed)), 1)
+	published, err = model.ComputeNextVersion(sum, uint64(len(summed)), &fedfencev1.RoundConfig{ClipNorm: 1})
 	require.NoError(t, err)
 	return initial, published
 }

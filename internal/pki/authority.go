@@ -62,15 +62,10 @@ func (a *Authority) EncodeCertificate() string {
 // GetDefaultExpiry returns the expiry of the credentials that a new cluster or node gets.
 func GetDefaultExpiry() time.Time { return time.Now().AddDate(credentialValidityYears, 0, 0) }
 
-// Issue is IssueUntil with the default expiry.
-func (a *Authority) Issue(identity Identity, hosts ...string) ([]byte, error) {
-	return a.IssueUntil(identity, GetDefaultExpiry(), hosts...)
-}
-
-// IssueUntil returns a new PEM credential. A node's credential is also a server
+// IssueCredential returns a new PEM credential. A node's credential is also a server
 // certificate for its role's server name and for hosts, which are DNS names or IP
 // addresses. Other roles ignore hosts.
-func (a *Authority) IssueUntil(identity Identity, expiry time.Time, hosts ...string) ([]byte, error) {
+func (a *Authority) IssueCredential(identity Identity, expiry time.Time, hosts ...string) ([]byte, error) {
 	if err := identity.Validate(); err != nil {
 		return nil, err
 	}
@@ -137,7 +132,7 @@ func EncodeCertificate(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }
 
-// LoadCredential reads a file that holds the output of Issue.
+// LoadCredential reads a file that holds the output of IssueCredential.
 func LoadCredential(path string) (tls.Certificate, Identity, error) {
 	keyPair, err := loadKeyPair(path)
 	if err != nil {

@@ -32,7 +32,7 @@ func newAuthority(t *testing.T) (*Authority, *protocol.Cluster) {
 }
 
 func issueCredential(t *testing.T, authority *Authority, identity Identity, hosts ...string) tls.Certificate {
-	encoded, err := authority.Issue(identity, hosts...)
+	encoded, err := authority.IssueCredential(identity, GetDefaultExpiry(), hosts...)
 	require.NoError(t, err)
 	credential, loaded, err := LoadCredential(writeTemporaryFile(t, encoded))
 	require.NoError(t, err)
@@ -73,13 +73,13 @@ func TestVerifyCredentialRefusesAnotherCluster(t *testing.T) {
 func TestIssueRefusesMalformedInput(t *testing.T) {
 	authority, _ := newAuthority(t)
 	for _, name := range []string{"", "..", "a/b", "Upper", "with space", "line\n", strings.Repeat("a", 64)} {
-		_, err := authority.Issue(Identity{RoleAuditor, name})
+		_, err := authority.IssueCredential(Identity{RoleAuditor, name}, GetDefaultExpiry())
 		require.ErrorContains(t, err, "malformed", "name %q", name)
 	}
-	_, err := authority.Issue(Identity{"patient", "name"})
+	_, err := authority.IssueCredential(Identity{"patient", "name"}, GetDefaultExpiry())
 	require.ErrorContains(t, err, `role "patient" is unknown`)
 	for _, host := range []string{protocol.LedgerServerName, "LEDGER.fedfence.internal.", "*.fedfence.internal"} {
-		_, err := authority.Issue(Identity{RoleAggregator, "aggregator-0"}, host)
+		_, err := authority.IssueCredential(Identity{RoleAggregator, "aggregator-0"}, GetDefaultExpiry(), host)
 		require.ErrorContains(t, err, "reserved", host)
 	}
 }
@@ -91,7 +91,7 @@ func TestLoadRefusesTheWrongKindOfFile(t *testing.T) {
 	require.ErrorContains(t, err, "names no role")
 
 	authority, _ := newAuthority(t)
-	credential, err := authority.Issue(Identity{RoleAuditor, "auditor"})
+	credential, err := authority.IssueCredential(Identity{RoleAuditor, "auditor"}, GetDefaultExpiry())
 	require.NoError(t, err)
 	_, err = LoadAuthority(writeTemporaryFile(t, credential))
 	require.ErrorContains(t, err, "does not hold a CA certificate")

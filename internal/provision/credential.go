@@ -63,7 +63,7 @@ func loadIssuer(directory string) (issuer, *protocol.Cluster, error) {
 
 // writeCredential records the certificate first, so that every credential that exists can be revoked.
 func (i issuer) writeCredential(path string, identity pki.Identity, expiry time.Time, hosts ...string) (Certificate, error) {
-	credential, err := i.IssueUntil(identity, expiry, hosts...)
+	credential, err := i.IssueCredential(identity, expiry, hosts...)
 	if err != nil {
 		return Certificate{}, err
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
 
 func encodeFile(header string, parameters ...float32) []byte {
@@ -43,7 +45,7 @@ func TestApplyAddsMeanInFileOrderAndKeepsHeader(t *testing.T) {
 	model, err := ParseModel(encodeFile(unsortedHeader, 1, 2, 3))
 	require.NoError(t, err)
 	require.Equal(t, "b", model.Tensors[0].Name)
-	next, err := model.Apply(Sum{4 * MaxQuantized, -MaxQuantized, 0}, 4, 2)
+	next, err := applyFedAvg(model, Sum{4 * MaxQuantized, -MaxQuantized, 0}, 4, 2)
 	require.NoError(t, err)
 	require.Equal(t, encodeFile(unsortedHeader, 3, 1.5, 3), next)
 	require.Equal(t, []float32{1, 2, 3}, model.Parameters)
@@ -52,11 +54,11 @@ func TestApplyAddsMeanInFileOrderAndKeepsHeader(t *testing.T) {
 func TestApplyRejectsInvalidInput(t *testing.T) {
 	model, err := ParseModel(encodeFile(pairHeader, 0, math.MaxFloat32))
 	require.NoError(t, err)
-	_, err = model.Apply(Sum{0, MaxQuantized}, 1, math.MaxFloat32)
+	_, err = applyFedAvg(model, Sum{0, MaxQuantized}, 1, math.MaxFloat32)
 	require.ErrorContains(t, err, `not finite in tensor "w" at index 1`)
-	_, err = model.Apply(Sum{0}, 1, 1)
+	_, err = applyFedAvg(model, Sum{0}, 1, 1)
 	require.ErrorContains(t, err, "expected 2")
-	_, err = model.Apply(Sum{0, 0}, 0, 1)
+	_, err = applyFedAvg(model, Sum{0, 0}, 0, 1)
 	require.ErrorContains(t, err, "total weight is 0")
 }
 
@@ -98,7 +100,7 @@ func FuzzParseModel(f *testing.F) {
 			valueCount += tensor.ValueCount()
 		}
 		require.Len(t, model.Parameters, valueCount)
-		next, err := model.Apply(make(Sum, valueCount), 1, 1)
+		next, err := applyFedAvg(model, make(Sum, valueCount), 1, 1)
 		require.NoError(t, err)
 		reparsed, err := ParseModel(next)
 		require.NoError(t, err)
@@ -110,4 +112,8 @@ func FuzzParseModel(f *testing.F) {
 			require.Equal(t, model.Parameters, reparsed.Parameters)
 		}
 	})
+}
+
+func applyFedAvg(model *Model, sum Sum, totalWeight uint64, clipNorm float64) ([]byte, error) {
+	return model.ComputeNextVersion(sum, totalWeight, &fedfencev1.RoundConfig{ClipNorm: clipNorm})
 }

@@ -91,11 +91,6 @@ func (m *Model) ComputeNextVersion(sum Sum, totalWeight uint64, config *fedfence
 	return file, nil
 }
 
-// Apply is ComputeNextVersion with FedAvg: m plus the weighted mean of the updates in sum.
-func (m *Model) Apply(sum Sum, totalWeight uint64, clipNorm float64) ([]byte, error) {
-	return m.ComputeNextVersion(sum, totalWeight, &fedfencev1.RoundConfig{ClipNorm: clipNorm})
-}
-
 // applyAdam updates the moments of one parameter, and returns the parameter's
 // change. It follows Reddi et al., "Adaptive Federated Optimization", without bias correction.
 func applyAdam(adam *fedfencev1.FedAdam, first, second *float32, mean float64) float64 {

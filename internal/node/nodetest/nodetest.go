@@ -96,7 +96,7 @@ func IssueCredential(t testing.TB, directory string, identity pki.Identity) tls.
 	t.Helper()
 	authority, err := pki.LoadAuthority(provision.AuthorityPath(directory))
 	require.NoError(t, err)
-	encoded, err := authority.IssueUntil(identity, pki.GetDefaultExpiry())
+	encoded, err := authority.IssueCredential(identity, pki.GetDefaultExpiry())
 	require.NoError(t, err)
 	credential, err := tls.X509KeyPair(encoded, encoded)
 	require.NoError(t, err)
