@@ -74,7 +74,7 @@ func Run(ctx context.Context, exchange *client.Client, config Config) error {
 			}
 		}
 		if timeutil.Sleep(ctx, config.SyncInterval) != nil {
-			return nil //nolint:nilerr // The end of ctx is the normal exit.
+			return nil
 		}
 	}
 }

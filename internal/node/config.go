@@ -6,7 +6,9 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"time"
@@ -85,7 +87,9 @@ type Config struct {
 func LoadSettings(directory string) (*Settings, error) {
 	path := filepath.Join(directory, SettingsFileName)
 	settings := new(Settings)
-	if err := jsonfile.Read(path, SettingsFormatVersion, settings); err != nil {
+	if err := jsonfile.Read(path, SettingsFormatVersion, settings); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read node settings, expected a directory such as fedfence-cluster/nodes/ledger-0: %w", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("read node settings: %w", err)
 	}
 	if len(settings.Secret) != SecretSize {
