@@ -51,10 +51,12 @@ func (d *driftCurve) computeValue(t time.Time) time.Duration {
 	return ramp.startValue + time.Duration(progress*float64(ramp.step))
 }
 
-// approach moves the curve toward target from now on, by at most maxDriftStep.
-func (d *driftCurve) approach(now time.Time, target time.Duration) {
+// approachTarget moves the curve toward target from now on, by at most maxDriftStep. It
+// reads the time under the lock, so no reader has converted a time after the ramp's start.
+func (d *driftCurve) approachTarget(getTime func() time.Time, target time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	now := getTime()
 	value := d.computeValue(now)
 	d.ramps = append(d.ramps, driftRamp{now, value, min(max(target-value, -maxDriftStep), maxDriftStep)})
 }
@@ -81,7 +83,7 @@ func (r *Run) TrackDrift(ctx context.Context, clock Clock) error {
 		// A sample that fails or is slow, as during a fault, is skipped.
 		offset, halfTrip, err := sampleOffset(ctx, operator)
 		if err == nil && halfTrip <= clock.Uncertainty-clockAllowance+maxExtraHalfTrip {
-			clock.drift.approach(time.Now(), offset-clock.Offset)
+			clock.drift.approachTarget(time.Now, offset-clock.Offset)
 		}
 	}
 }

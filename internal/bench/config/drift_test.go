@@ -16,7 +16,7 @@ func TestClockFollowsDriftAndKeepsTheOrderOfLocalTimes(t *testing.T) {
 		now, actual := start.Add(time.Duration(i)*driftSampleInterval), time.Duration(i)*driftPerInterval
 		before := clock.ToLedger(now)
 		noise := time.Duration(random.Int64N(int64(2*time.Millisecond))) - time.Millisecond
-		clock.drift.approach(now, actual+noise)
+		clock.drift.approachTarget(func() time.Time { return now }, actual+noise)
 		require.Equal(t, before, clock.ToLedger(now), "a sample must not change the past")
 		require.InDelta(t, actual, clock.drift.getValue(now), float64(2*time.Millisecond))
 		for _, elapsed := range []time.Duration{0, time.Microsecond, driftSampleInterval - time.Microsecond} {
