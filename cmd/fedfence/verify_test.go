@@ -16,6 +16,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/client/identity"
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -34,9 +35,7 @@ func decodeAuditingJSON[Record any](c *remoteCLI, arguments ...string) (record R
 
 // contributeUntil uploads an update of each identity to every round, until each has minCount contributions.
 func contributeUntil(cli *remoteCLI, started *cluster.Cluster, minCount int, paths ...string) {
-	exchange, err := client.New(started.Description, client.Options{})
-	require.NoError(cli.t, err)
-	defer exchange.Close()
+	exchange := clustertest.NewClient(cli.t, started.Description, client.Options{})
 	for deadline := time.Now().Add(2 * time.Minute); len(paths) > 0; time.Sleep(50 * time.Millisecond) {
 		require.True(cli.t, time.Now().Before(deadline), "no version includes %v", paths)
 		paths = slices.DeleteFunc(paths, func(path string) bool {

@@ -77,10 +77,7 @@ func (e *exchange) newNamedClient(identity pki.Identity) *client.Client {
 	if certificates := e.issueCredential(identity); certificates != nil {
 		options.Credential = &certificates[0]
 	}
-	c, err := client.New(e.Description, options)
-	require.NoError(e.t, err)
-	e.t.Cleanup(c.Close)
-	return c
+	return clustertest.NewClient(e.t, e.Description, options)
 }
 
 func (e *exchange) newTLSConfig(role pki.Role) *tls.Config {

@@ -37,18 +37,10 @@ func TestSampleIsBoundedAndCoversLateWrites(t *testing.T) {
 
 func TestCollectRecordsTheLogAuditsAndEveryReplicasModels(t *testing.T) {
 	ctx, servers := t.Context(), clustertest.Start(t, cluster.Options{AggregatorCount: 1})
-	newClient := func(role pki.Role) *client.Client {
-		credential, err := servers.LoadCredential(role)
-		require.NoError(t, err)
-		c, err := client.New(servers.Description, client.Options{Credential: &credential})
-		require.NoError(t, err)
-		t.Cleanup(c.Close)
-		return c
-	}
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{1}}}, []float32{0}, nil)
 	require.NoError(t, err)
-	scope, registrar := protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Currency: "USD"}, newClient(pki.RoleRegistrar)
-	study, err := newClient(pki.RoleResearcher).CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
+	scope, registrar := protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Currency: "USD"}, clustertest.NewRoleClient(t, servers, pki.RoleRegistrar)
+	study, err := clustertest.NewRoleClient(t, servers, pki.RoleResearcher).CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
 		Name: "study", Terms: &fedfencev1.Terms{Scope: consent.ScopeToProto(scope)}, InitialModel: model, Paused: true,
 		Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 20, ClipNorm: 1},
 	})
@@ -69,9 +61,9 @@ func TestCollectRecordsTheLogAuditsAndEveryReplicasModels(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history")
 	recorder, err := history.Create(path, history.Header{ShardCount: 1, LedgerCount: 3})
 	require.NoError(t, err)
-	require.NoError(t, Collect(ctx, recorder, newClient(pki.RoleAuditor), []uint32{study.GetId()}))
+	require.NoError(t, Collect(ctx, recorder, clustertest.NewRoleClient(t, servers, pki.RoleAuditor), []uint32{study.GetId()}))
 	require.NoError(t, recorder.Close())
-	require.ErrorContains(t, Collect(ctx, recorder, newClient(pki.RoleAuditor), []uint32{9}), "version 0 of study 9")
+	require.ErrorContains(t, Collect(ctx, recorder, clustertest.NewRoleClient(t, servers, pki.RoleAuditor), []uint32{9}), "version 0 of study 9")
 	require.ErrorContains(t, Collect(ctx, recorder, registrar, nil), "export records")
 
 	recorded, err := history.Open(path)

@@ -16,7 +16,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
 	"github.com/vuong-health-commons/fedfence/internal/train"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -59,23 +58,12 @@ func TestFleetTrainsWithConsentingDevicesWithinConnectionLimit(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	servers := clustertest.Start(t, cluster.Options{LedgerCount: 3, AggregatorCount: 1})
-	newClient := func(options client.Options) *client.Client {
-		created, err := client.New(servers.Description, options)
-		require.NoError(t, err)
-		t.Cleanup(created.Close)
-		return created
-	}
-	newRoleClient := func(role pki.Role) *client.Client {
-		credential, err := client.LoadCredential(provision.CredentialPath(servers.Directory, role))
-		require.NoError(t, err)
-		return newClient(client.Options{Credential: credential})
-	}
 	dialer := &countingDialer{address: servers.Description.Aggregators[0].Address}
 	var progress, uploadCount, dropoutCount atomic.Int64
 	config := Config{
-		DeviceClient: newClient(client.Options{Dial: dialer.dial}),
-		Registrar:    newRoleClient(pki.RoleRegistrar),
-		Reader:       newRoleClient(pki.RoleResearcher),
+		DeviceClient: clustertest.NewClient(t, servers.Description, client.Options{Dial: dialer.dial}),
+		Registrar:    clustertest.NewRoleClient(t, servers, pki.RoleRegistrar),
+		Reader:       clustertest.NewRoleClient(t, servers, pki.RoleResearcher),
 		Algorithm:    protocol.P256, Seed: 1, DropoutFraction: 0.3, MaxConnectionCount: 2,
 		OnProgress: func(count int) { progress.Add(int64(count)) },
 		OnParticipation: func(p Participation) {

@@ -16,7 +16,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -45,9 +44,9 @@ func startExchange(t *testing.T, options cluster.Options) *exchange {
 	t.Cleanup(cancel)
 	e := &exchange{Cluster: clustertest.Start(t, options), t: t, ctx: ctx}
 	e.public = e.newClient("")
-	e.registrar = e.newClient(provision.CredentialPath(e.Directory, pki.RoleRegistrar))
-	e.researcher = e.newClient(provision.CredentialPath(e.Directory, pki.RoleResearcher))
-	e.auditor = e.newClient(provision.CredentialPath(e.Directory, pki.RoleAuditor))
+	e.registrar = clustertest.NewRoleClient(t, e.Cluster, pki.RoleRegistrar)
+	e.researcher = clustertest.NewRoleClient(t, e.Cluster, pki.RoleResearcher)
+	e.auditor = clustertest.NewRoleClient(t, e.Cluster, pki.RoleAuditor)
 	return e
 }
 
@@ -59,10 +58,7 @@ func (e *exchange) newClient(credentialPath string) *client.Client {
 		options.Credential, err = client.LoadCredential(credentialPath)
 		require.NoError(e.t, err)
 	}
-	created, err := client.New(e.Description, options)
-	require.NoError(e.t, err)
-	e.t.Cleanup(created.Close)
-	return created
+	return clustertest.NewClient(e.t, e.Description, options)
 }
 
 func (e *exchange) createStudy(owner *client.Client, name string) {

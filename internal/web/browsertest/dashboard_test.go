@@ -15,6 +15,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -29,15 +30,6 @@ type studyMember struct {
 	patient      *client.Patient
 	device       *client.Device
 	mandateIndex uint32
-}
-
-func (e *exchange) connectAs(role pki.Role) *client.Client {
-	credential, err := e.LoadCredential(role)
-	require.NoError(e.t, err)
-	connected, err := client.New(e.Description, client.Options{Credential: &credential})
-	require.NoError(e.t, err)
-	e.t.Cleanup(connected.Close)
-	return connected
 }
 
 func addStudyMember(ctx context.Context, t *testing.T, registrar *client.Client, study *fedfencev1.Study, expiry time.Time) studyMember {
@@ -67,7 +59,7 @@ func TestDashboardShowsLiveCountsWithReasons(t *testing.T) {
 terms: {purpose: research, currency: USD, description: Test.}
 schedule: {round_duration: 30m}
 model: {architecture: logistic, preset: ecg_beats}`)
-	registrar := e.connectAs(pki.RoleRegistrar)
+	registrar := clustertest.NewRoleClient(e.t, e.Cluster, pki.RoleRegistrar)
 	study, err := registrar.GetStudy(ctx, 1)
 	require.NoError(t, err)
 	members := make([]studyMember, 7)
