@@ -64,7 +64,7 @@ func (a *attemptContext) runWithoutTimeout(nextTimeout time.Duration, handle fun
 	return err
 }
 
-func (a *attemptContext) finish() {
+func (a *attemptContext) releaseResources() {
 	a.timer.Stop()
 	a.cancel(nil)
 }

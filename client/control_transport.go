@@ -117,7 +117,7 @@ func callLedger[Response any](ctx context.Context, c *Client, call call, options
 ) (*Response, error) {
 	var response *Response
 	call.servers = c.ledgers
-	err := c.retry(ctx, call, options, func(attempt *attemptContext) (err error) {
+	err := c.retryCall(ctx, call, options, func(attempt *attemptContext) (err error) {
 		response, err = send(attempt, attempt.server.services)
 		return err
 	})

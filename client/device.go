@@ -42,7 +42,7 @@ type Selection struct {
 // that is not selected gets a *protocol.Refusal.
 func (d *Device) CheckIn(ctx context.Context, study, mandateIndex uint32, options ...CallOption) (*Selection, error) {
 	selection := &Selection{Study: study, Mandate: mandateIndex, device: d}
-	err := d.client.retry(ctx, d.newCall("CheckIn"), options, func(attempt *attemptContext) error {
+	err := d.client.retryCall(ctx, d.newCall("CheckIn"), options, func(attempt *attemptContext) error {
 		token := d.token.Load()
 		err := selection.sendCheckIn(attempt, token)
 		if token != nil && isRefusal(err, protocol.CodeBadSignature) {
@@ -129,7 +129,7 @@ func (s *Selection) Upload(ctx context.Context, upload *protocol.Upload, options
 	closeConnection := call.session != nil
 	request := buildDeviceRequest(protocol.UploadPath, closeConnection, header.Append(make([]byte, 0, protocol.MaxUploadHeaderSize)), upload.Payload)
 	defer requestBuffers.Put(request)
-	return s.device.client.retry(ctx, call, options, func(attempt *attemptContext) error {
+	return s.device.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
 		var kept *connection
 		if attempt.server.Name == s.Server {
 			kept = s.kept.Swap(nil)

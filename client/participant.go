@@ -105,7 +105,7 @@ type Outcome struct {
 func (p *Participant[F]) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		err := p.runWithMandate(ctx, func(ctx context.Context, mandate Mandate) error {
-			outcome, err := p.participate(ctx, mandate)
+			outcome, err := p.participateInRound(ctx, mandate)
 			if p.OnOutcome != nil {
 				p.OnOutcome(outcome, err)
 			}
@@ -126,7 +126,7 @@ func (p *Participant[F]) Run(ctx context.Context) error {
 // is selected, it trains and uploads. If not, it returns a *protocol.Refusal.
 func (p *Participant[F]) Participate(ctx context.Context) (outcome Outcome, err error) {
 	err = p.runWithMandate(ctx, func(ctx context.Context, mandate Mandate) (err error) {
-		outcome, err = p.participate(ctx, mandate)
+		outcome, err = p.participateInRound(ctx, mandate)
 		return err
 	})
 	return outcome, err
@@ -154,7 +154,7 @@ func (p *Participant[F]) runWithMandate(ctx context.Context, run func(context.Co
 	return run(ctx, mandate)
 }
 
-func (p *Participant[F]) participate(ctx context.Context, mandate Mandate) (Outcome, error) {
+func (p *Participant[F]) participateInRound(ctx context.Context, mandate Mandate) (Outcome, error) {
 	honorRetryAfter := func(c *call) { c.honorRetryAfter = true }
 	selection, err := p.Device.CheckIn(ctx, p.Study, mandate.Index, append(slices.Clip(p.CallOptions), honorRetryAfter)...)
 	if err != nil {

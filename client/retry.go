@@ -83,8 +83,8 @@ type call struct {
 	observer          func(Attempt)
 }
 
-// retry runs send until it succeeds, fails with a final error, or ctx ends.
-func (c *Client) retry(ctx context.Context, call call, options []CallOption, send func(*attemptContext) error) error {
+// retryCall runs send until it succeeds, fails with a final error, or ctx ends.
+func (c *Client) retryCall(ctx context.Context, call call, options []CallOption, send func(*attemptContext) error) error {
 	for _, option := range options {
 		option(&call)
 	}
@@ -135,7 +135,7 @@ func (c *Client) runAttempt(ctx context.Context, call *call, target *server, num
 	if !attempt.Answered && attemptCtx.Err() != nil {
 		attempt.Err = context.Cause(attemptCtx)
 	}
-	attemptCtx.finish()
+	attemptCtx.releaseResources()
 	if !attempt.Answered && call.session == nil && ctx.Err() == nil {
 		target.lastFailure.Store(new(attempt.ReplyTime))
 	}

@@ -39,7 +39,7 @@ type Payload interface {
 // GetHeader implements Payload for the types that embed a Header.
 func (h Header) GetHeader() Header { return h }
 
-func (h Header) start(tag string) []byte {
+func (h Header) startPayload(tag string) []byte {
 	out := append(startSigned(tag, h.Cluster), h.Nonce[:]...)
 	out = append(out, h.Patient[:]...)
 	return bigEndian.AppendUint32(out, h.KeyGeneration)
@@ -63,7 +63,7 @@ func (g *Grant) NamesDevice(key PublicKey) bool {
 	return slices.ContainsFunc(g.DeviceKeys, func(named PublicKey) bool { return bytes.Equal(named, key) })
 }
 
-func (g *Grant) validate() error {
+func (g *Grant) validateGrant() error {
 	if g.Study == AllStudies {
 		return errors.New("grant names study 0: study IDs begin at 1")
 	}
@@ -83,10 +83,10 @@ func (g *Grant) validate() error {
 
 // Marshal implements Payload.
 func (g *Grant) Marshal() ([]byte, error) {
-	if err := g.validate(); err != nil {
+	if err := g.validateGrant(); err != nil {
 		return nil, err
 	}
-	out := bigEndian.AppendUint32(g.start(grantTag), g.Study)
+	out := bigEndian.AppendUint32(g.startPayload(grantTag), g.Study)
 	out = bigEndian.AppendUint64(out, g.PreviousPosition)
 	out = g.Scope.Append(out)
 	out = bigEndian.AppendUint64(out, uint64(g.ExpiryMs))
@@ -97,7 +97,7 @@ func (g *Grant) Marshal() ([]byte, error) {
 	return out, nil
 }
 
-func (g *Grant) read(in *cryptobyte.String) bool {
+func (g *Grant) readFields(in *cryptobyte.String) bool {
 	var keyCount uint8
 	if !in.ReadUint32(&g.Study) || !in.ReadUint64(&g.PreviousPosition) || !readScope(in, &g.Scope) ||
 		!readInt64(in, &g.ExpiryMs) || !in.ReadUint8(&keyCount) {
@@ -121,7 +121,7 @@ type Revocation struct {
 
 // Marshal implements Payload.
 func (r *Revocation) Marshal() ([]byte, error) {
-	return bigEndian.AppendUint32(r.start(revocationTag), r.Study), nil
+	return bigEndian.AppendUint32(r.startPayload(revocationTag), r.Study), nil
 }
 
 // AuditRequest authorizes reads of the patient's own audit.
@@ -136,7 +136,7 @@ const AuditRequestLifetimeMs = 5 * 60 * 1000
 
 // Marshal implements Payload.
 func (a *AuditRequest) Marshal() ([]byte, error) {
-	return bigEndian.AppendUint64(a.start(auditRequestTag), uint64(a.IssuedAtMs)), nil
+	return bigEndian.AppendUint64(a.startPayload(auditRequestTag), uint64(a.IssuedAtMs)), nil
 }
 
 // ParsePayload parses and validates bytes that a patient signed. Device keys in
@@ -157,8 +157,8 @@ func ParsePayload(data []byte) (Payload, error) {
 	switch string(tag) {
 	case grantTag:
 		grant := &Grant{Header: header}
-		if payload, complete = grant, grant.read(&in); complete {
-			if err := grant.validate(); err != nil {
+		if payload, complete = grant, grant.readFields(&in); complete {
+			if err := grant.validateGrant(); err != nil {
 				return nil, err
 			}
 		}

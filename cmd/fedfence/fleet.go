@@ -56,7 +56,7 @@ credentials in the cluster directory, and prints a line per round.`,
 	return command
 }
 
-func (f *fleetFlags) validate() (err error) {
+func (f *fleetFlags) validateFlags() (err error) {
 	switch {
 	case f.study == "":
 		return errors.New("--study is required: 'fedfence study list' shows the studies")
@@ -74,7 +74,7 @@ func (f *fleetFlags) validate() (err error) {
 }
 
 func runFleet(cmd *cobra.Command, flags fleetFlags) error {
-	if err := flags.validate(); err != nil {
+	if err := flags.validateFlags(); err != nil {
 		return err
 	}
 	description, err := loadCluster(cmd)

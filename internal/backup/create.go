@@ -59,7 +59,7 @@ func Update(ctx context.Context, directory string, auditor *client.Client, start
 	if err := manifest.addModels(ctx, directory, auditor, models, startStage("models", len(models))); err != nil {
 		return nil, err
 	}
-	return manifest, manifest.save(directory)
+	return manifest, manifest.writeManifest(directory)
 }
 
 // lockDirectory refuses a directory with other content, and deletes the incomplete files of an interrupted run.

@@ -77,7 +77,7 @@ func LoadManifest(directory string) (*Manifest, error) {
 	return manifest, nil
 }
 
-func (m *Manifest) save(directory string) error {
+func (m *Manifest) writeManifest(directory string) error {
 	return jsonfile.Write(filepath.Join(directory, manifestName), m, fileMode)
 }
 

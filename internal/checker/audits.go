@@ -172,7 +172,7 @@ func (c *checker) checkAuditFreshness() {
 	slices.SortFunc(visible, func(a, b acknowledgement) int { return cmp.Compare(b.position, a.position) })
 	versions := newAcknowledgementIndex()
 	for _, publication := range visible {
-		versions.add(publication)
+		versions.addAcknowledgement(publication)
 	}
 	for _, index := range []acknowledgementIndex{c.indexAcknowledgements(grantEntry, revocationEntry), versions} {
 		for _, audit := range c.audits {

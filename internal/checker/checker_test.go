@@ -44,7 +44,7 @@ func TestEachFaultIsCaught(t *testing.T) {
 		}, VersionChain, "ends round 1 of study 1, which is not open"},
 		"replica without the model": {nil, func(f *fixture) { f.remove(getLastEvent[*history.ModelRead](f)) }, VersionChain, "expected 3 replicas"},
 		"lost acknowledgement": {nil, func(f *fixture) {
-			f.add(&history.ConsentWrite{Request: newRequest("ledger-1", revokeMs), ID: protocol.Hash{1}, IsRevocation: true, Position: 11})
+			f.addAcknowledgement(&history.ConsentWrite{Request: newRequest("ledger-1", revokeMs), ID: protocol.Hash{1}, IsRevocation: true, Position: 11})
 		}, WriteOrder, "acknowledged at position 11, is not at that position"},
 		"reordered writes": {nil, func(f *fixture) {
 			listEvents[*history.ConsentWrite](f)[0].Request = newRequest("ledger-0", 500)
@@ -60,10 +60,10 @@ func TestEachFaultIsCaught(t *testing.T) {
 			audit.Position, audit.Contributions, audit.Mandates[0].ContributionCount, audit.Mandates[0].Earned = audit.GetPosition()-1, nil, 0, 0
 		}, AuditAccuracy, "after a client learned of the record"},
 		"version after a read that followed the revocation": {includeRevoked, func(f *fixture) {
-			f.add(&history.VersionRead{Request: newRequest("ledger-1", revokeMs+100), Study: 1, IsHead: true, Version: listEvents[*history.VersionRead](f)[0].Version})
+			f.addAcknowledgement(&history.VersionRead{Request: newRequest("ledger-1", revokeMs+100), Study: 1, IsHead: true, Version: listEvents[*history.VersionRead](f)[0].Version})
 		}, RevocationFence, "a read did not show the version"},
 		"head that moves back": {nil, func(f *fixture) {
-			f.add(&history.VersionRead{Request: newRequest("ledger-1", readMs+100), Study: 1, IsHead: true, Version: listEvents[*history.VersionRead](f)[0].Version})
+			f.addAcknowledgement(&history.VersionRead{Request: newRequest("ledger-1", readMs+100), Study: 1, IsHead: true, Version: listEvents[*history.VersionRead](f)[0].Version})
 		}, VersionChain, "version reads of study 1 are not shown to be linearizable"},
 		"grant sent after its revocation was acknowledged": {nil, func(f *fixture) {
 			listEvents[*history.ConsentWrite](f)[revokedMandate].Request = newRequest("ledger-0", revokeMs+100)
@@ -79,11 +79,11 @@ func TestEachFaultIsCaught(t *testing.T) {
 		"unselected device in the manifest": {nil, func(f *fixture) { f.remove(listEvents[*history.CheckIn](f)[0]) }, ManifestValidity, "was not selected"},
 		"admission on a stale view": {nil, func(f *fixture) {
 			start := history.FromLedgerTime(uploadMs - 2100)
-			f.add(&history.Fault{Action: history.ActionPartition, Aggregators: []string{"aggregator-0"}, Start: start, Applied: start, End: history.FromLedgerTime(revokeMs)})
+			f.addAcknowledgement(&history.Fault{Action: history.ActionPartition, Aggregators: []string{"aggregator-0"}, Start: start, Applied: start, End: history.FromLedgerTime(revokeMs)})
 		}, Freshness, "accepted an upload"},
 		"publication without a majority": {nil, func(f *fixture) {
 			start := history.FromLedgerTime(revokeMs)
-			f.add(&history.Fault{Action: history.ActionPartition, Aggregators: []string{"aggregator-0"}, Start: start, Applied: start, End: history.FromLedgerTime(readMs)})
+			f.addAcknowledgement(&history.Fault{Action: history.ActionPartition, Aggregators: []string{"aggregator-0"}, Start: start, Applied: start, End: history.FromLedgerTime(readMs)})
 		}, Freshness, "published version 1"},
 		"refused revocation": {nil, func(f *fixture) {
 			write, refused := getLastEvent[*history.ConsentWrite](f), newRequest("ledger-1", revokeMs-200)

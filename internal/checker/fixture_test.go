@@ -57,12 +57,12 @@ func newRequest(server string, timeMs int64) history.Request {
 	return history.Request{Scheduled: at - 1, Attempts: []history.Attempt{{Server: server, Sent: at - 1, Received: at + 1000, Outcome: history.Accepted}}}
 }
 
-func (f *fixture) add(events ...history.Event) { f.events = append(f.events, events...) }
+func (f *fixture) addAcknowledgement(events ...history.Event) { f.events = append(f.events, events...) }
 
 func (f *fixture) commit(timeMs int64, command *fedfencev1.Command) *fedfencev1.Record {
 	record := &fedfencev1.Record{Position: uint64(len(f.records) + 1), TimeMs: timeMs, Command: command}
 	f.records = append(f.records, record)
-	f.add(&history.LedgerRecord{Record: record})
+	f.addAcknowledgement(&history.LedgerRecord{Record: record})
 	return record
 }
 
@@ -76,7 +76,7 @@ func (f *fixture) commitWrite(timeMs int64, payload protocol.Payload) *fedfencev
 		command.Kind = &fedfencev1.Command_Revocation{Revocation: signed}
 	}
 	record := f.commit(timeMs, command)
-	f.add(&history.ConsentWrite{Request: newRequest("ledger-0", timeMs), ID: sha256.Sum256(data), IsRevocation: isRevocation, Position: record.GetPosition()})
+	f.addAcknowledgement(&history.ConsentWrite{Request: newRequest("ledger-0", timeMs), ID: sha256.Sum256(data), IsRevocation: isRevocation, Position: record.GetPosition()})
 	return record
 }
 
@@ -86,7 +86,7 @@ func newHeader(mandate uint32) protocol.Header {
 
 func newFixture(t *testing.T, b behavior) *fixture {
 	f := &fixture{t: t}
-	f.add(&history.Study{ID: 1}, &history.TimedPhase{Start: history.FromLedgerTime(openMs), End: history.FromLedgerTime(readMs)})
+	f.addAcknowledgement(&history.Study{ID: 1}, &history.TimedPhase{Start: history.FromLedgerTime(openMs), End: history.FromLedgerTime(readMs)})
 	initial, published := buildModels(t, b.summed)
 	initialHash, publishedHash := sha256.Sum256(initial), sha256.Sum256(published)
 	f.commit(1, &fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
@@ -103,7 +103,7 @@ func newFixture(t *testing.T, b behavior) *fixture {
 		}
 		lastGrant = f.commitWrite(timeMs, grant)
 		lastGrant.Granted = &fedfencev1.MandateRef{StudyId: 1, Index: mandate}
-		f.add(&history.CheckIn{Request: newRequest("aggregator-0", openMs+100), Study: 1, Round: 1, Mandate: mandate},
+		f.addAcknowledgement(&history.CheckIn{Request: newRequest("aggregator-0", openMs+100), Study: 1, Round: 1, Mandate: mandate},
 			&history.Upload{Request: newRequest("aggregator-0", uploadMs), Study: 1, Round: 1, Mandate: mandate, Weight: 1})
 	}
 	opened := f.commit(openMs, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: 1, Round: 1}}})
@@ -144,7 +144,7 @@ func (f *fixture) addReads(version *fedfencev1.Version, model []byte) {
 		if i == 0 {
 			read.Model = model
 		}
-		f.add(read, &history.VersionRead{Request: newRequest(name, readMs), Study: 1, Number: version.GetNumber(), Version: proto.CloneOf(version)})
+		f.addAcknowledgement(read, &history.VersionRead{Request: newRequest(name, readMs), Study: 1, Number: version.GetNumber(), Version: proto.CloneOf(version)})
 	}
 }
 
@@ -152,7 +152,7 @@ func (f *fixture) addReads(version *fedfencev1.Version, model []byte) {
 func (f *fixture) addAudit(mandate uint32, publication *fedfencev1.Record) {
 	ref := &fedfencev1.MandateRef{StudyId: 1, Index: mandate}
 	grant := f.records[slices.IndexFunc(f.records, func(r *fedfencev1.Record) bool { return proto.Equal(r.GetGranted(), ref) })]
-	f.add(&history.Audit{Request: newRequest("ledger-1", readMs+100), Patient: newHeader(mandate).Patient, Response: &fedfencev1.GetAuditResponse{
+	f.addAcknowledgement(&history.Audit{Request: newRequest("ledger-1", readMs+100), Patient: newHeader(mandate).Patient, Response: &fedfencev1.GetAuditResponse{
 		Position: publication.GetPosition(), Notice: "notice",
 		Mandates: []*fedfencev1.AuditMandate{{
 			Mandate: ref, Scope: consent.ScopeToProto(scope), ExpiryMs: expiryMs, State: fedfencev1.MandateState_MANDATE_STATE_ACTIVE,

@@ -116,8 +116,8 @@ func newAcknowledgementIndex() acknowledgementIndex {
 	return acknowledgementIndex{{maxPosition, history.Never}}
 }
 
-// add must be called in descending order of position.
-func (index *acknowledgementIndex) add(next acknowledgement) {
+// addAcknowledgement must be called in descending order of position.
+func (index *acknowledgementIndex) addAcknowledgement(next acknowledgement) {
 	if next.time < (*index)[len(*index)-1].time {
 		*index = append(*index, next)
 	}
@@ -127,7 +127,7 @@ func (c *checker) indexAcknowledgements(kinds ...entryKind) acknowledgementIndex
 	index := newAcknowledgementIndex()
 	for at := c.ledger.getLastPosition(); at > 0; at-- {
 		if e := &c.ledger.entries[at]; slices.Contains(kinds, e.kind) {
-			index.add(acknowledgement{at, c.getLatestAcknowledgement(e)})
+			index.addAcknowledgement(acknowledgement{at, c.getLatestAcknowledgement(e)})
 		}
 	}
 	return index

@@ -63,10 +63,14 @@ func (c *Cluster) RestartWithClockOffset(name string, offset time.Duration) erro
 }
 
 // Pause stops a node with SIGSTOP.
-func (c *Cluster) Pause(name string) error { return c.signalNode("pause", name, (*process).pause) }
+func (c *Cluster) Pause(name string) error {
+	return c.signalNode("pause", name, (*process).pauseProcess)
+}
 
 // Resume continues a paused node.
-func (c *Cluster) Resume(name string) error { return c.signalNode("resume", name, (*process).resume) }
+func (c *Cluster) Resume(name string) error {
+	return c.signalNode("resume", name, (*process).resumeProcess)
+}
 
 func (c *Cluster) signalNode(verb, name string, signal func(*process) error) error {
 	return c.runOperation(verb, name, func(s *supervisor) error {
@@ -108,8 +112,8 @@ func (c *Cluster) CopyData(name, destination string) error {
 			return err
 		}
 		if live := s.getLiveProcess(); live != nil && !live.isPaused.Load() {
-			defer func() { err = errors.Join(err, live.resume()) }()
-			if err := live.pause(); err != nil {
+			defer func() { err = errors.Join(err, live.resumeProcess()) }()
+			if err := live.pauseProcess(); err != nil {
 				return err
 			}
 		}

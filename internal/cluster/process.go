@@ -76,7 +76,7 @@ func (p *process) stop(signal syscall.Signal) {
 	_, _ = p.sampleUsage() // The peak RSS may be unavailable after the exit.
 	p.isStopRequested.Store(true)
 	_ = p.command.Process.Signal(signal)
-	_ = p.resume()
+	_ = p.resumeProcess()
 	select {
 	case <-p.exited:
 	case <-time.After(terminationTimeout):
@@ -85,8 +85,8 @@ func (p *process) stop(signal syscall.Signal) {
 	}
 }
 
-// pause returns once every thread has stopped, so that no system call is in progress.
-func (p *process) pause() error {
+// pauseProcess returns once every thread has stopped, so that no system call is in progress.
+func (p *process) pauseProcess() error {
 	if err := p.command.Process.Signal(syscall.SIGSTOP); err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (p *process) pause() error {
 	return waitUntilStopped(p.command.Process.Pid)
 }
 
-func (p *process) resume() error {
+func (p *process) resumeProcess() error {
 	p.isPaused.Store(false)
 	return p.command.Process.Signal(syscall.SIGCONT)
 }

@@ -81,7 +81,7 @@ type demo struct {
 	outputMutex sync.Mutex
 }
 
-func (o Options) validate() error {
+func (o Options) validateOptions() error {
 	switch {
 	case (o.TrainDataPath == "") != (o.TestDataPath == ""):
 		return errors.New("--train-data and --test-data must be given together")
@@ -96,7 +96,7 @@ func (o Options) validate() error {
 // Run runs the demo in a temporary directory, and leaves neither files nor
 // processes behind. A violation is a result, not an error.
 func Run(ctx context.Context, options Options) (_ *Result, err error) {
-	if err := options.validate(); err != nil {
+	if err := options.validateOptions(); err != nil {
 		return nil, err
 	}
 	plans, err := planStudies(options.ServerOptimizer)
@@ -108,7 +108,7 @@ func Run(ctx context.Context, options Options) (_ *Result, err error) {
 		return nil, err
 	}
 	d.storm = newStorm(options.Seed, d.data.deviceCount)
-	d.printf("Data: %s.\n", d.data.description)
+	d.printProgress("Data: %s.\n", d.data.description)
 	directory, err := os.MkdirTemp("", "fedfence-demo-")
 	if err != nil {
 		return nil, err
@@ -142,7 +142,7 @@ func (d *demo) runCluster(ctx context.Context, plans []studyPlan, directory, his
 	// Without its servers the fleet would wait forever. Stop reports which one exited.
 	ctx, cancel := d.cluster.CancelOnFailure(ctx)
 	defer cancel()
-	d.printf("Cluster: %d ledger replicas and %d aggregators, each its own process.\n", serverCount, serverCount)
+	d.printProgress("Cluster: %d ledger replicas and %d aggregators, each its own process.\n", serverCount, serverCount)
 	d.recorder, err = history.Create(historyPath, history.Header{
 		Cluster: d.cluster.Description.ID, Seed: d.options.Seed, ShardCount: 1,
 		LedgerCount: serverCount, RecoveryBound: recoveryBound, RecordedUpdates: true,
@@ -254,7 +254,7 @@ func (d *demo) printRound(result *fleet.RoundResult) {
 		}
 		line += fmt.Sprintf("  %s %.3f", name, value)
 	}
-	d.printf("%s\n", line)
+	d.printProgress("%s\n", line)
 }
 
 func (d *demo) collectEvidence(ctx context.Context) (err error) {
@@ -271,7 +271,7 @@ func (d *demo) collectEvidence(ctx context.Context) (err error) {
 	return evidence.Collect(ctx, d.recorder, d.auditor, d.studyIDs)
 }
 
-func (d *demo) printf(format string, arguments ...any) {
+func (d *demo) printProgress(format string, arguments ...any) {
 	d.outputMutex.Lock()
 	defer d.outputMutex.Unlock()
 	fmt.Fprintf(d.options.Output, format, arguments...)

@@ -83,7 +83,7 @@ func (s *storm) findMostActiveRevoked() int {
 func (d *demo) runStorm(ctx context.Context) error {
 	count := int(stormFraction * float64(d.data.deviceCount))
 	duration := d.options.RoundDuration * time.Duration(max(1, d.options.RoundCount/4))
-	d.printf("Storm: %d patients revoke within %v, half of them right after an upload.\n", count, duration)
+	d.printProgress("Storm: %d patients revoke within %v, half of them right after an upload.\n", count, duration)
 	group, groupCtx := errgroup.WithContext(ctx)
 	start := time.Now()
 	for i := 0; i < count && timeutil.Sleep(groupCtx, time.Until(start.Add(duration*time.Duration(i)/time.Duration(count)))) == nil; i++ {
@@ -96,7 +96,7 @@ func (d *demo) runStorm(ctx context.Context) error {
 	if err := cmp.Or(group.Wait(), context.Cause(ctx)); err != nil {
 		return err
 	}
-	d.printf("Storm: all %d revocations are acknowledged.\n", count)
+	d.printProgress("Storm: all %d revocations are acknowledged.\n", count)
 	return nil
 }
 
@@ -130,7 +130,7 @@ func (d *demo) crashLeader(ctx context.Context) error {
 		return err
 	}
 	fault.Applied = history.Now()
-	d.printf("Fault: killed the ledger leader, %s, with SIGKILL.\n", leader)
+	d.printProgress("Fault: killed the ledger leader, %s, with SIGKILL.\n", leader)
 	if err := timeutil.Sleep(ctx, 2*d.options.RoundDuration); err != nil {
 		return err
 	}
@@ -142,6 +142,6 @@ func (d *demo) crashLeader(ctx context.Context) error {
 	if err := d.cluster.WaitUntilReady(ctx, leader); err != nil {
 		return err
 	}
-	d.printf("Fault: restarted %s from its disk, and it has caught up.\n", leader)
+	d.printProgress("Fault: restarted %s from its disk, and it has caught up.\n", leader)
 	return nil
 }

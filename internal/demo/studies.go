@@ -141,6 +141,6 @@ func (d *demo) createStudy(ctx context.Context, index int, plan studyPlan) (*fed
 	if err != nil {
 		return nil, err
 	}
-	d.printf("Study %s: %s. %d patients granted %s.\n", plan.name, plan.title, len(members), strings.Join(scope.GetFields(), ", "))
+	d.printProgress("Study %s: %s. %d patients granted %s.\n", plan.name, plan.title, len(members), strings.Join(scope.GetFields(), ", "))
 	return study, nil
 }

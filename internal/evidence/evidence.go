@@ -38,7 +38,7 @@ type sample struct {
 	seenCount int
 }
 
-func (s *sample) offer(write *fedfencev1.SignedPayload) {
+func (s *sample) offerWrite(write *fedfencev1.SignedPayload) {
 	if s.seenCount++; len(s.writes) < auditSampleSize {
 		s.writes = append(s.writes, write)
 	} else if i := rand.IntN(s.seenCount); i < auditSampleSize {
@@ -81,9 +81,9 @@ func (c *collector) exportRecords(ctx context.Context, position uint64) (uint64,
 		position = record.GetPosition()
 		switch command := record.GetCommand().GetKind().(type) {
 		case *fedfencev1.Command_Grant:
-			c.granters.offer(command.Grant)
+			c.granters.offerWrite(command.Grant)
 		case *fedfencev1.Command_Revocation:
-			c.revokers.offer(command.Revocation)
+			c.revokers.offerWrite(command.Revocation)
 		case *fedfencev1.Command_Publish:
 			c.headVersions[command.Publish.GetStudyId()]++
 		}

@@ -24,7 +24,7 @@ func TestSampleIsBoundedAndCoversLateWrites(t *testing.T) {
 	early, late := new(fedfencev1.SignedPayload), new(fedfencev1.SignedPayload)
 	for _, write := range []*fedfencev1.SignedPayload{early, late} {
 		for range 10 * auditSampleSize {
-			s.offer(write)
+			s.offerWrite(write)
 		}
 	}
 	counts := make(map[*fedfencev1.SignedPayload]int)

@@ -41,14 +41,14 @@ func (f *Fleet) runDevice(ctx context.Context, d *device) {
 		case round := <-d.invitations:
 			f.connections <- struct{}{}
 			if ctx.Err() == nil && round.acceptsCheckIn() {
-				f.participate(ctx, d, round)
+				f.participateInRound(ctx, d, round)
 			}
 			<-f.connections
 		}
 	}
 }
 
-func (f *Fleet) participate(ctx context.Context, d *device, round *openRound) {
+func (f *Fleet) participateInRound(ctx context.Context, d *device, round *openRound) {
 	study := round.study
 	mandate, ok := d.patient.GetMandate(study.GetId())
 	// A retried check-in for the previous round may have joined this one.

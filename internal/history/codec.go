@@ -23,7 +23,7 @@ type codec struct {
 	err     error
 }
 
-func (c *codec) fail(err error) {
+func (c *codec) recordError(err error) {
 	if c.err == nil {
 		c.err = err
 	}
@@ -37,11 +37,11 @@ func codeInteger[T ~uint8 | ~uint32 | ~uint64 | ~int | ~int64](c *codec, field *
 	}
 	value, size := binary.Uvarint(c.data)
 	if size <= 0 {
-		c.fail(errTruncatedEvent)
+		c.recordError(errTruncatedEvent)
 		return
 	}
 	if uint64(T(value)) != value {
-		c.fail(fmt.Errorf("value %d overflows its field", value))
+		c.recordError(fmt.Errorf("value %d overflows its field", value))
 		return
 	}
 	*field, c.data = T(value), c.data[size:]
@@ -70,7 +70,7 @@ func (c *codec) codeTime(field *Time) {
 func (c *codec) codeLength(length int) int {
 	value := uint64(length)
 	if codeInteger(c, &value); c.isDecoding && value > uint64(len(c.data)) {
-		c.fail(errTruncatedEvent)
+		c.recordError(errTruncatedEvent)
 		return 0
 	}
 	return int(value)
@@ -91,7 +91,7 @@ func (c *codec) codeArray(field []byte) {
 	case !c.isDecoding:
 		c.data = append(c.data, field...)
 	case len(c.data) < len(field):
-		c.fail(errTruncatedEvent)
+		c.recordError(errTruncatedEvent)
 	default:
 		c.data = c.data[copy(field, c.data):]
 	}
@@ -145,13 +145,13 @@ func codeMessage[T any, P interface {
 		c.codeBytes(&data)
 	}
 	if err != nil {
-		c.fail(err)
+		c.recordError(err)
 	}
 }
 
 func (c *codec) encodeEvent(event Event) {
 	c.data = append(c.data, byte(event.getKind()))
-	event.code(c)
+	event.codeFields(c)
 }
 
 func decodeEvents(data []byte) ([]Event, error) {
@@ -164,7 +164,7 @@ func decodeEvents(data []byte) ([]Event, error) {
 		}
 		c.data = c.data[1:]
 		event := kinds[eventKind].newEvent()
-		event.code(&c)
+		event.codeFields(&c)
 		events = append(events, event)
 	}
 	return events, c.err

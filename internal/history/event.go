@@ -39,8 +39,8 @@ type Header struct {
 // Event is a pointer to one of the event types of this package.
 type Event interface {
 	getKind() kind
-	// code encodes or decodes the event's fields, depending on the codec.
-	code(c *codec)
+	// codeFields encodes or decodes the event's fields, depending on the codec.
+	codeFields(c *codec)
 }
 
 // Study declares a study that the run created. Only declared studies are checked.

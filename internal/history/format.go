@@ -100,18 +100,18 @@ func (c *codec) codeRequest(request *Request) {
 	}
 }
 
-func (e *Study) code(c *codec) {
+func (e *Study) codeFields(c *codec) {
 	codeInteger(c, &e.ID)
 	c.codeString(&e.Group)
 	codeInteger(c, &e.GroupIndex)
 }
 
-func (e *TimedPhase) code(c *codec) {
+func (e *TimedPhase) codeFields(c *codec) {
 	c.codeTime(&e.Start)
 	c.codeTime(&e.End)
 }
 
-func (e *Fault) code(c *codec) {
+func (e *Fault) codeFields(c *codec) {
 	c.codeString(&e.Action)
 	c.codeStrings(&e.Ledgers)
 	c.codeStrings(&e.Aggregators)
@@ -120,15 +120,15 @@ func (e *Fault) code(c *codec) {
 	c.codeTime(&e.End)
 }
 
-func (e *ServerUsage) code(c *codec) {
+func (e *ServerUsage) codeFields(c *codec) {
 	c.codeString(&e.Server)
 	codeInteger(c, &e.CPUTime)
 	codeInteger(c, &e.PeakRSSBytes)
 }
 
-func (e *SkippedArrivals) code(c *codec) { codeInteger(c, &e.Count) }
+func (e *SkippedArrivals) codeFields(c *codec) { codeInteger(c, &e.Count) }
 
-func (e *ConsentWrite) code(c *codec) {
+func (e *ConsentWrite) codeFields(c *codec) {
 	c.codeRequest(&e.Request)
 	c.codeArray(e.ID[:])
 	c.codeBool(&e.IsRevocation)
@@ -136,7 +136,7 @@ func (e *ConsentWrite) code(c *codec) {
 	codeInteger(c, &e.Position)
 }
 
-func (e *VersionRead) code(c *codec) {
+func (e *VersionRead) codeFields(c *codec) {
 	c.codeRequest(&e.Request)
 	codeInteger(c, &e.Study)
 	c.codeBool(&e.IsHead)
@@ -144,25 +144,25 @@ func (e *VersionRead) code(c *codec) {
 	codeMessage(c, &e.Version)
 }
 
-func (e *Audit) code(c *codec) {
+func (e *Audit) codeFields(c *codec) {
 	c.codeRequest(&e.Request)
 	c.codeArray(e.Patient[:])
 	codeMessage(c, &e.Response)
 }
 
-func (e *RoundNotice) code(c *codec) {
+func (e *RoundNotice) codeFields(c *codec) {
 	c.codeTime(&e.Received)
 	codeMessage(c, &e.Round)
 }
 
-func (e *CheckIn) code(c *codec) {
+func (e *CheckIn) codeFields(c *codec) {
 	c.codeRequest(&e.Request)
 	codeInteger(c, &e.Study)
 	codeInteger(c, &e.Round)
 	codeInteger(c, &e.Mandate)
 }
 
-func (e *Upload) code(c *codec) {
+func (e *Upload) codeFields(c *codec) {
 	c.codeRequest(&e.Request)
 	codeInteger(c, &e.Study)
 	codeInteger(c, &e.Round)
@@ -174,9 +174,9 @@ func (e *Upload) code(c *codec) {
 	c.codeBool(&e.HasAllValues)
 }
 
-func (e *LedgerRecord) code(c *codec) { codeMessage(c, &e.Record) }
+func (e *LedgerRecord) codeFields(c *codec) { codeMessage(c, &e.Record) }
 
-func (e *ModelRead) code(c *codec) {
+func (e *ModelRead) codeFields(c *codec) {
 	c.codeString(&e.Server)
 	codeInteger(c, &e.Study)
 	codeInteger(c, &e.Version)

@@ -145,7 +145,7 @@ func readBlock(input io.ReaderAt, extent blockExtent) ([]byte, error) {
 // visit may keep the event. Scan is safe for concurrent use.
 func (h *History) Scan(section Section, visit func(*Shard, Event)) error {
 	for _, shard := range h.shards {
-		if err := shard.scan(section, visit); err != nil {
+		if err := shard.scanSection(section, visit); err != nil {
 			return fmt.Errorf("read history %s: %w", shard.path, err)
 		}
 	}
@@ -157,7 +157,7 @@ type decodedBlock struct {
 	err    error
 }
 
-func (s *Shard) scan(section Section, visit func(*Shard, Event)) error {
+func (s *Shard) scanSection(section Section, visit func(*Shard, Event)) error {
 	file, err := os.Open(s.path)
 	if err != nil {
 		return err

@@ -86,13 +86,13 @@ func getSigner(signed *fedfencev1.SignedPayload) (protocol.PatientID, bool) {
 
 func parseCommand(cluster protocol.ClusterID, message *fedfencev1.Command) (*command, *fedfencev1.Rejection) {
 	c := &command{Command: message}
-	if err := c.parse(cluster); err != nil {
+	if err := c.parseFields(cluster); err != nil {
 		return nil, newRejection(reasonInvalidArgument, "%v", err)
 	}
 	return c, nil
 }
 
-func (c *command) parse(cluster protocol.ClusterID) error {
+func (c *command) parseFields(cluster protocol.ClusterID) error {
 	sizeLimit := maxCommandBytes
 	if c.GetPublish() != nil {
 		sizeLimit = maxPublishBytes

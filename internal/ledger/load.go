@@ -14,8 +14,8 @@ import (
 
 const patientIDSize = len(protocol.PatientID{})
 
-// load builds the head and the in-memory tables from the database.
-func (s *store) load() error {
+// loadTables builds the head and the in-memory tables from the database.
+func (s *store) loadTables() error {
 	state, err := readState(s.db)
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ func openStore(options Options, directory string, mustExist bool) (*store, error
 		s.stop(err)
 		return nil, classifyOpenError(err)
 	}
-	if err := s.load(); err != nil {
+	if err := s.loadTables(); err != nil {
 		return nil, errors.Join(s.reportError(err), s.close())
 	}
 	s.references.Go(func() { s.runAuditIndexer(options.Logger) })

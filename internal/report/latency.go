@@ -48,12 +48,12 @@ func newLatencyRecorder() latencyRecorder {
 	return latencyRecorder{NewDistribution(), NewDistribution()}
 }
 
-func (l latencyRecorder) add(duration time.Duration, isInWindow bool) {
+func (l latencyRecorder) addSample(duration time.Duration, isInWindow bool) {
 	if l.all.Add(duration); !isInWindow {
 		l.outsideWindows.Add(duration)
 	}
 }
 
-func (l latencyRecorder) summarize() Latency {
+func (l latencyRecorder) summarizeLatency() Latency {
 	return Latency{l.outsideWindows.Summarize(), l.all.Summarize()}
 }

@@ -83,7 +83,7 @@ func Build(h *history.History) (*Report, error) {
 		return nil, err
 	}
 	r.measureServers(result.Run.Usage)
-	r.judge(w.Expectations)
+	r.checkExpectations(w.Expectations)
 	return r, nil
 }
 
@@ -100,7 +100,7 @@ func (r *Report) measureServers(usages []history.ServerUsage) {
 	}
 }
 
-func (r *Report) judge(expected workload.Expectations) {
+func (r *Report) checkExpectations(expected workload.Expectations) {
 	r.MissedExpectations = []string{}
 	check := func(key string, actual, limit float64, isMet bool) {
 		if !isMet {

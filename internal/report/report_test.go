@@ -63,15 +63,15 @@ func TestWriteLatencyStartsAtScheduledTimeOrMajorityReturn(t *testing.T) {
 	observeRevocation := func(scheduledMs, receivedMs int64, position uint64) {
 		attempts := []history.Attempt{{Sent: convertMs(scheduledMs + 30), Received: convertMs(receivedMs)}}
 		request := history.Request{Scheduled: convertMs(scheduledMs), Attempts: attempts}
-		m.observe(&history.ConsentWrite{Request: request, IsRevocation: true, Position: position}, convertMs(60_000))
+		m.observeEvent(&history.ConsentWrite{Request: request, IsRevocation: true, Position: position}, convertMs(60_000))
 	}
 	observeRevocation(1000, 1050, 1)
 	observeRevocation(11_000, 20_700, 2)
 	observeRevocation(30_000, 30_040, 0)
 	require.Equal(t, []int{2, 1}, []int{m.AcknowledgedRevocationCount, m.UnacknowledgedWriteCount})
 	require.InDelta(t, 0.7, m.MaxRecoverySeconds, 1e-9)
-	require.InEpsilon(t, 50, m.revocations.summarize().P99Ms, 0.001)
-	require.InEpsilon(t, 9700, m.revocations.summarize().WithRecoveryWindows.MaxMs, 0.001)
+	require.InEpsilon(t, 50, m.revocations.summarizeLatency().P99Ms, 0.001)
+	require.InEpsilon(t, 9700, m.revocations.summarizeLatency().WithRecoveryWindows.MaxMs, 0.001)
 	require.InEpsilon(t, 30, m.lags.Summarize().P99Ms, 0.001)
 }
 
@@ -80,7 +80,7 @@ func TestEachMissedExpectationFailsTheRun(t *testing.T) {
 		MinOnTimeRoundFraction: 0.9, MinIncludedUpdateFraction: 0.8, MaxPublishP99Ms: 500, MaxRevocationP99Ms: 100, MaxRecoverySeconds: 3,
 	}
 	atLimits := Report{OnTimeRoundFraction: 0.9, IncludedUpdateFraction: 0.8, PublishP99Ms: 500, RevocationP99Ms: 100, MaxRecoverySeconds: 3}
-	atLimits.judge(expected)
+	atLimits.checkExpectations(expected)
 	require.True(t, atLimits.IsPassing())
 	for name, change := range map[string]func(*Report){
 		"on-time rounds":       func(r *Report) { r.OnTimeRoundFraction = 0.89 },
@@ -93,7 +93,7 @@ func TestEachMissedExpectationFailsTheRun(t *testing.T) {
 	} {
 		r := atLimits
 		change(&r)
-		r.judge(expected)
+		r.checkExpectations(expected)
 		require.False(t, r.IsPassing(), name)
 	}
 }

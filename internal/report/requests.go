@@ -27,16 +27,16 @@ func (r *Report) measureRequests(h *history.History, run *history.Run) error {
 	}
 	r.RecoverySecondsByFault, r.RetriedDeviceRequestCounts = make([]float64, len(m.faults)), make(map[string]int)
 	for _, section := range []history.Section{history.ControlSection, history.DeviceSection} {
-		if err := h.Scan(section, func(_ *history.Shard, event history.Event) { m.observe(event, run.Phase.End) }); err != nil {
+		if err := h.Scan(section, func(_ *history.Shard, event history.Event) { m.observeEvent(event, run.Phase.End) }); err != nil {
 			return err
 		}
 	}
-	r.Revocation, r.Audit = m.revocations.summarize(), m.audits.summarize()
+	r.Revocation, r.Audit = m.revocations.summarizeLatency(), m.audits.summarizeLatency()
 	r.RevocationP99Ms, r.AuditP99Ms, r.GeneratorLagP99Ms = r.Revocation.P99Ms, r.Audit.P99Ms, m.lags.Summarize().P99Ms
 	return nil
 }
 
-func (m *requestMeter) observe(event history.Event, phaseEnd history.Time) {
+func (m *requestMeter) observeEvent(event history.Event, phaseEnd history.Time) {
 	operation, ok := event.(interface{ GetRequest() *history.Request })
 	if !ok || operation.GetRequest().Scheduled < m.start {
 		return
@@ -51,7 +51,7 @@ func (m *requestMeter) observe(event history.Event, phaseEnd history.Time) {
 	case *history.Audit:
 		// Later audits are the evidence for the checker, not load.
 		if request.Scheduled <= phaseEnd {
-			m.audits.add(request.GetLastAttempt().Received.Sub(request.Scheduled), m.windows.Contains(request.Scheduled))
+			m.audits.addSample(request.GetLastAttempt().Received.Sub(request.Scheduled), m.windows.Contains(request.Scheduled))
 		}
 	case *history.CheckIn, *history.Upload:
 		for _, attempt := range request.Attempts {
@@ -68,7 +68,7 @@ func (m *requestMeter) observeWrite(write *history.ConsentWrite) {
 		m.UnacknowledgedWriteCount++
 	}
 	if write.IsRevocation && !write.IsResend {
-		m.revocations.add(last.Received.Sub(write.Scheduled), m.windows.Contains(write.Scheduled))
+		m.revocations.addSample(last.Received.Sub(write.Scheduled), m.windows.Contains(write.Scheduled))
 		if write.Position != 0 {
 			m.AcknowledgedRevocationCount++
 		}

@@ -32,7 +32,7 @@ func (r *Report) measureRounds(w *workload.Workload, result *checker.Result) err
 		}
 		for _, round := range rounds {
 			if round.Published != 0 && round.Close <= run.Phase.End {
-				latency.add(round.Readable.Sub(round.Close), windows.Contains(round.Close))
+				latency.addSample(round.Readable.Sub(round.Close), windows.Contains(round.Close))
 			}
 			if round.Published != 0 && round.Published <= run.Phase.End {
 				r.countVersion(round, isOnTime(round))
@@ -55,7 +55,7 @@ func (r *Report) measureRounds(w *workload.Workload, result *checker.Result) err
 		}
 	}
 	r.OnTimeRoundFraction, r.IncludedUpdateFraction = getFraction(onTimeCount, r.ExpectedRoundCount), getFraction(includedCount, eligibleCount)
-	r.Publish = latency.summarize()
+	r.Publish = latency.summarizeLatency()
 	r.PublishP99Ms = r.Publish.P99Ms
 	return nil
 }

@@ -76,7 +76,7 @@ func (d Definition) BuildSpec(directory string) (*Spec, error) {
 	} else {
 		spec.LearningRate = cmp.Or(d.LearningRate, 0.1)
 	}
-	return spec, spec.validate()
+	return spec, spec.validateSpec()
 }
 
 func (d Definition) describeData(spec *Spec, directory string) error {

@@ -132,13 +132,13 @@ func (n *network) applyGradient(inputs matrix, targets []float32, learningRate f
 				propagated.Data[j] = 0
 			}
 		}
-		n.layers[i].update(activations, gradients, step)
+		n.layers[i].updateWeights(activations, gradients, step)
 		gradients = propagated
 	}
-	n.layers[0].update(inputs, gradients, step)
+	n.layers[0].updateWeights(inputs, gradients, step)
 }
 
-func (l layer) update(inputs, gradients matrix, step float32) {
+func (l layer) updateWeights(inputs, gradients matrix, step float32) {
 	blas32.Gemm(blas.Trans, blas.NoTrans, step, gradients, inputs, 1, l.weights)
 	for row := range gradients.Rows {
 		for j, gradient := range getRow(gradients, row) {

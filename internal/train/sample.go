@@ -124,17 +124,17 @@ func isNonASCIILetter(character rune) bool {
 // fitStatistics sets the mean and the scale of the features, and of a numeric label.
 func (s *Spec) fitStatistics(table *Table) error {
 	for i := range s.Features {
-		if err := s.Features[i].fit(table.values[i]); err != nil {
+		if err := s.Features[i].fitStandardization(table.values[i]); err != nil {
 			return err
 		}
 	}
 	if len(s.Classes) > 0 {
 		return nil
 	}
-	return s.Label.fit(table.values[len(s.Features)])
+	return s.Label.fitStandardization(table.values[len(s.Features)])
 }
 
-func (c *Column) fit(values []float32) error {
+func (c *Column) fitStandardization(values []float32) error {
 	var present []float64
 	for _, value := range values {
 		if !isNaN(value) {

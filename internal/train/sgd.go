@@ -26,9 +26,9 @@ func (s *Spec) buildExamples(columns [][]float32) examples {
 			transformIntervals(inputs)
 		}
 		for i, feature := range s.Features {
-			inputs[i] = feature.standardize(inputs[i])
+			inputs[i] = feature.standardizeValue(inputs[i])
 		}
-		result.targets[row] = s.Label.standardize(label)
+		result.targets[row] = s.Label.standardizeValue(label)
 	}
 	return result
 }

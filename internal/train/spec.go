@@ -58,8 +58,8 @@ type Column struct {
 	Scale float32 `json:"scale"`
 }
 
-// standardize maps a missing value (NaN) to the mean.
-func (c Column) standardize(value float32) float32 {
+// standardizeValue maps a missing value (NaN) to the mean.
+func (c Column) standardizeValue(value float32) float32 {
 	if isNaN(value) {
 		return 0
 	}
@@ -77,7 +77,7 @@ func ParseSpec(model *tensor.Model) (*Spec, error) {
 	spec := new(Spec)
 	err := json.Unmarshal([]byte(encoded), spec)
 	if err == nil {
-		err = spec.validate()
+		err = spec.validateSpec()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("model metadata %s: %w", specMetadataKey, err)
@@ -88,7 +88,7 @@ func ParseSpec(model *tensor.Model) (*Spec, error) {
 	return spec, nil
 }
 
-func (s *Spec) validate() error {
+func (s *Spec) validateSpec() error {
 	switch {
 	case s.Version != specVersion:
 		return fmt.Errorf("version is %d, expected %d", s.Version, specVersion)

@@ -16,7 +16,7 @@ type deviceIndex struct {
 	others map[uint32][]protocol.ID
 }
 
-func (x *deviceIndex) set(mandate uint32, fingerprints []byte) error {
+func (x *deviceIndex) setDevices(mandate uint32, fingerprints []byte) error {
 	if len(fingerprints) == 0 || len(fingerprints)%fingerprintSize != 0 {
 		return fmt.Errorf("device_fingerprints has %d bytes, expected a positive multiple of %d", len(fingerprints), fingerprintSize)
 	}
@@ -34,8 +34,8 @@ func (x *deviceIndex) set(mandate uint32, fingerprints []byte) error {
 	return nil
 }
 
-func (x *deviceIndex) remove(mandate uint32) { delete(x.others, mandate) }
+func (x *deviceIndex) removeMandate(mandate uint32) { delete(x.others, mandate) }
 
-func (x *deviceIndex) contains(mandate uint32, device protocol.ID) bool {
+func (x *deviceIndex) containsDevice(mandate uint32, device protocol.ID) bool {
 	return int(mandate) < len(x.first) && (x.first[mandate] == device || slices.Contains(x.others[mandate], device))
 }

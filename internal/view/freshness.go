@@ -29,8 +29,8 @@ type read struct {
 	requestedAt time.Time
 }
 
-// advance counts the reads at or below position, and reports whether there were any.
-func (f *freshness) advance(position uint64) bool {
+// advancePosition counts the reads at or below position, and reports whether there were any.
+func (f *freshness) advancePosition(position uint64) bool {
 	advanced := false
 	for len(f.unreached) > 0 && f.unreached[0].position <= position {
 		if f.unreached[0].requestedAt.After(f.confirmedAt) {
@@ -50,11 +50,11 @@ func (v *View) Confirm(reply *fedfencev1.HeartbeatResponse, requestedAt, replied
 	}
 	v.unreached = append(v.unreached, read{reply.GetPosition(), requestedAt})
 	if v.current.complete {
-		v.advance(v.current.position)
+		v.advancePosition(v.current.position)
 	}
-	v.clock.update(reply, requestedAt, repliedAt)
-	v.presence = v.presence.merge(reply)
-	v.notify()
+	v.clock.addSample(reply, requestedAt, repliedAt)
+	v.presence = v.presence.mergeHeartbeat(reply)
+	v.notifyWatchers()
 }
 
 // GetConfirmedAt returns a moment such that the view has every write that was
@@ -69,7 +69,7 @@ func (v *View) GetConfirmedAt() time.Time {
 func (v *View) GetTime(now time.Time) (timeMs int64, fresh bool) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return v.clock.estimate(now).Milliseconds(), !v.confirmedAt.IsZero() && now.Sub(v.confirmedAt) < FreshnessBound
+	return v.clock.estimateTime(now).Milliseconds(), !v.confirmedAt.IsZero() && now.Sub(v.confirmedAt) < FreshnessBound
 }
 
 // ledgerClock extrapolates ledger time with the monotonic clock, so that the
@@ -80,20 +80,20 @@ type ledgerClock struct {
 	baseAt time.Time
 }
 
-func (c *ledgerClock) estimate(now time.Time) time.Duration {
+func (c *ledgerClock) estimateTime(now time.Time) time.Duration {
 	if c.baseAt.IsZero() {
 		return 0
 	}
 	return c.base + now.Sub(c.baseAt)
 }
 
-// update moves the estimate as little as the reply requires. The leader read
+// addSample moves the estimate as little as the reply requires. The leader read
 // its time between the request and the reply, so a slow reply loosens the
 // bounds and does not set the estimate back. Without a confirmed clock ledger
 // time stands still, and is only a lower bound.
-func (c *ledgerClock) update(reply *fedfencev1.HeartbeatResponse, requestedAt, repliedAt time.Time) {
+func (c *ledgerClock) addSample(reply *fedfencev1.HeartbeatResponse, requestedAt, repliedAt time.Time) {
 	lowerBound := time.Duration(reply.GetTimeMs()) * time.Millisecond
-	estimate := max(c.estimate(repliedAt), lowerBound)
+	estimate := max(c.estimateTime(repliedAt), lowerBound)
 	if reply.GetClockConfirmed() {
 		estimate = min(estimate, lowerBound+repliedAt.Sub(requestedAt)+time.Millisecond)
 	}

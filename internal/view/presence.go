@@ -39,9 +39,9 @@ type Presence struct {
 	Replicas []*fedfencev1.Member
 }
 
-// merge returns the presence after a heartbeat. A new leader starts with an
+// mergeHeartbeat returns the presence after a heartbeat. A new leader starts with an
 // empty table, so aggregators that it has not heard from yet are carried over.
-func (p Presence) merge(reply *fedfencev1.HeartbeatResponse) Presence {
+func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
 	tenure := time.Duration(reply.GetLeaderTenureMs()) * time.Millisecond
 	next := Presence{Complete: tenure >= readyTimeout, Replicas: reply.GetMembers()}
 	for _, reported := range reply.GetAggregators() {

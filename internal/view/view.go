@@ -85,7 +85,7 @@ func (v *View) Apply(message *fedfencev1.FollowResponse) error {
 		}
 		return fmt.Errorf("stream moved back from position %d to %d", v.current.position, message.GetPosition())
 	}
-	if err := v.pending.apply(message); err != nil {
+	if err := v.pending.applyMessage(message); err != nil {
 		return err
 	}
 	if message.Position == nil {
@@ -94,13 +94,13 @@ func (v *View) Apply(message *fedfencev1.FollowResponse) error {
 	v.pending.position, v.pending.complete = message.GetPosition(), true
 	replaced := v.current != v.pending
 	v.current = v.pending
-	if confirmed := v.advance(v.current.position); confirmed || replaced || len(message.GetStudies()) > 0 {
-		v.notify()
+	if confirmed := v.advancePosition(v.current.position); confirmed || replaced || len(message.GetStudies()) > 0 {
+		v.notifyWatchers()
 	}
 	return nil
 }
 
-func (s *state) apply(message *fedfencev1.FollowResponse) error {
+func (s *state) applyMessage(message *fedfencev1.FollowResponse) error {
 	for _, info := range message.GetStudies() {
 		s.getOrAddStudy(info.GetId()).info = info
 	}
@@ -113,7 +113,7 @@ func (s *state) apply(message *fedfencev1.FollowResponse) error {
 			return fmt.Errorf("mandate has scope_index %d, but the message has %d scopes", mandate.GetScopeIndex(), len(scopes))
 		}
 		study := s.getOrAddStudy(mandate.GetStudyId())
-		if err := study.devices.set(mandate.GetIndex(), mandate.GetDeviceFingerprints()); err != nil {
+		if err := study.devices.setDevices(mandate.GetIndex(), mandate.GetDeviceFingerprints()); err != nil {
 			return err
 		}
 		study.mandates.Grant(mandate.GetIndex(), consent.Mandate{
@@ -123,12 +123,12 @@ func (s *state) apply(message *fedfencev1.FollowResponse) error {
 	for _, mandate := range message.GetEnded() {
 		study := s.getOrAddStudy(mandate.GetStudyId())
 		study.mandates.End(mandate.GetIndex())
-		study.devices.remove(mandate.GetIndex())
+		study.devices.removeMandate(mandate.GetIndex())
 	}
 	return nil
 }
 
-func (v *View) notify() {
+func (v *View) notifyWatchers() {
 	close(v.changed)
 	v.changed = make(chan struct{})
 }
@@ -172,7 +172,7 @@ func (v *View) Authorizes(studyID, mandate uint32, device protocol.ID, round con
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	study := v.current.studies[studyID]
-	return study != nil && study.devices.contains(mandate, device) && study.mandates.Covers(mandate, round, timeMs)
+	return study != nil && study.devices.containsDevice(mandate, device) && study.mandates.Covers(mandate, round, timeMs)
 }
 
 // FindUncovered returns the mandates that do not cover round at ledger time timeMs.

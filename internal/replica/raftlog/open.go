@@ -51,14 +51,14 @@ func (c *Content) applyRecord(record *peerv1.LogRecord) error {
 func Open(options Options, name string) (*Log, *Content, error) {
 	log := &Log{options: options, identity: &peerv1.Identity{Name: name}}
 	content := new(Content)
-	if err := log.load(content); err != nil {
+	if err := log.loadSegments(content); err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
 	content.Identity, content.HardState = log.identity, log.hardState
 	return log, content, nil
 }
 
-func (l *Log) load(content *Content) error {
+func (l *Log) loadSegments(content *Content) error {
 	if err := durablevfs.CreateDirectory(l.options.FS, l.options.Directory); err != nil {
 		return err
 	}

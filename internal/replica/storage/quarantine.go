@@ -48,10 +48,10 @@ func (s *Storage) checkDamageMarker() error {
 	return nil
 }
 
-// quarantine moves the log and the ledger to a new numbered directory. They are
+// quarantineData moves the log and the ledger to a new numbered directory. They are
 // never deleted: they may hold the last copy of an entry. If a crash separates
 // the moves, the next Open finds the remainder inconsistent and moves that too.
-func (s *Storage) quarantine(cause error) error {
+func (s *Storage) quarantineData(cause error) error {
 	options := s.options
 	// Closing damaged data may fail for the same reason.
 	_ = s.closeData()

@@ -103,10 +103,10 @@ func Open(options Options) (*Storage, *raftlog.Content, error) {
 	}
 	s := &Storage{options: options, lock: lock}
 	s.AdjustBallast()
-	content, err := s.load()
+	content, err := s.loadContent()
 	if isCorruption(err) && options.HasPeers {
-		if err = s.quarantine(err); err == nil {
-			content, err = s.load()
+		if err = s.quarantineData(err); err == nil {
+			content, err = s.loadContent()
 		}
 	}
 	if err != nil {
@@ -115,7 +115,7 @@ func Open(options Options) (*Storage, *raftlog.Content, error) {
 	return s, content, nil
 }
 
-func (s *Storage) load() (content *raftlog.Content, err error) {
+func (s *Storage) loadContent() (content *raftlog.Content, err error) {
 	options := s.options
 	if err := cmp.Or(s.checkStartSpace(), s.checkDamageMarker()); err != nil {
 		return nil, err
@@ -132,10 +132,10 @@ func (s *Storage) load() (content *raftlog.Content, err error) {
 	if err := s.removeTransfers(); err != nil {
 		return nil, err
 	}
-	return content, s.replay(content)
+	return content, s.replayContent(content)
 }
 
-func (s *Storage) replay(content *raftlog.Content) error {
+func (s *Storage) replayContent(content *raftlog.Content) error {
 	baseIndex := content.Base.GetIndex()
 	if appliedIndex := s.ledger.GetState().AppliedIndex; appliedIndex < baseIndex {
 		if _, err := s.options.FS.Stat(s.getSnapshotPath(baseIndex)); err != nil {
