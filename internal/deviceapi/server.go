@@ -57,6 +57,9 @@ type server struct {
 	exchanges, largeBodies sync.Pool
 }
 
+// acceptedOutcome labels a request that was not refused.
+const acceptedOutcome = "accepted"
+
 // Serve serves the listener until ctx ends, and closes it.
 func Serve(ctx context.Context, listener *net.TCPListener, config Config) error {
 	var limit unix.Rlimit
@@ -74,6 +77,9 @@ func Serve(ctx context.Context, listener *net.TCPListener, config Config) error 
 		exchanges:   sync.Pool{New: func() any { return newExchange() }},
 		largeBodies: sync.Pool{New: func() any { return new([]byte) }},
 	}
+	// A series that appears only with the first request has no rate until then.
+	s.requests.WithLabelValues(protocol.CheckInPath, acceptedOutcome)
+	s.requests.WithLabelValues(protocol.UploadPath, acceptedOutcome)
 	config.Metrics.MustRegister(s.requests)
 	// Small first records let a browser start rendering early. A device needs the whole model.
 	config.TLS.DynamicRecordSizingDisabled = true

@@ -96,7 +96,7 @@ func (s *session) serve() error {
 
 func (s *session) serveRequest(x *exchange) error {
 	path, selection, refusal := s.handle(x)
-	outcome := "accepted"
+	outcome := acceptedOutcome
 	if refusal != nil {
 		outcome = string(refusal.Code)
 	}
