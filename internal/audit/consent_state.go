@@ -137,6 +137,9 @@ func (s *state) changeConsent(entry Entry) (expected effect, err error) {
 		s.revocations[writeID] = struct{}{}
 	}
 	if rotation := entry.Record.GetCommand().GetRotateKey(); rotation != nil {
+		if requested := rotation.GetKeyGeneration(); requested != 0 && requested != patient.keyGeneration+1 {
+			return expected, fmt.Errorf("rotation is to key generation %d, expected %d", requested, patient.keyGeneration+1)
+		}
 		patient.key, patient.keyGeneration = rotation.GetPublicKey(), patient.keyGeneration+1
 		expected.keyGeneration = patient.keyGeneration
 	}

@@ -98,6 +98,7 @@ func TestReplayNamesTheViolationOfADishonestLedger(t *testing.T) {
 		{"revoke 2", func(r *record) { r.Command.GetRevocation().Signature[0]++ }, "signature is not from"},
 		{"grant 2", func(r *record) { r.Granted.Index = 0 }, "record grants [mandate 0 of study 1]"},
 		{"revoke 1", func(r *record) { r.Ended = nil }, "expected [mandate 1 of study 1]"},
+		{"rotate 2", func(r *record) { r.GetCommand().GetRotateKey().KeyGeneration = 3 }, "key generation 3, expected 2"},
 		{"rotate 2", func(r *record) { r.KeyGeneration = 1 }, "key_generation 1"},
 		{"enroll 1", func(r *record) { r.Command.GetEnroll().PatientId = f.patients[0].id[:] }, "already enrolled"},
 		{"regrant 2", setCommand(f.signGrant(f.patients[1], f.positions["grant 1"], newScope(5, "USD"), distantExpiryMs)), "grant names previous position"},
