@@ -1,0 +1,61 @@
+# Design review
+
+The code was written in parallel, package by package. This review was made by a model that wrote none of it.
+
+## Method
+
+- Tools over the whole tree: a detector of repeated lines, `deadcode` with and without tests, the
+  import graph from `go list`, and searches for unused exports, repeated function names and vocabulary.
+- Read: `cmd/fedfence`, `client`, most of `ledgerapi`, `audit`, `backup`, `pki`, `demo` and the Go
+  code of `web`, and the parts of `ledger` behind enrollment, receipts, restore and audits.
+- Covered by the tools only: `replica`, `aggregator`, `coordinator`, `poller`, `deviceapi`,
+  `modelstore`, `train`, most of `bench`, the checkers, the Python client and most JavaScript.
+
+## Bugs
+
+| Bug | Evidence before the fix | Fix |
+| --- | --- | --- |
+| An enrollment code could replace a newer key. Its generation was checked before the proposal, and the shared request ID excluded only codes of the same registrar. | `TestEnrollmentCodeCreatesOnlyItsOwnKeyGeneration`: a code for generation 2 created generation 3. | `RotateKey.key_generation`, which the state machine and the replay check. |
+| One revocation that ended a mandate exempted its whole `WriteBatch`, up to 1,000 writes, from the patient's rate limit. | `TestRevocationDoesNotExemptItsBatchFromWriteLimiter`: 70 ms where the limit requires 2 s. | The first revocation of each active mandate commits at once, and the other writes wait. |
+
+Two other fixes of the second bug were rejected. Delaying the whole batch delays a revocation.
+Allowing a few other writes per revocation lets a loop of revocation and grant run unlimited. The
+chosen fix has a cost: in a batch that must wait, the revocation commits ahead of earlier writes, and
+its receipt arrives with the rest. An overtaken grant for the same study then conflicts, so consent never widens.
+
+No skipped check was found in these places:
+
+- The fast path serves only public procedures to connections without a certificate, and calls the same handlers.
+- The relay of a recovering replica forwards only `Write`, which the receiver verifies and limits.
+- The portal has no credential, so it cannot read an audit by patient ID.
+- A forged page token can name only the patient's own contributions.
+
+## Changes
+
+| Finding | Action |
+| --- | --- |
+| Four helpers and eight inline copies of a cancelable sleep | `timeutil.Sleep` |
+| Three readers and five writers of JSON files | `jsonfile` |
+| Three functions that sync a directory of a `vfs.FS` | `durable/durablevfs` |
+| Three goroutines that cancel a context on a cluster failure | `Cluster.CancelOnFailure` |
+| Three tests of whether a grant names a device, and a second freshness bound | `Grant.NamesDevice`, `view.FreshnessBound` |
+| `fleet` command importing `bench/config`, and `linkeddevice` importing `fleet` | `netconn.GetIdleConnectionLimit`, and `train` directly |
+| Client fixtures in six test packages | `clustertest.NewClient`, `NewRoleClient` |
+| Files of `cmd/fedfence` with several jobs | Split: `init add`, `bench check`, `bench generate-faults`, prompts, output files |
+| `Model.Apply` and `Authority.Issue`, called only by tests | Removed. `deadcode -test` reports nothing |
+| Packages missing from the package table, and an order that imports contradicted | Table rewritten. `TestImportsFollowThePackageTable` checks it |
+| Unexported functions named with a bare verb | Renamed in 16 packages |
+| Every requirement in `go.mod` marked indirect | Tidied |
+
+## Left
+
+- `cmd/fedfence` imports `view` for two rules. That follows the table, and a copy would be worse.
+- Bare verbs remain in `aggregator`, `coordinator`, `retention`, `poller`, `deviceapi` and parts of
+  `replica`, which were being tuned, and in exported names such as `Patient.Grant`. `replica` imports the API as `v1`.
+- `deviceapi` reads the open file limit itself.
+- The five `bench` steps share one file, because they share their flags.
+- The two acceptance packages keep separate `exchange` fixtures, with different studies and credentials.
+- `promisecheck` and `checker` repeat consent and aggregation on purpose, and `audit` repeats the state transitions.
+- A replica that is cut off from the majority serves an applied model version without a read barrier,
+  so it accepts a credential that was revoked since. It has only versions from before the revocation.
+- A replay does not check the last versions in the receipt of a restore, whose record names no patient.
