@@ -114,6 +114,9 @@ func (s *server) awaitBarrier(ctx context.Context) error {
 }
 
 func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Command) ([]*fedfencev1.Result, error) {
+	if len(commands) > 1 {
+		s.replica.AwaitApplyCapacity(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	return s.replica.Propose(ctx, commands...)

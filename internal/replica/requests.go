@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,6 +28,21 @@ func (r *Replica) Propose(ctx context.Context, commands ...*v1.Command) ([]*v1.R
 	}
 	response, err := r.call(ctx, request)
 	return response.GetResults(), err
+}
+
+// maxBulkDelay bounds AwaitApplyCapacity, so that a write is slowed and never refused.
+const maxBulkDelay = 2 * time.Second
+
+// AwaitApplyCapacity delays a bulk write while a majority lags in applying earlier ones.
+func (r *Replica) AwaitApplyCapacity(ctx context.Context) {
+	isLagging := func() bool {
+		r.lockCore()
+		defer r.mutex.Unlock()
+		return r.core.IsMajorityLagging()
+	}
+	for deadline := time.Now().Add(maxBulkDelay); isLagging() && ctx.Err() == nil && time.Now().Before(deadline); {
+		time.Sleep(core.TickInterval)
+	}
 }
 
 // ReadBarrier returns once the local ledger holds every write acknowledged before the call.

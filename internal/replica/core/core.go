@@ -112,6 +112,7 @@ type Core struct {
 	log        *memoryLog
 	writes     writeQueue
 	applies    applyQueue
+	commits    commitHistory
 	// Raft IDs to which the host is sending a snapshot.
 	snapshotRecipients map[uint64]bool
 
@@ -170,6 +171,7 @@ func (c *Core) SetTime(monotonic time.Duration, wallTimeMs int64) {
 // that was starved of CPU does not blame its leader.
 func (c *Core) Tick() {
 	c.tickCount++
+	c.recordCommitIndex()
 	c.updateClock()
 	c.tickRecovery()
 	if c.node != nil {
