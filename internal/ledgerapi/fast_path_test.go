@@ -106,7 +106,7 @@ func TestFastPathAnswersAsNetHTTP(t *testing.T) {
 }
 
 func TestHandshakeGateServesNewestAndForgetsTimeouts(t *testing.T) {
-	gate := &handshakeGate{freeSlotCount: 1}
+	gate := newHandshakeGate(2)
 	require.True(t, gate.acquireSlot(0))
 	require.False(t, gate.acquireSlot(time.Millisecond))
 	admitted := make(chan int)

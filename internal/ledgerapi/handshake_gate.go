@@ -4,11 +4,15 @@ import (
 	"container/list"
 	"crypto/tls"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/netconn"
 )
+
+// maxHandshakeDelay is the wait after which every client of this project has given up.
+const maxHandshakeDelay = 2 * time.Second
 
 var errHandshakeTimeout = errors.New("no core became free for the TLS handshake")
 
@@ -18,10 +22,15 @@ var errHandshakeTimeout = errors.New("no core became free for the TLS handshake"
 //
 // The newest handshake goes first, because its client is the likeliest to be waiting still.
 type handshakeGate struct {
+	hasOneCore    bool
 	mutex         sync.Mutex
 	freeSlotCount int
 	// waiters holds channels of capacity 1, oldest first.
 	waiters list.List
+}
+
+func newHandshakeGate(coreCount int) *handshakeGate {
+	return &handshakeGate{hasOneCore: coreCount == 1, freeSlotCount: max(1, coreCount/2)}
 }
 
 // acquireSlot reports whether it got a slot within timeout.
@@ -66,10 +75,14 @@ type gatedSocket struct {
 
 // admitClientHello is a tls.Config.GetConfigForClient hook for connections on a gatedSocket.
 func (g *handshakeGate) admitClientHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if !g.acquireSlot(quorumTimeout) {
+	if !g.acquireSlot(maxHandshakeDelay) {
 		return nil, errHandshakeTimeout
 	}
 	hello.Conn.(*gatedSocket).gate = g
+	if g.hasOneCore {
+		// Later handshakes would otherwise wait in the scheduler, oldest first, and never here.
+		runtime.Gosched()
+	}
 	return nil, nil
 }
 

@@ -32,8 +32,7 @@ type routingListener struct {
 }
 
 func newRoutingListener(s *server, listener net.Listener, tlsConfig *tls.Config, connections *connectionLimiter) *routingListener {
-	gate := &handshakeGate{freeSlotCount: max(1, runtime.GOMAXPROCS(0)/2)}
-	tlsConfig.GetConfigForClient = gate.admitClientHello
+	tlsConfig.GetConfigForClient = newHandshakeGate(runtime.GOMAXPROCS(0)).admitClientHello
 	l := &routingListener{
 		Listener: listener, server: s, tlsConfig: tlsConfig, connections: connections,
 		fastPath: newFastPath(s), routed: make(chan net.Conn),
@@ -103,8 +102,13 @@ func (l *routingListener) serveUntilRouted(socket *gatedSocket) net.Conn {
 	_ = socket.SetDeadline(time.Now().Add(quorumTimeout)) // The handshake reports a closed socket.
 	err := conn.Handshake()
 	socket.releaseSlot()
-	if err != nil {
+	if _, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS {
 		return conn // net/http gets the same error, and explains it to a client that sent plain HTTP.
+	}
+	if err != nil {
+		l.server.logger.Debug("TLS handshake failed", "client", socket.RemoteAddr(), "error", err)
+		_ = socket.Flush() // The alert is a courtesy.
+		return nil
 	}
 	state := conn.ConnectionState()
 	if _, authenticated := pki.IdentityFromState(&state); authenticated {
