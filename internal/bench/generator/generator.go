@@ -66,9 +66,13 @@ func Run(ctx context.Context, run *config.Run, options Options) (err error) {
 	if g.clock, err = run.MeasureClock(ctx); err != nil {
 		return err
 	}
+	dial, err := newServerDialer(run.Cluster)
+	if err != nil {
+		return err
+	}
 	g.phones, err = client.New(run.Cluster, client.Options{
 		Connections: run.Connections,
-		Dial:        dialServer,
+		Dial:        dial,
 		Now:         func() time.Time { return time.Now().Add(g.clock.Offset) },
 	})
 	if err != nil {
