@@ -2,8 +2,9 @@
 
 ## Problem
 
-The target is twice etcd's puts per second at no worse p99. **It is missed: the ledger reaches 0.77 times
-etcd's rate, at a higher p99.**
+The target is twice etcd's puts per second at no worse p99. **It is missed: the ledger reaches 1.07 to 1.35 times
+etcd's rate**, at a lower p99 in five of six runs. At the rates of a real storm the replicas also cost far more than
+their work: a quarter of all server CPU time on `reference.json`.
 
 ## Method
 
@@ -20,7 +21,10 @@ etcd is 3.7.5, built from the Go module `go.etcd.io/etcd/server/v3` (conda-forge
 The 32-vCPU guest was shared, with a load average near 14. Runs last only 2 to 4 s, so they understate
 compaction in both systems. The rows alternated, each with `-runs 1`.
 
-## Results
+The writers first used net/http and Connect. They now encode the same requests themselves, which left the
+rate unchanged (28,694 and 29,710) and keeps the generator from becoming the limit.
+
+## The lookup for a repeated write
 
 | Variant | Writes/s | p50 ms | p99 ms |
 | --- | --- | --- | --- |
@@ -28,14 +32,10 @@ compaction in both systems. The rows alternated, each with `-runs 1`.
 | Ledger, a lookup for every revocation | 26,966 / 28,907 / 29,066 | 36.2 / 34.1 / 33.6 | 74.8 / 69.1 / 71.6 |
 | **Ledger, no lookup for a first revocation** | 33,523 / 32,503 / 35,256 | 28.4 / 29.7 / 27.4 | 67.8 / 70.5 / 58.2 |
 
-## Choice
-
 The serial apply read Pebble for every revocation, to detect a repeated one. A revocation can be a repetition only
 if the patient has an earlier revocation that names the same study. The patient table keeps that flag in existing
 padding, and rebuilds it from the history at a start. The median rate rose by 16%. The benchmark has only first
 revocations; a patient's later revocations of a study still pay for the lookup.
-
-## Measured, not adopted
 
 A second alternating series, during a concurrent build. Every row has the lookup for every revocation.
 Neither change was combined with the choice above, and the memory cost of GOGC=400 was not measured.
@@ -46,7 +46,73 @@ Neither change was combined with the choice above, and the memory cost of GOGC=4
 | GOGC=400 | 29,428 / 28,994 / 29,272 | 33.5 / 33.7 / 33.1 | 69.2 / 74.4 / 71.0 |
 | Two signature verification slots instead of one | 27,020 / 26,590 / 25,914 | 36.8 / 38.1 / 38.1 | 76.4 / 75.6 / 84.4 |
 
-## Not tried
+## The highest rate
 
-No profile was taken under this benchmark, so the remaining bottleneck is unknown. Candidates: a cheaper path than
-net/http and Connect for `Write`, patient keys in memory, and parsing each payload once.
+A profile showed 277 µs per write over the three replicas: 21% kernel, 16% apply, 16% compaction, 13% signatures and 8% reading the
+patient's key. Runs of 200,000 writes on 20 vCPUs of a loaded guest; rows in one block ran alternately.
+
+| Change | Before, writes/s | After, writes/s | Decision |
+| --- | --- | --- | --- |
+| A fast path without net/http for `Write` and `GetAudit`, with raw socket calls | 29,710 | 36,336 | Kept |
+| Current keys in memory, about 75 bytes per patient | 36,336 | 41,079, 41,442, 44,392, in later runs | Kept |
+| [Signatures in vector lanes](signature-lanes.md) | 45,560 | 43,033, 47,653 | Kept for the aggregators |
+| Yield between verification batches, so that they fill | 42,850 | 45,365 | Kept |
+| Records in their own table files, and inserted as one run | 41,442, 44,392 | 42,305, 44,082 | Dropped |
+| Also no compression, and half as many level 0 compactions | 42,305, 44,082 | 38,125, 43,341 | Dropped |
+| Also GOGC=400 | 42,305, 44,082 | 43,513, 42,889 | Dropped |
+
+Two final series, the systems alternating:
+
+| System | Writes/s | p50 ms | p99 ms |
+| --- | --- | --- | --- |
+| Before these changes | 29,398 / 30,728 / 29,588 | 33.4 / 31.9 / 33.7 | 66.3 / 64.2 / 64.2 |
+| Ledger, first series | 33,969 / 46,328 / 45,302 | 28.0 / 21.5 / 22.0 | 66.1 / 40.5 / 39.1 |
+| etcd, first series | 31,735 / 35,083 / 35,907 | 30.2 / 27.1 / 26.6 | 72.1 / 61.8 / 59.9 |
+| Ledger, second series | 47,840 / 35,166 / 45,935 | 20.8 / 25.4 / 21.7 | 38.4 / 92.1 / 40.9 |
+| etcd, second series | 35,552 / 31,979 / 35,926 | 27.1 / 29.6 / 26.6 | 61.3 / 76.5 / 60.5 |
+
+The leader is the limit, at 3.6 of its 4 cores. No single cost dominates ([roofline](roofline.md)): each write has its own
+TLS record and two system calls, where etcd's writers share one connection per member without TLS, and each replica writes four rows where etcd writes one.
+
+## The cost at a storm's rate
+
+270 revocations and 47 audits a second, each on a new connection, for 15 s. The variants of one block ran side by side.
+The profile was flat: 29% scheduler and monitor thread, 13% handshakes, 13% messages, 12% log writes and 8% apply.
+
+| Variant | CPU seconds of three replicas | Revocation p50, p99 ms | Decision |
+| --- | --- | --- | --- |
+| net/http | 27.3 | 7.7, 12.6 | |
+| Fast path, keys in memory, one send per response | 23.6 | 7.0, 11.4 | Kept |
+| **Also socket calls that do not wake the runtime's monitor thread** | 22.0 | 6.9, 11.7 | Kept |
+| | | | |
+| The same, second block | 19.7 | 6.4, 11.1 | |
+| GOMAXPROCS 2 | 17.9 | 6.4, 11.3 | No reserve for a compaction or a peak |
+| GOMAXPROCS 1 | 15.7 | 6.7, 31.5 | Misses the p99 target of 15 ms |
+| Timer slack of 2 ms on the monitor thread | 17.1 | 6.4, 12.2 | Needs CAP_SYS_NICE, and a guess at the thread's ID |
+| | | | |
+| The same, third block | 20.0 | 6.5, 11.9 | |
+| Timer slack of 0.3 ms on all threads | 18.6 | 6.6, 17.2 | Misses the p99 target |
+| Timer slack of 1 ms on all threads | 17.3 | 6.8, 18.5 | The same |
+| | | | |
+| Entries at least 4, 5, 6, 7 ms apart | 19.9, 18.9, 18.5, 17.6 | p50 6.5, 7.3, 7.9, 8.5 | 4 ms stays: each step gains about 1% of the main number |
+
+Not tried: sending entries at once only to the followers that a majority needs, and to the others with the next heartbeat. It would save
+up to a third of the log writes, but reads flush those messages anyway, and a commit would lose the choice of the faster follower.
+
+## A burst of connections
+
+30,000 revocations in 4 s, each on a new connection, with a client timeout of 1 s. Handshakes queued ahead of Raft and of the
+writes in progress, every client timed out, and their retries kept the replicas saturated for good. Handshakes now take
+at most half the cores, the newest first. One run each:
+
+| Cores per replica | Variant | Acknowledged within 42 s | p99 |
+| --- | --- | --- | --- |
+| 4 | net/http | all | 76 ms |
+| 4 | Fast path and limit | all | 78 ms |
+| 2 | net/http | 10,416 | 41 s |
+| 2 | Fast path and limit | all | 95 ms |
+| 1 | Fast path | 2,383 | 42 s |
+| 1 | Fast path and limit | 3,194 | 42 s |
+| 1 | Also a yield after taking the slot | all | 10.5 s |
+
+On one core the limit alone did nothing: a handshake ran to its end before the next could queue.

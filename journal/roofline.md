@@ -1,0 +1,50 @@
+# Roofline
+
+The limits add up the costs of single operations on one core of a 32-vCPU AMD EPYC guest, measured in tight loops with warm
+caches. A real server runs each operation cold, and the profiles below were taken with other load on the machine, where the same
+loops ran up to 1.6 times slower. The limits are therefore not reachable, and show where the distance is.
+The amounts spent are rounded shares of `perf` profiles.
+
+| Operation | µs |
+| --- | --- |
+| A TLS 1.3 connection under net/http, server side: full, resumed | 334, 274 |
+| A request and response over TLS without net/http: 200 B, a download of 40 KB, an upload of 20 KB | 14, 55, 36 |
+| An Ed25519 signature: alone, in a batch of 64, [in vector lanes](signature-lanes.md) | 42, 22, 9 |
+| SHA-256 of 20 KB | 14 |
+| Norm and sum of 10,000 values with AVX2 | 2.3 |
+| An overwrite with fdatasync, elapsed | 182 |
+
+## One update
+
+With 4,096 parameters the model has 16 KB and the update 8 KB. Sizes are interpolated from the table.
+
+| Step | Limit, µs | Spent on `peer_comparison.json` pooled, µs |
+| --- | --- | --- |
+| Check-in and download | 30 | 115 for both requests: send 60, receive 10, TLS records 30, parsing and scheduling 15 |
+| Upload | 23 | |
+| 1.4 signatures: the upload's, and a device's first check-in | 13 | 30 |
+| Hash, norm, sum and retention | 9 | 16 |
+| Tickets, the view, the poller, the runtime | 2 | 35 |
+| Ledger | 0 | 44, more than half of it the idle cost of three replicas |
+| **Total** | **77, or 13,000 updates per CPU second** | **240, or 4,150** |
+
+On its own connection an update adds a handshake, for a limit of about 380 µs (2,600 per CPU second). In `reference.json` a quarter more
+devices check in than are selected, and a third of the selected never contribute, so an update pays for about 1.9 connections and 1.5 downloads.
+The limit there is about 700 µs, or 1,400 updates per CPU second. The aggregators spend about 1,100 µs and the ledger 330 µs.
+See [the device server](device-server.md).
+
+## One consent write
+
+| Step | Limit, µs | Spent at the highest rate, µs |
+| --- | --- | --- |
+| Request and response | 14 | 45 |
+| Signature | 9 | 18 |
+| Apply on three replicas: four rows, two of them at random keys, and a Merkle leaf | 15, estimated | 42 |
+| Flush and compaction on three replicas | 10, estimated | 35 |
+| Authentication, proposal, replication, log writes, garbage collection, scheduling | 5, estimated | 75 |
+| **Total** | **53, or 226,000 a second on 12 cores** | **215, at 43,000 a second** |
+
+At 270 writes a second, each on a new connection, the limit is 334 µs for the connection, 42 for the signature, and two
+thirds of a Raft entry. An entry needs three log writes and four messages, about 250 µs of CPU time. That totals 550 µs, and the replicas
+spend about 4,800. Almost none of the difference is computation: each of the about ten steps of a write wakes an idle
+thread on an idle virtual CPU, with cold caches. See [consent writes](consent-writes.md).
