@@ -59,7 +59,7 @@ var policies = map[string]policy{
 	rpc.PatientServiceWriteBatchProcedure: {public: true, maxRequestBytes: batchRequestBytes, timeout: longTimeout},
 	rpc.PatientServiceGetAuditProcedure:   {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
-	rpc.RegistrarServiceEnrollPatientsProcedure:   {roles: registrars, maxRequestBytes: 256 << 10, timeout: shortTimeout},
+	rpc.RegistrarServiceEnrollPatientsProcedure:   {roles: registrars, maxRequestBytes: 256 << 10, timeout: longTimeout},
 	rpc.RegistrarServiceRevokePatientProcedure:    {roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.RegistrarServiceRotatePatientKeyProcedure: {roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 

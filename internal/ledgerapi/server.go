@@ -55,6 +55,9 @@ type server struct {
 
 	verifier     *signatureVerifier
 	writeLimiter *writeLimiter
+	// bulkSlots bounds the commands of batches that are proposed and not yet applied. Further
+	// batches wait here, where they neither delay a single write nor use up their quorumTimeout.
+	bulkSlots *semaphore.Weighted
 	// auditSlots bounds the cores that audits and other scans occupy.
 	auditSlots *semaphore.Weighted
 	// stagingSlots bounds the model writes that compete with the Raft log for the disk.
@@ -71,6 +74,7 @@ func (s *server) createLimiters() {
 	coreCount := runtime.GOMAXPROCS(0)
 	s.verifier = newSignatureVerifier(coreCount)
 	s.writeLimiter = newWriteLimiter()
+	s.bulkSlots = semaphore.NewWeighted(4 * maxBatchCount)
 	s.auditSlots = semaphore.NewWeighted(int64(max(1, coreCount/2)))
 	s.stagingSlots = semaphore.NewWeighted(maxConcurrentStagings)
 }
@@ -114,7 +118,11 @@ func (s *server) awaitBarrier(ctx context.Context) error {
 }
 
 func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Command) ([]*fedfencev1.Result, error) {
-	if len(commands) > 1 {
+	if count := int64(len(commands)); count > 1 {
+		if err := s.bulkSlots.Acquire(ctx, count); err != nil {
+			return nil, errBusy
+		}
+		defer s.bulkSlots.Release(count)
 		s.replica.AwaitApplyCapacity(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
