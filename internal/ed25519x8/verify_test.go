@@ -67,14 +67,21 @@ const (
 	groupOrder = "7237005577332262213973186563042994240857116359379907606001950938285454250989"
 )
 
+const encodingsPerPoint = 3
+
+// listPointEncodings returns [secret]B + torsion in its canonical encoding, with the other sign, and with p added to y.
+func listPointEncodings(secret *scalar.Scalar, torsion *curve.EdwardsPoint) [][32]byte {
+	p := curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, secret)
+	encoding := [32]byte(*curve.NewCompressedEdwardsY().SetEdwardsPoint(p.Add(p, torsion)))
+	otherSign := encoding
+	otherSign[31] ^= 0x80
+	return [][32]byte{encoding, otherSign, addToEncoding(encoding, fieldPrime)}
+}
+
 // listEncodings returns [secret]B plus each point of small order, canonical and not.
 func listEncodings(secret *scalar.Scalar) (encodings [][32]byte) {
 	for _, torsion := range curve.EIGHT_TORSION {
-		p := curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, secret)
-		encoding := [32]byte(*curve.NewCompressedEdwardsY().SetEdwardsPoint(p.Add(p, torsion)))
-		otherSign := encoding
-		otherSign[31] ^= 0x80
-		encodings = append(encodings, encoding, otherSign, addToEncoding(encoding, fieldPrime))
+		encodings = append(encodings, listPointEncodings(secret, torsion)...)
 	}
 	return encodings
 }
@@ -97,10 +104,8 @@ func TestVerifyAgreesWithTheLibraryOnSmallOrdersAndEncodings(t *testing.T) {
 					{Key: key, Signature: [64]byte(slices.Concat(commitment[:], s[:]))},
 					{Key: key, Signature: [64]byte(slices.Concat(commitment[:], unreduced[:]))},
 				}
-				// Only y = 1 and y = -1 have x = 0.
-				hasZeroX := secrets[1] == 0 && (commitment[0] == 0x01 || commitment[0] == 0xec)
 				for lane, input := range inputs {
-					expected := isValid(input) && !hasZeroX
+					expected := isValid(input) && !hasZeroX(input)
 					require.Equal(t, expected, Verify(inputs)[lane], "key %x, signature %x", input.Key, input.Signature)
 					counts[expected]++
 				}
