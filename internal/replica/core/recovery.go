@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
@@ -38,6 +39,8 @@ type recovery struct {
 	description string
 	// When the phase began, and how long phaseCatchingUp may last without progress.
 	startedAt, timeout time.Duration
+	// leaderFoundAt is when phaseCatchingUp first had a leader, or 0.
+	leaderFoundAt time.Duration
 	// The identity has an incarnation that was drawn since probing began.
 	hasIncarnation bool
 	joinRequestID  uint64
@@ -90,8 +93,12 @@ func (c *Core) tickRecovery() {
 	if r.phase != phaseCatchingUp {
 		return
 	}
-	isLeaderless := time.Duration(c.election.silentTicks)*TickInterval > r.timeout
-	if isLeaderless || r.admission == nil && c.now-r.startedAt > r.timeout {
+	// The election and the admission each get the whole timeout.
+	if r.leaderFoundAt == 0 && c.node.BasicStatus().Lead != raft.None {
+		r.leaderFoundAt = c.now
+	}
+	isLeaderless := c.leadership == nil && time.Duration(c.election.silentTicks)*TickInterval > r.timeout
+	if isLeaderless || r.admission == nil && r.leaderFoundAt != 0 && c.now-r.leaderFoundAt > r.timeout {
 		r.timeout = min(2*r.timeout, maxRecoveryTimeout)
 		c.startProbing("no leader committed the incarnation in time")
 	}
@@ -192,6 +199,7 @@ func (c *Core) startCatchingUp(term uint64, minCandidateEntry *peerv1.EntryID) {
 	}
 	r := &c.recovery
 	r.phase, r.startedAt, r.description, r.minCandidateEntry = phaseCatchingUp, c.now, "catching up with the leader", minCandidateEntry
+	r.leaderFoundAt = 0
 	c.startRaft()
 	c.sendProbes()
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -50,7 +51,7 @@ func newScriptedReplica(t *testing.T) *scriptedReplica {
 	r.Core, err = New(Config{Ledger: state, Random: rand.New(rand.NewPCG(1, 0)), Logger: logger, FlushIntervalBytes: 1 << 20},
 		&raftlog.Content{Identity: record.Identity, HardState: record.HardState, Entries: record.Entries}, 0)
 	require.NoError(t, err)
-	r.receive("b", &peerv1.Envelope{Probe: &peerv1.Probe{Address: "b:1", BootId: 2, EchoBootId: r.bootID, Leader: true, Term: leaderTerm}})
+	r.receiveEnvelope("b", &peerv1.Envelope{Probe: &peerv1.Probe{Address: "b:1", BootId: 2, EchoBootId: r.bootID, Leader: true, Term: leaderTerm}})
 	r.finishWrites()
 	return r
 }
@@ -78,7 +79,7 @@ func (r *scriptedReplica) finishWrites() {
 	}
 }
 
-func (r *scriptedReplica) receive(sender string, envelope *peerv1.Envelope) {
+func (r *scriptedReplica) receiveEnvelope(sender string, envelope *peerv1.Envelope) {
 	envelope.From, envelope.To, r.raftMessages = sender, "a", nil
 	if envelope.Incarnation == 0 {
 		envelope.Incarnation = peerIncarnation
@@ -87,10 +88,10 @@ func (r *scriptedReplica) receive(sender string, envelope *peerv1.Envelope) {
 	r.collectOutput()
 }
 
-// admit answers the join request: the incarnation is committed at index 10.
-func (r *scriptedReplica) admit(acknowledged *peerv1.EntryID) {
+// answerJoin answers the join request: the incarnation is committed at index 10.
+func (r *scriptedReplica) answerJoin(acknowledged *peerv1.EntryID) {
 	admission := &peerv1.Admission{RaftId: 1, Committed: &peerv1.EntryID{Term: leaderTerm, Index: 10}, Acknowledged: acknowledged}
-	r.receive("b", &peerv1.Envelope{Responses: []*peerv1.Response{{BootId: r.join.BootId, Id: r.join.Id, Admission: admission}}})
+	r.receiveEnvelope("b", &peerv1.Envelope{Responses: []*peerv1.Response{{BootId: r.join.BootId, Id: r.join.Id, Admission: admission}}})
 	r.finishWrites()
 }
 
@@ -101,7 +102,7 @@ func newRaftEnvelope(messageType raftpb.MessageType, from, term, lastIndex uint6
 }
 
 func (r *scriptedReplica) grantsVote(term, lastIndex uint64) bool {
-	r.receive("c", newRaftEnvelope(raftpb.MsgVote, 3, term, lastIndex))
+	r.receiveEnvelope("c", newRaftEnvelope(raftpb.MsgVote, 3, term, lastIndex))
 	if r.isWriting {
 		require.Empty(r.t, r.raftMessages, "the response preceded the write")
 	}
@@ -112,7 +113,7 @@ func (r *scriptedReplica) grantsVote(term, lastIndex uint64) bool {
 func TestRecoveringReplicaVotesOnlyInLaterTermsForCompleteLogs(t *testing.T) {
 	r := newScriptedReplica(t)
 	require.False(t, r.grantsVote(leaderTerm+1, 10), "voted before its admission")
-	r.admit(nil)
+	r.answerJoin(nil)
 	require.False(t, r.grantsVote(leaderTerm, 10), "voted in a term in which it may have voted before")
 	require.False(t, r.grantsVote(leaderTerm+1, 9), "voted for a log without its incarnation")
 	require.True(t, r.grantsVote(leaderTerm+1, 10))
@@ -123,7 +124,7 @@ func TestLogBehindItsAcknowledgementRequestsNewRaftID(t *testing.T) {
 		r := newScriptedReplica(t)
 		first := r.join.GetJoin()
 		require.False(t, first.Replace)
-		r.admit(acknowledged)
+		r.answerJoin(acknowledged)
 		require.True(t, r.join.GetJoin().Replace)
 		require.Greater(t, r.join.GetJoin().Member.Incarnation, first.Member.Incarnation)
 	}
@@ -131,11 +132,56 @@ func TestLogBehindItsAcknowledgementRequestsNewRaftID(t *testing.T) {
 
 func TestMessagesOfEarlierIncarnationAreDiscarded(t *testing.T) {
 	r := newScriptedReplica(t)
-	r.admit(nil)
+	r.answerJoin(nil)
 	for incarnation, expectedCount := range map[uint64]int{peerIncarnation - 1: 0, peerIncarnation: 1} {
 		heartbeat := newRaftEnvelope(raftpb.MsgHeartbeat, 2, leaderTerm, 0)
 		heartbeat.Incarnation = incarnation
-		r.receive("b", heartbeat)
+		r.receiveEnvelope("b", heartbeat)
 		require.Len(t, r.raftMessages, expectedCount)
+	}
+}
+
+// newColdStartedReplica returns a replica that takes part in Raft without an admission.
+func newColdStartedReplica(t *testing.T) *scriptedReplica {
+	r := newScriptedReplica(t)
+	r.startCatchingUp(leaderTerm, r.log.getLastEntry())
+	return r
+}
+
+func (r *scriptedReplica) advanceTime(duration time.Duration, hasLeader bool) {
+	for range duration / TickInterval {
+		if hasLeader {
+			r.receiveEnvelope("b", newRaftEnvelope(raftpb.MsgHeartbeat, 2, leaderTerm+1, 0))
+		}
+		r.SetTime(r.now+TickInterval, 0)
+		r.Tick()
+		r.collectOutput()
+		r.finishWrites()
+	}
+}
+
+func TestAdmissionTimeoutStartsWithTheFirstLeader(t *testing.T) {
+	r := newColdStartedReplica(t)
+	r.advanceTime(initialRecoveryTimeout-2*TickInterval, false)
+	r.advanceTime(initialRecoveryTimeout-2*TickInterval, true)
+	require.Equal(t, phaseCatchingUp, r.recovery.phase, "the election consumed the timeout of the admission")
+	r.advanceTime(4*TickInterval, true)
+	require.Equal(t, phaseProbing, r.recovery.phase, "a leader that admits nothing caused no timeout")
+}
+
+func TestReplicaElectedInTheLastTickDoesNotProbeAgain(t *testing.T) {
+	for _, isElected := range []bool{false, true} {
+		r := newColdStartedReplica(t)
+		r.advanceTime(initialRecoveryTimeout+TickInterval, false)
+		require.Equal(t, phaseCatchingUp, r.recovery.phase)
+		if isElected {
+			for _, response := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp} {
+				r.receiveEnvelope("c", newRaftEnvelope(response, 3, leaderTerm+1, 0))
+				r.finishWrites()
+			}
+			require.NotNil(t, r.leadership)
+		}
+		r.advanceTime(TickInterval, false)
+		require.Equal(t, isElected, r.recovery.phase == phaseCatchingUp)
 	}
 }
