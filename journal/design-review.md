@@ -59,3 +59,37 @@ No skipped check was found in these places:
 - A replica that is cut off from the majority serves an applied model version without a read barrier,
   so it accepts a credential that was revoked since. It has only versions from before the revocation.
 - A replay does not check the last versions in the receipt of a restore, whose record names no patient.
+
+## Second review: the hot paths
+
+Another model, which also wrote none of the code, read the parts that were added for speed.
+
+**`ed25519x8`: no defect found.** The limb bounds of the assembly were derived again by hand. The formulas were compared
+with RFC 8032, and the rules for S, R and A with the library's source. `x/sys/cpu` reports IFMA only if the system saves
+the registers. The assembly has no frame, and Go's ABI0 wrapper restores the X15 that it overwrites.
+`FuzzVerifyAgreesWithTheLibrary` builds 0 to 8 lanes from chosen secrets, components of small order, encodings and
+bit masks: 485,897 executions in 5 minutes gave no disagreement. Fuzzing cannot reach a rare carry, so there the
+evidence is the bounds and the comparison with `math/big`.
+
+Eight conditions were removed or weakened in turn, and the tests caught five. Two others are the halves of the identity
+test, which imply each other for a curve point multiplied by 8. The last was the check that a point is on the curve,
+which `TestDecodingAcceptsExactlyTheCanonicalCurvePoints` now covers.
+
+**Read, with no bug found:** `poller` (lost wakeups, reused descriptors, shutdown, the yielder and the governor), `netconn`,
+the listener, fast path and relay of `ledgerapi` (deadlines and buffered bytes at the handover to `net/http`, forwarded
+Connect errors), the ledger's storage (`AsyncFlush` and `Checkpoint` without a WAL, the order of commit, head and flush,
+the marker file) and the backpressure on bulk writes. This was reading, partly against the libraries' source, without new tests.
+
+| Bug | Evidence before the fix | Fix |
+| --- | --- | --- |
+| After a cold start, the election and the admission shared one timeout, so a slow election sent a replica back to probing just after a leader appeared. | `TestAdmissionTimeoutStartsWithTheFirstLeader` | The admission's timeout starts with the first leader. |
+| A replica elected in the last tick of that timeout still counted as leaderless, and discarded its leadership. | `TestReplicaElectedInTheLastTickDoesNotProbeAgain` | A leader is never leaderless. |
+
+Left:
+
+- Backpressure treats every proposal of two or more commands as bulk, even revocations. In a `WriteBatch` they can wait
+  behind other batches and then up to 2 s. A single `Write` never does.
+- A silent voter does not count as lagging, so with one of three replicas down, one slow follower causes no backpressure.
+- The governor calls `runtime.GOMAXPROCS`, which ends the runtime's tracking of a container's CPU limit. An aggregator
+  needs a restart to use a raised limit.
+- A relayed write has 800 ms per replica, so under slower commits it ends with `unavailable`, and the client retries.

@@ -33,7 +33,8 @@ side by side. The signed writes per second did not change beyond the noise (45,5
   compare both on every single-bit corruption of a key and a signature, on 2,304 pairs of points with components of small
   order or non-canonical encodings, and the field operations with `math/big` at the limbs' bounds.
 
-It has had no outside review. Without IFMA its tests are skipped and the linear combination runs, as before.
+A second model [reviewed and fuzzed it](design-review.md#second-review-the-hot-paths), but no cryptographer has.
+Without IFMA its tests are skipped and the linear combination runs, as before.
 
 ## Not done
 
