@@ -1,6 +1,6 @@
 # Independent check of the promises
 
-`promisecheck/` was written from the documentation by someone who wrote none of the servers and did
+`promisecheck/` was written from the documentation by a model that wrote none of the servers and did
 not read `internal/checker`. It imports only `client`, `protocol` and `api`.
 
     go run ./promisecheck local --seeds 1,2 --ledgers 3,5     # about 5 minutes a run
@@ -58,7 +58,7 @@ load and speed targets. [Guarantees](../docs/guarantees.md) names the product's 
 
 ## Results
 
-Each run is on one machine. Device calls include refused check-ins. The delay is the slowest single write, less the time without a majority.
+Device calls include refused check-ins. The delay is the slowest single write, less the time without a majority.
 
 | Machine | Replicas | Seed | Fault stages | Writes | Device calls | Reads | Versions | Delay | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -72,6 +72,21 @@ Each run is on one machine. Device calls include refused check-ins. The delay is
 | Idle | 3 | 4 | 33 | 91,127 | 314,595 | 64,722 | 379 | 3.0 s | 0 |
 | Idle | 5 | 5 | 33 | 79,737 | 293,976 | 98,991 | 346 | 3.0 s | 0 |
 | Idle | 3 | 6 | 33 | 81,821 | 281,502 | 56,395 | 342 | 1.8 s | 0 |
+
+After the last fix to the servers, on commit `16dd4cf`:
+
+| Machine | Replicas | Seed | Fault stages | Writes | Device calls | Reads | Versions | Delay | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Idle, 3 cores | 3 | 8 | 33 | 81,211 | 305,729 | 62,812 | 350 | 2.1 s | 0 |
+| Idle, 3 cores | 5 | 9 | 33 | 95,922 | 341,045 | 104,746 | 421 | 4.4 s | 0 |
+| Idle, 3 cores | 3 | 10 | 33 | 96,206 | 325,532 | 69,895 | 394 | 2.8 s | 0 |
+| Idle, 3 cores | 5 | 11 | 33 | 84,306 | 315,852 | 91,176 | 390 | 4.2 s | 0 |
+| Four machines | 3 | 1 | 13 | 103,660 | 315,006 | 66,657 | 477 | 7.2 s | 0 |
+
+The last row is `promisecheck remote` against three 2-core machines with a replica and an aggregator each. Its faults were
+a power loss of each machine in turn, and twice of all; four partitions, one of them one-way; a disk capped at 10
+operations a second on each in turn; and a machine destroyed and replaced by an empty one. The recorder does not know of these
+faults, so that row's delay includes the time without a majority.
 
 In the six runs on the shared machine, 1,832 versions had 85,508 contributions. 12,312 accepted updates were fenced
 out, and 906 publication attempts were repeated. Another 2,307 accepted updates were left out although their mandates

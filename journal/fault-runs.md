@@ -1,0 +1,39 @@
+# Fault runs on real processes
+
+## Generated schedules
+
+Seeds 1 to 20 were fixed before the first run. Each schedule replaces the faults of `faults.json` and keeps its limits:
+
+    fedfence bench generate-faults workloads/faults.json --seed N > faults-N.json
+    fedfence bench faults-N.json --connections pooled
+
+Each ran on its own 8-core machine. The workload is sized for 32 cores, so per-device runs used `--scale 0.5`. Every series is listed.
+
+| Commit | Mode | Passed | Failures |
+| --- | --- | --- | --- |
+| `2915923` | Both | Few | The recorder took a ledger rejection for a lost reply. Seed 13: a wiped replica replayed its log for 4 s and refused writes (invariant 9). Several publish p99s. |
+| `2ffe319` | Pooled | 19 | Seed 17: invariant 10 in a round that the end of the run cut short |
+| `2ffe319` | Per-device | 17 | Seeds 1 and 18: revocation p99 55 and 87 ms. Seed 7: publish p99 3.0 s |
+| `c6d90ac` | Per-device | 18 | Seeds 14 and 17: revocation p99 53 and 95 ms, with a generator lag of 42 and 78 ms. Seed 17: publish p99 5.2 s |
+| `16dd4cf` | Pooled | 19 | Seed 1: publish p99 1.5 s |
+
+The last two series have no violation. What changed between the series:
+
+- Rejections are recorded as refusals, a small ledger retains less of its log, and a recovering replica relays writes.
+- The generator cancelled check-ins that were waiting to retry when the run ended, and the checker counted them as covered. They now
+  retry until the round closes. A model that did not write the change confirmed that the test is as strict.
+
+**Publish p99 can fail by chance, and that is not fixed.** A round is measured if it closes outside a recovery window. One that closes a
+few milliseconds before a fault starts is measured, but publishes only after the fault: seed 17's logs show two studies
+in the middle of a publication as all replicas were killed. A run measures about 135 rounds, so two such rounds set the p99. Seed 1's
+history was not kept, so this cause is presumed there. Faster publication makes it rarer, and nothing else does without changing the test.
+
+## Separate machines
+
+Three 4-core machines ran a replica and an aggregator each, at `cc24881`. A fourth ran the load of `faults.json` for 450 s,
+per-device. The faults were a power loss of each machine in turn, which included the leader, and of all; each machine cut off, and then all from each
+other; each disk capped at 10 operations a second; and a destroyed machine, replaced by an empty one.
+
+There were **no violations** in 809 versions with 498,553 updates and 36,262 revocations. 95.5% of the rounds were on time. The run missed
+two expectations: revocation p99 was 282 ms, and one write took 4.8 s. The generator's machine was saturated, with a lag of 1 s at p99.
+The [independent check](promise-check.md) repeats these faults on the final code.
