@@ -18,7 +18,7 @@ jq -r --arg name "$label" '
   def format_latency: "\(.p50_ms | round)/\(.p99_ms | format_tenths)/\(.max_ms | round)";
   def list_servers(role): [.servers | to_entries[] | select(.key | startswith(role)) | .value];
   def format_usage(role): list_servers(role) | "\(map(.cpu_seconds) | add // 0 | format_tenths)s/\(map(.peak_rss_bytes) | max // 0 | . / 1048576 | round)M";
-  # The floor's report has no latencies.
+  # A report of --floor has no latencies.
   if .publish == null then "\($name) rate=\(.updates_per_server_cpu_second | round) cpu=\(.server_cpu_seconds | format_tenths)s" else [
     $name, "rate=\(.updates_per_server_cpu_second | round)", "n=\(.on_time_update_count)",
     "versions=\(.published_version_count)/\(.expected_round_count)",
