@@ -24,6 +24,7 @@ The core is saturated from about scale 1.1. At 2.2, goodput is 93, 100 and 98% o
 
 With three aggregators, in one run each, scale 3 gave 101,945 updates and scale 6 gave 111,879. Revocation p99 was 18 and **80 ms**.
 The replicas had one core each too, and scale 6 has 430 revocations per second. The cause was not profiled.
+After later changes to the replicas, three runs at scale 6 gave 115,719 / 112,027 / 112,363 updates, and a revocation p99 of **324** / 20 / 38 ms.
 
 1. **Closing a connection is not free.** At scale 3, accepting and closing took 11 of the aggregator's 19 s, because each closed device
    returned within 500 ms. The listen queue is now bounded, and the kernel drops further requests. A device then waits out its timeout, which also slows its retries.

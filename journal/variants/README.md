@@ -1,7 +1,7 @@
 # Design variants
 
-Each patch is an alternative that was built and measured, and lost to the default. They apply to commit `cc936cf`,
-at which they were measured. They are complete enough to measure, not to ship: they update no tests or documents.
+Each patch is an alternative that was built and measured, and lost to the default. They were measured at commit `cc936cf`,
+and apply there in the form that this commit has. They are complete enough to measure, not to ship: they update no tests or documents.
 
 | Patch | Alternative | Results |
 | --- | --- | --- |
