@@ -21,3 +21,18 @@ commit named beside them, shortly before the tag.
   quota twice. The quota now has 0.5% of slack.
 - The first demo on 2 cores had 1.5 s rounds and 800 connections at once, and missed its cohorts. It now has 2 s
   rounds and 24 working devices per core.
+
+## Against the baseline
+
+`fedfence bench workloads/reference.json`, per-device, on an idle 32-vCPU AMD EPYC guest, in this order. Each commit uses its own load generator.
+
+| Commit | Updates per server CPU second | Publish p99, ms | Revocation p99, ms | Largest aggregator, MiB | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 439 | 301 | 63.2 | 2,948 | 3, of invariant 10 |
+| `210ead6` | 818 | 107 | 14.1 | 681 | 0 |
+| `baseline` | 448 | 39 | 15.4 | 3,069 | 0 |
+| `210ead6` | 799 | 85 | 14.3 | 679 | 0 |
+
+The host took CPU time from the guest during the first run, whose rate is computed from its update count and CPU times. There are two pairs
+rather than three: a quoting error in `benchmarks/measure.sh` lost the results of an earlier series. Publication is slower than in the
+undisturbed baseline run: 23 to 27 ms at the median, against 17. The cause was not isolated.
