@@ -56,7 +56,8 @@ Devices choose an aggregator at random, so the slowest machine sets the limit. T
 | --- | --- | --- | --- |
 | `cc24881` | 3 × 8 cores | Per-device | Every round on time. 168 violations, from the restarted replica and the clock drift above. Revocation p99 430 ms. |
 | `16dd4cf` | One machine | Per-device | The generators fell behind in the storm, and one was killed for lack of memory at 22 GB. |
-ALIGNED
+| `16dd4cf` | One machine, 22 cores | Pooled | Passes. |
+| `16dd4cf` | 3 × 8 cores, aggregators at nice 10 | Per-device | Every round on time, and no violation. Misses publish p99 with 1.2 s and revocation p99 with 315 ms. |
 
 ## Ten times the load
 

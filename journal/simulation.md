@@ -46,7 +46,7 @@ A random run must also publish two more versions of each study once its faults s
 | The best log belonged to a learner, so no leader was ever elected | Seed 967 of the replica simulation; see [recovery](recovery.md) |
 | A rolled-back leader kept its Raft ID and voted without its models | The scripted recovery scenarios, fixed in `85fee0a` |
 | Reads hung for good after the last peer was removed | Reading the Raft library, then reproduced in the simulation. No random schedule changes the membership on request. |
-| With two of five replicas rejoining as learners, two clocks that were a year fast formed a majority of the three voters. Ledger time jumped a year, which expires every mandate and stops all rounds for good. Learners now count. | Seed 25658 of the exchange simulation, the only failure among seeds 0 to 99,999 at `c6d90ac` |
+| With two of five replicas rejoining as learners, two clocks that were a year fast formed a majority of the three voters. Ledger time jumped a year, which expires every mandate and stops all rounds for good. Learners now count. | Seed 25658 of the exchange simulation, the only failure among seeds 0 to 99,999 at `c6d90ac`. All 100,000 pass at `16dd4cf`. |
 
 [Mutations](mutation-check.md) show that the exchange simulation can fail.
 
