@@ -55,7 +55,7 @@ type Options struct {
 	// Observer receives every attempt of every call, on the calling goroutine.
 	Observer func(Attempt)
 	// AttemptTimeout is the timeout of an attempt before the allowance of 1 s
-	// per MB. The default is 1 s.
+	// per MB. It applies separately to the wait for a pooled connection. The default is 1 s.
 	AttemptTimeout time.Duration
 	// MaxPooledConnections bounds the pooled connections to one server. The default is 256.
 	MaxPooledConnections int

@@ -55,6 +55,7 @@ func (c *Client) sendDeviceRequest(attempt *attemptContext, kept *connection, re
 		if err != nil {
 			return nil, nil, err
 		}
+		attempt.restartTimeout()
 		response, err := c.exchangeOrRedial(attempt, idle, &c.pooledAggregatorSession, request)
 		attempt.server.pool.releaseSlot(response.conn)
 		return response.body, nil, err

@@ -1,0 +1,56 @@
+package client_test
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func TestWaitForPooledConnectionLeavesWholeTimeout(t *testing.T) {
+	t.Parallel()
+	const attemptTimeout, queueDuration = 3 * time.Second, 300 * time.Millisecond
+	key := generateKey(t)
+	callsByServer := map[string]func(*client.Client, ...client.CallOption){
+		"ledger-0": func(c *client.Client, options ...client.CallOption) {
+			_, _ = c.NewPatient(protocol.NewID(), key).Revoke(t.Context(), mockStudy, options...)
+		},
+		"aggregator-0": func(c *client.Client, options ...client.CallOption) {
+			_, _ = c.NewDevice(key).CheckIn(t.Context(), mockStudy, 3, options...)
+		},
+	}
+	for server, call := range callsByServer {
+		t.Run(server, func(t *testing.T) {
+			t.Parallel()
+			mock := startMockExchange(t)
+			releaseTimes := make(chan time.Time, 1)
+			var delayFirst sync.Once
+			mock.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+				handler := http.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { stallRequest(request) }))
+				delayFirst.Do(func() {
+					time.Sleep(queueDuration)
+					releaseTimes <- time.Now()
+					handler = next
+				})
+				handler.ServeHTTP(writer, request)
+			})
+			attempts := make(chan client.Attempt, 2)
+			c := mock.newClient(t, client.Options{
+				Connections: client.Pooled, MaxPooledConnections: 1, AttemptTimeout: attemptTimeout,
+				Observer: func(attempt client.Attempt) { attempts <- attempt },
+			})
+			for range 2 {
+				go call(c, client.OnlyAt(server), client.MaxAttempts(1))
+			}
+			require.NoError(t, (<-attempts).Err)
+			queued := <-attempts
+			require.ErrorContains(t, queued.Err, "attempt timeout")
+			require.GreaterOrEqual(t, queued.ReplyTime.Sub(<-releaseTimes), attemptTimeout)
+		})
+	}
+}
