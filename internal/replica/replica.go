@@ -37,9 +37,11 @@ const ALPN = "fedfence-replica/1"
 
 const (
 	segmentBytes            = 4 << 20
-	defaultRetainedLogBytes = 32 << 20
-	// The ledger is flushed flushesPerRetainedLog times while the retained log is replaced once.
+	defaultRetainedLogBytes = 512 << 20
+	// The ledger is flushed at least flushesPerRetainedLog times while the retained log is replaced once.
 	flushesPerRetainedLog = 4
+	// maxFlushIntervalBytes bounds the log that a restart must apply again.
+	maxFlushIntervalBytes = 8 << 20
 )
 
 // Errors that callers test with errors.Is.
@@ -66,7 +68,7 @@ type Config struct {
 	// AreModelsRepaired is polled on a learner that has caught up, which is
 	// promoted once it returns true. If it is nil, there is nothing to wait for.
 	AreModelsRepaired func() bool
-	// RetainedLogBytes bounds how far a follower may lag before it needs a snapshot. It defaults to 32 MiB.
+	// RetainedLogBytes bounds how far a follower may lag before it needs a snapshot. It defaults to 512 MiB.
 	RetainedLogBytes int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
@@ -155,7 +157,7 @@ func Start(config Config) (*Replica, error) {
 		Ledger:             r.ledger,
 		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:             config.Logger,
-		FlushIntervalBytes: config.RetainedLogBytes / flushesPerRetainedLog,
+		FlushIntervalBytes: min(config.RetainedLogBytes/flushesPerRetainedLog, maxFlushIntervalBytes),
 		RetainedLogBytes:   config.RetainedLogBytes,
 	}, content, 0)
 	if err == nil {

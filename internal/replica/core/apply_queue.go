@@ -86,9 +86,10 @@ func (c *Core) FinishApply(results [][]*v1.Result) {
 }
 
 // Applying a record takes about ten times as long as copying it in a snapshot,
-// so a replica that lacks more than a tenth of the records gets a snapshot.
+// and the retained log takes memory. So a replica that lacks more than about a
+// twentieth of the records gets a snapshot.
 const (
-	retainedBytesPerRecord = 20
+	retainedBytesPerRecord = 10
 	minRetainedLogBytes    = 1 << 20
 )
 
