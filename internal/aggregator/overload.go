@@ -7,11 +7,14 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// maxOverloadRefusalsPerSecond bounds the check-ins that are told to retry at once.
-// Unbounded, their retries alone keep the aggregator overloaded: see journal/overload.md.
-const maxOverloadRefusalsPerSecond = 2000
+// At most maxRetryableRefusalCount check-ins per refusalWindow are told to retry at once.
+// Each retry costs a fifth of a participation: see journal/overload.md.
+const (
+	maxRetryableRefusalCount = 2000
+	refusalWindow            = 10 * time.Second
+)
 
-// refusalCounter counts the refusals in a window of one second.
+// refusalCounter counts the refusals in a refusalWindow.
 type refusalCounter struct {
 	mu          sync.Mutex
 	windowStart time.Time
@@ -21,7 +24,7 @@ type refusalCounter struct {
 func (c *refusalCounter) increment(now time.Time) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if now.Sub(c.windowStart) >= time.Second {
+	if now.Sub(c.windowStart) >= refusalWindow {
 		c.windowStart, c.count = now, 0
 	}
 	c.count++
@@ -36,7 +39,7 @@ func RefuseOverload() *protocol.Refusal {
 // RefuseExcessCheckIn answers a check-in that the server has no capacity for. After
 // a short burst the device may retry at once. Otherwise it is sent to the next round.
 func (a *Aggregator) RefuseExcessCheckIn(body []byte) *protocol.Refusal {
-	if a.overloadRefusals.increment(a.config.Environment.Now()) <= maxOverloadRefusalsPerSecond {
+	if a.overloadRefusals.increment(a.config.Environment.Now()) <= maxRetryableRefusalCount {
 		return RefuseOverload()
 	}
 	request, err := protocol.ParseCheckIn(body)

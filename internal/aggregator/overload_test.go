@@ -2,7 +2,6 @@ package aggregator
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,7 +11,7 @@ import (
 func TestSustainedOverloadSendsDevicesToTheNextRound(t *testing.T) {
 	f := newSmallFixture(t)
 	body := f.newCheckIn(0, f.keys[0]).Append(nil)
-	for range maxOverloadRefusalsPerSecond {
+	for range maxRetryableRefusalCount {
 		requireRefusal(t, protocol.CodeOverloaded, f.RefuseExcessCheckIn(body))
 	}
 	refusal := f.RefuseExcessCheckIn(body)
@@ -20,6 +19,6 @@ func TestSustainedOverloadSendsDevicesToTheNextRound(t *testing.T) {
 	timeMs, _ := f.CheckAdmission()
 	require.Greater(t, timeMs+refusal.RetryAfterMs, f.getRound(1).info.GetCloseTimeMs())
 
-	f.advanceTime(time.Second)
+	f.advanceTime(refusalWindow)
 	requireRefusal(t, protocol.CodeOverloaded, f.RefuseExcessCheckIn(body))
 }

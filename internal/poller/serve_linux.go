@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// pollInterval is the time between two collections of events. It is far below
-	// the round trip of a phone, and collects about 100 events at the design load.
-	pollInterval = 10 * time.Millisecond
 	// sweepInterval is the precision of deadlines, and the longest delay of a stop.
 	sweepInterval = 250 * time.Millisecond
 	// batchSizePerCore is the number of sessions made runnable at once, about 3 ms of
@@ -32,8 +29,6 @@ const (
 	// maxBacklogDelay is the wait in the listen queue after which a connection is closed.
 	// Its client would otherwise time out after the server has paid for the handshake.
 	maxBacklogDelay = 500 * time.Millisecond
-	// overloadDelay is how long input must have been waiting to count as overload.
-	overloadDelay = 100 * time.Millisecond
 	// deferAcceptSeconds is how long the kernel keeps a silent connection from the server.
 	deferAcceptSeconds = 5
 )
@@ -112,20 +107,17 @@ func detachListener(listener *net.TCPListener) (descriptor int, err error) {
 // would delay heartbeats and collections by seconds: see journal/overload.md.
 func (l *loop) run(ctx context.Context) error {
 	events := make([]unix.EpollEvent, batchSizePerCore*l.coreCount)
-	keptUpAt, wasBehind := time.Now(), false
+	var load loadTracker
 	for ctx.Err() == nil {
 		count, err := l.poll(events)
 		if err != nil {
 			return err
 		}
-		isBehind, now := l.dispatch(events[:count], len(events)), time.Now()
-		if !isBehind || !wasBehind {
-			keptUpAt = now
-		}
-		l.governor.reportDelay(now.Sub(keptUpAt))
-		wasBehind = isBehind
-		l.overloaded.Store(now.Sub(keptUpAt) > overloadDelay && !l.governor.isReduced.Load())
-		if age := now.Sub(l.startedAt); age-time.Duration(l.sweptAt.Load()) >= sweepInterval {
+		isBehind, age := l.dispatch(events[:count], len(events)), time.Since(l.startedAt)
+		load.recordPoll(age, isBehind, !l.governor.isReduced.Load())
+		l.governor.reportDelay(load.busyPeriod)
+		l.overloaded.Store(load.isOverloaded)
+		if age-time.Duration(l.sweptAt.Load()) >= sweepInterval {
 			l.sweptAt.Store(int64(age))
 			l.sweep()
 		}
@@ -134,7 +126,7 @@ func (l *loop) run(ctx context.Context) error {
 				return err
 			}
 		} else if count > 0 {
-			time.Sleep(pollInterval)
+			time.Sleep(load.getPollInterval(age))
 		}
 	}
 	return nil
