@@ -1,6 +1,9 @@
 package poller
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // maxIdleWorkerCount bounds the goroutines that are kept after a burst.
 const maxIdleWorkerCount = 1024
@@ -9,63 +12,110 @@ const maxIdleWorkerCount = 1024
 type connection struct {
 	Conn
 	session Session
+	// isQueued is set while the connection is in the pool's queue. socket.mu guards it.
+	isQueued bool
 }
 
 // worker is a goroutine that runs sessions. Workers are reused, most recent
 // first, because growing a new stack for a TLS handshake costs as much as a system call.
 type worker struct {
-	work chan *connection
-	wake chan struct{}
+	// resume ends the worker's idle state, and is closed to end the worker.
+	resume chan struct{}
+	wake   chan struct{}
 }
 
+// workerPool runs queued connections on as few workers as it can, so that their
+// stacks and buffers stay in the cache. While the queue is not empty, one spare
+// worker is runnable, so a session that blocks delays no other.
 type workerPool struct {
 	running sync.WaitGroup
 
-	mu      sync.Mutex
-	idle    []*worker
-	stopped bool
+	mu sync.Mutex
+	// queue[head:] waits for a worker.
+	queue             []*connection
+	head              int
+	idle              []*worker
+	hasSpare, stopped bool
 }
 
-// notify tells the connection's worker of an event, or gives the connection to one.
+// notify tells the connection's worker of an event, or queues the connection for one.
 func (l *loop) notify(c *connection) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case c.closed:
+	case c.closed || c.isQueued:
 	case c.wake != nil:
 		select {
 		case c.wake <- struct{}{}:
 		default:
 		}
 	default:
-		w := l.acquireWorker()
-		c.wake = w.wake
-		w.work <- c
+		c.isQueued = true
+		l.workers.enqueue(c)
 	}
 }
 
-func (l *loop) acquireWorker() *worker {
-	l.workers.mu.Lock()
-	defer l.workers.mu.Unlock()
-	if last := len(l.workers.idle) - 1; last >= 0 {
-		w := l.workers.idle[last]
-		l.workers.idle = l.workers.idle[:last]
-		return w
+func (p *workerPool) enqueue(c *connection) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.head > len(p.queue)/2 {
+		p.queue, p.head = slices.Delete(p.queue, 0, p.head), 0
 	}
-	w := &worker{work: make(chan *connection, 1), wake: make(chan struct{}, 1)}
-	l.workers.running.Go(func() {
-		for c := range w.work {
-			if l.runSession(c); !l.workers.release(w) {
-				return
-			}
+	p.queue = append(p.queue, c)
+	p.ensureSpareLocked()
+}
+
+func (p *workerPool) ensureSpareLocked() {
+	if p.hasSpare || p.head == len(p.queue) {
+		return
+	}
+	p.hasSpare = true
+	if last := len(p.idle) - 1; last >= 0 {
+		p.idle[last].resume <- struct{}{}
+		p.idle = p.idle[:last]
+		return
+	}
+	p.running.Go(func() {
+		w := &worker{resume: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
+		for c := p.dequeue(w, true); c != nil; c = p.dequeue(w, false) {
+			c.runSession(w)
 		}
 	})
-	return w
 }
 
-func (l *loop) runSession(c *connection) {
+// dequeue waits for the next connection, and returns nil if the worker should end.
+func (p *workerPool) dequeue(w *worker, isSpare bool) *connection {
+	for {
+		p.mu.Lock()
+		if isSpare {
+			p.hasSpare = false
+		}
+		if p.head < len(p.queue) {
+			c := p.queue[p.head]
+			p.queue[p.head] = nil
+			p.head++
+			p.ensureSpareLocked()
+			p.mu.Unlock()
+			return c
+		}
+		if p.stopped || len(p.idle) == maxIdleWorkerCount {
+			p.mu.Unlock()
+			return nil
+		}
+		p.idle = append(p.idle, w)
+		p.mu.Unlock()
+		if _, isSpare = <-w.resume; !isSpare {
+			return nil
+		}
+	}
+}
+
+func (c *connection) runSession(w *worker) {
+	c.mu.Lock()
+	c.isQueued, c.wake = false, w.wake
+	c.mu.Unlock()
 	if c.session == nil {
-		c.session = l.config.NewSession(&c.Conn)
+		c.session = c.loop.config.NewSession(&c.Conn)
 	}
 	for c.session() == nil {
 		if c.suspend() {
@@ -76,23 +126,12 @@ func (l *loop) runSession(c *connection) {
 	c.finish()
 }
 
-// release reports whether the worker should wait for more work.
-func (p *workerPool) release(w *worker) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.stopped || len(p.idle) == maxIdleWorkerCount {
-		return false
-	}
-	p.idle = append(p.idle, w)
-	return true
-}
-
-// stop waits until every worker has ended.
+// stop waits until the queue is empty and every worker has ended.
 func (p *workerPool) stop() {
 	p.mu.Lock()
 	p.stopped = true
 	for _, w := range p.idle {
-		close(w.work)
+		close(w.resume)
 	}
 	p.idle = nil
 	p.mu.Unlock()
