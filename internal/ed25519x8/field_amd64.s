@@ -104,6 +104,34 @@ TEXT ·subtract(SB), NOSPLIT, $0-24
 	CARRY_AND_STORE
 	RET
 
+// func selectLanes(out *addend, entries *[LaneCount]*addend)
+// K1-K7 select lanes 1-7. An addend has 20 limbs of 64 bytes.
+TEXT ·selectLanes(SB), NOSPLIT, $0-16
+	MOVQ out+0(FP), DI
+	MOVQ entries+8(FP), SI
+	MOVQ 0(SI), AX; MOVQ 8(SI), BX; MOVQ 16(SI), DX; MOVQ 24(SI), R8
+	MOVQ 32(SI), R9; MOVQ 40(SI), R10; MOVQ 48(SI), R11; MOVQ 56(SI), R12
+	MOVL $2, CX; KMOVW CX, K1
+	KSHIFTLW $1, K1, K2; KSHIFTLW $2, K1, K3; KSHIFTLW $3, K1, K4
+	KSHIFTLW $4, K1, K5; KSHIFTLW $5, K1, K6; KSHIFTLW $6, K1, K7
+	XORL CX, CX
+
+nextLimb:
+	VMOVDQU64 (AX)(CX*1), Z0
+	VMOVDQU64 (BX)(CX*1), K1, Z0
+	VMOVDQU64 (DX)(CX*1), K2, Z0
+	VMOVDQU64 (R8)(CX*1), K3, Z0
+	VMOVDQU64 (R9)(CX*1), K4, Z0
+	VMOVDQU64 (R10)(CX*1), K5, Z0
+	VMOVDQU64 (R11)(CX*1), K6, Z0
+	VMOVDQU64 (R12)(CX*1), K7, Z0
+	VMOVDQU64 Z0, (DI)(CX*1)
+	ADDQ $64, CX
+	CMPQ CX, $(20*64)
+	JB   nextLimb
+	VZEROUPPER
+	RET
+
 DATA limbMask<>(SB)/8, $0x7ffffffffffff
 GLOBL limbMask<>(SB), RODATA|NOPTR, $8
 DATA nineteen<>(SB)/8, $19

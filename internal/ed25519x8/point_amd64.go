@@ -85,15 +85,18 @@ func (w *arithmetic) computeMultiples(table *multiples, p *point) {
 	}
 }
 
+// selectLanes sets lane i of out to lane i of entries[i].
+//
+//go:noescape
+func selectLanes(out *addend, entries *[LaneCount]*addend)
+
 // addMultiple adds to each lane the multiple that one hexadecimal digit of its little-endian scalar selects.
 func (w *arithmetic) addMultiple(p *point, table *multiples, scalars *[LaneCount][32]byte, digitIndex int) {
+	var entries [LaneCount]*addend
 	for lane := range LaneCount {
-		entry := &table[scalars[lane][digitIndex/2]>>(digitIndex%2*4)&15]
-		w.selected.yPlusX.copyLane(lane, &entry.yPlusX)
-		w.selected.yMinusX.copyLane(lane, &entry.yMinusX)
-		w.selected.twiceZ.copyLane(lane, &entry.twiceZ)
-		w.selected.twiceDT.copyLane(lane, &entry.twiceDT)
+		entries[lane] = &table[scalars[lane][digitIndex/2]>>(digitIndex%2*4)&15]
 	}
+	selectLanes(&w.selected, &entries)
 	w.addPoint(p, &w.selected)
 }
 
