@@ -1,0 +1,32 @@
+package poller
+
+import (
+	"io"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBlockedSessionsDelayNoQueuedSession(t *testing.T) {
+	const sessionCount = maxIdleWorkerCount + 100
+	var started sync.WaitGroup
+	l := &loop{config: Config{NewSession: func(*Conn) Session {
+		return func() error {
+			started.Done()
+			started.Wait()
+			return io.EOF
+		}
+	}}}
+	started.Add(sessionCount)
+	l.openCount.Store(sessionCount)
+	for range sessionCount {
+		c := new(connection)
+		c.loop, c.descriptor = l, -1
+		// A second event must not start a second worker for the connection.
+		l.notify(c)
+		l.notify(c)
+	}
+	l.workers.stop()
+	require.Zero(t, l.openCount.Load())
+}
