@@ -57,7 +57,7 @@ func (m *modelMaintainer) runUntilDone(ctx context.Context) {
 }
 
 func (m *modelMaintainer) runPass(ctx context.Context) error {
-	cleanupErr := errors.Join(m.models.DeleteEndedCandidates(), m.deleteAbandonedModels())
+	cleanupErr := errors.Join(m.models.PrepareDirectories(), m.models.DeleteEndedCandidates(), m.deleteAbandonedModels())
 	repairErr := m.models.RepairNewVersions(ctx)
 	m.repaired.Store(repairErr == nil)
 	return errors.Join(cleanupErr, repairErr, m.scrubModels(ctx))

@@ -143,6 +143,18 @@ func (f *fixture) crashAndReopen() {
 	f.openStore()
 }
 
+// countSyncs returns a counter of the fsyncs from now on.
+func (f *fixture) countSyncs() *int {
+	syncCount := 0
+	f.intercept = func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+			syncCount++
+		}
+		return nil
+	}
+	return &syncCount
+}
+
 func (f *fixture) publishModel(model []byte) {
 	require.NoError(f.t, f.Stage(studyID, f.ledger.openRound(), model))
 	f.ledger.endRound(model)

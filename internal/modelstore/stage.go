@@ -38,6 +38,22 @@ func (s *Store) Stage(studyID uint32, round uint64, model []byte) error {
 	return nil
 }
 
+// PrepareDirectories creates the directories of open rounds. Stage would
+// otherwise do so, with up to four more fsyncs while the publication waits.
+func (s *Store) PrepareDirectories() error {
+	if s.config.CheckDiskSpace(0) != nil {
+		return nil //nolint:nilerr // Stage reports a full disk.
+	}
+	for _, study := range s.config.Ledger.ListStudies() {
+		if round := study.GetLastRound().GetNumber(); round > getLastEndedRound(study) {
+			if err := s.files.createDirectory(s.getRoundDirectory(study.GetId(), round)); err != nil {
+				return fmt.Errorf("create directory for study %d, round %d: %w", study.GetId(), round, err)
+			}
+		}
+	}
+	return nil
+}
+
 // StageInitial makes a candidate for version 0 of the named study durable.
 func (s *Store) StageInitial(studyName string, model []byte) error {
 	hash := sha256.Sum256(model)

@@ -24,16 +24,22 @@ func TestStageUsesTwoFsyncs(t *testing.T) {
 	f := newStudyFixture(t)
 	f.publishModel([]byte("first"))
 	require.NoError(t, f.DeleteEndedCandidates())
-	syncCount := 0
-	f.intercept = func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
-			syncCount++
-		}
-		return nil
-	}
+	syncCount := f.countSyncs()
 	f.publishModel([]byte("second"))
 	require.NoError(t, f.DeleteEndedCandidates())
-	require.Equal(t, 2, syncCount)
+	require.Equal(t, 2, *syncCount)
+}
+
+func TestFirstStageUsesTwoFsyncsInAPreparedDirectory(t *testing.T) {
+	f := newStudyFixture(t)
+	round := f.ledger.openRound()
+	require.NoError(t, f.PrepareDirectories())
+	syncCount := f.countSyncs()
+	require.NoError(t, f.PrepareDirectories())
+	require.NoError(t, f.Stage(studyID, round, []byte("first")))
+	require.Equal(t, 2, *syncCount)
+	f.crashAndReopen()
+	f.requireFiles(string(initialModel), "first")
 }
 
 func TestStageReportsEveryWriteFailure(t *testing.T) {
