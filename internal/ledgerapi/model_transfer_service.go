@@ -37,5 +37,8 @@ func (s *server) stageModel(ctx context.Context, model []byte, stage func() erro
 	if !serving {
 		return nil, errRecovering
 	}
+	if len(model) <= maxSmallModelBytes {
+		return holder, runInSlot(ctx, s.smallStagingSlots, stage)
+	}
 	return holder, runInSlot(ctx, s.stagingSlots, stage)
 }

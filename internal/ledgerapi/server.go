@@ -61,14 +61,19 @@ type server struct {
 	// auditSlots bounds the cores that audits and other scans occupy.
 	auditSlots *semaphore.Weighted
 	// stagingSlots bounds the model writes that compete with the Raft log for the disk.
-	stagingSlots *semaphore.Weighted
+	// Small models have more slots, because their cost is fsyncs, which the file system merges.
+	stagingSlots, smallStagingSlots *semaphore.Weighted
 
 	// draining ends when the node begins to shut down.
 	draining    context.Context
 	activeCount atomic.Int64
 }
 
-const maxConcurrentStagings = 8
+const (
+	maxConcurrentStagings      = 8
+	maxConcurrentSmallStagings = 64
+	maxSmallModelBytes         = 256 << 10
+)
 
 func (s *server) createLimiters() {
 	coreCount := runtime.GOMAXPROCS(0)
@@ -77,6 +82,7 @@ func (s *server) createLimiters() {
 	s.bulkSlots = semaphore.NewWeighted(4 * maxBatchCount)
 	s.auditSlots = semaphore.NewWeighted(int64(max(1, coreCount/2)))
 	s.stagingSlots = semaphore.NewWeighted(maxConcurrentStagings)
+	s.smallStagingSlots = semaphore.NewWeighted(maxConcurrentSmallStagings)
 }
 
 func (s *server) newHandler() http.Handler {
