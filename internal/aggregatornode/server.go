@@ -111,6 +111,7 @@ func Run(ctx context.Context, config *node.Config, options Options, deviceListen
 	tasks, serving := errgroup.WithContext(serving)
 	tasks.Go(func() error { s.runHeartbeats(serving); return nil })
 	tasks.Go(func() error { s.runStream(serving); return nil })
+	tasks.Go(func() error { s.runKeepalives(serving); return nil })
 	tasks.Go(func() error { s.runDrivers(serving, tasks); return nil })
 	tasks.Go(func() error {
 		return deviceapi.Serve(serving, deviceListener, deviceapi.Config{
