@@ -21,7 +21,7 @@ import (
 // generatedStudy is a ledger on disk with one study of workloads/commons.json.
 // IDs, keys, hashes and signatures are random, so that they do not compress.
 type generatedStudy struct {
-	b       *testing.B
+	b       testing.TB
 	options Options
 	ledger  *Ledger
 	group   workload.StudyGroup
@@ -35,13 +35,13 @@ type generatedStudy struct {
 	versionCount uint64
 }
 
-func loadCommons(b *testing.B) *workload.Workload {
+func loadCommons(b testing.TB) *workload.Workload {
 	commons, err := workload.Load("../../workloads/commons.json")
 	require.NoError(b, err)
 	return commons
 }
 
-func newGeneratedStudy(b *testing.B, commons *workload.Workload, group workload.StudyGroup) *generatedStudy {
+func newGeneratedStudy(b testing.TB, commons *workload.Workload, group workload.StudyGroup) *generatedStudy {
 	g := &generatedStudy{
 		b: b, options: Options{Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)}, group: group, source: rand.NewChaCha8([32]byte{}),
 		contributorFraction: float64(group.CohortSize) * (1 - commons.DeviceBehavior.DropoutFraction) / float64(group.EnrolledCount),

@@ -10,7 +10,11 @@ import (
 // signature reads no row. It has its own lock, because Apply must not wait for
 // the many goroutines that verify. It has no pointers per patient.
 type keyTable struct {
-	mutex     sync.RWMutex
+	mutex  sync.RWMutex
+	shards [shardCount]keyShard
+}
+
+type keyShard struct {
 	locations map[protocol.PatientID]keyLocation
 	// chunks hold the keys, each after a byte with its size. They are append-only.
 	chunks [][]byte
@@ -20,15 +24,16 @@ type keyLocation struct {
 	generation, chunk, offset uint32
 }
 
-const keyChunkBytes = 1 << 16
+const keyChunkBytes = 4 << 10
 
 func (t *keyTable) setKey(patient protocol.PatientID, generation uint32, publicKey []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.locations[patient] = t.appendKey(generation, publicKey)
+	shard := &t.shards[patient[0]]
+	shard.locations[patient] = shard.appendKey(generation, publicKey)
 }
 
-func (t *keyTable) appendKey(generation uint32, publicKey []byte) keyLocation {
+func (t *keyShard) appendKey(generation uint32, publicKey []byte) keyLocation {
 	last := len(t.chunks) - 1
 	if last < 0 || len(t.chunks[last])+1+len(publicKey) > keyChunkBytes {
 		t.chunks, last = append(t.chunks, make([]byte, 0, keyChunkBytes)), last+1
@@ -42,10 +47,11 @@ func (t *keyTable) appendKey(generation uint32, publicKey []byte) keyLocation {
 func (t *keyTable) getCurrentKey(patient protocol.PatientID) (publicKey protocol.PublicKey, generation uint32) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	location, found := t.locations[patient]
+	shard := &t.shards[patient[0]]
+	location, found := shard.locations[patient]
 	if !found {
 		return nil, 0
 	}
-	entry := t.chunks[location.chunk][location.offset:]
+	entry := shard.chunks[location.chunk][location.offset:]
 	return entry[1 : 1+entry[0] : 1+entry[0]], location.generation
 }

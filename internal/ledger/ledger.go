@@ -186,6 +186,9 @@ func (l *Ledger) getHead() *head { return l.current.Load().head.Load() }
 // GetState returns the state after the last applied entry.
 func (l *Ledger) GetState() State { return l.getHead().State }
 
+// GetPatientCount returns the number of enrolled patients. It can be one entry ahead of GetState.
+func (l *Ledger) GetPatientCount() int { return int(l.current.Load().patientCount.Load()) }
+
 // WaitForPosition returns once the record at position is applied.
 func (l *Ledger) WaitForPosition(ctx context.Context, position uint64) error {
 	for {

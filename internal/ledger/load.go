@@ -3,6 +3,8 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"runtime"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
@@ -37,13 +39,28 @@ func (s *store) loadTables() error {
 	s.head.Store(h)
 	s.mandates = make([]mandateTable, len(h.studies))
 
-	// The loaders write to different fields.
+	// The loaders write to different fields. The longest ones start first.
 	var group errgroup.Group
-	group.Go(func() error { return s.loadPatients(h) })
-	group.Go(func() error { return s.loadMandates(h) })
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, entry := range h.studies {
+		group.Go(func() error { return s.loadMandates(entry.study.Id) })
+	}
+	var grantCounts [shardCount][]uint32
+	for shard := range shardCount {
+		group.Go(func() (err error) { grantCounts[shard], err = s.loadShard(h, byte(shard)); return err })
+	}
+	group.Go(func() error { return s.checkMandateStudies(h) })
 	group.Go(func() error { return s.loadFrontier(state.Position) })
 	group.Go(s.loadRestorePosition)
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, counts := range grantCounts {
+		for i, count := range counts {
+			s.mandates[i].grantCount = max(s.mandates[i].grantCount, count)
+		}
+	}
+	return nil
 }
 
 func readState(reader pebble.Reader) (State, error) {
@@ -65,80 +82,69 @@ func readState(reader pebble.Reader) (State, error) {
 	})
 }
 
-// loadedPatient is an element of a list in patient order, which sizes a map before it is filled.
-type loadedPatient[T any] struct {
-	id    protocol.PatientID
-	value T
+// loadedPatient is an element of a list in patient order, which sizes the maps of a shard before they are filled.
+type loadedPatient struct {
+	id       protocol.PatientID
+	location keyLocation
+	state    patientState
 }
 
-// getOrAppendPatient returns the value of the last element, after appending one unless that is the patient's.
-func getOrAppendPatient[T any](list *[]loadedPatient[T], patient protocol.PatientID) *T {
-	if len(*list) == 0 || (*list)[len(*list)-1].id != patient {
-		*list = append(*list, loadedPatient[T]{id: patient})
+// loadShard loads the patients whose IDs begin with the byte shard. For each
+// study it returns one more than the highest mandate index that they were granted.
+func (s *store) loadShard(h *head, shard byte) (grantCounts []uint32, err error) {
+	// Local copies, because adjacent shards share cache lines.
+	var keys keyShard
+	loaded, err := s.loadKeys(shard, &keys)
+	if err != nil {
+		return nil, err
 	}
-	return &(*list)[len(*list)-1].value
-}
-
-// loadPatients scans the keys and the consent events in parallel, and then
-// writes each patient to each map once: a write costs a cache miss.
-func (s *store) loadPatients(h *head) error {
-	var locations []loadedPatient[keyLocation]
-	var states []loadedPatient[patientState]
-	var group errgroup.Group
-	group.Go(func() (err error) { locations, err = s.loadKeys(); return err })
-	group.Go(func() (err error) { states, err = s.loadHistory(h); return err })
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	group.Go(func() error {
-		s.keys.locations = make(map[protocol.PatientID]keyLocation, len(locations))
-		for _, patient := range locations {
-			s.keys.locations[patient.id] = patient.value
+	patients := newPatientShard(len(loaded))
+	// Nearly every patient has a link.
+	patients.links = slices.Grow(patients.links, len(loaded))
+	grantCounts = make([]uint32, len(h.studies))
+	remaining := loaded
+	err = scanHistory(s.db, historyTable.newKey().addBytes([]byte{shard}), func(patient protocol.PatientID, position uint64, event consentEvent) error {
+		for len(remaining) > 0 && remaining[0].id != patient {
+			remaining = remaining[1:]
 		}
-		return nil
-	})
-	s.patients.patients = make(map[protocol.PatientID]patientState, len(locations))
-	for _, patient := range locations {
-		var state patientState
-		if len(states) > 0 && states[0].id == patient.id {
-			state, states = states[0].value, states[1:]
+		if len(remaining) == 0 {
+			return newRowError(patientKeyTable, "missing")
 		}
-		state.keyGeneration = patient.value.generation
-		s.patients.patients[patient.id] = state
-	}
-	if err := group.Wait(); err != nil || len(states) == 0 {
-		return err
-	}
-	return newRowError(patientKeyTable, "missing")
-}
-
-func (s *store) loadKeys() (locations []loadedPatient[keyLocation], err error) {
-	err = scanPrefix(s.db, patientKeyTable.newKey(), func(k key, value []byte) error {
-		if len(k) != 1+patientIDSize+4 || len(value) < 8 || protocol.PublicKey(value[8:]).Algorithm() == 0 {
-			return newMalformedRowError(patientKeyTable)
-		}
-		*getOrAppendPatient(&locations, protocol.PatientID(k[1:])) = s.keys.appendKey(bigEndian.Uint32(k[1+patientIDSize:]), value[8:])
-		return nil
-	})
-	return locations, err
-}
-
-// loadHistory replays each patient's consent events in order.
-func (s *store) loadHistory(h *head) (states []loadedPatient[patientState], err error) {
-	s.patients = newPatientTable()
-	err = scanHistory(s.db, historyTable.newKey(), func(patient protocol.PatientID, position uint64, event consentEvent) error {
 		if event.isGrant {
 			if h.getStudy(event.study) == nil {
 				return newRowError(studyTable, "missing")
 			}
-			mandates := &s.mandates[event.study-1]
-			mandates.grantCount = max(mandates.grantCount, event.index+1)
+			grantCounts[event.study-1] = max(grantCounts[event.study-1], event.index+1)
 		}
-		state := getOrAppendPatient(&states, patient)
-		*state = s.patients.updateLinks(*state, position, event)
+		remaining[0].state = patients.updateLinks(remaining[0].state, position, event)
 		return nil
 	})
-	return states, err
+	if err != nil {
+		return nil, err
+	}
+	keys.locations = make(map[protocol.PatientID]keyLocation, len(loaded))
+	for _, patient := range loaded {
+		keys.locations[patient.id], patients.patients[patient.id] = patient.location, patient.state
+	}
+	s.keys.shards[shard], s.patients[shard] = keys, patients
+	s.patientCount.Add(int64(len(loaded)))
+	return grantCounts, nil
+}
+
+// loadKeys appends the shard's keys to keys, and lists its patients with their current keys.
+func (s *store) loadKeys(shard byte, keys *keyShard) (loaded []loadedPatient, err error) {
+	err = scanPrefix(s.db, patientKeyTable.newKey().addBytes([]byte{shard}), func(k key, value []byte) error {
+		if len(k) != 1+patientIDSize+4 || len(value) < 8 || protocol.PublicKey(value[8:]).Algorithm() == 0 {
+			return newMalformedRowError(patientKeyTable)
+		}
+		id, generation := protocol.PatientID(k[1:]), bigEndian.Uint32(k[1+patientIDSize:])
+		if last := len(loaded) - 1; last >= 0 && loaded[last].id == id {
+			loaded = loaded[:last]
+		}
+		loaded = append(loaded, loadedPatient{id, keys.appendKey(generation, value[8:]), patientState{keyGeneration: generation}})
+		return nil
+	})
+	return loaded, err
 }
 
 // scanHistory visits the consent events whose keys begin with prefix.
@@ -152,12 +158,43 @@ func scanHistory(reader pebble.Reader, prefix key, visit func(patient protocol.P
 	})
 }
 
-func (s *store) loadMandates(h *head) error {
-	return scanMandates(s.db, mandateRowTable.newKey(), func(study, index uint32, mandate consent.Mandate) error {
-		if h.getStudy(study) == nil {
-			return newRowError(studyTable, "missing")
+func (s *store) loadMandates(studyID uint32) error {
+	prefix := mandateRowTable.newKey().addUint32(studyID)
+	lastKey, err := findLastKey(s.db, prefix)
+	if err != nil || lastKey == nil {
+		return err
+	}
+	var active consent.Index
+	// Granting the highest index first allocates the index once. The second scan replaces that mandate.
+	for _, scanned := range []key{lastKey, prefix} {
+		err := scanMandates(s.db, scanned, func(_, index uint32, mandate consent.Mandate) error {
+			active.Grant(index, mandate)
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		s.mandates[study-1].active.Grant(index, mandate)
-		return nil
-	})
+	}
+	s.mandates[studyID-1].active = active
+	return nil
+}
+
+// findLastKey returns the highest key that begins with prefix, or nil.
+func findLastKey(reader pebble.Reader, prefix key) (lastKey key, err error) {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: prefix.getPrefixEnd()})
+	if err != nil {
+		return nil, err
+	}
+	if iterator.Last() {
+		lastKey = bytes.Clone(iterator.Key())
+	}
+	return lastKey, iterator.Close()
+}
+
+// checkMandateStudies returns an error if a mandate's row is outside the key ranges of the studies.
+func (s *store) checkMandateStudies(h *head) error {
+	rejectRow := func(key, []byte) error { return newRowError(studyTable, "missing") }
+	return errors.Join(
+		scanRows(s.db, mandateRowTable.newKey(), mandateRowTable.newKey().addUint32(1), rejectRow),
+		scanRows(s.db, mandateRowTable.newKey().addUint32(uint32(len(h.studies))+1), mandateRowTable.newKey().getPrefixEnd(), rejectRow))
 }

@@ -32,9 +32,17 @@ func parseConsentEvent(value []byte) (consentEvent, error) {
 	return consentEvent{}, newMalformedRowError(historyTable)
 }
 
+// shardCount divides the per-patient tables by the first byte of the patient ID. A
+// shard is a key range, so shards load in parallel, and each fits the CPU cache meanwhile.
+const shardCount = 256
+
 // patientTable holds what Apply must know about each patient, so that a grant
 // reads no row. Its elements have no pointers for the garbage collector to scan.
-type patientTable struct {
+type patientTable [shardCount]patientShard
+
+func (t *patientTable) getShard(patient protocol.PatientID) *patientShard { return &t[patient[0]] }
+
+type patientShard struct {
 	patients map[protocol.PatientID]patientState
 	// links holds one linked list per patient, in study order. Element 0 ends every list.
 	links []studyLink
@@ -59,15 +67,15 @@ type studyLink struct {
 	hasRevocation bool
 }
 
-func newPatientTable() patientTable {
-	return patientTable{patients: make(map[protocol.PatientID]patientState), links: make([]studyLink, 1)}
+func newPatientShard(patientCount int) patientShard {
+	return patientShard{patients: make(map[protocol.PatientID]patientState, patientCount), links: make([]studyLink, 1)}
 }
 
-func (t *patientTable) getKeyGeneration(patient protocol.PatientID) uint32 {
+func (t *patientShard) getKeyGeneration(patient protocol.PatientID) uint32 {
 	return t.patients[patient].keyGeneration
 }
 
-func (t *patientTable) setKeyGeneration(patient protocol.PatientID, generation uint32) {
+func (t *patientShard) setKeyGeneration(patient protocol.PatientID, generation uint32) {
 	state := t.patients[patient]
 	state.keyGeneration = generation
 	t.patients[patient] = state
@@ -75,7 +83,7 @@ func (t *patientTable) setKeyGeneration(patient protocol.PatientID, generation u
 
 // findLink returns the first link of state whose study is not below study, and
 // the link before it. Either is 0 if there is none.
-func (t *patientTable) findLink(state patientState, study uint32) (previous, link uint32) {
+func (t *patientShard) findLink(state patientState, study uint32) (previous, link uint32) {
 	for link = state.firstLink; link != 0 && t.links[link].study < study; link = t.links[link].next {
 		previous = link
 	}
@@ -83,7 +91,7 @@ func (t *patientTable) findLink(state patientState, study uint32) (previous, lin
 }
 
 // getLastPosition returns the position that the patient's next grant for study must name.
-func (t *patientTable) getLastPosition(patient protocol.PatientID, study uint32) uint64 {
+func (t *patientShard) getLastPosition(patient protocol.PatientID, study uint32) uint64 {
 	state := t.patients[patient]
 	if _, link := t.findLink(state, study); t.links[link].study == study {
 		return max(state.revokeAllPosition, t.links[link].position)
@@ -92,7 +100,7 @@ func (t *patientTable) getLastPosition(patient protocol.PatientID, study uint32)
 }
 
 // hasRevocation reports whether a revocation of the patient named study, which may be protocol.AllStudies.
-func (t *patientTable) hasRevocation(patient protocol.PatientID, study uint32) bool {
+func (t *patientShard) hasRevocation(patient protocol.PatientID, study uint32) bool {
 	state := t.patients[patient]
 	if study == protocol.AllStudies {
 		return state.revokeAllPosition != 0
@@ -103,7 +111,7 @@ func (t *patientTable) hasRevocation(patient protocol.PatientID, study uint32) b
 
 // listActiveMandates returns the patient's active mandates for study, or for
 // protocol.AllStudies, in study order.
-func (t *patientTable) listActiveMandates(patient protocol.PatientID, study uint32) []*fedfencev1.MandateRef {
+func (t *patientShard) listActiveMandates(patient protocol.PatientID, study uint32) []*fedfencev1.MandateRef {
 	var mandates []*fedfencev1.MandateRef
 	for i := t.patients[patient].firstLink; i != 0; i = t.links[i].next {
 		if link := t.links[i]; link.isActive && (study == protocol.AllStudies || study == link.study) {
@@ -114,12 +122,12 @@ func (t *patientTable) listActiveMandates(patient protocol.PatientID, study uint
 }
 
 // addEvent applies the patient's next event.
-func (t *patientTable) addEvent(patient protocol.PatientID, position uint64, event consentEvent) {
+func (t *patientShard) addEvent(patient protocol.PatientID, position uint64, event consentEvent) {
 	t.patients[patient] = t.updateLinks(t.patients[patient], position, event)
 }
 
 // updateLinks applies an event to a patient's list, and returns the patient's new state.
-func (t *patientTable) updateLinks(state patientState, position uint64, event consentEvent) patientState {
+func (t *patientShard) updateLinks(state patientState, position uint64, event consentEvent) patientState {
 	if event.study == protocol.AllStudies {
 		for i := state.firstLink; i != 0; i = t.links[i].next {
 			t.links[i].isActive = false

@@ -41,6 +41,8 @@ type store struct {
 	// indexSignal wakes the audit indexer.
 	indexSignal chan struct{}
 
+	patientCount atomic.Int64
+
 	// tableMutex guards patients and mandates, which can be one entry ahead of head.
 	tableMutex sync.RWMutex
 	patients   patientTable
