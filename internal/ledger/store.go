@@ -19,9 +19,7 @@ import (
 )
 
 const (
-	// blockCacheBytes includes the memtables, which Pebble charges to the cache.
-	blockCacheBytes = 160 << 20
-	memTableBytes   = 16 << 20
+	memTableBytes = 16 << 20
 	// diskFullRetryDelay precedes the one retry of a write that found no space. The replica
 	// releases its ballast meanwhile, and Pebble would otherwise repeat a failed flush without a pause.
 	diskFullRetryDelay = 500 * time.Millisecond
@@ -72,7 +70,7 @@ func newPebbleOptions(options Options, onCorruption func(error)) *pebble.Options
 		Logger:                      pebbleLogger{options.Logger},
 		FormatMajorVersion:          pebble.FormatVirtualSSTables,
 		DisableWAL:                  true,
-		CacheSize:                   blockCacheBytes,
+		CacheSize:                   maxCacheBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		// A compaction backlog slows reads rather than stopping revocations.
@@ -94,14 +92,20 @@ func openStore(options Options, directory string, mustExist bool) (*store, error
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	pebbleOptions := newPebbleOptions(options, s.stop)
 	pebbleOptions.ErrorIfNotExists = mustExist
+	cache := newCacheSizer(pebbleOptions)
+	defer pebbleOptions.Cache.Unref() // The database has its own reference.
 	var err error
 	if s.db, err = pebble.Open(directory, pebbleOptions); err != nil {
 		s.stop(err)
 		return nil, classifyOpenError(err)
 	}
+	// Loading reads each block once, so it gets the smallest cache.
+	cache.resizeCache(s)
 	if err := s.loadTables(); err != nil {
 		return nil, errors.Join(s.reportError(err), s.close())
 	}
+	cache.resizeCache(s)
+	s.references.Go(func() { cache.resizeAfterFlushes(s) })
 	s.references.Go(func() { s.runAuditIndexer(options.Logger) })
 	return s, nil
 }
