@@ -29,6 +29,7 @@ const TickInterval = 50 * time.Millisecond
 // StateReader is the part of the ledger that the core reads. It may be ahead of FinishApply.
 type StateReader interface {
 	GetState() ledger.State
+	GetPatientCount() int
 	FindEndedMandates(command *v1.Command) []*v1.MandateRef
 	FindUncovered(studyID uint32, epoch, round uint64, manifest *roaring.Bitmap, timeMs int64) (*roaring.Bitmap, *v1.Rejection)
 }
@@ -41,7 +42,7 @@ type Config struct {
 	Ledger StateReader
 	Random *rand.Rand
 	Logger *slog.Logger
-	// FlushIntervalBytes of applied entries trigger a ledger flush. It bounds the replay at a restart.
+	// At most FlushIntervalBytes of entries are applied between ledger flushes. It bounds the replay at a restart.
 	FlushIntervalBytes int
 	// At most RetainedLogBytes of flushed entries are kept, so that a slow follower needs no snapshot.
 	RetainedLogBytes int

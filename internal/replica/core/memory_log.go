@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -81,15 +82,11 @@ func (l *memoryLog) listEntriesAfter(index uint64) []*raftpb.Entry {
 	return entries
 }
 
-// compactThrough drops entries at or below durableIndex, except for the last
-// retainedBytes of the log. It returns the new base index, or 0 if nothing was dropped.
-func (l *memoryLog) compactThrough(durableIndex uint64, retainedBytes int) uint64 {
-	entries := l.listEntriesAfter(l.getBaseIndex())
-	for i := len(entries) - 1; i >= 0; i-- {
-		retainedBytes -= len(entries[i].GetData()) + entryOverheadBytes
-		if index := entries[i].GetIndex(); retainedBytes < 0 && index <= durableIndex {
-			requireNoError(l.Compact(index))
-			return index
+// findIndexBefore returns the index that precedes the last sizeBytes of the log, or 0 if the log is no larger.
+func (l *memoryLog) findIndexBefore(sizeBytes int) uint64 {
+	for _, entry := range slices.Backward(l.listEntriesAfter(l.getBaseIndex())) {
+		if sizeBytes -= len(entry.GetData()) + entryOverheadBytes; sizeBytes < 0 {
+			return entry.GetIndex()
 		}
 	}
 	return 0
