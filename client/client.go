@@ -91,6 +91,8 @@ type server struct {
 	protocol.Server
 	services *controlServices
 	pool     *connectionPool
+	// attemptSlots has one element per pooled attempt in progress. All servers of a role share it.
+	attemptSlots chan struct{}
 	// lastFailure is when a pooled attempt last got no answer.
 	lastFailure atomic.Pointer[time.Time]
 }
@@ -126,11 +128,13 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 		c.ledgerTLS.Certificates = []tls.Certificate{*options.Credential}
 	}
 	c.controlTransport = c.newControlTransport()
+	ledgerSlots := make(chan struct{}, options.MaxPooledConnections*len(cluster.Ledgers)+maxQueuedAttempts)
 	for _, ledger := range cluster.Ledgers {
-		c.ledgers = append(c.ledgers, &server{Server: ledger, services: newControlServices(c, ledger.Address)})
+		c.ledgers = append(c.ledgers, &server{Server: ledger, services: newControlServices(c, ledger.Address), attemptSlots: ledgerSlots})
 	}
+	aggregatorSlots := make(chan struct{}, options.MaxPooledConnections*len(cluster.Aggregators)+maxQueuedAttempts)
 	for _, aggregator := range cluster.Aggregators {
-		c.aggregators = append(c.aggregators, &server{Server: aggregator, pool: newConnectionPool(options.MaxPooledConnections)})
+		c.aggregators = append(c.aggregators, &server{Server: aggregator, pool: newConnectionPool(options.MaxPooledConnections), attemptSlots: aggregatorSlots})
 	}
 	return c, nil
 }

@@ -54,3 +54,34 @@ func TestWaitForPooledConnectionLeavesWholeTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogOfPooledCallsWaitsWithoutAttempts(t *testing.T) {
+	t.Parallel()
+	const callCount, expectedLimit = 1500, 1024 + 3
+	mock := startMockExchange(t)
+	mock.serveHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { stallRequest(request) }))
+	observed := make(chan client.Attempt, callCount)
+	c := mock.newClient(t, client.Options{
+		Connections: client.Pooled, MaxPooledConnections: 1, AttemptTimeout: time.Second,
+		Observer: func(attempt client.Attempt) { observed <- attempt },
+	})
+	key := generateKey(t)
+	for range callCount {
+		go func() {
+			_, _ = c.NewPatient(protocol.NewID(), key).Revoke(t.Context(), mockStudy, client.MaxAttempts(1))
+		}()
+	}
+	attempts := make([]client.Attempt, callCount)
+	for i := range attempts {
+		attempts[i] = <-observed
+	}
+	for _, attempt := range attempts {
+		concurrentCount := 0
+		for _, other := range attempts {
+			if !other.SendTime.After(attempt.SendTime) && other.ReplyTime.After(attempt.SendTime) {
+				concurrentCount++
+			}
+		}
+		require.LessOrEqual(t, concurrentCount, expectedLimit)
+	}
+}

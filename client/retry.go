@@ -18,6 +18,9 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 	// failureMemory is how long pooled calls avoid starting at a server that gave no answer.
 	failureMemory = 2 * time.Second
+	// maxQueuedAttempts bounds the pooled attempts beyond the pools' capacity. Further calls
+	// wait before they sign or start a timeout: a backlog that timed out and retried would take all CPU time.
+	maxQueuedAttempts = 1024
 )
 
 // Attempt describes one request to one server.
@@ -100,9 +103,13 @@ func (c *Client) retryCall(ctx context.Context, call call, options []CallOption,
 		if !call.pinned {
 			index = selectServer(len(call.servers), firstIndex, rotationOffset, attemptCount)
 		}
-		attemptCount++
 		target := call.servers[index]
+		if !call.acquireAttemptSlot(ctx, target) {
+			break
+		}
+		attemptCount++
 		attempt, retryable := c.runAttempt(ctx, &call, target, attemptCount, send)
+		call.releaseAttemptSlot(target)
 		if !retryable {
 			return attempt.Err
 		}
@@ -121,6 +128,25 @@ func (c *Client) retryCall(ctx context.Context, call call, options []CallOption,
 	return &UnavailableError{
 		Operation: call.operation, AttemptCount: attemptCount, Cause: context.Cause(ctx),
 		ServerErrors: slices.DeleteFunc(serverErrors, func(err error) bool { return err == nil }),
+	}
+}
+
+// acquireAttemptSlot returns false if ctx ends first.
+func (c *call) acquireAttemptSlot(ctx context.Context, target *server) bool {
+	if c.session != nil {
+		return true
+	}
+	select {
+	case target.attemptSlots <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (c *call) releaseAttemptSlot(target *server) {
+	if c.session == nil {
+		<-target.attemptSlots
 	}
 }
 

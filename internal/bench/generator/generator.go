@@ -9,6 +9,7 @@ package generator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync"
@@ -25,6 +26,10 @@ import (
 // drainTimeout bounds the wait for consent writes and publications after the
 // timed phase and its faults have ended.
 const drainTimeout = 30 * time.Second
+
+// maxStartDelay is how long after the start time a generator may be launched. A
+// later one would send its backlog at once, and a cluster can run a seed only once.
+const maxStartDelay = 30 * time.Second
 
 var errGeneratorFailed = errors.New("generator has failed")
 
@@ -64,6 +69,9 @@ type generator struct {
 
 // Run generates the shard's traffic from run.StartTimeMs, and writes its history file.
 func Run(ctx context.Context, run *config.Run, options Options) (err error) {
+	if delay := time.Since(time.UnixMilli(run.StartTimeMs)); delay > maxStartDelay {
+		return fmt.Errorf("--start-time-ms %d was %v ago, expected a time in the future", run.StartTimeMs, delay.Round(time.Second))
+	}
 	g := &generator{run: run, plan: plan.New(run.Workload, options.Shard), scheduler: newScheduler()}
 	if g.clock, err = run.MeasureClock(ctx); err != nil {
 		return err
