@@ -58,6 +58,27 @@ per-device runs of both columns missed the revocation limit of 50 ms, with a gen
 | `reference.json` shortened to a fifth, per-device | 571 / 572 / 561 | 693 / 679 / 660 |
 | `peer_comparison.json` for 21 s, pooled | 3,254 / 2,886 / 2,792 | 4,123 / 4,188 / 4,312 |
 
+## Pooled rate
+
+Each variant ran beside its control on `peer_comparison.json` for 21 s, pooled, on 14 vCPUs of a loaded guest. Each figure is one run, as the change in aggregator CPU time.
+
+| Change | Pooled | Decision |
+| --- | --- | --- |
+| Batches of 16 or 8 events instead of 64 | -5%, -3% | Showed that one worker per event leaves stacks and buffers cold |
+| **Workers take sessions from a queue, and another starts only when one blocks** | -4% | Kept |
+| **Signature table entries selected with masked vector loads** | -4%; -7 to -10% of a verification alone | Kept. The second figure accounts for only 1% |
+| The poller sends a batch's responses consecutively | +1% | Dropped: wakeups fell from 10% to 6%, but the buffers were cold |
+| The same for short responses only | +2% | Dropped |
+| Huge pages for the Go heap | -2%, 0%, 0%, -3%; per-device +1% | Dropped |
+| Non-temporal stores for retained updates | -2%, -1% | Dropped: too little for more assembly |
+| A signature waits 15 ms for its batch instead of 5 | -1% | Dropped |
+| An interval of 15 ms | -2% | Dropped |
+
+On the unchanged workload, alternately, updates per server CPU second rose from 5,263 / 5,163 / 5,039 to 5,481 / 5,210 / 5,221. That is 3%, and **the target of 6,900 is missed**.
+
+Per-device `reference.json --scale 0.4` ran old and new side by side, which overloaded the 14 vCPUs: all four runs missed their expectations and violated invariant 10.
+One pair gave 641 for both. In the other the old build collapsed to 81, with a generator lag of 23 s, and the new one gave 646. This shows no loss, but is no clean comparison.
+
 ## What remains
 
 Per-device, the TLS handshake is about half of an aggregator's time. P-256 arithmetic is about 17%, and the key schedule with its

@@ -56,5 +56,47 @@ An overloaded aggregator refuses check-ins on established connections with a ret
 At first, 850,000 refusals kept the aggregator overloaded by themselves. Longer retry times would not help against clients that ignore them, so the excess now
 gets a final refusal for the round. The second row also has unrelated CPU savings, about 35% on pooled traffic, so this change's own gain is smaller than the rows suggest.
 
-**The pooled target is missed.** Saturation is near scale 3.3, and at 5 goodput is already down to 80, 88 and 89% of the peak. Twice the load was not run. Refusals begin before
-the core is saturated: at scales 2.5 and 3, three of six runs had cohorts that were too small. Revocation p99 was 10 to 15 ms in 12 of the 15 runs, and 35, 64 and 90 ms in the others.
+With these refusals, saturation was near scale 3.3, and at 5 goodput was down to 80, 88 and 89% of the peak. Refusals began before
+the core was saturated: at scales 2.5 and 3, three of six runs had cohorts that were too small. Revocation p99 was 10 to 15 ms in 12 of the 15 runs, and 35, 64 and 90 ms in the others.
+
+## Pooled connections at twice the load
+
+These runs had 14 vCPUs of a guest whose other 18 were busy. Admitted devices do finish, so downloads are not wasted. The time goes to
+refusals: each costs about 25 µs, over half of it in the kernel, against about 115 µs for a participation. There were also two faults in the admission.
+
+1. **A busy period of 100 ms is not overload.** It follows every sleep of 10 ms at a utilization of 90%. At scale 3 the aggregator refused
+   check-ins in seconds with 17% idle time. After such a period it now sleeps 1 ms, and it refuses only after 250 ms.
+2. **Retryable refusals return.** They are now limited to 2,000 in 10 s, instead of in 1 s.
+
+Each option on `overload.json` cut to 13 s and a sixth of the enrollment, beside its control, one run each:
+
+| Option | Scale | Control | Goodput | Decision |
+| --- | --- | --- | --- | --- |
+| No sleep after overload, and no retryable refusals | 6 | 34,214 | 37,803 | Kept in the form above |
+| No sleep after overload, and refusal after 300 ms | 3 | 46,394 | 50,217 | Kept in the form above |
+| Send a batch's short responses consecutively, to wake the client less often | 8 | 27,989 | 25,613 | Dropped: wakeups still took a tenth of the time |
+| The same with batches of 64 | 6 | 48,110 | 43,900 | Dropped |
+| Huge pages for the Go heap | 8 | 30,062 | 32,196 | Dropped: it relies on the allocator's reuse of an advised region, and gains little [elsewhere](device-server.md#pooled-rate) |
+
+The unchanged workload, with the kept changes and those to the [pooled rate](device-server.md#pooled-rate), old and new alternately:
+
+| Build | Scale | Goodput | Revocation p99, ms |
+| --- | --- | --- | --- |
+| Before | 3.3 | 108,377 / 108,896 / 103,118 | 8 / 34 / 11 |
+| | 6.6 | 88,943 / 83,505 | 12 / 17 |
+| After | 3.3 | 111,211 | 8 |
+| | 4 | 121,200 / 124,382 / 120,546 | 12 / 75 / 10 |
+| | 4.6 | 126,695 / 116,422 | 9 / 62 |
+| | 8 | 111,427 / 117,791 / 100,892 | 77 / 9 / 98 |
+
+The peak is the cohorts of scale 3.7, so 8 is a little over twice the saturating load. Goodput there is **88, 93 and 80%** of the best run, against 82 and 77% before.
+**The target is still missed.** Four of the nine later runs also missed the revocation limit, two of them far below twice the load; the cause was not profiled.
+At scale 3.3, three rounds were still too small, against 6 to 22 before.
+
+Per-device goodput, before and after, in one run each: 37,730 and 40,561 at scale 1.2; 34,938 and 39,169 at 2.2; 35,366 and 35,247 at 2.4.
+Revocation p99 was 16 and 17, 23 and **93**, and 42 and 23 ms.
+
+Twice the load has 2.5 check-ins per update of the peak. With a participation of cost `c` and a refusal of cost `r`, goodput is
+`(c - 2.25r) / (c - r)` of the peak, and 90% needs `r` below `c / 13.5`, about 9 µs. The kernel alone took 14 µs in a profile of the shortened workload. The unchanged
+workload does better than these costs predict, which is not explained. A gateway could refuse on the aggregator's behalf until a
+retry time. That was not built: it would move the cost to a process that the benchmark does not count.

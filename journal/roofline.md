@@ -28,6 +28,9 @@ With 4,096 parameters the model has 16 KB and the update 8 KB. Sizes are interpo
 | Ledger | 0 | 44, more than half of it the idle cost of three replicas |
 | **Total** | **77, or 13,000 updates per CPU second** | **240, or 4,150** |
 
+After the [later changes](device-server.md#pooled-rate) an update takes about 150 µs of the aggregator and 37 µs of the ledger, on a loaded guest. The aggregator's shares are
+34% sends, 12% signatures, 9% TLS records, 6% the hash, 6% receives and polls, and 5% retention.
+
 On its own connection an update adds a handshake, for a limit of about 380 µs (2,600 per CPU second). In `reference.json` a quarter more
 devices check in than are selected, and a third of the selected never contribute, so an update pays for about 1.9 connections and 1.5 downloads.
 The limit there is about 700 µs, or 1,400 updates per CPU second. The aggregators spend about 1,100 µs and the ledger 330 µs.
