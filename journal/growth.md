@@ -17,7 +17,7 @@ and 32 ms for a revocation. Its rounds have under 20 updates, so the on-time fra
 | Largest replica | 81 | 92 | 112 | 114 | 128 |
 | Go heap goal of one replica, MB | 28 | 23 | 33 | 24 | 34 |
 
-Aggregators are flat, and a replica's Go heap nearly so: it drops at each log compaction. **A replica's
+That run preceded the changes below. Aggregators are flat, and a replica's Go heap nearly so: it drops at each log compaction. **A replica's
 resident size is not flat in this run**, because Pebble's cache of 160 MiB is still filling. To see whether it stops:
 
 | Experiment | Result |
@@ -28,10 +28,41 @@ resident size is not flat in this run**, because Pebble's cache of 160 MiB is st
 | The ledger alone, the real cache | 198 MiB at 250,000 versions, where the cache has just filled |
 | Real processes, 8 MiB cache, `MALLOC_ARENA_MAX=1` | 67 MiB after the log compaction at position 43,000, and 77 MiB after that at 82,000. The Go heap goal peaked at 34 and then 39 MB. |
 
-So the ledger levels off, but **no run shows a whole replica level off**: it gained 0.5 to 1.8 KB per version.
-Three bounded causes are known. The cache fills at about 250,000 versions. With cgo it is allocated with `malloc`, whose
-per-thread arenas keep freed blocks. The retained Raft log grows by 20 bytes per record, up to 32 MiB at 1.6 million records.
-A run of about 1 million versions would settle whether they are the only ones. Release binaries have no cgo, and were not measured.
+Heap profiles and `/proc/PID/smaps` then showed four causes, all sized for millions of patients or by the history:
+the block cache, glibc's arenas, two memtables of 16 MiB, and the Raft log in memory.
+
+The cache is now 2 MiB plus 512 bytes per patient, and the flush interval 512 KiB plus 64 bytes per patient. The log
+keeps 1 MiB plus 64 bytes per patient, and extends to its former bound while a member lags. Large populations keep the former cache and interval.
+The effects of the cache, the interval and the log were not measured apart. The first three rows shared their cores with another run.
+
+| Option | Resident MiB of one replica | Decision |
+| --- | --- | --- |
+| Those bounds, with a cache of 10 MiB | 79 at 122 s, 92 at 314 s | The Go heap is flat, but each arena grows to its own peak. |
+| And one arena | 77 at 121 s, 84 at 243 s, 85 at 405 s | Rejected: 8 readers of a large ledger get 14,000 to 16,500 audits a second, against 24,500 to 25,600. Two arenas give 14,500 to 21,600. |
+| And `malloc_trim` after each flush instead | 77 at 121 s, 87 at 243 s, 91 at 405 s | Kept |
+| The same with a cache of 5 MiB | See below | Chosen |
+
+The chosen build published 32,724 versions and passed, with a p99 of 141 ms from close to version, 29 ms for a revocation and 34 ms for an audit.
+Other cores of the machine were busy. The former build was not run beside it, so the rise from 60 ms is not attributed.
+
+| Resident MiB after | 61 s | 121 s | 182 s | 242 s | 303 s | 364 s | 404 s | 424 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `ledger-0` | 72 | 77 | 80 | 82 | 82 | 84 | 87 | 84 |
+| `ledger-1` | 70 | 77 | 79 | 82 | 81 | 83 | 84 | 84 |
+| `ledger-2` | 70 | 76 | 78 | 81 | 81 | 83 | 85 | 89 |
+
+The export begins at about 424 s. **The growth is much smaller, but a plateau is not shown**: a replica still gains 2 to 5 MiB from 242 s to 404 s.
+No longer run was made, and no run of a binary without cgo. A unit test covers the log of an absent follower, whose catch-up was not timed.
+
+| Cost | Before | After |
+| --- | --- | --- |
+| First audit page, 4,000 patients and 300,000 versions, p50 of two runs | 4.9, 5.9 ms | 4.7, 4.9 ms |
+| Applying a version there | 211, 207 µs | 234, 205 µs |
+| `BenchmarkRevocations`, 64 writers, writes a second | 21,099, 20,959, 23,078 | 20,961, 17,383, 17,223 |
+| The same with 1,024 writers | 47,668, 42,181, 46,043 | 38,033, 36,619, 37,460 |
+
+**A small population's peak write rate fell by about 18%.** That benchmark has one patient per writer, so it flushes about 15 times as often,
+which is the likely cause. Next: flush below 8 MiB only if some seconds have passed since the last flush. The rate with a large population was not measured.
 
 Three runs on oversubscribed cores, at load averages of up to 270, missed their expectations and left
 cohorts unfilled (invariant 10). They broke no other invariant.
