@@ -25,8 +25,23 @@ The last two series have no violation. What changed between the series:
 
 **Publish p99 can fail by chance, and that is not fixed.** A round is measured if it closes outside a recovery window. One that closes a
 few milliseconds before a fault starts is measured, but publishes only after the fault: seed 17's logs show two studies
-in the middle of a publication as all replicas were killed. A run measures about 135 rounds, so two such rounds set the p99. Seed 1's
-history was not kept, so this cause is presumed there. Faster publication makes it rarer, and nothing else does without changing the test.
+in the middle of a publication as all replicas were killed. A run measures about 135 rounds, so two such rounds set the p99. Faster [publication](publication.md)
+makes it rarer, and nothing else does without changing the test.
+
+Seeds 1, 7 and 17 were run again with their histories and logs, on 8 vCPUs of a busy guest. `3b38a36` also logged each publication step.
+All four runs passed without a violation, so they show the mechanism and not the earlier misses. Each had 115 to 132 measured rounds.
+
+| Seed | Commit | Mode | Slowest measured round | Its cause | Second slowest |
+| --- | --- | --- | --- | --- | --- |
+| 1 | `791d3f0` | Pooled | 1,692 ms | Closed 12 ms before a partition that left no majority for 1.28 s | 97 ms |
+| 1 | `3b38a36` | Pooled | 1,754 ms | Closed 15 ms before that partition, which cut off its `Publish` | 70 ms |
+| 17 | `3b38a36` | Per-device | 6,435 ms | Closed 4 ms before all replicas were killed for 5.5 s | 118 ms |
+| 7 | `3b38a36` | Per-device | 87 ms | No fault | 80 ms |
+
+Each slow round lost its majority for longer than the limit of 1 s, and published 0.4 to 0.9 s after the majority returned. No measured round
+was slow after a window or while a single server was down. In seed 1, a first round and the partition are both due at 6.0 s, so one more
+such round fails the run. An outage also aligns the studies whose rounds close during it, so a later fault can hit several at once.
+A fifth run, seed 17 at `791d3f0`, was stopped in its first minute to free the cores.
 
 ## Separate machines
 
