@@ -2,6 +2,7 @@ package core
 
 import (
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -23,6 +24,7 @@ type applyQueue struct {
 
 	unflushedBytes int
 	flushing       bool
+	lastFlushTime  time.Duration
 }
 
 type apply struct {
@@ -59,8 +61,8 @@ func (c *Core) startApply() {
 		applies.started = true
 		c.output.Apply = &applies.queue[0].task
 	}
-	if !applies.flushing && applies.unflushedBytes >= c.getFlushIntervalBytes() {
-		applies.flushing, applies.unflushedBytes = true, 0
+	if !applies.flushing && c.isFlushDue() {
+		applies.flushing, applies.unflushedBytes, applies.lastFlushTime = true, 0, c.now
 		c.output.Flush = true
 	}
 }
@@ -93,8 +95,10 @@ func (c *Core) FinishApply(results [][]*v1.Result) {
 const (
 	minFlushIntervalBytes        = 512 << 10
 	flushIntervalBytesPerPatient = 64
-	minRetainedLogBytes          = 1 << 20
-	retainedBytesPerPatient      = 64
+	// minEarlyFlushGap keeps a burst of writes from causing many small flushes.
+	minEarlyFlushGap        = 3 * time.Second
+	minRetainedLogBytes     = 1 << 20
+	retainedBytesPerPatient = 64
 	// maxUnneededLogBytes bounds the log that is kept although every member has applied it.
 	maxUnneededLogBytes = 32 << 20
 	// Applying a record takes about ten times as long as copying it in a snapshot,
@@ -102,6 +106,12 @@ const (
 	// twentieth of the records gets a snapshot.
 	retainedBytesPerRecord = 10
 )
+
+func (c *Core) isFlushDue() bool {
+	unflushedBytes := c.applies.unflushedBytes
+	return unflushedBytes >= c.config.FlushIntervalBytes ||
+		unflushedBytes >= c.getFlushIntervalBytes() && c.now-c.applies.lastFlushTime >= minEarlyFlushGap
+}
 
 func (c *Core) getFlushIntervalBytes() int {
 	return min(c.config.FlushIntervalBytes, minFlushIntervalBytes+flushIntervalBytesPerPatient*c.config.Ledger.GetPatientCount())

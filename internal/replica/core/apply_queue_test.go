@@ -58,3 +58,17 @@ func TestRetainedLogFollowsTheSlowestMember(t *testing.T) {
 		})
 	}
 }
+
+func TestBurstOfWritesDefersAnEarlyFlush(t *testing.T) {
+	r := newScriptedReplica(t)
+	r.config.FlushIntervalBytes = 8 << 20
+	r.applies.lastFlushTime, r.applies.unflushedBytes = r.now, minFlushIntervalBytes
+	require.False(t, r.isFlushDue())
+	r.applies.unflushedBytes = r.config.FlushIntervalBytes
+	require.True(t, r.isFlushDue())
+	r.now += minEarlyFlushGap
+	r.applies.unflushedBytes = minFlushIntervalBytes
+	require.True(t, r.isFlushDue())
+	r.applies.unflushedBytes--
+	require.False(t, r.isFlushDue())
+}
