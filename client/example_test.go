@@ -125,9 +125,9 @@ var buildExampleBinary = sync.OnceValue(func() string {
 
 func startExampleCluster(ctx context.Context) (directory string, stop func()) {
 	directory = mustSucceed(os.MkdirTemp("", "fedfence-example"))
-	started := mustSucceed(cluster.Start(ctx, cluster.Options{Executable: buildExampleBinary(), Directory: directory, LedgerCount: 3, AggregatorCount: 1, GOMAXPROCS: 2}))
+	started := mustSucceed(cluster.StartNodes(ctx, cluster.Options{Executable: buildExampleBinary(), Directory: directory, LedgerCount: 3, AggregatorCount: 1, GOMAXPROCS: 2}))
 	return directory, func() {
-		if err := errors.Join(started.Stop(), os.RemoveAll(directory)); err != nil {
+		if err := errors.Join(started.StopNodes(), os.RemoveAll(directory)); err != nil {
 			panic(err)
 		}
 	}

@@ -89,7 +89,7 @@ func startMockExchange(t testing.TB) *mockExchange {
 func (m *mockExchange) startServer(t testing.TB, config *node.Config, routes http.Handler) {
 	listener, err := net.Listen("tcp", config.Address)
 	require.NoError(t, err)
-	server := &httptest.Server{Listener: listener, TLS: config.ServerTLS(), Config: &http.Server{
+	server := &httptest.Server{Listener: listener, TLS: config.NewServerTLSConfig(), Config: &http.Server{
 		ErrorLog: log.New(io.Discard, "", 0),
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if intercept := m.middleware.Load(); intercept != nil {

@@ -175,7 +175,7 @@ func (p *Participant[F]) participateInRound(ctx context.Context, mandate Mandate
 	if consent.IsExpired(expiryMs, selection.TimeMs) {
 		return outcome, ErrMandateExpired
 	}
-	if !consent.Permits(mandate.Grant.Scope, selection.Scope) {
+	if !consent.PermitsTerms(mandate.Grant.Scope, selection.Scope) {
 		return outcome, ErrNotPermitted
 	}
 	if p.DisconnectWhileTraining {
@@ -224,7 +224,7 @@ func (p *Participant[F]) trainUpdate(ctx context.Context, selection *Selection) 
 	if len(update.Delta) != int(selection.ParameterCount) {
 		return nil, fmt.Errorf("trainer returned a delta of %d values, expected %d", len(update.Delta), selection.ParameterCount)
 	}
-	payload, err := tensor.Quantize(update.Delta, selection.ClipNorm)
+	payload, err := tensor.QuantizeDelta(update.Delta, selection.ClipNorm)
 	if err != nil {
 		return nil, fmt.Errorf("quantize update: %w", err)
 	}

@@ -93,7 +93,7 @@ func (c *Client) requestStudy(ctx context.Context, request *fedfencev1.GetStudyR
 
 // GetStudyScope returns the use of data that a study's current terms ask for.
 func GetStudyScope(study *fedfencev1.Study) protocol.Scope {
-	return consent.ScopeFromProto(study.GetTerms().GetScope())
+	return consent.ConvertScopeFromProto(study.GetTerms().GetScope())
 }
 
 // GetVersion returns a version, or the HeadVersion, with its manifest.

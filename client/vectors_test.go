@@ -37,7 +37,7 @@ func TestDocumentedVectors(t *testing.T) {
 	checkIn.Proof, err = key.Sign(checkIn.SignedBytes(header.Cluster))
 	require.NoError(t, err)
 	upload := protocol.Upload{Study: 7, Round: 3, ParentModelHash: sha256.Sum256(nil), TermsVersion: 1, Mandate: 5, Weight: 2, Key: key.PublicKey(), Ticket: repeatByte(0x55)}
-	upload.Payload, err = tensor.Quantize([]float32{0.25, -0.125}, 1)
+	upload.Payload, err = tensor.QuantizeDelta([]float32{0.25, -0.125}, 1)
 	require.NoError(t, err)
 	signature, err := key.Sign(upload.SignedBytes(header.Cluster))
 	require.NoError(t, err)
@@ -47,7 +47,7 @@ func TestDocumentedVectors(t *testing.T) {
 		Round: 3, CloseTimeMs: mockTimeMs - 30_000, TermsVersion: 1, Scope: mockScope,
 		ParentVersion: 2, ParentModelHash: upload.ParentModelHash, ParameterCount: 2, ClipNorm: 1, MaxWeight: 100,
 	}
-	clipped, err := tensor.Quantize([]float32{3, -3}, 1)
+	clipped, err := tensor.QuantizeDelta([]float32{3, -3}, 1)
 	require.NoError(t, err)
 	pairingCode, err := protocol.Pairing{Patient: header.Patient, KeyFingerprint: key.PublicKey().Fingerprint()}.MarshalText()
 	require.NoError(t, err)

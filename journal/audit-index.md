@@ -19,7 +19,7 @@ Only the chosen layout was built. The other figures are computed for one `chroni
 | **Tiles of 64 versions by 256 mandates, with a summary per 256 mandates** | 5 tiles and 5 summaries, on average | One summary, about 80 tiles, at most 63 manifests |
 
 Each tile links to the mandate's previous tile with a contribution, so a patient who revoked long ago
-costs no reads for the time since. The index is built in the background, outside `Apply`, so it never
+costs no reads for the time since. The index is built in the background, outside `ApplyEntry`, so it never
 delays a revocation. An audit reads the manifests that it lacks, so no answer depends on its progress.
 
 ## Measurement

@@ -8,7 +8,7 @@ A receipt must name the last version that includes the patient, and the record d
 
 | Option | Verdict |
 | --- | --- |
-| Write it into the record | Apply would read the audit index and up to 63 manifests before each acknowledgement. |
+| Write it into the record | `ApplyEntry` would read the audit index and up to 63 manifests before each acknowledgement. |
 | Attach the `Publish` record and its proof | Gives the patient the manifest, and still does not prove that no later version includes them. |
 | A note under the checkpoint key, in the proof's `extra` line | Chosen. It costs a write nothing, and `verify EXPORT --since RECEIPT` refutes a false one. |
 
@@ -23,7 +23,7 @@ serializes them again, so it now sends the stored leaves.
 
 ## Replay
 
-The ledger's own `Apply` could replay an export, but would repeat its own bugs, and writes rows that nobody reads.
+The ledger's own `ApplyEntry` could replay an export, but would repeat its own bugs, and writes rows that nobody reads.
 The verifier keeps its state in memory. Per batch of 16,384 records it parses in parallel, applies in order, and
 verifies signatures in parallel, 128 per Ed25519 batch.
 

@@ -50,8 +50,8 @@ No skipped check was found in these places:
 ## Left
 
 - `cmd/fedfence` imports `view` for two rules. That follows the table, and a copy would be worse.
-- Bare verbs remain in `aggregator`, `coordinator`, `retention`, `poller`, `deviceapi` and parts of
-  `replica`, which were being tuned, and in exported names such as `Patient.Grant`. `replica` imports the API as `v1`.
+- Bare verbs remain in constructors such as `ledger.Open`, in methods that an interface of another package requires,
+  and in public names such as `Patient.Grant`. `replica` imports the API as `v1`.
 - `deviceapi` reads the open file limit itself.
 - The five `bench` steps share one file, because they share their flags.
 - The two acceptance packages keep separate `exchange` fixtures, with different studies and credentials.

@@ -7,7 +7,7 @@ portable Go that took 15 µs per 10,000 parameters, and 2 ms for a model of 1 mi
 
 ## Limits
 
-- `Add` loads 2 bytes, and loads and stores 8, per value. One 256-bit store per cycle gives 4 values
+- `AddUpdate` loads 2 bytes, and loads and stores 8, per value. One 256-bit store per cycle gives 4 values
   per cycle, as long as the sum is in the L1 or L2 cache. The sum of a 1M-parameter model has 8 MB.
 - `CheckNorm` needs 5 vector operations per 16 values, so about 8 values per cycle.
 
@@ -16,13 +16,13 @@ portable Go that took 15 µs per 10,000 parameters, and 2 ms for a model of 1 mi
 `go test ./internal/tensor -run '^$' -bench Kernels -count 3 -benchtime 300ms`, with unaligned
 payloads, on an AMD EPYC virtual machine under other load. Ranges of three runs, in µs:
 
-| Parameters | `Add`, portable | `Add`, AVX2 | `CheckNorm`, portable | `CheckNorm`, AVX2 |
+| Parameters | `AddUpdate`, portable | `AddUpdate`, AVX2 | `CheckNorm`, portable | `CheckNorm`, AVX2 |
 |---|---|---|---|---|
 | 10,000 | 11.6-12.3 | 1.44-1.50 | 3.5-3.6 | 0.55-0.56 |
 | 100,000 | 106-133 | 14.9-18.3 | 33-36 | 5.0-5.5 |
 | 1,000,000 | 1,275-1,773 | 229-427 | 321-356 | 47-59 |
 
-`Add` gains about 8 times while the sum is cached, and about 5 times at 1M parameters. `CheckNorm`
+`AddUpdate` gains about 8 times while the sum is cached, and about 5 times at 1M parameters. `CheckNorm`
 gains 6 times. Together they take 2 µs for 10,000 parameters, far below the cost of one signature
 check, so the work stopped here.
 
@@ -40,6 +40,6 @@ check, so the work stopped here.
 ## Quantization
 
 Rounding to nearest can lift a clipped update above the bound: 1M equal values at the clip norm are
-32.767 steps each, and round to 33. `Quantize` therefore measures the rounded norm, and shrinks the
+32.767 steps each, and round to 33. `QuantizeDelta` therefore measures the rounded norm, and shrinks the
 scale by the excess plus a margin that doubles on each retry. Truncating toward zero would need no
 retry, but biases every coordinate by half a step.

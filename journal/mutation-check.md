@@ -20,8 +20,8 @@ Without an edit, both commands pass. Each edit was run once, and each makes test
 | Log fsync | `replica/raftlog/log.go`, `writeRecord` | `l.file.SyncData()` | `error(nil)` |
 | Model fsync | `modelstore/files.go`, `writeAndSync` | `file.SyncData()` | `nil` |
 | Recovery check | `replica/core/cold_start.go`, `evaluateColdStart` | `case result.isComplete:` | `case true:`, which skips all evidence of a rollback |
-| Subtraction | `aggregator/round.go`, `subtract` | `sum.Add(r.payload, -int64(retained.weight))` | deleted |
-| Hold | `coordinator/publication.go`, `hold` | the body | `return nil` |
+| Subtraction | `aggregator/round.go`, `subtractUpdate` | `sum.AddUpdate(r.payload, -int64(retained.weight))` | deleted |
+| Hold | `coordinator/publication.go`, `requestHold` | the body | `return nil` |
 
 ## Tests that fail
 

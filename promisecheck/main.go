@@ -46,7 +46,7 @@ func main() {
 	root.AddCommand(o.newLocalCommand(), o.newRemoteCommand(), &cobra.Command{
 		Use: "verify TRACE", Short: "Check a saved trace again", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			t, err := trace.Load(arguments[0])
+			t, err := trace.LoadFile(arguments[0])
 			if err != nil {
 				return err
 			}
@@ -87,9 +87,9 @@ func (o *options) newLocalCommand() *cobra.Command {
 					if err != nil {
 						return err
 					}
-					defer cluster.Stop()
+					defer cluster.KillNodesAndCheckLogs()
 					t.HasFaultSchedule = true
-					return workload.Run(ctx, t, workload.Options{ClusterDirectory: cluster.Directory, PatientCount: o.patientCount, Seed: uint64(seed)},
+					return workload.ApplyLoad(ctx, t, workload.Options{ClusterDirectory: cluster.Directory, PatientCount: o.patientCount, Seed: uint64(seed)},
 						func() error { return cluster.InjectFaults(ctx, uint64(seed), *passCount, *filter) })
 				}))
 			}
@@ -110,7 +110,7 @@ func (o *options) newRemoteCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		return o.recordAndCheck("remote", func(t *trace.Trace, _ string) error {
 			t.ClockTolerance = *clockTolerance
-			return workload.Run(cmd.Context(), t, workload.Options{ClusterDirectory: arguments[0], PatientCount: o.patientCount, Seed: *seed}, func() error {
+			return workload.ApplyLoad(cmd.Context(), t, workload.Options{ClusterDirectory: arguments[0], PatientCount: o.patientCount, Seed: *seed}, func() error {
 				fmt.Fprintln(os.Stderr, "load started")
 				ctx, cancel := context.WithTimeout(cmd.Context(), *duration)
 				defer cancel()
@@ -141,13 +141,13 @@ func (o *options) recordAndCheck(name string, record func(t *trace.Trace, direct
 		err = errors.Join(err, o.checkTrace(name, t))
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("%s failed, with evidence in %s: %w", name, directory, err), t.Save(filepath.Join(directory, "trace.gob.gz")))
+		return errors.Join(fmt.Errorf("%s failed, with evidence in %s: %w", name, directory, err), t.SaveFile(filepath.Join(directory, "trace.gob.gz")))
 	}
 	return os.RemoveAll(directory)
 }
 
 func (o *options) checkTrace(name string, t *trace.Trace) (err error) {
-	report := rules.Check(t)
+	report := rules.CheckTrace(t)
 	if report.ViolationCount > 0 {
 		err = fmt.Errorf("%d violations", report.ViolationCount)
 	}

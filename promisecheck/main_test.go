@@ -26,14 +26,14 @@ func recordTrace(t *testing.T) (path string) {
 	require.NoError(t, err)
 	cluster, err := faults.StartCluster(t.Context(), recorded, program, filepath.Join(directory, "cluster"), 3)
 	require.NoError(t, err)
-	defer cluster.Stop()
-	require.NoError(t, workload.Run(t.Context(), recorded, workload.Options{ClusterDirectory: cluster.Directory, PatientCount: 100}, func() error { return nil }))
+	defer cluster.KillNodesAndCheckLogs()
+	require.NoError(t, workload.ApplyLoad(t.Context(), recorded, workload.Options{ClusterDirectory: cluster.Directory, PatientCount: 100}, func() error { return nil }))
 	path = filepath.Join(directory, "trace")
-	require.NoError(t, recorded.Save(path))
+	require.NoError(t, recorded.SaveFile(path))
 	return path
 }
 
-func findLast[Element any](t *testing.T, elements []Element, matches func(Element) bool) *Element {
+func findLastElement[Element any](t *testing.T, elements []Element, matches func(Element) bool) *Element {
 	t.Helper()
 	for i, element := range slices.Backward(elements) {
 		if matches(element) {
@@ -51,29 +51,29 @@ type alteration struct {
 }
 
 func (a alteration) findPublish() *v1.Publish {
-	return findLast(a.t, a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetPublish() != nil }).GetCommand().GetPublish()
+	return findLastElement(a.t, a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetPublish() != nil }).GetCommand().GetPublish()
 }
 
 func (a alteration) findGrant() *trace.Write {
-	return findLast(a.t, a.Writes, func(w trace.Write) bool { return w.Receipt.GetGranted() != nil })
+	return findLastElement(a.t, a.Writes, func(w trace.Write) bool { return w.Receipt.GetGranted() != nil })
 }
 
 func (a alteration) findAudit() *trace.Audit {
-	return findLast(a.t, a.Audits, func(audit trace.Audit) bool {
+	return findLastElement(a.t, a.Audits, func(audit trace.Audit) bool {
 		return len(audit.Response.GetContributions()) > 0 && len(audit.Response.GetRevocations()) > 0
 	})
 }
 
 func (a alteration) findRead(operation string) *trace.Read {
-	return findLast(a.t, a.Reads, func(r trace.Read) bool { return r.Operation == operation && r.Outcome == trace.Succeeded })
+	return findLastElement(a.t, a.Reads, func(r trace.Read) bool { return r.Operation == operation && r.Outcome == trace.Succeeded })
 }
 
 func (a alteration) findCheckIn() *trace.CheckIn {
-	return findLast(a.t, a.CheckIns, func(c trace.CheckIn) bool { return c.Outcome == trace.Succeeded })
+	return findLastElement(a.t, a.CheckIns, func(c trace.CheckIn) bool { return c.Outcome == trace.Succeeded })
 }
 
 func (a alteration) findProof() *trace.Proof {
-	return findLast(a.t, a.Proofs, func(p trace.Proof) bool { return p.Outcome == trace.Succeeded })
+	return findLastElement(a.t, a.Proofs, func(p trace.Proof) bool { return p.Outcome == trace.Succeeded })
 }
 
 // alterManifest replaces the last manifest with the result of alter.
@@ -84,7 +84,7 @@ func (a alteration) alterManifest(alter func(*roaring.Bitmap)) {
 	publish.Manifest, _ = manifest.ToBytes()
 }
 
-func (a alteration) isolate(server string) {
+func (a alteration) isolateServer(server string) {
 	a.Faults = []trace.Fault{{Begin: -time.Hour, End: time.Hour, Isolated: []string{server}}}
 }
 
@@ -97,10 +97,10 @@ var alterations = map[string]func(a alteration){
 	"P1/real-time-order":           func(a alteration) { a.Audits[0].Response, a.Audits[0].Reply = a.findAudit().Response, 0 },
 	"P1/rejected-is-absent":        func(a alteration) { a.findGrant().Outcome = trace.Refused },
 	"P1/replicas-agree":            func(a alteration) { a.findRead("ExportRecords").RecordHashes[0][0]++ },
-	"P1/no-write-without-majority": func(a alteration) { a.isolate(a.findGrant().Server) },
+	"P1/no-write-without-majority": func(a alteration) { a.isolateServer(a.findGrant().Server) },
 	"P2/fence": func(a alteration) {
 		// Revocations by all patients precede the last Publish record.
-		publish := *findLast(a.t, a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetPublish() != nil })
+		publish := *findLastElement(a.t, a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetPublish() != nil })
 		a.Log = a.Log[:publish.GetPosition()-a.Log[0].GetPosition()]
 		for _, id := range a.Patients {
 			command := &v1.Command{Kind: &v1.Command_RegistrarRevoke{RegistrarRevoke: &v1.RegistrarRevoke{PatientId: id[:]}}}
@@ -114,7 +114,7 @@ var alterations = map[string]func(a alteration){
 	"P3/audit-matches-manifests":    func(a alteration) { a.findAudit().Response.Contributions = nil },
 	"P4/write-completes":            func(a alteration) { a.HasFaultSchedule, a.Writes[0].Reply = true, time.Minute },
 	"P4/refusal-is-justified":       func(a alteration) { a.findGrant().Outcome = trace.Refused },
-	"P4/no-device-without-majority": func(a alteration) { a.isolate(a.findCheckIn().Server) },
+	"P4/no-device-without-majority": func(a alteration) { a.isolateServer(a.findCheckIn().Server) },
 	"P4/fresh-view": func(a alteration) {
 		for i := range a.CheckIns {
 			a.CheckIns[i].LastSend = time.Hour
@@ -147,7 +147,7 @@ var alterations = map[string]func(a alteration){
 	},
 	"linearizable/export":                   func(a alteration) { a.findRead("ExportRecords").RecordHashes = nil },
 	"linearizable/rounds":                   func(a alteration) { a.findRead("ListRounds").Rounds[0].State = v1.RoundState_ROUND_STATE_OPEN },
-	"linearizable/no-read-without-majority": func(a alteration) { a.isolate(a.findAudit().Server) },
+	"linearizable/no-read-without-majority": func(a alteration) { a.isolateServer(a.findAudit().Server) },
 	"device/admission":                      func(a alteration) { a.findCheckIn().Key = nil },
 	"device/assignment":                     func(a alteration) { a.findCheckIn().Task.ParentModelHash[0]++ },
 	"device/invalid-refused":                func(a alteration) { a.Uploads[0].Defect, a.Uploads[0].Outcome = "signature", trace.Succeeded },
@@ -162,14 +162,14 @@ var alterations = map[string]func(a alteration){
 func TestCheckAcceptsRealTraceAndDetectsAlterations(t *testing.T) {
 	path := recordTrace(t)
 	countViolations := func(t *testing.T, rule string, alter func(alteration)) int {
-		loaded, err := trace.Load(path)
+		loaded, err := trace.LoadFile(path)
 		require.NoError(t, err)
 		alter(alteration{loaded, t})
-		return cmp.Or(rules.Check(loaded).Rules[rule], &rules.Rule{}).ViolationCount
+		return cmp.Or(rules.CheckTrace(loaded).Rules[rule], &rules.Rule{}).ViolationCount
 	}
-	original, err := trace.Load(path)
+	original, err := trace.LoadFile(path)
 	require.NoError(t, err)
-	for name, rule := range rules.Check(original).Rules {
+	for name, rule := range rules.CheckTrace(original).Rules {
 		require.Empty(t, rule.Examples, name)
 	}
 	for rule, alter := range alterations {

@@ -61,7 +61,7 @@ func verifyInLanes(messages []SignedMessage, indexes []int, valid []bool) {
 		}
 		var accepted [ed25519x8.LaneCount]bool
 		if len(group) >= minBatchSize {
-			accepted = ed25519x8.Verify(inputs[:len(group)])
+			accepted = ed25519x8.VerifyBatch(inputs[:len(group)])
 		}
 		for lane, i := range group {
 			valid[i] = accepted[lane] || messages[i].verifyAlone()

@@ -64,7 +64,7 @@ func startEtcd(ctx context.Context, s *system, o options, directory string) erro
 // startEtcdMembers returns the members' client addresses.
 func startEtcdMembers(s *system, executable, directory string) (_ []string, err error) {
 	var ports freeport.Pool
-	s.cleanups = append(s.cleanups, ports.Release)
+	s.cleanups = append(s.cleanups, ports.ReleaseAddresses)
 	addresses := make([]string, 2*replicaCount)
 	for i := range addresses {
 		if addresses[i], err = ports.ReserveAddress(); err != nil {

@@ -23,16 +23,16 @@ import (
 
 // startLedger gives each writer its own HTTP/1.1 connection over TLS.
 func startLedger(ctx context.Context, s *system, o options, directory string) error {
-	servers, err := cluster.Start(ctx, cluster.Options{
+	servers, err := cluster.StartNodes(ctx, cluster.Options{
 		Executable: o.fedfencePath, Directory: filepath.Join(directory, "cluster"),
 		LedgerCount: replicaCount, AggregatorCount: 1, GOMAXPROCS: replicaCores,
 	})
 	if err != nil {
 		return err
 	}
-	s.cleanups = append(s.cleanups, func() { _ = servers.Stop() })
+	s.cleanups = append(s.cleanups, func() { _ = servers.StopNodes() })
 	// A cluster must list an aggregator, but etcd has no subscriber either.
-	if err := servers.Kill(servers.ListNodes(pki.RoleAggregator)[0]); err != nil {
+	if err := servers.KillNode(servers.ListNodes(pki.RoleAggregator)[0]); err != nil {
 		return err
 	}
 	revocations, err := prepareRevocations(ctx, servers, o.writeCount+o.writerCount)
@@ -69,7 +69,7 @@ func startLedger(ctx context.Context, s *system, o options, directory string) er
 }
 
 func newRoleClient(servers *cluster.Cluster, role pki.Role) (*client.Client, error) {
-	credential, err := client.LoadCredential(provision.CredentialPath(servers.Directory, role))
+	credential, err := client.LoadCredential(provision.GetCredentialPath(servers.Directory, role))
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +90,7 @@ func createStudy(ctx context.Context, servers *cluster.Cluster) (*fedfencev1.Stu
 	}
 	return researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
 		Name: "writes", Title: "Consent write benchmark", Paused: true, InitialModel: model,
-		Terms:  &fedfencev1.Terms{Scope: consent.ScopeToProto(setup.GetScope())},
+		Terms:  &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(setup.GetScope())},
 		Config: &fedfencev1.RoundConfig{DurationMs: 10_000, CohortSize: 100, ClipNorm: setup.ClipNorm},
 	})
 }

@@ -63,5 +63,5 @@ func (f *File) LinkDevice(pairing protocol.Pairing) error {
 }
 
 func (f *File) writeDevice(device *Device) error {
-	return jsonfile.Write(f.path, device, fileMode)
+	return jsonfile.WriteValue(f.path, device, fileMode)
 }

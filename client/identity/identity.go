@@ -59,7 +59,7 @@ func Generate(cluster protocol.ClusterID, patient protocol.PatientID, algorithm 
 // Load reads an identity file. To change the file, Lock it first.
 func Load(path string) (*Identity, error) {
 	identity := new(Identity)
-	err := jsonfile.Read(path, FormatVersion, identity)
+	err := jsonfile.ReadValue(path, FormatVersion, identity)
 	if _, isUnreadable := errors.AsType[*fs.PathError](err); isUnreadable {
 		return nil, fmt.Errorf("read identity file: %w", err)
 	} else if err != nil {
@@ -147,7 +147,7 @@ func (f *File) Save(identity *Identity) error {
 			return fmt.Errorf("%s holds the keys of another identity", f.path)
 		}
 	}
-	return jsonfile.Write(f.path, identity, fileMode)
+	return jsonfile.WriteValue(f.path, identity, fileMode)
 }
 
 // OpenPatient loads the file, and returns its identity and a patient that saves

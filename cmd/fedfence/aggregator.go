@@ -27,11 +27,11 @@ once the rounds that hold its updates have ended. A second signal stops it at on
 	memoryBudgetMiB := command.Flags().Uint32("memory-budget-mib", aggregatornode.DefaultMemoryBudgetBytes>>20,
 		"memory for updates in `MiB`; retained updates beyond it are encrypted and written to the data directory")
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
-		config, err := flags.Load()
+		config, err := flags.LoadConfig()
 		if err != nil {
 			return err
 		}
-		deviceListener, err := netconn.Listen(cmd.Context(), config.ListenAddress)
+		deviceListener, err := netconn.ListenTCP(cmd.Context(), config.ListenAddress)
 		if err != nil {
 			return fmt.Errorf("open device port: %w", err)
 		}
@@ -40,7 +40,7 @@ once the rounds that hold its updates have ended. A second signal stops it at on
 			return errors.Join(fmt.Errorf("open peer port: %w", err), deviceListener.Close())
 		}
 		options := aggregatornode.Options{MemoryBudgetBytes: int64(*memoryBudgetMiB) << 20}
-		return aggregatornode.Run(cmd.Context(), config, options, deviceListener, peerListener)
+		return aggregatornode.RunNode(cmd.Context(), config, options, deviceListener, peerListener)
 	}
 	return command
 }

@@ -25,7 +25,7 @@ patients to studies: it needs the auditor's credential, and must be kept private
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			return runWithClient(cmd, pki.RoleAuditor, func(ctx context.Context, auditor *client.Client) error {
 				var progress stageProgress
-				manifest, err := backup.Update(ctx, arguments[0], auditor, progress.startStage)
+				manifest, err := backup.UpdateDirectory(ctx, arguments[0], auditor, progress.startStage)
 				progress.finishStage()
 				if err != nil {
 					return err

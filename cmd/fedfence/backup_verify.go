@@ -13,7 +13,7 @@ func newBackupVerifyCommand() *cobra.Command {
 		Args:  requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			var progress stageProgress
-			manifest, err := backup.Verify(cmd.Context(), arguments[0], progress.startStage)
+			manifest, err := backup.VerifyFiles(cmd.Context(), arguments[0], progress.startStage)
 			progress.finishStage()
 			if err != nil {
 				return err

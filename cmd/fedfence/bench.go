@@ -40,14 +40,14 @@ To run on many machines, use the steps setup, shard, record, collect and check.`
 		if cmd.Flags().Changed(clusterFlag) {
 			return errors.New("bench starts its own cluster: to use --cluster, run the steps that 'fedfence bench --help' lists")
 		}
-		run, err := flags.Load(arguments[0])
+		run, err := flags.LoadRun(arguments[0])
 		if err != nil {
 			return err
 		}
 		if err := checkOutputPaths(reportPath, options.HistoryPath); err != nil {
 			return err
 		}
-		result, err := bench.Run(cmd.Context(), run, options)
+		result, err := bench.RunWorkload(cmd.Context(), run, options)
 		if err != nil {
 			return err
 		}

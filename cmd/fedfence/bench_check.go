@@ -17,11 +17,11 @@ func newBenchCheckCommand() *cobra.Command {
 			if err := checkOutputPaths(reportPath); err != nil {
 				return err
 			}
-			recorded, err := history.Open(paths...)
+			recorded, err := history.OpenShards(paths...)
 			if err != nil {
 				return err
 			}
-			result, err := report.Build(recorded)
+			result, err := report.BuildFromHistory(recorded)
 			if err != nil {
 				return err
 			}

@@ -16,7 +16,7 @@ func newBenchGenerateFaultsCommand() *cobra.Command {
 		Example: "  fedfence bench generate-faults workloads/faults.json --seed 7 > faults-7.json",
 		Args:    requireWorkloadArgument,
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			base, err := workload.Load(arguments[0])
+			base, err := workload.LoadFile(arguments[0])
 			if err != nil {
 				return err
 			}

@@ -32,7 +32,7 @@ func newBenchStep(name, short string, runStep func(context.Context, *config.Run)
 	step.flags = config.AddFlags(step.Flags())
 	step.getClusterDirectory = func() string { return getClusterDirectory(step.Command) }
 	step.RunE = func(cmd *cobra.Command, arguments []string) error {
-		run, err := step.flags.Load(arguments[0])
+		run, err := step.flags.LoadRun(arguments[0])
 		if err != nil {
 			return err
 		}
@@ -60,7 +60,7 @@ func (s *benchStep) addStartTimeFlag() {
 func (s *benchStep) addShardFlags(shard *plan.Shard) {
 	s.Flags().IntVar(&shard.Index, "shard-index", 0, "index of this shard, from 0")
 	s.Flags().IntVar(&shard.Count, "shard-count", 1, "number of shards")
-	s.PreRunE = func(*cobra.Command, []string) error { return shard.Validate() }
+	s.PreRunE = func(*cobra.Command, []string) error { return shard.ValidateIndex() }
 }
 
 func newBenchSetupCommand() *cobra.Command {
@@ -69,7 +69,7 @@ func newBenchSetupCommand() *cobra.Command {
 		if options.Concurrency < 1 {
 			return fmt.Errorf("--concurrency is %d, expected at least 1", options.Concurrency)
 		}
-		return setup.Run(ctx, run, options)
+		return setup.PrepareShard(ctx, run, options)
 	})
 	step.addShardFlags(&options.Shard)
 	step.Flags().StringVar(&options.StatePath, "state", "", "write the shard's mandates to `file`")
@@ -86,7 +86,7 @@ func newBenchShardCommand() *cobra.Command {
 		if printsProgress {
 			options.Progress = step.OutOrStdout()
 		}
-		return generator.Run(ctx, run, options)
+		return generator.RunShard(ctx, run, options)
 	})
 	step.addShardFlags(&options.Shard)
 	step.addStartTimeFlag()
@@ -127,7 +127,7 @@ func newBenchRecordCommand() *cobra.Command {
 func newBenchCollectCommand() *cobra.Command {
 	var options bench.CollectOptions
 	step := newBenchStep("collect", "Export the ledger and the models after all shards have ended", func(ctx context.Context, run *config.Run) error {
-		return bench.Collect(ctx, run, options)
+		return bench.CollectEvidence(ctx, run, options)
 	})
 	step.addStartTimeFlag()
 	step.Flags().IntVar(&options.ShardCount, "shard-count", 1, "number of shards")
@@ -141,11 +141,11 @@ func newBenchCollectCommand() *cobra.Command {
 func newBenchFloorServerCommand() *cobra.Command {
 	var nodeDirectory string
 	step := newBenchStep("floor-server", "Run one server of 'fedfence bench --floor'", func(ctx context.Context, run *config.Run) error {
-		aggregator, err := node.Load(nodeDirectory)
+		aggregator, err := node.LoadConfig(nodeDirectory)
 		if err != nil {
 			return err
 		}
-		return floor.Serve(ctx, run, aggregator)
+		return floor.ServeDevices(ctx, run, aggregator)
 	})
 	step.Hidden = true
 	step.addStartTimeFlag()

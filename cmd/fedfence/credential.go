@@ -77,5 +77,5 @@ func completeClientRole(_ *cobra.Command, arguments []string, _ string) ([]strin
 	if len(arguments) > 0 {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
-	return convertAll(pki.ClientRoles, func(role pki.Role) string { return string(role) }), cobra.ShellCompDirectiveNoFileComp
+	return convertValues(pki.ClientRoles, func(role pki.Role) string { return string(role) }), cobra.ShellCompDirectiveNoFileComp
 }

@@ -26,7 +26,7 @@ func newCredentialListCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return printCredentials(cmd, convertAll(certificates, func(certificate provision.Certificate) credentialRecord {
+				return printCredentials(cmd, convertValues(certificates, func(certificate provision.Certificate) credentialRecord {
 					serialNumber := certificate.SerialNumber.Bytes()
 					return newCredentialRecord(certificate, slices.ContainsFunc(revoked, func(other []byte) bool { return slices.Equal(other, serialNumber) }))
 				}))

@@ -38,7 +38,7 @@ connections. It cannot be undone, but NAME can be issued a new credential.`,
 						return fmt.Errorf("revoke serial number %s: %w", certificate.FormatSerialNumber(), err)
 					}
 				}
-				return printCredentials(cmd, convertAll(certificates, func(certificate provision.Certificate) credentialRecord {
+				return printCredentials(cmd, convertValues(certificates, func(certificate provision.Certificate) credentialRecord {
 					return newCredentialRecord(certificate, true)
 				}))
 			})

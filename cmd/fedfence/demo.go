@@ -36,7 +36,7 @@ It ends with a revoked patient's audit and the verdict of the history checker.`,
 			return err
 		}
 		options.Output = cmd.OutOrStdout()
-		result, err := demo.Run(cmd.Context(), options)
+		result, err := demo.RunScenario(cmd.Context(), options)
 		if err != nil {
 			return err
 		}

@@ -55,5 +55,5 @@ func runLinkedDevice(cmd *cobra.Command, path string, config linkeddevice.Config
 	defer exchange.Close()
 	config.Pairing, config.Key = *device.Pairing, device.DeviceKey
 	config.Report = func(message string) { fmt.Fprintln(cmd.OutOrStdout(), userText(message)) }
-	return linkeddevice.Run(cmd.Context(), exchange, config)
+	return linkeddevice.RunTraining(cmd.Context(), exchange, config)
 }

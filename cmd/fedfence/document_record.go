@@ -69,8 +69,8 @@ func newProvenRecord(receipt *audit.Receipt) *provenRecord {
 	proven := &provenRecord{
 		Kind:     string(message.WhichOneof(message.Descriptor().Oneofs().ByName("kind")).Name()),
 		Position: record.GetPosition(), TimeMs: record.GetTimeMs(), StudyName: userText(receipt.StudyName),
-		Ended: convertAll(record.GetEnded(), newMandateReference),
-		LastVersions: convertAll(receipt.LastVersions, func(last *fedfencev1.LastVersion) lastVersionRecord {
+		Ended: convertValues(record.GetEnded(), newMandateReference),
+		LastVersions: convertValues(receipt.LastVersions, func(last *fedfencev1.LastVersion) lastVersionRecord {
 			return lastVersionRecord{last.GetStudyId(), userText(last.GetStudyName()), last.GetVersion()}
 		}),
 	}

@@ -39,7 +39,7 @@ func getClusterDirectory(cmd *cobra.Command) string {
 }
 
 func loadCluster(cmd *cobra.Command) (*protocol.Cluster, error) {
-	path := provision.ClusterPath(getClusterDirectory(cmd))
+	path := provision.GetClusterPath(getClusterDirectory(cmd))
 	description, err := protocol.LoadCluster(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("cluster file %s does not exist: start a local cluster with 'fedfence up', or name another with --cluster", path)
@@ -53,7 +53,7 @@ func loadCluster(cmd *cobra.Command) (*protocol.Cluster, error) {
 // addCredentialFlag defines --credential on cmd and its subcommands.
 func addCredentialFlag(cmd *cobra.Command, role pki.Role) {
 	cmd.PersistentFlags().String(credentialFlag, "",
-		fmt.Sprintf("credential `file` (default: %s in the cluster directory)", provision.CredentialPath("", role)))
+		fmt.Sprintf("credential `file` (default: %s in the cluster directory)", provision.GetCredentialPath("", role)))
 }
 
 // loadCredential reads the file named by --credential, or else the cluster
@@ -63,7 +63,7 @@ func loadCredential(cmd *cobra.Command, role pki.Role) (tls.Certificate, error) 
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	credential, _, err := pki.LoadCredential(cmp.Or(getFlag(cmd, credentialFlag), provision.CredentialPath(getClusterDirectory(cmd), role)))
+	credential, _, err := pki.LoadCredential(cmp.Or(getFlag(cmd, credentialFlag), provision.GetCredentialPath(getClusterDirectory(cmd), role)))
 	if err != nil {
 		return tls.Certificate{}, err
 	}

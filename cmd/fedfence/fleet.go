@@ -85,7 +85,7 @@ func runFleet(cmd *cobra.Command, flags fleetFlags) error {
 	if err != nil {
 		return err
 	}
-	registrar, err := client.LoadCredential(provision.CredentialPath(getClusterDirectory(cmd), pki.RoleRegistrar))
+	registrar, err := client.LoadCredential(provision.GetCredentialPath(getClusterDirectory(cmd), pki.RoleRegistrar))
 	if err != nil {
 		return err
 	}
@@ -105,18 +105,18 @@ func runFleet(cmd *cobra.Command, flags fleetFlags) error {
 	}
 	progress := newProgressBar("enrolling and granting", 2*flags.deviceCount)
 	flags.config.OnProgress = func(count int) { _ = progress.Add(count) }
-	devices, err := fleet.Enroll(cmd.Context(), flags.config, flags.deviceCount)
+	devices, err := fleet.EnrollDevices(cmd.Context(), flags.config, flags.deviceCount)
 	if err != nil {
 		return err
 	}
-	if err := devices.Grant(cmd.Context(), study, nil); err != nil {
+	if err := devices.GrantMandates(cmd.Context(), study, nil); err != nil {
 		return err
 	}
 	cmd.Printf("%d patients granted mandates to study %s. Their devices join the next round that opens.\n", flags.deviceCount, study.GetName())
-	err = devices.Run(cmd.Context(), func(result *fleet.RoundResult) error {
+	err = devices.RunTraining(cmd.Context(), func(result *fleet.RoundResult) error {
 		line := result.FormatCounts()
 		if result.Metrics != nil {
-			name, value := result.Metrics.Summarize()
+			name, value := result.Metrics.ComputeSummary()
 			line += fmt.Sprintf("  %s %.3f", name, value)
 		}
 		if result.FailureCount > 0 {

@@ -100,7 +100,7 @@ func printNewCluster(cmd *cobra.Command, description *protocol.Cluster, planned 
 		} else {
 			fmt.Fprintln(writer, "\nCopy each node directory to its machine. Clients need only cluster.json and their credential.")
 		}
-		fmt.Fprintf(writer, "Keep %s secret: it can issue a credential for any role.\n", provision.AuthorityPath(directory))
+		fmt.Fprintf(writer, "Keep %s secret: it can issue a credential for any role.\n", provision.GetAuthorityPath(directory))
 	})
 }
 
@@ -138,7 +138,7 @@ func parseNode(role pki.Role, addresses string) provision.Node {
 }
 
 func bootstrapLedger(config *node.Config) error {
-	return replica.Bootstrap(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers())
+	return replica.BootstrapDirectory(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers())
 }
 
 func isLoopbackCluster(description *protocol.Cluster) bool {
@@ -149,7 +149,7 @@ func isLoopbackCluster(description *protocol.Cluster) bool {
 }
 
 func describeProvisionedNode(directory, name string, planned provision.Node) provisionedNode {
-	return provisionedNode{name, planned.Role, planned.Address, planned.PeerAddress, provision.NodePath(directory, name)}
+	return provisionedNode{name, planned.Role, planned.Address, planned.PeerAddress, provision.GetNodePath(directory, name)}
 }
 
 func printProvisionedNodes(writer io.Writer, nodes ...provisionedNode) {

@@ -37,7 +37,7 @@ func runInitAdd(cmd *cobra.Command, arguments []string) error {
 		return errors.New("HOST:PORT is required, because the cluster has nodes on other machines")
 	default:
 		var ports freeport.Pool
-		defer ports.Release()
+		defer ports.ReleaseAddresses()
 		if planned, err = provision.PlanNode(role, ports.ReserveAddress); err != nil {
 			return err
 		}
@@ -53,6 +53,6 @@ func runInitAdd(cmd *cobra.Command, arguments []string) error {
 		if added.Role == pki.RoleLedger {
 			fmt.Fprintf(writer, "\nAdmit it with: fedfence member add %s --cluster %s\n", name, quoteArgument(directory))
 		}
-		fmt.Fprintf(writer, "\nGive clients the new %s.\n", provision.ClusterPath(directory))
+		fmt.Fprintf(writer, "\nGive clients the new %s.\n", provision.GetClusterPath(directory))
 	})
 }

@@ -13,7 +13,7 @@ import (
 
 // requireProvisionedNode returns a node's configuration, and checks whether its data directory was bootstrapped.
 func requireProvisionedNode(t *testing.T, directory, name string, isBootstrapped bool) *node.Config {
-	config, err := node.Load(provision.NodePath(directory, name))
+	config, err := node.LoadConfig(provision.GetNodePath(directory, name))
 	require.NoError(t, err)
 	entries, err := os.ReadDir(config.DataDirectory)
 	require.NoError(t, err)

@@ -22,11 +22,11 @@ finishes those in progress, and exits.`,
 	cmd.AddCommand(newLedgerExportCommand(), newLedgerCheckpointCommand())
 	flags := node.AddFlags(cmd.Flags(), pki.RoleLedger)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config, err := flags.Load()
+		config, err := flags.LoadConfig()
 		if err != nil {
 			return err
 		}
-		return ledgerapi.Run(cmd.Context(), config)
+		return ledgerapi.RunNode(cmd.Context(), config)
 	}
 	return cmd
 }

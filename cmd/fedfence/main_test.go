@@ -51,12 +51,12 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 		`--log-level is "loud"`:                        {"version", "--log-level", "loud"},
 		`--log-format is "xml"`:                        {"version", "--log-format", "xml"},
 		"from-environment/cluster.json does not exist": {"status"},
-		"expected the directory that contains":         {"status", "--cluster", provision.ClusterPath(existing)},
+		"expected the directory that contains":         {"status", "--cluster", provision.GetClusterPath(existing)},
 		"expected 'fedfence fleet --study NAME":        {"fleet", "rare-arrhythmia"},
 		"expected a directory such as":                 {"ledger", "--node", existing},
 		"is not an identity file":                      {"patient", "audit", emptyObject, "--cluster", existing},
 		"already has 1 ledgers and 1 aggregators":      {"up", "--cluster", existing, "--ledgers", "3"},
-		"was not issued by cluster":                    {"status", "--cluster", existing, "--credential", provision.CredentialPath(foreign, pki.RoleOperator)},
+		"was not issued by cluster":                    {"status", "--cluster", existing, "--credential", provision.GetCredentialPath(foreign, pki.RoleOperator)},
 	} {
 		_, err := executeRootCommand(t, arguments...)
 		require.ErrorContains(t, err, expected)

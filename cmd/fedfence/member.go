@@ -31,7 +31,7 @@ func printMembers(ctx context.Context, cmd *cobra.Command, exchange *client.Clie
 	if err != nil {
 		return fmt.Errorf("list members: %w", err)
 	}
-	records := convertAll(status.GetMembers(), func(member *fedfencev1.Member) memberRecord {
+	records := convertValues(status.GetMembers(), func(member *fedfencev1.Member) memberRecord {
 		role := "learner"
 		if member.GetName() == status.GetLeader() && member.GetVoter() {
 			role = "leader"

@@ -98,5 +98,5 @@ type receiptRecord struct {
 }
 
 func newReceiptRecord(patient protocol.PatientID, receipt *fedfencev1.Receipt) receiptRecord {
-	return receiptRecord{PatientID: patient, Position: receipt.GetPosition(), TimeMs: receipt.GetTimeMs(), Ended: convertAll(receipt.GetEnded(), newMandateReference)}
+	return receiptRecord{PatientID: patient, Position: receipt.GetPosition(), TimeMs: receipt.GetTimeMs(), Ended: convertValues(receipt.GetEnded(), newMandateReference)}
 }

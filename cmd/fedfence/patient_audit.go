@@ -77,21 +77,21 @@ type contributionRecord struct {
 func newAuditRecord(patient protocol.PatientID, audit *fedfencev1.GetAuditResponse) auditRecord {
 	return auditRecord{
 		PatientID: patient, Position: audit.GetPosition(), KeyGeneration: audit.GetKeyGeneration(), Notice: userText(audit.GetNotice()),
-		Mandates: convertAll(audit.GetMandates(), func(m *fedfencev1.AuditMandate) auditMandateRecord {
+		Mandates: convertValues(audit.GetMandates(), func(m *fedfencev1.AuditMandate) auditMandateRecord {
 			return auditMandateRecord{
 				mandateReference: newMandateReference(m.GetMandate()), StudyName: userText(m.GetStudyName()),
-				State: formatEnum(m.GetState(), "MANDATE_STATE_"), Scope: consent.ScopeFromProto(m.GetScope()), ExpiryMs: m.GetExpiryMs(),
-				DeviceKeys: convertAll(m.GetDeviceKeys(), hex.EncodeToString), GrantPosition: m.GetGrantPosition(), GrantTimeMs: m.GetGrantTimeMs(),
+				State: formatEnum(m.GetState(), "MANDATE_STATE_"), Scope: consent.ConvertScopeFromProto(m.GetScope()), ExpiryMs: m.GetExpiryMs(),
+				DeviceKeys: convertValues(m.GetDeviceKeys(), hex.EncodeToString), GrantPosition: m.GetGrantPosition(), GrantTimeMs: m.GetGrantTimeMs(),
 				EndPosition: m.GetEndPosition(), ContributionCount: m.GetContributionCount(), Earned: m.GetEarned(),
 			}
 		}),
-		Revocations: convertAll(audit.GetRevocations(), func(r *fedfencev1.AuditRevocation) auditRevocationRecord {
+		Revocations: convertValues(audit.GetRevocations(), func(r *fedfencev1.AuditRevocation) auditRevocationRecord {
 			return auditRevocationRecord{
 				Kind: formatEnum(r.GetKind(), "REVOCATION_KIND_"), StudyID: r.GetStudyId(), Position: r.GetPosition(),
-				TimeMs: r.GetTimeMs(), Ended: convertAll(r.GetEnded(), newMandateReference),
+				TimeMs: r.GetTimeMs(), Ended: convertValues(r.GetEnded(), newMandateReference),
 			}
 		}),
-		Contributions: convertAll(audit.GetContributions(), func(c *fedfencev1.Contribution) contributionRecord {
+		Contributions: convertValues(audit.GetContributions(), func(c *fedfencev1.Contribution) contributionRecord {
 			return contributionRecord{
 				mandateReference: newMandateReference(c.GetMandate()), Version: c.GetVersion(), PinnedPosition: c.GetPinnedPosition(),
 				PublishTimeMs: c.GetPublishTimeMs(), Compensation: c.GetCompensation(), Currency: c.GetCurrency(),

@@ -21,7 +21,7 @@ func TestPatientCommands(t *testing.T) {
 	cli.requireFailure("never overwritten", "patient", "enroll", cli.getPath("study.yaml"))
 	cli.requireFailure("in the future", "patient", "grant", phone, "dose-response", "--expires=2001-01-01")
 
-	_, stderr, err := cli.execute("no\n", "patient", "grant", phone, "dose-response")
+	_, stderr, err := cli.executeCommand("no\n", "patient", "grant", phone, "dose-response")
 	require.ErrorContains(t, err, "not confirmed")
 	for _, expected := range []string{"dose_research", "dose, response", `Trains\u202e locally.`, "does not erase"} {
 		require.Contains(t, stderr, expected)
@@ -53,8 +53,8 @@ func TestPatientCommands(t *testing.T) {
 	require.Contains(t, cli.requireSuccess("patient", "revoke", replacement, "--all"), "Mandates ended: 1.")
 
 	audit := decodeRemoteJSON[auditRecord](cli, "patient", "audit", replacement)
-	require.Equal(t, []string{"revoked", "revoked", "revoked", "revoked"}, convertAll(audit.Mandates, func(m auditMandateRecord) string { return m.State }))
-	require.ElementsMatch(t, []string{"patient", "registrar", "key_rotation", "patient"}, convertAll(audit.Revocations, func(r auditRevocationRecord) string { return r.Kind }))
+	require.Equal(t, []string{"revoked", "revoked", "revoked", "revoked"}, convertValues(audit.Mandates, func(m auditMandateRecord) string { return m.State }))
+	require.ElementsMatch(t, []string{"patient", "registrar", "key_rotation", "patient"}, convertValues(audit.Revocations, func(r auditRevocationRecord) string { return r.Kind }))
 	require.Equal(t, audit.Mandates, decodeRemoteJSON[auditRecord](cli, "patient", "audit", "--patient", id).Mandates)
 	require.Contains(t, cli.requireSuccess("patient", "audit", replacement), "does not erase")
 }
@@ -67,7 +67,7 @@ func TestPatientCommandsResumeAfterAnOutage(t *testing.T) {
 	cli.requireSuccess("patient", "enroll", enrolled)
 	cli.requireSuccess("patient", "grant", enrolled, "dose-response", "--yes")
 
-	require.NoError(t, started.Kill("ledger-0"))
+	require.NoError(t, started.KillNode("ledger-0"))
 	cli.requireFailure("Repeating this command uses them again", "patient", "enroll", pending, "--timeout=300ms")
 	cli.requireFailure("NOT acknowledged", "patient", "revoke", enrolled, "dose-response", "--timeout=300ms")
 	unregistered, err := identity.Load(pending)
@@ -76,7 +76,7 @@ func TestPatientCommandsResumeAfterAnOutage(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, revoking.State.Unacknowledged, 1)
 
-	require.NoError(t, started.Restart("ledger-0"))
+	require.NoError(t, started.RestartNode("ledger-0"))
 	require.Equal(t, unregistered.PatientID, decodeRemoteJSON[registrationRecord](cli, "patient", "enroll", pending).PatientID)
 	cli.requireSuccess("patient", "grant", pending, "dose-response", "--yes")
 	require.Len(t, decodeRemoteJSON[revocationRecord](cli, "patient", "revoke", enrolled, "dose-response").Ended, 1)

@@ -79,7 +79,7 @@ func servePortal(ctx context.Context, description *protocol.Cluster, listener ne
 		return errors.Join(err, listener.Close())
 	}
 	defer handler.Close()
-	return web.Serve(ctx, listener, handler, tlsConfig)
+	return web.ServeListener(ctx, listener, handler, tlsConfig)
 }
 
 func readLocalPortalAddress(directory string) (string, error) {

@@ -13,7 +13,7 @@ import (
 func TestLocalPortalKeepsItsAddress(t *testing.T) {
 	directory := t.TempDir()
 	var ports freeport.Pool
-	defer ports.Release()
+	defer ports.ReleaseAddresses()
 	first, err := listenForLocalPortal(directory, &ports)
 	require.NoError(t, err)
 	_, err = listenForLocalPortal(directory, &ports)

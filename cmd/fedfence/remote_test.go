@@ -24,13 +24,13 @@ type remoteCLI struct {
 }
 
 func startRemoteCLI(t *testing.T, ledgerCount int) (*remoteCLI, *cluster.Cluster) {
-	started := clustertest.Start(t, cluster.Options{LedgerCount: ledgerCount, AggregatorCount: 1})
+	started := clustertest.StartCluster(t, cluster.Options{LedgerCount: ledgerCount, AggregatorCount: 1})
 	return &remoteCLI{t, started.Directory, t.TempDir()}, started
 }
 
 func (c *remoteCLI) getPath(name string) string { return filepath.Join(c.fileDirectory, name) }
 
-func (c *remoteCLI) execute(input string, arguments ...string) (stdout, stderr string, err error) {
+func (c *remoteCLI) executeCommand(input string, arguments ...string) (stdout, stderr string, err error) {
 	var output, errorOutput bytes.Buffer
 	root := newRootCommand()
 	root.SetArgs(append([]string{"--cluster", c.clusterDirectory, "--timeout=1m"}, arguments...))
@@ -43,14 +43,14 @@ func (c *remoteCLI) execute(input string, arguments ...string) (stdout, stderr s
 
 func (c *remoteCLI) requireSuccess(arguments ...string) string {
 	c.t.Helper()
-	stdout, _, err := c.execute("", arguments...)
+	stdout, _, err := c.executeCommand("", arguments...)
 	require.NoError(c.t, err)
 	return stdout
 }
 
 func (c *remoteCLI) requireFailure(expected string, arguments ...string) {
 	c.t.Helper()
-	_, _, err := c.execute("", arguments...)
+	_, _, err := c.executeCommand("", arguments...)
 	require.ErrorContains(c.t, err, expected)
 }
 
@@ -89,7 +89,7 @@ func TestRemoteCommandsNameAStoppedCluster(t *testing.T) {
 	cli.requireFailure("The cluster is not running", "study", "list", "--timeout=1s")
 	cli.requireFailure("expected a positive duration", "study", "list", "--timeout=0")
 	cli.requireFailure("fedfence patient grant IDENTITY_FILE STUDY", "patient", "grant", "patient.json")
-	stdout, _, err := cli.execute("", "status")
+	stdout, _, err := cli.executeCommand("", "status")
 	require.ErrorContains(t, err, "no ledger majority")
 	require.Equal(t, 3, strings.Count(stdout, "connection refused"))
 }
@@ -104,15 +104,15 @@ func TestStatusAndMemberCommands(t *testing.T) {
 	require.Len(t, decodeRemoteJSON[[]memberRecord](cli, "member", "list"), 3)
 	cli.requireFailure("permission_denied", "status", "--credential", filepath.Join(started.Directory, "credentials", "researcher.pem"))
 
-	require.NoError(t, started.Kill("ledger-2"))
+	require.NoError(t, started.KillNode("ledger-2"))
 	cli.requireFailure("not confirmed", "member", "remove", "ledger-2")
 	cli.requireFailure("is not a member", "member", "remove", "ledger-9", "--yes")
 	require.Len(t, decodeRemoteJSON[[]memberRecord](cli, "member", "remove", "ledger-2", "--yes"), 2)
 	cli.requireFailure("ADDRESS is required", "member", "add", "ledger-9")
 	require.Contains(t, cli.requireSuccess("member", "add", "ledger-2"), "learner")
 
-	require.NoError(t, started.Kill("ledger-1"))
-	stdout, _, err := cli.execute("", "status")
+	require.NoError(t, started.KillNode("ledger-1"))
+	stdout, _, err := cli.executeCommand("", "status")
 	require.ErrorContains(t, err, "no ledger majority")
 	require.Equal(t, 2, strings.Count(stdout, "unreachable"))
 	cli.requireFailure("A majority of the ledger replicas must be running", "study", "list", "--timeout=2s")

@@ -46,7 +46,7 @@ func runRestore(cmd *cobra.Command, backupDirectory string, options *initOptions
 	if restore.Nodes, err = options.planNodes(); err != nil {
 		return err
 	}
-	description, manifest, err := backup.Restore(cmd.Context(), backupDirectory, restore)
+	description, manifest, err := backup.RestoreCluster(cmd.Context(), backupDirectory, restore)
 	progress.finishStage()
 	if err != nil {
 		return err

@@ -129,7 +129,7 @@ func addStudyContributions(cmd *cobra.Command, statement *audit.Statement, nameO
 				if err != nil {
 					return err
 				}
-				statement.AddManifest(study.GetId(), manifest, version.GetPublishTimeMs(), consent.RoundFromProto(round).Scope)
+				statement.AddManifest(study.GetId(), manifest, version.GetPublishTimeMs(), consent.ConvertRoundFromProto(round).Scope)
 			}
 			statement.NameStudies(study)
 			return nil
@@ -157,7 +157,7 @@ func printStatement(cmd *cobra.Command, statement *audit.Statement) error {
 	if statement.ToMs != math.MaxInt64 {
 		record.ToMs = &statement.ToMs
 	}
-	record.Lines = convertAll(lines, func(line *audit.StatementLine) statementLineRecord {
+	record.Lines = convertValues(lines, func(line *audit.StatementLine) statementLineRecord {
 		record.Totals[line.Currency] += line.Amount
 		return statementLineRecord{line, userText(line.StudyTitle)}
 	})

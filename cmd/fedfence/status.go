@@ -114,7 +114,7 @@ func listAggregatorRecords(description *protocol.Cluster, status *fedfencev1.Get
 	if status == nil {
 		absentState = "unknown"
 	}
-	records := convertAll(description.Aggregators, func(server protocol.Server) aggregatorRecord {
+	records := convertValues(description.Aggregators, func(server protocol.Server) aggregatorRecord {
 		return aggregatorRecord{Name: userText(server.Name), Address: userText(server.Address), State: absentState}
 	})
 	for _, presence := range status.GetAggregators() {

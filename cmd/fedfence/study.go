@@ -30,7 +30,7 @@ type termsRecord struct {
 }
 
 func newTermsRecord(terms *fedfencev1.Terms) termsRecord {
-	return termsRecord{Version: terms.GetVersion(), Scope: consent.ScopeFromProto(terms.GetScope()), Description: userText(terms.GetDescription())}
+	return termsRecord{Version: terms.GetVersion(), Scope: consent.ConvertScopeFromProto(terms.GetScope()), Description: userText(terms.GetDescription())}
 }
 
 func (t termsRecord) printText(writer io.Writer) {

@@ -39,7 +39,7 @@ patients contribute again only after a new grant. An open round keeps its terms.
 }
 
 func amendStudy(cmd *cobra.Command, path string, dryRun bool) error {
-	definition, err := studyfile.Load(path)
+	definition, err := studyfile.LoadRequest(path)
 	if err != nil {
 		return err
 	}

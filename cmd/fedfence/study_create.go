@@ -32,7 +32,7 @@ func newStudyCreateCommand() *cobra.Command {
     file: initial.safetensors`,
 		Args: requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			request, err := studyfile.Load(arguments[0])
+			request, err := studyfile.LoadRequest(arguments[0])
 			if err != nil {
 				return err
 			}

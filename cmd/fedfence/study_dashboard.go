@@ -86,5 +86,5 @@ func serveDashboard(cmd *cobra.Command, handler *dashboard.Dashboard, port uint1
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
 	evaluation.Go(func() { handler.RunEvaluation(ctx) })
-	return web.Serve(ctx, listener, handler, nil)
+	return web.ServeListener(ctx, listener, handler, nil)
 }

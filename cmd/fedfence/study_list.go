@@ -21,7 +21,7 @@ func newStudyListCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				records := convertAll(studies, newStudyRecord)
+				records := convertValues(studies, newStudyRecord)
 				return printResult(cmd, records, func(writer io.Writer) {
 					fmt.Fprintln(writer, "ID\tNAME\tSTATE\tVERSION\tOWNER\tTITLE")
 					for _, study := range records {

@@ -51,7 +51,7 @@ func getStudyHistory(ctx context.Context, exchange *client.Client, nameOrID stri
 	rounds, err := exchange.ListRounds(ctx, study.GetId(), lastNumber-min(roundCount, lastNumber)+1)
 	// A round may have opened between the two reads.
 	rounds = rounds[:min(uint64(len(rounds)), roundCount)]
-	return studyHistoryRecord{studyRecord: newStudyRecord(study), Rounds: convertAll(rounds, newRoundRecord)}, err
+	return studyHistoryRecord{studyRecord: newStudyRecord(study), Rounds: convertValues(rounds, newRoundRecord)}, err
 }
 
 func (s studyHistoryRecord) printText(writer io.Writer) {

@@ -31,7 +31,7 @@ func TestStudyAndModelCommands(t *testing.T) {
 		answer          string
 		expectedVersion uint32
 	}{{"", 1}, {"n\n", 1}, {"y\n", 2}} {
-		_, stderr, err := cli.execute(step.answer, "study", "amend", widened)
+		_, stderr, err := cli.executeCommand(step.answer, "study", "amend", widened)
 		require.Equal(t, step.expectedVersion == 2, err == nil, "error: %v", err)
 		require.Contains(t, stderr, "would stop covering the study: 1 of 1")
 		require.Equal(t, step.expectedVersion, decodeRemoteJSON[studyHistoryRecord](cli, "study", "show", "dose-response", "--rounds=3").Terms.Version)

@@ -103,8 +103,8 @@ func formatEnum(value fmt.Stringer, prefix string) string {
 
 func formatFields(scope protocol.Scope) userText { return userText(strings.Join(scope.Fields, ", ")) }
 
-// convertAll never returns nil, so that an empty list is [] in JSON.
-func convertAll[From, To any](values []From, convert func(From) To) []To {
+// convertValues never returns nil, so that an empty list is [] in JSON.
+func convertValues[From, To any](values []From, convert func(From) To) []To {
 	converted := make([]To, len(values))
 	for i, value := range values {
 		converted[i] = convert(value)

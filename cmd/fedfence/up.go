@@ -43,19 +43,19 @@ func runUp(cmd *cobra.Command, options cluster.Options, startTimeout time.Durati
 	fmt.Fprintf(cmd.OutOrStdout(), "Starting the cluster in %s.\n", options.Directory)
 	startCtx, cancel := context.WithTimeout(cmd.Context(), startTimeout)
 	defer cancel()
-	running, err := cluster.Start(startCtx, options)
+	running, err := cluster.StartNodes(startCtx, options)
 	if err != nil {
 		return fmt.Errorf("start cluster: %w", err)
 	}
 	err = serveLocalPortal(cmd, running)
 	fmt.Fprintln(cmd.OutOrStdout(), "Stopping the cluster. Its data is kept.")
-	return errors.Join(err, running.Stop())
+	return errors.Join(err, running.StopNodes())
 }
 
 // serveLocalPortal prints the cluster's addresses, and returns at an interrupt or when the cluster fails.
 func serveLocalPortal(cmd *cobra.Command, running *cluster.Cluster) error {
 	var ports freeport.Pool
-	defer ports.Release()
+	defer ports.ReleaseAddresses()
 	listener, err := listenForLocalPortal(running.Directory, &ports)
 	if err != nil {
 		return err
@@ -71,7 +71,7 @@ func serveLocalPortal(cmd *cobra.Command, running *cluster.Cluster) error {
 
 // checkNodeCounts refuses count flags that an existing cluster would ignore.
 func checkNodeCounts(cmd *cobra.Command, options cluster.Options) error {
-	description, _ := loadCluster(cmd) // cluster.Start initializes a missing cluster and reports a damaged one.
+	description, _ := loadCluster(cmd) // cluster.StartNodes initializes a missing cluster and reports a damaged one.
 	if description == nil {
 		return nil
 	}

@@ -63,7 +63,7 @@ func TestUpRunsItsSuggestedCommandsAndKeepsData(t *testing.T) {
 		runBinary(arguments...)
 	}
 	interrupt()
-	description, err := protocol.LoadCluster(provision.ClusterPath(directory))
+	description, err := protocol.LoadCluster(provision.GetClusterPath(directory))
 	require.NoError(t, err)
 	for _, server := range slices.Concat(description.Ledgers, description.Aggregators) {
 		listener, err := net.Listen("tcp", server.Address)

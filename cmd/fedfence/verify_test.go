@@ -107,7 +107,7 @@ func TestAuditingCommands(t *testing.T) {
 	for _, position := range []uint64{0, grants[staying].Position, saved.Receipt.Position, 1 << 63} {
 		cli.requireFailure(fmt.Sprintf("position %d is not a grant or revocation of this patient", position), "patient", "receipt", leaving, "--position", fmt.Sprint(position))
 	}
-	researcher := provision.CredentialPath(started.Directory, pki.RoleResearcher)
+	researcher := provision.GetCredentialPath(started.Directory, pki.RoleResearcher)
 	cli.requireFailure("stale_key_generation", "patient", "receipt", lostPhone, "--position", fmt.Sprint(grants[lostPhone].Position))
 	cli.requireFailure("permission_denied", "patient", "receipt", "--patient", ids[leaving].String(), "--position=3", "--credential", researcher)
 	cli.requireFailure("permission_denied", "ledger", "export", "--credential", researcher, "--output", cli.getPath("refused"))
@@ -128,7 +128,7 @@ func TestAuditingCommands(t *testing.T) {
 	require.NoError(t, os.WriteFile(cli.getPath("attachment"), bundle.Entry[0].Resource.SourceAttachment.Data, 0o600))
 	require.Equal(t, grants[leaving].Position, decodeAuditingJSON[documentRecord](cli, "verify", cli.getPath("attachment")).Receipt.Position)
 
-	require.NoError(t, started.Kill("ledger-0"))
+	require.NoError(t, started.KillNode("ledger-0"))
 	saveDocument("later", "ledger", "checkpoint", "--since", checkpointPath)
 	exportPath, _ := saveDocument("export", "ledger", "export")
 	byStudy := decodeAuditingJSON[statementRecord](cli, "statement", "--study", "dose-response")
@@ -137,8 +137,8 @@ func TestAuditingCommands(t *testing.T) {
 	require.Empty(t, decodeAuditingJSON[statementRecord](cli, "statement", "--study=1", "--to=2001-01-01").Lines)
 
 	// The rest needs no server, and no file of the cluster but its description.
-	require.NoError(t, started.Stop())
-	description, err := os.ReadFile(provision.ClusterPath(started.Directory))
+	require.NoError(t, started.StopNodes())
+	description, err := os.ReadFile(provision.GetClusterPath(started.Directory))
 	require.NoError(t, err)
 	cli.clusterDirectory = t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(cli.clusterDirectory, "cluster.json"), description, 0o600))

@@ -19,7 +19,7 @@ import (
 
 // TestDeviceFitsTheLine follows examples/README.md.
 func TestDeviceFitsTheLine(t *testing.T) {
-	started := clustertest.Start(t, cluster.Options{})
+	started := clustertest.StartCluster(t, cluster.Options{})
 	identityPath, modelPath := filepath.Join(t.TempDir(), "patient.json"), filepath.Join(t.TempDir(), "line.safetensors")
 	runCommand := func(arguments ...string) string {
 		output, err := exec.Command(clustertest.BuildBinary(t), append(arguments, "--cluster", started.Directory, "--timeout=1m")...).CombinedOutput()
@@ -33,7 +33,9 @@ func TestDeviceFitsTheLine(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	stopped := make(chan error, 1)
-	go func() { stopped <- runDevice(ctx, provision.ClusterPath(started.Directory), identityPath, "data.json") }()
+	go func() {
+		stopped <- runDevice(ctx, provision.GetClusterPath(started.Directory), identityPath, "data.json")
+	}()
 	for !strings.Contains(runCommand("study", "show", "dose-response", "--rounds=1000"), "published version 4,") {
 		select {
 		case err := <-stopped:

@@ -53,7 +53,7 @@ func listMethods() (methods []protoreflect.MethodDescriptor) {
 
 func TestEveryCallRefusesMissingAndWrongRoles(t *testing.T) {
 	e := startExchange(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1})
-	settings, err := node.LoadSettings(provision.NodePath(e.Directory, "aggregator-0"))
+	settings, err := node.LoadSettings(provision.GetNodePath(e.Directory, "aggregator-0"))
 	require.NoError(t, err)
 	methods := listMethods()
 	require.NotEmpty(t, methods)

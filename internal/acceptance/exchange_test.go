@@ -48,12 +48,12 @@ type patient struct {
 func startExchange(t *testing.T, options cluster.Options) *exchange {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	e := &exchange{Cluster: clustertest.Start(t, options), t: t, ctx: ctx}
+	e := &exchange{Cluster: clustertest.StartCluster(t, options), t: t, ctx: ctx}
 	e.public, e.registrar, e.researcher = e.newClient(noRole), e.newClient(pki.RoleRegistrar), e.newClient(pki.RoleResearcher)
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{1}}}, []float32{0}, nil)
 	require.NoError(t, err)
 	e.study, err = e.researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
-		Name: "study", Terms: &fedfencev1.Terms{Scope: consent.ScopeToProto(scope)}, InitialModel: model, Paused: true,
+		Name: "study", Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope)}, InitialModel: model, Paused: true,
 		Config: &fedfencev1.RoundConfig{DurationMs: 5000, CohortSize: 10, MinContributorCount: 1, ClipNorm: 1},
 	})
 	require.NoError(t, err)
@@ -122,8 +122,8 @@ func (e *exchange) resumeStudy() {
 	require.NoError(e.t, err)
 }
 
-// contribute uploads an update of the given number of steps to one aggregator, and returns its parent version.
-func (e *exchange) contribute(p *patient, aggregator string, steps byte) uint64 {
+// contributeUpdate uploads an update of the given number of steps to one aggregator, and returns its parent version.
+func (e *exchange) contributeUpdate(p *patient, aggregator string, steps byte) uint64 {
 	device := e.public.NewDevice(p.key)
 	for {
 		selection, err := device.CheckIn(e.ctx, e.study.GetId(), p.mandate, client.OnlyAt(aggregator))

@@ -37,7 +37,7 @@ func TestDamagedModelFileIsRepaired(t *testing.T) {
 	e := startExchange(t, cluster.Options{AggregatorCount: 1})
 	p := e.addMember(protocol.Ed25519)
 	e.resumeStudy()
-	version := e.waitForVersion(e.contribute(p, "aggregator-0", 7) + 1)
+	version := e.waitForVersion(e.contributeUpdate(p, "aggregator-0", 7) + 1)
 	expected, err := e.researcher.GetModel(e.ctx, e.study.GetId(), version.GetNumber())
 	require.NoError(t, err)
 	for name, damage := range map[string]func(path string) error{
@@ -69,8 +69,8 @@ func TestDrainLosesNoAcceptedUpdate(t *testing.T) {
 		coordinator = study.GetCoordinator()
 		return study.GetLastRound() != nil
 	})
-	parent := e.contribute(p, coordinator, 7)
-	require.NoError(t, e.Terminate(coordinator))
+	parent := e.contributeUpdate(p, coordinator, 7)
+	require.NoError(t, e.TerminateNode(coordinator))
 	require.EqualValues(t, 1, e.waitForVersion(parent+1).GetContributorCount())
 }
 
@@ -87,7 +87,7 @@ func TestWrongClocksOfAnAggregatorAndADeviceHaveNoEffect(t *testing.T) {
 	e.resumeStudy()
 	var parent uint64
 	for i, p := range patients {
-		parent = e.contribute(p, e.Description.Aggregators[i].Name, 1)
+		parent = e.contributeUpdate(p, e.Description.Aggregators[i].Name, 1)
 	}
 	e.waitForVersion(parent + 1)
 	for i, p := range patients {

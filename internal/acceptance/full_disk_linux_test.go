@@ -29,16 +29,16 @@ func startOnSmallDisks(t *testing.T, options cluster.Options) *exchange {
 	require.NoError(t, syscall.Unmount(probeDirectory, 0))
 	e := startExchange(t, options)
 	for _, name := range e.ListNodes(pki.RoleLedger) {
-		require.NoError(t, e.Kill(name))
+		require.NoError(t, e.KillNode(name))
 	}
 	for _, name := range e.ListNodes(pki.RoleLedger) {
 		directory, original := e.GetDataDirectory(name), t.TempDir()
 		require.NoError(t, e.CopyData(name, original))
 		require.NoError(t, os.RemoveAll(filepath.Join(original, "ballast")))
 		require.NoError(t, mountDisk(directory))
-		t.Cleanup(func() { require.NoError(t, errors.Join(e.Stop(), syscall.Unmount(directory, 0))) })
+		t.Cleanup(func() { require.NoError(t, errors.Join(e.StopNodes(), syscall.Unmount(directory, 0))) })
 		require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
-		require.NoError(t, e.Restart(name))
+		require.NoError(t, e.RestartNode(name))
 	}
 	for _, name := range e.ListNodes(pki.RoleLedger) {
 		e.waitUntilVoter(name)
@@ -76,17 +76,17 @@ func TestFullDisksStopModelsButNotRevocations(t *testing.T) {
 	e := startOnSmallDisks(t, cluster.Options{AggregatorCount: 1})
 	p, s, replicas := e.addMember(protocol.Ed25519), e.startStorm(), e.ListNodes(pki.RoleLedger)
 	// One replica meets the full disk at its start, and the others while they run.
-	require.NoError(t, e.Kill(replicas[0]))
+	require.NoError(t, e.KillNode(replicas[0]))
 	for _, name := range replicas {
 		require.True(t, e.hasFile(name, "ballast"))
 		e.fillDisk(name)
 	}
-	require.NoError(t, e.Restart(replicas[0]))
+	require.NoError(t, e.RestartNode(replicas[0]))
 	e.waitUntilVoter(replicas[0])
 	s.waitForRevocations()
 
 	e.resumeStudy()
-	parent := e.contribute(p, "aggregator-0", 1)
+	parent := e.contributeUpdate(p, "aggregator-0", 1)
 	e.waitUntil("the model is refused", func() bool { return e.countLogLines("aggregator-0", "reserved for consent writes") > 0 })
 	s.waitForRevocations()
 	study, err := e.public.GetStudy(e.ctx, e.study.GetId())
@@ -98,7 +98,7 @@ func TestFullDisksStopModelsButNotRevocations(t *testing.T) {
 	}
 	e.waitForVersion(parent + 1)
 	e.waitUntil("the ballast is restored", func() bool { return e.hasFile(replicas[0], "ballast") })
-	s.stopAndCheck()
+	s.stopAndCheckRevocations()
 }
 
 func TestLeaderWithoutAnyDiskSpaceExitsAndLosesNothing(t *testing.T) {
@@ -118,5 +118,5 @@ func TestLeaderWithoutAnyDiskSpaceExitsAndLosesNothing(t *testing.T) {
 	e.freeDisk(leader)
 	e.waitUntilVoter(leader)
 	require.False(t, e.hasFile(leader, "quarantine"), "a full disk was taken for corruption")
-	s.stopAndCheck()
+	s.stopAndCheckRevocations()
 }

@@ -19,15 +19,15 @@ func TestAggregatorJoinsWhileRoundsRun(t *testing.T) {
 	e := startExchange(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	early, late := e.addMember(protocol.Ed25519), e.addMember(protocol.Ed25519)
 	e.resumeStudy()
-	earlyParent := e.contribute(early, "aggregator-0", 7)
+	earlyParent := e.contributeUpdate(early, "aggregator-0", 7)
 
 	var ports freeport.Pool
-	defer ports.Release()
+	defer ports.ReleaseAddresses()
 	planned, err := provision.PlanNode(pki.RoleAggregator, ports.ReserveAddress)
 	require.NoError(t, err)
 	name, err := provision.AddNode(e.Directory, planned)
 	require.NoError(t, err)
-	command := exec.CommandContext(e.ctx, clustertest.BuildBinary(t), "aggregator", "--node", provision.NodePath(e.Directory, name))
+	command := exec.CommandContext(e.ctx, clustertest.BuildBinary(t), "aggregator", "--node", provision.GetNodePath(e.Directory, name))
 	require.NoError(t, cluster.StartChild(command))
 	defer func() {
 		require.NoError(t, command.Process.Kill())
@@ -35,12 +35,12 @@ func TestAggregatorJoinsWhileRoundsRun(t *testing.T) {
 	}()
 
 	// The running nodes keep their cluster file. Only devices need the new one.
-	description, err := protocol.LoadCluster(provision.ClusterPath(e.Directory))
+	description, err := protocol.LoadCluster(provision.GetClusterPath(e.Directory))
 	require.NoError(t, err)
 	e.public, err = client.New(description, client.Options{})
 	require.NoError(t, err)
 	defer e.public.Close()
-	lateParent := e.contribute(late, name, 7)
+	lateParent := e.contributeUpdate(late, name, 7)
 
 	includedCount := e.waitForVersion(earlyParent + 1).GetContributorCount()
 	if lateParent != earlyParent {

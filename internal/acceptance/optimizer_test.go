@@ -50,13 +50,13 @@ func TestFedAdamSurvivesCoordinatorFailover(t *testing.T) {
 		})
 		successor := map[string]string{"aggregator-0": "aggregator-1", "aggregator-1": "aggregator-0"}[coordinator]
 		// The revocation precedes the other upload, so a version with both contributors cannot exist.
-		e.contribute(revoker, successor, 100)
+		e.contributeUpdate(revoker, successor, 100)
 		_, err := revoker.Revoke(e.ctx, e.study.GetId())
 		require.NoError(t, err)
-		headVersion = e.contribute(contributor, successor, steps) + 1
-		require.NoError(t, e.Kill(coordinator))
+		headVersion = e.contributeUpdate(contributor, successor, steps) + 1
+		require.NoError(t, e.KillNode(coordinator))
 		e.waitForVersion(headVersion)
-		require.NoError(t, e.Restart(coordinator))
+		require.NoError(t, e.RestartNode(coordinator))
 		require.NoError(t, e.WaitUntilReady(e.ctx))
 	}
 

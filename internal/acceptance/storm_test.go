@@ -64,8 +64,8 @@ func (s *storm) waitForRevocations() {
 	s.waitUntil("more revocations are acknowledged", func() bool { return s.revocationCount.Load() >= target })
 }
 
-// stopAndCheck requires every replica to hold exactly the acknowledged revocations.
-func (s *storm) stopAndCheck() {
+// stopAndCheckRevocations requires every replica to hold exactly the acknowledged revocations.
+func (s *storm) stopAndCheckRevocations() {
 	s.isStopping.Store(true)
 	require.NoError(s.t, s.writers.Wait())
 	for i, p := range s.patients {
@@ -127,23 +127,23 @@ func TestRevocationSurvivesRollbackOfItsOnlyRunningHolder(t *testing.T) {
 	e := startExchange(t, cluster.Options{AggregatorCount: 1})
 	p, olderCopy := e.addMember(protocol.Ed25519), t.TempDir()
 	// The aggregator would remember the position, which is further evidence.
-	require.NoError(t, e.Kill("aggregator-0"))
+	require.NoError(t, e.KillNode("aggregator-0"))
 	a, followers := e.findRoles()
 	b, c := followers[0], followers[1]
 	require.NoError(t, e.CopyData(b, olderCopy))
-	require.NoError(t, e.Kill(c))
+	require.NoError(t, e.KillNode(c))
 	receipt, err := p.Revoke(e.ctx, e.study.GetId())
 	require.NoError(t, err)
-	require.NoError(t, e.Kill(a))
+	require.NoError(t, e.KillNode(a))
 	require.NoError(t, e.RestoreData(b, olderCopy))
-	require.NoError(t, e.Restart(b))
-	require.NoError(t, e.Restart(c))
+	require.NoError(t, e.RestartNode(b))
+	require.NoError(t, e.RestartNode(c))
 
 	ctx, cancel := context.WithTimeout(e.ctx, 4*time.Second)
 	defer cancel()
 	_, err = p.GetAudit(ctx)
 	require.Error(t, err, "B and C answered without the revocation")
-	require.NoError(t, e.Restart(a))
+	require.NoError(t, e.RestartNode(a))
 	e.requireRevocations(p, receipt.GetPosition())
 }
 
@@ -151,7 +151,7 @@ func TestRevocationSurvivesRollbackOfItsOnlyRunningHolder(t *testing.T) {
 func TestSnapshotIsSentAndStreamResumesDuringStorm(t *testing.T) {
 	e := startExchange(t, cluster.Options{AggregatorCount: 1})
 	revoker, s := e.addMember(protocol.Ed25519), e.startStorm()
-	require.NoError(t, e.Pause("aggregator-0"))
+	require.NoError(t, e.PauseNode("aggregator-0"))
 	_, err := revoker.Revoke(e.ctx, e.study.GetId())
 	require.NoError(t, err)
 	newcomer := e.addMember(protocol.Ed25519)
@@ -159,19 +159,19 @@ func TestSnapshotIsSentAndStreamResumesDuringStorm(t *testing.T) {
 		e.extendLog()
 	}
 	_, followers := e.findRoles()
-	require.NoError(t, e.Wipe(followers[0]))
-	require.NoError(t, e.Restart(followers[0]))
+	require.NoError(t, e.WipeNode(followers[0]))
+	require.NoError(t, e.RestartNode(followers[0]))
 	e.waitUntilVoter(followers[0])
 	e.waitUntil("a snapshot is counted", func() bool { return slices.ContainsFunc(e.ListNodes(pki.RoleLedger), e.hasSentSnapshot) })
 	s.waitForRevocations()
 
-	require.NoError(t, e.Resume("aggregator-0"))
+	require.NoError(t, e.ResumeNode("aggregator-0"))
 	e.resumeStudy()
-	e.waitForVersion(e.contribute(newcomer, "aggregator-0", 1) + 1)
+	e.waitForVersion(e.contributeUpdate(newcomer, "aggregator-0", 1) + 1)
 	e.waitUntil("the revoked mandate is refused", func() bool {
 		_, err := e.public.NewDevice(revoker.key).CheckIn(e.ctx, e.study.GetId(), revoker.mandate)
 		require.Error(t, err)
 		return strings.Contains(err.Error(), string(protocol.CodeNotCovered))
 	})
-	s.stopAndCheck()
+	s.stopAndCheckRevocations()
 }

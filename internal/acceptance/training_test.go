@@ -34,7 +34,7 @@ func TestDocumentedStudyTrainsOnANewTable(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "patients.csv"), table, 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "study.yaml"), []byte(blocks[1]), 0o600))
 	// This takes the place of the first two commands, which install fedfence and start it.
-	clustertest.Start(t, cluster.Options{Directory: filepath.Join(directory, "fedfence-cluster")})
+	clustertest.StartCluster(t, cluster.Options{Directory: filepath.Join(directory, "fedfence-cluster")})
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	var output []byte

@@ -25,10 +25,10 @@ import (
 // Environment is the aggregator's access to time and to other nodes. Every call
 // returns within a timeout of its own.
 type Environment interface {
-	// Now reads a monotonic clock.
-	Now() time.Time
-	// Verify reports whether a signature is valid. It may wait to fill a batch.
-	Verify(message protocol.SignedMessage) bool
+	// ReadClock reads a monotonic clock.
+	ReadClock() time.Time
+	// VerifySignature reports whether a signature is valid. It may wait to fill a batch.
+	VerifySignature(message protocol.SignedMessage) bool
 	// FetchParentModel returns the model whose hash is round.ParentModelHash.
 	FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error)
 	// RequestQuota calls the study's coordinator.
@@ -65,16 +65,16 @@ func New(config Config) *Aggregator {
 	return &Aggregator{config: config, macs: newAuthenticator(config.MACKey), rounds: make(map[uint32]*round)}
 }
 
-// Follow applies the next message of the consent stream to the view, subtracts
+// ApplyChanges applies the next message of the consent stream to the view, subtracts
 // the updates of mandates that ended, and discards rounds that ended. Calls must
 // not overlap.
-func (a *Aggregator) Follow(message *fedfencev1.FollowResponse) error {
-	if err := a.config.View.Apply(message); err != nil {
+func (a *Aggregator) ApplyChanges(message *fedfencev1.FollowResponse) error {
+	if err := a.config.View.ApplyMessage(message); err != nil {
 		return err
 	}
 	for _, mandate := range message.GetEnded() {
 		if r := a.getRound(mandate.GetStudyId()); r != nil {
-			r.exclude(mandate.GetIndex())
+			r.excludeUpdate(mandate.GetIndex())
 		}
 	}
 	if message.Position != nil {
@@ -89,7 +89,7 @@ func (a *Aggregator) discardEndedRounds() {
 	for studyID, r := range a.rounds {
 		last := a.config.View.GetStudy(studyID).GetLastRound()
 		if last.GetNumber() != r.info.GetNumber() || last.GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN {
-			r.discard()
+			r.discardUpdates()
 			delete(a.rounds, studyID)
 		}
 	}
@@ -121,7 +121,7 @@ func (a *Aggregator) getOpenRound(studyID uint32) (*fedfencev1.Study, *round) {
 	r := a.rounds[studyID]
 	if r == nil || r.info.GetNumber() != study.GetLastRound().GetNumber() {
 		if r != nil {
-			r.discard()
+			r.discardUpdates()
 		}
 		r = newRound(study, a.config.Retention.NewLog())
 		a.rounds[studyID] = r
@@ -129,9 +129,9 @@ func (a *Aggregator) getOpenRound(studyID uint32) (*fedfencev1.Study, *round) {
 	return study, r
 }
 
-// Drain makes the aggregator refuse check-ins and uploads with a retryable
+// StartDrain makes the aggregator refuse check-ins and uploads with a retryable
 // error. It keeps answering collections.
-func (a *Aggregator) Drain() { a.draining.Store(true) }
+func (a *Aggregator) StartDrain() { a.draining.Store(true) }
 
 // HoldsUpdates reports whether an open round has an accepted update here.
 func (a *Aggregator) HoldsUpdates() bool {
@@ -147,11 +147,11 @@ func (a *Aggregator) HoldsUpdates() bool {
 
 // Close discards all rounds.
 func (a *Aggregator) Close() {
-	a.Drain()
+	a.StartDrain()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, r := range a.rounds {
-		r.discard()
+		r.discardUpdates()
 	}
 	clear(a.rounds)
 }
@@ -159,12 +159,12 @@ func (a *Aggregator) Close() {
 // CheckAdmission returns ledger time, or the refusal that every check-in and
 // upload gets at this moment.
 func (a *Aggregator) CheckAdmission() (timeMs int64, refusal *protocol.Refusal) {
-	timeMs, fresh := a.config.View.GetTime(a.config.Environment.Now())
+	timeMs, fresh := a.config.View.GetTime(a.config.Environment.ReadClock())
 	switch {
 	case !fresh:
-		return 0, refuseForNow(protocol.CodeStaleView, "this aggregator has no recent confirmation from a ledger majority")
+		return 0, newTemporaryRefusal(protocol.CodeStaleView, "this aggregator has no recent confirmation from a ledger majority")
 	case a.draining.Load():
-		return 0, refuseForNow(protocol.CodeUnavailable, "this aggregator is shutting down")
+		return 0, newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator is shutting down")
 	}
 	return timeMs, nil
 }

@@ -19,7 +19,7 @@ import (
 
 // requireShare collects and compares the reply with the sum of the expected updates, computed afresh.
 func (f *fixture) requireShare(expected map[uint32]*protocol.Upload, omitted ...uint32) {
-	response, err := f.Collect(&fedfencev1.CollectRequest{StudyId: 1, Round: 1, Omitted: consent.MarshalBitmap(roaring.BitmapOf(omitted...))})
+	response, err := f.CollectShare(&fedfencev1.CollectRequest{StudyId: 1, Round: 1, Omitted: consent.MarshalBitmap(roaring.BitmapOf(omitted...))})
 	require.NoError(f.t, err)
 	expectedSum, actualSum := make(tensor.Sum, f.parameterCount), make(tensor.Sum, f.parameterCount)
 	var expectedWeight uint64
@@ -30,7 +30,7 @@ func (f *fixture) requireShare(expected map[uint32]*protocol.Upload, omitted ...
 		expectedWeight += uint64(upload.Weight)
 	}
 	if len(response.GetSum()) > 0 {
-		require.NoError(f.t, actualSum.Merge(response.GetSum()))
+		require.NoError(f.t, actualSum.MergeEncoding(response.GetSum()))
 	}
 	contributors, err := consent.ParseBitmap(response.GetContributors())
 	require.NoError(f.t, err)
@@ -58,7 +58,7 @@ func TestShareEqualsSummingAfresh(t *testing.T) {
 		}
 		for range 3 {
 			for _, mandate := range rapid.SliceOfN(rapid.Uint32Range(0, mandateCount-1), 0, 2).Draw(t, "revoked") {
-				f.revoke(mandate)
+				f.revokeMandate(mandate)
 				delete(expected, mandate)
 			}
 			omitted, remaining := drawMandates.Draw(t, "omitted"), maps.Clone(expected)
@@ -109,7 +109,7 @@ func TestBadUploadIsRefusedAndChangesNothing(t *testing.T) {
 			f := newSmallFixture(t)
 			first, second := f.newUpload(0, 2, 5), f.newUpload(1, 3, -7)
 			require.Nil(t, f.sendUpload(first))
-			requireRefusal(t, test.expected, f.Upload(test.change(f, f.newUpload(1, 3, 9))))
+			requireRefusal(t, test.expected, f.HandleUpload(test.change(f, f.newUpload(1, 3, 9))))
 			require.Nil(t, f.sendUpload(second), "a refused upload must not use up the mandate's turn")
 			f.requireShare(map[uint32]*protocol.Upload{0: first, 1: second})
 		})
@@ -130,12 +130,12 @@ func TestUploadIsRefusedOnceItCannotCount(t *testing.T) {
 		event    func(*fixture)
 		expected protocol.RefusalCode
 	}{
-		"revocation": {func(f *fixture) { f.revoke(expiringMandate) }, protocol.CodeNotCovered},
+		"revocation": {func(f *fixture) { f.revokeMandate(expiringMandate) }, protocol.CodeNotCovered},
 		"expiry":     {func(f *fixture) { f.advanceTime((durationMs/2 - consent.MaxClockOffsetMs) * time.Millisecond) }, protocol.CodeNotCovered},
 		"deadline":   {func(f *fixture) { f.advanceTime(durationMs * time.Millisecond) }, protocol.CodeRoundClosed},
 		"collection": {func(f *fixture) { f.requireShare(nil) }, protocol.CodeRoundClosed},
 		"stale view": {func(f *fixture) { f.now = f.now.Add(view.FreshnessBound) }, protocol.CodeStaleView},
-		"drain":      {func(f *fixture) { f.Drain() }, protocol.CodeUnavailable},
+		"drain":      {func(f *fixture) { f.StartDrain() }, protocol.CodeUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newSmallFixture(t)
@@ -155,10 +155,10 @@ func TestEndedRoundKeepsNothingAndRefusesReplays(t *testing.T) {
 	upload := f.newUpload(0, 1, 5)
 	require.Nil(t, f.sendUpload(upload))
 	require.True(t, f.HoldsUpdates())
-	f.follow(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{f.newStudy(2, fedfencev1.RoundState_ROUND_STATE_OPEN)}})
+	f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{f.newStudy(2, fedfencev1.RoundState_ROUND_STATE_OPEN)}})
 	requireRefusal(t, protocol.CodeRoundClosed, f.sendUpload(upload))
 	require.False(t, f.HoldsUpdates())
-	_, err := f.Collect(&fedfencev1.CollectRequest{StudyId: 1, Round: 1})
+	_, err := f.CollectShare(&fedfencev1.CollectRequest{StudyId: 1, Round: 1})
 	require.ErrorIs(t, err, ErrRoundEnded)
 }
 
@@ -174,7 +174,7 @@ func TestTokenWorksOnlyForItsKey(t *testing.T) {
 
 func TestCheckInRevealsNoMembership(t *testing.T) {
 	f := newSmallFixture(t)
-	f.revoke(2)
+	f.revokeMandate(2)
 	getMessage := func(request *protocol.CheckIn) string {
 		_, refusal := f.sendCheckIn(request)
 		require.NotNil(t, refusal)
@@ -209,7 +209,7 @@ func FuzzUpload(fuzzer *testing.F) {
 	fuzzer.Add(seed.signUpload(upload, seed.keys[0]))
 	fuzzer.Fuzz(func(t *testing.T, body []byte) {
 		f := newSmallFixture(t)
-		if f.Upload(body) != nil {
+		if f.HandleUpload(body) != nil {
 			f.requireShare(nil)
 		} else {
 			f.requireShare(map[uint32]*protocol.Upload{0: upload})

@@ -31,7 +31,7 @@ func newAuthenticator(key [32]byte) *authenticator {
 	return &authenticator{sync.Pool{New: func() any { return &macState{hash: hmac.New(sha256.New, key[:])} }}}
 }
 
-func (a *authenticator) compute(format byte, device protocol.ID, numbers ...uint64) protocol.MAC {
+func (a *authenticator) computeMAC(format byte, device protocol.ID, numbers ...uint64) protocol.MAC {
 	state := a.states.Get().(*macState)
 	defer a.states.Put(state)
 	input := append(append(state.buffer[:0], format), device[:]...)
@@ -46,10 +46,10 @@ func (a *authenticator) compute(format byte, device protocol.ID, numbers ...uint
 // computeToken returns the proof that a device once signed a check-in. It
 // grants nothing: the view decides on every check-in what the device may do.
 func (a *authenticator) computeToken(device protocol.ID) protocol.MAC {
-	return a.compute(tokenFormat, device)
+	return a.computeMAC(tokenFormat, device)
 }
 
 // computeTicket returns the proof that a device was selected for a round under a mandate.
 func (a *authenticator) computeTicket(device protocol.ID, study uint32, round uint64, mandate uint32) protocol.MAC {
-	return a.compute(ticketFormat, device, uint64(study), round, uint64(mandate))
+	return a.computeMAC(ticketFormat, device, uint64(study), round, uint64(mandate))
 }

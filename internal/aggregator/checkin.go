@@ -20,7 +20,7 @@ type Selection struct {
 func (a *Aggregator) CheckIn(ctx context.Context, body []byte) (Selection, *protocol.Refusal) {
 	request, err := protocol.ParseCheckIn(body)
 	if err != nil {
-		return Selection{}, refuse(protocol.CodeMalformed, "%v", err)
+		return Selection{}, newRefusal(protocol.CodeMalformed, "%v", err)
 	}
 	timeMs, refusal := a.CheckAdmission()
 	if refusal != nil {
@@ -29,25 +29,25 @@ func (a *Aggregator) CheckIn(ctx context.Context, body []byte) (Selection, *prot
 	study, r := a.getOpenRound(request.Study)
 	switch {
 	case study == nil:
-		return Selection{}, refuse(protocol.CodeUnknownStudy, "study %d does not exist", request.Study)
+		return Selection{}, newRefusal(protocol.CodeUnknownStudy, "study %d does not exist", request.Study)
 	case r == nil:
 		return Selection{}, refuseNoOpenRound(study, timeMs)
 	case timeMs >= r.info.GetCloseTimeMs():
-		return Selection{}, r.refuseClosed(timeMs)
+		return Selection{}, r.refuseRoundClosed(timeMs)
 	case r.isFullFor(request.Mandate):
 		return Selection{}, r.refuseCohortFull(timeMs)
 	}
 	device := request.Key.Fingerprint()
 	assignment := protocol.Assignment{Token: a.macs.computeToken(device)}
 	if !a.verifyProof(&request, assignment.Token) {
-		return Selection{}, refuse(protocol.CodeBadSignature, "the proof is neither the key's signature of this check-in nor its token")
+		return Selection{}, newRefusal(protocol.CodeBadSignature, "the proof is neither the key's signature of this check-in nor its token")
 	}
-	if !a.config.View.Authorizes(request.Study, request.Mandate, device, r.coverage, timeMs) {
+	if !a.config.View.AuthorizesDevice(request.Study, request.Mandate, device, r.coverage, timeMs) {
 		return Selection{}, r.refuseNotCovered(timeMs)
 	}
 	task, err := a.loadTask(ctx, r)
 	if err != nil {
-		return Selection{}, refuseForNow(protocol.CodeUnavailable, "this aggregator cannot fetch the round's model")
+		return Selection{}, newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator cannot fetch the round's model")
 	}
 	if refusal := a.selectMandate(ctx, r, request.Mandate, timeMs); refusal != nil {
 		return Selection{}, refusal
@@ -64,7 +64,7 @@ func (a *Aggregator) verifyProof(request *protocol.CheckIn, token protocol.MAC) 
 	if len(request.Proof) == protocol.MACSize {
 		return hmac.Equal(request.Proof, token[:])
 	}
-	return a.config.Environment.Verify(protocol.SignedMessage{
+	return a.config.Environment.VerifySignature(protocol.SignedMessage{
 		Key: request.Key, Message: request.SignedBytes(a.config.Cluster), Signature: request.Proof,
 	})
 }
@@ -96,7 +96,7 @@ func (a *Aggregator) loadTask(ctx context.Context, r *round) ([]byte, error) {
 // selectMandate counts the mandate against the cohort, once, and requests quota when it has none.
 func (a *Aggregator) selectMandate(ctx context.Context, r *round, mandate uint32, timeMs int64) *protocol.Refusal {
 	for {
-		selectedCount, ok, refusal := r.trySelect(mandate, timeMs)
+		selectedCount, ok, refusal := r.trySelectMandate(mandate, timeMs)
 		if ok || refusal != nil {
 			return refusal
 		}
@@ -105,7 +105,7 @@ func (a *Aggregator) selectMandate(ctx context.Context, r *round, mandate uint32
 			Usage: &fedfencev1.QuotaUsage{ProcessId: a.config.ProcessID, SelectedCount: selectedCount},
 		})
 		if err != nil {
-			return refuseForNow(protocol.CodeUnavailable, "this aggregator cannot reach the study's coordinator")
+			return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator cannot reach the study's coordinator")
 		}
 		r.addQuota(response)
 	}
@@ -118,13 +118,13 @@ func (r *round) isFullFor(mandate uint32) bool {
 	return r.cohortFull && r.selectedCount >= r.selectedLimit && !r.selected.Contains(mandate)
 }
 
-// trySelect returns neither ok nor a refusal if the round needs more quota.
-func (r *round) trySelect(mandate uint32, timeMs int64) (selectedCount uint32, ok bool, refusal *protocol.Refusal) {
+// trySelectMandate returns neither ok nor a refusal if the round needs more quota.
+func (r *round) trySelectMandate(mandate uint32, timeMs int64) (selectedCount uint32, ok bool, refusal *protocol.Refusal) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
 	case r.closed:
-		refusal = r.refuseClosed(timeMs)
+		refusal = r.refuseRoundClosed(timeMs)
 	case r.selected.Contains(mandate):
 		ok = true
 	case r.selectedCount < r.selectedLimit:

@@ -14,10 +14,10 @@ import (
 // ErrRoundEnded is the error of a collection after the round's Publish or AbortRound.
 var ErrRoundEnded = errors.New("the round has ended")
 
-// Collect closes a round here and returns this aggregator's share of it, without
+// CollectShare closes a round here and returns this aggregator's share of it, without
 // the updates that do not cover the round in the view and those that the request
 // omits. It answers also from a stale view, because the ledger checks the manifest.
-func (a *Aggregator) Collect(request *fedfencev1.CollectRequest) (*fedfencev1.CollectResponse, error) {
+func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfencev1.CollectResponse, error) {
 	omitted, err := consent.ParseBitmap(request.GetOmitted())
 	if err != nil {
 		return nil, fmt.Errorf("omitted: %w", err)
@@ -30,13 +30,13 @@ func (a *Aggregator) Collect(request *fedfencev1.CollectRequest) (*fedfencev1.Co
 	if r == nil || r.info.GetNumber() != request.GetRound() {
 		return nil, ErrRoundEnded
 	}
-	timeMs, _ := a.config.View.GetTime(a.config.Environment.Now())
+	timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock())
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.closed = true
 	for mandate := range roaring.Values(a.config.View.FindUncovered(request.GetStudyId(), r.contributors, r.coverage, timeMs)) {
-		r.excludeLocked(mandate)
+		r.excludeUpdateLocked(mandate)
 	}
 	response := &fedfencev1.CollectResponse{
 		Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),
@@ -65,8 +65,8 @@ func (r *round) fillSum(response *fedfencev1.CollectResponse, omitted *roaring.B
 	if !omitted.IsEmpty() {
 		sum = slices.Clone(sum)
 		for mandate := range roaring.Values(omitted) {
-			totalWeight -= r.subtract(sum, mandate)
+			totalWeight -= r.subtractUpdate(sum, mandate)
 		}
 	}
-	response.Contributors, response.Sum, response.TotalWeight = consent.MarshalBitmap(contributors), sum.Append(nil), totalWeight
+	response.Contributors, response.Sum, response.TotalWeight = consent.MarshalBitmap(contributors), sum.AppendEncoding(nil), totalWeight
 }

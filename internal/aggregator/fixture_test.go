@@ -43,9 +43,11 @@ type fixture struct {
 	keys           []*protocol.PrivateKey
 }
 
-func (f *fixture) Now() time.Time { return f.now }
+func (f *fixture) ReadClock() time.Time { return f.now }
 
-func (*fixture) Verify(m protocol.SignedMessage) bool { return m.Key.Verify(m.Message, m.Signature) }
+func (*fixture) VerifySignature(m protocol.SignedMessage) bool {
+	return m.Key.Verify(m.Message, m.Signature)
+}
 
 func (*fixture) FetchParentModel(context.Context, *fedfencev1.Round) ([]byte, error) {
 	return model, nil
@@ -61,7 +63,7 @@ func newFixture(t require.TestingT, spillDirectory string, parameterCount int) *
 	f := &fixture{t: t, now: time.UnixMilli(openTimeMs), position: 100, cohortSize: mandateCount, parameterCount: parameterCount}
 	f.Aggregator = New(Config{Cluster: cluster, View: view.New(), Retention: store, Environment: f})
 	message := &fedfencev1.FollowResponse{
-		Scopes:  []*fedfencev1.Scope{consent.ScopeToProto(scope)},
+		Scopes:  []*fedfencev1.Scope{consent.ConvertScopeToProto(scope)},
 		Studies: []*fedfencev1.Study{f.newStudy(1, fedfencev1.RoundState_ROUND_STATE_OPEN)},
 	}
 	for index := range uint32(mandateCount) {
@@ -74,7 +76,7 @@ func newFixture(t require.TestingT, spillDirectory string, parameterCount int) *
 		})
 	}
 	message.Granted[expiringMandate].ExpiryMs = openTimeMs + durationMs/2
-	f.follow(message)
+	f.applyNextMessage(message)
 	f.advanceTime(0)
 	return f
 }
@@ -87,25 +89,25 @@ func (f *fixture) newStudy(round uint64, state fedfencev1.RoundState) *fedfencev
 		Config: &fedfencev1.RoundConfig{DurationMs: durationMs, ClipNorm: 1, MaxWeight: maxWeight},
 		LastRound: &fedfencev1.Round{
 			StudyId: 1, Number: round, State: state, OpenPosition: 50, CloseTimeMs: openTimeMs + durationMs,
-			Terms: &fedfencev1.Terms{Version: 1, Scope: consent.ScopeToProto(scope)}, ParentModelHash: modelHash[:],
+			Terms: &fedfencev1.Terms{Version: 1, Scope: consent.ConvertScopeToProto(scope)}, ParentModelHash: modelHash[:],
 		},
 	}
 }
 
-func (f *fixture) follow(message *fedfencev1.FollowResponse) {
+func (f *fixture) applyNextMessage(message *fedfencev1.FollowResponse) {
 	f.position++
 	message.Position = new(f.position)
-	require.NoError(f.t, f.Follow(message))
+	require.NoError(f.t, f.ApplyChanges(message))
 }
 
-func (f *fixture) revoke(mandate uint32) {
-	f.follow(&fedfencev1.FollowResponse{Ended: []*fedfencev1.MandateRef{{StudyId: 1, Index: mandate}}})
+func (f *fixture) revokeMandate(mandate uint32) {
+	f.applyNextMessage(&fedfencev1.FollowResponse{Ended: []*fedfencev1.MandateRef{{StudyId: 1, Index: mandate}}})
 }
 
 // advanceTime moves the clock and confirms the view.
 func (f *fixture) advanceTime(duration time.Duration) {
 	f.now = f.now.Add(duration)
-	f.config.View.Confirm(&fedfencev1.HeartbeatResponse{Position: f.position, TimeMs: f.now.UnixMilli(), ClockConfirmed: true}, f.now, f.now)
+	f.config.View.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Position: f.position, TimeMs: f.now.UnixMilli(), ClockConfirmed: true}, f.now, f.now)
 }
 
 func (f *fixture) newCheckIn(mandate uint32, key *protocol.PrivateKey) *protocol.CheckIn {
@@ -148,7 +150,7 @@ func (f *fixture) signUpload(upload *protocol.Upload, key *protocol.PrivateKey) 
 }
 
 func (f *fixture) sendUpload(upload *protocol.Upload) *protocol.Refusal {
-	return f.Upload(f.signUpload(upload, f.keys[upload.Mandate]))
+	return f.HandleUpload(f.signUpload(upload, f.keys[upload.Mandate]))
 }
 
 func requireRefusal(t require.TestingT, expected protocol.RefusalCode, refusal *protocol.Refusal) {

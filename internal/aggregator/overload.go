@@ -21,7 +21,7 @@ type refusalCounter struct {
 	count       int
 }
 
-func (c *refusalCounter) increment(now time.Time) int {
+func (c *refusalCounter) countRefusal(now time.Time) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if now.Sub(c.windowStart) >= refusalWindow {
@@ -33,25 +33,25 @@ func (c *refusalCounter) increment(now time.Time) int {
 
 // RefuseOverload returns the refusal for a request that the server has no capacity for.
 func RefuseOverload() *protocol.Refusal {
-	return refuseForNow(protocol.CodeOverloaded, "this aggregator is at capacity")
+	return newTemporaryRefusal(protocol.CodeOverloaded, "this aggregator is at capacity")
 }
 
 // RefuseExcessCheckIn answers a check-in that the server has no capacity for. After
 // a short burst the device may retry at once. Otherwise it is sent to the next round.
 func (a *Aggregator) RefuseExcessCheckIn(body []byte) *protocol.Refusal {
-	if a.overloadRefusals.increment(a.config.Environment.Now()) <= maxRetryableRefusalCount {
+	if a.overloadRefusals.countRefusal(a.config.Environment.ReadClock()) <= maxRetryableRefusalCount {
 		return RefuseOverload()
 	}
 	request, err := protocol.ParseCheckIn(body)
 	if err != nil {
-		return refuse(protocol.CodeMalformed, "%v", err)
+		return newRefusal(protocol.CodeMalformed, "%v", err)
 	}
 	timeMs, refusal := a.CheckAdmission()
 	if refusal != nil {
 		return refusal
 	}
 	if _, r := a.getOpenRound(request.Study); r != nil {
-		return r.refuseForRound(protocol.CodeCohortFull, "this aggregator has no capacity for more devices in the open round", timeMs)
+		return r.refuseUntilNextRound(protocol.CodeCohortFull, "this aggregator has no capacity for more devices in the open round", timeMs)
 	}
 	return RefuseOverload()
 }

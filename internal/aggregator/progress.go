@@ -12,7 +12,7 @@ import (
 )
 
 // GetProgress returns this aggregator's share of a round's counts. Unlike
-// Collect, it leaves the round open and reveals nothing about an update.
+// CollectShare, it leaves the round open and reveals nothing about an update.
 func (a *Aggregator) GetProgress(request *fedfencev1.GetProgressRequest) *fedfencev1.GetProgressResponse {
 	r := a.getRound(request.GetStudyId())
 	if r == nil || r.info.GetNumber() != request.GetRound() {

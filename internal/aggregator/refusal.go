@@ -17,37 +17,37 @@ const (
 	maxIdleRetryMs = 60_000
 )
 
-func refuse(code protocol.RefusalCode, format string, arguments ...any) *protocol.Refusal {
+func newRefusal(code protocol.RefusalCode, format string, arguments ...any) *protocol.Refusal {
 	return &protocol.Refusal{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// refuseForNow returns a refusal with a short retry time.
-func refuseForNow(code protocol.RefusalCode, message string) *protocol.Refusal {
+// newTemporaryRefusal returns a refusal with a short retry time.
+func newTemporaryRefusal(code protocol.RefusalCode, message string) *protocol.Refusal {
 	return &protocol.Refusal{Code: code, Message: message, RetryAfterMs: minRetryMs + rand.Int64N(retryJitterMs)}
 }
 
-// refuseForRound returns a refusal whose retry time is uniform in the first
+// refuseUntilNextRound returns a refusal whose retry time is uniform in the first
 // quarter of the next round, so that every device has the same chance of selection.
-func (r *round) refuseForRound(code protocol.RefusalCode, message string, timeMs int64) *protocol.Refusal {
+func (r *round) refuseUntilNextRound(code protocol.RefusalCode, message string, timeMs int64) *protocol.Refusal {
 	untilCloseMs := max(r.info.GetCloseTimeMs()-timeMs, 0)
 	return &protocol.Refusal{Code: code, Message: message, RetryAfterMs: untilCloseMs + 1 + rand.Int64N(int64(r.config.GetDurationMs()/4)+1)}
 }
 
 func (r *round) refuseNotCovered(timeMs int64) *protocol.Refusal {
-	return r.refuseForRound(protocol.CodeNotCovered, "the key has no mandate with this index that covers the open round", timeMs)
+	return r.refuseUntilNextRound(protocol.CodeNotCovered, "the key has no mandate with this index that covers the open round", timeMs)
 }
 
 func (r *round) refuseCohortFull(timeMs int64) *protocol.Refusal {
-	return r.refuseForRound(protocol.CodeCohortFull, "the cohort of the open round is full", timeMs)
+	return r.refuseUntilNextRound(protocol.CodeCohortFull, "the cohort of the open round is full", timeMs)
 }
 
-func (r *round) refuseClosed(timeMs int64) *protocol.Refusal {
-	return r.refuseForRound(protocol.CodeRoundClosed, "the round's upload deadline has passed", timeMs)
+func (r *round) refuseRoundClosed(timeMs int64) *protocol.Refusal {
+	return r.refuseUntilNextRound(protocol.CodeRoundClosed, "the round's upload deadline has passed", timeMs)
 }
 
 // refuseNoOpenRound tells a device when the study's next round can be expected.
 func refuseNoOpenRound(study *fedfencev1.Study, timeMs int64) *protocol.Refusal {
-	refusal := refuseForNow(protocol.CodeNoOpenRound, "the study has no open round")
+	refusal := newTemporaryRefusal(protocol.CodeNoOpenRound, "the study has no open round")
 	if !view.OpensRounds(study) {
 		refusal.RetryAfterMs += rand.Int64N(min(int64(study.GetConfig().GetDurationMs()), maxIdleRetryMs) + 1)
 	} else {

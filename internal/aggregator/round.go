@@ -55,7 +55,7 @@ type update struct {
 
 func newRound(study *fedfencev1.Study, log *retention.Log) *round {
 	return &round{
-		info: study.GetLastRound(), config: study.GetConfig(), coverage: consent.RoundFromProto(study.GetLastRound()),
+		info: study.GetLastRound(), config: study.GetConfig(), coverage: consent.ConvertRoundFromProto(study.GetLastRound()),
 		parameterCount: int(study.GetParameterCount()), selected: roaring.New(), refused: make(map[protocol.RefusalCode]*roaring.Bitmap),
 		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(),
 	}
@@ -63,53 +63,53 @@ func newRound(study *fedfencev1.Study, log *retention.Log) *round {
 
 func (r *round) getPayloadSize() int { return 2 * r.parameterCount }
 
-// add retains a verified update and adds it to the sum.
-func (r *round) add(upload *protocol.Upload, digest protocol.ID, timeMs int64) *protocol.Refusal {
+// addUpdate retains a verified update and adds it to the sum.
+func (r *round) addUpdate(upload *protocol.Upload, digest protocol.ID, timeMs int64) *protocol.Refusal {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed {
-		return r.refuseClosed(timeMs)
+		return r.refuseRoundClosed(timeMs)
 	}
 	if earlier, ok := r.updates[upload.Mandate]; ok {
 		if earlier.digest != digest {
-			return refuse(protocol.CodeConflictingUpdate, "a different update was already accepted for this mandate in round %d", upload.Round)
+			return newRefusal(protocol.CodeConflictingUpdate, "a different update was already accepted for this mandate in round %d", upload.Round)
 		}
 		return nil
 	}
 	if r.failure != nil {
-		return refuseForNow(protocol.CodeUnavailable, "this aggregator has lost its share of the round")
+		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator has lost its share of the round")
 	}
-	offset, err := r.log.Append(upload.Payload)
+	offset, err := r.log.AppendBytes(upload.Payload)
 	if err != nil {
-		return refuseForNow(protocol.CodeOverloaded, "this aggregator has no space to retain the update")
+		return newTemporaryRefusal(protocol.CodeOverloaded, "this aggregator has no space to retain the update")
 	}
 	if r.sum == nil {
 		r.sum = make(tensor.Sum, r.parameterCount)
 	}
 	r.updates[upload.Mandate] = update{offset, upload.Weight, digest}
 	r.contributors.Add(upload.Mandate)
-	r.sum.Add(upload.Payload, int64(upload.Weight))
+	r.sum.AddUpdate(upload.Payload, int64(upload.Weight))
 	r.totalWeight += uint64(upload.Weight)
 	return nil
 }
 
-// exclude removes a mandate's update from the round for good, if it has one.
-func (r *round) exclude(mandate uint32) {
+// excludeUpdate removes a mandate's update from the round for good, if it has one.
+func (r *round) excludeUpdate(mandate uint32) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.excludeLocked(mandate)
+	r.excludeUpdateLocked(mandate)
 }
 
-func (r *round) excludeLocked(mandate uint32) {
+func (r *round) excludeUpdateLocked(mandate uint32) {
 	if r.contributors.CheckedRemove(mandate) {
 		r.excluded.Add(mandate)
-		r.totalWeight -= r.subtract(r.sum, mandate)
+		r.totalWeight -= r.subtractUpdate(r.sum, mandate)
 	}
 }
 
-// subtract subtracts a retained update from sum and returns its weight. If the
+// subtractUpdate subtracts a retained update from sum and returns its weight. If the
 // update cannot be read, the round fails.
-func (r *round) subtract(sum tensor.Sum, mandate uint32) uint64 {
+func (r *round) subtractUpdate(sum tensor.Sum, mandate uint32) uint64 {
 	if r.failure != nil {
 		return 0
 	}
@@ -120,7 +120,7 @@ func (r *round) subtract(sum tensor.Sum, mandate uint32) uint64 {
 	if r.failure = r.log.ReadAt(r.payload, retained.offset); r.failure != nil {
 		return 0
 	}
-	sum.Add(r.payload, -int64(retained.weight))
+	sum.AddUpdate(r.payload, -int64(retained.weight))
 	return uint64(retained.weight)
 }
 
@@ -130,10 +130,10 @@ func (r *round) hasContributors() bool {
 	return !r.contributors.IsEmpty()
 }
 
-// discard frees the updates of a round that has ended.
-func (r *round) discard() {
+// discardUpdates frees the updates of a round that has ended.
+func (r *round) discardUpdates() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.closed, r.failure = true, ErrRoundEnded
-	r.log.Release()
+	r.log.ReleaseBlocks()
 }

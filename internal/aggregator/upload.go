@@ -16,33 +16,33 @@ import (
 func (a *Aggregator) ScreenUpload(prefix []byte, bodySize int) *protocol.Refusal {
 	upload, err := protocol.ParseUpload(prefix)
 	if err != nil {
-		return refuse(protocol.CodeMalformed, "%v", err)
+		return newRefusal(protocol.CodeMalformed, "%v", err)
 	}
 	_, refusal := a.admitUpload(&upload, bodySize-len(prefix)+len(upload.Payload))
 	return a.recordRefusal(prefix, refusal)
 }
 
-// Upload verifies an upload request body and adds its update to the round's sum.
+// HandleUpload verifies an upload request body and adds its update to the round's sum.
 // A refused upload changes nothing. body is not used after the call.
-func (a *Aggregator) Upload(body []byte) *protocol.Refusal {
+func (a *Aggregator) HandleUpload(body []byte) *protocol.Refusal {
 	return a.recordRefusal(body, a.acceptUpload(body))
 }
 
 func (a *Aggregator) acceptUpload(body []byte) *protocol.Refusal {
 	upload, err := protocol.ParseUpload(body)
 	if err != nil {
-		return refuse(protocol.CodeMalformed, "%v", err)
+		return newRefusal(protocol.CodeMalformed, "%v", err)
 	}
 	r, refusal := a.admitUpload(&upload, len(upload.Payload))
 	if refusal != nil {
 		return refusal
 	}
 	if !tensor.CheckNorm(upload.Payload) {
-		return refuse(protocol.CodeNormExceeded, "the update's L2 norm exceeds the study's bound of %d steps", tensor.MaxQuantized)
+		return newRefusal(protocol.CodeNormExceeded, "the update's L2 norm exceeds the study's bound of %d steps", tensor.MaxQuantized)
 	}
 	signed := upload.SignedBytes(a.config.Cluster)
-	if !a.config.Environment.Verify(protocol.SignedMessage{Key: upload.Key, Message: signed, Signature: upload.Signature[:]}) {
-		return refuse(protocol.CodeBadSignature, "the signature does not match the update")
+	if !a.config.Environment.VerifySignature(protocol.SignedMessage{Key: upload.Key, Message: signed, Signature: upload.Signature[:]}) {
+		return newRefusal(protocol.CodeBadSignature, "the signature does not match the update")
 	}
 	// Verification can wait, and the view may have become stale meanwhile. A mandate
 	// that ended meanwhile is harmless: collection checks every contributor again.
@@ -51,7 +51,7 @@ func (a *Aggregator) acceptUpload(body []byte) *protocol.Refusal {
 		return refusal
 	}
 	digest := sha256.Sum256(signed)
-	return r.add(&upload, protocol.ID(digest[:]), timeMs)
+	return r.addUpdate(&upload, protocol.ID(digest[:]), timeMs)
 }
 
 // admitUpload makes every check that does not need the payload's content.
@@ -62,7 +62,7 @@ func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*rou
 	}
 	device := upload.Key.Fingerprint()
 	if !a.hasValidTicket(upload, device) {
-		return nil, refuse(protocol.CodeBadTicket, "the ticket was not issued to this key and mandate for round %d of study %d", upload.Round, upload.Study)
+		return nil, newRefusal(protocol.CodeBadTicket, "the ticket was not issued to this key and mandate for round %d of study %d", upload.Round, upload.Study)
 	}
 	study, r := a.getOpenRound(upload.Study)
 	if refusal := checkRoundNumber(study, r, upload.Round); refusal != nil {
@@ -70,16 +70,16 @@ func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*rou
 	}
 	switch {
 	case timeMs >= r.info.GetCloseTimeMs():
-		return nil, r.refuseClosed(timeMs)
+		return nil, r.refuseRoundClosed(timeMs)
 	case !bytes.Equal(upload.ParentModelHash[:], r.info.GetParentModelHash()):
-		return nil, refuse(protocol.CodeWrongParent, "the parent model hash is not that of version %d", r.info.GetParentVersion())
+		return nil, newRefusal(protocol.CodeWrongParent, "the parent model hash is not that of version %d", r.info.GetParentVersion())
 	case upload.TermsVersion != r.info.GetTerms().GetVersion():
-		return nil, refuse(protocol.CodeWrongTerms, "the update names terms version %d, but the round has %d", upload.TermsVersion, r.info.GetTerms().GetVersion())
+		return nil, newRefusal(protocol.CodeWrongTerms, "the update names terms version %d, but the round has %d", upload.TermsVersion, r.info.GetTerms().GetVersion())
 	case payloadSize != r.getPayloadSize():
-		return nil, refuse(protocol.CodeWrongLength, "the payload has %d bytes, expected %d", payloadSize, r.getPayloadSize())
+		return nil, newRefusal(protocol.CodeWrongLength, "the payload has %d bytes, expected %d", payloadSize, r.getPayloadSize())
 	case upload.Weight == 0 || upload.Weight > r.config.GetMaxWeight():
-		return nil, refuse(protocol.CodeBadWeight, "the weight is %d, expected 1 to %d", upload.Weight, r.config.GetMaxWeight())
-	case !a.config.View.Authorizes(upload.Study, upload.Mandate, device, r.coverage, timeMs):
+		return nil, newRefusal(protocol.CodeBadWeight, "the weight is %d, expected 1 to %d", upload.Weight, r.config.GetMaxWeight())
+	case !a.config.View.AuthorizesDevice(upload.Study, upload.Mandate, device, r.coverage, timeMs):
 		return nil, r.refuseNotCovered(timeMs)
 	}
 	return r, nil
@@ -96,8 +96,8 @@ func checkRoundNumber(study *fedfencev1.Study, open *round, number uint64) *prot
 	case open != nil && open.info.GetNumber() == number:
 		return nil
 	case number > study.GetLastRound().GetNumber():
-		return refuseForNow(protocol.CodeUnavailable, "this aggregator has not yet seen the round open")
+		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator has not yet seen the round open")
 	default:
-		return refuse(protocol.CodeRoundClosed, "round %d has ended", number)
+		return newRefusal(protocol.CodeRoundClosed, "round %d has ended", number)
 	}
 }

@@ -38,10 +38,10 @@ type cachedModel struct {
 	file []byte
 }
 
-func (*environment) Now() time.Time { return time.Now() }
+func (*environment) ReadClock() time.Time { return time.Now() }
 
-func (e *environment) Verify(message protocol.SignedMessage) bool {
-	return e.verifier.verify(message)
+func (e *environment) VerifySignature(message protocol.SignedMessage) bool {
+	return e.verifier.verifyMessage(message)
 }
 
 func (e *environment) FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error) {
@@ -81,7 +81,7 @@ func (e *environment) StageModel(ctx context.Context, request *fedfencev1.StageM
 	return holders, err
 }
 
-func (e *environment) Commit(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {
+func (e *environment) CommitCommand(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {
 	replica, ctx, cancel := e.ledger.startCall(ctx, commitTimeout)
 	defer cancel()
 	requestID := protocol.NewID()
@@ -89,7 +89,7 @@ func (e *environment) Commit(ctx context.Context, command *fedfencev1.Command) (
 	return replica.rounds.Commit(ctx, &fedfencev1.CommitRequest{Command: command})
 }
 
-func (e *environment) Hold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
+func (e *environment) RequestHold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
 	replica, ctx, cancel := e.ledger.startCall(ctx, commitTimeout)
 	defer cancel()
 	return replica.rounds.Hold(ctx, request)
@@ -131,7 +131,7 @@ func (e *environment) ReturnQuota(ctx context.Context, peers []view.Peer, reques
 	return usages
 }
 
-func (e *environment) Collect(ctx context.Context, calls []coordinator.CollectCall) []*fedfencev1.CollectResponse {
+func (e *environment) CollectShares(ctx context.Context, calls []coordinator.CollectCall) []*fedfencev1.CollectResponse {
 	responses := make([]*fedfencev1.CollectResponse, len(calls))
 	var running sync.WaitGroup
 	for i, call := range calls {

@@ -35,7 +35,7 @@ func (s *server) runHeartbeats(ctx context.Context) {
 		response, err := s.ledger.sendHeartbeat(ctx, request)
 		delay := retryDelay
 		if err == nil {
-			s.view.Confirm(response, requestedAt, time.Now())
+			s.view.ConfirmFreshness(response, requestedAt, time.Now())
 			if request.Presence != nil {
 				delay = view.HeartbeatInterval - time.Since(requestedAt)
 			}
@@ -53,7 +53,7 @@ func (s *server) runHeartbeats(ctx context.Context) {
 // runStream applies the consent stream until ctx ends.
 func (s *server) runStream(ctx context.Context) {
 	for {
-		err := s.followOnce(ctx)
+		err := s.followStream(ctx)
 		s.config.Logger.Debug("consent stream ended", "position", s.view.GetPosition(), "error", err)
 		if timeutil.Sleep(ctx, retryDelay) != nil {
 			return
@@ -61,7 +61,7 @@ func (s *server) runStream(ctx context.Context) {
 	}
 }
 
-func (s *server) followOnce(ctx context.Context) error {
+func (s *server) followStream(ctx context.Context) error {
 	replica, ctx, cancel := s.ledger.startCall(ctx, 0)
 	defer cancel()
 	silence := time.AfterFunc(streamSilenceTimeout, cancel)
@@ -77,7 +77,7 @@ func (s *server) followOnce(ctx context.Context) error {
 	}()
 	for stream.Receive() {
 		silence.Reset(streamSilenceTimeout)
-		if err := s.aggregator.Follow(stream.Msg()); err != nil {
+		if err := s.aggregator.ApplyChanges(stream.Msg()); err != nil {
 			return fmt.Errorf("apply message from %s: %w", replica.address, err)
 		}
 	}

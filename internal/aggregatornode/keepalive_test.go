@@ -21,7 +21,7 @@ func startCountingServer(t *testing.T, config *node.Config) (address string, cou
 	require.NoError(t, err)
 	counts = new(trafficCounts)
 	server := &http.Server{
-		TLSConfig: config.ServerTLS(),
+		TLSConfig: config.NewServerTLSConfig(),
 		Handler:   http.HandlerFunc(func(http.ResponseWriter, *http.Request) { counts.handlerCalls.Add(1) }),
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			if state == http.StateNew {
@@ -39,7 +39,7 @@ func TestKeepalivesOpenTheConnectionsThatAPublicationUses(t *testing.T) {
 	replicaAddress, replicaCounts := startCountingServer(t, cluster.Ledgers[1])
 	peerAddress, peerCounts := startCountingServer(t, cluster.Aggregators[1])
 	s := newServer(cluster.Aggregators[0], nil)
-	s.view.Confirm(&fedfencev1.HeartbeatResponse{
+	s.view.ConfirmFreshness(&fedfencev1.HeartbeatResponse{
 		Members:     []*fedfencev1.Member{{Address: replicaAddress, Voter: true}},
 		Aggregators: []*fedfencev1.AggregatorPresence{{Name: cluster.Aggregators[1].Name, PeerAddress: peerAddress}},
 	}, time.Now(), time.Now())

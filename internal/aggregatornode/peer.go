@@ -33,7 +33,7 @@ type peerService struct{ *server }
 func (s peerService) RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
 	timeout := time.After(viewLagTimeout)
 	for {
-		changed := s.view.Changed()
+		changed := s.view.WatchChanges()
 		response, err := s.coordinator.GrantQuota(ctx, request)
 		if !errors.Is(err, coordinator.ErrNotCoordinating) {
 			return response, err
@@ -51,7 +51,7 @@ func (s peerService) ReturnQuota(_ context.Context, request *fedfencev1.ReturnQu
 }
 
 func (s peerService) Collect(_ context.Context, request *fedfencev1.CollectRequest) (*fedfencev1.CollectResponse, error) {
-	response, err := s.aggregator.Collect(request)
+	response, err := s.aggregator.CollectShare(request)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
@@ -75,13 +75,13 @@ func (s *server) newPeerServer() *http.Server {
 	errorWriter := connect.NewErrorWriter()
 	return &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if identity, _ := pki.IdentityFromState(request.TLS); !isCallPermitted(identity.Role, request.URL.Path) {
+			if identity, _ := pki.GetPeerIdentity(request.TLS); !isCallPermitted(identity.Role, request.URL.Path) {
 				_ = errorWriter.Write(writer, request, connect.NewError(connect.CodePermissionDenied, errors.New("this call requires the aggregator role")))
 				return
 			}
 			handler.ServeHTTP(writer, request)
 		}),
-		TLSConfig:   s.config.ServerTLS(),
+		TLSConfig:   s.config.NewServerTLSConfig(),
 		ReadTimeout: peerRequestTimeout, WriteTimeout: peerRequestTimeout, IdleTimeout: peerIdleTimeout,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 	}

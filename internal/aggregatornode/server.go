@@ -73,10 +73,10 @@ func newServer(config *node.Config, store *retention.Store) *server {
 	return s
 }
 
-// Run serves until ctx ends. It then drains: it refuses devices, hands its
+// RunNode serves until ctx ends. It then drains: it refuses devices, hands its
 // studies to other coordinators, and returns once every round that holds its
-// updates has ended. Run closes both listeners.
-func Run(ctx context.Context, config *node.Config, options Options, deviceListener *net.TCPListener, peerListener net.Listener) error {
+// updates has ended. RunNode closes both listeners.
+func RunNode(ctx context.Context, config *node.Config, options Options, deviceListener *net.TCPListener, peerListener net.Listener) error {
 	defer deviceListener.Close()
 	defer peerListener.Close()
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
@@ -97,13 +97,13 @@ func Run(ctx context.Context, config *node.Config, options Options, deviceListen
 	defer s.ledger.httpClient.CloseIdleConnections()
 	defer s.peers.httpClient.CloseIdleConnections()
 	s.registerMetrics(store)
-	stopMetrics, err := config.StartMetricsServer(s.checkReady)
+	stopMetrics, err := config.StartMetricsServer(s.checkReadiness)
 	if err != nil {
 		return err
 	}
 	defer stopMetrics()
 
-	deviceTLS := config.ServerTLS()
+	deviceTLS := config.NewServerTLSConfig()
 	deviceTLS.ClientAuth = tls.NoClientCert
 	peerServer := s.newPeerServer()
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
@@ -114,7 +114,7 @@ func Run(ctx context.Context, config *node.Config, options Options, deviceListen
 	tasks.Go(func() error { s.runKeepalives(serving); return nil })
 	tasks.Go(func() error { s.runDrivers(serving, tasks); return nil })
 	tasks.Go(func() error {
-		return deviceapi.Serve(serving, deviceListener, deviceapi.Config{
+		return deviceapi.ServeListener(serving, deviceListener, deviceapi.Config{
 			Handler: s.aggregator, TLS: deviceTLS, UploadBudgetBytes: uploadBudgetBytes, AdjustsCoreCount: true, Metrics: config.Metrics,
 		})
 	})
@@ -127,15 +127,15 @@ func Run(ctx context.Context, config *node.Config, options Options, deviceListen
 	config.Logger.Info("aggregator started", "address", config.Address, "peer_address", config.PeerAddress)
 	select {
 	case <-ctx.Done():
-		s.drain(serving)
+		s.drainRounds(serving)
 	case <-serving.Done():
 	}
 	stopServing()
 	return errors.Join(peerServer.Close(), tasks.Wait())
 }
 
-// checkReady fails while the aggregator refuses all devices or no coordinator knows of it.
-func (s *server) checkReady() error {
+// checkReadiness fails while the aggregator refuses all devices or no coordinator knows of it.
+func (s *server) checkReadiness() error {
 	if _, refusal := s.aggregator.CheckAdmission(); refusal != nil {
 		return refusal
 	}
@@ -149,7 +149,7 @@ func (s *server) checkReady() error {
 func (s *server) runDrivers(ctx context.Context, tasks *errgroup.Group) {
 	started := make(map[uint32]bool)
 	for {
-		changed := s.view.Changed()
+		changed := s.view.WatchChanges()
 		for _, studyID := range s.view.ListStudyIDs() {
 			if !started[studyID] {
 				started[studyID] = true
@@ -168,8 +168,8 @@ func (s *server) runDriver(ctx context.Context, driver *coordinator.Driver) {
 	timer := time.NewTimer(coordinator.UntilViewChanges)
 	defer timer.Stop()
 	for {
-		changed := s.view.Changed()
-		timer.Reset(driver.Step(ctx))
+		changed := s.view.WatchChanges()
+		timer.Reset(driver.RunStep(ctx))
 		select {
 		case <-changed:
 		case <-timer.C:
@@ -179,10 +179,10 @@ func (s *server) runDriver(ctx context.Context, driver *coordinator.Driver) {
 	}
 }
 
-func (s *server) drain(ctx context.Context) {
+func (s *server) drainRounds(ctx context.Context) {
 	s.config.Logger.Info("draining; a second signal stops at once and loses the accepted updates")
-	s.aggregator.Drain()
-	s.coordinator.Retire()
+	s.aggregator.StartDrain()
+	s.coordinator.DisableCoordination()
 	for (s.aggregator.HoldsUpdates() || s.awaitsSuccessor()) && timeutil.Sleep(ctx, drainPollInterval) == nil {
 		if time.Since(s.view.GetConfirmedAt()) > drainStaleTimeout {
 			s.config.Logger.Warn("drain abandoned because no ledger majority is reachable")

@@ -25,11 +25,11 @@ type batch struct {
 	valid []bool
 }
 
-func (v *batchVerifier) verify(message protocol.SignedMessage) bool {
+func (v *batchVerifier) verifyMessage(message protocol.SignedMessage) bool {
 	if message.Key.Algorithm() != protocol.Ed25519 {
 		return message.Key.Verify(message.Message, message.Signature)
 	}
-	b, index := v.add(message)
+	b, index := v.addMessage(message)
 	if index == protocol.GetFullBatchSize()-1 {
 		b.timer.Stop()
 		b.verifyMessages()
@@ -38,8 +38,8 @@ func (v *batchVerifier) verify(message protocol.SignedMessage) bool {
 	return b.valid[index]
 }
 
-// add closes the batch that message fills.
-func (v *batchVerifier) add(message protocol.SignedMessage) (b *batch, index int) {
+// addMessage closes the batch that message fills.
+func (v *batchVerifier) addMessage(message protocol.SignedMessage) (b *batch, index int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if b = v.open; b == nil {

@@ -19,7 +19,7 @@ func TestBatchVerifierAnswersEachCallerInFullAndPartialBatches(t *testing.T) {
 	var callers sync.WaitGroup
 	for i := range 3*protocol.GetFullBatchSize() + 1 {
 		callers.Go(func() {
-			assert.Equal(t, i%3 == 0, verifier.verify(protocol.SignedMessage{Key: key.PublicKey(), Message: []byte{byte(i % 3)}, Signature: signature}))
+			assert.Equal(t, i%3 == 0, verifier.verifyMessage(protocol.SignedMessage{Key: key.PublicKey(), Message: []byte{byte(i % 3)}, Signature: signature}))
 		})
 	}
 	callers.Wait()

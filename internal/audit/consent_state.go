@@ -160,7 +160,7 @@ func (s *state) applyGrant(patient *patientState, grant *protocol.Grant, positio
 	expected.ended = s.endMandates(patient, grant.Study, position)
 	last.mandateIndex, last.isActive = uint32(len(study.mandates)), true
 	study.mandates = append(study.mandates, mandateState{patient: grant.Patient})
-	study.active.Grant(last.mandateIndex, consent.Mandate{Scope: grant.Scope, GrantPosition: position, ExpiryMs: grant.ExpiryMs})
+	study.active.GrantMandate(last.mandateIndex, consent.Mandate{Scope: grant.Scope, GrantPosition: position, ExpiryMs: grant.ExpiryMs})
 	expected.granted = []mandateKey{{grant.Study, last.mandateIndex}}
 	return expected, nil
 }
@@ -184,7 +184,7 @@ func (s *state) endMandates(patient *patientState, studyID uint32, position uint
 	for i, last := range patient.studies {
 		if last.isActive && (studyID == last.study || studyID == protocol.AllStudies) {
 			study := s.studies[last.study-1]
-			study.active.End(last.mandateIndex)
+			study.active.EndMandate(last.mandateIndex)
 			study.mandates[last.mandateIndex].endPosition, patient.studies[i].isActive = position, false
 			ended = append(ended, mandateKey{last.study, last.mandateIndex})
 		}

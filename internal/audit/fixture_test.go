@@ -36,7 +36,7 @@ func newScope(compensation uint64, currency string) protocol.Scope {
 	return protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Compensation: compensation, Currency: currency}
 }
 
-func mustSucceed[T any](value T, err error) T {
+func panicOnError[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
 	}
@@ -77,58 +77,58 @@ func newClusterFixture(t testing.TB, id protocol.ClusterID) *fixture {
 	signingKey, verifierKey, err := note.GenerateKey(random, "fedfence/"+id.String())
 	require.NoError(t, err)
 	f := &fixture{
-		t: t, random: random, description: &protocol.Cluster{ID: id, CheckpointKey: verifierKey}, signer: mustSucceed(note.NewSigner(signingKey)), positions: make(map[string]uint64),
-		ledger: mustSucceed(ledger.Open(ledger.Options{FS: vfs.NewMem(), Directory: "state", Cluster: id, Logger: slog.New(slog.DiscardHandler)})),
+		t: t, random: random, description: &protocol.Cluster{ID: id, CheckpointKey: verifierKey}, signer: panicOnError(note.NewSigner(signingKey)), positions: make(map[string]uint64),
+		ledger: panicOnError(ledger.Open(ledger.Options{FS: vfs.NewMem(), Directory: "state", Cluster: id, Logger: slog.New(slog.DiscardHandler)})),
 	}
 	t.Cleanup(func() { require.NoError(t, f.ledger.Close()) })
-	f.commit("create", &fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
-		Name: "heart", Title: formulaTitle, Terms: &fedfencev1.Terms{Scope: consent.ScopeToProto(newScope(5, "USD"))}, ParameterCount: 1,
+	f.commitCommand("create", &fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
+		Name: "heart", Title: formulaTitle, Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(newScope(5, "USD"))}, ParameterCount: 1,
 		ModelHash: make([]byte, 32), ModelHolders: holders, Config: &fedfencev1.RoundConfig{DurationMs: 1, CohortSize: 9, MinContributorCount: 1, ClipNorm: 1},
 	}}})
-	f.commit("acquire", &fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: fixtureStudyID}}})
+	f.commitCommand("acquire", &fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: fixtureStudyID}}})
 	for i, expiryMs := range []int64{distantExpiryMs, distantExpiryMs, distantExpiryMs, distantExpiryMs, 20 * stepMs} {
 		f.enrollPatient(protocol.Algorithm(1 + i%2))
-		f.commit(fmt.Sprint("grant ", i), f.signGrant(f.patients[i], 0, newScope(5, "USD"), expiryMs))
+		f.commitCommand(fmt.Sprint("grant ", i), f.signGrant(f.patients[i], 0, newScope(5, "USD"), expiryMs))
 	}
 	f.openRound("open 1")
 	f.publishVersion("version 1", 0, 1, 2, 3)
 	f.openRound("open 2")
-	f.commit("revoke 1", f.signRevocation(f.patients[1], fixtureStudyID))
+	f.commitCommand("revoke 1", f.signRevocation(f.patients[1], fixtureStudyID))
 	f.publishVersion("version 2", 0, 2, 3)
 	f.amendTerms("amend", 2, newScope(8, "USD"))
-	f.commit("registrar revoke 3", &fedfencev1.Command{Kind: &fedfencev1.Command_RegistrarRevoke{RegistrarRevoke: &fedfencev1.RegistrarRevoke{PatientId: f.patients[3].id[:]}}})
+	f.commitCommand("registrar revoke 3", &fedfencev1.Command{Kind: &fedfencev1.Command_RegistrarRevoke{RegistrarRevoke: &fedfencev1.RegistrarRevoke{PatientId: f.patients[3].id[:]}}})
 	rotated := f.patients[2]
 	rotated.key, rotated.keyGeneration = f.generateKey(protocol.Ed25519), 2
-	f.commit("rotate 2", &fedfencev1.Command{Kind: &fedfencev1.Command_RotateKey{RotateKey: &fedfencev1.RotateKey{PatientId: rotated.id[:], PublicKey: rotated.key.PublicKey()}}})
-	f.commit("regrant 2", f.signGrant(rotated, f.positions["rotate 2"], newScope(5, "USD"), distantExpiryMs))
+	f.commitCommand("rotate 2", &fedfencev1.Command{Kind: &fedfencev1.Command_RotateKey{RotateKey: &fedfencev1.RotateKey{PatientId: rotated.id[:], PublicKey: rotated.key.PublicKey()}}})
+	f.commitCommand("regrant 2", f.signGrant(rotated, f.positions["rotate 2"], newScope(5, "USD"), distantExpiryMs))
 	f.openRound("open 3")
 	f.publishVersion("version 3", 0, 5)
 	f.amendTerms("amend currency", 3, newScope(70, "VND"))
-	f.commit("regrant 0", f.signGrant(f.patients[0], f.positions["grant 0"], newScope(70, "VND"), distantExpiryMs))
+	f.commitCommand("regrant 0", f.signGrant(f.patients[0], f.positions["grant 0"], newScope(70, "VND"), distantExpiryMs))
 	f.openRound("open aborted")
-	f.commit("abort", &fedfencev1.Command{Kind: &fedfencev1.Command_AbortRound{AbortRound: &fedfencev1.AbortRound{StudyId: fixtureStudyID, Epoch: 1, Round: 4, Reason: "test"}}})
+	f.commitCommand("abort", &fedfencev1.Command{Kind: &fedfencev1.Command_AbortRound{AbortRound: &fedfencev1.AbortRound{StudyId: fixtureStudyID, Epoch: 1, Round: 4, Reason: "test"}}})
 	f.openRound("open 4")
 	f.publishVersion("version 4", 6)
-	f.commit("revoke 2", f.signRevocation(rotated, protocol.AllStudies))
-	f.commit("pause", &fedfencev1.Command{Kind: &fedfencev1.Command_SetStudyState{SetStudyState: &fedfencev1.SetStudyState{StudyId: fixtureStudyID, State: fedfencev1.StudyState_STUDY_STATE_PAUSED}}})
-	f.commit("revoke credential", &fedfencev1.Command{Kind: &fedfencev1.Command_RevokeCredential{RevokeCredential: &fedfencev1.RevokeCredential{SerialNumber: []byte{1}, Holder: "auditor/a"}}})
+	f.commitCommand("revoke 2", f.signRevocation(rotated, protocol.AllStudies))
+	f.commitCommand("pause", &fedfencev1.Command{Kind: &fedfencev1.Command_SetStudyState{SetStudyState: &fedfencev1.SetStudyState{StudyId: fixtureStudyID, State: fedfencev1.StudyState_STUDY_STATE_PAUSED}}})
+	f.commitCommand("revoke credential", &fedfencev1.Command{Kind: &fedfencev1.Command_RevokeCredential{RevokeCredential: &fedfencev1.RevokeCredential{SerialNumber: []byte{1}, Holder: "auditor/a"}}})
 	return f
 }
 
 func (f *fixture) generateKey(algorithm protocol.Algorithm) *protocol.PrivateKey {
 	var seed [32]byte
-	mustSucceed(f.random.Read(seed[:]))
-	return mustSucceed(protocol.NewPrivateKey(algorithm, seed))
+	panicOnError(f.random.Read(seed[:]))
+	return panicOnError(protocol.NewPrivateKey(algorithm, seed))
 }
 
-func (f *fixture) commit(name string, command *fedfencev1.Command) {
+func (f *fixture) commitCommand(name string, command *fedfencev1.Command) {
 	if command.GetGrant() == nil && command.GetRevocation() == nil {
 		if command.Actor = "actor"; command.GetEnroll() == nil {
 			command.RequestId = new(protocol.NewID())[:]
 		}
 	}
 	state := f.ledger.GetState()
-	results, err := f.ledger.Apply(ledger.Entry{
+	results, err := f.ledger.ApplyEntry(ledger.Entry{
 		Index: state.AppliedIndex + 1, TimeMs: int64(state.Position+1) * stepMs, ClockConfirmed: true, Commands: []*fedfencev1.Command{command},
 		Membership: &fedfencev1.Membership{Members: []*fedfencev1.Member{{RaftId: 1, Incarnation: 1, Voter: true}}},
 	})
@@ -139,7 +139,7 @@ func (f *fixture) commit(name string, command *fedfencev1.Command) {
 
 func (f *fixture) enrollPatient(algorithm protocol.Algorithm) *testPatient {
 	p := &testPatient{id: protocol.PatientID{1, byte(len(f.patients) >> 8), byte(len(f.patients))}, key: f.generateKey(algorithm), keyGeneration: 1}
-	f.commit(fmt.Sprint("enroll ", len(f.patients)), &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: p.id[:], PublicKey: p.key.PublicKey()}}})
+	f.commitCommand(fmt.Sprint("enroll ", len(f.patients)), &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: p.id[:], PublicKey: p.key.PublicKey()}}})
 	f.patients = append(f.patients, p)
 	return p
 }
@@ -149,29 +149,29 @@ func (f *fixture) newHeader(p *testPatient) protocol.Header {
 }
 
 func (f *fixture) signGrant(p *testPatient, previousPosition uint64, scope protocol.Scope, expiryMs int64) *fedfencev1.Command {
-	return &fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: mustSucceed(client.Sign(&protocol.Grant{
+	return &fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: panicOnError(client.Sign(&protocol.Grant{
 		Header: f.newHeader(p), Study: fixtureStudyID, PreviousPosition: previousPosition, Scope: scope, ExpiryMs: expiryMs, DeviceKeys: []protocol.PublicKey{p.key.PublicKey()},
 	}, p.key))}}
 }
 
 func (f *fixture) signRevocation(p *testPatient, study uint32) *fedfencev1.Command {
-	return &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: mustSucceed(client.Sign(&protocol.Revocation{Header: f.newHeader(p), Study: study}, p.key))}}
+	return &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: panicOnError(client.Sign(&protocol.Revocation{Header: f.newHeader(p), Study: study}, p.key))}}
 }
 
 func (f *fixture) amendTerms(name string, version uint32, scope protocol.Scope) {
-	f.commit(name, &fedfencev1.Command{Kind: &fedfencev1.Command_AmendTerms{AmendTerms: &fedfencev1.AmendTerms{
-		StudyId: fixtureStudyID, Terms: &fedfencev1.Terms{Version: version, Scope: consent.ScopeToProto(scope)},
+	f.commitCommand(name, &fedfencev1.Command{Kind: &fedfencev1.Command_AmendTerms{AmendTerms: &fedfencev1.AmendTerms{
+		StudyId: fixtureStudyID, Terms: &fedfencev1.Terms{Version: version, Scope: consent.ConvertScopeToProto(scope)},
 	}}})
 }
 
 func (f *fixture) openRound(name string) {
-	round := mustSucceed(f.ledger.GetStudy(fixtureStudyID)).GetLastRound().GetNumber() + 1
-	f.commit(name, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: fixtureStudyID, Epoch: 1, Round: round}}})
+	round := panicOnError(f.ledger.GetStudy(fixtureStudyID)).GetLastRound().GetNumber() + 1
+	f.commitCommand(name, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: fixtureStudyID, Epoch: 1, Round: round}}})
 }
 
 func (f *fixture) publishVersion(name string, mandates ...uint32) {
-	study := mustSucceed(f.ledger.GetStudy(fixtureStudyID))
-	f.commit(name, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
+	study := panicOnError(f.ledger.GetStudy(fixtureStudyID))
+	f.commitCommand(name, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
 		StudyId: fixtureStudyID, Epoch: 1, Round: study.GetLastRound().GetNumber(), ParentVersion: study.GetHeadVersion(), ModelHash: make([]byte, 32),
 		ModelHolders: holders, Manifest: consent.MarshalBitmap(roaring.BitmapOf(mandates...)), TotalWeight: uint64(len(mandates)),
 	}}})
@@ -179,10 +179,10 @@ func (f *fixture) publishVersion(name string, mandates ...uint32) {
 
 func (f *fixture) getSize() uint64 { return f.ledger.GetState().Position }
 
-func (f *fixture) getVerifier() *Verifier { return mustSucceed(NewVerifier(f.description)) }
+func (f *fixture) getVerifier() *Verifier { return panicOnError(NewVerifier(f.description)) }
 
 func (f *fixture) listLeaves() [][]byte {
-	return mustSucceed(f.ledger.ListLeaves(0, f.getSize(), math.MaxInt))
+	return panicOnError(f.ledger.ListLeaves(0, f.getSize(), math.MaxInt))
 }
 
 // alterLeaves returns the ledger's leaves with the named record changed.
@@ -190,13 +190,13 @@ func (f *fixture) alterLeaves(name string, alter func(*fedfencev1.Record)) [][]b
 	leaves, record := f.listLeaves(), new(fedfencev1.Record)
 	require.NoError(f.t, proto.Unmarshal(leaves[f.positions[name]-1], record))
 	alter(record)
-	leaves[f.positions[name]-1] = mustSucceed(proto.Marshal(record))
+	leaves[f.positions[name]-1] = panicOnError(proto.Marshal(record))
 	return leaves
 }
 
 // writeExport returns an export of leaves under the ledger's true checkpoint.
 func (f *fixture) writeExport(leaves [][]byte) []byte {
-	return f.writeExportWithCheckpoint(leaves, mustSucceed(SignTree(f.signer, f.ledger, f.getSize())))
+	return f.writeExportWithCheckpoint(leaves, panicOnError(SignTree(f.signer, f.ledger, f.getSize())))
 }
 
 // forgeExport returns what a dishonest ledger would: leaves under a valid checkpoint of their own.
@@ -205,7 +205,7 @@ func (f *fixture) forgeExport(leaves [][]byte) []byte {
 	for _, leaf := range leaves {
 		tree.appendHash(tlog.RecordHash(leaf))
 	}
-	return f.writeExportWithCheckpoint(leaves, mustSucceed(SignCheckpoint(f.signer, tree.getCheckpoint())))
+	return f.writeExportWithCheckpoint(leaves, panicOnError(SignCheckpoint(f.signer, tree.getCheckpoint())))
 }
 
 func (f *fixture) writeExportWithCheckpoint(leaves [][]byte, signedCheckpoint []byte) []byte {
@@ -221,11 +221,11 @@ func (f *fixture) writeExportWithCheckpoint(leaves [][]byte, signedCheckpoint []
 // issueReceipt returns the receipt of a patient's named record, after alter has seen its content.
 func (f *fixture) issueReceipt(patient int, name string, alter func(*fedfencev1.ReceiptContent)) []byte {
 	position := f.positions[name]
-	content := mustSucceed(f.ledger.DescribeConsentEvent(f.t.Context(), f.patients[patient].id, position))
+	content := panicOnError(f.ledger.DescribeConsentEvent(f.t.Context(), f.patients[patient].id, position))
 	if content.Record = f.listLeaves()[position-1]; alter != nil {
 		alter(content)
 	}
-	return mustSucceed(IssueReceipt(f.signer, f.ledger, position, f.getSize(), content))
+	return panicOnError(IssueReceipt(f.signer, f.ledger, position, f.getSize(), content))
 }
 
 func (f *fixture) openDocument(data []byte) (*Document, error) {

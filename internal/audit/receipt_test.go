@@ -19,7 +19,7 @@ func TestReceiptNamesTheRecordAndTheLastVersion(t *testing.T) {
 		name        string
 		lastVersion uint64
 	}{{1, "revoke 1", 1}, {3, "registrar revoke 3", 2}, {2, "rotate 2", 2}, {2, "revoke 2", 3}} {
-		receipt := mustSucceed(f.openDocument(f.issueReceipt(test.patient, test.name, nil))).Receipt
+		receipt := panicOnError(f.openDocument(f.issueReceipt(test.patient, test.name, nil))).Receipt
 		require.Equal(t, f.positions[test.name], receipt.Record.GetPosition())
 		require.Equal(t, f.patients[test.patient].id, receipt.Patient)
 		require.Len(t, receipt.LastVersions, 1)
@@ -37,7 +37,7 @@ func TestReceiptHasTheC2SPLayout(t *testing.T) {
 func TestAlteredReceiptIsRejected(t *testing.T) {
 	f := newFixture(t)
 	receipt := f.issueReceipt(1, "revoke 1", nil)
-	original := mustSucceed(f.openDocument(receipt)).Receipt
+	original := panicOnError(f.openDocument(receipt)).Receipt
 	for i := range len(receipt) - 1 {
 		altered := bytes.Clone(receipt)
 		altered[i] ^= 1
@@ -66,7 +66,7 @@ func TestReceiptSurvivesMailAndEditors(t *testing.T) {
 	receipt := string(f.issueReceipt(1, "revoke 1", nil))
 	for _, variant := range []string{
 		strings.ReplaceAll(receipt, "\n", "\r\n"), strings.ReplaceAll(receipt, "\n", " \n"), "\ufeff" + receipt, "\n" + receipt + "\n\n", strings.TrimSpace(receipt),
-		mustSucceed(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(receipt)),
+		panicOnError(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(receipt)),
 	} {
 		document, err := f.openDocument([]byte(variant))
 		require.NoError(t, err)
@@ -86,9 +86,9 @@ func TestReceiptSurvivesMailAndEditors(t *testing.T) {
 
 func TestCheckConsistencyDetectsAFork(t *testing.T) {
 	f := newFixture(t)
-	earlier, later := Checkpoint{11, mustSucceed(f.ledger.GetTreeHash(11))}, Checkpoint{29, mustSucceed(f.ledger.GetTreeHash(29))}
+	earlier, later := Checkpoint{11, panicOnError(f.ledger.GetTreeHash(11))}, Checkpoint{29, panicOnError(f.ledger.GetTreeHash(29))}
 	var proof [][]byte
-	for _, hash := range mustSucceed(f.ledger.ProveConsistency(11, 29)) {
+	for _, hash := range panicOnError(f.ledger.ProveConsistency(11, 29)) {
 		proof = append(proof, hash[:])
 	}
 	require.NoError(t, CheckConsistency(earlier, later, proof))
@@ -103,7 +103,7 @@ func TestCheckConsistencyDetectsAFork(t *testing.T) {
 func FuzzOpenDocument(fuzzer *testing.F) {
 	f := newFixture(fuzzer)
 	fuzzer.Add(f.issueReceipt(1, "revoke 1", nil))
-	fuzzer.Add(mustSucceed(SignTree(f.signer, f.ledger, f.getSize())))
+	fuzzer.Add(panicOnError(SignTree(f.signer, f.ledger, f.getSize())))
 	fuzzer.Add(f.writeExport(nil))
 	fuzzer.Fuzz(func(t *testing.T, data []byte) {
 		if document, err := f.openDocument(data); err == nil {

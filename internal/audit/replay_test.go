@@ -20,7 +20,7 @@ func TestReplayAcceptsTheLedger(t *testing.T) {
 	summary, err := f.replayExport(f.writeExport(f.listLeaves()), ReplayOptions{})
 	require.NoError(t, err)
 	require.Equal(t, Summary{SignatureCount: 9, VersionCount: 4, ContributionCount: 10}, summary)
-	_, err = f.replayExport(f.writeExportWithCheckpoint(nil, mustSucceed(SignTree(f.signer, f.ledger, 0))), ReplayOptions{})
+	_, err = f.replayExport(f.writeExportWithCheckpoint(nil, panicOnError(SignTree(f.signer, f.ledger, 0))), ReplayOptions{})
 	require.NoError(t, err)
 }
 
@@ -60,7 +60,7 @@ func TestReplayNamesTheViolationOfADishonestLedger(t *testing.T) {
 		}
 	}
 	setCommand := func(command *fedfencev1.Command) func(*record) { return func(r *record) { r.Command = command } }
-	earlierRevocation := mustSucceed(parseEntry(f.positions["revoke 1"], f.listLeaves()[f.positions["revoke 1"]-1])).Record.Command
+	earlierRevocation := panicOnError(parseEntry(f.positions["revoke 1"], f.listLeaves()[f.positions["revoke 1"]-1])).Record.Command
 	oldKey, stranger := *f.patients[2], *f.patients[0]
 	oldKey.keyGeneration, stranger.id = 1, protocol.NewID()
 	for _, test := range []struct {
@@ -118,7 +118,7 @@ func TestReplayNamesTheViolationOfADishonestLedger(t *testing.T) {
 func TestReplayNamesTheFirstFaultOfALaterBatch(t *testing.T) {
 	f := newFixture(t)
 	for f.getSize() < maxBatchRecordCount+4*chunkLength {
-		f.commit(fmt.Sprint(f.getSize()+1), f.signRevocation(f.patients[0], protocol.AllStudies))
+		f.commitCommand(fmt.Sprint(f.getSize()+1), f.signRevocation(f.patients[0], protocol.AllStudies))
 	}
 	_, err := f.replayExport(f.writeExport(f.listLeaves()), ReplayOptions{})
 	require.NoError(t, err)
@@ -130,13 +130,13 @@ func TestReplayNamesTheFirstFaultOfALaterBatch(t *testing.T) {
 func TestReplayChecksEarlierCheckpointsAndReceipts(t *testing.T) {
 	f := newFixture(t)
 	replaySince := func(export, earlier []byte) error {
-		_, err := f.replayExport(export, ReplayOptions{Earlier: []*Document{mustSucceed(f.openDocument(earlier))}})
+		_, err := f.replayExport(export, ReplayOptions{Earlier: []*Document{panicOnError(f.openDocument(earlier))}})
 		return err
 	}
 	export := f.writeExport(f.listLeaves())
 	rewritten := f.forgeExport(f.alterLeaves("version 1", func(r *fedfencev1.Record) { r.Command.GetPublish().ModelHash[0]++ }))
 	for size := range f.getSize() + 1 {
-		checkpoint := mustSucceed(SignTree(f.signer, f.ledger, size))
+		checkpoint := panicOnError(SignTree(f.signer, f.ledger, size))
 		require.NoError(t, replaySince(export, checkpoint))
 		if err := replaySince(rewritten, checkpoint); size < f.positions["version 1"] {
 			require.NoError(t, err)
@@ -154,17 +154,17 @@ func TestReplayChecksEarlierCheckpointsAndReceipts(t *testing.T) {
 
 func TestRestoreSuspendsMandatesInReplayAndAudit(t *testing.T) {
 	f := newFixture(t)
-	f.commit("resume", &fedfencev1.Command{Kind: &fedfencev1.Command_SetStudyState{SetStudyState: &fedfencev1.SetStudyState{StudyId: fixtureStudyID, State: fedfencev1.StudyState_STUDY_STATE_ACTIVE}}})
+	f.commitCommand("resume", &fedfencev1.Command{Kind: &fedfencev1.Command_SetStudyState{SetStudyState: &fedfencev1.SetStudyState{StudyId: fixtureStudyID, State: fedfencev1.StudyState_STUDY_STATE_ACTIVE}}})
 	f.description.ID, f.description.PreviousIDs = protocol.NewID(), []protocol.ClusterID{f.description.ID}
 	_, err := f.replayExport(f.writeExport(f.listLeaves()), ReplayOptions{})
 	require.ErrorContains(t, err, "a restore record is missing")
 	require.NoError(t, f.ledger.AppendRestore(f.description.ID, 1))
 	f.positions["restore"] = f.getSize()
-	f.commit("regrant 1", f.signGrant(f.patients[1], 0, newScope(70, "VND"), distantExpiryMs))
+	f.commitCommand("regrant 1", f.signGrant(f.patients[1], 0, newScope(70, "VND"), distantExpiryMs))
 	f.openRound("open 5")
 	f.publishVersion("version 5", 7)
 
-	receipt := mustSucceed(f.openDocument(f.issueReceipt(0, "restore", nil)))
+	receipt := panicOnError(f.openDocument(f.issueReceipt(0, "restore", nil)))
 	require.EqualValues(t, 4, receipt.Receipt.LastVersions[0].GetVersion())
 	summary, err := f.replayExport(f.writeExport(f.listLeaves()), ReplayOptions{Earlier: []*Document{receipt}})
 	require.NoError(t, err)
@@ -173,13 +173,13 @@ func TestRestoreSuspendsMandatesInReplayAndAudit(t *testing.T) {
 		r.Command.GetPublish().Manifest = consent.MarshalBitmap(roaring.BitmapOf(6, 7))
 	})), f.positions["version 5"], "mandate 6")
 
-	audit := mustSucceed(f.ledger.GetAudit(t.Context(), f.patients[0].id, 0, 0, nil))
+	audit := panicOnError(f.ledger.GetAudit(t.Context(), f.patients[0].id, 0, 0, nil))
 	require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_SUSPENDED, audit.GetMandates()[1].GetState())
 	require.Equal(t, fedfencev1.RevocationKind_REVOCATION_KIND_RESTORE, audit.GetRevocations()[0].GetKind())
 	require.Len(t, audit.GetRevocations()[0].GetEnded(), 1)
 	require.EqualValues(t, 6, audit.GetRevocations()[0].GetEnded()[0].GetIndex())
 	require.Contains(t, audit.GetNotice(), "restored from a backup")
-	require.NotContains(t, mustSucceed(f.ledger.GetAudit(t.Context(), f.enrollPatient(protocol.Ed25519).id, 0, 0, nil)).GetNotice(), "restored")
+	require.NotContains(t, panicOnError(f.ledger.GetAudit(t.Context(), f.enrollPatient(protocol.Ed25519).id, 0, 0, nil)).GetNotice(), "restored")
 }
 
 // FuzzReplay replaces one record under a valid checkpoint, so that every rule sees arbitrary input.

@@ -29,7 +29,7 @@ func TestStatementsSumToTheManifests(t *testing.T) {
 		patientIndexes := make(map[string]int)
 		for i, patient := range f.patients {
 			patientIndexes[patient.id.String()] = i
-			fromAudits.AddAudit(patient.id, mustSucceed(f.ledger.GetAudit(t.Context(), patient.id, 0, 0, nil)))
+			fromAudits.AddAudit(patient.id, panicOnError(f.ledger.GetAudit(t.Context(), patient.id, 0, 0, nil)))
 		}
 		fromAudits.NameStudies(f.ledger.ListStudies()...)
 		require.Equal(t, fromExport, fromAudits)
@@ -56,7 +56,7 @@ func TestFormulaStaysTextInCSV(t *testing.T) {
 	} {
 		var output strings.Builder
 		require.NoError(t, WriteCSV(&output, []*StatementLine{{StudyID: 1, StudyName: "heart", StudyTitle: title, MandateIndex: 2, ContributionCount: 3, Amount: 1 << 60, Currency: "VND"}}))
-		rows := mustSucceed(csv.NewReader(strings.NewReader(output.String())).ReadAll())
+		rows := panicOnError(csv.NewReader(strings.NewReader(output.String())).ReadAll())
 		require.Equal(t, [][]string{{"", "1", "heart", expected, "2", "3", "1152921504606846976", "VND"}}, rows[1:])
 	}
 }

@@ -50,7 +50,7 @@ func (s *state) createStudy(owner string, create *fedfencev1.CreateStudy) (uint3
 	study := &studyState{
 		id: uint32(len(s.studies) + 1), name: create.GetName(), title: create.GetTitle(), owner: owner, state: fedfencev1.StudyState_STUDY_STATE_ACTIVE,
 		minContributorCount: cmp.Or(create.GetConfig().GetMinContributorCount(), defaultMinContributorCount),
-		termsVersion:        1, scope: consent.ScopeFromProto(create.GetTerms().GetScope()),
+		termsVersion:        1, scope: consent.ConvertScopeFromProto(create.GetTerms().GetScope()),
 	}
 	if create.GetPaused() {
 		study.state = fedfencev1.StudyState_STUDY_STATE_PAUSED
@@ -68,7 +68,7 @@ func (s *state) changeStudy(record *fedfencev1.Record) error {
 	case *fedfencev1.Command_AmendTerms:
 		return s.updateStudy(kind.AmendTerms.GetStudyId(), func(study *studyState) error {
 			terms := kind.AmendTerms.GetTerms()
-			study.termsVersion, study.scope = study.termsVersion+1, consent.ScopeFromProto(terms.GetScope())
+			study.termsVersion, study.scope = study.termsVersion+1, consent.ConvertScopeFromProto(terms.GetScope())
 			return cmp.Or(study.checkOwner(actor), compareField("terms.version", terms.GetVersion(), study.termsVersion))
 		})
 	case *fedfencev1.Command_SetStudyState:

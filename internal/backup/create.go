@@ -34,9 +34,9 @@ const (
 	modelConcurrency = 3
 )
 
-// Update brings the backup in directory, which may be missing or empty, to a
+// UpdateDirectory brings the backup in directory, which may be missing or empty, to a
 // position at or after every write acknowledged before the call. auditor must have that role.
-func Update(ctx context.Context, directory string, auditor *client.Client, startStage StartStage) (*Manifest, error) {
+func UpdateDirectory(ctx context.Context, directory string, auditor *client.Client, startStage StartStage) (*Manifest, error) {
 	lock, err := lockDirectory(directory)
 	if err != nil {
 		return nil, err

@@ -66,7 +66,7 @@ func getModelPath(directory string, hash protocol.Hash) string {
 func LoadManifest(directory string) (*Manifest, error) {
 	path := filepath.Join(directory, manifestName)
 	manifest := new(Manifest)
-	if err := jsonfile.Read(path, formatVersion, manifest); errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.ReadValue(path, formatVersion, manifest); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no complete backup: %w", directory, err)
 	} else if err != nil {
 		return nil, err
@@ -78,7 +78,7 @@ func LoadManifest(directory string) (*Manifest, error) {
 }
 
 func (m *Manifest) writeManifest(directory string) error {
-	return jsonfile.Write(filepath.Join(directory, manifestName), m, fileMode)
+	return jsonfile.WriteValue(filepath.Join(directory, manifestName), m, fileMode)
 }
 
 // ListClusterIDs returns the source cluster and those that it replaced. The first began the ledger.

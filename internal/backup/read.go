@@ -125,8 +125,8 @@ func scanSegment(path, expectedHash string, handle func([]*fedfencev1.Record) er
 	}
 }
 
-// Verify reads every file of the backup in directory, and checks it against its hash.
-func Verify(ctx context.Context, directory string, startStage StartStage) (*Manifest, error) {
+// VerifyFiles reads every file of the backup in directory, and checks it against its hash.
+func VerifyFiles(ctx context.Context, directory string, startStage StartStage) (*Manifest, error) {
 	manifest, err := LoadManifest(directory)
 	if err != nil {
 		return nil, err

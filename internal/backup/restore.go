@@ -20,7 +20,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// RestoreOptions describe the cluster that Restore creates.
+// RestoreOptions describe the cluster that RestoreCluster creates.
 type RestoreOptions struct {
 	// ClusterDirectory must be missing or empty.
 	ClusterDirectory string
@@ -30,14 +30,14 @@ type RestoreOptions struct {
 	StartStage  StartStage
 }
 
-// Restore creates a cluster whose ledger has the records of the backup in
+// RestoreCluster creates a cluster whose ledger has the records of the backup in
 // directory, followed by one that suspends every mandate.
 //
 // The ledger continues from an earlier state, so it assigns positions, mandate
 // indexes, study IDs and round numbers a second time. The cluster therefore gets
 // a new ID and new keys: no signed payload, ticket, credential or node of the
 // previous cluster is valid in it.
-func Restore(ctx context.Context, directory string, options RestoreOptions) (*protocol.Cluster, *Manifest, error) {
+func RestoreCluster(ctx context.Context, directory string, options RestoreOptions) (*protocol.Cluster, *Manifest, error) {
 	manifest, err := LoadManifest(directory)
 	if err != nil {
 		return nil, nil, err
@@ -84,7 +84,7 @@ func (r *restorer) rebuildReplica(ctx context.Context, config *node.Config) (err
 	if err := state.AppendRestore(config.Cluster.ID, time.Now().UnixMilli()); err != nil {
 		return err
 	}
-	if r.appliedIndex, err = state.Flush(ctx); err != nil {
+	if r.appliedIndex, err = state.FlushEntries(ctx); err != nil {
 		return err
 	}
 	return r.restoreModels(ctx, config, state, r.startStage("models", len(models)))

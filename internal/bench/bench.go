@@ -57,9 +57,9 @@ type localRun struct {
 	executable string
 }
 
-// Run runs the workload. A violation or a missed expectation is a result in the
+// RunWorkload runs the workload. A violation or a missed expectation is a result in the
 // report. An error means that the run could not be completed.
-func Run(ctx context.Context, run *config.Run, options Options) (_ Report, err error) {
+func RunWorkload(ctx context.Context, run *config.Run, options Options) (_ Report, err error) {
 	l := &localRun{Options: options, run: run}
 	if err := l.applyDefaults(); err != nil {
 		return nil, err
@@ -121,7 +121,7 @@ func (l *localRun) buildReport() (Report, error) {
 	for index := range l.ShardCount + 1 {
 		paths = append(paths, l.getHistoryPath(index))
 	}
-	h, err := history.Open(paths...)
+	h, err := history.OpenShards(paths...)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +134,7 @@ func (l *localRun) buildReport() (Report, error) {
 		}
 	}
 	slog.Info("checking the history")
-	return report.Build(h)
+	return report.BuildFromHistory(h)
 }
 
 func (l *localRun) getWorkloadPath() string     { return filepath.Join(l.WorkDirectory, "workload.json") }

@@ -70,7 +70,7 @@ func TestSeparateStepsHaveNoViolation(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("bench record reads /proc")
 	}
-	servers, directory := clustertest.Start(t, cluster.Options{}), t.TempDir()
+	servers, directory := clustertest.StartCluster(t, cluster.Options{}), t.TempDir()
 	newStep := func(name string, arguments ...string) []string {
 		return slices.Concat([]string{name, tinyWorkload, "--cluster", servers.Directory}, arguments)
 	}
@@ -90,7 +90,7 @@ func TestSeparateStepsHaveNoViolation(t *testing.T) {
 	start := getStartFlag()
 	record := newStep("record", start, "--history", getPath("usage"))
 	for _, name := range servers.ListNodes("") {
-		record = append(record, "--node", provision.NodePath(servers.Directory, name))
+		record = append(record, "--node", provision.GetNodePath(servers.Directory, name))
 	}
 	require.NoError(t, runBench(t, record,
 		newShardStep("shard", "0", start, "--history", getPath("0")), newShardStep("shard", "1", start, "--history", getPath("1"))))

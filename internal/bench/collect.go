@@ -33,8 +33,8 @@ type CollectOptions struct {
 	FaultsPath string
 }
 
-// Collect completes the history of a run whose generators have all ended.
-func Collect(ctx context.Context, run *config.Run, options CollectOptions) (err error) {
+// CollectEvidence completes the history of a run whose generators have all ended.
+func CollectEvidence(ctx context.Context, run *config.Run, options CollectOptions) (err error) {
 	if options.ShardCount < 1 {
 		return fmt.Errorf("--shard-count is %d, expected at least 1", options.ShardCount)
 	}
@@ -57,10 +57,10 @@ func Collect(ctx context.Context, run *config.Run, options CollectOptions) (err 
 	}
 	defer func() { err = errors.Join(err, recorder.Close()) }()
 	for _, fault := range injected {
-		recorder.Record(fault)
+		recorder.RecordEvent(fault)
 	}
 	for _, path := range options.UsagePaths {
-		measured, err := history.Open(path)
+		measured, err := history.OpenShards(path)
 		if err != nil {
 			return err
 		}
@@ -81,10 +81,10 @@ func collectEvidence(ctx context.Context, run *config.Run, recorder *history.Rec
 	if err != nil {
 		return err
 	}
-	recorder.Record(new(run.GetTimedPhase()))
+	recorder.RecordEvent(new(run.GetTimedPhase()))
 	groupSizes := make(map[string]uint32)
 	for _, study := range run.Workload.ListStudies() {
-		recorder.Record(&history.Study{ID: studyIDs[study.Index], Group: study.Name, GroupIndex: groupSizes[study.Name]})
+		recorder.RecordEvent(&history.Study{ID: studyIDs[study.Index], Group: study.Name, GroupIndex: groupSizes[study.Name]})
 		groupSizes[study.Name]++
 	}
 	auditor, err := run.NewClient(pki.RoleAuditor, client.Options{})
@@ -94,7 +94,7 @@ func collectEvidence(ctx context.Context, run *config.Run, recorder *history.Rec
 	defer auditor.Close()
 	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
 	defer cancel()
-	return evidence.Collect(ctx, recorder, auditor, studyIDs)
+	return evidence.RecordStudies(ctx, recorder, auditor, studyIDs)
 }
 
 func pauseStudies(ctx context.Context, run *config.Run) ([]uint32, error) {
@@ -121,7 +121,7 @@ func pauseStudies(ctx context.Context, run *config.Run) ([]uint32, error) {
 func mergeHistory(h *history.History, path string) error {
 	header := h.Header
 	header.ShardCount = 1
-	recorder, err := history.Create(path, header)
+	recorder, err := history.CreateShard(path, header)
 	if err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func mergeHistory(h *history.History, path string) error {
 
 func copyEvents(source *history.History, recorder *history.Recorder, sections ...history.Section) error {
 	for _, section := range sections {
-		if err := source.Scan(section, func(_ *history.Shard, event history.Event) { recorder.Record(event) }); err != nil {
+		if err := source.ScanEvents(section, func(_ *history.Shard, event history.Event) { recorder.RecordEvent(event) }); err != nil {
 			return err
 		}
 	}

@@ -33,7 +33,7 @@ func (l *localRun) runCluster(ctx context.Context) (err error) {
 	slog.Info("starting servers", "ledger_count", w.LedgerReplicaCount, "aggregator_count", w.AggregatorCount, "directory", l.WorkDirectory)
 	startContext, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	servers, err := cluster.Start(startContext, cluster.Options{
+	servers, err := cluster.StartNodes(startContext, cluster.Options{
 		Directory: l.getClusterDirectory(), LedgerCount: w.LedgerReplicaCount, AggregatorCount: w.AggregatorCount,
 		GOMAXPROCS: l.ServerCores, Proxies: faults.NeedsProxies(w.Faults) || l.LinkDelay > 0,
 		LedgerArguments: l.LedgerArguments, AggregatorArguments: l.AggregatorArguments,
@@ -44,9 +44,9 @@ func (l *localRun) runCluster(ctx context.Context) (err error) {
 	defer func() {
 		// Nothing on the servers is needed any more, so they need not drain.
 		for _, name := range servers.ListNodes("") {
-			err = errors.Join(err, servers.Kill(name))
+			err = errors.Join(err, servers.KillNode(name))
 		}
-		if failure := servers.Stop(); failure != nil {
+		if failure := servers.StopNodes(); failure != nil {
 			err = failure
 		}
 	}()
@@ -108,7 +108,7 @@ func (l *localRun) setUpShards(ctx context.Context) error {
 	group.SetLimit(concurrentShardCount)
 	for index := range l.ShardCount {
 		group.Go(func() error {
-			return setup.Run(ctx, l.run, setup.Options{
+			return setup.PrepareShard(ctx, l.run, setup.Options{
 				Shard: plan.Shard{Index: index, Count: l.ShardCount}, StatePath: l.getStatePath(index),
 				Concurrency: setupBatchCount / concurrentShardCount,
 			})

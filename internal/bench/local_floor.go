@@ -27,7 +27,7 @@ const plansPerStartDelay = 10
 func (l *localRun) runFloor(ctx context.Context) (err error) {
 	w := l.run.Workload
 	var ports freeport.Pool
-	defer ports.Release()
+	defer ports.ReleaseAddresses()
 	nodes, err := provision.PlanNodes(1, w.AggregatorCount, ports.ReserveAddress)
 	if err != nil {
 		return err
@@ -57,7 +57,7 @@ func (l *localRun) runFloor(ctx context.Context) (err error) {
 		}
 	}()
 	for _, server := range l.run.Cluster.Aggregators {
-		process := l.newCommand(context.WithoutCancel(ctx), l.ServerCores, "floor-server", "--node", provision.NodePath(l.getClusterDirectory(), server.Name))
+		process := l.newCommand(context.WithoutCancel(ctx), l.ServerCores, "floor-server", "--node", provision.GetNodePath(l.getClusterDirectory(), server.Name))
 		if err := cluster.StartChild(process); err != nil {
 			return fmt.Errorf("start floor server: %w", err)
 		}

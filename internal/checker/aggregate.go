@@ -118,7 +118,7 @@ func sumSeededUpdates(seed uint64, v *version, updates []seededUpdate) []int64 {
 	for _, included := range updates {
 		update := history.NewSeededUpdate(seed, s.id, r.number, included.mandate, s.parameterCount)
 		if v.isComplete {
-			update.Fill(payload)
+			update.FillPayload(payload)
 			addPayload(sums, payload, int64(included.weight))
 			continue
 		}

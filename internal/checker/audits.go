@@ -62,7 +62,7 @@ func (c *checker) findAuditDifference(actual *fedfencev1.GetAuditResponse, obser
 	var mandateCount int
 	revocations := c.ledger.listRestores(c.ledger.patients[observation.patient], observation.position)
 	ended := make(map[position][]mandateRef)
-	for at, e := range c.ledger.iterateBackward(observation.lastWrite) {
+	for at, e := range c.ledger.iterateEntriesBackward(observation.lastWrite) {
 		if e.kind != grantEntry {
 			revocations = append(revocations, at)
 			continue
@@ -136,8 +136,8 @@ func (c *checker) isSameMandate(actual *fedfencev1.AuditMandate, m *mandate, con
 		endPosition = 0
 	}
 	// A server's clock may differ from ledger time by the margin, in either direction.
-	mayBeActive := observation.during.Start < history.FromLedgerTime(m.expiryMs)
-	mayBeExpired := observation.during.End >= history.FromLedgerTime(m.expiryMs-2*expiryMarginMs)
+	mayBeActive := observation.during.Start < history.ConvertLedgerTime(m.expiryMs)
+	mayBeExpired := observation.during.End >= history.ConvertLedgerTime(m.expiryMs-2*expiryMarginMs)
 	var isStateRight bool
 	switch actual.GetState() {
 	case fedfencev1.MandateState_MANDATE_STATE_ACTIVE:

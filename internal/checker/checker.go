@@ -39,9 +39,9 @@ type checker struct {
 	isolations map[string][]isolation
 }
 
-// Check returns the violations in h, and the facts about its rounds that a
+// CheckHistory returns the violations in h, and the facts about its rounds that a
 // report needs. An error means that h is unreadable or is not a finished run.
-func Check(h *history.History) (*Result, error) {
+func CheckHistory(h *history.History) (*Result, error) {
 	run, err := h.ReadRun()
 	if err != nil {
 		return nil, err
@@ -51,19 +51,19 @@ func Check(h *history.History) (*Result, error) {
 		unacknowledgedWrites: make(map[uint64]sendTime), isolations: make(map[string][]isolation),
 	}
 	c.ledger = newLedger(&c.violationLog)
-	if err := h.Scan(history.LedgerSection, c.observeEvent); err != nil {
+	if err := h.ScanEvents(history.LedgerSection, c.observeEvent); err != nil {
 		return nil, err
 	}
 	studies := c.declareStudies()
 	for _, section := range []history.Section{history.ControlSection, history.DeviceSection} {
-		if err := h.Scan(section, c.observeEvent); err != nil {
+		if err := h.ScanEvents(section, c.observeEvent); err != nil {
 			return nil, err
 		}
 	}
 	if !run.RecordedUpdates {
 		regenerateSums(run.Seed, studies)
 	}
-	if err := h.Scan(history.ModelSection, c.observeEvent); err != nil {
+	if err := h.ScanEvents(history.ModelSection, c.observeEvent); err != nil {
 		return nil, err
 	}
 

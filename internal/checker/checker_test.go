@@ -12,11 +12,11 @@ import (
 )
 
 func TestCorrectHistoryPasses(t *testing.T) {
-	result := newFixture(t, newCorrectBehavior()).check()
+	result := newFixture(t, newCorrectBehavior()).checkEvents()
 	require.Empty(t, result.Violations)
 	require.Equal(t, []Round{{
-		Open: history.FromLedgerTime(openMs), Close: history.FromLedgerTime(closeMs), Published: history.FromLedgerTime(publishMs),
-		Readable: history.FromLedgerTime(readMs + 1), WasReachable: true,
+		Open: history.ConvertLedgerTime(openMs), Close: history.ConvertLedgerTime(closeMs), Published: history.ConvertLedgerTime(publishMs),
+		Readable: history.ConvertLedgerTime(readMs + 1), WasReachable: true,
 		ContributorCount: 3, EligibleCount: 3, IncludedEligibleCount: 3, ExcludedCount: 1,
 	}}, result.Rounds[1])
 }
@@ -40,9 +40,9 @@ func TestEachFaultIsCaught(t *testing.T) {
 			getLastEvent[*history.VersionRead](f).Version.ModelHash[0]++
 		}, VersionChain, "ledger-2 returned version 1 of study 1 with a model hash"},
 		"fork in the log": {nil, func(f *fixture) {
-			f.commit(publishMs, f.records[len(f.records)-1].GetCommand())
+			f.commitCommand(publishMs, f.records[len(f.records)-1].GetCommand())
 		}, VersionChain, "ends round 1 of study 1, which is not open"},
-		"replica without the model": {nil, func(f *fixture) { f.remove(getLastEvent[*history.ModelRead](f)) }, VersionChain, "expected 3 replicas"},
+		"replica without the model": {nil, func(f *fixture) { f.removeEvent(getLastEvent[*history.ModelRead](f)) }, VersionChain, "expected 3 replicas"},
 		"lost acknowledgement": {nil, func(f *fixture) {
 			f.addAcknowledgement(&history.ConsentWrite{Request: newRequest("ledger-1", revokeMs), ID: protocol.Hash{1}, IsRevocation: true, Position: 11})
 		}, WriteOrder, "acknowledged at position 11, is not at that position"},
@@ -76,14 +76,14 @@ func TestEachFaultIsCaught(t *testing.T) {
 			upload.Validity = history.CorruptSignature
 			refuse(&upload.Request, history.Refused)
 		}, ManifestValidity, "includes the invalid update of mandate 0"},
-		"unselected device in the manifest": {nil, func(f *fixture) { f.remove(listEvents[*history.CheckIn](f)[0]) }, ManifestValidity, "was not selected"},
+		"unselected device in the manifest": {nil, func(f *fixture) { f.removeEvent(listEvents[*history.CheckIn](f)[0]) }, ManifestValidity, "was not selected"},
 		"admission on a stale view": {nil, func(f *fixture) {
-			start := history.FromLedgerTime(uploadMs - 2100)
-			f.addAcknowledgement(&history.Fault{Action: history.ActionPartition, Aggregators: []string{"aggregator-0"}, Start: start, Applied: start, End: history.FromLedgerTime(revokeMs)})
+			start := history.ConvertLedgerTime(uploadMs - 2100)
+			f.addAcknowledgement(&history.Fault{Action: history.ActionPartition, Aggregators: []string{"aggregator-0"}, Start: start, Applied: start, End: history.ConvertLedgerTime(revokeMs)})
 		}, Freshness, "accepted an upload"},
 		"publication without a majority": {nil, func(f *fixture) {
-			start := history.FromLedgerTime(revokeMs)
-			f.addAcknowledgement(&history.Fault{Action: history.ActionPartition, Aggregators: []string{"aggregator-0"}, Start: start, Applied: start, End: history.FromLedgerTime(readMs)})
+			start := history.ConvertLedgerTime(revokeMs)
+			f.addAcknowledgement(&history.Fault{Action: history.ActionPartition, Aggregators: []string{"aggregator-0"}, Start: start, Applied: start, End: history.ConvertLedgerTime(readMs)})
 		}, Freshness, "published version 1"},
 		"refused revocation": {nil, func(f *fixture) {
 			write, refused := getLastEvent[*history.ConsentWrite](f), newRequest("ledger-1", revokeMs-200)
@@ -93,7 +93,7 @@ func TestEachFaultIsCaught(t *testing.T) {
 		"cohort left unfilled": {nil, func(f *fixture) {
 			refuse(&getLastEvent[*history.CheckIn](f).Request, history.Refused)
 		}, CohortSelection, "selected 3 devices"},
-		"no version": {nil, func(f *fixture) { f.remove(getLastEvent[*history.LedgerRecord](f)) }, Progress, "published no version"},
+		"no version": {nil, func(f *fixture) { f.removeEvent(getLastEvent[*history.LedgerRecord](f)) }, Progress, "published no version"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newCorrectBehavior()
@@ -104,7 +104,7 @@ func TestEachFaultIsCaught(t *testing.T) {
 			if test.changeEvents != nil {
 				test.changeEvents(f)
 			}
-			violations := f.check().Violations
+			violations := f.checkEvents().Violations
 			require.True(t, slices.ContainsFunc(violations, func(v Violation) bool {
 				return v.Invariant == test.invariant && strings.Contains(v.Description, test.description)
 			}), "violations: %v", violations)

@@ -122,7 +122,7 @@ func (c *checker) checkContributors(r *round) {
 }
 
 func (c *checker) checkSelection(r *round, recoveryWindows history.Intervals) {
-	if recoveryWindows.Overlaps(history.FromLedgerTime(r.openTimeMs), r.getCloseTime()) {
+	if recoveryWindows.OverlapsRange(history.ConvertLedgerTime(r.openTimeMs), r.getCloseTime()) {
 		return
 	}
 	cohortSize, coveredCount := uint64(r.study.config.GetCohortSize()), r.coveredCheckIns.GetCardinality()

@@ -31,7 +31,7 @@ func (c *checker) mayLackMajority(ledgerName string, during history.Interval) bo
 		}
 	}
 	uncertainty := c.run.ClockUncertainty
-	return impairments.Overlaps(during.Start.Add(-c.run.RecoveryBound-uncertainty), during.End.Add(uncertainty))
+	return impairments.OverlapsRange(during.Start.Add(-c.run.RecoveryBound-uncertainty), during.End.Add(uncertainty))
 }
 
 // isolation is an interval in which an aggregator certainly reached no ledger majority.
@@ -81,7 +81,7 @@ func (c *checker) checkAdmissions(shard *history.Shard, operation string, reques
 // checkPublisherHadMajority checks that no publication both began and ended while its
 // coordinator was isolated. One that was in flight when the fault began may commit.
 func (c *checker) checkPublisherHadMajority(v *version) {
-	stamped := history.FromLedgerTime(v.round.endTimeMs)
+	stamped := history.ConvertLedgerTime(v.round.endTimeMs)
 	began := max(min(v.round.getCloseTime(), stamped), stamped.Add(-freshnessBound))
 	for _, isolated := range c.listIsolations(v.publisher) {
 		// A leader without a majority may stamp an entry that commits after the outage.

@@ -53,13 +53,13 @@ type fixture struct {
 }
 
 func newRequest(server string, timeMs int64) history.Request {
-	at := history.FromLedgerTime(timeMs)
+	at := history.ConvertLedgerTime(timeMs)
 	return history.Request{Scheduled: at - 1, Attempts: []history.Attempt{{Server: server, Sent: at - 1, Received: at + 1000, Outcome: history.Accepted}}}
 }
 
 func (f *fixture) addAcknowledgement(events ...history.Event) { f.events = append(f.events, events...) }
 
-func (f *fixture) commit(timeMs int64, command *fedfencev1.Command) *fedfencev1.Record {
+func (f *fixture) commitCommand(timeMs int64, command *fedfencev1.Command) *fedfencev1.Record {
 	record := &fedfencev1.Record{Position: uint64(len(f.records) + 1), TimeMs: timeMs, Command: command}
 	f.records = append(f.records, record)
 	f.addAcknowledgement(&history.LedgerRecord{Record: record})
@@ -75,7 +75,7 @@ func (f *fixture) commitWrite(timeMs int64, payload protocol.Payload) *fedfencev
 	if isRevocation {
 		command.Kind = &fedfencev1.Command_Revocation{Revocation: signed}
 	}
-	record := f.commit(timeMs, command)
+	record := f.commitCommand(timeMs, command)
 	f.addAcknowledgement(&history.ConsentWrite{Request: newRequest("ledger-0", timeMs), ID: sha256.Sum256(data), IsRevocation: isRevocation, Position: record.GetPosition()})
 	return record
 }
@@ -86,17 +86,17 @@ func newHeader(mandate uint32) protocol.Header {
 
 func newFixture(t *testing.T, b behavior) *fixture {
 	f := &fixture{t: t}
-	f.addAcknowledgement(&history.Study{ID: 1}, &history.TimedPhase{Start: history.FromLedgerTime(openMs), End: history.FromLedgerTime(readMs)})
+	f.addAcknowledgement(&history.Study{ID: 1}, &history.TimedPhase{Start: history.ConvertLedgerTime(openMs), End: history.ConvertLedgerTime(readMs)})
 	initial, published := buildModels(t, b.summed)
 	initialHash, publishedHash := sha256.Sum256(initial), sha256.Sum256(published)
-	f.commit(1, &fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
-		Terms: &fedfencev1.Terms{Scope: consent.ScopeToProto(scope)}, ParameterCount: parameterCount, ModelHash: initialHash[:],
+	f.commitCommand(1, &fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
+		Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope)}, ParameterCount: parameterCount, ModelHash: initialHash[:],
 		Config: &fedfencev1.RoundConfig{DurationMs: closeMs - openMs, CohortSize: patientCount, ClipNorm: 1, MaxWeight: 1},
 	}}}).StudyId = 1
 	var lastGrant *fedfencev1.Record
 	for mandate := range uint32(patientCount) {
 		header, timeMs := newHeader(mandate), int64(10*mandate+10)
-		f.commit(timeMs, &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: header.Patient[:]}}})
+		f.commitCommand(timeMs, &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: header.Patient[:]}}})
 		grant := &protocol.Grant{Header: header, Study: 1, Scope: scope, ExpiryMs: expiryMs, DeviceKeys: []protocol.PublicKey{append([]byte{1}, make([]byte, 32)...)}}
 		if mandate == 0 {
 			grant.ExpiryMs = b.firstExpiryMs
@@ -106,11 +106,11 @@ func newFixture(t *testing.T, b behavior) *fixture {
 		f.addAcknowledgement(&history.CheckIn{Request: newRequest("aggregator-0", openMs+100), Study: 1, Round: 1, Mandate: mandate},
 			&history.Upload{Request: newRequest("aggregator-0", uploadMs), Study: 1, Round: 1, Mandate: mandate, Weight: 1})
 	}
-	opened := f.commit(openMs, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: 1, Round: 1}}})
+	opened := f.commitCommand(openMs, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: 1, Round: 1}}})
 	revocation := f.commitWrite(revokeMs, &protocol.Revocation{Header: newHeader(revokedMandate), Study: 1})
 	revocation.Ended = []*fedfencev1.MandateRef{lastGrant.GetGranted()}
 	manifest, count := consent.MarshalBitmap(roaring.BitmapOf(b.manifest...)), uint64(len(b.manifest))
-	publication := f.commit(publishMs, &fedfencev1.Command{Actor: "aggregator-0", Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
+	publication := f.commitCommand(publishMs, &fedfencev1.Command{Actor: "aggregator-0", Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
 		StudyId: 1, Round: 1, ModelHash: publishedHash[:], Manifest: manifest, TotalWeight: count,
 	}}})
 	f.addReads(&fedfencev1.Version{StudyId: 1, ModelHash: initialHash[:]}, initial)
@@ -130,8 +130,8 @@ func buildModels(t *testing.T, summed []uint32) (initial, published []byte) {
 	require.NoError(t, err)
 	sum, payload := make(tensor.Sum, parameterCount), make([]byte, 2*parameterCount)
 	for _, mandate := range summed {
-		history.NewSeededUpdate(seed, 1, 1, mandate, parameterCount).Fill(payload)
-		sum.Add(payload, 1)
+		history.NewSeededUpdate(seed, 1, 1, mandate, parameterCount).FillPayload(payload)
+		sum.AddUpdate(payload, 1)
 	}
 	published, err = model.ComputeNextVersion(sum, uint64(len(summed)), &fedfencev1.RoundConfig{ClipNorm: 1})
 	require.NoError(t, err)
@@ -155,7 +155,7 @@ func (f *fixture) addAudit(mandate uint32, publication *fedfencev1.Record) {
 	f.addAcknowledgement(&history.Audit{Request: newRequest("ledger-1", readMs+100), Patient: newHeader(mandate).Patient, Response: &fedfencev1.GetAuditResponse{
 		Position: publication.GetPosition(), Notice: "notice",
 		Mandates: []*fedfencev1.AuditMandate{{
-			Mandate: ref, Scope: consent.ScopeToProto(scope), ExpiryMs: expiryMs, State: fedfencev1.MandateState_MANDATE_STATE_ACTIVE,
+			Mandate: ref, Scope: consent.ConvertScopeToProto(scope), ExpiryMs: expiryMs, State: fedfencev1.MandateState_MANDATE_STATE_ACTIVE,
 			GrantPosition: grant.GetPosition(), ContributionCount: 1, Earned: scope.Compensation,
 		}},
 		Contributions: []*fedfencev1.Contribution{{
@@ -180,22 +180,22 @@ func getLastEvent[E history.Event](f *fixture) E {
 	return events[len(events)-1]
 }
 
-func (f *fixture) remove(event history.Event) {
+func (f *fixture) removeEvent(event history.Event) {
 	f.events = slices.DeleteFunc(f.events, func(other history.Event) bool { return other == event })
 }
 
-// check writes the events to a history file, and checks that file.
-func (f *fixture) check() *Result {
+// checkEvents writes the events to a history file, and checks that file.
+func (f *fixture) checkEvents() *Result {
 	path := filepath.Join(f.t.TempDir(), "history")
-	recorder, err := history.Create(path, history.Header{Seed: seed, ShardCount: 1, LedgerCount: len(replicaNames)})
+	recorder, err := history.CreateShard(path, history.Header{Seed: seed, ShardCount: 1, LedgerCount: len(replicaNames)})
 	require.NoError(f.t, err)
 	for _, event := range f.events {
-		recorder.Record(event)
+		recorder.RecordEvent(event)
 	}
 	require.NoError(f.t, recorder.Close())
-	recorded, err := history.Open(path)
+	recorded, err := history.OpenShards(path)
 	require.NoError(f.t, err)
-	result, err := Check(recorded)
+	result, err := CheckHistory(recorded)
 	require.NoError(f.t, err)
 	return result
 }

@@ -35,7 +35,7 @@ func FuzzParsePayload(f *testing.F) {
 			require.True(t, isGrant && !isRevocation)
 			require.Equal(t, []any{expected.Patient, expected.KeyGeneration, expected.Study, expected.PreviousPosition, uint64(expected.ExpiryMs)},
 				[]any{actualGrant.patient, actualGrant.keyGeneration, actualGrant.study, actualGrant.previousPosition, actualGrant.expiryMs})
-			require.True(t, proto.Equal(consent.ScopeToProto(expected.Scope), table.scopes[actualGrant.scopeIndex]))
+			require.True(t, proto.Equal(consent.ConvertScopeToProto(expected.Scope), table.scopes[actualGrant.scopeIndex]))
 		case *protocol.Revocation:
 			require.True(t, isRevocation && !isGrant)
 			require.Equal(t, []any{expected.Patient, expected.KeyGeneration, expected.Study},

@@ -105,8 +105,8 @@ func (l *ledger) getMandate(grant *entry) *mandate {
 	return &l.getStudy(grant.study).mandates[grant.mandateIndex]
 }
 
-// iterateBackward yields a patient's consent entries from position last, newest first.
-func (l *ledger) iterateBackward(last position) iter.Seq2[position, *entry] {
+// iterateEntriesBackward yields a patient's consent entries from position last, newest first.
+func (l *ledger) iterateEntriesBackward(last position) iter.Seq2[position, *entry] {
 	return func(yield func(position, *entry) bool) {
 		for at := last; at != 0 && yield(at, &l.entries[at]); at = l.entries[at].previous {
 		}
@@ -163,7 +163,7 @@ func (l *ledger) applyGrant(record *fedfencev1.Record, data []byte) {
 		return
 	}
 	var latest position
-	for candidate, e := range l.iterateBackward(signer.lastPosition) {
+	for candidate, e := range l.iterateEntriesBackward(signer.lastPosition) {
 		if e.study == s.id || e.study == protocol.AllStudies {
 			latest = candidate
 			break
@@ -219,7 +219,7 @@ func (l *ledger) applyRegistrarCommand(record *fedfencev1.Record, patientID []by
 func (l *ledger) appendConsentEntry(record *fedfencev1.Record, id protocol.PatientID, subject patient, next entry) {
 	at := l.getLastPosition()
 	var ended []mandateRef
-	for _, e := range l.iterateBackward(subject.lastPosition) {
+	for _, e := range l.iterateEntriesBackward(subject.lastPosition) {
 		if e.kind != grantEntry || (next.study != protocol.AllStudies && next.study != e.study) {
 			continue
 		}

@@ -102,7 +102,7 @@ func (c *checker) samplePatients() map[protocol.PatientID][]porcupine.Operation 
 
 func (c *checker) listWriteOperations(subject patient) []porcupine.Operation {
 	var operations []porcupine.Operation
-	for at, e := range c.ledger.iterateBackward(subject.lastPosition) {
+	for at, e := range c.ledger.iterateEntriesBackward(subject.lastPosition) {
 		during := history.Interval{Start: c.getEarliestSend(e), End: c.getLatestAcknowledgement(e)}
 		operations = append(operations, newOperation(chainWrite{uint64(e.previous), uint64(at)}, during))
 	}
@@ -113,7 +113,7 @@ func listVersionOperations(s *study) []porcupine.Operation {
 	var operations []porcupine.Operation
 	for _, v := range s.versions[1:] {
 		// No client calls Publish. It takes effect after its round opens and before the version is seen.
-		during := history.Interval{Start: history.FromLedgerTime(v.round.openTimeMs), End: v.firstSeen}
+		during := history.Interval{Start: history.ConvertLedgerTime(v.round.openTimeMs), End: v.firstSeen}
 		operations = append(operations, newOperation(chainWrite{v.number - 1, v.number}, during))
 	}
 	for i := 0; i < len(s.reads); i += len(s.reads)/maxSampledReadCount + 1 {

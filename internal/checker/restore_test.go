@@ -17,7 +17,7 @@ const restoreMs = readMs + 1000
 
 func newRestoredFixture(t *testing.T) *fixture {
 	f := newFixture(t, newCorrectBehavior())
-	f.commit(restoreMs, &fedfencev1.Command{Kind: &fedfencev1.Command_Restore{Restore: &fedfencev1.Restore{
+	f.commitCommand(restoreMs, &fedfencev1.Command{Kind: &fedfencev1.Command_Restore{Restore: &fedfencev1.Restore{
 		PreviousClusterId: make([]byte, len(restoredCluster)), ClusterId: restoredCluster[:],
 	}}})
 	return f
@@ -33,7 +33,7 @@ func (f *fixture) commitGrantAfterRestore(cluster protocol.ClusterID) {
 func TestGrantAfterRestorePasses(t *testing.T) {
 	f := newRestoredFixture(t)
 	f.commitGrantAfterRestore(restoredCluster)
-	require.Empty(t, f.check().Violations)
+	require.Empty(t, f.checkEvents().Violations)
 }
 
 func TestRevivedConsentIsCaught(t *testing.T) {
@@ -44,14 +44,14 @@ func TestRevivedConsentIsCaught(t *testing.T) {
 		},
 		"mandate 0, which was revoked": func(f *fixture) {
 			manifest := f.records[len(f.records)-2].GetCommand().GetPublish().GetManifest()
-			f.commit(restoreMs, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: 1, Round: 2}}})
-			f.commit(restoreMs, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{StudyId: 1, Round: 2, ParentVersion: 1, Manifest: manifest}}})
+			f.commitCommand(restoreMs, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: 1, Round: 2}}})
+			f.commitCommand(restoreMs, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{StudyId: 1, Round: 2, ParentVersion: 1, Manifest: manifest}}})
 		},
 	} {
 		f := newRestoredFixture(t)
 		revive(f)
 		var descriptions []string
-		for violation := range slices.Values(f.check().Violations) {
+		for violation := range slices.Values(f.checkEvents().Violations) {
 			descriptions = append(descriptions, violation.Description)
 		}
 		require.Regexp(t, description, descriptions)

@@ -38,8 +38,8 @@ type Round struct {
 	ExcludedCount int
 }
 
-// PublishedVersionCount returns the number of versions of the declared studies, without initial models.
-func (r *Result) PublishedVersionCount() int {
+// CountPublishedVersions returns the number of versions of the declared studies, without initial models.
+func (r *Result) CountPublishedVersions() int {
 	return r.sumOverRounds(func(round Round) int {
 		if round.Published == 0 {
 			return 0
@@ -48,8 +48,8 @@ func (r *Result) PublishedVersionCount() int {
 	})
 }
 
-// ExcludedUpdateCount returns the number of updates that were accepted, then removed for consent.
-func (r *Result) ExcludedUpdateCount() int {
+// CountExcludedUpdates returns the number of updates that were accepted, then removed for consent.
+func (r *Result) CountExcludedUpdates() int {
 	return r.sumOverRounds(func(round Round) int { return round.ExcludedCount })
 }
 
@@ -78,12 +78,12 @@ func (c *checker) buildResult(studies []*study, unfencedCount int) *Result {
 
 func summarizeRound(r *round) Round {
 	summary := Round{
-		Open: history.FromLedgerTime(r.openTimeMs), Close: r.getCloseTime(), Readable: history.Never,
+		Open: history.ConvertLedgerTime(r.openTimeMs), Close: r.getCloseTime(), Readable: history.Never,
 		WasReachable:  r.checkInCount > 0 && r.unansweredCheckInCount == 0,
 		EligibleCount: int(r.eligible.GetCardinality()),
 	}
 	if v := r.version; v != nil {
-		summary.Published, summary.Readable = history.FromLedgerTime(r.endTimeMs), v.firstRead
+		summary.Published, summary.Readable = history.ConvertLedgerTime(r.endTimeMs), v.firstRead
 		summary.ContributorCount = int(v.manifest.GetCardinality())
 		summary.IncludedEligibleCount = int(v.manifest.AndCardinality(&r.eligible))
 		summary.ExcludedCount = int(roaring.AndNot(&r.acceptedUncovered, v.manifest).GetCardinality())

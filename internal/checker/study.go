@@ -65,7 +65,7 @@ func (v *version) String() string {
 }
 
 func (r *round) getCloseTime() history.Time {
-	return history.FromLedgerTime(r.openTimeMs + int64(r.study.config.GetDurationMs()))
+	return history.ConvertLedgerTime(r.openTimeMs + int64(r.study.config.GetDurationMs()))
 }
 
 // getRound returns nil if the study is nil or has no such round.

@@ -105,7 +105,7 @@ func (c *checker) observeRoundNotice(shard *history.Shard, notice *history.Round
 	}
 	r := c.ledger.getStudy(actual.GetStudyId()).getRound(actual.GetNumber())
 	isSame := r != nil && actual.GetOpenPosition() == uint64(r.openPosition) && actual.GetParentVersion() == r.parentVersion &&
-		history.FromLedgerTime(actual.GetCloseTimeMs()) == r.getCloseTime()
+		history.ConvertLedgerTime(actual.GetCloseTimeMs()) == r.getCloseTime()
 	if isSame && actual.GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN {
 		isSame = actual.GetEndPosition() == uint64(r.endPosition) && isPublished == (r.version != nil)
 	}

@@ -25,21 +25,21 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// Options configures Start.
+// Options configures StartNodes.
 type Options struct {
 	// Executable is the fedfence binary. Empty means the running program.
 	Executable string
-	// Directory is the cluster directory. If it has no cluster file, Start
+	// Directory is the cluster directory. If it has no cluster file, StartNodes
 	// initializes it with LedgerCount and AggregatorCount nodes on free loopback ports.
 	Directory                    string
 	LedgerCount, AggregatorCount int
 	// GOMAXPROCS limits each node. Zero keeps the Go runtime's default.
 	GOMAXPROCS int
-	// Proxies routes node-to-node connections through this process, which Isolate,
-	// Block and SetDelay require. It adds two socket hops to every message.
+	// Proxies routes node-to-node connections through this process, which IsolateNodes,
+	// BlockTraffic and SetDelay require. It adds two socket hops to every message.
 	Proxies bool
-	// RestartOnExit restarts a node that exits unexpectedly after Start has
-	// returned, instead of reporting the exit through Err.
+	// RestartOnExit restarts a node that exits unexpectedly after StartNodes has
+	// returned, instead of reporting the exit through GetError.
 	RestartOnExit bool
 	// LedgerArguments and AggregatorArguments are appended to the nodes' command lines.
 	LedgerArguments, AggregatorArguments []string
@@ -66,12 +66,12 @@ type Cluster struct {
 	failed   chan struct{}
 }
 
-// Start starts every node of the cluster and returns once all are ready. ctx
-// bounds only the start: the nodes run until Stop, or until this process ends.
-func Start(ctx context.Context, options Options) (*Cluster, error) {
+// StartNodes starts every node of the cluster and returns once all are ready. ctx
+// bounds only the start: the nodes run until StopNodes, or until this process ends.
+func StartNodes(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{Directory: options.Directory, options: options, stopped: make(chan struct{}), failed: make(chan struct{})}
 	if err := c.startNodes(ctx); err != nil {
-		_ = c.Stop() // err already names the first failure.
+		_ = c.StopNodes() // err already names the first failure.
 		return nil, err
 	}
 	c.isStarted.Store(true)
@@ -100,7 +100,7 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 		return err
 	}
 	for _, node := range c.nodes {
-		if err := c.Restart(node.name); err != nil {
+		if err := c.RestartNode(node.name); err != nil {
 			return err
 		}
 	}
@@ -109,14 +109,14 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 
 // loadNodes reads the cluster directory, initializing it if needed, and reserves every node's ports.
 func (c *Cluster) loadNodes(ctx context.Context) error {
-	_, err := os.Stat(provision.ClusterPath(c.Directory))
+	_, err := os.Stat(provision.GetClusterPath(c.Directory))
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if isNew {
 		if err := c.initializeDirectory(ctx); err != nil {
 			return err
 		}
 	}
-	if c.Description, err = protocol.LoadCluster(provision.ClusterPath(c.Directory)); err != nil {
+	if c.Description, err = protocol.LoadCluster(provision.GetClusterPath(c.Directory)); err != nil {
 		return err
 	}
 	for _, server := range slices.Concat(c.Description.Ledgers, c.Description.Aggregators) {
@@ -129,7 +129,7 @@ func (c *Cluster) loadNodes(ctx context.Context) error {
 			continue
 		}
 		for _, address := range slices.Compact([]string{node.address, node.peerAddress}) {
-			if err := c.ports.Reserve(address); err != nil {
+			if err := c.ports.ReserveFixedAddress(address); err != nil {
 				return fmt.Errorf("address %s of %s is unavailable; the cluster may be running already, or belong on other machines: %w", address, node.name, err)
 			}
 		}
@@ -169,37 +169,37 @@ func (c *Cluster) initializeDirectory(ctx context.Context) error {
 	return nil
 }
 
-// Stop terminates all nodes, aggregators first, and returns Err. It is idempotent.
-func (c *Cluster) Stop() error {
+// StopNodes terminates all nodes, aggregators first, and returns GetError. It is idempotent.
+func (c *Cluster) StopNodes() error {
 	c.stopOnce.Do(func() {
 		close(c.stopped)
 		for _, role := range []pki.Role{pki.RoleAggregator, pki.RoleLedger} {
 			var group sync.WaitGroup
 			for _, name := range c.ListNodes(role) {
-				group.Go(func() { _ = c.Terminate(name) }) // Fails only for an unknown name.
+				group.Go(func() { _ = c.TerminateNode(name) }) // Fails only for an unknown name.
 			}
 			group.Wait()
 		}
 		if c.network != nil {
-			c.network.close()
+			c.network.closeProxies()
 		}
-		c.ports.Release()
+		c.ports.ReleaseAddresses()
 	})
-	return c.Err()
+	return c.GetError()
 }
 
-// Err describes each node that exited without being told to, or that returned a
+// GetError describes each node that exited without being told to, or that returned a
 // failure status when it was. Each error ends with the tail of the node's log.
-func (c *Cluster) Err() error {
+func (c *Cluster) GetError() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return errors.Join(c.failures...)
 }
 
-// Failed returns a channel that is closed once Err is not nil.
-func (c *Cluster) Failed() <-chan struct{} { return c.failed }
+// WatchFailure returns a channel that is closed once GetError is not nil.
+func (c *Cluster) WatchFailure() <-chan struct{} { return c.failed }
 
-// CancelOnFailure returns a context that also ends once Err is not nil.
+// CancelOnFailure returns a context that also ends once GetError is not nil.
 func (c *Cluster) CancelOnFailure(parent context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(parent)
 	go func() {
@@ -243,7 +243,7 @@ func (c *Cluster) findNode(name string) (*supervisor, error) {
 
 // LoadCredential returns the credential of a client role.
 func (c *Cluster) LoadCredential(role pki.Role) (tls.Certificate, error) {
-	credential, _, err := pki.LoadCredential(provision.CredentialPath(c.Directory, role))
+	credential, _, err := pki.LoadCredential(provision.GetCredentialPath(c.Directory, role))
 	return credential, err
 }
 

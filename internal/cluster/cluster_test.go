@@ -36,9 +36,9 @@ func newMockOptions(t *testing.T, mode string) Options {
 }
 
 func startCluster(t *testing.T, options Options) *Cluster {
-	c, err := Start(newTestContext(t), options)
+	c, err := StartNodes(newTestContext(t), options)
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = c.Stop() })
+	t.Cleanup(func() { _ = c.StopNodes() })
 	return c
 }
 
@@ -50,7 +50,7 @@ func callNode(t *testing.T, c *Cluster, name, path string) int {
 	require.NoError(t, err)
 	defer client.CloseIdleConnections()
 	client.Timeout = testTimeout
-	client.Transport.(*http.Transport).TLSClientConfig.ServerName = node.role.ServerName()
+	client.Transport.(*http.Transport).TLSClientConfig.ServerName = node.role.GetServerName()
 	response, err := client.Get("https://" + node.peerAddress + path)
 	if err != nil {
 		return 0
@@ -72,24 +72,24 @@ func TestStartStopAndStartAgain(t *testing.T) {
 	first := startCluster(t, options)
 	require.Equal(t, []string{"aggregator-0", "aggregator-1"}, first.ListNodes(pki.RoleAggregator))
 	require.Len(t, first.ListNodes(""), 5)
-	_, err := Start(newTestContext(t), options)
+	_, err := StartNodes(newTestContext(t), options)
 	require.ErrorContains(t, err, "may be running already")
-	require.ErrorContains(t, first.Kill("ledger-9"), `node "ledger-9" is unknown`)
+	require.ErrorContains(t, first.KillNode("ledger-9"), `node "ledger-9" is unknown`)
 
-	require.NoError(t, first.Pause("ledger-1"))
-	require.NoError(t, first.Stop())
-	require.NoError(t, first.Stop())
+	require.NoError(t, first.PauseNode("ledger-1"))
+	require.NoError(t, first.StopNodes())
+	require.NoError(t, first.StopNodes())
 	for _, name := range first.ListNodes("") {
 		require.Equal(t, "started with GOMAXPROCS=3 offset=0s\ndrained", readLog(first, name))
 	}
-	require.ErrorContains(t, first.Restart("ledger-0"), "the cluster is stopped")
+	require.ErrorContains(t, first.RestartNode("ledger-0"), "the cluster is stopped")
 	require.Equal(t, first.Description, startCluster(t, options).Description)
 }
 
 func TestFailedStartNamesTheCauseAndStopsAllNodes(t *testing.T) {
 	options := newMockOptions(t, "fail-start")
 	options.RestartOnExit = true
-	_, err := Start(newTestContext(t), options)
+	_, err := StartNodes(newTestContext(t), options)
 	require.ErrorContains(t, err, "aggregator-0 exited unexpectedly (exit status 1)")
 	require.ErrorContains(t, err, "mock start failure")
 	description, err := protocol.LoadCluster(filepath.Join(options.Directory, "cluster.json"))
@@ -100,42 +100,42 @@ func TestFailedStartNamesTheCauseAndStopsAllNodes(t *testing.T) {
 func TestStartEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
-	_, err := Start(ctx, newMockOptions(t, "never-ready"))
+	_, err := StartNodes(ctx, newMockOptions(t, "never-ready"))
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.ErrorContains(t, err, "ledger-0 is not ready")
 }
 
 func TestOnlyUnrequestedExitsAreFailures(t *testing.T) {
 	c := startCluster(t, newMockOptions(t, ""))
-	require.NoError(t, c.Kill("ledger-0"))
-	require.NoError(t, c.Kill("ledger-0"))
-	require.ErrorContains(t, c.Pause("ledger-0"), "node is down")
+	require.NoError(t, c.KillNode("ledger-0"))
+	require.NoError(t, c.KillNode("ledger-0"))
+	require.ErrorContains(t, c.PauseNode("ledger-0"), "node is down")
 	require.NoError(t, c.WaitUntilReady(newTestContext(t)))
-	require.NoError(t, c.Err())
+	require.NoError(t, c.GetError())
 
 	callNode(t, c, "aggregator-0", "/exit")
-	<-c.Failed()
-	require.NoError(t, c.Restart("aggregator-0"))
+	<-c.WatchFailure()
+	require.NoError(t, c.RestartNode("aggregator-0"))
 	require.NoError(t, c.WaitUntilReady(newTestContext(t), "aggregator-0"))
-	err := c.Stop()
+	err := c.StopNodes()
 	require.ErrorContains(t, err, "aggregator-0 exited unexpectedly (exit status 3)")
 	require.ErrorContains(t, err, "mock crash")
 }
 
 func TestStopReportsAFailedShutdown(t *testing.T) {
-	require.ErrorContains(t, startCluster(t, newMockOptions(t, "fail-shutdown")).Stop(), "ledger-0 failed during shutdown")
+	require.ErrorContains(t, startCluster(t, newMockOptions(t, "fail-shutdown")).StopNodes(), "ledger-0 failed during shutdown")
 }
 
 func TestRestartOnExitRestartsOnlyCrashedNodes(t *testing.T) {
 	options := newMockOptions(t, "")
 	options.RestartOnExit = true
 	c := startCluster(t, options)
-	require.NoError(t, c.Kill("ledger-0"))
+	require.NoError(t, c.KillNode("ledger-0"))
 	for range 2 {
 		callNode(t, c, "aggregator-0", "/exit")
 		require.NoError(t, c.WaitUntilReady(newTestContext(t), "aggregator-0"))
 	}
-	require.NoError(t, c.Stop())
+	require.NoError(t, c.StopNodes())
 	require.Equal(t, 3, strings.Count(readLog(c, "aggregator-0"), "started"))
 	require.Equal(t, 1, strings.Count(readLog(c, "ledger-0"), "started"))
 }
@@ -143,7 +143,7 @@ func TestRestartOnExitRestartsOnlyCrashedNodes(t *testing.T) {
 func TestClockOffsetPersistsAcrossRestarts(t *testing.T) {
 	c := startCluster(t, newMockOptions(t, ""))
 	require.NoError(t, c.RestartWithClockOffset("ledger-0", -time.Hour))
-	require.NoError(t, c.Restart("ledger-0"))
+	require.NoError(t, c.RestartNode("ledger-0"))
 	require.NoError(t, c.WaitUntilReady(newTestContext(t)))
 	require.Equal(t, "started with GOMAXPROCS=3 offset=-1h0m0s", ReadLogTail(c.GetLogPath("ledger-0"), 1))
 }
@@ -158,7 +158,7 @@ func TestFindLeaderPrefersTheHighestResponsiveTerm(t *testing.T) {
 		require.Equal(t, expected, leader)
 	}
 	requireLeader("ledger-0")
-	require.NoError(t, c.Kill("ledger-0"))
+	require.NoError(t, c.KillNode("ledger-0"))
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	_, err := c.FindLeader(ctx)
@@ -168,15 +168,15 @@ func TestFindLeaderPrefersTheHighestResponsiveTerm(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(c.GetDataDirectory(name), "term"), []byte(term), 0o600))
 	}
 	requireLeader("ledger-1")
-	require.NoError(t, c.Pause("ledger-1"))
+	require.NoError(t, c.PauseNode("ledger-1"))
 	requireLeader("ledger-2")
-	require.NoError(t, c.Resume("ledger-1"))
+	require.NoError(t, c.ResumeNode("ledger-1"))
 	requireLeader("ledger-1")
 }
 
 func TestCopyIsCrashConsistentAndRestorable(t *testing.T) {
 	c := startCluster(t, newMockOptions(t, "write"))
-	require.NoError(t, c.Kill("aggregator-0"))
+	require.NoError(t, c.KillNode("aggregator-0"))
 	data := c.GetDataDirectory("ledger-0")
 	getSize := func(directory, name string) int {
 		content, _ := os.ReadFile(filepath.Join(directory, name))
@@ -194,17 +194,17 @@ func TestCopyIsCrashConsistentAndRestorable(t *testing.T) {
 	require.Error(t, c.RestoreData("ledger-0", filepath.Join(backup, "missing")))
 	require.True(t, c.nodes[0].isResponsive(), "a refused restore changes nothing")
 
-	require.NoError(t, c.Pause("ledger-0"))
+	require.NoError(t, c.PauseNode("ledger-0"))
 	require.NoError(t, c.CopyData("ledger-0", t.TempDir()))
 	require.False(t, c.nodes[0].isResponsive(), "a paused node stays paused")
 
 	require.NoError(t, c.RestoreData("ledger-0", backup))
 	require.Equal(t, getSize(backup, "a"), getSize(data, "a"))
-	require.NoError(t, c.Wipe("ledger-0"))
+	require.NoError(t, c.WipeNode("ledger-0"))
 	entries, err := os.ReadDir(data)
 	require.NoError(t, err)
 	require.Empty(t, entries)
-	require.NoError(t, c.Stop())
+	require.NoError(t, c.StopNodes())
 }
 
 func TestUsageCoversAllIncarnationsAndNotTheParent(t *testing.T) {
@@ -224,12 +224,12 @@ func TestUsageCoversAllIncarnationsAndNotTheParent(t *testing.T) {
 		require.Equal(t, http.StatusOK, callNode(t, c, "ledger-0", "/consume"))
 		live := getUsage("ledger-0")
 		require.Greater(t, live.CPUSeconds-before.CPUSeconds, 0.9*consumedCPU.Seconds())
-		require.NoError(t, c.Kill("ledger-0"))
+		require.NoError(t, c.KillNode("ledger-0"))
 		require.GreaterOrEqual(t, getUsage("ledger-0").CPUSeconds, live.CPUSeconds)
-		require.NoError(t, c.Restart("ledger-0"))
+		require.NoError(t, c.RestartNode("ledger-0"))
 		require.NoError(t, c.WaitUntilReady(newTestContext(t)))
 	}
-	require.NoError(t, c.Stop())
+	require.NoError(t, c.StopNodes())
 	require.Greater(t, getUsage("ledger-0").CPUSeconds, 2*consumedCPU.Seconds())
 	require.Greater(t, getUsage("ledger-0").PeakRSSBytes, int64(consumedBytes))
 	require.Positive(t, getUsage("aggregator-0").PeakRSSBytes)

@@ -29,31 +29,31 @@ func (c *Cluster) runOperation(verb, name string, operation func(*supervisor) er
 	return nil
 }
 
-// Kill ends a node with SIGKILL, unless it is down, and waits for its exit.
-func (c *Cluster) Kill(name string) error {
+// KillNode ends a node with SIGKILL, unless it is down, and waits for its exit.
+func (c *Cluster) KillNode(name string) error {
 	return c.runOperation("kill", name, func(s *supervisor) error {
 		s.stopProcess(syscall.SIGKILL)
 		return nil
 	})
 }
 
-// Terminate is Kill with SIGTERM first, so that the node can drain.
-func (c *Cluster) Terminate(name string) error {
+// TerminateNode is KillNode with SIGTERM first, so that the node can drain.
+func (c *Cluster) TerminateNode(name string) error {
 	return c.runOperation("terminate", name, func(s *supervisor) error {
 		s.stopProcess(syscall.SIGTERM)
 		return nil
 	})
 }
 
-// Restart kills a node, unless it is down, and starts it. It does not wait for readiness.
-func (c *Cluster) Restart(name string) error {
+// RestartNode kills a node, unless it is down, and starts it. It does not wait for readiness.
+func (c *Cluster) RestartNode(name string) error {
 	return c.runOperation("restart", name, func(s *supervisor) error {
 		s.stopProcess(syscall.SIGKILL)
 		return s.startProcess()
 	})
 }
 
-// RestartWithClockOffset is Restart with an offset on the node's wall clock. Later restarts keep the offset.
+// RestartWithClockOffset is RestartNode with an offset on the node's wall clock. Later restarts keep the offset.
 func (c *Cluster) RestartWithClockOffset(name string, offset time.Duration) error {
 	return c.runOperation("restart", name, func(s *supervisor) error {
 		s.stopProcess(syscall.SIGKILL)
@@ -62,13 +62,13 @@ func (c *Cluster) RestartWithClockOffset(name string, offset time.Duration) erro
 	})
 }
 
-// Pause stops a node with SIGSTOP.
-func (c *Cluster) Pause(name string) error {
+// PauseNode stops a node with SIGSTOP.
+func (c *Cluster) PauseNode(name string) error {
 	return c.signalNode("pause", name, (*process).pauseProcess)
 }
 
-// Resume continues a paused node.
-func (c *Cluster) Resume(name string) error {
+// ResumeNode continues a paused node.
+func (c *Cluster) ResumeNode(name string) error {
 	return c.signalNode("resume", name, (*process).resumeProcess)
 }
 
@@ -84,11 +84,11 @@ func (c *Cluster) signalNode(verb, name string, signal func(*process) error) err
 
 // GetDataDirectory returns the path of a node's data directory.
 func (c *Cluster) GetDataDirectory(name string) string {
-	return filepath.Join(provision.NodePath(c.Directory, name), node.DataDirectoryName)
+	return filepath.Join(provision.GetNodePath(c.Directory, name), node.DataDirectoryName)
 }
 
-// Wipe kills a node and empties its data directory. The node stays down.
-func (c *Cluster) Wipe(name string) error {
+// WipeNode kills a node and empties its data directory. The node stays down.
+func (c *Cluster) WipeNode(name string) error {
 	return c.runOperation("wipe", name, (*supervisor).wipeData)
 }
 

@@ -10,11 +10,11 @@ import (
 
 const maxLogTailBytes = 64 << 10
 
-// LogPath returns the file in a cluster directory to which all incarnations of a node append their output.
-func LogPath(directory, name string) string { return filepath.Join(directory, "logs", name+".log") }
+// GetLogPath returns the file in a cluster directory to which all incarnations of a node append their output.
+func GetLogPath(directory, name string) string { return filepath.Join(directory, "logs", name+".log") }
 
-// GetLogPath returns the LogPath of a node of this cluster.
-func (c *Cluster) GetLogPath(name string) string { return LogPath(c.Directory, name) }
+// GetLogPath returns the GetLogPath of a node of this cluster.
+func (c *Cluster) GetLogPath(name string) string { return GetLogPath(c.Directory, name) }
 
 // ReadLogTail returns at most the last lineCount lines of a log, or the reason that it is unreadable.
 func ReadLogTail(path string, lineCount int) string {

@@ -61,16 +61,16 @@ func runMockInit(arguments []string) error {
 
 // runMockParent starts a cluster, pauses one node, prints the nodes' addresses and waits to be killed.
 func runMockParent(arguments []string) error {
-	c, err := Start(context.Background(), Options{Directory: arguments[0], LedgerCount: 1, AggregatorCount: 1})
+	c, err := StartNodes(context.Background(), Options{Directory: arguments[0], LedgerCount: 1, AggregatorCount: 1})
 	if err != nil {
 		return err
 	}
-	if err := c.Pause("ledger-0"); err != nil {
+	if err := c.PauseNode("ledger-0"); err != nil {
 		return err
 	}
 	fmt.Println(c.nodes[0].address, c.nodes[1].peerAddress)
-	<-c.Failed()
-	return c.Stop()
+	<-c.WatchFailure()
+	return c.StopNodes()
 }
 
 type mockNode struct {
@@ -85,7 +85,7 @@ func runMockNode(arguments []string) error {
 	if err := pflag.CommandLine.Parse(arguments); err != nil {
 		return err
 	}
-	config, err := flags.Load()
+	config, err := flags.LoadConfig()
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func runMockNode(arguments []string) error {
 		return err
 	}
 	mock := &mockNode{config: config}
-	server := &http.Server{Handler: mock.newHandler(), TLSConfig: config.ServerTLS()}
+	server := &http.Server{Handler: mock.newHandler(), TLSConfig: config.NewServerTLSConfig()}
 	go func() { _ = server.ServeTLS(listener, "", "") }()
 	if mode == "write" {
 		go mock.writeCounters()

@@ -37,8 +37,8 @@ func newNetwork() *network {
 	return &network{ctx: ctx, cancel: cancel, blocks: map[direction]*block{}}
 }
 
-// close ends all proxies and their connections.
-func (n *network) close() {
+// closeProxies ends all proxies and their connections.
+func (n *network) closeProxies() {
 	n.cancel()
 	n.goroutines.Wait()
 }
@@ -101,15 +101,15 @@ func (c *Cluster) routeThroughProxies() error {
 	return nil
 }
 
-// Block stops the bytes that any node in senders sends to any node in receivers.
+// BlockTraffic stops the bytes that any node in senders sends to any node in receivers.
 // As in a real partition, connections stall without an error, and those that are
 // still open deliver their backlog after heal. Clients still reach every node.
-func (c *Cluster) Block(senders, receivers []string) (heal func(), err error) {
+func (c *Cluster) BlockTraffic(senders, receivers []string) (heal func(), err error) {
 	return c.blockDirections(listDirections(senders, receivers))
 }
 
-// Isolate blocks both directions between the named nodes and all others.
-func (c *Cluster) Isolate(names ...string) (heal func(), err error) {
+// IsolateNodes blocks both directions between the named nodes and all others.
+func (c *Cluster) IsolateNodes(names ...string) (heal func(), err error) {
 	others := slices.DeleteFunc(c.ListNodes(""), func(name string) bool { return slices.Contains(names, name) })
 	return c.blockDirections(append(listDirections(names, others), listDirections(others, names)...))
 }

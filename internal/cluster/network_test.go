@@ -29,7 +29,7 @@ func newProxiedLink(t *testing.T) *proxiedLink {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	link := &proxiedLink{network: newNetwork(), listener: listener}
-	t.Cleanup(link.close)
+	t.Cleanup(link.closeProxies)
 	link.proxyAddress, err = link.startProxy(clientToServer, listener.Addr().String())
 	require.NoError(t, err)
 	return link
@@ -147,7 +147,7 @@ func TestIsolateSeparatesAGroupFromOtherNodesButNotFromClients(t *testing.T) {
 		require.NoError(t, err)
 		return callNode(t, c, from, "/dial?role="+string(target.role)+"&address="+target.peerAddress)
 	}
-	heal, err := c.Isolate("ledger-0", "aggregator-0")
+	heal, err := c.IsolateNodes("ledger-0", "aggregator-0")
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, dialPeer("aggregator-0", "ledger-0"))
 	require.Equal(t, http.StatusBadGateway, dialPeer("aggregator-0", "aggregator-1"))
@@ -155,16 +155,16 @@ func TestIsolateSeparatesAGroupFromOtherNodesButNotFromClients(t *testing.T) {
 	heal()
 	require.Equal(t, http.StatusOK, dialPeer("aggregator-1", "ledger-0"))
 
-	_, err = c.Block([]string{"ledger-0"}, []string{"ledger-9"})
+	_, err = c.BlockTraffic([]string{"ledger-0"}, []string{"ledger-9"})
 	require.ErrorContains(t, err, `node "ledger-9" is unknown`)
-	_, err = c.Isolate(c.ListNodes("")...)
+	_, err = c.IsolateNodes(c.ListNodes("")...)
 	require.ErrorContains(t, err, "separates no pair")
 	require.Error(t, c.SetDelay(-time.Second))
 }
 
 func TestNetworkFaultsRequireProxies(t *testing.T) {
 	c := startCluster(t, newMockOptions(t, ""))
-	_, err := c.Isolate("ledger-0")
+	_, err := c.IsolateNodes("ledger-0")
 	require.ErrorIs(t, err, errNoProxies)
 	require.ErrorIs(t, c.SetDelay(time.Millisecond), errNoProxies)
 }

@@ -70,9 +70,9 @@ func (p *process) sampleUsage() (Usage, error) {
 	}
 }
 
-// stop sends signal, escalates to SIGKILL after terminationTimeout, and waits for the exit.
+// stopWithSignal sends signal, escalates to SIGKILL after terminationTimeout, and waits for the exit.
 // Signals fail only if the process has exited already.
-func (p *process) stop(signal syscall.Signal) {
+func (p *process) stopWithSignal(signal syscall.Signal) {
 	_, _ = p.sampleUsage() // The peak RSS may be unavailable after the exit.
 	p.isStopRequested.Store(true)
 	_ = p.command.Process.Signal(signal)
@@ -99,7 +99,7 @@ func (p *process) resumeProcess() error {
 	return p.command.Process.Signal(syscall.SIGCONT)
 }
 
-// GetUsage returns the usage of each node since Start, by name.
+// GetUsage returns the usage of each node since StartNodes, by name.
 func (c *Cluster) GetUsage() (map[string]Usage, error) {
 	usages := make(map[string]Usage, len(c.nodes))
 	for _, node := range c.nodes {

@@ -41,7 +41,7 @@ func (c *Cluster) pollUntil(ctx context.Context, probe func() error) error {
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
 		case <-failed:
-			return c.Err()
+			return c.GetError()
 		case <-time.After(pollInterval):
 		}
 	}
@@ -135,6 +135,6 @@ func (c *Cluster) newOperatorClient() (*http.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: pki.RoleLedger.ServerName(), Certificates: []tls.Certificate{credential}}
+	config := &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: pki.RoleLedger.GetServerName(), Certificates: []tls.Certificate{credential}}
 	return &http.Client{Transport: &http.Transport{TLSClientConfig: config}, Timeout: probeTimeout}, nil
 }

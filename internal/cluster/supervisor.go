@@ -52,7 +52,7 @@ type supervisor struct {
 }
 
 func newSupervisor(c *Cluster, name string) (*supervisor, error) {
-	config, err := node.Load(provision.NodePath(c.Directory, name))
+	config, err := node.LoadConfig(provision.GetNodePath(c.Directory, name))
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +81,7 @@ func (s *supervisor) isResponsive() bool {
 
 func (s *supervisor) newCommand() *exec.Cmd {
 	options := &s.cluster.options
-	arguments := []string{string(s.role), "--node", provision.NodePath(s.cluster.Directory, s.name), "--metrics-address", s.metricsAddress}
+	arguments := []string{string(s.role), "--node", provision.GetNodePath(s.cluster.Directory, s.name), "--metrics-address", s.metricsAddress}
 	if s.clockOffset != 0 {
 		arguments = append(arguments, "--clock-offset="+s.clockOffset.String())
 	}
@@ -125,11 +125,11 @@ func (s *supervisor) startProcess() error {
 func (s *supervisor) stopProcess(signal syscall.Signal) {
 	s.operationCount++
 	if live := s.getLiveProcess(); live != nil {
-		live.stop(signal)
+		live.stopWithSignal(signal)
 	}
 }
 
-// watchProcess records a failure before it closes p.exited, so that Stop cannot miss one.
+// watchProcess records a failure before it closes p.exited, so that StopNodes cannot miss one.
 func (s *supervisor) watchProcess(p *process, operationCount int) {
 	p.waitForExit()
 	state, isExpected := p.command.ProcessState, p.isStopRequested.Load()

@@ -19,8 +19,8 @@ type Round struct {
 	OpenPosition uint64
 }
 
-// Permits reports whether a mandate's scope allows the use that a study's terms ask for.
-func Permits(mandate, terms protocol.Scope) bool {
+// PermitsTerms reports whether a mandate's scope allows the use that a study's terms ask for.
+func PermitsTerms(mandate, terms protocol.Scope) bool {
 	if mandate.Purpose != terms.Purpose || mandate.Currency != terms.Currency || terms.Compensation < mandate.Compensation {
 		return false
 	}

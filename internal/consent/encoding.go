@@ -13,25 +13,25 @@ import (
 // work that a few bytes of run-length encoding can cause.
 const MaxBitmapCardinality = 1 << 24
 
-// ScopeFromProto converts a scope without validating it. A nil scope gives the zero Scope.
-func ScopeFromProto(scope *fedfencev1.Scope) protocol.Scope {
+// ConvertScopeFromProto converts a scope without validating it. A nil scope gives the zero Scope.
+func ConvertScopeFromProto(scope *fedfencev1.Scope) protocol.Scope {
 	return protocol.Scope{
 		Purpose: scope.GetPurpose(), Fields: scope.GetFields(),
 		Compensation: scope.GetCompensation(), Currency: scope.GetCurrency(),
 	}
 }
 
-// ScopeToProto is the inverse of ScopeFromProto.
-func ScopeToProto(scope protocol.Scope) *fedfencev1.Scope {
+// ConvertScopeToProto is the inverse of ConvertScopeFromProto.
+func ConvertScopeToProto(scope protocol.Scope) *fedfencev1.Scope {
 	return &fedfencev1.Scope{
 		Purpose: scope.Purpose, Fields: scope.Fields,
 		Compensation: scope.Compensation, Currency: scope.Currency,
 	}
 }
 
-// RoundFromProto returns the part of round that coverage depends on.
-func RoundFromProto(round *fedfencev1.Round) Round {
-	return Round{Scope: ScopeFromProto(round.GetTerms().GetScope()), OpenPosition: round.GetOpenPosition()}
+// ConvertRoundFromProto returns the part of round that coverage depends on.
+func ConvertRoundFromProto(round *fedfencev1.Round) Round {
+	return Round{Scope: ConvertScopeFromProto(round.GetTerms().GetScope()), OpenPosition: round.GetOpenPosition()}
 }
 
 // MarshalBitmap returns the portable serialization of a set of mandate indexes.

@@ -40,12 +40,12 @@ type sharedScope struct {
 	mandateCount uint32
 }
 
-// Grant activates the mandate with the given index. GrantPosition must be positive.
-func (x *Index) Grant(index uint32, mandate Mandate) {
+// GrantMandate activates the mandate with the given index. GrantPosition must be positive.
+func (x *Index) GrantMandate(index uint32, mandate Mandate) {
 	if missing := int(index) + 1 - len(x.entries); missing > 0 {
 		x.entries = append(x.entries, make([]entry, missing)...)
 	}
-	x.End(index)
+	x.EndMandate(index)
 	x.entries[index] = entry{mandate.GrantPosition, mandate.ExpiryMs, x.internScope(mandate.Scope)}
 }
 
@@ -67,8 +67,8 @@ func (x *Index) internScope(scope protocol.Scope) uint32 {
 	return id
 }
 
-// End records that the mandate was revoked or superseded. An unknown index is ignored.
-func (x *Index) End(index uint32) {
+// EndMandate records that the mandate was revoked or superseded. An unknown index is ignored.
+func (x *Index) EndMandate(index uint32) {
 	e := x.getEntry(index)
 	if e.grantPosition == 0 {
 		return
@@ -88,8 +88,8 @@ func (x *Index) getEntry(index uint32) entry {
 	return entry{}
 }
 
-// Active iterates over the active mandates in index order.
-func (x *Index) Active() iter.Seq2[uint32, Mandate] {
+// IterateActiveMandates iterates over the active mandates in index order.
+func (x *Index) IterateActiveMandates() iter.Seq2[uint32, Mandate] {
 	return func(yield func(uint32, Mandate) bool) {
 		for index, e := range x.entries {
 			if e.grantPosition != 0 && !yield(uint32(index), Mandate{x.scopes[e.scopeID].Scope, e.grantPosition, e.expiryMs}) {
@@ -107,21 +107,21 @@ func (e entry) isValidThroughout(round Round, timeMs int64) bool {
 	return e.grantPosition != 0 && e.grantPosition < round.OpenPosition && !IsExpired(e.expiryMs, timeMs)
 }
 
-// Covers reports whether the mandate covers round both at the round's open
+// CoversRound reports whether the mandate covers round both at the round's open
 // position and in the index's current state at ledger time timeMs.
-func (x *Index) Covers(index uint32, round Round, timeMs int64) bool {
+func (x *Index) CoversRound(index uint32, round Round, timeMs int64) bool {
 	e := x.getEntry(index)
-	return e.isValidThroughout(round, timeMs) && Permits(x.scopes[e.scopeID].Scope, round.Scope)
+	return e.isValidThroughout(round, timeMs) && PermitsTerms(x.scopes[e.scopeID].Scope, round.Scope)
 }
 
-// FindUncovered returns the indexes in manifest for which Covers is false.
+// FindUncovered returns the indexes in manifest for which CoversRound is false.
 func (x *Index) FindUncovered(manifest *roaring.Bitmap, round Round, timeMs int64) *roaring.Bitmap {
 	uncovered := roaring.New()
 	// Most mandates of a study share one scope, so remember the last that passed.
 	permittedScopeID := int64(-1)
 	manifest.Iterate(func(index uint32) bool {
 		e := x.getEntry(index)
-		if e.isValidThroughout(round, timeMs) && (int64(e.scopeID) == permittedScopeID || Permits(x.scopes[e.scopeID].Scope, round.Scope)) {
+		if e.isValidThroughout(round, timeMs) && (int64(e.scopeID) == permittedScopeID || PermitsTerms(x.scopes[e.scopeID].Scope, round.Scope)) {
 			permittedScopeID = int64(e.scopeID)
 		} else {
 			uncovered.Add(index)

@@ -21,15 +21,15 @@ func TestIndexKeepsExactlyTheActiveMandatesAndTheirScopes(t *testing.T) {
 			"grant": func(t *rapid.T) {
 				i, purpose := drawIndex.Draw(t, "index"), fmt.Sprint(rapid.IntRange(0, 3*mandateCount).Draw(t, "purpose"))
 				expected[i] = Mandate{Scope: protocol.Scope{Purpose: purpose}, GrantPosition: 1}
-				index.Grant(i, expected[i])
+				index.GrantMandate(i, expected[i])
 			},
 			"end": func(t *rapid.T) {
 				i := drawIndex.Draw(t, "index")
 				delete(expected, i)
-				index.End(i)
+				index.EndMandate(i)
 			},
 			"": func(t *rapid.T) {
-				require.Equal(t, expected, maps.Collect(index.Active()))
+				require.Equal(t, expected, maps.Collect(index.IterateActiveMandates()))
 				require.LessOrEqual(t, len(index.scopeIDs), len(expected))
 				require.LessOrEqual(t, len(index.scopes), mandateCount)
 			},

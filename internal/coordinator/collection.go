@@ -80,10 +80,10 @@ func (c *collection) countUnreachable() int {
 	return count
 }
 
-// collect asks until it has sums with disjoint contributors. A mandate accepted
+// collectShares asks until it has sums with disjoint contributors. A mandate accepted
 // by several aggregators is kept by the one with the lowest name, so the first
 // pass fetches only bitmaps, to learn of the overlap without moving any sum twice.
-func (c *collection) collect(ctx context.Context) error {
+func (c *collection) collectShares(ctx context.Context) error {
 	bitmapsOnly := len(c.parts) > 1 && c.parts[0].response == nil
 	for range maxPassCount + len(c.parts) {
 		stable, err := c.runPass(ctx, bitmapsOnly)
@@ -110,7 +110,7 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 		}}
 		taken.Or(p.accepted)
 	}
-	responses := c.environment.Collect(ctx, calls)
+	responses := c.environment.CollectShares(ctx, calls)
 	if err := ctx.Err(); err != nil {
 		return false, err
 	}
@@ -151,7 +151,7 @@ type aggregate struct {
 	totalWeight uint64
 }
 
-func (c *collection) merge() (*aggregate, error) {
+func (c *collection) mergeShares() (*aggregate, error) {
 	a := &aggregate{manifest: roaring.New(), sum: make(tensor.Sum, c.study.GetParameterCount())}
 	for _, p := range c.parts {
 		if p.contributors.IsEmpty() {
@@ -160,7 +160,7 @@ func (c *collection) merge() (*aggregate, error) {
 		if a.manifest.Intersects(p.contributors) {
 			return nil, fmt.Errorf("contributors of %s overlap with those of another aggregator", p.peer.Name)
 		}
-		if err := a.sum.Merge(p.response.GetSum()); err != nil {
+		if err := a.sum.MergeEncoding(p.response.GetSum()); err != nil {
 			return nil, fmt.Errorf("sum of %s: %w", p.peer.Name, err)
 		}
 		a.manifest.Or(p.contributors)

@@ -22,7 +22,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/view"
 )
 
-// CollectCall is one request of Environment.Collect.
+// CollectCall is one request of Environment.CollectShares.
 type CollectCall struct {
 	Peer    view.Peer
 	Request *fedfencev1.CollectRequest
@@ -32,17 +32,17 @@ type CollectCall struct {
 // Environment is the coordinator's access to time and to other nodes. Every
 // call returns within a timeout. After an error, a command's outcome is unknown.
 type Environment interface {
-	// Now reads a monotonic clock.
-	Now() time.Time
-	// Commit gives the command a new request ID and proposes it.
-	Commit(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error)
-	Hold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error)
+	// ReadClock reads a monotonic clock.
+	ReadClock() time.Time
+	// CommitCommand gives the command a new request ID and proposes it.
+	CommitCommand(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error)
+	RequestHold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error)
 	// FetchParentModel returns the model whose hash is round.ParentModelHash.
 	FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error)
 	// StageModel sends the request to every replica, and returns once a majority of voters has fsynced it.
 	StageModel(ctx context.Context, request *fedfencev1.StageModelRequest) ([]*fedfencev1.ModelHolder, error)
-	// Collect makes the calls in parallel. The response of a failed call is nil.
-	Collect(ctx context.Context, calls []CollectCall) []*fedfencev1.CollectResponse
+	// CollectShares makes the calls in parallel. The response of a failed call is nil.
+	CollectShares(ctx context.Context, calls []CollectCall) []*fedfencev1.CollectResponse
 	// ReturnQuota calls the peers in parallel, and returns the usage of those that answered.
 	ReturnQuota(ctx context.Context, peers []view.Peer, request *fedfencev1.ReturnQuotaRequest) []*fedfencev1.QuotaUsage
 }
@@ -89,14 +89,14 @@ func (c *Coordinator) NewDriver(studyID uint32) *Driver {
 	return &Driver{Coordinator: c, studyID: studyID}
 }
 
-// UntilViewChanges is the result of a Step that only a change of the view can follow up.
+// UntilViewChanges is the result of a RunStep that only a change of the view can follow up.
 const UntilViewChanges = time.Hour
 
-// Step takes the study's next action, if one is due. The caller calls it again
+// RunStep takes the study's next action, if one is due. The caller calls it again
 // after the returned time, or earlier when the view changes.
-func (d *Driver) Step(ctx context.Context) time.Duration {
+func (d *Driver) RunStep(ctx context.Context) time.Duration {
 	v := d.config.View
-	timeMs, fresh := v.GetTime(d.config.Environment.Now())
+	timeMs, fresh := v.GetTime(d.config.Environment.ReadClock())
 	if !fresh || v.GetPosition() < d.awaitedPosition || !v.GetConfirmedAt().After(d.failedAt) {
 		return UntilViewChanges
 	}
@@ -108,7 +108,7 @@ func (d *Driver) Step(ctx context.Context) time.Duration {
 	case !NeedsCoordinator(study):
 	case study.GetCoordinator() != d.config.Name:
 		if d.shouldAcquire(study, roundIsOpen) {
-			err = d.commit(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{
+			err = d.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{
 				AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: d.studyID, CurrentEpoch: study.GetEpoch()},
 			}})
 		}
@@ -116,7 +116,7 @@ func (d *Driver) Step(ctx context.Context) time.Duration {
 		return convertWait(study.GetStartTimeMs() - timeMs)
 	case !roundIsOpen:
 		d.startQuota(study, round.GetNumber()+1)
-		err = d.commit(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{
+		err = d.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{
 			OpenRound: &fedfencev1.OpenRound{StudyId: d.studyID, Epoch: study.GetEpoch(), Round: round.GetNumber() + 1},
 		}})
 	case timeMs < round.GetCloseTimeMs():
@@ -125,7 +125,7 @@ func (d *Driver) Step(ctx context.Context) time.Duration {
 		err = d.finishRound(ctx, study)
 	}
 	if err != nil && ctx.Err() == nil {
-		d.failedAt = d.config.Environment.Now()
+		d.failedAt = d.config.Environment.ReadClock()
 		d.config.Logger.Warn("coordination step failed", "study_id", d.studyID, "last_round", round.GetNumber(), "error", err)
 	}
 	return UntilViewChanges
@@ -147,9 +147,9 @@ func (e rejectionError) Error() string {
 	return fmt.Sprintf("ledger rejected the request (%v): %s", e.GetReason(), e.GetMessage())
 }
 
-// commit returns nil if the ledger accepted the command.
-func (d *Driver) commit(ctx context.Context, command *fedfencev1.Command) error {
-	response, err := d.config.Environment.Commit(ctx, command)
+// commitCommand returns nil if the ledger accepted the command.
+func (d *Driver) commitCommand(ctx context.Context, command *fedfencev1.Command) error {
+	response, err := d.config.Environment.CommitCommand(ctx, command)
 	if err != nil {
 		return fmt.Errorf("commit with unknown outcome: %w", err)
 	}

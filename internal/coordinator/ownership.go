@@ -47,11 +47,11 @@ func (d *Driver) shouldAcquire(study *fedfencev1.Study, roundIsOpen bool) bool {
 	return (known || presence.Complete) && !slices.Contains(candidates, study.GetCoordinator())
 }
 
-// resign declines coordination for resignationTime.
-func (c *Coordinator) resign() {
+// suspendCoordination declines coordination for resignationTime.
+func (c *Coordinator) suspendCoordination() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.declineUntil = c.config.Environment.Now().Add(resignationTime)
+	c.declineUntil = c.config.Environment.ReadClock().Add(resignationTime)
 }
 
 // HasSuccessor reports whether another ready aggregator is willing to coordinate.
@@ -61,9 +61,9 @@ func (c *Coordinator) HasSuccessor() bool {
 	})
 }
 
-// Retire declines coordination for good. The coordinator keeps driving each of
+// DisableCoordination declines coordination for good. The coordinator keeps driving each of
 // its studies until another aggregator acquires it.
-func (c *Coordinator) Retire() {
+func (c *Coordinator) DisableCoordination() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.retired = true
@@ -73,5 +73,5 @@ func (c *Coordinator) Retire() {
 func (c *Coordinator) DeclinesCoordination() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.retired || c.config.Environment.Now().Before(c.declineUntil)
+	return c.retired || c.config.Environment.ReadClock().Before(c.declineUntil)
 }

@@ -54,7 +54,7 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) error
 		collection: newCollection(d.config.Environment, study, d.config.View.GetPresence()),
 	}
 	if p.getDelayMs() > max(int64(study.GetConfig().GetDurationMs()), minPublicationWindowMs) {
-		return p.abort(ctx, "publication deadline missed", nil)
+		return p.abortRound(ctx, "publication deadline missed", nil)
 	}
 	file, err := d.config.Environment.FetchParentModel(ctx, p.round)
 	if err != nil {
@@ -64,17 +64,17 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) error
 		return fmt.Errorf("parse version %d: %w", p.round.GetParentVersion(), err)
 	}
 	for {
-		startedAt := d.config.Environment.Now()
-		manifest, err := p.attempt(ctx)
+		startedAt := d.config.Environment.ReadClock()
+		manifest, err := p.attemptPublish(ctx)
 		var rejection rejectionError
 		if !errors.As(err, &rejection) || rejection.GetReason() != fedfencev1.RejectionReason_REJECTION_REASON_MANDATE_NOT_COVERING ||
 			p.attemptCount == maxAttemptCount {
 			return err
 		}
-		if err := p.addUncovered(rejection.GetUncovered()); err != nil {
+		if err := p.addUncoveredMandates(rejection.GetUncovered()); err != nil {
 			return err
 		}
-		if err := p.hold(ctx, manifest, d.config.Environment.Now().Sub(startedAt)); err != nil {
+		if err := p.requestHold(ctx, manifest, d.config.Environment.ReadClock().Sub(startedAt)); err != nil {
 			return err
 		}
 	}
@@ -82,22 +82,22 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) error
 
 // getDelayMs returns the time since the round closed.
 func (p *publication) getDelayMs() int64 {
-	timeMs, _ := p.config.View.GetTime(p.config.Environment.Now())
+	timeMs, _ := p.config.View.GetTime(p.config.Environment.ReadClock())
 	return timeMs - p.round.GetCloseTimeMs()
 }
 
-// attempt collects, and then proposes Publish or AbortRound. It returns the manifest that it proposed.
-func (p *publication) attempt(ctx context.Context) (*roaring.Bitmap, error) {
-	if err := p.collection.collect(ctx); err != nil {
+// attemptPublish collects, and then proposes Publish or AbortRound. It returns the manifest that it proposed.
+func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, error) {
+	if err := p.collection.collectShares(ctx); err != nil {
 		return nil, fmt.Errorf("collect: %w", err)
 	}
 	unreachableCount := p.collection.countUnreachable()
 	if 2*unreachableCount > p.collection.readyCount {
-		if p.resign(); p.HasSuccessor() {
+		if p.suspendCoordination(); p.HasSuccessor() {
 			return nil, fmt.Errorf("resigned: %d of %d ready aggregators did not answer", unreachableCount, p.collection.readyCount)
 		}
 	}
-	result, err := p.collection.merge()
+	result, err := p.collection.mergeShares()
 	if err != nil {
 		return nil, err
 	}
@@ -108,11 +108,11 @@ func (p *publication) attempt(ctx context.Context) (*roaring.Bitmap, error) {
 		if unreachableCount > 0 && p.getDelayMs() < abortDelayMs {
 			return nil, fmt.Errorf("%s, and %d ready aggregators did not answer", reason, unreachableCount)
 		}
-		return nil, p.abort(ctx, reason, counts)
+		return nil, p.abortRound(ctx, reason, counts)
 	}
 	model, err := p.parent.ComputeNextVersion(result.sum, result.totalWeight, p.study.GetConfig())
 	if err != nil {
-		return nil, p.abort(ctx, err.Error(), counts)
+		return nil, p.abortRound(ctx, err.Error(), counts)
 	}
 	holders, err := p.config.Environment.StageModel(ctx, &fedfencev1.StageModelRequest{StudyId: p.studyID, Round: p.round.GetNumber(), Model: model})
 	if err != nil {
@@ -121,7 +121,7 @@ func (p *publication) attempt(ctx context.Context) (*roaring.Bitmap, error) {
 	modelHash := sha256.Sum256(model)
 	p.attemptCount++
 	counts.PublishAttempts = p.attemptCount
-	return result.manifest, p.commit(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
+	return result.manifest, p.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
 		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(), ParentVersion: p.round.GetParentVersion(),
 		ModelHash: modelHash[:], ModelHolders: holders,
 		Manifest: consent.MarshalBitmap(result.manifest), TotalWeight: result.totalWeight, Counts: counts,
@@ -131,17 +131,17 @@ func (p *publication) attempt(ctx context.Context) (*roaring.Bitmap, error) {
 // countExpired counts the excluded mandates that the view has as active, and that expire at the latest during a hold.
 func (p *publication) countExpired(excluded *roaring.Bitmap) uint32 {
 	countUncovered := func(timeMs int64) uint64 {
-		return p.config.View.FindUncovered(p.studyID, excluded, consent.RoundFromProto(p.round), timeMs).GetCardinality()
+		return p.config.View.FindUncovered(p.studyID, excluded, consent.ConvertRoundFromProto(p.round), timeMs).GetCardinality()
 	}
 	uncoveredCount := countUncovered(p.round.GetCloseTimeMs() + p.getDelayMs() + maxHoldTimeout.Milliseconds())
 	// The view may apply a revocation between the two reads.
 	return uint32(uncoveredCount - min(countUncovered(0), uncoveredCount))
 }
 
-// hold asks the leader to delay revocations of the manifest's mandates for one more attempt.
-func (p *publication) hold(ctx context.Context, manifest *roaring.Bitmap, attemptTime time.Duration) error {
+// requestHold asks the leader to delay revocations of the manifest's mandates for one more attempt.
+func (p *publication) requestHold(ctx context.Context, manifest *roaring.Bitmap, attemptTime time.Duration) error {
 	timeout := min(minHoldTimeout<<(p.attemptCount-1)+2*attemptTime, maxHoldTimeout)
-	response, err := p.config.Environment.Hold(ctx, &fedfencev1.HoldRequest{
+	response, err := p.config.Environment.RequestHold(ctx, &fedfencev1.HoldRequest{
 		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(),
 		Manifest: consent.MarshalBitmap(manifest), TimeoutMs: uint32(timeout.Milliseconds()),
 	})
@@ -151,10 +151,10 @@ func (p *publication) hold(ctx context.Context, manifest *roaring.Bitmap, attemp
 	if response.GetRejection() != nil {
 		return rejectionError{response.GetRejection()}
 	}
-	return p.addUncovered(response.GetUncovered())
+	return p.addUncoveredMandates(response.GetUncovered())
 }
 
-func (p *publication) addUncovered(data []byte) error {
+func (p *publication) addUncoveredMandates(data []byte) error {
 	uncovered, err := consent.ParseBitmap(data)
 	if err != nil {
 		return fmt.Errorf("uncovered mandates from the ledger: %w", err)
@@ -163,12 +163,12 @@ func (p *publication) addUncovered(data []byte) error {
 	return nil
 }
 
-func (p *publication) abort(ctx context.Context, reason string, counts *fedfencev1.RoundCounts) error {
+func (p *publication) abortRound(ctx context.Context, reason string, counts *fedfencev1.RoundCounts) error {
 	p.config.Logger.Info("aborting round", "study_id", p.studyID, "round", p.round.GetNumber(), "reason", reason)
 	if counts != nil {
 		counts.PublishAttempts = p.attemptCount
 	}
-	return p.commit(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_AbortRound{AbortRound: &fedfencev1.AbortRound{
+	return p.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_AbortRound{AbortRound: &fedfencev1.AbortRound{
 		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(), Reason: reason, Counts: counts,
 	}}})
 }

@@ -60,23 +60,23 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 		c.mu.Unlock()
 		return &fedfencev1.RequestQuotaResponse{SelectedLimit: limit}, nil
 	}
-	q.record(usage)
+	q.recordUsage(usage)
 	if q.needsRecount() {
 		c.mu.Unlock()
 		usages := c.config.Environment.ReturnQuota(ctx, ready, &fedfencev1.ReturnQuotaRequest{StudyId: study.GetId(), Round: q.round})
 		c.mu.Lock()
-		q.recount(usages)
+		q.reclaimUnusedQuota(usages)
 	}
 	defer c.mu.Unlock()
-	return q.grant(usage.GetProcessId(), len(ready)), nil
+	return q.grantBlock(usage.GetProcessId(), len(ready)), nil
 }
 
-// record notes that a process has used up, or given back, its quota.
-func (q *quota) record(usage *fedfencev1.QuotaUsage) {
+// recordUsage notes that a process has used up, or given back, its quota.
+func (q *quota) recordUsage(usage *fedfencev1.QuotaUsage) {
 	q.shares[usage.GetProcessId()] = share{limit: usage.GetSelectedCount()}
 }
 
-func (q *quota) count() (remaining, unconfirmed uint32) {
+func (q *quota) countRemaining() (remaining, unconfirmed uint32) {
 	remaining = q.cohortSize
 	for _, s := range q.shares {
 		remaining -= min(remaining, s.limit)
@@ -88,26 +88,26 @@ func (q *quota) count() (remaining, unconfirmed uint32) {
 // needsRecount reports whether usage is unknown, or the cohort seems full while
 // more than 0.2% of it may lie unused at aggregators that get no more check-ins.
 func (q *quota) needsRecount() bool {
-	remaining, unconfirmed := q.count()
+	remaining, unconfirmed := q.countRemaining()
 	return q.inherited || (remaining == 0 && unconfirmed > q.cohortSize/500)
 }
 
-// recount takes back unused quota. A process that did not answer keeps only
+// reclaimUnusedQuota takes back unused quota. A process that did not answer keeps only
 // what it is known to have used.
-func (q *quota) recount(usages []*fedfencev1.QuotaUsage) {
+func (q *quota) reclaimUnusedQuota(usages []*fedfencev1.QuotaUsage) {
 	q.inherited = false
 	for process, s := range q.shares {
 		q.shares[process] = share{limit: s.limit - s.unconfirmed}
 	}
 	for _, usage := range usages {
-		q.record(usage)
+		q.recordUsage(usage)
 	}
 }
 
-// grant hands out a block that shrinks, down to one, as the quota runs out.
-func (q *quota) grant(process uint64, aggregatorCount int) *fedfencev1.RequestQuotaResponse {
+// grantBlock hands out a block that shrinks, down to one, as the quota runs out.
+func (q *quota) grantBlock(process uint64, aggregatorCount int) *fedfencev1.RequestQuotaResponse {
 	s := q.shares[process]
-	remaining, _ := q.count()
+	remaining, _ := q.countRemaining()
 	if remaining == 0 {
 		return &fedfencev1.RequestQuotaResponse{SelectedLimit: s.limit, CohortFull: true}
 	}

@@ -49,8 +49,8 @@ type Row struct {
 	Cells []string
 }
 
-// Read reads the file at path. Its errors, like those of ForEachRow, leave it to the caller to name the file.
-func Read(path string) (*File, error) {
+// ReadTable reads the file at path. Its errors, like those of ForEachRow, leave it to the caller to name the file.
+func ReadTable(path string) (*File, error) {
 	text, err := readText(path)
 	if err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ import (
 func readCells(t *testing.T, content string) ([][]string, error) {
 	path := filepath.Join(t.TempDir(), "data.csv")
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	file, err := Read(path)
+	file, err := ReadTable(path)
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +29,7 @@ func readCells(t *testing.T, content string) ([][]string, error) {
 	return rows, err
 }
 
-func compress(t *testing.T, text string) string {
+func compressText(t *testing.T, text string) string {
 	var buffer bytes.Buffer
 	writer := gzip.NewWriter(&buffer)
 	_, err := writer.Write([]byte(text))
@@ -45,7 +45,7 @@ func TestVariantsEqualCleanFile(t *testing.T) {
 	require.NoError(t, err)
 	for name, content := range map[string]string{
 		"clean":              cleanText,
-		"gzip":               compress(t, cleanText),
+		"gzip":               compressText(t, cleanText),
 		"byte order mark":    "\ufeff" + cleanText,
 		"UTF-16":             utf16,
 		"decomposed accent":  "age,label\n41,e\u0301\n,b\n",
@@ -65,14 +65,14 @@ func TestVariantsEqualCleanFile(t *testing.T) {
 
 func TestErrorsNameLineAndCause(t *testing.T) {
 	for content, message := range map[string]string{
-		"":                           "file is empty",
-		"age,label\n":                "no data rows",
-		"age,label\r\n\r\n41\r\n":    "line 3: row has 1 cells, but line 1 has 2",
-		"age,label\n4,1,a\n":         "line 2: row has 3 cells",
-		"age,label\n41,\xe9\n":       "line 2: cell 2 is not UTF-8",
-		"age,label\n41,\"a\n":        "line 2",
-		"id,age\n1,41\nTotal:,41\n":  "line 3: the last row begins with \"Total:\"",
-		compress(t, cleanText)[0:20]: "unexpected EOF",
+		"":                               "file is empty",
+		"age,label\n":                    "no data rows",
+		"age,label\r\n\r\n41\r\n":        "line 3: row has 1 cells, but line 1 has 2",
+		"age,label\n4,1,a\n":             "line 2: row has 3 cells",
+		"age,label\n41,\xe9\n":           "line 2: cell 2 is not UTF-8",
+		"age,label\n41,\"a\n":            "line 2",
+		"id,age\n1,41\nTotal:,41\n":      "line 3: the last row begins with \"Total:\"",
+		compressText(t, cleanText)[0:20]: "unexpected EOF",
 	} {
 		_, err := readCells(t, content)
 		require.ErrorContains(t, err, message)
@@ -82,7 +82,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 func parseNumbers(cells ...string) (values []float64, err error) {
 	var parser NumberParser
 	for i, cell := range cells {
-		value, err := parser.Parse(cell, i+1)
+		value, err := parser.ParseCell(cell, i+1)
 		if err != nil {
 			return nil, err
 		}
@@ -119,7 +119,7 @@ func FuzzRead(f *testing.F) {
 	path := filepath.Join(f.TempDir(), "data.csv")
 	f.Fuzz(func(t *testing.T, content string, hasHeader bool) {
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		file, err := Read(path)
+		file, err := ReadTable(path)
 		if err != nil {
 			return
 		}
@@ -130,7 +130,7 @@ func FuzzRead(f *testing.F) {
 			require.Positive(t, countCells(row.Cells))
 			for _, cell := range row.Cells {
 				require.True(t, utf8.ValidString(cell))
-				if value, err := numbers.Parse(cell, row.Line); err == nil {
+				if value, err := numbers.ParseCell(cell, row.Line); err == nil {
 					require.Equal(t, IsMissing(cell), !(math.Abs(value) <= math.MaxFloat32), "cell %q", cell)
 				}
 			}

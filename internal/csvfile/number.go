@@ -52,9 +52,9 @@ func (u *separatorUse) addNumber(cell string, line int) {
 	u.isDecimal = u.isDecimal || !groupedInteger.MatchString(cell)
 }
 
-// Parse returns the value of a cell on the given line, or NaN if it is missing.
+// ParseCell returns the value of a cell on the given line, or NaN if it is missing.
 // The values are reliable once CheckSeparators has returned nil.
-func (p *NumberParser) Parse(cell string, line int) (float64, error) {
+func (p *NumberParser) ParseCell(cell string, line int) (float64, error) {
 	if IsMissing(cell) {
 		return math.NaN(), nil
 	}

@@ -37,7 +37,7 @@ const (
 	maxAbortCount = 10
 )
 
-// Options configure Run.
+// Options configure RunScenario.
 type Options struct {
 	// Executable is the fedfence binary. Empty selects the running one.
 	Executable string
@@ -93,9 +93,9 @@ func (o Options) validateOptions() error {
 	return nil
 }
 
-// Run runs the demo in a temporary directory, and leaves neither files nor
+// RunScenario runs the demo in a temporary directory, and leaves neither files nor
 // processes behind. A violation is a result, not an error.
-func Run(ctx context.Context, options Options) (_ *Result, err error) {
+func RunScenario(ctx context.Context, options Options) (_ *Result, err error) {
 	if err := options.validateOptions(); err != nil {
 		return nil, err
 	}
@@ -118,32 +118,32 @@ func Run(ctx context.Context, options Options) (_ *Result, err error) {
 	if err := d.runCluster(ctx, plans, filepath.Join(directory, "cluster"), historyPath); err != nil {
 		return nil, err
 	}
-	recorded, err := history.Open(historyPath)
+	recorded, err := history.OpenShards(historyPath)
 	if err != nil {
 		return nil, err
 	}
-	verdict, err := checker.Check(recorded)
+	verdict, err := checker.CheckHistory(recorded)
 	if err != nil {
 		return nil, err
 	}
 	d.result.ViolationCount, d.result.Violations = verdict.ViolationCount, verdict.Violations
-	d.result.PublishedVersionCount, d.result.ExcludedUpdateCount = verdict.PublishedVersionCount(), verdict.ExcludedUpdateCount()
+	d.result.PublishedVersionCount, d.result.ExcludedUpdateCount = verdict.CountPublishedVersions(), verdict.CountExcludedUpdates()
 	return &d.result, nil
 }
 
 func (d *demo) runCluster(ctx context.Context, plans []studyPlan, directory, historyPath string) (err error) {
-	d.cluster, err = cluster.Start(ctx, cluster.Options{
+	d.cluster, err = cluster.StartNodes(ctx, cluster.Options{
 		Executable: d.options.Executable, Directory: directory, LedgerCount: serverCount, AggregatorCount: serverCount,
 	})
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, d.cluster.Stop()) }()
-	// Without its servers the fleet would wait forever. Stop reports which one exited.
+	defer func() { err = errors.Join(err, d.cluster.StopNodes()) }()
+	// Without its servers the fleet would wait forever. StopNodes reports which one exited.
 	ctx, cancel := d.cluster.CancelOnFailure(ctx)
 	defer cancel()
 	d.printProgress("Cluster: %d ledger replicas and %d aggregators, each its own process.\n", serverCount, serverCount)
-	d.recorder, err = history.Create(historyPath, history.Header{
+	d.recorder, err = history.CreateShard(historyPath, history.Header{
 		Cluster: d.cluster.Description.ID, Seed: d.options.Seed, ShardCount: 1,
 		LedgerCount: serverCount, RecoveryBound: recoveryBound, RecordedUpdates: true,
 	})
@@ -185,7 +185,7 @@ func (d *demo) newClient(role pki.Role) (*client.Client, error) {
 func (d *demo) enrollPatients(ctx context.Context, registrar *client.Client, plans []studyPlan) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	d.fleet, err = fleet.Enroll(ctx, fleet.Config{
+	d.fleet, err = fleet.EnrollDevices(ctx, fleet.Config{
 		DeviceClient: d.devices, Registrar: registrar, Reader: d.researcher, Algorithm: protocol.Ed25519,
 		Seed: d.options.Seed, DropoutFraction: dropoutFraction, MaxConnectionCount: fleet.ChooseConnectionCount(),
 		OnGrant: d.recordGrant, OnParticipation: d.recordParticipation,
@@ -205,7 +205,7 @@ func (d *demo) enrollPatients(ctx context.Context, registrar *client.Client, pla
 
 // trainStudies runs every study to its last version. The storm begins after a quarter of the rounds.
 func (d *demo) trainStudies(ctx context.Context) error {
-	start := history.Now()
+	start := history.ReadClock()
 	startCtx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	for _, id := range d.studyIDs {
@@ -220,7 +220,7 @@ func (d *demo) trainStudies(ctx context.Context) error {
 	}
 	abortCounts := make(map[uint32]int)
 	tasks.Go(func() error {
-		return d.fleet.Run(ctx, func(result *fleet.RoundResult) error {
+		return d.fleet.RunTraining(ctx, func(result *fleet.RoundResult) error {
 			d.recordResult(result)
 			d.printRound(result)
 			id := result.Study.GetId()
@@ -241,14 +241,14 @@ func (d *demo) trainStudies(ctx context.Context) error {
 		})
 	})
 	err := tasks.Wait()
-	d.recorder.Record(&history.TimedPhase{Start: start, End: history.Now()})
+	d.recorder.RecordEvent(&history.TimedPhase{Start: start, End: history.ReadClock()})
 	return err
 }
 
 func (d *demo) printRound(result *fleet.RoundResult) {
 	line := fmt.Sprintf("%-10s  %s", result.Study.GetName(), result.FormatCounts())
 	if metrics := result.Metrics; metrics != nil {
-		name, value := metrics.Summarize()
+		name, value := metrics.ComputeSummary()
 		if f1, ok := metrics.F1ByClass[ventricularClass]; ok {
 			name, value = "F1 of class "+ventricularClass, f1
 		}
@@ -266,9 +266,9 @@ func (d *demo) collectEvidence(ctx context.Context) (err error) {
 	if audit.Response, err = patient.GetAudit(ctx, evidence.StartRequest(&audit.Request)); err != nil {
 		return fmt.Errorf("read a revoked patient's audit: %w", err)
 	}
-	d.recorder.Record(audit)
+	d.recorder.RecordEvent(audit)
 	d.result.Audit = audit.Response
-	return evidence.Collect(ctx, d.recorder, d.auditor, d.studyIDs)
+	return evidence.RecordStudies(ctx, d.recorder, d.auditor, d.studyIDs)
 }
 
 func (d *demo) printProgress(format string, arguments ...any) {

@@ -30,11 +30,11 @@ func TestCancellationLeavesNoServerAndNoFile(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	var description *protocol.Cluster
-	_, err := Run(ctx, Options{Executable: executable, RoundCount: 4, RoundDuration: 2 * time.Second, Output: writerFunc(func(line string) {
+	_, err := RunScenario(ctx, Options{Executable: executable, RoundCount: 4, RoundDuration: 2 * time.Second, Output: writerFunc(func(line string) {
 		if strings.HasPrefix(line, "Cluster:") {
 			entries, err := os.ReadDir(directory)
 			require.NoError(t, err)
-			description, err = protocol.LoadCluster(provision.ClusterPath(filepath.Join(directory, entries[0].Name(), "cluster")))
+			description, err = protocol.LoadCluster(provision.GetClusterPath(filepath.Join(directory, entries[0].Name(), "cluster")))
 			require.NoError(t, err)
 		}
 		if strings.HasPrefix(line, "Fault: killed") {
@@ -63,18 +63,18 @@ func TestInvalidOptionsStartNothing(t *testing.T) {
 	} {
 		options := Options{Executable: filepath.Join(t.TempDir(), "absent"), RoundCount: 1, RoundDuration: time.Second, Output: io.Discard}
 		change(&options)
-		_, err := Run(t.Context(), options)
+		_, err := RunScenario(t.Context(), options)
 		require.ErrorContains(t, err, message)
 	}
 }
 
 func TestStormPrefersLatestUploadsAndSelectsEachDeviceOnce(t *testing.T) {
 	storm := newStorm(1, 5)
-	storm.noteUpload(1, 0)
-	storm.noteUpload(1, 3)
-	storm.noteUpload(2, 3)
-	storm.noteUpload(2, 4)
-	storm.noteUpload(1, 1)
+	storm.recordUpload(1, 0)
+	storm.recordUpload(1, 3)
+	storm.recordUpload(2, 3)
+	storm.recordUpload(2, 4)
+	storm.recordUpload(1, 1)
 	require.ElementsMatch(t, []int{3, 4}, []int{storm.selectDevice(true), storm.selectDevice(true)})
 	require.ElementsMatch(t, []int{0, 1, 2}, []int{storm.selectDevice(true), storm.selectDevice(false), storm.selectDevice(true)})
 	require.Equal(t, 3, storm.findMostActiveRevoked())

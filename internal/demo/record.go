@@ -13,16 +13,16 @@ import (
 
 // convertAttempts returns a request that was scheduled for the time of its first attempt.
 func convertAttempts(attempts []client.Attempt) history.Request {
-	request := history.Request{Scheduled: history.Now()}
+	request := history.Request{Scheduled: history.ReadClock()}
 	for _, attempt := range attempts {
-		request.Scheduled = min(request.Scheduled, history.FromTime(attempt.SendTime))
+		request.Scheduled = min(request.Scheduled, history.ConvertTime(attempt.SendTime))
 		request.Attempts = append(request.Attempts, history.ConvertAttempt(attempt))
 	}
 	return request
 }
 
 func (d *demo) recordWrite(write *fedfencev1.SignedPayload, isRevocation bool, receipt *fedfencev1.Receipt, attempts []client.Attempt) {
-	d.recorder.Record(&history.ConsentWrite{
+	d.recorder.RecordEvent(&history.ConsentWrite{
 		Request: convertAttempts(attempts), ID: protocol.ComputeWriteID(write.GetPayload()),
 		IsRevocation: isRevocation, Position: receipt.GetPosition(),
 	})
@@ -37,7 +37,7 @@ func (d *demo) recordParticipation(p fleet.Participation) {
 	if checkInCount < 0 {
 		checkInCount = len(p.Attempts)
 	}
-	d.recorder.Record(&history.CheckIn{
+	d.recorder.RecordEvent(&history.CheckIn{
 		Request: convertAttempts(p.Attempts[:checkInCount]), Study: p.Study, Round: cmp.Or(p.Round, p.InvitedRound), Mandate: p.Mandate,
 	})
 	if p.Upload == nil {
@@ -47,15 +47,15 @@ func (d *demo) recordParticipation(p fleet.Participation) {
 		Request: convertAttempts(p.Attempts[checkInCount:]), Study: p.Study, Round: p.Round, Mandate: p.Mandate, Weight: p.Upload.Weight,
 	}
 	upload.AttachPayload(d.options.Seed, p.ParentVersion, p.Upload.Payload)
-	d.recorder.Record(upload)
+	d.recorder.RecordEvent(upload)
 	if p.Uploaded && p.Study == d.studyIDs[0] {
-		d.storm.noteUpload(p.Round, p.DeviceIndex)
+		d.storm.recordUpload(p.Round, p.DeviceIndex)
 	}
 }
 
 func (d *demo) recordResult(result *fleet.RoundResult) {
 	if result.Version != nil {
-		d.recorder.Record(&history.VersionRead{
+		d.recorder.RecordEvent(&history.VersionRead{
 			Request: convertAttempts(result.VersionAttempts), Study: result.Study.GetId(),
 			Number: result.Version.GetNumber(), Version: result.Version,
 		})

@@ -36,7 +36,7 @@ func newStorm(seed uint64, deviceCount int) *storm {
 	return &storm{random: rand.New(rand.NewPCG(seed, seed)), uploadCounts: make([]int, deviceCount), hasRevoked: make([]bool, deviceCount)}
 }
 
-func (s *storm) noteUpload(round uint64, deviceIndex int) {
+func (s *storm) recordUpload(round uint64, deviceIndex int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.uploadCounts[deviceIndex]++
@@ -125,18 +125,18 @@ func (d *demo) crashLeader(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fault := &history.Fault{Action: history.ActionCrash, Ledgers: []string{leader}, Start: history.Now()}
-	if err := d.cluster.Kill(leader); err != nil {
+	fault := &history.Fault{Action: history.ActionCrash, Ledgers: []string{leader}, Start: history.ReadClock()}
+	if err := d.cluster.KillNode(leader); err != nil {
 		return err
 	}
-	fault.Applied = history.Now()
+	fault.Applied = history.ReadClock()
 	d.printProgress("Fault: killed the ledger leader, %s, with SIGKILL.\n", leader)
 	if err := timeutil.Sleep(ctx, 2*d.options.RoundDuration); err != nil {
 		return err
 	}
-	fault.End = history.Now()
-	d.recorder.Record(fault)
-	if err := d.cluster.Restart(leader); err != nil {
+	fault.End = history.ReadClock()
+	d.recorder.RecordEvent(fault)
+	if err := d.cluster.RestartNode(leader); err != nil {
 		return err
 	}
 	if err := d.cluster.WaitUntilReady(ctx, leader); err != nil {

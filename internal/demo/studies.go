@@ -134,8 +134,8 @@ func (d *demo) createStudy(ctx context.Context, index int, plan studyPlan) (*fed
 	if err != nil {
 		return nil, fmt.Errorf("create study %s: %w", plan.name, err)
 	}
-	d.recorder.Record(&history.Study{ID: study.GetId(), Group: plan.name})
-	err = d.fleet.Grant(ctx, fleet.Study{
+	d.recorder.RecordEvent(&history.Study{ID: study.GetId(), Group: plan.name})
+	err = d.fleet.GrantMandates(ctx, fleet.Study{
 		Study: study, Spec: plan.spec, ReadTable: d.data.readTable, Evaluator: plan.spec.NewEvaluator(d.data.test),
 	}, members)
 	if err != nil {

@@ -21,15 +21,15 @@ const (
 	otherPath = "other"
 )
 
-func refuseMalformed(message string) *protocol.Refusal {
+func refuseMalformedRequest(message string) *protocol.Refusal {
 	return &protocol.Refusal{Code: protocol.CodeMalformed, Message: message}
 }
 
-// handle reads one request, as far as it needs to, and decides it.
-func (s *session) handle(x *exchange) (path string, selection aggregator.Selection, refusal *protocol.Refusal) {
+// handleRequest reads one request, as far as it needs to, and decides it.
+func (s *session) handleRequest(x *exchange) (path string, selection aggregator.Selection, refusal *protocol.Refusal) {
 	x.unreadSize = -1
 	if err := x.header.Read(x.reader); err != nil {
-		return otherPath, selection, refuseMalformed(fmt.Sprintf("the request has no valid HTTP/1.1 header of at most %d bytes", maxHeaderSize))
+		return otherPath, selection, refuseMalformedRequest(fmt.Sprintf("the request has no valid HTTP/1.1 header of at most %d bytes", maxHeaderSize))
 	}
 	size, limit := x.header.ContentLength(), maxCheckInSize
 	switch target := x.header.RequestURI(); {
@@ -38,10 +38,10 @@ func (s *session) handle(x *exchange) (path string, selection aggregator.Selecti
 	case x.header.IsPost() && string(target) == protocol.UploadPath:
 		path, limit = protocol.UploadPath, maxUploadSize
 	default:
-		return otherPath, selection, refuseMalformed("expected POST " + protocol.CheckInPath + " or POST " + protocol.UploadPath)
+		return otherPath, selection, refuseMalformedRequest("expected POST " + protocol.CheckInPath + " or POST " + protocol.UploadPath)
 	}
 	if size <= 0 {
-		return path, selection, refuseMalformed("the request needs a body and a Content-Length header")
+		return path, selection, refuseMalformedRequest("the request needs a body and a Content-Length header")
 	}
 	if size <= maxUploadSize && !x.isContinueExpected() {
 		x.unreadSize = size
@@ -53,7 +53,7 @@ func (s *session) handle(x *exchange) (path string, selection aggregator.Selecti
 		_, _ = io.WriteString(s.tls, "HTTP/1.1 100 Continue\r\n\r\n") // The next read reports a broken connection.
 	}
 	if path == protocol.UploadPath {
-		return path, selection, s.upload(x, size)
+		return path, selection, s.receiveUpload(x, size)
 	}
 	selection, refusal = s.checkIn(x, size)
 	return path, selection, refusal
@@ -78,7 +78,7 @@ func (s *session) checkIn(x *exchange, size int) (aggregator.Selection, *protoco
 // ones are shared between exchanges, so that their number follows the budget.
 const maxPooledBodySize = 128 << 10
 
-func (s *session) upload(x *exchange, size int) *protocol.Refusal {
+func (s *session) receiveUpload(x *exchange, size int) *protocol.Refusal {
 	prefixSize := min(size, protocol.MaxUploadHeaderSize)
 	x.body = slices.Grow(x.body[:0], prefixSize)[:prefixSize]
 	if refusal := x.readBody(x.body); refusal != nil {
@@ -101,7 +101,7 @@ func (s *session) upload(x *exchange, size int) *protocol.Refusal {
 	if refusal := x.readBody((*body)[prefixSize:]); refusal != nil {
 		return refusal
 	}
-	return s.Handler.Upload(*body)
+	return s.Handler.HandleUpload(*body)
 }
 
 func (s *session) acquireBudget(size int) bool {

@@ -31,13 +31,13 @@ type Handler interface {
 	CheckIn(ctx context.Context, body []byte) (aggregator.Selection, *protocol.Refusal)
 	RefuseExcessCheckIn(body []byte) *protocol.Refusal
 	ScreenUpload(prefix []byte, bodySize int) *protocol.Refusal
-	Upload(body []byte) *protocol.Refusal
+	HandleUpload(body []byte) *protocol.Refusal
 }
 
-// Config holds the parameters of Serve.
+// Config holds the parameters of ServeListener.
 type Config struct {
 	Handler Handler
-	// TLS must not be used elsewhere: Serve changes it.
+	// TLS must not be used elsewhere: ServeListener changes it.
 	TLS *tls.Config
 	// UploadBudgetBytes bounds the memory of the uploads that are being received.
 	UploadBudgetBytes int64
@@ -60,8 +60,8 @@ type server struct {
 // acceptedOutcome labels a request that was not refused.
 const acceptedOutcome = "accepted"
 
-// Serve serves the listener until ctx ends, and closes it.
-func Serve(ctx context.Context, listener *net.TCPListener, config Config) error {
+// ServeListener serves the listener until ctx ends, and closes it.
+func ServeListener(ctx context.Context, listener *net.TCPListener, config Config) error {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return fmt.Errorf("read the limit on open files: %w", err)
@@ -83,7 +83,7 @@ func Serve(ctx context.Context, listener *net.TCPListener, config Config) error 
 	config.Metrics.MustRegister(s.requests)
 	// Small first records let a browser start rendering early. A device needs the whole model.
 	config.TLS.DynamicRecordSizingDisabled = true
-	if err := poller.Serve(ctx, listener, poller.Config{NewSession: s.newSession, MaxConnectionCount: connectionLimit, AdjustsCoreCount: config.AdjustsCoreCount}); err != nil {
+	if err := poller.ServeListener(ctx, listener, poller.Config{NewSession: s.newSession, MaxConnectionCount: connectionLimit, AdjustsCoreCount: config.AdjustsCoreCount}); err != nil {
 		return fmt.Errorf("serve device port: %w", err)
 	}
 	return nil

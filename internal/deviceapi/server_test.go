@@ -51,7 +51,7 @@ func (mockHandler) ScreenUpload(prefix []byte, _ int) *protocol.Refusal {
 	return nil
 }
 
-func (mockHandler) Upload(body []byte) *protocol.Refusal {
+func (mockHandler) HandleUpload(body []byte) *protocol.Refusal {
 	if bytes.Count(body, []byte("u")) != len(body) {
 		return &protocol.Refusal{Code: protocol.CodeBadSignature}
 	}
@@ -76,7 +76,7 @@ func startServerWithSocketOptions(tb testing.TB, setOptions func(_, _ string, so
 	address, ctx := listener.Addr().String(), tb.Context()
 	var server errgroup.Group
 	server.Go(func() error {
-		return Serve(ctx, listener.(*net.TCPListener), Config{Handler: mockHandler{}, TLS: nodes.Aggregators[0].ServerTLS(), Metrics: prometheus.NewRegistry()})
+		return ServeListener(ctx, listener.(*net.TCPListener), Config{Handler: mockHandler{}, TLS: nodes.Aggregators[0].NewServerTLSConfig(), Metrics: prometheus.NewRegistry()})
 	})
 	tb.Cleanup(func() { require.NoError(tb, server.Wait()) })
 	roots, err := nodes.Description.NewCertPool()
@@ -94,13 +94,13 @@ func formatRequest(path, body string, headers ...string) string {
 	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: a\r\n%sContent-Length: %d\r\n\r\n%s", path, strings.Join(headers, ""), len(body), body)
 }
 
-func (c connection) send(t *testing.T, text string) {
+func (c connection) sendText(t *testing.T, text string) {
 	_, err := io.WriteString(c, text)
 	require.NoError(t, err)
 }
 
-// receive returns the refusal code of the next response, which is empty for a success, and its body.
-func (c connection) receive(t *testing.T) (protocol.RefusalCode, []byte) {
+// receiveResponse returns the refusal code of the next response, which is empty for a success, and its body.
+func (c connection) receiveResponse(t *testing.T) (protocol.RefusalCode, []byte) {
 	response, err := http.ReadResponse(c.reader, nil)
 	require.NoError(t, err)
 	defer response.Body.Close()
@@ -116,9 +116,9 @@ func (c connection) receive(t *testing.T) (protocol.RefusalCode, []byte) {
 
 func TestOneConnectionServesPipelinedAndRefusedRequests(t *testing.T) {
 	c := startServer(t)(t)
-	c.send(t, formatRequest(protocol.CheckInPath, "first")+formatRequest(protocol.CheckInPath, "second"))
+	c.sendText(t, formatRequest(protocol.CheckInPath, "first")+formatRequest(protocol.CheckInPath, "second"))
 	for _, prefix := range []string{"first", "second"} {
-		_, body := c.receive(t)
+		_, body := c.receiveResponse(t)
 		require.True(t, bytes.Equal(append([]byte(prefix), task...), body))
 	}
 	large := strings.Repeat("u", 3<<20)
@@ -133,8 +133,8 @@ func TestOneConnectionServesPipelinedAndRefusedRequests(t *testing.T) {
 		{protocol.CheckInPath, large[:maxCheckInSize+1], protocol.CodeTooLarge},
 		{protocol.UploadPath, large[:10_000], ""},
 	} {
-		c.send(t, formatRequest(test.path, test.body))
-		code, _ := c.receive(t)
+		c.sendText(t, formatRequest(test.path, test.body))
+		code, _ := c.receiveResponse(t)
 		require.Equal(t, test.expected, code)
 	}
 }
@@ -151,8 +151,8 @@ func TestRequestWithoutFramingIsRefusedAndEndsTheConnection(t *testing.T) {
 		formatRequest(protocol.UploadPath, "u", "Connection: close\r\n"):                "",
 	} {
 		c := dial(t)
-		c.send(t, request)
-		code, _ := c.receive(t)
+		c.sendText(t, request)
+		code, _ := c.receiveResponse(t)
 		require.Equal(t, expected, code, "%.60q", request)
 		_, err := c.reader.ReadByte()
 		require.ErrorIs(t, err, io.EOF)
@@ -167,18 +167,18 @@ func TestSlowReaderReceivesTheWholeResponseBeforeTheClose(t *testing.T) {
 			}
 		})
 	})(t)
-	c.send(t, formatRequest(protocol.CheckInPath, shortTaskRequest, "Connection: close\r\n"))
+	c.sendText(t, formatRequest(protocol.CheckInPath, shortTaskRequest, "Connection: close\r\n"))
 	time.Sleep(time.Second) // An expired deadline takes effect within this time.
-	_, body := c.receive(t)
+	_, body := c.receiveResponse(t)
 	require.Equal(t, shortTask, body)
 }
 
 func TestTruncatedBodyIsRefused(t *testing.T) {
 	c := startServer(t)(t)
 	request := formatRequest(protocol.UploadPath, strings.Repeat("u", 1000))
-	c.send(t, request[:len(request)-1])
+	c.sendText(t, request[:len(request)-1])
 	require.NoError(t, c.CloseWrite())
-	code, _ := c.receive(t)
+	code, _ := c.receiveResponse(t)
 	require.Equal(t, protocol.CodeMalformed, code)
 }
 
@@ -187,13 +187,13 @@ func TestStalledClientsDelayNoOther(t *testing.T) {
 	request := formatRequest(protocol.UploadPath, strings.Repeat("u", 1000), "Expect: 100-continue\r\n")
 	for i := range 100 {
 		// One stalls within its request, and the other never reads its responses.
-		dial(t).send(t, []string{request[:len(request)-10*i-1], strings.Repeat(formatRequest(protocol.CheckInPath, "c"), 20)}[i%2])
+		dial(t).sendText(t, []string{request[:len(request)-10*i-1], strings.Repeat(formatRequest(protocol.CheckInPath, "c"), 20)}[i%2])
 	}
 	c := dial(t)
-	c.send(t, request[:len(request)-1000])
-	c.receive(t)
-	c.send(t, request[len(request)-1000:])
-	code, _ := c.receive(t)
+	c.sendText(t, request[:len(request)-1000])
+	c.receiveResponse(t)
+	c.sendText(t, request[len(request)-1000:])
+	code, _ := c.receiveResponse(t)
 	require.Empty(t, code)
 }
 

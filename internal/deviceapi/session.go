@@ -57,7 +57,7 @@ func newExchange() *exchange {
 func (s *server) newSession(conn *poller.Conn) poller.Session {
 	session := &session{server: s, conn: conn, tls: tls.Server(conn, s.TLS)}
 	session.setTimeout(requestTimeout)
-	return session.serve
+	return session.serveRequests
 }
 
 func (s *session) setTimeout(timeout time.Duration) {
@@ -68,8 +68,8 @@ func getTransferTimeout(sizeBytes int) time.Duration {
 	return requestTimeout + time.Duration(sizeBytes/minBytesPerSecond)*time.Second
 }
 
-// serve answers requests until the connection is idle or ends.
-func (s *session) serve() error {
+// serveRequests answers requests until the connection is idle or ends.
+func (s *session) serveRequests() error {
 	if err := s.tls.Handshake(); err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (s *session) serve() error {
 }
 
 func (s *session) serveRequest(x *exchange) error {
-	path, selection, refusal := s.handle(x)
+	path, selection, refusal := s.handleRequest(x)
 	outcome := acceptedOutcome
 	if refusal != nil {
 		outcome = string(refusal.Code)
@@ -110,7 +110,7 @@ func (s *session) serveRequest(x *exchange) error {
 	}
 	keepAlive := x.unreadSize >= 0 && !x.header.ConnectionClose() && s.conn.GetOpenCount() <= s.maxKeptCount
 	s.setTimeout(getTransferTimeout(len(selection.Task)))
-	if err := s.respond(x, selection, refusal, keepAlive); err != nil {
+	if err := s.writeResponse(x, selection, refusal, keepAlive); err != nil {
 		return err
 	}
 	if keepAlive {
@@ -122,7 +122,7 @@ func (s *session) serveRequest(x *exchange) error {
 	return errors.Join(errDone, err)
 }
 
-func (s *session) respond(x *exchange, selection aggregator.Selection, refusal *protocol.Refusal, keepAlive bool) error {
+func (s *session) writeResponse(x *exchange, selection aggregator.Selection, refusal *protocol.Refusal, keepAlive bool) error {
 	status, contentType, body := http.StatusOK, "application/octet-stream", selection.Prefix
 	if refusal != nil {
 		var err error
@@ -151,7 +151,7 @@ func (s *session) respond(x *exchange, selection aggregator.Selection, refusal *
 func (x *exchange) readBody(body []byte) *protocol.Refusal {
 	if _, err := io.ReadFull(x.reader, body); err != nil {
 		x.unreadSize = -1
-		return refuseMalformed("the body is shorter than its Content-Length")
+		return refuseMalformedRequest("the body is shorter than its Content-Length")
 	}
 	x.unreadSize -= len(body)
 	return nil

@@ -34,7 +34,7 @@ func WriteStream(path string, mode os.FileMode, write func(io.Writer) error) err
 	}
 	err = errors.Join(fillFile(file, mode, write), file.Close())
 	if err == nil {
-		err = Rename(file.Name(), path)
+		err = RenameFile(file.Name(), path)
 	}
 	if err != nil {
 		_ = os.Remove(file.Name())
@@ -58,8 +58,8 @@ func IsTemporary(fileName string) bool {
 	return strings.Contains(filepath.Base(fileName), temporaryInfix)
 }
 
-// Rename renames a file whose contents are already synced, and syncs both directories.
-func Rename(oldPath, newPath string) error {
+// RenameFile renames a file whose contents are already synced, and syncs both directories.
+func RenameFile(oldPath, newPath string) error {
 	if err := os.Rename(oldPath, newPath); err != nil {
 		return err
 	}

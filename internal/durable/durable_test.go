@@ -68,7 +68,7 @@ func TestMkdirAllAndRenameAcrossDirectories(t *testing.T) {
 	for range 2 {
 		require.NoError(t, MkdirAll(filepath.Dir(destination), 0o700))
 	}
-	require.NoError(t, Rename(source, destination))
+	require.NoError(t, RenameFile(source, destination))
 	requireOnlyFile(t, destination, "content")
 	require.NoFileExists(t, source)
 }

@@ -22,13 +22,13 @@ type limbs [5]uint64
 type element [len(limbs{})][LaneCount]uint64
 
 //go:noescape
-func multiply(out, a, b *element)
+func multiplyElements(out, a, b *element)
 
 //go:noescape
-func add(out, a, b *element)
+func addElements(out, a, b *element)
 
 //go:noescape
-func subtract(out, a, b *element)
+func subtractElements(out, a, b *element)
 
 // parseLimbs returns the low 255 bits of a little-endian integer.
 func parseLimbs(data *[32]byte) limbs {
@@ -86,12 +86,12 @@ type elementPair [2]element
 // squareAndMultiply sets out to a^(2^squareCount) * b. out must not alias b.
 func (out *elementPair) squareAndMultiply(a *elementPair, squareCount int, b *elementPair) {
 	for range squareCount {
-		multiply(&out[0], &a[0], &a[0])
-		multiply(&out[1], &a[1], &a[1])
+		multiplyElements(&out[0], &a[0], &a[0])
+		multiplyElements(&out[1], &a[1], &a[1])
 		a = out
 	}
-	multiply(&out[0], &a[0], &b[0])
-	multiply(&out[1], &a[1], &b[1])
+	multiplyElements(&out[0], &a[0], &b[0])
+	multiplyElements(&out[1], &a[1], &b[1])
 }
 
 // raiseForSquareRoot sets out to x^((p-5)/8) = x^(2^252-3). The comments give n for the exponent 2^n-1.

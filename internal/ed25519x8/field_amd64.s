@@ -43,10 +43,10 @@
 	VPADDQ upperHigh, upperHigh, upperHigh; VPADDQ upperHigh, upperLow, upperLow; VPMULLQ Z31, upperLow, upperLow; \
 	VPADDQ high, high, high; VPADDQ high, low, low; VPADDQ upperLow, low, low
 
-// func multiply(out, a, b *element)
+// func multiplyElements(out, a, b *element)
 // Column k has its low halves in Z(10+k) and its high halves in Z(20+k). It is
 // below 15 * 2^52, and below 2^61 after the fold.
-TEXT ·multiply(SB), NOSPLIT, $0-24
+TEXT ·multiplyElements(SB), NOSPLIT, $0-24
 	MOVQ out+0(FP), DI
 	MOVQ a+8(FP), SI
 	MOVQ b+16(FP), DX
@@ -73,8 +73,8 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 	CARRY_AND_STORE
 	RET
 
-// func add(out, a, b *element)
-TEXT ·add(SB), NOSPLIT, $0-24
+// func addElements(out, a, b *element)
+TEXT ·addElements(SB), NOSPLIT, $0-24
 	MOVQ out+0(FP), DI
 	MOVQ a+8(FP), SI
 	MOVQ b+16(FP), DX
@@ -87,9 +87,9 @@ TEXT ·add(SB), NOSPLIT, $0-24
 	CARRY_AND_STORE
 	RET
 
-// func subtract(out, a, b *element)
+// func subtractElements(out, a, b *element)
 // Adding 4p keeps every limb positive.
-TEXT ·subtract(SB), NOSPLIT, $0-24
+TEXT ·subtractElements(SB), NOSPLIT, $0-24
 	MOVQ out+0(FP), DI
 	MOVQ a+8(FP), SI
 	MOVQ b+16(FP), DX

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func toInteger(value limbs) *big.Int {
+func convertToInteger(value limbs) *big.Int {
 	integer := new(big.Int)
 	for _, limb := range slices.Backward(value[:]) {
 		integer.Lsh(integer, limbBits).Add(integer, new(big.Int).SetUint64(limb))
@@ -19,7 +19,7 @@ func toInteger(value limbs) *big.Int {
 
 func TestFieldOperationsMatchBigIntegers(t *testing.T) {
 	requireSupport(t)
-	prime := toInteger(limbs{limbMask - 18, limbMask, limbMask, limbMask, limbMask})
+	prime := convertToInteger(limbs{limbMask - 18, limbMask, limbMask, limbMask, limbMask})
 	random := rand.New(rand.NewPCG(1, 2))
 	drawLimbs := func() (value limbs) {
 		for i := range value {
@@ -30,7 +30,7 @@ func TestFieldOperationsMatchBigIntegers(t *testing.T) {
 	for _, operation := range []struct {
 		run       func(out, a, b *element)
 		reference func(out, a, b *big.Int) *big.Int
-	}{{multiply, (*big.Int).Mul}, {add, (*big.Int).Add}, {subtract, (*big.Int).Sub}} {
+	}{{multiplyElements, (*big.Int).Mul}, {addElements, (*big.Int).Add}, {subtractElements, (*big.Int).Sub}} {
 		for range 5000 {
 			var a, b element
 			var expected [LaneCount]*big.Int
@@ -38,11 +38,11 @@ func TestFieldOperationsMatchBigIntegers(t *testing.T) {
 				x, y := drawLimbs(), drawLimbs()
 				a.setLane(lane, x)
 				b.setLane(lane, y)
-				expected[lane] = operation.reference(new(big.Int), toInteger(x), toInteger(y))
+				expected[lane] = operation.reference(new(big.Int), convertToInteger(x), convertToInteger(y))
 			}
 			operation.run(&a, &a, &b)
 			for lane := range LaneCount {
-				require.Zero(t, expected[lane].Mod(expected[lane], prime).Cmp(toInteger(a.getLane(lane))))
+				require.Zero(t, expected[lane].Mod(expected[lane], prime).Cmp(convertToInteger(a.getLane(lane))))
 			}
 			for _, row := range a {
 				require.Less(t, slices.Max(row[:]), uint64(1<<51+1<<18))

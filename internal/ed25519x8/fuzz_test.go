@@ -44,7 +44,7 @@ func (r *recipe) buildInput(t *testing.T, message []byte) Input {
 	return Input{Key: [32]byte(data), Signature: [64]byte(data[32:]), Message: message}
 }
 
-// hasZeroX reports whether R is the canonical encoding of y = 1 or y = -1, which Verify leaves undecided.
+// hasZeroX reports whether R is the canonical encoding of y = 1 or y = -1, which VerifyBatch leaves undecided.
 func hasZeroX(input Input) bool {
 	commitment := [32]byte(input.Signature[:])
 	minusOne := [32]byte(slices.Concat([]byte{0xec}, slices.Repeat([]byte{0xff}, 30), []byte{0x7f}))
@@ -84,6 +84,6 @@ func FuzzVerifyAgreesWithTheLibrary(f *testing.F) {
 			expected[len(inputs)] = isValid(input) && !hasZeroX(input)
 			inputs = append(inputs, input)
 		}
-		require.Equal(t, expected, Verify(inputs), "inputs %x", inputs)
+		require.Equal(t, expected, VerifyBatch(inputs), "inputs %x", inputs)
 	})
 }

@@ -28,50 +28,50 @@ func (p *point) isIdentity(lane int) bool {
 }
 
 func (q *addend) setPoint(p *point) {
-	add(&q.yPlusX, &p.y, &p.x)
-	subtract(&q.yMinusX, &p.y, &p.x)
-	add(&q.twiceZ, &p.z, &p.z)
-	multiply(&q.twiceDT, &p.t, twiceCurveD)
+	addElements(&q.yPlusX, &p.y, &p.x)
+	subtractElements(&q.yMinusX, &p.y, &p.x)
+	addElements(&q.twiceZ, &p.z, &p.z)
+	multiplyElements(&q.twiceDT, &p.t, twiceCurveD)
 }
 
 func (w *arithmetic) addPoint(p *point, q *addend) {
-	subtract(&w.a, &p.y, &p.x)
-	add(&w.b, &p.y, &p.x)
-	multiply(&w.c, &p.t, &q.twiceDT)
-	multiply(&w.d, &p.z, &q.twiceZ)
-	multiply(&w.a, &w.a, &q.yMinusX)
-	multiply(&w.b, &w.b, &q.yPlusX)
-	subtract(&w.f, &w.d, &w.c)
-	add(&w.g, &w.d, &w.c)
-	subtract(&w.e, &w.b, &w.a)
-	add(&w.h, &w.b, &w.a)
+	subtractElements(&w.a, &p.y, &p.x)
+	addElements(&w.b, &p.y, &p.x)
+	multiplyElements(&w.c, &p.t, &q.twiceDT)
+	multiplyElements(&w.d, &p.z, &q.twiceZ)
+	multiplyElements(&w.a, &w.a, &q.yMinusX)
+	multiplyElements(&w.b, &w.b, &q.yPlusX)
+	subtractElements(&w.f, &w.d, &w.c)
+	addElements(&w.g, &w.d, &w.c)
+	subtractElements(&w.e, &w.b, &w.a)
+	addElements(&w.h, &w.b, &w.a)
 	w.finishPoint(p)
-	multiply(&p.t, &w.e, &w.h)
+	multiplyElements(&p.t, &w.e, &w.h)
 }
 
 // doublePoint multiplies p by 2^count.
 func (w *arithmetic) doublePoint(p *point, count int) {
 	for range count {
-		add(&w.e, &p.x, &p.y)
-		multiply(&w.a, &p.x, &p.x)
-		multiply(&w.b, &p.y, &p.y)
-		multiply(&w.c, &p.z, &p.z)
-		multiply(&w.e, &w.e, &w.e)
-		add(&w.h, &w.a, &w.b)
-		subtract(&w.g, &w.a, &w.b)
-		add(&w.c, &w.c, &w.c)
-		subtract(&w.e, &w.h, &w.e)
-		add(&w.f, &w.c, &w.g)
+		addElements(&w.e, &p.x, &p.y)
+		multiplyElements(&w.a, &p.x, &p.x)
+		multiplyElements(&w.b, &p.y, &p.y)
+		multiplyElements(&w.c, &p.z, &p.z)
+		multiplyElements(&w.e, &w.e, &w.e)
+		addElements(&w.h, &w.a, &w.b)
+		subtractElements(&w.g, &w.a, &w.b)
+		addElements(&w.c, &w.c, &w.c)
+		subtractElements(&w.e, &w.h, &w.e)
+		addElements(&w.f, &w.c, &w.g)
 		w.finishPoint(p)
 	}
-	multiply(&p.t, &w.e, &w.h)
+	multiplyElements(&p.t, &w.e, &w.h)
 }
 
 // finishPoint leaves out t, which doubling does not read.
 func (w *arithmetic) finishPoint(p *point) {
-	multiply(&p.y, &w.g, &w.h)
-	multiply(&p.x, &w.e, &w.f)
-	multiply(&p.z, &w.f, &w.g)
+	multiplyElements(&p.y, &w.g, &w.h)
+	multiplyElements(&p.x, &w.e, &w.f)
+	multiplyElements(&p.z, &w.f, &w.g)
 }
 
 func (w *arithmetic) computeMultiples(table *multiples, p *point) {
@@ -112,20 +112,20 @@ func (w *arithmetic) decodeNegated(points *[2]point, encodings *[2][LaneCount][3
 			p.y.setLane(lane, y)
 			accepted[lane] = accepted[lane] && p.y.getLane(lane) == y
 		}
-		multiply(&w.a, &p.y, &p.y)
-		subtract(&w.u[i], &w.a, one)
-		multiply(&w.a, &w.a, curveD)
-		add(&w.v[i], &w.a, one)
-		multiply(&w.product[i], &w.u[i], &w.v[i])
+		multiplyElements(&w.a, &p.y, &p.y)
+		subtractElements(&w.u[i], &w.a, one)
+		multiplyElements(&w.a, &w.a, curveD)
+		addElements(&w.v[i], &w.a, one)
+		multiplyElements(&w.product[i], &w.u[i], &w.v[i])
 	}
 	w.root.raiseForSquareRoot(&w.product, &w.scratch)
 	for i := range points {
 		p := &points[i]
-		multiply(&p.x, &w.root[i], &w.u[i])
-		multiply(&w.b, &p.x, sqrtMinusOne)
-		multiply(&w.a, &p.x, &p.x)
-		multiply(&w.a, &w.a, &w.v[i])
-		subtract(&w.c, zero, &w.a)
+		multiplyElements(&p.x, &w.root[i], &w.u[i])
+		multiplyElements(&w.b, &p.x, sqrtMinusOne)
+		multiplyElements(&w.a, &p.x, &p.x)
+		multiplyElements(&w.a, &w.a, &w.v[i])
+		subtractElements(&w.c, zero, &w.a)
 		for lane := range LaneCount {
 			switch w.u[i].getLane(lane) {
 			case w.a.getLane(lane):
@@ -135,7 +135,7 @@ func (w *arithmetic) decodeNegated(points *[2]point, encodings *[2][LaneCount][3
 				accepted[lane] = false
 			}
 		}
-		subtract(&w.b, zero, &p.x)
+		subtractElements(&w.b, zero, &p.x)
 		for lane := range LaneCount {
 			x := p.x.getLane(lane)
 			accepted[lane] = accepted[lane] && x != limbs{}
@@ -144,6 +144,6 @@ func (w *arithmetic) decodeNegated(points *[2]point, encodings *[2][LaneCount][3
 			}
 		}
 		p.z = *one
-		multiply(&p.t, &p.x, &p.y)
+		multiplyElements(&p.t, &p.x, &p.y)
 	}
 }

@@ -16,13 +16,13 @@ type Input struct {
 // IsSupported reports whether the processor has the instructions.
 func IsSupported() bool { return isSupported }
 
-// Verify takes at most LaneCount inputs. It accepts one only if the key A, R and
+// VerifyBatch takes at most LaneCount inputs. It accepts one only if the key A, R and
 // S are canonical, A does not have small order, and [8][S]B = [8]R + [8][k]A.
 //
 // A lane that it does not accept is undecided, and the caller must verify it
 // another way. That is every lane without IsSupported, and otherwise every
 // invalid signature and a valid one whose R has x = 0.
-func Verify(inputs []Input) (accepted [LaneCount]bool) {
+func VerifyBatch(inputs []Input) (accepted [LaneCount]bool) {
 	if isSupported {
 		verifyLanes(inputs, &accepted)
 	}

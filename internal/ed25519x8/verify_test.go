@@ -42,7 +42,7 @@ func TestVerifyRejectsExactlyTheCorruptedLanes(t *testing.T) {
 		lane := int(source.Uint64() % uint64(len(inputs)))
 		field := [][]byte{inputs[lane].Key[:], inputs[lane].Signature[:32], inputs[lane].Signature[32:], inputs[lane].Message}[bit/256]
 		field[bit%256/8] ^= 1 << (bit % 8)
-		for i, accepted := range Verify(inputs) {
+		for i, accepted := range VerifyBatch(inputs) {
 			require.Equal(t, i < len(inputs) && i != lane, accepted, "bit %d, lane %d", bit, i)
 		}
 	}
@@ -106,7 +106,7 @@ func TestVerifyAgreesWithTheLibraryOnSmallOrdersAndEncodings(t *testing.T) {
 				}
 				for lane, input := range inputs {
 					expected := isValid(input) && !hasZeroX(input)
-					require.Equal(t, expected, Verify(inputs)[lane], "key %x, signature %x", input.Key, input.Signature)
+					require.Equal(t, expected, VerifyBatch(inputs)[lane], "key %x, signature %x", input.Key, input.Signature)
 					counts[expected]++
 				}
 			}
@@ -119,6 +119,6 @@ func BenchmarkVerify(b *testing.B) {
 	requireSupport(b)
 	inputs := newSignedInputs(rand.NewChaCha8([32]byte{1}))
 	for b.Loop() {
-		Verify(inputs)
+		VerifyBatch(inputs)
 	}
 }

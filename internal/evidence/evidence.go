@@ -46,9 +46,9 @@ func (s *sample) offerWrite(write *fedfencev1.SignedPayload) {
 	}
 }
 
-// Collect records the evidence for the given studies. auditor must have the
+// RecordStudies records the evidence for the given studies. auditor must have the
 // auditor role, every replica must be running, and the run's traffic must have ended.
-func Collect(ctx context.Context, recorder *history.Recorder, auditor *client.Client, studyIDs []uint32) error {
+func RecordStudies(ctx context.Context, recorder *history.Recorder, auditor *client.Client, studyIDs []uint32) error {
 	c := &collector{recorder: recorder, auditor: auditor, headVersions: make(map[uint32]uint64)}
 	position, err := c.exportRecords(ctx, 0)
 	if err != nil {
@@ -77,7 +77,7 @@ func Collect(ctx context.Context, recorder *history.Recorder, auditor *client.Cl
 // exportRecords returns the position of the last record.
 func (c *collector) exportRecords(ctx context.Context, position uint64) (uint64, error) {
 	err := c.auditor.ExportRecords(ctx, position, func(record *fedfencev1.Record) error {
-		c.recorder.Record(&history.LedgerRecord{Record: record})
+		c.recorder.RecordEvent(&history.LedgerRecord{Record: record})
 		position = record.GetPosition()
 		switch command := record.GetCommand().GetKind().(type) {
 		case *fedfencev1.Command_Grant:
@@ -98,7 +98,7 @@ func (c *collector) exportRecords(ctx context.Context, position uint64) (uint64,
 // StartRequest sets the scheduled time of request to now, and returns the option
 // that appends a call's attempts to it.
 func StartRequest(request *history.Request) client.CallOption {
-	request.Scheduled = history.Now()
+	request.Scheduled = history.ReadClock()
 	return client.Observe(func(attempt client.Attempt) {
 		request.Attempts = append(request.Attempts, history.ConvertAttempt(attempt))
 	})
@@ -113,7 +113,7 @@ func (c *collector) readAudit(ctx context.Context, write *fedfencev1.SignedPaylo
 	if audit.Response, err = c.auditor.GetPatientAudit(ctx, audit.Patient, StartRequest(&audit.Request)); err != nil {
 		return fmt.Errorf("read audit: %w", err)
 	}
-	c.recorder.Record(audit)
+	c.recorder.RecordEvent(audit)
 	return nil
 }
 
@@ -133,7 +133,7 @@ func (c *collector) readVersion(ctx context.Context, replicaName string, studyID
 	if read.Version, err = c.auditor.GetVersion(ctx, studyID, number, client.OnlyAt(replicaName), StartRequest(&read.Request)); err != nil {
 		return err
 	}
-	c.recorder.Record(read)
+	c.recorder.RecordEvent(read)
 	response, err := c.auditor.GetModel(ctx, studyID, number, client.OnlyAt(replicaName))
 	if err != nil {
 		return err
@@ -142,6 +142,6 @@ func (c *collector) readVersion(ctx context.Context, replicaName string, studyID
 	if keepModel {
 		model.Model = response.GetModel()
 	}
-	c.recorder.Record(model)
+	c.recorder.RecordEvent(model)
 	return nil
 }

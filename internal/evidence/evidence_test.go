@@ -36,12 +36,12 @@ func TestSampleIsBoundedAndCoversLateWrites(t *testing.T) {
 }
 
 func TestCollectRecordsTheLogAuditsAndEveryReplicasModels(t *testing.T) {
-	ctx, servers := t.Context(), clustertest.Start(t, cluster.Options{AggregatorCount: 1})
+	ctx, servers := t.Context(), clustertest.StartCluster(t, cluster.Options{AggregatorCount: 1})
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{1}}}, []float32{0}, nil)
 	require.NoError(t, err)
 	scope, registrar := protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Currency: "USD"}, clustertest.NewRoleClient(t, servers, pki.RoleRegistrar)
 	study, err := clustertest.NewRoleClient(t, servers, pki.RoleResearcher).CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
-		Name: "study", Terms: &fedfencev1.Terms{Scope: consent.ScopeToProto(scope)}, InitialModel: model, Paused: true,
+		Name: "study", Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope)}, InitialModel: model, Paused: true,
 		Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 20, ClipNorm: 1},
 	})
 	require.NoError(t, err)
@@ -59,21 +59,21 @@ func TestCollectRecordsTheLogAuditsAndEveryReplicasModels(t *testing.T) {
 	require.NoError(t, err)
 
 	path := filepath.Join(t.TempDir(), "history")
-	recorder, err := history.Create(path, history.Header{ShardCount: 1, LedgerCount: 3})
+	recorder, err := history.CreateShard(path, history.Header{ShardCount: 1, LedgerCount: 3})
 	require.NoError(t, err)
-	require.NoError(t, Collect(ctx, recorder, clustertest.NewRoleClient(t, servers, pki.RoleAuditor), []uint32{study.GetId()}))
+	require.NoError(t, RecordStudies(ctx, recorder, clustertest.NewRoleClient(t, servers, pki.RoleAuditor), []uint32{study.GetId()}))
 	require.NoError(t, recorder.Close())
-	require.ErrorContains(t, Collect(ctx, recorder, clustertest.NewRoleClient(t, servers, pki.RoleAuditor), []uint32{9}), "version 0 of study 9")
-	require.ErrorContains(t, Collect(ctx, recorder, registrar, nil), "export records")
+	require.ErrorContains(t, RecordStudies(ctx, recorder, clustertest.NewRoleClient(t, servers, pki.RoleAuditor), []uint32{9}), "version 0 of study 9")
+	require.ErrorContains(t, RecordStudies(ctx, recorder, registrar, nil), "export records")
 
-	recorded, err := history.Open(path)
+	recorded, err := history.OpenShards(path)
 	require.NoError(t, err)
 	var position uint64
 	var versionServers, modelServers []string
 	var auditCount int
 	var keptModels [][]byte
 	for _, section := range []history.Section{history.ControlSection, history.LedgerSection, history.ModelSection} {
-		require.NoError(t, recorded.Scan(section, func(_ *history.Shard, event history.Event) {
+		require.NoError(t, recorded.ScanEvents(section, func(_ *history.Shard, event history.Event) {
 			switch event := event.(type) {
 			case *history.LedgerRecord:
 				position++

@@ -76,7 +76,7 @@ type Study struct {
 	Evaluator *train.Evaluator
 }
 
-// Fleet is a set of devices. Call Enroll, then Grant for each study, then Run.
+// Fleet is a set of devices. Call EnrollDevices, then GrantMandates for each study, then RunTraining.
 type Fleet struct {
 	config  Config
 	devices []*device
@@ -98,8 +98,8 @@ type studyState struct {
 	publishedCount uint64
 }
 
-// Enroll creates deviceCount devices, and enrolls a new patient for each.
-func Enroll(ctx context.Context, config Config, deviceCount int) (*Fleet, error) {
+// EnrollDevices creates deviceCount devices, and enrolls a new patient for each.
+func EnrollDevices(ctx context.Context, config Config, deviceCount int) (*Fleet, error) {
 	f := &Fleet{
 		config: config, devices: make([]*device, deviceCount), studies: map[uint32]*studyState{},
 		connections: make(chan struct{}, config.MaxConnectionCount),
@@ -131,9 +131,9 @@ func (f *Fleet) enrollBatch(ctx context.Context, batch []*device) error {
 	return findRejection(outcomes)
 }
 
-// Grant has the patients with the given device indexes consent to the study's
+// GrantMandates has the patients with the given device indexes consent to the study's
 // terms. Nil selects all of them.
-func (f *Fleet) Grant(ctx context.Context, study Study, deviceIndexes []int) error {
+func (f *Fleet) GrantMandates(ctx context.Context, study Study, deviceIndexes []int) error {
 	scope := client.GetStudyScope(study.Study)
 	for _, field := range study.Spec.ListFields() {
 		if !slices.Contains(scope.Fields, field) {

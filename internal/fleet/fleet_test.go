@@ -44,7 +44,7 @@ func (d *countingDialer) addConnections(count int) {
 	d.peakCount = max(d.peakCount, d.openCount)
 }
 
-func (d *countingDialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+func (d *countingDialer) dialAddress(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil || address != d.address {
 		return conn, err
@@ -57,11 +57,11 @@ func TestFleetTrainsWithConsentingDevicesWithinConnectionLimit(t *testing.T) {
 	const deviceCount, revokedCount = 40, 10
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	servers := clustertest.Start(t, cluster.Options{LedgerCount: 3, AggregatorCount: 1})
+	servers := clustertest.StartCluster(t, cluster.Options{LedgerCount: 3, AggregatorCount: 1})
 	dialer := &countingDialer{address: servers.Description.Aggregators[0].Address}
 	var progress, uploadCount, dropoutCount atomic.Int64
 	config := Config{
-		DeviceClient: clustertest.NewClient(t, servers.Description, client.Options{Dial: dialer.dial}),
+		DeviceClient: clustertest.NewClient(t, servers.Description, client.Options{Dial: dialer.dialAddress}),
 		Registrar:    clustertest.NewRoleClient(t, servers, pki.RoleRegistrar),
 		Reader:       clustertest.NewRoleClient(t, servers, pki.RoleResearcher),
 		Algorithm:    protocol.P256, Seed: 1, DropoutFraction: 0.3, MaxConnectionCount: 2,
@@ -88,11 +88,11 @@ func TestFleetTrainsWithConsentingDevicesWithinConnectionLimit(t *testing.T) {
 		return Study{Study: created, Spec: spec, ReadTable: GenerateBeats(1), VersionCount: 2, Evaluator: spec.NewEvaluator(train.GenerateBeats(1, 100, 20, 32))}
 	}
 
-	devices, err := Enroll(ctx, config, deviceCount)
+	devices, err := EnrollDevices(ctx, config, deviceCount)
 	require.NoError(t, err)
-	require.ErrorContains(t, devices.Grant(ctx, createStudy("narrow", []string{"beat_labels"}), nil), `"ecg_waveform", which its terms do not ask for`)
+	require.ErrorContains(t, devices.GrantMandates(ctx, createStudy("narrow", []string{"beat_labels"}), nil), `"ecg_waveform", which its terms do not ask for`)
 	study := createStudy("beats", spec.ListFields())
-	require.NoError(t, devices.Grant(ctx, study, nil))
+	require.NoError(t, devices.GrantMandates(ctx, study, nil))
 	require.EqualValues(t, 2*deviceCount, progress.Load())
 	var revoked []uint32
 	for index := range revokedCount {
@@ -105,7 +105,7 @@ func TestFleetTrainsWithConsentingDevicesWithinConnectionLimit(t *testing.T) {
 	require.NoError(t, err)
 
 	var published []*RoundResult
-	require.NoError(t, devices.Run(ctx, func(result *RoundResult) error {
+	require.NoError(t, devices.RunTraining(ctx, func(result *RoundResult) error {
 		if result.Version != nil {
 			published = append(published, result)
 		}

@@ -55,7 +55,7 @@ func (f *Fleet) readVersion(ctx context.Context, result *RoundResult) (err error
 	if err != nil {
 		return err
 	}
-	result.Metrics = new(study.Evaluator.Evaluate(model.Parameters))
+	result.Metrics = new(study.Evaluator.EvaluateParameters(model.Parameters))
 	return nil
 }
 

@@ -45,10 +45,10 @@ func (r *openRound) recordFailure(err error) {
 	r.failureCount.Add(1)
 }
 
-// Run trains until the fleet has left every study, ctx ends, or
+// RunTraining trains until the fleet has left every study, ctx ends, or
 // handleResult fails. It passes each ended round to handleResult, in ledger
 // order. When it returns, all devices have stopped.
-func (f *Fleet) Run(ctx context.Context, handleResult func(*RoundResult) error) error {
+func (f *Fleet) RunTraining(ctx context.Context, handleResult func(*RoundResult) error) error {
 	deviceCtx, stopDevices := context.WithCancel(ctx)
 	var devices sync.WaitGroup
 	defer devices.Wait()

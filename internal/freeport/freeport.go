@@ -26,21 +26,21 @@ type Pool struct {
 	sockets []net.PacketConn
 }
 
-// ReserveAddress returns a loopback host:port that stays reserved until Release.
+// ReserveAddress returns a loopback host:port that stays reserved until ReleaseAddresses.
 func (p *Pool) ReserveAddress() (string, error) {
 	var lastErr error
 	start := rand.IntN(portCount)
 	for offset := range portCount {
 		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(start+offset)%portCount)
-		if lastErr = p.Reserve(address); lastErr == nil {
+		if lastErr = p.ReserveFixedAddress(address); lastErr == nil {
 			return address, nil
 		}
 	}
 	return "", fmt.Errorf("no free loopback port from %d to %d: %w", firstPort, firstPort+portCount-1, lastErr)
 }
 
-// Reserve reserves a given host:port. It fails if the address is reserved or has a TCP listener.
-func (p *Pool) Reserve(address string) error {
+// ReserveFixedAddress reserves a given host:port. It fails if the address is reserved or has a TCP listener.
+func (p *Pool) ReserveFixedAddress(address string) error {
 	socket, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return err
@@ -56,8 +56,8 @@ func (p *Pool) Reserve(address string) error {
 	return listener.Close()
 }
 
-// Release ends all reservations of the pool.
-func (p *Pool) Release() {
+// ReleaseAddresses ends all reservations of the pool.
+func (p *Pool) ReleaseAddresses() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, socket := range p.sockets {

@@ -10,8 +10,8 @@ import (
 
 func TestPoolsReturnDistinctBindablePorts(t *testing.T) {
 	var pools [2]Pool
-	defer pools[0].Release()
-	defer pools[1].Release()
+	defer pools[0].ReleaseAddresses()
+	defer pools[1].ReleaseAddresses()
 	// 300 unreserved draws from portCount ports would collide with probability 0.999.
 	isSeen := map[string]bool{}
 	for index := range 300 {
@@ -30,16 +30,16 @@ func TestPoolsReturnDistinctBindablePorts(t *testing.T) {
 
 func TestReserveRefusesReservedAndListeningPorts(t *testing.T) {
 	var first, second Pool
-	defer second.Release()
+	defer second.ReleaseAddresses()
 	address, err := first.ReserveAddress()
 	require.NoError(t, err)
-	require.Error(t, second.Reserve(address))
+	require.Error(t, second.ReserveFixedAddress(address))
 
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
-	first.Release()
-	require.Error(t, second.Reserve(address))
+	first.ReleaseAddresses()
+	require.Error(t, second.ReserveFixedAddress(address))
 
 	require.NoError(t, listener.Close())
-	require.NoError(t, second.Reserve(address))
+	require.NoError(t, second.ReserveFixedAddress(address))
 }

@@ -39,20 +39,20 @@ func TestAttemptsAreClassifiedByWhatTheClientReturns(t *testing.T) {
 var sampleUpload = &Upload{Request: Request{Scheduled: 5, Attempts: []Attempt{{Server: "a", Sent: 6, Received: 7}}}, Study: 1, Values: []byte{1, 2}}
 
 func readEvents(path string) (events []Event, err error) {
-	h, err := Open(path)
+	h, err := OpenShards(path)
 	if err != nil {
 		return nil, err
 	}
-	err = h.Scan(DeviceSection, func(_ *Shard, event Event) { events = append(events, event) })
+	err = h.ScanEvents(DeviceSection, func(_ *Shard, event Event) { events = append(events, event) })
 	return events, err
 }
 
 // A damaged file must give an error or the original events, never other ones.
 func FuzzOpen(f *testing.F) {
 	path := filepath.Join(f.TempDir(), "history")
-	recorder, err := Create(path, Header{ShardCount: 1, LedgerCount: 1})
+	recorder, err := CreateShard(path, Header{ShardCount: 1, LedgerCount: 1})
 	require.NoError(f, err)
-	recorder.Record(sampleUpload)
+	recorder.RecordEvent(sampleUpload)
 	require.NoError(f, recorder.Close())
 	events, err := readEvents(path)
 	require.NoError(f, err)

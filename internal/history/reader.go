@@ -45,8 +45,8 @@ type History struct {
 	shards []*Shard
 }
 
-// Open validates the framing of each file, and that the files are all the shards of one run.
-func Open(paths ...string) (*History, error) {
+// OpenShards validates the framing of each file, and that the files are all the shards of one run.
+func OpenShards(paths ...string) (*History, error) {
 	if len(paths) == 0 {
 		return nil, errors.New("open history: no file was given")
 	}
@@ -140,10 +140,10 @@ func readBlock(input io.ReaderAt, extent blockExtent) ([]byte, error) {
 	return decoder.DecodeAll(frame, nil)
 }
 
-// Scan calls visit for each event of section, shard by shard and on the calling
+// ScanEvents calls visit for each event of section, shard by shard and on the calling
 // goroutine, while other goroutines decode a bounded number of blocks ahead.
-// visit may keep the event. Scan is safe for concurrent use.
-func (h *History) Scan(section Section, visit func(*Shard, Event)) error {
+// visit may keep the event. ScanEvents is safe for concurrent use.
+func (h *History) ScanEvents(section Section, visit func(*Shard, Event)) error {
 	for _, shard := range h.shards {
 		if err := shard.scanSection(section, visit); err != nil {
 			return fmt.Errorf("read history %s: %w", shard.path, err)

@@ -17,7 +17,7 @@ import (
 const (
 	targetBlockSize = 512 << 10
 	// queuedBlockCount bounds the memory of blocks that await compression.
-	// Record blocks when the queue is full: an event is never dropped.
+	// RecordEvent blocks when the queue is full: an event is never dropped.
 	queuedBlockCount = 128
 )
 
@@ -42,9 +42,9 @@ type Recorder struct {
 	close   func() error
 }
 
-// Create starts a shard in a new or truncated file. The file links patients to
+// CreateShard starts a shard in a new or truncated file. The file links patients to
 // studies, so only its owner can read it.
-func Create(path string, header Header) (*Recorder, error) {
+func CreateShard(path string, header Header) (*Recorder, error) {
 	headerData, err := json.Marshal(header)
 	if err != nil {
 		return nil, fmt.Errorf("encode history header: %w", err)
@@ -64,7 +64,7 @@ func Create(path string, header Header) (*Recorder, error) {
 	return r, nil
 }
 
-// writeBlocks drains blocks also after an error, so that Record never blocks forever.
+// writeBlocks drains blocks also after an error, so that RecordEvent never blocks forever.
 func writeBlocks(output io.Writer, encoder *zstd.Encoder, blocks <-chan block) error {
 	_, err := output.Write(append([]byte(magic), FormatVersion))
 	frame := make([]byte, blockPrefixSize)
@@ -81,8 +81,8 @@ func writeBlocks(output io.Writer, encoder *zstd.Encoder, blocks <-chan block) e
 	return err
 }
 
-// Record appends event, and keeps no reference to it. Close reports errors.
-func (r *Recorder) Record(event Event) {
+// RecordEvent appends event, and keeps no reference to it. Close reports errors.
+func (r *Recorder) RecordEvent(event Event) {
 	section := kinds[event.getKind()].section
 	buffer := &r.buffers[section]
 	buffer.mutex.Lock()
@@ -96,8 +96,8 @@ func (r *Recorder) Record(event Event) {
 	}
 }
 
-// Close completes the shard and returns the first error of any Record call.
-// Later Record calls are ignored, and later Close calls return the same result.
+// Close completes the shard and returns the first error of any RecordEvent call.
+// Later RecordEvent calls are ignored, and later Close calls return the same result.
 func (r *Recorder) Close() error { return r.close() }
 
 func (r *Recorder) flushAndClose() error {

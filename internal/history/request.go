@@ -18,14 +18,14 @@ type Time int64
 // of the wall clock cannot reorder the events of a process.
 var clockAnchor = time.Now()
 
-// Now returns the current time.
-func Now() Time { return FromTime(time.Now()) }
+// ReadClock returns the current time.
+func ReadClock() Time { return ConvertTime(time.Now()) }
 
-// FromTime converts t, by its monotonic reading if it has one.
-func FromTime(t time.Time) Time { return Time(clockAnchor.Add(t.Sub(clockAnchor)).UnixMicro()) }
+// ConvertTime converts t, by its monotonic reading if it has one.
+func ConvertTime(t time.Time) Time { return Time(clockAnchor.Add(t.Sub(clockAnchor)).UnixMicro()) }
 
-// FromLedgerTime converts ledger time in Unix milliseconds.
-func FromLedgerTime(timeMs int64) Time { return Time(timeMs * 1000) }
+// ConvertLedgerTime converts ledger time in Unix milliseconds.
+func ConvertLedgerTime(timeMs int64) Time { return Time(timeMs * 1000) }
 
 // Add returns t plus duration.
 func (t Time) Add(duration time.Duration) Time { return t + Time(duration.Microseconds()) }
@@ -69,7 +69,7 @@ type Attempt struct {
 
 // ConvertAttempt returns a client's attempt with times of the local clock.
 func ConvertAttempt(attempt client.Attempt) Attempt {
-	return NewAttempt(attempt.Server, FromTime(attempt.SendTime), FromTime(attempt.ReplyTime), attempt.Err)
+	return NewAttempt(attempt.Server, ConvertTime(attempt.SendTime), ConvertTime(attempt.ReplyTime), attempt.Err)
 }
 
 // NewAttempt classifies the error of a device API or control API call.

@@ -17,13 +17,13 @@ type Interval struct {
 // Intervals is a list of intervals, which may overlap.
 type Intervals []Interval
 
-// Overlaps reports whether any interval shares a time with [start, end].
-func (list Intervals) Overlaps(start, end Time) bool {
+// OverlapsRange reports whether any interval shares a time with [start, end].
+func (list Intervals) OverlapsRange(start, end Time) bool {
 	return slices.ContainsFunc(list, func(i Interval) bool { return i.Start <= end && start <= i.End })
 }
 
-// Contains reports whether any interval contains t.
-func (list Intervals) Contains(t Time) bool { return list.Overlaps(t, t) }
+// ContainsTime reports whether any interval contains t.
+func (list Intervals) ContainsTime(t Time) bool { return list.OverlapsRange(t, t) }
 
 // Run is the merged RunSection of a history.
 type Run struct {
@@ -40,7 +40,7 @@ type Run struct {
 // ReadRun merges the RunSection of all shards.
 func (h *History) ReadRun() (*Run, error) {
 	run := &Run{Header: h.Header}
-	err := h.Scan(RunSection, func(_ *Shard, event Event) {
+	err := h.ScanEvents(RunSection, func(_ *Shard, event Event) {
 		switch event := event.(type) {
 		case *Study:
 			run.Studies = append(run.Studies, *event)

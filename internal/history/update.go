@@ -65,8 +65,8 @@ func (u SeededUpdate) GetValue(coordinate int) int16 {
 	return int16(u.getWord(coordinate/4) >> (coordinate % 4 * 16))
 }
 
-// Fill writes the first len(payload)/2 coordinates as little-endian int16 values.
-func (u SeededUpdate) Fill(payload []byte) {
+// FillPayload writes the first len(payload)/2 coordinates as little-endian int16 values.
+func (u SeededUpdate) FillPayload(payload []byte) {
 	wordIndex := 0
 	for ; len(payload) >= 8; wordIndex, payload = wordIndex+1, payload[8:] {
 		binary.LittleEndian.PutUint64(payload, u.getWord(wordIndex))

@@ -10,9 +10,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/durable"
 )
 
-// Read decodes the file at path into value. It refuses another format_version,
-// and then an unknown key, which a later Write would drop.
-func Read(path string, formatVersion int, value any) error {
+// ReadValue decodes the file at path into value. It refuses another format_version,
+// and then an unknown key, which a later WriteValue would drop.
+func ReadValue(path string, formatVersion int, value any) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -34,8 +34,8 @@ func Read(path string, formatVersion int, value any) error {
 	return nil
 }
 
-// Write atomically and durably replaces the file at path with value, indented.
-func Write(path string, value any, mode os.FileMode) error {
+// WriteValue atomically and durably replaces the file at path with value, indented.
+func WriteValue(path string, value any, mode os.FileMode) error {
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)

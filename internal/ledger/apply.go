@@ -43,9 +43,9 @@ type transaction struct {
 	buffer []byte
 }
 
-// Apply applies an entry and returns one result per command. It does not sync:
-// see Flush. After a storage error, every later call fails until Restore.
-func (l *Ledger) Apply(entry Entry) ([]*fedfencev1.Result, error) {
+// ApplyEntry applies an entry and returns one result per command. It does not sync:
+// see FlushEntries. After a storage error, every later call fails until RestoreCheckpoint.
+func (l *Ledger) ApplyEntry(entry Entry) ([]*fedfencev1.Result, error) {
 	commands := make([]*command, len(entry.Commands))
 	results := make([]*fedfencev1.Result, len(entry.Commands))
 	for i, message := range entry.Commands {
@@ -64,7 +64,7 @@ func (l *Ledger) Apply(entry Entry) ([]*fedfencev1.Result, error) {
 		return nil, fmt.Errorf("apply entry: index %d does not exceed applied_index %d", entry.Index, previous.AppliedIndex)
 	}
 	t := beginTransaction(s, previous, entry)
-	if err := t.finish(t.applyCommands(commands, results)); err != nil {
+	if err := t.finishBatch(t.applyCommands(commands, results)); err != nil {
 		// The in-memory tables may be ahead of the database.
 		err = s.reportError(fmt.Errorf("apply entry %d: %w", entry.Index, err))
 		s.stop(err)
@@ -103,8 +103,8 @@ func beginTransaction(s *store, previous *head, entry Entry) *transaction {
 	return t
 }
 
-// finish commits the batch unless err is set, and releases it.
-func (t *transaction) finish(err error) error {
+// finishBatch commits the batch unless err is set, and releases it.
+func (t *transaction) finishBatch(err error) error {
 	t.setRow(progressTable.newKey(), appendProgress(t.buffer[:0], t.State))
 	if err = errors.Join(err, t.batchErr); err == nil {
 		err = t.batch.Commit(pebble.NoSync)
@@ -131,7 +131,7 @@ func (t *transaction) applyCommands(commands []*command, results []*fedfencev1.R
 func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.Rejection, error) {
 	rejection := t.checkCommand(c)
 	if rejection != nil || t.canBeRepetition(c) {
-		original, err := t.findOriginal(c)
+		original, err := t.findOriginalRecord(c)
 		switch {
 		case err != nil:
 			return nil, nil, err
@@ -166,8 +166,8 @@ func (t *transaction) canBeRepetition(c *command) bool {
 	return c.grant == nil && c.GetEnroll() == nil
 }
 
-// findOriginal returns the record that has the command's identity, or nil.
-func (t *transaction) findOriginal(c *command) (*fedfencev1.Record, error) {
+// findOriginalRecord returns the record that has the command's identity, or nil.
+func (t *transaction) findOriginalRecord(c *command) (*fedfencev1.Record, error) {
 	if record := t.accepted[string(c.identityKey)]; record != nil {
 		return record, nil
 	}

@@ -199,7 +199,7 @@ func (a *audit) addMandate(record *fedfencev1.Record) error {
 		a.studies[grant.Study] = study
 	}
 	mandate := &fedfencev1.AuditMandate{
-		Mandate: record.Granted, StudyName: study.study.Name, Scope: consent.ScopeToProto(grant.Scope), ExpiryMs: grant.ExpiryMs,
+		Mandate: record.Granted, StudyName: study.study.Name, Scope: consent.ConvertScopeToProto(grant.Scope), ExpiryMs: grant.ExpiryMs,
 		State: fedfencev1.MandateState_MANDATE_STATE_ACTIVE, GrantPosition: record.Position, GrantTimeMs: record.TimeMs,
 	}
 	if consent.IsExpired(grant.ExpiryMs, a.timeMs) {

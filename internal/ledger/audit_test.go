@@ -40,7 +40,7 @@ func (m *machine) compareLastVersions(t require.TestingT, patient int, revocatio
 	for _, revocation := range revocations {
 		log, expected := m.log[:revocation.GetPosition()], make(map[uint32]uint64)
 		for _, o := range log {
-			if o.grant != nil && o.patient == patient && log[len(log)-1].affects(patient, o.study) {
+			if o.grant != nil && o.patient == patient && log[len(log)-1].affectsConsent(patient, o.study) {
 				expected[o.study] = 0
 			}
 		}
@@ -66,8 +66,8 @@ func (m *machine) compareLastVersions(t require.TestingT, patient int, revocatio
 }
 
 func (m *machine) publishVersion(t require.TestingT, study uint32) {
-	m.apply(t, true, m.newRoundStep(study))
-	m.apply(t, true, m.newRoundStep(study))
+	m.applyOperations(t, true, m.newRoundStep(study))
+	m.applyOperations(t, true, m.newRoundStep(study))
 }
 
 // newBusyMachine has two studies with more than one index block. Patient 0 grants
@@ -75,10 +75,10 @@ func (m *machine) publishVersion(t require.TestingT, study uint32) {
 func newBusyMachine(t testing.TB) *machine {
 	m := newMachine(t)
 	t.Cleanup(func() { require.NoError(t, m.ledger.Close()) })
-	m.apply(t, true, m.newWrite(t, 1, 1, &scopes[0], 1<<40), m.newWrite(t, 1, 2, &scopes[0], 1<<40), m.newWrite(t, 0, 1, &scopes[0], 1<<40))
+	m.applyOperations(t, true, m.newWrite(t, 1, 1, &scopes[0], 1<<40), m.newWrite(t, 1, 2, &scopes[0], 1<<40), m.newWrite(t, 0, 1, &scopes[0], 1<<40))
 	for step := range auditindex.BlockSize + 6 {
 		if step%10 == 0 {
-			m.apply(t, true, m.newWrite(t, 0, 2, &scopes[0], 1<<40))
+			m.applyOperations(t, true, m.newWrite(t, 0, 2, &scopes[0], 1<<40))
 		}
 		m.publishVersion(t, 1)
 		m.publishVersion(t, 2)
@@ -96,7 +96,7 @@ func TestAuditPagesDescribeThePositionOfTheFirst(t *testing.T) {
 			m.publishVersion(t, 1)
 			m.publishVersion(t, 2)
 		case 3:
-			m.apply(t, true, m.newWrite(t, 0, protocol.AllStudies, nil, 0))
+			m.applyOperations(t, true, m.newWrite(t, 0, protocol.AllStudies, nil, 0))
 		}
 	})
 	require.Len(t, expected.GetMandates(), 8, "the last mandate must be in the second window")

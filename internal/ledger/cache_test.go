@@ -18,7 +18,7 @@ func TestBlockCacheGrowsWithPatientsAndNotWithRecords(t *testing.T) {
 		for range patientCount {
 			g.addPatient()
 		}
-		_, err := g.ledger.Flush(t.Context())
+		_, err := g.ledger.FlushEntries(t.Context())
 		require.NoError(t, err)
 		// A compaction would evict the blocks of its inputs.
 		require.NoError(t, g.ledger.current.Load().db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))

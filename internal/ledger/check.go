@@ -224,7 +224,7 @@ func (r rules) checkPublish(actor string, publish *fedfencev1.Publish, manifest 
 	if rejection := r.checkClock(); rejection != nil {
 		return rejection
 	}
-	if uncovered := r.findUncovered(study.Id, manifest, r.TimeMs); !uncovered.IsEmpty() {
+	if uncovered := r.findUncoveredMandates(study.Id, manifest, r.TimeMs); !uncovered.IsEmpty() {
 		rejection := newRejection(reasonMandateNotCovering, "%d of %d mandates in the manifest do not cover round %d", uncovered.GetCardinality(), count, publish.Round)
 		rejection.Uncovered = consent.MarshalBitmap(uncovered)
 		return rejection
@@ -232,9 +232,9 @@ func (r rules) checkPublish(actor string, publish *fedfencev1.Publish, manifest 
 	return r.checkModelHolders(publish.ModelHolders)
 }
 
-// findUncovered returns the mandates of manifest that do not cover the study's last round at timeMs.
-func (r rules) findUncovered(studyID uint32, manifest *roaring.Bitmap, timeMs int64) *roaring.Bitmap {
-	round := consent.RoundFromProto(r.getStudy(studyID).LastRound)
+// findUncoveredMandates returns the mandates of manifest that do not cover the study's last round at timeMs.
+func (r rules) findUncoveredMandates(studyID uint32, manifest *roaring.Bitmap, timeMs int64) *roaring.Bitmap {
+	round := consent.ConvertRoundFromProto(r.getStudy(studyID).LastRound)
 	return r.store.mandates[studyID-1].active.FindUncovered(manifest, round, timeMs)
 }
 
@@ -288,7 +288,7 @@ func (l *Ledger) FindUncovered(studyID uint32, epoch, round uint64, manifest *ro
 	if rejection := r.checkRoundOpen(studyID, round); rejection != nil {
 		return nil, rejection
 	}
-	return r.findUncovered(studyID, manifest, max(timeMs, r.TimeMs)), nil
+	return r.findUncoveredMandates(studyID, manifest, max(timeMs, r.TimeMs)), nil
 }
 
 // lockRules returns the rules of the current state with its tableMutex read-locked.

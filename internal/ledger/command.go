@@ -50,7 +50,7 @@ type command struct {
 	manifest     *roaring.Bitmap
 }
 
-// ValidateCommand returns the rejection that Apply gives the command in every
+// ValidateCommand returns the rejection that ApplyEntry gives the command in every
 // state, or nil. It does not verify signatures.
 func ValidateCommand(cluster protocol.ClusterID, message *fedfencev1.Command) *fedfencev1.Rejection {
 	_, rejection := parseCommand(cluster, message)
@@ -214,7 +214,7 @@ func validateModelHash(hash []byte) error {
 
 // ValidateTerms returns an error that names the first invalid value, other than the version.
 func ValidateTerms(terms *fedfencev1.Terms) error {
-	if err := consent.ScopeFromProto(terms.GetScope()).Validate(); err != nil {
+	if err := consent.ConvertScopeFromProto(terms.GetScope()).Validate(); err != nil {
 		return err
 	}
 	return validateText("description", terms.GetDescription(), 0, maxDescriptionBytes)

@@ -196,5 +196,5 @@ func (m *mandateAudit) popVersion() (uint64, error) {
 		m.recentVersions = m.recentVersions[:last]
 		return version, nil
 	}
-	return m.indexed.Next()
+	return m.indexed.ReadNextVersion()
 }

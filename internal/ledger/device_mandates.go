@@ -19,7 +19,7 @@ func (l *Ledger) ListDeviceMandates(ctx context.Context, patient protocol.Patien
 		positions[i] = r.store.patients.getShard(patient).getLastPosition(patient, mandate.StudyId)
 	}
 	r.store.tableMutex.RUnlock()
-	// Apply changes the tables before it commits their records.
+	// ApplyEntry changes the tables before it commits their records.
 	if err := l.WaitForPosition(ctx, slices.Max(append(positions, 0))); err != nil {
 		return nil, err
 	}

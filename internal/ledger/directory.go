@@ -16,7 +16,7 @@ import (
 
 // The ledger's directory holds a lock file, one subdirectory per store, and a
 // marker file that names the current store. Moving the marker is the commit
-// point of Restore; any other store is garbage.
+// point of RestoreCheckpoint; any other store is garbage.
 const (
 	lockFileName    = "LOCK"
 	markerName      = "store"
@@ -61,7 +61,7 @@ func (l *Ledger) openDirectory() error {
 	}
 	if isNew {
 		if err := l.marker.Move(name); err != nil {
-			return errors.Join(err, s.close())
+			return errors.Join(err, s.closeDatabase())
 		}
 	}
 	l.storeName = name
@@ -69,7 +69,7 @@ func (l *Ledger) openDirectory() error {
 	return nil
 }
 
-// removeOtherStores deletes what an interrupted Restore left behind.
+// removeOtherStores deletes what an interrupted RestoreCheckpoint left behind.
 func (l *Ledger) removeOtherStores(currentName string, isNew bool) error {
 	names, err := l.options.FS.List(l.options.Directory)
 	if err != nil {
@@ -111,24 +111,24 @@ func classifyOpenError(err error) error {
 	return err
 }
 
-// Flush makes the applied entries durable, and returns an index through which
-// the Raft log is no longer needed for a restart. Apply continues meanwhile.
-func (l *Ledger) Flush(ctx context.Context) (uint64, error) {
+// FlushEntries makes the applied entries durable, and returns an index through which
+// the Raft log is no longer needed for a restart. ApplyEntry continues meanwhile.
+func (l *Ledger) FlushEntries(ctx context.Context) (uint64, error) {
 	return readStore(l, func(s *store) (uint64, error) {
 		appliedIndex := s.head.Load().AppliedIndex
-		if err := s.flush(ctx); err != nil {
+		if err := s.flushBatches(ctx); err != nil {
 			return 0, err
 		}
 		return appliedIndex, nil
 	})
 }
 
-// Checkpoint creates directory with a synced copy of the ledger, made of
+// CreateCheckpoint creates directory with a synced copy of the ledger, made of
 // regular files, and returns the state of that copy. It includes every entry
-// applied before the call. Apply continues meanwhile.
-func (l *Ledger) Checkpoint(ctx context.Context, directory string) (State, error) {
+// applied before the call. ApplyEntry continues meanwhile.
+func (l *Ledger) CreateCheckpoint(ctx context.Context, directory string) (State, error) {
 	return readStore(l, func(s *store) (State, error) {
-		if err := s.flush(ctx); err != nil {
+		if err := s.flushBatches(ctx); err != nil {
 			return State{}, err
 		}
 		if err := s.db.Checkpoint(directory); err != nil {
@@ -154,11 +154,11 @@ func (l *Ledger) readCheckpointState(directory string, onCorruption func(error))
 	return state, errors.Join(err, db.Close(), l.options.FS.Remove(l.options.FS.PathJoin(directory, lockFileName)))
 }
 
-// Restore replaces the ledger's state with the checkpoint in directory, whose
+// RestoreCheckpoint replaces the ledger's state with the checkpoint in directory, whose
 // files must be synced and whose state must be at appliedIndex. It consumes the
 // directory. The change is atomic and durable. Reads in progress finish on the
 // previous state, and waiters and streams continue on the new one.
-func (l *Ledger) Restore(directory string, appliedIndex uint64) error {
+func (l *Ledger) RestoreCheckpoint(directory string, appliedIndex uint64) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	if l.directoryLock == nil {
@@ -174,7 +174,7 @@ func (l *Ledger) Restore(directory string, appliedIndex uint64) error {
 		// A restart may find either store, so neither may take further entries.
 		err = fmt.Errorf("restore checkpoint %s: move marker: %w", directory, err)
 		previous.stop(err)
-		return errors.Join(err, next.close())
+		return errors.Join(err, next.closeDatabase())
 	}
 	l.storeName = name
 	l.swapMutex.Lock()
@@ -183,7 +183,7 @@ func (l *Ledger) Restore(directory string, appliedIndex uint64) error {
 	l.swapMutex.Unlock()
 	l.announceStudyChange()
 	l.retirements.Go(func() {
-		if err := errors.Join(previous.close(), l.options.FS.RemoveAll(previousPath)); err != nil {
+		if err := errors.Join(previous.closeDatabase(), l.options.FS.RemoveAll(previousPath)); err != nil {
 			l.options.Logger.Warn("remove replaced ledger state", "directory", previousPath, "error", err)
 		}
 	})
@@ -204,7 +204,7 @@ func (l *Ledger) importStore(directory, name string, appliedIndex uint64) (*stor
 		return nil, err
 	}
 	if actual := s.head.Load().AppliedIndex; actual != appliedIndex {
-		return nil, errors.Join(fmt.Errorf("%w: applied_index is %d, expected %d", ErrCorrupt, actual, appliedIndex), s.close())
+		return nil, errors.Join(fmt.Errorf("%w: applied_index is %d, expected %d", ErrCorrupt, actual, appliedIndex), s.closeDatabase())
 	}
 	return s, nil
 }

@@ -67,7 +67,7 @@ func (t *transaction) addPatientKey(c *command, publicKey []byte) uint32 {
 func (t *transaction) changeConsent(c *command, record *fedfencev1.Record) {
 	record.Ended = t.store.patients.getShard(c.patient).listActiveMandates(c.patient, c.consentStudy)
 	for _, ended := range record.Ended {
-		t.store.mandates[ended.StudyId-1].active.End(ended.Index)
+		t.store.mandates[ended.StudyId-1].active.EndMandate(ended.Index)
 		t.deleteRow(getMandateKey(ended.StudyId, ended.Index))
 	}
 	event := consentEvent{study: c.consentStudy}
@@ -75,7 +75,7 @@ func (t *transaction) changeConsent(c *command, record *fedfencev1.Record) {
 		mandates := &t.store.mandates[grant.Study-1]
 		event.isGrant, event.index = true, mandates.grantCount
 		mandates.grantCount++
-		mandates.active.Grant(event.index, consent.Mandate{Scope: grant.Scope, GrantPosition: t.Position, ExpiryMs: grant.ExpiryMs})
+		mandates.active.GrantMandate(event.index, consent.Mandate{Scope: grant.Scope, GrantPosition: t.Position, ExpiryMs: grant.ExpiryMs})
 		t.setRow(getMandateKey(grant.Study, event.index), newMandateRow(grant, event.index, t.Position).appendValue(t.buffer[:0]))
 		record.Granted = &fedfencev1.MandateRef{StudyId: grant.Study, Index: event.index}
 	}

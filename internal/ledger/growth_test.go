@@ -36,7 +36,7 @@ type generatedStudy struct {
 }
 
 func loadCommons(b testing.TB) *workload.Workload {
-	commons, err := workload.Load("../../workloads/commons.json")
+	commons, err := workload.LoadFile("../../workloads/commons.json")
 	require.NoError(b, err)
 	return commons
 }
@@ -49,7 +49,7 @@ func newGeneratedStudy(b testing.TB, commons *workload.Workload, group workload.
 	g.random = rand.New(g.source)
 	g.openLedger()
 	b.Cleanup(func() { require.NoError(b, g.ledger.Close()) })
-	_, err := g.ledger.Apply(Entry{Index: 1, Membership: &fedfencev1.Membership{Members: []*fedfencev1.Member{{RaftId: 1, Incarnation: 1, Voter: true}}}})
+	_, err := g.ledger.ApplyEntry(Entry{Index: 1, Membership: &fedfencev1.Membership{Members: []*fedfencev1.Member{{RaftId: 1, Incarnation: 1, Voter: true}}}})
 	require.NoError(b, err)
 	g.applyCommands(g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
 		Name: group.Name, Terms: initialTerms, ParameterCount: uint32(group.ParameterCount), ModelHash: g.drawBytes(32), ModelHolders: holders,
@@ -77,7 +77,7 @@ func (g *generatedStudy) newRequest(command *fedfencev1.Command) *fedfencev1.Com
 
 func (g *generatedStudy) applyCommands(commands ...*fedfencev1.Command) {
 	timeMs := 1_800_000_000_000 + int64(float64(g.versionCount)*1000*float64(g.group.RoundSeconds))
-	results, err := g.ledger.Apply(Entry{Index: g.ledger.GetState().AppliedIndex + 1, TimeMs: timeMs, ClockConfirmed: true, Commands: commands})
+	results, err := g.ledger.ApplyEntry(Entry{Index: g.ledger.GetState().AppliedIndex + 1, TimeMs: timeMs, ClockConfirmed: true, Commands: commands})
 	require.NoError(g.b, err)
 	for _, result := range results {
 		require.Nil(g.b, result.GetRejection())
@@ -153,14 +153,14 @@ func (g *generatedStudy) publishVersion() {
 	g.versionCount++
 }
 
-// flushAndMeasure waits for the audit index, and returns the size of the ledger's tables.
-func (g *generatedStudy) flushAndMeasure() float64 {
+// measureTableSize waits for the audit index, and returns the size of the ledger's tables.
+func (g *generatedStudy) measureTableSize() float64 {
 	db := g.ledger.current.Load().db
 	require.Eventually(g.b, func() bool {
 		blockCount, err := auditindex.ReadBlockCount(db, 1)
 		return err == nil && uint64(blockCount) == g.versionCount/auditindex.BlockSize
 	}, time.Hour, 10*time.Millisecond)
-	_, err := g.ledger.Flush(g.b.Context())
+	_, err := g.ledger.FlushEntries(g.b.Context())
 	require.NoError(g.b, err)
 	return float64(db.Metrics().Total().TablesSize)
 }
@@ -181,7 +181,7 @@ func BenchmarkFirstAuditPage(b *testing.B) {
 			g.addPatient()
 		}
 	}
-	sizeBytes := g.flushAndMeasure()
+	sizeBytes := g.measureTableSize()
 	require.NoError(b, g.ledger.Close())
 	openStart := time.Now()
 	g.openLedger()
@@ -224,9 +224,9 @@ func BenchmarkDiskGrowth(b *testing.B) {
 					for range count {
 						addRecords()
 					}
-					g.flushAndMeasure()
+					g.measureTableSize()
 					require.NoError(b, g.ledger.current.Load().db.Compact(b.Context(), []byte{0}, []byte{0xff}, false))
-					growthBytes := g.flushAndMeasure() - previousBytes
+					growthBytes := g.measureTableSize() - previousBytes
 					previousBytes += growthBytes
 					return growthBytes / float64(count)
 				}

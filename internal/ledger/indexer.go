@@ -10,7 +10,7 @@ import (
 )
 
 // runAuditIndexer adds complete blocks of versions to the audit index, outside
-// Apply, until the store stops. No answer depends on its progress, only an audit's cost.
+// ApplyEntry, until the store stops. No answer depends on its progress, only an audit's cost.
 func (s *store) runAuditIndexer(logger *slog.Logger) {
 	for {
 		for _, entry := range s.head.Load().studies {
@@ -74,7 +74,7 @@ func readVersionRows(reader pebble.Reader, studyID uint32, afterNumber, throughN
 	return rows, err
 }
 
-// readManifest does not validate the bitmap again: Apply did, and Pebble verifies checksums.
+// readManifest does not validate the bitmap again: ApplyEntry did, and Pebble verifies checksums.
 func readManifest(reader pebble.Reader, version versionRow) (*roaring.Bitmap, error) {
 	record, err := readRecord(reader, version.PinnedPosition)
 	if err != nil {

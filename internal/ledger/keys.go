@@ -7,7 +7,7 @@ import (
 )
 
 // keyTable holds each patient's current public key, so that verifying a
-// signature reads no row. It has its own lock, because Apply must not wait for
+// signature reads no row. It has its own lock, because ApplyEntry must not wait for
 // the many goroutines that verify. It has no pointers per patient.
 type keyTable struct {
 	mutex  sync.RWMutex

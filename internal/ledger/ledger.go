@@ -1,6 +1,6 @@
 // Package ledger is the deterministic state machine that Raft replicates, and
 // its storage. It performs no network I/O, and no result depends on a clock:
-// time is an input of Apply.
+// time is an input of ApplyEntry.
 //
 // Each accepted command becomes a Record at the next position. Records are the
 // permanent history, and every other row can be derived from them.
@@ -8,12 +8,12 @@
 // Invariants:
 //   - An entry is one atomic Pebble batch that includes its Raft index. Pebble's
 //     write-ahead log is off, so a crash returns the ledger to an earlier entry
-//     boundary, at or after the last Flush, and the caller applies the rest again.
+//     boundary, at or after the last FlushEntries, and the caller applies the rest again.
 //   - A command is first checked, which changes nothing, and then executed,
 //     which cannot be rejected.
 //   - The batch is committed before its head is published. A reader that loads
 //     a head therefore finds every row through that position.
-//   - Apply waits only for readers of the in-memory tables, which do work
+//   - ApplyEntry waits only for readers of the in-memory tables, which do work
 //     proportional to one patient or one manifest, and no I/O.
 //
 // Reads answer from local state; the caller makes them linearizable. Messages
@@ -102,7 +102,7 @@ type Ledger struct {
 	options Options
 	limits  streamLimits
 
-	// writeMutex serializes Apply, Restore and Close, and guards the next three fields.
+	// writeMutex serializes ApplyEntry, RestoreCheckpoint and Close, and guards the next three fields.
 	writeMutex sync.Mutex
 	// storeName is the subdirectory of the current store, which marker records on disk.
 	storeName string
@@ -148,13 +148,13 @@ func (l *Ledger) Close() error {
 	if s.getFailure() == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), closeFlushTimeout)
 		defer cancel()
-		flushErr = s.flush(ctx)
+		flushErr = s.flushBatches(ctx)
 	}
 	l.swapMutex.Lock()
 	s.stop(ErrClosed)
 	l.swapMutex.Unlock()
 	l.retirements.Wait()
-	return errors.Join(flushErr, s.close(), l.closeDirectory())
+	return errors.Join(flushErr, s.closeDatabase(), l.closeDirectory())
 }
 
 // acquireStore returns the current store, which stays open until its release.
@@ -176,7 +176,7 @@ func readStore[T any](l *Ledger, read func(*store) (T, error)) (T, error) {
 		var zero T
 		return zero, err
 	}
-	defer s.release()
+	defer s.releaseReference()
 	value, err := read(s)
 	return value, s.reportError(err)
 }

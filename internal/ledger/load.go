@@ -168,7 +168,7 @@ func (s *store) loadMandates(studyID uint32) error {
 	// Granting the highest index first allocates the index once. The second scan replaces that mandate.
 	for _, scanned := range []key{lastKey, prefix} {
 		err := scanMandates(s.db, scanned, func(_, index uint32, mandate consent.Mandate) error {
-			active.Grant(index, mandate)
+			active.GrantMandate(index, mandate)
 			return nil
 		})
 		if err != nil {

@@ -28,7 +28,7 @@ type operation struct {
 // with position n at index n-1. It keeps no state, and scans for every answer.
 type naiveLog []operation
 
-func (log naiveLog) count(matches func(operation) bool) (count int) {
+func (log naiveLog) countOperations(matches func(operation) bool) (count int) {
 	for _, o := range log {
 		if matches(o) {
 			count++
@@ -37,8 +37,8 @@ func (log naiveLog) count(matches func(operation) bool) (count int) {
 	return count
 }
 
-// findLast returns the position of the last matching operation, or 0.
-func (log naiveLog) findLast(matches func(operation) bool) int {
+// findLastPosition returns the position of the last matching operation, or 0.
+func (log naiveLog) findLastPosition(matches func(operation) bool) int {
 	for i, o := range slices.Backward(log) {
 		if matches(o) {
 			return i + 1
@@ -47,33 +47,33 @@ func (log naiveLog) findLast(matches func(operation) bool) int {
 	return 0
 }
 
-func (o operation) affects(patient int, study uint32) bool {
+func (o operation) affectsConsent(patient int, study uint32) bool {
 	return o.patient == patient && (o.study == study || o.study == protocol.AllStudies)
 }
 
 func (log naiveLog) getKeyGeneration(patient int) uint32 {
-	return 1 + uint32(log.count(func(o operation) bool { return o.patient == patient && o.command.GetRotateKey() != nil }))
+	return 1 + uint32(log.countOperations(func(o operation) bool { return o.patient == patient && o.command.GetRotateKey() != nil }))
 }
 
 func (log naiveLog) getPreviousPosition(patient int, study uint32) uint64 {
-	return uint64(log.findLast(func(o operation) bool { return o.affects(patient, study) }))
+	return uint64(log.findLastPosition(func(o operation) bool { return o.affectsConsent(patient, study) }))
 }
 
 func (log naiveLog) getEpoch(study uint32) uint64 {
-	return uint64(log.count(func(o operation) bool { return o.study == study && o.command.GetAcquireEpoch() != nil }))
+	return uint64(log.countOperations(func(o operation) bool { return o.study == study && o.command.GetAcquireEpoch() != nil }))
 }
 
 func (log naiveLog) getRoundNumber(study uint32) uint64 {
-	return uint64(log.count(func(o operation) bool { return o.study == study && o.command.GetOpenRound() != nil }))
+	return uint64(log.countOperations(func(o operation) bool { return o.study == study && o.command.GetOpenRound() != nil }))
 }
 
 func (log naiveLog) getHeadVersion(study uint32) uint64 {
-	return uint64(log.count(func(o operation) bool { return o.study == study && o.manifest != nil }))
+	return uint64(log.countOperations(func(o operation) bool { return o.study == study && o.manifest != nil }))
 }
 
 // getOpenPosition returns the position of the study's open round, or 0.
 func (log naiveLog) getOpenPosition(study uint32) int {
-	position := log.findLast(func(o operation) bool {
+	position := log.findLastPosition(func(o operation) bool {
 		return o.study == study && (o.command.GetOpenRound() != nil || o.manifest != nil || o.command.GetAbortRound() != nil)
 	})
 	if position == 0 || log[position-1].command.GetOpenRound() == nil {
@@ -83,7 +83,7 @@ func (log naiveLog) getOpenPosition(study uint32) int {
 }
 
 func (log naiveLog) getTerms(study uint32) *fedfencev1.Terms {
-	if position := log.findLast(func(o operation) bool { return o.study == study && o.command.GetAmendTerms() != nil }); position > 0 {
+	if position := log.findLastPosition(func(o operation) bool { return o.study == study && o.command.GetAmendTerms() != nil }); position > 0 {
 		return log[position-1].command.GetAmendTerms().GetTerms()
 	}
 	return initialTerms
@@ -99,8 +99,8 @@ func (log naiveLog) listGrants(study uint32) (positions []int) {
 	return positions
 }
 
-// covers applies the coverage rule at the end of the log.
-func (log naiveLog) covers(study, index uint32, terms *fedfencev1.Scope, timeMs int64) bool {
+// coversTerms applies the coverage rule at the end of the log.
+func (log naiveLog) coversTerms(study, index uint32, terms *fedfencev1.Scope, timeMs int64) bool {
 	grants := log.listGrants(study)
 	if int(index) >= len(grants) {
 		return false
@@ -116,13 +116,13 @@ func (log naiveLog) covers(study, index uint32, terms *fedfencev1.Scope, timeMs 
 func (log naiveLog) coversOpenRound(study, index uint32, timeMs int64) bool {
 	atOpen := log[:log.getOpenPosition(study)]
 	terms := atOpen.getTerms(study).GetScope()
-	return atOpen.covers(study, index, terms, atOpen[len(atOpen)-1].timeMs) && log.covers(study, index, terms, timeMs)
+	return atOpen.coversTerms(study, index, terms, atOpen[len(atOpen)-1].timeMs) && log.coversTerms(study, index, terms, timeMs)
 }
 
-// decide returns the position of an earlier identical command, or else the
+// decideOperation returns the position of an earlier identical command, or else the
 // reason to reject the operation, which is 0 to accept it.
-func (log naiveLog) decide(o operation, timeMs int64, clockConfirmed bool) (originalPosition int, reason fedfencev1.RejectionReason) {
-	if position := log.findLast(func(earlier operation) bool { return proto.Equal(earlier.command, o.command) }); position > 0 {
+func (log naiveLog) decideOperation(o operation, timeMs int64, clockConfirmed bool) (originalPosition int, reason fedfencev1.RejectionReason) {
+	if position := log.findLastPosition(func(earlier operation) bool { return proto.Equal(earlier.command, o.command) }); position > 0 {
 		return position, 0
 	}
 	switch kind := o.command.GetKind().(type) {
@@ -167,7 +167,7 @@ func (log naiveLog) decideRoundCommand(o operation, c roundCommand, timeMs int64
 		return reasonTooFewContributors
 	case !clockConfirmed:
 		return reasonClockUnconfirmed
-	case o.manifest != nil && len(log.listUncovered(o, timeMs)) > 0:
+	case o.manifest != nil && len(log.listUncoveredMandates(o, timeMs)) > 0:
 		return reasonMandateNotCovering
 	case o.manifest != nil && len(o.command.GetPublish().GetModelHolders()) == 0:
 		return reasonModelNotDurable
@@ -175,7 +175,7 @@ func (log naiveLog) decideRoundCommand(o operation, c roundCommand, timeMs int64
 	return 0
 }
 
-func (log naiveLog) listUncovered(publish operation, timeMs int64) []uint32 {
+func (log naiveLog) listUncoveredMandates(publish operation, timeMs int64) []uint32 {
 	return slices.DeleteFunc(publish.manifest.ToArray(), func(index uint32) bool { return log.coversOpenRound(publish.study, index, timeMs) })
 }
 

@@ -36,7 +36,7 @@ func parseConsentEvent(value []byte) (consentEvent, error) {
 // shard is a key range, so shards load in parallel, and each fits the CPU cache meanwhile.
 const shardCount = 256
 
-// patientTable holds what Apply must know about each patient, so that a grant
+// patientTable holds what ApplyEntry must know about each patient, so that a grant
 // reads no row. Its elements have no pointers for the garbage collector to scan.
 type patientTable [shardCount]patientShard
 

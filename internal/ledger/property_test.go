@@ -34,7 +34,7 @@ var (
 		{Purpose: "research", Fields: []string{"age", "ecg"}, Compensation: 5, Currency: "VND"},
 		{Purpose: "marketing", Fields: []string{"age", "ecg"}, Compensation: 5, Currency: "USD"},
 	}
-	initialTerms = &fedfencev1.Terms{Version: 1, Scope: consent.ScopeToProto(scopes[0])}
+	initialTerms = &fedfencev1.Terms{Version: 1, Scope: consent.ConvertScopeToProto(scopes[0])}
 	holders      = []*fedfencev1.ModelHolder{{RaftId: 1, Incarnation: 1}}
 )
 
@@ -58,15 +58,15 @@ func newMachine(t require.TestingT) *machine {
 	m := &machine{fileSystem: vfs.NewCrashableMem(), view: view.New(), timeMs: 1, key: key.PublicKey()}
 	m.openLedger(t)
 	m.entries = []Entry{{Index: 1, Membership: &fedfencev1.Membership{Members: []*fedfencev1.Member{{RaftId: 1, Incarnation: 1, Voter: true}}}}}
-	_, err = m.ledger.Apply(m.entries[0])
+	_, err = m.ledger.ApplyEntry(m.entries[0])
 	require.NoError(t, err)
 	for patient := range testPatientCount {
-		m.apply(t, true, operation{patient: -1, command: &fedfencev1.Command{Actor: "registrar", Kind: &fedfencev1.Command_Enroll{
+		m.applyOperations(t, true, operation{patient: -1, command: &fedfencev1.Command{Actor: "registrar", Kind: &fedfencev1.Command_Enroll{
 			Enroll: &fedfencev1.Enroll{PatientId: new(protocol.PatientID{byte(patient)})[:], PublicKey: m.key},
 		}}})
 	}
 	for study := uint32(1); study <= testStudyCount; study++ {
-		m.apply(t, true, m.newRequest(study, &fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
+		m.applyOperations(t, true, m.newRequest(study, &fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
 			Name: fmt.Sprint("study", study), Terms: initialTerms, ParameterCount: 1, ModelHash: make([]byte, 32), ModelHolders: holders,
 			Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10, MinContributorCount: 1, ClipNorm: 1},
 		}}}), m.newAcquisition(study))
@@ -157,7 +157,7 @@ func (m *machine) drawOperation(t *rapid.T) operation {
 		o.patient = patient
 		return o
 	case "amend":
-		terms := &fedfencev1.Terms{Version: m.log.getTerms(study).GetVersion() + 1, Scope: consent.ScopeToProto(scope)}
+		terms := &fedfencev1.Terms{Version: m.log.getTerms(study).GetVersion() + 1, Scope: consent.ConvertScopeToProto(scope)}
 		return m.newRequest(study, &fedfencev1.Command{Kind: &fedfencev1.Command_AmendTerms{AmendTerms: &fedfencev1.AmendTerms{StudyId: study, Terms: terms}}})
 	case "acquire":
 		return m.newAcquisition(study)
@@ -177,22 +177,22 @@ func (m *machine) drawOperation(t *rapid.T) operation {
 	return m.newRoundStep(study)
 }
 
-// apply applies the operations as one entry, and compares each result with the model's decision.
-func (m *machine) apply(t require.TestingT, clockConfirmed bool, operations ...operation) {
+// applyOperations applies the operations as one entry, and compares each result with the model's decision.
+func (m *machine) applyOperations(t require.TestingT, clockConfirmed bool, operations ...operation) {
 	entry := Entry{Index: uint64(len(m.entries) + 1), TimeMs: m.timeMs, ClockConfirmed: clockConfirmed}
 	for _, o := range operations {
 		entry.Commands = append(entry.Commands, o.command)
 	}
 	m.entries = append(m.entries, entry)
-	results, err := m.ledger.Apply(entry)
+	results, err := m.ledger.ApplyEntry(entry)
 	require.NoError(t, err)
 	for i, o := range operations {
-		position, reason := m.log.decide(o, m.timeMs, clockConfirmed)
+		position, reason := m.log.decideOperation(o, m.timeMs, clockConfirmed)
 		require.Equal(t, reason, results[i].GetRejection().GetReason(), "command %v: %v", o.command, results[i].GetRejection())
 		if reason == reasonMandateNotCovering {
 			uncovered, err := consent.ParseBitmap(results[i].GetRejection().GetUncovered())
 			require.NoError(t, err)
-			require.Equal(t, m.log.listUncovered(o, m.timeMs), uncovered.ToArray())
+			require.Equal(t, m.log.listUncoveredMandates(o, m.timeMs), uncovered.ToArray())
 		}
 		if reason == 0 && position == 0 {
 			o.timeMs = m.timeMs
@@ -218,19 +218,19 @@ func (m *machine) applyEntry(t *rapid.T) {
 	if clockConfirmed {
 		m.timeMs += rapid.SampledFrom([]int64{0, 1, 100}).Draw(t, "elapsed_ms")
 	}
-	m.apply(t, clockConfirmed, operations...)
+	m.applyOperations(t, clockConfirmed, operations...)
 }
 
 // reapplyEntries applies the entries that the ledger lacks, as a replica does from its Raft log.
 func (m *machine) reapplyEntries(t require.TestingT) {
 	for _, entry := range m.entries[m.ledger.GetState().AppliedIndex:] {
-		_, err := m.ledger.Apply(entry)
+		_, err := m.ledger.ApplyEntry(entry)
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, len(m.log), m.ledger.GetState().Position)
 }
 
-func (m *machine) crash(t *rapid.T) {
+func (m *machine) crashLedger(t *rapid.T) {
 	survivor := m.fileSystem.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, m.ledger.Close())
 	m.fileSystem = survivor
@@ -241,22 +241,22 @@ func (m *machine) crash(t *rapid.T) {
 // restoreCheckpoint replaces the ledger's files with a checkpoint, as a snapshot does.
 func (m *machine) restoreCheckpoint(t *rapid.T) {
 	directory := fmt.Sprint("checkpoint-", m.newID())
-	state, err := m.ledger.Checkpoint(context.Background(), directory)
+	state, err := m.ledger.CreateCheckpoint(context.Background(), directory)
 	require.NoError(t, err)
 	m.applyEntry(t)
-	require.NoError(t, m.ledger.Restore(directory, state.AppliedIndex))
+	require.NoError(t, m.ledger.RestoreCheckpoint(directory, state.AppliedIndex))
 	m.reapplyEntries(t)
 }
 
 func (m *machine) compareView(t *rapid.T) {
-	_, err := m.ledger.SendChanges(context.Background(), m.view.StartStream(), m.view.Apply)
+	_, err := m.ledger.SendChanges(context.Background(), m.view.StartStream(), m.view.ApplyMessage)
 	require.NoError(t, err)
 	for study := uint32(1); study <= testStudyCount; study++ {
 		info := m.view.GetStudy(study)
 		require.Equal(t, m.log.getHeadVersion(study), info.GetHeadVersion())
 		for index := 0; m.log.getOpenPosition(study) > 0 && index <= len(m.log.listGrants(study)); index++ {
 			require.Equal(t, m.log.coversOpenRound(study, uint32(index), m.timeMs),
-				m.view.Authorizes(study, uint32(index), m.key.Fingerprint(), consent.RoundFromProto(info.GetLastRound()), m.timeMs))
+				m.view.AuthorizesDevice(study, uint32(index), m.key.Fingerprint(), consent.ConvertRoundFromProto(info.GetLastRound()), m.timeMs))
 		}
 	}
 }
@@ -280,8 +280,8 @@ func (m *machine) compareAudits(t require.TestingT, pageSize uint32) {
 		}
 		require.Equal(t, expectedEarned, actualEarned)
 		m.compareLastVersions(t, patient, merged.GetRevocations())
-		require.Len(t, merged.GetMandates(), m.log.count(func(o operation) bool { return o.patient == patient && o.grant != nil }))
-		require.Len(t, merged.GetRevocations(), m.log.count(func(o operation) bool { return o.patient == patient && o.grant == nil }))
+		require.Len(t, merged.GetMandates(), m.log.countOperations(func(o operation) bool { return o.patient == patient && o.grant != nil }))
+		require.Len(t, merged.GetRevocations(), m.log.countOperations(func(o operation) bool { return o.patient == patient && o.grant == nil }))
 	}
 }
 
@@ -291,14 +291,14 @@ func TestLedgerAgreesWithNaiveReplay(t *testing.T) {
 		m := newMachine(t)
 		defer func() { require.NoError(t, m.ledger.Close()) }()
 		flush := func(t *rapid.T) {
-			_, err := m.ledger.Flush(context.Background())
+			_, err := m.ledger.FlushEntries(context.Background())
 			require.NoError(t, err)
 		}
 		for range 12 {
 			for range 5 {
 				m.applyEntry(t)
 			}
-			rapid.SampledFrom([]func(*rapid.T){m.compareView, m.compareView, m.compareView, flush, m.crash, m.restoreCheckpoint}).Draw(t, "action")(t)
+			rapid.SampledFrom([]func(*rapid.T){m.compareView, m.compareView, m.compareView, flush, m.crashLedger, m.restoreCheckpoint}).Draw(t, "action")(t)
 		}
 		m.compareView(t)
 		m.compareAudits(t, rapid.Uint32Range(0, 3).Draw(t, "page_size"))
@@ -310,18 +310,18 @@ func TestLedgerAgreesWithNaiveReplay(t *testing.T) {
 func TestAuditsAgreeAcrossIndexBlocks(t *testing.T) {
 	m := newMachine(t)
 	defer func() { require.NoError(t, m.ledger.Close()) }()
-	m.apply(t, true, m.newWrite(t, 0, 1, &scopes[0], 1<<40))
+	m.applyOperations(t, true, m.newWrite(t, 0, 1, &scopes[0], 1<<40))
 	for step := range 2*auditindex.BlockSize + 10 {
 		// Patient 0 stays. The others grant and revoke at different periods.
 		for patient := 1; patient < testPatientCount; patient++ {
 			if period := 20 * patient; step%period == 0 {
-				m.apply(t, true, m.newWrite(t, patient, 1, &scopes[0], 1<<40))
+				m.applyOperations(t, true, m.newWrite(t, patient, 1, &scopes[0], 1<<40))
 			} else if step%period == 13*patient {
-				m.apply(t, true, m.newWrite(t, patient, 1, nil, 0))
+				m.applyOperations(t, true, m.newWrite(t, patient, 1, nil, 0))
 			}
 		}
-		m.apply(t, true, m.newRoundStep(1))
-		m.apply(t, true, m.newRoundStep(1))
+		m.applyOperations(t, true, m.newRoundStep(1))
+		m.applyOperations(t, true, m.newRoundStep(1))
 	}
 	require.EqualValues(t, 2*auditindex.BlockSize+10, m.log.getHeadVersion(1))
 	for _, pageSize := range []uint32{0, 7, auditindex.BlockSize} {

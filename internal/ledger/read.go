@@ -226,13 +226,13 @@ func (l *Ledger) CountAmendmentImpact(studyID uint32, previous, next protocol.Sc
 	if err != nil {
 		return 0, 0, err
 	}
-	defer s.release()
+	defer s.releaseReference()
 	timeMs = max(timeMs, s.head.Load().TimeMs)
-	// Scanning the in-memory index instead would block Apply.
+	// Scanning the in-memory index instead would block ApplyEntry.
 	err = scanMandates(s.db, mandateRowTable.newKey().addUint32(studyID), func(_, _ uint32, mandate consent.Mandate) error {
-		if !consent.IsExpired(mandate.ExpiryMs, timeMs) && consent.Permits(mandate.Scope, previous) {
+		if !consent.IsExpired(mandate.ExpiryMs, timeMs) && consent.PermitsTerms(mandate.Scope, previous) {
 			coveringCount++
-			if !consent.Permits(mandate.Scope, next) {
+			if !consent.PermitsTerms(mandate.Scope, next) {
 				uncoveredCount++
 			}
 		}

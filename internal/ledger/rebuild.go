@@ -85,7 +85,7 @@ func (l *Ledger) applyOffline(timeMs int64, commands ...*fedfencev1.Command) ([]
 			entry.Membership.Members = append(entry.Membership.Members, &fedfencev1.Member{RaftId: holder.GetRaftId(), Incarnation: holder.GetIncarnation(), Voter: true})
 		}
 	}
-	results, err := l.Apply(entry)
+	results, err := l.ApplyEntry(entry)
 	if err != nil {
 		return nil, err
 	}

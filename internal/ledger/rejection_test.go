@@ -61,21 +61,21 @@ func newRejectionMachine(t require.TestingT) (*machine, map[string]*fedfencev1.C
 	}
 	for i, state := range []fedfencev1.StudyState{studyClosed, studyPaused, studyActive} {
 		study := uint32(closedStudy + i)
-		m.apply(t, true, operation{patient: -1, command: newCreation(strings.Repeat("a", 1+i))}, m.newAcquisition(study),
+		m.applyOperations(t, true, operation{patient: -1, command: newCreation(strings.Repeat("a", 1+i))}, m.newAcquisition(study),
 			operation{patient: -1, command: newStateChange(study, state, math.MaxInt64)})
 	}
-	m.apply(t, true, m.newWrite(t, 0, 1, &scopes[0], 1<<40), m.newWrite(t, rotatedPatient, 1, &scopes[0], 1<<40),
+	m.applyOperations(t, true, m.newWrite(t, 0, 1, &scopes[0], 1<<40), m.newWrite(t, rotatedPatient, 1, &scopes[0], 1<<40),
 		m.newWrite(t, 2, 1, &scopes[0], 1000), m.newWrite(t, 3, 1, &scopes[3], 1<<40), m.newRoundStep(1),
 		operation{patient: rotatedPatient, command: newRotation(rotatedPatient)})
 	m.timeMs += 1000
-	m.apply(t, true, m.newWrite(t, rotatedPatient, 1, &scopes[0], 1<<40))
+	m.applyOperations(t, true, m.newWrite(t, rotatedPatient, 1, &scopes[0], 1<<40))
 	return m, map[string]*fedfencev1.Command{
 		"enroll": {Actor: "registrar", Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: new(protocol.PatientID{9})[:], PublicKey: m.key}}},
 		"registrar revoke": m.newCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_RegistrarRevoke{
 			RegistrarRevoke: &fedfencev1.RegistrarRevoke{PatientId: new(protocol.PatientID{})[:]},
 		}}),
 		"amend": m.newCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_AmendTerms{
-			AmendTerms: &fedfencev1.AmendTerms{StudyId: 1, Terms: &fedfencev1.Terms{Version: 2, Scope: consent.ScopeToProto(scopes[1])}},
+			AmendTerms: &fedfencev1.AmendTerms{StudyId: 1, Terms: &fedfencev1.Terms{Version: 2, Scope: consent.ConvertScopeToProto(scopes[1])}},
 		}}),
 		"abort": m.newCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_AbortRound{
 			AbortRound: &fedfencev1.AbortRound{StudyId: 1, Epoch: 1, Round: 1, Reason: "test"},
@@ -99,7 +99,7 @@ func (m *machine) listRows(t require.TestingT) map[string]string {
 // applyCommand applies one command without the naive model, and requires a rejected one to change nothing.
 func (m *machine) applyCommand(t require.TestingT, command *fedfencev1.Command, clockConfirmed bool) *fedfencev1.Result {
 	state, rows := m.ledger.GetState(), m.listRows(t)
-	results, err := m.ledger.Apply(Entry{Index: state.AppliedIndex + 1, TimeMs: m.timeMs, ClockConfirmed: clockConfirmed, Commands: []*fedfencev1.Command{command}})
+	results, err := m.ledger.ApplyEntry(Entry{Index: state.AppliedIndex + 1, TimeMs: m.timeMs, ClockConfirmed: clockConfirmed, Commands: []*fedfencev1.Command{command}})
 	require.NoError(t, err)
 	require.NotEqual(t, results[0].GetRecord() == nil, results[0].GetRejection() == nil)
 	if results[0].GetRejection() != nil {

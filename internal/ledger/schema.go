@@ -192,7 +192,7 @@ type mandateRow struct {
 
 func newMandateRow(grant *protocol.Grant, index uint32, position uint64) mandateRow {
 	row := mandateRow{study: grant.Study, index: index, grantPosition: position, expiryMs: grant.ExpiryMs}
-	row.scope = appendMessage(nil, consent.ScopeToProto(grant.Scope))
+	row.scope = appendMessage(nil, consent.ConvertScopeToProto(grant.Scope))
 	for _, deviceKey := range grant.DeviceKeys {
 		fingerprint := deviceKey.Fingerprint()
 		row.fingerprints = append(row.fingerprints, fingerprint[:]...)
@@ -237,7 +237,7 @@ func scanMandates(reader pebble.Reader, prefix key, visit func(study, index uint
 			if err := parseMessage(mandateRowTable, row.scope, message); err != nil {
 				return err
 			}
-			scope = consent.ScopeFromProto(message)
+			scope = consent.ConvertScopeFromProto(message)
 			scopes[string(row.scope)] = scope
 		}
 		return visit(row.study, row.index, consent.Mandate{Scope: scope, GrantPosition: row.grantPosition, ExpiryMs: row.expiryMs})

@@ -26,7 +26,7 @@ const (
 )
 
 // store is one Pebble database with the in-memory tables loaded from it.
-// Restore replaces the store as a whole.
+// RestoreCheckpoint replaces the store as a whole.
 type store struct {
 	db   *pebble.DB
 	head atomic.Pointer[head]
@@ -34,7 +34,7 @@ type store struct {
 	// lifetime ends, with a cause, when the store fails, is replaced or is closed.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
-	// references counts the goroutines that use db, other than Apply.
+	// references counts the goroutines that use db, other than ApplyEntry.
 	references sync.WaitGroup
 	// indexSignal wakes the audit indexer.
 	indexSignal chan struct{}
@@ -53,7 +53,7 @@ type store struct {
 	keys keyTable
 
 	// frontier holds the roots of the Merkle tree's maximal complete subtrees,
-	// from left to right. Only Apply uses it.
+	// from left to right. Only ApplyEntry uses it.
 	frontier []tlog.Hash
 }
 
@@ -102,7 +102,7 @@ func openStore(options Options, directory string, mustExist bool) (*store, error
 	// Loading reads each block once, so it gets the smallest cache.
 	cache.resizeCache(s)
 	if err := s.loadTables(); err != nil {
-		return nil, errors.Join(s.reportError(err), s.close())
+		return nil, errors.Join(s.reportError(err), s.closeDatabase())
 	}
 	cache.resizeCache(s)
 	s.references.Go(func() { cache.resizeAfterFlushes(s) })
@@ -110,10 +110,10 @@ func openStore(options Options, directory string, mustExist bool) (*store, error
 	return s, nil
 }
 
-func (s *store) release() { s.references.Done() }
+func (s *store) releaseReference() { s.references.Done() }
 
-// close waits for the last reference. No new one may be taken.
-func (s *store) close() error {
+// closeDatabase waits for the last reference. No new one may be taken.
+func (s *store) closeDatabase() error {
 	s.stop(ErrClosed)
 	s.references.Wait()
 	return s.db.Close()
@@ -137,8 +137,8 @@ func (s *store) reportError(err error) error {
 	return err
 }
 
-// flush makes every committed batch durable.
-func (s *store) flush(ctx context.Context) error {
+// flushBatches makes every committed batch durable.
+func (s *store) flushBatches(ctx context.Context) error {
 	flushed, err := s.db.AsyncFlush()
 	if err != nil {
 		return fmt.Errorf("flush ledger: %w", err)

@@ -29,7 +29,7 @@ const mandateOverheadBytes = 32
 // than the records since. A view that is ahead of the ledger keeps its position.
 //
 // The ledger holds no resource during a call to send, so a stalled receiver
-// delays neither Apply, nor compaction, nor Restore.
+// delays neither ApplyEntry, nor compaction, nor RestoreCheckpoint.
 func (l *Ledger) SendChanges(ctx context.Context, afterPosition uint64, send func(*fedfencev1.FollowResponse) error) (uint64, error) {
 	if err := l.current.Load().getFailure(); err != nil && !errors.Is(err, errReplaced) {
 		return 0, err
@@ -172,7 +172,7 @@ func (c *changeStream) addChanges(ctx context.Context, position uint64, h *head)
 			return err
 		}
 		if len(records) == 0 {
-			return errReplaced // Restore moved the ledger to an earlier position.
+			return errReplaced // RestoreCheckpoint moved the ledger to an earlier position.
 		}
 		for _, record := range records {
 			if err := c.sendIfFull(ctx); err != nil {
@@ -200,7 +200,7 @@ func (c *changeStream) addRecord(record *fedfencev1.Record) error {
 	return c.addMandate(newMandateRow(grant, record.Granted.Index, record.Position))
 }
 
-// parseRecordedPayload parses a payload that Apply accepted.
+// parseRecordedPayload parses a payload that ApplyEntry accepted.
 func parseRecordedPayload[T protocol.Payload](signed *fedfencev1.SignedPayload) (T, error) {
 	payload, err := protocol.ParsePayload(signed.GetPayload())
 	typed, ok := payload.(T)

@@ -52,7 +52,7 @@ func startCluster(t testing.TB) *testCluster {
 		members = append(members, &fedfencev1.Member{Name: config.Name, Address: config.Address})
 	}
 	for index, config := range c.Ledgers {
-		require.NoError(t, replica.Bootstrap(vfs.Default, config.DataDirectory, config.Name, members))
+		require.NoError(t, replica.BootstrapDirectory(vfs.Default, config.DataDirectory, config.Name, members))
 		c.startNode(index, config)
 	}
 	for _, role := range allRoles {
@@ -71,7 +71,7 @@ func (c *testCluster) startNode(index int, config *node.Config) {
 	config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
 	ctx, cancel := context.WithCancel(context.Background())
 	runErr := make(chan error, 1)
-	go func() { runErr <- Run(ctx, config) }()
+	go func() { runErr <- RunNode(ctx, config) }()
 	c.stopFuncs[index] = sync.OnceFunc(func() {
 		cancel()
 		require.NoError(c.t, <-runErr)
@@ -141,7 +141,7 @@ func (c *testCluster) buildModel(value float32) []byte {
 func (c *testCluster) newStudyRequest() *fedfencev1.CreateStudyRequest {
 	return &fedfencev1.CreateStudyRequest{
 		RequestId: newRequestID(), Name: "arrhythmia", Title: "Arrhythmia", InitialModel: c.buildModel(0),
-		Terms:  &fedfencev1.Terms{Scope: consent.ScopeToProto(testScope), Description: "Detect rare arrhythmias."},
+		Terms:  &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(testScope), Description: "Detect rare arrhythmias."},
 		Config: &fedfencev1.RoundConfig{DurationMs: 60_000, CohortSize: 10, MinContributorCount: 1, ClipNorm: 1},
 	}
 }

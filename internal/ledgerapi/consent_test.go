@@ -173,7 +173,7 @@ func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
 		}
 	}
 	require.NoError(t, export.Err())
-	_, err = state.Apply(entry)
+	_, err = state.ApplyEntry(entry)
 	require.NoError(t, err)
 	require.Equal(t, c.getPosition(), state.GetState().Position)
 	s := &server{ledger: state, writeLimiter: newWriteLimiter(), metrics: &metrics{delayedWrites: prometheus.NewCounter(prometheus.CounterOpts{})}}

@@ -25,7 +25,7 @@ func (s deviceService) ListDeviceMandates(ctx context.Context, request *fedfence
 		return nil, err
 	}
 	err = runInSlot(ctx, s.auditSlots, func() (err error) {
-		nowMs, _ := s.replica.Now()
+		nowMs, _ := s.replica.GetLedgerTime()
 		response, err = s.ledger.ListDeviceMandates(ctx, patient, key, nowMs)
 		return err
 	})

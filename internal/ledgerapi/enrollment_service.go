@@ -27,7 +27,7 @@ func (s enrollmentService) IssueEnrollmentCode(ctx context.Context, request *fed
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
 	}
-	nowMs, _ := s.replica.Now()
+	nowMs, _ := s.replica.GetLedgerTime()
 	code := enrollmentCode{registrar: getCaller(ctx).Name, expirySeconds: uint32((nowMs + lifetimeMs + 999) / 1000), patient: protocol.NewID()}
 	var currentGeneration uint32
 	if len(request.GetPatientId()) > 0 {
@@ -96,7 +96,7 @@ func (s enrollmentService) checkRepetition(patient protocol.PatientID, generatio
 // generation the state machine accepts one: a patient ID enrolls once, and a
 // rotation names its generation. The request ID makes concurrent repetitions one command.
 func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode, generation uint32, publicKey []byte) (uint32, error) {
-	if nowMs, _ := s.replica.Now(); nowMs >= code.getExpiryMs() {
+	if nowMs, _ := s.replica.GetLedgerTime(); nowMs >= code.getExpiryMs() {
 		rejection := newRejection(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED, "code expired at %d, and ledger time is %d", code.getExpiryMs(), nowMs)
 		rejection.TimeMs = nowMs
 		return 0, newRejectionError(rejection)
@@ -107,6 +107,6 @@ func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode,
 		command.RequestId = digest[:len(protocol.ID{})]
 		command.Kind = &fedfencev1.Command_RotateKey{RotateKey: &fedfencev1.RotateKey{PatientId: code.patient[:], PublicKey: publicKey, KeyGeneration: generation}}
 	}
-	record, err := s.commitAsCaller(pki.WithIdentity(ctx, pki.Identity{Role: pki.RoleRegistrar, Name: code.registrar}), command)
+	record, err := s.commitAsCaller(pki.AttachIdentity(ctx, pki.Identity{Role: pki.RoleRegistrar, Name: code.registrar}), command)
 	return record.GetKeyGeneration(), err
 }

@@ -111,7 +111,7 @@ func (l *routingListener) serveUntilRouted(socket *gatedSocket) net.Conn {
 		return nil
 	}
 	state := conn.ConnectionState()
-	if _, authenticated := pki.IdentityFromState(&state); authenticated {
+	if _, authenticated := pki.GetPeerIdentity(&state); authenticated {
 		l.connections.removeSocket(socket)
 		return conn
 	}

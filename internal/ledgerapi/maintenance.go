@@ -67,7 +67,7 @@ func (m *modelMaintainer) deleteAbandonedModels() error {
 	if m.abandonedDeleted {
 		return nil
 	}
-	holder, serving := m.replica.Holder()
+	holder, serving := m.replica.GetModelHolder()
 	if !serving || !slices.ContainsFunc(m.ledger.GetState().Membership.GetMembers(), func(member *fedfencev1.Member) bool {
 		return member.GetRaftId() == holder.GetRaftId() && member.GetIncarnation() == holder.GetIncarnation()
 	}) {

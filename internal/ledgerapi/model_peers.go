@@ -19,7 +19,7 @@ func (s *server) newTransferClient(member *fedfencev1.Member) fedfencev1connect.
 // listModelPeers returns the other members as sources of model repair.
 func (s *server) listModelPeers() []modelstore.Peer {
 	var peers []modelstore.Peer
-	for _, member := range s.replica.Members() {
+	for _, member := range s.replica.ListMembers() {
 		if member.GetName() == s.name {
 			continue
 		}
@@ -48,7 +48,7 @@ func (s *server) stageOnMajority(ctx context.Context, request *fedfencev1.StageI
 		response *fedfencev1.StageInitialModelResponse
 		err      error
 	}
-	members := s.replica.Members()
+	members := s.replica.ListMembers()
 	replies := make(chan reply, len(members))
 	voterCount := 0
 	for _, member := range members {

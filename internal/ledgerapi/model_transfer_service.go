@@ -11,7 +11,7 @@ type modelTransferService struct{ *server }
 
 func (s modelTransferService) StageInitialModel(ctx context.Context, request *fedfencev1.StageInitialModelRequest) (*fedfencev1.StageInitialModelResponse, error) {
 	holder, err := s.stageModel(ctx, request.GetModel(), func() error {
-		return s.models.StageInitial(request.GetStudyName(), request.GetModel())
+		return s.models.StageInitialModel(request.GetStudyName(), request.GetModel())
 	})
 	if err != nil {
 		return nil, err
@@ -33,7 +33,7 @@ func (s *server) stageModel(ctx context.Context, model []byte, stage func() erro
 		return nil, rejectRequest(reasonInvalidArgument, "model has %d bytes, expected 1 to %d", len(model), tensor.MaxModelSize)
 	}
 	// Read first: an incarnation that begins during the write has not seen all of it.
-	holder, serving := s.replica.Holder()
+	holder, serving := s.replica.GetModelHolder()
 	if !serving {
 		return nil, errRecovering
 	}

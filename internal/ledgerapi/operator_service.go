@@ -12,13 +12,13 @@ import (
 type operatorService struct{ *server }
 
 func (s operatorService) GetReplicaStatus(context.Context, *fedfencev1.GetReplicaStatusRequest) (*fedfencev1.GetReplicaStatusResponse, error) {
-	return &fedfencev1.GetReplicaStatusResponse{Status: s.replica.Status()}, nil
+	return &fedfencev1.GetReplicaStatusResponse{Status: s.replica.GetStatus()}, nil
 }
 
 func (s operatorService) GetClusterStatus(ctx context.Context, _ *fedfencev1.GetClusterStatusRequest) (*fedfencev1.GetClusterStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	status, err := s.replica.Heartbeat(ctx, &fedfencev1.HeartbeatRequest{})
+	status, err := s.replica.SendHeartbeat(ctx, &fedfencev1.HeartbeatRequest{})
 	if err != nil {
 		return nil, err
 	}

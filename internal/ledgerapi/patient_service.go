@@ -120,7 +120,7 @@ func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAud
 	}
 	var audit *fedfencev1.GetAuditResponse
 	err = runInSlot(ctx, s.auditSlots, func() (err error) {
-		nowMs, _ := s.replica.Now()
+		nowMs, _ := s.replica.GetLedgerTime()
 		audit, err = s.ledger.GetAudit(ctx, patient, nowMs, request.GetPageSize(), request.GetPageToken())
 		return err
 	})
@@ -168,7 +168,7 @@ func (s patientService) authorizeSignedAudit(ctx context.Context, signed *fedfen
 		return patient, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION,
 			"key generation %d was replaced by a key rotation", request.KeyGeneration)
 	}
-	nowMs, _ := s.replica.Now()
+	nowMs, _ := s.replica.GetLedgerTime()
 	if request.IssuedAtMs < nowMs-protocol.AuditRequestLifetimeMs || request.IssuedAtMs > nowMs+protocol.AuditRequestLifetimeMs {
 		rejection := newRejection(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED,
 			"audit request was issued at %d, more than %d ms from ledger time %d", request.IssuedAtMs, protocol.AuditRequestLifetimeMs, nowMs)

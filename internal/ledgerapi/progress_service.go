@@ -22,7 +22,7 @@ func (s progressService) GetRoundProgress(ctx context.Context, request *fedfence
 	}
 	response := &fedfencev1.GetRoundProgressResponse{Study: study}
 	if study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
-		heartbeat, err := s.replica.Heartbeat(ctx, new(fedfencev1.HeartbeatRequest))
+		heartbeat, err := s.replica.SendHeartbeat(ctx, new(fedfencev1.HeartbeatRequest))
 		if err != nil {
 			return nil, err
 		}
@@ -34,7 +34,7 @@ func (s progressService) GetRoundProgress(ctx context.Context, request *fedfence
 		}
 		response.Counts = tally.CountMandates()
 	}
-	response.TimeMs, _ = s.replica.Now()
+	response.TimeMs, _ = s.replica.GetLedgerTime()
 	return response, nil
 }
 

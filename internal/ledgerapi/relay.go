@@ -36,11 +36,11 @@ func (s *server) relayWrite(ctx context.Context, request *fedfencev1.WriteReques
 // listRelayTargets returns the other members, the leader first if it is known.
 // A replica with an empty disk knows only the members of its cluster file.
 func (s *server) listRelayTargets() []*fedfencev1.Member {
-	members := s.replica.Members()
+	members := s.replica.ListMembers()
 	if len(members) == 0 {
 		members = s.seeds
 	}
-	leader := s.replica.Status().GetLeader()
+	leader := s.replica.GetStatus().GetLeader()
 	var targets []*fedfencev1.Member
 	for _, index := range rand.Perm(len(members)) {
 		switch member := members[index]; member.GetName() {

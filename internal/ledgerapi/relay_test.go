@@ -21,7 +21,7 @@ func TestRecoveringReplicaRelaysConsentWrites(t *testing.T) {
 	// The peers cannot reach the replica at this address, so its recovery never completes.
 	c.stopFuncs[2]()
 	var ports freeport.Pool
-	defer ports.Release()
+	defer ports.ReleaseAddresses()
 	address, err := ports.ReserveAddress()
 	require.NoError(t, err)
 	config := c.Ledgers[2]

@@ -56,7 +56,7 @@ func (s roundService) Follow(ctx context.Context, request *fedfencev1.FollowRequ
 }
 
 func (s *server) hasLeader() bool {
-	status := s.replica.Status()
+	status := s.replica.GetStatus()
 	return status.GetServing() && status.GetLeader() != ""
 }
 
@@ -64,7 +64,7 @@ func (s roundService) Heartbeat(ctx context.Context, request *fedfencev1.Heartbe
 	if presence := request.GetPresence(); presence != nil {
 		presence.Name = getCaller(ctx).Name
 	}
-	return s.replica.Heartbeat(ctx, request)
+	return s.replica.SendHeartbeat(ctx, request)
 }
 
 func (s roundService) Commit(ctx context.Context, request *fedfencev1.CommitRequest) (*fedfencev1.CommitResponse, error) {
@@ -81,11 +81,11 @@ func (s roundService) Commit(ctx context.Context, request *fedfencev1.CommitRequ
 }
 
 func (s roundService) Hold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
-	return s.replica.Hold(ctx, request)
+	return s.replica.RequestHold(ctx, request)
 }
 
 func (s roundService) StageModel(ctx context.Context, request *fedfencev1.StageModelRequest) (*fedfencev1.StageModelResponse, error) {
-	stage := func() error { return s.models.Stage(request.GetStudyId(), request.GetRound(), request.GetModel()) }
+	stage := func() error { return s.models.StageModel(request.GetStudyId(), request.GetRound(), request.GetModel()) }
 	holder, err := s.stageModel(ctx, request.GetModel(), stage)
 	if errors.Is(err, modelstore.ErrRoundNotOpened) {
 		// The coordinator saw the round open, so this replica only lags.

@@ -32,10 +32,10 @@ const (
 	idleTimeout  = time.Minute
 )
 
-// Run serves one ledger node at config.ListenAddress. When ctx ends, it hands
+// RunNode serves one ledger node at config.ListenAddress. When ctx ends, it hands
 // over leadership, refuses new calls, lets those in progress finish, and returns nil. It returns
 // an error if the node cannot start or its storage fails.
-func Run(ctx context.Context, config *node.Config) (err error) {
+func RunNode(ctx context.Context, config *node.Config) (err error) {
 	draining, beginDrain := context.WithCancel(context.WithoutCancel(ctx))
 	defer beginDrain()
 	var modelsRepaired atomic.Bool
@@ -53,18 +53,18 @@ func Run(ctx context.Context, config *node.Config) (err error) {
 	defer s.peerClient.CloseIdleConnections()
 	defer s.aggregatorClient.CloseIdleConnections()
 	// Loading the state takes seconds. Until now, clients were refused at once and tried another replica.
-	listener, err := netconn.Listen(draining, config.ListenAddress)
+	listener, err := netconn.ListenTCP(draining, config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("start ledger %s: %w", config.Name, err)
 	}
 	defer listener.Close()
-	stopMetrics, err := config.StartMetricsServer(s.checkReady)
+	stopMetrics, err := config.StartMetricsServer(s.checkReadiness)
 	if err != nil {
 		return err
 	}
 	defer stopMetrics()
 
-	tlsConfig, connections := config.ServerTLS(), newConnectionLimiter(getConnectionLimit())
+	tlsConfig, connections := config.NewServerTLSConfig(), newConnectionLimiter(getConnectionLimit())
 	tlsConfig.NextProtos = []string{replica.ALPN, "h2", "http/1.1"}
 	httpServer := s.newHTTPServer(connections)
 	serveErr := make(chan error, 1)
@@ -76,8 +76,8 @@ func Run(ctx context.Context, config *node.Config) (err error) {
 	select {
 	case <-ctx.Done():
 		r.TransferLeadership(leadershipTransferTimeout)
-	case <-r.Done():
-		err = r.Err()
+	case <-r.WatchShutdown():
+		err = r.GetError()
 	case err = <-serveErr:
 	}
 	// The listener stays open during the drain, because Raft peers share it.
@@ -99,7 +99,7 @@ func startReplica(config *node.Config, areModelsRepaired func() bool) (*replica.
 	return replica.Start(replica.Config{
 		Cluster: config.Cluster.ID,
 		Name:    config.Name, Address: config.Address, Seeds: config.ListLedgerMembers(), Directory: config.DataDirectory,
-		Now: config.Now, AreModelsRepaired: areModelsRepaired, Logger: config.Logger, Metrics: config.Metrics,
+		Now: config.ReadClock, AreModelsRepaired: areModelsRepaired, Logger: config.Logger, Metrics: config.Metrics,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := config.DialPeer(ctx, pki.RoleLedger, address, replica.ALPN)
 			if err != nil {
@@ -113,7 +113,7 @@ func startReplica(config *node.Config, areModelsRepaired func() bool) (*replica.
 func newServer(draining context.Context, config *node.Config, r *replica.Replica) (*server, error) {
 	s := &server{
 		name: config.Name, cluster: config.Cluster.ID, logger: config.Logger, checkpointSigner: config.CheckpointSigner,
-		seeds: config.ListLedgerMembers(), replica: r, ledger: r.Ledger(), peerClient: config.NewPeerClient(pki.RoleLedger), draining: draining,
+		seeds: config.ListLedgerMembers(), replica: r, ledger: r.GetLedger(), peerClient: config.NewPeerClient(pki.RoleLedger), draining: draining,
 		aggregatorClient: config.NewPeerClient(pki.RoleAggregator), enrollmentKey: config.DeriveKey("fedfence enrollment code v1"),
 	}
 	var err error
@@ -128,8 +128,8 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 	return s, nil
 }
 
-func (s *server) checkReady() error {
-	switch status := s.replica.Status(); {
+func (s *server) checkReadiness() error {
+	switch status := s.replica.GetStatus(); {
 	case s.draining.Err() != nil:
 		return errDraining
 	case !status.GetServing():
@@ -143,7 +143,7 @@ func (s *server) checkReady() error {
 func (s *server) newHTTPServer(connections *connectionLimiter) *http.Server {
 	servePeer := func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 		state := conn.ConnectionState()
-		if identity, _ := pki.IdentityFromState(&state); identity.Role == pki.RoleLedger {
+		if identity, _ := pki.GetPeerIdentity(&state); identity.Role == pki.RoleLedger {
 			s.replica.ServePeer(conn, identity.Name)
 		}
 	}

@@ -107,12 +107,12 @@ func (s *server) newHandler() http.Handler {
 	mux.Handle(fedfencev1connect.NewAuditorServiceHandler(auditorService{s}, options))
 	mux.Handle(fedfencev1connect.NewReceiptServiceHandler(receiptService{s}, options))
 	mux.Handle(fedfencev1connect.NewModelTransferServiceHandler(modelTransferService{s}, options))
-	return pki.Middleware(newGuard(s, s.refuseRevokedCredentials(mux)))
+	return pki.WrapHandler(newGuard(s, s.refuseRevokedCredentials(mux)))
 }
 
 // getCaller returns the zero Identity for a caller without a certificate.
 func getCaller(ctx context.Context) pki.Identity {
-	identity, _ := pki.IdentityFromContext(ctx)
+	identity, _ := pki.GetCallerIdentity(ctx)
 	return identity
 }
 
@@ -133,7 +133,7 @@ func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Co
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	return s.replica.Propose(ctx, commands...)
+	return s.replica.ProposeCommands(ctx, commands...)
 }
 
 // proposeAsCaller proposes a command in the name of the caller's credential.

@@ -85,9 +85,9 @@ func (s studyService) AmendTerms(ctx context.Context, request *fedfencev1.AmendT
 	}
 	response := &fedfencev1.AmendTermsResponse{Study: study}
 	if err := runInSlot(ctx, s.auditSlots, func() (err error) {
-		nowMs, _ := s.replica.Now()
+		nowMs, _ := s.replica.GetLedgerTime()
 		response.CoveringCount, response.UncoveredCount, err = s.ledger.CountAmendmentImpact(
-			studyID, consent.ScopeFromProto(previous.GetScope()), consent.ScopeFromProto(terms.GetScope()), nowMs)
+			studyID, consent.ConvertScopeFromProto(previous.GetScope()), consent.ConvertScopeFromProto(terms.GetScope()), nowMs)
 		return err
 	}); err != nil {
 		return nil, err

@@ -111,7 +111,7 @@ func (s studyService) GetModel(ctx context.Context, request *fedfencev1.GetModel
 			return nil, err
 		}
 	}
-	model, hash, err := s.models.Read(ctx, studyID, number)
+	model, hash, err := s.models.ReadModel(ctx, studyID, number)
 	if err != nil {
 		return nil, err
 	}

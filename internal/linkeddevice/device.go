@@ -23,7 +23,7 @@ const (
 	syntheticBeatCount = 32
 )
 
-// Config holds the parameters of Run.
+// Config holds the parameters of RunTraining.
 type Config struct {
 	Pairing protocol.Pairing
 	Key     protocol.Signer
@@ -41,9 +41,9 @@ type runner struct {
 	reportMutex sync.Mutex
 }
 
-// Run trains until ctx ends, and then returns nil. It returns an error if the
+// RunTraining trains until ctx ends, and then returns nil. It returns an error if the
 // data file is missing, or if the patient's key does not match the pairing.
-func Run(ctx context.Context, exchange *client.Client, config Config) error {
+func RunTraining(ctx context.Context, exchange *client.Client, config Config) error {
 	if _, err := os.Stat(config.DataPath); config.DataPath != "" && err != nil {
 		return fmt.Errorf("read data file: %w", err)
 	}

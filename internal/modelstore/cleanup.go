@@ -28,7 +28,7 @@ func (s *Store) cleanStudy(study *fedfencev1.Study) error {
 	// before study has completed.
 	cursor := s.getProgress(study.GetId())
 	if !cursor.InitialCleaned {
-		if err := s.cleanInitial(study); err != nil {
+		if err := s.cleanInitialModels(study); err != nil {
 			return err
 		}
 		s.updateProgress(study.GetId(), func(p *studyProgress) { p.InitialCleaned = true })
@@ -44,8 +44,8 @@ func (s *Store) cleanStudy(study *fedfencev1.Study) error {
 	return nil
 }
 
-func (s *Store) cleanInitial(study *fedfencev1.Study) error {
-	committed, err := s.getCommitted(study.GetId(), 0)
+func (s *Store) cleanInitialModels(study *fedfencev1.Study) error {
+	committed, err := s.getCommittedModel(study.GetId(), 0)
 	if err != nil {
 		return err
 	}

@@ -115,7 +115,7 @@ func newFixture(t *testing.T, ledger *fakeLedger) *fixture {
 // newStudyFixture returns a fixture whose study has version 0.
 func newStudyFixture(t *testing.T) *fixture {
 	f := newFixture(t, new(fakeLedger))
-	require.NoError(t, f.StageInitial(studyName, initialModel))
+	require.NoError(t, f.StageInitialModel(studyName, initialModel))
 	f.ledger.createStudy(initialModel)
 	return f
 }
@@ -156,7 +156,7 @@ func (f *fixture) countSyncs() *int {
 }
 
 func (f *fixture) publishModel(model []byte) {
-	require.NoError(f.t, f.Stage(studyID, f.ledger.openRound(), model))
+	require.NoError(f.t, f.StageModel(studyID, f.ledger.openRound(), model))
 	f.ledger.endRound(model)
 }
 
@@ -172,7 +172,7 @@ func (f *fixture) requireLocalModel(version uint64, expected []byte) {
 }
 
 func (f *fixture) getModelPath(version uint64) string {
-	model, err := f.getCommitted(studyID, version)
+	model, err := f.getCommittedModel(studyID, version)
 	require.NoError(f.t, err)
 	return model.path
 }

@@ -60,8 +60,8 @@ type committedModel struct {
 	path    string
 }
 
-// listCommitted returns the models of up to limit versions, from firstNumber.
-func (s *Store) listCommitted(study *fedfencev1.Study, firstNumber uint64, limit int) ([]committedModel, error) {
+// listCommittedModels returns the models of up to limit versions, from firstNumber.
+func (s *Store) listCommittedModels(study *fedfencev1.Study, firstNumber uint64, limit int) ([]committedModel, error) {
 	versions, err := s.config.Ledger.ListVersions(study.GetId(), firstNumber, limit)
 	if err != nil {
 		return nil, fmt.Errorf("list versions of study %d from %d: %w", study.GetId(), firstNumber, err)
@@ -77,9 +77,9 @@ func (s *Store) listCommitted(study *fedfencev1.Study, firstNumber uint64, limit
 	return models, nil
 }
 
-func (s *Store) getCommitted(studyID uint32, number uint64) (committedModel, error) {
+func (s *Store) getCommittedModel(studyID uint32, number uint64) (committedModel, error) {
 	if study := s.findStudy(studyID); study != nil && number <= study.GetHeadVersion() {
-		models, err := s.listCommitted(study, number, 1)
+		models, err := s.listCommittedModels(study, number, 1)
 		if err != nil {
 			return committedModel{}, err
 		}
@@ -104,7 +104,7 @@ func (s *Store) getPublishedPath(studyID uint32, number uint64) (string, error) 
 	if round.GetState() == fedfencev1.RoundState_ROUND_STATE_ABORTED {
 		return "", nil
 	}
-	model, err := s.getCommitted(studyID, round.GetParentVersion()+1)
+	model, err := s.getCommittedModel(studyID, round.GetParentVersion()+1)
 	return model.path, err
 }
 

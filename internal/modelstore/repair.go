@@ -31,7 +31,7 @@ func (m committedModel) String() string {
 	return fmt.Sprintf("study %d, version %d", m.version.GetStudyId(), m.version.GetNumber())
 }
 
-func (s *Store) readVerified(model committedModel) ([]byte, error) {
+func (s *Store) readVerifiedModel(model committedModel) ([]byte, error) {
 	data, err := readFile(s.config.FS, model.path, tensor.MaxModelSize)
 	if err == nil && !model.matchesHash(data) {
 		err = errors.New("content does not match the hash")
@@ -47,25 +47,25 @@ func (s *Store) readVerified(model committedModel) ([]byte, error) {
 
 // ReadLocal returns this replica's copy of a committed model, and never asks a peer.
 func (s *Store) ReadLocal(studyID uint32, version uint64) ([]byte, error) {
-	model, err := s.getCommitted(studyID, version)
+	model, err := s.getCommittedModel(studyID, version)
 	if err != nil {
 		return nil, err
 	}
-	return s.readVerified(model)
+	return s.readVerifiedModel(model)
 }
 
-// Read returns a committed model and its hash, and repairs a missing or corrupt
+// ReadModel returns a committed model and its hash, and repairs a missing or corrupt
 // copy from a peer. It returns ErrMissing only if no replica has an intact copy.
-func (s *Store) Read(ctx context.Context, studyID uint32, version uint64) (data, hash []byte, err error) {
-	model, err := s.getCommitted(studyID, version)
+func (s *Store) ReadModel(ctx context.Context, studyID uint32, version uint64) (data, hash []byte, err error) {
+	model, err := s.getCommittedModel(studyID, version)
 	if err != nil {
 		return nil, nil, err
 	}
-	if data, err = s.readVerified(model); err != nil {
+	if data, err = s.readVerifiedModel(model); err != nil {
 		if data, err = s.fetchModel(ctx, model); err != nil {
 			return nil, nil, err
 		}
-		if err := s.storeFetched(model, data); err != nil {
+		if err := s.storeFetchedModel(model, data); err != nil {
 			s.config.Logger.Warn("repaired model was not stored", "error", err)
 		}
 	}
@@ -96,7 +96,7 @@ func (s *Store) fetchModel(ctx context.Context, model committedModel) ([]byte, e
 	return nil, fmt.Errorf("fetch model of %v from %d peers: %w", model, len(peers), cause)
 }
 
-func (s *Store) storeFetched(model committedModel, data []byte) error {
+func (s *Store) storeFetchedModel(model committedModel, data []byte) error {
 	if err := s.storeModel(model.path, data, func() error { return nil }); err != nil {
 		return fmt.Errorf("store model of %v: %w", model, err)
 	}
@@ -119,7 +119,7 @@ func (s *Store) repairModel(ctx context.Context, model committedModel) error {
 	if err != nil {
 		return err
 	}
-	return s.storeFetched(model, data)
+	return s.storeFetchedModel(model, data)
 }
 
 // RepairNewVersions fetches the missing models among the versions that no
@@ -137,7 +137,7 @@ func (s *Store) RepairNewVersions(ctx context.Context) error {
 
 func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error {
 	for next := s.getProgress(study.GetId()).NextVersion; next <= study.GetHeadVersion(); {
-		models, err := s.listCommitted(study, next, repairPageSize)
+		models, err := s.listCommittedModels(study, next, repairPageSize)
 		if err != nil {
 			return err
 		}
@@ -166,14 +166,14 @@ func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error 
 // by which the caller paces it, and whether it completed a cycle.
 func (s *Store) ScrubNextModel(ctx context.Context) (sizeBytes int, cycleComplete bool, err error) {
 	cursor, cycleComplete := s.advanceScrubCursor()
-	model, err := s.getCommitted(cursor.StudyID, cursor.Version)
+	model, err := s.getCommittedModel(cursor.StudyID, cursor.Version)
 	if errors.Is(err, ErrNotCommitted) {
 		return 0, cycleComplete, nil
 	}
 	if err != nil {
 		return 0, cycleComplete, err
 	}
-	data, err := s.readVerified(model)
+	data, err := s.readVerifiedModel(model)
 	if err != nil {
 		err = s.repairModel(ctx, model)
 	}

@@ -5,10 +5,10 @@ import (
 	"fmt"
 )
 
-// Stage makes a candidate of an open round durable. For an ended round it
+// StageModel makes a candidate of an open round durable. For an ended round it
 // accepts only the published model, which a replica outside the first majority
 // may receive late.
-func (s *Store) Stage(studyID uint32, round uint64, model []byte) error {
+func (s *Store) StageModel(studyID uint32, round uint64, model []byte) error {
 	hash := sha256.Sum256(model)
 	path := s.getRoundPath(studyID, round, hash[:])
 	err := s.storeModel(path, model, func() error {
@@ -54,8 +54,8 @@ func (s *Store) PrepareDirectories() error {
 	return nil
 }
 
-// StageInitial makes a candidate for version 0 of the named study durable.
-func (s *Store) StageInitial(studyName string, model []byte) error {
+// StageInitialModel makes a candidate for version 0 of the named study durable.
+func (s *Store) StageInitialModel(studyName string, model []byte) error {
 	hash := sha256.Sum256(model)
 	name := formatInitialName(studyName, hash[:])
 	path := s.config.FS.PathJoin(s.getInitialDirectory(), name)
@@ -65,7 +65,7 @@ func (s *Store) StageInitial(studyName string, model []byte) error {
 			if study.GetName() != studyName {
 				continue
 			}
-			committed, err := s.getCommitted(study.GetId(), 0)
+			committed, err := s.getCommittedModel(study.GetId(), 0)
 			if err == nil && committed.path != path {
 				return ErrStudyExists
 			}

@@ -13,7 +13,7 @@ import (
 
 func TestStagedModelsSurvivePowerLoss(t *testing.T) {
 	f := newStudyFixture(t)
-	require.NoError(t, f.Stage(studyID, f.ledger.openRound(), []byte("candidate")))
+	require.NoError(t, f.StageModel(studyID, f.ledger.openRound(), []byte("candidate")))
 	f.crashAndReopen()
 	f.ledger.endRound([]byte("candidate"))
 	f.requireLocalModel(0, initialModel)
@@ -36,7 +36,7 @@ func TestFirstStageUsesTwoFsyncsInAPreparedDirectory(t *testing.T) {
 	require.NoError(t, f.PrepareDirectories())
 	syncCount := f.countSyncs()
 	require.NoError(t, f.PrepareDirectories())
-	require.NoError(t, f.Stage(studyID, round, []byte("first")))
+	require.NoError(t, f.StageModel(studyID, round, []byte("first")))
 	require.Equal(t, 2, *syncCount)
 	f.crashAndReopen()
 	f.requireFiles(string(initialModel), "first")
@@ -54,14 +54,14 @@ func TestStageReportsEveryWriteFailure(t *testing.T) {
 			}
 			return nil
 		}
-		err := f.Stage(studyID, round, []byte("candidate"))
+		err := f.StageModel(studyID, round, []byte("candidate"))
 		if writeIndex < failingIndex {
 			require.NoError(t, err)
 			require.Greater(t, failingIndex, 4)
 			return
 		}
 		require.ErrorIs(t, err, errorfs.ErrInjected)
-		require.NoError(t, f.Stage(studyID, round, []byte("candidate")))
+		require.NoError(t, f.StageModel(studyID, round, []byte("candidate")))
 		f.crashAndReopen()
 		f.requireFiles(string(initialModel), "candidate")
 	}
@@ -70,9 +70,9 @@ func TestStageReportsEveryWriteFailure(t *testing.T) {
 func TestCandidatesAreUnreadableAndDeletedWhenTheirRoundEnds(t *testing.T) {
 	f := newStudyFixture(t)
 	round := f.ledger.openRound()
-	require.NoError(t, f.Stage(studyID, round, []byte("rejected")))
-	require.NoError(t, f.Stage(studyID, round, []byte("published")))
-	_, _, err := f.Read(t.Context(), studyID, 1)
+	require.NoError(t, f.StageModel(studyID, round, []byte("rejected")))
+	require.NoError(t, f.StageModel(studyID, round, []byte("published")))
+	_, _, err := f.ReadModel(t.Context(), studyID, 1)
 	require.ErrorIs(t, err, ErrNotCommitted)
 	_, err = f.ReadLocal(studyID, 1)
 	require.ErrorIs(t, err, ErrNotCommitted)
@@ -80,9 +80,9 @@ func TestCandidatesAreUnreadableAndDeletedWhenTheirRoundEnds(t *testing.T) {
 	f.requireFiles(string(initialModel), "rejected", "published")
 
 	f.ledger.endRound([]byte("published"))
-	require.NoError(t, f.Stage(studyID, f.ledger.openRound(), []byte("aborted")))
+	require.NoError(t, f.StageModel(studyID, f.ledger.openRound(), []byte("aborted")))
 	f.ledger.endRound(nil)
-	require.NoError(t, f.Stage(studyID, f.ledger.openRound(), []byte("open")))
+	require.NoError(t, f.StageModel(studyID, f.ledger.openRound(), []byte("open")))
 	require.NoError(t, f.DeleteEndedCandidates())
 	f.crashAndReopen()
 	f.requireFiles(string(initialModel), "published", "open")
@@ -91,22 +91,22 @@ func TestCandidatesAreUnreadableAndDeletedWhenTheirRoundEnds(t *testing.T) {
 func TestStageRefusals(t *testing.T) {
 	f := newStudyFixture(t)
 	model := []byte("published")
-	require.ErrorIs(t, f.Stage(studyID, 0, model), ErrRoundEnded)
-	require.ErrorIs(t, f.Stage(studyID, 1, model), ErrRoundNotOpened)
-	require.ErrorIs(t, f.Stage(studyID+1, 1, model), ErrRoundNotOpened)
-	require.ErrorIs(t, f.StageInitial(studyName, model), ErrStudyExists)
+	require.ErrorIs(t, f.StageModel(studyID, 0, model), ErrRoundEnded)
+	require.ErrorIs(t, f.StageModel(studyID, 1, model), ErrRoundNotOpened)
+	require.ErrorIs(t, f.StageModel(studyID+1, 1, model), ErrRoundNotOpened)
+	require.ErrorIs(t, f.StageInitialModel(studyName, model), ErrStudyExists)
 	f.ledger.openRound()
 	f.diskErr = errors.New("disk space is reserved")
-	require.ErrorIs(t, f.Stage(studyID, 1, model), f.diskErr)
+	require.ErrorIs(t, f.StageModel(studyID, 1, model), f.diskErr)
 	f.diskErr = nil
 	f.ledger.endRound(nil)
-	require.ErrorIs(t, f.Stage(studyID, 1, model), ErrRoundEnded)
+	require.ErrorIs(t, f.StageModel(studyID, 1, model), ErrRoundEnded)
 	f.ledger.openRound()
 	f.ledger.endRound(model)
-	require.ErrorIs(t, f.Stage(studyID, 2, []byte("other")), ErrRoundEnded)
+	require.ErrorIs(t, f.StageModel(studyID, 2, []byte("other")), ErrRoundEnded)
 	f.requireFiles(string(initialModel))
 
-	require.NoError(t, f.Stage(studyID, 2, model), "the published model may arrive late")
+	require.NoError(t, f.StageModel(studyID, 2, model), "the published model may arrive late")
 	f.requireLocalModel(1, model)
 }
 
@@ -120,7 +120,7 @@ func TestRoundThatEndsDuringStagingLeavesNoCandidate(t *testing.T) {
 		f.ledger.endRound(nil)
 		return f.DeleteEndedCandidates()
 	}
-	require.ErrorIs(t, f.Stage(studyID, round, []byte("late")), ErrRoundEnded)
+	require.ErrorIs(t, f.StageModel(studyID, round, []byte("late")), ErrRoundEnded)
 	f.requireFiles(string(initialModel))
 }
 
@@ -131,10 +131,10 @@ func TestConcurrentStagingAndCleanupKeepExactlyThePublishedModels(t *testing.T) 
 	for range 100 {
 		round := f.ledger.openRound()
 		for index := range 3 {
-			group.Go(func() { _ = f.Stage(studyID, round, fmt.Appendf(nil, "candidate %d", index)) })
+			group.Go(func() { _ = f.StageModel(studyID, round, fmt.Appendf(nil, "candidate %d", index)) })
 		}
 		model := fmt.Sprintf("model %d", round)
-		require.NoError(t, f.Stage(studyID, round, []byte(model)))
+		require.NoError(t, f.StageModel(studyID, round, []byte(model)))
 		f.ledger.endRound([]byte(model))
 		require.NoError(t, f.DeleteEndedCandidates())
 		expected = append(expected, model)
@@ -145,17 +145,17 @@ func TestConcurrentStagingAndCleanupKeepExactlyThePublishedModels(t *testing.T) 
 
 func TestInitialCandidatesAreDeletedOnlyWhenUncommittable(t *testing.T) {
 	f := newFixture(t, new(fakeLedger))
-	require.NoError(t, f.StageInitial(studyName, initialModel))
-	require.NoError(t, f.StageInitial(studyName, []byte("competing")))
-	require.NoError(t, f.StageInitial("../abandoned", []byte("abandoned")))
-	require.NoError(t, f.StageInitial("retried", []byte("retried")))
+	require.NoError(t, f.StageInitialModel(studyName, initialModel))
+	require.NoError(t, f.StageInitialModel(studyName, []byte("competing")))
+	require.NoError(t, f.StageInitialModel("../abandoned", []byte("abandoned")))
+	require.NoError(t, f.StageInitialModel("retried", []byte("retried")))
 	f.ledger.createStudy(initialModel)
 	require.NoError(t, f.DeleteEndedCandidates())
 	require.NoError(t, f.DeleteAbandonedInitialModels())
 	f.requireFiles(string(initialModel), "abandoned", "retried")
 
 	f.crashAndReopen()
-	require.NoError(t, f.StageInitial("retried", []byte("retried")))
+	require.NoError(t, f.StageInitialModel("retried", []byte("retried")))
 	require.NoError(t, f.DeleteAbandonedInitialModels())
 	f.requireFiles(string(initialModel), "retried")
 }
@@ -177,7 +177,7 @@ func TestReadRepairsFromThePeerWithAnIntactCopy(t *testing.T) {
 		damage()
 		_, err := f.ReadLocal(studyID, 1)
 		require.ErrorIs(t, err, ErrMissing)
-		model, _, err := f.Read(t.Context(), studyID, 1)
+		model, _, err := f.ReadModel(t.Context(), studyID, 1)
 		require.NoError(t, err)
 		require.Equal(t, "model", string(model))
 		f.requireLocalModel(1, model)
@@ -189,12 +189,12 @@ func TestRepairDistinguishesUnreachablePeersFromLoss(t *testing.T) {
 	f := newFixture(t, ledger)
 	f.peers = []Peer{newFixture(t, ledger).fetchModel, failFetch}
 	require.ErrorIs(t, f.RepairNewVersions(t.Context()), errUnreachable)
-	_, _, err := f.Read(t.Context(), studyID, 0)
+	_, _, err := f.ReadModel(t.Context(), studyID, 0)
 	require.ErrorIs(t, err, errUnreachable)
 
 	f.peers = f.peers[:1]
 	require.NoError(t, f.RepairNewVersions(t.Context()))
-	_, _, err = f.Read(t.Context(), studyID, 0)
+	_, _, err = f.ReadModel(t.Context(), studyID, 0)
 	require.ErrorIs(t, err, ErrMissing)
 }
 

@@ -5,8 +5,8 @@ import (
 	"net"
 )
 
-// Listen opens a TCP port for many short connections. The server must time out idle ones.
-func Listen(ctx context.Context, address string) (*net.TCPListener, error) {
+// ListenTCP opens a TCP port for many short connections. The server must time out idle ones.
+func ListenTCP(ctx context.Context, address string) (*net.TCPListener, error) {
 	// Go's defaults, TCP keep-alive and Multipath TCP, add work to every accept.
 	config := net.ListenConfig{KeepAlive: -1}
 	config.SetMultipathTCP(false)

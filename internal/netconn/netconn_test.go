@@ -12,7 +12,7 @@ import (
 )
 
 func connectPair(t *testing.T) (client, server net.Conn) {
-	listener, err := Listen(t.Context(), "127.0.0.1:0")
+	listener, err := ListenTCP(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
 	client, err = net.Dial("tcp", listener.Addr().String())

@@ -56,7 +56,7 @@ func (d *direction) makeCall(descriptor uintptr) bool {
 	return d.errno != unix.EAGAIN
 }
 
-func (d *direction) transfer(operation string, await func(func(uintptr) bool) error, buffer []byte) (int, error) {
+func (d *direction) transferBytes(operation string, await func(func(uintptr) bool) error, buffer []byte) (int, error) {
 	d.buffer = buffer[:min(len(buffer), maxTransferBytes)]
 	err := await(d.attempt)
 	d.buffer = nil
@@ -75,7 +75,7 @@ func (c *rawConn) Read(buffer []byte) (int, error) {
 	}
 	c.reads.mutex.Lock()
 	defer c.reads.mutex.Unlock()
-	count, err := c.reads.transfer("read", c.raw.Read, buffer)
+	count, err := c.reads.transferBytes("read", c.raw.Read, buffer)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -87,7 +87,7 @@ func (c *rawConn) Write(data []byte) (writtenCount int, err error) {
 	defer c.writes.mutex.Unlock()
 	for writtenCount < len(data) && err == nil {
 		var count int
-		count, err = c.writes.transfer("write", c.raw.Write, data[writtenCount:])
+		count, err = c.writes.transferBytes("write", c.raw.Write, data[writtenCount:])
 		writtenCount += count
 	}
 	return writtenCount, err

@@ -87,7 +87,7 @@ type Config struct {
 func LoadSettings(directory string) (*Settings, error) {
 	path := filepath.Join(directory, SettingsFileName)
 	settings := new(Settings)
-	if err := jsonfile.Read(path, SettingsFormatVersion, settings); errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.ReadValue(path, SettingsFormatVersion, settings); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read node settings, expected a directory such as fedfence-cluster/nodes/ledger-0: %w", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("read node settings: %w", err)
@@ -98,8 +98,8 @@ func LoadSettings(directory string) (*Settings, error) {
 	return settings, nil
 }
 
-// Load reads a node directory. It changes nothing on disk.
-func Load(directory string) (*Config, error) {
+// LoadConfig reads a node directory. It changes nothing on disk.
+func LoadConfig(directory string) (*Config, error) {
 	settings, err := LoadSettings(directory)
 	if err != nil {
 		return nil, err
@@ -167,8 +167,8 @@ func (c *Config) ListLedgerMembers() (members []*fedfencev1.Member) {
 	return members
 }
 
-// Now returns the node's wall clock.
-func (c *Config) Now() time.Time {
+// ReadClock returns the node's wall clock.
+func (c *Config) ReadClock() time.Time {
 	return time.Now().Add(c.ClockOffset)
 }
 
@@ -176,7 +176,7 @@ func (c *Config) Now() time.Time {
 func (c *Config) DeriveKey(label string) [32]byte {
 	key, err := hkdf.Key(sha256.New, c.Secret, c.Cluster.ID[:], label, 32)
 	if err != nil {
-		panic(err) // Only for lengths that Load and the constant above exclude.
+		panic(err) // Only for lengths that LoadConfig and the constant above exclude.
 	}
 	return [32]byte(key)
 }

@@ -25,7 +25,7 @@ func loadWithFlags(t *testing.T, role pki.Role, arguments ...string) (*node.Conf
 	set := pflag.NewFlagSet("test", pflag.ContinueOnError)
 	flags := node.AddFlags(set, role)
 	require.NoError(t, set.Parse(arguments))
-	return flags.Load()
+	return flags.LoadConfig()
 }
 
 func TestKeysAreSharedWithinOneRole(t *testing.T) {
@@ -49,7 +49,7 @@ func TestKeysAreSharedWithinOneRole(t *testing.T) {
 
 func TestFlagsOverrideTheNodeDirectory(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 1, 1)
-	directory := provision.NodePath(cluster.Directory, "aggregator-0")
+	directory := provision.GetNodePath(cluster.Directory, "aggregator-0")
 	defaults, err := loadWithFlags(t, pki.RoleAggregator, "--node", directory)
 	require.NoError(t, err)
 	require.Equal(t, cluster.Description.Aggregators[0].Address, defaults.ListenAddress)
@@ -63,16 +63,16 @@ func TestFlagsOverrideTheNodeDirectory(t *testing.T) {
 	require.Equal(t, []string{"elsewhere", ":1", ":2", ":3", defaults.Address},
 		[]string{config.DataDirectory, config.ListenAddress, config.PeerListenAddress, config.MetricsAddress, config.Address})
 	require.Equal(t, map[string]string{"a.test:4": "b.test:5", "[::1]:6": "127.0.0.1:7"}, config.Routes)
-	require.WithinDuration(t, time.Now().Add(-8760*time.Hour), config.Now(), time.Hour)
+	require.WithinDuration(t, time.Now().Add(-8760*time.Hour), config.ReadClock(), time.Hour)
 }
 
 func TestFlagsRefuseBadInput(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 1, 1)
-	ledger := provision.NodePath(cluster.Directory, "ledger-0")
+	ledger := provision.GetNodePath(cluster.Directory, "ledger-0")
 	for expected, arguments := range map[string][]string{
 		"--node is required":                   nil,
 		"node.json: no such file":              {"--node", cluster.Directory},
-		"has role aggregator, expected ledger": {"--node", provision.NodePath(cluster.Directory, "aggregator-0")},
+		"has role aggregator, expected ledger": {"--node", provision.GetNodePath(cluster.Directory, "aggregator-0")},
 		"is not ADDRESS=VIA":                   {"--node", ledger, "--route", "127.0.0.1:1"},
 	} {
 		_, err := loadWithFlags(t, pki.RoleLedger, arguments...)
@@ -87,7 +87,7 @@ func TestLoadRefusesADamagedNodeDirectory(t *testing.T) {
 		require.NoError(t, err)
 		return string(data)
 	}
-	original := provision.NodePath(cluster.Directory, "ledger-0")
+	original := provision.GetNodePath(cluster.Directory, "ledger-0")
 	settings := readFile(original, node.SettingsFileName)
 	for expected, replacement := range map[string]struct{ fileName, content string }{
 		"format_version 2, expected 1": {node.SettingsFileName, strings.Replace(settings, `"format_version": 1`, `"format_version": 2`, 1)},
@@ -95,15 +95,15 @@ func TestLoadRefusesADamagedNodeDirectory(t *testing.T) {
 		"cannot be dialed":             {node.SettingsFileName, strings.Replace(settings, "127.0.0.1", "0.0.0.0", 1)},
 		"checkpoint_signing_key":       {node.SettingsFileName, strings.Replace(settings, "PRIVATE+KEY", "", 1)},
 		"secret of 0 bytes":            {node.SettingsFileName, `{"format_version": 1}`},
-		"has role operator":            {node.CredentialFileName, readFile(provision.CredentialPath(cluster.Directory, pki.RoleOperator))},
-		"was not issued by cluster":    {node.ClusterFileName, readFile(provision.ClusterPath(otherCluster.Directory))},
+		"has role operator":            {node.CredentialFileName, readFile(provision.GetCredentialPath(cluster.Directory, pki.RoleOperator))},
+		"was not issued by cluster":    {node.ClusterFileName, readFile(provision.GetClusterPath(otherCluster.Directory))},
 	} {
 		directory := t.TempDir()
 		require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
-		_, err := node.Load(directory)
+		_, err := node.LoadConfig(directory)
 		require.NoError(t, err, "a node directory is self-contained")
 		require.NoError(t, os.WriteFile(filepath.Join(directory, replacement.fileName), []byte(replacement.content), 0o600))
-		_, err = node.Load(directory)
+		_, err = node.LoadConfig(directory)
 		require.ErrorContains(t, err, expected)
 	}
 }
@@ -111,7 +111,7 @@ func TestLoadRefusesADamagedNodeDirectory(t *testing.T) {
 func TestMetricsServerReportsReadiness(t *testing.T) {
 	config := nodetest.NewCluster(t, 1, 1).Ledgers[0]
 	var ports freeport.Pool
-	defer ports.Release()
+	defer ports.ReleaseAddresses()
 	address, err := ports.ReserveAddress()
 	require.NoError(t, err)
 	config.MetricsAddress = strings.TrimPrefix(address, "127.0.0.1")

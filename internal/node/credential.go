@@ -57,7 +57,7 @@ func (c *Config) loadRenewedCredential() error {
 	if expected := (pki.Identity{Role: c.Role, Name: c.Name}); identity != expected {
 		return fmt.Errorf("credential is that of %v, expected %v", identity, expected)
 	}
-	if c.Now().After(renewed.Leaf.NotAfter) {
+	if c.ReadClock().After(renewed.Leaf.NotAfter) {
 		return fmt.Errorf("credential expired at %v", renewed.Leaf.NotAfter)
 	}
 	if err := pki.VerifyCredential(renewed, c.Cluster); err != nil {

@@ -40,12 +40,12 @@ func AddFlags(set *pflag.FlagSet, role pki.Role) *Flags {
 	return flags
 }
 
-// Load reads the node directory and applies the parsed flags to its configuration.
-func (f *Flags) Load() (*Config, error) {
+// LoadConfig reads the node directory and applies the parsed flags to its configuration.
+func (f *Flags) LoadConfig() (*Config, error) {
 	if f.nodeDirectory == "" {
 		return nil, fmt.Errorf("--node is required, for example --node fedfence-cluster/nodes/%s-0", f.role)
 	}
-	config, err := Load(f.nodeDirectory)
+	config, err := LoadConfig(f.nodeDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ const (
 // plain HTTP at MetricsAddress until stop is called. It does nothing if
 // MetricsAddress is empty. An address without a host binds to loopback.
 //
-// /readyz calls checkReady, and answers 503 with its error. Profiles cost CPU
+// /readyz calls checkReadiness, and answers 503 with its error. Profiles cost CPU
 // time, so only loopback clients may request them.
 func (c *Config) StartMetricsServer(checkReady func() error) (stop func(), err error) {
 	if c.MetricsAddress == "" {

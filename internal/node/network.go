@@ -46,15 +46,15 @@ func ParseHost(address string) (string, error) {
 	return host, nil
 }
 
-// ServerTLS returns a new server configuration. A client certificate is optional,
+// NewServerTLSConfig returns a new server configuration. A client certificate is optional,
 // and verified if given. Any node of the role can resume the sessions of the others.
-func (c *Config) ServerTLS() *tls.Config {
+func (c *Config) NewServerTLSConfig() *tls.Config {
 	config := &tls.Config{
 		MinVersion:     tls.VersionTLS13,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.GetCredential(), nil },
 		ClientAuth:     tls.VerifyClientCertIfGiven,
 		ClientCAs:      c.roots,
-		Time:           c.Now,
+		Time:           c.ReadClock,
 	}
 	config.SetSessionTicketKeys([][32]byte{c.DeriveKey("fedfence TLS session ticket v1")})
 	return config
@@ -63,7 +63,7 @@ func (c *Config) ServerTLS() *tls.Config {
 // DialPeer opens a mutual TLS connection to a node of the given role, through
 // Routes. If alpn is not empty, the peer must select one of its protocols.
 func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, alpn ...string) (*tls.Conn, error) {
-	if role.ServerName() == "" {
+	if role.GetServerName() == "" {
 		return nil, fmt.Errorf("dial %s: role is %q, expected ledger or aggregator", address, role)
 	}
 	destination := address
@@ -80,9 +80,9 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{*c.GetCredential()},
 		RootCAs:      c.roots,
-		ServerName:   role.ServerName(),
+		ServerName:   role.GetServerName(),
 		NextProtos:   alpn,
-		Time:         c.Now,
+		Time:         c.ReadClock,
 		// Peer connections are long-lived, so small initial records only add system calls.
 		DynamicRecordSizingDisabled: true,
 	})

@@ -22,10 +22,10 @@ func serveIdentity(t *testing.T, config *node.Config) {
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	require.NoError(t, err)
 	server := &http.Server{
-		TLSConfig: config.ServerTLS(),
+		TLSConfig: config.NewServerTLSConfig(),
 		ErrorLog:  slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
-		Handler: pki.Middleware(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			identity, _ := pki.IdentityFromContext(request.Context())
+		Handler: pki.WrapHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			identity, _ := pki.GetCallerIdentity(request.Context())
 			fmt.Fprint(writer, request.Proto, " ", identity, " resumed=", request.TLS.DidResume)
 		})),
 	}
@@ -124,7 +124,7 @@ func TestPeerClientDetectsAnUnresponsivePeer(t *testing.T) {
 			require.NoError(t, err)
 			defer listener.Close()
 			if testCase.completesHandshake {
-				config := ledger.ServerTLS()
+				config := ledger.NewServerTLSConfig()
 				config.NextProtos = []string{"h2"}
 				listener = tls.NewListener(listener, config)
 			}

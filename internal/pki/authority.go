@@ -66,7 +66,7 @@ func GetDefaultExpiry() time.Time { return time.Now().AddDate(credentialValidity
 // certificate for its role's server name and for hosts, which are DNS names or IP
 // addresses. Other roles ignore hosts.
 func (a *Authority) IssueCredential(identity Identity, expiry time.Time, hosts ...string) ([]byte, error) {
-	if err := identity.Validate(); err != nil {
+	if err := identity.ValidateFields(); err != nil {
 		return nil, err
 	}
 	if limit := a.keyPair.Leaf.NotAfter; !expiry.After(time.Now()) || expiry.After(limit) {
@@ -79,8 +79,8 @@ func (a *Authority) IssueCredential(identity Identity, expiry time.Time, hosts .
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	template.URIs = append(template.URIs, identity.toURI())
-	if serverName := identity.Role.ServerName(); serverName != "" {
+	template.URIs = append(template.URIs, identity.buildURI())
+	if serverName := identity.Role.GetServerName(); serverName != "" {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{serverName}
 		for _, host := range hosts {

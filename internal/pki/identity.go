@@ -36,8 +36,8 @@ const (
 // ClientRoles are the roles of people, whose credentials cannot run a server.
 var ClientRoles = []Role{RoleOperator, RoleRegistrar, RoleResearcher, RoleAuditor}
 
-// ServerName returns the TLS server name of a node role, and "" for any other role.
-func (r Role) ServerName() string {
+// GetServerName returns the TLS server name of a node role, and "" for any other role.
+func (r Role) GetServerName() string {
 	switch r {
 	case RoleLedger:
 		return protocol.LedgerServerName
@@ -59,9 +59,9 @@ const identityScheme = "fedfence"
 // namePattern admits only names that are safe as a file name and as a URI path segment.
 var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
 
-// Validate returns an error if the role is unknown or the name is malformed.
-func (i Identity) Validate() error {
-	if i.Role.ServerName() == "" && !slices.Contains(ClientRoles, i.Role) {
+// ValidateFields returns an error if the role is unknown or the name is malformed.
+func (i Identity) ValidateFields() error {
+	if i.Role.GetServerName() == "" && !slices.Contains(ClientRoles, i.Role) {
 		return fmt.Errorf("role %q is unknown, expected ledger, aggregator, operator, registrar, researcher or auditor", i.Role)
 	}
 	if !namePattern.MatchString(i.Name) {
@@ -72,7 +72,7 @@ func (i Identity) Validate() error {
 
 func (i Identity) String() string { return string(i.Role) + "/" + i.Name }
 
-func (i Identity) toURI() *url.URL {
+func (i Identity) buildURI() *url.URL {
 	return &url.URL{Scheme: identityScheme, Host: string(i.Role), Path: "/" + i.Name}
 }
 
@@ -85,9 +85,9 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, bool) {
 	return Identity{Role: Role(uri.Host), Name: strings.TrimPrefix(uri.Path, "/")}, true
 }
 
-// IdentityFromState returns the identity of a connection's peer. It returns false
+// GetPeerIdentity returns the identity of a connection's peer. It returns false
 // if state is nil or the handshake verified no certificate.
-func IdentityFromState(state *tls.ConnectionState) (Identity, bool) {
+func GetPeerIdentity(state *tls.ConnectionState) (Identity, bool) {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return Identity{}, false
 	}
@@ -96,23 +96,23 @@ func IdentityFromState(state *tls.ConnectionState) (Identity, bool) {
 
 type identityKey struct{}
 
-// WithIdentity returns a context that carries identity.
-func WithIdentity(ctx context.Context, identity Identity) context.Context {
+// AttachIdentity returns a context that carries identity.
+func AttachIdentity(ctx context.Context, identity Identity) context.Context {
 	return context.WithValue(ctx, identityKey{}, identity)
 }
 
-// IdentityFromContext returns the caller's identity, or false for an anonymous caller.
-func IdentityFromContext(ctx context.Context) (Identity, bool) {
+// GetCallerIdentity returns the caller's identity, or false for an anonymous caller.
+func GetCallerIdentity(ctx context.Context) (Identity, bool) {
 	identity, ok := ctx.Value(identityKey{}).(Identity)
 	return identity, ok
 }
 
-// Middleware adds the caller's identity, if any, to each request's context. It
+// WrapHandler adds the caller's identity, if any, to each request's context. It
 // refuses no request: authorization is the job of next.
-func Middleware(next http.Handler) http.Handler {
+func WrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if identity, ok := IdentityFromState(request.TLS); ok {
-			request = request.WithContext(WithIdentity(request.Context(), identity))
+		if identity, ok := GetPeerIdentity(request.TLS); ok {
+			request = request.WithContext(AttachIdentity(request.Context(), identity))
 		}
 		next.ServeHTTP(writer, request)
 	})

@@ -117,8 +117,8 @@ func TestMiddlewareTrustsOnlyVerifiedCertificates(t *testing.T) {
 		request := httptest.NewRequest(http.MethodGet, "/", nil)
 		request.TLS = testCase.state
 		recorder := httptest.NewRecorder()
-		Middleware(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			identity, ok := IdentityFromContext(request.Context())
+		WrapHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			identity, ok := GetCallerIdentity(request.Context())
 			require.Equal(t, testCase.expected, identity, name)
 			require.Equal(t, testCase.expected != Identity{}, ok, name)
 			writer.WriteHeader(http.StatusAccepted)

@@ -18,13 +18,13 @@ import (
 // and is called again when input arrives. Any error closes the connection.
 type Session func() error
 
-// Config holds the parameters of Serve.
+// Config holds the parameters of ServeListener.
 type Config struct {
 	// NewSession is called once for each connection.
 	NewSession func(*Conn) Session
 	// MaxConnectionCount bounds open connections. Further ones wait in the listen queue.
 	MaxConnectionCount int
-	// AdjustsCoreCount lets Serve lower the GOMAXPROCS of the process while the load is light, on Linux.
+	// AdjustsCoreCount lets ServeListener lower the GOMAXPROCS of the process while the load is light, on Linux.
 	AdjustsCoreCount bool
 }
 
@@ -64,7 +64,7 @@ func (c *Conn) MarkBusy() { c.idle = false }
 // Read implements net.Conn.
 func (c *Conn) Read(p []byte) (int, error) {
 	if len(c.input) == 0 {
-		if err := c.fill(); err != nil {
+		if err := c.fillInput(); err != nil {
 			return 0, err
 		}
 	}
@@ -75,7 +75,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return count, nil
 }
 
-func (c *Conn) fill() error {
+func (c *Conn) fillInput() error {
 	if err := c.Flush(); err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func (c *Conn) fill() error {
 			return err
 		}
 		c.inputBuffer = buffers.Get().(*[bufferSize]byte)
-		count, err := c.receive(c.inputBuffer[:])
+		count, err := c.receiveBytes(c.inputBuffer[:])
 		if c.input = c.inputBuffer[:count]; count > 0 {
 			return nil
 		}
@@ -123,7 +123,7 @@ func (c *Conn) Flush() error {
 	if c.outputBuffer == nil {
 		return nil
 	}
-	err := c.send(c.outputBuffer[:c.outputSize])
+	err := c.sendBytes(c.outputBuffer[:c.outputSize])
 	buffers.Put(c.outputBuffer)
 	c.outputBuffer, c.outputSize = nil, 0
 	return err
@@ -132,11 +132,11 @@ func (c *Conn) Flush() error {
 // Close does nothing: the connection closes when its Session returns an error.
 func (*Conn) Close() error { return nil }
 
-// finish sends what is buffered and closes the socket.
-func (c *Conn) finish() {
+// flushAndCloseSocket sends what is buffered and closes the socket.
+func (c *Conn) flushAndCloseSocket() {
 	_ = c.Flush() // The peer may be gone already.
 	c.releaseInput()
-	c.close()
+	c.closeSocket()
 }
 
 // SetReadDeadline is SetDeadline.

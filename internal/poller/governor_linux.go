@@ -50,8 +50,8 @@ func (g *governor) reportDelay(delay time.Duration) {
 	}
 }
 
-// run has its own goroutine, because a change of GOMAXPROCS waits for a garbage collection in progress.
-func (g *governor) run(ctx context.Context) {
+// runControlLoop has its own goroutine, because a change of GOMAXPROCS waits for a garbage collection in progress.
+func (g *governor) runControlLoop(ctx context.Context) {
 	defer runtime.GOMAXPROCS(g.maxCoreCount)
 	startedAt, ticks := time.Now(), time.Tick(usageSampleInterval)
 	for {

@@ -39,14 +39,14 @@ func startEchoServer(t *testing.T, maxConnectionCount int, idleTimeout time.Dura
 	var server errgroup.Group
 	address = listener.Addr().String()
 	server.Go(func() error {
-		return Serve(ctx, listener, Config{NewSession: newSession, MaxConnectionCount: maxConnectionCount})
+		return ServeListener(ctx, listener, Config{NewSession: newSession, MaxConnectionCount: maxConnectionCount})
 	})
 	stop = func() { cancel(); require.NoError(t, server.Wait()) }
 	t.Cleanup(stop)
 	return address, errs, stop
 }
 
-func dialAndSend(t *testing.T, address string) net.Conn {
+func dialAndSendByte(t *testing.T, address string) net.Conn {
 	conn, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
@@ -61,8 +61,8 @@ func readByte(conn net.Conn, timeout time.Duration) error {
 	return err
 }
 
-// echo sends data in pieces with pauses, closes its side, and requires the same bytes back.
-func echo(address string, data []byte) error {
+// checkEcho sends data in pieces with pauses, closes its side, and requires the same bytes back.
+func checkEcho(address string, data []byte) error {
 	conn, err := net.Dial("tcp", address)
 	if err != nil {
 		return err
@@ -97,14 +97,14 @@ func TestEveryByteArrivesOnConcurrentAndReusedDescriptors(t *testing.T) {
 			data = make([]byte, 24<<20)
 		}
 		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(data)
-		clients.Go(func() error { return echo(address, data) })
+		clients.Go(func() error { return checkEcho(address, data) })
 	}
 	require.NoError(t, clients.Wait())
 }
 
 func TestDeadlineClosesAnIdleConnection(t *testing.T) {
 	address, sessionErrors, _ := startEchoServer(t, 10, 100*time.Millisecond)
-	conn := dialAndSend(t, address)
+	conn := dialAndSendByte(t, address)
 	require.ErrorIs(t, <-sessionErrors, os.ErrDeadlineExceeded)
 	_, err := io.ReadAll(conn)
 	require.NoError(t, err)
@@ -112,9 +112,9 @@ func TestDeadlineClosesAnIdleConnection(t *testing.T) {
 
 func TestConnectionAboveTheLimitWaitsForAnother(t *testing.T) {
 	address, _, _ := startEchoServer(t, 1, time.Minute)
-	first := dialAndSend(t, address)
+	first := dialAndSendByte(t, address)
 	require.NoError(t, readByte(first, time.Minute))
-	second := dialAndSend(t, address)
+	second := dialAndSendByte(t, address)
 	require.ErrorIs(t, readByte(second, 100*time.Millisecond), os.ErrDeadlineExceeded)
 	require.NoError(t, first.Close())
 	require.NoError(t, readByte(second, time.Minute))
@@ -122,7 +122,7 @@ func TestConnectionAboveTheLimitWaitsForAnother(t *testing.T) {
 
 func TestStopClosesIdleConnectionsAndTheListener(t *testing.T) {
 	address, sessionErrors, stop := startEchoServer(t, 10, time.Minute)
-	conn := dialAndSend(t, address)
+	conn := dialAndSendByte(t, address)
 	require.NoError(t, readByte(conn, time.Minute))
 	stop()
 	require.ErrorIs(t, <-sessionErrors, net.ErrClosed)

@@ -51,9 +51,9 @@ type loop struct {
 	overloaded, stopped atomic.Bool
 }
 
-// Serve serves the listener until ctx ends, then closes it and every connection,
+// ServeListener serves the listener until ctx ends, then closes it and every connection,
 // and waits for the running sessions.
-func Serve(ctx context.Context, listener *net.TCPListener, config Config) error {
+func ServeListener(ctx context.Context, listener *net.TCPListener, config Config) error {
 	l := &loop{config: config, coreCount: runtime.GOMAXPROCS(0), startedAt: time.Now()}
 	var err error
 	if l.listener, err = detachListener(listener); err != nil {
@@ -67,7 +67,7 @@ func Serve(ctx context.Context, listener *net.TCPListener, config Config) error 
 	if l.yielder, err = newYielder(); err != nil {
 		return err
 	}
-	defer l.yielder.close()
+	defer l.yielder.closeFile()
 	// Accepted sockets inherit TCP_NODELAY, and arrive together with their first bytes.
 	if err := errors.Join(
 		unix.SetsockoptInt(l.listener, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
@@ -79,16 +79,16 @@ func Serve(ctx context.Context, listener *net.TCPListener, config Config) error 
 	}
 	defer func() {
 		l.stopped.Store(true)
-		l.sweep()
-		l.workers.stop()
+		l.wakeExpiredConnections()
+		l.workers.stopWorkers()
 	}()
 	l.governor = newGovernor(l.coreCount)
 	if config.AdjustsCoreCount {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		go l.governor.run(ctx)
+		go l.governor.runControlLoop(ctx)
 	}
-	return l.run(ctx)
+	return l.runEventLoop(ctx)
 }
 
 // detachListener moves the socket out of the Go runtime's poller, which would
@@ -103,23 +103,23 @@ func detachListener(listener *net.TCPListener) (descriptor int, err error) {
 	return descriptor, errors.Join(controlErr, err)
 }
 
-// run leaves waiting input in the kernel's queues. In the scheduler's queue it
+// runEventLoop leaves waiting input in the kernel's queues. In the scheduler's queue it
 // would delay heartbeats and collections by seconds: see journal/overload.md.
-func (l *loop) run(ctx context.Context) error {
+func (l *loop) runEventLoop(ctx context.Context) error {
 	events := make([]unix.EpollEvent, batchSizePerCore*l.coreCount)
 	var load loadTracker
 	for ctx.Err() == nil {
-		count, err := l.poll(events)
+		count, err := l.pollEvents(events)
 		if err != nil {
 			return err
 		}
-		isBehind, age := l.dispatch(events[:count], len(events)), time.Since(l.startedAt)
+		isBehind, age := l.dispatchEvents(events[:count], len(events)), time.Since(l.startedAt)
 		load.recordPoll(age, isBehind, !l.governor.isReduced.Load())
 		l.governor.reportDelay(load.busyPeriod)
 		l.overloaded.Store(load.isOverloaded)
 		if age-time.Duration(l.sweptAt.Load()) >= sweepInterval {
 			l.sweptAt.Store(int64(age))
-			l.sweep()
+			l.wakeExpiredConnections()
 		}
 		if isBehind {
 			if err := l.yielder.waitForIdleCore(); err != nil {
@@ -132,9 +132,9 @@ func (l *loop) run(ctx context.Context) error {
 	return nil
 }
 
-// poll returns the pending events. Only if there are none does it block, so that
+// pollEvents returns the pending events. Only if there are none does it block, so that
 // an idle server neither spins nor delays its next request.
-func (l *loop) poll(events []unix.EpollEvent) (int, error) {
+func (l *loop) pollEvents(events []unix.EpollEvent) (int, error) {
 	pending, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 	if errno == 0 && pending > 0 {
 		return int(pending), nil
@@ -146,8 +146,8 @@ func (l *loop) poll(events []unix.EpollEvent) (int, error) {
 	return count, os.NewSyscallError("epoll_wait", err)
 }
 
-// dispatch wakes at most batchSize sessions, started ones first, and reports whether more may be waiting.
-func (l *loop) dispatch(events []unix.EpollEvent, batchSize int) bool {
+// dispatchEvents wakes at most batchSize sessions, started ones first, and reports whether more may be waiting.
+func (l *loop) dispatchEvents(events []unix.EpollEvent, batchSize int) bool {
 	acceptable, isFull := false, len(events) == batchSize
 	for _, event := range events {
 		if int(event.Fd) == l.listener {
@@ -159,17 +159,17 @@ func (l *loop) dispatch(events []unix.EpollEvent, batchSize int) bool {
 			if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 				c.hungUp.Store(true)
 			}
-			l.notify(c)
+			l.notifyConnection(c)
 		}
 	}
 	if acceptable {
-		batchSize -= l.acceptUpTo(min(batchSize, l.config.MaxConnectionCount-int(l.openCount.Load())))
+		batchSize -= l.acceptConnections(min(batchSize, l.config.MaxConnectionCount-int(l.openCount.Load())))
 	}
 	return isFull || batchSize == 0
 }
 
-// acceptUpTo starts at most limit sessions, and returns their number.
-func (l *loop) acceptUpTo(limit int) (count int) {
+// acceptConnections starts at most limit sessions, and returns their number.
+func (l *loop) acceptConnections(limit int) (count int) {
 	info, err := unix.GetsockoptTCPInfo(l.listener, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return 0
@@ -186,7 +186,7 @@ func (l *loop) acceptUpTo(limit int) (count int) {
 		case mayBeAbandoned && isAbandoned(int(descriptor)):
 			closeDescriptor(int(descriptor))
 		default:
-			l.add(int(descriptor))
+			l.addConnection(int(descriptor))
 			count++
 		}
 	}
@@ -199,7 +199,7 @@ func isAbandoned(descriptor int) bool {
 	return err != nil || info.State != unix.BPF_TCP_ESTABLISHED || time.Duration(info.Last_data_recv)*time.Millisecond > maxBacklogDelay
 }
 
-func (l *loop) add(descriptor int) {
+func (l *loop) addConnection(descriptor int) {
 	if missing := descriptor + 1 - len(l.connections); missing > 0 {
 		l.connections = append(l.connections, make([]*connection, missing)...)
 	}
@@ -207,14 +207,14 @@ func (l *loop) add(descriptor int) {
 	c.loop, c.descriptor = l, descriptor
 	l.connections[descriptor] = c
 	l.openCount.Add(1)
-	l.notify(c)
+	l.notifyConnection(c)
 }
 
-// sweep wakes the connections whose deadline has passed, or all after a stop.
-func (l *loop) sweep() {
+// wakeExpiredConnections wakes the connections whose deadline has passed, or all after a stop.
+func (l *loop) wakeExpiredConnections() {
 	for descriptor, c := range l.connections {
 		if c != nil && c.checkUsable() != nil {
-			l.notify(c)
+			l.notifyConnection(c)
 			if c.isClosed() {
 				l.connections[descriptor] = nil
 			}

@@ -13,11 +13,11 @@ import (
 func TestLongListenQueueDropsConnectionsThatWaitedTooLong(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	address, _, _ := startEchoServer(t, 1, time.Minute)
-	first := dialAndSend(t, address)
+	first := dialAndSendByte(t, address)
 	require.NoError(t, readByte(first, time.Minute))
 	queued := make([]net.Conn, 2*shortBacklogPerCore)
 	for i := range queued {
-		queued[i] = dialAndSend(t, address)
+		queued[i] = dialAndSendByte(t, address)
 	}
 	time.Sleep(2 * maxBacklogDelay)
 	require.NoError(t, first.Close())
@@ -26,5 +26,5 @@ func TestLongListenQueueDropsConnectionsThatWaitedTooLong(t *testing.T) {
 		require.Error(t, err)
 		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 	}
-	require.NoError(t, readByte(dialAndSend(t, address), time.Minute))
+	require.NoError(t, readByte(dialAndSendByte(t, address), time.Minute))
 }

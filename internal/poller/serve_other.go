@@ -19,9 +19,9 @@ type socket struct {
 	openCount *atomic.Int64
 }
 
-// Serve serves the listener until ctx ends, then closes it and every connection,
+// ServeListener serves the listener until ctx ends, then closes it and every connection,
 // and waits for the running sessions.
-func Serve(ctx context.Context, listener *net.TCPListener, config Config) error {
+func ServeListener(ctx context.Context, listener *net.TCPListener, config Config) error {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
@@ -41,7 +41,7 @@ func Serve(ctx context.Context, listener *net.TCPListener, config Config) error 
 		openCount.Add(1)
 		sessions.Go(func() {
 			conn := &Conn{socket: socket{accepted, &openCount}}
-			defer conn.finish()
+			defer conn.flushAndCloseSocket()
 			defer context.AfterFunc(ctx, func() { _ = accepted.Close() })()
 			// A Read never returns ErrIdle here, so the session returns only with an error.
 			_ = config.NewSession(conn)()
@@ -61,14 +61,14 @@ func (s *socket) SetDeadline(t time.Time) error { return s.conn.SetDeadline(t) }
 
 func (*socket) awaitInput(bool) error { return nil }
 
-func (s *socket) receive(p []byte) (int, error) { return s.conn.Read(p) }
+func (s *socket) receiveBytes(p []byte) (int, error) { return s.conn.Read(p) }
 
-func (s *socket) send(p []byte) error {
+func (s *socket) sendBytes(p []byte) error {
 	_, err := s.conn.Write(p)
 	return err
 }
 
-func (s *socket) close() {
+func (s *socket) closeSocket() {
 	_ = s.conn.Close()
 	s.openCount.Add(-1)
 }

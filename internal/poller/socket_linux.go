@@ -56,7 +56,7 @@ func (s *socket) isExpired() bool {
 	return deadline != 0 && deadline < s.loop.sweptAt.Load()
 }
 
-func (s *socket) register(events uint32) error {
+func (s *socket) registerEvents(events uint32) error {
 	operation := unix.EPOLL_CTL_MOD
 	switch {
 	case s.events&events == events:
@@ -79,9 +79,9 @@ func (s *socket) checkUsable() error {
 	return nil
 }
 
-// wait returns after the next event, which may be one of another kind.
-func (s *socket) wait(events uint32) error {
-	if err := s.register(events); err != nil {
+// waitForEvent returns after the next event, which may be one of another kind.
+func (s *socket) waitForEvent(events uint32) error {
+	if err := s.registerEvents(events); err != nil {
 		return err
 	}
 	<-s.wake
@@ -95,24 +95,24 @@ func (s *socket) awaitInput(idle bool) error {
 		return err
 	}
 	if !idle {
-		return s.wait(inputEvents)
+		return s.waitForEvent(inputEvents)
 	}
-	if err := s.register(inputEvents); err != nil {
+	if err := s.registerEvents(inputEvents); err != nil {
 		return err
 	}
 	return ErrIdle
 }
 
-// transfer makes a raw system call. It cannot block, so telling the scheduler
+// transferBytes makes a raw system call. It cannot block, so telling the scheduler
 // would only make it hand the thread's work to another thread.
-func (s *socket) transfer(trap uintptr, p []byte) (int, unix.Errno) {
+func (s *socket) transferBytes(trap uintptr, p []byte) (int, unix.Errno) {
 	count, _, errno := unix.RawSyscall6(trap, uintptr(s.descriptor), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
 	return int(count), errno
 }
 
-// receive returns 0 and no error if there is no input.
-func (s *socket) receive(p []byte) (int, error) {
-	switch count, errno := s.transfer(unix.SYS_RECVFROM, p); {
+// receiveBytes returns 0 and no error if there is no input.
+func (s *socket) receiveBytes(p []byte) (int, error) {
+	switch count, errno := s.transferBytes(unix.SYS_RECVFROM, p); {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
 		s.drained = errno == unix.EAGAIN
 		return 0, nil
@@ -126,9 +126,9 @@ func (s *socket) receive(p []byte) (int, error) {
 	}
 }
 
-func (s *socket) send(p []byte) error {
+func (s *socket) sendBytes(p []byte) error {
 	for len(p) > 0 {
-		switch count, errno := s.transfer(unix.SYS_SENDTO, p); errno {
+		switch count, errno := s.transferBytes(unix.SYS_SENDTO, p); errno {
 		case 0:
 			p = p[count:]
 		case unix.EINTR:
@@ -136,7 +136,7 @@ func (s *socket) send(p []byte) error {
 			if err := s.checkUsable(); err != nil {
 				return err
 			}
-			if err := s.wait(inputEvents | unix.EPOLLOUT); err != nil {
+			if err := s.waitForEvent(inputEvents | unix.EPOLLOUT); err != nil {
 				return err
 			}
 		default:
@@ -146,8 +146,8 @@ func (s *socket) send(p []byte) error {
 	return nil
 }
 
-// close also removes the descriptor from the epoll set.
-func (s *socket) close() {
+// closeSocket also removes the descriptor from the epoll set.
+func (s *socket) closeSocket() {
 	s.mu.Lock()
 	s.closed, s.wake = true, nil
 	s.mu.Unlock()
@@ -159,8 +159,8 @@ func closeDescriptor(descriptor int) {
 	unix.RawSyscallNoError(unix.SYS_CLOSE, uintptr(descriptor), 0, 0)
 }
 
-// suspend detaches the worker, unless an event arrived that it has not seen.
-func (s *socket) suspend() bool {
+// detachWorker detaches the worker, unless an event arrived that it has not seen.
+func (s *socket) detachWorker() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.drained = false

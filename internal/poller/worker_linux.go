@@ -38,8 +38,8 @@ type workerPool struct {
 	hasSpare, stopped bool
 }
 
-// notify tells the connection's worker of an event, or queues the connection for one.
-func (l *loop) notify(c *connection) {
+// notifyConnection tells the connection's worker of an event, or queues the connection for one.
+func (l *loop) notifyConnection(c *connection) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
@@ -118,16 +118,16 @@ func (c *connection) runSession(w *worker) {
 		c.session = c.loop.config.NewSession(&c.Conn)
 	}
 	for c.session() == nil {
-		if c.suspend() {
+		if c.detachWorker() {
 			return
 		}
 	}
 	c.session = nil
-	c.finish()
+	c.flushAndCloseSocket()
 }
 
-// stop waits until the queue is empty and every worker has ended.
-func (p *workerPool) stop() {
+// stopWorkers waits until the queue is empty and every worker has ended.
+func (p *workerPool) stopWorkers() {
 	p.mu.Lock()
 	p.stopped = true
 	for _, w := range p.idle {

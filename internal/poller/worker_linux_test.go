@@ -24,9 +24,9 @@ func TestBlockedSessionsDelayNoQueuedSession(t *testing.T) {
 		c := new(connection)
 		c.loop, c.descriptor = l, -1
 		// A second event must not start a second worker for the connection.
-		l.notify(c)
-		l.notify(c)
+		l.notifyConnection(c)
+		l.notifyConnection(c)
 	}
-	l.workers.stop()
+	l.workers.stopWorkers()
 	require.Zero(t, l.openCount.Load())
 }

@@ -27,7 +27,7 @@ func newYielder() (*yielder, error) {
 	}
 	y := &yielder{file: os.NewFile(uintptr(descriptor), "eventfd")}
 	if y.raw, err = y.file.SyscallConn(); err != nil {
-		y.close()
+		y.closeFile()
 		return nil, err
 	}
 	return y, nil
@@ -51,4 +51,4 @@ func (y *yielder) waitForIdleCore() error {
 	return nil
 }
 
-func (y *yielder) close() { _ = y.file.Close() } // It holds no data.
+func (y *yielder) closeFile() { _ = y.file.Close() } // It holds no data.

@@ -41,7 +41,7 @@ func CreateCluster(directory string, nodes []Node, bootstrap func(*node.Config) 
 	}
 	cluster, err := writeCluster(directory, nodes, bootstrap, previousIDs)
 	if err != nil {
-		for _, path := range []string{ClusterPath(directory), AuthorityPath(directory), getCertificateDirectory(directory), filepath.Dir(CredentialPath(directory, "")), NodePath(directory, "")} {
+		for _, path := range []string{GetClusterPath(directory), GetAuthorityPath(directory), getCertificateDirectory(directory), filepath.Dir(GetCredentialPath(directory, "")), GetNodePath(directory, "")} {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
 		return nil, err
@@ -71,7 +71,7 @@ func lockEmptyDirectory(directory string) error {
 	if err := durable.MkdirAll(directory, secretDirectoryMode); err != nil {
 		return fmt.Errorf("create cluster directory: %w", err)
 	}
-	return os.Mkdir(NodePath(directory, ""), secretDirectoryMode)
+	return os.Mkdir(GetNodePath(directory, ""), secretDirectoryMode)
 }
 
 func writeCluster(directory string, nodes []Node, bootstrap func(*node.Config) error, previousIDs []protocol.ClusterID) (*protocol.Cluster, error) {
@@ -100,7 +100,7 @@ func writeCluster(directory string, nodes []Node, bootstrap func(*node.Config) e
 		}
 	}
 	for _, server := range cluster.Ledgers {
-		config, err := node.Load(NodePath(directory, server.Name))
+		config, err := node.LoadConfig(GetNodePath(directory, server.Name))
 		if err != nil {
 			return nil, err
 		}
@@ -117,16 +117,16 @@ func writeCredentials(directory string, clusterID protocol.ClusterID) (issuer, e
 	if err != nil {
 		return issuer{}, err
 	}
-	if err := writeSecretFile(AuthorityPath(directory), encodedAuthority); err != nil {
+	if err := writeSecretFile(GetAuthorityPath(directory), encodedAuthority); err != nil {
 		return issuer{}, err
 	}
-	authority, err := pki.LoadAuthority(AuthorityPath(directory))
+	authority, err := pki.LoadAuthority(GetAuthorityPath(directory))
 	if err != nil {
 		return issuer{}, err
 	}
 	signer := issuer{authority, directory}
 	for _, role := range pki.ClientRoles {
-		if _, err := signer.writeCredential(CredentialPath(directory, role), pki.Identity{Role: role, Name: string(role)}, pki.GetDefaultExpiry()); err != nil {
+		if _, err := signer.writeCredential(GetCredentialPath(directory, role), pki.Identity{Role: role, Name: string(role)}, pki.GetDefaultExpiry()); err != nil {
 			return issuer{}, err
 		}
 	}

@@ -40,7 +40,7 @@ func parseCertificate(data []byte) (Certificate, error) {
 		return Certificate{}, err
 	}
 	identity, _ := pki.ParseIdentity(parsed)
-	return Certificate{identity, parsed}, identity.Validate()
+	return Certificate{identity, parsed}, identity.ValidateFields()
 }
 
 // issuer signs credentials, and records each certificate in a cluster directory.
@@ -50,13 +50,13 @@ type issuer struct {
 }
 
 func loadIssuer(directory string) (issuer, *protocol.Cluster, error) {
-	cluster, err := protocol.LoadCluster(ClusterPath(directory))
+	cluster, err := protocol.LoadCluster(GetClusterPath(directory))
 	if err != nil {
 		return issuer{}, nil, err
 	}
-	authority, err := pki.LoadAuthority(AuthorityPath(directory))
+	authority, err := pki.LoadAuthority(GetAuthorityPath(directory))
 	if err == nil && authority.EncodeCertificate() != cluster.CACertificate {
-		err = fmt.Errorf("%s is not the certificate authority of cluster %s", AuthorityPath(directory), cluster.ID)
+		err = fmt.Errorf("%s is not the certificate authority of cluster %s", GetAuthorityPath(directory), cluster.ID)
 	}
 	return issuer{authority, directory}, cluster, err
 }
@@ -111,7 +111,7 @@ func RenewCredential(directory, path string, expiry time.Time) (Certificate, err
 	if err := pki.VerifyCredential(current, cluster); err != nil {
 		return Certificate{}, err
 	}
-	hosts := slices.DeleteFunc(current.Leaf.DNSNames, func(name string) bool { return name == identity.Role.ServerName() })
+	hosts := slices.DeleteFunc(current.Leaf.DNSNames, func(name string) bool { return name == identity.Role.GetServerName() })
 	for _, address := range current.Leaf.IPAddresses {
 		hosts = append(hosts, address.String())
 	}
@@ -122,7 +122,7 @@ func RenewCredential(directory, path string, expiry time.Time) (Certificate, err
 func ListCertificates(directory string) ([]Certificate, error) {
 	entries, err := os.ReadDir(getCertificateDirectory(directory))
 	if err != nil {
-		return nil, fmt.Errorf("list issued certificates, which only the directory with %s has: %w", AuthorityPath(""), err)
+		return nil, fmt.Errorf("list issued certificates, which only the directory with %s has: %w", GetAuthorityPath(""), err)
 	}
 	var certificates []Certificate
 	for _, entry := range entries {

@@ -25,22 +25,22 @@ const (
 	secretDirectoryMode = 0o700
 )
 
-// ClusterPath returns the path of the cluster file in a cluster directory.
-func ClusterPath(directory string) string { return filepath.Join(directory, node.ClusterFileName) }
+// GetClusterPath returns the path of the cluster file in a cluster directory.
+func GetClusterPath(directory string) string { return filepath.Join(directory, node.ClusterFileName) }
 
-// AuthorityPath returns the path of the certificate authority in a cluster directory.
-func AuthorityPath(directory string) string { return filepath.Join(directory, "ca.pem") }
+// GetAuthorityPath returns the path of the certificate authority in a cluster directory.
+func GetAuthorityPath(directory string) string { return filepath.Join(directory, "ca.pem") }
 
-// CredentialPath returns the path of a client role's credential in a cluster directory.
-func CredentialPath(directory string, role pki.Role) string {
+// GetCredentialPath returns the path of a client role's credential in a cluster directory.
+func GetCredentialPath(directory string, role pki.Role) string {
 	return filepath.Join(directory, "credentials", string(role)+".pem")
 }
 
-// NodePath returns the path of a node directory in a cluster directory.
-func NodePath(directory, name string) string { return filepath.Join(directory, "nodes", name) }
+// GetNodePath returns the path of a node directory in a cluster directory.
+func GetNodePath(directory, name string) string { return filepath.Join(directory, "nodes", name) }
 
 func writeClusterFile(directory string, cluster *protocol.Cluster) error {
-	return jsonfile.Write(ClusterPath(directory), cluster, publicFileMode)
+	return jsonfile.WriteValue(GetClusterPath(directory), cluster, publicFileMode)
 }
 
 func writeSecretFile(path string, data []byte) error {

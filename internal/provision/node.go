@@ -62,7 +62,7 @@ func (n Node) listAddresses() []string {
 // validateAddresses checks that the addresses of nodes are well formed, distinct and not in used.
 func validateAddresses(nodes []Node, used []string) error {
 	for _, planned := range nodes {
-		if planned.Role.ServerName() == "" {
+		if planned.Role.GetServerName() == "" {
 			return fmt.Errorf("node has role %q, expected ledger or aggregator", planned.Role)
 		}
 		for _, address := range planned.listAddresses() {
@@ -91,7 +91,7 @@ func appendServer(directory string, cluster *protocol.Cluster, planned Node) str
 	servers := getServers(cluster, planned.Role)
 	for index := len(*servers); ; index++ {
 		name := fmt.Sprintf("%s-%d", planned.Role, index)
-		_, err := os.Lstat(NodePath(directory, name))
+		_, err := os.Lstat(GetNodePath(directory, name))
 		if err != nil && !slices.ContainsFunc(*servers, func(server protocol.Server) bool { return server.Name == name }) {
 			*servers = append(*servers, protocol.Server{Name: name, Address: planned.Address})
 			return name
@@ -110,7 +110,7 @@ func writeNode(directory, name string, planned Node, settings node.Settings, sig
 		hosts = append(hosts, host)
 	}
 	settings.Address, settings.PeerAddress = planned.Address, planned.PeerAddress
-	nodeDirectory := NodePath(directory, name)
+	nodeDirectory := GetNodePath(directory, name)
 	if err := durable.MkdirAll(filepath.Join(nodeDirectory, node.DataDirectoryName), secretDirectoryMode); err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func writeNode(directory, name string, planned Node, settings node.Settings, sig
 		return err
 	}
 	return errors.Join(
-		jsonfile.Write(filepath.Join(nodeDirectory, node.SettingsFileName), settings, secretFileMode),
+		jsonfile.WriteValue(filepath.Join(nodeDirectory, node.SettingsFileName), settings, secretFileMode),
 		writeClusterFile(nodeDirectory, cluster),
 	)
 }
@@ -136,7 +136,7 @@ func AddNode(directory string, planned Node) (string, error) {
 	var roleSettings *node.Settings
 	for _, server := range slices.Concat(cluster.Ledgers, cluster.Aggregators) {
 		used = append(used, server.Address)
-		settings, err := node.LoadSettings(NodePath(directory, server.Name))
+		settings, err := node.LoadSettings(GetNodePath(directory, server.Name))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // The directory was moved to the node's machine.
 		} else if err != nil {
@@ -151,16 +151,16 @@ func AddNode(directory string, planned Node) (string, error) {
 		return "", err
 	}
 	if roleSettings == nil {
-		return "", fmt.Errorf("%s holds no %s directory to copy the role's secret from", NodePath(directory, ""), planned.Role)
+		return "", fmt.Errorf("%s holds no %s directory to copy the role's secret from", GetNodePath(directory, ""), planned.Role)
 	}
 	name := appendServer(directory, cluster, planned)
 	// Mkdir is exclusive, so concurrent calls cannot write to one node directory.
-	if err := os.Mkdir(NodePath(directory, name), secretDirectoryMode); err != nil {
+	if err := os.Mkdir(GetNodePath(directory, name), secretDirectoryMode); err != nil {
 		return "", err
 	}
-	err = errors.Join(durable.SyncDirectory(NodePath(directory, "")), writeNode(directory, name, planned, *roleSettings, signer, cluster))
+	err = errors.Join(durable.SyncDirectory(GetNodePath(directory, "")), writeNode(directory, name, planned, *roleSettings, signer, cluster))
 	if err != nil {
-		return "", errors.Join(err, os.RemoveAll(NodePath(directory, name)))
+		return "", errors.Join(err, os.RemoveAll(GetNodePath(directory, name)))
 	}
 	return name, writeClusterFile(directory, cluster)
 }

@@ -53,7 +53,7 @@ func TestCreateClusterWritesPrivateNodeDirectories(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "parent", "cluster")
 	var bootstrapped []string
 	cluster, err := CreateCluster(directory, planNodes(t, 3, 2), func(config *node.Config) error {
-		require.NoFileExists(t, ClusterPath(directory))
+		require.NoFileExists(t, GetClusterPath(directory))
 		require.Len(t, config.Cluster.Ledgers, 3)
 		bootstrapped = append(bootstrapped, config.Name)
 		return nil
@@ -61,7 +61,7 @@ func TestCreateClusterWritesPrivateNodeDirectories(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"ledger-0", "ledger-1", "ledger-2"}, bootstrapped)
 	require.Equal(t, []protocol.Server{{Name: "aggregator-0", Address: "host.test:4"}, {Name: "aggregator-1", Address: "host.test:6"}}, cluster.Aggregators)
-	loaded, err := protocol.LoadCluster(ClusterPath(directory))
+	loaded, err := protocol.LoadCluster(GetClusterPath(directory))
 	require.NoError(t, err)
 	require.Equal(t, cluster, loaded)
 
@@ -75,7 +75,7 @@ func TestCreateClusterWritesPrivateNodeDirectories(t *testing.T) {
 		}
 	}
 	for _, role := range pki.ClientRoles {
-		_, identity, err := pki.LoadCredential(CredentialPath(directory, role))
+		_, identity, err := pki.LoadCredential(GetCredentialPath(directory, role))
 		require.NoError(t, err)
 		require.Equal(t, role, identity.Role)
 	}
@@ -124,17 +124,17 @@ func TestCreateClusterRefusesBadNodes(t *testing.T) {
 
 func TestAddNodeListsANodeWithAnEmptyDataDirectory(t *testing.T) {
 	directory := createCluster(t)
-	require.NoError(t, os.RemoveAll(NodePath(directory, "ledger-2")))
+	require.NoError(t, os.RemoveAll(GetNodePath(directory, "ledger-2")))
 	name, err := AddNode(directory, Node{Role: pki.RoleLedger, Address: "new.test:1"})
 	require.NoError(t, err)
 	require.Equal(t, "ledger-3", name)
 
-	config, err := node.Load(NodePath(directory, name))
+	config, err := node.LoadConfig(GetNodePath(directory, name))
 	require.NoError(t, err)
 	entries, err := os.ReadDir(config.DataDirectory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
-	cluster, err := protocol.LoadCluster(ClusterPath(directory))
+	cluster, err := protocol.LoadCluster(GetClusterPath(directory))
 	require.NoError(t, err)
 	require.Equal(t, protocol.Server{Name: name, Address: "new.test:1"}, cluster.Ledgers[3])
 	require.Equal(t, cluster, config.Cluster)
@@ -153,8 +153,8 @@ func TestRefusedAddNodeChangesNothing(t *testing.T) {
 	requireRefusal(Node{Role: pki.RoleLedger, Address: protocol.AggregatorServerName + ":1"}, "reserved")
 
 	aggregator := Node{pki.RoleAggregator, "new.test:1", "new.test:2"}
-	require.NoError(t, os.RemoveAll(NodePath(directory, "aggregator-0")))
+	require.NoError(t, os.RemoveAll(GetNodePath(directory, "aggregator-0")))
 	requireRefusal(aggregator, "holds no aggregator directory")
-	require.NoError(t, os.Rename(AuthorityPath(createCluster(t)), AuthorityPath(directory)))
+	require.NoError(t, os.Rename(GetAuthorityPath(createCluster(t)), GetAuthorityPath(directory)))
 	requireRefusal(aggregator, "is not the certificate authority of cluster")
 }

@@ -23,7 +23,7 @@ func reportLatencies(b *testing.B, latencies []time.Duration) {
 }
 
 // BenchmarkRevocations commits one revocation per call, spread over three
-// replicas in this process. Signatures are checked before Propose, so not here.
+// replicas in this process. Signatures are checked before ProposeCommands, so not here.
 func BenchmarkRevocations(b *testing.B) {
 	for _, writerCount := range []int{1, 64, 1024} {
 		b.Run(fmt.Sprintf("writers=%d", writerCount), func(b *testing.B) {
@@ -35,7 +35,7 @@ func BenchmarkRevocations(b *testing.B) {
 			for writer := range writerCount {
 				writers.Go(func() {
 					s, patient := c.servers[writer%len(c.servers)], protocol.NewID()
-					_, err := s.Propose(c.ctx, c.newEnrollment(patient))
+					_, err := s.ProposeCommands(c.ctx, c.newEnrollment(patient))
 					for i := startedCount.Add(1); err == nil && i <= int64(b.N); i = startedCount.Add(1) {
 						latencies[i-1], err = measureRevocation(c, s, patient)
 					}
@@ -58,7 +58,7 @@ func measureRevocation(c *testCluster, s *testServer, patient protocol.PatientID
 	}
 	signed := &v1.SignedPayload{Payload: payload, Signature: make([]byte, protocol.SignatureSize)}
 	start := time.Now()
-	results, err := s.Propose(c.ctx, &v1.Command{Kind: &v1.Command_Revocation{Revocation: signed}})
+	results, err := s.ProposeCommands(c.ctx, &v1.Command{Kind: &v1.Command_Revocation{Revocation: signed}})
 	if err == nil && results[0].Rejection != nil {
 		err = fmt.Errorf("revocation rejected: %v", results[0].Rejection)
 	}
@@ -73,7 +73,7 @@ func BenchmarkFailover(b *testing.B) {
 		servers := c.listByRole()
 		start := time.Now()
 		c.stopServer(servers[0])
-		c.enroll(servers[1], 1)
+		c.enrollPatients(servers[1], 1)
 		latencies = append(latencies, time.Since(start))
 		c.startServer(servers[0])
 		require.NoError(b, servers[0].ReadBarrier(c.ctx))
@@ -93,7 +93,7 @@ func BenchmarkCPUAtRate(b *testing.B) {
 	for _, writesPerSecond := range []int{0, 300, 2000} {
 		b.Run(fmt.Sprintf("writes=%d", writesPerSecond), func(b *testing.B) {
 			c, patient := newTestCluster(b, 3, nil), protocol.NewID()
-			_, err := c.servers[0].Propose(c.ctx, c.newEnrollment(patient))
+			_, err := c.servers[0].ProposeCommands(c.ctx, c.newEnrollment(patient))
 			require.NoError(b, err)
 			// The first second includes the allocation of a log segment.
 			time.Sleep(time.Second)

@@ -56,7 +56,7 @@ func newTestCluster(t testing.TB, replicaCount int, configure func(*replica.Conf
 		c.seeds = append(c.seeds, &v1.Member{Name: config.Name, Address: config.Address})
 	}
 	for _, config := range c.nodes.Ledgers {
-		require.NoError(t, replica.Bootstrap(vfs.Default, config.DataDirectory, config.Name, c.seeds))
+		require.NoError(t, replica.BootstrapDirectory(vfs.Default, config.DataDirectory, config.Name, c.seeds))
 		server := c.addServer(config)
 		if configure != nil {
 			configure(&server.config)
@@ -90,12 +90,12 @@ func (c *testCluster) startServer(s *testServer) {
 	require.NoError(c.t, err)
 	server := &http.Server{ErrorLog: slog.NewLogLogger(slog.DiscardHandler, 0), TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 		replica.ALPN: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-			if identity, ok := pki.IdentityFromState(new(conn.ConnectionState())); ok {
+			if identity, ok := pki.GetPeerIdentity(new(conn.ConnectionState())); ok {
 				started.ServePeer(conn, identity.Name)
 			}
 		},
 	}}
-	tlsConfig := s.node.ServerTLS()
+	tlsConfig := s.node.NewServerTLSConfig()
 	tlsConfig.NextProtos = []string{replica.ALPN}
 	s.Replica, s.server = started, server
 	go func() { _ = server.Serve(tls.NewListener(listener, tlsConfig)) }()
@@ -113,7 +113,7 @@ func (c *testCluster) waitUntilHealthy() {
 	c.t.Helper()
 	require.Eventually(c.t, func() bool {
 		return !slices.ContainsFunc(c.servers, func(s *testServer) bool {
-			status := s.Status()
+			status := s.GetStatus()
 			return !status.Serving || !status.Member.Voter || status.Leader == ""
 		})
 	}, testTimeout, 5*time.Millisecond)
@@ -121,7 +121,7 @@ func (c *testCluster) waitUntilHealthy() {
 
 // listByRole returns the leader and then the other servers.
 func (c *testCluster) listByRole() []*testServer {
-	response, err := c.servers[0].Heartbeat(c.ctx, new(v1.HeartbeatRequest))
+	response, err := c.servers[0].SendHeartbeat(c.ctx, new(v1.HeartbeatRequest))
 	require.NoError(c.t, err)
 	servers := slices.Clone(c.servers)
 	index := slices.IndexFunc(servers, func(s *testServer) bool { return s.node.Name == response.Leader })
@@ -133,13 +133,13 @@ func (c *testCluster) newEnrollment(patient protocol.PatientID) *v1.Command {
 	return &v1.Command{Actor: "registrar", Kind: &v1.Command_Enroll{Enroll: &v1.Enroll{PatientId: patient[:], PublicKey: c.key.PublicKey()}}}
 }
 
-// enroll commits count patients with one concurrent call each.
-func (c *testCluster) enroll(s *testServer, count int) {
+// enrollPatients commits count patients with one concurrent call each.
+func (c *testCluster) enrollPatients(s *testServer, count int) {
 	var calls sync.WaitGroup
 	for range count {
 		calls.Go(func() {
 			command := c.newEnrollment(protocol.NewID())
-			results, err := s.Propose(c.ctx, command)
+			results, err := s.ProposeCommands(c.ctx, command)
 			if err != nil || !proto.Equal(results[0].Record.GetCommand(), command) {
 				c.t.Errorf("Propose returned %v, %v", results, err)
 				return
@@ -157,7 +157,7 @@ func (c *testCluster) checkHistory(servers ...*testServer) {
 	c.t.Helper()
 	for _, s := range servers {
 		require.NoError(c.t, s.ReadBarrier(c.ctx))
-		records, err := s.Ledger().ListRecords(0, math.MaxInt, math.MaxInt)
+		records, err := s.GetLedger().ListRecords(0, math.MaxInt, math.MaxInt)
 		require.NoError(c.t, err)
 		require.Len(c.t, records, len(c.acknowledged))
 		for _, expected := range c.acknowledged {

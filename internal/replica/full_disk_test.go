@@ -34,11 +34,11 @@ func TestFullDiskStopsReplicaAndLosesNothing(t *testing.T) {
 			})
 			servers := c.listByRole()
 			target, other := servers[roleIndex], servers[2]
-			c.enroll(target, 50)
+			c.enrollPatients(target, 50)
 			fullReplica.Store(target.config.Name)
-			c.enroll(other, 50)
-			<-target.Done()
-			require.ErrorIs(t, target.Err(), syscall.ENOSPC)
+			c.enrollPatients(other, 50)
+			<-target.WatchShutdown()
+			require.ErrorIs(t, target.GetError(), syscall.ENOSPC)
 			require.NoError(t, target.server.Close())
 			_ = target.Close() // It fails if the ledger has anything to flush, but must return.
 			target.server = nil

@@ -28,16 +28,16 @@ func newMetrics(r *Replica) (*metrics, error) {
 		return m, nil
 	}
 	newGauge := func(name, help string, getValue func(*v1.ReplicaStatus) float64) prometheus.Collector {
-		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return getValue(r.Status()) })
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return getValue(r.GetStatus()) })
 	}
 	for _, collector := range []prometheus.Collector{
 		m.writeSeconds,
 		m.sentSnapshots,
 		newGauge("term", "Current Raft term.", func(s *v1.ReplicaStatus) float64 { return float64(s.Term) }),
 		newGauge("position", "Position of the last applied record.", func(s *v1.ReplicaStatus) float64 { return float64(s.Position) }),
-		newGauge("serving", "1 if recovery is complete.", func(s *v1.ReplicaStatus) float64 { return toFloat(s.Serving) }),
-		newGauge("leader", "1 if this replica leads.", func(s *v1.ReplicaStatus) float64 { return toFloat(s.Leader == s.Member.Name) }),
-		newGauge("clock_confirmed", "1 if a majority agrees on the time.", func(s *v1.ReplicaStatus) float64 { return toFloat(s.ClockConfirmed) }),
+		newGauge("serving", "1 if recovery is complete.", func(s *v1.ReplicaStatus) float64 { return convertToFloat(s.Serving) }),
+		newGauge("leader", "1 if this replica leads.", func(s *v1.ReplicaStatus) float64 { return convertToFloat(s.Leader == s.Member.Name) }),
+		newGauge("clock_confirmed", "1 if a majority agrees on the time.", func(s *v1.ReplicaStatus) float64 { return convertToFloat(s.ClockConfirmed) }),
 	} {
 		if err := r.config.Metrics.Register(collector); err != nil {
 			return nil, fmt.Errorf("register metrics: %w", err)
@@ -46,7 +46,7 @@ func newMetrics(r *Replica) (*metrics, error) {
 	return m, nil
 }
 
-func toFloat(value bool) float64 {
+func convertToFloat(value bool) float64 {
 	if value {
 		return 1
 	}

@@ -14,11 +14,11 @@ import (
 
 const transferPollInterval = 5 * time.Millisecond
 
-// BootstrapFromState is Bootstrap for a directory that holds a ledger rebuilt from
+// BootstrapFromState is BootstrapDirectory for a directory that holds a ledger rebuilt from
 // a backup, through appliedIndex. Every replica must hold the same one.
 func BootstrapFromState(fs vfs.FS, directory, name string, members []*v1.Member, appliedIndex uint64) error {
 	base := &peerv1.EntryID{Term: ledger.ReplayTerm, Index: appliedIndex}
-	if err := storage.BootstrapAfter(newStorageOptions(fs, directory, name), members, base); err != nil {
+	if err := storage.BootstrapAfterEntry(newStorageOptions(fs, directory, name), members, base); err != nil {
 		return fmt.Errorf("bootstrap replica %s: %w", name, err)
 	}
 	return nil
@@ -31,10 +31,10 @@ func (r *Replica) TransferLeadership(timeout time.Duration) {
 	hasStarted := false
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(transferPollInterval) {
 		var isTransferring bool
-		r.step(func() { isTransferring = r.core.TransferLeadership() })
+		r.stepCore(func() { isTransferring = r.core.TransferLeadership() })
 		hasStarted = hasStarted || isTransferring
 		// Until it knows the successor, the replica could not forward the requests that it holds.
-		if !isTransferring && (!hasStarted || r.Status().GetLeader() != "") {
+		if !isTransferring && (!hasStarted || r.GetStatus().GetLeader() != "") {
 			return
 		}
 	}

@@ -114,10 +114,10 @@ func newStorageOptions(fs vfs.FS, directory, name string) storage.Options {
 	return options
 }
 
-// Bootstrap prepares the data directory of the replica name in a new cluster.
+// BootstrapDirectory prepares the data directory of the replica name in a new cluster.
 // Every replica must get the same names and addresses in the same order.
-func Bootstrap(fs vfs.FS, directory, name string, members []*v1.Member) error {
-	if err := storage.Bootstrap(newStorageOptions(fs, directory, name), members); err != nil {
+func BootstrapDirectory(fs vfs.FS, directory, name string, members []*v1.Member) error {
+	if err := storage.BootstrapMember(newStorageOptions(fs, directory, name), members); err != nil {
 		return fmt.Errorf("bootstrap replica %s: %w", name, err)
 	}
 	return nil
@@ -185,29 +185,29 @@ func (r *Replica) releaseResources() error {
 	return r.storage.Close()
 }
 
-// Done is closed after Close or a fatal error. After a fatal error the process should exit.
-func (r *Replica) Done() <-chan struct{} {
+// WatchShutdown is closed after Close or a fatal error. After a fatal error the process should exit.
+func (r *Replica) WatchShutdown() <-chan struct{} {
 	return r.lifetime.Done()
 }
 
-// Err returns nil while the replica runs, then ErrClosed or the fatal error, which wraps ErrClosed.
-func (r *Replica) Err() error {
+// GetError returns nil while the replica runs, then ErrClosed or the fatal error, which wraps ErrClosed.
+func (r *Replica) GetError() error {
 	return context.Cause(r.lifetime)
 }
 
 // ServePeer serves an inbound ALPN connection until it ends, and closes it. The
 // caller must have verified that peerName has a certificate with the ledger role.
 func (r *Replica) ServePeer(conn net.Conn, peerName string) {
-	r.transport.Serve(conn, peerName, peerHandler{r})
+	r.transport.ServeConnection(conn, peerName, peerHandler{r})
 }
 
-// Ledger returns the state machine. It may be behind or empty until ReadBarrier returns.
-func (r *Replica) Ledger() *ledger.Ledger {
+// GetLedger returns the state machine. It may be behind or empty until ReadBarrier returns.
+func (r *Replica) GetLedger() *ledger.Ledger {
 	return r.ledger
 }
 
-// Members returns the last applied membership.
-func (r *Replica) Members() []*v1.Member {
+// ListMembers returns the last applied membership.
+func (r *Replica) ListMembers() []*v1.Member {
 	return r.ledger.GetState().Membership.GetMembers()
 }
 
@@ -216,8 +216,8 @@ func (r *Replica) IsServing() bool {
 	return r.serving.Load() && r.lifetime.Err() == nil
 }
 
-// Status describes the replica from local state.
-func (r *Replica) Status() *v1.ReplicaStatus {
+// GetStatus describes the replica from local state.
+func (r *Replica) GetStatus() *v1.ReplicaStatus {
 	r.lockCore()
 	defer r.mutex.Unlock()
 	status := r.core.GetStatus()
@@ -225,18 +225,18 @@ func (r *Replica) Status() *v1.ReplicaStatus {
 	return status
 }
 
-// Holder returns the identity under which this replica stores models, or false
+// GetModelHolder returns the identity under which this replica stores models, or false
 // while it recovers. Take it before the fsync of the model.
-func (r *Replica) Holder() (*v1.ModelHolder, bool) {
-	status := r.Status()
+func (r *Replica) GetModelHolder() (*v1.ModelHolder, bool) {
+	status := r.GetStatus()
 	if !status.Serving {
 		return nil, false
 	}
 	return &v1.ModelHolder{RaftId: status.Member.RaftId, Incarnation: status.Member.Incarnation}, true
 }
 
-// Now estimates ledger time without a round trip, and reports whether a majority confirmed the clock.
-func (r *Replica) Now() (timeMs int64, confirmed bool) {
+// GetLedgerTime estimates ledger time without a round trip, and reports whether a majority confirmed the clock.
+func (r *Replica) GetLedgerTime() (timeMs int64, confirmed bool) {
 	r.lockCore()
 	defer r.mutex.Unlock()
 	return r.core.GetLedgerTime()

@@ -26,7 +26,7 @@ func TestWritesSurviveRestartOfAll(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t, replicaCount, nil)
 			for _, s := range c.servers {
-				c.enroll(s, 50)
+				c.enrollPatients(s, 50)
 			}
 			for _, s := range c.servers {
 				c.stopServer(s)
@@ -34,13 +34,13 @@ func TestWritesSurviveRestartOfAll(t *testing.T) {
 			for _, s := range c.servers {
 				c.startServer(s)
 			}
-			c.enroll(c.servers[0], 50)
+			c.enrollPatients(c.servers[0], 50)
 			c.checkHistory(c.servers...)
 			for i, s := range c.servers {
-				holder, ok := s.Holder()
+				holder, ok := s.GetModelHolder()
 				require.True(t, ok)
 				require.Equal(t, uint64(i+1), holder.RaftId, "an intact replica was replaced")
-				require.Equal(t, s.Members()[i].Incarnation, holder.Incarnation)
+				require.Equal(t, s.ListMembers()[i].Incarnation, holder.Incarnation)
 			}
 		})
 	}
@@ -51,7 +51,7 @@ func TestWritesResumeWithOneReplicaDead(t *testing.T) {
 	c := newTestCluster(t, 3, nil)
 	servers := c.listByRole()
 	c.stopServer(servers[0])
-	c.enroll(servers[1], 50)
+	c.enrollPatients(servers[1], 50)
 	c.stopServer(servers[1])
 
 	ctx, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
@@ -60,7 +60,7 @@ func TestWritesResumeWithOneReplicaDead(t *testing.T) {
 	require.ErrorIs(t, servers[1].ReadBarrier(c.ctx), replica.ErrClosed)
 
 	c.startServer(servers[1])
-	c.enroll(servers[1], 50)
+	c.enrollPatients(servers[1], 50)
 	c.checkHistory(servers[1:]...)
 }
 
@@ -102,15 +102,15 @@ func TestDamagedReplicaRejoinsFromSnapshot(t *testing.T) {
 			require.NoError(t, os.CopyFS(oldCopy, os.DirFS(target.config.Directory)))
 			c.startServer(target)
 			for range 10 {
-				c.enroll(target, 100)
+				c.enrollPatients(target, 100)
 			}
 			c.checkHistory(target)
 			c.stopServer(target)
 			require.NoError(t, scenario.damage(t, target.config.Directory, oldCopy))
-			c.enroll(other, 100)
+			c.enrollPatients(other, 100)
 			c.startServer(target)
 			c.checkHistory(c.servers...)
-			require.False(t, target.Status().Member.Voter)
+			require.False(t, target.GetStatus().Member.Voter)
 			areModelsRepaired.Store(true)
 			c.waitUntilHealthy()
 			_, err := os.Stat(filepath.Join(target.config.Directory, "quarantine", "1", "state"))
@@ -119,7 +119,7 @@ func TestDamagedReplicaRejoinsFromSnapshot(t *testing.T) {
 			c.stopServer(target)
 			c.startServer(target)
 			c.stopServer(other)
-			c.enroll(target, 10)
+			c.enrollPatients(target, 10)
 			c.checkHistory(target)
 		})
 	}
@@ -143,7 +143,7 @@ func TestDataDirectoryIsGuarded(t *testing.T) {
 	config := c.servers[0].config
 	_, err := replica.Start(config)
 	require.ErrorContains(t, err, "another process")
-	require.ErrorContains(t, replica.Bootstrap(vfs.Default, config.Directory, config.Name, c.seeds), "already holds")
+	require.ErrorContains(t, replica.BootstrapDirectory(vfs.Default, config.Directory, config.Name, c.seeds), "already holds")
 	c.stopServer(c.servers[0])
 	config.Name = "ledger-9"
 	_, err = replica.Start(config)
@@ -164,11 +164,11 @@ func TestFailedSyncStopsReplica(t *testing.T) {
 		}))
 	})
 	s := c.servers[0]
-	c.enroll(s, 1)
+	c.enrollPatients(s, 1)
 	isFailing.Store(true)
-	_, err := s.Propose(c.ctx, c.newEnrollment(protocol.NewID()))
+	_, err := s.ProposeCommands(c.ctx, c.newEnrollment(protocol.NewID()))
 	require.ErrorIs(t, err, errorfs.ErrInjected)
-	<-s.Done()
+	<-s.WatchShutdown()
 	require.False(t, s.IsServing())
 	require.Equal(t, int32(1), failureCount.Load())
 	isFailing.Store(false)
@@ -178,7 +178,7 @@ func TestMemberIsAddedAndRemoved(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3, nil)
 	first := c.servers[0]
-	c.enroll(first, 10)
+	c.enrollPatients(first, 10)
 	added := c.addServer(c.nodes.AddNode(t, pki.RoleLedger))
 	c.startServer(added)
 	require.ErrorIs(t, first.AddMember(c.ctx, added.node.Name, "no port"), replica.ErrInvalidMembership)
@@ -187,9 +187,9 @@ func TestMemberIsAddedAndRemoved(t *testing.T) {
 	require.NoError(t, first.AddMember(c.ctx, added.node.Name, added.node.Address))
 	c.waitUntilHealthy()
 	require.NoError(t, first.RemoveMember(c.ctx, first.node.Name))
-	c.enroll(added, 10)
+	c.enrollPatients(added, 10)
 	c.checkHistory(c.servers[1:]...)
-	require.Len(t, added.Members(), 3)
+	require.Len(t, added.ListMembers(), 3)
 }
 
 func TestProposalSizeIsLimited(t *testing.T) {
@@ -197,9 +197,9 @@ func TestProposalSizeIsLimited(t *testing.T) {
 	c := newTestCluster(t, 3, nil)
 	follower := c.listByRole()[1]
 	newCommand := func(sizeBytes int) *v1.Command { return &v1.Command{RequestId: make([]byte, sizeBytes)} }
-	_, err := follower.Propose(c.ctx, newCommand(replica.MaxProposalBytes))
+	_, err := follower.ProposeCommands(c.ctx, newCommand(replica.MaxProposalBytes))
 	require.ErrorContains(t, err, "above the limit")
-	results, err := follower.Propose(c.ctx, newCommand(replica.MaxProposalBytes-16))
+	results, err := follower.ProposeCommands(c.ctx, newCommand(replica.MaxProposalBytes-16))
 	require.NoError(t, err)
 	require.NotNil(t, results[0].Rejection)
 }

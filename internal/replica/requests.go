@@ -13,20 +13,20 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/replica/core"
 )
 
-// MaxProposalBytes limits the encoded commands of one Propose call.
+// MaxProposalBytes limits the encoded commands of one ProposeCommands call.
 const MaxProposalBytes = core.MaxProposalBytes
 
 // Every call in this file works on any replica. It waits through elections and
 // recovery, and is retried until ctx ends. Its outcome is then unknown.
 
-// Propose commits commands in one entry and returns a result for each. The
+// ProposeCommands commits commands in one entry and returns a result for each. The
 // results may precede the local ledger: call ReadBarrier before reading it.
-func (r *Replica) Propose(ctx context.Context, commands ...*v1.Command) ([]*v1.Result, error) {
+func (r *Replica) ProposeCommands(ctx context.Context, commands ...*v1.Command) ([]*v1.Result, error) {
 	request, err := core.NewProposal(commands)
 	if err != nil {
 		return nil, err
 	}
-	response, err := r.call(ctx, request)
+	response, err := r.callCore(ctx, request)
 	return response.GetResults(), err
 }
 
@@ -47,28 +47,28 @@ func (r *Replica) AwaitApplyCapacity(ctx context.Context) {
 
 // ReadBarrier returns once the local ledger holds every write acknowledged before the call.
 func (r *Replica) ReadBarrier(ctx context.Context) error {
-	_, err := r.call(ctx, &peerv1.Request{Kind: &peerv1.Request_Read{Read: new(peerv1.Read)}})
+	_, err := r.callCore(ctx, &peerv1.Request{Kind: &peerv1.Request_Read{Read: new(peerv1.Read)}})
 	return err
 }
 
-// Heartbeat is a ReadBarrier that also records an aggregator's presence and returns the leader's view.
-func (r *Replica) Heartbeat(ctx context.Context, request *v1.HeartbeatRequest) (*v1.HeartbeatResponse, error) {
+// SendHeartbeat is a ReadBarrier that also records an aggregator's presence and returns the leader's view.
+func (r *Replica) SendHeartbeat(ctx context.Context, request *v1.HeartbeatRequest) (*v1.HeartbeatResponse, error) {
 	owned := new(v1.HeartbeatRequest)
 	if err := copyMessage(owned, request); err != nil {
 		return nil, err
 	}
-	response, err := r.call(ctx, &peerv1.Request{Kind: &peerv1.Request_Heartbeat{Heartbeat: owned}})
+	response, err := r.callCore(ctx, &peerv1.Request{Kind: &peerv1.Request_Heartbeat{Heartbeat: owned}})
 	return response.GetHeartbeat(), err
 }
 
-// Hold delays consent writes that end a mandate in the manifest until the round's
+// RequestHold delays consent writes that end a mandate in the manifest until the round's
 // Publish or AbortRound is proposed, or until the timeout.
-func (r *Replica) Hold(ctx context.Context, request *v1.HoldRequest) (*v1.HoldResponse, error) {
+func (r *Replica) RequestHold(ctx context.Context, request *v1.HoldRequest) (*v1.HoldResponse, error) {
 	owned := new(v1.HoldRequest)
 	if err := copyMessage(owned, request); err != nil {
 		return nil, err
 	}
-	response, err := r.call(ctx, &peerv1.Request{Kind: &peerv1.Request_Hold{Hold: owned}})
+	response, err := r.callCore(ctx, &peerv1.Request{Kind: &peerv1.Request_Hold{Hold: owned}})
 	return response.GetHold(), err
 }
 
@@ -86,14 +86,14 @@ func (r *Replica) RemoveMember(ctx context.Context, name string) error {
 	if err := r.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(r.Members(), func(member *v1.Member) bool { return member.Name == name }) {
+	if !slices.ContainsFunc(r.ListMembers(), func(member *v1.Member) bool { return member.Name == name }) {
 		return fmt.Errorf("%w: %q is not a member", ErrInvalidMembership, name)
 	}
 	return r.changeMembership(ctx, &peerv1.Request{Kind: &peerv1.Request_RemoveMember{RemoveMember: name}})
 }
 
 func (r *Replica) changeMembership(ctx context.Context, request *peerv1.Request) error {
-	response, err := r.call(ctx, request)
+	response, err := r.callCore(ctx, request)
 	if err == nil && response.Refusal != "" {
 		return fmt.Errorf("%w: %s", ErrInvalidMembership, response.Refusal)
 	}
@@ -113,24 +113,24 @@ func copyMessage(destination, source proto.Message) error {
 	return err
 }
 
-func (r *Replica) call(ctx context.Context, request *peerv1.Request) (*peerv1.Response, error) {
+func (r *Replica) callCore(ctx context.Context, request *peerv1.Request) (*peerv1.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	waiter := make(chan *peerv1.Response, 1)
 	var id uint64
-	r.step(func() {
-		id = r.core.Submit(request)
+	r.stepCore(func() {
+		id = r.core.SubmitRequest(request)
 		r.waiters[id] = waiter
 	})
 	select {
 	case response := <-waiter:
 		return response, nil
 	case <-r.lifetime.Done():
-		return nil, r.Err()
+		return nil, r.GetError()
 	case <-ctx.Done():
-		r.step(func() {
-			r.core.Cancel(id)
+		r.stepCore(func() {
+			r.core.CancelRequest(id)
 			delete(r.waiters, id)
 		})
 		return nil, ctx.Err()

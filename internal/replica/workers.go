@@ -22,8 +22,8 @@ func (r *Replica) lockCore() {
 	r.core.SetTime(time.Since(r.startedAt), r.config.Now().UnixMilli())
 }
 
-// step gives the core an input and hands out its output. A stopped replica takes no input.
-func (r *Replica) step(input func()) {
+// stepCore gives the core an input and hands out its output. A stopped replica takes no input.
+func (r *Replica) stepCore(input func()) {
 	r.lockCore()
 	defer r.mutex.Unlock()
 	if r.lifetime.Err() != nil {
@@ -33,7 +33,7 @@ func (r *Replica) step(input func()) {
 	output := r.core.TakeOutput()
 	r.serving.Store(r.core.IsServing())
 	for _, message := range output.Messages {
-		r.transport.Send(message.Address, message.Envelope)
+		r.transport.SendEnvelope(message.Address, message.Envelope)
 	}
 	if output.Write != nil {
 		r.writes <- output.Write
@@ -64,7 +64,7 @@ func (r *Replica) setDeadline(deadline time.Duration) {
 		r.deadlineTimer.Stop()
 	}
 	if r.deadline = deadline; deadline != 0 {
-		r.deadlineTimer = time.AfterFunc(deadline-time.Since(r.startedAt), func() { r.step(func() {}) })
+		r.deadlineTimer = time.AfterFunc(deadline-time.Since(r.startedAt), func() { r.stepCore(func() {}) })
 	}
 }
 
@@ -73,12 +73,12 @@ func (r *Replica) startWorkers() {
 	startWorker(r, r.applies, r.applyEntries)
 	startWorker(r, r.flushes, r.flushLedger)
 	r.startPeriodicWorker(core.TickInterval, func() error {
-		r.step(r.core.Tick)
+		r.stepCore(r.core.AdvanceTick)
 		return nil
 	})
 	r.startPeriodicWorker(maintenanceInterval, r.maintainDisk)
 	r.startPeriodicWorker(maintenanceInterval, r.pollModels)
-	r.step(r.core.Tick)
+	r.stepCore(r.core.AdvanceTick)
 }
 
 // startWorker runs each task until the replica stops. An error stops the replica.
@@ -105,28 +105,28 @@ func (r *Replica) startPeriodicWorker(interval time.Duration, run func() error) 
 
 func (r *Replica) writeLog(task *core.WriteTask) error {
 	start := time.Now()
-	if err := r.storage.Write(task); err != nil {
+	if err := r.storage.RunWriteTask(task); err != nil {
 		return err
 	}
 	r.metrics.writeSeconds.Observe(time.Since(start).Seconds())
-	r.step(r.core.FinishWrite)
+	r.stepCore(r.core.FinishWrite)
 	return nil
 }
 
 func (r *Replica) applyEntries(task *core.ApplyTask) error {
-	results, err := r.storage.Apply(task)
+	results, err := r.storage.RunApplyTask(task)
 	if err == nil {
-		r.step(func() { r.core.FinishApply(results) })
+		r.stepCore(func() { r.core.FinishApply(results) })
 	}
 	return err
 }
 
 func (r *Replica) flushLedger(struct{}) error {
-	durableIndex, err := r.storage.Flush(r.lifetime)
+	durableIndex, err := r.storage.FlushLedger(r.lifetime)
 	if err != nil && r.lifetime.Err() == nil {
 		r.config.Logger.Warn("flushing the ledger failed", "error", err)
 	}
-	r.step(func() { r.core.FinishFlush(durableIndex) })
+	r.stepCore(func() { r.core.FinishFlush(durableIndex) })
 	return nil
 }
 
@@ -140,12 +140,12 @@ func (r *Replica) maintainDisk() error {
 }
 
 func (r *Replica) pollModels() error {
-	status := r.Status()
+	status := r.GetStatus()
 	if !status.Serving || status.Member.Voter {
 		return nil
 	}
 	repaired := r.config.AreModelsRepaired == nil || r.config.AreModelsRepaired()
-	r.step(func() { r.core.SetModelsRepaired(repaired) })
+	r.stepCore(func() { r.core.SetModelsRepaired(repaired) })
 	return nil
 }
 
@@ -161,16 +161,16 @@ func (r *Replica) sendSnapshot(task core.SnapshotTask) {
 		r.config.Logger.Warn("sending a snapshot failed", "address", task.Address, "error", err)
 		_ = timeutil.Sleep(r.lifetime, snapshotRetryDelay)
 	}
-	r.step(func() { r.core.FinishSnapshot(task, err == nil) })
+	r.stepCore(func() { r.core.FinishSnapshot(task, err == nil) })
 }
 
 // peerHandler keeps the methods of transport.Handler out of Replica's API.
 type peerHandler struct{ replica *Replica }
 
 func (h peerHandler) ReceiveEnvelopes(sender string, envelopes []*peerv1.Envelope) {
-	h.replica.step(func() {
+	h.replica.stepCore(func() {
 		for _, envelope := range envelopes {
-			h.replica.core.Receive(sender, envelope)
+			h.replica.core.ReceiveEnvelope(sender, envelope)
 		}
 	})
 }
@@ -183,6 +183,6 @@ func (h peerHandler) ReceiveSnapshot(sender string, reader *bufio.Reader) error 
 	if header.From != sender {
 		return fmt.Errorf("snapshot names the sender %q, expected %q", header.From, sender)
 	}
-	h.replica.step(func() { h.replica.core.ReceiveSnapshot(header) })
+	h.replica.stepCore(func() { h.replica.core.ReceiveSnapshot(header) })
 	return nil
 }

@@ -31,13 +31,13 @@ func NewDistribution() Distribution {
 	return Distribution{hdrhistogram.New(1, maxDuration.Microseconds(), 3)}
 }
 
-// Add counts a duration. A negative one, which clock differences can cause, counts as 0.
-func (d Distribution) Add(duration time.Duration) {
+// AddDuration counts a duration. A negative one, which clock differences can cause, counts as 0.
+func (d Distribution) AddDuration(duration time.Duration) {
 	_ = d.microseconds.RecordValue(min(max(duration, 0), maxDuration).Microseconds()) // Fails only out of range.
 }
 
-// Summarize returns the percentiles, which are 0 for an empty distribution.
-func (d Distribution) Summarize() Percentiles {
+// ComputePercentiles returns the percentiles, which are 0 for an empty distribution.
+func (d Distribution) ComputePercentiles() Percentiles {
 	h := d.microseconds
 	return Percentiles{h.TotalCount(), float64(h.ValueAtPercentile(50)) / 1000, float64(h.ValueAtPercentile(99)) / 1000, float64(h.Max()) / 1000}
 }
@@ -49,11 +49,11 @@ func newLatencyRecorder() latencyRecorder {
 }
 
 func (l latencyRecorder) addSample(duration time.Duration, isInWindow bool) {
-	if l.all.Add(duration); !isInWindow {
-		l.outsideWindows.Add(duration)
+	if l.all.AddDuration(duration); !isInWindow {
+		l.outsideWindows.AddDuration(duration)
 	}
 }
 
 func (l latencyRecorder) summarizeLatency() Latency {
-	return Latency{l.outsideWindows.Summarize(), l.all.Summarize()}
+	return Latency{l.outsideWindows.ComputePercentiles(), l.all.ComputePercentiles()}
 }

@@ -59,16 +59,16 @@ type ServerUsage struct {
 	PeakRSSBytes uint64  `json:"peak_rss_bytes"`
 }
 
-// Build checks h and computes its report.
-func Build(h *history.History) (*Report, error) {
+// BuildFromHistory checks h and computes its report.
+func BuildFromHistory(h *history.History) (*Report, error) {
 	if len(h.Workload) == 0 {
 		return nil, errors.New("history names no workload, so it has no report")
 	}
-	w, err := workload.Parse(h.Workload)
+	w, err := workload.ParseJSON(h.Workload)
 	if err != nil {
 		return nil, fmt.Errorf("workload in the history: %w", err)
 	}
-	result, err := checker.Check(h)
+	result, err := checker.CheckHistory(h)
 	if err != nil {
 		return nil, err
 	}
@@ -128,5 +128,5 @@ func (r *Report) WriteFile(path string) error { return WriteJSON(path, r) }
 
 // WriteJSON writes a report of any kind as indented JSON.
 func WriteJSON(path string, report any) error {
-	return jsonfile.Write(path, report, 0o644)
+	return jsonfile.WriteValue(path, report, 0o644)
 }

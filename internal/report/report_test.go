@@ -11,7 +11,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/workload"
 )
 
-func convertMs(timeMs int64) history.Time { return history.FromLedgerTime(timeMs) }
+func convertMs(timeMs int64) history.Time { return history.ConvertLedgerTime(timeMs) }
 
 func newPublishedRound(closeMs, lagMs int64, includedCount int) checker.Round {
 	return checker.Round{
@@ -72,7 +72,7 @@ func TestWriteLatencyStartsAtScheduledTimeOrMajorityReturn(t *testing.T) {
 	require.InDelta(t, 0.7, m.MaxRecoverySeconds, 1e-9)
 	require.InEpsilon(t, 50, m.revocations.summarizeLatency().P99Ms, 0.001)
 	require.InEpsilon(t, 9700, m.revocations.summarizeLatency().WithRecoveryWindows.MaxMs, 0.001)
-	require.InEpsilon(t, 30, m.lags.Summarize().P99Ms, 0.001)
+	require.InEpsilon(t, 30, m.lags.ComputePercentiles().P99Ms, 0.001)
 }
 
 func TestEachMissedExpectationFailsTheRun(t *testing.T) {

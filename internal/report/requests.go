@@ -27,12 +27,12 @@ func (r *Report) measureRequests(h *history.History, run *history.Run) error {
 	}
 	r.RecoverySecondsByFault, r.RetriedDeviceRequestCounts = make([]float64, len(m.faults)), make(map[string]int)
 	for _, section := range []history.Section{history.ControlSection, history.DeviceSection} {
-		if err := h.Scan(section, func(_ *history.Shard, event history.Event) { m.observeEvent(event, run.Phase.End) }); err != nil {
+		if err := h.ScanEvents(section, func(_ *history.Shard, event history.Event) { m.observeEvent(event, run.Phase.End) }); err != nil {
 			return err
 		}
 	}
 	r.Revocation, r.Audit = m.revocations.summarizeLatency(), m.audits.summarizeLatency()
-	r.RevocationP99Ms, r.AuditP99Ms, r.GeneratorLagP99Ms = r.Revocation.P99Ms, r.Audit.P99Ms, m.lags.Summarize().P99Ms
+	r.RevocationP99Ms, r.AuditP99Ms, r.GeneratorLagP99Ms = r.Revocation.P99Ms, r.Audit.P99Ms, m.lags.ComputePercentiles().P99Ms
 	return nil
 }
 
@@ -43,7 +43,7 @@ func (m *requestMeter) observeEvent(event history.Event, phaseEnd history.Time) 
 	}
 	request := operation.GetRequest()
 	if len(request.Attempts) > 0 && request.Scheduled <= phaseEnd {
-		m.lags.Add(request.Attempts[0].Sent.Sub(request.Scheduled))
+		m.lags.AddDuration(request.Attempts[0].Sent.Sub(request.Scheduled))
 	}
 	switch event := event.(type) {
 	case *history.ConsentWrite:
@@ -51,7 +51,7 @@ func (m *requestMeter) observeEvent(event history.Event, phaseEnd history.Time) 
 	case *history.Audit:
 		// Later audits are the evidence for the checker, not load.
 		if request.Scheduled <= phaseEnd {
-			m.audits.addSample(request.GetLastAttempt().Received.Sub(request.Scheduled), m.windows.Contains(request.Scheduled))
+			m.audits.addSample(request.GetLastAttempt().Received.Sub(request.Scheduled), m.windows.ContainsTime(request.Scheduled))
 		}
 	case *history.CheckIn, *history.Upload:
 		for _, attempt := range request.Attempts {
@@ -68,7 +68,7 @@ func (m *requestMeter) observeWrite(write *history.ConsentWrite) {
 		m.UnacknowledgedWriteCount++
 	}
 	if write.IsRevocation && !write.IsResend {
-		m.revocations.addSample(last.Received.Sub(write.Scheduled), m.windows.Contains(write.Scheduled))
+		m.revocations.addSample(last.Received.Sub(write.Scheduled), m.windows.ContainsTime(write.Scheduled))
 		if write.Position != 0 {
 			m.AcknowledgedRevocationCount++
 		}

@@ -28,11 +28,11 @@ func (r *Report) measureRounds(w *workload.Workload, result *checker.Result) err
 		}
 		group, rounds := w.StudyGroups[groupIndex], result.Rounds[study.ID]
 		isOnTime := func(round checker.Round) bool {
-			return round.Published != 0 && round.Readable.Sub(round.Close) <= max(minOnTimeBound, group.RoundSeconds.Duration()/20)
+			return round.Published != 0 && round.Readable.Sub(round.Close) <= max(minOnTimeBound, group.RoundSeconds.ConvertToDuration()/20)
 		}
 		for _, round := range rounds {
 			if round.Published != 0 && round.Close <= run.Phase.End {
-				latency.addSample(round.Readable.Sub(round.Close), windows.Contains(round.Close))
+				latency.addSample(round.Readable.Sub(round.Close), windows.ContainsTime(round.Close))
 			}
 			if round.Published != 0 && round.Published <= run.Phase.End {
 				r.countVersion(round, isOnTime(round))

@@ -25,9 +25,9 @@ type Log struct {
 // NewLog returns an empty log.
 func (s *Store) NewLog() *Log { return &Log{store: s} }
 
-// Append adds data and returns its offset. After an error the log is still
+// AppendBytes adds data and returns its offset. After an error the log is still
 // usable, and everything appended earlier is intact.
-func (l *Log) Append(data []byte) (offset int64, err error) {
+func (l *Log) AppendBytes(data []byte) (offset int64, err error) {
 	offset = int64(len(l.blocks))*blockSize + int64(len(l.tail))
 	for len(data) > 0 {
 		if len(l.tail) == cap(l.tail) {
@@ -43,7 +43,7 @@ func (l *Log) Append(data []byte) (offset int64, err error) {
 
 // startBlock replaces a full or missing tail with an empty one.
 func (l *Log) startBlock() error {
-	next := l.store.allocate()
+	next := l.store.allocateBlock()
 	switch {
 	case next != nil:
 		l.borrowed = append(l.borrowed, next)
@@ -73,7 +73,7 @@ func (l *Log) spillTail() error {
 	return l.spill.writeBlock(len(l.blocks), l.tail)
 }
 
-// ReadAt fills buffer with the bytes at an offset that Append returned. It fails
+// ReadAt fills buffer with the bytes at an offset that AppendBytes returned. It fails
 // rather than return bytes that changed on disk.
 func (l *Log) ReadAt(buffer []byte, offset int64) error {
 	for len(buffer) > 0 {
@@ -93,9 +93,9 @@ func (l *Log) ReadAt(buffer []byte, offset int64) error {
 	return nil
 }
 
-// Release discards the log's content and returns its memory to the store.
-func (l *Log) Release() {
-	l.store.release(l.borrowed)
+// ReleaseBlocks discards the log's content and returns its memory to the store.
+func (l *Log) ReleaseBlocks() {
+	l.store.releaseBlocks(l.borrowed)
 	if l.spill != nil {
 		// The file is unlinked and its content is no longer needed.
 		_ = l.spill.file.Close()

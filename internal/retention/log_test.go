@@ -24,12 +24,12 @@ func TestLogsReturnWhatWasAppendedWithinTheBudget(t *testing.T) {
 		for range rapid.IntRange(1, 12).Draw(t, "step_count") {
 			i := rapid.IntRange(0, 1).Draw(t, "log")
 			if rapid.IntRange(0, 5).Draw(t, "action") == 5 {
-				logs[i].Release()
+				logs[i].ReleaseBlocks()
 				clear(expected[i])
 			}
 			data := make([]byte, rapid.SampledFrom([]int{1, 8192, blockSize - 1, blockSize, 2*blockSize + 7}).Draw(t, "size"))
 			_, _ = random.Read(data)
-			offset, err := logs[i].Append(data)
+			offset, err := logs[i].AppendBytes(data)
 			require.NoError(t, err)
 			expected[i][offset] = data
 			require.LessOrEqual(t, store.GetUsedBytes(), budgetBytes)
@@ -40,7 +40,7 @@ func TestLogsReturnWhatWasAppendedWithinTheBudget(t *testing.T) {
 				require.NoError(t, log.ReadAt(buffer, offset))
 				require.True(t, bytes.Equal(data, buffer), "log %d differs at offset %d", i, offset)
 			}
-			log.Release()
+			log.ReleaseBlocks()
 		}
 		require.Zero(t, store.GetUsedBytes())
 	})
@@ -51,9 +51,9 @@ func TestSpilledBlocksAreUnlinkedEncryptedAndAuthenticated(t *testing.T) {
 	store, err := NewStore(0, directory)
 	require.NoError(t, err)
 	log := store.NewLog()
-	defer log.Release()
+	defer log.ReleaseBlocks()
 	plaintext := []byte("a patient's update")
-	_, err = log.Append(bytes.Repeat(plaintext, blockSize/8))
+	_, err = log.AppendBytes(bytes.Repeat(plaintext, blockSize/8))
 	require.NoError(t, err)
 
 	entries, err := os.ReadDir(directory)
@@ -74,14 +74,14 @@ func TestFailedAppendKeepsEarlierData(t *testing.T) {
 	store, err := NewStore(0, directory)
 	require.NoError(t, err)
 	log := store.NewLog()
-	defer log.Release()
-	firstOffset, err := log.Append([]byte("first"))
+	defer log.ReleaseBlocks()
+	firstOffset, err := log.AppendBytes([]byte("first"))
 	require.NoError(t, err)
-	_, err = log.Append(make([]byte, blockSize))
+	_, err = log.AppendBytes(make([]byte, blockSize))
 	require.ErrorIs(t, err, os.ErrNotExist)
 
 	require.NoError(t, os.Mkdir(directory, 0o700))
-	otherOffset, err := log.Append([]byte("other"))
+	otherOffset, err := log.AppendBytes([]byte("other"))
 	require.NoError(t, err)
 	for offset, expected := range map[int64]string{firstOffset: "first", otherOffset: "other"} {
 		buffer := make([]byte, len(expected))

@@ -46,8 +46,8 @@ func NewStore(budgetBytes int64, spillDirectory string) (*Store, error) {
 	return store, nil
 }
 
-// allocate returns an empty block, or nil if the budget is used up.
-func (s *Store) allocate() []byte {
+// allocateBlock returns an empty block, or nil if the budget is used up.
+func (s *Store) allocateBlock() []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.free) == 0 {
@@ -58,7 +58,7 @@ func (s *Store) allocate() []byte {
 	return block
 }
 
-func (s *Store) release(blocks [][]byte) {
+func (s *Store) releaseBlocks(blocks [][]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.free = append(s.free, blocks...)

@@ -47,7 +47,7 @@ func TestUpdatesOfOneMandateAtSeveralAggregatorsCountOnce(t *testing.T) {
 				acceptedCount := 0
 				for j := range e.updates[key] {
 					upload := e.updates[key][(i+j)%len(e.updates[key])]
-					if refusal := p.aggregator.Upload(upload.Append(nil)); refusal == nil {
+					if refusal := p.aggregator.HandleUpload(upload.Append(nil)); refusal == nil {
 						acceptedUploads[upload], acceptedCount = true, acceptedCount+1
 					} else {
 						require.Equal(t, protocol.CodeConflictingUpdate, refusal.Code)
@@ -69,12 +69,12 @@ func TestOneWayPartitionOfCoordinatorCostsNoRevocation(t *testing.T) {
 			isolated := e.findProcess(e.getStudy(1).GetCoordinator())
 			for _, other := range e.listNodeNames() {
 				if other != isolated.name && direction == "inbound" {
-					e.Network.Block(other, isolated.name)
+					e.Network.BlockLink(other, isolated.name)
 				} else if other != isolated.name {
-					e.Network.Block(isolated.name, other)
+					e.Network.BlockLink(isolated.name, other)
 				}
 			}
-			e.patients[1].revoke(1)
+			e.patients[1].revokeMandate(1)
 			e.RunFor(freshnessBound)
 			_, refusal := isolated.aggregator.CheckAdmission()
 			require.NotNil(t, refusal)
@@ -89,25 +89,25 @@ func TestOneWayPartitionOfCoordinatorCostsNoRevocation(t *testing.T) {
 func TestConsentStreamResumesAcrossCompaction(t *testing.T) {
 	e := newRunningExchange(t, options{})
 	p, replica := e.processes[0], e.Replicas[0]
-	e.block(p.name)
-	replica.Wipe()
+	e.isolateNodes(p.name)
+	replica.WipeDisk()
 	for range 40 {
 		for _, patient := range e.patients {
-			patient.grant(1, scope, longLifetime)
+			patient.grantMandate(1, scope, longLifetime)
 		}
 		e.RunFor(200 * time.Millisecond)
 	}
 	// A grant that is still being retried would follow the revocation.
 	e.RunFor(10 * time.Second)
 	revoked := e.patients[1]
-	revoked.revoke(1)
-	replica.Start()
+	revoked.revokeMandate(1)
+	replica.StartProcess()
 	e.waitUntil("the wiped replica votes", e.IsHealthy)
 	require.Positive(t, replica.ReceivedSnapshotCount)
 
-	e.Network.Heal()
+	e.Network.UnblockLinks()
 	for _, other := range e.Replicas[1:] {
-		e.Network.Block(p.name, other.Name)
+		e.Network.BlockLink(p.name, other.Name)
 	}
 	e.chooseAggregator = func() int { return 0 }
 	e.waitForVersions(3)

@@ -36,15 +36,15 @@ const (
 // reachStep lets the scenario act before a call, and honors a pause or a crash that it causes.
 func (p *process) reachStep(ctx context.Context, studyID uint32, s step) {
 	if p.onStep != nil {
-		p.sleep(ctx, p.onStep(p, studyID, s))
+		p.suspendTask(ctx, p.onStep(p, studyID, s))
 	}
 }
 
-func (p *process) Now() time.Time { return time.Unix(1, 0).Add(p.Cluster.Now()) }
+func (p *process) ReadClock() time.Time { return time.Unix(1, 0).Add(p.GetElapsedTime()) }
 
-func (*process) Verify(protocol.SignedMessage) bool { return true }
+func (*process) VerifySignature(protocol.SignedMessage) bool { return true }
 
-func (p *process) Commit(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {
+func (p *process) CommitCommand(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {
 	switch kind := command.GetKind().(type) {
 	case *fedfencev1.Command_AcquireEpoch:
 		p.reachStep(ctx, kind.AcquireEpoch.GetStudyId(), stepAcquireEpoch)
@@ -57,8 +57,8 @@ func (p *process) Commit(ctx context.Context, command *fedfencev1.Command) (*fed
 	}
 	command.RequestId, command.Actor = p.newRequestID(), p.name
 	replica := p.getReplica()
-	results, err := call(ctx, p, replica.Name, commitTimeout, func(reply func([]*fedfencev1.Result)) {
-		p.Schedule(commitTimeout, replica.Propose([]*fedfencev1.Command{command}, func(results []*fedfencev1.Result) {
+	results, err := callNode(ctx, p, replica.Name, commitTimeout, func(reply func([]*fedfencev1.Result)) {
+		p.ScheduleAction(commitTimeout, replica.ProposeCommands([]*fedfencev1.Command{command}, func(results []*fedfencev1.Result) {
 			if command.GetPublish() == nil || !p.losesPublishReplies {
 				reply(results)
 			}
@@ -71,20 +71,20 @@ func (p *process) Commit(ctx context.Context, command *fedfencev1.Command) (*fed
 	return &fedfencev1.CommitResponse{Rejection: results[0].GetRejection(), Position: results[0].GetRecord().GetPosition()}, nil
 }
 
-func (p *process) Hold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
+func (p *process) RequestHold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
 	p.reachStep(ctx, request.GetStudyId(), stepHold)
-	response, err := p.submit(ctx, commitTimeout, &peerv1.Request{Kind: &peerv1.Request_Hold{Hold: request}})
+	response, err := p.submitRequest(ctx, commitTimeout, &peerv1.Request{Kind: &peerv1.Request_Hold{Hold: request}})
 	return response.GetHold(), err
 }
 
 func (p *process) FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error) {
-	if timeMs, _ := p.view.GetTime(p.Now()); timeMs >= round.GetCloseTimeMs() {
+	if timeMs, _ := p.view.GetTime(p.ReadClock()); timeMs >= round.GetCloseTimeMs() {
 		p.reachStep(ctx, round.GetStudyId(), stepFetchModel)
 	}
 	replica := p.getReplica()
-	return call(ctx, p, replica.Name, heartbeatTimeout, func(reply func([]byte)) {
+	return callNode(ctx, p, replica.Name, heartbeatTimeout, func(reply func([]byte)) {
 		if isAnswering(replica) {
-			if model, _, err := p.stores[replica].Read(context.Background(), round.GetStudyId(), round.GetParentVersion()); err == nil {
+			if model, _, err := p.stores[replica].ReadModel(context.Background(), round.GetStudyId(), round.GetParentVersion()); err == nil {
 				reply(model)
 			}
 		}
@@ -94,11 +94,11 @@ func (p *process) FetchParentModel(ctx context.Context, round *fedfencev1.Round)
 func (p *process) StageModel(ctx context.Context, request *fedfencev1.StageModelRequest) ([]*fedfencev1.ModelHolder, error) {
 	p.reachStep(ctx, request.GetStudyId(), stepStageModel)
 	var holders []*fedfencev1.ModelHolder
-	err := p.await(ctx, heartbeatTimeout, func(finish func()) {
+	err := p.awaitCallback(ctx, heartbeatTimeout, func(finish func()) {
 		for _, replica := range p.Replicas {
-			send(p, replica.Name, func(reply func(*fedfencev1.ModelHolder)) {
+			sendRequest(p, replica.Name, func(reply func(*fedfencev1.ModelHolder)) {
 				if isAnswering(replica) && request.GetStudyId() != p.brokenStudy &&
-					p.stores[replica].Stage(request.GetStudyId(), request.GetRound(), request.GetModel()) == nil {
+					p.stores[replica].StageModel(request.GetStudyId(), request.GetRound(), request.GetModel()) == nil {
 					reply(getHolder(replica))
 				}
 			}, func(holder *fedfencev1.ModelHolder) {
@@ -114,7 +114,7 @@ func (p *process) StageModel(ctx context.Context, request *fedfencev1.StageModel
 // callPeers calls aggregators in parallel. The response of one that fails, or exceeds its timeout, is nil.
 func callPeers[T any](ctx context.Context, p *process, names []string, timeouts []time.Duration, handle func(i int, peer *process) *T) []*T {
 	responses, isPending := make([]*T, len(names)), slices.Repeat([]bool{true}, len(names))
-	_ = p.await(ctx, slices.Max(append(timeouts, 0))+time.Millisecond, func(finish func()) {
+	_ = p.awaitCallback(ctx, slices.Max(append(timeouts, 0))+time.Millisecond, func(finish func()) {
 		for i, name := range names {
 			receive := func(response *T) {
 				if isPending[i] {
@@ -124,17 +124,17 @@ func callPeers[T any](ctx context.Context, p *process, names []string, timeouts 
 					finish()
 				}
 			}
-			p.Schedule(timeouts[i], func() { receive(nil) })
-			send(p, name, func(reply func(*T)) {
+			p.ScheduleAction(timeouts[i], func() { receive(nil) })
+			sendRequest(p, name, func(reply func(*T)) {
 				peer := p.findProcess(name)
-				peer.deliver(func() { reply(handle(i, peer)) })
+				peer.deliverInput(func() { reply(handle(i, peer)) })
 			}, receive)
 		}
 	})
 	return slices.Clone(responses)
 }
 
-func (p *process) Collect(ctx context.Context, calls []coordinator.CollectCall) []*fedfencev1.CollectResponse {
+func (p *process) CollectShares(ctx context.Context, calls []coordinator.CollectCall) []*fedfencev1.CollectResponse {
 	var names []string
 	var timeouts []time.Duration
 	for _, c := range calls {
@@ -144,7 +144,7 @@ func (p *process) Collect(ctx context.Context, calls []coordinator.CollectCall) 
 		p.reachStep(ctx, calls[0].Request.GetStudyId(), map[bool]step{true: stepCollectSets, false: stepCollectSums}[calls[0].Request.GetBitmapsOnly()])
 	}
 	return callPeers(ctx, p, names, timeouts, func(i int, peer *process) *fedfencev1.CollectResponse {
-		response, _ := peer.aggregator.Collect(calls[i].Request)
+		response, _ := peer.aggregator.CollectShare(calls[i].Request)
 		return response
 	})
 }
@@ -162,9 +162,9 @@ func (p *process) ReturnQuota(ctx context.Context, peers []view.Peer, request *f
 
 func (p *process) RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
 	name := p.view.GetStudy(request.GetStudyId()).GetCoordinator()
-	response, err := call(ctx, p, name, 2*quotaTimeout, func(reply func(*fedfencev1.RequestQuotaResponse)) {
+	response, err := callNode(ctx, p, name, 2*quotaTimeout, func(reply func(*fedfencev1.RequestQuotaResponse)) {
 		peer := p.findProcess(name)
-		peer.spawn(func(ctx context.Context) {
+		peer.spawnTask(func(ctx context.Context) {
 			response, _ := peer.coordinator.GrantQuota(ctx, request)
 			reply(response)
 		})

@@ -94,7 +94,7 @@ func newExchange(t *testing.T, o options) *exchange {
 	e.chooseAggregator = func() int { return e.Random.IntN(aggregatorCount) }
 	e.Cluster = replicasim.New(replicasim.Options{Seed: o.seed, ReplicaCount: o.replicaCount, OnStart: e.openModelStore})
 	t.Cleanup(func() {
-		defer e.close()
+		defer e.closeCluster()
 		if !t.Failed() {
 			e.checkSafety()
 		}
@@ -113,10 +113,10 @@ func newExchange(t *testing.T, o options) *exchange {
 	return e
 }
 
-func (e *exchange) close() {
+func (e *exchange) closeCluster() {
 	for _, p := range e.processes {
 		if p != nil {
-			p.crash()
+			p.crashProcess()
 		}
 	}
 	e.RunFor(0)
@@ -126,25 +126,25 @@ func (e *exchange) close() {
 func (e *exchange) waitUntil(description string, condition func() bool) {
 	e.t.Helper()
 	isMet := false
-	for deadline := e.Now() + progressTimeout; !isMet && e.Now() < deadline; isMet = condition() {
+	for deadline := e.GetElapsedTime() + progressTimeout; !isMet && e.GetElapsedTime() < deadline; isMet = condition() {
 		e.RunFor(10 * time.Millisecond)
 	}
-	require.True(e.t, isMet, "timeout at %v before %s", e.Now(), description)
+	require.True(e.t, isMet, "timeout at %v before %s", e.GetElapsedTime(), description)
 }
 
-// commit sends a command to one replica after another until it has a result.
-func (e *exchange) commit(command *fedfencev1.Command, handle func(*fedfencev1.Result)) {
+// commitCommand sends a command to one replica after another until it has a result.
+func (e *exchange) commitCommand(command *fedfencev1.Command, handle func(*fedfencev1.Result)) {
 	isAnswered := false
-	cancel := e.Replicas[e.Random.IntN(len(e.Replicas))].Propose([]*fedfencev1.Command{command}, func(results []*fedfencev1.Result) {
+	cancel := e.Replicas[e.Random.IntN(len(e.Replicas))].ProposeCommands([]*fedfencev1.Command{command}, func(results []*fedfencev1.Result) {
 		if isAnswered = true; results[0].GetRecord() != nil {
-			e.acknowledgements = append(e.acknowledgements, acknowledgement{results[0].GetRecord(), e.Now()})
+			e.acknowledgements = append(e.acknowledgements, acknowledgement{results[0].GetRecord(), e.GetElapsedTime()})
 		}
 		handle(results[0])
 	})
-	e.Schedule(time.Second, func() {
+	e.ScheduleAction(time.Second, func() {
 		if cancel(); !isAnswered {
 			isAnswered = true
-			e.commit(command, handle)
+			e.commitCommand(command, handle)
 		}
 	})
 }
@@ -155,7 +155,7 @@ func (e *exchange) requireCommit(command *fedfencev1.Command) {
 		command.RequestId = e.newRequestID()
 	}
 	var result *fedfencev1.Result
-	e.commit(command, func(r *fedfencev1.Result) { result = r })
+	e.commitCommand(command, func(r *fedfencev1.Result) { result = r })
 	e.waitUntil("a command is answered", func() bool { return result != nil })
 	require.Nil(e.t, result.GetRejection())
 }
@@ -165,14 +165,14 @@ func (e *exchange) createStudy() {
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{parameterCount}}}, make([]float32, parameterCount), nil)
 	require.NoError(e.t, err)
 	create := &fedfencev1.CreateStudy{
-		Name: name, Terms: &fedfencev1.Terms{Scope: consent.ScopeToProto(scope)}, ParameterCount: parameterCount, ModelHash: new(sha256.Sum256(model))[:],
+		Name: name, Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope)}, ParameterCount: parameterCount, ModelHash: new(sha256.Sum256(model))[:],
 		Config: &fedfencev1.RoundConfig{
 			DurationMs: uint32(roundDuration.Milliseconds()), CohortSize: uint32(e.cohortSize),
 			MinContributorCount: minContributorCount, ClipNorm: 1, MaxWeight: maxWeight,
 		},
 	}
 	for _, replica := range e.Replicas {
-		require.NoError(e.t, e.stores[replica].StageInitial(name, model))
+		require.NoError(e.t, e.stores[replica].StageInitialModel(name, model))
 		create.ModelHolders = append(create.ModelHolders, getHolder(replica))
 	}
 	e.requireCommit(&fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: create}})
@@ -237,7 +237,7 @@ func (e *exchange) maintainModels() {
 			e.observeChains(replica)
 		}
 	}
-	e.Schedule(maintenanceInterval, e.maintainModels)
+	e.ScheduleAction(maintenanceInterval, e.maintainModels)
 }
 
 func (e *exchange) listNodeNames() (all []string) {
@@ -250,13 +250,13 @@ func (e *exchange) listNodeNames() (all []string) {
 	return all
 }
 
-// block drops all traffic between the named nodes and all other nodes. Devices still reach them.
-func (e *exchange) block(names ...string) {
+// isolateNodes drops all traffic between the named nodes and all other nodes. Devices still reach them.
+func (e *exchange) isolateNodes(names ...string) {
 	for _, inside := range names {
 		for _, outside := range e.listNodeNames() {
 			if !slices.Contains(names, outside) {
-				e.Network.Block(inside, outside)
-				e.Network.Block(outside, inside)
+				e.Network.BlockLink(inside, outside)
+				e.Network.BlockLink(outside, inside)
 			}
 		}
 	}

@@ -41,7 +41,7 @@ func (e *exchange) enrollPatient(index int) {
 		PatientId: new(p.newHeader().Patient)[:], PublicKey: p.key,
 	}}})
 	for study := uint32(1); study < uint32(size); study++ {
-		p.grant(study, scope, longLifetime)
+		p.grantMandate(study, scope, longLifetime)
 	}
 	e.waitUntil("the grants are acknowledged", func() bool { return p.previousPositions[size-1] > 0 })
 	for study := uint32(1); study < uint32(size); study++ {
@@ -53,22 +53,22 @@ func (p *patient) newHeader() protocol.Header {
 	return protocol.Header{Nonce: protocol.ID(p.newRequestID()), Patient: protocol.PatientID{byte(p.index)}, KeyGeneration: 1}
 }
 
-func (p *patient) sign(payload protocol.Payload) *fedfencev1.SignedPayload {
+func (p *patient) signPayload(payload protocol.Payload) *fedfencev1.SignedPayload {
 	data, err := payload.Marshal()
 	p.checkNoError(err)
 	return &fedfencev1.SignedPayload{Payload: data, Signature: make([]byte, protocol.SignatureSize)}
 }
 
-// grant retries after a conflict, so that it always ends in a new mandate.
-func (p *patient) grant(study uint32, scope protocol.Scope, lifetime time.Duration) {
-	signed := p.sign(&protocol.Grant{
+// grantMandate retries after a conflict, so that it always ends in a new mandate.
+func (p *patient) grantMandate(study uint32, scope protocol.Scope, lifetime time.Duration) {
+	signed := p.signPayload(&protocol.Grant{
 		Header: p.newHeader(), Study: study, PreviousPosition: p.previousPositions[study], Scope: scope,
 		ExpiryMs: p.GetTrueTimeMs() + lifetime.Milliseconds(), DeviceKeys: []protocol.PublicKey{p.key},
 	})
-	p.commit(&fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: signed}}, func(result *fedfencev1.Result) {
+	p.commitCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: signed}}, func(result *fedfencev1.Result) {
 		if rejection := result.GetRejection(); rejection != nil {
 			p.previousPositions[study] = rejection.GetCurrentPosition()
-			p.grant(study, scope, lifetime)
+			p.grantMandate(study, scope, lifetime)
 			return
 		}
 		p.previousPositions[study] = result.GetRecord().GetPosition()
@@ -76,9 +76,9 @@ func (p *patient) grant(study uint32, scope protocol.Scope, lifetime time.Durati
 	})
 }
 
-func (p *patient) revoke(study uint32) {
-	signed := p.sign(&protocol.Revocation{Header: p.newHeader(), Study: study})
-	p.commit(&fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: signed}}, func(result *fedfencev1.Result) {
+func (p *patient) revokeMandate(study uint32) {
+	signed := p.signPayload(&protocol.Revocation{Header: p.newHeader(), Study: study})
+	p.commitCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: signed}}, func(result *fedfencev1.Result) {
 		if result.GetRejection() != nil {
 			p.addViolation("revocation was rejected: %v", result.GetRejection())
 		}
@@ -87,7 +87,7 @@ func (p *patient) revoke(study uint32) {
 
 // pollStudy checks in at intervals until the run ends, and uploads once in each round that selects the device.
 func (p *patient) pollStudy(study uint32) {
-	p.Schedule(p.DrawDuration(2*checkInInterval), func() { p.pollStudy(study) })
+	p.ScheduleAction(p.DrawDuration(2*checkInInterval), func() { p.pollStudy(study) })
 	target := p.processes[p.chooseAggregator()]
 	if target == nil || p.isOffline {
 		return
@@ -96,7 +96,7 @@ func (p *patient) pollStudy(study uint32) {
 	if round := target.view.GetStudy(study).GetLastRound(); round.GetNumber() <= p.selectedRounds[study] {
 		return
 	}
-	target.spawn(func(ctx context.Context) {
+	target.spawnTask(func(ctx context.Context) {
 		selection, refusal := target.aggregator.CheckIn(ctx, request.Append(nil))
 		if refusal != nil || ctx.Err() != nil {
 			return
@@ -106,13 +106,13 @@ func (p *patient) pollStudy(study uint32) {
 		p.checkFreshness(target)
 		if assignment.Round > p.selectedRounds[study] {
 			p.selectedRounds[study] = assignment.Round
-			p.train(request, assignment)
+			p.uploadUpdate(request, assignment)
 		}
 	})
 }
 
-// train uploads an update, often to a second aggregator too. Patient 0 then sends a different one.
-func (p *patient) train(request *protocol.CheckIn, assignment *protocol.Assignment) {
+// uploadUpdate uploads an update, often to a second aggregator too. Patient 0 then sends a different one.
+func (p *patient) uploadUpdate(request *protocol.CheckIn, assignment *protocol.Assignment) {
 	var upload *protocol.Upload
 	for copyIndex := range 1 + p.Random.IntN(2) {
 		if copyIndex == 0 || p.index == 0 {
@@ -132,16 +132,16 @@ func (p *patient) train(request *protocol.CheckIn, assignment *protocol.Assignme
 
 // sendUpload retries for as long as the refusal allows it.
 func (p *patient) sendUpload(upload *protocol.Upload) {
-	p.Schedule(p.DrawDuration(roundDuration/4), func() {
+	p.ScheduleAction(p.DrawDuration(roundDuration/4), func() {
 		target := p.processes[p.chooseAggregator()]
 		if target.ctx.Err() != nil {
 			p.sendUpload(upload)
 			return
 		}
-		target.deliver(func() {
-			if refusal := target.aggregator.Upload(upload.Append(nil)); refusal == nil {
+		target.deliverInput(func() {
+			if refusal := target.aggregator.HandleUpload(upload.Append(nil)); refusal == nil {
 				p.checkFreshness(target)
-				p.admissions = append(p.admissions, admission{upload, p.Now()})
+				p.admissions = append(p.admissions, admission{upload, p.GetElapsedTime()})
 			} else if refusal.IsRetryable() {
 				p.sendUpload(upload)
 			}

@@ -67,34 +67,36 @@ func (e *exchange) startAggregator(index int) {
 	p.aggregator = aggregator.New(aggregator.Config{ProcessID: e.Random.Uint64(), View: p.view, Retention: store, Environment: p})
 	p.coordinator = coordinator.New(coordinator.Config{Name: p.name, View: p.view, Environment: p, Logger: slog.New(slog.DiscardHandler)})
 	e.processes[index] = p
-	p.spawn(p.runHeartbeats)
-	p.spawn(p.runStream)
+	p.spawnTask(p.runHeartbeats)
+	p.spawnTask(p.runStream)
 }
 
-// crash may be called from one of the process's own tasks.
-func (p *process) crash() {
+// crashProcess may be called from one of the process's own tasks.
+func (p *process) crashProcess() {
 	p.cancel()
-	p.Schedule(0, func() {
+	p.ScheduleAction(0, func() {
 		for _, t := range slices.Clone(p.tasks) {
 			t.stop()
 		}
 	})
 }
 
-func (p *process) pause(duration time.Duration) { p.pausedUntil = p.Cluster.Now() + duration }
+func (p *process) pauseProcess(duration time.Duration) {
+	p.pausedUntil = p.GetElapsedTime() + duration
+}
 
-// deliver runs an input once the process is not paused, and never after its crash.
-func (p *process) deliver(input func()) {
-	if wait := p.pausedUntil - p.Cluster.Now(); wait > 0 {
-		p.Schedule(wait, func() { p.deliver(input) })
+// deliverInput runs an input once the process is not paused, and never after its crash.
+func (p *process) deliverInput(input func()) {
+	if wait := p.pausedUntil - p.GetElapsedTime(); wait > 0 {
+		p.ScheduleAction(wait, func() { p.deliverInput(input) })
 	} else if p.ctx.Err() == nil {
 		input()
 	}
 }
 
-func (p *process) spawn(run func(context.Context)) {
-	p.Schedule(0, func() {
-		p.deliver(func() {
+func (p *process) spawnTask(run func(context.Context)) {
+	p.ScheduleAction(0, func() {
+		p.deliverInput(func() {
 			t := new(task)
 			t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
 				t.yield = yield
@@ -107,44 +109,44 @@ func (p *process) spawn(run func(context.Context)) {
 	})
 }
 
-// await suspends the task until start's callback first runs, which must be in a
+// awaitCallback suspends the task until start's callback first runs, which must be in a
 // later event, or until timeout. It returns an error after a timeout or a crash.
-func (p *process) await(ctx context.Context, timeout time.Duration, start func(finish func())) error {
+func (p *process) awaitCallback(ctx context.Context, timeout time.Duration, start func(finish func())) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	t, isDone := ctx.Value(taskKey{}).(*task), false
 	var result error
 	finish := func(err error) {
-		p.deliver(func() {
+		p.deliverInput(func() {
 			if !isDone {
 				isDone, result = true, err
 				t.resume()
 			}
 		})
 	}
-	p.Schedule(timeout, func() { finish(errTimeout) })
+	p.ScheduleAction(timeout, func() { finish(errTimeout) })
 	start(func() { finish(nil) })
 	t.yield(struct{}{})
 	return errors.Join(result, ctx.Err())
 }
 
-// sleep reports whether the process is still running.
-func (p *process) sleep(ctx context.Context, duration time.Duration) bool {
-	_ = p.await(ctx, duration, func(func()) {})
+// suspendTask reports whether the process is still running.
+func (p *process) suspendTask(ctx context.Context, duration time.Duration) bool {
+	_ = p.awaitCallback(ctx, duration, func(func()) {})
 	return ctx.Err() == nil
 }
 
-// send delivers a request to a node, and its reply back. Either may be lost or duplicated.
-func send[T any](p *process, to string, handle func(reply func(T)), receive func(T)) {
-	p.Transmit(p.name, to, func() {
-		handle(func(response T) { p.Transmit(to, p.name, func() { receive(response) }) })
+// sendRequest delivers a request to a node, and its reply back. Either may be lost or duplicated.
+func sendRequest[T any](p *process, to string, handle func(reply func(T)), receive func(T)) {
+	p.TransmitMessage(p.name, to, func() {
+		handle(func(response T) { p.TransmitMessage(to, p.name, func() { receive(response) }) })
 	})
 }
 
-func call[T any](ctx context.Context, p *process, to string, timeout time.Duration, handle func(reply func(T))) (response T, err error) {
+func callNode[T any](ctx context.Context, p *process, to string, timeout time.Duration, handle func(reply func(T))) (response T, err error) {
 	var received T
-	if err := p.await(ctx, timeout, func(finish func()) { send(p, to, handle, func(value T) { received = value; finish() }) }); err != nil {
+	if err := p.awaitCallback(ctx, timeout, func(finish func()) { sendRequest(p, to, handle, func(value T) { received = value; finish() }) }); err != nil {
 		return response, err
 	}
 	return received, nil
@@ -152,38 +154,38 @@ func call[T any](ctx context.Context, p *process, to string, timeout time.Durati
 
 func (p *process) getReplica() *replicasim.Replica { return p.Replicas[p.replicaIndex%len(p.Replicas)] }
 
-// submit makes a request that the replica forwards to its leader.
-func (p *process) submit(ctx context.Context, timeout time.Duration, request *peerv1.Request) (*peerv1.Response, error) {
+// submitRequest makes a request that the replica forwards to its leader.
+func (p *process) submitRequest(ctx context.Context, timeout time.Duration, request *peerv1.Request) (*peerv1.Response, error) {
 	replica := p.getReplica()
-	return call(ctx, p, replica.Name, timeout, func(reply func(*peerv1.Response)) {
-		p.Schedule(timeout, replica.Submit(&peerv1.Request{Kind: request.GetKind()}, reply))
+	return callNode(ctx, p, replica.Name, timeout, func(reply func(*peerv1.Response)) {
+		p.ScheduleAction(timeout, replica.SubmitRequest(&peerv1.Request{Kind: request.GetKind()}, reply))
 	})
 }
 
 func (p *process) runHeartbeats(ctx context.Context) {
-	for delay := time.Duration(0); p.sleep(ctx, delay); {
+	for delay := time.Duration(0); p.suspendTask(ctx, delay); {
 		request := &fedfencev1.HeartbeatRequest{KnownPosition: p.view.GetPosition()}
 		delay = followInterval
-		if _, fresh := p.view.GetTime(p.Now()); fresh {
+		if _, fresh := p.view.GetTime(p.ReadClock()); fresh {
 			request.Presence = &fedfencev1.AggregatorPresence{Name: p.name, DeclinesCoordination: p.coordinator.DeclinesCoordination()}
 			delay = view.HeartbeatInterval
 		}
-		requestedAt, sentAt := p.Now(), p.Cluster.Now()
-		response, err := p.submit(ctx, heartbeatTimeout, &peerv1.Request{Kind: &peerv1.Request_Heartbeat{Heartbeat: request}})
+		requestedAt, sentAt := p.ReadClock(), p.GetElapsedTime()
+		response, err := p.submitRequest(ctx, heartbeatTimeout, &peerv1.Request{Kind: &peerv1.Request_Heartbeat{Heartbeat: request}})
 		if err != nil {
 			p.replicaIndex, delay = p.replicaIndex+1, 0
 			continue
 		}
 		p.confirmedAt = sentAt
-		p.updateView(func() { p.view.Confirm(response.GetHeartbeat(), requestedAt, p.Now()) })
+		p.updateView(func() { p.view.ConfirmFreshness(response.GetHeartbeat(), requestedAt, p.ReadClock()) })
 	}
 }
 
 // runStream polls, which delivers the same messages as a stream that breaks at any point between them.
 func (p *process) runStream(ctx context.Context) {
-	for p.sleep(ctx, p.DrawDuration(2*followInterval)) {
+	for p.suspendTask(ctx, p.DrawDuration(2*followInterval)) {
 		replica, position := p.getReplica(), p.view.StartStream()
-		messages, _ := call(ctx, p, replica.Name, heartbeatTimeout/2, func(reply func([]*fedfencev1.FollowResponse)) {
+		messages, _ := callNode(ctx, p, replica.Name, heartbeatTimeout/2, func(reply func([]*fedfencev1.FollowResponse)) {
 			if !isAnswering(replica) {
 				return
 			}
@@ -196,13 +198,13 @@ func (p *process) runStream(ctx context.Context) {
 			reply(messages)
 		})
 		for _, message := range messages {
-			p.updateView(func() { p.checkNoError(p.aggregator.Follow(message)) })
+			p.updateView(func() { p.checkNoError(p.aggregator.ApplyChanges(message)) })
 		}
 	}
 }
 
 func (p *process) updateView(update func()) {
-	changed := p.view.Changed()
+	changed := p.view.WatchChanges()
 	update()
 	select {
 	case <-changed:
@@ -210,20 +212,20 @@ func (p *process) updateView(update func()) {
 		return
 	}
 	for _, wake := range p.viewWaiters {
-		p.Schedule(0, wake)
+		p.ScheduleAction(0, wake)
 	}
 	p.viewWaiters = nil
 	for _, studyID := range p.view.ListStudyIDs()[p.driverCount:] {
 		p.driverCount++
-		p.spawn(func(ctx context.Context) { p.runDriver(ctx, p.coordinator.NewDriver(studyID)) })
+		p.spawnTask(func(ctx context.Context) { p.runDriver(ctx, p.coordinator.NewDriver(studyID)) })
 	}
 }
 
 func (p *process) runDriver(ctx context.Context, driver *coordinator.Driver) {
 	for ctx.Err() == nil {
-		changed := p.view.Changed()
-		if wait := driver.Step(ctx); changed == p.view.Changed() {
-			_ = p.await(ctx, min(wait, time.Minute), func(wake func()) { p.viewWaiters = append(p.viewWaiters, wake) })
+		changed := p.view.WatchChanges()
+		if wait := driver.RunStep(ctx); changed == p.view.WatchChanges() {
+			_ = p.awaitCallback(ctx, min(wait, time.Minute), func(wake func()) { p.viewWaiters = append(p.viewWaiters, wake) })
 		}
 	}
 }

@@ -20,8 +20,8 @@ const faultDuration = 12 * time.Second
 
 // repeatUntil runs action at random intervals of at most maxInterval until the simulated time end.
 func (e *exchange) repeatUntil(end, maxInterval time.Duration, action func()) {
-	e.Schedule(e.DrawDuration(maxInterval), func() {
-		if e.Now() < end {
+	e.ScheduleAction(e.DrawDuration(maxInterval), func() {
+		if e.GetElapsedTime() < end {
 			action()
 			e.repeatUntil(end, maxInterval, action)
 		}
@@ -33,16 +33,16 @@ func (e *exchange) injectAggregatorFault() {
 	p := e.processes[index]
 	switch e.Random.IntN(5) {
 	case 0:
-		p.crash()
-		e.Schedule(e.DrawDuration(2*time.Second), func() { e.startAggregator(index) })
+		p.crashProcess()
+		e.ScheduleAction(e.DrawDuration(2*time.Second), func() { e.startAggregator(index) })
 	case 1:
-		p.pause(e.DrawDuration(3 * time.Second))
+		p.pauseProcess(e.DrawDuration(3 * time.Second))
 	case 2:
-		e.block(p.name)
+		e.isolateNodes(p.name)
 	case 3:
-		e.block(p.name, e.Replicas[e.Random.IntN(len(e.Replicas))].Name)
+		e.isolateNodes(p.name, e.Replicas[e.Random.IntN(len(e.Replicas))].Name)
 	case 4:
-		e.Network.Block(p.name, getAggregatorName((index+1)%aggregatorCount))
+		e.Network.BlockLink(p.name, getAggregatorName((index+1)%aggregatorCount))
 	}
 }
 
@@ -50,30 +50,30 @@ func (e *exchange) changeConsent() {
 	p, study := e.patients[e.Random.IntN(len(e.patients))], 1+e.Random.Uint32N(uint32(e.studyCount))
 	switch e.Random.IntN(10) {
 	case 0:
-		p.revoke(protocol.AllStudies)
+		p.revokeMandate(protocol.AllStudies)
 	case 1, 2:
-		p.revoke(study)
+		p.revokeMandate(study)
 	case 3:
-		p.grant(study, scope, e.DrawDuration(3*time.Second))
+		p.grantMandate(study, scope, e.DrawDuration(3*time.Second))
 	case 4:
-		p.grant(study, protocol.Scope{Purpose: scope.Purpose, Fields: []string{"sleep"}, Currency: scope.Currency}, longLifetime)
+		p.grantMandate(study, protocol.Scope{Purpose: scope.Purpose, Fields: []string{"sleep"}, Currency: scope.Currency}, longLifetime)
 	default:
-		p.grant(study, scope, longLifetime)
+		p.grantMandate(study, scope, longLifetime)
 	}
 }
 
 // runRandomFaults requires progress once the faults stop, and returns a summary of the whole run.
 func runRandomFaults(t *testing.T, seed uint64) string {
 	e := newExchange(t, options{seed: seed, replicaCount: []int{3, 3, 5}[seed%3], studyCount: 2, patientCount: 10, cohortSize: 8})
-	end := e.Now() + faultDuration
+	end := e.GetElapsedTime() + faultDuration
 	e.repeatUntil(end, 3*time.Second, e.injectAggregatorFault)
 	e.repeatUntil(end, 500*time.Millisecond, e.changeConsent)
 	// Consent changes and pauses between the steps of a publication are the rare orders that matter.
 	e.onStep = func(p *process, _ uint32, _ step) time.Duration {
 		switch draw := e.Random.IntN(40); {
-		case e.Now() >= end:
+		case e.GetElapsedTime() >= end:
 		case draw == 0:
-			p.pause(e.DrawDuration(3 * time.Second))
+			p.pauseProcess(e.DrawDuration(3 * time.Second))
 		case draw < 10:
 			e.changeConsent()
 			return e.DrawDuration(30 * time.Millisecond)
@@ -84,19 +84,19 @@ func runRandomFaults(t *testing.T, seed uint64) string {
 	if seed%2 == 0 {
 		e.RunWithFaults(faultDuration)
 	} else {
-		e.repeatUntil(end, 3*time.Second, e.Network.Heal)
+		e.repeatUntil(end, 3*time.Second, e.Network.UnblockLinks)
 		e.RunFor(faultDuration)
-		e.Network.Heal()
+		e.Network.UnblockLinks()
 	}
 	e.waitUntil("the ledger is healthy", e.IsHealthy)
 	e.RunFor(roundDuration)
 	for _, p := range e.patients {
 		for study := range uint32(e.studyCount) {
-			p.grant(study+1, scope, longLifetime)
+			p.grantMandate(study+1, scope, longLifetime)
 		}
 	}
 	e.waitForVersions(2)
-	return fmt.Sprint(e.Now(), e.modelHashes, e.rejectionCounts, len(e.admissions), e.Random.Uint64())
+	return fmt.Sprint(e.GetElapsedTime(), e.modelHashes, e.rejectionCounts, len(e.admissions), e.Random.Uint64())
 }
 
 func TestRandomFaults(t *testing.T) {

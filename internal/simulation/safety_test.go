@@ -68,7 +68,7 @@ func newObservations() observations {
 }
 
 func (e *exchange) addViolation(format string, arguments ...any) {
-	e.violations = append(e.violations, fmt.Sprint(e.Now(), ": ", fmt.Sprintf(format, arguments...)))
+	e.violations = append(e.violations, fmt.Sprint(e.GetElapsedTime(), ": ", fmt.Sprintf(format, arguments...)))
 }
 
 func (e *exchange) checkNoError(err error) {
@@ -78,7 +78,7 @@ func (e *exchange) checkNoError(err error) {
 }
 
 func (e *exchange) checkFreshness(p *process) {
-	if age := e.Now() - p.confirmedAt; age >= freshnessBound {
+	if age := e.GetElapsedTime() - p.confirmedAt; age >= freshnessBound {
 		e.addViolation("%s admitted a device %v after its last quorum-confirmed read", p.name, age)
 	}
 }
@@ -105,7 +105,7 @@ func (e *exchange) listRecords() []*fedfencev1.Record {
 func (e *exchange) checkSafety() {
 	e.RunWithFaults(0)
 	for _, p := range e.processes {
-		p.crash()
+		p.crashProcess()
 	}
 	e.waitUntil("the ledger is healthy", e.IsHealthy)
 	e.requireCommit(&fedfencev1.Command{Kind: &fedfencev1.Command_RegistrarRevoke{RegistrarRevoke: &fedfencev1.RegistrarRevoke{PatientId: make([]byte, 16)}}})

@@ -26,8 +26,8 @@ func newRunningExchange(t *testing.T, o options) *exchange {
 	return e
 }
 
-// interveneOnce runs the simulation until action has run before the next call of the given step.
-func (e *exchange) interveneOnce(target step, action func(*process) time.Duration) {
+// interceptStep runs the simulation until action has run before the next call of the given step.
+func (e *exchange) interceptStep(target step, action func(*process) time.Duration) {
 	earlier, isDone := e.onStep, false
 	e.onStep = func(p *process, studyID uint32, s step) time.Duration {
 		if s == target && !isDone {
@@ -78,7 +78,7 @@ func requirePublished(t *testing.T, round *fedfencev1.Round) {
 }
 
 func TestCoordinatorFailsAtEachStep(t *testing.T) {
-	faults := map[string]func(*process){"killed": (*process).crash, "paused": func(p *process) { p.pause(4 * time.Second) }}
+	faults := map[string]func(*process){"killed": (*process).crashProcess, "paused": func(p *process) { p.pauseProcess(4 * time.Second) }}
 	for _, target := range []step{stepAcquireEpoch, stepOpenRound, stepFetchModel, stepCollectSets, stepCollectSums, stepStageModel, stepPublish, stepHold, stepAbortRound} {
 		for name, fault := range faults {
 			t.Run(fmt.Sprint(name, " before ", target), func(t *testing.T) {
@@ -86,14 +86,14 @@ func TestCoordinatorFailsAtEachStep(t *testing.T) {
 				epoch := e.getStudy(1).GetEpoch()
 				switch target {
 				case stepAcquireEpoch:
-					e.findProcess(e.getStudy(1).GetCoordinator()).crash()
+					e.findProcess(e.getStudy(1).GetCoordinator()).crashProcess()
 				case stepHold:
-					e.interveneOnce(stepPublish, func(*process) time.Duration { e.listUploaders()[0].revoke(1); return commitTime })
+					e.interceptStep(stepPublish, func(*process) time.Duration { e.listUploaders()[0].revokeMandate(1); return commitTime })
 				case stepAbortRound:
-					e.setOffline(true)
+					e.setPatientsOffline(true)
 				}
-				e.interveneOnce(target, func(p *process) time.Duration { fault(p); return 0 })
-				e.setOffline(false)
+				e.interceptStep(target, func(p *process) time.Duration { fault(p); return 0 })
+				e.setPatientsOffline(false)
 				e.waitForVersions(6)
 				require.Greater(t, e.getStudy(1).GetEpoch(), epoch)
 			})
@@ -101,7 +101,7 @@ func TestCoordinatorFailsAtEachStep(t *testing.T) {
 	}
 }
 
-func (e *exchange) setOffline(isOffline bool) {
+func (e *exchange) setPatientsOffline(isOffline bool) {
 	for _, p := range e.patients {
 		p.isOffline = isOffline
 	}
@@ -111,9 +111,9 @@ func (e *exchange) setOffline(isOffline bool) {
 func TestOnlyTheCurrentEpochPublishes(t *testing.T) {
 	e := newRunningExchange(t, options{})
 	var old *process
-	e.interveneOnce(stepPublish, func(p *process) time.Duration { old = p; p.pause(progressTimeout); return 0 })
+	e.interceptStep(stepPublish, func(p *process) time.Duration { old = p; p.pauseProcess(progressTimeout); return 0 })
 	number := e.getRoundNumber()
-	e.interveneOnce(stepPublish, func(*process) time.Duration { return progressTimeout/2 + time.Second })
+	e.interceptStep(stepPublish, func(*process) time.Duration { return progressTimeout/2 + time.Second })
 	// The successor is now delayed, and only the old coordinator can act first.
 	old.pausedUntil = 0
 	for _, resumed := range slices.Clone(old.tasks) {
@@ -139,11 +139,11 @@ func TestPublishWithUnknownOutcomeIsNotRepeated(t *testing.T) {
 
 func TestAggregatorRestartsBetweenCollectionAndCorrection(t *testing.T) {
 	e := newRunningExchange(t, options{patientCount: 16})
-	e.interveneOnce(stepPublish, func(*process) time.Duration { e.listUploaders()[0].revoke(1); return commitTime })
+	e.interceptStep(stepPublish, func(*process) time.Duration { e.listUploaders()[0].revokeMandate(1); return commitTime })
 	number := e.getRoundNumber()
-	e.interveneOnce(stepHold, func(p *process) time.Duration {
+	e.interceptStep(stepHold, func(p *process) time.Duration {
 		index := (slices.Index(e.processes[:], p) + 1) % aggregatorCount
-		e.processes[index].crash()
+		e.processes[index].crashProcess()
 		e.startAggregator(index)
 		return 200 * time.Millisecond
 	})
@@ -161,7 +161,7 @@ func TestHoldEndsStarvationAndDelaysOnlyTheAcknowledgement(t *testing.T) {
 		if s != stepPublish || e.getRoundNumber() != number {
 			return 0
 		}
-		revokers[0].revoke(1)
+		revokers[0].revokeMandate(1)
 		revokers = revokers[1:]
 		return commitTime
 	}
@@ -187,15 +187,15 @@ func TestAggregatorIsCutOffForMinutes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			e := newRunningExchange(t, options{patientCount: 12})
 			isolated := e.findProcess(e.getStudy(1).GetCoordinator())
-			e.block(append(listCompanions(e), isolated.name)...)
-			e.patients[1].revoke(1)
+			e.isolateNodes(append(listCompanions(e), isolated.name)...)
+			e.patients[1].revokeMandate(1)
 			head := e.getStudy(1).GetHeadVersion()
 			e.RunFor(3 * time.Minute)
 			require.Greater(t, e.getStudy(1).GetHeadVersion(), head+150)
 			_, refusal := isolated.aggregator.CheckAdmission()
 			require.NotNil(t, refusal)
 			require.Equal(t, protocol.CodeStaleView, refusal.Code)
-			e.Network.Heal()
+			e.Network.UnblockLinks()
 			e.waitForVersions(2)
 			_, refusal = isolated.aggregator.CheckAdmission()
 			require.Nil(t, refusal)
@@ -208,7 +208,7 @@ func TestCoordinatorThatReachesNoPeerResigns(t *testing.T) {
 	name := e.getStudy(1).GetCoordinator()
 	for _, p := range e.processes {
 		if p.name != name {
-			e.Network.Block(name, p.name)
+			e.Network.BlockLink(name, p.name)
 		}
 	}
 	e.waitUntil("another aggregator coordinates", func() bool { return e.getStudy(1).GetCoordinator() != name })
@@ -221,11 +221,11 @@ func TestRoundIsAbortedWhenTooFewContributorsRemain(t *testing.T) {
 			e := newRunningExchange(t, options{})
 			number := e.waitForUploads()
 			for _, p := range e.patients[remainingCount:] {
-				p.revoke(1)
+				p.revokeMandate(1)
 			}
 			require.Equal(t, fmt.Sprintf("%d contributors, below the minimum of 2", remainingCount), e.waitForRoundEnd(number).GetAbortReason())
 			for _, p := range e.patients {
-				p.grant(1, scope, longLifetime)
+				p.grantMandate(1, scope, longLifetime)
 			}
 			e.waitForVersions(1)
 		})
@@ -237,14 +237,14 @@ func TestAmendedTermsApplyFromTheNextRound(t *testing.T) {
 	number := e.waitForUploads()
 	wider := protocol.Scope{Purpose: scope.Purpose, Fields: []string{"ecg", "sleep"}, Currency: scope.Currency}
 	e.requireCommit(&fedfencev1.Command{Kind: &fedfencev1.Command_AmendTerms{AmendTerms: &fedfencev1.AmendTerms{
-		StudyId: 1, Terms: &fedfencev1.Terms{Version: 2, Scope: consent.ScopeToProto(wider)},
+		StudyId: 1, Terms: &fedfencev1.Terms{Version: 2, Scope: consent.ConvertScopeToProto(wider)},
 	}}})
 	round := e.waitForRoundEnd(number)
 	requirePublished(t, round)
 	require.EqualValues(t, 1, round.GetTerms().GetVersion())
 	require.Zero(t, e.waitForRoundEnd(number+1).GetCounts().GetSelected())
 	for _, p := range e.patients {
-		p.grant(1, wider, longLifetime)
+		p.grantMandate(1, wider, longLifetime)
 	}
 	e.waitForVersions(1)
 }
@@ -255,7 +255,7 @@ func TestMandateExpiresWithoutLedgerTraffic(t *testing.T) {
 	number := e.getRoundNumber() + 1
 	untilClose := time.Duration(e.getStudy(1).GetLastRound().GetCloseTimeMs()-e.GetTrueTimeMs()) * time.Millisecond
 	for _, p := range e.patients[:4] {
-		p.grant(1, scope, untilClose+roundDuration*9/10+expiryMarginMs*time.Millisecond)
+		p.grantMandate(1, scope, untilClose+roundDuration*9/10+expiryMarginMs*time.Millisecond)
 	}
 	round := e.waitForRoundEnd(number)
 	requirePublished(t, round)
@@ -267,9 +267,9 @@ func TestMandateExpiresWithoutLedgerTraffic(t *testing.T) {
 func TestBrokenStudyDelaysNoOther(t *testing.T) {
 	e := newRunningExchange(t, options{studyCount: 40, patientCount: 6})
 	e.brokenStudy = 1
-	number, start := e.getRoundNumber()+1, e.Now()
+	number, start := e.getRoundNumber()+1, e.GetElapsedTime()
 	e.waitForVersions(5)
-	require.Less(t, e.Now()-start, 7*roundDuration)
+	require.Less(t, e.GetElapsedTime()-start, 7*roundDuration)
 	require.Equal(t, "publication deadline missed", e.waitForRoundEnd(number-1).GetAbortReason())
 }
 
@@ -292,8 +292,8 @@ func TestWrongLeaderClockNeitherExtendsNorExpiresMandates(t *testing.T) {
 		t.Run(offset.String(), func(t *testing.T) {
 			e := newRunningExchange(t, options{})
 			e.FindLeader().ClockOffset = offset
-			expiry := e.Now() + 3*time.Second
-			e.patients[1].grant(1, scope, 3*time.Second)
+			expiry := e.GetElapsedTime() + 3*time.Second
+			e.patients[1].grantMandate(1, scope, 3*time.Second)
 			e.waitForVersions(6)
 			require.InDelta(t, e.GetTrueTimeMs(), e.FindLeader().GetLedger().GetState().TimeMs, expiryMarginMs)
 			require.False(t, slices.ContainsFunc(e.admissions, func(a admission) bool { return a.upload.Mandate == e.patients[1].mandates[1] && a.at >= expiry }))
@@ -307,13 +307,13 @@ func TestAssignmentsSurviveRestartOfAllServers(t *testing.T) {
 	e.waitUntil("devices hold assignments", func() bool {
 		return len(slices.DeleteFunc(slices.Clone(e.patients), func(p *patient) bool { return p.selectedRounds[1] != number })) >= 10
 	})
-	e.setOffline(true)
+	e.setPatientsOffline(true)
 	for _, replica := range e.Replicas {
-		replica.Crash()
-		replica.Start()
+		replica.CrashProcess()
+		replica.StartProcess()
 	}
 	for index, p := range e.processes {
-		p.crash()
+		p.crashProcess()
 		e.startAggregator(index)
 	}
 	// No device checks in again, so every contributor used a ticket from before the restart.

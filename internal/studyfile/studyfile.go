@@ -56,9 +56,9 @@ type definition struct {
 	} `yaml:"model"`
 }
 
-// Load returns the request that creates the study defined at path, with all
+// LoadRequest returns the request that creates the study defined at path, with all
 // defaults filled in. Paths in the file are relative to its directory.
-func Load(path string) (*fedfencev1.CreateStudyRequest, error) {
+func LoadRequest(path string) (*fedfencev1.CreateStudyRequest, error) {
 	data, err := readLimitedFile(path, maxFileBytes)
 	if err != nil {
 		return nil, err
@@ -154,7 +154,7 @@ func (d *definition) buildRequest(directory string) (*fedfencev1.CreateStudyRequ
 	}
 	return &fedfencev1.CreateStudyRequest{
 		Name: d.Name, Title: d.Title, Paused: d.Paused, InitialModel: model,
-		Terms: &fedfencev1.Terms{Scope: consent.ScopeToProto(scope), Description: strings.TrimSpace(d.Terms.Description)},
+		Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope), Description: strings.TrimSpace(d.Terms.Description)},
 		Config: &fedfencev1.RoundConfig{
 			DurationMs: uint32(time.Duration(d.Schedule.RoundDuration).Milliseconds()), VersionLimit: uint64(d.Schedule.VersionLimit),
 			CohortSize: uint32(d.CohortSize), MinContributorCount: uint32(d.MinContributorCount),
@@ -167,7 +167,7 @@ func (d *definition) buildRequest(directory string) (*fedfencev1.CreateStudyRequ
 func (d *definition) buildModel(directory string) (model []byte, fields []string, err error) {
 	path := d.Model.File
 	if path == "" {
-		return d.Model.Build(directory)
+		return d.Model.BuildInitialModel(directory)
 	}
 	if !reflect.ValueOf(d.Model.Definition).IsZero() {
 		return nil, nil, errors.New("file excludes the keys of a built-in architecture")

@@ -45,7 +45,7 @@ func writeStudy(t testing.TB, definition string) (string, []byte) {
 func TestLoadSortsFieldsAndFillsDefaults(t *testing.T) {
 	for _, definition := range []string{validDefinition, "\ufeff" + strings.ReplaceAll(validDefinition, "\n", "\r\n")} {
 		path, model := writeStudy(t, definition)
-		request, err := studyfile.Load(path)
+		request, err := studyfile.LoadRequest(path)
 		require.NoError(t, err)
 		expected := &fedfencev1.CreateStudyRequest{
 			Name: "sleep", Title: "Sleep stages", InitialModel: model,
@@ -61,7 +61,7 @@ func TestLoadSortsFieldsAndFillsDefaults(t *testing.T) {
 
 func TestBuiltInModelSuppliesTheFields(t *testing.T) {
 	path, _ := writeStudy(t, strings.NewReplacer("  fields: [pulse, motion]\n", "", "file: initial.safetensors", "{architecture: logistic, preset: ecg_beats}").Replace(validDefinition))
-	request, err := studyfile.Load(path)
+	request, err := studyfile.LoadRequest(path)
 	require.NoError(t, err)
 	require.Equal(t, []string{"beat_labels", "ecg_waveform", "rr_intervals"}, request.GetTerms().GetScope().GetFields())
 	_, err = tensor.ParseModel(request.GetInitialModel())
@@ -70,7 +70,7 @@ func TestBuiltInModelSuppliesTheFields(t *testing.T) {
 
 func TestFedAdamKeepsAnExplicitZero(t *testing.T) {
 	path, _ := writeStudy(t, validDefinition+"server_optimizer: FedAdam\nfedadam: {beta1: 0.9, beta2: 0, tau: 1e-4}\n")
-	request, err := studyfile.Load(path)
+	request, err := studyfile.LoadRequest(path)
 	require.NoError(t, err)
 	expected := tensor.NewFedAdam()
 	expected.Beta1, expected.Beta2, expected.Tau = 0.9, 0, 1e-4
@@ -82,7 +82,7 @@ func TestExamplesLoad(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		_, err := studyfile.Load(path)
+		_, err := studyfile.LoadRequest(path)
 		require.NoError(t, err)
 	}
 }
@@ -118,7 +118,7 @@ func TestLoadNamesTheDefect(t *testing.T) {
 		{"file: initial.safetensors", "{architecture: mlp, preset: ecg_beats}", `fields lack "beat_labels"`},
 	} {
 		path, _ := writeStudy(t, strings.Replace(validDefinition, test.original, test.replacement, 1))
-		_, err := studyfile.Load(path)
+		_, err := studyfile.LoadRequest(path)
 		require.ErrorContains(t, err, path)
 		require.ErrorContains(t, err, test.expected)
 	}
@@ -131,7 +131,7 @@ func FuzzLoad(f *testing.F) {
 			t.Skip("definition could name a file outside the test's directory")
 		}
 		path, _ := writeStudy(t, definition)
-		if request, err := studyfile.Load(path); err == nil {
+		if request, err := studyfile.LoadRequest(path); err == nil {
 			require.GreaterOrEqual(t, request.GetConfig().GetCohortSize(), request.GetConfig().GetMinContributorCount())
 			require.Positive(t, request.GetConfig().GetDurationMs())
 		}

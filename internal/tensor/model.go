@@ -34,8 +34,8 @@ type Tensor struct {
 	Shape []uint64
 }
 
-// ValueCount returns the number of parameters in the tensor.
-func (t Tensor) ValueCount() int {
+// CountValues returns the number of parameters in the tensor.
+func (t Tensor) CountValues() int {
 	count := 1
 	for _, size := range t.Shape {
 		count *= int(size)
@@ -128,7 +128,7 @@ func BuildModel(tensors []Tensor, parameters []float32, metadata map[string]stri
 		if i > 0 && tensors[i-1].Name >= tensor.Name {
 			return nil, fmt.Errorf("tensor %q follows %q, expected unique names in ascending order", tensor.Name, tensors[i-1].Name)
 		}
-		size := parameterSize * tensor.ValueCount()
+		size := parameterSize * tensor.CountValues()
 		if size < 0 || size > len(data) {
 			return nil, fmt.Errorf("tensor %q of shape %v exceeds the %d parameters", tensor.Name, tensor.Shape, len(parameters))
 		}
@@ -153,10 +153,10 @@ func BuildModel(tensors []Tensor, parameters []float32, metadata map[string]stri
 
 func (m *Model) describeParameter(index int) string {
 	for _, tensor := range m.Tensors {
-		if index < tensor.ValueCount() {
+		if index < tensor.CountValues() {
 			return fmt.Sprintf("tensor %q at index %d", tensor.Name, index)
 		}
-		index -= tensor.ValueCount()
+		index -= tensor.CountValues()
 	}
 	panic("tensor: parameter index is beyond the last tensor")
 }

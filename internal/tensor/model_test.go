@@ -97,7 +97,7 @@ func FuzzParseModel(f *testing.F) {
 		}
 		valueCount := 0
 		for _, tensor := range model.Tensors {
-			valueCount += tensor.ValueCount()
+			valueCount += tensor.CountValues()
 		}
 		require.Len(t, model.Parameters, valueCount)
 		next, err := applyFedAvg(model, make(Sum, valueCount), 1, 1)

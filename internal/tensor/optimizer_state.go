@@ -23,7 +23,7 @@ func (m *Model) splitOptimizerState() error {
 	if index < 0 {
 		return nil
 	}
-	count := len(m.Parameters) - m.Tensors[index].ValueCount()
+	count := len(m.Parameters) - m.Tensors[index].CountValues()
 	if index != len(m.Tensors)-1 || !slices.Equal(m.Tensors[index].Shape, []uint64{momentCount, uint64(count)}) {
 		return fmt.Errorf("model tensor %q is reserved, and valid only as the last tensor with the shape [%d %d]: remove it", OptimizerStateTensor, momentCount, count)
 	}

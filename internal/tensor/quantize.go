@@ -15,10 +15,10 @@ const (
 	quantizedSize  = 2
 )
 
-// Quantize clips delta to the L2 norm clipNorm and rounds it to the nearest
+// QuantizeDelta clips delta to the L2 norm clipNorm and rounds it to the nearest
 // multiples of clipNorm / MaxQuantized. It returns one little-endian int16 per
 // value. The result always passes CheckNorm.
-func Quantize(delta []float32, clipNorm float64) ([]byte, error) {
+func QuantizeDelta(delta []float32, clipNorm float64) ([]byte, error) {
 	if err := checkClipNorm(clipNorm); err != nil {
 		return nil, err
 	}

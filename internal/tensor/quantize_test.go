@@ -11,7 +11,7 @@ import (
 )
 
 func TestQuantizeRoundsToNearestStep(t *testing.T) {
-	payload, err := Quantize([]float32{0.4, -0.6, 100.2, 0}, MaxQuantized)
+	payload, err := QuantizeDelta([]float32{0.4, -0.6, 100.2, 0}, MaxQuantized)
 	require.NoError(t, err)
 	require.Equal(t, encodePayload(0, -1, 100, 0), payload)
 }
@@ -21,7 +21,7 @@ func TestQuantizePassesNormBoundAndKeepsDirection(t *testing.T) {
 		value := rapid.OneOf(rapid.Float32Range(-1, 1), rapid.Float32Range(-math.MaxFloat32, math.MaxFloat32))
 		delta := rapid.SliceOfN(value, 1, 200).Draw(t, "delta")
 		clipNorm := rapid.Float64Range(math.SmallestNonzeroFloat64, math.MaxFloat64).Draw(t, "clipNorm")
-		payload, err := Quantize(delta, clipNorm)
+		payload, err := QuantizeDelta(delta, clipNorm)
 		require.NoError(t, err)
 		require.True(t, CheckNorm(payload))
 		var norm float64
@@ -37,7 +37,7 @@ func TestQuantizePassesNormBoundAndKeepsDirection(t *testing.T) {
 
 func TestQuantizePassesNormBoundWhenEveryValueRoundsUp(t *testing.T) {
 	// At the clip norm each value is 32.767 steps.
-	payload, err := Quantize(slices.Repeat([]float32{1}, 1_000_000), 1)
+	payload, err := QuantizeDelta(slices.Repeat([]float32{1}, 1_000_000), 1)
 	require.NoError(t, err)
 	require.True(t, CheckNorm(payload))
 	require.Equal(t, encodePayload(32), payload[:2])
@@ -45,11 +45,11 @@ func TestQuantizePassesNormBoundWhenEveryValueRoundsUp(t *testing.T) {
 
 func TestQuantizeRejectsInvalidInput(t *testing.T) {
 	for _, value := range []float64{math.NaN(), math.Inf(1), math.Inf(-1)} {
-		_, err := Quantize([]float32{1, float32(value)}, 1)
+		_, err := QuantizeDelta([]float32{1, float32(value)}, 1)
 		require.ErrorContains(t, err, "NaN or an infinity")
 	}
 	for _, clipNorm := range []float64{0, -1, math.NaN(), math.Inf(1)} {
-		_, err := Quantize([]float32{1}, clipNorm)
+		_, err := QuantizeDelta([]float32{1}, clipNorm)
 		require.ErrorContains(t, err, "clip norm")
 	}
 }

@@ -14,17 +14,17 @@ const sumValueSize = 8
 // holds 2^32 updates without overflow.
 type Sum []int64
 
-// Add adds weight times the update in payload. A negative weight subtracts.
-// payload needs no alignment. Add panics unless it has one int16 per value of s.
-func (s Sum) Add(payload []byte, weight int64) {
+// AddUpdate adds weight times the update in payload. A negative weight subtracts.
+// payload needs no alignment. AddUpdate panics unless it has one int16 per value of s.
+func (s Sum) AddUpdate(payload []byte, weight int64) {
 	if len(payload) != quantizedSize*len(s) {
 		panic(fmt.Sprintf("tensor: payload has %d bytes, expected %d", len(payload), quantizedSize*len(s)))
 	}
 	addScaled(s, payload, weight)
 }
 
-// Append appends s as little-endian int64 values.
-func (s Sum) Append(out []byte) []byte {
+// AppendEncoding appends s as little-endian int64 values.
+func (s Sum) AppendEncoding(out []byte) []byte {
 	out = slices.Grow(out, sumValueSize*len(s))
 	for _, value := range s {
 		out = binary.LittleEndian.AppendUint64(out, uint64(value))
@@ -32,8 +32,8 @@ func (s Sum) Append(out []byte) []byte {
 	return out
 }
 
-// Merge adds a Sum that Append encoded. After an error, s is unchanged.
-func (s Sum) Merge(encoded []byte) error {
+// MergeEncoding adds a Sum that AppendEncoding encoded. After an error, s is unchanged.
+func (s Sum) MergeEncoding(encoded []byte) error {
 	if len(encoded) != sumValueSize*len(s) {
 		return fmt.Errorf("encoded sum has %d bytes, expected %d", len(encoded), sumValueSize*len(s))
 	}

@@ -41,9 +41,9 @@ func TestSubtractionEqualsSummingAfresh(t *testing.T) {
 		var exclusions []func()
 		for range rapid.IntRange(1, 12).Draw(t, "updateCount") {
 			payload, weight := drawPayload(t, valueCount), rapid.Int64Range(1, math.MaxUint16).Draw(t, "weight")
-			actual.Add(payload, weight)
+			actual.AddUpdate(payload, weight)
 			if rapid.Bool().Draw(t, "excluded") {
-				exclusions = append(exclusions, func() { actual.Add(payload, -weight) })
+				exclusions = append(exclusions, func() { actual.AddUpdate(payload, -weight) })
 			} else {
 				addScaledPortable(expected, payload, weight)
 			}
@@ -75,21 +75,21 @@ func TestKernelsEqualPortableCodeOnLargePayload(t *testing.T) {
 	payload := generatePayload(valueCount)
 	expected, actual := make(Sum, valueCount), make(Sum, valueCount)
 	addScaledPortable(expected, payload, -65535)
-	actual.Add(payload, -65535)
+	actual.AddUpdate(payload, -65535)
 	require.True(t, slices.Equal(expected, actual))
 	require.Equal(t, sumSquaresPortable(payload), sumSquares(payload))
 }
 
 func TestAddRejectsIncorrectLength(t *testing.T) {
-	require.PanicsWithValue(t, "tensor: payload has 2 bytes, expected 4", func() { make(Sum, 2).Add(encodePayload(1), 1) })
+	require.PanicsWithValue(t, "tensor: payload has 2 bytes, expected 4", func() { make(Sum, 2).AddUpdate(encodePayload(1), 1) })
 }
 
 func TestMergeAddsEncodedSum(t *testing.T) {
 	sum := Sum{1, -2}
-	encoded := Sum{-1 << 40, 258}.Append(nil)
+	encoded := Sum{-1 << 40, 258}.AppendEncoding(nil)
 	require.Equal(t, []byte{2, 1, 0, 0, 0, 0, 0, 0}, encoded[8:])
-	require.ErrorContains(t, sum.Merge(encoded[:8]), "has 8 bytes, expected 16")
-	require.NoError(t, sum.Merge(encoded))
+	require.ErrorContains(t, sum.MergeEncoding(encoded[:8]), "has 8 bytes, expected 16")
+	require.NoError(t, sum.MergeEncoding(encoded))
 	require.Equal(t, Sum{1 - 1<<40, 256}, sum)
 }
 
@@ -104,7 +104,7 @@ func BenchmarkKernels(b *testing.B) {
 				}
 			})
 		}
-		run("Add", func() { sum.Add(payload, 3) })
+		run("Add", func() { sum.AddUpdate(payload, 3) })
 		run("AddPortable", func() { addScaledPortable(sum, payload, 3) })
 		run("CheckNorm", func() { CheckNorm(payload) })
 		run("CheckNormPortable", func() { sumSquaresPortable(payload) })

@@ -43,9 +43,9 @@ type Definition struct {
 	Fields map[string][]string `json:"fields" yaml:"fields"`
 }
 
-// Build returns the initial model file and the sorted data fields that it
+// BuildInitialModel returns the initial model file and the sorted data fields that it
 // reads. A relative SampleData is resolved against directory.
-func (d Definition) Build(directory string) (model []byte, fields []string, err error) {
+func (d Definition) BuildInitialModel(directory string) (model []byte, fields []string, err error) {
 	spec, err := d.BuildSpec(directory)
 	if err != nil {
 		return nil, nil, err
@@ -54,7 +54,7 @@ func (d Definition) Build(directory string) (model []byte, fields []string, err 
 	return model, spec.ListFields(), err
 }
 
-// BuildSpec returns the Spec that Build stores in the model.
+// BuildSpec returns the Spec that BuildInitialModel stores in the model.
 func (d Definition) BuildSpec(directory string) (*Spec, error) {
 	spec := &Spec{Version: specVersion, BatchSize: cmp.Or(d.BatchSize, 8), EpochCount: cmp.Or(d.EpochCount, 1), Preset: d.Preset}
 	switch d.Architecture {
@@ -101,7 +101,7 @@ func (d Definition) describeData(spec *Spec, directory string) error {
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(directory, path)
 	}
-	file, err := csvfile.Read(path)
+	file, err := csvfile.ReadTable(path)
 	if err == nil {
 		err = d.describeSample(spec, file)
 	}

@@ -18,8 +18,8 @@ type Metrics struct {
 	RMSE float64
 }
 
-// Summarize returns one figure to plot: the mean F1 of the classes, or the RMSE.
-func (m Metrics) Summarize() (name string, value float64) {
+// ComputeSummary returns one figure to plot: the mean F1 of the classes, or the RMSE.
+func (m Metrics) ComputeSummary() (name string, value float64) {
 	if m.F1ByClass == nil {
 		return "RMSE", m.RMSE
 	}
@@ -44,8 +44,8 @@ func (s *Spec) NewEvaluator(table *Table) *Evaluator {
 	return &Evaluator{spec: s, examples: s.buildExamples(columns)}
 }
 
-// Evaluate scores the parameters of a model that has the evaluator's Spec.
-func (e *Evaluator) Evaluate(parameters []float32) Metrics {
+// EvaluateParameters scores the parameters of a model that has the evaluator's Spec.
+func (e *Evaluator) EvaluateParameters(parameters []float32) Metrics {
 	network := e.spec.newNetwork(parameters, evaluationBatchSize)
 	rowCount := e.examples.inputs.Rows
 	predictions := make([]float32, 0, rowCount)

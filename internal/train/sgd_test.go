@@ -81,9 +81,9 @@ func TestFedAvgLearnsSyntheticBeats(t *testing.T) {
 		model, spec := buildModel(t, Definition{Architecture: architecture, Preset: PresetBeats})
 		require.Len(t, model.Parameters, parameterCount)
 		evaluator := spec.NewEvaluator(GenerateBeats(1, 1000, 50, 32))
-		require.Less(t, evaluator.Evaluate(model.Parameters).F1ByClass["V"], 0.4)
+		require.Less(t, evaluator.EvaluateParameters(model.Parameters).F1ByClass["V"], 0.4)
 		trained := runFedAvg(t, spec, model.Parameters, GenerateBeats(1, 0, 15, 32).SplitRecords(32), 15)
-		require.Greater(t, evaluator.Evaluate(trained).F1ByClass["V"], 0.7, architecture)
+		require.Greater(t, evaluator.EvaluateParameters(trained).F1ByClass["V"], 0.7, architecture)
 	}
 }
 
@@ -99,8 +99,8 @@ func TestFedAvgLearnsRegression(t *testing.T) {
 	require.NoError(t, err)
 	evaluator := spec.NewEvaluator(table)
 	// The initial model predicts the mean, so its error is the standard deviation.
-	require.InEpsilon(t, spec.Label.Scale, evaluator.Evaluate(model.Parameters).RMSE, 1e-4)
-	name, value := evaluator.Evaluate(runFedAvg(t, spec, model.Parameters, table.SplitRecords(20), 40)).Summarize()
+	require.InEpsilon(t, spec.Label.Scale, evaluator.EvaluateParameters(model.Parameters).RMSE, 1e-4)
+	name, value := evaluator.EvaluateParameters(runFedAvg(t, spec, model.Parameters, table.SplitRecords(20), 40)).ComputeSummary()
 	require.Equal(t, "RMSE", name)
 	require.Less(t, value, 0.1)
 }
@@ -122,7 +122,7 @@ func TestBeatIntervalsAreBoundedLogarithms(t *testing.T) {
 func TestScoreClasses(t *testing.T) {
 	metrics := scoreClasses([]string{"a", "b", "absent"}, []float32{0, 0, 0, 1}, []float32{0, 1, 2, 1})
 	require.Equal(t, Metrics{Accuracy: 0.5, F1ByClass: map[string]float64{"a": 0.5, "b": 2.0 / 3}}, metrics)
-	_, value := metrics.Summarize()
+	_, value := metrics.ComputeSummary()
 	require.InDelta(t, 7.0/12, value, 1e-12)
 }
 
@@ -154,6 +154,6 @@ func BenchmarkEvaluate(b *testing.B) {
 	model, spec := buildModel(b, Definition{Architecture: "mlp", Preset: PresetBeats})
 	evaluator := spec.NewEvaluator(GenerateBeats(1, 0, 500, 100))
 	for b.Loop() {
-		evaluator.Evaluate(model.Parameters)
+		evaluator.EvaluateParameters(model.Parameters)
 	}
 }

@@ -77,7 +77,7 @@ func (t *Table) ReadField(field string) FieldValues {
 // LoadFile reads the columns of s from a CSV file. The table has at least one row.
 func (s *Spec) LoadFile(path string) (*Table, error) {
 	var table *Table
-	file, err := csvfile.Read(path)
+	file, err := csvfile.ReadTable(path)
 	if err == nil {
 		table, err = s.loadTable(file)
 	}
@@ -135,7 +135,7 @@ func (s *Spec) loadTable(file *csvfile.File) (*Table, error) {
 // parseCell parses a cell of the column with the given index in listColumns.
 func (s *Spec) parseCell(columnIndex int, cell string, line int, numbers *csvfile.NumberParser) (float32, error) {
 	if columnIndex < len(s.Features) || len(s.Classes) == 0 || csvfile.IsMissing(cell) {
-		value, err := numbers.Parse(cell, line)
+		value, err := numbers.ParseCell(cell, line)
 		return float32(value), err
 	}
 	class := slices.Index(s.Classes, normalizeClass(cell))
@@ -203,6 +203,6 @@ func normalizeNames(names []string) []string {
 }
 
 func isNumber(cell string) bool {
-	_, err := new(csvfile.NumberParser).Parse(cell, 1)
+	_, err := new(csvfile.NumberParser).ParseCell(cell, 1)
 	return err == nil && !csvfile.IsMissing(cell)
 }

@@ -30,7 +30,7 @@ func newSampleDefinition(t *testing.T) Definition {
 
 // buildModel returns the model and the Spec as a device parses them.
 func buildModel(t testing.TB, definition Definition) (*tensor.Model, *Spec) {
-	file, _, err := definition.Build("")
+	file, _, err := definition.BuildInitialModel("")
 	require.NoError(t, err)
 	model, err := tensor.ParseModel(file)
 	require.NoError(t, err)
@@ -111,7 +111,7 @@ func FuzzTrainOnSample(f *testing.F) {
 		for _, value := range slices.Concat(examples.inputs.Data, examples.targets) {
 			require.LessOrEqual(t, math.Abs(float64(value)), math.MaxFloat32)
 		}
-		_, score := spec.NewEvaluator(table).Evaluate(model.Parameters).Summarize()
+		_, score := spec.NewEvaluator(table).EvaluateParameters(model.Parameters).ComputeSummary()
 		require.GreaterOrEqual(t, score, 0.0)
 	})
 }
@@ -133,7 +133,7 @@ func TestDefinitionErrors(t *testing.T) {
 	} {
 		definition := newSampleDefinition(t)
 		change(&definition)
-		_, _, err := definition.Build("")
+		_, _, err := definition.BuildInitialModel("")
 		require.ErrorContains(t, err, message)
 	}
 }

@@ -41,8 +41,8 @@ func (f *freshness) advancePosition(position uint64) bool {
 	return advanced
 }
 
-// Confirm records the reply to a heartbeat that was sent at requestedAt and answered at repliedAt.
-func (v *View) Confirm(reply *fedfencev1.HeartbeatResponse, requestedAt, repliedAt time.Time) {
+// ConfirmFreshness records the reply to a heartbeat that was sent at requestedAt and answered at repliedAt.
+func (v *View) ConfirmFreshness(reply *fedfencev1.HeartbeatResponse, requestedAt, repliedAt time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for len(v.unreached) > 0 && repliedAt.Sub(v.unreached[0].requestedAt) > FreshnessBound {

@@ -71,9 +71,9 @@ func (v *View) StartStream() uint64 {
 	return v.current.position
 }
 
-// Apply applies the next message of the stream. After an error the caller must
+// ApplyMessage applies the next message of the stream. After an error the caller must
 // start a new stream.
-func (v *View) Apply(message *fedfencev1.FollowResponse) error {
+func (v *View) ApplyMessage(message *fedfencev1.FollowResponse) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if message.GetSnapshotStart() {
@@ -106,7 +106,7 @@ func (s *state) applyMessage(message *fedfencev1.FollowResponse) error {
 	}
 	scopes := make([]protocol.Scope, len(message.GetScopes()))
 	for i, scope := range message.GetScopes() {
-		scopes[i] = consent.ScopeFromProto(scope)
+		scopes[i] = consent.ConvertScopeFromProto(scope)
 	}
 	for _, mandate := range message.GetGranted() {
 		if int(mandate.GetScopeIndex()) >= len(scopes) {
@@ -116,13 +116,13 @@ func (s *state) applyMessage(message *fedfencev1.FollowResponse) error {
 		if err := study.devices.setDevices(mandate.GetIndex(), mandate.GetDeviceFingerprints()); err != nil {
 			return err
 		}
-		study.mandates.Grant(mandate.GetIndex(), consent.Mandate{
+		study.mandates.GrantMandate(mandate.GetIndex(), consent.Mandate{
 			Scope: scopes[mandate.GetScopeIndex()], GrantPosition: mandate.GetGrantPosition(), ExpiryMs: mandate.GetExpiryMs(),
 		})
 	}
 	for _, mandate := range message.GetEnded() {
 		study := s.getOrAddStudy(mandate.GetStudyId())
-		study.mandates.End(mandate.GetIndex())
+		study.mandates.EndMandate(mandate.GetIndex())
 		study.devices.removeMandate(mandate.GetIndex())
 	}
 	return nil
@@ -133,9 +133,9 @@ func (v *View) notifyWatchers() {
 	v.changed = make(chan struct{})
 }
 
-// Changed returns a channel that is closed at the next change of a study, of
+// WatchChanges returns a channel that is closed at the next change of a study, of
 // freshness or of presence. Grants and revocations alone do not close it.
-func (v *View) Changed() <-chan struct{} {
+func (v *View) WatchChanges() <-chan struct{} {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return v.changed
@@ -167,12 +167,12 @@ func (v *View) ListStudyIDs() []uint32 {
 	return slices.Sorted(maps.Keys(v.current.studies))
 }
 
-// Authorizes reports whether the mandate names the device and covers round at ledger time timeMs.
-func (v *View) Authorizes(studyID, mandate uint32, device protocol.ID, round consent.Round, timeMs int64) bool {
+// AuthorizesDevice reports whether the mandate names the device and covers round at ledger time timeMs.
+func (v *View) AuthorizesDevice(studyID, mandate uint32, device protocol.ID, round consent.Round, timeMs int64) bool {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	study := v.current.studies[studyID]
-	return study != nil && study.devices.containsDevice(mandate, device) && study.mandates.Covers(mandate, round, timeMs)
+	return study != nil && study.devices.containsDevice(mandate, device) && study.mandates.CoversRound(mandate, round, timeMs)
 }
 
 // FindUncovered returns the mandates that do not cover round at ledger time timeMs.

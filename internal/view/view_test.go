@@ -25,12 +25,12 @@ func newGrantMessage(index uint32, devices ...protocol.ID) *fedfencev1.FollowRes
 	for _, device := range devices {
 		mandate.DeviceFingerprints = append(mandate.DeviceFingerprints, device[:]...)
 	}
-	return &fedfencev1.FollowResponse{Scopes: []*fedfencev1.Scope{consent.ScopeToProto(scope)}, Granted: []*fedfencev1.ViewMandate{mandate}}
+	return &fedfencev1.FollowResponse{Scopes: []*fedfencev1.Scope{consent.ConvertScopeToProto(scope)}, Granted: []*fedfencev1.ViewMandate{mandate}}
 }
 
-func advanceTo(t *testing.T, v *View, position uint64) {
+func advanceToPosition(t *testing.T, v *View, position uint64) {
 	t.Helper()
-	require.NoError(t, v.Apply(&fedfencev1.FollowResponse{Position: &position}))
+	require.NoError(t, v.ApplyMessage(&fedfencev1.FollowResponse{Position: &position}))
 }
 
 func isFresh(v *View, now time.Time) bool {
@@ -40,49 +40,49 @@ func isFresh(v *View, now time.Time) bool {
 
 func TestFreshnessNeedsAReachedReadAndCountsFromItsRequest(t *testing.T) {
 	v := New()
-	advanceTo(t, v, 10)
+	advanceToPosition(t, v, 10)
 	require.False(t, isFresh(v, start), "a live stream alone")
 
-	v.Confirm(&fedfencev1.HeartbeatResponse{Position: 12}, start, start.Add(time.Second))
+	v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Position: 12}, start, start.Add(time.Second))
 	require.False(t, isFresh(v, start.Add(time.Second)), "a read that the view has not reached")
 
-	advanceTo(t, v, 12)
+	advanceToPosition(t, v, 12)
 	require.True(t, isFresh(v, start.Add(2*time.Second-time.Millisecond)))
-	advanceTo(t, v, 20)
+	advanceToPosition(t, v, 20)
 	require.False(t, isFresh(v, start.Add(2*time.Second)))
 }
 
 func TestSnapshotReplacesTheViewOnlyWhenComplete(t *testing.T) {
 	v := New()
 	first, second := protocol.ID{1}, protocol.ID{2}
-	require.NoError(t, v.Apply(newGrantMessage(0, first)))
-	advanceTo(t, v, 10)
+	require.NoError(t, v.ApplyMessage(newGrantMessage(0, first)))
+	advanceToPosition(t, v, 10)
 	snapshot := newGrantMessage(3, first, second)
 	snapshot.SnapshotStart = true
 
-	require.NoError(t, v.Apply(snapshot))
+	require.NoError(t, v.ApplyMessage(snapshot))
 	require.EqualValues(t, 10, v.StartStream())
-	advanceTo(t, v, 11)
-	require.True(t, v.Authorizes(1, 0, first, round, 0), "after an interrupted snapshot")
-	require.False(t, v.Authorizes(1, 3, first, round, 0))
+	advanceToPosition(t, v, 11)
+	require.True(t, v.AuthorizesDevice(1, 0, first, round, 0), "after an interrupted snapshot")
+	require.False(t, v.AuthorizesDevice(1, 3, first, round, 0))
 
-	require.NoError(t, v.Apply(snapshot))
-	advanceTo(t, v, 50)
-	require.False(t, v.Authorizes(1, 0, first, round, 0), "a mandate that the snapshot lacks")
-	require.True(t, v.Authorizes(1, 3, second, round, 0))
-	require.False(t, v.Authorizes(1, 3, protocol.ID{3}, round, 0))
+	require.NoError(t, v.ApplyMessage(snapshot))
+	advanceToPosition(t, v, 50)
+	require.False(t, v.AuthorizesDevice(1, 0, first, round, 0), "a mandate that the snapshot lacks")
+	require.True(t, v.AuthorizesDevice(1, 3, second, round, 0))
+	require.False(t, v.AuthorizesDevice(1, 3, protocol.ID{3}, round, 0))
 
-	require.NoError(t, v.Apply(snapshot))
-	require.ErrorContains(t, v.Apply(&fedfencev1.FollowResponse{Position: new(uint64(49))}), "behind")
+	require.NoError(t, v.ApplyMessage(snapshot))
+	require.ErrorContains(t, v.ApplyMessage(&fedfencev1.FollowResponse{Position: new(uint64(49))}), "behind")
 	require.EqualValues(t, 50, v.GetPosition())
 }
 
 func TestRoundIsHiddenUntilItsOpenPosition(t *testing.T) {
 	v := New()
 	study := &fedfencev1.Study{Id: 1, LastRound: &fedfencev1.Round{OpenPosition: 100}}
-	require.NoError(t, v.Apply(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{study}}))
+	require.NoError(t, v.ApplyMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{study}}))
 	require.Nil(t, v.GetStudy(1))
-	advanceTo(t, v, 100)
+	advanceToPosition(t, v, 100)
 	require.Same(t, study, v.GetStudy(1))
 }
 
@@ -90,7 +90,7 @@ func TestLedgerTimeSurvivesSlowAndUnconfirmedReplies(t *testing.T) {
 	v := New()
 	confirm := func(timeMs int64, confirmed bool, requestedMs, repliedMs int64) int64 {
 		repliedAt := start.Add(time.Duration(repliedMs) * time.Millisecond)
-		v.Confirm(&fedfencev1.HeartbeatResponse{TimeMs: timeMs, ClockConfirmed: confirmed}, start.Add(time.Duration(requestedMs)*time.Millisecond), repliedAt)
+		v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{TimeMs: timeMs, ClockConfirmed: confirmed}, start.Add(time.Duration(requestedMs)*time.Millisecond), repliedAt)
 		estimateMs, _ := v.GetTime(repliedAt)
 		return estimateMs
 	}
@@ -107,7 +107,7 @@ func TestNewLeaderDoesNotMakeAggregatorsUnready(t *testing.T) {
 		for _, name := range names {
 			reply.Aggregators = append(reply.Aggregators, &fedfencev1.AggregatorPresence{Name: name})
 		}
-		v.Confirm(reply, start, start)
+		v.ConfirmFreshness(reply, start, start)
 		for _, peer := range v.GetPresence().ListReady() {
 			ready = append(ready, peer.Name)
 		}
@@ -134,11 +134,11 @@ func FuzzApply(f *testing.F) {
 			return
 		}
 		v := New()
-		advanceTo(t, v, 5)
-		_ = v.Apply(message)
+		advanceToPosition(t, v, 5)
+		_ = v.ApplyMessage(message)
 		require.GreaterOrEqual(t, v.StartStream(), uint64(5))
 		for _, mandate := range message.GetGranted() {
-			require.False(t, v.Authorizes(mandate.GetStudyId(), mandate.GetIndex(), device, consent.Round{OpenPosition: 1 << 62}, 0))
+			require.False(t, v.AuthorizesDevice(mandate.GetStudyId(), mandate.GetIndex(), device, consent.Round{OpenPosition: 1 << 62}, 0))
 		}
 	})
 }

@@ -22,7 +22,7 @@ func TestServeUsesTLSAndFollowsARenewal(t *testing.T) {
 	// Any server certificate will do, and a node's credential is one.
 	nodes := nodetest.NewCluster(t, 1, 1)
 	getCredentialPath := func(name string) string {
-		return filepath.Join(provision.NodePath(nodes.Directory, name), node.CredentialFileName)
+		return filepath.Join(provision.GetNodePath(nodes.Directory, name), node.CredentialFileName)
 	}
 	path := getCredentialPath("ledger-0")
 	config, err := LoadServerTLS(path, path)
@@ -32,7 +32,7 @@ func TestServeUsesTLSAndFollowsARenewal(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	serveErr := make(chan error, 1)
-	go func() { serveErr <- Serve(ctx, listener, NewHandler(http.NewServeMux()), config) }()
+	go func() { serveErr <- ServeListener(ctx, listener, NewHandler(http.NewServeMux()), config) }()
 	roots, err := nodes.Description.NewCertPool()
 	require.NoError(t, err)
 	browser := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}

@@ -61,8 +61,8 @@ func WriteError(writer http.ResponseWriter, statusCode int, code, message string
 	WriteJSON(writer, statusCode, map[string]string{"code": code, "message": message})
 }
 
-// Serve serves listener until ctx ends, and closes it. A nil tlsConfig selects plain HTTP.
-func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) error {
+// ServeListener serves listener until ctx ends, and closes it. A nil tlsConfig selects plain HTTP.
+func ServeListener(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) error {
 	server := &http.Server{
 		Handler: handler, TLSConfig: tlsConfig, MaxHeaderBytes: 16 << 10,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: time.Minute,

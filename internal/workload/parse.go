@@ -15,8 +15,8 @@ import (
 // MaxFileSize bounds the size of a workload file in bytes.
 const MaxFileSize = 1 << 20
 
-// Load reads and validates a workload file.
-func Load(path string) (*Workload, error) {
+// LoadFile reads and validates a workload file.
+func LoadFile(path string) (*Workload, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("read workload: %w", err)
@@ -26,16 +26,16 @@ func Load(path string) (*Workload, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read workload: %w", err)
 	}
-	w, err := Parse(data)
+	w, err := ParseJSON(data)
 	if err != nil {
 		return nil, fmt.Errorf("workload %s: %w", path, err)
 	}
 	return w, nil
 }
 
-// Parse decodes and validates a workload. Every key must occur exactly once,
+// ParseJSON decodes and validates a workload. Every key must occur exactly once,
 // and an error names the key or value at fault.
-func Parse(data []byte) (*Workload, error) {
+func ParseJSON(data []byte) (*Workload, error) {
 	if len(data) > MaxFileSize {
 		return nil, fmt.Errorf("file exceeds the size limit of %d bytes", MaxFileSize)
 	}
@@ -49,7 +49,7 @@ func Parse(data []byte) (*Workload, error) {
 	if err := decodeValue(bytes.TrimSpace(data), reflect.ValueOf(w).Elem(), ""); err != nil {
 		return nil, err
 	}
-	if err := w.Validate(); err != nil {
+	if err := w.ValidateFields(); err != nil {
 		return nil, err
 	}
 	return w, nil

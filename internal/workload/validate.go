@@ -63,8 +63,8 @@ func checkMember[T ~string](v *validator, key string, value T, allowed []T) {
 	}
 }
 
-// Validate returns an error that names the first invalid value.
-func (w *Workload) Validate() error {
+// ValidateFields returns an error that names the first invalid value.
+func (w *Workload) ValidateFields() error {
 	v := new(validator)
 	v.checkPositive("duration_seconds", float64(w.DurationSeconds), maxSeconds)
 	checkRange(v, "ledger_replica_count", w.LedgerReplicaCount, 1, maxReplicaCount)

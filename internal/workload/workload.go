@@ -12,8 +12,8 @@ import (
 // Seconds is a time in the timed phase, or a length of time.
 type Seconds float64
 
-// Duration converts s to a time.Duration.
-func (s Seconds) Duration() time.Duration {
+// ConvertToDuration converts s to a time.Duration.
+func (s Seconds) ConvertToDuration() time.Duration {
 	return time.Duration(math.Round(float64(s) * float64(time.Second)))
 }
 
@@ -168,9 +168,9 @@ func (w *Workload) ListStudies() []Study {
 	return studies
 }
 
-// Scale returns a copy of w in which every patient, enrollment and cohort count
+// ScaleCounts returns a copy of w in which every patient, enrollment and cohort count
 // is multiplied by factor and rounded. A positive count stays at least 1.
-func (w *Workload) Scale(factor float64) (*Workload, error) {
+func (w *Workload) ScaleCounts(factor float64) (*Workload, error) {
 	var v validator
 	if v.checkPositive("scale", factor, maxPatientCount); v.err != nil {
 		return nil, v.err
@@ -188,7 +188,7 @@ func (w *Workload) Scale(factor float64) (*Workload, error) {
 	for i := range scaled.ConsentEvents {
 		scaleCount(&scaled.ConsentEvents[i].PatientCount)
 	}
-	if err := scaled.Validate(); err != nil {
+	if err := scaled.ValidateFields(); err != nil {
 		return nil, err
 	}
 	return &scaled, nil

@@ -13,7 +13,7 @@ import (
 )
 
 func loadExample(t testing.TB, name string) (*Workload, string) {
-	w, err := Load(filepath.Join("../../workloads", name))
+	w, err := LoadFile(filepath.Join("../../workloads", name))
 	require.NoError(t, err)
 	compact, err := json.Marshal(w)
 	require.NoError(t, err)
@@ -48,14 +48,14 @@ func TestParseNamesTheInvalidInput(t *testing.T) {
 		{valid, `[]`, `the top-level value is [], expected an object`},
 		{valid, valid + strings.Repeat(" ", MaxFileSize), `size limit`},
 	} {
-		_, err := Parse([]byte(strings.Replace(valid, test.old, test.replacement, 1)))
+		_, err := ParseJSON([]byte(strings.Replace(valid, test.old, test.replacement, 1)))
 		require.ErrorContains(t, err, test.expected)
 	}
 }
 
 func TestScaleMultipliesOnlyCounts(t *testing.T) {
 	w, original := loadExample(t, "smoke.json")
-	scaled, err := w.Scale(0.01)
+	scaled, err := w.ScaleCounts(0.01)
 	require.NoError(t, err)
 	require.Equal(t, 30, scaled.Population.PatientCount)
 	require.Equal(t, StudyGroup{"sleep", 2, 5, 1, 4, 256, 1}, scaled.StudyGroups[1])
@@ -66,7 +66,7 @@ func TestScaleMultipliesOnlyCounts(t *testing.T) {
 	require.NoError(t, err)
 	require.JSONEq(t, original, string(unchanged))
 	for _, factor := range []float64{0, -1, math.NaN(), math.Inf(1), 1e6} {
-		_, err := w.Scale(factor)
+		_, err := w.ScaleCounts(factor)
 		require.Error(t, err, "factor %v", factor)
 	}
 }
@@ -82,7 +82,7 @@ func TestGeneratedFaultsAreValidAndReproducible(t *testing.T) {
 		base.LedgerReplicaCount = rapid.IntRange(1, 5).Draw(t, "replica_count")
 		seed := rapid.Uint64().Draw(t, "seed")
 		w := base.GenerateFaults(seed)
-		require.NoError(t, w.Validate())
+		require.NoError(t, w.ValidateFields())
 		require.NotEmpty(t, w.Faults)
 		require.Equal(t, w, base.GenerateFaults(seed))
 		require.NotEqual(t, w, base.GenerateFaults(seed+1))
@@ -104,7 +104,7 @@ func FuzzParse(f *testing.F) {
 		f.Add([]byte(compact))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		w, err := Parse(data)
+		w, err := ParseJSON(data)
 		if err != nil {
 			return
 		}

@@ -56,11 +56,11 @@ type node struct {
 	mayExit bool
 }
 
-// StartCluster creates a cluster in directory, which must not exist. The caller must call Stop.
+// StartCluster creates a cluster in directory, which must not exist. The caller must call KillNodesAndCheckLogs.
 func StartCluster(ctx context.Context, t *trace.Trace, program, directory string, ledgerCount int) (*Cluster, error) {
 	c := &Cluster{Directory: directory, trace: t, program: program, network: newNetwork()}
 	if err := c.startNodes(ctx, ledgerCount); err != nil {
-		c.Stop()
+		c.KillNodesAndCheckLogs()
 		return nil, err
 	}
 	return c, nil
@@ -107,7 +107,7 @@ func (c *Cluster) startNodes(ctx context.Context, ledgerCount int) error {
 	}
 	// With no memory budget, the first aggregator retains its updates on disk.
 	c.aggregators[0].arguments = append(c.aggregators[0].arguments, "--memory-budget-mib", "0")
-	c.start(created.Nodes...)
+	c.startStoppedNodes(created.Nodes...)
 	return c.waitForRecovery(ctx)
 }
 
@@ -130,7 +130,7 @@ func (c *Cluster) getNodes() []*node { return slices.Concat(c.ledgers, c.aggrega
 
 func (n *node) getLogPath() string { return filepath.Join(n.Directory, "output.log") }
 
-func (c *Cluster) start(nodes ...*node) {
+func (c *Cluster) startStoppedNodes(nodes ...*node) {
 	for _, n := range nodes {
 		c.startWithArguments(n)
 	}
@@ -140,12 +140,12 @@ func (c *Cluster) startWithArguments(n *node, arguments ...string) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.process == nil {
-		c.startLocked(n, arguments)
+		c.startNodeLocked(n, arguments)
 	}
 }
 
-// startLocked restarts the node if it exits by itself, as a service manager does.
-func (c *Cluster) startLocked(n *node, arguments []string) {
+// startNodeLocked restarts the node if it exits by itself, as a service manager does.
+func (c *Cluster) startNodeLocked(n *node, arguments []string) {
 	command := exec.Command(c.program, slices.Concat([]string{n.Role, "--node", n.Directory}, n.arguments, arguments)...)
 	logFile, err := os.OpenFile(n.getLogPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err == nil {
@@ -169,13 +169,13 @@ func (c *Cluster) startLocked(n *node, arguments []string) {
 			if !n.mayExit {
 				c.trace.AddIncident("%s exited by itself (%v): see %s", n.Name, err, n.getLogPath())
 			}
-			c.startLocked(n, arguments)
+			c.startNodeLocked(n, arguments)
 		}
 	}()
 }
 
-// stop sends signal to all nodes at once, and waits until they have exited.
-func (c *Cluster) stop(signal syscall.Signal, nodes ...*node) {
+// stopNodes sends signal to all nodes at once, and waits until they have exited.
+func (c *Cluster) stopNodes(signal syscall.Signal, nodes ...*node) {
 	var waiters sync.WaitGroup
 	for _, n := range nodes {
 		waiters.Go(func() {
@@ -235,9 +235,9 @@ func (c *Cluster) waitForRecovery(ctx context.Context) error {
 	return nil
 }
 
-// Stop kills the nodes, and records an incident for each log that holds a patient ID.
-func (c *Cluster) Stop() {
-	c.stop(syscall.SIGKILL, c.getNodes()...)
+// KillNodesAndCheckLogs kills the nodes, and records an incident for each log that holds a patient ID.
+func (c *Cluster) KillNodesAndCheckLogs() {
+	c.stopNodes(syscall.SIGKILL, c.getNodes()...)
 	c.network.close()
 	for _, n := range c.getNodes() {
 		output, err := os.ReadFile(n.getLogPath())

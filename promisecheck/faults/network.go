@@ -75,8 +75,8 @@ func (w *network) waitUntilUnblocked(path link) {
 	}
 }
 
-// block stalls what senders send to receivers.
-func (w *network) block(senders, receivers []*node) {
+// blockTraffic stalls what senders send to receivers.
+func (w *network) blockTraffic(senders, receivers []*node) {
 	for _, sender := range senders {
 		for _, receiver := range receivers {
 			w.blocked.Store(link{sender, receiver}, true)
@@ -84,7 +84,7 @@ func (w *network) block(senders, receivers []*node) {
 	}
 }
 
-func (w *network) partition(a, b []*node) {
-	w.block(a, b)
-	w.block(b, a)
+func (w *network) partitionNodes(a, b []*node) {
+	w.blockTraffic(a, b)
+	w.blockTraffic(b, a)
 }

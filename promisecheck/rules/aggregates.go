@@ -42,14 +42,14 @@ func (c *checker) checkAggregates() {
 			combinationCount := 1
 			for _, index := range parseManifest(version.GetManifest()) {
 				key := uploadKey{s.GetId(), index, version.GetRound()}
-				c.expect("P6/contributor-uploaded", candidates[key] != nil, "study %d version %d includes mandate %d, which has no valid upload", s.GetId(), version.GetNumber(), index)
+				c.expectCondition("P6/contributor-uploaded", candidates[key] != nil, "study %d version %d includes mandate %d, which has no valid upload", s.GetId(), version.GetNumber(), index)
 				choices = append(choices, candidates[key])
 				combinationCount = min(combinationCount*len(candidates[key]), maxCombinationCount)
 				delete(accepted, key)
 			}
 			// A version that was published after the last read has no child, so its hash suffices.
 			parent := c.Models[protocol.Hash(version.GetParentModelHash())]
-			c.expect("P6/bit-exact", parent != nil && 0 < combinationCount && combinationCount < maxCombinationCount && matchesAnyChoice(s, version, parent, choices, nil),
+			c.expectCondition("P6/bit-exact", parent != nil && 0 < combinationCount && combinationCount < maxCombinationCount && matchesAnyChoice(s, version, parent, choices, nil),
 				"study %d version %d is not the aggregate of its manifest's updates (parent model of %d bytes, %d combinations)",
 				s.GetId(), version.GetNumber(), len(parent), combinationCount)
 		}

@@ -18,14 +18,14 @@ const auditWindowSize = 1000
 func (c *checker) checkAudits() {
 	for _, audit := range c.Audits {
 		c.countCall("GetAudit", audit.Call)
-		c.expect("audit/served", audit.Outcome != trace.Refused, "authorized audit was refused: %+v", audit.Call)
+		c.expectCondition("audit/served", audit.Outcome != trace.Refused, "authorized audit was refused: %+v", audit.Call)
 		if audit.Outcome != trace.Succeeded {
 			continue
 		}
 		response, p := audit.Response, c.patients[audit.Patient]
 		position, known := response.GetPosition(), c.getKnownPosition(audit.FirstSend)
-		c.expect("linearizable/audit", position >= known && c.getRecord(position) != nil, "%+v returned position %d, expected at least %d and in the log", audit.Call, position, known)
-		c.expect("P5/notice", strings.Contains(response.GetNotice(), "does not erase"), "audit has notice %q", response.GetNotice())
+		c.expectCondition("linearizable/audit", position >= known && c.getRecord(position) != nil, "%+v returned position %d, expected at least %d and in the log", audit.Call, position, known)
+		c.expectCondition("P5/notice", strings.Contains(response.GetNotice(), "does not erase"), "audit has notice %q", response.GetNotice())
 
 		windowEnd := position
 		if len(response.GetNextPageToken()) > 0 && len(p.changes) >= auditWindowSize {
@@ -36,7 +36,7 @@ func (c *checker) checkAudits() {
 		for _, revocation := range actualRevocations {
 			revocation.Ended = sortReferences(revocation.GetEnded())
 		}
-		c.expect("audit/revocations", areMessagesEqual(actualRevocations, revocations) && response.GetKeyGeneration() == p.getKeyGeneration(position),
+		c.expectCondition("audit/revocations", areMessagesEqual(actualRevocations, revocations) && response.GetKeyGeneration() == p.getKeyGeneration(position),
 			"%+v at position %d has key generation %d and revocations %v, expected %v", audit.Call, position, response.GetKeyGeneration(), actualRevocations, revocations)
 
 		contributions := c.checkAuditMandates(audit, p, windowEnd)
@@ -44,7 +44,7 @@ func (c *checker) checkAudits() {
 		if len(response.GetNextPageToken()) > 0 {
 			contributions = contributions[:min(len(contributions), len(response.GetContributions()))]
 		}
-		c.expect("P3/audit-matches-manifests", areMessagesEqual(response.GetContributions(), contributions),
+		c.expectCondition("P3/audit-matches-manifests", areMessagesEqual(response.GetContributions(), contributions),
 			"%+v at position %d has %d contributions that differ from the %d of the manifests", audit.Call, position, len(response.GetContributions()), len(contributions))
 	}
 }
@@ -85,9 +85,9 @@ func (c *checker) checkAuditMandates(audit trace.Audit, p *patient, windowEnd ui
 				expected.Earned += contribution.GetCompensation()
 			}
 		}
-		c.expect("audit/mandates", proto.Equal(actual, expected), "audit by %s at position %d has mandate %v, expected %v", audit.Server, position, actual, expected)
+		c.expectCondition("audit/mandates", proto.Equal(actual, expected), "audit by %s at position %d has mandate %v, expected %v", audit.Server, position, actual, expected)
 	}
-	c.expect("audit/mandates", len(audit.Response.GetMandates()) == mandateCount,
+	c.expectCondition("audit/mandates", len(audit.Response.GetMandates()) == mandateCount,
 		"%+v at position %d has %d mandates, expected %d", audit.Call, position, len(audit.Response.GetMandates()), mandateCount)
 	return contributions
 }

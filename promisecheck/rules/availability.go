@@ -17,9 +17,9 @@ import (
 const maxWriteDelay = 10 * time.Second
 
 func (c *checker) checkAvailability() {
-	c.expect("recovery/incidents", true, "")
+	c.expectCondition("recovery/incidents", true, "")
 	for _, incident := range c.Incidents {
-		c.expect("recovery/incidents", false, "%s", incident)
+		c.expectCondition("recovery/incidents", false, "%s", incident)
 	}
 	for _, write := range c.Writes {
 		if write.Abandoned {
@@ -33,7 +33,7 @@ func (c *checker) checkAvailability() {
 		}
 		// A batch waits much longer for a paused replica than a single write does.
 		isBounded := c.HasFaultSchedule && write.Operation != "WriteBatch"
-		c.expect("P4/write-completes", write.Outcome != trace.Unknown && (!isBounded || delay <= maxWriteDelay), "write took %v with a majority available: %+v", delay, write.Call)
+		c.expectCondition("P4/write-completes", write.Outcome != trace.Unknown && (!isBounded || delay <= maxWriteDelay), "write took %v with a majority available: %+v", delay, write.Call)
 		if write.Operation != "WriteBatch" {
 			c.report.Counts["max-write-delay-ms"] = max(c.report.Counts["max-write-delay-ms"], int(delay.Milliseconds()))
 		}
@@ -44,7 +44,7 @@ func (c *checker) checkAvailability() {
 		// checkCall tests a call that needs a majority and that began at least delay after the fault.
 		checkCall := func(rule string, call trace.Call, delay time.Duration) {
 			if call.LastSend >= fault.Begin+delay && call.Reply <= fault.End && slices.Contains(fault.Isolated, call.Server) {
-				c.expect(rule, call.Outcome != trace.Succeeded, "%+v succeeded during %+v", call, fault)
+				c.expectCondition(rule, call.Outcome != trace.Succeeded, "%+v succeeded during %+v", call, fault)
 			}
 		}
 		for _, write := range c.Writes {

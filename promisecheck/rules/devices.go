@@ -17,7 +17,7 @@ func (c *checker) checkDevices() {
 		s, task := c.studies[checkIn.Study], checkIn.Task
 		round := getElement(s.rounds, task.Round-1)
 		scope := round.GetTerms().GetScope()
-		c.expect("device/assignment", bytes.Equal(task.ParentModelHash[:], round.GetParentModelHash()) && task.ParentVersion == round.GetParentVersion() &&
+		c.expectCondition("device/assignment", bytes.Equal(task.ParentModelHash[:], round.GetParentModelHash()) && task.ParentVersion == round.GetParentVersion() &&
 			task.TermsVersion == round.GetTerms().GetVersion() && task.CloseTimeMs == round.GetCloseTimeMs() &&
 			task.Scope.Purpose == scope.GetPurpose() && slices.Equal(task.Scope.Fields, scope.GetFields()) &&
 			task.Scope.Compensation == scope.GetCompensation() && task.Scope.Currency == scope.GetCurrency(),
@@ -27,7 +27,7 @@ func (c *checker) checkDevices() {
 	for _, upload := range c.Uploads {
 		if upload.Defect != "" {
 			c.countCall("invalid-Upload", upload.Call)
-			c.expect("device/invalid-refused", upload.Outcome != trace.Succeeded, "upload with defect %q was accepted: %+v", upload.Defect, upload.Call)
+			c.expectCondition("device/invalid-refused", upload.Outcome != trace.Succeeded, "upload with defect %q was accepted: %+v", upload.Defect, upload.Call)
 			continue
 		}
 		c.countCall("Upload", upload.Call)
@@ -41,11 +41,11 @@ func (c *checker) checkDevices() {
 // the open position, and all that was committed freshnessTimeout before the call.
 func (c *checker) checkAdmission(call trace.Call, s *study, roundNumber uint64, index uint32, key protocol.PublicKey) {
 	round, m := getElement(s.rounds, roundNumber-1), getElement(s.mandates, uint64(index))
-	if c.expect("device/admission", m != nil && m.coversRound(round, round.GetOpenPosition(), round.GetOpenTimeMs()) &&
+	if c.expectCondition("device/admission", m != nil && m.coversRound(round, round.GetOpenPosition(), round.GetOpenTimeMs()) &&
 		slices.ContainsFunc(m.DeviceKeys, func(named protocol.PublicKey) bool { return bytes.Equal(named, key) }),
 		"%+v admitted mandate %d to round %v, which it does not cover with this key: %+v", call, index, round, m) {
 		known := c.getKnownPosition(call.LastSend - freshnessTimeout)
-		c.expect("P4/fresh-view", known < m.endPosition,
+		c.expectCondition("P4/fresh-view", known < m.endPosition,
 			"%+v admitted mandate %d of study %d over %v after its end at position %d was known", call, index, s.GetId(), freshnessTimeout, m.endPosition)
 	}
 }

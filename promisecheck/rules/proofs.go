@@ -22,7 +22,7 @@ func (c *checker) checkProofs() {
 	for _, proof := range c.Proofs {
 		c.countCall("GetReceipt", proof.Call)
 		content, err := c.verifyProof(proof)
-		if !c.expect("receipt/verifies", err == nil, "receipt of position %d: %v: %+v", proof.Position, err, proof.Call) {
+		if !c.expectCondition("receipt/verifies", err == nil, "receipt of position %d: %v: %+v", proof.Position, err, proof.Call) {
 			continue
 		}
 		p := c.patients[proof.Patient]
@@ -39,7 +39,7 @@ func (c *checker) checkProofs() {
 		for _, id := range slices.Sorted(maps.Keys(lastVersions)) {
 			expected = append(expected, &v1.LastVersion{StudyId: id, StudyName: c.studies[id].GetName(), Version: lastVersions[id]})
 		}
-		c.expect("receipt/last-versions", areMessagesEqual(content.GetLastVersions(), expected),
+		c.expectCondition("receipt/last-versions", areMessagesEqual(content.GetLastVersions(), expected),
 			"receipt of position %d names %v, expected %v", proof.Position, content.GetLastVersions(), expected)
 	}
 }

@@ -23,23 +23,23 @@ func (c *checker) checkReads() {
 		known, s := c.getKnownPosition(read.FirstSend), c.studies[read.Study]
 		for i, hash := range read.RecordHashes {
 			position := read.Number + uint64(i) + 1
-			c.expect("P1/replicas-agree", hash == recordHashes[position], "%+v exported a record at position %d that the final log does not have", read.Call, position)
+			c.expectCondition("P1/replicas-agree", hash == recordHashes[position], "%+v exported a record at position %d that the final log does not have", read.Call, position)
 		}
 		if read.Operation == "GetModel" {
 			// The client library reports a wrong hash and data_loss as retryable errors.
-			c.expect("P6/model-intact", !strings.Contains(read.Error, "has hash") && !strings.Contains(read.Error, "data_loss"), "version %d of study %d: %+v", read.Number, read.Study, read.Call)
+			c.expectCondition("P6/model-intact", !strings.Contains(read.Error, "has hash") && !strings.Contains(read.Error, "data_loss"), "version %d of study %d: %+v", read.Number, read.Study, read.Call)
 		}
 		switch {
 		case read.Outcome == trace.Unknown:
 		case read.Outcome == trace.Refused:
-			c.expect("linearizable/not-found", read.Rejection.GetReason() == v1.RejectionReason_REJECTION_REASON_NOT_FOUND &&
+			c.expectCondition("linearizable/not-found", read.Rejection.GetReason() == v1.RejectionReason_REJECTION_REASON_NOT_FOUND &&
 				s != nil && read.Number != client.HeadVersion && read.Number > s.getHead(known),
 				"number %d of study %d was refused although position %d was known: %+v", read.Number, read.Study, known, read.Call)
 		case read.Operation == "ExportRecords":
-			c.expect("linearizable/export", read.Number+uint64(len(read.RecordHashes)) >= known, "%+v ended before the known position %d", read.Call, known)
+			c.expectCondition("linearizable/export", read.Number+uint64(len(read.RecordHashes)) >= known, "%+v ended before the known position %d", read.Call, known)
 		case read.Operation == "GetModel":
 			c.checkVersionNumber(read, read.ModelVersion, s.getHead(known))
-			c.expect("P6/only-published-models", bytes.Equal(read.ModelHash[:], getElement(s.versions, read.ModelVersion).GetModelHash()),
+			c.expectCondition("P6/only-published-models", bytes.Equal(read.ModelHash[:], getElement(s.versions, read.ModelVersion).GetModelHash()),
 				"%+v returned a model that is not version %d of study %d", read.Call, read.ModelVersion, read.Study)
 		case read.Operation == "ListRounds":
 			c.checkRounds(read, s, known)
@@ -50,14 +50,14 @@ func (c *checker) checkReads() {
 }
 
 func (c *checker) checkVersionNumber(read trace.Read, number, knownHead uint64) {
-	c.expect("linearizable/version", number == read.Number || read.Number == client.HeadVersion && number >= knownHead,
+	c.expectCondition("linearizable/version", number == read.Number || read.Number == client.HeadVersion && number >= knownHead,
 		"%+v for number %d returned version %d when version %d was known", read.Call, read.Number, number, knownHead)
 }
 
 func (c *checker) checkVersions(read trace.Read, s *study, known uint64) {
 	isList := read.Operation == "ListVersions"
 	if isList {
-		c.expect("linearizable/version", read.Number+uint64(len(read.Versions)) > s.getHead(known), "%+v ended before the known version %d", read.Call, s.getHead(known))
+		c.expectCondition("linearizable/version", read.Number+uint64(len(read.Versions)) > s.getHead(known), "%+v ended before the known version %d", read.Call, s.getHead(known))
 	}
 	for i, actual := range read.Versions {
 		number := read.Number + uint64(i)
@@ -73,13 +73,13 @@ func (c *checker) checkVersions(read trace.Read, s *study, known uint64) {
 			normalized.Manifest = expected.GetManifest()
 			isEqual = proto.Equal(normalized, expected) && (isList || slices.Equal(parseManifest(actual.GetManifest()), parseManifest(expected.GetManifest())))
 		}
-		c.expect("P3/version-matches-log", isEqual, "%+v returned %v, expected %v", read.Call, actual, expected)
+		c.expectCondition("P3/version-matches-log", isEqual, "%+v returned %v, expected %v", read.Call, actual, expected)
 	}
 }
 
 func (c *checker) checkRounds(read trace.Read, s *study, known uint64) {
 	next := getElement(s.rounds, read.Number+uint64(len(read.Rounds))-1)
-	c.expect("linearizable/rounds", next == nil || next.GetOpenPosition() > known, "%+v omits the known round %d", read.Call, next.GetNumber())
+	c.expectCondition("linearizable/rounds", next == nil || next.GetOpenPosition() > known, "%+v omits the known round %d", read.Call, next.GetNumber())
 	for i, actual := range read.Rounds {
 		expected := proto.CloneOf(getElement(s.rounds, read.Number+uint64(i)-1))
 		if expected != nil {
@@ -88,6 +88,6 @@ func (c *checker) checkRounds(read trace.Read, s *study, known uint64) {
 			}
 			expected.Counts, expected.AbortReason = actual.GetCounts(), actual.GetAbortReason()
 		}
-		c.expect("linearizable/rounds", proto.Equal(actual, expected), "%+v returned %v, expected %v", read.Call, actual, expected)
+		c.expectCondition("linearizable/rounds", proto.Equal(actual, expected), "%+v returned %v, expected %v", read.Call, actual, expected)
 	}
 }

@@ -28,8 +28,8 @@ func (c *checker) replayLog() {
 	for i, record := range c.Log {
 		if i > 0 {
 			previous := c.Log[i-1]
-			c.expect("ledger/dense-positions", record.GetPosition() == previous.GetPosition()+1, "position %d follows %d", record.GetPosition(), previous.GetPosition())
-			c.expect("time/nondecreasing", record.GetTimeMs() >= previous.GetTimeMs(), "time_ms decreases at position %d", record.GetPosition())
+			c.expectCondition("ledger/dense-positions", record.GetPosition() == previous.GetPosition()+1, "position %d follows %d", record.GetPosition(), previous.GetPosition())
+			c.expectCondition("time/nondecreasing", record.GetTimeMs() >= previous.GetTimeMs(), "time_ms decreases at position %d", record.GetPosition())
 		}
 		c.applyConsentRecord(record.Record)
 		c.applyStudyRecord(record.Record)
@@ -59,9 +59,9 @@ func (c *checker) applyConsentRecord(record *v1.Record) {
 		return
 	}
 	p, id := c.patients[payload.GetHeader().Patient], sha256.Sum256(data)
-	c.expect("P1/applied-once", c.writeRecords[id] == nil, "position %d repeats the write at %d", record.GetPosition(), c.writeRecords[id].GetPosition())
+	c.expectCondition("P1/applied-once", c.writeRecords[id] == nil, "position %d repeats the write at %d", record.GetPosition(), c.writeRecords[id].GetPosition())
 	c.writeRecords[id] = record
-	c.expect("consent/key-generation", payload.GetHeader().KeyGeneration == uint32(len(p.keyPositions)),
+	c.expectCondition("consent/key-generation", payload.GetHeader().KeyGeneration == uint32(len(p.keyPositions)),
 		"position %d has key generation %d, expected %d", record.GetPosition(), payload.GetHeader().KeyGeneration, len(p.keyPositions))
 	switch payload := payload.(type) {
 	case *protocol.Grant:
@@ -73,10 +73,10 @@ func (c *checker) applyConsentRecord(record *v1.Record) {
 
 func (c *checker) applyGrant(record *v1.Record, p *patient, grant *protocol.Grant) {
 	s, previous := c.studies[grant.Study], p.getPreviousPosition(grant.Study, record.GetPosition())
-	c.expect("consent/grant-precondition", grant.PreviousPosition == previous,
+	c.expectCondition("consent/grant-precondition", grant.PreviousPosition == previous,
 		"grant at position %d names position %d, expected %d", record.GetPosition(), grant.PreviousPosition, previous)
 	m := &mandate{Grant: grant, record: record, endPosition: notEnded, reference: &v1.MandateRef{StudyId: grant.Study, Index: uint32(len(s.mandates))}}
-	c.expect("consent/dense-indexes", proto.Equal(record.GetGranted(), m.reference), "position %d granted %v, expected %v", record.GetPosition(), record.GetGranted(), m.reference)
+	c.expectCondition("consent/dense-indexes", proto.Equal(record.GetGranted(), m.reference), "position %d granted %v, expected %v", record.GetPosition(), record.GetGranted(), m.reference)
 	c.endMandates(record, p, grant.Study, v1.MandateState_MANDATE_STATE_SUPERSEDED)
 	s.mandates, p.mandates, p.active[grant.Study] = append(s.mandates, m), append(p.mandates, m), m
 	c.report.Counts["log/grants"]++
@@ -99,7 +99,7 @@ func (c *checker) endMandates(record *v1.Record, p *patient, study uint32, state
 		}
 	}
 	p.changes = append(p.changes, change{study, record.GetPosition()})
-	c.expect("consent/ended-mandates", areMessagesEqual(sortReferences(record.GetEnded()), ended),
+	c.expectCondition("consent/ended-mandates", areMessagesEqual(sortReferences(record.GetEnded()), ended),
 		"position %d ended %v, expected %v", record.GetPosition(), record.GetEnded(), ended)
 	return ended
 }
@@ -130,7 +130,7 @@ func (c *checker) applyStudyRecord(record *v1.Record) {
 
 func (c *checker) openRound(record *v1.Record, s *study) {
 	open, head := record.GetCommand().GetOpenRound(), s.versions[len(s.versions)-1]
-	c.expect("rounds/open", open.GetEpoch() == s.GetEpoch() && open.GetRound() == uint64(len(s.rounds))+1 &&
+	c.expectCondition("rounds/open", open.GetEpoch() == s.GetEpoch() && open.GetRound() == uint64(len(s.rounds))+1 &&
 		getElement(s.rounds, uint64(len(s.rounds))-1).GetState() != v1.RoundState_ROUND_STATE_OPEN &&
 		s.GetState() == v1.StudyState_STUDY_STATE_ACTIVE && record.GetTimeMs() >= s.GetStartTimeMs(),
 		"%v is not permitted in epoch %d, state %v, after %d rounds", record, s.GetEpoch(), s.GetState(), len(s.rounds))
@@ -143,7 +143,7 @@ func (c *checker) openRound(record *v1.Record, s *study) {
 
 func (c *checker) endRound(record *v1.Record, s *study, epoch, number uint64, state v1.RoundState) *v1.Round {
 	round := getElement(s.rounds, number-1)
-	if c.expect("rounds/end", epoch == s.GetEpoch() && round.GetState() == v1.RoundState_ROUND_STATE_OPEN,
+	if c.expectCondition("rounds/end", epoch == s.GetEpoch() && round.GetState() == v1.RoundState_ROUND_STATE_OPEN,
 		"position %d ends round %d in state %v with epoch %d, expected an open round and epoch %d", record.GetPosition(), number, round.GetState(), epoch, s.GetEpoch()) {
 		round.State, round.EndPosition, round.EndTimeMs = state, record.GetPosition(), record.GetTimeMs()
 	}
@@ -153,9 +153,9 @@ func (c *checker) endRound(record *v1.Record, s *study, epoch, number uint64, st
 func (c *checker) publishVersion(record *v1.Record, s *study) {
 	publish, head, position := record.GetCommand().GetPublish(), s.versions[len(s.versions)-1], record.GetPosition()
 	round := c.endRound(record, s, publish.GetEpoch(), publish.GetRound(), v1.RoundState_ROUND_STATE_PUBLISHED)
-	c.expect("P3/linear-chain", publish.GetParentVersion() == head.GetNumber(), "position %d has parent_version %d, expected %d", position, publish.GetParentVersion(), head.GetNumber())
+	c.expectCondition("P3/linear-chain", publish.GetParentVersion() == head.GetNumber(), "position %d has parent_version %d, expected %d", position, publish.GetParentVersion(), head.GetNumber())
 	indexes := parseManifest(publish.GetManifest())
-	c.expect("rounds/min-contributors", len(indexes) >= int(cmp.Or(s.GetConfig().GetMinContributorCount(), 20)), "position %d has %d contributors", position, len(indexes))
+	c.expectCondition("rounds/min-contributors", len(indexes) >= int(cmp.Or(s.GetConfig().GetMinContributorCount(), 20)), "position %d has %d contributors", position, len(indexes))
 	version := &v1.Version{
 		StudyId: s.GetId(), Number: head.GetNumber() + 1, Round: publish.GetRound(), TermsVersion: round.GetTerms().GetVersion(),
 		ModelHash: publish.GetModelHash(), ParentModelHash: head.GetModelHash(), OpenPosition: round.GetOpenPosition(), PinnedPosition: position,
@@ -164,7 +164,7 @@ func (c *checker) publishVersion(record *v1.Record, s *study) {
 	s.versions = append(s.versions, version)
 	for _, index := range indexes {
 		m := getElement(s.mandates, uint64(index))
-		if c.expect("P2/fence", m != nil && m.coversRound(round, position, record.GetTimeMs()),
+		if c.expectCondition("P2/fence", m != nil && m.coversRound(round, position, record.GetTimeMs()),
 			"study %d version %d at position %d includes mandate %d, which does not cover the round: %+v", s.GetId(), version.GetNumber(), position, index, m) {
 			m.contributions = append(m.contributions, &v1.Contribution{
 				Mandate: m.reference, Version: version.GetNumber(), PinnedPosition: position, PublishTimeMs: record.GetTimeMs(),

@@ -42,8 +42,8 @@ type checker struct {
 	observations []observation
 }
 
-// Check returns the verdict on t.
-func Check(t *trace.Trace) *Report {
+// CheckTrace returns the verdict on t.
+func CheckTrace(t *trace.Trace) *Report {
 	c := &checker{Trace: t, report: &Report{Rules: map[string]*Rule{}, Counts: map[string]int{}}}
 	c.replayLog()
 	c.collectObservations()
@@ -57,14 +57,14 @@ func Check(t *trace.Trace) *Report {
 	c.checkAvailability()
 	for _, call := range t.ForbiddenCalls {
 		c.countCall("forbidden", call)
-		c.expect("access/role", call.Outcome != trace.Succeeded, "forbidden call succeeded: %+v", call)
+		c.expectCondition("access/role", call.Outcome != trace.Succeeded, "forbidden call succeeded: %+v", call)
 	}
 	c.report.Counts["max-recorder-stall-ms"] = int(t.MaxStall.Milliseconds())
 	return c.report
 }
 
-// expect counts a check of the named rule, and returns condition.
-func (c *checker) expect(name string, condition bool, format string, arguments ...any) bool {
+// expectCondition counts a check of the named rule, and returns condition.
+func (c *checker) expectCondition(name string, condition bool, format string, arguments ...any) bool {
 	rule := c.report.Rules[name]
 	if rule == nil {
 		rule = &Rule{}

@@ -30,7 +30,7 @@ func (c *checker) checkWrites() {
 	firstSends := c.getFirstSends()
 	for id, record := range c.writeRecords {
 		firstSend, found := firstSends[id]
-		if c.expect("consent/authentic", found, "position %d holds a write that the patient did not send", record.GetPosition()) {
+		if c.expectCondition("consent/authentic", found, "position %d holds a write that the patient did not send", record.GetPosition()) {
 			c.checkWriteOrder(record.GetPosition(), firstSend)
 		}
 	}
@@ -52,7 +52,7 @@ func (c *checker) checkWrites() {
 		for _, revocation := range p.revocations {
 			if revocation.GetKind() != v1.RevocationKind_REVOCATION_KIND_PATIENT {
 				unloggedCounts[id]--
-				c.expect("P1/applied-once", unloggedCounts[id] >= 0, "position %d has no registrar call of its own", revocation.GetPosition())
+				c.expectCondition("P1/applied-once", unloggedCounts[id] >= 0, "position %d has no registrar call of its own", revocation.GetPosition())
 			}
 		}
 	}
@@ -60,7 +60,7 @@ func (c *checker) checkWrites() {
 
 func (c *checker) checkWriteOrder(position uint64, firstSend time.Duration) {
 	known := c.getKnownPosition(firstSend)
-	c.expect("P1/real-time-order", position > known, "write at position %d was first sent at %v, when position %d was known", position, firstSend, known)
+	c.expectCondition("P1/real-time-order", position > known, "write at position %d was first sent at %v, when position %d was known", position, firstSend, known)
 }
 
 func (c *checker) checkReceipt(write trace.Write) {
@@ -75,7 +75,7 @@ func (c *checker) checkReceipt(write trace.Write) {
 		isSameWrite = bytes.Equal(id, write.Patient[:])
 		c.checkWriteOrder(receipt.GetPosition(), write.FirstSend)
 	}
-	c.expect("P1/durable", isSameWrite && receipt.GetTimeMs() == record.GetTimeMs() &&
+	c.expectCondition("P1/durable", isSameWrite && receipt.GetTimeMs() == record.GetTimeMs() &&
 		proto.Equal(receipt.GetGranted(), record.GetGranted()) && areMessagesEqual(receipt.GetEnded(), record.GetEnded()),
 		"%+v returned receipt %v, but the final log has %v", write.Call, receipt, record)
 }
@@ -83,7 +83,7 @@ func (c *checker) checkReceipt(write trace.Write) {
 // checkRejection requires that the write is absent from the log, and that the stated reason held during the call.
 func (c *checker) checkRejection(write trace.Write) {
 	record := c.writeRecords[sha256.Sum256(write.Payload)]
-	c.expect("P1/rejected-is-absent", record == nil, "%+v was rejected, but is at position %d", write.Call, record.GetPosition())
+	c.expectCondition("P1/rejected-is-absent", record == nil, "%+v was rejected, but is at position %d", write.Call, record.GetPosition())
 	if write.Forged {
 		return
 	}
@@ -99,7 +99,7 @@ func (c *checker) checkRejection(write trace.Write) {
 		isJustified = isGrant && current != grant.PreviousPosition &&
 			current == p.getPreviousPosition(grant.Study, max(current, c.getKnownPosition(write.LastSend)))
 	}
-	c.expect("P4/refusal-is-justified", isJustified, "authorized write was refused: %+v", write.Call)
+	c.expectCondition("P4/refusal-is-justified", isJustified, "authorized write was refused: %+v", write.Call)
 }
 
 // checkLedgerTime bounds ledger time with the recorder's clock. A record is
@@ -110,7 +110,7 @@ func (c *checker) checkLedgerTime() {
 	for _, observed := range c.observations {
 		if record := c.getRecord(observed.position); record != nil {
 			excessMs := record.GetTimeMs() - c.ConvertToUnixMs(observed.time)
-			c.expect("time/not-ahead", excessMs <= toleranceMs, "position %d has a time %d ms ahead", observed.position, excessMs)
+			c.expectCondition("time/not-ahead", excessMs <= toleranceMs, "position %d has a time %d ms ahead", observed.position, excessMs)
 		}
 	}
 	sendTimes := map[uint64]time.Duration{}
@@ -122,7 +122,7 @@ func (c *checker) checkLedgerTime() {
 		latestSend = max(latestSend, sendTimes[record.GetPosition()])
 		if command := record.GetCommand(); command.GetPublish() != nil || command.GetOpenRound() != nil {
 			lagMs := c.ConvertToUnixMs(latestSend) - record.GetTimeMs()
-			c.expect("time/not-behind", lagMs <= toleranceMs, "position %d opens or publishes a round at a time %d ms behind", record.GetPosition(), lagMs)
+			c.expectCondition("time/not-behind", lagMs <= toleranceMs, "position %d opens or publishes a round at a time %d ms behind", record.GetPosition(), lagMs)
 		}
 	}
 }

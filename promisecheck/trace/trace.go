@@ -162,14 +162,14 @@ func (r *LogRecord) UnmarshalBinary(data []byte) error {
 // New returns an empty trace that starts now.
 func New() *Trace { return &Trace{Start: time.Now(), Models: map[protocol.Hash][]byte{}} }
 
-// GetElapsed returns the current time of a trace that is being recorded.
-func (t *Trace) GetElapsed() time.Duration { return time.Since(t.Start) }
+// GetElapsedTime returns the current time of a trace that is being recorded.
+func (t *Trace) GetElapsedTime() time.Duration { return time.Since(t.Start) }
 
 // ConvertToUnixMs returns the recorder's wall clock at elapsed.
 func (t *Trace) ConvertToUnixMs(elapsed time.Duration) int64 { return t.Start.Add(elapsed).UnixMilli() }
 
-// Append adds event to events, which is a field of t. It is safe for concurrent use.
-func Append[Event any](t *Trace, events *[]Event, event Event) {
+// AppendEvent adds event to events, which is a field of t. It is safe for concurrent use.
+func AppendEvent[Event any](t *Trace, events *[]Event, event Event) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	*events = append(*events, event)
@@ -177,11 +177,11 @@ func Append[Event any](t *Trace, events *[]Event, event Event) {
 
 // AddIncident is safe for concurrent use.
 func (t *Trace) AddIncident(format string, arguments ...any) {
-	Append(t, &t.Incidents, fmt.Sprintf("at %v: ", t.GetElapsed())+fmt.Sprintf(format, arguments...))
+	AppendEvent(t, &t.Incidents, fmt.Sprintf("at %v: ", t.GetElapsedTime())+fmt.Sprintf(format, arguments...))
 }
 
-// Save writes the trace to a file.
-func (t *Trace) Save(path string) error {
+// SaveFile writes the trace to a file.
+func (t *Trace) SaveFile(path string) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
@@ -191,8 +191,8 @@ func (t *Trace) Save(path string) error {
 	return errors.Join(encoder.Encode(formatVersion), encoder.Encode(t), compressor.Close(), file.Close())
 }
 
-// Load reads a file that Save wrote.
-func Load(path string) (*Trace, error) {
+// LoadFile reads a file that SaveFile wrote.
+func LoadFile(path string) (*Trace, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err

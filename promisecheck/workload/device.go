@@ -69,7 +69,7 @@ func (d *device) runStep(ctx context.Context, random *rand.Rand) {
 	mandate := indexes[len(indexes)-1]
 	switch random.IntN(20) {
 	case 0:
-		mandate = selectRandom(random, indexes)
+		mandate = selectRandomElement(random, indexes)
 	case 1:
 		mandate = random.Uint32N(mandate + 2)
 	}
@@ -85,22 +85,22 @@ func (d *device) runStep(ctx context.Context, random *rand.Rand) {
 		event.Task.Model = nil
 		defer selection.Disconnect()
 	}
-	trace.Append(d.trace, &d.trace.CheckIns, event)
+	trace.AppendEvent(d.trace, &d.trace.CheckIns, event)
 	if selection == nil || selection.Round == d.lastRound {
 		return
 	}
 	d.lastRound = selection.Round
-	sleep(ctx, time.Duration(1.1*random.Float64()*float64(time.Until(selection.GetDeadline()))))
+	sleepUnlessCanceled(ctx, time.Duration(1.1*random.Float64()*float64(time.Until(selection.GetDeadline()))))
 
-	seed, otherServer := random.Uint64(), client.StartAt(selectRandom(random, d.cluster.Aggregators).Name)
+	seed, otherServer := random.Uint64(), client.StartAt(selectRandomElement(random, d.cluster.Aggregators).Name)
 	upload := func(seed uint64, invalid *defect, options ...client.CallOption) {
 		d.sendUpload(ctx, d.devices[keyIndex], selection, seed, invalid, options)
 	}
 	switch percent := random.IntN(100); {
 	case percent < 8:
-		upload(seed, new(selectRandom(random, defects)))
+		upload(seed, new(selectRandomElement(random, defects)))
 	case percent < 12:
-		upload(seed+1, new(selectRandom(random, defects)))
+		upload(seed+1, new(selectRandomElement(random, defects)))
 		upload(seed, nil)
 	case percent < 25:
 		upload(seed, nil)
@@ -137,5 +137,5 @@ func (d *device) sendUpload(ctx context.Context, signer *client.Device, selectio
 	event.Call = d.recordCall(func(observe client.CallOption) error {
 		return selection.Upload(ctx, upload, append(options, observe, client.MaxAttempts(3))...)
 	})
-	trace.Append(d.trace, &d.trace.Uploads, event)
+	trace.AppendEvent(d.trace, &d.trace.Uploads, event)
 }

@@ -49,29 +49,29 @@ func (r *run) newPatient(index int) *patient {
 }
 
 func (p *patient) runStep(ctx context.Context, random *rand.Rand) {
-	study := selectRandom(random, p.trace.Studies).GetId()
+	study := selectRandomElement(random, p.trace.Studies).GetId()
 	switch percent := random.IntN(100); {
 	case percent < 35:
-		p.send(ctx, p.signGrant(study, baseScope, 24*time.Hour))
+		p.sendWrite(ctx, p.signGrant(study, baseScope, 24*time.Hour))
 	case percent < 45:
-		p.send(ctx, p.signGrant(study, selectRandom(random, variedScopes), 24*time.Hour))
+		p.sendWrite(ctx, p.signGrant(study, selectRandomElement(random, variedScopes), 24*time.Hour))
 	case percent < 55:
-		p.send(ctx, p.signGrant(study, baseScope, time.Duration(random.IntN(6000))*time.Millisecond))
+		p.sendWrite(ctx, p.signGrant(study, baseScope, time.Duration(random.IntN(6000))*time.Millisecond))
 	case percent < 64:
-		p.send(ctx, p.signRevocation(study))
+		p.sendWrite(ctx, p.signRevocation(study))
 	case percent < 67:
-		p.readProof(ctx, p.send(ctx, p.signRevocation(study)))
+		p.readProof(ctx, p.sendWrite(ctx, p.signRevocation(study)))
 	case percent < 69:
-		p.readProof(ctx, p.send(ctx, p.signRevocation(protocol.AllStudies)))
+		p.readProof(ctx, p.sendWrite(ctx, p.signRevocation(protocol.AllStudies)))
 	case percent < 73:
 		delayedGrant := p.signGrant(study, baseScope, 24*time.Hour)
-		p.send(ctx, p.signRevocation(study))
-		p.send(ctx, delayedGrant)
+		p.sendWrite(ctx, p.signRevocation(study))
+		p.sendWrite(ctx, delayedGrant)
 	case percent < 79:
 		grant := p.signGrant(study, baseScope, 24*time.Hour)
 		var senders sync.WaitGroup
 		for _, write := range []*v1.SignedPayload{grant, grant, p.signGrant(study, baseScope, time.Hour), p.signRevocation(study)} {
-			senders.Go(func() { p.send(ctx, write) })
+			senders.Go(func() { p.sendWrite(ctx, write) })
 		}
 		senders.Wait()
 	case percent < 82:
@@ -79,7 +79,7 @@ func (p *patient) runStep(ctx context.Context, random *rand.Rand) {
 		defer cancel()
 		p.sendEvent(shortCtx, p.signRevocation(study), trace.Write{Abandoned: true})
 	case percent < 90:
-		p.send(ctx, selectRandom(random, p.signed))
+		p.sendWrite(ctx, selectRandomElement(random, p.signed))
 	case percent < 92:
 		forged := requireNoError(client.Sign(&protocol.Revocation{Header: p.newHeader(), Study: study}, generateKey(percent)))
 		p.sendEvent(ctx, forged, trace.Write{Forged: true})
@@ -96,7 +96,7 @@ func (p *patient) newHeader() protocol.Header {
 	return protocol.Header{Cluster: p.cluster.ID, Nonce: protocol.NewID(), Patient: p.id, KeyGeneration: p.keyGeneration}
 }
 
-func (p *patient) sign(payload protocol.Payload) *v1.SignedPayload {
+func (p *patient) signPayload(payload protocol.Payload) *v1.SignedPayload {
 	write := requireNoError(client.Sign(payload, p.key))
 	p.signed = append(p.signed, write)
 	return write
@@ -110,17 +110,17 @@ func (p *patient) signGrant(study uint32, scope protocol.Scope, lifetime time.Du
 	if len(p.signed)%8 == 7 {
 		keys = keys[:1]
 	}
-	return p.sign(&protocol.Grant{
+	return p.signPayload(&protocol.Grant{
 		Header: p.newHeader(), Study: study, PreviousPosition: max(p.positions[study], p.positions[protocol.AllStudies]),
 		Scope: scope, ExpiryMs: time.Now().Add(lifetime).UnixMilli(), DeviceKeys: keys,
 	})
 }
 
 func (p *patient) signRevocation(study uint32) *v1.SignedPayload {
-	return p.sign(&protocol.Revocation{Header: p.newHeader(), Study: study})
+	return p.signPayload(&protocol.Revocation{Header: p.newHeader(), Study: study})
 }
 
-func (p *patient) send(ctx context.Context, write *v1.SignedPayload) *v1.Receipt {
+func (p *patient) sendWrite(ctx context.Context, write *v1.SignedPayload) *v1.Receipt {
 	return p.sendEvent(ctx, write, trace.Write{})
 }
 
@@ -139,7 +139,7 @@ func (p *patient) sendEvent(ctx context.Context, write *v1.SignedPayload, event 
 // recordWrite adds event to the trace, and learns the next grant's previous position from it.
 func (p *patient) recordWrite(event trace.Write) {
 	event.Patient = p.id
-	trace.Append(p.trace, &p.trace.Writes, event)
+	trace.AppendEvent(p.trace, &p.trace.Writes, event)
 	study := protocol.AllStudies
 	switch payload, _ := protocol.ParsePayload(event.Payload); payload := payload.(type) {
 	case *protocol.Grant:
@@ -173,7 +173,7 @@ func (p *patient) rotateKey(ctx context.Context, key *protocol.PrivateKey) {
 	})
 	p.recordWrite(trace.Write{Call: call, Receipt: response.GetReceipt()})
 	if call.Outcome == trace.Succeeded {
-		p.send(ctx, p.signGrant(p.trace.Studies[0].GetId(), baseScope, 24*time.Hour))
+		p.sendWrite(ctx, p.signGrant(p.trace.Studies[0].GetId(), baseScope, 24*time.Hour))
 		p.key, p.keyGeneration = key, response.GetKeyGeneration()
 		p.sender = requireNoError(p.client.RestorePatient(p.id, key, client.PatientState{KeyGeneration: p.keyGeneration}))
 	}
@@ -189,7 +189,7 @@ func (p *patient) readProof(ctx context.Context, receipt *v1.Receipt) {
 		event.File = response.GetReceipt()
 		return err
 	})
-	trace.Append(p.trace, &p.trace.Proofs, event)
+	trace.AppendEvent(p.trace, &p.trace.Proofs, event)
 }
 
 // readAudit reads up to pageCount small pages of the first window with the patient's key.
@@ -205,7 +205,7 @@ func (p *patient) readAudit(ctx context.Context, pageCount int) {
 			audit.Contributions, audit.NextPageToken = append(audit.Contributions, page.GetContributions()...), page.GetNextPageToken()
 		}
 	}
-	trace.Append(p.trace, &p.trace.Audits, event)
+	trace.AppendEvent(p.trace, &p.trace.Audits, event)
 }
 
 // writeBatch sends one write for each batch patient. Its grants have 4 KB, so
@@ -218,7 +218,7 @@ func (r *run) writeBatch(ctx context.Context, random *rand.Rand) {
 	}
 	writes, forged := make([]*v1.SignedPayload, len(r.batchPatients)), make([]bool, len(r.batchPatients))
 	for i, p := range r.batchPatients {
-		switch study, percent := selectRandom(random, r.trace.Studies).GetId(), random.IntN(100); {
+		switch study, percent := selectRandomElement(random, r.trace.Studies).GetId(), random.IntN(100); {
 		case percent < 85:
 			writes[i] = p.signGrant(study, scope, time.Hour)
 		case percent < 96:
@@ -229,7 +229,7 @@ func (r *run) writeBatch(ctx context.Context, random *rand.Rand) {
 		default:
 			header := p.newHeader()
 			header.Cluster = protocol.NewID()
-			writes[i], forged[i] = p.sign(&protocol.Revocation{Header: header, Study: study}), true
+			writes[i], forged[i] = p.signPayload(&protocol.Revocation{Header: header, Study: study}), true
 		}
 	}
 	var outcomes []*v1.WriteOutcome

@@ -31,10 +31,10 @@ func (r *reader) runStep(ctx context.Context, random *rand.Rand) {
 	// The library allows exports and models a long attempt, which would idle the reader during a fault.
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	study := selectRandom(random, r.trace.Studies).GetId()
+	study := selectRandomElement(random, r.trace.Studies).GetId()
 	// head+1 asks for a candidate that may be staged but not published.
 	head := r.heads[study]
-	number := selectRandom(random, []uint64{client.HeadVersion, head + 1, random.Uint64N(head + 1)})
+	number := selectRandomElement(random, []uint64{client.HeadVersion, head + 1, random.Uint64N(head + 1)})
 	switch percent := random.IntN(100); {
 	case percent < 35:
 		r.readVersion(ctx, study, number)
@@ -47,7 +47,7 @@ func (r *reader) runStep(ctx context.Context, random *rand.Rand) {
 	case percent < 95:
 		r.exportRecords(ctx, func(trace.LogRecord) {})
 	default:
-		r.readAudit(ctx, selectRandom(random, r.patients).id)
+		r.readAudit(ctx, selectRandomElement(random, r.patients).id)
 	}
 }
 
@@ -58,7 +58,7 @@ func (r *reader) recordRead(event *trace.Read, send func(options ...client.CallO
 	for _, version := range event.Versions {
 		r.heads[event.Study] = max(r.heads[event.Study], version.GetNumber())
 	}
-	trace.Append(r.trace, &r.trace.Reads, *event)
+	trace.AppendEvent(r.trace, &r.trace.Reads, *event)
 }
 
 func (r *reader) readVersion(ctx context.Context, study uint32, number uint64) {
@@ -118,7 +118,7 @@ func (r *reader) readAudit(ctx context.Context, patient protocol.PatientID) {
 		event.Response, err = r.auditor.GetPatientAudit(ctx, patient, append([]client.CallOption{observe}, r.options...)...)
 		return err
 	})
-	trace.Append(r.trace, &r.trace.Audits, event)
+	trace.AppendEvent(r.trace, &r.trace.Audits, event)
 }
 
 // readFinalState closes the studies, reads every version, model, round, audit
@@ -168,8 +168,8 @@ func (r *run) readFinalState(ctx context.Context) error {
 
 // sendForbiddenCall asks for data or changes that the caller's role or key does not permit.
 func (r *run) sendForbiddenCall(ctx context.Context, random *rand.Rand) {
-	patient, study := selectRandom(random, r.patients).id, selectRandom(random, r.trace.Studies).GetId()
-	caller := selectRandom(random, []*client.Client{r.anonymous[0], r.researcher})
+	patient, study := selectRandomElement(random, r.patients).id, selectRandomElement(random, r.trace.Studies).GetId()
+	caller := selectRandomElement(random, []*client.Client{r.anonymous[0], r.researcher})
 	call := r.recordCall(func(observe client.CallOption) (err error) {
 		switch random.IntN(6) {
 		case 0:
@@ -187,5 +187,5 @@ func (r *run) sendForbiddenCall(ctx context.Context, random *rand.Rand) {
 		}
 		return err
 	})
-	trace.Append(r.trace, &r.trace.ForbiddenCalls, call)
+	trace.AppendEvent(r.trace, &r.trace.ForbiddenCalls, call)
 }

@@ -73,15 +73,15 @@ func (r *run) changeStudy(ctx context.Context, random *rand.Rand) {
 	id := r.trace.Studies[len(r.trace.Studies)-1].GetId()
 	if random.IntN(4) == 0 {
 		_, _ = r.researcher.SetStudyState(ctx, id, v1.StudyState_STUDY_STATE_PAUSED, 0)
-		sleep(ctx, 2*time.Second)
+		sleepUnlessCanceled(ctx, 2*time.Second)
 		_, _ = r.researcher.SetStudyState(ctx, id, v1.StudyState_STUDY_STATE_ACTIVE, time.Now().Add(time.Second).UnixMilli())
 		return
 	}
-	for _, scope := range []protocol.Scope{selectRandom(random, variedScopes), baseScope} {
+	for _, scope := range []protocol.Scope{selectRandomElement(random, variedScopes), baseScope} {
 		if study, err := r.researcher.GetStudy(ctx, id); err == nil {
 			_, _ = r.researcher.AmendTerms(ctx, &v1.AmendTermsRequest{StudyId: id, Terms: newTerms(study.GetTerms().GetVersion()+1, scope)})
 		}
-		sleep(ctx, 1500*time.Millisecond)
+		sleepUnlessCanceled(ctx, 1500*time.Millisecond)
 	}
 }
 
@@ -106,7 +106,7 @@ func (r *run) waitForVersions(ctx context.Context) {
 		if waitingIDs == nil {
 			return
 		}
-		if !sleep(ctx, 200*time.Millisecond) {
+		if !sleepUnlessCanceled(ctx, 200*time.Millisecond) {
 			r.trace.AddIncident("studies %v did not publish two versions within %v after the last fault", waitingIDs, recoveryTimeout)
 			return
 		}

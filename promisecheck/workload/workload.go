@@ -38,16 +38,16 @@ type run struct {
 	patients, batchPatients        []*patient
 }
 
-// Run applies load until injectFaults returns and every study has published
+// ApplyLoad applies load until injectFaults returns and every study has published
 // again. It then reads the final state from every replica.
-func Run(ctx context.Context, t *trace.Trace, options Options, injectFaults func() error) error {
+func ApplyLoad(ctx context.Context, t *trace.Trace, options Options, injectFaults func() error) error {
 	r := &run{trace: t}
-	if err := r.connect(options.ClusterDirectory); err != nil {
+	if err := r.connectClients(options.ClusterDirectory); err != nil {
 		return err
 	}
 	setupCtx, cancelSetup := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancelSetup()
-	if err := r.setUp(setupCtx, options.PatientCount); err != nil {
+	if err := r.setUpRun(setupCtx, options.PatientCount); err != nil {
 		return fmt.Errorf("set up: %w", err)
 	}
 
@@ -59,7 +59,7 @@ func Run(ctx context.Context, t *trace.Trace, options Options, injectFaults func
 		actorCount++
 		random := rand.New(rand.NewPCG(options.Seed, actorCount))
 		actors.Go(func() {
-			for sleep(loadCtx, time.Duration(random.Int64N(int64(2*meanInterval)))) {
+			for sleepUnlessCanceled(loadCtx, time.Duration(random.Int64N(int64(2*meanInterval)))) {
 				stepCtx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 				step(stepCtx, random)
 				cancel()
@@ -84,7 +84,7 @@ func Run(ctx context.Context, t *trace.Trace, options Options, injectFaults func
 	}
 	actors.Go(func() {
 		const interval = 20 * time.Millisecond
-		for start := time.Now(); sleep(loadCtx, interval); start = time.Now() {
+		for start := time.Now(); sleepUnlessCanceled(loadCtx, interval); start = time.Now() {
 			t.MaxStall = max(t.MaxStall, time.Since(start)-interval)
 		}
 	})
@@ -101,7 +101,7 @@ func Run(ctx context.Context, t *trace.Trace, options Options, injectFaults func
 	return errors.Join(err, r.readFinalState(ctx))
 }
 
-func (r *run) connect(directory string) (err error) {
+func (r *run) connectClients(directory string) (err error) {
 	if r.cluster, err = protocol.LoadCluster(filepath.Join(directory, "cluster.json")); err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func (r *run) connect(directory string) (err error) {
 	return err
 }
 
-func (r *run) setUp(ctx context.Context, patientCount int) error {
+func (r *run) setUpRun(ctx context.Context, patientCount int) error {
 	var enrollments []*v1.Enroll
 	for index := range patientCount + batchPatientCount {
 		p := r.newPatient(index)
@@ -152,7 +152,7 @@ func (r *run) setUp(ctx context.Context, patientCount int) error {
 	for _, p := range r.patients {
 		grants.Go(func() {
 			for _, study := range r.trace.Studies {
-				p.send(ctx, p.signGrant(study.GetId(), baseScope, 24*time.Hour))
+				p.sendWrite(ctx, p.signGrant(study.GetId(), baseScope, 24*time.Hour))
 			}
 		})
 	}
@@ -181,8 +181,8 @@ func (r *run) recordCall(send func(observe client.CallOption) error) trace.Call 
 	return call
 }
 
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
+// sleepUnlessCanceled reports whether duration passed before ctx ended.
+func sleepUnlessCanceled(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 	case <-ctx.Done():
@@ -190,7 +190,7 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func selectRandom[Element any](random *rand.Rand, elements []Element) Element {
+func selectRandomElement[Element any](random *rand.Rand, elements []Element) Element {
 	return elements[random.IntN(len(elements))]
 }
 

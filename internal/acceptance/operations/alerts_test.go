@@ -45,7 +45,7 @@ func TestNodesLogOneJSONObjectPerLine(t *testing.T) {
 	stopLoad := e.startLoad(new(eventLog), patients, nil)
 	e.waitForNewVersion()
 	stopLoad()
-	require.NoError(t, e.Stop())
+	require.NoError(t, e.StopNodes())
 	for _, name := range e.ListNodes("") {
 		data, err := os.ReadFile(e.GetLogPath(name))
 		require.NoError(t, err)

@@ -24,12 +24,12 @@ func findFile(t *testing.T, pattern ...string) string {
 func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
 	e := startExchange(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	intact := t.TempDir()
-	require.Zero(t, e.backUp(intact))
+	require.Zero(t, e.createBackup(intact))
 	e.createStudy(e.researcher, "study")
-	e.backUp(intact)
+	e.createBackup(intact)
 	e.enrollPatients(1)
-	position := e.backUp(intact)
-	require.NoError(t, e.Stop())
+	position := e.createBackup(intact)
+	require.NoError(t, e.StopNodes())
 	require.Equal(t, position, requireSuccess[struct{ Position uint64 }](t, e.Directory, "backup", "verify", intact).Position)
 
 	flipBit := func(data []byte) []byte { return append(data[:len(data)-1:len(data)-1], data[len(data)-1]^1) }
@@ -73,13 +73,13 @@ func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
 func TestBackupRefusesOtherRolesAndALedgerThatWentBack(t *testing.T) {
 	e := startExchange(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	directory, oldData := t.TempDir(), t.TempDir()
-	requireFailure(t, "requires a role in [auditor]", e.Directory, "backup", directory, "--credential", provision.CredentialPath(e.Directory, pki.RoleOperator))
-	require.NoError(t, e.Terminate("aggregator-0"))
+	requireFailure(t, "requires a role in [auditor]", e.Directory, "backup", directory, "--credential", provision.GetCredentialPath(e.Directory, pki.RoleOperator))
+	require.NoError(t, e.TerminateNode("aggregator-0"))
 	require.NoError(t, e.CopyData("ledger-0", oldData))
 	e.enrollPatients(2)
-	e.backUp(directory)
+	e.createBackup(directory)
 	require.NoError(t, e.RestoreData("ledger-0", oldData))
-	require.NoError(t, e.Restart("ledger-0"))
+	require.NoError(t, e.RestartNode("ledger-0"))
 	for range 2 {
 		e.enrollPatients(1)
 		requireFailure(t, "the ledger lacks the last record of the backup", e.Directory, "backup", directory)

@@ -82,7 +82,7 @@ func TestRevokedCredentialIsRefusedOnOpenConnectionsAndAfterARestart(t *testing.
 	// A new credential of the same name owns the study, and the old one stays revoked.
 	callEveryReplica(e.newClient(e.issueCredential(pki.RoleResearcher, "vu-lan")), func(err error) { require.NoError(t, err) })
 	for _, name := range e.ListNodes(pki.RoleLedger) {
-		require.NoError(t, e.Restart(name))
+		require.NoError(t, e.RestartNode(name))
 	}
 	callEveryReplica(researcher, func(err error) { requireRevoked(t, err) })
 	var states []string
@@ -102,7 +102,7 @@ func TestCredentialCommandsRefuseMistakes(t *testing.T) {
 		"'fedfence init add' creates a node":     {"issue", "ledger", "ledger-0", "-o", missing},
 		`name "Vu Lan" is malformed`:             {"issue", "researcher", "Vu Lan", "-o", missing},
 		"expected a future time":                 {"renew", existing, "--expires", "2001-01-01"},
-		"names no role":                          {"renew", provision.AuthorityPath(e.Directory)},
+		"names no role":                          {"renew", provision.GetAuthorityPath(e.Directory)},
 		`no issued credential of "auditor/bord"`: {"revoke", "auditor", "bord", "--yes"},
 		"no issued credential":                   {"revoke", "auditor", "board", "--serial", "", "--yes"},
 		`role is "ledger"`:                       {"revoke", "ledger", "ledger-0", "--yes"},
@@ -150,7 +150,7 @@ func TestRevocationOfARegistrarCancelsItsEnrollmentCodes(t *testing.T) {
 func TestRenewedNodeCertificatesTakeEffectWithoutARestart(t *testing.T) {
 	e := startExchange(t, cluster.Options{AggregatorCount: 1})
 	e.createStudy(e.researcher, "study")
-	start, log := history.Now(), new(eventLog)
+	start, log := history.ReadClock(), new(eventLog)
 	stopLoad := e.startLoad(log, e.enrollPatients(5), e.enrollPatients(2))
 	getSerialNumber := func(address string) string {
 		conn, err := tls.Dial("tcp", address, e.newTLSConfig())
@@ -159,7 +159,7 @@ func TestRenewedNodeCertificatesTakeEffectWithoutARestart(t *testing.T) {
 		return fmt.Sprintf("%x", conn.ConnectionState().PeerCertificates[0].SerialNumber.Bytes())
 	}
 	getPath := func(name string) string {
-		return filepath.Join(provision.NodePath(e.Directory, name), node.CredentialFileName)
+		return filepath.Join(provision.GetNodePath(e.Directory, name), node.CredentialFileName)
 	}
 	for _, server := range append(e.Description.Aggregators[:1:1], e.Description.Ledgers...) {
 		renewed := requireSuccess[credentialRecord](t, e.Directory, "credential", "renew", getPath(server.Name))

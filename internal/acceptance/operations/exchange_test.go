@@ -42,7 +42,7 @@ type exchange struct {
 func startExchange(t *testing.T, options cluster.Options) *exchange {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	e := &exchange{Cluster: clustertest.Start(t, options), t: t, ctx: ctx}
+	e := &exchange{Cluster: clustertest.StartCluster(t, options), t: t, ctx: ctx}
 	e.public = e.newClient("")
 	e.registrar = clustertest.NewRoleClient(t, e.Cluster, pki.RoleRegistrar)
 	e.researcher = clustertest.NewRoleClient(t, e.Cluster, pki.RoleResearcher)
@@ -65,7 +65,7 @@ func (e *exchange) createStudy(owner *client.Client, name string) {
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{parameterCount}}}, make([]float32, parameterCount), map[string]string{"name": name})
 	require.NoError(e.t, err)
 	_, err = owner.CreateStudy(e.ctx, &fedfencev1.CreateStudyRequest{
-		Name: name, Terms: &fedfencev1.Terms{Scope: consent.ScopeToProto(scope)}, InitialModel: model,
+		Name: name, Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope)}, InitialModel: model,
 		Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10_000, MinContributorCount: 1, ClipNorm: 1},
 	})
 	require.NoError(e.t, err)

@@ -119,7 +119,7 @@ func (e *exchange) runDevice(ctx context.Context, log *eventLog, p *patient) {
 		checkIn.Round = selection.Round
 		event := &history.Upload{Study: studyID, Round: selection.Round, Mandate: mandate.Index, Weight: 1}
 		upload := selection.NewUpload(1, make([]byte, 2*parameterCount))
-		history.NewSeededUpdate(seed, studyID, selection.Round, mandate.Index, parameterCount).Fill(upload.Payload)
+		history.NewSeededUpdate(seed, studyID, selection.Round, mandate.Index, parameterCount).FillPayload(upload.Payload)
 		assert.NoError(e.t, device.SignUpload(upload))
 		_ = selection.Upload(ctx, upload, evidence.StartRequest(&event.Request)) // The event has the outcome.
 		log.addEvent(checkIn)
@@ -131,20 +131,20 @@ func (e *exchange) runDevice(ctx context.Context, log *eventLog, p *patient) {
 // checkHistory has the checker compare events with the cluster's records, models and audits.
 func (e *exchange) checkHistory(start history.Time, events []history.Event) *checker.Result {
 	path := filepath.Join(e.t.TempDir(), "history")
-	recorder, err := history.Create(path, history.Header{
+	recorder, err := history.CreateShard(path, history.Header{
 		Cluster: e.Description.ID, Seed: seed, ShardCount: 1, LedgerCount: len(e.Description.Ledgers), RecoveryBound: recoveryBound,
 	})
 	require.NoError(e.t, err)
-	recorder.Record(&history.Study{ID: studyID})
-	recorder.Record(&history.TimedPhase{Start: start, End: history.Now()})
+	recorder.RecordEvent(&history.Study{ID: studyID})
+	recorder.RecordEvent(&history.TimedPhase{Start: start, End: history.ReadClock()})
 	for _, event := range events {
-		recorder.Record(event)
+		recorder.RecordEvent(event)
 	}
-	require.NoError(e.t, evidence.Collect(e.ctx, recorder, e.auditor, []uint32{studyID}))
+	require.NoError(e.t, evidence.RecordStudies(e.ctx, recorder, e.auditor, []uint32{studyID}))
 	require.NoError(e.t, recorder.Close())
-	recorded, err := history.Open(path)
+	recorded, err := history.OpenShards(path)
 	require.NoError(e.t, err)
-	result, err := checker.Check(recorded)
+	result, err := checker.CheckHistory(recorded)
 	require.NoError(e.t, err)
 	return result
 }

@@ -18,7 +18,7 @@ var deviceCount = flag.Int("device-count", 40, "devices that train during the ro
 func TestRollingRestartUnderLoadPassesTheChecker(t *testing.T) {
 	e := startExchange(t, cluster.Options{AggregatorCount: 3})
 	e.createStudy(e.researcher, "study")
-	start, log := history.Now(), new(eventLog)
+	start, log := history.ReadClock(), new(eventLog)
 	stopLoad := e.startLoad(log, e.enrollPatients(*deviceCount), e.enrollPatients(10))
 	e.waitForNewVersion()
 	for index, ledger := range e.ListNodes(pki.RoleLedger) {
@@ -50,15 +50,15 @@ func TestRollingRestartUnderLoadPassesTheChecker(t *testing.T) {
 		eligibleCount, includedCount = eligibleCount+round.EligibleCount, includedCount+round.IncludedEligibleCount
 	}
 	t.Logf("%d versions include %d of %d eligible updates; the slowest of %d consent writes took %v",
-		result.PublishedVersionCount(), includedCount, eligibleCount, writeCount, slowestWrite)
+		result.CountPublishedVersions(), includedCount, eligibleCount, writeCount, slowestWrite)
 }
 
 // restartNode does what systemctl restart does, and waits for /readyz.
 func (e *exchange) restartNode(log *eventLog, name string, fault *history.Fault) {
-	fault.Action, fault.Start = history.ActionCrash, history.Now()
-	require.NoError(e.t, e.Terminate(name))
-	fault.Applied, fault.End = history.Now(), history.Now()
-	require.NoError(e.t, e.Restart(name))
+	fault.Action, fault.Start = history.ActionCrash, history.ReadClock()
+	require.NoError(e.t, e.TerminateNode(name))
+	fault.Applied, fault.End = history.ReadClock(), history.ReadClock()
+	require.NoError(e.t, e.RestartNode(name))
 	require.NoError(e.t, e.WaitUntilReady(e.ctx))
 	log.addEvent(fault)
 }

@@ -20,14 +20,14 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-func (e *exchange) backUp(directory string) (position uint64) {
+func (e *exchange) createBackup(directory string) (position uint64) {
 	return requireSuccess[struct{ Position uint64 }](e.t, e.Directory, "backup", directory).Position
 }
 
-// startRestored restores a backup with one aggregator, and starts the new cluster.
-func startRestored(t *testing.T, backupDirectory string, ledgerCount int, arguments ...string) *exchange {
+// startRestoredCluster restores a backup with one aggregator, and starts the new cluster.
+func startRestoredCluster(t *testing.T, backupDirectory string, ledgerCount int, arguments ...string) *exchange {
 	var ports freeport.Pool
-	defer ports.Release()
+	defer ports.ReleaseAddresses()
 	nodes, err := provision.PlanNodes(ledgerCount, 1, ports.ReserveAddress)
 	require.NoError(t, err)
 	arguments = append(arguments, "--aggregator-address", nodes[ledgerCount].Address+","+nodes[ledgerCount].PeerAddress)
@@ -36,20 +36,20 @@ func startRestored(t *testing.T, backupDirectory string, ledgerCount int, argume
 	}
 	directory := t.TempDir()
 	requireSuccess[any](t, directory, append([]string{"restore", backupDirectory}, arguments...)...)
-	ports.Release()
+	ports.ReleaseAddresses()
 	return startExchange(t, cluster.Options{Directory: directory})
 }
 
 func TestRestoreRevivesNoConsentAndPassesTheChecker(t *testing.T) {
 	lost := startExchange(t, cluster.Options{})
 	lost.createStudy(lost.researcher, "study")
-	start, log, backupDirectory := history.Now(), new(eventLog), filepath.Join(t.TempDir(), "backup")
+	start, log, backupDirectory := history.ReadClock(), new(eventLog), filepath.Join(t.TempDir(), "backup")
 	steady, changing, late := lost.enrollPatients(10), lost.enrollPatients(5), lost.enrollPatients(2)
 	stopLoad := lost.startLoad(log, steady, changing)
 	lost.waitForNewVersion()
-	firstPosition := lost.backUp(backupDirectory)
+	firstPosition := lost.createBackup(backupDirectory)
 	lost.waitForNewVersion()
-	position := lost.backUp(backupDirectory)
+	position := lost.createBackup(backupDirectory)
 	require.Greater(t, position, firstPosition)
 
 	// The restore loses a revocation, a first grant and a version. One more grant is still on its way.
@@ -65,9 +65,9 @@ func TestRestoreRevivesNoConsentAndPassesTheChecker(t *testing.T) {
 	lost.waitForNewVersion()
 	stopLoad()
 	backedUp := lost.exportRecords()[:position]
-	require.NoError(t, lost.Stop())
+	require.NoError(t, lost.StopNodes())
 
-	e := startRestored(t, backupDirectory, 3)
+	e := startRestoredCluster(t, backupDirectory, 3)
 	records := e.exportRecords()
 	require.True(t, slices.EqualFunc(backedUp, records[:position], func(a, b *fedfencev1.Record) bool { return proto.Equal(a, b) }))
 	require.Equal(t, e.Description.ID[:], records[position].GetCommand().GetRestore().GetClusterId())
@@ -81,7 +81,7 @@ func TestRestoreRevivesNoConsentAndPassesTheChecker(t *testing.T) {
 		return err == nil || !strings.Contains(err.Error(), string(protocol.CodeRoundClosed))
 	})
 	require.ErrorContains(t, err, string(protocol.CodeNotCovered))
-	_, err = e.newClient(provision.CredentialPath(lost.Directory, pki.RoleAuditor)).GetPatientAudit(e.ctx, revoker.id, client.MaxAttempts(3))
+	_, err = e.newClient(provision.GetCredentialPath(lost.Directory, pki.RoleAuditor)).GetPatientAudit(e.ctx, revoker.id, client.MaxAttempts(3))
 	require.Error(t, err, "a credential of the lost cluster must be refused")
 
 	// Half of the patients grant again, and their devices train.
@@ -108,8 +108,8 @@ func TestRestoreRevivesNoConsentAndPassesTheChecker(t *testing.T) {
 	}), "the checker must notice the acknowledged writes that the restore lost")
 
 	// An empty replica of the restored cluster needs a snapshot, because no log has the restored entries.
-	require.NoError(t, e.Wipe("ledger-2"))
-	require.NoError(t, e.Restart("ledger-2"))
+	require.NoError(t, e.WipeNode("ledger-2"))
+	require.NoError(t, e.RestartNode("ledger-2"))
 	_, err = e.auditor.GetModel(e.ctx, studyID, 1, client.OnlyAt("ledger-2"))
 	require.NoError(t, err)
 }
@@ -151,15 +151,15 @@ func TestIdentityFileGrantsAgainAfterEachRestore(t *testing.T) {
 	runPatient(original, "grant", "kept", "--yes")
 	requireSuccess[any](t, original.Directory, "credential", "revoke", "registrar", "registrar", "--yes")
 	original.registrar = original.newClient(original.issueCredential(pki.RoleRegistrar, "clinic"))
-	original.backUp(firstBackup)
+	original.createBackup(firstBackup)
 	// The identity file now remembers a study ID and positions that the restored ledger assigns again.
 	original.createStudy(original.researcher, "lost")
 	original.enrollPatients(30)
 	runPatient(original, "grant", "lost", "--yes")
 	runPatient(original, "revoke", "--all")
-	require.NoError(t, original.Stop())
+	require.NoError(t, original.StopNodes())
 
-	second := startRestored(t, firstBackup, 1)
+	second := startRestoredCluster(t, firstBackup, 1)
 	requireStates(second, "suspended")
 	second.createStudy(second.researcher, "new")
 	runPatient(second, "grant", "new", "--yes")
@@ -168,20 +168,20 @@ func TestIdentityFileGrantsAgainAfterEachRestore(t *testing.T) {
 	runPatient(second, "revoke", "kept")
 	requireStates(second, "suspended", "active", "revoked")
 	requireFailure(t, "is a backup of cluster "+original.Description.ID.String(), second.Directory, "backup", firstBackup)
-	second.backUp(secondBackup)
-	require.NoError(t, second.Stop())
+	second.createBackup(secondBackup)
+	require.NoError(t, second.StopNodes())
 
-	third := startRestored(t, secondBackup, 1)
-	require.NoError(t, third.Terminate("ledger-0"))
-	require.NoError(t, third.Restart("ledger-0"))
+	third := startRestoredCluster(t, secondBackup, 1)
+	require.NoError(t, third.TerminateNode("ledger-0"))
+	require.NoError(t, third.RestartNode("ledger-0"))
 	runPatient(third, "grant", "kept", "--yes")
 	requireStates(third, "suspended", "suspended", "revoked", "active")
 	exportPath := filepath.Join(t.TempDir(), "ledger.export")
 	requireSuccess[any](t, third.Directory, "ledger", "export", "--output", exportPath)
 	requireSuccess[any](t, third.Directory, "verify", exportPath)
-	require.NoError(t, third.Stop())
+	require.NoError(t, third.StopNodes())
 
-	sibling := startRestored(t, secondBackup, 1, "--replaces", third.Description.ID.String())
+	sibling := startRestoredCluster(t, secondBackup, 1, "--replaces", third.Description.ID.String())
 	runPatient(sibling, "grant", "new", "--yes")
 	requireStates(sibling, "suspended", "suspended", "revoked", "active")
 }

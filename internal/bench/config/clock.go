@@ -32,15 +32,15 @@ type Clock struct {
 	drift *driftCurve
 }
 
-// ToLedger converts a local time to ledger time.
-func (c Clock) ToLedger(t time.Time) history.Time {
-	return history.FromTime(t.Add(c.Offset + c.drift.getValue(t)))
+// ConvertToLedgerTime converts a local time to ledger time.
+func (c Clock) ConvertToLedgerTime(t time.Time) history.Time {
+	return history.ConvertTime(t.Add(c.Offset + c.drift.getValue(t)))
 }
 
-// ToLocal converts a ledger time to a local time with a monotonic reading.
-func (c Clock) ToLocal(t history.Time) time.Time {
+// ConvertToLocalTime converts a ledger time to a local time with a monotonic reading.
+func (c Clock) ConvertToLocalTime(t history.Time) time.Time {
 	now := time.Now()
-	return now.Add(t.Sub(c.ToLedger(now)))
+	return now.Add(t.Sub(c.ConvertToLedgerTime(now)))
 }
 
 // ObserveRequest returns a call option that appends each attempt to request.
@@ -51,12 +51,12 @@ func (c Clock) ObserveRequest(request *history.Request) client.CallOption {
 // AppendAttempt appends attempt to request, in ledger time.
 func (c Clock) AppendAttempt(request *history.Request, attempt client.Attempt) {
 	request.Attempts = append(request.Attempts,
-		history.NewAttempt(attempt.Server, c.ToLedger(attempt.SendTime), c.ToLedger(attempt.ReplyTime), attempt.Err))
+		history.NewAttempt(attempt.Server, c.ConvertToLedgerTime(attempt.SendTime), c.ConvertToLedgerTime(attempt.ReplyTime), attempt.Err))
 }
 
 // WaitUntil returns at ledger time t, or with the error of ctx.
 func (c Clock) WaitUntil(ctx context.Context, t history.Time) error {
-	return timeutil.Sleep(ctx, time.Until(c.ToLocal(t)))
+	return timeutil.Sleep(ctx, time.Until(c.ConvertToLocalTime(t)))
 }
 
 // MeasureClock estimates the offset of ledger time from the status read with the
@@ -97,5 +97,5 @@ func sampleOffset(ctx context.Context, operator *client.Client) (offset, halfTri
 		return 0, 0, fmt.Errorf("read ledger time: %w", err)
 	}
 	halfTrip = time.Since(sendTime) / 2
-	return history.FromLedgerTime(status.GetTimeMs()).Sub(history.FromTime(sendTime.Add(halfTrip))), halfTrip, nil
+	return history.ConvertLedgerTime(status.GetTimeMs()).Sub(history.ConvertTime(sendTime.Add(halfTrip))), halfTrip, nil
 }

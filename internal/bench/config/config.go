@@ -53,8 +53,8 @@ type Run struct {
 	clusterDirectory string
 }
 
-// Load reads the workload file and validates the flags.
-func (f *Flags) Load(workloadPath string) (*Run, error) {
+// LoadRun reads the workload file and validates the flags.
+func (f *Flags) LoadRun(workloadPath string) (*Run, error) {
 	run := &Run{Scale: f.Scale, Train: f.Train}
 	var err error
 	if run.Connections, err = client.ParseConnectionMode(f.Connections); err != nil {
@@ -63,10 +63,10 @@ func (f *Flags) Load(workloadPath string) (*Run, error) {
 	if run.KeyAlgorithm, err = protocol.ParseAlgorithm(f.KeyAlgorithm); err != nil {
 		return nil, err
 	}
-	if run.unscaled, err = workload.Load(workloadPath); err != nil {
+	if run.unscaled, err = workload.LoadFile(workloadPath); err != nil {
 		return nil, err
 	}
-	if run.Workload, err = run.unscaled.Scale(f.Scale); err != nil {
+	if run.Workload, err = run.unscaled.ScaleCounts(f.Scale); err != nil {
 		return nil, fmt.Errorf("scale workload %s: %w", workloadPath, err)
 	}
 	return run, nil
@@ -75,7 +75,7 @@ func (f *Flags) Load(workloadPath string) (*Run, error) {
 // LoadCluster selects the cluster directory whose servers and credentials the run uses.
 func (r *Run) LoadCluster(directory string) (err error) {
 	r.clusterDirectory = directory
-	r.Cluster, err = protocol.LoadCluster(provision.ClusterPath(directory))
+	r.Cluster, err = protocol.LoadCluster(provision.GetClusterPath(directory))
 	return err
 }
 
@@ -96,13 +96,13 @@ func (r *Run) EncodeWorkload() ([]byte, error) { return json.Marshal(r.unscaled)
 
 // GetTimedPhase returns the timed phase in ledger time.
 func (r *Run) GetTimedPhase() history.TimedPhase {
-	start := history.FromLedgerTime(r.StartTimeMs)
-	return history.TimedPhase{Start: start, End: start.Add(r.Workload.DurationSeconds.Duration())}
+	start := history.ConvertLedgerTime(r.StartTimeMs)
+	return history.TimedPhase{Start: start, End: start.Add(r.Workload.DurationSeconds.ConvertToDuration())}
 }
 
 // NewClient returns a client with the cluster directory's credential for role.
 func (r *Run) NewClient(role pki.Role, options client.Options) (_ *client.Client, err error) {
-	if options.Credential, err = client.LoadCredential(provision.CredentialPath(r.clusterDirectory, role)); err != nil {
+	if options.Credential, err = client.LoadCredential(provision.GetCredentialPath(r.clusterDirectory, role)); err != nil {
 		return nil, err
 	}
 	return client.New(r.Cluster, options)
@@ -114,14 +114,14 @@ func (r *Run) CreateHistory(path string, fileIndex, fileCount int, clockUncertai
 	if err != nil {
 		return nil, err
 	}
-	return history.Create(path, history.Header{
+	return history.CreateShard(path, history.Header{
 		Cluster:          r.Cluster.ID,
 		Seed:             uint64(r.Workload.Seed),
 		ShardIndex:       fileIndex,
 		ShardCount:       fileCount,
 		ClockUncertainty: clockUncertainty,
 		LedgerCount:      len(r.Cluster.Ledgers),
-		RecoveryBound:    r.Workload.Expectations.MaxRecoverySeconds.Duration(),
+		RecoveryBound:    r.Workload.Expectations.MaxRecoverySeconds.ConvertToDuration(),
 		RecordedUpdates:  r.Train,
 		Workload:         document,
 		ConnectionMode:   r.Connections.String(),

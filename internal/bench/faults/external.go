@@ -56,7 +56,7 @@ func (f externalFault) convertToEvent(cluster *protocol.Cluster) (*history.Fault
 	}
 	event := &history.Fault{
 		Action: f.Action,
-		Start:  history.FromLedgerTime(f.StartMs), Applied: history.FromLedgerTime(f.AppliedMs), End: history.FromLedgerTime(f.EndMs),
+		Start:  history.ConvertLedgerTime(f.StartMs), Applied: history.ConvertLedgerTime(f.AppliedMs), End: history.ConvertLedgerTime(f.EndMs),
 	}
 	for _, name := range f.Servers {
 		hasName := func(server protocol.Server) bool { return server.Name == name }

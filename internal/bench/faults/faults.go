@@ -79,7 +79,7 @@ func (in *Injector) InjectFaults(ctx context.Context, start history.Time, record
 
 func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, start history.Time, recorder *history.Recorder) error {
 	var clock config.Clock
-	if err := clock.WaitUntil(ctx, start.Add(fault.StartSeconds.Duration())); err != nil {
+	if err := clock.WaitUntil(ctx, start.Add(fault.StartSeconds.ConvertToDuration())); err != nil {
 		return err
 	}
 	names := in.resolveTarget(ctx, fault.Target)
@@ -88,11 +88,11 @@ func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, start
 		return nil
 	}
 	slog.Info("injecting fault", "time_seconds", fault.StartSeconds, "action", fault.Action, "target", fault.Target, "servers", names)
-	event := &history.Fault{Action: string(fault.Action), Ledgers: names, Start: history.Now()}
+	event := &history.Fault{Action: string(fault.Action), Ledgers: names, Start: history.ReadClock()}
 	if getRole(fault.Target) == pki.RoleAggregator {
 		event.Ledgers, event.Aggregators = nil, names
 	}
-	defer recorder.Record(event)
+	defer recorder.RecordEvent(event)
 	if err := in.changeServers(names, fault.Action, in.applyFault); err != nil {
 		return err
 	}
@@ -103,11 +103,11 @@ func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, start
 			return err
 		}
 	}
-	event.Applied = history.Now()
-	if err := clock.WaitUntil(ctx, start.Add((fault.StartSeconds + fault.DurationSeconds).Duration())); err != nil {
+	event.Applied = history.ReadClock()
+	if err := clock.WaitUntil(ctx, start.Add((fault.StartSeconds + fault.DurationSeconds).ConvertToDuration())); err != nil {
 		return err
 	}
-	event.End = history.Now()
+	event.End = history.ReadClock()
 	healPartition()
 	return in.changeServers(names, fault.Action, in.removeFault)
 }
@@ -116,7 +116,7 @@ func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, start
 func (in *Injector) isolateServers(names []string) (heal func(), err error) {
 	var heals []func()
 	for _, name := range names {
-		healServer, err := in.cluster.Isolate(name)
+		healServer, err := in.cluster.IsolateNodes(name)
 		if err != nil {
 			return nil, err
 		}
@@ -152,16 +152,16 @@ func (in *Injector) applyFault(name string, s *server, action workload.FaultActi
 		if s.pauseCount++; s.pauseCount > 1 || s.downCount > 0 {
 			return nil
 		}
-		return in.cluster.Pause(name)
+		return in.cluster.PauseNode(name)
 	}
 	s.downCount++
 	switch action {
 	case workload.FaultWipe:
-		return in.cluster.Wipe(name)
+		return in.cluster.WipeNode(name)
 	case workload.FaultRollback:
 		return in.cluster.RestoreData(name, filepath.Join(in.copyDirectory, name))
 	default:
-		return in.cluster.Kill(name)
+		return in.cluster.KillNode(name)
 	}
 }
 
@@ -174,14 +174,14 @@ func (in *Injector) removeFault(name string, s *server, action workload.FaultAct
 		if s.pauseCount--; s.pauseCount > 0 || s.downCount > 0 {
 			return nil
 		}
-		return in.cluster.Resume(name)
+		return in.cluster.ResumeNode(name)
 	}
 	if s.downCount--; s.downCount > 0 {
 		return nil
 	}
-	err := in.cluster.Restart(name)
+	err := in.cluster.RestartNode(name)
 	if s.pauseCount > 0 {
-		err = errors.Join(err, in.cluster.Pause(name))
+		err = errors.Join(err, in.cluster.PauseNode(name))
 	}
 	return err
 }

@@ -18,8 +18,8 @@ func TestBusiestAggregatorCountsOnlyRecentUploads(t *testing.T) {
 	start, healthy := time.Now(), []string{"a", "b"}
 	window.AddCounts(map[string]int{"a": 10}, start)
 	window.AddCounts(map[string]int{"a": 1, "b": 2, "unhealthy": 99}, start.Add(3*time.Second))
-	require.Equal(t, "a", window.findBusiest(healthy, start.Add(4*time.Second)))
-	require.Equal(t, "b", window.findBusiest(healthy, start.Add(6*time.Second)))
+	require.Equal(t, "a", window.findBusiestNode(healthy, start.Add(4*time.Second)))
+	require.Equal(t, "b", window.findBusiestNode(healthy, start.Add(6*time.Second)))
 }
 
 func TestExternalFaultsAreValidated(t *testing.T) {

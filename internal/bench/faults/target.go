@@ -36,7 +36,7 @@ func (in *Injector) resolveTarget(ctx context.Context, target workload.FaultTarg
 		return nil
 	}
 	if target == workload.TargetAggregatorBusiest {
-		return []string{in.Uploads.findBusiest(healthy, time.Now())}
+		return []string{in.Uploads.findBusiestNode(healthy, time.Now())}
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
@@ -92,19 +92,19 @@ type uploadSample struct {
 func (w *UploadWindow) AddCounts(counts map[string]int, now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.dropExpired(now)
+	w.dropExpiredSamples(now)
 	w.samples = append(w.samples, uploadSample{now, counts})
 }
 
-func (w *UploadWindow) dropExpired(now time.Time) {
+func (w *UploadWindow) dropExpiredSamples(now time.Time) {
 	w.samples = slices.DeleteFunc(w.samples, func(sample uploadSample) bool { return now.Sub(sample.time) > uploadWindowSize })
 }
 
-// findBusiest returns the first of names that has the most uploads.
-func (w *UploadWindow) findBusiest(names []string, now time.Time) string {
+// findBusiestNode returns the first of names that has the most uploads.
+func (w *UploadWindow) findBusiestNode(names []string, now time.Time) string {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.dropExpired(now)
+	w.dropExpiredSamples(now)
 	totals := make(map[string]int)
 	for _, sample := range w.samples {
 		for name, count := range sample.counts {

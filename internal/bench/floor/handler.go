@@ -166,6 +166,6 @@ func (h *handler) handleUpload(body []byte) *protocol.Refusal {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.sum.Add(upload.Payload, int64(upload.Weight))
+	r.sum.AddUpdate(upload.Payload, int64(upload.Weight))
 	return nil
 }

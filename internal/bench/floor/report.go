@@ -33,7 +33,7 @@ const eligibilityMargin = 100 * time.Millisecond
 // BuildReport computes the report of a floor run from its history.
 func BuildReport(run *config.Run, h *history.History) (*Report, error) {
 	r := &Report{Floor: true, ConnectionMode: h.ConnectionMode, Scale: h.Scale}
-	err := h.Scan(history.RunSection, func(_ *history.Shard, event history.Event) {
+	err := h.ScanEvents(history.RunSection, func(_ *history.Shard, event history.Event) {
 		if usage, ok := event.(*history.ServerUsage); ok {
 			r.ServerCPUSeconds += usage.CPUTime.Seconds()
 			r.PeakServerRSSBytes = max(r.PeakServerRSSBytes, usage.PeakRSSBytes)
@@ -56,15 +56,15 @@ func (r *Report) measureDevices(run *config.Run, h *history.History) error {
 	studies := run.Workload.ListStudies()
 	lags := report.NewDistribution()
 	var eligibleCount, includedCount int
-	err := h.Scan(history.DeviceSection, func(_ *history.Shard, event history.Event) {
+	err := h.ScanEvents(history.DeviceSection, func(_ *history.Shard, event history.Event) {
 		if request := event.(interface{ GetRequest() *history.Request }).GetRequest(); len(request.Attempts) > 0 {
-			lags.Add(request.Attempts[0].Sent.Sub(request.Scheduled))
+			lags.AddDuration(request.Attempts[0].Sent.Sub(request.Scheduled))
 		}
 		upload, ok := event.(*history.Upload)
 		if !ok || upload.Validity != history.Valid || upload.IsResend {
 			return
 		}
-		closeTime := history.FromLedgerTime(GetRound(run, studies[upload.Study-1], upload.Round).GetCloseTimeMs())
+		closeTime := history.ConvertLedgerTime(GetRound(run, studies[upload.Study-1], upload.Round).GetCloseTimeMs())
 		if closeTime >= run.GetTimedPhase().End {
 			return
 		}
@@ -81,7 +81,7 @@ func (r *Report) measureDevices(run *config.Run, h *history.History) error {
 	if eligibleCount > 0 {
 		r.IncludedUpdateFraction = float64(includedCount) / float64(eligibleCount)
 	}
-	r.GeneratorLagP99Ms = lags.Summarize().P99Ms
+	r.GeneratorLagP99Ms = lags.ComputePercentiles().P99Ms
 	return err
 }
 

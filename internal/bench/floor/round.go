@@ -16,16 +16,16 @@ func GetStudyID(study workload.Study) uint32 { return uint32(study.Index) + 1 }
 
 // GetRound returns the times of a study's round. Numbers begin at 1.
 func GetRound(run *config.Run, study workload.Study, number uint64) *fedfencev1.Round {
-	durationMs := study.RoundSeconds.Duration().Milliseconds()
-	openTimeMs := run.StartTimeMs + study.FirstOpenSeconds.Duration().Milliseconds() + int64(number-1)*durationMs
+	durationMs := study.RoundSeconds.ConvertToDuration().Milliseconds()
+	openTimeMs := run.StartTimeMs + study.FirstOpenSeconds.ConvertToDuration().Milliseconds() + int64(number-1)*durationMs
 	return &fedfencev1.Round{StudyId: GetStudyID(study), Number: number, OpenTimeMs: openTimeMs, CloseTimeMs: openTimeMs + durationMs}
 }
 
 // findOpenRound returns the number of the round that is open at timeMs, or 0 before the first.
 func findOpenRound(run *config.Run, study workload.Study, timeMs int64) uint64 {
-	elapsedMs := timeMs - run.StartTimeMs - study.FirstOpenSeconds.Duration().Milliseconds()
+	elapsedMs := timeMs - run.StartTimeMs - study.FirstOpenSeconds.ConvertToDuration().Milliseconds()
 	if elapsedMs < 0 {
 		return 0
 	}
-	return 1 + uint64(elapsedMs/study.RoundSeconds.Duration().Milliseconds())
+	return 1 + uint64(elapsedMs/study.RoundSeconds.ConvertToDuration().Milliseconds())
 }

@@ -19,9 +19,9 @@ import (
 // requestTimeout bounds the transfer of a request and of a response.
 const requestTimeout = 2 * time.Minute
 
-// Serve runs one floor server, with the address and certificate of an
+// ServeDevices runs one floor server, with the address and certificate of an
 // aggregator's node directory, until ctx ends.
-func Serve(ctx context.Context, run *config.Run, aggregator *node.Config) error {
+func ServeDevices(ctx context.Context, run *config.Run, aggregator *node.Config) error {
 	deviceAPI, err := newHandler(run)
 	if err != nil {
 		return err
@@ -51,7 +51,7 @@ func Serve(ctx context.Context, run *config.Run, aggregator *node.Config) error 
 		ReadTimeout:  requestTimeout,
 		WriteTimeout: requestTimeout,
 		// A device keeps its connection while it trains.
-		IdleTimeout: run.Workload.DurationSeconds.Duration(),
+		IdleTimeout: run.Workload.DurationSeconds.ConvertToDuration(),
 		ErrorLog:    slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

@@ -24,8 +24,8 @@ var validityByDefect = [...]history.Validity{
 
 // scheduleCheckIns schedules the shard's check-ins of a round that has opened.
 func (g *generator) scheduleCheckIns(s *study, round *fedfencev1.Round) {
-	openTime := g.clock.ToLocal(history.FromLedgerTime(round.GetOpenTimeMs()))
-	closeTime := g.clock.ToLocal(history.FromLedgerTime(round.GetCloseTimeMs()))
+	openTime := g.clock.ConvertToLocalTime(history.ConvertLedgerTime(round.GetOpenTimeMs()))
+	closeTime := g.clock.ConvertToLocalTime(history.ConvertLedgerTime(round.GetCloseTimeMs()))
 	// Every shard must compute the same value here, so it uses only ledger times.
 	openOffset := time.Duration(round.GetOpenTimeMs()-g.run.StartTimeMs) * time.Millisecond
 	for _, checkIn := range g.plan.DrawCheckIns(s.Study, round.GetNumber(), openOffset) {
@@ -53,7 +53,7 @@ func (g *generator) checkInDevice(m *membership, round uint64, scheduled, closeT
 		p := &participation{generator: g, membership: m, phone: phone, selection: selection}
 		p.scheduleUpload()
 	}
-	g.recorder.Record(&event)
+	g.recorder.RecordEvent(&event)
 }
 
 // participation is a device's part in a round that selected it.
@@ -82,20 +82,20 @@ func (p *participation) scheduleUpload() {
 	p.selection.Model = nil
 	scheduled := p.selection.ReceiveTime.Add(p.behavior.UploadDelay)
 	if p.behavior.IsStraggler {
-		scheduled = p.getCloseTime().Add(p.behavior.UploadDelay - s.RoundSeconds.Duration())
+		scheduled = p.getCloseTime().Add(p.behavior.UploadDelay - s.RoundSeconds.ConvertToDuration())
 	}
 	p.scheduler.addTask(task{
 		time: scheduled,
 		run:  func() { p.uploadUpdate(scheduled) },
 		discard: func() {
 			p.selection.Disconnect()
-			p.recorder.Record(p.newUploadEvent(scheduled))
+			p.recorder.RecordEvent(p.newUploadEvent(scheduled))
 		},
 	})
 }
 
 func (p *participation) getCloseTime() time.Time {
-	return p.clock.ToLocal(history.FromLedgerTime(p.selection.CloseTimeMs))
+	return p.clock.ConvertToLocalTime(history.ConvertLedgerTime(p.selection.CloseTimeMs))
 }
 
 func (p *participation) trainModel() error {
@@ -104,7 +104,7 @@ func (p *participation) trainModel() error {
 		return err
 	}
 	seed := p.plan.DeriveTrainingSeed(p.membership.study.Study, p.membership.patient.index)
-	p.trained, err = tensor.Quantize(train.ComputeSyntheticDelta(model.Parameters, seed), p.selection.ClipNorm)
+	p.trained, err = tensor.QuantizeDelta(train.ComputeSyntheticDelta(model.Parameters, seed), p.selection.ClipNorm)
 	return err
 }
 
@@ -147,7 +147,7 @@ func (p *participation) buildUpload() (*protocol.Upload, error) {
 	if payload == nil {
 		parameterCount := int(p.selection.ParameterCount)
 		payload = make([]byte, 2*parameterCount)
-		history.NewSeededUpdate(uint64(p.run.Workload.Seed), p.selection.Study, p.selection.Round, p.selection.Mandate, parameterCount).Fill(payload)
+		history.NewSeededUpdate(uint64(p.run.Workload.Seed), p.selection.Study, p.selection.Round, p.selection.Mandate, parameterCount).FillPayload(payload)
 	}
 	upload := p.selection.NewUpload(p.behavior.Weight, payload)
 	switch p.behavior.Defect {
@@ -185,5 +185,5 @@ func (p *participation) sendUpload(upload *protocol.Upload, event *history.Uploa
 		p.population.applyUpload(p.membership, p.selection.Round)
 		p.progress.countUpload(event.GetLastAttempt().Server)
 	}
-	p.recorder.Record(event)
+	p.recorder.RecordEvent(event)
 }

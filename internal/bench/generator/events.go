@@ -68,7 +68,7 @@ func (s step) readAudit() {
 	event := history.Audit{Request: s.newRequest(s.scheduled), Patient: phone.ID}
 	// A failure is recorded as attempts without a response.
 	event.Response, _ = phone.patient.GetAuditPage(s.drainParents.selectParent(), 0, nil, s.clock.ObserveRequest(&event.Request))
-	s.recorder.Record(&event)
+	s.recorder.RecordEvent(&event)
 }
 
 // grantMandate gives consent. The patient means it whatever came before, so a
@@ -97,7 +97,9 @@ func (s step) replaceMandate(m *membership, alternation int) {
 	event := s.selector.event
 	if event.Action == workload.ActionShortenExpiry {
 		expiry := event.StartSeconds + event.DurationSeconds + event.FollowupDelaySeconds
-		_ = s.sendGrant(m, true, func(grant *protocol.Grant) { grant.ExpiryMs = s.run.StartTimeMs + expiry.Duration().Milliseconds() })
+		_ = s.sendGrant(m, true, func(grant *protocol.Grant) {
+			grant.ExpiryMs = s.run.StartTimeMs + expiry.ConvertToDuration().Milliseconds()
+		})
 		return
 	}
 	err := s.sendGrant(m, false, func(grant *protocol.Grant) {
@@ -147,7 +149,7 @@ func (s step) revokeMandates(studyID uint32, memberships ...*membership) {
 	} else {
 		s.population.applyRevocation(memberships[0], receipt.GetPosition())
 	}
-	s.scheduled = time.Now().Add(s.selector.event.FollowupDelaySeconds.Duration())
+	s.scheduled = time.Now().Add(s.selector.event.FollowupDelaySeconds.ConvertToDuration())
 	for _, m := range memberships {
 		switch s.selector.event.Action {
 		case workload.ActionRevokeThenRegrant:
@@ -181,7 +183,7 @@ func (s step) sendPayload(phone *phone, payload protocol.Payload) (*fedfencev1.S
 		}
 	}))
 	event.Position = receipt.GetPosition()
-	s.recorder.Record(&event)
+	s.recorder.RecordEvent(&event)
 	return write, receipt, err
 }
 
@@ -193,5 +195,5 @@ func (s step) resendWrite(phone *phone, write *fedfencev1.SignedPayload, isRevoc
 	}
 	receipt, _ := phone.patient.Send(s.drainParents.selectParent(), write, append(options, s.clock.ObserveRequest(&event.Request))...)
 	event.Position = receipt.GetPosition()
-	s.recorder.Record(&event)
+	s.recorder.RecordEvent(&event)
 }

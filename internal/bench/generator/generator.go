@@ -67,8 +67,8 @@ type generator struct {
 	skippedCount               atomic.Uint64
 }
 
-// Run generates the shard's traffic from run.StartTimeMs, and writes its history file.
-func Run(ctx context.Context, run *config.Run, options Options) (err error) {
+// RunShard generates the shard's traffic from run.StartTimeMs, and writes its history file.
+func RunShard(ctx context.Context, run *config.Run, options Options) (err error) {
 	if delay := time.Since(time.UnixMilli(run.StartTimeMs)); delay > maxStartDelay {
 		return fmt.Errorf("--start-time-ms %d was %v ago, expected a time in the future", run.StartTimeMs, delay.Round(time.Second))
 	}
@@ -117,17 +117,17 @@ func Run(ctx context.Context, run *config.Run, options Options) (err error) {
 // createContexts derives the phase and drain contexts, and returns their cleanup.
 func (g *generator) createContexts(ctx context.Context) (cleanup func()) {
 	w := g.run.Workload
-	g.startTime = g.clock.ToLocal(g.run.GetTimedPhase().Start)
+	g.startTime = g.clock.ConvertToLocalTime(g.run.GetTimedPhase().Start)
 	lastEnd := w.DurationSeconds
 	for _, fault := range w.Faults {
 		lastEnd = max(lastEnd, fault.StartSeconds+fault.DurationSeconds)
 	}
 	var endDrain, endPhase context.CancelFunc
-	g.drainContext, endDrain = context.WithDeadline(ctx, g.startTime.Add(lastEnd.Duration()+drainTimeout))
+	g.drainContext, endDrain = context.WithDeadline(ctx, g.startTime.Add(lastEnd.ConvertToDuration()+drainTimeout))
 	// The phase ends by cancellation, so that its last requests do not count as timeouts.
 	g.phaseContext, endPhase = context.WithCancel(ctx)
 	g.phaseParents, g.drainParents = newParentContexts(g.phaseContext), newParentContexts(g.drainContext)
-	timer := time.AfterFunc(time.Until(g.startTime.Add(w.DurationSeconds.Duration())), endPhase)
+	timer := time.AfterFunc(time.Until(g.startTime.Add(w.DurationSeconds.ConvertToDuration())), endPhase)
 	return func() {
 		timer.Stop()
 		endPhase()
@@ -162,7 +162,7 @@ func (g *generator) getPhone(p *patient) *phone {
 }
 
 func (g *generator) newRequest(scheduled time.Time) history.Request {
-	return history.Request{Scheduled: g.clock.ToLedger(scheduled)}
+	return history.Request{Scheduled: g.clock.ConvertToLedgerTime(scheduled)}
 }
 
 func (g *generator) getLedgerTimeMs() int64 { return time.Now().Add(g.clock.Offset).UnixMilli() }

@@ -30,8 +30,8 @@ func newEnrolledPopulation(events ...workload.ConsentEvent) *population {
 	return p
 }
 
-// selectRemaining selects until no candidate is left, and ends each write without a change.
-func selectRemaining(p *population, eventIndex int) []uint32 {
+// selectRemainingCandidates selects until no candidate is left, and ends each write without a change.
+func selectRemainingCandidates(p *population, eventIndex int) []uint32 {
 	var indexes []uint32
 	for {
 		selected, memberships := p.selectPatient(p.selectors[eventIndex], 1000)
@@ -53,12 +53,12 @@ func TestOnlyAuditsSelectPatientsWithoutAValidMandate(t *testing.T) {
 	p.applyGrant(revoked, newMandate(2)) // A receipt that arrives late.
 	p.beginWrite(pending)
 	p.applyGrant(expired, mandate{position: 4, expiryMs: 1000, satisfiesTerms: true})
-	require.Equal(t, []uint32{1, 4}, selectRemaining(p, 0))
-	require.ElementsMatch(t, []uint32{0, 1, 2, 3, 4}, selectRemaining(p, 1))
+	require.Equal(t, []uint32{1, 4}, selectRemainingCandidates(p, 0))
+	require.ElementsMatch(t, []uint32{0, 1, 2, 3, 4}, selectRemainingCandidates(p, 1))
 
 	p.endWrite(pending)
 	p.applyGrant(revoked, newMandate(5))
-	require.Equal(t, []uint32{0, 2}, selectRemaining(p, 0))
+	require.Equal(t, []uint32{0, 2}, selectRemainingCandidates(p, 0))
 }
 
 func TestUploadedSelectionPrefersUploadsOfOpenRounds(t *testing.T) {
@@ -67,7 +67,7 @@ func TestUploadedSelectionPrefersUploadsOfOpenRounds(t *testing.T) {
 		p.applyUpload(p.patients[index].memberships[0], round)
 	}
 	p.studies[0].endedRound.Store(1)
-	selected := selectRemaining(p, 0)
+	selected := selectRemainingCandidates(p, 0)
 	require.ElementsMatch(t, []uint32{2, 4}, selected[:2])
 	require.ElementsMatch(t, []uint32{0, 1, 3}, selected[2:])
 }

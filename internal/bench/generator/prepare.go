@@ -39,7 +39,7 @@ func (g *generator) runAgainstLedger(statePath string) error {
 	}
 	g.scheduleConsentEvents()
 	g.generateTraffic(func() { watcher.watchRounds(lastPosition) })
-	g.recorder.Record(&history.SkippedArrivals{Count: g.skippedCount.Load()})
+	g.recorder.RecordEvent(&history.SkippedArrivals{Count: g.skippedCount.Load()})
 	return nil
 }
 
@@ -61,7 +61,7 @@ func (g *generator) restoreMandates(statePath string) (lastPosition uint64, err 
 			}
 			g.population.applyGrant(&memberships[i], granted)
 			event.ID, event.Position = initial.WriteID, initial.Position
-			g.recorder.Record(&event)
+			g.recorder.RecordEvent(&event)
 			lastPosition = max(lastPosition, initial.Position)
 		}
 	})
@@ -89,7 +89,7 @@ func (g *generator) prepareFloor() {
 
 func (g *generator) scheduleFloorRound(s *study, number uint64) {
 	round := floor.GetRound(g.run, s.Study.Study, number)
-	g.scheduler.addTask(task{time: g.clock.ToLocal(history.FromLedgerTime(round.GetOpenTimeMs())), run: func() {
+	g.scheduler.addTask(task{time: g.clock.ConvertToLocalTime(history.ConvertLedgerTime(round.GetOpenTimeMs())), run: func() {
 		g.scheduleCheckIns(s, round)
 		g.scheduleFloorRound(s, number+1)
 	}})

@@ -42,10 +42,10 @@ func newRoundWatcher(g *generator, researcher *client.Client) *roundWatcher {
 // startStudies activates the owned studies, each from its first open time.
 func (w *roundWatcher) startStudies(ctx context.Context) error {
 	for _, s := range w.population.studies {
-		if !w.plan.Shard.Owns(s.Index) {
+		if !w.plan.Shard.OwnsIndex(s.Index) {
 			continue
 		}
-		startTimeMs := w.run.StartTimeMs + s.FirstOpenSeconds.Duration().Milliseconds()
+		startTimeMs := w.run.StartTimeMs + s.FirstOpenSeconds.ConvertToDuration().Milliseconds()
 		if _, err := w.researcher.SetStudyState(ctx, s.id, fedfencev1.StudyState_STUDY_STATE_ACTIVE, startTimeMs); err != nil {
 			return fmt.Errorf("start study %d: %w", s.id, err)
 		}
@@ -89,15 +89,15 @@ func (w *roundWatcher) handleRound(round *fedfencev1.Round) error {
 	}
 	now := time.Now()
 	isOpen := round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN
-	if w.plan.Shard.Owns(s.Index) {
-		w.recorder.Record(&history.RoundNotice{Received: w.clock.ToLedger(now), Round: round})
+	if w.plan.Shard.OwnsIndex(s.Index) {
+		w.recorder.RecordEvent(&history.RoundNotice{Received: w.clock.ConvertToLedgerTime(now), Round: round})
 		if round.GetState() == fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
 			w.reads.Go(func() { w.readVersion(s, round.GetParentVersion()+1, now) })
 		}
-		closeTime := history.FromLedgerTime(round.GetCloseTimeMs())
-		w.setAwaited(s, isOpen && closeTime <= w.run.GetTimedPhase().End)
+		closeTime := history.ConvertLedgerTime(round.GetCloseTimeMs())
+		w.setStudyAwaited(s, isOpen && closeTime <= w.run.GetTimedPhase().End)
 		if isOpen {
-			w.scheduleHeadReads(s, w.clock.ToLocal(closeTime))
+			w.scheduleHeadReads(s, w.clock.ConvertToLocalTime(closeTime))
 		}
 	}
 	if isOpen {
@@ -108,7 +108,7 @@ func (w *roundWatcher) handleRound(round *fedfencev1.Round) error {
 	return nil
 }
 
-func (w *roundWatcher) setAwaited(s *study, isAwaited bool) {
+func (w *roundWatcher) setStudyAwaited(s *study, isAwaited bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if isAwaited {
@@ -126,7 +126,7 @@ func (w *roundWatcher) setAwaited(s *study, isAwaited bool) {
 // replica would show, and right after its close, in a race with the publication.
 func (w *roundWatcher) scheduleHeadReads(s *study, closeTime time.Time) {
 	const delayAfterClose = 3 * time.Millisecond
-	for _, scheduled := range []time.Time{closeTime.Add(-s.RoundSeconds.Duration() / 2), closeTime.Add(delayAfterClose)} {
+	for _, scheduled := range []time.Time{closeTime.Add(-s.RoundSeconds.ConvertToDuration() / 2), closeTime.Add(delayAfterClose)} {
 		w.scheduler.addTask(task{time: scheduled, run: func() { w.readVersion(s, client.HeadVersion, scheduled) }})
 	}
 }
@@ -138,5 +138,5 @@ func (w *roundWatcher) readVersion(s *study, number uint64, scheduled time.Time)
 	}
 	// A failure is recorded as attempts without a version.
 	event.Version, _ = w.researcher.GetVersion(w.drainContext, s.id, number, w.clock.ObserveRequest(&event.Request))
-	w.recorder.Record(&event)
+	w.recorder.RecordEvent(&event)
 }

@@ -31,13 +31,13 @@ func newSelector(event *plan.Event, random *rand.Rand, patientCount int) *select
 }
 
 func (s *selector) offerCandidate(target *study, localIndex uint32) {
-	if s.event.Action != workload.ActionGrant && s.event.Targets(target.Study) && !s.selected.Contains(localIndex) {
+	if s.event.Action != workload.ActionGrant && s.event.TargetsStudy(target.Study) && !s.selected.Contains(localIndex) {
 		s.candidates.Add(localIndex)
 	}
 }
 
 func (s *selector) offerUploader(target *study, localIndex uint32) {
-	if s.event.Selection == workload.SelectionUploaded && s.event.Targets(target.Study) {
+	if s.event.Selection == workload.SelectionUploaded && s.event.TargetsStudy(target.Study) {
 		s.uploaders.Add(localIndex)
 	}
 }
@@ -65,9 +65,9 @@ func (p *population) selectPatient(s *selector, nowMs int64) (*patient, []*membe
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isAudit := s.event.Action == workload.ActionAudit
-	isValidInTarget := func(m *membership) bool { return s.event.Targets(m.study.Study) && m.isValid(nowMs) }
+	isValidInTarget := func(m *membership) bool { return s.event.TargetsStudy(m.study.Study) && m.isValid(nowMs) }
 	hasUploadInTarget := func(m *membership) bool {
-		return s.event.Targets(m.study.Study) && m.uploadedRound > m.study.endedRound.Load()
+		return s.event.TargetsStudy(m.study.Study) && m.uploadedRound > m.study.endedRound.Load()
 	}
 	isCandidate := func(localIndex uint32) bool {
 		return isAudit || slices.ContainsFunc(p.patients[localIndex].memberships, isValidInTarget)

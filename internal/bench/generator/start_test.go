@@ -12,5 +12,5 @@ import (
 func TestStartTimeInThePastIsRefusedBeforeAnyRequest(t *testing.T) {
 	t.Parallel()
 	run := &config.Run{StartTimeMs: time.Now().Add(-time.Hour).UnixMilli()}
-	require.ErrorContains(t, Run(t.Context(), run, Options{}), "expected a time in the future")
+	require.ErrorContains(t, RunShard(t.Context(), run, Options{}), "expected a time in the future")
 }

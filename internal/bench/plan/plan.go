@@ -22,16 +22,16 @@ import (
 // Shard is the load generator that owns the patients whose index modulo Count is Index.
 type Shard struct{ Index, Count int }
 
-// Validate returns an error unless 0 <= Index < Count.
-func (s Shard) Validate() error {
+// ValidateIndex returns an error unless 0 <= Index < Count.
+func (s Shard) ValidateIndex() error {
 	if s.Index < 0 || s.Index >= s.Count {
 		return fmt.Errorf("shard index %d with shard count %d: expected 0 <= index < count", s.Index, s.Count)
 	}
 	return nil
 }
 
-// Owns reports whether the patient, arrival or study with this index belongs to the shard.
-func (s Shard) Owns(index int) bool { return index%s.Count == s.Index }
+// OwnsIndex reports whether the patient, arrival or study with this index belongs to the shard.
+func (s Shard) OwnsIndex(index int) bool { return index%s.Count == s.Index }
 
 // Member is a patient who enrolls in a study at some time of the run.
 type Member struct {
@@ -69,8 +69,8 @@ type Event struct {
 	Arrivals []Arrival
 }
 
-// Targets reports whether the event's target contains the study.
-func (e *Event) Targets(study *Study) bool {
+// TargetsStudy reports whether the event's target contains the study.
+func (e *Event) TargetsStudy(study *Study) bool {
 	return e.Target == workload.TargetAll || e.Target == study.Name
 }
 
@@ -127,7 +127,7 @@ func (p *Plan) drawArrivals() [][]grantArrival {
 			}
 			continue
 		}
-		targets := slices.DeleteFunc(slices.Clone(p.Studies), func(study *Study) bool { return !event.Targets(study) })
+		targets := slices.DeleteFunc(slices.Clone(p.Studies), func(study *Study) bool { return !event.TargetsStudy(study) })
 		random := p.newRandom(streamArrival, uint64(eventIndex))
 		for i := range event.PatientCount {
 			study := targets[random.IntN(len(targets))].Index
@@ -144,7 +144,7 @@ func drawArrivalTime(random *rand.Rand, event *Event) time.Duration {
 		const rate = 5
 		fraction = -math.Log(1-fraction*(1-math.Exp(-rate))) / rate
 	}
-	return (event.StartSeconds + workload.Seconds(fraction)*event.DurationSeconds).Duration()
+	return (event.StartSeconds + workload.Seconds(fraction)*event.DurationSeconds).ConvertToDuration()
 }
 
 // maxRedrawCount bounds the consecutive duplicates of one draw. Only an almost
@@ -176,7 +176,7 @@ func (p *Plan) drawInitialMembers(study *Study, enrolled *bitset.BitSet) {
 		// A free patient exists because enrolled_count <= patient_count.
 		patient, _ := p.drawFreePatient(random, p.Workload.Population.ActivitySkew, isFree)
 		enrolled.Set(uint(patient))
-		if p.Shard.Owns(patient) {
+		if p.Shard.OwnsIndex(patient) {
 			study.Members = append(study.Members, Member{uint32(patient), uint32(rank)})
 		}
 	}
@@ -197,14 +197,14 @@ func (p *Plan) drawGrantees(study *Study, enrolled *bitset.BitSet, grants []gran
 		}
 		if !found {
 			exhaustedEvents[grant.event] = true
-			if p.Shard.Owns(grant.index) {
+			if p.Shard.OwnsIndex(grant.index) {
 				event.Arrivals = append(event.Arrivals, Arrival{grant.time, study.Index, NoCandidate})
 			}
 			continue
 		}
 		enrolled.Set(uint(patient))
 		grantees.AddInt(patient)
-		if p.Shard.Owns(patient) {
+		if p.Shard.OwnsIndex(patient) {
 			event.Arrivals = append(event.Arrivals, Arrival{grant.time, study.Index, len(study.Members)})
 			study.Members = append(study.Members, Member{uint32(patient), uint32(study.EnrolledCount + len(study.grantTimes))})
 		}

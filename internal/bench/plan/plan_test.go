@@ -35,7 +35,7 @@ func mergeShards(t require.TestingT, w *workload.Workload, shardCount int, openT
 		p := New(w, Shard{index, shardCount})
 		study := p.Studies[0]
 		for _, member := range study.Members {
-			require.True(t, p.Shard.Owns(int(member.Patient)))
+			require.True(t, p.Shard.OwnsIndex(int(member.Patient)))
 			merged.members = append(merged.members, member.Patient)
 		}
 		for _, checkIn := range p.DrawCheckIns(study, 1, openTime) {

@@ -27,7 +27,7 @@ func (p *Plan) DrawCheckIns(study *Study, round uint64, openTime time.Duration) 
 	memberCount := uint64(study.EnrolledCount + grantCount)
 	checkInCount := uint64(5*study.CohortSize+3) / 4
 	key := p.hashKeys(streamCohort, uint64(study.Index), round)
-	window := uint64(study.RoundSeconds.Duration() / 4)
+	window := uint64(study.RoundSeconds.ConvertToDuration() / 4)
 	var checkIns []CheckIn
 	for i, member := range study.Members {
 		if uint64(member.rank) >= memberCount {
@@ -94,7 +94,7 @@ func (p *Plan) DrawBehavior(study *Study, round uint64, patient uint32) Behavior
 	if behavior.IsStraggler {
 		roundFraction = 0.95 + 0.3*random.Float64()
 	}
-	behavior.UploadDelay = (workload.Seconds(roundFraction) * study.RoundSeconds).Duration()
+	behavior.UploadDelay = (workload.Seconds(roundFraction) * study.RoundSeconds).ConvertToDuration()
 	behavior.Weight = 1 + random.Uint32N(MaxWeight)
 	if random.Float64() < fractions.InvalidFraction {
 		behavior.Defect = DefectSignature + Defect(random.IntN(int(DefectNorm)))

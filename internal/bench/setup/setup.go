@@ -52,8 +52,8 @@ type loader struct {
 	studyIDs  []uint32
 }
 
-// Run returns once all of the shard's initial grants are acknowledged.
-func Run(ctx context.Context, run *config.Run, options Options) error {
+// PrepareShard returns once all of the shard's initial grants are acknowledged.
+func PrepareShard(ctx context.Context, run *config.Run, options Options) error {
 	researcher, err := run.NewClient(pki.RoleResearcher, client.Options{AttemptTimeout: attemptTimeout})
 	if err != nil {
 		return err
@@ -164,13 +164,13 @@ func (l *loader) grantBatch(ctx context.Context, study *plan.Study, first, limit
 		}
 		writes = append(writes, write)
 	}
-	batch := &Batch{Study: study.Index, FirstMember: first, Request: history.Request{Scheduled: history.Now()}}
+	batch := &Batch{Study: study.Index, FirstMember: first, Request: history.Request{Scheduled: history.ReadClock()}}
 	outcomes, err := l.registrar.WriteBatch(ctx, writes, config.Clock{}.ObserveRequest(&batch.Request))
 	if err != nil {
 		return nil, err
 	}
 	isReplayed := slices.ContainsFunc(l.plan.Events, func(event *plan.Event) bool {
-		return event.Action == workload.ActionRevokeThenReplayGrant && event.Targets(study)
+		return event.Action == workload.ActionRevokeThenReplayGrant && event.TargetsStudy(study)
 	})
 	for i, outcome := range outcomes {
 		receipt := outcome.GetReceipt()

@@ -129,11 +129,11 @@ func createStudy(ctx context.Context, researcher *client.Client, w *workload.Wor
 		Name:  formatStudyName(w.Seed, study),
 		Title: fmt.Sprintf("Benchmark study %d", study.Index),
 		Terms: &fedfencev1.Terms{
-			Scope:       consent.ScopeToProto(GetScope()),
+			Scope:       consent.ConvertScopeToProto(GetScope()),
 			Description: "Synthetic load. The study uses no patient data.",
 		},
 		Config: &fedfencev1.RoundConfig{
-			DurationMs:          uint32(study.RoundSeconds.Duration().Milliseconds()),
+			DurationMs:          uint32(study.RoundSeconds.ConvertToDuration().Milliseconds()),
 			CohortSize:          uint32(study.CohortSize),
 			MinContributorCount: chooseMinContributorCount(w, study),
 			ClipNorm:            ClipNorm,

@@ -28,7 +28,7 @@ type localNode struct {
 func NewMachineSampler(nodeDirectories []string) (Sampler, error) {
 	var nodes []*localNode
 	for _, directory := range nodeDirectories {
-		loaded, err := node.Load(directory)
+		loaded, err := node.LoadConfig(directory)
 		if err != nil {
 			return nil, err
 		}

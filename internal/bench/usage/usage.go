@@ -39,7 +39,7 @@ func RecordUsage(ctx context.Context, phase history.TimedPhase, sample Sampler, 
 		}
 	}
 	for name, final := range last {
-		recorder.Record(&history.ServerUsage{
+		recorder.RecordEvent(&history.ServerUsage{
 			Server:       name,
 			CPUTime:      time.Duration((final.CPUSeconds - first[name].CPUSeconds) * float64(time.Second)),
 			PeakRSSBytes: uint64(final.PeakRSSBytes),

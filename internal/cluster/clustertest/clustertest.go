@@ -71,10 +71,10 @@ func registerSourceFiles(root string) error {
 	return nil
 }
 
-// Start starts a cluster and stops it when the test ends. It defaults to 3 ledgers
+// StartCluster starts a cluster and stops it when the test ends. It defaults to 3 ledgers
 // and 2 aggregators with GOMAXPROCS=2 in a temporary directory. A node's
 // unexpected exit fails the test, and a failed test prints every node's log.
-func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
+func StartCluster(t testing.TB, options cluster.Options) *cluster.Cluster {
 	t.Helper()
 	if options.Executable == "" {
 		options.Executable = BuildBinary(t)
@@ -94,10 +94,10 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
-	started, err := cluster.Start(ctx, options)
+	started, err := cluster.StartNodes(ctx, options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		if err := started.Stop(); err != nil {
+		if err := started.StopNodes(); err != nil {
 			t.Error(err)
 		}
 	})
@@ -105,7 +105,7 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 }
 
 func printLogs(t testing.TB, directory string) {
-	paths, _ := filepath.Glob(cluster.LogPath(directory, "*"))
+	paths, _ := filepath.Glob(cluster.GetLogPath(directory, "*"))
 	for _, path := range paths {
 		t.Logf("%s ends with:\n%s", filepath.Base(path), cluster.ReadLogTail(path, printedLogLineCount))
 	}

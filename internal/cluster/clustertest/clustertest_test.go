@@ -10,7 +10,7 @@ import (
 )
 
 func TestClusterElectsAnotherLeaderAfterEachFault(t *testing.T) {
-	c := Start(t, cluster.Options{Proxies: true})
+	c := StartCluster(t, cluster.Options{Proxies: true})
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	findLeaderOtherThan := func(previous string) string {
@@ -24,15 +24,15 @@ func TestClusterElectsAnotherLeaderAfterEachFault(t *testing.T) {
 	}
 
 	isolated := findLeaderOtherThan("")
-	heal, err := c.Isolate(isolated)
+	heal, err := c.IsolateNodes(isolated)
 	require.NoError(t, err)
 	findLeaderOtherThan(isolated)
 	heal()
 	require.NoError(t, c.WaitUntilReady(ctx))
 
 	killed := findLeaderOtherThan("")
-	require.NoError(t, c.Kill(killed))
+	require.NoError(t, c.KillNode(killed))
 	findLeaderOtherThan(killed)
-	require.NoError(t, c.Restart(killed))
+	require.NoError(t, c.RestartNode(killed))
 	require.NoError(t, c.WaitUntilReady(ctx))
 }

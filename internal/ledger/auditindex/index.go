@@ -124,7 +124,7 @@ type Cursor struct {
 	Summary
 	reader         pebble.Reader
 	study, mandate uint32
-	// mask holds the versions of block that Next has not returned.
+	// mask holds the versions of block that ReadNextVersion has not returned.
 	mask                 uint64
 	block, previousBlock uint32
 }
@@ -155,8 +155,8 @@ func (c *Cursor) loadBlock(block uint32) error {
 	return nil
 }
 
-// Next returns the next older version, or 0 after the oldest.
-func (c *Cursor) Next() (uint64, error) {
+// ReadNextVersion returns the next older version, or 0 after the oldest.
+func (c *Cursor) ReadNextVersion() (uint64, error) {
 	if c.mask == 0 {
 		if c.previousBlock == 0 {
 			return 0, nil
@@ -174,7 +174,7 @@ func (c *Cursor) Next() (uint64, error) {
 }
 
 // SeekVersion reports whether version is indexed and includes the mandate.
-// If so, Next returns it. Otherwise the cursor must be discarded.
+// If so, ReadNextVersion returns it. Otherwise the cursor must be discarded.
 func (c *Cursor) SeekVersion(version uint64) (bool, error) {
 	if version == 0 || version > c.IndexedVersion {
 		return false, nil

@@ -30,7 +30,7 @@ type Cluster struct {
 func NewCluster(t testing.TB, ledgerCount, aggregatorCount int) *Cluster {
 	t.Helper()
 	c := &Cluster{Directory: t.TempDir()}
-	t.Cleanup(c.ports.Release)
+	t.Cleanup(c.ports.ReleaseAddresses)
 	nodes, err := provision.PlanNodes(ledgerCount, aggregatorCount, c.ports.ReserveAddress)
 	require.NoError(t, err)
 	c.Description, err = provision.CreateCluster(c.Directory, nodes, func(*node.Config) error { return nil })
@@ -47,7 +47,7 @@ func NewCluster(t testing.TB, ledgerCount, aggregatorCount int) *Cluster {
 // LoadNode returns a new configuration of a node, with its own metrics registry.
 func (c *Cluster) LoadNode(t testing.TB, name string) *node.Config {
 	t.Helper()
-	config, err := node.Load(provision.NodePath(c.Directory, name))
+	config, err := node.LoadConfig(provision.GetNodePath(c.Directory, name))
 	require.NoError(t, err)
 	return config
 }
@@ -71,7 +71,7 @@ func (c *Cluster) LoadCredential(t testing.TB, role pki.Role) tls.Certificate {
 	case pki.RoleAggregator:
 		return *c.Aggregators[0].GetCredential()
 	default:
-		credential, _, err := pki.LoadCredential(provision.CredentialPath(c.Directory, role))
+		credential, _, err := pki.LoadCredential(provision.GetCredentialPath(c.Directory, role))
 		require.NoError(t, err)
 		return credential
 	}
@@ -82,7 +82,7 @@ func (c *Cluster) NewHTTPClient(t testing.TB, role, serverRole pki.Role) *http.C
 	t.Helper()
 	roots, err := c.Description.NewCertPool()
 	require.NoError(t, err)
-	config := &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: serverRole.ServerName()}
+	config := &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: serverRole.GetServerName()}
 	if role != "" {
 		config.Certificates = []tls.Certificate{c.LoadCredential(t, role)}
 	}
@@ -94,7 +94,7 @@ func (c *Cluster) NewHTTPClient(t testing.TB, role, serverRole pki.Role) *http.C
 // IssueCredential returns a new credential from the authority in a cluster directory.
 func IssueCredential(t testing.TB, directory string, identity pki.Identity) tls.Certificate {
 	t.Helper()
-	authority, err := pki.LoadAuthority(provision.AuthorityPath(directory))
+	authority, err := pki.LoadAuthority(provision.GetAuthorityPath(directory))
 	require.NoError(t, err)
 	encoded, err := authority.IssueCredential(identity, pki.GetDefaultExpiry())
 	require.NoError(t, err)

@@ -39,7 +39,7 @@ func (c *Core) queueSnapshotRestore(snapshot *peerv1.EntryID) {
 }
 
 func (c *Core) queueCommittedEntries(message *raftpb.Message) {
-	entries := toLogEntries(message.GetEntries())
+	entries := convertToLogEntries(message.GetEntries())
 	for _, entry := range entries {
 		if entry.MembershipChange {
 			c.commitMembership(entry)
@@ -84,7 +84,7 @@ func (c *Core) FinishApply(results [][]*v1.Result) {
 		}
 	}
 	for _, message := range finished.messages {
-		c.stepLocal(message)
+		c.stepLocalMessage(message)
 	}
 	c.deliverAppliedReads()
 }

@@ -110,7 +110,7 @@ func (c *Core) computeMaxPosition() uint64 {
 		return math.MaxUint64
 	}
 	position := state.Position
-	for _, entry := range toLogEntries(c.log.listEntriesAfter(state.AppliedIndex)) {
+	for _, entry := range convertToLogEntries(c.log.listEntriesAfter(state.AppliedIndex)) {
 		if !entry.MembershipChange {
 			batch := new(peerv1.Batch)
 			requireNoError(proto.Unmarshal(entry.Data, batch))

@@ -23,7 +23,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/replica/raftlog"
 )
 
-// TickInterval is the period with which the host calls Tick.
+// TickInterval is the period with which the host calls AdvanceTick.
 const TickInterval = 50 * time.Millisecond
 
 // StateReader is the part of the ledger that the core reads. It may be ahead of FinishApply.
@@ -52,7 +52,7 @@ type Config struct {
 // Flush are outstanding at a time; they may run concurrently with each other.
 type Output struct {
 	Messages []Message
-	// Responses answer Submit.
+	// Responses answer SubmitRequest.
 	Responses []*peerv1.Response
 	// Write is answered with FinishWrite.
 	Write *WriteTask
@@ -168,9 +168,9 @@ func (c *Core) SetTime(monotonic time.Duration, wallTimeMs int64) {
 	c.now, c.wallTimeMs = monotonic, wallTimeMs
 }
 
-// Tick advances timeouts. They count ticks, not elapsed time, so that a replica
+// AdvanceTick advances timeouts. They count ticks, not elapsed time, so that a replica
 // that was starved of CPU does not blame its leader.
-func (c *Core) Tick() {
+func (c *Core) AdvanceTick() {
 	c.tickCount++
 	c.recordCommitIndex()
 	c.updateClock()
@@ -182,15 +182,15 @@ func (c *Core) Tick() {
 	c.tickPeers()
 }
 
-// Receive handles an envelope from the connection of the replica named sender.
-func (c *Core) Receive(sender string, envelope *peerv1.Envelope) {
+// ReceiveEnvelope handles an envelope from the connection of the replica named sender.
+func (c *Core) ReceiveEnvelope(sender string, envelope *peerv1.Envelope) {
 	if sender == c.name || envelope.From == c.name {
 		return
 	}
 	c.getOrAddPeer(sender).directUntil = c.now + linkTimeout
 	if envelope.To != c.name {
 		if recipient := c.findPeer(envelope.To); recipient != nil && envelope.From == sender {
-			c.sendDirectly(recipient, envelope)
+			c.sendDirectEnvelope(recipient, envelope)
 		}
 		return
 	}
@@ -244,7 +244,7 @@ func (c *Core) IsServing() bool {
 func (c *Core) GetStatus() *v1.ReplicaStatus {
 	_, clockConfirmed := c.GetLedgerTime()
 	return &v1.ReplicaStatus{
-		Member:         c.describeSelf(),
+		Member:         c.describeLocalMember(),
 		Serving:        c.IsServing(),
 		Leader:         c.findLeader().name,
 		Term:           c.log.hardState.GetTerm(),
@@ -254,7 +254,7 @@ func (c *Core) GetStatus() *v1.ReplicaStatus {
 	}
 }
 
-func (c *Core) describeSelf() *v1.Member {
+func (c *Core) describeLocalMember() *v1.Member {
 	return &v1.Member{
 		Name:        c.name,
 		Address:     c.config.Address,
@@ -270,8 +270,8 @@ func (c *Core) requestDeadline(deadline time.Duration) {
 	}
 }
 
-// stepLocal delivers a message that Raft addressed to itself.
-func (c *Core) stepLocal(message *raftpb.Message) {
+// stepLocalMessage delivers a message that Raft addressed to itself.
+func (c *Core) stepLocalMessage(message *raftpb.Message) {
 	if c.node != nil {
 		// Step fails only for a response from a member that has been removed.
 		_ = c.node.Step(message)

@@ -38,7 +38,7 @@ func DecodeEntry(entry *peerv1.LogEntry) (ledger.Entry, error) {
 	if entry.MembershipChange {
 		change := new(raftpb.ConfChange)
 		decoded.Membership = new(v1.Membership)
-		decoded.Metadata = mustMarshal(getEntryID(entry))
+		decoded.Metadata = mustMarshalMessage(getEntryID(entry))
 		err := proto.Unmarshal(entry.Data, change)
 		if err == nil {
 			err = proto.Unmarshal(change.GetContext(), decoded.Membership)
@@ -92,7 +92,7 @@ func NewBootstrapRecord(name string, members []*v1.Member) (*peerv1.LogRecord, e
 	}
 	return &peerv1.LogRecord{
 		Identity:  &peerv1.Identity{Name: name, RaftId: self.RaftId},
-		Entries:   []*peerv1.LogEntry{{Term: 1, Index: 1, MembershipChange: true, Data: mustMarshal(newConfChange(voters.members))}},
+		Entries:   []*peerv1.LogEntry{{Term: 1, Index: 1, MembershipChange: true, Data: mustMarshalMessage(newConfChange(voters.members))}},
 		HardState: &peerv1.HardState{Term: 1, Commit: 1},
 	}, nil
 }
@@ -100,7 +100,7 @@ func NewBootstrapRecord(name string, members []*v1.Member) (*peerv1.LogRecord, e
 // newConfChange wraps a whole membership. Raft serializes such entries; the
 // changes to its configuration are derived when the entry commits.
 func newConfChange(members []*v1.Member) *raftpb.ConfChange {
-	return &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: mustMarshal(&v1.Membership{Members: members})}
+	return &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: mustMarshalMessage(&v1.Membership{Members: members})}
 }
 
 func getEntryID(entry *peerv1.LogEntry) *peerv1.EntryID {
@@ -112,7 +112,7 @@ func isBefore(a, b *peerv1.EntryID) bool {
 	return a.GetTerm() < b.GetTerm() || a.GetTerm() == b.GetTerm() && a.GetIndex() < b.GetIndex()
 }
 
-func toLogEntries(entries []*raftpb.Entry) []*peerv1.LogEntry {
+func convertToLogEntries(entries []*raftpb.Entry) []*peerv1.LogEntry {
 	converted := make([]*peerv1.LogEntry, len(entries))
 	for i, entry := range entries {
 		converted[i] = &peerv1.LogEntry{
@@ -125,7 +125,7 @@ func toLogEntries(entries []*raftpb.Entry) []*peerv1.LogEntry {
 	return converted
 }
 
-func toRaftEntries(entries []*peerv1.LogEntry) []*raftpb.Entry {
+func convertToRaftEntries(entries []*peerv1.LogEntry) []*raftpb.Entry {
 	converted := make([]*raftpb.Entry, len(entries))
 	for i, entry := range entries {
 		converted[i] = &raftpb.Entry{Term: new(entry.Term), Index: new(entry.Index), Data: entry.Data}
@@ -136,8 +136,8 @@ func toRaftEntries(entries []*peerv1.LogEntry) []*raftpb.Entry {
 	return converted
 }
 
-// mustMarshal encodes a message whose strings are known to be valid UTF-8.
-func mustMarshal(message proto.Message) []byte {
+// mustMarshalMessage encodes a message whose strings are known to be valid UTF-8.
+func mustMarshalMessage(message proto.Message) []byte {
 	data, err := proto.Marshal(message)
 	requireNoError(err)
 	return data

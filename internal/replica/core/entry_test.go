@@ -11,8 +11,8 @@ import (
 
 // FuzzDecodeEntry requires that an entry changes either the membership or the records, never both.
 func FuzzDecodeEntry(f *testing.F) {
-	f.Add(mustMarshal(newConfChange([]*v1.Member{{Name: "a"}})), true)
-	f.Add(mustMarshal(&peerv1.Batch{TimeMs: 1, Commands: [][]byte{mustMarshal(&v1.Command{Actor: "a"})}}), false)
+	f.Add(mustMarshalMessage(newConfChange([]*v1.Member{{Name: "a"}})), true)
+	f.Add(mustMarshalMessage(&peerv1.Batch{TimeMs: 1, Commands: [][]byte{mustMarshalMessage(&v1.Command{Actor: "a"})}}), false)
 	f.Fuzz(func(t *testing.T, data []byte, isMembershipChange bool) {
 		entry, err := DecodeEntry(&peerv1.LogEntry{Term: 1, Index: 7, MembershipChange: isMembershipChange, Data: data})
 		if err != nil {

@@ -54,7 +54,7 @@ func (c *Core) startHold(request leaderRequest) {
 		_, rejection = c.config.Ledger.FindUncovered(h.StudyId, h.Epoch, h.Round, roaring.New(), 0)
 	}
 	if rejection != nil {
-		c.respond(request, &peerv1.Response{Hold: &v1.HoldResponse{Rejection: rejection}})
+		c.sendResponse(request, &peerv1.Response{Hold: &v1.HoldResponse{Rejection: rejection}})
 		return
 	}
 	h.deadline = c.now + time.Duration(h.TimeoutMs)*time.Millisecond
@@ -197,5 +197,5 @@ func (c *Core) answerHold(h *hold) {
 	} else {
 		c.endHolds(func(other *hold) bool { return other == h })
 	}
-	c.respond(h.request, &peerv1.Response{Hold: response})
+	c.sendResponse(h.request, &peerv1.Response{Hold: response})
 }

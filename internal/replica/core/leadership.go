@@ -145,11 +145,11 @@ func (c *Core) dispatchRequest(request leaderRequest) {
 	case *peerv1.Request_Join, *peerv1.Request_AddMember, *peerv1.Request_RemoveMember:
 		l.membershipRequests = append(l.membershipRequests, request)
 	default:
-		c.respond(request, &peerv1.Response{Refusal: "the leader does not know this kind of request"})
+		c.sendResponse(request, &peerv1.Response{Refusal: "the leader does not know this kind of request"})
 	}
 }
 
-func (c *Core) respond(request leaderRequest, response *peerv1.Response) {
+func (c *Core) sendResponse(request leaderRequest, response *peerv1.Response) {
 	l, sizeBytes := c.leadership, getRequestBytes(request.Request)
 	delete(l.active, requestKey{request.BootId, request.Id})
 	l.activeBytes -= sizeBytes
@@ -211,7 +211,7 @@ func (c *Core) proposeBatch() {
 		sizeBytes += getRequestBytes(l.queue[count].Request)
 	}
 	// Raft refuses proposals during a leadership transfer.
-	if c.node.Propose(mustMarshal(batch)) == nil {
+	if c.node.Propose(mustMarshalMessage(batch)) == nil {
 		l.batches = append(l.batches, proposedBatch{index: c.log.getLastEntry().Index + 1, requests: l.queue[:count:count]})
 		l.queue, l.queuedBytes = l.queue[count:], l.queuedBytes-sizeBytes
 		l.isBusy, l.proposedAt = c.now-l.proposedAt < busyInterval, c.now
@@ -236,7 +236,7 @@ func (c *Core) finishLeaderEntry(entry *peerv1.LogEntry, results []*v1.Result) {
 	}
 	for _, request := range l.batches[0].requests {
 		count := len(request.GetProposal().GetCommands())
-		c.respond(request, &peerv1.Response{Results: results[:count:count]})
+		c.sendResponse(request, &peerv1.Response{Results: results[:count:count]})
 		results = results[count:]
 		l.appliedCount++
 	}

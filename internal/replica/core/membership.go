@@ -47,11 +47,11 @@ func (m committedMembership) getQuorum() int {
 	return voterCount/2 + 1
 }
 
-func (m committedMembership) toProto() *v1.Membership {
+func (m committedMembership) convertToProto() *v1.Membership {
 	return &v1.Membership{Members: m.members}
 }
 
-func (m committedMembership) toConfState() *raftpb.ConfState {
+func (m committedMembership) convertToConfState() *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}
 	for _, member := range m.members {
 		if member.Voter {
@@ -63,8 +63,8 @@ func (m committedMembership) toConfState() *raftpb.ConfState {
 	return state
 }
 
-// withMember returns the members with member added, or in place of the one with its name.
-func (m committedMembership) withMember(member *v1.Member) []*v1.Member {
+// listMembersWith returns the members with member added, or in place of the one with its name.
+func (m committedMembership) listMembersWith(member *v1.Member) []*v1.Member {
 	members := slices.Clone(m.members)
 	if index := slices.Index(members, m.findByName(member.Name)); index >= 0 {
 		members[index] = member
@@ -91,7 +91,7 @@ func (m committedMembership) checkNewMember(member *v1.Member) string {
 }
 
 func (c *Core) setMembership(membership committedMembership) {
-	c.membership, c.log.confState = membership, membership.toConfState()
+	c.membership, c.log.confState = membership, membership.convertToConfState()
 	c.observeMembership(membership)
 }
 

@@ -40,7 +40,7 @@ func (c *Core) advanceMembership() {
 			break
 		}
 		l.membershipRequests = l.membershipRequests[1:]
-		c.respond(request, plan.response)
+		c.sendResponse(request, plan.response)
 	}
 	if len(l.membershipRequests) == 0 {
 		plan = c.planPromotion()
@@ -85,7 +85,7 @@ func (c *Core) planJoin(join *peerv1.Join) membershipPlan {
 	if join.Replace || joining.RaftId != member.RaftId {
 		next.RaftId, next.Voter = c.newRaftID(), false
 	}
-	return membershipPlan{members: c.membership.withMember(next)}
+	return membershipPlan{members: c.membership.listMembersWith(next)}
 }
 
 func (c *Core) planAddition(member *v1.Member) membershipPlan {
@@ -95,7 +95,7 @@ func (c *Core) planAddition(member *v1.Member) membershipPlan {
 	if refusal := c.membership.checkNewMember(member); refusal != "" {
 		return planRefusal("%s", refusal)
 	}
-	return membershipPlan{members: c.membership.withMember(&v1.Member{Name: member.Name, Address: member.Address, RaftId: c.newRaftID()})}
+	return membershipPlan{members: c.membership.listMembersWith(&v1.Member{Name: member.Name, Address: member.Address, RaftId: c.newRaftID()})}
 }
 
 func (c *Core) planRemoval(name string) membershipPlan {
@@ -132,7 +132,7 @@ func (c *Core) planPromotion() membershipPlan {
 			c.leadership.acknowledged[member.RaftId].GetIndex() >= c.leadership.commitAtLastTick {
 			voter := proto.CloneOf(member)
 			voter.Voter = true
-			return membershipPlan{members: c.membership.withMember(voter)}
+			return membershipPlan{members: c.membership.listMembersWith(voter)}
 		}
 	}
 	return membershipPlan{}

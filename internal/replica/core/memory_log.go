@@ -32,7 +32,7 @@ func newMemoryLog(content *raftlog.Content, appliedIndex uint64) (*memoryLog, er
 	if err := log.ApplySnapshot(newRaftSnapshot(content.Base, nil)); err != nil {
 		return nil, fmt.Errorf("load raft log: %w", err)
 	}
-	return log, log.Append(toRaftEntries(content.Entries))
+	return log, log.Append(convertToRaftEntries(content.Entries))
 }
 
 func newRaftSnapshot(entry *peerv1.EntryID, confState *raftpb.ConfState) *raftpb.Snapshot {

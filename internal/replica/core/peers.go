@@ -108,7 +108,7 @@ func (c *Core) sendProbe(recipient *peer) {
 		probe.EchoBootId, probe.EchoMonotonicNs, probe.EchoDelayNs = last.BootId, last.MonotonicNs, int64(c.now-recipient.lastProbeAt)
 	}
 	if recipient.lastProbe.GetMembershipEntry().GetIndex() < c.latestMembership.entry.GetIndex() {
-		probe.Membership = c.latestMembership.toProto()
+		probe.Membership = c.latestMembership.convertToProto()
 	}
 	c.getEnvelope(recipient).Probe = probe
 }
@@ -194,17 +194,17 @@ func (c *Core) flushEnvelope(recipient *peer) {
 	recipient.envelope, recipient.envelopeBytes = nil, 0
 	relay := c.findRelay(recipient)
 	if relay == nil {
-		c.sendDirectly(recipient, envelope)
+		c.sendDirectEnvelope(recipient, envelope)
 		return
 	}
-	c.sendDirectly(relay, envelope)
+	c.sendDirectEnvelope(relay, envelope)
 	if envelope.Probe != nil {
 		// The direct copy detects that the link is back.
-		c.sendDirectly(recipient, &peerv1.Envelope{From: c.name, To: recipient.name, Incarnation: envelope.Incarnation, Probe: envelope.Probe})
+		c.sendDirectEnvelope(recipient, &peerv1.Envelope{From: c.name, To: recipient.name, Incarnation: envelope.Incarnation, Probe: envelope.Probe})
 	}
 }
 
-func (c *Core) sendDirectly(recipient *peer, envelope *peerv1.Envelope) {
+func (c *Core) sendDirectEnvelope(recipient *peer, envelope *peerv1.Envelope) {
 	if recipient.address != "" {
 		c.output.Messages = append(c.output.Messages, Message{Address: recipient.address, Envelope: envelope})
 	}

@@ -95,7 +95,7 @@ func (c *Core) tickRaft() {
 		return
 	}
 	c.resetElectionTimer(minPreVoteRetryTicks)
-	if c.describeSelf().Voter && !isBefore(c.log.getLastEntry(), c.recovery.minCandidateEntry) {
+	if c.describeLocalMember().Voter && !isBefore(c.log.getLastEntry(), c.recovery.minCandidateEntry) {
 		requireNoError(c.node.Campaign())
 	}
 }
@@ -106,10 +106,10 @@ func (c *Core) receiveRaftMessage(data []byte) {
 		c.config.Logger.Warn("discarding a malformed raft message", "error", err)
 		return
 	}
-	c.stepRemote(message)
+	c.stepRemoteMessage(message)
 }
 
-func (c *Core) stepRemote(message *raftpb.Message) {
+func (c *Core) stepRemoteMessage(message *raftpb.Message) {
 	if c.node == nil || message.GetTo() != c.identity.RaftId || !c.admitRaftMessage(message) {
 		return
 	}
@@ -158,9 +158,9 @@ func (c *Core) processReady() {
 
 func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 	if message.GetTo() == c.identity.RaftId {
-		c.stepLocal(message)
+		c.stepLocalMessage(message)
 	} else if recipient := c.findPeer(c.latestMembership.findByID(message.GetTo()).GetName()); recipient != nil {
-		data := mustMarshal(message)
+		data := mustMarshalMessage(message)
 		if c.canDefer(recipient, message) {
 			recipient.deferredMessages = append(recipient.deferredMessages, data)
 			return
@@ -221,9 +221,9 @@ func (c *Core) ReceiveSnapshot(header *peerv1.SnapshotHeader) {
 		return
 	}
 	membership := committedMembership{entry: header.MembershipEntry, members: header.Membership.GetMembers()}
-	snapshot := newRaftSnapshot(header.LastEntry, membership.toConfState())
-	snapshot.Data = mustMarshal(header)
-	c.stepRemote(&raftpb.Message{
+	snapshot := newRaftSnapshot(header.LastEntry, membership.convertToConfState())
+	snapshot.Data = mustMarshalMessage(header)
+	c.stepRemoteMessage(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(header.FromRaftId), To: new(header.ToRaftId), Term: new(header.Term), Snapshot: snapshot,
 	})
 }

@@ -75,7 +75,7 @@ func (c *Core) advanceReads() {
 			if request.GetHeartbeat() != nil {
 				response.Heartbeat = c.newHeartbeatResponse()
 			}
-			c.respond(request, response)
+			c.sendResponse(request, response)
 		}
 		r.confirmed = r.confirmed[1:]
 	}

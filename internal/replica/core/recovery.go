@@ -60,7 +60,7 @@ func (c *Core) startProbing(reason string) {
 		p.deferredMessages = nil
 	}
 	r := &c.recovery
-	c.Cancel(r.joinRequestID)
+	c.CancelRequest(r.joinRequestID)
 	r.phase, r.startedAt, r.description = phaseProbing, c.now, "waiting for other replicas"
 	r.hasIncarnation, r.joinRequestID, r.admission, r.minCandidateEntry = false, 0, nil, nil
 }
@@ -154,7 +154,7 @@ func (c *Core) advanceProbing() {
 		})
 	case !hasLeader:
 		c.startCatchingUp(start.term, start.bestEntry)
-		c.Cancel(r.joinRequestID)
+		c.CancelRequest(r.joinRequestID)
 		c.submitJoin(false)
 	case r.joinRequestID == 0:
 		r.description = "waiting for the leader to commit this incarnation"
@@ -163,8 +163,8 @@ func (c *Core) advanceProbing() {
 }
 
 func (c *Core) submitJoin(replace bool) {
-	join := &peerv1.Join{Member: c.describeSelf(), Replace: replace}
-	c.recovery.joinRequestID = c.Submit(&peerv1.Request{Kind: &peerv1.Request_Join{Join: join}})
+	join := &peerv1.Join{Member: c.describeLocalMember(), Replace: replace}
+	c.recovery.joinRequestID = c.SubmitRequest(&peerv1.Request{Kind: &peerv1.Request_Join{Join: join}})
 }
 
 // receiveAdmission reports whether response ends the join request.

@@ -44,7 +44,7 @@ func newScriptedReplica(t *testing.T) *scriptedReplica {
 	t.Cleanup(func() { require.NoError(t, state.Close()) })
 	entry, err := DecodeEntry(record.Entries[0])
 	require.NoError(t, err)
-	_, err = state.Apply(entry)
+	_, err = state.ApplyEntry(entry)
 	require.NoError(t, err)
 
 	r := &scriptedReplica{t: t}
@@ -84,7 +84,7 @@ func (r *scriptedReplica) receiveEnvelope(sender string, envelope *peerv1.Envelo
 	if envelope.Incarnation == 0 {
 		envelope.Incarnation = peerIncarnation
 	}
-	r.Receive(sender, envelope)
+	r.ReceiveEnvelope(sender, envelope)
 	r.collectOutput()
 }
 
@@ -96,7 +96,7 @@ func (r *scriptedReplica) answerJoin(acknowledged *peerv1.EntryID) {
 }
 
 func newRaftEnvelope(messageType raftpb.MessageType, from, term, lastIndex uint64) *peerv1.Envelope {
-	return &peerv1.Envelope{RaftMessages: [][]byte{mustMarshal(&raftpb.Message{
+	return &peerv1.Envelope{RaftMessages: [][]byte{mustMarshalMessage(&raftpb.Message{
 		Type: messageType.Enum(), From: &from, To: new(uint64(1)), Term: &term, LogTerm: new(uint64(leaderTerm)), Index: &lastIndex,
 	})}}
 }
@@ -154,7 +154,7 @@ func (r *scriptedReplica) advanceTime(duration time.Duration, hasLeader bool) {
 			r.receiveEnvelope("b", newRaftEnvelope(raftpb.MsgHeartbeat, 2, leaderTerm+1, 0))
 		}
 		r.SetTime(r.now+TickInterval, 0)
-		r.Tick()
+		r.AdvanceTick()
 		r.collectOutput()
 		r.finishWrites()
 	}

@@ -36,9 +36,9 @@ type leaderID struct {
 	term uint64
 }
 
-// Submit starts a request, of which only the kind must be set, and returns its ID.
-// The request is repeated until Output.Responses answers it or until Cancel.
-func (c *Core) Submit(request *peerv1.Request) uint64 {
+// SubmitRequest starts a request, of which only the kind must be set, and returns its ID.
+// The request is repeated until Output.Responses answers it or until CancelRequest.
+func (c *Core) SubmitRequest(request *peerv1.Request) uint64 {
 	c.requests.lastID++
 	request.BootId, request.Id = c.bootID, c.requests.lastID
 	c.recovery.knownPosition = max(c.recovery.knownPosition, request.GetHeartbeat().GetKnownPosition())
@@ -48,8 +48,8 @@ func (c *Core) Submit(request *peerv1.Request) uint64 {
 	return request.Id
 }
 
-// Cancel stops repeating a request. It may still take effect.
-func (c *Core) Cancel(id uint64) {
+// CancelRequest stops repeating a request. It may still take effect.
+func (c *Core) CancelRequest(id uint64) {
 	delete(c.requests.pending, id)
 	delete(c.requests.unappliedReads, id)
 }
@@ -135,11 +135,11 @@ func (c *Core) receiveResponse(response *peerv1.Response) {
 	}
 	if pending.request.GetJoin() != nil {
 		if c.receiveAdmission(response) {
-			c.Cancel(response.Id)
+			c.CancelRequest(response.Id)
 		}
 		return
 	}
-	c.Cancel(response.Id)
+	c.CancelRequest(response.Id)
 	if response.ReadIndex > c.applies.appliedIndex {
 		c.requests.unappliedReads[response.Id] = response
 	} else {

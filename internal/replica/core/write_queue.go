@@ -55,7 +55,7 @@ func (c *Core) queueRaftState(ready raft.Ready) {
 	if len(ready.Entries) > 0 {
 		requireNoError(c.log.Append(ready.Entries))
 		record := c.getNextRecord()
-		record.Entries = append(record.Entries, toLogEntries(ready.Entries)...)
+		record.Entries = append(record.Entries, convertToLogEntries(ready.Entries)...)
 	}
 }
 

@@ -60,8 +60,8 @@ type segment struct {
 	previousIndex uint64
 }
 
-// Append makes record durable.
-func (l *Log) Append(record *peerv1.LogRecord) error {
+// AppendRecord makes record durable.
+func (l *Log) AppendRecord(record *peerv1.LogRecord) error {
 	if l.offset >= l.options.SegmentBytes {
 		if err := l.startSegment(); err != nil {
 			return err
@@ -74,9 +74,9 @@ func (l *Log) Append(record *peerv1.LogRecord) error {
 	return nil
 }
 
-// Compact deletes segments that hold only entries at or below index, which the
+// CompactSegments deletes segments that hold only entries at or below index, which the
 // state machine must have made durable.
-func (l *Log) Compact(index uint64) error {
+func (l *Log) CompactSegments(index uint64) error {
 	for len(l.segments) > 1 && l.segments[1].previousIndex <= index {
 		if err := l.options.FS.Remove(l.getSegmentPath(l.segments[0].number)); err != nil {
 			return fmt.Errorf("compact raft log: %w", err)

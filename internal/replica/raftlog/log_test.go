@@ -61,10 +61,10 @@ func TestCrashLosesNoAcknowledgedRecord(t *testing.T) {
 				keptCount := rapid.Uint64Range(max(compactIndex, uint64(max(len(expected)-2, 0))), uint64(len(expected))).Draw(t, "keptCount")
 				record := newEntryRecord(term, keptCount+1, rapid.IntRange(0, 9000).Draw(t, "sizeBytes"))
 				unacknowledged = append(slices.Clone(expected[:keptCount]), record.Entries...)
-				if err = log.Append(record); err == nil {
+				if err = log.AppendRecord(record); err == nil {
 					expected = unacknowledged
 					compactIndex = rapid.Uint64Range(compactIndex, keptCount).Draw(t, "compactIndex")
-					err = log.Compact(compactIndex)
+					err = log.CompactSegments(compactIndex)
 				}
 			}
 			require.ErrorIs(t, err, errorfs.ErrInjected)
@@ -80,7 +80,7 @@ func createLog(t *testing.T) (options Options, segments []string, endOffset int)
 	log, _, err := Open(options, "ledger-0")
 	require.NoError(t, err)
 	for index := range uint64(30) {
-		require.NoError(t, log.Append(newEntryRecord(1, index+1, 900)))
+		require.NoError(t, log.AppendRecord(newEntryRecord(1, index+1, 900)))
 	}
 	require.NoError(t, log.Close())
 	segments, err = filepath.Glob(filepath.Join(options.Directory, "*.log"))
@@ -124,7 +124,7 @@ func TestCopyIsSuspectedUntilCleared(t *testing.T) {
 	isSuspected := func(record *peerv1.LogRecord) bool {
 		log, content, err := Open(options, "ledger-0")
 		require.NoError(t, err)
-		require.NoError(t, errors.Join(log.Append(record), log.Close()))
+		require.NoError(t, errors.Join(log.AppendRecord(record), log.Close()))
 		return content.Identity.RollbackSuspected
 	}
 	original := options.Directory

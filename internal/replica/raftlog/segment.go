@@ -27,7 +27,7 @@ func (l *Log) getSegmentPath(number uint64) string {
 	return l.getPath(fmt.Sprintf(segmentNameFormat, number))
 }
 
-// PrepareSegment allocates the next segment, so that Append does not have to.
+// PrepareSegment allocates the next segment, so that AppendRecord does not have to.
 func (l *Log) PrepareSegment() error {
 	l.spareMutex.Lock()
 	defer l.spareMutex.Unlock()

@@ -17,13 +17,13 @@ func TestPartialPartitionIsRelayed(t *testing.T) {
 		forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
 			replicas := s.listByRole()
 			leader, follower, term := replicas[0], replicas[1], replicas[0].GetStatus().Term
-			s.Network.Block(follower.Name, leader.Name)
+			s.Network.BlockLink(follower.Name, leader.Name)
 			if isSymmetric {
-				s.Network.Block(leader.Name, follower.Name)
+				s.Network.BlockLink(leader.Name, follower.Name)
 			}
 			s.requireWriteWithin(time.Second, follower)
-			follower.Crash()
-			follower.Start()
+			follower.CrashProcess()
+			follower.StartProcess()
 			s.requireWriteWithin(time.Second, follower)
 			s.checkHistory(s.Replicas...)
 			require.Equal(t, term, leader.GetStatus().Term)
@@ -34,8 +34,8 @@ func TestPartialPartitionIsRelayed(t *testing.T) {
 func TestIsolatedLeaderAnswersNoRead(t *testing.T) {
 	forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
 		replicas := s.listByRole()
-		s.Isolate(replicas[0])
-		replicas[0].Submit(newHeartbeat(new(v1.HeartbeatRequest)), func(*peerv1.Response) { t.Error("a minority answered a read") })
+		s.IsolateReplica(replicas[0])
+		replicas[0].SubmitRequest(newHeartbeat(new(v1.HeartbeatRequest)), func(*peerv1.Response) { t.Error("a minority answered a read") })
 		s.requireWriteWithin(time.Second, replicas[1])
 		s.requireNoWrite(replicas[0])
 	})
@@ -57,9 +57,9 @@ func TestSlowDisksAndLinksCauseNoElection(t *testing.T) {
 		for _, replica := range s.Replicas {
 			replica.MinDiskLatency = 700 * time.Millisecond
 		}
-		s.enroll(s.Replicas[0], 20)
-		s.Replicas[1].Pause(200 * time.Millisecond)
-		s.enroll(s.Replicas[0], 1)
+		s.enrollPatients(s.Replicas[0], 20)
+		s.Replicas[1].PauseProcess(200 * time.Millisecond)
+		s.enrollPatients(s.Replicas[0], 1)
 		require.Equal(t, term, s.FindLeader().GetStatus().Term)
 	})
 }
@@ -67,9 +67,9 @@ func TestSlowDisksAndLinksCauseNoElection(t *testing.T) {
 func TestElectionCompletesOnSlowDisks(t *testing.T) {
 	forEachSeed(t, []int{3, 5}, func(_ *testing.T, s *simulation) {
 		for _, replica := range s.Replicas {
-			replica.Crash()
+			replica.CrashProcess()
 			replica.MinDiskLatency = 500 * time.Millisecond
-			replica.Start()
+			replica.StartProcess()
 		}
 		s.waitUntilHealthy()
 	})
@@ -83,7 +83,7 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 				leader := s.FindLeader()
 				leader.ClockOffset = offset
 				for range 30 {
-					record := s.commit(leader, s.newEnrollment(s.newID()))
+					record := s.commitCommand(leader, s.newEnrollment(s.newID()))
 					require.InDelta(t, s.GetTrueTimeMs(), record.TimeMs, consent.MaxClockOffsetMs)
 					s.RunFor(500 * time.Millisecond)
 				}
@@ -94,17 +94,17 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 
 func TestWritesCommitAtUnchangedTimeWithoutClockMajority(t *testing.T) {
 	s := newSimulation(t, 1, 3)
-	timeMs := s.commit(s.Replicas[0], s.newEnrollment(s.newID())).TimeMs
+	timeMs := s.commitCommand(s.Replicas[0], s.newEnrollment(s.newID())).TimeMs
 	s.Replicas[0].ClockOffset, s.Replicas[1].ClockOffset = time.Hour, -time.Hour
 	s.RunFor(11 * time.Second)
-	require.Equal(t, timeMs, s.commit(s.Replicas[0], s.newEnrollment(s.newID())).TimeMs)
-	require.False(t, s.call(s.Replicas[0], newHeartbeat(new(v1.HeartbeatRequest))).Heartbeat.ClockConfirmed)
+	require.Equal(t, timeMs, s.commitCommand(s.Replicas[0], s.newEnrollment(s.newID())).TimeMs)
+	require.False(t, s.callReplica(s.Replicas[0], newHeartbeat(new(v1.HeartbeatRequest))).Heartbeat.ClockConfirmed)
 }
 
 func TestHeartbeatListsRecentAggregators(t *testing.T) {
 	s := newSimulation(t, 1, 3)
 	sendHeartbeat := func(name string) []*v1.AggregatorPresence {
-		return s.call(s.listByRole()[1], newHeartbeat(&v1.HeartbeatRequest{Presence: &v1.AggregatorPresence{Name: name}})).Heartbeat.Aggregators
+		return s.callReplica(s.listByRole()[1], newHeartbeat(&v1.HeartbeatRequest{Presence: &v1.AggregatorPresence{Name: name}})).Heartbeat.Aggregators
 	}
 	sendHeartbeat("aggregator-1")
 	s.RunFor(40 * time.Second)
@@ -123,18 +123,18 @@ func newRemoval(name string) *peerv1.Request {
 func TestMembersAreAddedAndRemoved(t *testing.T) {
 	forEachSeed(t, []int{1, 3}, func(t *testing.T, s *simulation) {
 		leader := s.FindLeader()
-		s.enroll(leader, 200)
+		s.enrollPatients(leader, 200)
 		added := s.AddReplica()
-		added.Start()
+		added.StartProcess()
 		s.RunFor(time.Second)
 		require.Contains(t, added.GetStatus().RecoveryState, "not a member")
 		addition := &peerv1.Request{Kind: &peerv1.Request_AddMember{AddMember: &v1.Member{Name: added.Name, Address: added.Address}}}
-		require.Empty(t, s.call(leader, addition).Refusal)
+		require.Empty(t, s.callReplica(leader, addition).Refusal)
 		s.waitUntilHealthy()
 		require.True(t, added.GetStatus().Member.Voter)
 
-		require.Empty(t, s.call(leader, newRemoval(leader.Name)).Refusal)
-		s.enroll(added, 1)
+		require.Empty(t, s.callReplica(leader, newRemoval(leader.Name)).Refusal)
+		s.enrollPatients(added, 1)
 		s.checkHistory(added)
 		s.requireNoWrite(leader)
 		require.False(t, leader.GetStatus().Serving)
@@ -148,11 +148,11 @@ func TestReadsInFlightCompleteWhenTheLastPeerIsRemoved(t *testing.T) {
 		var startRead func(*peerv1.Response)
 		startRead = func(*peerv1.Response) {
 			readCount++
-			s.Schedule(100*time.Microsecond, func() { replicas[0].Submit(newHeartbeat(new(v1.HeartbeatRequest)), startRead) })
+			s.ScheduleAction(100*time.Microsecond, func() { replicas[0].SubmitRequest(newHeartbeat(new(v1.HeartbeatRequest)), startRead) })
 		}
 		startRead(nil)
-		s.call(replicas[0], newRemoval(replicas[2].Name))
-		s.call(replicas[0], newRemoval(replicas[1].Name))
+		s.callReplica(replicas[0], newRemoval(replicas[2].Name))
+		s.callReplica(replicas[0], newRemoval(replicas[1].Name))
 		targetCount := readCount + 10
 		s.waitUntil(requestTimeout, func() bool { return readCount >= targetCount })
 	})
@@ -161,10 +161,10 @@ func TestReadsInFlightCompleteWhenTheLastPeerIsRemoved(t *testing.T) {
 func TestRemovalKeepsReachableMajority(t *testing.T) {
 	s := newSimulation(t, 1, 3)
 	replicas := s.listByRole()
-	replicas[2].Crash()
+	replicas[2].CrashProcess()
 	s.RunFor(time.Second)
-	require.Contains(t, s.call(replicas[0], newRemoval(replicas[1].Name)).Refusal, "1 reachable voters")
-	require.Empty(t, s.call(replicas[0], newRemoval(replicas[2].Name)).Refusal)
-	require.Empty(t, s.call(replicas[0], newRemoval(replicas[1].Name)).Refusal)
-	require.Contains(t, s.call(replicas[0], newRemoval(replicas[0].Name)).Refusal, "0 reachable voters")
+	require.Contains(t, s.callReplica(replicas[0], newRemoval(replicas[1].Name)).Refusal, "1 reachable voters")
+	require.Empty(t, s.callReplica(replicas[0], newRemoval(replicas[2].Name)).Refusal)
+	require.Empty(t, s.callReplica(replicas[0], newRemoval(replicas[1].Name)).Refusal)
+	require.Contains(t, s.callReplica(replicas[0], newRemoval(replicas[0].Name)).Refusal, "0 reachable voters")
 }

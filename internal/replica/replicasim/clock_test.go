@@ -14,18 +14,18 @@ func TestTwoWrongClocksOfFiveAreOutvotedWhileTwoReplicasRejoin(t *testing.T) {
 	forEachSeed(t, []int{5}, func(t *testing.T, s *simulation) {
 		// Without their models the wiped replicas stay learners, which leaves three voters.
 		for _, replica := range s.Replicas[3:] {
-			replica.Wipe()
+			replica.WipeDisk()
 			replica.ModelsMissing = true
-			replica.Start()
+			replica.StartProcess()
 		}
 		s.RunFor(10 * time.Second)
 		for _, replica := range s.Replicas[3:] {
 			require.False(t, replica.GetStatus().GetMember().GetVoter())
-			replica.Crash()
+			replica.CrashProcess()
 		}
 		s.Replicas[0].ClockOffset, s.Replicas[1].ClockOffset = year, year
 		s.RunFor(15 * time.Second)
-		record := s.commit(s.Replicas[2], s.newEnrollment(s.newID()))
+		record := s.commitCommand(s.Replicas[2], s.newEnrollment(s.newID()))
 		require.LessOrEqual(t, record.TimeMs, s.GetTrueTimeMs()+consent.MaxClockOffsetMs)
 	})
 }

@@ -2,7 +2,7 @@
 //
 // The protocol core, the Raft log, the storage layer and the ledger are the
 // production code. Time, the network and the disks are simulated, so a seed
-// reproduces a run. Other simulated processes join through Schedule and Random.
+// reproduces a run. Other simulated processes join through ScheduleAction and Random.
 // Nothing in this package is safe for concurrent use.
 package replicasim
 
@@ -66,8 +66,8 @@ func New(options Options) *Cluster {
 		c.seeds = append(c.seeds, &v1.Member{Name: replica.Name, Address: replica.Address})
 	}
 	for _, replica := range c.Replicas {
-		if c.checkError(storage.Bootstrap(replica.getStorageOptions(), c.seeds)) {
-			replica.Start()
+		if c.checkError(storage.BootstrapMember(replica.getStorageOptions(), c.seeds)) {
+			replica.StartProcess()
 		}
 	}
 	return c
@@ -84,7 +84,7 @@ func (c *Cluster) AddReplica() *Replica {
 // Close stops every replica and returns the errors that their storage reported during the run.
 func (c *Cluster) Close() error {
 	for _, replica := range c.Replicas {
-		replica.Crash()
+		replica.CrashProcess()
 	}
 	return c.err
 }
@@ -94,8 +94,8 @@ func (c *Cluster) checkError(err error) (ok bool) {
 	return err == nil
 }
 
-// Now returns the simulated time since the start.
-func (c *Cluster) Now() time.Duration {
+// GetElapsedTime returns the simulated time since the start.
+func (c *Cluster) GetElapsedTime() time.Duration {
 	return c.now
 }
 
@@ -109,8 +109,8 @@ func (c *Cluster) DrawDuration(limit time.Duration) time.Duration {
 	return time.Duration(c.Random.Int64N(int64(limit) + 1))
 }
 
-// Schedule runs action after delay. Actions due at the same time run in the order of scheduling.
-func (c *Cluster) Schedule(delay time.Duration, action func()) {
+// ScheduleAction runs action after delay. Actions due at the same time run in the order of scheduling.
+func (c *Cluster) ScheduleAction(delay time.Duration, action func()) {
 	c.eventCount++
 	heap.Push(&c.events, event{at: c.now + delay, sequence: c.eventCount, action: action})
 }

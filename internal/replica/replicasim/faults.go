@@ -27,8 +27,8 @@ func (c *Cluster) RunWithFaults(duration time.Duration) {
 		f.images[replica] = replica.CopyDisk()
 	}
 	faults := []func(*Replica){
-		f.crashReplica, f.crashReplica, f.crashSeveral, f.pauseReplica, f.stallDisk, f.Isolate, f.blockLinks,
-		f.healNetwork, f.healNetwork, f.degradeNetwork, f.skewClock, f.copyDisk, f.damageDisk, f.damageDisk, f.endFaults,
+		f.crashReplica, f.crashReplica, f.crashRandomReplicas, f.pauseReplica, f.stallDisk, f.IsolateReplica, f.blockLinks,
+		f.resetNetwork, f.resetNetwork, f.degradeNetwork, f.skewClock, f.copyDisk, f.damageDisk, f.damageDisk, f.endFaults,
 	}
 	for deadline := c.now + duration; c.now < deadline; c.RunFor(c.DrawDuration(maxFaultInterval)) {
 		target := c.FindLeader()
@@ -52,11 +52,11 @@ func (f *faultInjector) getMinorityCount() int {
 }
 
 func (f *faultInjector) crashReplica(target *Replica) {
-	target.Crash()
-	f.Schedule(f.DrawDuration(drawElement(f.Random, []time.Duration{10 * time.Millisecond, maxFaultDuration})), target.Start)
+	target.CrashProcess()
+	f.ScheduleAction(f.DrawDuration(drawElement(f.Random, []time.Duration{10 * time.Millisecond, maxFaultDuration})), target.StartProcess)
 }
 
-func (f *faultInjector) crashSeveral(*Replica) {
+func (f *faultInjector) crashRandomReplicas(*Replica) {
 	for _, replica := range f.Replicas {
 		if f.Random.IntN(4) > 0 {
 			f.crashReplica(replica)
@@ -65,21 +65,21 @@ func (f *faultInjector) crashSeveral(*Replica) {
 }
 
 func (f *faultInjector) pauseReplica(target *Replica) {
-	target.Pause(f.DrawDuration(maxFaultDuration))
+	target.PauseProcess(f.DrawDuration(maxFaultDuration))
 }
 
 func (f *faultInjector) stallDisk(target *Replica) {
 	target.MinDiskLatency = f.DrawDuration(maxFaultDuration)
-	f.Schedule(f.DrawDuration(maxFaultDuration), func() { target.MinDiskLatency = 0 })
+	f.ScheduleAction(f.DrawDuration(maxFaultDuration), func() { target.MinDiskLatency = 0 })
 }
 
 func (f *faultInjector) blockLinks(*Replica) {
 	for range len(f.Replicas) {
-		f.Network.Block(drawElement(f.Random, f.Replicas).Name, drawElement(f.Random, f.Replicas).Name)
+		f.Network.BlockLink(drawElement(f.Random, f.Replicas).Name, drawElement(f.Random, f.Replicas).Name)
 	}
 }
 
-func (f *faultInjector) healNetwork(*Replica) {
+func (f *faultInjector) resetNetwork(*Replica) {
 	f.Network = Network{MaxDelay: time.Millisecond}
 }
 
@@ -105,15 +105,15 @@ func (f *faultInjector) damageDisk(target *Replica) {
 		return
 	}
 	f.damaged[target] = true
-	drawElement(f.Random, []func(){target.Wipe, target.CorruptLog, func() { target.RestoreFiles(f.images[target]) }})()
+	drawElement(f.Random, []func(){target.WipeDisk, target.CorruptLog, func() { target.RestoreFiles(f.images[target]) }})()
 	f.crashReplica(target)
 }
 
 func (f *faultInjector) endFaults(*Replica) {
-	f.healNetwork(nil)
+	f.resetNetwork(nil)
 	for _, replica := range f.Replicas {
 		replica.ClockOffset, replica.MinDiskLatency = 0, 0
-		replica.Pause(0)
-		replica.Start()
+		replica.PauseProcess(0)
+		replica.StartProcess()
 	}
 }

@@ -44,7 +44,7 @@ func newSimulation(t *testing.T, seed uint64, replicaCount int) *simulation {
 	if *logReplicas {
 		options.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey && s.Cluster != nil {
-				return slog.Duration(slog.TimeKey, s.Now())
+				return slog.Duration(slog.TimeKey, s.GetElapsedTime())
 			}
 			return attribute
 		}}))
@@ -65,7 +65,7 @@ func (s *simulation) listStatuses() (statuses []*v1.ReplicaStatus) {
 func (s *simulation) waitUntil(timeout time.Duration, condition func() bool) {
 	s.t.Helper()
 	if !s.RunUntil(timeout, condition) {
-		require.FailNow(s.t, "timeout", "condition is false after %v, at %v: %v", timeout, s.Now(), s.listStatuses())
+		require.FailNow(s.t, "timeout", "condition is false after %v, at %v: %v", timeout, s.GetElapsedTime(), s.listStatuses())
 	}
 }
 
@@ -106,8 +106,8 @@ func (o *outcome) isAnswered() bool { return o.Result != nil }
 // startWrite proposes a new command, and checks its position against real time.
 func (s *simulation) startWrite(replica *replicasim.Replica, command *v1.Command) *outcome {
 	result, precedingPosition := new(outcome), s.maxPosition
-	replica.Propose([]*v1.Command{command}, func(results []*v1.Result) {
-		result.Result, result.answeredAt = results[0], s.Now()
+	replica.ProposeCommands([]*v1.Command{command}, func(results []*v1.Result) {
+		result.Result, result.answeredAt = results[0], s.GetElapsedTime()
 		if record := result.Record; record != nil {
 			require.True(s.t, proto.Equal(command, record.Command), "the result belongs to another command")
 			require.Greater(s.t, record.Position, precedingPosition, "a write was ordered before an earlier acknowledged one")
@@ -118,7 +118,7 @@ func (s *simulation) startWrite(replica *replicasim.Replica, command *v1.Command
 	return result
 }
 
-func (s *simulation) commit(replica *replicasim.Replica, command *v1.Command) *v1.Record {
+func (s *simulation) commitCommand(replica *replicasim.Replica, command *v1.Command) *v1.Record {
 	s.t.Helper()
 	result := s.startWrite(replica, command)
 	s.waitUntil(requestTimeout, result.isAnswered)
@@ -126,16 +126,16 @@ func (s *simulation) commit(replica *replicasim.Replica, command *v1.Command) *v
 	return result.Record
 }
 
-func (s *simulation) enroll(replica *replicasim.Replica, count int) {
+func (s *simulation) enrollPatients(replica *replicasim.Replica, count int) {
 	s.t.Helper()
 	for range count {
-		s.commit(replica, s.newEnrollment(s.newID()))
+		s.commitCommand(replica, s.newEnrollment(s.newID()))
 	}
 }
 
-func (s *simulation) call(replica *replicasim.Replica, request *peerv1.Request) (response *peerv1.Response) {
+func (s *simulation) callReplica(replica *replicasim.Replica, request *peerv1.Request) (response *peerv1.Response) {
 	s.t.Helper()
-	replica.Submit(request, func(received *peerv1.Response) { response = received })
+	replica.SubmitRequest(request, func(received *peerv1.Response) { response = received })
 	s.waitUntil(requestTimeout, func() bool { return response != nil })
 	return response
 }
@@ -147,7 +147,7 @@ func newHeartbeat(request *v1.HeartbeatRequest) *peerv1.Request {
 // startRead checks that a read reflects every write acknowledged before it, and a correct clock.
 func (s *simulation) startRead(replica *replicasim.Replica) {
 	precedingPosition, startTimeMs := s.maxPosition, s.GetTrueTimeMs()
-	replica.Submit(newHeartbeat(new(v1.HeartbeatRequest)), func(response *peerv1.Response) {
+	replica.SubmitRequest(newHeartbeat(new(v1.HeartbeatRequest)), func(response *peerv1.Response) {
 		require.GreaterOrEqual(s.t, response.Heartbeat.Position, precedingPosition, "the leader answered a stale read")
 		if replica.IsRunning() {
 			require.GreaterOrEqual(s.t, replica.GetStatus().Position, precedingPosition, "the local ledger is stale after a read barrier")
@@ -166,7 +166,7 @@ func (s *simulation) checkHistory(replicas ...*replicasim.Replica) {
 	for _, replica := range replicas {
 		// The read covers what was acknowledged before it began.
 		acknowledged, maxPosition := s.acknowledged, s.maxPosition
-		s.call(replica, newHeartbeat(new(v1.HeartbeatRequest)))
+		s.callReplica(replica, newHeartbeat(new(v1.HeartbeatRequest)))
 		records, err := replica.GetLedger().ListRecords(0, maxPosition, math.MaxInt)
 		require.NoError(s.t, err)
 		require.GreaterOrEqual(s.t, uint64(len(records)), maxPosition, "%s lost acknowledged records", replica.Name)

@@ -35,23 +35,23 @@ func newHoldFixture(t *testing.T) *holdFixture {
 	f.follower, f.expiryMs = f.listByRole()[1], f.GetTrueTimeMs()+5000
 	for range 4 {
 		f.patients = append(f.patients, f.newID())
-		f.commit(f.follower, f.newEnrollment(f.patients[len(f.patients)-1]))
+		f.commitCommand(f.follower, f.newEnrollment(f.patients[len(f.patients)-1]))
 	}
 	scope := &v1.Scope{Purpose: "research", Fields: []string{"ecg"}, Currency: "USD"}
 	for study := uint32(1); study <= 2; study++ {
-		f.commit(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_CreateStudy{CreateStudy: &v1.CreateStudy{
+		f.commitCommand(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_CreateStudy{CreateStudy: &v1.CreateStudy{
 			Name: fmt.Sprint("study-", study), Title: "Study", Terms: &v1.Terms{Scope: scope}, ParameterCount: 1,
 			Config:    &v1.RoundConfig{DurationMs: 1000, CohortSize: 4, MinContributorCount: 1, ClipNorm: 1},
 			ModelHash: make([]byte, 32), ModelHolders: f.listHolders(),
 		}}}))
 		for i, expiryMs := range []int64{2 * f.expiryMs, 2 * f.expiryMs, 2 * f.expiryMs, f.expiryMs} {
-			f.commit(f.follower, &v1.Command{Kind: &v1.Command_Grant{Grant: f.sign(&protocol.Grant{
-				Header: f.newHeader(i), Study: study, Scope: consent.ScopeFromProto(scope), ExpiryMs: expiryMs,
+			f.commitCommand(f.follower, &v1.Command{Kind: &v1.Command_Grant{Grant: f.signPayload(&protocol.Grant{
+				Header: f.newHeader(i), Study: study, Scope: consent.ConvertScopeFromProto(scope), ExpiryMs: expiryMs,
 				DeviceKeys: []protocol.PublicKey{f.key.PublicKey()},
 			})}})
 		}
-		f.commit(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_AcquireEpoch{AcquireEpoch: &v1.AcquireEpoch{StudyId: study}}}))
-		f.commit(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_OpenRound{OpenRound: &v1.OpenRound{StudyId: study, Epoch: 1, Round: 1}}}))
+		f.commitCommand(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_AcquireEpoch{AcquireEpoch: &v1.AcquireEpoch{StudyId: study}}}))
+		f.commitCommand(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_OpenRound{OpenRound: &v1.OpenRound{StudyId: study, Epoch: 1, Round: 1}}}))
 	}
 	return f
 }
@@ -73,7 +73,7 @@ func (f *holdFixture) newHeader(patientIndex int) protocol.Header {
 	return protocol.Header{Nonce: f.newID(), Patient: f.patients[patientIndex], KeyGeneration: 1}
 }
 
-func (f *holdFixture) sign(payload protocol.Payload) *v1.SignedPayload {
+func (f *holdFixture) signPayload(payload protocol.Payload) *v1.SignedPayload {
 	data, err := payload.Marshal()
 	require.NoError(f.t, err)
 	signature, err := f.key.Sign(data)
@@ -83,7 +83,7 @@ func (f *holdFixture) sign(payload protocol.Payload) *v1.SignedPayload {
 
 // startRevocation returns once the revocation has been committed or held.
 func (f *holdFixture) startRevocation(patientIndex int, study uint32) *outcome {
-	revocation := f.sign(&protocol.Revocation{Header: f.newHeader(patientIndex), Study: study})
+	revocation := f.signPayload(&protocol.Revocation{Header: f.newHeader(patientIndex), Study: study})
 	result := f.startWrite(f.follower, &v1.Command{Kind: &v1.Command_Revocation{Revocation: revocation}})
 	f.RunFor(commitLatency)
 	return result
@@ -96,15 +96,15 @@ func newHold(study uint32, epoch uint64, manifest ...uint32) *peerv1.Request {
 }
 
 func (f *holdFixture) holdMandates(study uint32, manifest ...uint32) (uncovered []uint32) {
-	response := f.call(f.follower, newHold(study, 1, manifest...)).Hold
+	response := f.callReplica(f.follower, newHold(study, 1, manifest...)).Hold
 	require.Nil(f.t, response.Rejection)
 	bitmap, err := consent.ParseBitmap(response.Uncovered)
 	require.NoError(f.t, err)
 	return bitmap.ToArray()
 }
 
-func (f *holdFixture) publish(study uint32, manifest ...uint32) *v1.Record {
-	return f.commit(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_Publish{Publish: &v1.Publish{
+func (f *holdFixture) publishManifest(study uint32, manifest ...uint32) *v1.Record {
+	return f.commitCommand(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_Publish{Publish: &v1.Publish{
 		StudyId: study, Epoch: 1, Round: 1, ModelHash: make([]byte, 32), ModelHolders: f.listHolders(),
 		Manifest: consent.MarshalBitmap(roaring.BitmapOf(manifest...)), TotalWeight: uint64(len(manifest)),
 	}}}))
@@ -118,7 +118,7 @@ func TestHoldOrdersPublishBeforeHeldWrites(t *testing.T) {
 	require.True(t, f.startRevocation(1, 2).isAnswered(), "a mandate of another study was held")
 	require.False(t, held.isAnswered() || behindHeld.isAnswered())
 
-	published := f.publish(1, 0, 1)
+	published := f.publishManifest(1, 0, 1)
 	f.waitUntil(commitLatency, func() bool { return held.isAnswered() && behindHeld.isAnswered() })
 	require.Equal(t, published.Position+1, held.Record.Position)
 	require.Equal(t, published.Position+2, behindHeld.Record.Position)
@@ -129,16 +129,16 @@ func TestWriteWaitsForEveryHoldThatCoversIt(t *testing.T) {
 	f.holdMandates(1, 0)
 	f.holdMandates(2, 0)
 	held := f.startRevocation(0, protocol.AllStudies)
-	f.publish(1, 0)
+	f.publishManifest(1, 0)
 	f.RunFor(commitLatency)
 	require.False(t, held.isAnswered())
-	f.commit(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_AbortRound{AbortRound: &v1.AbortRound{StudyId: 2, Epoch: 1, Round: 1, Reason: "test"}}}))
+	f.commitCommand(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_AbortRound{AbortRound: &v1.AbortRound{StudyId: 2, Epoch: 1, Round: 1, Reason: "test"}}}))
 	f.waitUntil(commitLatency, held.isAnswered)
 }
 
 func TestWriteWaitsForOneTimeoutInTotal(t *testing.T) {
 	f := newHoldFixture(t)
-	start := f.Now()
+	start := f.GetElapsedTime()
 	f.holdMandates(1, 0)
 	held := f.startRevocation(0, protocol.AllStudies)
 	for range 5 {
@@ -164,9 +164,9 @@ func TestRejectedHoldDelaysNothing(t *testing.T) {
 	f := newHoldFixture(t)
 	tooLong, malformed := newHold(1, 1, 0), newHold(1, 1, 0)
 	tooLong.GetHold().TimeoutMs, malformed.GetHold().Manifest = 1001, []byte{1}
-	require.Equal(t, v1.RejectionReason_REJECTION_REASON_STALE_EPOCH, f.call(f.follower, newHold(1, 2, 0)).Hold.Rejection.GetReason())
-	require.Contains(t, f.call(f.follower, tooLong).Hold.Rejection.GetMessage(), "timeout_ms")
-	require.Contains(t, f.call(f.follower, malformed).Hold.Rejection.GetMessage(), "manifest")
+	require.Equal(t, v1.RejectionReason_REJECTION_REASON_STALE_EPOCH, f.callReplica(f.follower, newHold(1, 2, 0)).Hold.Rejection.GetReason())
+	require.Contains(t, f.callReplica(f.follower, tooLong).Hold.Rejection.GetMessage(), "timeout_ms")
+	require.Contains(t, f.callReplica(f.follower, malformed).Hold.Rejection.GetMessage(), "manifest")
 	require.True(t, f.startRevocation(0, 1).isAnswered())
 }
 
@@ -174,7 +174,7 @@ func TestHeldWriteSurvivesLeaderCrash(t *testing.T) {
 	f := newHoldFixture(t)
 	f.holdMandates(1, 0)
 	held := f.startRevocation(0, 1)
-	f.FindLeader().Crash()
+	f.FindLeader().CrashProcess()
 	f.waitUntil(time.Second, held.isAnswered)
 	require.Len(t, held.Record.Ended, 1)
 }

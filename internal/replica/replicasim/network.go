@@ -17,40 +17,40 @@ const maxDuplicateDelay = 2 * time.Second
 
 type link struct{ from, to string }
 
-// Block drops everything that from sends to to, until Heal.
-func (n *Network) Block(from, to string) {
+// BlockLink drops everything that from sends to to, until UnblockLinks.
+func (n *Network) BlockLink(from, to string) {
 	if n.blocked == nil {
 		n.blocked = map[link]bool{}
 	}
 	n.blocked[link{from, to}] = true
 }
 
-// IsBlocked reports whether Block drops what from sends to to.
+// IsBlocked reports whether BlockLink drops what from sends to to.
 func (n *Network) IsBlocked(from, to string) bool {
 	return n.blocked[link{from, to}]
 }
 
-// Heal removes all blocks.
-func (n *Network) Heal() {
+// UnblockLinks removes all blocks.
+func (n *Network) UnblockLinks() {
 	n.blocked = nil
 }
 
-// Isolate blocks both directions between replica and all other replicas.
-func (c *Cluster) Isolate(replica *Replica) {
+// IsolateReplica blocks both directions between replica and all other replicas.
+func (c *Cluster) IsolateReplica(replica *Replica) {
 	for _, other := range c.Replicas {
-		c.Network.Block(replica.Name, other.Name)
-		c.Network.Block(other.Name, replica.Name)
+		c.Network.BlockLink(replica.Name, other.Name)
+		c.Network.BlockLink(other.Name, replica.Name)
 	}
 }
 
-// Transmit runs deliver zero, one or two times, as the network would deliver a message.
-func (c *Cluster) Transmit(from, to string, deliver func()) {
+// TransmitMessage runs deliver zero, one or two times, as the network would deliver a message.
+func (c *Cluster) TransmitMessage(from, to string, deliver func()) {
 	n := &c.Network
 	if n.blocked[link{from, to}] || c.Random.Float64() < n.LossProbability {
 		return
 	}
-	c.Schedule(n.MinDelay+c.DrawDuration(n.MaxDelay), deliver)
+	c.ScheduleAction(n.MinDelay+c.DrawDuration(n.MaxDelay), deliver)
 	if c.Random.Float64() < n.DuplicateProbability {
-		c.Schedule(n.MinDelay+c.DrawDuration(maxDuplicateDelay), deliver)
+		c.ScheduleAction(n.MinDelay+c.DrawDuration(maxDuplicateDelay), deliver)
 	}
 }

@@ -14,7 +14,7 @@ import (
 // maxSnapshotDuration bounds the simulated transfer of a snapshot.
 const maxSnapshotDuration = 200 * time.Millisecond
 
-// process is one run of a replica, from Start to Crash. It is the simulated host of the core.
+// process is one run of a replica, from StartProcess to CrashProcess. It is the simulated host of the core.
 type process struct {
 	replica                *Replica
 	startedAt, pausedUntil time.Duration
@@ -31,18 +31,18 @@ func (p *process) setTime() {
 	p.core.SetTime(c.now-p.startedAt, c.GetTrueTimeMs()+p.replica.ClockOffset.Milliseconds())
 }
 
-func (p *process) schedule(delay time.Duration, input func()) {
-	p.replica.cluster.Schedule(delay, func() { p.step(input) })
+func (p *process) scheduleInput(delay time.Duration, input func()) {
+	p.replica.cluster.ScheduleAction(delay, func() { p.stepCore(input) })
 }
 
-// step gives the core an input, unless the process has crashed, and carries out its output.
-func (p *process) step(input func()) {
+// stepCore gives the core an input, unless the process has crashed, and carries out its output.
+func (p *process) stepCore(input func()) {
 	r, c := p.replica, p.replica.cluster
 	if r.process != p {
 		return
 	}
 	if c.now < p.pausedUntil {
-		p.schedule(p.pausedUntil-c.now, input)
+		p.scheduleInput(p.pausedUntil-c.now, input)
 		return
 	}
 	p.setTime()
@@ -53,25 +53,25 @@ func (p *process) step(input func()) {
 	}
 	p.startStorageTasks(output)
 	for _, task := range output.Snapshots {
-		p.schedule(c.DrawDuration(maxSnapshotDuration), func() { p.sendSnapshot(task) })
+		p.scheduleInput(c.DrawDuration(maxSnapshotDuration), func() { p.sendSnapshot(task) })
 	}
 	if output.Deadline != 0 && output.Deadline != p.deadline {
-		p.schedule(p.startedAt+output.Deadline-c.now, func() {})
+		p.scheduleInput(p.startedAt+output.Deadline-c.now, func() {})
 	}
 	p.deadline = output.Deadline
 	for _, response := range output.Responses {
 		if callback := p.callbacks[response.Id]; callback != nil {
 			delete(p.callbacks, response.Id)
 			// A callback may crash this process, so it runs outside the step.
-			c.Schedule(0, func() { callback(response) })
+			c.ScheduleAction(0, func() { callback(response) })
 		}
 	}
 }
 
-func (p *process) tick() {
+func (p *process) tickCore() {
 	p.core.SetModelsRepaired(!p.replica.ModelsMissing)
-	p.core.Tick()
-	p.schedule(core.TickInterval, p.tick)
+	p.core.AdvanceTick()
+	p.scheduleInput(core.TickInterval, p.tickCore)
 }
 
 func (p *process) sendMessage(message core.Message) {
@@ -80,9 +80,9 @@ func (p *process) sendMessage(message core.Message) {
 	if recipient == nil {
 		return
 	}
-	c.Transmit(sender, recipient.Name, func() {
+	c.TransmitMessage(sender, recipient.Name, func() {
 		if target := recipient.process; target != nil {
-			target.step(func() { target.core.Receive(sender, message.Envelope) })
+			target.stepCore(func() { target.core.ReceiveEnvelope(sender, message.Envelope) })
 		}
 	})
 }
@@ -92,23 +92,23 @@ func (p *process) startStorageTasks(output core.Output) {
 	r, c := p.replica, p.replica.cluster
 	if output.Write != nil {
 		p.write = output.Write
-		p.schedule(r.MinDiskLatency+c.DrawDuration(r.MaxDiskLatency), func() {
+		p.scheduleInput(r.MinDiskLatency+c.DrawDuration(r.MaxDiskLatency), func() {
 			p.write = nil
-			if c.checkError(p.storage.Write(output.Write)) {
+			if c.checkError(p.storage.RunWriteTask(output.Write)) {
 				p.core.FinishWrite()
 			}
 		})
 	}
 	if output.Apply != nil {
-		p.schedule(c.DrawDuration(r.MaxDiskLatency/4), func() {
-			if results, err := p.storage.Apply(output.Apply); c.checkError(err) {
+		p.scheduleInput(c.DrawDuration(r.MaxDiskLatency/4), func() {
+			if results, err := p.storage.RunApplyTask(output.Apply); c.checkError(err) {
 				p.core.FinishApply(results)
 			}
 		})
 	}
 	if output.Flush {
-		p.schedule(r.MinDiskLatency+c.DrawDuration(r.MaxDiskLatency), func() {
-			if durableIndex, err := p.storage.Flush(context.Background()); c.checkError(err) {
+		p.scheduleInput(r.MinDiskLatency+c.DrawDuration(r.MaxDiskLatency), func() {
+			if durableIndex, err := p.storage.FlushLedger(context.Background()); c.checkError(err) {
 				p.core.FinishFlush(durableIndex)
 			}
 		})
@@ -119,17 +119,17 @@ func (p *process) startStorageTasks(output core.Output) {
 func (p *process) sendSnapshot(task core.SnapshotTask) {
 	c, sender := p.replica.cluster, p.replica.Name
 	recipient, isDelivered := c.findReplica(task.Address), false
-	p.schedule(maxSnapshotDuration+c.Network.MinDelay, func() { p.core.FinishSnapshot(task, isDelivered) })
+	p.scheduleInput(maxSnapshotDuration+c.Network.MinDelay, func() { p.core.FinishSnapshot(task, isDelivered) })
 	var stream bytes.Buffer
 	if !recipient.IsRunning() || !c.checkError(p.storage.WriteSnapshot(context.Background(), task, &stream)) {
 		return
 	}
-	c.Transmit(sender, recipient.Name, func() {
+	c.TransmitMessage(sender, recipient.Name, func() {
 		target := recipient.process
 		if target == nil {
 			return
 		}
-		target.step(func() {
+		target.stepCore(func() {
 			if header, err := target.storage.ReadSnapshot(bufio.NewReader(bytes.NewReader(stream.Bytes()))); c.checkError(err) {
 				target.core.ReceiveSnapshot(header)
 				recipient.ReceivedSnapshotCount++

@@ -27,7 +27,7 @@ func runRandomFaults(t *testing.T, seed uint64) string {
 			s.startWrite(replica, s.newEnrollment(s.newID()))
 		}
 		if isLoaded {
-			s.Schedule(s.DrawDuration(60*time.Millisecond), sendRequest)
+			s.ScheduleAction(s.DrawDuration(60*time.Millisecond), sendRequest)
 		}
 	}
 	sendRequest()
@@ -40,7 +40,7 @@ func runRandomFaults(t *testing.T, seed uint64) string {
 	}
 	s.waitUntilHealthy()
 	s.checkHistory(s.Replicas...)
-	return fmt.Sprint(s.Now(), s.acknowledged, s.listStatuses())
+	return fmt.Sprint(s.GetElapsedTime(), s.acknowledged, s.listStatuses())
 }
 
 func TestRandomFaults(t *testing.T) {

@@ -26,9 +26,9 @@ func forEachSeed(t *testing.T, replicaCounts []int, scenario func(*testing.T, *s
 // requireWriteWithin commits a write at replica within limit of simulated time.
 func (s *simulation) requireWriteWithin(limit time.Duration, replica *replicasim.Replica) {
 	s.t.Helper()
-	start := s.Now()
-	s.enroll(replica, 1)
-	require.LessOrEqual(s.t, s.Now()-start, limit)
+	start := s.GetElapsedTime()
+	s.enrollPatients(replica, 1)
+	require.LessOrEqual(s.t, s.GetElapsedTime()-start, limit)
 }
 
 func (s *simulation) requireNoWrite(replicas ...*replicasim.Replica) {
@@ -46,10 +46,10 @@ func (s *simulation) requireNoWrite(replicas ...*replicasim.Replica) {
 func TestWritesResumeAfterLeaderCrash(t *testing.T) {
 	forEachSeed(t, []int{3, 5}, func(_ *testing.T, s *simulation) {
 		replicas := s.listByRole()
-		s.enroll(replicas[1], 3)
-		replicas[0].Crash()
+		s.enrollPatients(replicas[1], 3)
+		replicas[0].CrashProcess()
 		s.requireWriteWithin(time.Second, replicas[1])
-		replicas[0].Start()
+		replicas[0].StartProcess()
 		s.requireWriteWithin(300*time.Millisecond, replicas[0])
 		s.checkHistory(s.Replicas...)
 	})
@@ -57,10 +57,10 @@ func TestWritesResumeAfterLeaderCrash(t *testing.T) {
 
 func TestWritesResumeAfterCrashOfAll(t *testing.T) {
 	forEachSeed(t, []int{1, 3, 5}, func(_ *testing.T, s *simulation) {
-		s.enroll(s.Replicas[0], 200)
+		s.enrollPatients(s.Replicas[0], 200)
 		for _, replica := range s.Replicas {
-			replica.Crash()
-			replica.Start()
+			replica.CrashProcess()
+			replica.StartProcess()
 		}
 		s.requireWriteWithin(time.Second, s.Replicas[0])
 		s.checkHistory(s.Replicas...)
@@ -69,15 +69,15 @@ func TestWritesResumeAfterCrashOfAll(t *testing.T) {
 
 func TestReplicaRestartsWhileMinorityIsDead(t *testing.T) {
 	forEachSeed(t, []int{3, 5}, func(_ *testing.T, s *simulation) {
-		s.enroll(s.Replicas[0], 3)
+		s.enrollPatients(s.Replicas[0], 3)
 		survivors := s.Replicas[len(s.Replicas)/2:]
 		for _, replica := range s.Replicas[:len(s.Replicas)/2] {
-			replica.Crash()
+			replica.CrashProcess()
 		}
 		for _, replica := range survivors {
-			s.enroll(replica, 1)
-			replica.Crash()
-			replica.Start()
+			s.enrollPatients(replica, 1)
+			replica.CrashProcess()
+			replica.StartProcess()
 			s.requireWriteWithin(2*time.Second, replica)
 		}
 		s.checkHistory(survivors...)
@@ -86,7 +86,7 @@ func TestReplicaRestartsWhileMinorityIsDead(t *testing.T) {
 
 func TestDamagedReplicaRejoinsUnderNewRaftID(t *testing.T) {
 	for name, damage := range map[string]func(*replicasim.Replica, replicasim.DiskImage){
-		"empty":           func(replica *replicasim.Replica, _ replicasim.DiskImage) { replica.Wipe() },
+		"empty":           func(replica *replicasim.Replica, _ replicasim.DiskImage) { replica.WipeDisk() },
 		"corrupt":         func(replica *replicasim.Replica, _ replicasim.DiskImage) { replica.CorruptLog() },
 		"restored files":  (*replicasim.Replica).RestoreFiles,
 		"restored volume": (*replicasim.Replica).RestoreVolume,
@@ -95,12 +95,12 @@ func TestDamagedReplicaRejoinsUnderNewRaftID(t *testing.T) {
 			forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
 				target, other := s.Replicas[0], s.Replicas[1]
 				image, previousID := target.CopyDisk(), target.GetStatus().Member.RaftId
-				s.enroll(other, 200)
+				s.enrollPatients(other, 200)
 				s.RunFor(time.Second)
 				damage(target, image)
 				target.ModelsMissing = true
-				target.Start()
-				s.enroll(target, 1)
+				target.StartProcess()
+				s.enrollPatients(target, 1)
 				s.RunFor(2 * time.Second)
 				require.NotEqual(t, previousID, target.GetStatus().Member.RaftId)
 				require.False(t, target.GetStatus().Member.Voter, "promoted before its models were repaired")
@@ -121,38 +121,38 @@ func TestRolledBackReplicaDoesNotLoseWrite(t *testing.T) {
 		},
 		"the evidence survives another restart": func(s *simulation, b, _ *replicasim.Replica, image replicasim.DiskImage) {
 			b.RestoreFiles(image)
-			b.Start()
+			b.StartProcess()
 			s.RunFor(time.Second)
-			b.Crash()
+			b.CrashProcess()
 		},
 		"a peer remembers the longer log": func(s *simulation, b, c *replicasim.Replica, image replicasim.DiskImage) {
-			s.Network.Heal()
-			s.Network.Block(c.Name, b.Name)
+			s.Network.UnblockLinks()
+			s.Network.BlockLink(c.Name, b.Name)
 			s.RunFor(time.Second)
 			b.RestoreVolume(image)
 		},
 		"an aggregator remembers the position": func(s *simulation, b, c *replicasim.Replica, image replicasim.DiskImage) {
 			b.RestoreVolume(image)
-			c.Submit(newHeartbeat(&v1.HeartbeatRequest{KnownPosition: s.maxPosition}), nil)
+			c.SubmitRequest(newHeartbeat(&v1.HeartbeatRequest{KnownPosition: s.maxPosition}), nil)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
 				replicas := s.listByRole()
 				a, b, c := replicas[0], replicas[1], replicas[2]
-				s.enroll(a, 3)
+				s.enrollPatients(a, 3)
 				s.RunFor(time.Second)
 				image := b.CopyDisk()
-				s.Isolate(c)
-				s.enroll(b, 1)
+				s.IsolateReplica(c)
+				s.enrollPatients(b, 1)
 				s.RunFor(time.Second)
-				a.Crash()
+				a.CrashProcess()
 				restore(s, b, c, image)
-				s.Network.Heal()
-				b.Start()
+				s.Network.UnblockLinks()
+				b.StartProcess()
 				s.requireNoWrite(b, c)
-				a.Start()
-				s.enroll(c, 1)
+				a.StartProcess()
+				s.enrollPatients(c, 1)
 				s.waitUntilHealthy()
 				s.checkHistory(s.Replicas...)
 			})
@@ -165,26 +165,26 @@ func TestColdStartElectsBestLogDespiteCopiedFiles(t *testing.T) {
 		replicas := s.listByRole()
 		a, b, c := replicas[0], replicas[1], replicas[2]
 		image := b.CopyDisk()
-		s.Isolate(c)
-		s.enroll(a, 1)
+		s.IsolateReplica(c)
+		s.enrollPatients(a, 1)
 		a.RestoreFiles(a.CopyDisk())
 		b.RestoreFiles(image)
 		c.RestoreFiles(c.CopyDisk())
-		s.Network.Heal()
+		s.Network.UnblockLinks()
 		for _, replica := range s.Replicas {
-			replica.Start()
+			replica.StartProcess()
 		}
-		s.enroll(b, 1)
+		s.enrollPatients(b, 1)
 		s.checkHistory(s.Replicas...)
 	})
 }
 
 func TestEmptyMajorityNeverStartsNewHistory(t *testing.T) {
 	forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
-		s.enroll(s.Replicas[0], 1)
+		s.enrollPatients(s.Replicas[0], 1)
 		for _, replica := range s.Replicas[1:] {
-			replica.Wipe()
-			replica.Start()
+			replica.WipeDisk()
+			replica.StartProcess()
 		}
 		s.requireNoWrite(s.Replicas...)
 	})
@@ -194,20 +194,20 @@ func TestEmptyMajorityNeverStartsNewHistory(t *testing.T) {
 func TestTwoRolledBackReplicasOfFiveDoNotLoseWrite(t *testing.T) {
 	forEachSeed(t, []int{5}, func(_ *testing.T, s *simulation) {
 		replicas := s.listByRole()
-		s.enroll(replicas[0], 3)
+		s.enrollPatients(replicas[0], 3)
 		s.RunFor(time.Second)
 		images := []replicasim.DiskImage{replicas[1].CopyDisk(), replicas[2].CopyDisk()}
-		s.Isolate(replicas[3])
-		s.Isolate(replicas[4])
-		s.enroll(replicas[1], 1)
-		replicas[0].Crash()
+		s.IsolateReplica(replicas[3])
+		s.IsolateReplica(replicas[4])
+		s.enrollPatients(replicas[1], 1)
+		replicas[0].CrashProcess()
 		for i, image := range images {
 			replicas[1+i].RestoreFiles(image)
-			replicas[1+i].Start()
+			replicas[1+i].StartProcess()
 		}
-		s.Network.Heal()
+		s.Network.UnblockLinks()
 		s.requireNoWrite(replicas[1:]...)
-		replicas[0].Start()
+		replicas[0].StartProcess()
 		s.waitUntilHealthy()
 		s.checkHistory(s.Replicas...)
 	})
@@ -217,13 +217,13 @@ func TestWritesResumeAfterCrashOfMajority(t *testing.T) {
 	forEachSeed(t, []int{3, 5}, func(_ *testing.T, s *simulation) {
 		replicas := s.listByRole()
 		majority, minority := replicas[:len(replicas)/2+1], replicas[len(replicas)/2+1:]
-		s.enroll(minority[0], 50)
+		s.enrollPatients(minority[0], 50)
 		for _, replica := range majority {
-			replica.Crash()
+			replica.CrashProcess()
 		}
 		s.requireNoWrite(minority...)
 		// One follower completes a majority. The former leader stays down.
-		majority[1].Start()
+		majority[1].StartProcess()
 		s.requireWriteWithin(2*time.Second, minority[0])
 		s.checkHistory(append(minority, majority[1])...)
 	})

@@ -73,8 +73,8 @@ func (r *Replica) IsPaused() bool {
 	return r.IsRunning() && r.cluster.now < r.process.pausedUntil
 }
 
-// Start starts the replica if it is stopped.
-func (r *Replica) Start() {
+// StartProcess starts the replica if it is stopped.
+func (r *Replica) StartProcess() {
 	if r.IsRunning() {
 		return
 	}
@@ -101,32 +101,32 @@ func (r *Replica) Start() {
 	if c.options.OnStart != nil {
 		c.options.OnStart(r, r.disk)
 	}
-	p.schedule(c.DrawDuration(core.TickInterval), p.tick)
+	p.scheduleInput(c.DrawDuration(core.TickInterval), p.tickCore)
 }
 
-// Crash cuts the power: unsynced writes are lost, and a write in flight may or may not be durable.
-func (r *Replica) Crash() {
+// CrashProcess cuts the power: unsynced writes are lost, and a write in flight may or may not be durable.
+func (r *Replica) CrashProcess() {
 	if !r.IsRunning() {
 		return
 	}
 	c, p := r.cluster, r.process
 	if p.write != nil && c.Random.IntN(2) == 0 {
-		c.checkError(p.storage.Write(p.write))
+		c.checkError(p.storage.RunWriteTask(p.write))
 	}
 	r.disk, r.process = r.disk.CrashClone(vfs.CrashCloneCfg{}), nil
 	c.checkError(p.storage.Close())
 }
 
-// Pause stops the process for duration. Its clocks run, and its inputs queue up.
-func (r *Replica) Pause(duration time.Duration) {
+// PauseProcess stops the process for duration. Its clocks run, and its inputs queue up.
+func (r *Replica) PauseProcess(duration time.Duration) {
 	if r.IsRunning() {
 		r.process.pausedUntil = r.cluster.now + duration
 	}
 }
 
-// Wipe crashes the replica and empties its disk.
-func (r *Replica) Wipe() {
-	r.Crash()
+// WipeDisk crashes the replica and empties its disk.
+func (r *Replica) WipeDisk() {
+	r.CrashProcess()
 	r.disk = vfs.NewCrashableMem()
 }
 
@@ -143,13 +143,13 @@ func (r *Replica) RestoreFiles(image DiskImage) {
 
 // RestoreVolume crashes the replica and returns its disk to image, file metadata included.
 func (r *Replica) RestoreVolume(image DiskImage) {
-	r.Crash()
+	r.CrashProcess()
 	r.disk, r.copyCount = image.files.CrashClone(vfs.CrashCloneCfg{}), image.copyCount
 }
 
 // CorruptLog crashes the replica and damages the first record of its oldest log segment.
 func (r *Replica) CorruptLog() {
-	r.Crash()
+	r.CrashProcess()
 	directory := r.disk.PathJoin(dataDirectory, storage.LogDirectoryName)
 	names, err := r.disk.List(directory)
 	if err != nil || len(names) == 0 {
@@ -177,31 +177,31 @@ func (r *Replica) GetLedger() *ledger.Ledger {
 	return r.process.storage.GetLedger()
 }
 
-// Submit starts a request at the replica, which retries it until cancel is called.
+// SubmitRequest starts a request at the replica, which retries it until cancel is called.
 // callback runs at most once, and never if the replica is stopped or crashes first.
-func (r *Replica) Submit(request *peerv1.Request, callback func(*peerv1.Response)) (cancel func()) {
+func (r *Replica) SubmitRequest(request *peerv1.Request, callback func(*peerv1.Response)) (cancel func()) {
 	p := r.process
 	if p == nil {
 		return func() {}
 	}
 	var id uint64
-	p.schedule(0, func() {
-		id = p.core.Submit(request)
+	p.scheduleInput(0, func() {
+		id = p.core.SubmitRequest(request)
 		p.callbacks[id] = callback
 	})
 	return func() {
-		p.schedule(0, func() {
-			p.core.Cancel(id)
+		p.scheduleInput(0, func() {
+			p.core.CancelRequest(id)
 			delete(p.callbacks, id)
 		})
 	}
 }
 
-// Propose is Submit for commands.
-func (r *Replica) Propose(commands []*v1.Command, callback func([]*v1.Result)) (cancel func()) {
+// ProposeCommands is SubmitRequest for commands.
+func (r *Replica) ProposeCommands(commands []*v1.Command, callback func([]*v1.Result)) (cancel func()) {
 	request, err := core.NewProposal(commands)
 	if !r.cluster.checkError(err) {
 		return func() {}
 	}
-	return r.Submit(request, func(response *peerv1.Response) { callback(response.Results) })
+	return r.SubmitRequest(request, func(response *peerv1.Response) { callback(response.Results) })
 }

@@ -42,7 +42,7 @@ func (s *Storage) newTransferPath() string {
 // WriteSnapshot writes a checkpoint of the ledger to writer, for a task of the core.
 func (s *Storage) WriteSnapshot(ctx context.Context, task core.SnapshotTask, writer io.Writer) (err error) {
 	fileSystem, directory := s.options.FS, s.newTransferPath()
-	state, err := s.ledger.Checkpoint(ctx, directory)
+	state, err := s.ledger.CreateCheckpoint(ctx, directory)
 	if err != nil {
 		return err
 	}
@@ -160,7 +160,7 @@ func (s *Storage) restoreSnapshot(index uint64) error {
 	directory := s.newTransferPath()
 	_, err := vfs.Clone(s.options.FS, s.options.FS, s.getSnapshotPath(index), directory, vfs.CloneSync, vfs.CloneTryLink)
 	if err == nil {
-		err = s.ledger.Restore(directory, index)
+		err = s.ledger.RestoreCheckpoint(directory, index)
 	}
 	if err != nil {
 		return fmt.Errorf("restore snapshot %d: %w", index, err)

@@ -47,7 +47,7 @@ type Options struct {
 	Logger       *slog.Logger
 }
 
-// Storage is an open data directory. Write, Apply and Flush each have one caller
+// Storage is an open data directory. RunWriteTask, RunApplyTask and FlushLedger each have one caller
 // at a time. All methods except Close may run concurrently with each other.
 type Storage struct {
 	options Options
@@ -67,13 +67,13 @@ func (o Options) openLog() (*raftlog.Log, *raftlog.Content, error) {
 	return raftlog.Open(raftlog.Options{FS: o.FS, Directory: o.getPath(LogDirectoryName), SegmentBytes: o.SegmentBytes, GetFileID: o.GetFileID}, o.Name)
 }
 
-// Bootstrap prepares the directory of one member of a new cluster.
-func Bootstrap(options Options, members []*v1.Member) error {
-	return BootstrapAfter(options, members, nil)
+// BootstrapMember prepares the directory of one member of a new cluster.
+func BootstrapMember(options Options, members []*v1.Member) error {
+	return BootstrapAfterEntry(options, members, nil)
 }
 
-// BootstrapAfter is Bootstrap for a ledger that has applied the entries through base, unless that is nil.
-func BootstrapAfter(options Options, members []*v1.Member, base *peerv1.EntryID) error {
+// BootstrapAfterEntry is BootstrapMember for a ledger that has applied the entries through base, unless that is nil.
+func BootstrapAfterEntry(options Options, members []*v1.Member, base *peerv1.EntryID) error {
 	record, err := core.NewBootstrapRecord(options.Name, members)
 	if err != nil {
 		return err
@@ -88,7 +88,7 @@ func BootstrapAfter(options Options, members []*v1.Member, base *peerv1.EntryID)
 	if err != nil {
 		return err
 	}
-	return errors.Join(log.Append(record), log.Close())
+	return errors.Join(log.AppendRecord(record), log.Close())
 }
 
 // Open opens or creates the directory, and applies the committed entries that
@@ -153,7 +153,7 @@ func (s *Storage) replayContent(content *raftlog.Content) error {
 	if state.AppliedIndex > baseIndex && content.Entries[state.AppliedIndex-baseIndex-1].Term != state.AppliedTerm {
 		return fmt.Errorf("%w: entry %d is not the one that the ledger applied", raftlog.ErrCorrupt, state.AppliedIndex)
 	}
-	_, err := s.Apply(&core.ApplyTask{Entries: content.Entries[state.AppliedIndex-baseIndex : commitIndex-baseIndex]})
+	_, err := s.RunApplyTask(&core.ApplyTask{Entries: content.Entries[state.AppliedIndex-baseIndex : commitIndex-baseIndex]})
 	return errors.Join(err, s.removeObsoleteSnapshots())
 }
 
@@ -162,21 +162,21 @@ func (s *Storage) GetLedger() *ledger.Ledger {
 	return s.ledger
 }
 
-// Write carries out a task of the core. An error is fatal.
-func (s *Storage) Write(task *core.WriteTask) error {
-	if err := s.log.Append(task.Record); err != nil || task.CompactIndex == 0 {
+// RunWriteTask carries out a task of the core. An error is fatal.
+func (s *Storage) RunWriteTask(task *core.WriteTask) error {
+	if err := s.log.AppendRecord(task.Record); err != nil || task.CompactIndex == 0 {
 		return err
 	}
-	return s.log.Compact(task.CompactIndex)
+	return s.log.CompactSegments(task.CompactIndex)
 }
 
-// PrepareSegment allocates the next log segment ahead of Write.
+// PrepareSegment allocates the next log segment ahead of RunWriteTask.
 func (s *Storage) PrepareSegment() error {
 	return s.log.PrepareSegment()
 }
 
-// Apply carries out a task of the core and returns the results of each entry. An error is fatal.
-func (s *Storage) Apply(task *core.ApplyTask) ([][]*v1.Result, error) {
+// RunApplyTask carries out a task of the core and returns the results of each entry. An error is fatal.
+func (s *Storage) RunApplyTask(task *core.ApplyTask) ([][]*v1.Result, error) {
 	if task.Snapshot != nil {
 		return nil, s.recordDamage(s.restoreSnapshot(task.Snapshot.Index))
 	}
@@ -184,7 +184,7 @@ func (s *Storage) Apply(task *core.ApplyTask) ([][]*v1.Result, error) {
 	for i, entry := range task.Entries {
 		decoded, err := core.DecodeEntry(entry)
 		if err == nil {
-			results[i], err = s.ledger.Apply(decoded)
+			results[i], err = s.ledger.ApplyEntry(decoded)
 		}
 		if err != nil {
 			return nil, s.recordDamage(err)
@@ -193,10 +193,10 @@ func (s *Storage) Apply(task *core.ApplyTask) ([][]*v1.Result, error) {
 	return results, nil
 }
 
-// Flush makes the ledger durable and returns the index through which it is.
+// FlushLedger makes the ledger durable and returns the index through which it is.
 // After an error that index is 0; the log still holds everything.
-func (s *Storage) Flush(ctx context.Context) (uint64, error) {
-	index, err := s.ledger.Flush(ctx)
+func (s *Storage) FlushLedger(ctx context.Context) (uint64, error) {
+	index, err := s.ledger.FlushEntries(ctx)
 	return index, errors.Join(err, s.removeObsoleteSnapshots())
 }
 

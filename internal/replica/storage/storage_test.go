@@ -31,7 +31,7 @@ func openStorage(t testing.TB, disk *vfs.MemFS) *Storage {
 }
 
 func openBootstrapped(t testing.TB, disk *vfs.MemFS) *Storage {
-	require.NoError(t, Bootstrap(newOptions(disk), []*v1.Member{{Name: "ledger-0", Address: "host:1"}}))
+	require.NoError(t, BootstrapMember(newOptions(disk), []*v1.Member{{Name: "ledger-0", Address: "host:1"}}))
 	return openStorage(t, disk)
 }
 
@@ -48,7 +48,7 @@ func TestRestartFinishesSnapshotThatTheLogNames(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, openStorage(t, disk.CrashClone(vfs.CrashCloneCfg{})).GetLedger().GetState().AppliedIndex)
 
-	require.NoError(t, s.Write(&core.WriteTask{Record: &peerv1.LogRecord{Snapshot: header.LastEntry}}))
+	require.NoError(t, s.RunWriteTask(&core.WriteTask{Record: &peerv1.LogRecord{Snapshot: header.LastEntry}}))
 	require.Len(t, openStorage(t, disk.CrashClone(vfs.CrashCloneCfg{})).GetLedger().GetState().Membership.Members, 1)
 }
 

@@ -22,8 +22,8 @@ type sender struct {
 	wakeup chan struct{}
 }
 
-// Send queues envelope, which must not be modified afterwards. It never blocks.
-func (t *Transport) Send(address string, envelope *peerv1.Envelope) {
+// SendEnvelope queues envelope, which must not be modified afterwards. It never blocks.
+func (t *Transport) SendEnvelope(address string, envelope *peerv1.Envelope) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s := t.senders[address]
@@ -45,9 +45,9 @@ func (t *Transport) Send(address string, envelope *peerv1.Envelope) {
 }
 
 // runSender serves one connection. When that fails the sender is dropped with
-// its queue, whose envelopes are stale by then, and the next Send starts another.
+// its queue, whose envelopes are stale by then, and the next SendEnvelope starts another.
 func (t *Transport) runSender(address string, s *sender) {
-	conn, release, err := t.connect(address, kindEnvelopes)
+	conn, release, err := t.openConnection(address, kindEnvelopes)
 	if err == nil {
 		err = t.writeEnvelopes(conn, s)
 		release()

@@ -80,8 +80,8 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
-// connect opens a connection of the given kind, which Close also ends. release closes it.
-func (t *Transport) connect(address string, kind byte) (conn net.Conn, release func(), err error) {
+// openConnection opens a connection of the given kind, which Close also ends. release closes it.
+func (t *Transport) openConnection(address string, kind byte) (conn net.Conn, release func(), err error) {
 	ctx, cancel := context.WithTimeout(t.lifetime, dialTimeout)
 	defer cancel()
 	if conn, err = t.dial(ctx, address); err != nil {
@@ -113,7 +113,7 @@ func abortConnection(conn net.Conn) {
 
 // SendSnapshot sends the output of write, and returns nil once the recipient has handled it.
 func (t *Transport) SendSnapshot(address string, write func(io.Writer) error) error {
-	conn, release, err := t.connect(address, kindSnapshot)
+	conn, release, err := t.openConnection(address, kindSnapshot)
 	if err != nil {
 		return err
 	}
@@ -128,8 +128,8 @@ func (t *Transport) SendSnapshot(address string, write func(io.Writer) error) er
 	return nil
 }
 
-// Serve handles an inbound connection from the replica named sender until it ends, and closes it.
-func (t *Transport) Serve(conn net.Conn, sender string, handler Handler) {
+// ServeConnection handles an inbound connection from the replica named sender until it ends, and closes it.
+func (t *Transport) ServeConnection(conn net.Conn, sender string, handler Handler) {
 	defer t.trackConnection(conn)()
 	t.mutex.Lock()
 	if t.lifetime.Err() != nil {

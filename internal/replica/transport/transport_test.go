@@ -40,7 +40,7 @@ func newLoopback(t *testing.T, handler Handler, blackHoleCount int) (*Transport,
 			if blackHoleCount--; blackHoleCount >= 0 {
 				defer conn.Close()
 			} else {
-				go transport.Serve(conn, "ledger-0", handler)
+				go transport.ServeConnection(conn, "ledger-0", handler)
 			}
 		}
 	}()
@@ -53,7 +53,7 @@ func newLoopback(t *testing.T, handler Handler, blackHoleCount int) (*Transport,
 
 func sendUntilReceived(t *testing.T, transport *Transport, address string, handler *testHandler) {
 	require.Eventually(t, func() bool {
-		transport.Send(address, &peerv1.Envelope{RaftMessages: [][]byte{make([]byte, 1<<20)}})
+		transport.SendEnvelope(address, &peerv1.Envelope{RaftMessages: [][]byte{make([]byte, 1<<20)}})
 		return handler.envelopeCount.Load() > 0
 	}, 30*time.Second, 50*time.Millisecond)
 }

@@ -108,7 +108,7 @@ model: {architecture: logistic, preset: ecg_beats}`)
 		require.Equal(t, http.StatusUnauthorized, response.StatusCode)
 	}
 
-	require.NoError(t, e.Kill(e.ListNodes(pki.RoleAggregator)[0]))
+	require.NoError(t, e.KillNode(e.ListNodes(pki.RoleAggregator)[0]))
 	p.waitForText("#live-round", "Aggregators that did not answer: 1.")
 }
 

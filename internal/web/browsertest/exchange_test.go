@@ -33,10 +33,10 @@ type exchange struct {
 func startExchange(t *testing.T, ledgerCount int) *exchange {
 	findChromium(t)
 	var ports freeport.Pool
-	t.Cleanup(ports.Release)
+	t.Cleanup(ports.ReleaseAddresses)
 	address, err := ports.ReserveAddress()
 	require.NoError(t, err)
-	return &exchange{Cluster: clustertest.Start(t, cluster.Options{LedgerCount: ledgerCount}), t: t, portalAddress: address}
+	return &exchange{Cluster: clustertest.StartCluster(t, cluster.Options{LedgerCount: ledgerCount}), t: t, portalAddress: address}
 }
 
 func (e *exchange) newCommand(arguments ...string) *exec.Cmd {

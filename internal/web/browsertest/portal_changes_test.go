@@ -16,7 +16,7 @@ import (
 
 // restoreBackup stops the cluster, and starts one that is restored from the backup.
 func (e *exchange) restoreBackup(backupDirectory string) {
-	require.NoError(e.t, e.Stop())
+	require.NoError(e.t, e.StopNodes())
 	var ports freeport.Pool
 	addresses := make([]string, 3)
 	for index := range addresses {
@@ -26,8 +26,8 @@ func (e *exchange) restoreBackup(backupDirectory string) {
 	}
 	directory := e.t.TempDir()
 	e.runCommand("restore", backupDirectory, "--cluster", directory, "--ledger-address", addresses[0], "--aggregator-address", addresses[1]+","+addresses[2])
-	ports.Release()
-	e.Cluster = clustertest.Start(e.t, cluster.Options{Directory: directory})
+	ports.ReleaseAddresses()
+	e.Cluster = clustertest.StartCluster(e.t, cluster.Options{Directory: directory})
 }
 
 func TestPatientSignsAgainAfterAmendmentAndRestore(t *testing.T) {

@@ -154,11 +154,11 @@ func TestRevocationWithoutMajorityIsPendingUntilAcknowledged(t *testing.T) {
 	p.waitUntil("navigator.serviceWorker.ready")
 	ledgers := e.ListNodes(pki.RoleLedger)
 
-	require.NoError(t, e.Kill(ledgers[0]))
+	require.NoError(t, e.KillNode(ledgers[0]))
 	p.pressButtons("#review-2", "#dialog-submit")
 	p.waitForText("#study-2", "Taking part until")
 
-	require.NoError(t, e.Kill(ledgers[1]))
+	require.NoError(t, e.KillNode(ledgers[1]))
 	// A renewal that is still pending at the revocation must not outlast it, whichever commits first.
 	p.pressButtons("#review-1", "#dialog-submit")
 	p.waitForText("#study-1", "Joining: not saved yet")
@@ -180,8 +180,8 @@ func TestRevocationWithoutMajorityIsPendingUntilAcknowledged(t *testing.T) {
 	requirePending()
 
 	e.startPortal()
-	require.NoError(t, e.Restart(ledgers[0]))
-	require.NoError(t, e.Restart(ledgers[1]))
+	require.NoError(t, e.RestartNode(ledgers[0]))
+	require.NoError(t, e.RestartNode(ledgers[1]))
 	p.waitForText("#status", "Saved.\n\nYou revoked consent for all studies.")
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()

@@ -40,8 +40,8 @@ func NewTableEvaluator(initialModel *tensor.Model, path string) (Evaluator, erro
 		if err != nil {
 			return nil, err
 		}
-		metrics := evaluator.Evaluate(model.Parameters)
-		name, value := metrics.Summarize()
+		metrics := evaluator.EvaluateParameters(model.Parameters)
+		name, value := metrics.ComputeSummary()
 		values := map[string]float64{name: value}
 		if metrics.F1ByClass != nil {
 			values["accuracy"] = metrics.Accuracy
