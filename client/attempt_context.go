@@ -21,8 +21,6 @@ type attemptContext struct {
 	// session is nil for a pooled call.
 	session *sessionCache
 	cancel  context.CancelCauseFunc
-	// startTime is when the attempt began to wait for a connection.
-	startTime time.Time
 
 	mutex    sync.Mutex
 	timer    *time.Timer
@@ -32,8 +30,7 @@ type attemptContext struct {
 type attemptContextKey struct{}
 
 func newAttemptContext(parent context.Context, target *server, session *sessionCache, timeout time.Duration) *attemptContext {
-	now := time.Now()
-	a := &attemptContext{server: target, session: session, startTime: now, deadline: now.Add(timeout)}
+	a := &attemptContext{server: target, session: session, deadline: time.Now().Add(timeout)}
 	a.Context, a.cancel = context.WithCancelCause(parent)
 	a.timer = time.AfterFunc(timeout, func() { a.cancel(errAttemptTimeout) })
 	return a
@@ -49,18 +46,9 @@ func (a *attemptContext) Value(key any) any {
 
 // extendTimeout allows for the transfer of byteCount more bytes.
 func (a *attemptContext) extendTimeout(byteCount int) {
-	a.extendDeadline(time.Duration(byteCount) * timeoutPerByte)
-}
-
-// restartTimeout gives a pooled attempt its whole timeout once it has a
-// connection. A timeout closes the connection, so a queue that consumed the
-// timeout would cost a handshake per request, and would never drain.
-func (a *attemptContext) restartTimeout() { a.extendDeadline(time.Since(a.startTime)) }
-
-func (a *attemptContext) extendDeadline(duration time.Duration) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.deadline = a.deadline.Add(duration)
+	a.deadline = a.deadline.Add(time.Duration(byteCount) * timeoutPerByte)
 	a.timer.Reset(time.Until(a.deadline))
 }
 

@@ -55,7 +55,7 @@ type Options struct {
 	// Observer receives every attempt of every call, on the calling goroutine.
 	Observer func(Attempt)
 	// AttemptTimeout is the timeout of an attempt before the allowance of 1 s
-	// per MB. It applies separately to the wait for a pooled connection. The default is 1 s.
+	// per MB. It starts after any wait for a pooled connection. The default is 1 s.
 	AttemptTimeout time.Duration
 	// MaxPooledConnections bounds the pooled connections to one server. The default is 256.
 	MaxPooledConnections int
@@ -91,10 +91,10 @@ type server struct {
 	protocol.Server
 	services *controlServices
 	pool     *connectionPool
-	// attemptSlots has one element per pooled attempt in progress. All servers of a role share it.
-	attemptSlots chan struct{}
-	// lastFailure is when a pooled attempt last got no answer.
-	lastFailure atomic.Pointer[time.Time]
+	// slots has one element per pooled attempt in progress.
+	slots chan struct{}
+	// lastFailure is the last pooled attempt that got no answer.
+	lastFailure atomic.Pointer[Attempt]
 }
 
 // New returns a Client of cluster. It opens no connection.
@@ -128,13 +128,11 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 		c.ledgerTLS.Certificates = []tls.Certificate{*options.Credential}
 	}
 	c.controlTransport = c.newControlTransport()
-	ledgerSlots := make(chan struct{}, options.MaxPooledConnections*len(cluster.Ledgers)+maxQueuedAttempts)
 	for _, ledger := range cluster.Ledgers {
-		c.ledgers = append(c.ledgers, &server{Server: ledger, services: newControlServices(c, ledger.Address), attemptSlots: ledgerSlots})
+		c.ledgers = append(c.ledgers, &server{Server: ledger, services: newControlServices(c, ledger.Address), slots: make(chan struct{}, options.MaxPooledConnections)})
 	}
-	aggregatorSlots := make(chan struct{}, options.MaxPooledConnections*len(cluster.Aggregators)+maxQueuedAttempts)
 	for _, aggregator := range cluster.Aggregators {
-		c.aggregators = append(c.aggregators, &server{Server: aggregator, pool: newConnectionPool(options.MaxPooledConnections), attemptSlots: aggregatorSlots})
+		c.aggregators = append(c.aggregators, &server{Server: aggregator, pool: new(connectionPool), slots: make(chan struct{}, options.MaxPooledConnections)})
 	}
 	return c, nil
 }

@@ -61,26 +61,14 @@ func (c *Client) dialTLS(ctx context.Context, address string, template *tls.Conf
 // HTTP messages delimit themselves, and the alert would wake the server once more.
 func (c *connection) closeSocket() { _ = c.socket.Close() }
 
-// connectionPool bounds the pooled connections to one aggregator, and keeps the idle ones.
+// connectionPool keeps the idle pooled connections to one aggregator.
 type connectionPool struct {
-	// slots has one element per request in flight.
-	slots chan struct{}
 	mutex sync.Mutex
 	idle  []*connection
 }
 
-func newConnectionPool(capacity int) *connectionPool {
-	return &connectionPool{slots: make(chan struct{}, capacity)}
-}
-
-// acquireSlot returns the most recently used idle connection, or nil if the
-// caller must dial. After a success the caller must call releaseSlot.
-func (p *connectionPool) acquireSlot(ctx context.Context) (*connection, error) {
-	select {
-	case p.slots <- struct{}{}:
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
+// takeConnection returns the most recently used idle connection, or nil if the caller must dial.
+func (p *connectionPool) takeConnection() *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var conn *connection
@@ -88,17 +76,16 @@ func (p *connectionPool) acquireSlot(ctx context.Context) (*connection, error) {
 		conn, p.idle[last] = p.idle[last], nil
 		p.idle = p.idle[:last]
 	}
-	return conn, nil
+	return conn
 }
 
-// releaseSlot keeps conn for reuse, unless it is nil.
-func (p *connectionPool) releaseSlot(conn *connection) {
+// returnConnection keeps conn for reuse, unless it is nil.
+func (p *connectionPool) returnConnection(conn *connection) {
 	if conn != nil {
 		p.mutex.Lock()
+		defer p.mutex.Unlock()
 		p.idle = append(p.idle, conn)
-		p.mutex.Unlock()
 	}
-	<-p.slots
 }
 
 func (p *connectionPool) closeIdleConnections() {

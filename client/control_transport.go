@@ -6,8 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptrace"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -85,7 +83,7 @@ func (h controlHTTPClient) Do(request *http.Request) (*http.Response, error) {
 	var response *http.Response
 	var err error
 	if attempt.session == nil {
-		response, err = h.sendOnPooledConnection(attempt, request)
+		response, err = h.client.controlTransport.RoundTrip(request)
 	} else {
 		response, err = h.sendOnNewConnection(attempt, request)
 	}
@@ -97,13 +95,6 @@ func (h controlHTTPClient) Do(request *http.Request) (*http.Response, error) {
 		io.Closer
 	}{timeoutExtendingReader{response.Body, attempt}, response.Body}
 	return response, nil
-}
-
-func (h controlHTTPClient) sendOnPooledConnection(attempt *attemptContext, request *http.Request) (*http.Response, error) {
-	// net/http gets another connection if a reused one turns out to be closed.
-	restartOnce := sync.OnceFunc(attempt.restartTimeout)
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { restartOnce() }}
-	return h.client.controlTransport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 }
 
 // sendOnNewConnection uses a connection that ends with the attempt.

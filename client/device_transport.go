@@ -51,13 +51,9 @@ type deviceResponse struct {
 func (c *Client) sendDeviceRequest(attempt *attemptContext, kept *connection, request []byte) ([]byte, *connection, error) {
 	attempt.extendTimeout(len(request))
 	if attempt.session == nil {
-		idle, err := attempt.server.pool.acquireSlot(attempt)
-		if err != nil {
-			return nil, nil, err
-		}
-		attempt.restartTimeout()
-		response, err := c.exchangeOrRedial(attempt, idle, &c.pooledAggregatorSession, request)
-		attempt.server.pool.releaseSlot(response.conn)
+		pool := attempt.server.pool
+		response, err := c.exchangeOrRedial(attempt, pool.takeConnection(), &c.pooledAggregatorSession, request)
+		pool.returnConnection(response.conn)
 		return response.body, nil, err
 	}
 	response, err := c.exchangeOrRedial(attempt, kept, attempt.session, request)

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"testing"
@@ -55,33 +56,46 @@ func TestWaitForPooledConnectionLeavesWholeTimeout(t *testing.T) {
 	}
 }
 
-func TestBacklogOfPooledCallsWaitsWithoutAttempts(t *testing.T) {
+func TestQueueOfAStalledServerFailsWithItsFirstTimeout(t *testing.T) {
 	t.Parallel()
-	const callCount, expectedLimit = 1500, 1024 + 3
+	const callCount = 100
 	mock := startMockExchange(t)
 	mock.serveHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { stallRequest(request) }))
-	observed := make(chan client.Attempt, callCount)
+	attempts := make(chan client.Attempt, callCount)
 	c := mock.newClient(t, client.Options{
-		Connections: client.Pooled, MaxPooledConnections: 1, AttemptTimeout: time.Second,
-		Observer: func(attempt client.Attempt) { observed <- attempt },
+		Connections: client.Pooled, MaxPooledConnections: 1, AttemptTimeout: 2 * time.Second,
+		Observer: func(attempt client.Attempt) { attempts <- attempt },
 	})
 	key := generateKey(t)
 	for range callCount {
 		go func() {
-			_, _ = c.NewPatient(protocol.NewID(), key).Revoke(t.Context(), mockStudy, client.MaxAttempts(1))
+			_, _ = c.NewPatient(protocol.NewID(), key).Revoke(t.Context(), mockStudy, client.OnlyAt("ledger-0"), client.MaxAttempts(1))
 		}()
 	}
-	attempts := make([]client.Attempt, callCount)
-	for i := range attempts {
-		attempts[i] = <-observed
+	for range callCount {
+		attempt := <-attempts
+		require.False(t, attempt.Answered)
+		require.ErrorContains(t, attempt.Err, "attempt timeout")
 	}
-	for _, attempt := range attempts {
-		concurrentCount := 0
-		for _, other := range attempts {
-			if !other.SendTime.After(attempt.SendTime) && other.ReplyTime.After(attempt.SendTime) {
-				concurrentCount++
-			}
-		}
-		require.LessOrEqual(t, concurrentCount, expectedLimit)
-	}
+	require.Less(t, mock.dialCount.Load(), int64(callCount/10))
+}
+
+func TestCallThatEndsInTheQueueIsObservedAsUnanswered(t *testing.T) {
+	t.Parallel()
+	mock := startMockExchange(t)
+	received := make(chan struct{}, 1)
+	mock.serveHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		received <- struct{}{}
+		stallRequest(request)
+	}))
+	c, key := mock.newClient(t, client.Options{Connections: client.Pooled, MaxPooledConnections: 1}), generateKey(t)
+	go func() { _, _ = c.NewDevice(key).CheckIn(t.Context(), mockStudy, 3, client.OnlyAt("aggregator-0")) }()
+	<-received
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	var observed client.Attempt
+	_, err := c.NewDevice(key).CheckIn(ctx, mockStudy, 3, client.OnlyAt("aggregator-0"), client.Observe(func(attempt client.Attempt) { observed = attempt }))
+	require.Error(t, err)
+	require.False(t, observed.Answered)
+	require.ErrorIs(t, observed.Err, context.DeadlineExceeded)
 }

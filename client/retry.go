@@ -18,9 +18,6 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 	// failureMemory is how long pooled calls avoid starting at a server that gave no answer.
 	failureMemory = 2 * time.Second
-	// maxQueuedAttempts bounds the pooled attempts beyond the pools' capacity. Further calls
-	// wait before they sign or start a timeout: a backlog that timed out and retried would take all CPU time.
-	maxQueuedAttempts = 1024
 )
 
 // Attempt describes one request to one server.
@@ -103,13 +100,9 @@ func (c *Client) retryCall(ctx context.Context, call call, options []CallOption,
 		if !call.pinned {
 			index = selectServer(len(call.servers), firstIndex, rotationOffset, attemptCount)
 		}
-		target := call.servers[index]
-		if !call.acquireAttemptSlot(ctx, target) {
-			break
-		}
 		attemptCount++
+		target := call.servers[index]
 		attempt, retryable := c.runAttempt(ctx, &call, target, attemptCount, send)
-		call.releaseAttemptSlot(target)
 		if !retryable {
 			return attempt.Err
 		}
@@ -131,39 +124,12 @@ func (c *Client) retryCall(ctx context.Context, call call, options []CallOption,
 	}
 }
 
-// acquireAttemptSlot returns false if ctx ends first.
-func (c *call) acquireAttemptSlot(ctx context.Context, target *server) bool {
-	if c.session != nil {
-		return true
-	}
-	select {
-	case target.attemptSlots <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func (c *call) releaseAttemptSlot(target *server) {
-	if c.session == nil {
-		<-target.attemptSlots
-	}
-}
-
 func (c *Client) runAttempt(ctx context.Context, call *call, target *server, number int, send func(*attemptContext) error) (_ Attempt, retryable bool) {
 	attempt := Attempt{Operation: call.operation, Server: target.Name, Number: number, SendTime: time.Now(), Answered: true}
-	attemptCtx := newAttemptContext(ctx, target, call.session, c.options.AttemptTimeout+call.extraTimeout)
-	err := send(attemptCtx)
-	attempt.ReplyTime = time.Now()
-	if err != nil {
-		attempt.Answered, retryable, attempt.Err = classifyError(err)
-	}
-	if !attempt.Answered && attemptCtx.Err() != nil {
-		attempt.Err = context.Cause(attemptCtx)
-	}
-	attemptCtx.releaseResources()
-	if !attempt.Answered && call.session == nil && ctx.Err() == nil {
-		target.lastFailure.Store(new(attempt.ReplyTime))
+	if call.session == nil {
+		retryable = c.sendPooledAttempt(ctx, call, target, &attempt, send)
+	} else {
+		retryable = c.sendAttempt(ctx, call, target, &attempt, send)
 	}
 	if c.options.Observer != nil {
 		c.options.Observer(attempt)
@@ -172,6 +138,21 @@ func (c *Client) runAttempt(ctx context.Context, call *call, target *server, num
 		call.observer(attempt)
 	}
 	return attempt, retryable
+}
+
+// sendAttempt fills in the outcome of attempt.
+func (c *Client) sendAttempt(ctx context.Context, call *call, target *server, attempt *Attempt, send func(*attemptContext) error) (retryable bool) {
+	attemptCtx := newAttemptContext(ctx, target, call.session, c.options.AttemptTimeout+call.extraTimeout)
+	defer attemptCtx.releaseResources()
+	err := send(attemptCtx)
+	attempt.ReplyTime = time.Now()
+	if err != nil {
+		attempt.Answered, retryable, attempt.Err = classifyError(err)
+	}
+	if !attempt.Answered && attemptCtx.Err() != nil {
+		attempt.Err = context.Cause(attemptCtx)
+	}
+	return retryable
 }
 
 func (c *call) selectFirstServer() (int, error) {
@@ -187,7 +168,7 @@ func (c *call) selectFirstServer() (int, error) {
 	// Devices with their own connections share no knowledge of failures, as phones do not.
 	for i := 0; c.session == nil && i < count; i++ {
 		index := selectServer(count, firstIndex, rotationOffset, i)
-		if failure := c.servers[index].lastFailure.Load(); failure == nil || time.Since(*failure) > failureMemory {
+		if failure := c.servers[index].lastFailure.Load(); failure == nil || time.Since(failure.ReplyTime) > failureMemory {
 			return index, nil
 		}
 	}
