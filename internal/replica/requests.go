@@ -33,12 +33,12 @@ func (r *Replica) ProposeCommands(ctx context.Context, commands ...*v1.Command) 
 // maxBulkDelay bounds AwaitApplyCapacity, so that a write is slowed and never refused.
 const maxBulkDelay = 2 * time.Second
 
-// AwaitApplyCapacity delays a bulk write while a majority lags in applying earlier ones.
+// AwaitApplyCapacity delays a bulk write while replicas lag in applying earlier ones.
 func (r *Replica) AwaitApplyCapacity(ctx context.Context) {
 	isLagging := func() bool {
 		r.lockCore()
 		defer r.mutex.Unlock()
-		return r.core.IsMajorityLagging()
+		return r.core.ShouldDelayBulkWrites()
 	}
 	for deadline := time.Now().Add(maxBulkDelay); isLagging() && ctx.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(core.TickInterval)

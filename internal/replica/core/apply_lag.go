@@ -1,7 +1,13 @@
 package core
 
-// applyLagTicks is how far a majority may lag before bulk writes should wait.
-const applyLagTicks = 10
+import "time"
+
+const (
+	// applyLagTicks is how far a voter may lag before bulk writes should wait.
+	applyLagTicks = 10
+	// applyStallTimeout is how long a lagging voter may apply nothing before it counts as stalled.
+	applyStallTimeout = 5 * time.Second
+)
 
 // commitHistory holds the commit index at each of the last applyLagTicks ticks.
 type commitHistory [applyLagTicks]uint64
@@ -10,21 +16,29 @@ func (c *Core) recordCommitIndex() {
 	c.commits[c.tickCount%applyLagTicks] = c.log.hardState.GetCommit()
 }
 
-// IsMajorityLagging reports whether no majority of voters has applied what was
-// committed applyLagTicks ago. Raft paces writes only by the logs, and a new leader
-// serves only after it has applied its log. A silent voter does not count as lagging.
-func (c *Core) IsMajorityLagging() bool {
+// ShouldDelayBulkWrites reports whether replicas have not applied what was committed
+// applyLagTicks ago. Raft paces writes only by the logs, but a new leader serves only after
+// it has applied its log, and a lagging follower cannot verify or read. A silent voter does
+// not count as lagging, and a minority that has stopped applying delays no other replica.
+func (c *Core) ShouldDelayBulkWrites() bool {
 	oldestCommit := c.commits[(c.tickCount+1)%applyLagTicks]
-	voterCount, laggingCount := 0, 0
+	if c.applies.appliedIndex < oldestCommit {
+		return true
+	}
+	voterCount, stalledCount := 0, 0
 	for _, member := range c.membership.members {
 		if !member.Voter {
 			continue
 		}
 		voterCount++
-		if status := c.getFreshStatus(c.findPeer(member.Name)); status != nil && status.AppliedIndex < oldestCommit ||
-			member.Name == c.name && c.applies.appliedIndex < oldestCommit {
-			laggingCount++
+		p := c.findPeer(member.Name)
+		if status := c.getFreshStatus(p); status == nil || status.AppliedIndex >= oldestCommit {
+			continue
 		}
+		if c.now-p.appliedAt < applyStallTimeout {
+			return true
+		}
+		stalledCount++
 	}
-	return laggingCount > 0 && 2*(voterCount-laggingCount) <= voterCount
+	return stalledCount > 0 && 2*(voterCount-stalledCount) <= voterCount
 }

@@ -9,22 +9,26 @@ import (
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
 
-func TestMajorityLagsOnlyBehindAnOldCommit(t *testing.T) {
+func TestBulkWritesWaitForVotersThatStillApply(t *testing.T) {
 	c := &Core{name: "a", log: &memoryLog{hardState: &peerv1.HardState{Commit: 100}}, applies: applyQueue{appliedIndex: 100}}
 	c.membership.members = []*v1.Member{{Name: "a", Voter: true}, {Name: "b", Voter: true}, {Name: "c", Voter: true}, {Name: "learner"}}
 	for _, name := range []string{"b", "c", "learner"} {
 		c.getOrAddPeer(name).status = &peerv1.Probe{AppliedIndex: 99}
 	}
 	for range applyLagTicks {
-		require.False(t, c.IsMajorityLagging())
+		require.False(t, c.ShouldDelayBulkWrites())
 		c.tickCount++
 		c.recordCommitIndex()
 	}
-	require.True(t, c.IsMajorityLagging())
+	require.True(t, c.ShouldDelayBulkWrites())
 	c.findPeer("b").status.AppliedIndex = 100
-	require.False(t, c.IsMajorityLagging())
-	c.applies.appliedIndex = 99
-	require.True(t, c.IsMajorityLagging())
+	require.True(t, c.ShouldDelayBulkWrites(), "one slow voter")
+	c.findPeer("c").appliedAt = -applyStallTimeout
+	require.False(t, c.ShouldDelayBulkWrites(), "a stalled minority")
+	c.findPeer("b").status.AppliedIndex, c.findPeer("b").appliedAt = 99, -applyStallTimeout
+	require.True(t, c.ShouldDelayBulkWrites(), "a stalled majority")
 	c.findPeer("c").status = nil
-	require.False(t, c.IsMajorityLagging())
+	require.False(t, c.ShouldDelayBulkWrites(), "a silent voter")
+	c.applies.appliedIndex = 99
+	require.True(t, c.ShouldDelayBulkWrites(), "this replica")
 }

@@ -44,7 +44,7 @@ type Config struct {
 	Logger *slog.Logger
 	// At most FlushIntervalBytes of entries are applied between ledger flushes. It bounds the replay at a restart.
 	FlushIntervalBytes int
-	// At most RetainedLogBytes of flushed entries are kept, so that a slow follower needs no snapshot.
+	// About RetainedLogBytes of flushed entries are kept at most, so that a slow follower needs no snapshot.
 	RetainedLogBytes int
 }
 

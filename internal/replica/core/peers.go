@@ -28,6 +28,8 @@ type peer struct {
 
 	// The latest known incarnation, and the highest index that it reported as applied.
 	incarnation, appliedIndex uint64
+	// appliedAt is when appliedIndex last rose.
+	appliedAt time.Duration
 
 	// lastProbe is echoed. status is the last probe that echoed one of ours.
 	lastProbe   *peerv1.Probe
@@ -150,8 +152,8 @@ func (c *Core) receiveProbe(origin *peer, probe *peerv1.Probe, isCurrent bool) {
 		return
 	}
 	origin.lastProbe, origin.lastProbeAt, origin.address = probe, c.now, probe.Address
-	if isCurrent {
-		origin.appliedIndex = max(origin.appliedIndex, probe.AppliedIndex)
+	if isCurrent && probe.AppliedIndex > origin.appliedIndex {
+		origin.appliedIndex, origin.appliedAt = probe.AppliedIndex, c.now
 	}
 	if probe.Membership != nil {
 		c.observeMembership(committedMembership{entry: probe.MembershipEntry, members: probe.Membership.Members})
