@@ -24,12 +24,14 @@ type cacheSizer struct {
 func newCacheSizer(options *pebble.Options) *cacheSizer {
 	c := &cacheSizer{cache: pebble.NewCache(options.CacheSize), releaseReservation: func() {}, flushSignal: make(chan struct{}, 1)}
 	options.Cache = c.cache
-	options.EventListener.FlushEnd = func(pebble.FlushInfo) {
+	// A flush begins when a memtable is added, and ends when one is freed.
+	signalFlush := func(pebble.FlushInfo) {
 		select {
 		case c.flushSignal <- struct{}{}:
 		default:
 		}
 	}
+	options.EventListener.FlushBegin, options.EventListener.FlushEnd = signalFlush, signalFlush
 	return c
 }
 

@@ -38,11 +38,11 @@ func (s *Store) StageModel(studyID uint32, round uint64, model []byte) error {
 	return nil
 }
 
-// PrepareDirectories creates the directories of open rounds. Stage would
+// PrepareDirectories creates the directories of open rounds. StageModel would
 // otherwise do so, with up to four more fsyncs while the publication waits.
 func (s *Store) PrepareDirectories() error {
 	if s.config.CheckDiskSpace(0) != nil {
-		return nil //nolint:nilerr // Stage reports a full disk.
+		return nil //nolint:nilerr // StageModel reports a full disk.
 	}
 	for _, study := range s.config.Ledger.ListStudies() {
 		if round := study.GetLastRound().GetNumber(); round > getLastEndedRound(study) {

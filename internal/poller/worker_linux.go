@@ -32,10 +32,10 @@ type workerPool struct {
 
 	mu sync.Mutex
 	// queue[head:] waits for a worker.
-	queue             []*connection
-	head              int
-	idle              []*worker
-	hasSpare, stopped bool
+	queue                   []*connection
+	head                    int
+	idle                    []*worker
+	hasSpareWorker, stopped bool
 }
 
 // notifyConnection tells the connection's worker of an event, or queues the connection for one.
@@ -66,10 +66,10 @@ func (p *workerPool) enqueue(c *connection) {
 }
 
 func (p *workerPool) ensureSpareLocked() {
-	if p.hasSpare || p.head == len(p.queue) {
+	if p.hasSpareWorker || p.head == len(p.queue) {
 		return
 	}
-	p.hasSpare = true
+	p.hasSpareWorker = true
 	if last := len(p.idle) - 1; last >= 0 {
 		p.idle[last].resume <- struct{}{}
 		p.idle = p.idle[:last]
@@ -88,7 +88,7 @@ func (p *workerPool) dequeue(w *worker, isSpare bool) *connection {
 	for {
 		p.mu.Lock()
 		if isSpare {
-			p.hasSpare = false
+			p.hasSpareWorker = false
 		}
 		if p.head < len(p.queue) {
 			c := p.queue[p.head]

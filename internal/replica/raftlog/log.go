@@ -75,9 +75,11 @@ func (l *Log) AppendRecord(record *peerv1.LogRecord) error {
 }
 
 // CompactSegments deletes segments that hold only entries at or below index, which the
-// state machine must have made durable.
+// state machine must have made durable. Appends wait meanwhile, so it deletes
+// at most maxRemovalCount, and leaves the others to later calls.
 func (l *Log) CompactSegments(index uint64) error {
-	for len(l.segments) > 1 && l.segments[1].previousIndex <= index {
+	const maxRemovalCount = 8
+	for count := 0; count < maxRemovalCount && len(l.segments) > 1 && l.segments[1].previousIndex <= index; count++ {
 		if err := l.options.FS.Remove(l.getSegmentPath(l.segments[0].number)); err != nil {
 			return fmt.Errorf("compact raft log: %w", err)
 		}
