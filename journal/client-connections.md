@@ -29,6 +29,17 @@ runs on a shared 32-core AMD EPYC. Times include the mock net/http server.
 The write counts are exact. The times are within the machine's noise, so they show no gain by
 themselves, and the effect on a real aggregator's CPU time was not measured separately.
 
+## A backlog on pooled connections
+
+Generators stalled at ten times the Commons' load. One shard's share of it (`commons.json --scale 0.28`, pooled, on two cores) reproduces that if it starts
+190 s late, so that its backlog arrives at once. A gateway would fail in the same way after an outage. One run each:
+
+| Design | Check-ins accepted by one aggregator in 45 s, of 75,000 | Finding |
+| --- | --- | --- |
+| The timeout restarts when the attempt gets a connection, and requests derive from 256 contexts instead of one | 3,120 | The context lock was a symptom. Every queued call timed out each second and signed again, which took all CPU time. |
+| And at most 1,792 attempts per role | 74,989 | A review found that one stalled server takes all slots, and that the checker did not count a call that never got one. |
+| **An attempt waits for its server's connection before it signs or starts its timeout** | 75,205 | The queue fails when that server leaves an attempt unanswered, so a failover still takes one timeout. |
+
 ## Other decisions, not measured
 
 - An upload carries `Connection: close`, and no `close_notify` is sent. The server then needs no

@@ -93,3 +93,16 @@ Left:
 - The governor calls `runtime.GOMAXPROCS`, which ends the runtime's tracking of a container's CPU limit. An aggregator
   needs a restart to use a raised limit.
 - A relayed write has 800 ms per replica, so under slower commits it ends with `unavailable`, and the client retries.
+
+## Third review: the changes for scale
+
+A model that wrote none of them read the parallel load, the log compaction, the cache sizer, the worker queue, the vector loads and the client's queue,
+against the source of Pebble and net/http. It found no wrong answer, lost data or deadlock.
+
+| Finding | Action |
+| --- | --- |
+| A pooled check-in that waited until the round closed had no attempt, so the checker ignored it. One stalled server could take every slot of its role. | The [queue](client-connections.md#a-backlog-on-pooled-connections) is per server, and its wait is part of an attempt. |
+| One log write could delete 120 segments, each with an fsync. | At most 8. |
+| A new memtable could evict a small block cache until its flush ended. | The cache is also resized when a flush begins. |
+| In the smallest cache, a block above 128 KiB is never cached. | Left. The cache grows with the patients, as the filters do. |
+| Callers of the patient table select its shard themselves. | Left. |

@@ -16,8 +16,9 @@ Each ran on its own 8-core machine. The workload is sized for 32 cores, so per-d
 | `2ffe319` | Per-device | 17 | Seeds 1 and 18: revocation p99 55 and 87 ms. Seed 7: publish p99 3.0 s |
 | `c6d90ac` | Per-device | 18 | Seeds 14 and 17: revocation p99 53 and 95 ms, with a generator lag of 42 and 78 ms. Seed 17: publish p99 5.2 s |
 | `16dd4cf` | Pooled | 19 | Seed 1: publish p99 1.5 s |
+| `d16981f` | Pooled | **20** | None. Publish p99 30 to 75 ms, revocation p99 8.5 to 12.2 ms |
 
-The last two series have no violation. What changed between the series:
+The last three series have no violation. What changed between the series:
 
 - Rejections are recorded as refusals, a small ledger retains less of its log, and a recovering replica relays writes.
 - The generator cancelled check-ins that were waiting to retry when the run ended, and the checker counted them as covered. They now

@@ -62,7 +62,8 @@ No longer run was made, and no run of a binary without cgo. A unit test covers t
 | The same with 1,024 writers | 47,668, 42,181, 46,043 | 38,033, 36,619, 37,460 |
 
 **A small population's peak write rate fell by about 18%.** That benchmark has one patient per writer, so it flushes about 15 times as often,
-which is the likely cause. Next: flush below 8 MiB only if some seconds have passed since the last flush. The rate with a large population was not measured.
+and that was the cause. A flush below 8 MiB now waits until 3 s after the last one. Alternating, with 1,024 writers: 37,597, 39,519 and 37,059 before,
+and 43,634, 45,973 and 42,750 after.
 
 Three runs on oversubscribed cores, at load averages of up to 270, missed their expectations and left
 cohorts unfilled (invariant 10). They broke no other invariant.
