@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -91,10 +90,7 @@ type server struct {
 	protocol.Server
 	services *controlServices
 	pool     *connectionPool
-	// slots has one element per pooled attempt in progress.
-	slots chan struct{}
-	// lastFailure is the last pooled attempt that got no answer.
-	lastFailure atomic.Pointer[Attempt]
+	queue    *attemptQueue
 }
 
 // New returns a Client of cluster. It opens no connection.
@@ -129,10 +125,10 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 	}
 	c.controlTransport = c.newControlTransport()
 	for _, ledger := range cluster.Ledgers {
-		c.ledgers = append(c.ledgers, &server{Server: ledger, services: newControlServices(c, ledger.Address), slots: make(chan struct{}, options.MaxPooledConnections)})
+		c.ledgers = append(c.ledgers, &server{Server: ledger, services: newControlServices(c, ledger.Address), queue: newAttemptQueue(options.MaxPooledConnections)})
 	}
 	for _, aggregator := range cluster.Aggregators {
-		c.aggregators = append(c.aggregators, &server{Server: aggregator, pool: new(connectionPool), slots: make(chan struct{}, options.MaxPooledConnections)})
+		c.aggregators = append(c.aggregators, &server{Server: aggregator, pool: new(connectionPool), queue: newAttemptQueue(options.MaxPooledConnections)})
 	}
 	return c, nil
 }

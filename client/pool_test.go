@@ -56,9 +56,9 @@ func TestWaitForPooledConnectionLeavesWholeTimeout(t *testing.T) {
 	}
 }
 
-func TestQueueOfAStalledServerFailsWithItsFirstTimeout(t *testing.T) {
+func TestEachTimeoutEvictsFourQueuedAttempts(t *testing.T) {
 	t.Parallel()
-	const callCount = 100
+	const callCount = 10
 	mock := startMockExchange(t)
 	mock.serveHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { stallRequest(request) }))
 	attempts := make(chan client.Attempt, callCount)
@@ -77,7 +77,7 @@ func TestQueueOfAStalledServerFailsWithItsFirstTimeout(t *testing.T) {
 		require.False(t, attempt.Answered)
 		require.ErrorContains(t, attempt.Err, "attempt timeout")
 	}
-	require.Less(t, mock.dialCount.Load(), int64(callCount/10))
+	require.EqualValues(t, 2, mock.dialCount.Load())
 }
 
 func TestCallThatEndsInTheQueueIsObservedAsUnanswered(t *testing.T) {

@@ -4,52 +4,83 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 )
 
-// queueTimeoutFactor times the attempt timeout bounds the wait for a pooled connection.
-const queueTimeoutFactor = 10
+const (
+	// queueTimeoutFactor times the attempt timeout bounds the wait for a pooled connection.
+	queueTimeoutFactor = 60
+	// evictionsPerFailure queued attempts fail with each unanswered one, and so move to
+	// other servers. Failing the whole queue would let a backlog's retries take all CPU time.
+	evictionsPerFailure = 4
+)
 
 var errQueueTimeout = errors.New("no pooled connection became free")
+
+// attemptQueue bounds the pooled attempts in progress at one server.
+type attemptQueue struct {
+	// slots has one element per attempt in progress, and evictions one per queued attempt that may fail.
+	slots, evictions chan struct{}
+	// lastFailure is the last attempt that got no answer.
+	lastFailure atomic.Pointer[Attempt]
+}
+
+func newAttemptQueue(slotCount int) *attemptQueue {
+	return &attemptQueue{slots: make(chan struct{}, slotCount), evictions: make(chan struct{}, slotCount*evictionsPerFailure)}
+}
 
 // sendPooledAttempt waits for a connection before it signs the request or starts its
 // timeout. Otherwise a backlog would never drain: each queued attempt would time out,
 // close the connection that it had just received, and sign again.
 func (c *Client) sendPooledAttempt(ctx context.Context, call *call, target *server, attempt *Attempt, send func(*attemptContext) error) (retryable bool) {
-	if err := target.acquireSlot(ctx, attempt.SendTime, queueTimeoutFactor*c.options.AttemptTimeout); err != nil {
+	if err := target.queue.acquireSlot(ctx, attempt.SendTime, queueTimeoutFactor*c.options.AttemptTimeout); err != nil {
 		attempt.ReplyTime, attempt.Answered, attempt.Err = time.Now(), false, err
 		return true
 	}
-	defer target.releaseSlot()
+	defer target.queue.releaseSlot()
 	retryable = c.sendAttempt(ctx, call, target, attempt, send)
 	if !attempt.Answered && ctx.Err() == nil {
-		target.lastFailure.Store(new(*attempt))
+		target.queue.recordFailure(*attempt)
 	}
 	return retryable
 }
 
-// acquireSlot fails if the server leaves an attempt unanswered during the wait. The
-// whole queue of a stalled server thus moves to the others after one attempt timeout.
-func (s *server) acquireSlot(ctx context.Context, startTime time.Time, timeout time.Duration) error {
+func (q *attemptQueue) recordFailure(failure Attempt) {
+	q.lastFailure.Store(&failure)
+	for range evictionsPerFailure {
+		select {
+		case q.evictions <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// acquireSlot may fail if the server leaves another attempt unanswered after startTime.
+func (q *attemptQueue) acquireSlot(ctx context.Context, startTime time.Time, timeout time.Duration) error {
 	select {
-	case s.slots <- struct{}{}:
+	case q.slots <- struct{}{}:
 		return nil
 	default:
 	}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
-	case s.slots <- struct{}{}:
+	case q.slots <- struct{}{}:
 	case <-timer.C:
 		return errQueueTimeout
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if failure := s.lastFailure.Load(); failure != nil && failure.ReplyTime.After(startTime) {
-		s.releaseSlot()
-		return fmt.Errorf("queued behind a failed request: %w", failure.Err)
+	if failure := q.lastFailure.Load(); failure != nil && failure.ReplyTime.After(startTime) {
+		select {
+		case <-q.evictions:
+			q.releaseSlot()
+			return fmt.Errorf("queued behind a failed request: %w", failure.Err)
+		default:
+		}
 	}
 	return nil
 }
 
-func (s *server) releaseSlot() { <-s.slots }
+func (q *attemptQueue) releaseSlot() { <-q.slots }

@@ -168,7 +168,7 @@ func (c *call) selectFirstServer() (int, error) {
 	// Devices with their own connections share no knowledge of failures, as phones do not.
 	for i := 0; c.session == nil && i < count; i++ {
 		index := selectServer(count, firstIndex, rotationOffset, i)
-		if failure := c.servers[index].lastFailure.Load(); failure == nil || time.Since(failure.ReplyTime) > failureMemory {
+		if failure := c.servers[index].queue.lastFailure.Load(); failure == nil || time.Since(failure.ReplyTime) > failureMemory {
 			return index, nil
 		}
 	}
