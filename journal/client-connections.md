@@ -38,7 +38,17 @@ Generators stalled at ten times the Commons' load. One shard's share of it (`com
 | --- | --- | --- |
 | The timeout restarts when the attempt gets a connection, and requests derive from 256 contexts instead of one | 3,120 | The context lock was a symptom. Every queued call timed out each second and signed again, which took all CPU time. |
 | And at most 1,792 attempts per role | 74,989 | A review found that one stalled server takes all slots, and that the checker did not count a call that never got one. |
-| **An attempt waits for its server's connection before it signs or starts its timeout** | 75,205 | The queue fails when that server leaves an attempt unanswered, so a failover still takes one timeout. |
+| An attempt waits for its server's connection before it signs or starts its timeout. The queue fails when that server leaves an attempt unanswered. | 75,205 | This test was too mild: the design [collapsed at scale](scale.md#ten-times-the-load). |
+
+A harder test has `--scale 0.35`, starts 170 s late, pauses all replicas for 25 s, and then kills one. The variants ran side by side, on two cores each.
+
+| Design | Check-ins accepted by one aggregator, 45 s after the pause | Finding |
+| --- | --- | --- |
+| The whole queue fails with an unanswered attempt | 19,907 | No progress. The retries take all CPU time, which causes the next timeout. |
+| No queue fails, and a wait ends after 10 s | 48,412 | Slow progress, for the same reason |
+| No queue fails, and a wait has no limit | 93,923, which is all | A stalled server's queue moves on at only 256 calls a second. |
+| The limit per role, from above | 97,904, which is all | |
+| **Four queued attempts fail with each unanswered one, and a wait ends after 60 s** | 93,804 / 93,077 / 93,761, which is all | Recovers in 30 to 35 s. Not yet run at scale. |
 
 ## Other decisions, not measured
 

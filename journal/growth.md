@@ -51,8 +51,16 @@ Other cores of the machine were busy. The former build was not run beside it, so
 | `ledger-1` | 70 | 77 | 79 | 82 | 81 | 83 | 84 | 84 |
 | `ledger-2` | 70 | 76 | 78 | 81 | 81 | 83 | 85 | 89 |
 
-The export begins at about 424 s. **The growth is much smaller, but a plateau is not shown**: a replica still gains 2 to 5 MiB from 242 s to 404 s.
-No longer run was made, and no run of a binary without cgo. A unit test covers the log of an absent follower, whose catch-up was not timed.
+The export begins at about 424 s. With cgo a replica still gains 2 to 5 MiB from 242 s to 404 s, and no longer run was made.
+A unit test covers the log of an absent follower, whose catch-up was not timed.
+
+**A build without cgo, as in the release archives, is flat.** At `d16981f`, the same workload lengthened to 1,500 s published 117,465 versions on its own
+8-core machine, and passed with a publish p99 of 52 ms. Its consent events end at 412 s. Why its level is higher than above was not examined.
+
+| Resident MiB after | 120 s | 420 s | 720 s | 1,021 s | 1,501 s |
+| --- | --- | --- | --- | --- | --- |
+| The three replicas | 122, 120, 135 | 124, 126, 134 | 123, 123, 135 | 123, 126, 134 | 124, 126, 134 |
+| Largest aggregator | 188 | 188 | 188 | 188 | 189 |
 
 | Cost | Before | After |
 | --- | --- | --- |

@@ -32,4 +32,6 @@ One of three idle replicas is killed and restarted on 4 cores. It has missed no 
 | After | 1.47, 1.57, 1.57 | 4.1 to 4.6 | 786 to 789 |
 | After, without cgo | 1.61 | 5.0 | 824 |
 
-Neither a restart under load nor one with 20 million patients was measured again.
+With 20 million patients, under load on 8 cores and after an outage of 300 s in a storm, a replica served after 37 s, of which it spent 27 s applying the log.
+It needed no snapshot: the retained log was bounded by 32 MiB, which that storm replaces in ten seconds, and now grows with the ledger to 512 MiB.
+A restart under load with 2 million patients was not measured again.

@@ -18,6 +18,7 @@ tunnel with round trips of 2 to 4 ms. **At the Commons' load the tunnel takes ab
 | `170ecf9` | 3 × 4 cores | Per-device | 100% | 327 ms | 0 | One machine was 94% busy at the peak. |
 | `26f9091` | 3 × 4 cores, aggregators at nice 10 | Per-device | 100% | 172 ms | 0 | The priority was not measured apart from the other changes. |
 | `ed23806` | One machine | Per-device | 100% | 13 ms | 0 | Passes |
+| `d16981f` | One machine | Per-device | 100% | 23 ms | 0 | Passes. The rise of the p99 is not explained. |
 
 The collapse had three causes, which were fixed together: the ledger's handshakes went ahead of Raft
 ([consent writes](consent-writes.md)), device work went ahead of heartbeats and collections ([overload](overload.md)), and the generators saturated.
@@ -57,24 +58,38 @@ Devices choose an aggregator at random, so the slowest machine sets the limit. T
 | `cc24881` | 3 × 8 cores | Per-device | Every round on time. 168 violations, from the restarted replica and the clock drift above. Revocation p99 430 ms. |
 | `16dd4cf` | One machine | Per-device | The generators fell behind in the storm, and one was killed for lack of memory at 22 GB. |
 | `16dd4cf` | One machine, 22 cores | Pooled | Passes. |
+| `d16981f` | One machine | Pooled | Passes. |
 | `16dd4cf` | 3 × 8 cores, aggregators at nice 10 | Per-device | Every round on time, and no violation. Misses publish p99 with 1.2 s and revocation p99 with 315 ms. |
 
 ## Ten times the load
 
-**Neither run finished, so this load is not shown.** Both loaded 20 million patients and 32 million mandates, at 60,000 and
-56,000 writes a second. Both times the load generators stalled, while the servers had idle cores.
+**One of five runs finished, and none passed.** Each loaded 20 million patients and 32 million mandates first. Servers had 8 cores.
 
-| Commit | Servers of 8 cores | Mode | Stopped at | Cause, from a generator's goroutine dump |
+| Commit | Replicas, aggregators | Mode | Bulk writes a second | Result |
 | --- | --- | --- | --- | --- |
-| `170ecf9`, `26f9091` | 5 replicas, 11 aggregators | Per-device | About 370 s | Every connection resolved the server's name, and 14,000 lookups were queued. Names are now resolved once. |
-| `16dd4cf` | 3 replicas, 8 aggregators | Pooled | About 310 s | 14,000 goroutines waited for context locks: all requests of a generator derive from two contexts. Not fixed. |
+| `170ecf9`, `26f9091` | 5, 11 | Per-device | 60,000 | The generators stalled at about 370 s: 14,000 name lookups were queued. Names are now resolved once. |
+| `16dd4cf` | 3, 8 | Pooled | 56,000 | The generators stalled at about 310 s, with 14,000 goroutines waiting for context locks. |
+| `8cf66ae` | 3, 6 | Pooled | 66,000 | Void: the start time was 188 s in the past, which is now refused. It showed that the stall was the [client's queue](client-connections.md#a-backlog-on-pooled-connections). |
+| `9520c9a` | 3, 6 | Pooled | 59,000 | Finished. See below. |
+| `d16981f` | 3, 6 | Pooled | 52,000 | The replicas saturated at the storm's peak, and the generators never recovered. Not checked. |
 
-In the second run the aggregators had accepted 8.4 million check-ins and 4.3 million uploads, at under one core each. The replicas had committed 670,000
-consent writes by 255 s, at 3.4 cores each, and elected a new leader in about half a second. A replica held 10.5 GB and an aggregator 4.5 GB.
+**The finished run** published 135 versions with 17.4 million updates, all on time, and acknowledged 2.02 million revocations. It reached 2,254 updates per
+server CPU second, against 1,102 on three 4-core servers. The longest consent write took 1.6 s, and the killed leader served again 37 s after its restart.
+Exporting the ledger took 3.4 minutes, and checking the history 3.5 minutes on 8 cores. It failed in three ways:
 
-The second stall began in the storm, and its trigger is unknown. A pooled attempt's timeout includes its wait for a connection, so a long
-queue may also make every attempt time out and close its connection. Next: run four generator processes per machine, as the aligned runs do,
-give each scheduled task its own root context, and start a pooled attempt's timeout once it has a connection.
+- **65,000 violations of invariant 9.** The report lists 100, all from one batch of the setup, and the count equals 65 batches. They were refused as `unavailable` by a follower
+  that was 1.3 million records behind in applying, probably because it lacked their patients' keys. The retries succeeded. Bulk writes waited only for a majority to apply.
+  They now wait for every voter that still applies. In the next load the replicas were within 5,000 records of each other when sampled, but that history was not checked.
+- **Publish p99 was 1,066 ms**, and the median 435 ms. Not profiled.
+- **Revocation p99 was 70 ms**, and audit p99 937 ms. The replicas' machines were up to 80% busy. After the leader's crash, audits took 31 to 39% of a replica's CPU time, and compactions 14 to 24%.
+
+**In the last run** the replicas' machines were 86 to 90% busy at the peak of 17,000 revocations and 5,000 audits a second. Followers lost contact
+with the leader, and leadership moved twice before the planned crash. Aggregators had no confirmed view for about 23 s. The replicas then recovered, but the generators'
+backlog did not drain, and some ran out of memory. That defect of the client was reproduced on one machine and fixed.
+
+**The replicas' saturation is not fixed.** Five replicas would spread the audits, and audits should yield to Raft. Neither was tried.
+
+A repetition of `commons.json` on 3 × 4 cores, per-device, was stopped at 240 s, because three generator machines were too few and saturated.
 
 ## A thousand machines
 
