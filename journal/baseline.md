@@ -35,4 +35,17 @@ commit named beside them, shortly before the tag.
 
 The host took CPU time from the guest during the first run, whose rate is computed from its update count and CPU times. There are two pairs
 rather than three: a quoting error in `benchmarks/measure.sh` lost the results of an earlier series. Publication is slower than in the
-undisturbed baseline run: 23 to 27 ms at the median, against 17. The cause was not isolated.
+undisturbed baseline run: 23 to 27 ms at the median, against 17. The cause is the [governor](publication.md).
+
+Three pairs on a dedicated 32-vCPU AMD EPYC guest without AVX-512 IFMA, in this order. The floor ran after each run of `5fb206d`.
+
+| Commit | Updates per server CPU second | Floor | Publish p50 and p99, ms | Revocation p99, ms | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 431 | | 17, 255 | 47.7 | 11, whose text was not kept. The host took CPU time. |
+| `5fb206d` | 744 | 495 | 23, 84 | 14.1 | 0 |
+| `baseline` | 469 | | 15, 47 | 13.9 | 0 |
+| `5fb206d` | 762 | 502 | 22, 64 | 13.9 | 0 |
+| `baseline` | 460 | | 16, 68 | 14.6 | 0 |
+| `5fb206d` | 777 | 489 | 20, 71 | 13.3 | 0 |
+
+On such a guest, pooled `peer_comparison.json` gave 5,655 / 5,579 / 6,395 at `791d3f0` and 5,669 / 5,768 / 6,163 at `5fb206d`, alternating: no measurable change.
