@@ -100,3 +100,16 @@ Twice the load has 2.5 check-ins per update of the peak. With a participation of
 `(c - 2.25r) / (c - r)` of the peak, and 90% needs `r` below `c / 13.5`, about 9 µs. The kernel alone took 14 µs in a profile of the shortened workload. The unchanged
 workload does better than these costs predict, which is not explained. A gateway could refuse on the aggregator's behalf until a
 retry time. That was not built: it would move the cost to a process that the benchmark does not count.
+
+## After the change to the client's queue
+
+The runs above used an earlier [queue](client-connections.md#a-backlog-on-pooled-connections), whose attempts timed out and retried sooner. At `6fb3a23`, in pairs side by side on an otherwise idle guest:
+
+| Mode | Scale | Goodput | Revocation p99, ms |
+| --- | --- | --- | --- |
+| Pooled | 4 | 129,066 / 131,343 / 130,544 | 9 / 29 / 11 |
+| | 8 | 128,872 / 124,746 / 148,683 | 9 / 9 / **68** |
+| Per-device | 1.2 | 40,781 / 40,801 / 40,783 | 14 / **110** / 10 |
+| | 2.2 | 52,357 / 48,912 / 64,014 | 10 / 9 / 31 |
+
+The guest became faster during the series, and the lower scales did not saturate the core. So the higher ones are less than twice the saturating load, and these runs do not settle the target.

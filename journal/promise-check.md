@@ -73,7 +73,7 @@ Device calls include refused check-ins. The delay is the slowest single write, l
 | Idle | 5 | 5 | 33 | 79,737 | 293,976 | 98,991 | 346 | 3.0 s | 0 |
 | Idle | 3 | 6 | 33 | 81,821 | 281,502 | 56,395 | 342 | 1.8 s | 0 |
 
-After the last fix to the servers, on commit `16dd4cf`:
+On commit `16dd4cf`:
 
 | Machine | Replicas | Seed | Fault stages | Writes | Device calls | Reads | Versions | Delay | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -87,6 +87,8 @@ The last row is `promisecheck remote` against three 2-core machines with a repli
 a power loss of each machine in turn, and twice of all; four partitions, one of them one-way; a disk capped at 10
 operations a second on each in turn; and a machine destroyed and replaced by an empty one. The recorder does not know of these
 faults, so that row's delay includes the time without a majority.
+
+At `6fb3a23`, seed 12 with 3 replicas and seed 13 with 5 had no violation, in 395 and 378 versions. The run on separate machines was not repeated.
 
 In the six runs on the shared machine, 1,832 versions had 85,508 contributions. 12,312 accepted updates were fenced
 out, and 906 publication attempts were repeated. Another 2,307 accepted updates were left out although their mandates
