@@ -51,3 +51,4 @@ Three pairs on a dedicated 32-vCPU AMD EPYC guest without AVX-512 IFMA, in this 
 On such a guest, pooled `peer_comparison.json` gave 5,655 / 5,579 / 6,395 at `791d3f0` and 5,669 / 5,768 / 6,163 at `5fb206d`, alternating: no measurable change.
 
 On a shared guest, `reference.json` gave 785, 786 and 794 at `6fb3a23`, `791d3f0` and `6fb3a23`, in that order. Revocation p99 was **21.4**, 10.6 and 10.1 ms.
+A fourth run, at `6fb3a23`, gave 750 and **16.7** ms. Its logs show no election after the first.
