@@ -53,3 +53,9 @@ other; each disk capped at 10 operations a second; and a destroyed machine, repl
 There were **no violations** in 809 versions with 498,553 updates and 36,262 revocations. 95.5% of the rounds were on time. The run missed
 two expectations: revocation p99 was 282 ms, and one write took 4.8 s. The generator's machine was saturated, with a lag of 1 s at p99.
 The [independent check](promise-check.md) repeats these faults on the final code.
+
+## The pooled check is weaker since `eabda66`
+
+A pooled attempt's recorded interval includes its wait for a connection, which can now last 60 s instead of 1 s. A model that did not write the change found
+that this loosens invariants 8 and 9, and probably the real-time clauses of 2, 6 and 7, when more than 256 requests wait for one server.
+**The series at `d16981f` must therefore be repeated**, after the history records when each attempt got its connection.
