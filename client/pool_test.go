@@ -51,7 +51,8 @@ func TestWaitForPooledConnectionLeavesWholeTimeout(t *testing.T) {
 			require.NoError(t, (<-attempts).Err)
 			queued := <-attempts
 			require.ErrorContains(t, queued.Err, "attempt timeout")
-			require.GreaterOrEqual(t, queued.ReplyTime.Sub(<-releaseTimes), attemptTimeout)
+			require.False(t, queued.SendTime.Before(<-releaseTimes), "SendTime must exclude the wait")
+			require.GreaterOrEqual(t, queued.ReplyTime.Sub(queued.SendTime), attemptTimeout)
 		})
 	}
 }
@@ -98,4 +99,5 @@ func TestCallThatEndsInTheQueueIsObservedAsUnanswered(t *testing.T) {
 	require.Error(t, err)
 	require.False(t, observed.Answered)
 	require.ErrorIs(t, observed.Err, context.DeadlineExceeded)
+	require.True(t, observed.StartTime.Before(observed.SendTime), "StartTime must include the wait")
 }

@@ -34,8 +34,10 @@ func newAttemptQueue(slotCount int) *attemptQueue {
 // timeout. Otherwise a backlog would never drain: each queued attempt would time out,
 // close the connection that it had just received, and sign again.
 func (c *Client) sendPooledAttempt(ctx context.Context, call *call, target *server, attempt *Attempt, send func(*attemptContext) error) (retryable bool) {
-	if err := target.queue.acquireSlot(ctx, attempt.SendTime, queueTimeoutFactor*c.options.AttemptTimeout); err != nil {
-		attempt.ReplyTime, attempt.Answered, attempt.Err = time.Now(), false, err
+	err := target.queue.acquireSlot(ctx, attempt.StartTime, queueTimeoutFactor*c.options.AttemptTimeout)
+	attempt.SendTime = time.Now()
+	if err != nil {
+		attempt.ReplyTime, attempt.Answered, attempt.Err = attempt.SendTime, false, err
 		return true
 	}
 	defer target.queue.releaseSlot()

@@ -28,7 +28,9 @@ type Attempt struct {
 	Server string
 	// Number counts the attempts of one call, from 1.
 	Number int
-	// SendTime precedes the first byte sent. ReplyTime follows the reply or the failure.
+	// StartTime precedes the wait for a pooled connection.
+	StartTime time.Time
+	// SendTime follows that wait, and precedes the first byte sent. ReplyTime follows the reply or the failure.
 	SendTime, ReplyTime time.Time
 	// Err is nil for a success.
 	Err error
@@ -125,7 +127,8 @@ func (c *Client) retryCall(ctx context.Context, call call, options []CallOption,
 }
 
 func (c *Client) runAttempt(ctx context.Context, call *call, target *server, number int, send func(*attemptContext) error) (_ Attempt, retryable bool) {
-	attempt := Attempt{Operation: call.operation, Server: target.Name, Number: number, SendTime: time.Now(), Answered: true}
+	now := time.Now()
+	attempt := Attempt{Operation: call.operation, Server: target.Name, Number: number, StartTime: now, SendTime: now, Answered: true}
 	if call.session == nil {
 		retryable = c.sendPooledAttempt(ctx, call, target, &attempt, send)
 	} else {

@@ -42,7 +42,7 @@ func TestWriteFailsOverFromStalledAndUnavailableReplicas(t *testing.T) {
 		require.False(t, attempts[0].Answered)
 		require.ErrorContains(t, attempts[0].Err, "attempt timeout")
 		last := attempts[len(attempts)-1]
-		require.Equal(t, client.Attempt{Operation: "Write", Server: "ledger-2", Number: len(attempts), SendTime: last.SendTime, ReplyTime: last.ReplyTime, Answered: true}, last)
+		require.Equal(t, client.Attempt{Operation: "Write", Server: "ledger-2", Number: len(attempts), StartTime: last.StartTime, SendTime: last.SendTime, ReplyTime: last.ReplyTime, Answered: true}, last)
 		for i := 1; i < len(attempts); i++ {
 			require.NotEqual(t, attempts[i-1].Server, attempts[i].Server)
 			require.GreaterOrEqual(t, attempts[i].SendTime.Sub(attempts[i-1].ReplyTime), 100*time.Millisecond)

@@ -93,6 +93,11 @@ func TestEachFaultIsCaught(t *testing.T) {
 		"cohort left unfilled": {nil, func(f *fixture) {
 			refuse(&getLastEvent[*history.CheckIn](f).Request, history.Refused)
 		}, CohortSelection, "selected 3 devices"},
+		"cohort left unfilled by a check-in that waited for a connection until the close": {nil, func(f *fixture) {
+			checkIn := listEvents[*history.CheckIn](f)[0]
+			checkIn.Attempts = newRequest("aggregator-0", readMs).Attempts
+			refuse(&checkIn.Request, history.NoAnswer)
+		}, CohortSelection, "selected 3 devices"},
 		"no version": {nil, func(f *fixture) { f.removeEvent(getLastEvent[*history.LedgerRecord](f)) }, Progress, "published no version"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 func convertAttempts(attempts []client.Attempt) history.Request {
 	request := history.Request{Scheduled: history.ReadClock()}
 	for _, attempt := range attempts {
-		request.Scheduled = min(request.Scheduled, history.ConvertTime(attempt.SendTime))
-		request.Attempts = append(request.Attempts, history.ConvertAttempt(attempt))
+		request.Scheduled = min(request.Scheduled, history.ConvertTime(attempt.StartTime))
+		request.AppendAttempt(attempt, history.ConvertTime)
 	}
 	return request
 }

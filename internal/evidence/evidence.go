@@ -99,9 +99,7 @@ func (c *collector) exportRecords(ctx context.Context, position uint64) (uint64,
 // that appends a call's attempts to it.
 func StartRequest(request *history.Request) client.CallOption {
 	request.Scheduled = history.ReadClock()
-	return client.Observe(func(attempt client.Attempt) {
-		request.Attempts = append(request.Attempts, history.ConvertAttempt(attempt))
-	})
+	return client.Observe(func(attempt client.Attempt) { request.AppendAttempt(attempt, history.ConvertTime) })
 }
 
 func (c *collector) readAudit(ctx context.Context, write *fedfencev1.SignedPayload) error {

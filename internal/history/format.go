@@ -8,7 +8,7 @@ package history
 const (
 	magic = "fedfence-history"
 	// FormatVersion is the version of the file format and of the seeded updates.
-	FormatVersion = 1
+	FormatVersion = 2
 
 	blockPrefixSize = 9
 	// maxBlockSize bounds a block before and after compression. It exceeds the largest model.
@@ -89,6 +89,7 @@ func (*ModelRead) getKind() kind       { return modelReadKind }
 
 func (c *codec) codeRequest(request *Request) {
 	c.codeTime(&request.Scheduled)
+	c.codeTime(&request.Started)
 	resizeSlice(c, &request.Attempts)
 	for i := range request.Attempts {
 		attempt := &request.Attempts[i]

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -36,7 +37,17 @@ func TestAttemptsAreClassifiedByWhatTheClientReturns(t *testing.T) {
 	}
 }
 
-var sampleUpload = &Upload{Request: Request{Scheduled: 5, Attempts: []Attempt{{Server: "a", Sent: 6, Received: 7}}}, Study: 1, Values: []byte{1, 2}}
+func TestRequestKeepsConnectionWaitOutsideItsAttempts(t *testing.T) {
+	var request Request
+	for _, startMicros := range []int64{10, 20} {
+		request.AppendAttempt(
+			client.Attempt{StartTime: time.UnixMicro(startMicros), SendTime: time.UnixMicro(startMicros + 5), ReplyTime: time.UnixMicro(startMicros + 6)},
+			func(t time.Time) Time { return Time(t.UnixMicro()) })
+	}
+	require.Equal(t, Request{Started: 10, Attempts: []Attempt{{Sent: 15, Received: 16, Outcome: Accepted}, {Sent: 25, Received: 26, Outcome: Accepted}}}, request)
+}
+
+var sampleUpload = &Upload{Request: Request{Scheduled: 4, Started: 5, Attempts: []Attempt{{Server: "a", Sent: 6, Received: 7}}}, Study: 1, Values: []byte{1, 2}}
 
 func readEvents(path string) (events []Event, err error) {
 	h, err := OpenShards(path)

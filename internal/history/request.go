@@ -60,16 +60,12 @@ const (
 type Attempt struct {
 	// Server is the server's name in the cluster file.
 	Server string
-	// Sent precedes the first byte sent, and Received follows the last byte received.
+	// Sent follows any wait for a pooled connection, and precedes the first byte sent.
+	// Received follows the last byte received.
 	Sent, Received Time
 	Outcome        Outcome
 	// Code is the cause in an error reply.
 	Code string
-}
-
-// ConvertAttempt returns a client's attempt with times of the local clock.
-func ConvertAttempt(attempt client.Attempt) Attempt {
-	return NewAttempt(attempt.Server, ConvertTime(attempt.SendTime), ConvertTime(attempt.ReplyTime), attempt.Err)
 }
 
 // NewAttempt classifies the error of a device API or control API call.
@@ -109,8 +105,18 @@ func classifyConnectCode(code connect.Code) Outcome {
 type Request struct {
 	// Scheduled is when the generator intended to send the first attempt.
 	Scheduled Time
+	// Started is when it passed that attempt to the client, before any wait for a pooled connection.
+	Started Time
 	// Attempts are in the order in which they were sent.
 	Attempts []Attempt
+}
+
+// AppendAttempt appends a client's attempt, with its times converted by convertTime.
+func (r *Request) AppendAttempt(attempt client.Attempt, convertTime func(time.Time) Time) {
+	if len(r.Attempts) == 0 {
+		r.Started = convertTime(attempt.StartTime)
+	}
+	r.Attempts = append(r.Attempts, NewAttempt(attempt.Server, convertTime(attempt.SendTime), convertTime(attempt.ReplyTime), attempt.Err))
 }
 
 // GetRequest returns the Request of an event that embeds one.

@@ -61,8 +61,8 @@ func TestWriteLatencyStartsAtScheduledTimeOrMajorityReturn(t *testing.T) {
 		revocations: newLatencyRecorder(), audits: newLatencyRecorder(), lags: NewDistribution(),
 	}
 	observeRevocation := func(scheduledMs, receivedMs int64, position uint64) {
-		attempts := []history.Attempt{{Sent: convertMs(scheduledMs + 30), Received: convertMs(receivedMs)}}
-		request := history.Request{Scheduled: convertMs(scheduledMs), Attempts: attempts}
+		attempts := []history.Attempt{{Sent: convertMs(scheduledMs + 35), Received: convertMs(receivedMs)}}
+		request := history.Request{Scheduled: convertMs(scheduledMs), Started: convertMs(scheduledMs + 30), Attempts: attempts}
 		m.observeEvent(&history.ConsentWrite{Request: request, IsRevocation: true, Position: position}, convertMs(60_000))
 	}
 	observeRevocation(1000, 1050, 1)

@@ -43,7 +43,7 @@ func (m *requestMeter) observeEvent(event history.Event, phaseEnd history.Time) 
 	}
 	request := operation.GetRequest()
 	if len(request.Attempts) > 0 && request.Scheduled <= phaseEnd {
-		m.lags.AddDuration(request.Attempts[0].Sent.Sub(request.Scheduled))
+		m.lags.AddDuration(request.Started.Sub(request.Scheduled))
 	}
 	switch event := event.(type) {
 	case *history.ConsentWrite:

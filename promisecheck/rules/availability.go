@@ -25,10 +25,10 @@ func (c *checker) checkAvailability() {
 		if write.Abandoned {
 			continue
 		}
-		delay := write.Reply - write.FirstSend
+		delay := write.Reply - write.Start
 		for _, fault := range c.Faults {
 			if fault.NoMajority {
-				delay -= max(min(write.Reply, fault.End)-max(write.FirstSend, fault.Begin), 0)
+				delay -= max(min(write.Reply, fault.End)-max(write.Start, fault.Begin), 0)
 			}
 		}
 		// A batch waits much longer for a paused replica than a single write does.

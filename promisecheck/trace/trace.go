@@ -67,6 +67,8 @@ type Call struct {
 	// Server and LastSend describe the last attempt.
 	Server                     string
 	FirstSend, LastSend, Reply time.Duration
+	// Start precedes the first attempt's wait for a pooled connection.
+	Start time.Duration
 	AttemptCount               int
 	Outcome                    Outcome
 	Error                      string

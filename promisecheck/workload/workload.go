@@ -167,7 +167,7 @@ func (r *run) recordCall(send func(observe client.CallOption) error) trace.Call 
 		call.Operation, call.Server = attempt.Operation, attempt.Server
 		call.LastSend, call.Reply = attempt.SendTime.Sub(r.trace.Start), attempt.ReplyTime.Sub(r.trace.Start)
 		if call.AttemptCount++; call.AttemptCount == 1 {
-			call.FirstSend = call.LastSend
+			call.Start, call.FirstSend = attempt.StartTime.Sub(r.trace.Start), call.LastSend
 		}
 	}))
 	if err == nil {

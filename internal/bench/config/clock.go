@@ -45,13 +45,7 @@ func (c Clock) ConvertToLocalTime(t history.Time) time.Time {
 
 // ObserveRequest returns a call option that appends each attempt to request.
 func (c Clock) ObserveRequest(request *history.Request) client.CallOption {
-	return client.Observe(func(attempt client.Attempt) { c.AppendAttempt(request, attempt) })
-}
-
-// AppendAttempt appends attempt to request, in ledger time.
-func (c Clock) AppendAttempt(request *history.Request, attempt client.Attempt) {
-	request.Attempts = append(request.Attempts,
-		history.NewAttempt(attempt.Server, c.ConvertToLedgerTime(attempt.SendTime), c.ConvertToLedgerTime(attempt.ReplyTime), attempt.Err))
+	return client.Observe(func(attempt client.Attempt) { request.AppendAttempt(attempt, c.ConvertToLedgerTime) })
 }
 
 // WaitUntil returns at ledger time t, or with the error of ctx.

@@ -173,7 +173,7 @@ func (p *participation) sendUpload(upload *protocol.Upload, event *history.Uploa
 	defer cancel()
 	var closeTimer *time.Timer
 	err := p.selection.Upload(ctx, upload, append(options, client.Observe(func(attempt client.Attempt) {
-		p.clock.AppendAttempt(&event.Request, attempt)
+		event.AppendAttempt(attempt, p.clock.ConvertToLedgerTime)
 		if attempt.Err != nil && closeTimer == nil {
 			closeTimer = time.AfterFunc(time.Until(p.getCloseTime()), cancel)
 		}

@@ -172,11 +172,11 @@ func (s step) sendPayload(phone *phone, payload protocol.Payload) (*fedfencev1.S
 	event := history.ConsentWrite{Request: s.newRequest(s.scheduled), ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation}
 	duplicate := s.population.drawDuplicate(s.selector, s.plan)
 	receipt, err := phone.patient.Send(s.drainParents.selectParent(), write, client.Observe(func(attempt client.Attempt) {
-		s.clock.AppendAttempt(&event.Request, attempt)
+		event.AppendAttempt(attempt, s.clock.ConvertToLedgerTime)
 		// The duplicate goes to another server, so it waits until the first is known.
 		if duplicate.IsSent && attempt.Number == 1 {
 			resend := s
-			resend.scheduled = time.Now().Add(max(0, duplicate.Delay-time.Since(attempt.SendTime)))
+			resend.scheduled = time.Now().Add(max(0, duplicate.Delay-time.Since(attempt.StartTime)))
 			s.scheduler.addTask(task{time: resend.scheduled, run: func() {
 				resend.resendWrite(phone, write, isRevocation, client.StartAfter(attempt.Server))
 			}})

@@ -48,7 +48,7 @@ func (g *generator) runAgainstLedger(statePath string) error {
 func (g *generator) restoreMandates(statePath string) (lastPosition uint64, err error) {
 	err = setup.ReadState(statePath, g.run, g.plan, func(batch *setup.Batch) {
 		event := history.ConsentWrite{Request: batch.Request}
-		event.Scheduled = event.Scheduled.Add(g.clock.Offset)
+		event.Scheduled, event.Started = event.Scheduled.Add(g.clock.Offset), event.Started.Add(g.clock.Offset)
 		for i := range event.Attempts {
 			attempt := &event.Attempts[i]
 			attempt.Sent, attempt.Received = attempt.Sent.Add(g.clock.Offset), attempt.Received.Add(g.clock.Offset)

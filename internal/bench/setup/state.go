@@ -16,7 +16,7 @@ import (
 
 // A state file hands the result of a shard's setup to its generator. It is a gob
 // stream of one stateHeader and any number of Batch values, in any order.
-const stateFormatVersion = 1
+const stateFormatVersion = 2
 
 // stateHeader holds every input on which the setup of a shard depends.
 type stateHeader struct {
