@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -40,7 +38,7 @@ func (l *Ledger) GetAudit(ctx context.Context, patient protocol.PatientID, nowMs
 type auditLimits struct{ windowSize, pageSize int }
 
 func (l *Ledger) readAuditPage(ctx context.Context, patient protocol.PatientID, nowMs int64, limits auditLimits, encodedToken []byte) (*fedfencev1.GetAuditResponse, error) {
-	return readSnapshot(l, func(reader pebble.Reader) (*fedfencev1.GetAuditResponse, error) {
+	return readSnapshot(l, func(reader snapshot) (*fedfencev1.GetAuditResponse, error) {
 		var state State
 		if err := readRow(reader, progressTable.newKey(), func(value []byte) error { return parseProgress(value, &state) }); err != nil {
 			return nil, fmt.Errorf("read audit: %w", err)
@@ -60,17 +58,17 @@ func (l *Ledger) readAuditPage(ctx context.Context, patient protocol.PatientID, 
 	})
 }
 
-func readSnapshot[T any](l *Ledger, read func(pebble.Reader) (T, error)) (T, error) {
+func readSnapshot[T any](l *Ledger, read func(snapshot) (T, error)) (T, error) {
 	return readStore(l, func(s *store) (T, error) {
-		snapshot := s.db.NewSnapshot()
-		value, err := read(snapshot)
-		return value, errors.Join(err, snapshot.Close())
+		reader := snapshot{s.db.NewSnapshot(), &s.summaries, &s.manifests}
+		value, err := read(reader)
+		return value, errors.Join(err, reader.Close())
 	})
 }
 
 // audit reads one window of a patient's history, as it was at response.Position.
 type audit struct {
-	reader   pebble.Reader
+	reader   snapshot
 	patient  protocol.PatientID
 	timeMs   int64
 	response *fedfencev1.GetAuditResponse
@@ -82,7 +80,7 @@ type audit struct {
 	nextWindowStart uint64
 }
 
-func newAudit(reader pebble.Reader, patient protocol.PatientID, position uint64, timeMs int64) *audit {
+func newAudit(reader snapshot, patient protocol.PatientID, position uint64, timeMs int64) *audit {
 	return &audit{
 		reader: reader, patient: patient, timeMs: timeMs,
 		response: &fedfencev1.GetAuditResponse{Position: position, Notice: AuditNotice},
@@ -131,8 +129,10 @@ func (a *audit) readWindow(ctx context.Context, startPosition uint64, size int) 
 		return err
 	}
 	for _, study := range a.studies {
-		if err := study.readTotals(ctx); err != nil {
-			return err
+		for _, mandate := range study.mandates {
+			if err := errors.Join(mandate.readTotals(a.reader, study.study.HeadVersion), ctx.Err()); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

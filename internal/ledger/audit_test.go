@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/proto"
@@ -51,7 +50,7 @@ func (m *machine) compareLastVersions(t require.TestingT, patient int, revocatio
 		}
 		content, err := m.ledger.DescribeConsentEvent(context.Background(), id, revocation.GetPosition())
 		require.NoError(t, err)
-		fromSmallWindows, err := readSnapshot(m.ledger, func(reader pebble.Reader) ([]*fedfencev1.LastVersion, error) {
+		fromSmallWindows, err := readSnapshot(m.ledger, func(reader snapshot) ([]*fedfencev1.LastVersion, error) {
 			return listLastVersions(context.Background(), reader, id, revocation.GetStudyId(), revocation.GetPosition(), 2)
 		})
 		require.NoError(t, err)

@@ -7,8 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
@@ -24,7 +22,7 @@ type mandateAudit struct {
 // studyAudit iterates over a patient's contributions to one study, newest first.
 // A patient's mandates for a study do not overlap, so it takes them in turn.
 type studyAudit struct {
-	reader pebble.Reader
+	reader snapshot
 	study  *fedfencev1.Study
 	// mandates is in grant order. Iteration removes them from the end.
 	mandates []*mandateAudit
@@ -93,41 +91,27 @@ func (a *audit) seekCursors(cursors []contributionCursor) ([]*studyAudit, error)
 }
 
 // readTotals adds the manifests that are not yet indexed to the index's totals.
-func (s *studyAudit) readTotals(ctx context.Context) error {
-	blockCount, err := auditindex.ReadBlockCount(s.reader, s.study.Id)
-	if err != nil {
-		return err
-	}
-	versions, err := readVersionRows(s.reader, s.study.Id, uint64(blockCount)*auditindex.BlockSize, s.study.HeadVersion)
-	if err != nil {
-		return err
-	}
-	for _, mandate := range s.mandates {
-		if err := errors.Join(mandate.readTotals(s.reader, versions), ctx.Err()); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// readTotals takes all versions after the study's last completely indexed block.
-func (m *mandateAudit) readTotals(reader pebble.Reader, versions []versionRow) (err error) {
-	if m.indexed, err = auditindex.NewCursor(reader, m.Mandate.StudyId, m.Mandate.Index); err != nil {
+func (m *mandateAudit) readTotals(reader snapshot, headVersion uint64) (err error) {
+	studyID := m.Mandate.StudyId
+	if m.indexed, err = auditindex.NewCursor(reader, studyID, m.Mandate.Index); err != nil {
 		return err
 	}
 	m.ContributionCount, m.Earned = m.indexed.ContributionCount, m.indexed.Earned
-	for _, version := range versions {
+	for number := m.indexed.IndexedVersion + 1; number <= headVersion; number++ {
+		version, err := reader.getVersionSummary(studyID, number)
+		if err != nil {
+			return err
+		}
 		// Publish rejects a mandate outside its lifetime, so those manifests need no read.
-		if version.Number <= m.indexed.IndexedVersion || version.OpenPosition < m.GrantPosition ||
-			(m.EndPosition != 0 && version.PinnedPosition > m.EndPosition) {
+		if version.openPosition < m.GrantPosition || (m.EndPosition != 0 && version.pinnedPosition > m.EndPosition) {
 			continue
 		}
-		manifest, err := readManifest(reader, version)
+		manifest, err := reader.getManifest(studyID, number, version.pinnedPosition)
 		if err != nil {
 			return err
 		}
 		if manifest.Contains(m.Mandate.Index) {
-			m.recentVersions = append(m.recentVersions, version.Number)
+			m.recentVersions = append(m.recentVersions, number)
 			m.ContributionCount++
 			m.Earned += version.compensation
 		}
@@ -175,14 +159,14 @@ func (s *studyAudit) advanceContribution() error {
 		if number == 0 {
 			continue
 		}
-		var version versionRow
-		if err := readRequiredRow(s.reader, getVersionKey(s.study.Id, number), version.parseValue); err != nil {
+		version, err := s.reader.getVersionSummary(s.study.Id, number)
+		if err != nil {
 			return err
 		}
 		// Coverage requires the mandate's currency to be that of the terms.
 		s.current = &fedfencev1.Contribution{
-			Mandate: mandate.Mandate, Version: number, PinnedPosition: version.PinnedPosition,
-			PublishTimeMs: version.PublishTimeMs, Compensation: version.compensation, Currency: mandate.Scope.Currency,
+			Mandate: mandate.Mandate, Version: number, PinnedPosition: version.pinnedPosition,
+			PublishTimeMs: version.publishTimeMs, Compensation: version.compensation, Currency: mandate.Scope.Currency,
 		}
 		return nil
 	}

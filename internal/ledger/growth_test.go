@@ -210,6 +210,23 @@ func BenchmarkFirstAuditPage(b *testing.B) {
 	b.ReportMetric(1000*openDuration.Seconds(), "open-ms")
 }
 
+// BenchmarkLargeStudyAudit reads audits of one "population" study, with the most unindexed manifests.
+func BenchmarkLargeStudyAudit(b *testing.B) {
+	commons := loadCommons(b)
+	g := newGeneratedStudy(b, commons, commons.StudyGroups[0])
+	for range g.group.EnrolledCount {
+		g.addPatient()
+	}
+	for range 2*auditindex.BlockSize - 1 {
+		g.publishVersion()
+	}
+	g.measureTableSize()
+	for b.Loop() {
+		_, err := g.ledger.GetAudit(b.Context(), g.patients[g.random.IntN(len(g.patients))], 0, 0, nil)
+		require.NoError(b, err)
+	}
+}
+
 // BenchmarkDiskGrowth measures what each kind of record adds to a replica's
 // compacted ledger, and what a day of rounds adds for each study group.
 func BenchmarkDiskGrowth(b *testing.B) {

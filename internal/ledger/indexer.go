@@ -50,7 +50,7 @@ func (s *store) indexBlock(studyID, block uint32) error {
 	var versions [auditindex.BlockSize]auditindex.Version
 	for i, row := range rows {
 		versions[i].Compensation = row.compensation
-		if versions[i].Manifest, err = readManifest(s.db, row); err != nil {
+		if versions[i].Manifest, err = readManifest(s.db, row.PinnedPosition); err != nil {
 			return err
 		}
 	}
@@ -59,9 +59,6 @@ func (s *store) indexBlock(studyID, block uint32) error {
 
 // readVersionRows returns all versions after afterNumber, through throughNumber.
 func readVersionRows(reader pebble.Reader, studyID uint32, afterNumber, throughNumber uint64) ([]versionRow, error) {
-	if afterNumber >= throughNumber {
-		return nil, nil
-	}
 	count := int(throughNumber - afterNumber)
 	start, end := getVersionKey(studyID, afterNumber+1), getVersionKey(studyID, throughNumber+1)
 	rows, err := listRows(reader, start, end, count, func(_ key, value []byte) (row versionRow, err error) {
@@ -75,8 +72,8 @@ func readVersionRows(reader pebble.Reader, studyID uint32, afterNumber, throughN
 }
 
 // readManifest does not validate the bitmap again: ApplyEntry did, and Pebble verifies checksums.
-func readManifest(reader pebble.Reader, version versionRow) (*roaring.Bitmap, error) {
-	record, err := readRecord(reader, version.PinnedPosition)
+func readManifest(reader pebble.Reader, pinnedPosition uint64) (*roaring.Bitmap, error) {
+	record, err := readRecord(reader, pinnedPosition)
 	if err != nil {
 		return nil, err
 	}

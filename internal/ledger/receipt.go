@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -16,7 +14,7 @@ import (
 // the patient's grant or revocation at position. It returns ErrNotFound for
 // every other position, whatever its record is.
 func (l *Ledger) DescribeConsentEvent(ctx context.Context, patient protocol.PatientID, position uint64) (*fedfencev1.ReceiptContent, error) {
-	return readSnapshot(l, func(reader pebble.Reader) (*fedfencev1.ReceiptContent, error) {
+	return readSnapshot(l, func(reader snapshot) (*fedfencev1.ReceiptContent, error) {
 		var event consentEvent
 		err := readRow(reader, getHistoryKey(patient, position), func(value []byte) (err error) {
 			event, err = parseConsentEvent(value)
@@ -35,7 +33,7 @@ func (l *Ledger) DescribeConsentEvent(ctx context.Context, patient protocol.Pati
 
 // listLastVersions returns the patient's last contribution through position to
 // studyID, or to protocol.AllStudies. It omits a study without a grant.
-func listLastVersions(ctx context.Context, reader pebble.Reader, patient protocol.PatientID, studyID uint32, position uint64, windowSize int) ([]*fedfencev1.LastVersion, error) {
+func listLastVersions(ctx context.Context, reader snapshot, patient protocol.PatientID, studyID uint32, position uint64, windowSize int) ([]*fedfencev1.LastVersion, error) {
 	lastVersions := make(map[uint32]*fedfencev1.LastVersion)
 	for windowStart := uint64(1); windowStart != 0; {
 		a := newAudit(reader, patient, position, 0)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,6 +52,10 @@ type store struct {
 
 	// keys, too, can be one entry ahead of head.
 	keys keyTable
+
+	// summaries and manifests serve audits.
+	summaries versionCache[versionSummary]
+	manifests versionCache[*roaring.Bitmap]
 
 	// frontier holds the roots of the Merkle tree's maximal complete subtrees,
 	// from left to right. Only ApplyEntry uses it.
