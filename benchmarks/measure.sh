@@ -24,6 +24,7 @@ jq -r --arg name "$label" '
     "versions=\(.published_version_count)/\(.expected_round_count)",
     "pub=\(.publish | format_latency)", "rev=\(.revocation | format_latency)", "unfenced=\(.unfenced_revocation_count)",
     "agg=\(format_usage("aggregator"))", "led=\(format_usage("ledger"))", "lag=\(.generator_lag_p99_ms | round)",
+    (select(.max_connection_wait_ms >= 1) | "wait=\(.max_connection_wait_ms | round)"),
     (select(.violation_count > 0) | "violations=\(.violation_count)\(.violations | map(capture("invariant (?<n>[0-9]+)").n | tonumber) | unique)"),
     (.retried_device_request_counts // {} | to_entries[] | select(.value >= 100) | "\(.key)=\(.value)"),
     (.recovery_seconds_by_fault // [] | select(length > 0) | "recovery=\(map(. * 1000 | round))"),

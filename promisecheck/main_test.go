@@ -109,10 +109,13 @@ var alterations = map[string]func(a alteration){
 		}
 		a.Log = append(a.Log, publish)
 	},
-	"P3/linear-chain":               func(a alteration) { a.findPublish().ParentVersion-- },
-	"P3/version-matches-log":        func(a alteration) { a.findRead("GetVersion").Versions[0].Manifest = nil },
-	"P3/audit-matches-manifests":    func(a alteration) { a.findAudit().Response.Contributions = nil },
-	"P4/write-completes":            func(a alteration) { a.HasFaultSchedule, a.Writes[0].Reply = true, time.Minute },
+	"P3/linear-chain":            func(a alteration) { a.findPublish().ParentVersion-- },
+	"P3/version-matches-log":     func(a alteration) { a.findRead("GetVersion").Versions[0].Manifest = nil },
+	"P3/audit-matches-manifests": func(a alteration) { a.findAudit().Response.Contributions = nil },
+	"P4/write-completes": func(a alteration) {
+		// The whole delay is a wait for a connection.
+		a.HasFaultSchedule, a.Writes[0].Start = true, -time.Minute
+	},
 	"P4/refusal-is-justified":       func(a alteration) { a.findGrant().Outcome = trace.Refused },
 	"P4/no-device-without-majority": func(a alteration) { a.isolateServer(a.findCheckIn().Server) },
 	"P4/fresh-view": func(a alteration) {

@@ -94,9 +94,8 @@ func TestEachFaultIsCaught(t *testing.T) {
 			refuse(&getLastEvent[*history.CheckIn](f).Request, history.Refused)
 		}, CohortSelection, "selected 3 devices"},
 		"cohort left unfilled by a check-in that waited for a connection until the close": {nil, func(f *fixture) {
-			checkIn := listEvents[*history.CheckIn](f)[0]
-			checkIn.Attempts = newRequest("aggregator-0", readMs).Attempts
-			refuse(&checkIn.Request, history.NoAnswer)
+			attempt := &listEvents[*history.CheckIn](f)[0].Attempts[0]
+			attempt.Sent, attempt.Received, attempt.Outcome = history.ConvertLedgerTime(readMs), history.ConvertLedgerTime(readMs), history.NoAnswer
 		}, CohortSelection, "selected 3 devices"},
 		"no version": {nil, func(f *fixture) { f.removeEvent(getLastEvent[*history.LedgerRecord](f)) }, Progress, "published no version"},
 	} {

@@ -41,7 +41,7 @@ func (c *checker) observeCheckIn(shard *history.Shard, checkIn *history.CheckIn)
 	last := checkIn.GetLastAttempt()
 	if isSelected {
 		r.selected.Add(checkIn.Mandate)
-	} else if last.Outcome == history.Canceled || checkIn.Started >= r.getCloseTime() {
+	} else if last.Outcome == history.Canceled || checkIn.Attempts[0].Started >= r.getCloseTime() {
 		// The generator, not the exchange, ended this check-in or sent it too late.
 		return
 	}

@@ -54,7 +54,7 @@ type fixture struct {
 
 func newRequest(server string, timeMs int64) history.Request {
 	at := history.ConvertLedgerTime(timeMs)
-	return history.Request{Scheduled: at - 1, Started: at - 1, Attempts: []history.Attempt{{Server: server, Sent: at - 1, Received: at + 1000, Outcome: history.Accepted}}}
+	return history.Request{Scheduled: at - 1, Attempts: []history.Attempt{{Server: server, Started: at - 1, Sent: at - 1, Received: at + 1000, Outcome: history.Accepted}}}
 }
 
 func (f *fixture) addAcknowledgement(events ...history.Event) { f.events = append(f.events, events...) }

@@ -89,11 +89,11 @@ func (*ModelRead) getKind() kind       { return modelReadKind }
 
 func (c *codec) codeRequest(request *Request) {
 	c.codeTime(&request.Scheduled)
-	c.codeTime(&request.Started)
 	resizeSlice(c, &request.Attempts)
 	for i := range request.Attempts {
 		attempt := &request.Attempts[i]
 		c.codeString(&attempt.Server)
+		c.codeTime(&attempt.Started)
 		c.codeTime(&attempt.Sent)
 		c.codeTime(&attempt.Received)
 		codeInteger(c, &attempt.Outcome)

@@ -33,21 +33,19 @@ func TestAttemptsAreClassifiedByWhatTheClientReturns(t *testing.T) {
 		connect.NewError(connect.CodeUnavailable, io.EOF):                  {Outcome: NoAnswer},
 		context.Canceled: {Outcome: Canceled},
 	} {
-		require.Equal(t, expected, NewAttempt("", 0, 0, err), "%v", err)
+		outcome, code := classifyError(err)
+		require.Equal(t, expected, Attempt{Outcome: outcome, Code: code}, "%v", err)
 	}
 }
 
-func TestRequestKeepsConnectionWaitOutsideItsAttempts(t *testing.T) {
+func TestAttemptKeepsItsWaitForAConnection(t *testing.T) {
 	var request Request
-	for _, startMicros := range []int64{10, 20} {
-		request.AppendAttempt(
-			client.Attempt{StartTime: time.UnixMicro(startMicros), SendTime: time.UnixMicro(startMicros + 5), ReplyTime: time.UnixMicro(startMicros + 6)},
-			func(t time.Time) Time { return Time(t.UnixMicro()) })
-	}
-	require.Equal(t, Request{Started: 10, Attempts: []Attempt{{Sent: 15, Received: 16, Outcome: Accepted}, {Sent: 25, Received: 26, Outcome: Accepted}}}, request)
+	request.AppendAttempt(client.Attempt{StartTime: time.UnixMicro(1), SendTime: time.UnixMicro(2), ReplyTime: time.UnixMicro(3)},
+		func(t time.Time) Time { return Time(t.UnixMicro()) })
+	require.Equal(t, []Attempt{{Started: 1, Sent: 2, Received: 3, Outcome: Accepted}}, request.Attempts)
 }
 
-var sampleUpload = &Upload{Request: Request{Scheduled: 4, Started: 5, Attempts: []Attempt{{Server: "a", Sent: 6, Received: 7}}}, Study: 1, Values: []byte{1, 2}}
+var sampleUpload = &Upload{Request: Request{Scheduled: 4, Attempts: []Attempt{{Server: "a", Started: 5, Sent: 6, Received: 7}}}, Study: 1, Values: []byte{1, 2}}
 
 func readEvents(path string) (events []Event, err error) {
 	h, err := OpenShards(path)

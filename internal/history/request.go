@@ -60,35 +60,33 @@ const (
 type Attempt struct {
 	// Server is the server's name in the cluster file.
 	Server string
-	// Sent follows any wait for a pooled connection, and precedes the first byte sent.
-	// Received follows the last byte received.
-	Sent, Received Time
-	Outcome        Outcome
+	// Started precedes any wait for a pooled connection. Sent follows it, and precedes
+	// the first byte sent. Received follows the last byte received.
+	Started, Sent, Received Time
+	Outcome                 Outcome
 	// Code is the cause in an error reply.
 	Code string
 }
 
-// NewAttempt classifies the error of a device API or control API call.
-func NewAttempt(server string, sent, received Time, err error) Attempt {
-	attempt := Attempt{Server: server, Sent: sent, Received: received}
+// classifyError returns the outcome and code of a device API or control API call.
+func classifyError(err error) (_ Outcome, code string) {
 	var refusal *protocol.Refusal
 	var connectError *connect.Error
 	switch rejection := client.GetRejection(err); {
 	case err == nil:
-		attempt.Outcome = Accepted
+		return Accepted, ""
 	case rejection != nil:
-		attempt.Outcome, attempt.Code = Refused, rejection.GetReason().String()
-	case errors.As(err, &refusal):
-		attempt.Outcome, attempt.Code = Refused, string(refusal.Code)
-		if refusal.IsRetryable() {
-			attempt.Outcome = Unavailable
-		}
+		return Refused, rejection.GetReason().String()
+	case errors.As(err, &refusal) && refusal.IsRetryable():
+		return Unavailable, string(refusal.Code)
+	case refusal != nil:
+		return Refused, string(refusal.Code)
 	case errors.As(err, &connectError) && connect.IsWireError(connectError):
-		attempt.Outcome, attempt.Code = classifyConnectCode(connectError.Code()), connectError.Code().String()
+		return classifyConnectCode(connectError.Code()), connectError.Code().String()
 	case errors.Is(err, context.Canceled):
-		attempt.Outcome = Canceled
+		return Canceled, ""
 	}
-	return attempt
+	return NoAnswer, ""
 }
 
 func classifyConnectCode(code connect.Code) Outcome {
@@ -105,18 +103,17 @@ func classifyConnectCode(code connect.Code) Outcome {
 type Request struct {
 	// Scheduled is when the generator intended to send the first attempt.
 	Scheduled Time
-	// Started is when it passed that attempt to the client, before any wait for a pooled connection.
-	Started Time
 	// Attempts are in the order in which they were sent.
 	Attempts []Attempt
 }
 
 // AppendAttempt appends a client's attempt, with its times converted by convertTime.
 func (r *Request) AppendAttempt(attempt client.Attempt, convertTime func(time.Time) Time) {
-	if len(r.Attempts) == 0 {
-		r.Started = convertTime(attempt.StartTime)
-	}
-	r.Attempts = append(r.Attempts, NewAttempt(attempt.Server, convertTime(attempt.SendTime), convertTime(attempt.ReplyTime), attempt.Err))
+	outcome, code := classifyError(attempt.Err)
+	r.Attempts = append(r.Attempts, Attempt{
+		Server: attempt.Server, Outcome: outcome, Code: code,
+		Started: convertTime(attempt.StartTime), Sent: convertTime(attempt.SendTime), Received: convertTime(attempt.ReplyTime),
+	})
 }
 
 // GetRequest returns the Request of an event that embeds one.
@@ -126,7 +123,7 @@ func (r *Request) GetRequest() *Request { return r }
 // attempts, it returns one that was canceled at the scheduled time.
 func (r *Request) GetLastAttempt() Attempt {
 	if len(r.Attempts) == 0 {
-		return Attempt{Sent: r.Scheduled, Received: r.Scheduled, Outcome: Canceled}
+		return Attempt{Started: r.Scheduled, Sent: r.Scheduled, Received: r.Scheduled, Outcome: Canceled}
 	}
 	return r.Attempts[len(r.Attempts)-1]
 }

@@ -37,9 +37,11 @@ type Report struct {
 	RevocationP99Ms   float64 `json:"revocation_p99_ms"`
 	AuditP99Ms        float64 `json:"audit_p99_ms"`
 	GeneratorLagP99Ms float64 `json:"generator_lag_p99_ms"`
-	Publish           Latency `json:"publish"`
-	Revocation        Latency `json:"revocation"`
-	Audit             Latency `json:"audit"`
+	// MaxConnectionWaitMs is the longest wait for a pooled connection, which no timeout counts.
+	MaxConnectionWaitMs float64 `json:"max_connection_wait_ms"`
+	Publish             Latency `json:"publish"`
+	Revocation          Latency `json:"revocation"`
+	Audit               Latency `json:"audit"`
 
 	MaxRecoverySeconds float64 `json:"max_recovery_seconds"`
 	// RecoverySecondsByFault is the same for the writes that overlap each fault, in order of start.

@@ -61,8 +61,8 @@ func TestWriteLatencyStartsAtScheduledTimeOrMajorityReturn(t *testing.T) {
 		revocations: newLatencyRecorder(), audits: newLatencyRecorder(), lags: NewDistribution(),
 	}
 	observeRevocation := func(scheduledMs, receivedMs int64, position uint64) {
-		attempts := []history.Attempt{{Sent: convertMs(scheduledMs + 35), Received: convertMs(receivedMs)}}
-		request := history.Request{Scheduled: convertMs(scheduledMs), Started: convertMs(scheduledMs + 30), Attempts: attempts}
+		attempts := []history.Attempt{{Started: convertMs(scheduledMs + 30), Sent: convertMs(scheduledMs + 35), Received: convertMs(receivedMs)}}
+		request := history.Request{Scheduled: convertMs(scheduledMs), Attempts: attempts}
 		m.observeEvent(&history.ConsentWrite{Request: request, IsRevocation: true, Position: position}, convertMs(60_000))
 	}
 	observeRevocation(1000, 1050, 1)
@@ -72,6 +72,7 @@ func TestWriteLatencyStartsAtScheduledTimeOrMajorityReturn(t *testing.T) {
 	require.InDelta(t, 0.7, m.MaxRecoverySeconds, 1e-9)
 	require.InEpsilon(t, 50, m.revocations.summarizeLatency().P99Ms, 0.001)
 	require.InEpsilon(t, 9700, m.revocations.summarizeLatency().WithRecoveryWindows.MaxMs, 0.001)
+	require.InEpsilon(t, 5, m.MaxConnectionWaitMs, 0.001)
 	require.InEpsilon(t, 30, m.lags.ComputePercentiles().P99Ms, 0.001)
 }
 

@@ -43,7 +43,10 @@ func (m *requestMeter) observeEvent(event history.Event, phaseEnd history.Time) 
 	}
 	request := operation.GetRequest()
 	if len(request.Attempts) > 0 && request.Scheduled <= phaseEnd {
-		m.lags.AddDuration(request.Started.Sub(request.Scheduled))
+		m.lags.AddDuration(request.Attempts[0].Started.Sub(request.Scheduled))
+	}
+	for _, attempt := range request.Attempts {
+		m.MaxConnectionWaitMs = max(m.MaxConnectionWaitMs, 1000*attempt.Sent.Sub(attempt.Started).Seconds())
 	}
 	switch event := event.(type) {
 	case *history.ConsentWrite:

@@ -29,7 +29,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	addLatency("Revocation", r.Revocation)
 	addLatency("Audit", r.Audit)
 	addLine("Longest consent write", "%.3f s", r.MaxRecoverySeconds)
-	addLine("Generator lag", "p99 %.1f ms", r.GeneratorLagP99Ms)
+	addLine("Generator lag", "p99 %.1f ms; longest wait for a connection %.1f ms", r.GeneratorLagP99Ms, r.MaxConnectionWaitMs)
 	for _, code := range slices.Sorted(maps.Keys(r.RetriedDeviceRequestCounts)) {
 		addLine("Device retries", "%d after %s", r.RetriedDeviceRequestCounts[code], code)
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // Trace is the record of one run. Every time.Duration in it is monotonic time since Start.
 type Trace struct {
@@ -68,11 +68,11 @@ type Call struct {
 	Server                     string
 	FirstSend, LastSend, Reply time.Duration
 	// Start precedes the first attempt's wait for a pooled connection.
-	Start time.Duration
-	AttemptCount               int
-	Outcome                    Outcome
-	Error                      string
-	Rejection                  *v1.Rejection
+	Start        time.Duration
+	AttemptCount int
+	Outcome      Outcome
+	Error        string
+	Rejection    *v1.Rejection
 }
 
 // Write is a grant, a revocation, a registrar's revocation or a key rotation.

@@ -58,7 +58,7 @@ func (r *Report) measureDevices(run *config.Run, h *history.History) error {
 	var eligibleCount, includedCount int
 	err := h.ScanEvents(history.DeviceSection, func(_ *history.Shard, event history.Event) {
 		if request := event.(interface{ GetRequest() *history.Request }).GetRequest(); len(request.Attempts) > 0 {
-			lags.AddDuration(request.Started.Sub(request.Scheduled))
+			lags.AddDuration(request.Attempts[0].Started.Sub(request.Scheduled))
 		}
 		upload, ok := event.(*history.Upload)
 		if !ok || upload.Validity != history.Valid || upload.IsResend {

@@ -48,10 +48,12 @@ func (g *generator) runAgainstLedger(statePath string) error {
 func (g *generator) restoreMandates(statePath string) (lastPosition uint64, err error) {
 	err = setup.ReadState(statePath, g.run, g.plan, func(batch *setup.Batch) {
 		event := history.ConsentWrite{Request: batch.Request}
-		event.Scheduled, event.Started = event.Scheduled.Add(g.clock.Offset), event.Started.Add(g.clock.Offset)
+		event.Scheduled = event.Scheduled.Add(g.clock.Offset)
 		for i := range event.Attempts {
 			attempt := &event.Attempts[i]
-			attempt.Sent, attempt.Received = attempt.Sent.Add(g.clock.Offset), attempt.Received.Add(g.clock.Offset)
+			for _, t := range []*history.Time{&attempt.Started, &attempt.Sent, &attempt.Received} {
+				*t = t.Add(g.clock.Offset)
+			}
 		}
 		memberships := g.population.studies[batch.Study].memberships[batch.FirstMember:]
 		for i, initial := range batch.Mandates {
