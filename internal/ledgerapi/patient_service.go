@@ -11,8 +11,15 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// maxBatchCount bounds the writes or enrollments in one request.
-const maxBatchCount = 1000
+const (
+	// maxBatchCount bounds the writes or enrollments in one request.
+	maxBatchCount = 1000
+	// Audits are refused while more than maxProposalBacklog requests wait for their commit.
+	// An audit costs as much as several revocations, and only those have a deadline.
+	maxProposalBacklog = 256
+)
+
+var errWriteBacklog = newUnavailableError("replica serves no audit until its backlog of consent writes has drained")
 
 type patientService struct{ *server }
 
@@ -114,6 +121,9 @@ func newReceipt(record *fedfencev1.Record) *fedfencev1.Receipt {
 }
 
 func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
+	if s.proposalCount.Load() > maxProposalBacklog {
+		return nil, errWriteBacklog
+	}
 	patient, err := s.authorizeAudit(ctx, request)
 	if err != nil {
 		return nil, err
