@@ -44,7 +44,7 @@ func (g *generator) checkInDevice(m *membership, round uint64, scheduled, closeT
 		return // The patient's first grant is still in flight.
 	}
 	// The end of the timed phase must not cancel a retry: the check-in would count as covered but not selected.
-	ctx, cancel := context.WithDeadline(g.drainParents.selectParent(), closeTime)
+	ctx, cancel := context.WithDeadline(g.drainContext, closeTime)
 	defer cancel()
 	event := history.CheckIn{Request: g.newRequest(scheduled), Study: m.study.id, Round: round, Mandate: latest.index}
 	selection, err := phone.device.CheckIn(ctx, m.study.id, latest.index, g.clock.ObserveRequest(&event.Request))
@@ -169,7 +169,7 @@ func (p *participation) buildUpload() (*protocol.Upload, error) {
 // sendUpload gives the first attempt its full timeout, also after the round's
 // close, and retries only until the close.
 func (p *participation) sendUpload(upload *protocol.Upload, event *history.Upload, options ...client.CallOption) {
-	ctx, cancel := context.WithCancel(p.phaseParents.selectParent())
+	ctx, cancel := context.WithCancel(p.phaseContext)
 	defer cancel()
 	var closeTimer *time.Timer
 	err := p.selection.Upload(ctx, upload, append(options, client.Observe(func(attempt client.Attempt) {

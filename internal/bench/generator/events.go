@@ -67,7 +67,7 @@ func (s step) readAudit() {
 	}
 	event := history.Audit{Request: s.newRequest(s.scheduled), Patient: phone.ID}
 	// A failure is recorded as attempts without a response.
-	event.Response, _ = phone.patient.GetAuditPage(s.drainParents.selectParent(), 0, nil, s.clock.ObserveRequest(&event.Request))
+	event.Response, _ = phone.patient.GetAuditPage(s.drainContext, 0, nil, s.clock.ObserveRequest(&event.Request))
 	s.recorder.RecordEvent(&event)
 }
 
@@ -171,7 +171,7 @@ func (s step) sendPayload(phone *phone, payload protocol.Payload) (*fedfencev1.S
 	_, isRevocation := payload.(*protocol.Revocation)
 	event := history.ConsentWrite{Request: s.newRequest(s.scheduled), ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation}
 	duplicate := s.population.drawDuplicate(s.selector, s.plan)
-	receipt, err := phone.patient.Send(s.drainParents.selectParent(), write, client.Observe(func(attempt client.Attempt) {
+	receipt, err := phone.patient.Send(s.drainContext, write, client.Observe(func(attempt client.Attempt) {
 		event.AppendAttempt(attempt, s.clock.ConvertToLedgerTime)
 		// The duplicate goes to another server, so it waits until the first is known.
 		if duplicate.IsSent && attempt.Number == 1 {
@@ -193,7 +193,7 @@ func (s step) resendWrite(phone *phone, write *fedfencev1.SignedPayload, isRevoc
 	event := history.ConsentWrite{
 		Request: s.newRequest(s.scheduled), ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation, IsResend: true,
 	}
-	receipt, _ := phone.patient.Send(s.drainParents.selectParent(), write, append(options, s.clock.ObserveRequest(&event.Request))...)
+	receipt, _ := phone.patient.Send(s.drainContext, write, append(options, s.clock.ObserveRequest(&event.Request))...)
 	event.Position = receipt.GetPosition()
 	s.recorder.RecordEvent(&event)
 }

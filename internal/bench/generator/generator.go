@@ -61,8 +61,6 @@ type generator struct {
 	// phaseContext ends with the timed phase. drainContext outlives it, for
 	// the requests that must be retried until they are answered.
 	phaseContext, drainContext context.Context
-	// phaseParents and drainParents end with them, and are the parents of requests.
-	phaseParents, drainParents *parentContexts
 	failRun                    context.CancelCauseFunc
 	skippedCount               atomic.Uint64
 }
@@ -126,7 +124,6 @@ func (g *generator) createContexts(ctx context.Context) (cleanup func()) {
 	g.drainContext, endDrain = context.WithDeadline(ctx, g.startTime.Add(lastEnd.ConvertToDuration()+drainTimeout))
 	// The phase ends by cancellation, so that its last requests do not count as timeouts.
 	g.phaseContext, endPhase = context.WithCancel(ctx)
-	g.phaseParents, g.drainParents = newParentContexts(g.phaseContext), newParentContexts(g.drainContext)
 	timer := time.AfterFunc(time.Until(g.startTime.Add(w.DurationSeconds.ConvertToDuration())), endPhase)
 	return func() {
 		timer.Stop()
