@@ -160,7 +160,7 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 // accepted before. It reads only memory.
 func (t *transaction) canBeRepetition(c *command) bool {
 	if c.GetRevocation() != nil {
-		return t.store.patients.getShard(c.patient).hasRevocation(c.patient, c.consentStudy)
+		return t.store.patients.getPatient(c.patient).hasRevocation(c.consentStudy)
 	}
 	// An accepted enrollment or grant falsifies its own precondition forever.
 	return c.grant == nil && c.GetEnroll() == nil

@@ -234,13 +234,14 @@ func (a *audit) addRevocation(record *fedfencev1.Record, studyID uint32) (err er
 // listSuspendedMandates returns the mandates that were active before the restore
 // at position, whose record does not list them.
 func (a *audit) listSuspendedMandates(position uint64) ([]*fedfencev1.MandateRef, error) {
-	patients := newPatientShard(1)
-	err := scanHistory(a.reader, historyTable.newKey().addBytes(a.patient[:]), func(patient protocol.PatientID, eventPosition uint64, event consentEvent) error {
+	shard := newPatientShard(1)
+	patient := patientEntry{&shard, a.patient}
+	err := scanHistory(a.reader, historyTable.newKey().addBytes(a.patient[:]), func(_ protocol.PatientID, eventPosition uint64, event consentEvent) error {
 		if eventPosition == position {
 			return errStopScan
 		}
-		patients.addEvent(patient, eventPosition, event)
+		patient.addEvent(eventPosition, event)
 		return nil
 	})
-	return patients.listActiveMandates(a.patient, protocol.AllStudies), err
+	return patient.listActiveMandates(protocol.AllStudies), err
 }

@@ -53,13 +53,13 @@ type rules struct {
 func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 	switch kind := c.Kind.(type) {
 	case *fedfencev1.Command_Enroll:
-		if r.store.patients.getShard(c.patient).getKeyGeneration(c.patient) != 0 {
+		if r.store.patients.getPatient(c.patient).getKeyGeneration() != 0 {
 			return newRejection(reasonAlreadyExists, "patient_id is already enrolled with another key: rotate the key instead")
 		}
 	case *fedfencev1.Command_Grant, *fedfencev1.Command_Revocation:
 		return r.checkWrite(c)
 	case *fedfencev1.Command_RegistrarRevoke, *fedfencev1.Command_RotateKey:
-		generation := r.store.patients.getShard(c.patient).getKeyGeneration(c.patient)
+		generation := r.store.patients.getPatient(c.patient).getKeyGeneration()
 		if generation == 0 {
 			return newRejection(reasonNotFound, "patient_id is not enrolled")
 		}
@@ -102,7 +102,7 @@ func (r rules) checkStudyNotClosed(studyID uint32) *fedfencev1.Rejection {
 }
 
 func (r rules) checkWrite(c *command) *fedfencev1.Rejection {
-	generation := r.store.patients.getShard(c.patient).getKeyGeneration(c.patient)
+	generation := r.store.patients.getPatient(c.patient).getKeyGeneration()
 	switch {
 	case c.keyGeneration == 0 || c.keyGeneration > generation:
 		return newRejection(reasonBadSignature, "no enrolled key matches the patient and key generation of the payload")
@@ -116,7 +116,7 @@ func (r rules) checkWrite(c *command) *fedfencev1.Rejection {
 	if rejection := r.checkStudyNotClosed(c.consentStudy); rejection != nil {
 		return rejection
 	}
-	if position := r.store.patients.getShard(c.patient).getLastPosition(c.patient, c.consentStudy); position != c.grant.PreviousPosition && !r.isFirstAfterRestore(c.grant, position) {
+	if position := r.store.patients.getPatient(c.patient).getLastPosition(c.consentStudy); position != c.grant.PreviousPosition && !r.isFirstAfterRestore(c.grant, position) {
 		rejection := newRejection(reasonGrantConflict, "grant names previous position %d, expected %d", c.grant.PreviousPosition, position)
 		rejection.CurrentPosition = position
 		return rejection
@@ -274,7 +274,7 @@ func (l *Ledger) FindEndedMandates(message *fedfencev1.Command) []*fedfencev1.Ma
 	if r.checkCommand(c) != nil {
 		return nil
 	}
-	return r.store.patients.getShard(c.patient).listActiveMandates(c.patient, c.consentStudy)
+	return r.store.patients.getPatient(c.patient).listActiveMandates(c.consentStudy)
 }
 
 // FindUncovered returns the mandates of manifest that do not cover the round at

@@ -13,10 +13,11 @@ import (
 // all from one state. An unknown patient has none.
 func (l *Ledger) ListDeviceMandates(ctx context.Context, patient protocol.PatientID, deviceKey protocol.PublicKey, nowMs int64) (*fedfencev1.ListDeviceMandatesResponse, error) {
 	r := l.lockRules()
-	keyGeneration, active := r.store.patients.getShard(patient).getKeyGeneration(patient), r.store.patients.getShard(patient).listActiveMandates(patient, protocol.AllStudies)
+	entry := r.store.patients.getPatient(patient)
+	keyGeneration, active := entry.getKeyGeneration(), entry.listActiveMandates(protocol.AllStudies)
 	positions := make([]uint64, len(active))
 	for i, mandate := range active {
-		positions[i] = r.store.patients.getShard(patient).getLastPosition(patient, mandate.StudyId)
+		positions[i] = entry.getLastPosition(mandate.StudyId)
 	}
 	r.store.tableMutex.RUnlock()
 	// ApplyEntry changes the tables before it commits their records.

@@ -52,8 +52,8 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 
 // addPatientKey starts the patient's next key generation, and returns it.
 func (t *transaction) addPatientKey(c *command, publicKey []byte) uint32 {
-	generation := t.store.patients.getShard(c.patient).getKeyGeneration(c.patient) + 1
-	t.store.patients.getShard(c.patient).setKeyGeneration(c.patient, generation)
+	generation := t.store.patients.getPatient(c.patient).getKeyGeneration() + 1
+	t.store.patients.getPatient(c.patient).setKeyGeneration(generation)
 	if generation == 1 {
 		t.store.patientCount.Add(1)
 	}
@@ -65,7 +65,7 @@ func (t *transaction) addPatientKey(c *command, publicKey []byte) uint32 {
 // changeConsent ends the mandates that a grant supersedes or a revocation names,
 // and activates the mandate of a grant.
 func (t *transaction) changeConsent(c *command, record *fedfencev1.Record) {
-	record.Ended = t.store.patients.getShard(c.patient).listActiveMandates(c.patient, c.consentStudy)
+	record.Ended = t.store.patients.getPatient(c.patient).listActiveMandates(c.consentStudy)
 	for _, ended := range record.Ended {
 		t.store.mandates[ended.StudyId-1].active.EndMandate(ended.Index)
 		t.deleteRow(getMandateKey(ended.StudyId, ended.Index))
@@ -79,7 +79,7 @@ func (t *transaction) changeConsent(c *command, record *fedfencev1.Record) {
 		t.setRow(getMandateKey(grant.Study, event.index), newMandateRow(grant, event.index, t.Position).appendValue(t.buffer[:0]))
 		record.Granted = &fedfencev1.MandateRef{StudyId: grant.Study, Index: event.index}
 	}
-	t.store.patients.getShard(c.patient).addEvent(c.patient, t.Position, event)
+	t.store.patients.getPatient(c.patient).addEvent(t.Position, event)
 	t.setRow(historyTable.newKey().addBytes(c.patient[:]).addUint64(t.Position), event.appendValue(t.buffer[:0]))
 }
 

@@ -29,7 +29,7 @@ const keyChunkBytes = 4 << 10
 func (t *keyTable) setKey(patient protocol.PatientID, generation uint32, publicKey []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	shard := &t.shards[patient[0]]
+	shard := &t.shards[getShardIndex(patient)]
 	shard.locations[patient] = shard.appendKey(generation, publicKey)
 }
 
@@ -47,7 +47,7 @@ func (t *keyShard) appendKey(generation uint32, publicKey []byte) keyLocation {
 func (t *keyTable) getCurrentKey(patient protocol.PatientID) (publicKey protocol.PublicKey, generation uint32) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	shard := &t.shards[patient[0]]
+	shard := &t.shards[getShardIndex(patient)]
 	location, found := shard.locations[patient]
 	if !found {
 		return nil, 0

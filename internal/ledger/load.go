@@ -159,36 +159,14 @@ func scanHistory(reader pebble.Reader, prefix key, visit func(patient protocol.P
 }
 
 func (s *store) loadMandates(studyID uint32) error {
-	prefix := mandateRowTable.newKey().addUint32(studyID)
-	lastKey, err := findLastKey(s.db, prefix)
-	if err != nil || lastKey == nil {
-		return err
-	}
+	// A local copy, because adjacent studies share cache lines.
 	var active consent.Index
-	// Granting the highest index first allocates the index once. The second scan replaces that mandate.
-	for _, scanned := range []key{lastKey, prefix} {
-		err := scanMandates(s.db, scanned, func(_, index uint32, mandate consent.Mandate) error {
-			active.GrantMandate(index, mandate)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
+	err := scanMandates(s.db, mandateRowTable.newKey().addUint32(studyID), func(_, index uint32, mandate consent.Mandate) error {
+		active.GrantMandate(index, mandate)
+		return nil
+	})
 	s.mandates[studyID-1].active = active
-	return nil
-}
-
-// findLastKey returns the highest key that begins with prefix, or nil.
-func findLastKey(reader pebble.Reader, prefix key) (lastKey key, err error) {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: prefix.getPrefixEnd()})
-	if err != nil {
-		return nil, err
-	}
-	if iterator.Last() {
-		lastKey = bytes.Clone(iterator.Key())
-	}
-	return lastKey, iterator.Close()
+	return err
 }
 
 // checkMandateStudies returns an error if a mandate's row is outside the key ranges of the studies.

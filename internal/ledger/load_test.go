@@ -24,11 +24,11 @@ func newSmallStudy(t *testing.T, patientCount int) *generatedStudy {
 func describeTables(s *store, patients []protocol.PatientID) []any {
 	description := []any{s.patientCount.Load(), s.mandates[0].grantCount, maps.Collect(s.mandates[0].active.IterateActiveMandates())}
 	for _, patient := range patients {
-		shard := s.patients.getShard(patient)
+		entry := s.patients.getPatient(patient)
 		publicKey, generation := s.keys.getCurrentKey(patient)
-		description = append(description, publicKey, generation, shard.getKeyGeneration(patient), shard.getLastPosition(patient, 1),
-			shard.hasRevocation(patient, 1), shard.hasRevocation(patient, protocol.AllStudies))
-		for _, mandate := range shard.listActiveMandates(patient, protocol.AllStudies) {
+		description = append(description, publicKey, generation, entry.getKeyGeneration(), entry.getLastPosition(1),
+			entry.hasRevocation(1), entry.hasRevocation(protocol.AllStudies))
+		for _, mandate := range entry.listActiveMandates(protocol.AllStudies) {
 			description = append(description, mandate.StudyId, mandate.Index)
 		}
 	}

@@ -40,7 +40,17 @@ const shardCount = 256
 // reads no row. Its elements have no pointers for the garbage collector to scan.
 type patientTable [shardCount]patientShard
 
-func (t *patientTable) getShard(patient protocol.PatientID) *patientShard { return &t[patient[0]] }
+func getShardIndex(patient protocol.PatientID) byte { return patient[0] }
+
+// patientEntry refers to one patient, who may be unknown, in a shard.
+type patientEntry struct {
+	*patientShard
+	id protocol.PatientID
+}
+
+func (t *patientTable) getPatient(id protocol.PatientID) patientEntry {
+	return patientEntry{&t[getShardIndex(id)], id}
+}
 
 type patientShard struct {
 	patients map[protocol.PatientID]patientState
@@ -71,14 +81,14 @@ func newPatientShard(patientCount int) patientShard {
 	return patientShard{patients: make(map[protocol.PatientID]patientState, patientCount), links: make([]studyLink, 1)}
 }
 
-func (t *patientShard) getKeyGeneration(patient protocol.PatientID) uint32 {
-	return t.patients[patient].keyGeneration
+func (t patientEntry) getKeyGeneration() uint32 {
+	return t.patients[t.id].keyGeneration
 }
 
-func (t *patientShard) setKeyGeneration(patient protocol.PatientID, generation uint32) {
-	state := t.patients[patient]
+func (t patientEntry) setKeyGeneration(generation uint32) {
+	state := t.patients[t.id]
 	state.keyGeneration = generation
-	t.patients[patient] = state
+	t.patients[t.id] = state
 }
 
 // findLink returns the first link of state whose study is not below study, and
@@ -91,8 +101,8 @@ func (t *patientShard) findLink(state patientState, study uint32) (previous, lin
 }
 
 // getLastPosition returns the position that the patient's next grant for study must name.
-func (t *patientShard) getLastPosition(patient protocol.PatientID, study uint32) uint64 {
-	state := t.patients[patient]
+func (t patientEntry) getLastPosition(study uint32) uint64 {
+	state := t.patients[t.id]
 	if _, link := t.findLink(state, study); t.links[link].study == study {
 		return max(state.revokeAllPosition, t.links[link].position)
 	}
@@ -100,8 +110,8 @@ func (t *patientShard) getLastPosition(patient protocol.PatientID, study uint32)
 }
 
 // hasRevocation reports whether a revocation of the patient named study, which may be protocol.AllStudies.
-func (t *patientShard) hasRevocation(patient protocol.PatientID, study uint32) bool {
-	state := t.patients[patient]
+func (t patientEntry) hasRevocation(study uint32) bool {
+	state := t.patients[t.id]
 	if study == protocol.AllStudies {
 		return state.revokeAllPosition != 0
 	}
@@ -111,9 +121,9 @@ func (t *patientShard) hasRevocation(patient protocol.PatientID, study uint32) b
 
 // listActiveMandates returns the patient's active mandates for study, or for
 // protocol.AllStudies, in study order.
-func (t *patientShard) listActiveMandates(patient protocol.PatientID, study uint32) []*fedfencev1.MandateRef {
+func (t patientEntry) listActiveMandates(study uint32) []*fedfencev1.MandateRef {
 	var mandates []*fedfencev1.MandateRef
-	for i := t.patients[patient].firstLink; i != 0; i = t.links[i].next {
+	for i := t.patients[t.id].firstLink; i != 0; i = t.links[i].next {
 		if link := t.links[i]; link.isActive && (study == protocol.AllStudies || study == link.study) {
 			mandates = append(mandates, &fedfencev1.MandateRef{StudyId: link.study, Index: link.index})
 		}
@@ -122,8 +132,8 @@ func (t *patientShard) listActiveMandates(patient protocol.PatientID, study uint
 }
 
 // addEvent applies the patient's next event.
-func (t *patientShard) addEvent(patient protocol.PatientID, position uint64, event consentEvent) {
-	t.patients[patient] = t.updateLinks(t.patients[patient], position, event)
+func (t patientEntry) addEvent(position uint64, event consentEvent) {
+	t.patients[t.id] = t.updateLinks(t.patients[t.id], position, event)
 }
 
 // updateLinks applies an event to a patient's list, and returns the patient's new state.

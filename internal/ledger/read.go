@@ -36,7 +36,7 @@ func (l *Ledger) GetPatientKey(patient protocol.PatientID, generation uint32) (p
 func (l *Ledger) GetKeyGeneration(patient protocol.PatientID) uint32 {
 	r := l.lockRules()
 	defer r.store.tableMutex.RUnlock()
-	return r.store.patients.getShard(patient).getKeyGeneration(patient)
+	return r.store.patients.getPatient(patient).getKeyGeneration()
 }
 
 // GetStudy returns the study, or ErrNotFound.
