@@ -23,6 +23,7 @@ jq -r --arg name "$label" '
     $name, "rate=\(.updates_per_server_cpu_second | round)", "n=\(.on_time_update_count)",
     "versions=\(.published_version_count)/\(.expected_round_count)",
     "pub=\(.publish | format_latency)", "rev=\(.revocation | format_latency)", "unfenced=\(.unfenced_revocation_count)",
+    (select(.audit.count > 0) | "audit=\(.audit | format_latency)"),
     "agg=\(format_usage("aggregator"))", "led=\(format_usage("ledger"))", "lag=\(.generator_lag_p99_ms | round)",
     (select(.max_connection_wait_ms >= 1) | "wait=\(.max_connection_wait_ms | round)"),
     (select(.violation_count > 0) | "violations=\(.violation_count)\(.violations | map(capture("invariant (?<n>[0-9]+)").n | tonumber) | unique)"),

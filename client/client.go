@@ -56,7 +56,8 @@ type Options struct {
 	// AttemptTimeout is the timeout of an attempt before the allowance of 1 s
 	// per MB. It starts after any wait for a pooled connection. The default is 1 s.
 	AttemptTimeout time.Duration
-	// MaxPooledConnections bounds the pooled connections to one server. The default is 256.
+	// MaxPooledConnections bounds the pooled connections to one server. Audits use at most
+	// an eighth of them. The default is 256.
 	MaxPooledConnections int
 	// Now is the local wall clock. Only audit requests read it, and they
 	// correct for its error. The default is time.Now.
@@ -90,7 +91,8 @@ type server struct {
 	protocol.Server
 	services *controlServices
 	pool     *connectionPool
-	queue    *attemptQueue
+	// An audit takes a slot of auditQueue, which only replicas have, before one of queue.
+	queue, auditQueue *attemptQueue
 }
 
 // New returns a Client of cluster. It opens no connection.
@@ -125,7 +127,10 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 	}
 	c.controlTransport = c.newControlTransport()
 	for _, ledger := range cluster.Ledgers {
-		c.ledgers = append(c.ledgers, &server{Server: ledger, services: newControlServices(c, ledger.Address), queue: newAttemptQueue(options.MaxPooledConnections)})
+		c.ledgers = append(c.ledgers, &server{
+			Server: ledger, services: newControlServices(c, ledger.Address),
+			queue: newAttemptQueue(options.MaxPooledConnections), auditQueue: newAttemptQueue(max(1, options.MaxPooledConnections/auditShareDivisor)),
+		})
 	}
 	for _, aggregator := range cluster.Aggregators {
 		c.aggregators = append(c.aggregators, &server{Server: aggregator, pool: new(connectionPool), queue: newAttemptQueue(options.MaxPooledConnections)})

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -100,4 +101,28 @@ func TestCallThatEndsInTheQueueIsObservedAsUnanswered(t *testing.T) {
 	require.False(t, observed.Answered)
 	require.ErrorIs(t, observed.Err, context.DeadlineExceeded)
 	require.True(t, observed.StartTime.Before(observed.SendTime), "StartTime must include the wait")
+}
+
+func TestRevocationDoesNotWaitBehindPooledAudits(t *testing.T) {
+	t.Parallel()
+	const connectionCount = 8
+	mock := startMockExchange(t)
+	received := make(chan struct{}, 2*connectionCount)
+	mock.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if !strings.HasSuffix(request.URL.Path, "/GetAudit") {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		received <- struct{}{}
+		stallRequest(request)
+	})
+	c := mock.newClient(t, client.Options{Connections: client.Pooled, MaxPooledConnections: connectionCount, AttemptTimeout: time.Hour})
+	patient := c.NewPatient(protocol.NewID(), generateKey(t))
+	for range cap(received) {
+		go func() { _, _ = patient.GetAuditPage(t.Context(), 0, nil, client.OnlyAt("ledger-0")) }()
+	}
+	<-received
+	require.Never(t, func() bool { return len(received) > 0 }, 300*time.Millisecond, 10*time.Millisecond)
+	_, err := patient.Revoke(t.Context(), mockStudy, client.OnlyAt("ledger-0"))
+	require.NoError(t, err)
 }

@@ -14,6 +14,10 @@ const (
 	// evictionsPerFailure queued attempts fail with each unanswered one, and so move to
 	// other servers. Failing the whole queue would let a backlog's retries take all CPU time.
 	evictionsPerFailure = 4
+	// Audits may occupy one in auditShareDivisor of a replica's connections. A busy
+	// replica delays them, and revocations would otherwise wait behind them.
+	auditShareDivisor = 8
+	auditOperation    = "GetAudit"
 )
 
 var errQueueTimeout = errors.New("no pooled connection became free")
@@ -34,16 +38,24 @@ func newAttemptQueue(slotCount int) *attemptQueue {
 // timeout. Otherwise a backlog would never drain: each queued attempt would time out,
 // close the connection that it had just received, and sign again.
 func (c *Client) sendPooledAttempt(ctx context.Context, call *call, target *server, attempt *Attempt, send func(*attemptContext) error) (retryable bool) {
-	err := target.queue.acquireSlot(ctx, attempt.StartTime, queueTimeoutFactor*c.options.AttemptTimeout)
-	attempt.SendTime = time.Now()
-	if err != nil {
-		attempt.ReplyTime, attempt.Answered, attempt.Err = attempt.SendTime, false, err
-		return true
+	queues := []*attemptQueue{target.queue}
+	if call.operation == auditOperation {
+		queues = []*attemptQueue{target.auditQueue, target.queue}
 	}
-	defer target.queue.releaseSlot()
+	for _, queue := range queues {
+		err := queue.acquireSlot(ctx, attempt.StartTime, queueTimeoutFactor*c.options.AttemptTimeout)
+		attempt.SendTime = time.Now()
+		if err != nil {
+			attempt.ReplyTime, attempt.Answered, attempt.Err = attempt.SendTime, false, err
+			return true
+		}
+		defer queue.releaseSlot()
+	}
 	retryable = c.sendAttempt(ctx, call, target, attempt, send)
 	if !attempt.Answered && ctx.Err() == nil {
-		target.queue.recordFailure(*attempt)
+		for _, queue := range queues {
+			queue.recordFailure(*attempt)
+		}
 	}
 	return retryable
 }

@@ -3,7 +3,6 @@ package ledgerapi
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -128,41 +127,6 @@ func TestReplicaWithoutMajorityIsUnavailable(t *testing.T) {
 	group.Wait()
 	_, err = c.connectAs(pki.RoleOperator, 0).GetReplicaStatus(c.ctx, &fedfencev1.GetReplicaStatusRequest{})
 	require.NoError(t, err)
-}
-
-func TestAuditsAreRefusedUntilTheWriteBacklogHasDrained(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	c.createStudy()
-	patients := make([]testPatient, maxProposalBacklog+1)
-	for i := range patients {
-		patients[i] = c.newPatient(protocol.Ed25519)
-	}
-	c.enrollPatients(patients...)
-	c.stopFuncs[1]()
-	c.stopFuncs[2]()
-	var writers sync.WaitGroup
-	for _, patient := range patients {
-		writers.Go(func() {
-			for revocation := patient.signRevocation(); c.ctx.Err() == nil; {
-				if _, err := c.sendWrite(0, revocation); connect.CodeOf(err) != connect.CodeUnavailable {
-					assert.NoError(t, err)
-					return
-				}
-			}
-		})
-	}
-	c.waitUntil(func() bool {
-		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-		defer cancel()
-		_, err := c.connectAs(pki.RoleAuditor, 0).GetAudit(ctx, new(fedfencev1.GetAuditRequest))
-		return connect.CodeOf(err) == connect.CodeUnavailable && strings.Contains(err.Error(), "backlog")
-	})
-	c.startNode(1, c.LoadNode(t, c.Ledgers[1].Name))
-	writers.Wait()
-	audit, err := c.getAudit(0, patients[0].signAuditRequest())
-	require.NoError(t, err)
-	require.Len(t, audit.GetRevocations(), 1)
 }
 
 func TestWriteLimiterIsPerPatientAndRefills(t *testing.T) {

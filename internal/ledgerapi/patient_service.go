@@ -14,12 +14,10 @@ import (
 const (
 	// maxBatchCount bounds the writes or enrollments in one request.
 	maxBatchCount = 1000
-	// Audits are refused while more than maxProposalBacklog requests wait for their commit.
-	// An audit costs as much as several revocations, and only those have a deadline.
-	maxProposalBacklog = 256
+	// auditQueueTimeout is below a client's timeout of 1 s. With a longer queue, a saturated
+	// replica would compute only audits whose clients have left. See journal/audit-load.md.
+	auditQueueTimeout = 500 * time.Millisecond
 )
-
-var errWriteBacklog = newUnavailableError("replica serves no audit until its backlog of consent writes has drained")
 
 type patientService struct{ *server }
 
@@ -121,15 +119,14 @@ func newReceipt(record *fedfencev1.Record) *fedfencev1.Receipt {
 }
 
 func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
-	if s.proposalCount.Load() > maxProposalBacklog {
-		return nil, errWriteBacklog
-	}
 	patient, err := s.authorizeAudit(ctx, request)
 	if err != nil {
 		return nil, err
 	}
+	queueCtx, cancel := context.WithTimeout(ctx, auditQueueTimeout)
+	defer cancel()
 	var audit *fedfencev1.GetAuditResponse
-	err = runInSlot(ctx, s.auditSlots, func() (err error) {
+	err = runInSlot(queueCtx, s.auditSlots, func() (err error) {
 		nowMs, _ := s.replica.GetLedgerTime()
 		audit, err = s.ledger.GetAudit(ctx, patient, nowMs, request.GetPageSize(), request.GetPageToken())
 		return err

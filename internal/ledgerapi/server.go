@@ -58,8 +58,6 @@ type server struct {
 	// bulkSlots bounds the commands of batches that are proposed and not yet applied. Further
 	// batches wait here, where they neither delay a single write nor use up their quorumTimeout.
 	bulkSlots *semaphore.Weighted
-	// proposalCount is the number of requests whose commands are proposed and not yet applied.
-	proposalCount atomic.Int64
 	// auditSlots bounds the cores that audits and other scans occupy.
 	auditSlots *semaphore.Weighted
 	// stagingSlots bounds the model writes that compete with the Raft log for the disk.
@@ -133,8 +131,6 @@ func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Co
 		defer s.bulkSlots.Release(count)
 		s.replica.AwaitApplyCapacity(ctx)
 	}
-	s.proposalCount.Add(1)
-	defer s.proposalCount.Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	return s.replica.ProposeCommands(ctx, commands...)
