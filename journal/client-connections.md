@@ -36,7 +36,7 @@ Generators stalled at ten times the Commons' load. One shard's share of it (`com
 
 | Design | Check-ins accepted by one aggregator in 45 s, of 75,000 | Finding |
 | --- | --- | --- |
-| The timeout restarts when the attempt gets a connection, and requests derive from 256 contexts instead of one | 3,120 | The context lock was a symptom. Every queued call timed out each second and signed again, which took all CPU time. |
+| The timeout restarts when the attempt gets a connection, and requests derive from 256 contexts instead of one | 3,120 | The context lock was a symptom, and the 256 contexts were removed. Every queued call timed out each second and signed again, which took all CPU time. |
 | And at most 1,792 attempts per role | 74,989 | A review found that one stalled server takes all slots, and that the checker did not count a call that never got one. |
 | An attempt waits for its server's connection before it signs or starts its timeout. The queue fails when that server leaves an attempt unanswered. | 75,205 | This test was too mild: the design [collapsed at scale](scale.md#ten-times-the-load). |
 

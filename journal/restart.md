@@ -17,7 +17,7 @@ Times to open the ledger of `workloads/commons.json` on 4 cores of a shared AMD 
 | Before | 3.00, 2.91, 2.11 |
 | Shards, with two malloc arenas | 1.09, 1.17, 1.18 |
 | And each study's index allocated once | 0.99, 1.16, 1.21: within the noise |
-| The same with the default arenas (chosen) | 1.12, 0.95, 1.22 |
+| The same with the default arenas (chosen, later without that allocation) | 1.12, 0.95, 1.22 |
 | The same with one arena | 1.04, 1.25, 1.39 |
 
 About half of the remaining CPU time is in Pebble's iterators.
