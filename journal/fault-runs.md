@@ -7,7 +7,8 @@ Seeds 1 to 20 were fixed before the first run. Each schedule replaces the faults
     fedfence bench generate-faults workloads/faults.json --seed N > faults-N.json
     fedfence bench faults-N.json --connections pooled
 
-Each ran on its own 8-core machine. The workload is sized for 32 cores, so per-device runs used `--scale 0.5`. Every series is listed.
+Each ran on its own 8-core machine. The workload is sized for 32 cores, so per-device runs used `--scale 0.5`. Only the last series
+ran at full scale, three at a time on one 32-vCPU machine. Every series is listed.
 
 | Commit | Mode | Passed | Failures |
 | --- | --- | --- | --- |
@@ -16,9 +17,11 @@ Each ran on its own 8-core machine. The workload is sized for 32 cores, so per-d
 | `2ffe319` | Per-device | 17 | Seeds 1 and 18: revocation p99 55 and 87 ms. Seed 7: publish p99 3.0 s |
 | `c6d90ac` | Per-device | 18 | Seeds 14 and 17: revocation p99 53 and 95 ms, with a generator lag of 42 and 78 ms. Seed 17: publish p99 5.2 s |
 | `16dd4cf` | Pooled | 19 | Seed 1: publish p99 1.5 s |
-| `d16981f` | Pooled | **20** | None. Publish p99 30 to 75 ms, revocation p99 8.5 to 12.2 ms |
+| `d16981f` | Pooled | 20 | None, but with a [weakened check](#waits-for-pooled-connections) |
+| `87f95f7` | Pooled | **17** | Seeds 1, 7 and 9: publish p99 1.3, 2.3 and 3.4 s |
+| `87f95f7` | Per-device | **16** | Seeds 7, 9 and 17: publish p99 2.4, 2.0 and 5.1 s. Seed 16: revocation p99 66 ms, mostly from 1.5 s in which the generator lagged by up to 65 ms |
 
-The last three series have no violation. What changed between the series:
+The last five series have no violation. `faults.json` itself passed in the last one. What changed between the series:
 
 - Rejections are recorded as refusals, a small ledger retains less of its log, and a recovering replica relays writes.
 - The generator cancelled check-ins that were waiting to retry when the run ended, and the checker counted them as covered. They now
@@ -44,6 +47,10 @@ was slow after a window or while a single server was down. In seed 1, a first ro
 such round fails the run. An outage also aligns the studies whose rounds close during it, so a later fault can hit several at once.
 A fifth run, seed 17 at `791d3f0`, was stopped in its first minute to free the cores.
 
+The last series kept its histories, so it shows the misses themselves. In its 21 runs, 20 measured rounds took over 0.5 s, and **each had closed 2 to 89 ms
+before a fault**. In 14 that fault removed the majority for over 1 s, so no system could have met the limit once it started. Seed 7 had six aligned studies close 17 to 36 ms before one pause.
+Three rounds waited the collection's 1 s for a paused or partitioned aggregator. Three lost their leader, and took 0.5 s after a kill, 0.9 s after a pause and 2.8 s after a partition.
+
 ## Separate machines
 
 Three 4-core machines ran a replica and an aggregator each, at `cc24881`. A fourth ran the load of `faults.json` for 450 s,
@@ -54,8 +61,10 @@ There were **no violations** in 809 versions with 498,553 updates and 36,262 rev
 two expectations: revocation p99 was 282 ms, and one write took 4.8 s. The generator's machine was saturated, with a lag of 1 s at p99.
 The [independent check](promise-check.md) repeats these faults on the final code.
 
-## The pooled check is weaker since `eabda66`
+## Waits for pooled connections
 
-A pooled attempt's recorded interval includes its wait for a connection, which can now last 60 s instead of 1 s. A model that did not write the change found
-that this loosens invariants 8 and 9, and probably the real-time clauses of 2, 6 and 7, when more than 256 requests wait for one server.
-**The series at `d16981f` must therefore be repeated**, after the history records when each attempt got its connection.
+From `eabda66` on, a pooled attempt's recorded interval included its wait for a connection, of up to 60 s. That loosened invariants 8 and 9 and the real-time
+clauses of others. Since `25ca68c` the interval starts after the wait. A model that did not write the change compared each rule, and found all at least as strict as before `eabda66`.
+
+It also found that the pooled test remains easier in one way: the wait does not count in the attempt's timeout. The report therefore has `max_connection_wait_ms`,
+which passed 1 s in 4 of the last 20 pooled runs, at most 1.6 s. Per-device runs have no such wait, so they are the ones that follow the workload's rules exactly.

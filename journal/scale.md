@@ -87,7 +87,12 @@ Exporting the ledger took 3.4 minutes, and checking the history 3.5 minutes on 8
 with the leader, and leadership moved twice before the planned crash. Aggregators had no confirmed view for about 23 s. The replicas then recovered, but the generators'
 backlog did not drain, and some ran out of memory. That defect of the client was reproduced on one machine and fixed.
 
-**The replicas' saturation is not fixed.** Five replicas would spread the audits, and audits should yield to Raft. Neither was tried.
+[Audits under load](audit-load.md) has what was found and changed since. The runs below followed, at `87f95f7`, on one 32-vCPU machine with
+three replicas and three aggregators of 8 cores each, pooled. The generators shared that machine.
+
+**With a fifth of the cohorts**, and all of the patients, mandates, revocations and audits, the run passed: no violation, the setup included, and 132 of 132 rounds on time.
+Publish p99 was 414 ms, revocation p99 45 ms and audit p99 63 ms, although other tests ran meanwhile and the load average reached 37. The only election followed the crash.
+The setup had 73,000 writes a second. The killed leader served again after 38 s, of which loading took 9 s. Audits took 22% of the new leader's CPU time.
 
 A repetition of `commons.json` on 3 × 4 cores, per-device, was stopped at 240 s, because three generator machines were too few and saturated.
 
