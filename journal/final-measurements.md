@@ -26,3 +26,103 @@ No run had a violation, and each met the workload's expectations. The largest ag
 the other two are above every run of `87f95f7`. So these runs neither show nor exclude a loss of about 3%. The [earlier series](baseline.md) of `5fb206d` gave 744 to 777.
 
 The guest's vCPUs waited for the host for 41, 2 and 2 s in the control's runs, and for 27, 20 and 448 s over the four commands of `87f95f7`.
+
+## The other workloads
+
+A second dedicated 32-vCPU guest: AMD EPYC, family 25, model 1, without `avx512ifma`. Each repeat ran pooled `peer_comparison.json` at `5fb206d`, then
+everything below at `87f95f7`, in the order of the sections. Runs described as side by side had equal shares of the vCPUs, as in `variants/compare.sh`.
+The vCPUs waited for the host for less than 1 s in each run of the control, and for 22, 296 and 41 s in the three repeats of `87f95f7`, of about 690 s each.
+The waits were not recorded per command. No run had a violation or missed an expectation, except where stated.
+
+### The comparison with Flower
+
+    benchmarks/measure.sh peer-pooled bin/fedfence workloads/peer_comparison.json --connections pooled
+    benchmarks/measure.sh peer-device bin/fedfence workloads/peer_comparison.json
+
+| Commit and mode | Updates per server CPU second | Publish p99, ms |
+| --- | --- | --- |
+| `5fb206d`, pooled | 5,577 / 5,896 / 5,592 | 14.2 / 16.3 / 19.1 |
+| `87f95f7`, pooled | 6,117 / 6,714 / 5,720 | 15.0 / 14.3 / 20.1 |
+| `87f95f7`, per-device | 1,889 / 1,894 / 1,803 | 19.2 / 16.6 / 18.0 |
+
+The pooled median is 9% above the control's, but the ranges overlap. **The target of 6,900 is still missed.**
+
+### Consent writes
+
+etcd 3.7.5 was built from the Go module `go.etcd.io/etcd/server/v3`, as [before](consent-writes.md).
+
+    (cd benchmarks/writes && go build -o ../../bin/writes .)
+    bin/writes -fedfence "$PWD/bin/fedfence" -etcd "$PWD/bin/etcd" -writes 200000 -runs 1
+
+| System | Writes/s | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Ledger | 55,379 / 57,106 / 54,873 | 17.7 / 17.4 / 18.2 | 34.1 / 32.0 / 32.8 |
+| etcd | 43,407 / 32,592 / 45,125 | 22.1 / 28.5 / 21.4 | 50.2 / 77.6 / 47.0 |
+
+The ratio of the medians is 1.3. **The target of 2 is still missed.**
+
+### The storm and the large model
+
+All runs are per-device. The last two ran side by side.
+
+    benchmarks/measure.sh storm bin/fedfence workloads/hot_study_storm.json
+    benchmarks/measure.sh large bin/fedfence workloads/large_model.json
+    jq 'del(.study_groups[1])' workloads/large_model.json >large-only.json
+    benchmarks/measure.sh only2048 bin/fedfence large-only.json
+    benchmarks/measure.sh only512 bin/fedfence large-only.json --aggregator-flag=--memory-budget-mib=512
+
+| Run | Updates per server CPU second | Publish p99, ms | Revocation p99, ms | Largest aggregator, MiB |
+| --- | --- | --- | --- | --- |
+| The storm | 323 / 325 / 322 | 47.4 / 46.3 / 48.0 | 16.2 / 24.2 / 18.5 | 454 / 457 / 450 |
+| The large model with eight small studies | 210 / 233 / 246 | 103.0 / 158.0 / 113.9 | 9.4 / 10.2 / 13.4 | 1,741 / 1,683 / 1,644 |
+| The large model alone, budget 2,048 MiB | 85 / 92 / 96 | **589.8** / 134.4 / 146.4 | 15.4 / 11.9 / 14.9 | 1,676 / 1,542 / 1,607 |
+| The same, budget 512 MiB | 77 / 82 / 86 | **586.8** / 138.1 / 205.4 | 11.0 / 13.4 / 11.7 | 438 / 443 / 404 |
+
+The large model alone publishes two versions, so its p99 is its slower round. As in the [earlier series](large-models.md), both runs of the first repeat had a round
+of over 500 ms, whose cause is unknown. With the default budget, the median memory is 8% higher than in that series, and 15% higher with the small studies.
+**The target of 320 updates per CPU second is still missed.**
+
+### Overload
+
+    benchmarks/measure.sh LABEL bin/fedfence workloads/overload.json --server-cores 1 --connections MODE --scale N
+
+Scale 1 offers 34,000 updates. Each repeat first searched for the peak, with the scales 0.8 to 1.2, 1.4 and 1.6, 2.8 and 3.3, and 3.8 and 4.4 side by side.
+The last run of each mode ran alone, at twice the saturating scale: that repeat's best goodput divided by 17,000, rounded up to a tenth.
+
+| Mode | Scale | Goodput | Revocation p99, ms | Aggregator's CPU seconds in 21 s | Violations, all of invariant 10 |
+| --- | --- | --- | --- | --- | --- |
+| Per-device | 0.8 | 27,184 / 27,192 / 27,208 | 14.0 / 14.0 / 11.8 | 17.4 / 17.1 / 16.8 | 0 / 0 / 0 |
+| | 1 | 34,016 / 34,009 / 33,997 | 14.2 / 13.8 / 13.2 | 20.6 / 20.3 / 20.1 | 0 / 0 / 0 |
+| | 1.2 | 39,644 / 40,800 / 40,832 | 14.6 / 14.9 / 13.3 | 20.8 / 20.9 / 20.6 | 19 / 0 / 0 |
+| | 1.4 | 41,268 / 38,941 / 43,966 | 15.3 / 14.9 / 16.5 | 20.8 / 20.8 / 20.9 | 26 / 30 / 25 |
+| | 1.6 | 41,412 / 39,290 / 41,413 | 16.3 / 16.2 / 16.6 | 20.9 / 20.9 / 20.9 | 33 / 35 / 32 |
+| | 2.5 / 2.4 / 2.6 | 41,483 / 46,006 / 42,760 | 19.1 / 17.5 / 19.7 | 20.9 / 20.9 / 20.9 | 38 / 38 / 41 |
+| Pooled | 2.8 | 95,189 / 95,179 / 95,195 | 10.0 / 10.4 / 10.8 | 17.1 / 14.4 / 16.7 | 0 / 0 / 0 |
+| | 3.3 | 111,228 / 112,143 / 109,281 | 10.8 / **61.2** / **64.0** | 18.8 / 17.0 / 18.4 | 3 / 0 / 9 |
+| | 3.8 | 119,671 / 128,136 / 125,641 | 11.6 / 12.7 / 11.8 | 19.9 / 19.0 / 19.8 | 24 / 3 / 14 |
+| | 4.4 | 108,734 / 131,911 / 105,119 | **74.2** / **75.7** / 11.7 | 20.1 / 20.1 / 20.2 | 42 / 33 / 40 |
+| | 7.1 / 7.8 / 7.4 | 102,874 / 75,748 / 100,686 | 13.4 / 15.0 / 13.0 | 20.7 / 20.7 / 20.6 | 42 / 42 / 42 |
+
+Invariant 10 reports the rounds that selected [less than their cohort](overload.md#method).
+
+- **Per-device** goodput at twice the load is 100, 113 and 97% of the repeat's best lower scale. The 113% shows how much one core's speed varies between runs.
+- **Pooled** goodput is 86, **57** and 80%, so **the target of 90% is still missed.** The 57% is from the repeat in which the vCPUs waited longest for the host.
+- The four runs with a bold p99 missed the workload's limit of 50 ms. All were pooled, near the peak and side by side with another run. The cause was not profiled.
+
+### P-256
+
+`short.json` is the output of `shorten_workload reference 65` in `variants/compare.sh`. The runs were side by side, per-device.
+
+    benchmarks/measure.sh ed25519 bin/fedfence short.json --scale 0.5
+    benchmarks/measure.sh p256 bin/fedfence short.json --scale 0.5 --key-algorithm p256
+
+| Keys | Updates per server CPU second | Publish p99, ms | Revocation p99, ms |
+| --- | --- | --- | --- |
+| Ed25519 | 518 / 469 / 518 | 120.9 / 190.0 / 106.6 | 13.9 / 26.5 / 14.1 |
+| P-256 | 455 / 420 / 453 | 71.9 / 102.6 / 105.6 | 14.4 / **80.8** / 15.7 |
+
+The second P-256 run missed the workload's limit of 50 ms.
+
+## Not measured again
+
+The `baseline` commit, Flower, failover, overload with three aggregators, and whether excess devices get a retry time.
