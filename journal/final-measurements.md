@@ -123,6 +123,17 @@ Invariant 10 reports the rounds that selected [less than their cohort](overload.
 
 The second P-256 run missed the workload's limit of 50 ms.
 
+## Every workload file
+
+At `87f95f7`, unchanged and per-device unless stated. No run had a violation.
+
+| Machine | Files | Result |
+| --- | --- | --- |
+| The dedicated guests above | `reference`, `peer_comparison`, `hot_study_storm`, `large_model` | Pass |
+| Another 32-vCPU guest, with `avx512ifma` | `commons`, `commons_short`, `commons_aligned --train` (pooled), `faults`, `failover`, `large_model_storm` | Pass |
+| 8 cores | `smoke`, `capacity`, `overload`, `many_versions` | Pass |
+| 8 cores, before their runs on 32 | `failover`, `large_model_storm`, which are sized for 32 cores | **Miss**: revocation p99 358 and 101 ms, and publish p99 1,117 ms in the first |
+
 ## Not measured again
 
-The `baseline` commit, Flower, failover, overload with three aggregators, and whether excess devices get a retry time.
+The `baseline` commit, Flower, overload with three aggregators, and whether excess devices get a retry time.

@@ -19,6 +19,7 @@ tunnel with round trips of 2 to 4 ms. **At the Commons' load the tunnel takes ab
 | `26f9091` | 3 × 4 cores, aggregators at nice 10 | Per-device | 100% | 172 ms | 0 | The priority was not measured apart from the other changes. |
 | `ed23806` | One machine | Per-device | 100% | 13 ms | 0 | Passes |
 | `d16981f` | One machine | Per-device | 100% | 23 ms | 0 | Passes. The rise of the p99 is not explained. |
+| `87f95f7` | One machine | Per-device | 100% | 17 ms | 0 | Passes |
 
 The collapse had three causes, which were fixed together: the ledger's handshakes went ahead of Raft
 ([consent writes](consent-writes.md)), device work went ahead of heartbeats and collections ([overload](overload.md)), and the generators saturated.
@@ -58,12 +59,12 @@ Devices choose an aggregator at random, so the slowest machine sets the limit. T
 | `cc24881` | 3 × 8 cores | Per-device | Every round on time. 168 violations, from the restarted replica and the clock drift above. Revocation p99 430 ms. |
 | `16dd4cf` | One machine | Per-device | The generators fell behind in the storm, and one was killed for lack of memory at 22 GB. |
 | `16dd4cf` | One machine, 22 cores | Pooled | Passes. |
-| `d16981f` | One machine | Pooled | Passes. |
+| `d16981f`, `87f95f7` | One machine | Pooled | Both pass. |
 | `16dd4cf` | 3 × 8 cores, aggregators at nice 10 | Per-device | Every round on time, and no violation. Misses publish p99 with 1.2 s and revocation p99 with 315 ms. |
 
 ## Ten times the load
 
-**One of five runs finished, and none passed.** Each loaded 20 million patients and 32 million mandates first. Servers had 8 cores.
+**One of five runs on separate machines finished, and none passed.** Each loaded 20 million patients and 32 million mandates first. Servers had 8 cores.
 
 | Commit | Replicas, aggregators | Mode | Bulk writes a second | Result |
 | --- | --- | --- | --- | --- |
@@ -93,6 +94,9 @@ three replicas and three aggregators of 8 cores each, pooled. The generators sha
 **With a fifth of the cohorts**, and all of the patients, mandates, revocations and audits, the run passed: no violation, the setup included, and 132 of 132 rounds on time.
 Publish p99 was 414 ms, revocation p99 45 ms and audit p99 63 ms, although other tests ran meanwhile and the load average reached 37. The only election followed the crash.
 The setup had 73,000 writes a second. The killed leader served again after 38 s, of which loading took 9 s. Audits took 22% of the new leader's CPU time.
+
+**With the whole cohorts, one machine is too small.** Before the storm it was 95% busy, and the generators took 18 of its cores. The aggregators had `--memory-budget-mib 12000`.
+In the storm memory use rose from 80 to 121 GiB in 80 s, and the run was stopped at about 260 s, unchecked. At a load average of up to 68, the only election followed the crash.
 
 A repetition of `commons.json` on 3 × 4 cores, per-device, was stopped at 240 s, because three generator machines were too few and saturated.
 
