@@ -27,6 +27,9 @@ the other two are above every run of `87f95f7`. So these runs neither show nor e
 
 The guest's vCPUs waited for the host for 41, 2 and 2 s in the control's runs, and for 27, 20 and 448 s over the four commands of `87f95f7`.
 
+On a shared guest, `87f95f7` and `5fb206d` then alternated: 676 against 667, and 736 against 741, with revocation p99s of **15.5**, **16.0**, 10.8 and 10.7 ms.
+That shows no loss. The first run's logs have no election after the start.
+
 ## The other workloads
 
 A second dedicated 32-vCPU guest: AMD EPYC, family 25, model 1, without `avx512ifma`. Each repeat ran pooled `peer_comparison.json` at `5fb206d`, then
