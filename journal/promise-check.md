@@ -148,7 +148,7 @@ Ten earlier runs, with earlier checkers:
 
 ## The checker can fail
 
-`go test ./promisecheck` records a real run, alters it in 41 ways, and requires the matching rule to report each.
+`go test ./promisecheck` records a real run, alters it in 42 ways, and requires the matching rule to report each.
 Six servers with one line changed were also run:
 
 | Change | Detected by |

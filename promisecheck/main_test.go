@@ -109,13 +109,10 @@ var alterations = map[string]func(a alteration){
 		}
 		a.Log = append(a.Log, publish)
 	},
-	"P3/linear-chain":            func(a alteration) { a.findPublish().ParentVersion-- },
-	"P3/version-matches-log":     func(a alteration) { a.findRead("GetVersion").Versions[0].Manifest = nil },
-	"P3/audit-matches-manifests": func(a alteration) { a.findAudit().Response.Contributions = nil },
-	"P4/write-completes": func(a alteration) {
-		// The whole delay is a wait for a connection.
-		a.HasFaultSchedule, a.Writes[0].Start = true, -time.Minute
-	},
+	"P3/linear-chain":               func(a alteration) { a.findPublish().ParentVersion-- },
+	"P3/version-matches-log":        func(a alteration) { a.findRead("GetVersion").Versions[0].Manifest = nil },
+	"P3/audit-matches-manifests":    func(a alteration) { a.findAudit().Response.Contributions = nil },
+	"P4/write-completes":            func(a alteration) { a.HasFaultSchedule, a.Writes[0].Reply = true, time.Minute },
 	"P4/refusal-is-justified":       func(a alteration) { a.findGrant().Outcome = trace.Refused },
 	"P4/no-device-without-majority": func(a alteration) { a.isolateServer(a.findCheckIn().Server) },
 	"P4/fresh-view": func(a alteration) {
@@ -181,6 +178,9 @@ func TestCheckAcceptsRealTraceAndDetectsAlterations(t *testing.T) {
 			require.Positive(t, countViolations(t, rule, alter))
 		})
 	}
+	t.Run("P4/write-completes with a wait for a connection", func(t *testing.T) {
+		require.Positive(t, countViolations(t, "P4/write-completes", func(a alteration) { a.HasFaultSchedule, a.Writes[0].Start = true, -time.Minute }))
+	})
 	t.Run("P6/bit-exact with a float32 step", func(t *testing.T) {
 		require.Positive(t, countViolations(t, "P6/bit-exact", func(a alteration) {
 			config := a.Studies[2].GetConfig()
