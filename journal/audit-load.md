@@ -43,5 +43,8 @@ Delayed audits also held the pooled connections that revocations needed.
 Serving an audit is the cheapest way to end it, so only those whose clients are about to leave are dropped. The share alone measured best, but in
 one run against two, and only the project's own client has it, so both are kept. Per-device overload is bound by handshakes, and no design improved it.
 
+An earlier pooled series, one run at a time, had 5,000 audits a second at the peak and showed no clear gain. Revocation p99 was 571 / 525 ms without the caches,
+415 / 639 ms with them, and 511 / 349 ms with `2db339d`, which was committed before the harder test above rejected it.
+
 No run had a violation or an election, nor did one with one core per replica and a revocation p99 of 23 s. The elections on separate machines were therefore **not reproduced**.
 With eight cores, 4 million patients and the leader killed, 17,000 revocations and 5,000 audits a second had a revocation p99 of 8 ms before any of these changes.

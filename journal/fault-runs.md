@@ -68,3 +68,6 @@ clauses of others. Since `25ca68c` the interval starts after the wait. A model t
 
 It also found that the pooled test remains easier in one way: the wait does not count in the attempt's timeout. The report therefore has `max_connection_wait_ms`,
 which passed 1 s in 4 of the last 20 pooled runs, at most 1.6 s. Per-device runs have no such wait, so they are the ones that follow the workload's rules exactly.
+
+A second such review covered the changes up to `87f95f7`, and found no rule or limit weaker. A pooled client now sends at most 32 audits to a replica at once
+instead of 256, so pooled runs with many audits are not comparable with earlier ones. Histories written at `25ca68c` have format version 2 but another layout, and cannot be checked again.
