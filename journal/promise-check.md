@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 `promisecheck/` was written from the documentation by a model that wrote none of the servers and did
-not read `internal/checker`. It imports only `client`, `protocol` and `api`.
+not read `internal/checker`. It imports only `client`, `protocol`, `api`, and `internal/freeport` for its ports.
 
     go run ./promisecheck local --seeds 1,2 --ledgers 3,5     # about 5 minutes a run
     go run ./promisecheck remote CLUSTER --duration 4m        # another program injects the faults

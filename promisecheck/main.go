@@ -1,6 +1,6 @@
 // Command promisecheck records what real clients send and receive while nodes
-// fail, and checks the record against fedfence's documented promises. It uses
-// only the public packages, and shares no checking code with the product.
+// fail, and checks the record against fedfence's documented promises. It calls
+// the product only through the public packages, and shares no checking code with it.
 package main
 
 import (

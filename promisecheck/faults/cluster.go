@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/freeport"
 	"github.com/vuong-health-commons/fedfence/promisecheck/trace"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -26,6 +26,7 @@ import (
 const (
 	aggregatorCount = 3
 	recoveryTimeout = time.Minute
+	logTailBytes    = 500
 )
 
 // Cluster is a running cluster whose nodes reach each other through proxies.
@@ -37,6 +38,7 @@ type Cluster struct {
 	program              string
 	ledgers, aggregators []*node
 	network              *network
+	ports                freeport.Pool
 	operator             *client.Client
 }
 
@@ -67,9 +69,12 @@ func StartCluster(ctx context.Context, t *trace.Trace, program, directory string
 }
 
 func (c *Cluster) startNodes(ctx context.Context, ledgerCount int) error {
-	addresses, err := findFreeAddresses(ledgerCount + 2*aggregatorCount)
-	if err != nil {
-		return err
+	addresses := make([]string, ledgerCount+2*aggregatorCount)
+	for i := range addresses {
+		var err error
+		if addresses[i], err = c.ports.ReserveAddress(); err != nil {
+			return err
+		}
 	}
 	arguments := []string{"init", "--json", "--cluster", c.Directory}
 	for _, address := range addresses[:ledgerCount] {
@@ -111,24 +116,15 @@ func (c *Cluster) startNodes(ctx context.Context, ledgerCount int) error {
 	return c.waitForRecovery(ctx)
 }
 
-// findFreeAddresses returns ports below the ephemeral range, which no outgoing
-// connection can take while a node is down.
-func findFreeAddresses(count int) (addresses []string, err error) {
-	for port := 10000 + os.Getpid()%1000*20; len(addresses) < count && port < 32768; port++ {
-		if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
-			addresses = append(addresses, listener.Addr().String())
-			_ = listener.Close()
-		}
-	}
-	if len(addresses) < count {
-		return nil, fmt.Errorf("found %d free ports, expected %d", len(addresses), count)
-	}
-	return addresses, nil
-}
-
 func (c *Cluster) getNodes() []*node { return slices.Concat(c.ledgers, c.aggregators) }
 
 func (n *node) getLogPath() string { return filepath.Join(n.Directory, "output.log") }
+
+// readLogTail returns the end of the node's log, which a test deletes with its temporary directory.
+func (n *node) readLogTail() []byte {
+	output, _ := os.ReadFile(n.getLogPath())
+	return output[max(0, len(output)-logTailBytes):]
+}
 
 func (c *Cluster) startStoppedNodes(nodes ...*node) {
 	for _, n := range nodes {
@@ -167,7 +163,7 @@ func (c *Cluster) startNodeLocked(n *node, arguments []string) {
 		defer n.mutex.Unlock()
 		if n.process == command.Process {
 			if !n.mayExit {
-				c.trace.AddIncident("%s exited by itself (%v): see %s", n.Name, err, n.getLogPath())
+				c.trace.AddIncident("%s exited by itself (%v); %s ends with %q", n.Name, err, n.getLogPath(), n.readLogTail())
 			}
 			c.startNodeLocked(n, arguments)
 		}
@@ -239,6 +235,7 @@ func (c *Cluster) waitForRecovery(ctx context.Context) error {
 func (c *Cluster) KillNodesAndCheckLogs() {
 	c.stopNodes(syscall.SIGKILL, c.getNodes()...)
 	c.network.close()
+	c.ports.ReleaseAddresses()
 	for _, n := range c.getNodes() {
 		output, err := os.ReadFile(n.getLogPath())
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
