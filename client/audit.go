@@ -18,7 +18,7 @@ const maxAuditSignatureCount = 3
 // clock is wrong, it signs the request again with the ledger's time.
 func (p *Patient) GetAuditPage(ctx context.Context, pageSize uint32, pageToken []byte, options ...CallOption) (*fedfencev1.GetAuditResponse, error) {
 	return sendAuditRequest(p, func(signed *fedfencev1.SignedPayload) (*fedfencev1.GetAuditResponse, error) {
-		return p.client.requestAuditPage(ctx, p.newCall(auditOperation), options, &fedfencev1.GetAuditRequest{
+		return p.client.requestAuditPage(ctx, p.newCall("GetAudit"), options, &fedfencev1.GetAuditRequest{
 			Subject: &fedfencev1.GetAuditRequest_SignedRequest{SignedRequest: signed}, PageSize: pageSize, PageToken: pageToken,
 		})
 	})
@@ -51,13 +51,14 @@ func (p *Patient) GetAudit(ctx context.Context, options ...CallOption) (*fedfenc
 // It requires the registrar or auditor role.
 func (c *Client) GetPatientAudit(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.GetAuditResponse, error) {
 	return mergeAuditPages(func(pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
-		return c.requestAuditPage(ctx, call{operation: auditOperation}, options, &fedfencev1.GetAuditRequest{
+		return c.requestAuditPage(ctx, call{operation: "GetAudit"}, options, &fedfencev1.GetAuditRequest{
 			Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: id[:]}, PageToken: pageToken,
 		})
 	})
 }
 
 func (c *Client) requestAuditPage(ctx context.Context, call call, options []CallOption, request *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
+	call.isAudit = true
 	return callLedger(ctx, c, call, options, func(ctx context.Context, services *controlServices) (*fedfencev1.GetAuditResponse, error) {
 		return services.patient.GetAudit(ctx, request)
 	})

@@ -17,7 +17,6 @@ const (
 	// Audits may occupy one in auditShareDivisor of a replica's connections. A busy
 	// replica delays them, and revocations would otherwise wait behind them.
 	auditShareDivisor = 8
-	auditOperation    = "GetAudit"
 )
 
 var errQueueTimeout = errors.New("no pooled connection became free")
@@ -39,7 +38,7 @@ func newAttemptQueue(slotCount int) *attemptQueue {
 // close the connection that it had just received, and sign again.
 func (c *Client) sendPooledAttempt(ctx context.Context, call *call, target *server, attempt *Attempt, send func(*attemptContext) error) (retryable bool) {
 	queues := []*attemptQueue{target.queue}
-	if call.operation == auditOperation {
+	if call.isAudit {
 		queues = []*attemptQueue{target.auditQueue, target.queue}
 	}
 	for _, queue := range queues {

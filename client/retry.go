@@ -77,6 +77,8 @@ type call struct {
 	extraTimeout time.Duration
 	// honorRetryAfter waits for the time that a refusal names, if that exceeds the usual delay.
 	honorRetryAfter bool
+	// isAudit makes a pooled call wait in the server's audit queue first.
+	isAudit bool
 
 	firstServer       string
 	firstServerOffset int

@@ -42,33 +42,19 @@ func (s *store) indexStudy(studyID uint32, headVersion uint64) error {
 }
 
 func (s *store) indexBlock(studyID, block uint32) error {
-	lastVersion := uint64(block) * auditindex.BlockSize
-	rows, err := readVersionRows(s.db, studyID, lastVersion-auditindex.BlockSize, lastVersion)
-	if err != nil {
-		return err
-	}
 	var versions [auditindex.BlockSize]auditindex.Version
-	for i, row := range rows {
+	for i := range versions {
+		var row versionRow
+		err := readRequiredRow(s.db, getVersionKey(studyID, uint64(block-1)*auditindex.BlockSize+uint64(i)+1), row.parseValue)
+		if err != nil {
+			return err
+		}
 		versions[i].Compensation = row.compensation
 		if versions[i].Manifest, err = readManifest(s.db, row.PinnedPosition); err != nil {
 			return err
 		}
 	}
 	return auditindex.AddBlock(s.db, studyID, block, &versions)
-}
-
-// readVersionRows returns all versions after afterNumber, through throughNumber.
-func readVersionRows(reader pebble.Reader, studyID uint32, afterNumber, throughNumber uint64) ([]versionRow, error) {
-	count := int(throughNumber - afterNumber)
-	start, end := getVersionKey(studyID, afterNumber+1), getVersionKey(studyID, throughNumber+1)
-	rows, err := listRows(reader, start, end, count, func(_ key, value []byte) (row versionRow, err error) {
-		err = row.parseValue(value)
-		return row, err
-	})
-	if err == nil && len(rows) != count {
-		return nil, newRowError(versionTable, "missing")
-	}
-	return rows, err
 }
 
 // readManifest does not validate the bitmap again: ApplyEntry did, and Pebble verifies checksums.

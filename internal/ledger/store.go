@@ -94,6 +94,7 @@ func newPebbleOptions(options Options, onCorruption func(error)) *pebble.Options
 // openStore opens and loads the database in directory, and starts its audit indexer.
 func openStore(options Options, directory string, mustExist bool) (*store, error) {
 	s := &store{indexSignal: make(chan struct{}, 1)}
+	s.summaries.slotCount, s.manifests.slotCount = cachedSummaryCount, auditindex.BlockSize
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	pebbleOptions := newPebbleOptions(options, s.stop)
 	pebbleOptions.ErrorIfNotExists = mustExist

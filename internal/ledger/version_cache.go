@@ -6,8 +6,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
 
 // cachedSummaryCount versions of a study hold a first audit page of a patient who contributes to one in eight.
@@ -16,7 +14,8 @@ const cachedSummaryCount = 8192
 // versionCache holds a value for some versions of each study. A published version
 // never changes, so a value holds in every snapshot that has its version.
 type versionCache[T any] struct {
-	// slotsByStudy maps a study ID to a slice that is indexed by the version number modulo its length.
+	slotCount uint64
+	// slotsByStudy maps a study ID to a slice that is indexed by the version number modulo slotCount.
 	slotsByStudy sync.Map
 }
 
@@ -25,13 +24,13 @@ type cachedVersion[T any] struct {
 	value  T
 }
 
-// getValue calls read unless the cache has the version. slotCount must be the same in all calls.
-func (c *versionCache[T]) getValue(studyID uint32, number, slotCount uint64, read func() (T, error)) (T, error) {
+// getValue calls read unless the cache has the version.
+func (c *versionCache[T]) getValue(studyID uint32, number uint64, read func() (T, error)) (T, error) {
 	slots, found := c.slotsByStudy.Load(studyID)
 	if !found {
-		slots, _ = c.slotsByStudy.LoadOrStore(studyID, make([]atomic.Pointer[cachedVersion[T]], slotCount))
+		slots, _ = c.slotsByStudy.LoadOrStore(studyID, make([]atomic.Pointer[cachedVersion[T]], c.slotCount))
 	}
-	slot := &slots.([]atomic.Pointer[cachedVersion[T]])[number%slotCount]
+	slot := &slots.([]atomic.Pointer[cachedVersion[T]])[number%c.slotCount]
 	previous := slot.Load()
 	if previous != nil && previous.number == number {
 		return previous.value, nil
@@ -60,7 +59,7 @@ type snapshot struct {
 }
 
 func (s snapshot) getVersionSummary(studyID uint32, number uint64) (versionSummary, error) {
-	return s.summaries.getValue(studyID, number, cachedSummaryCount, func() (versionSummary, error) {
+	return s.summaries.getValue(studyID, number, func() (versionSummary, error) {
 		var row versionRow
 		err := readRequiredRow(s, getVersionKey(studyID, number), row.parseValue)
 		return versionSummary{row.GetOpenPosition(), row.GetPinnedPosition(), row.GetPublishTimeMs(), row.compensation}, err
@@ -69,5 +68,5 @@ func (s snapshot) getVersionSummary(studyID uint32, number uint64) (versionSumma
 
 // getManifest returns a bitmap that must not be modified.
 func (s snapshot) getManifest(studyID uint32, number, pinnedPosition uint64) (*roaring.Bitmap, error) {
-	return s.manifests.getValue(studyID, number, auditindex.BlockSize, func() (*roaring.Bitmap, error) { return readManifest(s, pinnedPosition) })
+	return s.manifests.getValue(studyID, number, func() (*roaring.Bitmap, error) { return readManifest(s, pinnedPosition) })
 }

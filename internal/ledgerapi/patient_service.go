@@ -7,16 +7,12 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
 	// maxBatchCount bounds the writes or enrollments in one request.
 	maxBatchCount = 1000
-	// auditQueueTimeout is below a client's timeout of 1 s. With a longer queue, a saturated
-	// replica would compute only audits whose clients have left. See journal/audit-load.md.
-	auditQueueTimeout = 500 * time.Millisecond
 )
 
 type patientService struct{ *server }
@@ -119,68 +115,17 @@ func newReceipt(record *fedfencev1.Record) *fedfencev1.Receipt {
 }
 
 func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
-	patient, err := s.authorizeAudit(ctx, request)
+	var audit *fedfencev1.GetAuditResponse
+	err := s.runAudit(ctx, request, func(patient protocol.PatientID) (err error) {
+		nowMs, _ := s.replica.GetLedgerTime()
+		audit, err = s.ledger.GetAudit(ctx, patient, nowMs, request.GetPageSize(), request.GetPageToken())
+		if errors.Is(err, ledger.ErrNotFound) {
+			return rejectRequest(reasonNotFound, "patient_id is not enrolled")
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	queueCtx, cancel := context.WithTimeout(ctx, auditQueueTimeout)
-	defer cancel()
-	var audit *fedfencev1.GetAuditResponse
-	err = runInSlot(queueCtx, s.auditSlots, func() (err error) {
-		nowMs, _ := s.replica.GetLedgerTime()
-		audit, err = s.ledger.GetAudit(ctx, patient, nowMs, request.GetPageSize(), request.GetPageToken())
-		return err
-	})
-	if errors.Is(err, ledger.ErrNotFound) {
-		return nil, rejectRequest(reasonNotFound, "patient_id is not enrolled")
-	}
-	return audit, err
-}
-
-// authorizeAudit returns the patient whose audit the caller may read. It
-// includes the read barrier, so that a rotated key is refused on every replica.
-func (s patientService) authorizeAudit(ctx context.Context, request *fedfencev1.GetAuditRequest) (protocol.PatientID, error) {
-	switch subject := request.GetSubject().(type) {
-	case *fedfencev1.GetAuditRequest_SignedRequest:
-		return s.authorizeSignedAudit(ctx, subject.SignedRequest)
-	case *fedfencev1.GetAuditRequest_PatientId:
-		if err := requireRole("an audit by patient_id", getCaller(ctx).Role, pki.RoleRegistrar, pki.RoleAuditor); err != nil {
-			return protocol.PatientID{}, err
-		}
-		patient, err := protocol.IDFromBytes(subject.PatientId)
-		if err != nil {
-			return patient, rejectRequest(reasonInvalidArgument, "patient_id: %v", err)
-		}
-		return patient, s.awaitBarrier(ctx)
-	}
-	return protocol.PatientID{}, rejectRequest(reasonInvalidArgument, "neither signed_request nor patient_id is set")
-}
-
-func (s patientService) authorizeSignedAudit(ctx context.Context, signed *fedfencev1.SignedPayload) (patient protocol.PatientID, err error) {
-	requests, err := s.authenticatePayloads(ctx, []*fedfencev1.SignedPayload{signed})
-	if err != nil {
-		return patient, err
-	}
-	if rejection := requests[0].rejection; rejection != nil {
-		return patient, newRejectionError(rejection)
-	}
-	request, ok := requests[0].payload.(*protocol.AuditRequest)
-	if !ok {
-		return patient, rejectRequest(reasonInvalidArgument, "signed_request is a consent write, expected an audit request")
-	}
-	if err := s.awaitBarrier(ctx); err != nil {
-		return patient, err
-	}
-	if s.ledger.GetKeyGeneration(request.Patient) != request.KeyGeneration {
-		return patient, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION,
-			"key generation %d was replaced by a key rotation", request.KeyGeneration)
-	}
-	nowMs, _ := s.replica.GetLedgerTime()
-	if request.IssuedAtMs < nowMs-protocol.AuditRequestLifetimeMs || request.IssuedAtMs > nowMs+protocol.AuditRequestLifetimeMs {
-		rejection := newRejection(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED,
-			"audit request was issued at %d, more than %d ms from ledger time %d", request.IssuedAtMs, protocol.AuditRequestLifetimeMs, nowMs)
-		rejection.TimeMs = nowMs
-		return patient, newRejectionError(rejection)
-	}
-	return request.Patient, nil
+	return audit, nil
 }

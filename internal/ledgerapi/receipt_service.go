@@ -7,6 +7,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/audit"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // receiptService proves records on request, so no write waits for a proof. It
@@ -21,12 +22,8 @@ func (s receiptService) GetReceipt(ctx context.Context, request *fedfencev1.GetR
 	case *fedfencev1.GetReceiptRequest_PatientId:
 		auditRequest.Subject = &fedfencev1.GetAuditRequest_PatientId{PatientId: subject.PatientId}
 	}
-	patient, err := patientService(s).authorizeAudit(ctx, auditRequest)
-	if err != nil {
-		return nil, err
-	}
 	response := new(fedfencev1.GetReceiptResponse)
-	return response, runInSlot(ctx, s.auditSlots, func() error {
+	return response, s.runAudit(ctx, auditRequest, func(patient protocol.PatientID) error {
 		content, err := s.ledger.DescribeConsentEvent(ctx, patient, request.GetPosition())
 		if errors.Is(err, ledger.ErrNotFound) {
 			return rejectRequest(reasonNotFound, "position %d is not a grant or revocation of this patient", request.GetPosition())
