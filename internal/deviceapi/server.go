@@ -41,8 +41,9 @@ type Config struct {
 	TLS *tls.Config
 	// UploadBudgetBytes bounds the memory of the uploads that are being received.
 	UploadBudgetBytes int64
-	// AdjustsCoreCount is that of poller.Config.
+	// AdjustsCoreCount and HasUrgentWork are those of poller.Config.
 	AdjustsCoreCount bool
+	HasUrgentWork    func() bool
 	Metrics          prometheus.Registerer
 }
 
@@ -83,7 +84,9 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 	config.Metrics.MustRegister(s.requests)
 	// Small first records let a browser start rendering early. A device needs the whole model.
 	config.TLS.DynamicRecordSizingDisabled = true
-	if err := poller.ServeListener(ctx, listener, poller.Config{NewSession: s.newSession, MaxConnectionCount: connectionLimit, AdjustsCoreCount: config.AdjustsCoreCount}); err != nil {
+	if err := poller.ServeListener(ctx, listener, poller.Config{
+		NewSession: s.newSession, MaxConnectionCount: connectionLimit, AdjustsCoreCount: config.AdjustsCoreCount, HasUrgentWork: config.HasUrgentWork,
+	}); err != nil {
 		return fmt.Errorf("serve device port: %w", err)
 	}
 	return nil

@@ -26,6 +26,9 @@ type Config struct {
 	MaxConnectionCount int
 	// AdjustsCoreCount lets ServeListener lower the GOMAXPROCS of the process while the load is light, on Linux.
 	AdjustsCoreCount bool
+	// HasUrgentWork, if not nil, reports whether other goroutines of the process need a core without delay.
+	// On Linux, ServeListener then runs fewer sessions at once, which costs more CPU time for each.
+	HasUrgentWork func() bool
 }
 
 // idleError is temporary, so crypto/tls passes it on and keeps the connection usable.

@@ -39,7 +39,9 @@ func startEchoServer(t *testing.T, maxConnectionCount int, idleTimeout time.Dura
 	var server errgroup.Group
 	address = listener.Addr().String()
 	server.Go(func() error {
-		return ServeListener(ctx, listener, Config{NewSession: newSession, MaxConnectionCount: maxConnectionCount})
+		// Polls alternate at random between both batch sizes.
+		hasUrgentWork := func() bool { return rand.IntN(2) == 0 }
+		return ServeListener(ctx, listener, Config{NewSession: newSession, MaxConnectionCount: maxConnectionCount, HasUrgentWork: hasUrgentWork})
 	})
 	stop = func() { cancel(); require.NoError(t, server.Wait()) }
 	t.Cleanup(stop)

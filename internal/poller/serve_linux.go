@@ -20,6 +20,8 @@ const (
 	// batchSizePerCore is the number of sessions made runnable at once, about 3 ms of
 	// handshakes. It bounds how long the process's other goroutines wait for a core.
 	batchSizePerCore = 16
+	// urgentBatchSizePerCore applies, to the cores in use, while Config.HasUrgentWork. See journal/publication.md.
+	urgentBatchSizePerCore = 2
 	// shortBacklogPerCore is a length of the listen queue at which no client has waited long.
 	shortBacklogPerCore = 128
 	// maxBacklogPerCore is the length of the listen queue, about 300 ms of handshakes.
@@ -106,9 +108,13 @@ func detachListener(listener *net.TCPListener) (descriptor int, err error) {
 // runEventLoop leaves waiting input in the kernel's queues. In the scheduler's queue it
 // would delay heartbeats and collections by seconds: see journal/overload.md.
 func (l *loop) runEventLoop(ctx context.Context) error {
-	events := make([]unix.EpollEvent, batchSizePerCore*l.coreCount)
+	buffer := make([]unix.EpollEvent, batchSizePerCore*l.coreCount)
 	var load loadTracker
 	for ctx.Err() == nil {
+		events := buffer
+		if l.config.HasUrgentWork != nil && l.config.HasUrgentWork() {
+			events = buffer[:min(urgentBatchSizePerCore*runtime.GOMAXPROCS(0), len(buffer))]
+		}
 		count, err := l.pollEvents(events)
 		if err != nil {
 			return err

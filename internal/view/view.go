@@ -167,6 +167,20 @@ func (v *View) ListStudyIDs() []uint32 {
 	return slices.Sorted(maps.Keys(v.current.studies))
 }
 
+// HasOpenRoundClosingBetween reports whether a round that is neither published nor aborted
+// has its close time from firstTimeMs through lastTimeMs.
+func (v *View) HasOpenRoundClosingBetween(firstTimeMs, lastTimeMs int64) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	for _, study := range v.current.studies {
+		round := study.info.GetLastRound()
+		if round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN && firstTimeMs <= round.GetCloseTimeMs() && round.GetCloseTimeMs() <= lastTimeMs {
+			return true
+		}
+	}
+	return false
+}
+
 // AuthorizesDevice reports whether the mandate names the device and covers round at ledger time timeMs.
 func (v *View) AuthorizesDevice(studyID, mandate uint32, device protocol.ID, round consent.Round, timeMs int64) bool {
 	v.mu.RLock()

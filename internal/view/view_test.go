@@ -142,3 +142,15 @@ func FuzzApply(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAnOpenRoundCountsAsClosing(t *testing.T) {
+	v := New()
+	require.NoError(t, v.ApplyMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{
+		{Id: 1, LastRound: &fedfencev1.Round{State: fedfencev1.RoundState_ROUND_STATE_OPEN, CloseTimeMs: 100}},
+		{Id: 2, LastRound: &fedfencev1.Round{State: fedfencev1.RoundState_ROUND_STATE_PUBLISHED, CloseTimeMs: 200}},
+		{Id: 3},
+	}}))
+	require.True(t, v.HasOpenRoundClosingBetween(100, 100))
+	require.False(t, v.HasOpenRoundClosingBetween(0, 99))
+	require.False(t, v.HasOpenRoundClosingBetween(101, 300))
+}
