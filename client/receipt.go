@@ -25,7 +25,7 @@ func (c *Client) GetPatientReceipt(ctx context.Context, id protocol.PatientID, p
 }
 
 func (c *Client) requestReceipt(ctx context.Context, call call, options []CallOption, request *fedfencev1.GetReceiptRequest) (*fedfencev1.GetReceiptResponse, error) {
-	call.extraTimeout = slowCallTimeout
+	call.extraTimeout, call.isAudit = slowCallTimeout, true
 	return callLedger(ctx, c, call, options, func(ctx context.Context, services *controlServices) (*fedfencev1.GetReceiptResponse, error) {
 		return services.receipt.GetReceipt(ctx, request)
 	})

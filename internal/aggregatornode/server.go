@@ -115,8 +115,9 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	tasks.Go(func() error { s.runDrivers(serving, tasks); return nil })
 	tasks.Go(func() error {
 		return deviceapi.ServeListener(serving, deviceListener, deviceapi.Config{
-			Handler: s.aggregator, TLS: deviceTLS, UploadBudgetBytes: uploadBudgetBytes, Metrics: config.Metrics,
-			AdjustsCoreCount: true, HasUrgentWork: s.isPublicationDue,
+			Handler: s.aggregator, TLS: deviceTLS, UploadBudgetBytes: uploadBudgetBytes, AdjustsCoreCount: true, Metrics: config.Metrics,
+			// Each call of a publication would otherwise wait for a core behind a batch of device requests.
+			HasUrgentWork: func() bool { return s.view.IsPublicationDue(time.Now()) },
 		})
 	})
 	tasks.Go(func() error {
@@ -133,15 +134,6 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	}
 	stopServing()
 	return errors.Join(peerServer.Close(), tasks.Wait())
-}
-
-// isPublicationDue reports whether a round is about to be collected and published. Each of
-// its calls would otherwise wait for a core behind a batch of device requests.
-func (s *server) isPublicationDue() bool {
-	// leadTimeMs lets the last large batch finish. After maxDurationMs, something else delays the round.
-	const leadTimeMs, maxDurationMs = 15, 100
-	timeMs, _ := s.view.GetTime(time.Now())
-	return s.view.HasOpenRoundClosingBetween(timeMs-maxDurationMs, timeMs+leadTimeMs)
 }
 
 // checkReadiness fails while the aggregator refuses all devices or no coordinator knows of it.

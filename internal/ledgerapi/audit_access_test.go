@@ -3,6 +3,8 @@ package ledgerapi
 import (
 	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,9 +62,22 @@ func TestAuditIsRefusedWhileNoSlotIsFree(t *testing.T) {
 	require.True(t, s.auditSlots.TryAcquire(1))
 	_, err := patientService{s}.GetAudit(t.Context(), newSignedAuditRequest(patient))
 	require.ErrorIs(t, err, errBusy)
+	_, err = receiptService{s}.GetReceipt(t.Context(), &fedfencev1.GetReceiptRequest{
+		Subject: &fedfencev1.GetReceiptRequest_SignedRequest{SignedRequest: patient.signAuditRequest()},
+	})
+	require.ErrorIs(t, err, errBusy)
 
 	s.auditSlots.Release(1)
 	audit, err := patientService{s}.GetAudit(t.Context(), newSignedAuditRequest(patient))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, audit.GetKeyGeneration())
+}
+
+func TestWaitForAuditSlotEndsAtTheQueueTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, startTime := &server{auditSlots: semaphore.NewWeighted(1)}, time.Now()
+		require.True(t, s.auditSlots.TryAcquire(1))
+		require.ErrorIs(t, s.readInAuditSlot(t.Context(), protocol.NewID(), nil), errBusy)
+		require.Equal(t, auditQueueTimeout, time.Since(startTime))
+	})
 }

@@ -23,7 +23,7 @@ func (s receiptService) GetReceipt(ctx context.Context, request *fedfencev1.GetR
 		auditRequest.Subject = &fedfencev1.GetAuditRequest_PatientId{PatientId: subject.PatientId}
 	}
 	response := new(fedfencev1.GetReceiptResponse)
-	return response, s.runAudit(ctx, auditRequest, func(patient protocol.PatientID) error {
+	err := s.runAudit(ctx, auditRequest, func(patient protocol.PatientID) error {
 		content, err := s.ledger.DescribeConsentEvent(ctx, patient, request.GetPosition())
 		if errors.Is(err, ledger.ErrNotFound) {
 			return rejectRequest(reasonNotFound, "position %d is not a grant or revocation of this patient", request.GetPosition())
@@ -35,6 +35,10 @@ func (s receiptService) GetReceipt(ctx context.Context, request *fedfencev1.GetR
 		response.Receipt, err = s.issueReceipt(request.GetPosition(), content)
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 func (s receiptService) GetVersionReceipt(ctx context.Context, request *fedfencev1.GetVersionReceiptRequest) (*fedfencev1.GetVersionReceiptResponse, error) {

@@ -17,11 +17,11 @@ import (
 
 // startEchoServer returns the address of a server whose connections end after
 // idleTimeout, the errors that ended its sessions, and a function that stops it.
-func startEchoServer(t *testing.T, maxConnectionCount int, idleTimeout time.Duration) (address string, sessionErrors <-chan error, stop func()) {
+func startEchoServer(t *testing.T, config Config, idleTimeout time.Duration) (address string, sessionErrors <-chan error, stop func()) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	errs := make(chan error, 1000)
-	newSession := func(conn *Conn) Session {
+	config.NewSession = func(conn *Conn) Session {
 		conn.MarkIdle()
 		_ = conn.SetDeadline(time.Now().Add(idleTimeout))
 		return func() error {
@@ -39,9 +39,7 @@ func startEchoServer(t *testing.T, maxConnectionCount int, idleTimeout time.Dura
 	var server errgroup.Group
 	address = listener.Addr().String()
 	server.Go(func() error {
-		// Polls alternate at random between both batch sizes.
-		hasUrgentWork := func() bool { return rand.IntN(2) == 0 }
-		return ServeListener(ctx, listener, Config{NewSession: newSession, MaxConnectionCount: maxConnectionCount, HasUrgentWork: hasUrgentWork})
+		return ServeListener(ctx, listener, config)
 	})
 	stop = func() { cancel(); require.NoError(t, server.Wait()) }
 	t.Cleanup(stop)
@@ -90,7 +88,7 @@ func checkEcho(address string, data []byte) error {
 }
 
 func TestEveryByteArrivesOnConcurrentAndReusedDescriptors(t *testing.T) {
-	address, _, _ := startEchoServer(t, 1000, time.Minute)
+	address, _, _ := startEchoServer(t, Config{MaxConnectionCount: 1000}, time.Minute)
 	var clients errgroup.Group
 	clients.SetLimit(50)
 	for i := range 300 {
@@ -105,7 +103,7 @@ func TestEveryByteArrivesOnConcurrentAndReusedDescriptors(t *testing.T) {
 }
 
 func TestDeadlineClosesAnIdleConnection(t *testing.T) {
-	address, sessionErrors, _ := startEchoServer(t, 10, 100*time.Millisecond)
+	address, sessionErrors, _ := startEchoServer(t, Config{MaxConnectionCount: 10}, 100*time.Millisecond)
 	conn := dialAndSendByte(t, address)
 	require.ErrorIs(t, <-sessionErrors, os.ErrDeadlineExceeded)
 	_, err := io.ReadAll(conn)
@@ -113,7 +111,7 @@ func TestDeadlineClosesAnIdleConnection(t *testing.T) {
 }
 
 func TestConnectionAboveTheLimitWaitsForAnother(t *testing.T) {
-	address, _, _ := startEchoServer(t, 1, time.Minute)
+	address, _, _ := startEchoServer(t, Config{MaxConnectionCount: 1}, time.Minute)
 	first := dialAndSendByte(t, address)
 	require.NoError(t, readByte(first, time.Minute))
 	second := dialAndSendByte(t, address)
@@ -123,7 +121,7 @@ func TestConnectionAboveTheLimitWaitsForAnother(t *testing.T) {
 }
 
 func TestStopClosesIdleConnectionsAndTheListener(t *testing.T) {
-	address, sessionErrors, stop := startEchoServer(t, 10, time.Minute)
+	address, sessionErrors, stop := startEchoServer(t, Config{MaxConnectionCount: 10}, time.Minute)
 	conn := dialAndSendByte(t, address)
 	require.NoError(t, readByte(conn, time.Minute))
 	stop()

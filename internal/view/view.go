@@ -39,6 +39,8 @@ type state struct {
 	// complete is false until the first message with a position.
 	complete bool
 	studies  map[uint32]*study
+	// closeTimesMs holds the close times of the open rounds in ascending order.
+	closeTimesMs []int64
 }
 
 type study struct {
@@ -104,6 +106,9 @@ func (s *state) applyMessage(message *fedfencev1.FollowResponse) error {
 	for _, info := range message.GetStudies() {
 		s.getOrAddStudy(info.GetId()).info = info
 	}
+	if len(message.GetStudies()) > 0 {
+		s.indexCloseTimes()
+	}
 	scopes := make([]protocol.Scope, len(message.GetScopes()))
 	for i, scope := range message.GetScopes() {
 		scopes[i] = consent.ConvertScopeFromProto(scope)
@@ -165,20 +170,6 @@ func (v *View) ListStudyIDs() []uint32 {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return slices.Sorted(maps.Keys(v.current.studies))
-}
-
-// HasOpenRoundClosingBetween reports whether a round that is neither published nor aborted
-// has its close time from firstTimeMs through lastTimeMs.
-func (v *View) HasOpenRoundClosingBetween(firstTimeMs, lastTimeMs int64) bool {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	for _, study := range v.current.studies {
-		round := study.info.GetLastRound()
-		if round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN && firstTimeMs <= round.GetCloseTimeMs() && round.GetCloseTimeMs() <= lastTimeMs {
-			return true
-		}
-	}
-	return false
 }
 
 // AuthorizesDevice reports whether the mandate names the device and covers round at ledger time timeMs.

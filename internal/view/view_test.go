@@ -143,14 +143,26 @@ func FuzzApply(f *testing.F) {
 	})
 }
 
-func TestOnlyAnOpenRoundCountsAsClosing(t *testing.T) {
+func TestPublicationIsDueAroundTheCloseOfAnOpenRound(t *testing.T) {
 	v := New()
-	require.NoError(t, v.ApplyMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{
-		{Id: 1, LastRound: &fedfencev1.Round{State: fedfencev1.RoundState_ROUND_STATE_OPEN, CloseTimeMs: 100}},
-		{Id: 2, LastRound: &fedfencev1.Round{State: fedfencev1.RoundState_ROUND_STATE_PUBLISHED, CloseTimeMs: 200}},
-		{Id: 3},
-	}}))
-	require.True(t, v.HasOpenRoundClosingBetween(100, 100))
-	require.False(t, v.HasOpenRoundClosingBetween(0, 99))
-	require.False(t, v.HasOpenRoundClosingBetween(101, 300))
+	v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{TimeMs: 1000}, start, start)
+	setRound := func(studyID uint32, state fedfencev1.RoundState, closeTimeMs int64) {
+		study := &fedfencev1.Study{Id: studyID, LastRound: &fedfencev1.Round{State: state, CloseTimeMs: closeTimeMs}}
+		require.NoError(t, v.ApplyMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{study}}))
+	}
+	isDue := func(timeMs int64) bool {
+		return v.IsPublicationDue(start.Add(time.Duration(timeMs-1000) * time.Millisecond))
+	}
+	require.False(t, isDue(2000))
+	setRound(1, fedfencev1.RoundState_ROUND_STATE_OPEN, 3000)
+	setRound(2, fedfencev1.RoundState_ROUND_STATE_OPEN, 2000)
+	for _, closeTimeMs := range []int64{2000, 3000} {
+		require.False(t, isDue(closeTimeMs-publicationLeadMs-1))
+		require.True(t, isDue(closeTimeMs-publicationLeadMs))
+		require.True(t, isDue(closeTimeMs+maxPublicationDueMs))
+		require.False(t, isDue(closeTimeMs+maxPublicationDueMs+1))
+	}
+	setRound(2, fedfencev1.RoundState_ROUND_STATE_PUBLISHED, 2000)
+	require.False(t, isDue(2000))
+	require.True(t, isDue(3000))
 }
