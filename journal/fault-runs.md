@@ -7,8 +7,8 @@ Seeds 1 to 20 were fixed before the first run. Each schedule replaces the faults
     fedfence bench generate-faults workloads/faults.json --seed N > faults-N.json
     fedfence bench faults-N.json --connections pooled
 
-Each ran on its own 8-core machine. The workload is sized for 32 cores, so per-device runs used `--scale 0.5`. Only the last series
-ran at full scale, three at a time on one 32-vCPU machine. Every series is listed.
+Each ran on its own 8-core machine. The workload is sized for 32 cores, so per-device runs used `--scale 0.5`. The per-device series of `87f95f7`
+ran at full scale, three at a time on one 32-vCPU machine, and that of `9d78326` two at a time. Every series is listed.
 
 | Commit | Mode | Passed | Failures |
 | --- | --- | --- | --- |
@@ -18,14 +18,16 @@ ran at full scale, three at a time on one 32-vCPU machine. Every series is liste
 | `c6d90ac` | Per-device | 18 | Seeds 14 and 17: revocation p99 53 and 95 ms, with a generator lag of 42 and 78 ms. Seed 17: publish p99 5.2 s |
 | `16dd4cf` | Pooled | 19 | Seed 1: publish p99 1.5 s |
 | `d16981f` | Pooled | 20 | None, but with a [weakened check](#waits-for-pooled-connections) |
-| `87f95f7` | Pooled | **17** | Seeds 1, 7 and 9: publish p99 1.3, 2.3 and 3.4 s |
-| `87f95f7` | Per-device | **16** | Seeds 7, 9 and 17: publish p99 2.4, 2.0 and 5.1 s. Seed 16: revocation p99 66 ms, mostly from 1.5 s in which the generator lagged by up to 65 ms |
+| `87f95f7` | Pooled | 17 | Seeds 1, 7 and 9: publish p99 1.3, 2.3 and 3.4 s |
+| `87f95f7` | Per-device | 16 | Seeds 7, 9 and 17: publish p99 2.4, 2.0 and 5.1 s. Seed 16: revocation p99 66 ms, mostly from 1.5 s in which the generator lagged by up to 65 ms |
+| `9d78326` | Per-device | **20** | None. Publish p99 was 37 to 104 ms, and revocation p99 14 to 44 ms |
 
-The last five series have no violation. `faults.json` itself passed in the last one. What changed between the series:
+No series from `c6d90ac` on has a violation. `faults.json` itself passed at `87f95f7` and `9d78326`. What changed between the series:
 
 - Rejections are recorded as refusals, a small ledger retains less of its log, and a recovering replica relays writes.
 - The generator cancelled check-ins that were waiting to retry when the run ended, and the checker counted them as covered. They now
   retry until the round closes. A model that did not write the change confirmed that the test is as strict.
+- Publication no longer [waits behind large batches](publication.md#smaller-batches-around-a-close) of device requests.
 
 **Publish p99 can fail by chance, and that is not fixed.** A round is measured if it closes outside a recovery window. One that closes a
 few milliseconds before a fault starts is measured, but publishes only after the fault: seed 17's logs show two studies
@@ -47,9 +49,12 @@ was slow after a window or while a single server was down. In seed 1, a first ro
 such round fails the run. An outage also aligns the studies whose rounds close during it, so a later fault can hit several at once.
 A fifth run, seed 17 at `791d3f0`, was stopped in its first minute to free the cores.
 
-The last series kept its histories, so it shows the misses themselves. In its 21 runs, 20 measured rounds took over 0.5 s, and **each had closed 2 to 89 ms
+The per-device series of `87f95f7` kept its histories, so it shows the misses themselves. In its 21 runs, 20 measured rounds took over 0.5 s, and **each had closed 2 to 89 ms
 before a fault**. In 14 that fault removed the majority for over 1 s, so no system could have met the limit once it started. Seed 7 had six aligned studies close 17 to 36 ms before one pause.
 Three rounds waited the collection's 1 s for a paused or partitioned aggregator. Three lost their leader, and took 0.5 s after a kill, 0.9 s after a pause and 2.8 s after a partition.
+
+The 21 runs of `9d78326` had 2 such rounds: 1.8 s in seed 1, whose first round and partition are both due at 6.0 s, and 1.05 s in seed 9. Both runs pass
+because a run's p99 omits its slowest round. Part of the fall from 20 to 2 may be due to the less loaded machine, and to chance: each seed ran once.
 
 ## Separate machines
 

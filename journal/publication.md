@@ -30,7 +30,7 @@ Runs had 8 vCPUs of a guest whose other cores and disk were busy. None had a vio
 | Updates per server CPU second | 283 | 472 | 577 | 506 |
 
 The increase is in the collection, and its cause is the [governor](device-server.md): on one core, each call waits behind a batch of
-device work. **That is not removed**, because spare cores cost 12% of the main number here. The reader's watch and read take 2 to 5 ms.
+device work. Spare cores cost 12% of the main number here, so the governor stays, and [batches shrink around a close](#smaller-batches-around-a-close). The reader's watch and read take 2 to 5 ms.
 
 ## Options
 
@@ -61,6 +61,37 @@ The three kept changes, alternated with the commit before. The reference runs al
 Reference staging fell from 5.2 / 4.4 / 5.2 to 3.7 / 3.9 / 4.2 ms at the median. The aligned series shows no gain from end to end.
 The run on separate machines was not repeated, so idle connections are a likely cause of its 1.2 s, and not a proven one.
 
+## Smaller batches around a close
+
+Dropping the smaller batch above was a mistake. At scale 0.1 a poll probably finds too few events to fill either size. At full scale, an aggregator on one core
+ran batches of up to 64 sessions, and each call of a publication waited behind one. That widened the interval in which a [fault](fault-runs.md) can catch a round.
+
+The runs are `faults.json` for 40 s without its faults, per-device, alternating on an idle 32-vCPU guest. Each has 68 rounds. Times are in ms.
+
+| Variant of `921528e` | Collection, mean | Close to readable, p50 | p90 | p99 | Updates per CPU second |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 9.6 / 10.0 / 8.8 | 29 / 28 / 20 | 41 / 45 / 38 | 72 / 55 / 62 | 486 / 453 / 490 |
+| 4 sessions whenever the governor withholds cores | 4.7 / 4.2 / 3.8 | 17 / 19 / 15 | 26 / 30 / 30 | 34 / 42 / 37 | 462 / 457 / 491 |
+| **2 sessions, from 15 ms before a close until its publication, for at most 100 ms after it** | 4.2 / 3.7 / 3.4 | 19 / 15 / 18 | 32 / 27 / 27 | 36 / 34 / 31 | 468 / 486 / 486 |
+| No governor; one run on a busy guest, where unchanged gave 485 | 3.6 | 18 | 30 | 42 | 414 |
+
+The window is kept, with 2 sessions per core in use. It also applies at saturation, and took less aggregator time than the second row in all three repeats.
+Its three constants were not tuned. With 30 or more closes a second the window hardly ends, so these runs measured that cost, side by side with `87f95f7`:
+
+| Workload | Measure | Before | After |
+| --- | --- | --- | --- |
+| `many_versions.json` for 30 s: 80 closes a second | Updates per CPU second | 234 / 236 | 239 / 227 |
+| `overload.json --server-cores 1` divided into 128 studies, per-device, scale 1.5 | Goodput | 35,591 / 29,930 / 32,163 | 35,441 / 29,774 / 31,875 |
+| The same, pooled, scale 4 | Goodput | 96,903 / 107,425 / 117,793 | 98,440 / 110,124 / 107,725 |
+
+What remains of a first attempt is about 1 ms for the timer, 3.5 for two collections, 4 for staging and 4 for `Publish`. One round in six needs a second attempt.
+
+## After a leader is cut off
+
+With 30 closes a second and repeated faults, rounds that closed around a partition or pause of the leader were published 0.5 to 0.8 s later, but were readable only after 0.9 to 1.7 s.
+The rest is the reader's: its watch takes up to 1.4 s to move to another replica, and a read that starts at the cut-off replica times out after 1 s.
+That is not changed. A second read in parallel would hide it, but the workloads fix the timeout and the retry delay.
+
 ## Not tried
 
-Fetching the bitmaps shortly before the deadline would save one collection. It needs a call that does not close the round.
+Fetching the bitmaps shortly before the deadline would save one collection, about 2 ms. It needs a call that does not close the round.
