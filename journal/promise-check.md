@@ -59,12 +59,12 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | Faults | Failed fsync and full disks; no majority of clocks; quarantine of damaged files; a sole replica with damaged data. Power loss and stalled disks are injected only on separate machines. |
 | Timing | The 1 s bound on a hold, the 500 ms election, abort timing, the thresholds of a leadership transfer, a coordinator's failover in about a second, and all load and speed targets. |
 | Single attempts | That a replica with a majority never answers a consent write with `unavailable`, and that no call fails in a rolling restart. The clients retry, and only a write's final outcome and total delay are checked. |
-| Overload | Per-patient fairness; size and connection limits; the 0.5 s limit on an audit's wait for a core; that audits take at most an eighth of a client's pooled connections; that single writes do not queue behind audits or batches. |
+| Overload | Per-patient fairness; size and connection limits; the 0.5 s limit on the wait of `GetAudit` and `GetReceipt` for a core; that these two take at most an eighth of a client's pooled connections; that single writes do not queue behind audits or batches. |
 | Devices | That a valid check-in or upload is accepted, with a token or ticket of any aggregator (only later versions are required); cohort quota; refusal codes and retry times; TLS session resumption. |
 | Aggregators | That one keeps the first of two conflicting updates (either is accepted); that an accepted update is left out only if its mandate ends or its aggregator fails, and that a drain loses none (such updates are only counted); the memory budget, and encryption of retained updates. |
 | Studies | A round's counts and abort reason; `version_limit`; that closing is permanent; that only the owner reads or changes a study; a resent `request_id` of a researcher; the abort of a round whose result is not finite. |
 | Privacy | That errors and metrics reveal no membership; that an unknown patient and a wrong signature get the same answer; that the device libraries stop and expose only mandated fields. |
-| Proofs | Receipts of grants, of a registrar's writes and of versions; that a checkpoint extends an earlier one; an audit's windows after the first; the 5-minute limit on a signed audit request. |
+| Proofs | Receipts of grants, of a registrar's writes and of versions; that a checkpoint extends an earlier one; an audit's windows after the first; the 5-minute limit on a signed audit request; the refusal of an audit or receipt whose key is rotated while it waits. |
 | Operations | Member changes by an operator; backups, and that a restore suspends every mandate; revocation and renewal of credentials; refusal of unknown format versions; metrics, health checks and alerts. |
 | Other interfaces | Enrollment codes, linked devices, `WatchRounds`, gRPC and JSON, `verify`, statements, FHIR, the portal, the dashboard, the Python library, identity files, built-in models and CSV input, and the commands. |
 
@@ -72,20 +72,19 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 
 Device calls include refused check-ins. The delay is the slowest single write, less the time without a majority.
 
-### The final code, `87f95f7`
+### The final code, `9d78326`
 
 | Machine | Replicas | Seed | Fault stages | Writes | Device calls | Reads | Versions | Delay | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Shared, 4 cores | 3 | 14 | 33 | 83,257 | 274,490 | 62,009 | 340 | 2.9 s | 0 |
-| Shared, 4 cores | 3 | 15 | 33 | 97,268 | 293,111 | 70,869 | 389 | 2.7 s | 0 |
-| Shared, 4 cores | 5 | 16 | 33 | 92,052 | 310,334 | 101,799 | 386 | 3.9 s | 0 |
-| Shared, 4 cores | 5 | 17 | 33 | 86,723 | 303,149 | 99,402 | 379 | 3.3 s | 0 |
-| Four machines | 3 | 2 | 13 | 98,958 | 340,417 | 58,009 | 514 | 6.4 s | 0 |
-| Shared, a 15 s rehearsal of the previous row | 3 | 1 | 2 | 10,154 | 21,685 | 6,932 | 33 | 0.3 s | 0 |
+| Shared, 3 cores | 3 | 18 | 33 | 76,088 | 302,497 | 54,893 | 351 | 2.9 s | 0 |
+| Shared, 3 cores | 3 | 19 | 33 | 75,378 | 288,843 | 51,079 | 338 | 2.7 s | 0 |
+| Shared, 3 cores | 5 | 20 | 33 | 78,392 | 325,103 | 75,868 | 363 | 3.0 s | 0 |
+| Shared, 3 cores | 5 | 21 | 33 | 81,107 | 324,675 | 77,264 | 374 | 4.4 s | 0 |
+| Four machines | 3 | 3 | 13 | 98,107 | 344,929 | 57,837 | 518 | 6.3 s | 0 |
 
-No run failed or was repeated. The shared machine has 32 cores, and its load average was 15 to 35. The recorder stalled for at most 0.6 s.
-In the five full runs, 2,008 versions had 94,834 contributions. 10,789 accepted updates were fenced out, 1,457 were left out
-although their mandates still covered the round, and 619 publication attempts were repeated.
+No run failed or was repeated. The four runs on the shared machine ran in parallel. It has 32 cores, and its load average was 42 to 61.
+The recorder stalled for at most 0.2 s. In the five runs, 1,944 versions had 92,212 contributions. 11,052 accepted updates were fenced out,
+1,122 were left out although their mandates still covered the round, and 831 publication attempts were repeated.
 
 "Four machines" is `promisecheck remote` for 320 s against three 2-core machines with a replica and an aggregator each:
 
@@ -96,11 +95,13 @@ although their mandates still covered the round, and 619 publication attempts we
 | Partition: one server from the others; one from the others and the clients; one-way | 3 | 8 s |
 | Partition of all servers from each other | 1 | 5 s |
 | A disk capped at 10 operations a second, on each in turn | 3 | 12 s |
-| A machine destroyed and replaced by an empty one | 1 | 36 s |
+| A machine destroyed and replaced by an empty one | 1 | 37 s |
 
-No log shows a node that exited by itself. Leadership was transferred twice because of a stalled disk. The empty replica voted 3.9 s after its start.
+No log shows a node that exited by itself; the destroyed machine's logs lack their last 16 s.
+Each of the three stalled disks caused a leadership transfer. The empty replica voted 2.4 s after its start.
+The replacement delayed the second power loss of all until about 1 s after the 320 s. The load was still running, because it ends only after two more versions of each study.
 The recorder does not know of these faults. So that row's delay includes the time without a majority, and the 10 s limit,
-the three rules on isolated nodes and the search of the logs do not apply. The rehearsal, also `remote`, killed two servers in turn and wiped one.
+the three rules on isolated nodes and the search of the logs do not apply.
 
 ### Earlier commits
 
@@ -127,7 +128,18 @@ On commit `16dd4cf`:
 | Idle, 3 cores | 5 | 11 | 33 | 84,306 | 315,852 | 91,176 | 390 | 4.2 s | 0 |
 | Four machines | 3 | 1 | 13 | 103,660 | 315,006 | 66,657 | 477 | 7.2 s | 0 |
 
-The last row had the same kinds and counts of faults as the final code's run on four machines, and its delay also includes the time without a majority.
+On commit `87f95f7`, where no run failed or was repeated:
+
+| Machine | Replicas | Seed | Fault stages | Writes | Device calls | Reads | Versions | Delay | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Shared, 4 cores | 3 | 14 | 33 | 83,257 | 274,490 | 62,009 | 340 | 2.9 s | 0 |
+| Shared, 4 cores | 3 | 15 | 33 | 97,268 | 293,111 | 70,869 | 389 | 2.7 s | 0 |
+| Shared, 4 cores | 5 | 16 | 33 | 92,052 | 310,334 | 101,799 | 386 | 3.9 s | 0 |
+| Shared, 4 cores | 5 | 17 | 33 | 86,723 | 303,149 | 99,402 | 379 | 3.3 s | 0 |
+| Four machines | 3 | 2 | 13 | 98,958 | 340,417 | 58,009 | 514 | 6.4 s | 0 |
+| Shared, a 15 s rehearsal of the previous row | 3 | 1 | 2 | 10,154 | 21,685 | 6,932 | 33 | 0.3 s | 0 |
+
+Both runs on four machines had the same kinds and counts of faults as the final code's, and their delays also include the time without a majority.
 
 At `6fb3a23`, seed 12 with 3 replicas and seed 13 with 5 had no violation, in 395 and 378 versions. The run on separate machines was not repeated.
 
