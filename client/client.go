@@ -56,7 +56,7 @@ type Options struct {
 	// AttemptTimeout is the timeout of an attempt before the allowance of 1 s
 	// per MB. It starts after any wait for a pooled connection. The default is 1 s.
 	AttemptTimeout time.Duration
-	// MaxPooledConnections bounds the pooled connections to one server. Audits and receipts use at most
+	// MaxPooledConnections bounds the pooled connections to one server. Audits and consent receipts use at most
 	// an eighth of them. The default is 256.
 	MaxPooledConnections int
 	// Now is the local wall clock. Only audit requests read it, and they
