@@ -1,11 +1,66 @@
 # Final measurements
 
-The one-machine figures of [performance](../docs/performance.md), measured again at `87f95f7`. The control is `5fb206d`, the last measured
+The one-machine figures of [performance](../docs/performance.md). Every run is listed, in the order of its repeats.
+
+## At `9d78326`
+
+The commands are those of [the series before](#at-87f95f7). The control is `87f95f7`.
+
+### The reference workload, per-device
+
+A dedicated 32-vCPU guest without `avx512ifma`, whose host was busy. The commits alternated.
+
+| Commit | Updates per server CPU second | Floor | Publish p99, ms | Revocation p99, ms | Wait for the host, s |
+| --- | --- | --- | --- | --- | --- |
+| `87f95f7` | 619 / 781 / 728 | | 257 / 85 / 129 | 110 / 24 / 30 | 1,252 / 50 / 253 |
+| `9d78326` | 733 / 725 / 721 | 485 / 497 / 509 | 48 / 70 / 49 | **24** / **21** / **17** | 203 / 247 / 229, with the floor's run |
+
+The control's first run missed its expectations and had 9 violations of invariant 10. The others passed. The medians are 728 and 725, but the control's range cannot exclude a small loss.
+**Both commits missed the revocation target of 15 ms here.**
+
+### The other figures
+
+Another 32-vCPU guest, family 26, with `avx512ifma`. Pairs ran side by side on 16 vCPUs each, the pooled reference run and its floor too.
+
+| Run | Updates per server CPU second | Publish p99, ms | Revocation p99, ms | Other |
+| --- | --- | --- | --- | --- |
+| Reference, pooled | 1,669 / 1,569 / 1,677 | 44 / 49 / 54 | 11 / 12 / 11 | Floor 1,123 / 1,106 / 1,139 |
+| Flower comparison, pooled | 4,982 / 5,072 / 5,099 | 15 / 16 / 17 | | |
+| The same, per-device | 1,683 / 1,628 / 1,634 | 16 / 16 / 14 | | |
+| The storm | 286 / 247 / 260 | 39 / 46 / 46 | 15 / 34 / 19 | |
+| The large model with small studies | 129 / 125 / 124 | 170 / 169 / 171 | 7 / 9 / 10 | 1,694 / 1,673 / 1,703 MiB |
+| Alone, budget 2,048 MiB | 52 / 53 / 52 | 192 / 187 / 184 | 12 / 12 / 9 | 1,548 / 1,538 / 1,557 MiB |
+| Alone, budget 512 MiB | 57 / 57 / 58 | 186 / 150 / 191 | 9 / 11 / 12 | 449 / 413 / 447 MiB |
+| Ed25519 | 442 / 445 / 445 | 61 / 60 / 41 | 21 / 17 / 15 | |
+| P-256 | 403 / 407 / 410 | 60 / 63 / 47 | 29 / 28 / 19 | |
+
+The ledger took 43,936 / 47,402 / 43,177 writes a second at a p99 of 43 / 38 / 44 ms, and etcd 35,369 / 36,445 / 36,761 at 60 / 61 / 61 ms.
+
+Most rates are below those of the series before, and so are etcd's and the floor's. The two largest falls are the machine's. Side by side, the control gave 5,047 / 5,042
+against 5,021 / 5,101 on the pooled Flower comparison, and both commits gave 51 / 57 on the large model alone.
+
+| Overload | Scale | Goodput | Revocation p99, ms | Violations, all of invariant 10 |
+| --- | --- | --- | --- | --- |
+| Per-device | 1.2 | 40,810 / 37,380 / 40,790 | 14 / 14 / 14 | 0 / 31 / 0 |
+| | 1.4 | 42,160 / 41,596 / 35,337 | 17 / 15 / 17 | 34 / 34 / 32 |
+| | 2.6 | 42,387 / 36,680 / 38,733 | 13 / 12 / 17 | 41 / 38 / 41 |
+| Pooled | 3.8 | 115,683 / 114,658 / 109,513 | 9 / 28 / **87** | 22 / 29 / 27 |
+| | 4.4 | 111,448 / 109,779 / 114,634 | 10 / 9 / 10 | 41 / 40 / 37 |
+| | 7.8 | 85,162 / 81,944 / 86,035 | 11 / 44 / 13 | 42 / 42 / 42 |
+
+The scales were fixed beforehand, and the highest are 2.1 and 2.3 times the saturating load. In two pooled runs at scale 5 whose histories were read, the slow revocations came
+in bursts, with no generator lag. A garbage collection on a one-core replica is the suspect; that was not confirmed.
+
+All 14 workload files passed unchanged and without a violation: `reference` on the first guest, and the others on this one. `commons_aligned` ran pooled with `--train`, and the others per-device.
+
+## At `87f95f7`
+
+The control is `5fb206d`, the last measured
 commit of the speed work. Each commit uses its own load generator. Every run is listed, in the order of the three repeats, and there was no warm-up.
 
     go build -o bin/fedfence ./cmd/fedfence    # Go 1.26.8
 
-## The reference workload
+### The reference workload
 
 A dedicated 32-vCPU guest with 125 GiB: AMD EPYC, family 25, model 1, without `avx512ifma`. Each repeat ran the first command at `5fb206d`, then all four at `87f95f7`.
 
@@ -30,14 +85,14 @@ The guest's vCPUs waited for the host for 41, 2 and 2 s in the control's runs, a
 On a shared guest, `87f95f7` and `5fb206d` then alternated: 676 against 667, and 736 against 741, with revocation p99s of **15.5**, **16.0**, 10.8 and 10.7 ms.
 That shows no loss. The first run's logs have no election after the start.
 
-## The other workloads
+### The other workloads
 
 A second dedicated 32-vCPU guest: AMD EPYC, family 25, model 1, without `avx512ifma`. Each repeat ran pooled `peer_comparison.json` at `5fb206d`, then
 everything below at `87f95f7`, in the order of the sections. Runs described as side by side had equal shares of the vCPUs, as in `variants/compare.sh`.
 The vCPUs waited for the host for less than 1 s in each run of the control, and for 22, 296 and 41 s in the three repeats of `87f95f7`, of about 690 s each.
 The waits were not recorded per command. No run had a violation or missed an expectation, except where stated.
 
-### The comparison with Flower
+#### The comparison with Flower
 
     benchmarks/measure.sh peer-pooled bin/fedfence workloads/peer_comparison.json --connections pooled
     benchmarks/measure.sh peer-device bin/fedfence workloads/peer_comparison.json
@@ -50,7 +105,7 @@ The waits were not recorded per command. No run had a violation or missed an exp
 
 The pooled median is 9% above the control's, but the ranges overlap. **The target of 6,900 is still missed.**
 
-### Consent writes
+#### Consent writes
 
 etcd 3.7.5 was built from the Go module `go.etcd.io/etcd/server/v3`, as [before](consent-writes.md).
 
@@ -64,7 +119,7 @@ etcd 3.7.5 was built from the Go module `go.etcd.io/etcd/server/v3`, as [before]
 
 The ratio of the medians is 1.3. **The target of 2 is still missed.**
 
-### The storm and the large model
+#### The storm and the large model
 
 All runs are per-device. The last two ran side by side.
 
@@ -85,7 +140,7 @@ The large model alone publishes two versions, so its p99 is its slower round. As
 of over 500 ms, whose cause is unknown. With the default budget, the median memory is 8% higher than in that series, and 15% higher with the small studies.
 **The target of 320 updates per CPU second is still missed.**
 
-### Overload
+#### Overload
 
     benchmarks/measure.sh LABEL bin/fedfence workloads/overload.json --server-cores 1 --connections MODE --scale N
 
@@ -112,7 +167,7 @@ Invariant 10 reports the rounds that selected [less than their cohort](overload.
 - **Pooled** goodput is 86, **57** and 80%, so **the target of 90% is still missed.** The 57% is from the repeat in which the vCPUs waited longest for the host.
 - The four runs with a bold p99 missed the workload's limit of 50 ms. All were pooled, near the peak and side by side with another run. The cause was not profiled.
 
-### P-256
+#### P-256
 
 `short.json` is the output of `shorten_workload reference 65` in `variants/compare.sh`. The runs were side by side, per-device.
 
@@ -126,7 +181,7 @@ Invariant 10 reports the rounds that selected [less than their cohort](overload.
 
 The second P-256 run missed the workload's limit of 50 ms.
 
-## Every workload file
+### Every workload file
 
 At `87f95f7`, unchanged and per-device unless stated. No run had a violation.
 
@@ -137,6 +192,6 @@ At `87f95f7`, unchanged and per-device unless stated. No run had a violation.
 | 8 cores | `smoke`, `capacity`, `overload`, `many_versions` | Pass |
 | 8 cores, before their runs on 32 | `failover`, `large_model_storm`, which are sized for 32 cores | **Miss**: revocation p99 358 and 101 ms, and publish p99 1,117 ms in the first |
 
-## Not measured again
+### Not measured again
 
 The `baseline` commit, Flower, overload with three aggregators, and whether excess devices get a retry time.
