@@ -76,3 +76,9 @@ which passed 1 s in 4 of the last 20 pooled runs, at most 1.6 s. Per-device runs
 
 A second such review covered the changes up to `87f95f7`, and found no rule or limit weaker. A pooled client now sends at most 32 audits to a replica at once
 instead of 256, so pooled runs with many audits are not comparable with earlier ones. Histories written at `25ca68c` have format version 2 but another layout, and cannot be checked again.
+
+## Ports of the promise check
+
+One CI run failed because an aggregator of `promisecheck` exited five times in 1 s after its start. Its log was deleted with the test's directory. The check chose ports without
+reserving them, in a range that overlaps that of `internal/freeport`. Binding one of them for 1.1 s gave the same failure, and none once the check reserved its ports.
+A model that did not write the change found the test as strict as before.
