@@ -14,7 +14,6 @@ const (
 	revocationTag   = "fedfence/revocation/1"
 	auditRequestTag = "fedfence/audit-request/1"
 	checkInTag      = "fedfence/check-in/1"
-	updateTag       = "fedfence/update/1"
 )
 
 // startSigned returns the bytes with which every signed message begins.

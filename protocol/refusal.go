@@ -52,6 +52,8 @@ type Refusal struct {
 	// RetryAfterMs is when to send the request again if it is retryable, and
 	// otherwise when to check in for the next round. It includes jitter.
 	RetryAfterMs int64 `json:"retry_after_ms,omitempty"`
+	// Appointment replaces the device's previous one for the study. If it is nil, that one stands.
+	Appointment *Appointment `json:"appointment,omitempty"`
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Code, r.Message) }

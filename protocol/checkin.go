@@ -9,10 +9,10 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// Paths of the device API. Both take POST requests.
+// Paths of a check-in in each version of the device API. They take POST requests.
 const (
-	CheckInPath = "/v1/check-in"
-	UploadPath  = "/v1/upload"
+	CheckInPath   = "/v1/check-in"
+	CheckInPathV2 = "/v2/check-in"
 )
 
 // MACSize is the size of a token or a ticket.
@@ -28,6 +28,13 @@ type CheckIn struct {
 	Key     PublicKey
 	// Proof is the signature of SignedBytes, or the token of an earlier Assignment to Key.
 	Proof []byte
+
+	// V2 selects the body of CheckInPathV2, which adds the remaining fields.
+	V2 bool
+	// TermsHash names terms that the device holds, so that the Assignment can omit them.
+	TermsHash Hash
+	// AppointmentProof is the Proof of the device's latest Appointment for the study, if any.
+	AppointmentProof []byte
 }
 
 // SignedBytes returns the message that proves possession of Key.
@@ -43,15 +50,25 @@ func (c *CheckIn) appendIdentity(out []byte) []byte {
 
 // Append appends the request body.
 func (c *CheckIn) Append(out []byte) []byte {
-	return appendPrefixed(c.appendIdentity(out), c.Proof)
+	out = appendPrefixed(c.appendIdentity(out), c.Proof)
+	if c.V2 {
+		out = appendPrefixed(append(out, c.TermsHash[:]...), c.AppointmentProof)
+	}
+	return out
 }
 
-// ParseCheckIn parses a request body. The result aliases body.
-func ParseCheckIn(body []byte) (CheckIn, error) {
-	var c CheckIn
+// ParseCheckIn parses a request body of CheckInPath. The result aliases body.
+func ParseCheckIn(body []byte) (CheckIn, error) { return parseCheckIn(body, false) }
+
+// ParseCheckInV2 parses a request body of CheckInPathV2. The result aliases body.
+func ParseCheckInV2(body []byte) (CheckIn, error) { return parseCheckIn(body, true) }
+
+func parseCheckIn(body []byte, v2 bool) (CheckIn, error) {
+	c := CheckIn{V2: v2}
 	in := cryptobyte.String(body)
 	switch {
-	case !in.ReadUint32(&c.Study) || !in.ReadUint32(&c.Mandate) || !readPrefixed(&in, &c.Key) || !readPrefixed(&in, &c.Proof):
+	case !in.ReadUint32(&c.Study) || !in.ReadUint32(&c.Mandate) || !readPrefixed(&in, &c.Key) || !readPrefixed(&in, &c.Proof),
+		v2 && (!in.CopyBytes(c.TermsHash[:]) || !readPrefixed(&in, &c.AppointmentProof)):
 		return c, fmt.Errorf("check-in of %d bytes is truncated", len(body))
 	case !in.Empty():
 		return c, fmt.Errorf("check-in has %d trailing bytes", len(in))
@@ -71,6 +88,10 @@ type Assignment struct {
 	Token MAC
 	// TimeMs is ledger time at the reply. Devices measure from it, not from their own clock.
 	TimeMs int64
+	// Appointment and Terms exist only in version 2.
+	Appointment Appointment
+	// Terms is the encoding of the round's terms, or empty if the check-in named their hash.
+	Terms []byte
 	Task
 }
 
@@ -86,6 +107,10 @@ type Task struct {
 	ParameterCount  uint32
 	ClipNorm        float64
 	MaxWeight       uint32
+	// TermsHash and Charge exist only in version 2.
+	TermsHash Hash
+	// Charge is the privacy cost of a contribution, which determines the noise. It is 0 in a study without privacy.
+	Charge uint64
 	// Model is a safetensors file.
 	Model []byte
 }
@@ -94,6 +119,17 @@ type Task struct {
 func (a *Assignment) AppendPrefix(out []byte) []byte {
 	out = append(append(out, a.Ticket[:]...), a.Token[:]...)
 	return bigEndian.AppendUint64(out, uint64(a.TimeMs))
+}
+
+// AppendPrefixV2 is AppendPrefix for version 2.
+func (a *Assignment) AppendPrefixV2(out []byte) []byte {
+	out = a.Appointment.Append(a.AppendPrefix(out))
+	return append(bigEndian.AppendUint32(out, uint32(len(a.Terms))), a.Terms...)
+}
+
+// AppendV2 is Append for version 2.
+func (t *Task) AppendV2(out []byte) []byte {
+	return t.Append(bigEndian.AppendUint64(append(out, t.TermsHash[:]...), t.Charge))
 }
 
 // Append appends the rest of the response body.
@@ -112,11 +148,22 @@ func (t *Task) Append(out []byte) []byte {
 
 // ParseAssignment parses a response body and checks the model against its
 // hash. Model aliases body.
-func ParseAssignment(body []byte) (*Assignment, error) {
+func ParseAssignment(body []byte) (*Assignment, error) { return parseAssignment(body, false) }
+
+// ParseAssignmentV2 is ParseAssignment for version 2. Terms aliases body too.
+func ParseAssignmentV2(body []byte) (*Assignment, error) { return parseAssignment(body, true) }
+
+func (a *Assignment) readV2Fields(in *cryptobyte.String) bool {
+	var termsSize uint32
+	return readAppointment(in, &a.Appointment) && in.ReadUint32(&termsSize) && in.ReadBytes(&a.Terms, int(termsSize)) &&
+		in.CopyBytes(a.TermsHash[:]) && in.ReadUint64(&a.Charge)
+}
+
+func parseAssignment(body []byte, v2 bool) (*Assignment, error) {
 	a := new(Assignment)
 	in := cryptobyte.String(body)
 	var clipNormBits uint64
-	if !in.CopyBytes(a.Ticket[:]) || !in.CopyBytes(a.Token[:]) || !readInt64(&in, &a.TimeMs) ||
+	if !in.CopyBytes(a.Ticket[:]) || !in.CopyBytes(a.Token[:]) || !readInt64(&in, &a.TimeMs) || (v2 && !a.readV2Fields(&in)) ||
 		!in.ReadUint64(&a.Round) || !readInt64(&in, &a.CloseTimeMs) || !in.ReadUint32(&a.TermsVersion) ||
 		!readScope(&in, &a.Scope) || !in.ReadUint64(&a.ParentVersion) || !in.CopyBytes(a.ParentModelHash[:]) ||
 		!in.ReadUint32(&a.ParameterCount) || !in.ReadUint64(&clipNormBits) || !in.ReadUint32(&a.MaxWeight) {
@@ -127,60 +174,4 @@ func ParseAssignment(body []byte) (*Assignment, error) {
 		return nil, errors.New("model in the assignment does not match its hash")
 	}
 	return a, a.Scope.Validate()
-}
-
-// Upload carries one signed update.
-type Upload struct {
-	Study           uint32
-	Round           uint64
-	ParentModelHash Hash
-	TermsVersion    uint32
-	Mandate         uint32
-	Weight          uint32
-	Key             PublicKey
-	Ticket          MAC
-	Signature       [SignatureSize]byte
-	// Payload holds the quantized update: one little-endian int16 per parameter.
-	Payload []byte
-}
-
-// MaxUploadHeaderSize bounds the bytes that precede the payload.
-const MaxUploadHeaderSize = 256
-
-func (u *Upload) appendSignedFields(out []byte) []byte {
-	out = bigEndian.AppendUint32(out, u.Study)
-	out = bigEndian.AppendUint64(out, u.Round)
-	out = append(out, u.ParentModelHash[:]...)
-	out = bigEndian.AppendUint32(out, u.TermsVersion)
-	out = bigEndian.AppendUint32(out, u.Mandate)
-	return bigEndian.AppendUint32(out, u.Weight)
-}
-
-// SignedBytes returns the message that Signature signs. It hashes Payload.
-func (u *Upload) SignedBytes(cluster ClusterID) []byte {
-	payloadHash := sha256.Sum256(u.Payload)
-	return append(u.appendSignedFields(startSigned(updateTag, cluster)), payloadHash[:]...)
-}
-
-// Append appends the request body.
-func (u *Upload) Append(out []byte) []byte {
-	out = appendPrefixed(u.appendSignedFields(out), u.Key)
-	out = append(append(out, u.Ticket[:]...), u.Signature[:]...)
-	return append(out, u.Payload...)
-}
-
-// ParseUpload parses a request body. Key and Payload alias body.
-func ParseUpload(body []byte) (Upload, error) {
-	var u Upload
-	in := cryptobyte.String(body)
-	if !in.ReadUint32(&u.Study) || !in.ReadUint64(&u.Round) || !in.CopyBytes(u.ParentModelHash[:]) ||
-		!in.ReadUint32(&u.TermsVersion) || !in.ReadUint32(&u.Mandate) || !in.ReadUint32(&u.Weight) ||
-		!readPrefixed(&in, &u.Key) || !in.CopyBytes(u.Ticket[:]) || !in.CopyBytes(u.Signature[:]) {
-		return u, fmt.Errorf("upload of %d bytes is truncated in its header", len(body))
-	}
-	if u.Key.Algorithm() == 0 {
-		return u, errKeyFormat
-	}
-	u.Payload = in
-	return u, nil
 }
