@@ -16,14 +16,15 @@ const (
 
 // GenerateFaults returns a copy of w whose faults are a random schedule that
 // depends only on w and seed. Every valid pair of action and target is equally
-// likely. Recovery windows do not overlap, and end within the timed phase.
+// likely, except for TargetAggregatorAll, which requires lower expectations.
+// Recovery windows do not overlap, and end within the timed phase.
 func (w *Workload) GenerateFaults(seed uint64) *Workload {
 	var candidates []Fault
 	for _, action := range faultActions {
 		for _, target := range faultTargets {
 			var v validator
 			fault := Fault{Action: action, Target: target}
-			if w.validateFault(&v, fault); v.err == nil {
+			if w.validateFault(&v, fault); v.err == nil && target != TargetAggregatorAll {
 				candidates = append(candidates, fault)
 			}
 		}

@@ -33,8 +33,8 @@ func LoadFile(path string) (*Workload, error) {
 	return w, nil
 }
 
-// ParseJSON decodes and validates a workload. Every key must occur exactly once,
-// and an error names the key or value at fault.
+// ParseJSON decodes and validates a workload. A key is required unless its field
+// has a default tag. An error names the key or value at fault.
 func ParseJSON(data []byte) (*Workload, error) {
 	if len(data) > MaxFileSize {
 		return nil, fmt.Errorf("file exceeds the size limit of %d bytes", MaxFileSize)
@@ -122,8 +122,15 @@ func decodeObject(data []byte, target reflect.Value, path string) error {
 		decoded[index] = true
 		err = decodeValue(value, target.Field(index), path+key)
 	}
-	if index := slices.Index(decoded, false); err == nil && index >= 0 {
-		return fmt.Errorf("missing key %q", path+keys[index])
+	for index, key := range keys {
+		if err != nil || decoded[index] {
+			continue
+		}
+		defaultValue, hasDefault := target.Type().Field(index).Tag.Lookup("default")
+		if !hasDefault {
+			return fmt.Errorf("missing key %q", path+key)
+		}
+		err = decodeValue([]byte(defaultValue), target.Field(index), path+key)
 	}
 	return err
 }

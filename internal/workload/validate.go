@@ -18,6 +18,10 @@ const (
 	// maxParameterCount leaves room for the header in a model file of 64 MiB.
 	maxParameterCount = 16_000_000
 	minRoundSeconds   = 0.1
+	// maxContributions exceeds the number of rounds of the longest run.
+	maxContributions     = 10_000_000
+	maxRoundTripMs       = 60_000
+	maxKilobitsPerSecond = 100_000_000
 )
 
 var (
@@ -28,7 +32,7 @@ var (
 	actionsWithFollowup = []EventAction{ActionRevokeThenRegrant, ActionRevokeThenReplayGrant, ActionShortenExpiry}
 	faultActions        = []FaultAction{FaultCrash, FaultPause, FaultPartition, FaultWipe, FaultRollback}
 	faultTargets        = []FaultTarget{
-		TargetLedgerLeader, TargetLedgerFollower, TargetLedgerMajority, TargetLedgerAll, TargetAggregatorBusiest,
+		TargetLedgerLeader, TargetLedgerFollower, TargetLedgerMajority, TargetLedgerAll, TargetAggregatorBusiest, TargetAggregatorAll,
 	}
 )
 
@@ -82,6 +86,8 @@ func (w *Workload) ValidateFields() error {
 	checkRange(v, "straggler_fraction", w.DeviceBehavior.StragglerFraction, 0, 1)
 	checkRange(v, "duplicate_fraction", w.DeviceBehavior.DuplicateFraction, 0, 1)
 	checkRange(v, "invalid_fraction", w.DeviceBehavior.InvalidFraction, 0, 1)
+	v.checkPositive("availability_fraction", w.DeviceBehavior.AvailabilityFraction, 1)
+	w.validateLinks(v)
 
 	for i, event := range w.ConsentEvents {
 		v.prefix = fmt.Sprintf("consent_events[%d].", i)
@@ -98,7 +104,24 @@ func (w *Workload) ValidateFields() error {
 	checkRange(v, "max_publish_p99_ms", w.Expectations.MaxPublishP99Ms, 0, 1000*maxSeconds)
 	checkRange(v, "max_revocation_p99_ms", w.Expectations.MaxRevocationP99Ms, 0, 1000*maxSeconds)
 	checkRange(v, "max_recovery_seconds", w.Expectations.MaxRecoverySeconds, 0, maxSeconds)
+	checkRange(v, "max_audit_p99_ms", w.Expectations.MaxAuditP99Ms, 0, 1000*maxSeconds)
+	checkRange(v, "min_cohort_fraction", w.Expectations.MinCohortFraction, 0, 1)
 	return v.err
+}
+
+func (w *Workload) validateLinks(v *validator) {
+	fractionSum := 0.0
+	for i, link := range w.DeviceBehavior.Links {
+		v.prefix = fmt.Sprintf("device_behavior.links[%d].", i)
+		checkRange(v, "fraction", link.Fraction, 0, 1)
+		checkRange(v, "round_trip_ms", link.RoundTripMs, 0, maxRoundTripMs)
+		checkRange(v, "kilobits_per_second", link.KilobitsPerSecond, 1, maxKilobitsPerSecond)
+		fractionSum += link.Fraction
+	}
+	const roundingError = 1e-9
+	if v.prefix = "device_behavior."; fractionSum > 1+roundingError {
+		v.rejectKey("links", "has fractions that sum to %v, expected at most 1", fractionSum)
+	}
 }
 
 // validateStudyGroups returns the valid targets of a consent event.
@@ -118,6 +141,7 @@ func (w *Workload) validateStudyGroups(v *validator) []string {
 		checkRange(v, "round_seconds", group.RoundSeconds, minRoundSeconds, maxSeconds)
 		checkRange(v, "parameter_count", group.ParameterCount, 1, maxParameterCount)
 		checkRange(v, "stagger_seconds", group.StaggerSeconds, 0, maxSeconds)
+		checkRange(v, "max_contributions", group.MaxContributions, 1, maxContributions)
 	}
 	if v.prefix = ""; studyCount < 1 || studyCount > maxStudyCount {
 		v.rejectKey("study_groups", "has %d studies in total, expected 1 to %d", studyCount, maxStudyCount)

@@ -47,6 +47,8 @@ type StudyGroup struct {
 	RoundSeconds   Seconds `json:"round_seconds"`
 	ParameterCount int     `json:"parameter_count"`
 	StaggerSeconds Seconds `json:"stagger_seconds"`
+	// MaxContributions is the number of a study's versions that may include one patient.
+	MaxContributions int `json:"max_contributions" default:"10000000"`
 }
 
 // DeviceBehavior describes what selected devices do.
@@ -56,6 +58,28 @@ type DeviceBehavior struct {
 	StragglerFraction   float64 `json:"straggler_fraction"`
 	DuplicateFraction   float64 `json:"duplicate_fraction"`
 	InvalidFraction     float64 `json:"invalid_fraction"`
+	// AvailabilityFraction is the probability that a device is online for a round.
+	AvailabilityFraction float64 `json:"availability_fraction" default:"1"`
+	Links                []Link  `json:"links" default:"[]"`
+}
+
+// Link is the slow network link of a Fraction of the patients.
+type Link struct {
+	Fraction          float64 `json:"fraction"`
+	RoundTripMs       float64 `json:"round_trip_ms"`
+	KilobitsPerSecond float64 `json:"kilobits_per_second"`
+}
+
+// GetRoundTrip returns RoundTripMs as a time.Duration.
+func (l *Link) GetRoundTrip() time.Duration { return Seconds(l.RoundTripMs / 1000).ConvertToDuration() }
+
+// ComputeAllowance returns the part of a call's latency that is attributed to the
+// link: four round trips, and the transfer time of byteCount bytes. It is 0 if l is nil.
+func (l *Link) ComputeAllowance(byteCount int) time.Duration {
+	if l == nil {
+		return 0
+	}
+	return 4*l.GetRoundTrip() + Seconds(float64(byteCount)*8/(1000*l.KilobitsPerSecond)).ConvertToDuration()
 }
 
 // EventAction is what a patient does in a ConsentEvent.
@@ -129,6 +153,7 @@ const (
 	TargetLedgerMajority    FaultTarget = "ledger:majority"
 	TargetLedgerAll         FaultTarget = "ledger:all"
 	TargetAggregatorBusiest FaultTarget = "aggregator:busiest"
+	TargetAggregatorAll     FaultTarget = "aggregator:all"
 )
 
 // Fault is a failure that is removed at StartSeconds + DurationSeconds.
@@ -146,6 +171,8 @@ type Expectations struct {
 	MaxPublishP99Ms           float64 `json:"max_publish_p99_ms"`
 	MaxRevocationP99Ms        float64 `json:"max_revocation_p99_ms"`
 	MaxRecoverySeconds        Seconds `json:"max_recovery_seconds"`
+	MaxAuditP99Ms             float64 `json:"max_audit_p99_ms" default:"1000"`
+	MinCohortFraction         float64 `json:"min_cohort_fraction" default:"0.99"`
 }
 
 // Study is one study of a StudyGroup.

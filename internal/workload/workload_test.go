@@ -22,6 +22,7 @@ func loadExample(t testing.TB, name string) (*Workload, string) {
 
 func TestParseNamesTheInvalidInput(t *testing.T) {
 	_, valid := loadExample(t, "faults.json")
+	const link = `{"fraction":0.6,"round_trip_ms":1,"kilobits_per_second":64}`
 	for _, test := range []struct{ old, replacement, expected string }{
 		{`"seed":4,`, ``, `missing key "seed"`},
 		{`"seed":4,`, `"seed":4,"seed":4,`, `duplicate key "seed"`},
@@ -45,6 +46,11 @@ func TestParseNamesTheInvalidInput(t *testing.T) {
 		{`"crash","target":"ledger:all"`, `"wipe","target":"ledger:all"`, `faults[8].action "wipe" of target "ledger:all"`},
 		{`"crash","target":"ledger:majority"`, `"rollback","target":"ledger:majority"`, `"rollback" of target "ledger:majority"`},
 		{`"ledger_replica_count":3`, `"ledger_replica_count":1`, `but ledger_replica_count is 1`},
+		{`"availability_fraction":1`, `"availability_fraction":0`, `device_behavior.availability_fraction is 0`},
+		{`"max_contributions":10000000`, `"max_contributions":0`, `study_groups[0].max_contributions is 0`},
+		{`"min_cohort_fraction":0.99`, `"min_cohort_fraction":2`, `expectations.min_cohort_fraction is 2`},
+		{`"links":[]`, `"links":[{"fraction":1,"round_trip_ms":1}]`, `missing key "device_behavior.links[0].kilobits_per_second"`},
+		{`"links":[]`, `"links":[` + link + `,` + link + `]`, `links has fractions that sum to 1.2`},
 		{valid, `[]`, `the top-level value is [], expected an object`},
 		{valid, valid + strings.Repeat(" ", MaxFileSize), `size limit`},
 	} {
@@ -53,12 +59,19 @@ func TestParseNamesTheInvalidInput(t *testing.T) {
 	}
 }
 
+func TestOmittedKeysHaveDefaults(t *testing.T) {
+	w, _ := loadExample(t, "smoke.json")
+	require.Equal(t, Expectations{1, 0.99, 1000, 50, 4, 1000, 0.99}, w.Expectations)
+	require.Equal(t, DeviceBehavior{0.3, 0.25, 0.05, 0.02, 0.004, 1, []Link{}}, w.DeviceBehavior)
+	require.Greater(t, float64(w.StudyGroups[0].MaxContributions), maxSeconds/minRoundSeconds)
+}
+
 func TestScaleMultipliesOnlyCounts(t *testing.T) {
 	w, original := loadExample(t, "smoke.json")
 	scaled, err := w.ScaleCounts(0.01)
 	require.NoError(t, err)
 	require.Equal(t, 30, scaled.Population.PatientCount)
-	require.Equal(t, StudyGroup{"sleep", 2, 5, 1, 4, 256, 1}, scaled.StudyGroups[1])
+	require.Equal(t, StudyGroup{"sleep", 2, 5, 1, 4, 256, 1, maxContributions}, scaled.StudyGroups[1])
 	require.Equal(t, 2, scaled.ConsentEvents[0].PatientCount)
 	require.Equal(t, 1, scaled.ConsentEvents[1].PatientCount)
 
@@ -108,8 +121,9 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		var lenient Workload
-		require.NoError(t, json.Unmarshal(data, &lenient))
-		require.Equal(t, &lenient, w)
+		// Decoding over a parsed copy keeps the defaults of omitted keys.
+		lenient, _ := ParseJSON(data)
+		require.NoError(t, json.Unmarshal(data, lenient))
+		require.Equal(t, lenient, w)
 	})
 }

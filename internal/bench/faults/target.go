@@ -19,7 +19,7 @@ const (
 )
 
 func getRole(target workload.FaultTarget) pki.Role {
-	if target == workload.TargetAggregatorBusiest {
+	if target == workload.TargetAggregatorBusiest || target == workload.TargetAggregatorAll {
 		return pki.RoleAggregator
 	}
 	return pki.RoleLedger
@@ -28,7 +28,7 @@ func getRole(target workload.FaultTarget) pki.Role {
 // resolveTarget returns the servers that target names now.
 func (in *Injector) resolveTarget(ctx context.Context, target workload.FaultTarget) []string {
 	all := in.cluster.ListNodes(getRole(target))
-	if target == workload.TargetLedgerAll {
+	if target == workload.TargetLedgerAll || target == workload.TargetAggregatorAll {
 		return all
 	}
 	healthy := in.listHealthyServers(ctx, all)
