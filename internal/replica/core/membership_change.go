@@ -85,7 +85,18 @@ func (c *Core) planJoin(join *peerv1.Join) membershipPlan {
 	if join.Replace || joining.RaftId != member.RaftId {
 		next.RaftId, next.Voter = c.newRaftID(), false
 	}
-	return membershipPlan{members: c.membership.listMembersWith(next)}
+	members := c.membership.listMembersWith(next)
+	if c.lowersQuorumBelowMajority(members) {
+		// If the other voters are no majority, the leader steps down, and evaluateColdStart decides.
+		return planRefusal("waiting for another member to vote again: replacing %s now would let fewer than a majority of %d members commit", member.Name, len(members))
+	}
+	return membershipPlan{members: members}
+}
+
+// lowersQuorumBelowMajority reports whether a change to members makes the commit quorum
+// smaller than it is now, and smaller than a majority of members, learners included.
+func (c *Core) lowersQuorumBelowMajority(members []*v1.Member) bool {
+	return committedMembership{members: members}.getQuorum() < min(c.membership.getQuorum(), len(members)/2+1)
 }
 
 func (c *Core) planAddition(member *v1.Member) membershipPlan {
@@ -112,6 +123,9 @@ func (c *Core) planRemoval(name string) membershipPlan {
 	}
 	if len(activeVoters) < remaining.getQuorum() {
 		return planRefusal("removing %s would leave %d reachable voters, and a majority needs %d", name, len(activeVoters), remaining.getQuorum())
+	}
+	if c.lowersQuorumBelowMajority(remaining.members) {
+		return planRefusal("removing %s would let fewer than a majority of %d members commit: wait until each learner votes, or remove it first", name, len(remaining.members))
 	}
 	if name == c.name {
 		// The next leader removes this replica, and can still answer afterwards.

@@ -125,6 +125,7 @@ func (c *Core) newProbe() *peerv1.Probe {
 		Active:            c.node != nil,
 		Leader:            c.leadership != nil,
 		RollbackSuspected: c.identity.RollbackSuspected,
+		LogLost:           c.identity.LogLost,
 		ModelsRepaired:    c.modelsRepaired && c.IsServing(),
 		Term:              c.log.hardState.Term,
 		LastEntry:         c.log.getLastEntry(),

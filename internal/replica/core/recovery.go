@@ -121,7 +121,7 @@ func (c *Core) advanceRecovery() {
 	if r.phase == phaseCatchingUp && c.applies.appliedIndex >= admittedIndex {
 		r.phase, r.description, r.minCandidateEntry, r.timeout = phaseServing, "", nil, initialRecoveryTimeout
 		if c.identity.RollbackSuspected {
-			c.updateIdentity(func(identity *peerv1.Identity) { identity.RollbackSuspected = false })
+			c.updateIdentity(func(identity *peerv1.Identity) { identity.RollbackSuspected, identity.LogLost = false, false })
 		}
 		c.config.Logger.Info("serving", "raft_id", c.identity.RaftId, "incarnation", c.incarnation)
 		c.retryRequests(true)
@@ -140,6 +140,9 @@ func (c *Core) advanceProbing() {
 	hasLeader := c.findLeader().name != ""
 	var start coldStart
 	if !hasLeader {
+		if c.reclaimRaftID() {
+			return
+		}
 		if start = c.evaluateColdStart(); start.obstacle != "" {
 			r.description = start.obstacle
 			return
@@ -181,7 +184,9 @@ func (c *Core) receiveAdmission(response *peerv1.Response) bool {
 	case admission.RaftId != c.identity.RaftId:
 		// The new ID has promised nothing. The log stays: it is a valid, if old, Raft log.
 		c.config.Logger.Info("rejoining as a learner", "previous_raft_id", c.identity.RaftId, "raft_id", admission.RaftId)
-		c.updateIdentity(func(identity *peerv1.Identity) { identity.RaftId, identity.RollbackSuspected = admission.RaftId, false })
+		c.updateIdentity(func(identity *peerv1.Identity) {
+			identity.RaftId, identity.RollbackSuspected, identity.LogLost = admission.RaftId, false, false
+		})
 		c.recovery.admission = admission
 	case !c.log.containsEntry(admission.Acknowledged):
 		c.suspectRollback("the log lacks an entry that it acknowledged")

@@ -48,6 +48,7 @@ type Cluster struct {
 	now        time.Duration
 	events     eventQueue
 	eventCount uint64
+	durability durabilityChecker
 	err        error
 }
 
@@ -57,9 +58,10 @@ func New(options Options) *Cluster {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	c := &Cluster{
-		Random:  rand.New(rand.NewPCG(options.Seed, 0)),
-		Network: Network{MaxDelay: time.Millisecond},
-		options: options,
+		Random:     rand.New(rand.NewPCG(options.Seed, 0)),
+		Network:    Network{MaxDelay: time.Millisecond},
+		options:    options,
+		durability: newDurabilityChecker(),
 	}
 	for range options.ReplicaCount {
 		replica := c.AddReplica()
@@ -81,7 +83,7 @@ func (c *Cluster) AddReplica() *Replica {
 	return replica
 }
 
-// Close stops every replica and returns the errors that their storage reported during the run.
+// Close stops every replica and returns the storage errors and durability violations of the run.
 func (c *Cluster) Close() error {
 	for _, replica := range c.Replicas {
 		replica.CrashProcess()

@@ -22,14 +22,30 @@ type faultInjector struct {
 
 // RunWithFaults advances time by duration under random faults, and then ends them all.
 func (c *Cluster) RunWithFaults(duration time.Duration) {
+	c.newFaultInjector().injectFaults(duration)
+}
+
+// RunWithOverlappingRecoveries is RunWithFaults in which learners are also slow to be promoted,
+// and replicas meanwhile restart from copies of their current files, which lose no data.
+func (c *Cluster) RunWithOverlappingRecoveries(duration time.Duration) {
+	f := c.newFaultInjector()
+	f.injectFaults(duration, f.restartFromCopy, f.restartFromCopy, f.overlapRecoveries, f.overlapRecoveries, f.overlapRecoveries, f.endFaults)
+}
+
+func (c *Cluster) newFaultInjector() *faultInjector {
 	f := &faultInjector{Cluster: c, images: map[*Replica]DiskImage{}, damaged: map[*Replica]bool{}}
 	for _, replica := range c.Replicas {
 		f.images[replica] = replica.CopyDisk()
 	}
-	faults := []func(*Replica){
+	return f
+}
+
+func (f *faultInjector) injectFaults(duration time.Duration, extraFaults ...func(*Replica)) {
+	c := f.Cluster
+	faults := append([]func(*Replica){
 		f.crashReplica, f.crashReplica, f.crashRandomReplicas, f.pauseReplica, f.stallDisk, f.IsolateReplica, f.blockLinks,
 		f.resetNetwork, f.resetNetwork, f.degradeNetwork, f.skewClock, f.copyDisk, f.damageDisk, f.damageDisk, f.endFaults,
-	}
+	}, extraFaults...)
 	for deadline := c.now + duration; c.now < deadline; c.RunFor(c.DrawDuration(maxFaultInterval)) {
 		target := c.FindLeader()
 		if target == nil || c.Random.IntN(2) == 0 {
@@ -107,6 +123,20 @@ func (f *faultInjector) damageDisk(target *Replica) {
 	f.damaged[target] = true
 	drawElement(f.Random, []func(){target.WipeDisk, target.CorruptLog, func() { target.RestoreFiles(f.images[target]) }})()
 	f.crashReplica(target)
+}
+
+func (f *faultInjector) restartFromCopy(target *Replica) {
+	target.RestoreFiles(target.CopyDisk())
+	f.crashReplica(target)
+}
+
+func (f *faultInjector) overlapRecoveries(target *Replica) {
+	f.damageDisk(target)
+	target.ModelsMissing = true
+	target.StartProcess()
+	f.ScheduleAction(f.DrawDuration(2*maxFaultDuration), func() { target.ModelsMissing = false })
+	f.RunFor(f.DrawDuration(maxFaultInterval))
+	drawElement(f.Random, []func(*Replica){f.restartFromCopy, f.restartFromCopy, f.damageDisk})(drawElement(f.Random, f.Replicas))
 }
 
 func (f *faultInjector) endFaults(*Replica) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/replica/core"
 	"github.com/vuong-health-commons/fedfence/internal/replica/storage"
 )
@@ -94,14 +95,14 @@ func (p *process) startStorageTasks(output core.Output) {
 		p.write = output.Write
 		p.scheduleInput(r.MinDiskLatency+c.DrawDuration(r.MaxDiskLatency), func() {
 			p.write = nil
-			if c.checkError(p.storage.RunWriteTask(output.Write)) {
+			if p.writeLog(output.Write) {
 				p.core.FinishWrite()
 			}
 		})
 	}
 	if output.Apply != nil {
 		p.scheduleInput(c.DrawDuration(r.MaxDiskLatency/4), func() {
-			if results, err := p.storage.RunApplyTask(output.Apply); c.checkError(err) {
+			if results, err := p.applyEntries(output.Apply); c.checkError(err) {
 				p.core.FinishApply(results)
 			}
 		})
@@ -113,6 +114,29 @@ func (p *process) startStorageTasks(output core.Output) {
 			}
 		})
 	}
+}
+
+func (p *process) writeLog(task *core.WriteTask) (ok bool) {
+	c := p.replica.cluster
+	c.durability.recordWrite(p.replica.Name, task.Record)
+	return c.checkError(p.storage.RunWriteTask(task))
+}
+
+// applyEntries checks each entry against the membership that precedes it.
+func (p *process) applyEntries(task *core.ApplyTask) (results [][]*v1.Result, err error) {
+	if task.Snapshot != nil {
+		return p.storage.RunApplyTask(task)
+	}
+	c := p.replica.cluster
+	for i, entry := range task.Entries {
+		c.checkError(c.durability.checkEntry(entry, p.storage.GetLedger().GetState().Membership.GetMembers()))
+		entryResults, err := p.storage.RunApplyTask(&core.ApplyTask{Entries: task.Entries[i : i+1]})
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, entryResults...)
+	}
+	return results, nil
 }
 
 // sendSnapshot reports a failure unless the recipient's confirmation arrives in time.

@@ -7,15 +7,19 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/replica/replicasim"
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed-count", 20, "number of seeds of TestRandomFaults")
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of each test with random faults")
+	seedCount = flag.Uint64("seed-count", 20, "number of seeds of each test with random faults")
 )
 
+type faultRunner func(*replicasim.Cluster, time.Duration)
+
 // runRandomFaults returns a summary of every acknowledgement and of the final state.
-func runRandomFaults(t *testing.T, seed uint64) string {
+func runRandomFaults(t *testing.T, seed uint64, runFaults faultRunner) string {
 	s := newSimulation(t, seed, []int{3, 5, 3, 5, 3, 3, 1}[seed%7])
 	isLoaded := true
 	var sendRequest func()
@@ -31,7 +35,7 @@ func runRandomFaults(t *testing.T, seed uint64) string {
 		}
 	}
 	sendRequest()
-	s.RunWithFaults(20 * time.Second)
+	runFaults(s.Cluster, 20*time.Second)
 	s.waitUntilHealthy()
 	isLoaded = false
 	for _, replica := range s.Replicas {
@@ -44,16 +48,25 @@ func runRandomFaults(t *testing.T, seed uint64) string {
 }
 
 func TestRandomFaults(t *testing.T) {
+	runSeeds(t, (*replicasim.Cluster).RunWithFaults)
+}
+
+func TestOverlappingRecoveries(t *testing.T) {
+	runSeeds(t, (*replicasim.Cluster).RunWithOverlappingRecoveries)
+}
+
+func runSeeds(t *testing.T, runFaults faultRunner) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed)
+			runRandomFaults(t, seed, runFaults)
 		})
 	}
 }
 
 func TestSeedReproducesRun(t *testing.T) {
 	for seed := range uint64(2) {
-		require.Equal(t, runRandomFaults(t, seed), runRandomFaults(t, seed))
+		runFaults := (*replicasim.Cluster).RunWithFaults
+		require.Equal(t, runRandomFaults(t, seed, runFaults), runRandomFaults(t, seed, runFaults))
 	}
 }

@@ -228,3 +228,74 @@ func TestWritesResumeAfterCrashOfMajority(t *testing.T) {
 		s.checkHistory(append(minority, majority[1])...)
 	})
 }
+
+// startAsLearner wipes replica, which then stays a learner until ModelsMissing is cleared.
+func (s *simulation) startAsLearner(replica *replicasim.Replica) {
+	replica.WipeDisk()
+	replica.ModelsMissing = true
+	replica.StartProcess()
+	s.enrollPatients(replica, 1)
+}
+
+func TestCopiedReplicaBesideLearnerDoesNotLowerQuorum(t *testing.T) {
+	forEachSeed(t, []int{3, 5}, func(_ *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		learner, copied := replicas[len(replicas)-1], replicas[len(replicas)-2]
+		s.startAsLearner(learner)
+		copied.RestoreFiles(copied.CopyDisk())
+		copied.ModelsMissing = true
+		copied.StartProcess()
+		s.RunFor(5 * time.Second)
+		s.enrollPatients(replicas[0], 1)
+		for _, replica := range replicas[len(replicas)/2:] {
+			s.IsolateReplica(replica)
+		}
+		s.requireNoWrite(replicas...)
+		s.Network.UnblockLinks()
+		learner.ModelsMissing, copied.ModelsMissing = false, false
+		s.waitUntilHealthy()
+		s.checkHistory(s.Replicas...)
+	})
+}
+
+func TestRemovalBesideLearnerDoesNotLowerQuorum(t *testing.T) {
+	forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		s.startAsLearner(replicas[1])
+		require.Contains(t, s.callReplica(replicas[0], newRemoval(replicas[2].Name)).Refusal, "fewer than a majority")
+		replicas[1].ModelsMissing = false
+		s.waitUntilHealthy()
+		s.RunFor(time.Second)
+		require.Empty(t, s.callReplica(replicas[0], newRemoval(replicas[2].Name)).Refusal)
+	})
+}
+
+// With two voters every write is on both, so the loss of one loses nothing.
+func TestVoterWipedBesideLearnerRecovers(t *testing.T) {
+	forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		s.startAsLearner(replicas[2])
+		replicas[0].WipeDisk()
+		replicas[0].StartProcess()
+		s.IsolateReplica(replicas[2])
+		s.requireNoWrite(replicas...)
+		s.Network.UnblockLinks()
+		s.enrollPatients(replicas[0], 1)
+		replicas[2].ModelsMissing = false
+		s.waitUntilHealthy()
+		s.checkHistory(s.Replicas...)
+	})
+}
+
+func TestReclaimedRaftIDDoesNotCountAsLog(t *testing.T) {
+	forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		s.startAsLearner(replicas[2])
+		replicas[0].WipeDisk()
+		replicas[0].StartProcess()
+		s.waitUntil(requestTimeout, func() bool { return replicas[0].GetStatus().Member.RaftId != 0 })
+		replicas[1].WipeDisk()
+		replicas[1].StartProcess()
+		s.requireNoWrite(replicas...)
+	})
+}

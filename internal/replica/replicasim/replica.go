@@ -111,7 +111,7 @@ func (r *Replica) CrashProcess() {
 	}
 	c, p := r.cluster, r.process
 	if p.write != nil && c.Random.IntN(2) == 0 {
-		c.checkError(p.storage.RunWriteTask(p.write))
+		p.writeLog(p.write)
 	}
 	r.disk, r.process = r.disk.CrashClone(vfs.CrashCloneCfg{}), nil
 	c.checkError(p.storage.Close())

@@ -31,8 +31,10 @@ type Identity struct {
 	Incarnation uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Set from the first evidence that the disk is an older copy until recovery completes.
 	RollbackSuspected bool `protobuf:"varint,4,opt,name=rollback_suspected,json=rollbackSuspected,proto3" json:"rollback_suspected,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set from when the replica takes raft_id back without its log until recovery completes.
+	LogLost       bool `protobuf:"varint,5,opt,name=log_lost,json=logLost,proto3" json:"log_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -89,6 +91,13 @@ func (x *Identity) GetIncarnation() uint64 {
 func (x *Identity) GetRollbackSuspected() bool {
 	if x != nil {
 		return x.RollbackSuspected
+	}
+	return false
+}
+
+func (x *Identity) GetLogLost() bool {
+	if x != nil {
+		return x.LogLost
 	}
 	return false
 }
@@ -394,12 +403,13 @@ var File_fedfence_peer_v1_log_proto protoreflect.FileDescriptor
 
 const file_fedfence_peer_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1afedfence/peer/v1/log.proto\x12\x10fedfence.peer.v1\x1a\x1bfedfence/peer/v1/peer.proto\"\x88\x01\n" +
+	"\x1afedfence/peer/v1/log.proto\x12\x10fedfence.peer.v1\x1a\x1bfedfence/peer/v1/peer.proto\"\xa3\x01\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12-\n" +
-	"\x12rollback_suspected\x18\x04 \x01(\bR\x11rollbackSuspected\"K\n" +
+	"\x12rollback_suspected\x18\x04 \x01(\bR\x11rollbackSuspected\x12\x19\n" +
+	"\blog_lost\x18\x05 \x01(\bR\alogLost\"K\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +

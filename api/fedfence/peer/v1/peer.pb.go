@@ -210,7 +210,9 @@ type Probe struct {
 	// Entry of the latest committed membership that the sender knows.
 	MembershipEntry *EntryID `protobuf:"bytes,22,opt,name=membership_entry,json=membershipEntry,proto3" json:"membership_entry,omitempty"`
 	// Set if the recipient may not know it.
-	Membership    *v1.Membership `protobuf:"bytes,23,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *v1.Membership `protobuf:"bytes,23,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The sender has taken raft_id back without its log, and has not yet caught up.
+	LogLost       bool `protobuf:"varint,24,opt,name=log_lost,json=logLost,proto3" json:"log_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +406,13 @@ func (x *Probe) GetMembership() *v1.Membership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *Probe) GetLogLost() bool {
+	if x != nil {
+		return x.LogLost
+	}
+	return false
 }
 
 // Request asks the leader for an operation. Its sender repeats it until it has a response.
@@ -1117,7 +1126,7 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\tresponses\x18\a \x03(\v2\x1a.fedfence.peer.v1.ResponseR\tresponses\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x83\a\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9e\a\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
@@ -1148,7 +1157,8 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\x10membership_entry\x18\x16 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\x0fmembershipEntry\x127\n" +
 	"\n" +
 	"membership\x18\x17 \x01(\v2\x17.fedfence.v1.MembershipR\n" +
-	"membership\"\x9c\x03\n" +
+	"membership\x12\x19\n" +
+	"\blog_lost\x18\x18 \x01(\bR\alogLost\"\x9c\x03\n" +
 	"\aRequest\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x128\n" +
