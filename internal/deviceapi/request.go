@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxCheckInSize = 256
+	maxCheckInSize = 512
 	maxUploadSize  = protocol.MaxUploadHeaderSize + tensor.MaxModelSize/2
 	// budgetTimeout is how long an upload waits for memory before it is refused.
 	budgetTimeout = time.Second
@@ -31,15 +31,11 @@ func (s *session) handleRequest(x *exchange) (path string, selection aggregator.
 	if err := x.header.Read(x.reader); err != nil {
 		return otherPath, selection, refuseMalformedRequest(fmt.Sprintf("the request has no valid HTTP/1.1 header of at most %d bytes", maxHeaderSize))
 	}
-	size, limit := x.header.ContentLength(), maxCheckInSize
-	switch target := x.header.RequestURI(); {
-	case x.header.IsPost() && string(target) == protocol.CheckInPath:
-		path = protocol.CheckInPath
-	case x.header.IsPost() && string(target) == protocol.UploadPath:
-		path, limit = protocol.UploadPath, maxUploadSize
-	default:
-		return otherPath, selection, refuseMalformedRequest("expected POST " + protocol.CheckInPath + " or POST " + protocol.UploadPath)
+	r := findRoute(x.header.RequestURI())
+	if r == nil || !x.header.IsPost() {
+		return otherPath, selection, refuseMalformedRequest("expected POST " + protocol.CheckInPathV2 + " or POST " + protocol.UploadPathV2)
 	}
+	path, size, limit := r.path, x.header.ContentLength(), r.maxBodySize
 	if size <= 0 {
 		return path, selection, refuseMalformedRequest("the request needs a body and a Content-Length header")
 	}
@@ -52,16 +48,16 @@ func (s *session) handleRequest(x *exchange) (path string, selection aggregator.
 	if x.unreadSize = size; x.isContinueExpected() {
 		_, _ = io.WriteString(s.tls, "HTTP/1.1 100 Continue\r\n\r\n") // The next read reports a broken connection.
 	}
-	if path == protocol.UploadPath {
-		return path, selection, s.receiveUpload(x, size)
+	if r.handleUpload != nil {
+		return path, selection, s.receiveUpload(x, r, size)
 	}
-	selection, refusal = s.checkIn(x, size)
+	selection, refusal = s.checkIn(x, r, size)
 	return path, selection, refusal
 }
 
 func (x *exchange) isContinueExpected() bool { return len(x.header.Peek("Expect")) > 0 }
 
-func (s *session) checkIn(x *exchange, size int) (aggregator.Selection, *protocol.Refusal) {
+func (s *session) checkIn(x *exchange, r *route, size int) (aggregator.Selection, *protocol.Refusal) {
 	x.body = slices.Grow(x.body[:0], size)[:size]
 	if refusal := x.readBody(x.body); refusal != nil {
 		return aggregator.Selection{}, refusal
@@ -69,22 +65,22 @@ func (s *session) checkIn(x *exchange, size int) (aggregator.Selection, *protoco
 	// Under overload uploads go first, because their downloads are already paid
 	// for. So is most of the cost of a new connection's first check-in.
 	if s.served && s.conn.IsOverloaded() {
-		return aggregator.Selection{}, s.Handler.RefuseExcessCheckIn(x.body)
+		return aggregator.Selection{}, r.refuseExcessCheckIn(s.Handler, x.body)
 	}
-	return s.Handler.CheckIn(s.ctx, x.body)
+	return r.checkIn(s.Handler, s.ctx, x.body)
 }
 
 // maxPooledBodySize is the largest body buffer that an exchange keeps. Larger
 // ones are shared between exchanges, so that their number follows the budget.
 const maxPooledBodySize = 128 << 10
 
-func (s *session) receiveUpload(x *exchange, size int) *protocol.Refusal {
+func (s *session) receiveUpload(x *exchange, r *route, size int) *protocol.Refusal {
 	prefixSize := min(size, protocol.MaxUploadHeaderSize)
 	x.body = slices.Grow(x.body[:0], prefixSize)[:prefixSize]
 	if refusal := x.readBody(x.body); refusal != nil {
 		return refusal
 	}
-	if refusal := s.Handler.ScreenUpload(x.body, size); refusal != nil {
+	if refusal := r.screenUpload(s.Handler, x.body, size); refusal != nil {
 		return refusal
 	}
 	if !s.acquireBudget(size) {
@@ -101,7 +97,7 @@ func (s *session) receiveUpload(x *exchange, size int) *protocol.Refusal {
 	if refusal := x.readBody((*body)[prefixSize:]); refusal != nil {
 		return refusal
 	}
-	return s.Handler.HandleUpload(*body)
+	return r.handleUpload(s.Handler, *body)
 }
 
 func (s *session) acquireBudget(size int) bool {

@@ -14,9 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
-	"github.com/vuong-health-commons/fedfence/internal/aggregator"
 	"github.com/vuong-health-commons/fedfence/internal/poller"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -26,14 +24,6 @@ const (
 	maxConnectionCount = 100_000
 )
 
-// Handler decides requests. *aggregator.Aggregator implements it.
-type Handler interface {
-	CheckIn(ctx context.Context, body []byte) (aggregator.Selection, *protocol.Refusal)
-	RefuseExcessCheckIn(body []byte) *protocol.Refusal
-	ScreenUpload(prefix []byte, bodySize int) *protocol.Refusal
-	HandleUpload(body []byte) *protocol.Refusal
-}
-
 // Config holds the parameters of ServeListener.
 type Config struct {
 	Handler Handler
@@ -41,9 +31,10 @@ type Config struct {
 	TLS *tls.Config
 	// UploadBudgetBytes bounds the memory of the uploads that are being received.
 	UploadBudgetBytes int64
-	// AdjustsCoreCount and HasUrgentWork are those of poller.Config.
+	// AdjustsCoreCount, HasUrgentWork and ReportLoad are those of poller.Config.
 	AdjustsCoreCount bool
 	HasUrgentWork    func() bool
+	ReportLoad       func(poller.Load)
 	Metrics          prometheus.Registerer
 }
 
@@ -79,13 +70,15 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 		largeBodies: sync.Pool{New: func() any { return new([]byte) }},
 	}
 	// A series that appears only with the first request has no rate until then.
-	s.requests.WithLabelValues(protocol.CheckInPath, acceptedOutcome)
-	s.requests.WithLabelValues(protocol.UploadPath, acceptedOutcome)
+	for _, r := range routes {
+		s.requests.WithLabelValues(r.path, acceptedOutcome)
+	}
 	config.Metrics.MustRegister(s.requests)
 	// Small first records let a browser start rendering early. A device needs the whole model.
 	config.TLS.DynamicRecordSizingDisabled = true
 	if err := poller.ServeListener(ctx, listener, poller.Config{
 		NewSession: s.newSession, MaxConnectionCount: connectionLimit, AdjustsCoreCount: config.AdjustsCoreCount, HasUrgentWork: config.HasUrgentWork,
+		ReportLoad: config.ReportLoad,
 	}); err != nil {
 		return fmt.Errorf("serve device port: %w", err)
 	}

@@ -58,6 +58,20 @@ func (mockHandler) HandleUpload(body []byte) *protocol.Refusal {
 	return nil
 }
 
+func (h mockHandler) CheckInV2(ctx context.Context, body []byte) (aggregator.Selection, *protocol.Refusal) {
+	return h.CheckIn(ctx, append([]byte("v2 "), body...))
+}
+
+func (mockHandler) RefuseExcessCheckInV2([]byte) *protocol.Refusal {
+	return aggregator.RefuseOverload()
+}
+
+func (mockHandler) ScreenUploadV2([]byte, int) *protocol.Refusal { return nil }
+
+func (mockHandler) HandleUploadV2([]byte) *protocol.Refusal {
+	return &protocol.Refusal{Code: protocol.CodeWrongTerms}
+}
+
 type connection struct {
 	*tls.Conn
 	reader *bufio.Reader
@@ -116,8 +130,8 @@ func (c connection) receiveResponse(t *testing.T) (protocol.RefusalCode, []byte)
 
 func TestOneConnectionServesPipelinedAndRefusedRequests(t *testing.T) {
 	c := startServer(t)(t)
-	c.sendText(t, formatRequest(protocol.CheckInPath, "first")+formatRequest(protocol.CheckInPath, "second"))
-	for _, prefix := range []string{"first", "second"} {
+	c.sendText(t, formatRequest(protocol.CheckInPath, "first")+formatRequest(protocol.CheckInPathV2, "second"))
+	for _, prefix := range []string{"first", "v2 second"} {
 		_, body := c.receiveResponse(t)
 		require.True(t, bytes.Equal(append([]byte(prefix), task...), body))
 	}
@@ -127,6 +141,7 @@ func TestOneConnectionServesPipelinedAndRefusedRequests(t *testing.T) {
 		expected   protocol.RefusalCode
 	}{
 		{protocol.UploadPath, "u", ""},
+		{protocol.UploadPathV2, "x", protocol.CodeWrongTerms},
 		{protocol.UploadPath, large, ""},
 		{protocol.UploadPath, "x" + large, protocol.CodeBadTicket},
 		{protocol.UploadPath, large + "x", protocol.CodeBadSignature},

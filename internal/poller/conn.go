@@ -29,6 +29,8 @@ type Config struct {
 	// HasUrgentWork, if not nil, reports whether other goroutines of the process need a core without delay.
 	// On Linux, ServeListener then runs fewer sessions at once, which costs more CPU time for each.
 	HasUrgentWork func() bool
+	// ReportLoad, if not nil, is called about every 250 ms, on Linux. It must not block.
+	ReportLoad func(Load)
 }
 
 // idleError is temporary, so crypto/tls passes it on and keeps the connection usable.
