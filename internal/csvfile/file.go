@@ -1,14 +1,14 @@
 // Package csvfile reads CSV files as spreadsheets and people save them:
 // optionally gzip-compressed, in UTF-8 or with a byte order mark, with any line
-// ending, and separated by commas, semicolons or tabs. What it cannot read
-// unambiguously, it reports with the line number and the cause.
+// ending, with a title above the header, and separated by commas, semicolons,
+// tabs or vertical bars. What it cannot read unambiguously, it reports with the
+// line number and the cause.
 package csvfile
 
 import (
 	"bufio"
 	"bytes"
 	"compress/gzip"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -16,54 +16,40 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
 )
 
-// MaxTextSize bounds the decompressed text, in bytes.
-const MaxTextSize = 1 << 30
+const (
+	// MaxTextSize bounds the decompressed text, in bytes.
+	MaxTextSize = 1 << 30
+	// maxTitleRowCount bounds the non-empty rows above the header.
+	maxTitleRowCount = 100
+	// separators are in order of precedence. Commas are last, because they also occur in numbers and names.
+	separators = ";\t|,"
+)
 
 var (
 	gzipMagic     = []byte{0x1f, 0x8b}
-	separatorLine = regexp.MustCompile(`^sep=[,;\t]\n`)
+	separatorLine = regexp.MustCompile(`^sep=[` + separators + `]\n`)
 	lineEndings   = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 )
 
-// File is the text of a CSV file that has at least one non-empty row.
-type File struct {
-	// FirstRow is the first non-empty row: the header, if the file has one.
-	FirstRow Row
+// File is the text of a CSV file.
+type File struct{ text string }
 
-	text      string
-	separator rune
-}
-
-// Row is a row with at least one non-empty cell.
-type Row struct {
-	// Line is the number of the row's first line, from 1.
-	Line int
-	// Cells are in Unicode NFC, without surrounding white space.
-	Cells []string
-}
-
-// ReadTable reads the file at path. Its errors, like those of ForEachRow, leave it to the caller to name the file.
-func ReadTable(path string) (*File, error) {
+// ReadFile reads the file at path. The errors of this package leave it to the caller to name the file.
+func ReadFile(path string) (*File, error) {
 	text, err := readText(path)
 	if err != nil {
 		return nil, err
 	}
 	// Excel reads a first line such as "sep=;" as the separator. Its line ending stays, for the line numbers.
-	text = separatorLine.ReplaceAllString(text, "\n")
-	file := &File{text: text, separator: detectSeparator(text)}
-	file.FirstRow, err = readRow(file.newReader())
-	if errors.Is(err, io.EOF) {
+	file := &File{text: separatorLine.ReplaceAllString(text, "\n")}
+	if row, _ := file.splitFirstRow(); row.cells == nil {
 		return nil, errors.New("file is empty")
-	}
-	if err != nil {
-		return nil, err
 	}
 	return file, nil
 }
@@ -92,106 +78,69 @@ func readText(path string) (string, error) {
 	return norm.NFC.String(lineEndings.Replace(text.String())), nil
 }
 
-// detectSeparator returns the most frequent separator outside quotes in the
-// first row. Commas lose ties, because they also occur in numbers and names.
-func detectSeparator(text string) rune {
-	counts, isQuoted := map[rune]int{}, false
-	for _, character := range strings.TrimSpace(text) {
-		if character == '"' {
-			isQuoted = !isQuoted
-		} else if !isQuoted {
-			if character == '\n' {
+// splitFirstRow returns the first non-empty row, split by the separator that gives it the most cells.
+func (f *File) splitFirstRow() (widest Row, separator byte) {
+	for _, candidate := range []byte(separators) {
+		if row, _ := newScanner(f.text, candidate).scanRow(); len(row.cells) > len(widest.cells) {
+			widest, separator = row, candidate
+		}
+	}
+	return widest, separator
+}
+
+// FindTable returns the table whose header has the most of expectedNames, which
+// must not be empty. A file without a header must have the columns of
+// columnOrder, and is an error if columnOrder is empty.
+func (f *File) FindTable(expectedNames, columnOrder []string) (*Table, error) {
+	table, matchCount := f.findHeader(expectedNames)
+	// A data row can hold one name as a value, such as the class "stroke" of the column "stroke".
+	if matchCount > 1 || matchCount == 1 && (len(table.Names) != len(columnOrder) || !slices.ContainsFunc(table.Names, IsNumber)) {
+		return table, nil
+	}
+	row, separator := f.splitFirstRow()
+	switch {
+	case !slices.ContainsFunc(row.cells, IsNumber):
+		return nil, fmt.Errorf("line %d: no header names the column %q: the first row is %.40q%s",
+			row.Line, expectedNames[0], row.cells[:min(len(row.cells), 20)], describeEncoding(row.cells))
+	case len(columnOrder) == 0:
+		return nil, fmt.Errorf("line %d: no header names the column %q: add a header row", row.Line, expectedNames[0])
+	case len(row.cells) != len(columnOrder):
+		return nil, fmt.Errorf("line %d: no header names the column %q, and the row has %d cells where a file without a header has %d",
+			row.Line, expectedNames[0], len(row.cells), len(columnOrder))
+	}
+	return &Table{Names: columnOrder, firstLine: row.Line, body: *newScanner(f.text, separator)}, nil
+}
+
+// findHeader tries every separator on the first rows. Of the rows with the most
+// expected names it takes the widest, and of those the first.
+func (f *File) findHeader(expectedNames []string) (best *Table, bestMatchCount int) {
+	isExpected := map[string]bool{}
+	for _, name := range expectedNames {
+		isExpected[CollapseName(name)] = true
+	}
+	for _, separator := range []byte(separators) {
+		scanner, dataWidth := newScanner(f.text, separator), 0
+		for range maxTitleRowCount + 1 {
+			row, ok := scanner.scanRow()
+			if !ok {
 				break
 			}
-			counts[character]++
-		}
-	}
-	return slices.MaxFunc([]rune{';', '\t', ','}, func(a, b rune) int { return counts[a] - counts[b] })
-}
-
-func (f *File) newReader() *csv.Reader {
-	reader := csv.NewReader(strings.NewReader(f.text))
-	reader.Comma = f.separator
-	reader.FieldsPerRecord = -1
-	// Trimming would consume the tabs around an empty cell.
-	reader.TrimLeadingSpace = f.separator != '\t'
-	return reader
-}
-
-// readRow returns the next non-empty row, or io.EOF.
-func readRow(reader *csv.Reader) (Row, error) {
-	for {
-		cells, err := reader.Read()
-		if err != nil {
-			return Row{}, err
-		}
-		line, _ := reader.FieldPos(0)
-		for i, cell := range cells {
-			if strings.ContainsRune(cell, utf8.RuneError) || strings.ContainsRune(cell, 0) {
-				return Row{}, fmt.Errorf("line %d: cell %d is not UTF-8 text: save the file as CSV UTF-8", line, i+1)
+			matches := map[string]bool{}
+			for _, cell := range row.cells {
+				if name := CollapseName(cell); isExpected[name] {
+					matches[name] = true
+				}
 			}
-			cells[i] = strings.TrimSpace(cell)
-		}
-		if countCells(cells) > 0 {
-			return Row{Line: line, Cells: cells}, nil
+			width := countCells(row.cells)
+			isBetter := len(matches) > bestMatchCount || best != nil && len(matches) == bestMatchCount && width > countCells(best.header)
+			// Rows of numbers that are as wide as a later row are data, and must not be skipped as its title.
+			if isBetter && width > dataWidth {
+				best, bestMatchCount = &Table{Names: slices.Clone(row.cells), header: row.cells, firstLine: row.Line, body: *scanner}, len(matches)
+			}
+			if slices.ContainsFunc(row.cells, IsNumber) {
+				dataWidth = max(dataWidth, width)
+			}
 		}
 	}
-}
-
-// countCells returns the number of cells up to the last non-empty one.
-func countCells(cells []string) int {
-	count := len(cells)
-	for count > 0 && cells[count-1] == "" {
-		count--
-	}
-	return count
-}
-
-// ForEachRow calls handle with each row, without FirstRow if hasHeader is true.
-// Every row has as many cells as FirstRow. An error of handle is prefixed with the line number.
-func (f *File) ForEachRow(hasHeader bool, handle func(Row) error) error {
-	minWidth, width := len(f.FirstRow.Cells), len(f.FirstRow.Cells)
-	if hasHeader {
-		minWidth = countCells(f.FirstRow.Cells)
-	}
-	reader := f.newReader()
-	var last Row
-	for {
-		row, err := readRow(reader)
-		if errors.Is(err, io.EOF) {
-			return checkLastRow(last)
-		}
-		if err != nil {
-			return err
-		}
-		if hasHeader && row.Line == f.FirstRow.Line {
-			continue
-		}
-		if len(row.Cells) < minWidth || countCells(row.Cells) > width {
-			return fmt.Errorf("line %d: row has %d cells, but line %d has %d (separator %q)", row.Line, len(row.Cells), f.FirstRow.Line, minWidth, f.separator)
-		}
-		row.Cells = append(row.Cells, make([]string, max(0, width-len(row.Cells)))...)[:width]
-		if err := handle(row); err != nil {
-			return fmt.Errorf("line %d: %w", row.Line, err)
-		}
-		last = row
-	}
-}
-
-// checkLastRow rejects a spreadsheet's row of totals, which would otherwise be read as data.
-func checkLastRow(row Row) error {
-	if row.Cells == nil {
-		return errors.New("file has a header and no data rows")
-	}
-	if slices.Contains([]string{"total", "totals", "grand total", "sum"}, strings.ToLower(strings.TrimSuffix(row.Cells[0], ":"))) {
-		return fmt.Errorf("line %d: the last row begins with %q: remove the row of totals", row.Line, row.Cells[0])
-	}
-	return nil
-}
-
-// NormalizeName returns the form in which column names compare: lower case,
-// with one underscore for each run of spaces and underscores.
-func NormalizeName(name string) string {
-	words := strings.Fields(strings.ReplaceAll(norm.NFC.String(name), "_", " "))
-	return strings.ToLower(strings.Join(words, "_"))
+	return best, bestMatchCount
 }

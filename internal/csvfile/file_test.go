@@ -3,9 +3,12 @@ package csvfile
 import (
 	"bytes"
 	"compress/gzip"
-	"math"
+	"encoding/csv"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"unicode/utf8"
 
@@ -13,18 +16,28 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
-// readCells returns the first two cells of every row, the header included.
-func readCells(t *testing.T, content string) ([][]string, error) {
+func readTable(t *testing.T, content string) (*Table, error) {
 	path := filepath.Join(t.TempDir(), "data.csv")
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	file, err := ReadTable(path)
+	file, err := ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	rows := [][]string{file.FirstRow.Cells[:min(2, len(file.FirstRow.Cells))]}
-	err = file.ForEachRow(true, func(row Row) error {
-		rows = append(rows, row.Cells[:2])
-		return nil
+	return file.FindTable([]string{"age"}, nil)
+}
+
+// readCells returns the first two cells of every row, the header included.
+func readCells(t *testing.T, content string) ([][]string, error) {
+	table, err := readTable(t, content)
+	if err != nil {
+		return nil, err
+	}
+	rows := [][]string{table.Names[:2]}
+	err = table.ForEachRow(func(row Row) error {
+		first, firstErr := row.ReadCell(0)
+		second, secondErr := row.ReadCell(1)
+		rows = append(rows, []string{first, second})
+		return errors.Join(firstErr, secondErr)
 	})
 	return rows, err
 }
@@ -55,6 +68,14 @@ func TestVariantsEqualCleanFile(t *testing.T) {
 		"tabs":               "age\tlabel\n41\té\n\tb\n",
 		"quotes and spaces":  "\"age\", \"label\"\n 41 , \"é\"\n\"\", b\n",
 		"empty rows":         "\n,\nage,label\n  \n41,é\n\n,b\n,\n,\n",
+		"vertical bars":      "age|label\n41|é\n|b\n",
+		"title":              "Export; by age, 2024\nYear,2024\nage\n\nage,label,notes\n41,é,\n,b,\n",
+		"padded title":       "age;\n;\nage;label\n41;é\n;b\n",
+		"repeated header":    "age,label\n41,é\nage,label\n,b\n",
+		"unread quotes":      "age,label,notes\n41,é,\"Mild\" pain\n,b,5'11\"\n",
+		"unread open quote":  "age,label,notes\n41,é,\"Mild\n,b,none\n",
+		"unread Latin-1":     "age,label,notes\n41,é,caf\xe9\n,b,\x00\n",
+		"unread line break":  "age,label,notes\n41,é,\"a,\n\"\"b\"\"\"\n,b,\n",
 		"trailing separator": "age,label,\n41,é\n,b,,\n",
 	} {
 		rows, err := readCells(t, content)
@@ -65,74 +86,106 @@ func TestVariantsEqualCleanFile(t *testing.T) {
 
 func TestErrorsNameLineAndCause(t *testing.T) {
 	for content, message := range map[string]string{
-		"":                               "file is empty",
-		"age,label\n":                    "no data rows",
-		"age,label\r\n\r\n41\r\n":        "line 3: row has 1 cells, but line 1 has 2",
-		"age,label\n4,1,a\n":             "line 2: row has 3 cells",
-		"age,label\n41,\xe9\n":           "line 2: cell 2 is not UTF-8",
-		"age,label\n41,\"a\n":            "line 2",
-		"id,age\n1,41\nTotal:,41\n":      "line 3: the last row begins with \"Total:\"",
-		compressText(t, cleanText)[0:20]: "unexpected EOF",
+		"":                                      "file is empty",
+		"age,label\n":                           "no data rows",
+		"age,label\r\n\r\n41\r\n":               "line 3: row has 1 cells, but line 1 has 2",
+		"age,label\n4,1,a\n":                    "line 2: row has 3 cells",
+		"age,label\n41,\xe9\n":                  "line 2: cell 2 is not UTF-8",
+		"age,label\n41,\"a\n":                   "line 2",
+		"age,label,x\n1,a,\"\n2,b,\"\n3,c,\"\n": "line 4: a quote is not closed",
+		"1,2\n3,age\n4,5\n":                     "line 1: no header names the column",
+		"id,age\n1,41\nTotal:,41\n":             "line 3: the last row begins with \"Total:\"",
+		compressText(t, cleanText)[0:20]:        "unexpected EOF",
 	} {
 		_, err := readCells(t, content)
 		require.ErrorContains(t, err, message)
 	}
 }
 
-func parseNumbers(cells ...string) (values []float64, err error) {
-	var parser NumberParser
-	for i, cell := range cells {
-		value, err := parser.ParseCell(cell, i+1)
-		if err != nil {
-			return nil, err
-		}
-		values = append(values, value)
+// parseNumbers returns the first column of rows, whose two cells are separated by a vertical bar.
+func parseNumbers(t *testing.T, rows string) (values []float32, err error) {
+	table, err := readTable(t, "age|other\n"+rows)
+	require.NoError(t, err)
+	separator, err := table.FindDecimalSeparator([]NumberColumn{{Index: 0, IsMissing: IsMissing}, {Index: 1, IsMissing: IsMissing}})
+	if err != nil {
+		return nil, err
 	}
-	return values, parser.CheckSeparators()
+	err = table.ForEachRow(func(row Row) error {
+		value, err := ParseNumber(row.cells[0], separator)
+		values = append(values, value)
+		return err
+	})
+	return values, err
 }
 
-func TestNumberParser(t *testing.T) {
-	values, err := parseNumbers("1,250", "\u22120,5", "2e3", "N/A")
-	require.NoError(t, err)
-	require.Equal(t, []float64{1.25, -0.5, 2000}, values[:3])
-	require.True(t, math.IsNaN(values[3]))
-
-	for message, cells := range map[string][]string{
-		`line 2: the comma in "1,250" may separate`: {"7", "1,250"},
-		`"1.250" on line 2 has a point`:             {"0,5", "1.250"},
-		`"1,234.5" is not a number`:                 {"1,234.5"},
-		`"12 kg" is not a number`:                   {"12 kg"},
-		`"0x1p3" is not a number`:                   {"0x1p3"},
-		`"inf" is outside the range`:                {"inf"},
-		`"1e39" is outside the range`:               {"1e39"},
+func TestNumbersFollowOneDecimalSeparator(t *testing.T) {
+	for rows, expected := range map[string][]float32{
+		"1,250|\n\u22120,5|\n2e3|": {1.25, -0.5, 2000},
+		"1.020|7.5\n1.015|":        {1.02, 1.015},
+		"1,234.5|\n1,250|":         {1234.5, 1250},
+		"12.000|1.234.567\n800|":   {12000, 800},
+		"1\u202f234,5|\n1'250|":    {1234.5, 1250},
 	} {
-		_, err := parseNumbers(cells...)
+		values, err := parseNumbers(t, rows)
+		require.NoError(t, err, rows)
+		require.Equal(t, expected, values, rows)
+	}
+	for rows, message := range map[string]string{
+		"7|\n1,250|":       `line 3: column "age": the separator in "1,250" may separate`,
+		"12.000|7.5\n800|": `line 2: column "age": the separator in "12.000" may separate`,
+		"0,5|\n1.250|":     `the separator in "1.250" may separate`,
+		"0,5|1.5":          `"1.5" on line 2 implies a decimal point`,
+		"1,234 567|":       `"1,234 567" is not a number`,
+		"12 kg|":           `"12 kg" is not a number`,
+		"0x1p3|":           `"0x1p3" is not a number`,
+		"inf|":             `"inf" is not a number`,
+		"1e39|":            `"1e39" is outside the range`,
+	} {
+		_, err := parseNumbers(t, rows)
 		require.ErrorContains(t, err, message)
 	}
 }
 
+// FuzzScanner checks that the scanner agrees with encoding/csv on all text that the latter accepts.
+func FuzzScanner(f *testing.F) {
+	for _, seed := range []string{cleanText, "a,\"b\n\"\"c\"\"\",\n\n\"\",\"\"\"\"", " \"a\", b"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		text = lineEndings.Replace(text)
+		reader := csv.NewReader(strings.NewReader(text))
+		reader.FieldsPerRecord = -1
+		records, _ := reader.ReadAll()
+		scanner := newScanner(text, ',')
+		for _, expected := range records {
+			for i, cell := range expected {
+				expected[i] = strings.TrimSpace(cell)
+			}
+			if slices.Max(expected) != "" {
+				row, _ := scanner.scanRow()
+				require.Equal(t, expected, row.cells)
+			}
+		}
+	})
+}
+
 // FuzzRead checks that a file which is read at all has rectangular, non-empty rows in line order.
 func FuzzRead(f *testing.F) {
-	for _, seed := range []string{cleanText, "sep=;\na;b\r\n1,5;\"x\ny\"\r", "\xff\xfea\x00\t\x00b\x00", "\x1f\x8b", "a,b,\n\n1.250,NA\n"} {
-		f.Add(seed, true)
+	for _, seed := range []string{cleanText, "sep=;\nage;b\r\n1,5;\"x\ny\"\r", "\xff\xfea\x00\t\x00b\x00", "\x1f\x8b", "T\nage,b,\n\n1.250,NA\n"} {
+		f.Add(seed)
 	}
-	path := filepath.Join(f.TempDir(), "data.csv")
-	f.Fuzz(func(t *testing.T, content string, hasHeader bool) {
-		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		file, err := ReadTable(path)
+	f.Fuzz(func(t *testing.T, content string) {
+		table, err := readTable(t, content)
 		if err != nil {
 			return
 		}
-		numbers, previousLine := file.NewNumberParser(), 0
-		err = file.ForEachRow(hasHeader, func(row Row) error {
+		previousLine := 0
+		err = table.ForEachRow(func(row Row) error {
 			require.Greater(t, row.Line, previousLine)
-			require.Len(t, row.Cells, len(file.FirstRow.Cells))
-			require.Positive(t, countCells(row.Cells))
-			for _, cell := range row.Cells {
+			require.Positive(t, countCells(row.cells))
+			for i := range table.Names {
+				cell, _ := row.ReadCell(i)
 				require.True(t, utf8.ValidString(cell))
-				if value, err := numbers.ParseCell(cell, row.Line); err == nil {
-					require.Equal(t, IsMissing(cell), !(math.Abs(value) <= math.MaxFloat32), "cell %q", cell)
-				}
 			}
 			previousLine = row.Line
 			return nil

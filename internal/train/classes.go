@@ -2,7 +2,7 @@ package train
 
 import (
 	"fmt"
-	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,50 +18,70 @@ const (
 	maxInferredClassCount = 10
 )
 
-// listClasses returns the sorted values of the label, or nil for regression.
-func (d Definition) listClasses(file *csvfile.File, hasHeader bool, labelIndex int) ([]string, error) {
-	if d.Task == taskRegression {
-		return nil, nil
+var (
+	wholeNumberPattern = regexp.MustCompile(`^(-?[0-9]+)[.,]0+$`)
+	// missingWordPattern matches text that some data sets use for a missing value, and others for a class.
+	missingWordPattern = regexp.MustCompile(`(?i)^(unk|unknown|missing|\.|-{2,}|[–—])$`)
+)
+
+// normalizeClass makes 1.0 and 1 the same class, and TRUE and true. Codes such as 007 or 250.10 stay text.
+func normalizeClass(cell string) string {
+	if match := wholeNumberPattern.FindStringSubmatch(cell); match != nil {
+		return match[1]
 	}
-	firstLines := map[string]int{}
-	for _, class := range d.Classes {
-		firstLines[normalizeClass(norm.NFC.String(class))] = 0
+	if strings.EqualFold(cell, "true") || strings.EqualFold(cell, "false") {
+		return strings.ToLower(cell)
 	}
-	err := file.ForEachRow(hasHeader, func(row csvfile.Row) error {
-		if class := normalizeClass(row.Cells[labelIndex]); d.Classes == nil && !csvfile.IsMissing(class) && firstLines[class] == 0 {
-			firstLines[class] = row.Line
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
+	return cell
+}
+
+// normalizeClasses returns the values of a study file as a sorted set, in the form of normalizeClass.
+func normalizeClasses(values []string) []string {
+	classes := make([]string, len(values))
+	for i, value := range values {
+		classes[i] = normalizeClass(csvfile.CleanText(value))
 	}
-	classes := slices.Sorted(maps.Keys(firstLines))
+	slices.Sort(classes)
+	return slices.Compact(classes)
+}
+
+// listClasses returns the sorted classes of the label, or nil for regression.
+func (d Definition) listClasses(label distinctValues) ([]string, error) {
+	classes := label.listValues()
+	if d.Classes != nil {
+		classes = normalizeClasses(d.Classes)
+	}
 	switch {
-	case d.Task == "" && isQuantity(classes):
+	case d.Task == taskRegression || d.Task == "" && isQuantity(classes):
 		return nil, nil
 	case d.Task == "" && len(classes) > maxInferredClassCount && !slices.ContainsFunc(classes, lacksDigit):
-		return nil, fmt.Errorf("line %d: label column %q has %d distinct values such as %.40q: write numbers without units or thousands separators, or set task: %s",
-			firstLines[classes[0]], d.Label, len(classes), classes[0], taskClassification)
+		return nil, fmt.Errorf("line %d: label column %q has %s distinct values such as %.40q: write numbers without units, or set task: %s",
+			label.firstLines[classes[0]], d.Label, formatValueCount(len(classes)), classes[0], taskClassification)
 	case len(classes) < 2 || len(classes) > maxClassCount:
-		return nil, fmt.Errorf("label column %q has %d distinct values, expected 2 to %d classes", d.Label, len(classes), maxClassCount)
+		return nil, fmt.Errorf("label column %q has %s distinct values, expected 2 to %d classes", d.Label, formatValueCount(len(classes)), maxClassCount)
 	case d.Classes != nil:
 		return classes, nil
 	}
-	return classes, checkSpellings(classes, firstLines)
+	hasNumber := slices.ContainsFunc(classes, csvfile.IsNumber)
+	for _, class := range classes {
+		if hasNumber && lacksDigit(class) || missingWordPattern.MatchString(class) || missingCodePattern.MatchString(class) {
+			return nil, fmt.Errorf("line %d: the label %.40q may be a class or a missing value: list it under missing_values, or list all values under classes", label.firstLines[class], class)
+		}
+	}
+	return classes, label.checkSpellings("classes")
 }
 
 func lacksDigit(value string) bool { return !strings.ContainsAny(value, "0123456789") }
 
 // checkSpellings rejects classes such as "High" and "high." that may be one class.
 // They are not merged, because the genotypes AA and Aa are two.
-func checkSpellings(classes []string, firstLines map[string]int) error {
+func (v distinctValues) checkSpellings(listKey string) error {
 	spellings := map[string]string{}
-	for _, class := range classes {
+	for _, class := range v.listValues() {
 		key := strings.TrimSuffix(strings.ToLower(norm.NFKC.String(class)), ".")
 		if other, ok := spellings[key]; ok {
-			return fmt.Errorf("line %d: the label %.40q resembles %.40q on line %d: use one spelling, or list all values under classes",
-				firstLines[class], class, other, firstLines[other])
+			return fmt.Errorf("line %d: column %q: %.40q resembles %.40q on line %d: use one spelling, or list all values under %s",
+				v.firstLines[class], v.column, class, other, v.firstLines[other], listKey)
 		}
 		spellings[key] = class
 	}
@@ -74,7 +94,7 @@ func checkSpellings(classes []string, firstLines map[string]int) error {
 func isQuantity(values []string) bool {
 	numberCount, integerCount := 0, 0
 	for _, value := range values {
-		if isNumber(value) {
+		if csvfile.IsNumber(value) {
 			numberCount++
 		}
 		if _, err := strconv.Atoi(value); err == nil {

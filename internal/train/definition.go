@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"go.yaml.in/yaml/v3"
+
 	"github.com/vuong-health-commons/fedfence/internal/csvfile"
 )
 
@@ -41,6 +43,27 @@ type Definition struct {
 	// Fields maps each data field to column names or path.Match patterns. By
 	// default every column is a field of its own.
 	Fields map[string][]string `json:"fields" yaml:"fields"`
+	// Categories lists the values of categorical features, by column name or
+	// pattern. By default a column of a few words has those of the sample.
+	Categories map[string][]string `json:"categories" yaml:"categories"`
+	// MissingValues lists codes such as -999 or UNK, by column name or pattern.
+	MissingValues MissingValues `json:"missing_values" yaml:"missing_values"`
+	// DecimalSeparator is "." or ",", for all files. By default the numbers of each file determine it.
+	DecimalSeparator string `json:"decimal_separator" yaml:"decimal_separator"`
+}
+
+// MissingValues maps column names or patterns to the codes of a missing value.
+type MissingValues map[string][]string
+
+// UnmarshalYAML also accepts a list, which applies to every column.
+func (m *MissingValues) UnmarshalYAML(node *yaml.Node) error {
+	if node.Kind == yaml.MappingNode {
+		return node.Decode((*map[string][]string)(m))
+	}
+	var codes []string
+	err := node.Decode(&codes)
+	*m = MissingValues{"*": codes}
+	return err
 }
 
 // BuildInitialModel returns the initial model file and the sorted data fields that it
@@ -56,7 +79,10 @@ func (d Definition) BuildInitialModel(directory string) (model []byte, fields []
 
 // BuildSpec returns the Spec that BuildInitialModel stores in the model.
 func (d Definition) BuildSpec(directory string) (*Spec, error) {
-	spec := &Spec{Version: specVersion, BatchSize: cmp.Or(d.BatchSize, 8), EpochCount: cmp.Or(d.EpochCount, 1), Preset: d.Preset}
+	spec := &Spec{Version: specVersion, BatchSize: cmp.Or(d.BatchSize, 8), EpochCount: cmp.Or(d.EpochCount, 1), Preset: d.Preset, DecimalSeparator: d.DecimalSeparator}
+	if err := validateDecimalSeparator(d.DecimalSeparator); err != nil {
+		return nil, err
+	}
 	switch d.Architecture {
 	case "mlp":
 		spec.HiddenSize = cmp.Or(d.HiddenSize, 128)
@@ -81,8 +107,9 @@ func (d Definition) BuildSpec(directory string) (*Spec, error) {
 
 func (d Definition) describeData(spec *Spec, directory string) error {
 	switch {
-	case d.Preset != "" && (d.SampleData != "" || d.Label != "" || d.Task != "" || d.Fields != nil || d.Columns != nil || d.Classes != nil):
-		return errors.New("a preset defines the columns: remove sample_data, columns, label, task, classes and fields")
+	case d.Preset != "" && (d.SampleData != "" || d.Label != "" || d.Task != "" || d.Fields != nil || d.Columns != nil || d.Classes != nil ||
+		d.Categories != nil || d.MissingValues != nil):
+		return errors.New("a preset defines the columns: remove sample_data, columns, label, task, classes, fields, categories and missing_values")
 	case d.Preset != "":
 		describeBeats(spec)
 		return nil
@@ -101,7 +128,7 @@ func (d Definition) describeData(spec *Spec, directory string) error {
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(directory, path)
 	}
-	file, err := csvfile.ReadTable(path)
+	file, err := csvfile.ReadFile(path)
 	if err == nil {
 		err = d.describeSample(spec, file)
 	}

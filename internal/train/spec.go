@@ -10,17 +10,21 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 
+	"github.com/vuong-health-commons/fedfence/internal/csvfile"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 )
 
 const (
 	specMetadataKey = "fedfence.spec"
-	specVersion     = 1
+	// specVersion 2 has exact column names, categories and missing values.
+	// In version 1, names are in the form of csvfile.CollapseName.
+	specVersion = 2
 
 	maxHiddenSize = 1 << 16
 	maxBatchSize  = 4096
@@ -47,15 +51,35 @@ type Spec struct {
 	Classes []string `json:"classes,omitempty"`
 	// ColumnOrder names the columns of a file without a header. Unused columns have an empty name.
 	ColumnOrder []string `json:"column_order"`
+	// Categories are the values of each categorical feature column.
+	Categories map[string][]string `json:"categories,omitempty"`
+	// MissingValues are each column's codes for a missing value, besides those of csvfile.IsMissing.
+	MissingValues map[string][]string `json:"missing_values,omitempty"`
+	// DecimalSeparator is "." or ",". If it is empty, the numbers of each file determine it.
+	DecimalSeparator string `json:"decimal_separator,omitempty"`
 }
 
 // Column assigns a column to a data field. The model works with (value - Mean) / Scale.
 type Column struct {
-	// Name is in the form of csvfile.NormalizeName.
+	// Name is spelled as in the header of the sample.
 	Name  string  `json:"name"`
 	Field string  `json:"field"`
 	Mean  float32 `json:"mean,omitempty"`
 	Scale float32 `json:"scale"`
+	// CategoryNumber, if positive, makes the value 1 for that one of the column's
+	// Spec.Categories, counted from 1, and 0 for the others.
+	CategoryNumber int `json:"category_number,omitempty"`
+}
+
+// encodeValue converts a value of a Table to the feature's value.
+func (c Column) encodeValue(value float32) float32 {
+	switch {
+	case c.CategoryNumber == 0:
+		return value
+	case value == float32(c.CategoryNumber-1):
+		return 1
+	}
+	return 0
 }
 
 // standardizeValue maps a missing value (NaN) to the mean.
@@ -63,7 +87,7 @@ func (c Column) standardizeValue(value float32) float32 {
 	if isNaN(value) {
 		return 0
 	}
-	return (value - c.Mean) / c.Scale
+	return (c.encodeValue(value) - c.Mean) / c.Scale
 }
 
 func isNaN(value float32) bool { return math.IsNaN(float64(value)) }
@@ -90,8 +114,8 @@ func ParseSpec(model *tensor.Model) (*Spec, error) {
 
 func (s *Spec) validateSpec() error {
 	switch {
-	case s.Version != specVersion:
-		return fmt.Errorf("version is %d, expected %d", s.Version, specVersion)
+	case s.Version < 1 || s.Version > specVersion:
+		return fmt.Errorf("version is %d, expected 1 to %d", s.Version, specVersion)
 	case s.HiddenSize < 0 || s.HiddenSize > maxHiddenSize:
 		return fmt.Errorf("hidden_size is %d, expected 1 to %d", s.HiddenSize, maxHiddenSize)
 	case !(s.LearningRate > 0 && s.LearningRate <= math.MaxFloat32):
@@ -111,6 +135,16 @@ func (s *Spec) validateSpec() error {
 		if !(column.Scale > 0) || column.Name == "" {
 			return fmt.Errorf("column %q has the scale %v, expected a name and a positive scale", column.Name, column.Scale)
 		}
+		if count := len(s.Categories[column.Name]); column.CategoryNumber < min(count, 1) || column.CategoryNumber > count {
+			return fmt.Errorf("column %q has the category_number %d and %d categories", column.Name, column.CategoryNumber, count)
+		}
+	}
+	return validateDecimalSeparator(s.DecimalSeparator)
+}
+
+func validateDecimalSeparator(separator string) error {
+	if separator != "" && separator != csvfile.DecimalPoint && separator != csvfile.DecimalComma {
+		return fmt.Errorf("decimal_separator is %q, expected %q or %q", separator, csvfile.DecimalPoint, csvfile.DecimalComma)
 	}
 	return nil
 }
@@ -129,13 +163,29 @@ func (s *Spec) DescribeTask() string {
 }
 
 // ListFields returns the sorted data fields that training reads.
-func (s *Spec) ListFields() []string {
-	var fields []string
+func (s *Spec) ListFields() []string { return slices.Sorted(maps.Keys(s.ListFieldColumns())) }
+
+// ListFieldColumns returns the sorted, exact column names of each data field, for the terms that patients sign.
+func (s *Spec) ListFieldColumns() map[string][]string {
+	columnsByField := map[string][]string{}
 	for _, column := range s.listColumns() {
-		fields = append(fields, column.Field)
+		columnsByField[column.Field] = append(columnsByField[column.Field], column.Name)
 	}
-	slices.Sort(fields)
-	return slices.Compact(fields)
+	for field, names := range columnsByField {
+		slices.Sort(names)
+		columnsByField[field] = slices.Compact(names)
+	}
+	return columnsByField
+}
+
+// CheckSignedColumns returns an error unless signedColumns lists every column of the model under its field.
+func (s *Spec) CheckSignedColumns(signedColumns map[string][]string) error {
+	for _, column := range s.listColumns() {
+		if !slices.Contains(signedColumns[column.Field], column.Name) {
+			return fmt.Errorf("model reads column %q as field %q, for which the terms list the columns %.40q", column.Name, column.Field, signedColumns[column.Field])
+		}
+	}
+	return nil
 }
 
 // BuildModel returns the initial model file. A linear model starts at zero, and

@@ -45,13 +45,13 @@ func TestDefinitionMapsColumnsToFields(t *testing.T) {
 	require.Len(t, model.Parameters, 4*(3+1)+2*(4+1))
 	require.Equal(t, []string{"demographics", "outcome", "vitals"}, spec.ListFields())
 	require.Equal(t, []string{"ill", "well"}, spec.Classes)
-	require.Equal(t, Column{Name: "age", Field: "demographics", Mean: 50, Scale: 10}, spec.Features[0])
+	require.Equal(t, Column{Name: "Age", Field: "demographics", Mean: 50, Scale: 10}, spec.Features[0])
 
 	table, err := spec.LoadFile(definition.SampleData)
 	require.NoError(t, err)
 	require.Equal(t, 1, table.MissingValueCount)
 	require.Equal(t, 1, table.UnlabeledRowCount)
-	require.Equal(t, FieldValues{"age": {40, 60}}, table.ReadField("demographics"))
+	require.Equal(t, FieldValues{"Age": {40, 60}}, table.ReadField("demographics"))
 	require.Equal(t, FieldValues{"diagnosis": {1, 0}}, table.ReadField("outcome"))
 	require.Len(t, table.ReadField("vitals"), 2)
 	require.Empty(t, table.ReadField("id"))
@@ -73,7 +73,7 @@ func TestDefinitionInfersTask(t *testing.T) {
 func TestSimilarClassesMustBeListed(t *testing.T) {
 	definition := Definition{Architecture: "linear", SampleData: writeFile(t, "x,y\n1,AA\n2,AA\n3,Aa\n"), Label: "y"}
 	_, err := definition.BuildSpec("")
-	require.ErrorContains(t, err, `line 4: the label "Aa" resembles "AA" on line 2`)
+	require.ErrorContains(t, err, `line 4: column "y": "Aa" resembles "AA" on line 2`)
 	definition.Classes = []string{"aa", "Aa", "AA"}
 	_, spec := buildModel(t, definition)
 	require.Equal(t, `classification of "y" by 1 features, into 3 classes: ["AA" "Aa" "aa"]`, spec.DescribeTask())
@@ -98,6 +98,7 @@ func TestLabelWithUnitsIsNotTakenForClasses(t *testing.T) {
 // FuzzTrainOnSample checks that a file which defines a model also trains it.
 func FuzzTrainOnSample(f *testing.F) {
 	f.Add("x,z,y\n1,2.5,a\n2,,b\n")
+	f.Add("Title\nx|y\na|0\nb|1\nc|0\na|1\n")
 	f.Add("X;y\n1,5;0,5\n3e38;7\n-3e38;\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		definition := Definition{Architecture: "linear", SampleData: writeFile(t, text), Label: "y"}
@@ -107,7 +108,7 @@ func FuzzTrainOnSample(f *testing.F) {
 		model, spec := buildModel(t, definition)
 		table, err := spec.LoadFile(definition.SampleData)
 		require.NoError(t, err)
-		examples := spec.buildExamples(table.values)
+		examples := spec.NewEvaluator(table).examples
 		for _, value := range slices.Concat(examples.inputs.Data, examples.targets) {
 			require.LessOrEqual(t, math.Abs(float64(value)), math.MaxFloat32)
 		}
@@ -122,10 +123,10 @@ func TestDefinitionErrors(t *testing.T) {
 		"has no hidden layer":                       func(d *Definition) { d.Architecture = "linear" },
 		"learning_rate is -1":                       func(d *Definition) { d.LearningRate = -1 },
 		"a preset defines the columns":              func(d *Definition) { d.Preset = PresetBeats },
-		`name the label column "result"`:            func(d *Definition) { d.Label = "result" },
+		`no header names the column "result"`:       func(d *Definition) { d.Label = "result" },
 		"does not list the label column":            func(d *Definition) { delete(d.Fields, "outcome") },
 		`lists "pulse", which matches none`:         func(d *Definition) { d.Fields["vitals"] = []string{"pulse"} },
-		`column "age" is in both`:                   func(d *Definition) { d.Fields["vitals"] = []string{"a*"} },
+		`column "Age" is in both`:                   func(d *Definition) { d.Fields["vitals"] = []string{"a*"} },
 		`line 2: column "id": "p1" is not a number`: func(d *Definition) { d.Fields = nil },
 		`line 2: column "diagnosis": "well" is not`: func(d *Definition) { d.Task = taskRegression },
 		"no such file":                              func(d *Definition) { d.SampleData += ".absent" },
@@ -149,7 +150,7 @@ func TestLayoutsGiveSameModelAndExamples(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, spec.buildExamples(expected.values), spec.buildExamples(actual.values))
 	}
-	definition.SampleData, definition.Columns = writeFile(t, headerless), []string{"id", "age", "bp high", "bp low", "diagnosis"}
+	definition.SampleData, definition.Columns = writeFile(t, headerless), []string{"id", "Age", "BP high", "BP low", "diagnosis"}
 	actualModel, _ := buildModel(t, definition)
 	require.Equal(t, expectedModel, actualModel)
 }
@@ -158,14 +159,14 @@ func TestLoadFileErrors(t *testing.T) {
 	_, spec := buildModel(t, newSampleDefinition(t))
 	const header = "age,bp_high,bp_low,diagnosis\n"
 	for text, message := range map[string]string{
-		"Export\n" + header:              "line 1: the header must be the first row",
-		"age,bp_high,diagnosis\n":        `line 1: no column is named "bp_low"`,
-		"Age," + header:                  `more than one column is named "age"`,
+		"Export\nx,y\n":                  `line 1: no header names the column "Age"`,
+		"age,bp_high,diagnosis\n":        `line 1: no column is named "BP low"`,
+		"AGE," + header:                  `more than one column is named "Age"`,
 		"40,120,80,well\n":               "the row has 4 cells where a file without a header has 5",
 		header + "40,120,80,unknown\n":   `line 2: column "diagnosis": "unknown" is not one of the model's classes`,
-		header + "40,#DIV/0!,80,well\n":  `line 2: column "bp_high": "#DIV/0!" is not a number`,
-		header + "40,\"1,200\",8,well\n": `line 2: the comma in "1,200"`,
-		"p1;40;1.200;8;well\n":           `line 1: the point in "1.200"`,
+		header + "40,#DIV/0!,80,well\n":  `line 2: column "BP high": "#DIV/0!" is not a number`,
+		header + "40,\"1,200\",8,well\n": `line 2: column "bp_high": the separator in "1,200"`,
+		"p1;40;1.200;8;well\n":           `line 1: column "BP high": the separator in "1.200"`,
 		header + "40,120,80,\n":          "no row has a value in the label column",
 	} {
 		_, err := spec.LoadFile(writeFile(t, text))
@@ -191,6 +192,6 @@ func TestParseSpecRejectsOtherModels(t *testing.T) {
 	require.ErrorIs(t, err, ErrNoSpec)
 	_, err = ParseSpec(&tensor.Model{Tensors: model.Tensors[1:], Metadata: model.Metadata})
 	require.ErrorContains(t, err, "its metadata describes")
-	_, err = ParseSpec(&tensor.Model{Metadata: map[string]string{specMetadataKey: `{"version":2}`}})
-	require.ErrorContains(t, err, "version is 2, expected 1")
+	_, err = ParseSpec(&tensor.Model{Metadata: map[string]string{specMetadataKey: `{"version":3}`}})
+	require.ErrorContains(t, err, "version is 3, expected 1 to 2")
 }

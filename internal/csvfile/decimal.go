@@ -1,0 +1,125 @@
+package csvfile
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+)
+
+// NumberColumn is a column whose cells are numbers.
+type NumberColumn struct {
+	Index int
+	// Magnitude is the typical absolute value in other files, or 0 if it is unknown.
+	Magnitude float64
+	// IsMissing reports the cells that are codes and not measurements.
+	IsMissing func(cell string) bool
+}
+
+// occurrence is a cell and its line. The zero value means that there is none.
+type occurrence struct {
+	line int
+	cell string
+}
+
+// separatorUse is what the numbers of one column show about a point or a comma.
+type separatorUse struct {
+	// decimal is the first number, such as 0.5, in which it must separate decimals.
+	decimal occurrence
+	// ambiguous is the first number, such as 1.250, in which it may separate decimals or thousands.
+	ambiguous occurrence
+	// hasPaddedAmbiguous is set by an ambiguous number that ends with 0.
+	hasPaddedAmbiguous bool
+	// isGrouping is set by a number, such as 1.250,5, in which it must separate thousands.
+	isGrouping bool
+}
+
+// columnSyntax is what the numbers of one column show about the separators.
+type columnSyntax struct {
+	point, comma separatorUse
+	hasInteger   bool
+}
+
+func (c *columnSyntax) addCell(cell string, line int) {
+	hasPoint, hasComma := strings.Contains(cell, DecimalPoint), strings.Contains(cell, DecimalComma)
+	if !hasPoint && !hasComma {
+		c.hasInteger = true
+		return
+	}
+	_, hasPointSyntax := parseFloat(cell, DecimalPoint)
+	_, hasCommaSyntax := parseFloat(cell, DecimalComma)
+	switch current := (occurrence{line, cell}); {
+	case hasPointSyntax && hasCommaSyntax:
+		use := &c.point
+		if hasComma {
+			use = &c.comma
+		}
+		use.ambiguous = cmp.Or(use.ambiguous, current)
+		use.hasPaddedAmbiguous = use.hasPaddedAmbiguous || strings.HasSuffix(cell, "0")
+	case hasPointSyntax:
+		c.point.decimal, c.comma.isGrouping = cmp.Or(c.point.decimal, current), c.comma.isGrouping || hasComma
+	case hasCommaSyntax:
+		c.comma.decimal, c.point.isGrouping = cmp.Or(c.comma.decimal, current), c.point.isGrouping || hasPoint
+	}
+}
+
+// FindDecimalSeparator returns the decimal separator of the given columns. It
+// fails if they use both, or if a number such as 1.250 may have either meaning.
+// It ignores cells that are not numbers.
+func (t *Table) FindDecimalSeparator(columns []NumberColumn) (string, error) {
+	syntaxes := make([]columnSyntax, len(columns))
+	err := t.ForEachRow(func(row Row) error {
+		for i, column := range columns {
+			if cell := row.cells[column.Index]; !column.IsMissing(cell) {
+				syntaxes[i].addCell(cell, row.Line)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return "", err
+	}
+	var point, comma separatorUse
+	for i, column := range columns {
+		syntaxes[i].point.applyMagnitude(DecimalPoint, column.Magnitude)
+		syntaxes[i].comma.applyMagnitude(DecimalComma, column.Magnitude)
+		point.mergeUse(syntaxes[i].point)
+		comma.mergeUse(syntaxes[i].comma)
+	}
+	if point.decimal.line != 0 && comma.decimal.line != 0 {
+		return "", fmt.Errorf("line %d: %.40q implies a decimal comma, but %.40q on line %d implies a decimal point: use one decimal separator",
+			comma.decimal.line, comma.decimal.cell, point.decimal.cell, point.decimal.line)
+	}
+	for i, syntax := range syntaxes {
+		if found := cmp.Or(syntax.point.findUnresolved(point, syntax.hasInteger), syntax.comma.findUnresolved(comma, syntax.hasInteger)); found.line != 0 {
+			return "", fmt.Errorf("line %d: column %q: the separator in %q may separate decimals or thousands: remove thousands separators, or set the model's decimal_separator to %q or %q",
+				found.line, t.Names[columns[i].Index], found.cell, DecimalPoint, DecimalComma)
+		}
+	}
+	if comma.decimal.line != 0 {
+		return DecimalComma, nil
+	}
+	return DecimalPoint, nil
+}
+
+// applyMagnitude takes an ambiguous number as a decimal if, as thousands, it
+// would be at least 100 times magnitude. A device's file may have only that number.
+func (u *separatorUse) applyMagnitude(separator string, magnitude float64) {
+	if value, ok := parseFloat(u.ambiguous.cell, separator); ok && !u.isGrouping && magnitude > 0 && 1000*math.Abs(value) >= 100*magnitude {
+		u.decimal = cmp.Or(u.decimal, u.ambiguous)
+	}
+}
+
+func (u *separatorUse) mergeUse(column separatorUse) {
+	u.decimal, u.isGrouping = cmp.Or(u.decimal, column.decimal), u.isGrouping || column.isGrouping
+}
+
+// findUnresolved returns the ambiguous number of a column, unless the column or the whole file resolves it.
+func (u *separatorUse) findUnresolved(file separatorUse, hasInteger bool) occurrence {
+	// A format that pads 12 to 12.000 also pads 800, so a column with both does not follow the other columns.
+	followsFile := file.decimal.line != 0 && (!u.hasPaddedAmbiguous || !hasInteger)
+	if u.decimal.line != 0 || file.isGrouping || followsFile {
+		return occurrence{}
+	}
+	return u.ambiguous
+}

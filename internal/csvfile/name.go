@@ -1,0 +1,49 @@
+package csvfile
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// CleanText returns text in the form of a cell: in Unicode NFC, without surrounding white space.
+func CleanText(text string) string { return strings.TrimSpace(norm.NFC.String(text)) }
+
+// FoldName returns name in lower case, with an underscore for each run of white space.
+func FoldName(name string) string {
+	return strings.ToLower(strings.Join(strings.Fields(name), "_"))
+}
+
+// CollapseName is FoldName that also treats underscores as white space. It maps
+// distinct columns, such as drug_1 and drug___1, to one name.
+func CollapseName(name string) string { return FoldName(strings.ReplaceAll(name, "_", " ")) }
+
+// MatchColumns returns the names that a column name or a path.Match pattern
+// selects. It compares by FoldName only if nothing matches as written, so
+// folding never adds columns to a match.
+func (t *Table) MatchColumns(pattern string) []string {
+	pattern = CleanText(pattern)
+	folded := FoldName(pattern)
+	// Names precede patterns, because a name such as "mass [kg]" is also a pattern.
+	if indexes, err := t.FindColumns([]string{pattern}); err == nil && pattern != "" {
+		return []string{t.Names[indexes[0]]}
+	}
+	matches := t.filterNames(func(name string) bool { return matchPattern(pattern, name) })
+	// Folding would turn the character class [A-Z] into another one.
+	if len(matches) > 0 || strings.Contains(pattern, "[") || !strings.ContainsAny(pattern, "*?") {
+		return matches
+	}
+	return t.filterNames(func(name string) bool { return matchPattern(folded, FoldName(name)) })
+}
+
+func (t *Table) filterNames(isMatch func(name string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(t.Names), func(name string) bool { return name == "" || !isMatch(name) })
+}
+
+func matchPattern(pattern, name string) bool {
+	// To path.Match, a slash is a separator that no wildcard matches.
+	isMatch, err := path.Match(strings.ReplaceAll(pattern, "/", "\x00"), strings.ReplaceAll(name, "/", "\x00"))
+	return err == nil && isMatch
+}

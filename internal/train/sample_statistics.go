@@ -1,0 +1,70 @@
+package train
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"gonum.org/v1/gonum/stat"
+)
+
+// missingCodePattern matches the numbers that data sets conventionally use for a missing value.
+var missingCodePattern = regexp.MustCompile(`^(-99+|999+)$`)
+
+// fitStatistics sets the mean and the scale of the features, and of a numeric label.
+func (s *Spec) fitStatistics(table *Table) error {
+	valuesByColumn := map[string][]float32{}
+	for i, column := range table.columns {
+		values := slices.DeleteFunc(slices.Clone(table.values[i]), isNaN)
+		if len(values) == 0 {
+			return fmt.Errorf("column %q has no values: remove it, or leave it out of fields", column.Name)
+		}
+		if _, isDeclared := s.MissingValues[column.Name]; !isDeclared {
+			if code, ok := findMissingCode(values); ok {
+				return fmt.Errorf("column %q: %s is far from all other values, and may mark a missing value: list it under missing_values, or set missing_values: [] if it is a measurement", column.Name, code)
+			}
+		}
+		valuesByColumn[column.Name] = values
+	}
+	for i, feature := range s.Features {
+		s.Features[i].fitStandardization(valuesByColumn[feature.Name])
+	}
+	if s.Label.Scale = 1; len(s.Classes) == 0 {
+		s.Label.fitStandardization(valuesByColumn[s.Label.Name])
+	}
+	return nil
+}
+
+// findMissingCode returns a value such as -999 that is the only negative one, or
+// is further from the other values than those are from each other.
+func findMissingCode(values []float32) (string, bool) {
+	formatValue := func(value float32) string { return strconv.FormatFloat(float64(value), 'f', -1, 32) }
+	isCode := func(value float32) bool { return missingCodePattern.MatchString(formatValue(value)) }
+	distinct := slices.Compact(slices.Sorted(slices.Values(values)))
+	others := slices.DeleteFunc(slices.Clone(distinct), isCode)
+	if len(others) == 0 {
+		return "", false
+	}
+	lowest, highest := others[0], others[len(others)-1]
+	for _, extreme := range []float32{distinct[0], distinct[len(distinct)-1]} {
+		if max(lowest-extreme, extreme-highest) > highest-lowest || extreme < 0 && lowest >= 0 {
+			return formatValue(extreme), true
+		}
+	}
+	return "", false
+}
+
+// fitStandardization takes the values that are not missing.
+func (c *Column) fitStandardization(values []float32) {
+	encoded := make([]float64, len(values))
+	for i, value := range values {
+		encoded[i] = float64(c.encodeValue(value))
+	}
+	mean, variance := stat.PopMeanVariance(encoded, nil)
+	c.Mean, c.Scale = float32(mean), float32(math.Sqrt(variance))
+	if !(c.Scale > 0) {
+		c.Scale = 1
+	}
+}
