@@ -3,36 +3,57 @@ package client
 import (
 	"context"
 	"errors"
-	"io"
 	"sync"
 	"time"
 )
 
-// timeoutPerByte is 1 s per MB.
-const timeoutPerByte = time.Microsecond
+const (
+	// roundTripsPerTimeout of the link's round trips are added to every timeout.
+	roundTripsPerTimeout = 3
+	// maxSendTimePerByte is 64 kbit/s less a fifth for packet headers. Written bytes
+	// wait in buffers that show no progress, so they are allowed this much time.
+	maxSendTimePerByte = 156 * time.Microsecond
+	// minHandshakeBytes cross the link in a handshake, whose duration therefore bounds the time per byte.
+	minHandshakeBytes = 512
+)
 
-var errAttemptTimeout = errors.New("no reply within the attempt timeout")
+var errAttemptTimeout = errors.New("no progress within the attempt timeout")
 
-// attemptContext is the context of one attempt. Unlike a context with a
-// deadline, its timeout can grow, because a response's size is not known in advance.
+// attemptLimits are the times for which an attempt may make no progress, before the allowances for the link.
+type attemptLimits struct {
+	// handshakeTimeout applies until the attempt has a connection, and replyTimeout afterwards.
+	handshakeTimeout, replyTimeout time.Duration
+	// onSlow, if set, is called once after slowTimeout. It must not block.
+	onSlow      func()
+	slowTimeout time.Duration
+}
+
+// attemptContext is the context of one attempt. It ends when the attempt stops making progress.
 type attemptContext struct {
 	context.Context
 	server *server
-	// session is nil for a pooled call.
-	session *sessionCache
-	cancel  context.CancelCauseFunc
+	link   *link
+	cancel context.CancelCauseFunc
+	// hasDelivered reports that a stream passed a message to the caller.
+	hasDelivered bool
+	// responseTime is when the latest response began.
+	responseTime time.Time
 
-	mutex    sync.Mutex
-	timer    *time.Timer
-	deadline time.Time
+	mutex        sync.Mutex
+	limits       attemptLimits
+	timer        *time.Timer
+	progressTime time.Time
+	// unansweredBytes were written, and their response has not begun.
+	unansweredBytes               int
+	isConnected, isPaused, isSlow bool
 }
 
 type attemptContextKey struct{}
 
-func newAttemptContext(parent context.Context, target *server, session *sessionCache, timeout time.Duration) *attemptContext {
-	a := &attemptContext{server: target, session: session, deadline: time.Now().Add(timeout)}
+func newAttemptContext(parent context.Context, target *server, link *link, limits attemptLimits) *attemptContext {
+	a := &attemptContext{server: target, link: link, limits: limits}
 	a.Context, a.cancel = context.WithCancelCause(parent)
-	a.timer = time.AfterFunc(timeout, func() { a.cancel(errAttemptTimeout) })
+	a.recordProgress(func() { a.timer = time.AfterFunc(time.Hour, a.checkProgress) })
 	return a
 }
 
@@ -44,42 +65,74 @@ func (a *attemptContext) Value(key any) any {
 	return a.Context.Value(key)
 }
 
-// extendTimeout allows for the transfer of byteCount more bytes.
-func (a *attemptContext) extendTimeout(byteCount int) {
+// recordProgress runs update under the mutex, and restarts the timeouts.
+func (a *attemptContext) recordProgress(update func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.deadline = a.deadline.Add(time.Duration(byteCount) * timeoutPerByte)
-	a.timer.Reset(time.Until(a.deadline))
+	update()
+	a.progressTime = time.Now()
+	a.enforceLimitsLocked(0)
+}
+
+// recordRead keeps the allowance for written bytes, because a session ticket can overtake them.
+func (a *attemptContext) recordRead() { a.recordProgress(func() {}) }
+
+func (a *attemptContext) recordResponse() {
+	a.recordProgress(func() { a.unansweredBytes, a.responseTime = 0, time.Now() })
+}
+
+func (a *attemptContext) recordWrite(byteCount int) {
+	// Socket buffers hold no more than this, so earlier bytes have been delivered.
+	const maxBufferedBytes = 8 << 20
+	a.recordProgress(func() { a.unansweredBytes = min(a.unansweredBytes+byteCount, maxBufferedBytes) })
+}
+
+func (a *attemptContext) setConnected(isConnected bool) {
+	a.recordProgress(func() { a.isConnected, a.unansweredBytes = isConnected, 0 })
+}
+
+func (a *attemptContext) checkProgress() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.enforceLimitsLocked(time.Since(a.progressTime))
+}
+
+func (a *attemptContext) enforceLimitsLocked(silence time.Duration) {
+	if a.isPaused {
+		a.timer.Stop()
+		return
+	}
+	roundTrip, byteCount := a.link.getRoundTrip(), time.Duration(a.unansweredBytes)
+	timeout := a.limits.handshakeTimeout
+	if a.isConnected {
+		timeout = a.limits.replyTimeout
+	}
+	timeout += roundTripsPerTimeout*roundTrip + byteCount*maxSendTimePerByte
+	if silence >= timeout {
+		a.cancel(errAttemptTimeout)
+		return
+	}
+	if a.limits.onSlow != nil && !a.isSlow {
+		slowTimeout := a.limits.slowTimeout + byteCount*min(roundTrip/minHandshakeBytes, maxSendTimePerByte)
+		if a.isSlow = silence >= slowTimeout; a.isSlow {
+			a.limits.onSlow()
+		} else {
+			timeout = min(timeout, slowTimeout)
+		}
+	}
+	a.timer.Reset(timeout - silence)
 }
 
 // runWithoutTimeout runs the caller's handler of a stream message, and then
 // allows nextTimeout for the next message.
 func (a *attemptContext) runWithoutTimeout(nextTimeout time.Duration, handle func() error) error {
-	a.timer.Stop()
-	err := handle()
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.deadline = time.Now().Add(nextTimeout)
-	a.timer.Reset(nextTimeout)
-	return err
+	a.hasDelivered = true
+	a.recordProgress(func() { a.isPaused = true })
+	defer a.recordProgress(func() { a.isPaused, a.limits.replyTimeout = false, nextTimeout })
+	return handle()
 }
 
 func (a *attemptContext) releaseResources() {
-	a.timer.Stop()
+	a.recordProgress(func() { a.isPaused = true })
 	a.cancel(nil)
-}
-
-// timeoutExtendingReader extends an attempt's timeout for each byte read, so a
-// stalled transfer times out however large it claims to be.
-type timeoutExtendingReader struct {
-	io.Reader
-	attempt *attemptContext
-}
-
-func (r timeoutExtendingReader) Read(buffer []byte) (int, error) {
-	count, err := r.Reader.Read(buffer)
-	if count > 0 {
-		r.attempt.extendTimeout(count)
-	}
-	return count, err
 }

@@ -23,7 +23,7 @@ func (c *Client) WriteBatch(ctx context.Context, writes []*fedfencev1.SignedPayl
 		largestSize = max(largestSize, len(write.GetPayload())+len(write.GetSignature()))
 	}
 	return sendBatches(writes, min(maxBatchLength, 1+maxBatchBytes/largestSize), func(batch []*fedfencev1.SignedPayload) ([]*fedfencev1.WriteOutcome, error) {
-		response, err := callLedger(ctx, c, call{operation: "WriteBatch", extraTimeout: slowCallTimeout}, options,
+		response, err := callLedger(ctx, c, call{operation: "WriteBatch", extraTimeout: slowCallTimeout, isConsentWrite: true}, options,
 			func(ctx context.Context, services *controlServices) (*fedfencev1.WriteBatchResponse, error) {
 				return services.patient.WriteBatch(ctx, &fedfencev1.WriteBatchRequest{Writes: batch})
 			})

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
+	"slices"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -53,8 +53,8 @@ type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Observer receives every attempt of every call, on the calling goroutine.
 	Observer func(Attempt)
-	// AttemptTimeout is the timeout of an attempt before the allowance of 1 s
-	// per MB. It starts after any wait for a pooled connection. The default is 1 s.
+	// AttemptTimeout is how long a first attempt may make no progress, before the allowances
+	// for the link. It starts after any wait for a pooled connection. The default is 1 s.
 	AttemptTimeout time.Duration
 	// MaxPooledConnections bounds the pooled connections to one server. Audits and consent receipts use at most
 	// an eighth of them. The default is 256.
@@ -80,17 +80,17 @@ type Client struct {
 	options Options
 
 	ledgers, aggregators []*server
-	// ledgerTLS and aggregatorTLS have no session cache: each dial supplies its owner's.
-	ledgerTLS, aggregatorTLS *tls.Config
-	controlTransport         *http.Transport
-	pooledAggregatorSession  sessionCache
 }
 
-// server is a ledger replica, which has services, or an aggregator, which has a pool.
+// server is a ledger replica, which has services, or an aggregator.
 type server struct {
 	protocol.Server
 	services *controlServices
-	pool     *connectionPool
+	// tls has no session cache: each dial supplies its owner's link.
+	tls *tls.Config
+	// pool and pooledLink serve pooled calls. The servers of a role share pooledLink.
+	pool       connectionPool
+	pooledLink *link
 	// An audit takes a slot of auditQueue, which only replicas have, before one of queue.
 	queue, auditQueue *attemptQueue
 }
@@ -117,23 +117,22 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{
-		cluster: cluster, options: options,
-		ledgerTLS:     newTLSConfig(roots, protocol.LedgerServerName),
-		aggregatorTLS: newTLSConfig(roots, protocol.AggregatorServerName),
-	}
+	c := &Client{cluster: cluster, options: options}
+	ledgerTLS, aggregatorTLS := newTLSConfig(roots, protocol.LedgerServerName), newTLSConfig(roots, protocol.AggregatorServerName)
 	if options.Credential != nil {
-		c.ledgerTLS.Certificates = []tls.Certificate{*options.Credential}
+		ledgerTLS.Certificates = []tls.Certificate{*options.Credential}
 	}
-	c.controlTransport = c.newControlTransport()
+	ledgerLink, aggregatorLink := &link{isPooled: true}, &link{isPooled: true}
 	for _, ledger := range cluster.Ledgers {
 		c.ledgers = append(c.ledgers, &server{
-			Server: ledger, services: newControlServices(c, ledger.Address),
+			Server: ledger, services: newControlServices(c, ledger.Address), tls: ledgerTLS, pooledLink: ledgerLink,
 			queue: newAttemptQueue(options.MaxPooledConnections), auditQueue: newAttemptQueue(max(1, options.MaxPooledConnections/auditShareDivisor)),
 		})
 	}
 	for _, aggregator := range cluster.Aggregators {
-		c.aggregators = append(c.aggregators, &server{Server: aggregator, pool: new(connectionPool), queue: newAttemptQueue(options.MaxPooledConnections)})
+		c.aggregators = append(c.aggregators, &server{
+			Server: aggregator, tls: aggregatorTLS, pooledLink: aggregatorLink, queue: newAttemptQueue(options.MaxPooledConnections),
+		})
 	}
 	return c, nil
 }
@@ -143,8 +142,7 @@ func (c *Client) Cluster() *protocol.Cluster { return c.cluster }
 
 // Close closes the pooled connections that no call is using.
 func (c *Client) Close() {
-	c.controlTransport.CloseIdleConnections()
-	for _, aggregator := range c.aggregators {
-		aggregator.pool.closeIdleConnections()
+	for _, target := range slices.Concat(c.ledgers, c.aggregators) {
+		target.pool.closeIdleConnections()
 	}
 }

@@ -5,8 +5,11 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/netconn"
 )
@@ -22,38 +25,74 @@ func newTLSConfig(roots *x509.CertPool, serverName string) *tls.Config {
 	}
 }
 
-// sessionCache holds one TLS session. All servers of a role share a server
-// name and ticket keys, so one session resumes at any of them.
-type sessionCache struct {
+// link is what a Patient, a Device or a pool remembers of its path to the servers of
+// one role. They share a server name and ticket keys, so one TLS session resumes at any of them.
+type link struct {
 	session atomic.Pointer[tls.ClientSessionState]
+	// roundTrip is the longest step of the latest connection set-up, which includes the server's queue.
+	roundTrip atomic.Int64
+	isPooled  bool
 }
 
-func (c *sessionCache) Get(string) (*tls.ClientSessionState, bool) {
-	session := c.session.Load()
+func (l *link) Get(string) (*tls.ClientSessionState, bool) {
+	session := l.session.Load()
 	return session, session != nil
 }
 
-func (c *sessionCache) Put(_ string, session *tls.ClientSessionState) { c.session.Store(session) }
+func (l *link) Put(_ string, session *tls.ClientSessionState) { l.session.Store(session) }
+
+func (l *link) getRoundTrip() time.Duration { return time.Duration(l.roundTrip.Load()) }
+
+// progressSocket reports transfers to the attempt that uses it. It is below TLS,
+// because a slow link needs seconds for one record.
+type progressSocket struct {
+	net.Conn
+	attempt *attemptContext
+}
+
+func (s *progressSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	if count > 0 {
+		s.attempt.recordRead()
+	}
+	return count, err
+}
+
+func (s *progressSocket) Write(data []byte) (int, error) {
+	s.attempt.recordWrite(len(data))
+	return s.Conn.Write(data)
+}
 
 // connection is a TLS connection for requests and responses in turn, used by one goroutine at a time.
 type connection struct {
 	*tls.Conn
-	socket netconn.Coalescing
+	socket   netconn.Coalescing
+	progress progressSocket
+	server   *server
+	// idleTime is when the connection last entered a pool.
+	idleTime time.Time
 }
 
-func (c *Client) dialTLS(ctx context.Context, address string, template *tls.Config, session *sessionCache) (*connection, error) {
-	socket, err := c.options.Dial(ctx, "tcp", address)
+func (c *Client) dialTLS(attempt *attemptContext) (*connection, error) {
+	attempt.setConnected(false)
+	startTime := time.Now()
+	socket, err := c.options.Dial(attempt, "tcp", attempt.server.Address)
 	if err != nil {
 		return nil, err
 	}
-	config := template.Clone()
-	config.ClientSessionCache = session
-	conn := &connection{socket: netconn.Coalescing{Conn: socket}}
+	dialDuration := time.Since(startTime)
+	attempt.link.roundTrip.Store(int64(max(dialDuration, attempt.link.getRoundTrip())))
+	config := attempt.server.tls.Clone()
+	config.ClientSessionCache = attempt.link
+	conn := &connection{progress: progressSocket{socket, attempt}, server: attempt.server}
+	conn.socket.Conn = &conn.progress
 	conn.Conn = tls.Client(&conn.socket, config)
-	if err := conn.HandshakeContext(ctx); err != nil {
+	defer context.AfterFunc(attempt, conn.closeSocket)()
+	if err := conn.Handshake(); err != nil {
 		conn.closeSocket()
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
+	attempt.link.roundTrip.Store(int64(max(dialDuration, time.Since(startTime)-dialDuration)))
 	return conn, nil
 }
 
@@ -61,30 +100,45 @@ func (c *Client) dialTLS(ctx context.Context, address string, template *tls.Conf
 // HTTP messages delimit themselves, and the alert would wake the server once more.
 func (c *connection) closeSocket() { _ = c.socket.Close() }
 
-// connectionPool keeps the idle pooled connections to one aggregator.
+// connectionPool keeps idle connections, oldest first.
 type connectionPool struct {
 	mutex sync.Mutex
 	idle  []*connection
 }
 
-// takeConnection returns the most recently used idle connection, or nil if the caller must dial.
-func (p *connectionPool) takeConnection() *connection {
+// takeConnection returns the most recently used connection to target, or nil if the caller must dial.
+func (p *connectionPool) takeConnection(target *server) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var conn *connection
-	if last := len(p.idle) - 1; last >= 0 {
-		conn, p.idle[last] = p.idle[last], nil
-		p.idle = p.idle[:last]
+	for index, conn := range slices.Backward(p.idle) {
+		if conn.server == target {
+			p.idle = slices.Delete(p.idle, index, index+1)
+			return conn
+		}
 	}
-	return conn
+	return nil
 }
 
-// returnConnection keeps conn for reuse, unless it is nil.
+// findConnectedServer returns the name of a server that has an idle connection, or "".
+func (p *connectionPool) findConnectedServer() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idle) == 0 {
+		return ""
+	}
+	return p.idle[len(p.idle)-1].server.Name
+}
+
+// returnConnection keeps conn for reuse, and closes one that a past burst left behind.
 func (p *connectionPool) returnConnection(conn *connection) {
-	if conn != nil {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.idle = append(p.idle, conn)
+	const idleTimeout = 3 * time.Minute
+	conn.progress.attempt, conn.idleTime = nil, time.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.idle = append(p.idle, conn)
+	if oldest := p.idle[0]; conn.idleTime.Sub(oldest.idleTime) > idleTimeout {
+		oldest.closeSocket()
+		p.idle = slices.Delete(p.idle, 0, 1)
 	}
 }
 

@@ -1,11 +1,11 @@
 package client
 
 import (
-	"bufio"
 	"context"
+	"errors"
 	"io"
-	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,8 +19,6 @@ const (
 	// slowCallTimeout is added to the attempt timeout of calls that scan a
 	// study, verify a batch or store a model on several replicas.
 	slowCallTimeout = 4 * time.Second
-	// pooledIdleTimeout closes pooled control connections that a burst left behind.
-	pooledIdleTimeout = 30 * time.Second
 )
 
 // controlServices are the Connect clients of one ledger replica.
@@ -52,77 +50,76 @@ func newControlServices(c *Client, address string) *controlServices {
 	}
 }
 
-// newControlTransport returns the pool of control connections. It uses
+// controlHTTPClient sends a Connect request in the connection mode of its attempt. It uses
 // HTTP/1.1, where a timeout closes the connection: a dead one delays only one attempt.
-func (c *Client) newControlTransport() *http.Transport {
-	config := c.ledgerTLS.Clone()
-	config.ClientSessionCache = new(sessionCache)
-	// net/http detaches a dial from its request, so dials need their own timeout.
-	dialTimeout := c.options.AttemptTimeout + slowCallTimeout
-	return &http.Transport{
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-			defer cancel()
-			return c.options.Dial(ctx, network, address)
-		},
-		TLSClientConfig:     config,
-		TLSHandshakeTimeout: dialTimeout,
-		DisableCompression:  true,
-		MaxConnsPerHost:     c.options.MaxPooledConnections,
-		MaxIdleConnsPerHost: c.options.MaxPooledConnections,
-		IdleConnTimeout:     pooledIdleTimeout,
-	}
-}
-
-// controlHTTPClient sends a Connect request in the connection mode of its attempt.
 type controlHTTPClient struct{ client *Client }
 
 func (h controlHTTPClient) Do(request *http.Request) (*http.Response, error) {
 	attempt := request.Context().Value(attemptContextKey{}).(*attemptContext)
-	attempt.extendTimeout(int(max(request.ContentLength, 0)))
-	var response *http.Response
-	var err error
-	if attempt.session == nil {
-		response, err = h.client.controlTransport.RoundTrip(request)
-	} else {
-		response, err = h.sendOnNewConnection(attempt, request)
+	pool := &attempt.server.pool
+	if !attempt.link.isPooled {
+		pool, request.Close = new(connectionPool), true
 	}
+	message := requestBuffers.Get()
+	defer requestBuffers.Put(message)
+	if err := request.Write(message); err != nil {
+		return nil, err
+	}
+	stream, err := h.client.sendRequest(attempt, pool, message.B)
 	if err != nil {
 		return nil, err
 	}
-	response.Body = struct {
-		io.Reader
-		io.Closer
-	}{timeoutExtendingReader{response.Body, attempt}, response.Body}
+	response, err := http.ReadResponse(stream.Reader, request)
+	if err != nil {
+		return nil, err
+	}
+	response.Body = &responseBody{body: response.Body, stream: stream, keepAlive: !request.Close && !response.Close}
 	return response, nil
 }
 
-// sendOnNewConnection uses a connection that ends with the attempt.
-func (h controlHTTPClient) sendOnNewConnection(attempt *attemptContext, request *http.Request) (*http.Response, error) {
-	conn, err := h.client.dialTLS(attempt, attempt.server.Address, h.client.ledgerTLS, attempt.session)
-	if err != nil {
-		return nil, err
+// responseBody releases its stream at the end of the body, or when it is closed before that.
+type responseBody struct {
+	body      io.Reader
+	stream    *responseStream
+	keepAlive bool
+}
+
+func (b *responseBody) Read(buffer []byte) (int, error) {
+	if b.stream == nil {
+		return 0, io.EOF
 	}
-	context.AfterFunc(attempt, conn.closeSocket)
-	request.Close = true
-	if err := request.Write(conn); err != nil {
-		return nil, err
+	count, err := b.body.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		b.stream.releaseConnection(b.keepAlive)
+		b.stream = nil
 	}
-	return http.ReadResponse(bufio.NewReader(conn), request)
+	return count, err
+}
+
+func (b *responseBody) Close() error {
+	if b.stream != nil {
+		b.stream.releaseConnection(false)
+		b.stream = nil
+	}
+	return nil
 }
 
 // callLedger retries a unary call on the ledger replicas.
 func callLedger[Response any](ctx context.Context, c *Client, call call, options []CallOption,
 	send func(context.Context, *controlServices) (*Response, error),
 ) (*Response, error) {
-	var response *Response
+	// The attempts of a consent write overlap.
+	var result atomic.Pointer[Response]
 	call.servers = c.ledgers
-	err := c.retryCall(ctx, call, options, func(attempt *attemptContext) (err error) {
-		response, err = send(attempt, attempt.server.services)
+	err := c.retryCall(ctx, call, options, func(attempt *attemptContext) error {
+		response, err := send(attempt, attempt.server.services)
+		if err == nil {
+			result.Store(response)
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return response, nil
+	return result.Load(), nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,15 +11,25 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+const (
+	checkInOperation = "CheckIn"
+	// A check-in and an upload end after this many failed attempts, which bounds a device's traffic in a round.
+	checkInRetryBudget = 5
+	uploadRetryBudget  = 8
+)
+
 // Device checks in and uploads with one device key. It does not check consent:
 // train through a Participant, which does. A Device is safe for concurrent use,
-// so it can serve several studies at once. While idle it holds only its token
-// and its TLS session.
+// so it can serve several studies at once, and they share its connections. While
+// idle it holds only its token and its TLS session.
 type Device struct {
-	client  *Client
-	key     protocol.Signer
-	token   atomic.Pointer[protocol.MAC]
-	session sessionCache
+	client *Client
+	key    protocol.Signer
+	token  atomic.Pointer[protocol.MAC]
+	link   link
+	// pool is emptied when userCount, the number of calls and connected Selections, reaches 0.
+	pool      connectionPool
+	userCount atomic.Int32
 }
 
 // NewDevice returns the device that signs with key.
@@ -30,37 +41,55 @@ type Selection struct {
 	*protocol.Assignment
 	Study, Mandate uint32
 	// Server is the name of the aggregator that selected the device.
-	Server      string
+	Server string
+	// ReceiveTime is the end of the model's download.
 	ReceiveTime time.Time
 
 	device *Device
-	kept   atomic.Pointer[connection]
+	// responseTime is the start of the download, which corresponds to TimeMs.
+	responseTime   time.Time
+	isV2           bool
+	isDisconnected atomic.Bool
 }
 
-// CheckIn asks to join the study's open round under the mandate with the given
-// index. While the study has no open round, it retries until ctx ends. A device
-// that is not selected gets a *protocol.Refusal.
+// CheckIn asks at once to join the study's open round under the mandate with the
+// given index. While the study has no open round, it retries until ctx ends. A
+// device that is not selected gets a *protocol.Refusal. To keep appointments, use a Pacer.
 func (d *Device) CheckIn(ctx context.Context, study, mandateIndex uint32, options ...CallOption) (*Selection, error) {
-	selection := &Selection{Study: study, Mandate: mandateIndex, device: d}
-	err := d.client.retryCall(ctx, d.newCall("CheckIn"), options, func(attempt *attemptContext) error {
+	return d.retryCheckIn(ctx, d.newCall(checkInOperation, checkInRetryBudget), protocol.CheckIn{Study: study, Mandate: mandateIndex}, options)
+}
+
+func (d *Device) retryCheckIn(ctx context.Context, call call, checkIn protocol.CheckIn, options []CallOption) (*Selection, error) {
+	selection := &Selection{Study: checkIn.Study, Mandate: checkIn.Mandate, device: d}
+	d.userCount.Add(1)
+	// An open connection saves a handshake, which is most of a check-in's cost.
+	call.firstServer = cmp.Or(d.pool.findConnectedServer(), call.firstServer)
+	checkIn.Key = d.key.PublicKey()
+	err := d.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
 		token := d.token.Load()
-		err := selection.sendCheckIn(attempt, token)
+		checkIn.V2 = true
+		err := selection.sendCheckIn(attempt, checkIn, token)
+		// During a rolling upgrade, an aggregator may not know the path yet.
+		if isRefusal(err, protocol.CodeMalformed) {
+			checkIn.V2 = false
+			err = selection.sendCheckIn(attempt, checkIn, token)
+		}
 		if token != nil && isRefusal(err, protocol.CodeBadSignature) {
 			d.token.CompareAndSwap(token, nil)
-			return selection.sendCheckIn(attempt, nil)
+			return selection.sendCheckIn(attempt, checkIn, nil)
 		}
 		return err
 	})
 	if err != nil {
+		selection.Disconnect()
 		return nil, err
 	}
 	return selection, nil
 }
 
 // sendCheckIn proves the key with token, or with a signature if token is nil.
-func (s *Selection) sendCheckIn(attempt *attemptContext, token *protocol.MAC) error {
+func (s *Selection) sendCheckIn(attempt *attemptContext, checkIn protocol.CheckIn, token *protocol.MAC) error {
 	device := s.device
-	checkIn := protocol.CheckIn{Study: s.Study, Mandate: s.Mandate, Key: device.key.PublicKey()}
 	if token != nil {
 		checkIn.Proof = token[:]
 	} else {
@@ -69,16 +98,18 @@ func (s *Selection) sendCheckIn(attempt *attemptContext, token *protocol.MAC) er
 			return finalError{fmt.Errorf("sign check-in: %w", err)}
 		}
 	}
-	request := buildDeviceRequest(protocol.CheckInPath, false, checkIn.Append(make([]byte, 0, 160)), nil)
+	path, parseAssignment := protocol.CheckInPath, protocol.ParseAssignment
+	if checkIn.V2 {
+		path, parseAssignment = protocol.CheckInPathV2, protocol.ParseAssignmentV2
+	}
+	request := buildDeviceRequest(path, false, checkIn.Append(make([]byte, 0, 256)), nil)
 	defer requestBuffers.Put(request)
-	body, conn, err := device.client.sendDeviceRequest(attempt, nil, request.B)
+	body, err := device.sendRequest(attempt, request.B)
 	if err != nil {
 		return err
 	}
-	s.kept.Store(conn)
-	s.Server, s.ReceiveTime = attempt.server.Name, time.Now()
-	if s.Assignment, err = protocol.ParseAssignment(body); err != nil {
-		s.Disconnect()
+	s.Server, s.ReceiveTime, s.responseTime, s.isV2 = attempt.server.Name, time.Now(), attempt.responseTime, checkIn.V2
+	if s.Assignment, err = parseAssignment(body); err != nil {
 		return err
 	}
 	if token == nil || *token != s.Token {
@@ -95,14 +126,14 @@ func (s *Selection) GetDeadline() time.Time { return s.convertLedgerTime(s.Close
 // after the assignment, below the range of time.Duration.
 func (s *Selection) convertLedgerTime(timeMs int64) time.Time {
 	const centuryMs = 100 * 365 * 24 * 60 * 60 * 1000
-	return s.ReceiveTime.Add(time.Duration(min(timeMs-s.TimeMs, centuryMs)) * time.Millisecond)
+	return s.responseTime.Add(time.Duration(min(timeMs-s.TimeMs, centuryMs)) * time.Millisecond)
 }
 
 // NewUpload returns the unsigned upload of a quantized update. It does not copy payload.
 func (s *Selection) NewUpload(weight uint32, payload []byte) *protocol.Upload {
 	return &protocol.Upload{
 		Study: s.Study, Round: s.Round, ParentModelHash: s.ParentModelHash, TermsVersion: s.TermsVersion,
-		Mandate: s.Mandate, Weight: weight, Key: s.device.key.PublicKey(), Ticket: s.Ticket, Payload: payload,
+		Mandate: s.Mandate, Weight: weight, Key: s.device.key.PublicKey(), Ticket: s.Ticket, Payload: payload, V2: s.isV2,
 	}
 }
 
@@ -120,41 +151,46 @@ func (d *Device) SignUpload(upload *protocol.Upload) error {
 // device, and then disconnects. Success means accepted, not yet included in a
 // version. Sending the same upload again, also concurrently, changes nothing.
 func (s *Selection) Upload(ctx context.Context, upload *protocol.Upload, options ...CallOption) error {
-	defer s.Disconnect()
-	call := s.device.newCall("Upload")
+	device := s.device
+	device.userCount.Add(1)
+	defer device.releaseConnections()
+	s.Disconnect()
+	call := device.newCall("Upload", uploadRetryBudget)
 	call.firstServer = s.Server
-	header := *upload
-	header.Payload = nil
+	header, path := *upload, protocol.UploadPath
+	if header.Payload = nil; header.V2 {
+		path = protocol.UploadPathV2
+	}
 	// A server that closes first needs no further wakeup, and frees the device's port at once.
-	closeConnection := call.session != nil
-	request := buildDeviceRequest(protocol.UploadPath, closeConnection, header.Append(make([]byte, 0, protocol.MaxUploadHeaderSize)), upload.Payload)
+	closeConnection := call.link != nil && device.userCount.Load() == 1
+	request := buildDeviceRequest(path, closeConnection, header.Append(make([]byte, 0, protocol.MaxUploadHeaderSize)), upload.Payload)
 	defer requestBuffers.Put(request)
-	return s.device.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
-		var kept *connection
-		if attempt.server.Name == s.Server {
-			kept = s.kept.Swap(nil)
-		}
-		_, conn, err := s.device.client.sendDeviceRequest(attempt, kept, request.B)
-		if conn != nil {
-			conn.closeSocket()
-		}
+	return device.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
+		_, err := device.sendRequest(attempt, request.B)
 		return err
 	})
 }
 
-// Disconnect closes the connection kept from the check-in. A later Upload opens another.
+// Disconnect closes the connection kept from the check-in, once no other study
+// of the device needs it. A later Upload opens another.
 func (s *Selection) Disconnect() {
-	if conn := s.kept.Swap(nil); conn != nil {
-		conn.closeSocket()
+	if !s.isDisconnected.Swap(true) {
+		s.device.releaseConnections()
 	}
 }
 
-func (d *Device) newCall(operation string) call {
-	return call{operation: operation, servers: d.client.aggregators, session: d.client.selectSession(&d.session)}
+func (d *Device) releaseConnections() {
+	if d.userCount.Add(-1) == 0 {
+		d.pool.closeIdleConnections()
+	}
 }
 
-// selectSession returns own in PerDevice mode, and otherwise nil, which selects the pool.
-func (c *Client) selectSession(own *sessionCache) *sessionCache {
+func (d *Device) newCall(operation string, retryBudget int) call {
+	return call{operation: operation, servers: d.client.aggregators, link: d.client.selectLink(&d.link), retryBudget: retryBudget}
+}
+
+// selectLink returns own in PerDevice mode, and otherwise nil, which selects the pool.
+func (c *Client) selectLink(own *link) *link {
 	if c.options.Connections == Pooled {
 		return nil
 	}

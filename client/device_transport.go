@@ -2,12 +2,10 @@ package client
 
 import (
 	"bufio"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"strconv"
-	"sync"
 
 	"github.com/valyala/bytebufferpool"
 	"github.com/valyala/fasthttp"
@@ -15,10 +13,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-var (
-	requestBuffers  bytebufferpool.Pool
-	responseReaders = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
-)
+var requestBuffers bytebufferpool.Pool
 
 // buildDeviceRequest returns an HTTP request whose body is header followed by
 // payload. It is the same for every aggregator, and contiguous, so that it
@@ -35,85 +30,27 @@ func buildDeviceRequest(path string, closeConnection bool, header, payload []byt
 	return buffer
 }
 
-// deviceResponse is the outcome of one exchange with an aggregator.
-type deviceResponse struct {
-	// body is set after status 200.
-	body []byte
-	// conn is nil unless it can carry another request, in which case the receiver owns it.
-	conn *connection
-	// started reports whether any byte of the response arrived.
-	started bool
-}
-
-// sendDeviceRequest takes ownership of kept, which is an earlier connection to
-// the attempt's server or nil. It returns a connection only to a per-device
-// attempt that succeeds.
-func (c *Client) sendDeviceRequest(attempt *attemptContext, kept *connection, request []byte) ([]byte, *connection, error) {
-	attempt.extendTimeout(len(request))
-	if attempt.session == nil {
-		pool := attempt.server.pool
-		response, err := c.exchangeOrRedial(attempt, pool.takeConnection(), &c.pooledAggregatorSession, request)
-		pool.returnConnection(response.conn)
-		return response.body, nil, err
+// sendRequest returns the body of a response with status 200.
+func (d *Device) sendRequest(attempt *attemptContext, request []byte) ([]byte, error) {
+	pool := &d.pool
+	if attempt.link.isPooled {
+		pool = &attempt.server.pool
 	}
-	response, err := c.exchangeOrRedial(attempt, kept, attempt.session, request)
-	if err != nil && response.conn != nil {
-		response.conn.closeSocket()
-		response.conn = nil
-	}
-	return response.body, response.conn, err
-}
-
-// exchangeOrRedial replaces a reused connection that the server has closed,
-// which it may do at any time between requests. That is not a failed attempt.
-func (c *Client) exchangeOrRedial(attempt *attemptContext, reused *connection, session *sessionCache, request []byte) (deviceResponse, error) {
-	if reused != nil {
-		response, err := exchangeMessages(attempt, reused, request)
-		if response.started || attempt.Err() != nil {
-			return response, err
-		}
-	}
-	conn, err := c.dialTLS(attempt, attempt.server.Address, c.aggregatorTLS, session)
+	stream, err := d.client.sendRequest(attempt, pool, request)
 	if err != nil {
-		return deviceResponse{}, err
+		return nil, err
 	}
-	return exchangeMessages(attempt, conn, request)
-}
-
-// exchangeMessages closes conn unless it returns it in the response.
-func exchangeMessages(attempt *attemptContext, conn *connection, request []byte) (response deviceResponse, err error) {
-	reader := responseReaders.Get().(*bufio.Reader)
-	reader.Reset(timeoutExtendingReader{conn, attempt})
 	message := fasthttp.AcquireResponse()
-	stopClosing := context.AfterFunc(attempt, conn.closeSocket)
-	reusable := false
-	defer func() {
-		if stopClosing() && reusable {
-			response.conn = conn
-		} else {
-			conn.closeSocket()
-		}
-		fasthttp.ReleaseResponse(message)
-		reader.Reset(nil)
-		responseReaders.Put(reader)
-	}()
-
-	// A write error shows again in the read, unless the server answered before it closed.
-	_, _ = conn.Write(request)
-	if _, err := reader.Peek(1); err != nil {
-		return response, fmt.Errorf("read response: %w", err)
-	}
-	response.started = true
-	body, err := readResponse(reader, message)
+	defer fasthttp.ReleaseResponse(message)
+	body, err := readResponse(stream.Reader, message)
+	stream.releaseConnection(err == nil && !message.ConnectionClose())
 	if err != nil {
-		return response, fmt.Errorf("read response: %w", err)
+		return nil, fmt.Errorf("read response: %w", err)
 	}
-	reusable = !message.ConnectionClose() && reader.Buffered() == 0 && conn.socket.Flush() == nil
 	if message.StatusCode() != fasthttp.StatusOK {
-		return response, parseRefusal(message.StatusCode(), body)
+		return nil, parseRefusal(message.StatusCode(), body)
 	}
-	response.body = body
-	return response, nil
+	return body, nil
 }
 
 // readResponse reads the header into message, and returns a body that the caller owns.

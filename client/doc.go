@@ -8,10 +8,13 @@
 //
 // # Retries
 //
-// Every call is idempotent, and is retried until it gets a final answer or its
-// context ends, so give the context a deadline. An attempt times out after 1 s
-// plus 1 s per MB transferred. The next attempt goes to another server, 100 to
-// 500 ms later. A [CallOption] selects servers or observes attempts.
+// Every call is idempotent, and is retried on another server until it gets a
+// final answer or its context ends, so give the context a deadline. An attempt
+// times out only if it makes no progress. The timeout allows for the link's
+// round trip and for 64 kbit/s, and doubles after each expiry. A slow consent
+// write stays open while other replicas are tried. Check-ins and uploads back
+// off within a retry budget, and a [Pacer] keeps the exchange's appointments.
+// A [CallOption] selects servers or observes attempts.
 //
 // # Errors
 //

@@ -40,7 +40,7 @@ func IsRejection(err error, reason fedfencev1.RejectionReason) bool {
 type UnavailableError struct {
 	Operation    string
 	AttemptCount int
-	// Cause is the cause of the context's end, or nil if MaxAttempts ended the call.
+	// Cause is the cause of the context's end, or nil if MaxAttempts or the retry budget ended the call.
 	Cause error
 	// ServerErrors has the latest error of each server that was tried, with the server's name.
 	ServerErrors []error

@@ -78,8 +78,8 @@ func startMockExchange(t testing.TB) *mockExchange {
 	}
 	routes := http.NewServeMux()
 	routes.Handle(fedfencev1connect.PatientServiceWriteProcedure, connect.NewUnaryHandlerSimple(fedfencev1connect.PatientServiceWriteProcedure, m.handleWrite))
-	routes.HandleFunc(protocol.CheckInPath, m.handleCheckIn)
-	routes.HandleFunc(protocol.UploadPath, m.handleUpload)
+	routes.HandleFunc(protocol.CheckInPathV2, m.handleCheckIn)
+	routes.HandleFunc(protocol.UploadPathV2, m.handleUpload)
 	for _, config := range append(nodes.Ledgers, nodes.Aggregators...) {
 		m.startServer(t, config, routes)
 	}
@@ -193,7 +193,7 @@ func newRejection(rejection *fedfencev1.Rejection) error {
 
 func (m *mockExchange) handleCheckIn(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
-	checkIn, err := protocol.ParseCheckIn(body)
+	checkIn, err := protocol.ParseCheckInV2(body)
 	if err != nil {
 		writeRefusal(writer, request, protocol.CodeMalformed, 0)
 		return
@@ -210,14 +210,14 @@ func (m *mockExchange) handleCheckIn(writer http.ResponseWriter, request *http.R
 		return
 	}
 	assignment := protocol.Assignment{Ticket: protocol.MAC{9}, Token: m.token, TimeMs: mockTimeMs}
-	response := m.task.Append(assignment.AppendPrefix(nil))
+	response := m.task.AppendV2(assignment.AppendPrefixV2(nil))
 	writer.Header().Set("Content-Length", strconv.Itoa(len(response)))
 	_, _ = writer.Write(response)
 }
 
 func (m *mockExchange) handleUpload(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
-	upload, err := protocol.ParseUpload(body)
+	upload, err := protocol.ParseUploadV2(body)
 	if err != nil || !upload.Key.Verify(upload.SignedBytes(m.cluster.ID), upload.Signature[:]) {
 		writeRefusal(writer, request, protocol.CodeBadSignature, 0)
 		return

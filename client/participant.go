@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -20,9 +18,6 @@ var (
 	ErrMandateExpired = errors.New("patient's mandate for the study has expired")
 	ErrNotPermitted   = errors.New("round asks for a purpose, field or compensation that the patient's mandate does not permit")
 )
-
-// defaultCheckInDelay follows a failed check-in for which no server named a retry time.
-const defaultCheckInDelay = 5 * time.Second
 
 // TrainingTask is a Trainer's input. F is the type of one data field's values.
 type TrainingTask[F any] struct {
@@ -81,6 +76,7 @@ type Participant[F any] struct {
 	// OnOutcome, if set, receives the result of each participation of Run.
 	OnOutcome func(Outcome, error)
 
+	pacer Pacer
 	// expiryTime is the local time at which the mandate at expiryPosition
 	// expires. It derives from an assignment, because the wall clock may be wrong.
 	expiryTime     time.Time
@@ -155,20 +151,13 @@ func (p *Participant[F]) runWithMandate(ctx context.Context, run func(context.Co
 }
 
 func (p *Participant[F]) participateInRound(ctx context.Context, mandate Mandate) (Outcome, error) {
-	honorRetryAfter := func(c *call) { c.honorRetryAfter = true }
-	selection, err := p.Device.CheckIn(ctx, p.Study, mandate.Index, append(slices.Clip(p.CallOptions), honorRetryAfter)...)
+	selection, err := p.pacer.CheckIn(ctx, p.Device, p.Study, mandate.Index, p.CallOptions...)
 	if err != nil {
-		delay := defaultCheckInDelay/2 + rand.N(defaultCheckInDelay)
-		if refusal, ok := errors.AsType[*protocol.Refusal](err); ok && refusal.RetryAfterMs > 0 {
-			delay = time.Duration(refusal.RetryAfterMs) * time.Millisecond
-		}
-		return Outcome{NextCheckIn: time.Now().Add(delay)}, err
+		return Outcome{NextCheckIn: p.pacer.checkInTime}, err
 	}
 	defer selection.Disconnect()
 	deadline := selection.GetDeadline()
-	// The jitter spreads a cohort's next check-ins over the start of the next round.
-	jitter := minRetryDelay + rand.N(max(deadline.Sub(selection.ReceiveTime)/4, minRetryDelay))
-	outcome := Outcome{Round: selection.Round, NextCheckIn: deadline.Add(jitter)}
+	outcome := Outcome{Round: selection.Round, NextCheckIn: p.pacer.checkInTime}
 
 	expiryMs := mandate.Grant.ExpiryMs
 	p.expiryTime, p.expiryPosition = selection.convertLedgerTime(expiryMs-consent.MaxClockOffsetMs), mandate.Position

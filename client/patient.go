@@ -14,10 +14,10 @@ import (
 // the patient's own signed mandates, and the ledger positions that the next
 // grants must name. It is safe for concurrent use.
 type Patient struct {
-	client  *Client
-	id      protocol.PatientID
-	key     protocol.Signer
-	session sessionCache
+	client *Client
+	id     protocol.PatientID
+	key    protocol.Signer
+	link   link
 	// clockOffsetMs is ledger time minus local time, as of the last expired audit request.
 	clockOffsetMs atomic.Int64
 
@@ -104,7 +104,9 @@ func (p *Patient) Send(ctx context.Context, write *fedfencev1.SignedPayload, opt
 	if err != nil {
 		return nil, err
 	}
-	response, err := callLedger(ctx, p.client, p.newCall("Write"), options,
+	call := p.newCall("Write")
+	call.isConsentWrite = true
+	response, err := callLedger(ctx, p.client, call, options,
 		func(ctx context.Context, services *controlServices) (*fedfencev1.WriteResponse, error) {
 			return services.patient.Write(ctx, &fedfencev1.WriteRequest{Write: write})
 		})
@@ -176,5 +178,5 @@ func (p *Patient) AcceptConflict(study uint32, currentPosition uint64) {
 }
 
 func (p *Patient) newCall(operation string) call {
-	return call{operation: operation, session: p.client.selectSession(&p.session)}
+	return call{operation: operation, link: p.client.selectLink(&p.link)}
 }

@@ -36,27 +36,26 @@ func newAttemptQueue(slotCount int) *attemptQueue {
 // sendPooledAttempt waits for a connection before it signs the request or starts its
 // timeout. Otherwise a backlog would never drain: each queued attempt would time out,
 // close the connection that it had just received, and sign again.
-func (c *Client) sendPooledAttempt(ctx context.Context, call *call, target *server, attempt *Attempt, send func(*attemptContext) error) (retryable bool) {
+func (r *retryState) sendPooledAttempt(ctx context.Context, target *server, limits attemptLimits, result *attemptResult) {
 	queues := []*attemptQueue{target.queue}
-	if call.isAudit {
+	if r.isAudit {
 		queues = []*attemptQueue{target.auditQueue, target.queue}
 	}
 	for _, queue := range queues {
-		err := queue.acquireSlot(ctx, attempt.StartTime, queueTimeoutFactor*c.options.AttemptTimeout)
-		attempt.SendTime = time.Now()
+		err := queue.acquireSlot(ctx, result.StartTime, queueTimeoutFactor*r.client.options.AttemptTimeout)
+		result.SendTime = time.Now()
 		if err != nil {
-			attempt.ReplyTime, attempt.Answered, attempt.Err = attempt.SendTime, false, err
-			return true
+			result.ReplyTime, result.Answered, result.Err, result.isRetryable = result.SendTime, false, err, true
+			return
 		}
 		defer queue.releaseSlot()
 	}
-	retryable = c.sendAttempt(ctx, call, target, attempt, send)
-	if !attempt.Answered && ctx.Err() == nil {
+	r.sendAttempt(newAttemptContext(ctx, target, target.pooledLink, limits), result)
+	if !result.Answered && (ctx.Err() == nil || result.wasSlow) {
 		for _, queue := range queues {
-			queue.recordFailure(*attempt)
+			queue.recordFailure(result.Attempt)
 		}
 	}
-	return retryable
 }
 
 func (q *attemptQueue) recordFailure(failure Attempt) {

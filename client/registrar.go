@@ -23,7 +23,7 @@ func (c *Client) EnrollPatient(ctx context.Context, id protocol.PatientID, key p
 // RevokePatient ends all mandates of a patient who cannot sign. It requires the registrar role.
 func (c *Client) RevokePatient(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.Receipt, error) {
 	request := &fedfencev1.RevokePatientRequest{RequestId: newRequestID(), PatientId: id[:]}
-	response, err := callLedger(ctx, c, call{operation: "RevokePatient"}, options,
+	response, err := callLedger(ctx, c, call{operation: "RevokePatient", isConsentWrite: true}, options,
 		func(ctx context.Context, services *controlServices) (*fedfencev1.RevokePatientResponse, error) {
 			return services.registrar.RevokePatient(ctx, request)
 		})
@@ -33,7 +33,7 @@ func (c *Client) RevokePatient(ctx context.Context, id protocol.PatientID, optio
 // RotatePatientKey replaces a patient's key and ends all mandates. It requires the registrar role.
 func (c *Client) RotatePatientKey(ctx context.Context, id protocol.PatientID, key protocol.PublicKey, options ...CallOption) (*fedfencev1.RotatePatientKeyResponse, error) {
 	request := &fedfencev1.RotatePatientKeyRequest{RequestId: newRequestID(), PatientId: id[:], PublicKey: key}
-	return callLedger(ctx, c, call{operation: "RotatePatientKey"}, options,
+	return callLedger(ctx, c, call{operation: "RotatePatientKey", isConsentWrite: true}, options,
 		func(ctx context.Context, services *controlServices) (*fedfencev1.RotatePatientKeyResponse, error) {
 			return services.registrar.RotatePatientKey(ctx, request)
 		})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,189 +16,163 @@ import (
 
 const (
 	minRetryDelay = 100 * time.Millisecond
-	maxRetryDelay = 500 * time.Millisecond
-	// failureMemory is how long pooled calls avoid starting at a server that gave no answer.
-	failureMemory = 2 * time.Second
+	// firstRetryBound is the initial upper bound of the random retry delay.
+	firstRetryBound = 500 * time.Millisecond
+	// maxTimeoutDoublings bounds the growth of a call's timeout and retry delay.
+	maxTimeoutDoublings = 5
 )
 
-// Attempt describes one request to one server.
-type Attempt struct {
-	// Operation is the name of the call, such as "Write" or "CheckIn".
-	Operation string
-	// Server is the server's name in the cluster file.
-	Server string
-	// Number counts the attempts of one call, from 1.
-	Number int
-	// StartTime precedes the wait for a pooled connection.
-	StartTime time.Time
-	// SendTime follows that wait, and precedes the first byte sent. ReplyTime follows the reply or the failure.
-	SendTime, ReplyTime time.Time
-	// Err is nil for a success.
-	Err error
-	// Answered is false if the connection failed or the attempt timed out.
-	Answered bool
+// sendFunc makes one attempt.
+type sendFunc func(*attemptContext) error
+
+// attemptResult is an Attempt with what the retry policy needs to know of it.
+type attemptResult struct {
+	Attempt
+	serverIndex                                      int
+	isRetryable, wasConnected, wasSlow, hasDelivered bool
 }
 
-// CallOption adjusts one call.
-type CallOption func(*call)
-
-// StartAt sends the first attempt to the named server.
-func StartAt(serverName string) CallOption {
-	return func(c *call) { c.firstServer, c.firstServerOffset = serverName, 0 }
-}
-
-// StartAfter sends the first attempt to the server that follows the named one in the cluster file.
-func StartAfter(serverName string) CallOption {
-	return func(c *call) { c.firstServer, c.firstServerOffset = serverName, 1 }
-}
-
-// OnlyAt sends every attempt to the named server.
-func OnlyAt(serverName string) CallOption {
-	return func(c *call) { c.firstServer, c.firstServerOffset, c.pinned = serverName, 0, true }
-}
-
-// MaxAttempts ends the call with an UnavailableError after count failed attempts.
-func MaxAttempts(count int) CallOption {
-	return func(c *call) { c.maxAttempts = count }
-}
-
-// Observe passes each attempt of the call to observer, on the calling goroutine.
-func Observe(observer func(Attempt)) CallOption {
-	return func(c *call) { c.observer = observer }
-}
-
-// call is the retry policy of one operation.
-type call struct {
-	operation string
-	servers   []*server
-	// session is the TLS session of a Patient or Device that has its own
-	// connections, and nil for a pooled call.
-	session *sessionCache
-	// extraTimeout allows for the server's work on an expensive request.
-	extraTimeout time.Duration
-	// honorRetryAfter waits for the time that a refusal names, if that exceeds the usual delay.
-	honorRetryAfter bool
-	// isAudit makes a pooled call wait in the server's audit queue first.
-	isAudit bool
-
-	firstServer       string
-	firstServerOffset int
-	pinned            bool
-	maxAttempts       int
-	observer          func(Attempt)
+// retryState is the progress of one call.
+type retryState struct {
+	call
+	client                     *Client
+	send                       sendFunc
+	firstIndex, rotationOffset int
+	// rotationIndex counts the servers that the rotation has passed.
+	rotationIndex, attemptCount int
+	// failureCount and timeoutCount grow the retry delay and the timeout.
+	failureCount, timeoutCount int
+	serverErrors               []error
 }
 
 // retryCall runs send until it succeeds, fails with a final error, or ctx ends.
-func (c *Client) retryCall(ctx context.Context, call call, options []CallOption, send func(*attemptContext) error) error {
+func (c *Client) retryCall(ctx context.Context, call call, options []CallOption, send sendFunc) (err error) {
+	r := &retryState{call: call, client: c, send: send, rotationOffset: rand.IntN(len(call.servers))}
 	for _, option := range options {
-		option(&call)
+		option(&r.call)
 	}
-	firstIndex, err := call.selectFirstServer()
-	if err != nil {
+	if r.firstIndex, err = r.selectFirstServer(); err != nil {
 		return err
 	}
-	rotationOffset := rand.IntN(len(call.servers))
-	var serverErrors []error
-	attemptCount := 0
+	if r.isConsentWrite && r.maxAttempts != 1 {
+		return r.runOverlappingAttempts(ctx)
+	}
 	for ctx.Err() == nil {
-		index := firstIndex
-		if !call.pinned {
-			index = selectServer(len(call.servers), firstIndex, rotationOffset, attemptCount)
+		r.attemptCount++
+		result := r.runAttempt(ctx, r.selectNextServer(), r.attemptCount, r.computeLimits())
+		r.recordResult(ctx, result)
+		if !result.isRetryable {
+			return result.Err
 		}
-		attemptCount++
-		target := call.servers[index]
-		attempt, retryable := c.runAttempt(ctx, &call, target, attemptCount, send)
-		if !retryable {
-			return attempt.Err
+		if r.attemptCount == r.maxAttempts || (r.retryBudget > 0 && r.failureCount == r.retryBudget) {
+			return r.newUnavailableError(ctx)
 		}
-		if serverErrors == nil {
-			serverErrors = make([]error, len(call.servers))
-		}
-		// An attempt that ctx cut short says less than the server's previous error.
-		if ctx.Err() == nil || serverErrors[index] == nil {
-			serverErrors[index] = fmt.Errorf("%s (%s): %w", target.Name, target.Address, attempt.Err)
-		}
-		if attemptCount == call.maxAttempts {
-			break
-		}
-		_ = timeutil.Sleep(ctx, call.computeDelay(attempt))
+		_ = timeutil.Sleep(ctx, r.computeDelay(result.Attempt))
 	}
-	return &UnavailableError{
-		Operation: call.operation, AttemptCount: attemptCount, Cause: context.Cause(ctx),
-		ServerErrors: slices.DeleteFunc(serverErrors, func(err error) bool { return err == nil }),
-	}
+	return r.newUnavailableError(ctx)
 }
 
-func (c *Client) runAttempt(ctx context.Context, call *call, target *server, number int, send func(*attemptContext) error) (_ Attempt, retryable bool) {
-	now := time.Now()
-	attempt := Attempt{Operation: call.operation, Server: target.Name, Number: number, StartTime: now, SendTime: now, Answered: true}
-	if call.session == nil {
-		retryable = c.sendPooledAttempt(ctx, call, target, &attempt, send)
+func (r *retryState) selectNextServer() int {
+	if r.pinned {
+		return r.firstIndex
+	}
+	r.rotationIndex++
+	return selectServer(len(r.servers), r.firstIndex, r.rotationOffset, r.rotationIndex-1)
+}
+
+func (r *retryState) computeLimits() attemptLimits {
+	timeout := growTimeout(r.client.options.AttemptTimeout, r.timeoutCount)
+	limits := attemptLimits{handshakeTimeout: timeout, replyTimeout: timeout + r.extraTimeout}
+	// No longer timeout follows the last attempt, so it must allow for the slowest link.
+	if r.attemptCount == r.maxAttempts && cmp.Or(r.link, r.servers[0].pooledLink).getRoundTrip() == 0 {
+		limits.handshakeTimeout = max(timeout, r.client.getSlowLinkTimeout())
+	}
+	return limits
+}
+
+// getSlowLinkTimeout returns 3.5 s by default, which exceeds the longest supported round trip.
+func (c *Client) getSlowLinkTimeout() time.Duration { return c.options.AttemptTimeout * 7 / 2 }
+
+func growTimeout(timeout time.Duration, expiryCount int) time.Duration {
+	return timeout << min(expiryCount, maxTimeoutDoublings)
+}
+
+// runAttempt changes no field of r, so attempts may overlap.
+func (r *retryState) runAttempt(ctx context.Context, serverIndex, number int, limits attemptLimits) attemptResult {
+	target, now := r.servers[serverIndex], time.Now()
+	result := attemptResult{
+		Attempt:     Attempt{Operation: r.operation, Server: target.Name, Number: number, StartTime: now, SendTime: now, Answered: true},
+		serverIndex: serverIndex,
+	}
+	if r.link == nil {
+		r.sendPooledAttempt(ctx, target, limits, &result)
 	} else {
-		retryable = c.sendAttempt(ctx, call, target, &attempt, send)
+		r.sendAttempt(newAttemptContext(ctx, target, r.link, limits), &result)
 	}
-	if c.options.Observer != nil {
-		c.options.Observer(attempt)
-	}
-	if call.observer != nil {
-		call.observer(attempt)
-	}
-	return attempt, retryable
+	return result
 }
 
-// sendAttempt fills in the outcome of attempt.
-func (c *Client) sendAttempt(ctx context.Context, call *call, target *server, attempt *Attempt, send func(*attemptContext) error) (retryable bool) {
-	attemptCtx := newAttemptContext(ctx, target, call.session, c.options.AttemptTimeout+call.extraTimeout)
-	defer attemptCtx.releaseResources()
-	err := send(attemptCtx)
-	attempt.ReplyTime = time.Now()
+// sendAttempt fills in the outcome of result.
+func (r *retryState) sendAttempt(attempt *attemptContext, result *attemptResult) {
+	err := r.send(attempt)
+	result.ReplyTime = time.Now()
 	if err != nil {
-		attempt.Answered, retryable, attempt.Err = classifyError(err)
+		result.Answered, result.isRetryable, result.Err = classifyError(err)
 	}
-	if !attempt.Answered && attemptCtx.Err() != nil {
-		attempt.Err = context.Cause(attemptCtx)
+	if !result.Answered && attempt.Err() != nil {
+		result.Err = context.Cause(attempt)
 	}
-	return retryable
+	if refusal, ok := errors.AsType[*protocol.Refusal](err); ok && r.isPaced && refusal.Appointment != nil {
+		result.isRetryable = false
+	}
+	attempt.releaseResources()
+	result.wasConnected, result.wasSlow, result.hasDelivered = attempt.isConnected, attempt.isSlow, attempt.hasDelivered
 }
 
-func (c *call) selectFirstServer() (int, error) {
-	count := len(c.servers)
-	if c.firstServer != "" {
-		index := slices.IndexFunc(c.servers, func(s *server) bool { return s.Name == c.firstServer })
-		if index < 0 {
-			return 0, fmt.Errorf("%s: the cluster file has no server %q for this call", c.operation, c.firstServer)
-		}
-		return (index + c.firstServerOffset) % count, nil
-	}
-	firstIndex, rotationOffset := rand.IntN(count), rand.IntN(count)
-	// Devices with their own connections share no knowledge of failures, as phones do not.
-	for i := 0; c.session == nil && i < count; i++ {
-		index := selectServer(count, firstIndex, rotationOffset, i)
-		if failure := c.servers[index].queue.lastFailure.Load(); failure == nil || time.Since(failure.ReplyTime) > failureMemory {
-			return index, nil
+func (r *retryState) recordResult(ctx context.Context, result attemptResult) {
+	for _, observe := range []func(Attempt){r.client.options.Observer, r.observer} {
+		if observe != nil {
+			observe(result.Attempt)
 		}
 	}
-	return firstIndex, nil
-}
-
-// selectServer returns the server of an attempt. Each cycle visits firstIndex
-// and then all others, from a random rotationOffset, so that the load of a
-// failed server spreads evenly.
-func selectServer(serverCount, firstIndex, rotationOffset, attemptIndex int) int {
-	step := attemptIndex % serverCount
-	if step == 0 {
-		return firstIndex
+	if !result.isRetryable {
+		return
 	}
-	return (firstIndex + 1 + (rotationOffset+step)%(serverCount-1)) % serverCount
+	r.failureCount++
+	if errors.Is(result.Err, errAttemptTimeout) {
+		r.timeoutCount++
+	}
+	if result.hasDelivered || isRefusal(result.Err, protocol.CodeNoOpenRound) {
+		r.failureCount, r.timeoutCount = 0, 0
+	}
+	if r.serverErrors == nil {
+		r.serverErrors = make([]error, len(r.servers))
+	}
+	// An attempt that ctx cut short says less than the server's previous error.
+	if index := result.serverIndex; ctx.Err() == nil || r.serverErrors[index] == nil {
+		r.serverErrors[index] = fmt.Errorf("%s (%s): %w", result.Server, r.servers[index].Address, result.Err)
+	}
 }
 
-func (c *call) computeDelay(failed Attempt) time.Duration {
-	if failed.Number == 1 && !c.pinned && len(c.servers) > 1 && errors.Is(failed.Err, syscall.ECONNREFUSED) {
+func (r *retryState) newUnavailableError(ctx context.Context) error {
+	return &UnavailableError{
+		Operation: r.operation, AttemptCount: r.attemptCount, Cause: context.Cause(ctx),
+		ServerErrors: slices.DeleteFunc(r.serverErrors, func(err error) bool { return err == nil }),
+	}
+}
+
+func (r *retryState) computeDelay(failed Attempt) time.Duration {
+	if failed.Number == 1 && !r.pinned && len(r.servers) > 1 && errors.Is(failed.Err, syscall.ECONNREFUSED) {
 		return 0
 	}
-	delay := minRetryDelay + rand.N(maxRetryDelay-minRetryDelay)
-	if refusal, ok := errors.AsType[*protocol.Refusal](failed.Err); ok && c.honorRetryAfter {
-		return max(delay, time.Duration(refusal.RetryAfterMs)*time.Millisecond)
+	bound := firstRetryBound
+	// A consent write must resume soon after an outage, and the pool already bounds the rate of other pooled calls.
+	if !r.isConsentWrite && (r.link != nil || r.retryBudget > 0) {
+		bound = growTimeout(bound, max(r.failureCount-1, 0))
+	}
+	delay := minRetryDelay + rand.N(bound-minRetryDelay)
+	if refusal, ok := errors.AsType[*protocol.Refusal](failed.Err); ok && r.operation == checkInOperation {
+		return max(delay, convertMilliseconds(refusal.RetryAfterMs))
 	}
 	return delay
 }

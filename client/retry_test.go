@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -38,16 +40,82 @@ func TestWriteFailsOverFromStalledAndUnavailableReplicas(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, receipt.GetPosition())
 
-		require.Equal(t, "ledger-0", attempts[0].Server)
-		require.False(t, attempts[0].Answered)
-		require.ErrorContains(t, attempts[0].Err, "attempt timeout")
 		last := attempts[len(attempts)-1]
-		require.Equal(t, client.Attempt{Operation: "Write", Server: "ledger-2", Number: len(attempts), StartTime: last.StartTime, SendTime: last.SendTime, ReplyTime: last.ReplyTime, Answered: true}, last)
-		for i := 1; i < len(attempts); i++ {
-			require.NotEqual(t, attempts[i-1].Server, attempts[i].Server)
-			require.GreaterOrEqual(t, attempts[i].SendTime.Sub(attempts[i-1].ReplyTime), 100*time.Millisecond)
+		require.Equal(t, client.Attempt{Operation: "Write", Server: "ledger-2", Number: last.Number, StartTime: last.StartTime, SendTime: last.SendTime, ReplyTime: last.ReplyTime, Answered: true}, last)
+		stalled := attempts[slices.IndexFunc(attempts, func(attempt client.Attempt) bool { return attempt.Number == 1 })]
+		require.Equal(t, "ledger-0", stalled.Server)
+		require.False(t, stalled.Answered)
+		require.Error(t, stalled.Err)
+		requireSeparateAttemptsPerServer(t, attempts)
+	})
+}
+
+func requireSeparateAttemptsPerServer(t *testing.T, attempts []client.Attempt) {
+	replyTimes := map[string]time.Time{}
+	for _, attempt := range attempts {
+		require.False(t, attempt.StartTime.Before(replyTimes[attempt.Server]), "%s has two open attempts", attempt.Server)
+		replyTimes[attempt.Server] = attempt.ReplyTime
+	}
+}
+
+func TestSlowWriteStaysOpenWhileOtherReplicasAreTried(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode client.ConnectionMode) {
+		mock := startMockExchange(t)
+		otherRequests := make(chan struct{}, 16)
+		mock.setMiddleware(func(server string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			if server != "ledger-0" {
+				otherRequests <- struct{}{}
+				stallRequest(request)
+				return
+			}
+			<-otherRequests
+			next.ServeHTTP(writer, request)
+		})
+		var attempts []client.Attempt
+		c := mock.newClient(t, client.Options{Connections: mode, AttemptTimeout: 2 * time.Second})
+		_, err := c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(t.Context(), mockStudy, client.StartAt("ledger-0"), recordAttempts(&attempts))
+		require.NoError(t, err)
+		require.Equal(t, 1, attempts[len(attempts)-1].Number)
+		require.ErrorIs(t, attempts[0].Err, context.Canceled)
+	})
+}
+
+func TestWriteReplacesAttemptsThatAnOutageLost(t *testing.T) {
+	t.Parallel()
+	mock := startMockExchange(t)
+	var requestCount atomic.Int64
+	mock.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if requestCount.Add(1) <= 3 {
+			stallRequest(request)
+		} else {
+			next.ServeHTTP(writer, request)
 		}
 	})
+	var attempts []client.Attempt
+	c := mock.newClient(t, client.Options{AttemptTimeout: 200 * time.Millisecond})
+	_, err := c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(t.Context(), mockStudy, recordAttempts(&attempts))
+	require.NoError(t, err)
+	require.ErrorContains(t, attempts[0].Err, "attempt timeout")
+	requireSeparateAttemptsPerServer(t, attempts)
+}
+
+func TestCheckInDoublesItsTimeoutAndEndsWithinItsBudget(t *testing.T) {
+	t.Parallel()
+	const attemptTimeout = 50 * time.Millisecond
+	mock := startMockExchange(t)
+	mock.serveHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { stallRequest(request) }))
+	var attempts []client.Attempt
+	_, err := mock.newClient(t, client.Options{AttemptTimeout: attemptTimeout}).NewDevice(generateKey(t)).CheckIn(t.Context(), mockStudy, 0, recordAttempts(&attempts))
+	require.ErrorAs(t, err, new(*client.UnavailableError))
+	require.Len(t, attempts, 5)
+	for i, attempt := range attempts {
+		require.ErrorContains(t, attempt.Err, "attempt timeout")
+		require.GreaterOrEqual(t, attempt.ReplyTime.Sub(attempt.SendTime), attemptTimeout<<i)
+		if i > 0 {
+			require.NotEqual(t, attempts[i-1].Server, attempt.Server)
+			require.GreaterOrEqual(t, attempt.SendTime.Sub(attempts[i-1].ReplyTime), 100*time.Millisecond)
+		}
+	}
 }
 
 func TestUnavailableErrorNamesEveryServer(t *testing.T) {

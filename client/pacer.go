@@ -1,0 +1,90 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// defaultRoundDuration replaces a round duration that no server has named yet.
+const defaultRoundDuration = 10 * time.Second
+
+// Pacer decides when one device checks in for one study. It starts no goroutine
+// or timer: wait until GetCheckInTime, and then call CheckIn. The zero value is
+// due at once. It is not safe for concurrent use.
+type Pacer struct {
+	// TermsHash, if set, names terms that the device holds, so that assignments omit them.
+	TermsHash *protocol.Hash
+
+	appointment protocol.Appointment
+	checkInTime time.Time
+}
+
+// SetAppointment adopts an appointment whose delay counts from replyTime.
+func (p *Pacer) SetAppointment(appointment protocol.Appointment, replyTime time.Time) {
+	p.appointment, p.checkInTime = appointment, replyTime.Add(convertMilliseconds(appointment.DelayMs))
+}
+
+// SpreadStart schedules the check-in of a device that starts without an appointment,
+// at a random time within roundDuration. Devices that start together then do not arrive together.
+func (p *Pacer) SpreadStart(now time.Time, roundDuration time.Duration) {
+	p.appointment.RoundMs = uint32(roundDuration.Milliseconds())
+	p.MissAppointment(now)
+}
+
+// MissAppointment moves the check-in to a random time within one round after now.
+func (p *Pacer) MissAppointment(now time.Time) {
+	p.postponeCheckIn(now.Add(rand.N(cmp.Or(convertMilliseconds(p.appointment.RoundMs), defaultRoundDuration))))
+}
+
+// postponeCheckIn keeps the proof, from which the server learns that the appointment was missed.
+func (p *Pacer) postponeCheckIn(checkInTime time.Time) {
+	p.checkInTime, p.appointment.WindowMs, p.appointment.Aggregator = checkInTime, 0, ""
+}
+
+// GetCheckInTime returns the time of the next check-in. It first moves an appointment that is missed at now.
+func (p *Pacer) GetCheckInTime(now time.Time) time.Time {
+	if window := convertMilliseconds(p.appointment.WindowMs); window > 0 && now.Sub(p.checkInTime) > window {
+		p.MissAppointment(now)
+	}
+	return p.checkInTime
+}
+
+// CheckIn is Device.CheckIn under the appointment. Whatever its outcome, it schedules the next check-in.
+func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex uint32, options ...CallOption) (*Selection, error) {
+	call := device.newCall(checkInOperation, checkInRetryBudget)
+	call.isPaced = true
+	if slices.ContainsFunc(call.servers, func(s *server) bool { return s.Name == p.appointment.Aggregator }) {
+		call.firstServer = p.appointment.Aggregator
+	}
+	checkIn := protocol.CheckIn{Study: study, Mandate: mandateIndex, AppointmentProof: p.appointment.Proof}
+	if p.TermsHash != nil {
+		checkIn.TermsHash = *p.TermsHash
+	}
+	selection, err := device.retryCheckIn(ctx, call, checkIn, options)
+	refusal, isRefused := errors.AsType[*protocol.Refusal](err)
+	switch now := time.Now(); {
+	case err == nil && selection.Appointment.RoundMs > 0:
+		p.SetAppointment(selection.Appointment, selection.responseTime)
+	case err == nil:
+		// An aggregator that gives no appointments selects at the start of the next round.
+		deadline := selection.GetDeadline()
+		p.postponeCheckIn(deadline.Add(minRetryDelay + rand.N(max(deadline.Sub(now)/4, minRetryDelay))))
+	case isRefused && refusal.Appointment != nil:
+		p.SetAppointment(*refusal.Appointment, now)
+	case isRefused && !refusal.IsRetryable() && refusal.RetryAfterMs > 0:
+		p.postponeCheckIn(now.Add(convertMilliseconds(refusal.RetryAfterMs)))
+	default:
+		p.MissAppointment(now)
+	}
+	return selection, err
+}
+
+func convertMilliseconds[T uint32 | int64](milliseconds T) time.Duration {
+	return time.Duration(milliseconds) * time.Millisecond
+}

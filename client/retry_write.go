@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+var errAttemptSuperseded = fmt.Errorf("another replica answered first: %w", context.Canceled)
+
+// openAttempts are the overlapping attempts of a consent write, at most one per replica.
+type openAttempts struct {
+	*retryState
+	isOpen    []bool
+	openCount int
+	// extendedIndex is the replica of the only attempt whose handshake timeout has grown, or -1.
+	// The others are replaced quickly, so that the write resumes soon after an outage.
+	extendedIndex int
+	// replyTimeoutCount counts the timeouts of attempts that a replica had accepted.
+	replyTimeoutCount int
+	results           chan attemptResult
+	slowSignals       chan struct{}
+}
+
+// runOverlappingAttempts starts another attempt whenever one fails or is slow.
+// Replacing a slow attempt would discard its progress and its position in the replica's queue.
+func (r *retryState) runOverlappingAttempts(parent context.Context) error {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	o := &openAttempts{
+		retryState: r, isOpen: make([]bool, len(r.servers)), extendedIndex: -1,
+		results: make(chan attemptResult), slowSignals: make(chan struct{}, 1),
+	}
+	o.startAttempt(ctx)
+	var retryTime <-chan time.Time
+	var final *attemptResult
+	for o.openCount > 0 || (ctx.Err() == nil && r.attemptCount != r.maxAttempts) {
+		var done <-chan struct{}
+		if o.openCount == 0 {
+			done = ctx.Done()
+		}
+		select {
+		case <-done:
+		case <-o.slowSignals:
+			o.startAttempt(ctx)
+		case <-retryTime:
+			retryTime = nil
+			o.startAttempt(ctx)
+		case result := <-o.results:
+			o.closeAttempt(result)
+			if !result.isRetryable && final == nil {
+				final = &result
+				cancel(errAttemptSuperseded)
+				continue
+			}
+			if result.Err == nil && final.Err != nil {
+				*final, result = result, *final // A receipt proves the commit, whatever another replica answered.
+			}
+			r.recordResult(ctx, result)
+			if retryTime == nil {
+				retryTime = time.After(r.computeDelay(result.Attempt))
+			}
+		}
+	}
+	if final == nil {
+		return r.newUnavailableError(parent)
+	}
+	r.recordResult(ctx, *final)
+	return final.Err
+}
+
+// startAttempt does nothing if the call has ended, or if no replica or attempt is left.
+func (o *openAttempts) startAttempt(ctx context.Context) {
+	if ctx.Err() != nil || o.openCount == len(o.servers) || (o.pinned && o.openCount > 0) || (o.maxAttempts > 0 && o.attemptCount == o.maxAttempts) {
+		return
+	}
+	index := o.selectNextServer()
+	for o.isOpen[index] {
+		index = o.selectNextServer()
+	}
+	timeout := o.client.getSlowLinkTimeout()
+	limits := attemptLimits{
+		handshakeTimeout: timeout, replyTimeout: growTimeout(timeout, o.replyTimeoutCount) + o.extraTimeout,
+		slowTimeout: o.client.options.AttemptTimeout*3/4 + o.extraTimeout, onSlow: o.signalSlowAttempt,
+	}
+	if o.extendedIndex < 0 && o.timeoutCount > 0 {
+		o.extendedIndex, limits.handshakeTimeout = index, growTimeout(timeout, o.timeoutCount)
+	}
+	o.isOpen[index] = true
+	o.openCount++
+	o.attemptCount++
+	go func(number int) { o.results <- o.runAttempt(ctx, index, number, limits) }(o.attemptCount)
+}
+
+func (o *openAttempts) signalSlowAttempt() {
+	select {
+	case o.slowSignals <- struct{}{}:
+	default:
+	}
+}
+
+func (o *openAttempts) closeAttempt(result attemptResult) {
+	o.isOpen[result.serverIndex] = false
+	o.openCount--
+	if o.extendedIndex == result.serverIndex {
+		o.extendedIndex = -1
+	}
+	if result.wasConnected && errors.Is(result.Err, errAttemptTimeout) {
+		o.replyTimeoutCount++
+	}
+}
