@@ -14,9 +14,10 @@ import (
 
 const (
 	// baseURL begins the canonical URLs of local extensions and code systems. They are names, and need not resolve.
-	baseURL     = "https://github.com/vuong-health-commons/fedfence/fhir/"
-	terminology = "http://terminology.hl7.org/CodeSystem/"
-	duoSystem   = "http://purl.obolibrary.org/obo/duo.owl"
+	baseURL         = "https://github.com/vuong-health-commons/fedfence/fhir/"
+	extensionPrefix = baseURL + "StructureDefinition/"
+	terminology     = "http://terminology.hl7.org/CodeSystem/"
+	duoSystem       = "http://purl.obolibrary.org/obo/duo.owl"
 
 	healthResearchCode  = "DUO:0000006"
 	diseaseResearchCode = "DUO:0000007"
@@ -87,8 +88,9 @@ func (s Source) buildConsent(mandate *fedfencev1.AuditMandate, owner string, end
 		"sourceAttachment": Object{
 			"contentType": "text/plain; charset=utf-8", "title": fmt.Sprintf("receipt-%d.tlog-proof", position), "data": []byte(s.Receipts[position]),
 		},
-		"policyRule": newConcept(terminology+"v3-ActCode", "OPTIN"),
-		"provision":  Object{"period": buildPeriod(mandate), "provision": []Object{s.buildPermission(mandate.GetScope(), owner)}},
+		// Some consumers take the default decision from policyRule, and others from the root provision.
+		"policyRule": newConcept(terminology+"v3-ActCode", "OPTOUT"),
+		"provision":  Object{"type": "deny", "period": buildPeriod(mandate), "provision": []Object{s.buildPermission(mandate, owner)}},
 	}
 }
 
@@ -101,51 +103,71 @@ func buildPeriod(mandate *fedfencev1.AuditMandate) Object {
 	return period
 }
 
-func (s Source) buildPermission(scope *fedfencev1.Scope, owner string) Object {
+// buildPermission names the study as its only purpose, because a request need match only one of several.
+// A consumer that does not evaluate purposes must still refuse the modifier extension unless it understands it.
+func (s Source) buildPermission(mandate *fedfencev1.AuditMandate, owner string) Object {
+	var fields []Object
+	for _, field := range mandate.GetScope().GetFields() {
+		fields = append(fields, newConcept(baseURL+"CodeSystem/data-field", field))
+	}
+	return Object{
+		"modifierExtension": []Object{{"url": extensionPrefix + "only-study", "valueReference": s.newStudyReference(mandate)}},
+		"type":              "permit",
+		"period":            buildPeriod(mandate),
+		"actor":             []Object{{"role": newConcept(terminology+"v3-ParticipationType", "IRCP"), "reference": s.newReference("Organization", "researcher", owner)}},
+		"action":            []Object{newConcept(terminology+"consentaction", "use")},
+		"purpose":           []Object{newCoding(s.getSystem("study"), mandate.GetStudyName())},
+		"code":              fields,
+	}
+}
+
+// listPurposeLabels returns the codes that describe a purpose. Each is broader than the mandate.
+func listPurposeLabels(purpose string) []Object {
 	permission, reason := healthResearchCode, "HRESCH"
-	if slices.Contains(permissionCodes, scope.GetPurpose()) {
-		permission = scope.GetPurpose()
+	if slices.Contains(permissionCodes, purpose) {
+		permission = purpose
 	}
 	if permission == diseaseResearchCode {
 		reason = "DSRCH"
 	}
-	var fields []Object
-	for _, field := range scope.GetFields() {
-		fields = append(fields, newConcept(baseURL+"CodeSystem/data-field", field))
-	}
-	return Object{
-		"type":   "permit",
-		"actor":  []Object{{"role": newConcept(terminology+"v3-ParticipationType", "IRCP"), "reference": s.newReference("Organization", "researcher", owner)}},
-		"action": []Object{newConcept(terminology+"consentaction", "use")},
-		"purpose": []Object{
-			newCoding(terminology+"v3-ActReason", reason), newCoding(baseURL+"CodeSystem/purpose", scope.GetPurpose()),
-			newCoding(duoSystem, permission), newCoding(duoSystem, projectSpecificCode), newCoding(duoSystem, timeLimitCode),
-		},
-		"code": fields,
+	return []Object{
+		newCoding(terminology+"v3-ActReason", reason), newCoding(baseURL+"CodeSystem/purpose", purpose),
+		newCoding(duoSystem, permission), newCoding(duoSystem, projectSpecificCode), newCoding(duoSystem, timeLimitCode),
 	}
 }
 
 func (s Source) buildExtensions(mandate *fedfencev1.AuditMandate, endTimeMs int64) []Object {
-	const prefix = baseURL + "StructureDefinition/"
 	scope := mandate.GetScope()
 	extensions := []Object{
-		{"url": prefix + "study", "valueReference": s.newReference("ResearchStudy", "study", mandate.GetStudyName())},
-		{"url": prefix + "state", "valueCode": strings.ToLower(strings.TrimPrefix(mandate.GetState().String(), "MANDATE_STATE_"))},
-		{"url": prefix + "compensation", "extension": []Object{
+		{"url": extensionPrefix + "study", "valueReference": s.newStudyReference(mandate)},
+		{"url": extensionPrefix + "state", "valueCode": strings.ToLower(strings.TrimPrefix(mandate.GetState().String(), "MANDATE_STATE_"))},
+		{"url": extensionPrefix + "compensation", "extension": []Object{
 			{"url": "minorUnits", "valueUnsignedInt": scope.GetCompensation()}, {"url": "currency", "valueCode": scope.GetCurrency()},
 		}},
 	}
+	for _, label := range listPurposeLabels(scope.GetPurpose()) {
+		extensions = append(extensions, Object{"url": extensionPrefix + "purpose-label", "valueCoding": label})
+	}
 	if mandate.GetEndPosition() != 0 {
 		// A position can exceed FHIR's 32-bit integers.
-		extensions = append(extensions, Object{"url": prefix + "end", "extension": []Object{
+		extensions = append(extensions, Object{"url": extensionPrefix + "end", "extension": []Object{
 			{"url": "time", "valueDateTime": formatTime(endTimeMs)}, {"url": "position", "valueString": strconv.FormatUint(mandate.GetEndPosition(), 10)},
 		}})
 	}
 	return extensions
 }
 
+// getSystem returns the URL of the cluster's identifiers of one kind.
+func (s Source) getSystem(kind string) string {
+	return fmt.Sprintf("%s%v/%s", baseURL, s.Cluster, kind)
+}
+
+func (s Source) newStudyReference(mandate *fedfencev1.AuditMandate) Object {
+	return s.newReference("ResearchStudy", "study", mandate.GetStudyName())
+}
+
 func (s Source) newIdentifier(kind, value string) Object {
-	return Object{"system": fmt.Sprintf("%s%v/%s", baseURL, s.Cluster, kind), "value": value}
+	return Object{"system": s.getSystem(kind), "value": value}
 }
 
 // newReference returns a logical reference: the ledger holds no resource to point to.

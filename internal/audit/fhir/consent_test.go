@@ -123,7 +123,6 @@ func TestBundleMeetsTheRulesThatTheSchemaMisses(t *testing.T) {
 		} {
 			require.Len(t, selectPath(consent, path), 1, path)
 		}
-		require.Empty(t, selectPath(consent, "provision.type"), "only a nested provision has a type")
 		for _, start := range selectPath(consent, "provision.period.start") {
 			require.LessOrEqual(t, start, selectPath(consent, "provision.period.end")[0], "per-1")
 		}
@@ -137,8 +136,22 @@ func TestConsentStatesTheMandate(t *testing.T) {
 	require.Equal(t, []any{"superseded", "revoked", "suspended", "expired", "active"}, selectPath(consents, "extension.valueCode"))
 	require.Equal(t, []any{"1970-01-01T00:00:02.000Z", "1970-01-01T00:00:09.000Z", "1970-01-01T00:00:09.000Z"}, selectPath(consents, "extension.extension.valueDateTime"))
 	require.Equal(t, []any{Object{"start": "1970-01-01T00:00:01.000Z", "end": "1970-01-01T23:59:59.999Z"}}, selectPath(consents[0], "provision.period"))
-	require.Equal(t, []any{"HRESCH", "arrhythmia_research", "DUO:0000006", "DUO:0000027", "DUO:0000025"}, selectPath(consents[0], "provision.provision.purpose.code"))
-	require.Equal(t, []any{"DSRCH", "DUO:0000007", "DUO:0000007", "DUO:0000027", "DUO:0000025"}, selectPath(consents[4], "provision.provision.purpose.code"))
+	require.Equal(t, []any{"HRESCH", "arrhythmia_research", "DUO:0000006", "DUO:0000027", "DUO:0000025"}, selectPath(consents[0], "extension.valueCoding.code"))
+	require.Equal(t, []any{"DSRCH", "DUO:0000007", "DUO:0000007", "DUO:0000027", "DUO:0000025"}, selectPath(consents[4], "extension.valueCoding.code"))
 	require.Equal(t, []any{"age", "ecg"}, selectPath(consents[0], "provision.provision.code.coding.code"))
 	require.Equal(t, []any{"vu.lan"}, selectPath(consents[0], "provision.provision.actor.reference.identifier.value"))
+}
+
+// A consumer may ignore every extension that is not a modifier, and permits a request that matches any one purpose.
+func TestConsentDeniesEverythingButItsStudy(t *testing.T) {
+	source := newSource()
+	for _, consent := range selectPath(decodeBundle(t, source), "entry.resource") {
+		require.Equal(t, []any{"OPTOUT"}, selectPath(consent, "policyRule.coding.code"))
+		require.Equal(t, []any{"deny"}, selectPath(consent, "provision.type"))
+		permission := selectPath(consent, "provision.provision")
+		require.Equal(t, []any{"permit"}, selectPath(permission, "type"))
+		require.Equal(t, []any{Object{"system": baseURL + source.Cluster.String() + "/study", "code": "rare_arrhythmia"}}, selectPath(permission, "purpose"))
+		require.Equal(t, []any{"rare_arrhythmia"}, selectPath(permission, "modifierExtension.valueReference.identifier.value"))
+		require.Equal(t, selectPath(consent, "provision.period"), selectPath(permission, "period"))
+	}
 }
