@@ -24,24 +24,27 @@ patients to studies: it needs the auditor's credential, and must be kept private
 		Args: requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			return runWithClient(cmd, pki.RoleAuditor, func(ctx context.Context, auditor *client.Client) error {
-				var progress stageProgress
-				manifest, err := backup.UpdateDirectory(ctx, arguments[0], auditor, progress.startStage)
-				progress.finishStage()
-				if err != nil {
-					return err
-				}
-				return printBackup(cmd, "Backed up", manifest)
+				return runBackupStages(cmd, "Backed up", func(startStage backup.StartStage) (*backup.Manifest, error) {
+					return backup.UpdateDirectory(ctx, arguments[0], auditor, startStage)
+				})
 			})
 		},
 	}
-	cmd.Flags().Duration(timeoutFlag, 24*time.Hour, "limit on the whole backup")
+	cmd.Flags().Duration(timeoutFlag, 24*time.Hour, "how long to retry before failing")
 	addCredentialFlag(cmd, pki.RoleAuditor)
 	addJSONFlag(cmd)
-	cmd.AddCommand(newBackupVerifyCommand())
+	cmd.AddCommand(newBackupVerifyCommand(), newBackupExtendCommand())
 	return cmd
 }
 
-func printBackup(cmd *cobra.Command, verb string, manifest *backup.Manifest) error {
+// runBackupStages shows the progress of run, and prints the manifest that it returns.
+func runBackupStages(cmd *cobra.Command, verb string, run func(backup.StartStage) (*backup.Manifest, error)) error {
+	var progress stageProgress
+	manifest, err := run(progress.startStage)
+	progress.finishStage()
+	if err != nil {
+		return err
+	}
 	record := struct {
 		ClusterID      protocol.ClusterID `json:"cluster_id"`
 		Position       uint64             `json:"position"`

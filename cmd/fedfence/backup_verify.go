@@ -12,13 +12,9 @@ func newBackupVerifyCommand() *cobra.Command {
 		Short: "Check every file of a backup against its hash, offline",
 		Args:  requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			var progress stageProgress
-			manifest, err := backup.VerifyFiles(cmd.Context(), arguments[0], progress.startStage)
-			progress.finishStage()
-			if err != nil {
-				return err
-			}
-			return printBackup(cmd, "Verified the backup of", manifest)
+			return runBackupStages(cmd, "Verified the backup of", func(startStage backup.StartStage) (*backup.Manifest, error) {
+				return backup.VerifyFiles(cmd.Context(), arguments[0], startStage)
+			})
 		},
 	}
 }

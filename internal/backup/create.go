@@ -15,51 +15,53 @@ import (
 	"slices"
 	"sync"
 
-	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/modelstore"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
 	lockName = "LOCK"
-	// maxAttemptCount outlasts an election, and ends a backup of a cluster that is down.
-	maxAttemptCount = 30
 	// modelConcurrency stays below a replica's limit on the downloads of one role.
 	modelConcurrency = 3
 )
 
-// UpdateDirectory brings the backup in directory, which may be missing or empty, to a
-// position at or after every write acknowledged before the call. auditor must have that role.
-func UpdateDirectory(ctx context.Context, directory string, auditor *client.Client, startStage StartStage) (*Manifest, error) {
+// updateManifest calls update with the manifest of the locked backup of cluster in directory, and then saves it.
+func updateManifest(directory string, cluster *protocol.Cluster, update func(*Manifest) error) (*Manifest, error) {
 	lock, err := lockDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
 	manifest, err := LoadManifest(directory)
-	switch source := auditor.Cluster(); {
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		manifest = &Manifest{FormatVersion: formatVersion}
 	case err != nil:
 		return nil, err
-	case manifest.Cluster.ID != source.ID:
-		return nil, fmt.Errorf("%s is a backup of cluster %s, not of %s: name another directory", directory, manifest.Cluster.ID, source.ID)
+	case manifest.Cluster.ID != cluster.ID:
+		return nil, fmt.Errorf("%s is a backup of cluster %s, not of %s: name another directory", directory, manifest.Cluster.ID, cluster.ID)
 	}
-	manifest.Cluster = auditor.Cluster()
-	models, err := manifest.addSegment(ctx, directory, auditor, startStage("records", -1))
-	if err != nil {
-		return nil, err
-	}
-	if err := manifest.addModels(ctx, directory, auditor, models, startStage("models", len(models))); err != nil {
+	manifest.Cluster = cluster
+	if err := update(manifest); err != nil {
 		return nil, err
 	}
 	return manifest, manifest.writeManifest(directory)
+}
+
+// addContent writes the records of origin that the backup lacks, and their models.
+func (m *Manifest) addContent(ctx context.Context, directory string, origin source, startStage StartStage) error {
+	models, err := m.addSegment(ctx, directory, origin, startStage("records", -1))
+	if err != nil {
+		return err
+	}
+	return m.addModels(ctx, directory, origin, models, startStage("models", len(models)))
 }
 
 // lockDirectory refuses a directory with other content, and deletes the incomplete files of an interrupted run.
@@ -79,7 +81,7 @@ func lockDirectory(directory string) (io.Closer, error) {
 		return nil, fmt.Errorf("lock %s, which another backup may be using: %w", directory, err)
 	}
 	segmentDirectory := filepath.Dir(getSegmentPath(directory, 0))
-	err = durable.MkdirAll(segmentDirectory, directoryMode)
+	err = errors.Join(durable.MkdirAll(segmentDirectory, directoryMode), os.RemoveAll(filepath.Join(directory, replicaCopyName)))
 	names, _ = vfs.Default.List(segmentDirectory)
 	for _, name := range names {
 		if durable.IsTemporary(name) {
@@ -99,7 +101,7 @@ func hashRecord(record *fedfencev1.Record) (string, error) {
 }
 
 // addSegment writes the records that the backup lacks, and returns the models that they name.
-func (m *Manifest) addSegment(ctx context.Context, directory string, auditor *client.Client, advance func(int)) (models []modelReference, err error) {
+func (m *Manifest) addSegment(ctx context.Context, directory string, origin source, advance func(int)) (models []modelReference, err error) {
 	var last *fedfencev1.Record
 	digest, path := sha256.New(), getSegmentPath(directory, m.Position+1)
 	errDiverged := fmt.Errorf("the ledger lacks the last record of the backup, at position %d: keep %s, and back up to another directory", m.Position, directory)
@@ -107,7 +109,7 @@ func (m *Manifest) addSegment(ctx context.Context, directory string, auditor *cl
 	err = durable.WriteStream(path, fileMode, func(file io.Writer) error {
 		writer := bufio.NewWriterSize(io.MultiWriter(file, digest), bufferBytes)
 		// The export repeats the backup's last record, which shows that the ledger continues the backup.
-		exportErr = auditor.ExportRecords(ctx, max(m.Position, 1)-1, func(record *fedfencev1.Record) error {
+		exportErr = origin.exportRecords(ctx, max(m.Position, 1)-1, func(record *fedfencev1.Record) error {
 			if last = record; record.GetPosition() == m.Position {
 				if hash, err := hashRecord(record); err != nil || hash != m.LastRecordHash {
 					return errors.Join(errDiverged, err)
@@ -118,7 +120,7 @@ func (m *Manifest) addSegment(ctx context.Context, directory string, auditor *cl
 			advance(1)
 			_, err := protodelim.MarshalTo(writer, record)
 			return err
-		}, client.MaxAttempts(maxAttemptCount))
+		})
 		if exportErr == nil && last.GetPosition() < m.Position {
 			exportErr = errDiverged
 		}
@@ -136,16 +138,15 @@ func (m *Manifest) addSegment(ctx context.Context, directory string, auditor *cl
 	return models, err
 }
 
-func (m *Manifest) addModels(ctx context.Context, directory string, auditor *client.Client, models []modelReference, advance func(int)) error {
+func (m *Manifest) addModels(ctx context.Context, directory string, origin source, models []modelReference, advance func(int)) error {
 	var lostMutex sync.Mutex
 	return forEachModel(ctx, models, advance, func(ctx context.Context, model modelReference) error {
 		if _, err := readModel(directory, model); err == nil {
 			return nil
 		}
-		err := downloadModel(ctx, directory, auditor, model)
+		err := copyModel(ctx, directory, origin, model)
 		// One lost model must not prevent every later backup of consent.
-		if unavailable, ok := errors.AsType[*client.UnavailableError](err); ok && ctx.Err() == nil &&
-			!slices.ContainsFunc(unavailable.ServerErrors, func(err error) bool { return connect.CodeOf(err) != connect.CodeDataLoss }) {
+		if errors.Is(err, modelstore.ErrMissing) {
 			lostMutex.Lock()
 			defer lostMutex.Unlock()
 			m.LostModels = append(m.LostModels, hex.EncodeToString(model.hash[:]))
@@ -173,17 +174,17 @@ func forEachModel(ctx context.Context, models []modelReference, advance func(int
 	return context.Cause(ctx)
 }
 
-func downloadModel(ctx context.Context, directory string, auditor *client.Client, model modelReference) error {
-	response, err := auditor.GetModel(ctx, model.studyID, model.version, client.MaxAttempts(maxAttemptCount))
+func copyModel(ctx context.Context, directory string, origin source, model modelReference) error {
+	data, err := origin.fetchModel(ctx, model)
 	if err != nil {
-		return fmt.Errorf("download %v: %w", model, err)
+		return fmt.Errorf("fetch %v: %w", model, err)
 	}
-	if sha256.Sum256(response.GetModel()) != model.hash {
-		return fmt.Errorf("downloaded %v does not match the hash in its record", model)
+	if sha256.Sum256(data) != model.hash {
+		return fmt.Errorf("fetched %v does not match the hash in its record", model)
 	}
 	path := getModelPath(directory, model.hash)
 	if err := durable.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, response.GetModel(), fileMode)
+	return durable.WriteFile(path, data, fileMode)
 }

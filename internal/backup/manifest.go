@@ -1,5 +1,5 @@
-// Package backup copies a running cluster's records and models to a directory,
-// and rebuilds the replicas of a new cluster from it:
+// Package backup copies the records and models of a running cluster or a stopped replica
+// to a directory, and rebuilds the replicas of a new cluster from it:
 //
 //	manifest.json            what the backup holds, with the hash of each segment
 //	records/FIRST-POSITION   a segment: length-delimited fedfence.v1.Record messages

@@ -2,6 +2,8 @@ package operations
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -9,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/provision"
@@ -95,4 +99,60 @@ func TestModelThatEveryReplicaLostDoesNotPreventABackup(t *testing.T) {
 	directory := t.TempDir()
 	require.EqualValues(t, 1, requireSuccess[map[string]any](t, e.Directory, "backup", directory)["lost_model_count"])
 	requireSuccess[any](t, t.TempDir(), "restore", directory)
+}
+
+func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
+	hashes := make(map[string][sha256.Size]byte)
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		hashes[path] = sha256.Sum256(data)
+		return err
+	}))
+	return hashes
+}
+
+// Only two replicas run, so both have every acknowledged entry. Neither has stored that the last one is committed.
+func TestBackupExtendedFromASurvivorKeepsAcknowledgedWrites(t *testing.T) {
+	lost := startExchange(t, cluster.Options{AggregatorCount: 1})
+	lost.createStudy(lost.researcher, "study")
+	patients, earlierBackup := lost.enrollPatients(2), t.TempDir()
+	require.NoError(t, lost.TerminateNode("ledger-2"))
+	stopLoad := lost.startLoad(new(eventLog), patients, nil)
+	lost.waitForNewVersion()
+	lost.createBackup(earlierBackup)
+	lost.waitForNewVersion()
+	lost.waitForNewVersion()
+	stopLoad()
+	requireFailure(t, "stop the replica first", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-0"))
+	require.NoError(t, lost.TerminateNode("aggregator-0"))
+	expectedAudit, err := patients[0].GetAudit(lost.ctx)
+	require.NoError(t, err)
+	expectedModel, err := lost.auditor.GetModel(lost.ctx, studyID, client.HeadVersion)
+	require.NoError(t, err)
+	receipt, err := patients[0].Revoke(lost.ctx, studyID)
+	require.NoError(t, errors.Join(err, lost.KillNode("ledger-0"), lost.KillNode("ledger-1")))
+
+	requireFailure(t, "restore the backup as it is", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-2"))
+	requireFailure(t, "has no Raft log", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "aggregator-0"))
+	for survivor, directory := range map[string]string{"ledger-0": earlierBackup, "ledger-1": t.TempDir()} {
+		expectedFiles := hashFiles(t, lost.GetDataDirectory(survivor))
+		extended := requireSuccess[struct{ Position uint64 }](t, t.TempDir(), "backup", "extend", directory, provision.GetNodePath(lost.Directory, survivor))
+		require.Equal(t, receipt.GetPosition(), extended.Position)
+		require.Equal(t, expectedFiles, hashFiles(t, lost.GetDataDirectory(survivor)))
+
+		e := startRestoredCluster(t, directory, 1)
+		audit, err := e.auditor.GetPatientAudit(e.ctx, patients[0].id)
+		require.NoError(t, err)
+		require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_REVOKED, audit.GetMandates()[0].GetState())
+		require.Equal(t, expectedAudit.GetMandates()[0].GetEarned(), audit.GetMandates()[0].GetEarned())
+		audit, err = e.auditor.GetPatientAudit(e.ctx, patients[1].id)
+		require.NoError(t, err)
+		require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_SUSPENDED, audit.GetMandates()[0].GetState())
+		model, err := e.auditor.GetModel(e.ctx, studyID, client.HeadVersion)
+		require.NoError(t, err)
+		require.Equal(t, expectedModel.GetModel(), model.GetModel())
+	}
 }

@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger"
+	"github.com/vuong-health-commons/fedfence/internal/modelstore"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/replica/core"
+	"github.com/vuong-health-commons/fedfence/internal/replica/raftlog"
+	"github.com/vuong-health-commons/fedfence/internal/replica/storage"
+)
+
+// replicaCopyName is the directory in a backup that holds the copy of a replica's data during ExtendFromReplica.
+const replicaCopyName = "replica-copy"
+
+// ExtendFromReplica adds to the backup in directory, which may be missing or empty, all that the stopped
+// ledger replica of config holds. It opens a copy of the log and the state, because they may be the last ones.
+func ExtendFromReplica(ctx context.Context, directory string, config *node.Config, startStage StartStage) (*Manifest, error) {
+	if _, err := os.Stat(filepath.Join(config.DataDirectory, storage.LogDirectoryName)); err != nil {
+		return nil, fmt.Errorf("%s has no Raft log, expected the data of a ledger replica: %w", config.Name, err)
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(config.DataDirectory, lockName))
+	if err == nil {
+		defer lock.Close()
+	} else if !errors.Is(err, syscall.EROFS) {
+		return nil, fmt.Errorf("lock %s: stop the replica first: %w", config.DataDirectory, err)
+	}
+	return updateManifest(directory, config.Cluster, func(manifest *Manifest) (err error) {
+		copyDirectory := filepath.Join(directory, replicaCopyName)
+		defer func() { err = errors.Join(err, os.RemoveAll(copyDirectory)) }()
+		copied, err := openReplicaCopy(config, copyDirectory)
+		if err != nil {
+			return fmt.Errorf("read the data of %s: %w", config.Name, err)
+		}
+		defer copied.Close()
+		if position := copied.GetLedger().GetState().Position; position < manifest.Position {
+			return fmt.Errorf("%s ends at position %d, before the backup's position %d: restore the backup as it is", config.Name, position, manifest.Position)
+		}
+		modelPaths, err := indexModelFiles(filepath.Join(config.DataDirectory, node.ModelDirectoryName))
+		if err != nil {
+			return err
+		}
+		return manifest.addContent(ctx, directory, replicaSource{copied.GetLedger(), modelPaths}, startStage)
+	})
+}
+
+// openReplicaCopy applies the whole log, beyond its stored commit index too:
+// a leader acknowledges an entry before any follower learns that it is committed.
+func openReplicaCopy(config *node.Config, directory string) (*storage.Storage, error) {
+	skipUnused := vfs.CloneSkip(func(path string) bool {
+		return path == filepath.Join(config.DataDirectory, node.ModelDirectoryName) ||
+			path == filepath.Join(config.DataDirectory, storage.QuarantineDirectoryName) ||
+			filepath.Base(path) == lockName // Closing any descriptor of a file releases its lock.
+	})
+	if _, err := vfs.Clone(vfs.Default, vfs.Default, config.DataDirectory, directory, skipUnused); err != nil {
+		return nil, err
+	}
+	copied, log, err := storage.Open(storage.Options{
+		FS: vfs.Default, Directory: directory, Name: config.Name, Cluster: config.Cluster.ID, GetFileID: raftlog.GetSystemFileID, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	appliedCount := copied.GetLedger().GetState().AppliedIndex - log.Base.GetIndex()
+	if _, err := copied.RunApplyTask(&core.ApplyTask{Entries: log.Entries[appliedCount:]}); err != nil {
+		return nil, errors.Join(err, copied.Close())
+	}
+	return copied, nil
+}
+
+// indexModelFiles maps the hexadecimal hash that ends each file name in a model store to the paths with that hash.
+func indexModelFiles(directory string) (map[string][]string, error) {
+	paths := make(map[string][]string)
+	return paths, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if _, hash, found := strings.Cut(entry.Name(), "-"); found {
+			paths[hash] = append(paths[hash], path)
+		}
+		return nil
+	})
+}
+
+type replicaSource struct {
+	state      *ledger.Ledger
+	modelPaths map[string][]string
+}
+
+func (s replicaSource) exportRecords(ctx context.Context, position uint64, handle func(*fedfencev1.Record) error) error {
+	for lastPosition := s.state.GetState().Position; position < lastPosition; {
+		records, err := s.state.ListRecords(position, lastPosition, bufferBytes)
+		if err = errors.Join(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		for _, record := range records {
+			if err := handle(record); err != nil {
+				return err
+			}
+		}
+		position += uint64(len(records))
+	}
+	return nil
+}
+
+func (s replicaSource) fetchModel(_ context.Context, model modelReference) ([]byte, error) {
+	for _, path := range s.modelPaths[hex.EncodeToString(model.hash[:])] {
+		if data, err := os.ReadFile(path); err != nil || sha256.Sum256(data) == model.hash {
+			return data, err
+		}
+	}
+	return nil, modelstore.ErrMissing
+}
