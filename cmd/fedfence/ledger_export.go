@@ -27,7 +27,7 @@ The file links patient IDs to studies, so keep it private.`,
 					return err
 				}
 				path, err := saveOutput(cmd, fmt.Sprintf("ledger-%d.export", checkpoint.Size), func(file io.Writer) error {
-					return writeExport(cmd, exchange, audit.NewExportWriter(file, []byte(signed)), checkpoint)
+					return writeExport(ctx, exchange, audit.NewExportWriter(file, []byte(signed)), checkpoint)
 				})
 				if err != nil {
 					return err
@@ -43,15 +43,17 @@ The file links patient IDs to studies, so keep it private.`,
 	return addRemoteFlags(cmd)
 }
 
-func writeExport(cmd *cobra.Command, exchange *client.Client, writer *audit.ExportWriter, checkpoint audit.Checkpoint) error {
-	if err := runUntilStalled(cmd, "exporting records", int(checkpoint.Size), func(ctx context.Context, reportProgress func()) error {
-		return exchange.ExportLeaves(ctx, 0, func(record *fedfencev1.Record, leaf []byte) error {
-			reportProgress()
-			if record.GetPosition() > checkpoint.Size {
-				return nil
-			}
-			return writer.AppendLeaf(leaf)
-		})
+func writeExport(ctx context.Context, exchange *client.Client, writer *audit.ExportWriter, checkpoint audit.Checkpoint) error {
+	var progress stageProgress
+	defer progress.finishStage()
+	advance := progress.startStage("exporting records", int(checkpoint.Size))
+	if err := exchange.ExportLeaves(ctx, 0, func(record *fedfencev1.Record, leaf []byte) error {
+		recordProgress(ctx)
+		if record.GetPosition() > checkpoint.Size {
+			return nil
+		}
+		advance(1)
+		return writer.AppendLeaf(leaf)
 	}); err != nil {
 		return err
 	}

@@ -48,10 +48,21 @@ func loadIdentity(cmd *cobra.Command, path string) (*identity.Identity, error) {
 	return loaded, loaded.BindCluster(description)
 }
 
+// lockIdentityFile waits at most --timeout for another process to unlock the file at path.
+func lockIdentityFile(cmd *cobra.Command, path string) (*identity.File, error) {
+	timeout, err := getRetryTimeout(cmd)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+	defer cancel()
+	return identity.Lock(ctx, path)
+}
+
 // runWithPatient calls run with the patient of a locked identity file, who saves each change of state.
 func runWithPatient(cmd *cobra.Command, path string, run func(context.Context, *identity.Identity, *client.Patient) error) error {
 	return runWithClient(cmd, noRole, func(ctx context.Context, exchange *client.Client) error {
-		file, err := identity.Lock(ctx, path)
+		file, err := lockIdentityFile(cmd, path)
 		if err != nil {
 			return errors.Join(errIdentityNotLocked, err)
 		}

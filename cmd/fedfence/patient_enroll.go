@@ -63,7 +63,7 @@ func registerKey(cmd *cobra.Command, path string, rotatedPatient *protocol.Patie
 		if _, err := prepareIdentity(exchange.Cluster(), path, algorithm, rotatedPatient); err != nil {
 			return err
 		}
-		file, err := identity.Lock(ctx, path)
+		file, err := lockIdentityFile(cmd, path)
 		if err != nil {
 			return err
 		}

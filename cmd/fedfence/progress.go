@@ -1,13 +1,10 @@
 package main
 
 import (
-	"context"
-	"fmt"
 	"os"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
-	"github.com/spf13/cobra"
 	"golang.org/x/term"
 )
 
@@ -33,24 +30,4 @@ func (p *stageProgress) finishStage() {
 	if p.bar != nil {
 		_ = p.bar.Clear()
 	}
-}
-
-// runUntilStalled shows a progress bar with one step per call of reportProgress,
-// and ends the context of run once there has been no call for --timeout.
-func runUntilStalled(cmd *cobra.Command, description string, stepCount int, run func(ctx context.Context, reportProgress func()) error) error {
-	timeout, err := cmd.Flags().GetDuration(timeoutFlag)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancelCause(cmd.Context())
-	defer cancel(nil)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress for the --%s of %s", timeoutFlag, timeout)) })
-	defer timer.Stop()
-	var progress stageProgress
-	defer progress.finishStage()
-	advance := progress.startStage(description, stepCount)
-	return run(ctx, func() {
-		timer.Reset(timeout)
-		advance(1)
-	})
 }

@@ -14,31 +14,30 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
 
-const (
-	timeoutFlag = "timeout"
-	// noRole is the role of patients and of public calls, which need no credential.
-	noRole pki.Role = ""
-)
+// noRole is the role of patients and of public calls, which need no credential.
+const noRole pki.Role = ""
 
 // addRemoteFlags defines --json and --timeout on a command that calls the ledger, and on its subcommands.
 func addRemoteFlags(cmd *cobra.Command) *cobra.Command {
 	addJSONFlag(cmd)
-	cmd.PersistentFlags().Duration(timeoutFlag, 10*time.Second, "how long to retry before failing")
+	cmd.PersistentFlags().Duration(timeoutFlag, defaultRetryTimeout, "how long to retry before failing")
 	return cmd
 }
 
-// runWithClient calls run with a client of the given role, and a context that
-// ends after --timeout. A command that prompts calls it before and after the prompt.
+// runWithClient calls run with a client of the given role, and a context from limitRetries.
+// A command that prompts calls it before and after the prompt.
 func runWithClient(cmd *cobra.Command, role pki.Role, run func(context.Context, *client.Client) error) error {
-	timeout, err := cmd.Flags().GetDuration(timeoutFlag)
-	if err != nil || timeout <= 0 {
-		return fmt.Errorf("--%s is %s, expected a positive duration", timeoutFlag, getFlag(cmd, timeoutFlag))
+	timeout, err := getRetryTimeout(cmd)
+	if err != nil {
+		return err
 	}
+	ctx, observeAttempt, cancel := limitRetries(cmd.Context(), timeout)
+	defer cancel(nil)
 	description, err := loadCluster(cmd)
 	if err != nil {
 		return err
 	}
-	options := client.Options{Connections: client.Pooled}
+	options := client.Options{Connections: client.Pooled, Observer: observeAttempt}
 	if role != noRole {
 		credential, err := loadCredential(cmd, role)
 		if err != nil {
@@ -51,8 +50,6 @@ func runWithClient(cmd *cobra.Command, role pki.Role, run func(context.Context, 
 		return err
 	}
 	defer exchange.Close()
-	ctx, cancel := context.WithTimeoutCause(cmd.Context(), timeout, fmt.Errorf("--%s of %s elapsed", timeoutFlag, timeout))
-	defer cancel()
 	err = run(ctx, exchange)
 	// Only the servers' clocks decide, so the local one just explains a failure.
 	if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable && role != noRole && time.Now().After(options.Credential.Leaf.NotAfter) {

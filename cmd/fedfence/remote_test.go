@@ -14,6 +14,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
 )
 
 // remoteCLI runs commands in this process against a cluster directory.
@@ -72,14 +73,29 @@ func requireDocumentedKeys(t *testing.T, pageName, stdout string) {
 	}
 }
 
-// writeStudy writes the device example's study with replacements, and returns its path.
+const studyDefinition = `name: dose-response
+title: Response to a dose
+terms:
+  purpose: dose_research
+  fields: [dose, response]
+  compensation: 10
+  currency: USD
+  description: Your device fits a line to your doses and responses.
+schedule:
+  round_duration: 1s
+cohort_size: 10
+min_contributors: 1
+clip_norm: 1.0
+model:
+  file: initial.safetensors
+`
+
+// writeStudy writes studyDefinition with replacements, and its model of two parameters. It returns the study file's path.
 func (c *remoteCLI) writeStudy(replacements ...string) string {
-	directory, err := filepath.Abs("../../examples/device")
+	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "line", Shape: []uint64{2}}}, []float32{0, 0}, nil)
 	require.NoError(c.t, err)
-	definition, err := os.ReadFile(filepath.Join(directory, "study.yaml"))
-	require.NoError(c.t, err)
-	replacer := strings.NewReplacer(append(replacements, "file: ", "file: "+directory+"/")...)
-	require.NoError(c.t, os.WriteFile(c.getPath("study.yaml"), []byte(replacer.Replace(string(definition))), 0o600))
+	require.NoError(c.t, os.WriteFile(c.getPath("initial.safetensors"), model, 0o600))
+	require.NoError(c.t, os.WriteFile(c.getPath("study.yaml"), []byte(strings.NewReplacer(replacements...).Replace(studyDefinition)), 0o600))
 	return c.getPath("study.yaml")
 }
 

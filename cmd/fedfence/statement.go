@@ -106,34 +106,31 @@ func addStudyContributions(cmd *cobra.Command, statement *audit.Statement, nameO
 		if err != nil {
 			return err
 		}
-		return runUntilStalled(cmd, "reading manifests", -1, func(ctx context.Context, reportProgress func()) error {
-			observeProgress := client.Observe(func(attempt client.Attempt) {
-				if attempt.Err == nil {
-					reportProgress()
-				}
-			})
-			rounds, err := exchange.ListRounds(ctx, study.GetId(), 1, observeProgress)
+		rounds, err := exchange.ListRounds(ctx, study.GetId(), 1)
+		if err != nil {
+			return err
+		}
+		var progress stageProgress
+		defer progress.finishStage()
+		advance := progress.startStage("reading manifests", len(rounds))
+		for _, round := range rounds {
+			advance(1)
+			statement.Position = max(round.GetOpenPosition(), round.GetEndPosition())
+			if round.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED || !statement.IsInPeriod(round.GetEndTimeMs()) {
+				continue
+			}
+			version, err := exchange.GetVersion(ctx, study.GetId(), round.GetParentVersion()+1)
 			if err != nil {
 				return err
 			}
-			for _, round := range rounds {
-				statement.Position = max(round.GetOpenPosition(), round.GetEndPosition())
-				if round.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED || !statement.IsInPeriod(round.GetEndTimeMs()) {
-					continue
-				}
-				version, err := exchange.GetVersion(ctx, study.GetId(), round.GetParentVersion()+1, observeProgress)
-				if err != nil {
-					return err
-				}
-				manifest, err := client.ParseManifest(version)
-				if err != nil {
-					return err
-				}
-				statement.AddManifest(study.GetId(), manifest, version.GetPublishTimeMs(), consent.ConvertRoundFromProto(round).Scope)
+			manifest, err := client.ParseManifest(version)
+			if err != nil {
+				return err
 			}
-			statement.NameStudies(study)
-			return nil
-		})
+			statement.AddManifest(study.GetId(), manifest, version.GetPublishTimeMs(), consent.ConvertRoundFromProto(round).Scope)
+		}
+		statement.NameStudies(study)
+		return nil
 	})
 }
 
