@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -20,6 +21,7 @@ const (
 
 var (
 	wholeNumberPattern = regexp.MustCompile(`^(-?[0-9]+)[.,]0+$`)
+	markupPattern      = regexp.MustCompile(`</?[a-z]+>|&[a-z]+;`)
 	// missingWordPattern matches text that some data sets use for a missing value, and others for a class.
 	missingWordPattern = regexp.MustCompile(`(?i)^(unk|unknown|missing|\.|-{2,}|[–—])$`)
 )
@@ -78,7 +80,10 @@ func lacksDigit(value string) bool { return !strings.ContainsAny(value, "0123456
 func (v distinctValues) checkSpellings(listKey string) error {
 	spellings := map[string]string{}
 	for _, class := range v.listValues() {
-		key := strings.TrimSuffix(strings.ToLower(norm.NFKC.String(class)), ".")
+		if strings.ContainsFunc(class, unicode.IsControl) {
+			return fmt.Errorf("line %d: column %q: %.40q has a control character: remove it, or list all values under %s", v.firstLines[class], v.column, class, listKey)
+		}
+		key := strings.Trim(strings.ToLower(norm.NFKC.String(markupPattern.ReplaceAllString(class, ""))), ".*_ ")
 		if other, ok := spellings[key]; ok {
 			return fmt.Errorf("line %d: column %q: %.40q resembles %.40q on line %d: use one spelling, or list all values under %s",
 				v.firstLines[class], v.column, class, other, v.firstLines[other], listKey)

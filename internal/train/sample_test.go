@@ -83,6 +83,13 @@ func TestMissingCodesMustBeDeclared(t *testing.T) {
 	require.ErrorContains(t, err, `line 3: column "x": "-999.0" is far below`)
 }
 
+func TestMarkupDoesNotMakeAnotherClass(t *testing.T) {
+	for _, label := range []string{"**low**", "<b>low</b>&nbsp;", "\x1b[32mlow\x1b[0m", "low\tmore"} {
+		_, err := buildSampleSpec(t, "x,y\n1,low\n2,high\n3,"+label, "")
+		require.ErrorContains(t, err, "line 4", label)
+	}
+}
+
 func TestCategoricalFeaturesBecomeIndicators(t *testing.T) {
 	const header = "fasting,sex,smoker,y\n"
 	const text = header + "True,M,never,0\nFalse,F,former,1\nTRUE,M,never,0\nfalse,F,current,1\n"
