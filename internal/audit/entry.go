@@ -11,7 +11,12 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const recordFormatVersion = 1
+// The format version of a record is the cluster version at which it was applied.
+const (
+	firstFormatVersion = 1
+	// reviewFormatVersion adds signed terms, review and privacy budgets.
+	reviewFormatVersion = 2
+)
 
 // PositionError names the first position at which a ledger is wrong.
 type PositionError struct {
@@ -57,8 +62,8 @@ func parseEntry(position uint64, leaf []byte) (entry Entry, err error) {
 	if err := proto.Unmarshal(leaf, entry.Record); err != nil {
 		return entry, fmt.Errorf("parse record: %w", err)
 	}
-	if version := entry.Record.GetFormatVersion(); version != recordFormatVersion {
-		return entry, fmt.Errorf("record has format_version %d, expected %d", version, recordFormatVersion)
+	if version := entry.Record.GetFormatVersion(); version < firstFormatVersion || version > reviewFormatVersion {
+		return entry, fmt.Errorf("record has format_version %d, expected %d to %d", version, firstFormatVersion, reviewFormatVersion)
 	}
 	if actual := entry.Record.GetPosition(); actual != position {
 		return entry, fmt.Errorf("found the record of position %d instead: records were removed, inserted or reordered", actual)
