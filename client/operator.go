@@ -43,23 +43,3 @@ func (c *Client) RemoveMember(ctx context.Context, name string, options ...CallO
 		})
 	return err
 }
-
-// RevokeCredential makes the ledger refuse the certificate with serialNumber,
-// whose holder is ROLE/NAME. It requires the operator role.
-func (c *Client) RevokeCredential(ctx context.Context, serialNumber []byte, holder string, options ...CallOption) error {
-	requestID := newRequestID()
-	_, err := callLedger(ctx, c, call{operation: "RevokeCredential"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.RevokeCredentialResponse, error) {
-			return services.operator.RevokeCredential(ctx, &fedfencev1.RevokeCredentialRequest{RequestId: requestID, SerialNumber: serialNumber, Holder: holder})
-		})
-	return err
-}
-
-// ListRevokedCredentials returns the serial numbers of all revoked certificates. It requires the operator role.
-func (c *Client) ListRevokedCredentials(ctx context.Context, options ...CallOption) ([][]byte, error) {
-	response, err := callLedger(ctx, c, call{operation: "ListRevokedCredentials"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.ListRevokedCredentialsResponse, error) {
-			return services.operator.ListRevokedCredentials(ctx, &fedfencev1.ListRevokedCredentialsRequest{})
-		})
-	return response.GetSerialNumbers(), err
-}

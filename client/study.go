@@ -13,7 +13,6 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // HeadVersion selects a study's latest version.
@@ -22,8 +21,8 @@ const HeadVersion uint64 = math.MaxUint64
 // listPageLength is the largest page that the ledger serves.
 const listPageLength = 1000
 
-// CreateStudy creates a study that the caller owns. It chooses a request ID if
-// request has none. It requires the researcher role.
+// CreateStudy creates a study that the caller owns, and submits it for review. It
+// chooses a request ID if request has none. It requires the researcher role.
 func (c *Client) CreateStudy(ctx context.Context, request *fedfencev1.CreateStudyRequest, options ...CallOption) (*fedfencev1.Study, error) {
 	if len(request.GetRequestId()) == 0 {
 		request = proto.CloneOf(request)
@@ -36,7 +35,7 @@ func (c *Client) CreateStudy(ctx context.Context, request *fedfencev1.CreateStud
 	return response.GetStudy(), err
 }
 
-// AmendTerms adds the next version of a study's terms, or with DryRun counts
+// AmendTerms submits the next version of a study's terms for review, or with DryRun counts
 // the mandates that it would stop covering. It chooses a request ID if request
 // has none. The caller must own the study.
 func (c *Client) AmendTerms(ctx context.Context, request *fedfencev1.AmendTermsRequest, options ...CallOption) (*fedfencev1.AmendTermsResponse, error) {
@@ -70,30 +69,27 @@ func (c *Client) ListStudies(ctx context.Context, options ...CallOption) ([]*fed
 	return response.GetStudies(), err
 }
 
-// GetStudy returns the study with the given ID. It needs no credential.
+// GetStudy returns the study with the given ID. It needs no credential once the study is approved.
 func (c *Client) GetStudy(ctx context.Context, study uint32, options ...CallOption) (*fedfencev1.Study, error) {
-	return c.requestStudy(ctx, &fedfencev1.GetStudyRequest{Study: &fedfencev1.GetStudyRequest_Id{Id: study}}, options)
+	return c.FindStudy(ctx, strconv.FormatUint(uint64(study), 10), options...)
 }
 
 // FindStudy returns the study with the given name or decimal ID. A name never begins with a digit.
 func (c *Client) FindStudy(ctx context.Context, nameOrID string, options ...CallOption) (*fedfencev1.Study, error) {
-	if id, err := strconv.ParseUint(nameOrID, 10, 32); err == nil {
-		return c.GetStudy(ctx, uint32(id), options...)
-	}
-	return c.requestStudy(ctx, &fedfencev1.GetStudyRequest{Study: &fedfencev1.GetStudyRequest_Name{Name: nameOrID}}, options)
-}
-
-func (c *Client) requestStudy(ctx context.Context, request *fedfencev1.GetStudyRequest, options []CallOption) (*fedfencev1.Study, error) {
-	response, err := callLedger(ctx, c, call{operation: "GetStudy"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.GetStudyResponse, error) {
-			return services.study.GetStudy(ctx, request)
-		})
+	response, err := c.DescribeStudy(ctx, nameOrID, options...)
 	return response.GetStudy(), err
 }
 
-// GetStudyScope returns the use of data that a study's current terms ask for.
-func GetStudyScope(study *fedfencev1.Study) protocol.Scope {
-	return consent.ConvertScopeFromProto(study.GetTerms().GetScope())
+// DescribeStudy is FindStudy with the ledger's current time and settings.
+func (c *Client) DescribeStudy(ctx context.Context, nameOrID string, options ...CallOption) (*fedfencev1.GetStudyResponse, error) {
+	request := &fedfencev1.GetStudyRequest{Study: &fedfencev1.GetStudyRequest_Name{Name: nameOrID}}
+	if id, err := strconv.ParseUint(nameOrID, 10, 32); err == nil {
+		request.Study = &fedfencev1.GetStudyRequest_Id{Id: uint32(id)}
+	}
+	return callLedger(ctx, c, call{operation: "GetStudy"}, options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.GetStudyResponse, error) {
+			return services.study.GetStudy(ctx, request)
+		})
 }
 
 // GetVersion returns a version, or the HeadVersion, with its manifest.

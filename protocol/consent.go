@@ -52,7 +52,11 @@ type Grant struct {
 	// PreviousPosition is the position of the patient's latest grant or
 	// revocation that affects Study, or 0 if there is none.
 	PreviousPosition uint64
-	Scope            Scope
+	// TermsHash is that of the terms document that the patient read. The zero
+	// value selects format 1, which covers only studies from cluster version 1.
+	TermsHash Hash
+	// Scope must permit the scope of those terms, or the mandate covers no round.
+	Scope Scope
 	// ExpiryMs is ledger time in Unix milliseconds.
 	ExpiryMs   int64
 	DeviceKeys []PublicKey
@@ -62,6 +66,9 @@ type Grant struct {
 func (g *Grant) NamesDevice(key PublicKey) bool {
 	return slices.ContainsFunc(g.DeviceKeys, func(named PublicKey) bool { return bytes.Equal(named, key) })
 }
+
+// HasTermsHash reports whether the grant has format 2.
+func (g *Grant) HasTermsHash() bool { return g.TermsHash != Hash{} }
 
 func (g *Grant) validateGrant() error {
 	if g.Study == AllStudies {
@@ -86,9 +93,13 @@ func (g *Grant) Marshal() ([]byte, error) {
 	if err := g.validateGrant(); err != nil {
 		return nil, err
 	}
-	out := bigEndian.AppendUint32(g.startPayload(grantTag), g.Study)
+	tag, termsHash := grantTag, g.TermsHash[:]
+	if !g.HasTermsHash() {
+		tag, termsHash = scopeGrantTag, nil
+	}
+	out := bigEndian.AppendUint32(g.startPayload(tag), g.Study)
 	out = bigEndian.AppendUint64(out, g.PreviousPosition)
-	out = g.Scope.Append(out)
+	out = g.Scope.Append(append(out, termsHash...))
 	out = bigEndian.AppendUint64(out, uint64(g.ExpiryMs))
 	out = append(out, byte(len(g.DeviceKeys)))
 	for _, key := range g.DeviceKeys {
@@ -97,10 +108,10 @@ func (g *Grant) Marshal() ([]byte, error) {
 	return out, nil
 }
 
-func (g *Grant) readFields(in *cryptobyte.String) bool {
+func (g *Grant) readFields(in *cryptobyte.String, hasTermsHash bool) bool {
 	var keyCount uint8
-	if !in.ReadUint32(&g.Study) || !in.ReadUint64(&g.PreviousPosition) || !readScope(in, &g.Scope) ||
-		!readInt64(in, &g.ExpiryMs) || !in.ReadUint8(&keyCount) {
+	if !in.ReadUint32(&g.Study) || !in.ReadUint64(&g.PreviousPosition) || hasTermsHash && !in.CopyBytes(g.TermsHash[:]) ||
+		!readScope(in, &g.Scope) || !readInt64(in, &g.ExpiryMs) || !in.ReadUint8(&keyCount) {
 		return false
 	}
 	g.DeviceKeys = make([]PublicKey, keyCount)
@@ -155,9 +166,12 @@ func ParsePayload(data []byte) (Payload, error) {
 	var payload Payload
 	var complete bool
 	switch string(tag) {
-	case grantTag:
-		grant := &Grant{Header: header}
-		if payload, complete = grant, grant.readFields(&in); complete {
+	case grantTag, scopeGrantTag:
+		grant, hasTermsHash := &Grant{Header: header}, string(tag) == grantTag
+		if payload, complete = grant, grant.readFields(&in, hasTermsHash); complete {
+			if hasTermsHash && !grant.HasTermsHash() {
+				return nil, fmt.Errorf("%s payload has a terms hash of zeros", tag)
+			}
 			if err := grant.validateGrant(); err != nil {
 				return nil, err
 			}
@@ -178,6 +192,12 @@ func ParsePayload(data []byte) (Payload, error) {
 		return nil, fmt.Errorf("%s payload has %d trailing bytes", tag, len(in))
 	}
 	return payload, nil
+}
+
+// IsTermsGrant reports whether payload has the domain tag of grant format 2.
+func IsTermsGrant(payload []byte) bool {
+	var tag []byte
+	return readPrefixed((*cryptobyte.String)(&payload), &tag) && string(tag) == grantTag
 }
 
 // ComputeWriteID returns the identity of a grant or revocation. It excludes the

@@ -25,6 +25,8 @@ type Entry struct {
 	Membership *fedfencev1.Membership
 	// Metadata, unless nil, replaces State.Metadata. The ledger does not interpret it.
 	Metadata []byte
+	// ClusterVersion, if it exceeds State.ClusterVersion, replaces it before Commands are applied.
+	ClusterVersion uint32
 }
 
 // transaction applies one entry. Its head is private until the commit.
@@ -45,12 +47,11 @@ type transaction struct {
 
 // ApplyEntry applies an entry and returns one result per command. It does not sync:
 // see FlushEntries. After a storage error, every later call fails until RestoreCheckpoint.
+// ErrUnsupported changes nothing.
 func (l *Ledger) ApplyEntry(entry Entry) ([]*fedfencev1.Result, error) {
-	commands := make([]*command, len(entry.Commands))
-	results := make([]*fedfencev1.Result, len(entry.Commands))
-	for i, message := range entry.Commands {
-		results[i] = new(fedfencev1.Result)
-		commands[i], results[i].Rejection = parseCommand(l.options.Cluster, message)
+	commands, results, err := l.parseEntry(entry)
+	if err != nil {
+		return nil, fmt.Errorf("apply entry %d: %w: %w", entry.Index, ErrUnsupported, err)
 	}
 
 	l.writeMutex.Lock()
@@ -81,6 +82,25 @@ func (l *Ledger) ApplyEntry(entry Entry) ([]*fedfencev1.Result, error) {
 	return results, nil
 }
 
+// parseEntry returns a nil command, and its rejection, for each one that is invalid in every state.
+func (l *Ledger) parseEntry(entry Entry) ([]*command, []*fedfencev1.Result, error) {
+	if entry.ClusterVersion > MaxClusterVersion {
+		return nil, nil, fmt.Errorf("cluster version is %d, expected at most %d", entry.ClusterVersion, MaxClusterVersion)
+	}
+	commands := make([]*command, len(entry.Commands))
+	results := make([]*fedfencev1.Result, len(entry.Commands))
+	isInitialVersion := max(entry.ClusterVersion, l.getHead().ClusterVersion) == initialClusterVersion
+	for i, message := range entry.Commands {
+		// A replica of the initial version proposes a client's unknown fields, and records them without effect.
+		if _, err := findFieldVersion(message); err != nil && !isInitialVersion {
+			return nil, nil, err
+		}
+		results[i] = new(fedfencev1.Result)
+		commands[i], results[i].Rejection = parseCommand(l.options.Cluster, message)
+	}
+	return commands, results, nil
+}
+
 func beginTransaction(s *store, previous *head, entry Entry) *transaction {
 	next := &head{State: previous.State, studies: previous.studies, superseded: make(chan struct{})}
 	t := &transaction{
@@ -89,6 +109,7 @@ func beginTransaction(s *store, previous *head, entry Entry) *transaction {
 		accepted: make(map[string]*fedfencev1.Record, len(entry.Commands)),
 	}
 	t.AppliedIndex, t.AppliedTerm = entry.Index, entry.Term
+	t.ClusterVersion = max(t.ClusterVersion, entry.ClusterVersion)
 	if entry.ClockConfirmed {
 		t.TimeMs = max(t.TimeMs, entry.TimeMs)
 	}
@@ -145,7 +166,7 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 		return nil, rejection, nil
 	}
 	t.Position++
-	record := &fedfencev1.Record{FormatVersion: recordFormatVersion, Position: t.Position, TimeMs: t.TimeMs, Command: c.Command}
+	record := &fedfencev1.Record{FormatVersion: initialClusterVersion, Position: t.Position, TimeMs: t.TimeMs, Command: c.Command}
 	t.executeCommand(c, record)
 	if c.GetEnroll() == nil { // The row of the patient's first key identifies an enrollment.
 		t.setRow(c.identityKey, bigEndian.AppendUint64(t.buffer[:0], record.Position))

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,6 +29,7 @@ const (
 	reasonMandateNotCovering = fedfencev1.RejectionReason_REJECTION_REASON_MANDATE_NOT_COVERING
 	reasonModelNotDurable    = fedfencev1.RejectionReason_REJECTION_REASON_MODEL_NOT_DURABLE
 	reasonClockUnconfirmed   = fedfencev1.RejectionReason_REJECTION_REASON_CLOCK_UNCONFIRMED
+	reasonClusterVersion     = fedfencev1.RejectionReason_REJECTION_REASON_CLUSTER_VERSION
 
 	studyActive = fedfencev1.StudyState_STUDY_STATE_ACTIVE
 	studyPaused = fedfencev1.StudyState_STUDY_STATE_PAUSED
@@ -282,13 +284,19 @@ func (l *Ledger) FindEndedMandates(message *fedfencev1.Command) []*fedfencev1.Ma
 func (l *Ledger) FindUncovered(studyID uint32, epoch, round uint64, manifest *roaring.Bitmap, timeMs int64) (*roaring.Bitmap, *fedfencev1.Rejection) {
 	r := l.lockRules()
 	defer r.store.tableMutex.RUnlock()
-	if rejection := r.checkEpoch(studyID, epoch); rejection != nil {
-		return nil, rejection
-	}
-	if rejection := r.checkRoundOpen(studyID, round); rejection != nil {
+	if rejection := r.checkRound(studyID, epoch, round); rejection != nil {
 		return nil, rejection
 	}
 	return r.findUncoveredMandates(studyID, manifest, max(timeMs, r.TimeMs)), nil
+}
+
+// CheckRound returns a rejection if epoch is stale or the round is not open. It takes no lock.
+func (l *Ledger) CheckRound(studyID uint32, epoch, round uint64) *fedfencev1.Rejection {
+	return rules{head: l.getHead()}.checkRound(studyID, epoch, round)
+}
+
+func (r rules) checkRound(studyID uint32, epoch, round uint64) *fedfencev1.Rejection {
+	return cmp.Or(r.checkEpoch(studyID, epoch), r.checkRoundOpen(studyID, round))
 }
 
 // lockRules returns the rules of the current state with its tableMutex read-locked.

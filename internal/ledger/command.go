@@ -191,6 +191,8 @@ func (c *command) parseRequest(cluster protocol.ClusterID) (err error) {
 		return validateRestore(cluster, kind.Restore)
 	case *fedfencev1.Command_RevokeCredential:
 		return validateRevokeCredential(kind.RevokeCredential)
+	case *fedfencev1.Command_Review, *fedfencev1.Command_RegisterCredential, *fedfencev1.Command_MarkBenchmarkCluster:
+		return errors.ErrUnsupported
 	}
 	return nil
 }

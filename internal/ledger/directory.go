@@ -105,6 +105,10 @@ func (l *Ledger) closeDirectory() error {
 // Pebble leaves some damage unmarked, such as a truncated table, so every error
 // counts except one from the operating system.
 func classifyOpenError(err error) error {
+	// Pebble has no sentinel for this error.
+	if strings.Contains(err.Error(), "unknown format major version") {
+		return fmt.Errorf("%w: %w", ErrUnsupported, err)
+	}
 	if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

@@ -72,6 +72,14 @@ type State struct {
 	Membership *fedfencev1.Membership
 	// Metadata is the last non-nil Entry.Metadata.
 	Metadata []byte
+	// ClusterVersion is at least 1.
+	ClusterVersion uint32
+	IsBenchmark    bool
+}
+
+// GetClusterInfo describes the ledger at nowMs or at ledger time, whichever is later.
+func (s State) GetClusterInfo(nowMs int64) *fedfencev1.ClusterInfo {
+	return &fedfencev1.ClusterInfo{TimeMs: max(nowMs, s.TimeMs), ClusterVersion: s.ClusterVersion, Benchmark: s.IsBenchmark}
 }
 
 // head is the immutable summary of the ledger after an entry.

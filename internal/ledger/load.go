@@ -64,7 +64,7 @@ func (s *store) loadTables() error {
 }
 
 func readState(reader pebble.Reader) (State, error) {
-	state := State{Membership: new(fedfencev1.Membership)}
+	state := State{Membership: new(fedfencev1.Membership), ClusterVersion: initialClusterVersion}
 	err := readRow(reader, progressTable.newKey(), func(value []byte) error { return parseProgress(value, &state) })
 	if errors.Is(err, ErrNotFound) {
 		// Every entry writes the row, so the database must be empty.

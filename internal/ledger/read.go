@@ -55,6 +55,19 @@ func (l *Ledger) GetTerms(studyID, version uint32) (*fedfencev1.Terms, error) {
 	})
 }
 
+// ListTerms returns up to limit versions of a study's terms that have been in effect, from firstVersion.
+func (l *Ledger) ListTerms(studyID, firstVersion uint32, limit int) ([]*fedfencev1.Terms, error) {
+	return readStore(l, func(s *store) ([]*fedfencev1.Terms, error) { return listTerms(s.db, studyID, firstVersion, limit) })
+}
+
+func listTerms(reader pebble.Reader, studyID, firstVersion uint32, limit int) ([]*fedfencev1.Terms, error) {
+	end := termsTable.newKey().addUint32(studyID).getPrefixEnd()
+	return listRows(reader, getTermsKey(studyID, firstVersion), end, limit, func(_ key, value []byte) (*fedfencev1.Terms, error) {
+		terms := new(fedfencev1.Terms)
+		return terms, parseMessage(termsTable, value, terms)
+	})
+}
+
 // IsRecorded reports whether a command with the same identity was accepted.
 func (l *Ledger) IsRecorded(message *fedfencev1.Command) (bool, error) {
 	c, rejection := parseCommand(l.options.Cluster, message)

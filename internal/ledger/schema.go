@@ -13,18 +13,12 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const (
-	// storageFormatVersion covers every key and value, those of package auditindex included.
-	storageFormatVersion = 1
-	recordFormatVersion  = 1
-)
-
 // table is the first byte of a key. Package auditindex owns the upper-case letters.
 type table byte
 
 // The comments give the rest of the key, and the value. Integers are big-endian.
 const (
-	progressTable   table = 'a' // -> format version, applied index, term, position, time
+	progressTable   table = 'a' // -> cluster version, applied index, term, position, time
 	membershipTable table = 'b' // -> Membership
 	metadataTable   table = 'c' // -> Entry.Metadata
 	roundEventTable table = 'e' // position -> Round, as it opened or ended there
@@ -159,7 +153,7 @@ func readMessage(reader pebble.Reader, k key, message proto.Message) error {
 const progressRowSize = 4 + 4*8
 
 func appendProgress(out []byte, state State) []byte {
-	out = bigEndian.AppendUint32(out, storageFormatVersion)
+	out = bigEndian.AppendUint32(out, state.ClusterVersion)
 	for _, value := range []uint64{state.AppliedIndex, state.AppliedTerm, state.Position, uint64(state.TimeMs)} {
 		out = bigEndian.AppendUint64(out, value)
 	}
@@ -167,12 +161,13 @@ func appendProgress(out []byte, state State) []byte {
 }
 
 func parseProgress(value []byte, state *State) error {
-	if len(value) >= 4 && bigEndian.Uint32(value) != storageFormatVersion {
-		return fmt.Errorf("ledger state has format version %d, but this build reads only version %d", bigEndian.Uint32(value), storageFormatVersion)
+	if len(value) >= 4 && bigEndian.Uint32(value) > MaxClusterVersion {
+		return fmt.Errorf("%w: ledger state has format version %d, expected at most %d", ErrUnsupported, bigEndian.Uint32(value), MaxClusterVersion)
 	}
-	if len(value) != progressRowSize {
+	if len(value) != progressRowSize || bigEndian.Uint32(value) < initialClusterVersion {
 		return newMalformedRowError(progressTable)
 	}
+	state.ClusterVersion = bigEndian.Uint32(value)
 	state.AppliedIndex, state.AppliedTerm = bigEndian.Uint64(value[4:]), bigEndian.Uint64(value[12:])
 	state.Position, state.TimeMs = bigEndian.Uint64(value[20:]), int64(bigEndian.Uint64(value[28:]))
 	return nil

@@ -32,12 +32,12 @@ var expectedRoles = map[protoreflect.Name]string{
 	"OperatorService": "operator", "AuditorService": "auditor", "ModelTransferService": "ledger",
 	"CreateStudy": "researcher", "AmendTerms": "researcher", "SetStudyState": "researcher",
 	"IssueEnrollmentCode": "registrar", "RedeemEnrollmentCode": "public", "DeviceService": "public",
-	"ProgressService": "researcher auditor operator",
-	"ListStudies":     "public", "GetStudy": "public",
-	"GetVersion": "researcher auditor operator", "ListVersions": "researcher auditor operator",
-	"ListRounds": "researcher auditor operator", "WatchRounds": "researcher auditor operator",
-	"GetReceipt": "public", "GetCheckpoint": "public", "GetVersionReceipt": "researcher auditor operator",
-	"GetModel": "researcher auditor operator aggregator",
+	"ProgressService": "researcher reviewer auditor operator",
+	"ListStudies":     "public", "GetStudy": "public", "ListTerms": "public", "GetClusterInfo": "public", "ReviewStudy": "reviewer",
+	"GetVersion": "researcher reviewer auditor operator", "ListVersions": "researcher reviewer auditor operator",
+	"ListRounds": "researcher reviewer auditor operator", "WatchRounds": "researcher reviewer auditor operator",
+	"GetReceipt": "public", "GetCheckpoint": "public", "GetVersionReceipt": "researcher reviewer auditor operator",
+	"GetModel": "researcher reviewer auditor operator aggregator",
 }
 
 func listProcedures() map[string]protoreflect.MethodDescriptor {

@@ -6,6 +6,7 @@ import (
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // policy is what the guard enforces for one procedure.
@@ -28,7 +29,7 @@ type policy struct {
 // Size limits apply to the encoded message, and allow for base64 in JSON.
 const (
 	smallRequestBytes = 16 << 10
-	termsRequestBytes = 64 << 10
+	termsRequestBytes = 2 * protocol.MaxTermsSize
 	batchRequestBytes = 4 << 20
 	// A manifest of consent.MaxBitmapCardinality dense indexes has 2 MiB.
 	manifestRequestBytes = 3 << 20
@@ -44,12 +45,13 @@ const (
 var (
 	registrars   = []pki.Role{pki.RoleRegistrar}
 	researchers  = []pki.Role{pki.RoleResearcher}
+	reviewers    = []pki.Role{pki.RoleReviewer}
 	aggregators  = []pki.Role{pki.RoleAggregator}
 	operators    = []pki.Role{pki.RoleOperator}
 	auditors     = []pki.Role{pki.RoleAuditor}
 	ledgers      = []pki.Role{pki.RoleLedger}
-	studyReaders = []pki.Role{pki.RoleResearcher, pki.RoleAuditor, pki.RoleOperator}
-	modelReaders = []pki.Role{pki.RoleResearcher, pki.RoleAuditor, pki.RoleOperator, pki.RoleAggregator}
+	studyReaders = []pki.Role{pki.RoleResearcher, pki.RoleReviewer, pki.RoleAuditor, pki.RoleOperator}
+	modelReaders = []pki.Role{pki.RoleResearcher, pki.RoleReviewer, pki.RoleAuditor, pki.RoleOperator, pki.RoleAggregator}
 )
 
 // policies is the only source of access rules by role. A procedure that it
@@ -69,16 +71,19 @@ var policies = map[string]policy{
 	rpc.DeviceServiceListDeviceMandatesProcedure: {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.ProgressServiceGetRoundProgressProcedure: {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 8},
 
-	rpc.StudyServiceCreateStudyProcedure:   {roles: researchers, maxRequestBytes: modelRequestBytes, timeout: transferTimeout, maxConcurrentPerRole: 4},
-	rpc.StudyServiceAmendTermsProcedure:    {roles: researchers, maxRequestBytes: termsRequestBytes, timeout: shortTimeout},
-	rpc.StudyServiceSetStudyStateProcedure: {roles: researchers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.StudyServiceListStudiesProcedure:   {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.StudyServiceGetStudyProcedure:      {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.StudyServiceGetVersionProcedure:    {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 256},
-	rpc.StudyServiceListVersionsProcedure:  {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 64},
-	rpc.StudyServiceListRoundsProcedure:    {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 64},
-	rpc.StudyServiceGetModelProcedure:      {roles: modelReaders, maxRequestBytes: smallRequestBytes, timeout: transferTimeout, maxConcurrentPerRole: 4},
-	rpc.StudyServiceWatchRoundsProcedure:   {roles: studyReaders, maxRequestBytes: smallRequestBytes, maxConcurrentPerRole: 1024},
+	rpc.StudyServiceCreateStudyProcedure:    {roles: researchers, maxRequestBytes: modelRequestBytes, timeout: transferTimeout, maxConcurrentPerRole: 4},
+	rpc.StudyServiceAmendTermsProcedure:     {roles: researchers, maxRequestBytes: termsRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceSetStudyStateProcedure:  {roles: researchers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceReviewStudyProcedure:    {roles: reviewers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceGetClusterInfoProcedure: {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceListTermsProcedure:      {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceListStudiesProcedure:    {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceGetStudyProcedure:       {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceGetVersionProcedure:     {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 256},
+	rpc.StudyServiceListVersionsProcedure:   {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 64},
+	rpc.StudyServiceListRoundsProcedure:     {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 64},
+	rpc.StudyServiceGetModelProcedure:       {roles: modelReaders, maxRequestBytes: smallRequestBytes, timeout: transferTimeout, maxConcurrentPerRole: 4},
+	rpc.StudyServiceWatchRoundsProcedure:    {roles: studyReaders, maxRequestBytes: smallRequestBytes, maxConcurrentPerRole: 1024},
 
 	rpc.RoundServiceFollowProcedure:     {roles: aggregators, maxRequestBytes: smallRequestBytes},
 	rpc.RoundServiceHeartbeatProcedure:  {roles: aggregators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
@@ -92,6 +97,8 @@ var policies = map[string]policy{
 	rpc.OperatorServiceRemoveMemberProcedure:     {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
 	rpc.OperatorServiceRevokeCredentialProcedure:       {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.OperatorServiceRegisterCredentialProcedure:     {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.OperatorServiceMarkBenchmarkClusterProcedure:   {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.OperatorServiceListRevokedCredentialsProcedure: {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
 	rpc.ReceiptServiceGetReceiptProcedure:        {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},

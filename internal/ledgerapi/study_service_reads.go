@@ -15,6 +15,7 @@ import (
 
 const (
 	maxListCount           = 1000
+	maxTermsListCount      = 16
 	watchKeepaliveInterval = 240 * time.Millisecond
 )
 
@@ -51,7 +52,7 @@ func (s studyService) ListStudies(ctx context.Context, _ *fedfencev1.ListStudies
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
 	}
-	return &fedfencev1.ListStudiesResponse{Studies: s.ledger.ListStudies()}, nil
+	return &fedfencev1.ListStudiesResponse{Studies: s.ledger.ListStudies(), Cluster: s.getClusterInfo()}, nil
 }
 
 func (s studyService) GetStudy(ctx context.Context, request *fedfencev1.GetStudyRequest) (*fedfencev1.GetStudyResponse, error) {
@@ -73,7 +74,7 @@ func (s studyService) GetStudy(ctx context.Context, request *fedfencev1.GetStudy
 	if err != nil {
 		return nil, err
 	}
-	return &fedfencev1.GetStudyResponse{Study: study}, nil
+	return &fedfencev1.GetStudyResponse{Study: study, Cluster: s.getClusterInfo()}, nil
 }
 
 // resolveVersion returns the requested version number, or that of the head if it is nil.

@@ -30,11 +30,12 @@ const (
 	RoleOperator   Role = "operator"
 	RoleRegistrar  Role = "registrar"
 	RoleResearcher Role = "researcher"
+	RoleReviewer   Role = "reviewer"
 	RoleAuditor    Role = "auditor"
 )
 
 // ClientRoles are the roles of people, whose credentials cannot run a server.
-var ClientRoles = []Role{RoleOperator, RoleRegistrar, RoleResearcher, RoleAuditor}
+var ClientRoles = []Role{RoleOperator, RoleRegistrar, RoleResearcher, RoleReviewer, RoleAuditor}
 
 // GetServerName returns the TLS server name of a node role, and "" for any other role.
 func (r Role) GetServerName() string {
@@ -62,7 +63,7 @@ var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
 // ValidateFields returns an error if the role is unknown or the name is malformed.
 func (i Identity) ValidateFields() error {
 	if i.Role.GetServerName() == "" && !slices.Contains(ClientRoles, i.Role) {
-		return fmt.Errorf("role %q is unknown, expected ledger, aggregator, operator, registrar, researcher or auditor", i.Role)
+		return fmt.Errorf("role %q is unknown, expected ledger, aggregator, operator, registrar, researcher, reviewer or auditor", i.Role)
 	}
 	if !namePattern.MatchString(i.Name) {
 		return fmt.Errorf("name %q is malformed, expected a match of %s", i.Name, namePattern)

@@ -83,10 +83,15 @@ func (x *ListDeviceMandatesRequest) GetSignature() []byte {
 }
 
 type DeviceMandate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grant         *SignedPayload         `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
-	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Grant    *SignedPayload         `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	Index    uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Position uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// As in AuditMandate.terms_version. The device checks document against the grant's hash.
+	SignedTerms *Terms `protobuf:"bytes,4,opt,name=signed_terms,json=signedTerms,proto3" json:"signed_terms,omitempty"`
+	// As in AuditStudy.
+	Spent         uint64   `protobuf:"varint,5,opt,name=spent,proto3" json:"spent,omitempty"`
+	Coverage      Coverage `protobuf:"varint,6,opt,name=coverage,proto3,enum=fedfence.v1.Coverage" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +147,27 @@ func (x *DeviceMandate) GetPosition() uint64 {
 	return 0
 }
 
+func (x *DeviceMandate) GetSignedTerms() *Terms {
+	if x != nil {
+		return x.SignedTerms
+	}
+	return nil
+}
+
+func (x *DeviceMandate) GetSpent() uint64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
+func (x *DeviceMandate) GetCoverage() Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return Coverage_COVERAGE_UNSPECIFIED
+}
+
 // ListDeviceMandatesResponse is empty if the patient is unknown or has no such mandate.
 type ListDeviceMandatesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -149,6 +175,7 @@ type ListDeviceMandatesResponse struct {
 	PatientKey []byte `protobuf:"bytes,1,opt,name=patient_key,json=patientKey,proto3" json:"patient_key,omitempty"`
 	// The patient's active mandates that name the device.
 	Mandates      []*DeviceMandate `protobuf:"bytes,2,rep,name=mandates,proto3" json:"mandates,omitempty"`
+	Cluster       *ClusterInfo     `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,25 +224,36 @@ func (x *ListDeviceMandatesResponse) GetMandates() []*DeviceMandate {
 	return nil
 }
 
+func (x *ListDeviceMandatesResponse) GetCluster() *ClusterInfo {
+	if x != nil {
+		return x.Cluster
+	}
+	return nil
+}
+
 var File_fedfence_v1_device_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_device_service_proto_rawDesc = "" +
 	"\n" +
-	" fedfence/v1/device_service.proto\x12\vfedfence.v1\x1a\x18fedfence/v1/record.proto\"w\n" +
+	" fedfence/v1/device_service.proto\x12\vfedfence.v1\x1a!fedfence/v1/patient_service.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"w\n" +
 	"\x19ListDeviceMandatesRequest\x12\x1d\n" +
 	"\n" +
 	"patient_id\x18\x01 \x01(\fR\tpatientId\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"s\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf3\x01\n" +
 	"\rDeviceMandate\x120\n" +
 	"\x05grant\x18\x01 \x01(\v2\x1a.fedfence.v1.SignedPayloadR\x05grant\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"u\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x125\n" +
+	"\fsigned_terms\x18\x04 \x01(\v2\x12.fedfence.v1.TermsR\vsignedTerms\x12\x14\n" +
+	"\x05spent\x18\x05 \x01(\x04R\x05spent\x121\n" +
+	"\bcoverage\x18\x06 \x01(\x0e2\x15.fedfence.v1.CoverageR\bcoverage\"\xa9\x01\n" +
 	"\x1aListDeviceMandatesResponse\x12\x1f\n" +
 	"\vpatient_key\x18\x01 \x01(\fR\n" +
 	"patientKey\x126\n" +
-	"\bmandates\x18\x02 \x03(\v2\x1a.fedfence.v1.DeviceMandateR\bmandates2v\n" +
+	"\bmandates\x18\x02 \x03(\v2\x1a.fedfence.v1.DeviceMandateR\bmandates\x122\n" +
+	"\acluster\x18\x03 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster2v\n" +
 	"\rDeviceService\x12e\n" +
 	"\x12ListDeviceMandates\x12&.fedfence.v1.ListDeviceMandatesRequest\x1a'.fedfence.v1.ListDeviceMandatesResponseB\xb7\x01\n" +
 	"\x0fcom.fedfence.v1B\x12DeviceServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
@@ -238,17 +276,23 @@ var file_fedfence_v1_device_service_proto_goTypes = []any{
 	(*DeviceMandate)(nil),              // 1: fedfence.v1.DeviceMandate
 	(*ListDeviceMandatesResponse)(nil), // 2: fedfence.v1.ListDeviceMandatesResponse
 	(*SignedPayload)(nil),              // 3: fedfence.v1.SignedPayload
+	(*Terms)(nil),                      // 4: fedfence.v1.Terms
+	(Coverage)(0),                      // 5: fedfence.v1.Coverage
+	(*ClusterInfo)(nil),                // 6: fedfence.v1.ClusterInfo
 }
 var file_fedfence_v1_device_service_proto_depIdxs = []int32{
 	3, // 0: fedfence.v1.DeviceMandate.grant:type_name -> fedfence.v1.SignedPayload
-	1, // 1: fedfence.v1.ListDeviceMandatesResponse.mandates:type_name -> fedfence.v1.DeviceMandate
-	0, // 2: fedfence.v1.DeviceService.ListDeviceMandates:input_type -> fedfence.v1.ListDeviceMandatesRequest
-	2, // 3: fedfence.v1.DeviceService.ListDeviceMandates:output_type -> fedfence.v1.ListDeviceMandatesResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 1: fedfence.v1.DeviceMandate.signed_terms:type_name -> fedfence.v1.Terms
+	5, // 2: fedfence.v1.DeviceMandate.coverage:type_name -> fedfence.v1.Coverage
+	1, // 3: fedfence.v1.ListDeviceMandatesResponse.mandates:type_name -> fedfence.v1.DeviceMandate
+	6, // 4: fedfence.v1.ListDeviceMandatesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	0, // 5: fedfence.v1.DeviceService.ListDeviceMandates:input_type -> fedfence.v1.ListDeviceMandatesRequest
+	2, // 6: fedfence.v1.DeviceService.ListDeviceMandates:output_type -> fedfence.v1.ListDeviceMandatesResponse
+	6, // [6:7] is the sub-list for method output_type
+	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_device_service_proto_init() }
@@ -256,7 +300,9 @@ func file_fedfence_v1_device_service_proto_init() {
 	if File_fedfence_v1_device_service_proto != nil {
 		return
 	}
+	file_fedfence_v1_patient_service_proto_init()
 	file_fedfence_v1_record_proto_init()
+	file_fedfence_v1_study_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -480,7 +480,7 @@ type RevokeCredentialRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 random bytes.
 	RequestId []byte `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Big-endian, without leading zeros.
+	// Big-endian, without leading zeros. Empty revokes every certificate of holder.
 	SerialNumber []byte `protobuf:"bytes,2,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
 	// ROLE/NAME in the certificate.
 	Holder        string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -614,6 +614,8 @@ func (*ListRevokedCredentialsRequest) Descriptor() ([]byte, []int) {
 type ListRevokedCredentialsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SerialNumbers [][]byte               `protobuf:"bytes,1,rep,name=serial_numbers,json=serialNumbers,proto3" json:"serial_numbers,omitempty"`
+	// Holders that were revoked by name.
+	Holders       []*RevokedHolder `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,11 +657,239 @@ func (x *ListRevokedCredentialsResponse) GetSerialNumbers() [][]byte {
 	return nil
 }
 
+func (x *ListRevokedCredentialsResponse) GetHolders() []*RevokedHolder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+type RevokedHolder struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The only certificates of the holder that are valid.
+	ValidSerialNumbers [][]byte `protobuf:"bytes,2,rep,name=valid_serial_numbers,json=validSerialNumbers,proto3" json:"valid_serial_numbers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RevokedHolder) Reset() {
+	*x = RevokedHolder{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedHolder) ProtoMessage() {}
+
+func (x *RevokedHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedHolder.ProtoReflect.Descriptor instead.
+func (*RevokedHolder) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RevokedHolder) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *RevokedHolder) GetValidSerialNumbers() [][]byte {
+	if x != nil {
+		return x.ValidSerialNumbers
+	}
+	return nil
+}
+
+type RegisterCredentialRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Credential    *Credential            `protobuf:"bytes,2,opt,name=credential,proto3" json:"credential,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterCredentialRequest) Reset() {
+	*x = RegisterCredentialRequest{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterCredentialRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterCredentialRequest) ProtoMessage() {}
+
+func (x *RegisterCredentialRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterCredentialRequest.ProtoReflect.Descriptor instead.
+func (*RegisterCredentialRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RegisterCredentialRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *RegisterCredentialRequest) GetCredential() *Credential {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
+type RegisterCredentialResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterCredentialResponse) Reset() {
+	*x = RegisterCredentialResponse{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterCredentialResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterCredentialResponse) ProtoMessage() {}
+
+func (x *RegisterCredentialResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterCredentialResponse.ProtoReflect.Descriptor instead.
+func (*RegisterCredentialResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{15}
+}
+
+type MarkBenchmarkClusterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkBenchmarkClusterRequest) Reset() {
+	*x = MarkBenchmarkClusterRequest{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkBenchmarkClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkBenchmarkClusterRequest) ProtoMessage() {}
+
+func (x *MarkBenchmarkClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkBenchmarkClusterRequest.ProtoReflect.Descriptor instead.
+func (*MarkBenchmarkClusterRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *MarkBenchmarkClusterRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+type MarkBenchmarkClusterResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkBenchmarkClusterResponse) Reset() {
+	*x = MarkBenchmarkClusterResponse{}
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkBenchmarkClusterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkBenchmarkClusterResponse) ProtoMessage() {}
+
+func (x *MarkBenchmarkClusterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_operator_service_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkBenchmarkClusterResponse.ProtoReflect.Descriptor instead.
+func (*MarkBenchmarkClusterResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{17}
+}
+
 var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\"\xee\x01\n" +
+	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xee\x01\n" +
 	"\rReplicaStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
@@ -691,16 +921,33 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\rserial_number\x18\x02 \x01(\fR\fserialNumber\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\"\x1a\n" +
 	"\x18RevokeCredentialResponse\"\x1f\n" +
-	"\x1dListRevokedCredentialsRequest\"G\n" +
+	"\x1dListRevokedCredentialsRequest\"}\n" +
 	"\x1eListRevokedCredentialsResponse\x12%\n" +
-	"\x0eserial_numbers\x18\x01 \x03(\fR\rserialNumbers2\xc8\x04\n" +
+	"\x0eserial_numbers\x18\x01 \x03(\fR\rserialNumbers\x124\n" +
+	"\aholders\x18\x02 \x03(\v2\x1a.fedfence.v1.RevokedHolderR\aholders\"Y\n" +
+	"\rRevokedHolder\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x120\n" +
+	"\x14valid_serial_numbers\x18\x02 \x03(\fR\x12validSerialNumbers\"s\n" +
+	"\x19RegisterCredentialRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x127\n" +
+	"\n" +
+	"credential\x18\x02 \x01(\v2\x17.fedfence.v1.CredentialR\n" +
+	"credential\"\x1c\n" +
+	"\x1aRegisterCredentialResponse\"<\n" +
+	"\x1bMarkBenchmarkClusterRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\"\x1e\n" +
+	"\x1cMarkBenchmarkClusterResponse2\x9c\x06\n" +
 	"\x0fOperatorService\x12_\n" +
 	"\x10GetReplicaStatus\x12$.fedfence.v1.GetReplicaStatusRequest\x1a%.fedfence.v1.GetReplicaStatusResponse\x12_\n" +
 	"\x10GetClusterStatus\x12$.fedfence.v1.GetClusterStatusRequest\x1a%.fedfence.v1.GetClusterStatusResponse\x12J\n" +
 	"\tAddMember\x12\x1d.fedfence.v1.AddMemberRequest\x1a\x1e.fedfence.v1.AddMemberResponse\x12S\n" +
 	"\fRemoveMember\x12 .fedfence.v1.RemoveMemberRequest\x1a!.fedfence.v1.RemoveMemberResponse\x12_\n" +
 	"\x10RevokeCredential\x12$.fedfence.v1.RevokeCredentialRequest\x1a%.fedfence.v1.RevokeCredentialResponse\x12q\n" +
-	"\x16ListRevokedCredentials\x12*.fedfence.v1.ListRevokedCredentialsRequest\x1a+.fedfence.v1.ListRevokedCredentialsResponseB\xb9\x01\n" +
+	"\x16ListRevokedCredentials\x12*.fedfence.v1.ListRevokedCredentialsRequest\x1a+.fedfence.v1.ListRevokedCredentialsResponse\x12e\n" +
+	"\x12RegisterCredential\x12&.fedfence.v1.RegisterCredentialRequest\x1a'.fedfence.v1.RegisterCredentialResponse\x12k\n" +
+	"\x14MarkBenchmarkCluster\x12(.fedfence.v1.MarkBenchmarkClusterRequest\x1a).fedfence.v1.MarkBenchmarkClusterResponseB\xb9\x01\n" +
 	"\x0fcom.fedfence.v1B\x14OperatorServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -715,7 +962,7 @@ func file_fedfence_v1_operator_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_operator_service_proto_rawDescData
 }
 
-var file_fedfence_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fedfence_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_fedfence_v1_operator_service_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),                  // 0: fedfence.v1.ReplicaStatus
 	(*GetReplicaStatusRequest)(nil),        // 1: fedfence.v1.GetReplicaStatusRequest
@@ -730,31 +977,43 @@ var file_fedfence_v1_operator_service_proto_goTypes = []any{
 	(*RevokeCredentialResponse)(nil),       // 10: fedfence.v1.RevokeCredentialResponse
 	(*ListRevokedCredentialsRequest)(nil),  // 11: fedfence.v1.ListRevokedCredentialsRequest
 	(*ListRevokedCredentialsResponse)(nil), // 12: fedfence.v1.ListRevokedCredentialsResponse
-	(*Member)(nil),                         // 13: fedfence.v1.Member
-	(*AggregatorPresence)(nil),             // 14: fedfence.v1.AggregatorPresence
+	(*RevokedHolder)(nil),                  // 13: fedfence.v1.RevokedHolder
+	(*RegisterCredentialRequest)(nil),      // 14: fedfence.v1.RegisterCredentialRequest
+	(*RegisterCredentialResponse)(nil),     // 15: fedfence.v1.RegisterCredentialResponse
+	(*MarkBenchmarkClusterRequest)(nil),    // 16: fedfence.v1.MarkBenchmarkClusterRequest
+	(*MarkBenchmarkClusterResponse)(nil),   // 17: fedfence.v1.MarkBenchmarkClusterResponse
+	(*Member)(nil),                         // 18: fedfence.v1.Member
+	(*AggregatorPresence)(nil),             // 19: fedfence.v1.AggregatorPresence
+	(*Credential)(nil),                     // 20: fedfence.v1.Credential
 }
 var file_fedfence_v1_operator_service_proto_depIdxs = []int32{
-	13, // 0: fedfence.v1.ReplicaStatus.member:type_name -> fedfence.v1.Member
+	18, // 0: fedfence.v1.ReplicaStatus.member:type_name -> fedfence.v1.Member
 	0,  // 1: fedfence.v1.GetReplicaStatusResponse.status:type_name -> fedfence.v1.ReplicaStatus
-	13, // 2: fedfence.v1.GetClusterStatusResponse.members:type_name -> fedfence.v1.Member
-	14, // 3: fedfence.v1.GetClusterStatusResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
-	1,  // 4: fedfence.v1.OperatorService.GetReplicaStatus:input_type -> fedfence.v1.GetReplicaStatusRequest
-	3,  // 5: fedfence.v1.OperatorService.GetClusterStatus:input_type -> fedfence.v1.GetClusterStatusRequest
-	5,  // 6: fedfence.v1.OperatorService.AddMember:input_type -> fedfence.v1.AddMemberRequest
-	7,  // 7: fedfence.v1.OperatorService.RemoveMember:input_type -> fedfence.v1.RemoveMemberRequest
-	9,  // 8: fedfence.v1.OperatorService.RevokeCredential:input_type -> fedfence.v1.RevokeCredentialRequest
-	11, // 9: fedfence.v1.OperatorService.ListRevokedCredentials:input_type -> fedfence.v1.ListRevokedCredentialsRequest
-	2,  // 10: fedfence.v1.OperatorService.GetReplicaStatus:output_type -> fedfence.v1.GetReplicaStatusResponse
-	4,  // 11: fedfence.v1.OperatorService.GetClusterStatus:output_type -> fedfence.v1.GetClusterStatusResponse
-	6,  // 12: fedfence.v1.OperatorService.AddMember:output_type -> fedfence.v1.AddMemberResponse
-	8,  // 13: fedfence.v1.OperatorService.RemoveMember:output_type -> fedfence.v1.RemoveMemberResponse
-	10, // 14: fedfence.v1.OperatorService.RevokeCredential:output_type -> fedfence.v1.RevokeCredentialResponse
-	12, // 15: fedfence.v1.OperatorService.ListRevokedCredentials:output_type -> fedfence.v1.ListRevokedCredentialsResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	18, // 2: fedfence.v1.GetClusterStatusResponse.members:type_name -> fedfence.v1.Member
+	19, // 3: fedfence.v1.GetClusterStatusResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
+	13, // 4: fedfence.v1.ListRevokedCredentialsResponse.holders:type_name -> fedfence.v1.RevokedHolder
+	20, // 5: fedfence.v1.RegisterCredentialRequest.credential:type_name -> fedfence.v1.Credential
+	1,  // 6: fedfence.v1.OperatorService.GetReplicaStatus:input_type -> fedfence.v1.GetReplicaStatusRequest
+	3,  // 7: fedfence.v1.OperatorService.GetClusterStatus:input_type -> fedfence.v1.GetClusterStatusRequest
+	5,  // 8: fedfence.v1.OperatorService.AddMember:input_type -> fedfence.v1.AddMemberRequest
+	7,  // 9: fedfence.v1.OperatorService.RemoveMember:input_type -> fedfence.v1.RemoveMemberRequest
+	9,  // 10: fedfence.v1.OperatorService.RevokeCredential:input_type -> fedfence.v1.RevokeCredentialRequest
+	11, // 11: fedfence.v1.OperatorService.ListRevokedCredentials:input_type -> fedfence.v1.ListRevokedCredentialsRequest
+	14, // 12: fedfence.v1.OperatorService.RegisterCredential:input_type -> fedfence.v1.RegisterCredentialRequest
+	16, // 13: fedfence.v1.OperatorService.MarkBenchmarkCluster:input_type -> fedfence.v1.MarkBenchmarkClusterRequest
+	2,  // 14: fedfence.v1.OperatorService.GetReplicaStatus:output_type -> fedfence.v1.GetReplicaStatusResponse
+	4,  // 15: fedfence.v1.OperatorService.GetClusterStatus:output_type -> fedfence.v1.GetClusterStatusResponse
+	6,  // 16: fedfence.v1.OperatorService.AddMember:output_type -> fedfence.v1.AddMemberResponse
+	8,  // 17: fedfence.v1.OperatorService.RemoveMember:output_type -> fedfence.v1.RemoveMemberResponse
+	10, // 18: fedfence.v1.OperatorService.RevokeCredential:output_type -> fedfence.v1.RevokeCredentialResponse
+	12, // 19: fedfence.v1.OperatorService.ListRevokedCredentials:output_type -> fedfence.v1.ListRevokedCredentialsResponse
+	15, // 20: fedfence.v1.OperatorService.RegisterCredential:output_type -> fedfence.v1.RegisterCredentialResponse
+	17, // 21: fedfence.v1.OperatorService.MarkBenchmarkCluster:output_type -> fedfence.v1.MarkBenchmarkClusterResponse
+	14, // [14:22] is the sub-list for method output_type
+	6,  // [6:14] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_operator_service_proto_init() }
@@ -763,13 +1022,14 @@ func file_fedfence_v1_operator_service_proto_init() {
 		return
 	}
 	file_fedfence_v1_membership_proto_init()
+	file_fedfence_v1_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_operator_service_proto_rawDesc), len(file_fedfence_v1_operator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -80,6 +80,62 @@ func (MandateState) EnumDescriptor() ([]byte, []int) {
 	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{0}
 }
 
+// Coverage tells whether an active mandate covers the study's current terms.
+type Coverage int32
+
+const (
+	// The mandate is not active.
+	Coverage_COVERAGE_UNSPECIFIED Coverage = 0
+	Coverage_COVERAGE_COVERING    Coverage = 1
+	// It covers no later round. The patient must sign the current terms.
+	Coverage_COVERAGE_SIGNATURE_REQUIRED Coverage = 2
+	// The current terms allow the patient no further contribution.
+	Coverage_COVERAGE_BUDGET_EXHAUSTED Coverage = 3
+)
+
+// Enum value maps for Coverage.
+var (
+	Coverage_name = map[int32]string{
+		0: "COVERAGE_UNSPECIFIED",
+		1: "COVERAGE_COVERING",
+		2: "COVERAGE_SIGNATURE_REQUIRED",
+		3: "COVERAGE_BUDGET_EXHAUSTED",
+	}
+	Coverage_value = map[string]int32{
+		"COVERAGE_UNSPECIFIED":        0,
+		"COVERAGE_COVERING":           1,
+		"COVERAGE_SIGNATURE_REQUIRED": 2,
+		"COVERAGE_BUDGET_EXHAUSTED":   3,
+	}
+)
+
+func (x Coverage) Enum() *Coverage {
+	p := new(Coverage)
+	*p = x
+	return p
+}
+
+func (x Coverage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Coverage) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedfence_v1_patient_service_proto_enumTypes[1].Descriptor()
+}
+
+func (Coverage) Type() protoreflect.EnumType {
+	return &file_fedfence_v1_patient_service_proto_enumTypes[1]
+}
+
+func (x Coverage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Coverage.Descriptor instead.
+func (Coverage) EnumDescriptor() ([]byte, []int) {
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{1}
+}
+
 type RevocationKind int32
 
 const (
@@ -120,11 +176,11 @@ func (x RevocationKind) String() string {
 }
 
 func (RevocationKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fedfence_v1_patient_service_proto_enumTypes[1].Descriptor()
+	return file_fedfence_v1_patient_service_proto_enumTypes[2].Descriptor()
 }
 
 func (RevocationKind) Type() protoreflect.EnumType {
-	return &file_fedfence_v1_patient_service_proto_enumTypes[1]
+	return &file_fedfence_v1_patient_service_proto_enumTypes[2]
 }
 
 func (x RevocationKind) Number() protoreflect.EnumNumber {
@@ -133,7 +189,7 @@ func (x RevocationKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RevocationKind.Descriptor instead.
 func (RevocationKind) EnumDescriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{1}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{2}
 }
 
 // Receipt acknowledges a committed write. Resending the write returns the same receipt.
@@ -536,6 +592,93 @@ func (*GetAuditRequest_SignedRequest) isGetAuditRequest_Subject() {}
 
 func (*GetAuditRequest_PatientId) isGetAuditRequest_Subject() {}
 
+// AuditStudy is a study for which the patient has granted a mandate.
+type AuditStudy struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StudyId     uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	StudyName   string                 `protobuf:"bytes,2,opt,name=study_name,json=studyName,proto3" json:"study_name,omitempty"`
+	State       StudyState             `protobuf:"varint,3,opt,name=state,proto3,enum=fedfence.v1.StudyState" json:"state,omitempty"`
+	ReviewState ReviewState            `protobuf:"varint,4,opt,name=review_state,json=reviewState,proto3,enum=fedfence.v1.ReviewState" json:"review_state,omitempty"`
+	// Every version from the first that a listed mandate names through the current one, oldest first.
+	Terms []*Terms `protobuf:"bytes,5,rep,name=terms,proto3" json:"terms,omitempty"`
+	// The sum of the patient's charges, over all of their mandates, in units of 1e-9 rho.
+	Spent         uint64 `protobuf:"varint,6,opt,name=spent,proto3" json:"spent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditStudy) Reset() {
+	*x = AuditStudy{}
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditStudy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditStudy) ProtoMessage() {}
+
+func (x *AuditStudy) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditStudy.ProtoReflect.Descriptor instead.
+func (*AuditStudy) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AuditStudy) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *AuditStudy) GetStudyName() string {
+	if x != nil {
+		return x.StudyName
+	}
+	return ""
+}
+
+func (x *AuditStudy) GetState() StudyState {
+	if x != nil {
+		return x.State
+	}
+	return StudyState_STUDY_STATE_UNSPECIFIED
+}
+
+func (x *AuditStudy) GetReviewState() ReviewState {
+	if x != nil {
+		return x.ReviewState
+	}
+	return ReviewState_REVIEW_STATE_UNSPECIFIED
+}
+
+func (x *AuditStudy) GetTerms() []*Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *AuditStudy) GetSpent() uint64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
 type AuditMandate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mandate       *MandateRef            `protobuf:"bytes,1,opt,name=mandate,proto3" json:"mandate,omitempty"`
@@ -551,14 +694,19 @@ type AuditMandate struct {
 	// Totals over all pages.
 	ContributionCount uint64 `protobuf:"varint,10,opt,name=contribution_count,json=contributionCount,proto3" json:"contribution_count,omitempty"`
 	// In minor units of scope.currency.
-	Earned        uint64 `protobuf:"varint,11,opt,name=earned,proto3" json:"earned,omitempty"`
+	Earned uint64 `protobuf:"varint,11,opt,name=earned,proto3" json:"earned,omitempty"`
+	// The signed terms. For a grant from cluster version 1, the last terms of that cluster version.
+	TermsVersion uint32 `protobuf:"varint,12,opt,name=terms_version,json=termsVersion,proto3" json:"terms_version,omitempty"`
+	// Empty for a grant of format 1, which signed only scope.
+	TermsHash     []byte   `protobuf:"bytes,13,opt,name=terms_hash,json=termsHash,proto3" json:"terms_hash,omitempty"`
+	Coverage      Coverage `protobuf:"varint,14,opt,name=coverage,proto3,enum=fedfence.v1.Coverage" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditMandate) Reset() {
 	*x = AuditMandate{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +718,7 @@ func (x *AuditMandate) String() string {
 func (*AuditMandate) ProtoMessage() {}
 
 func (x *AuditMandate) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +731,7 @@ func (x *AuditMandate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditMandate.ProtoReflect.Descriptor instead.
 func (*AuditMandate) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditMandate) GetMandate() *MandateRef {
@@ -663,6 +811,27 @@ func (x *AuditMandate) GetEarned() uint64 {
 	return 0
 }
 
+func (x *AuditMandate) GetTermsVersion() uint32 {
+	if x != nil {
+		return x.TermsVersion
+	}
+	return 0
+}
+
+func (x *AuditMandate) GetTermsHash() []byte {
+	if x != nil {
+		return x.TermsHash
+	}
+	return nil
+}
+
+func (x *AuditMandate) GetCoverage() Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return Coverage_COVERAGE_UNSPECIFIED
+}
+
 type AuditRevocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  RevocationKind         `protobuf:"varint,1,opt,name=kind,proto3,enum=fedfence.v1.RevocationKind" json:"kind,omitempty"`
@@ -677,7 +846,7 @@ type AuditRevocation struct {
 
 func (x *AuditRevocation) Reset() {
 	*x = AuditRevocation{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +858,7 @@ func (x *AuditRevocation) String() string {
 func (*AuditRevocation) ProtoMessage() {}
 
 func (x *AuditRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +871,7 @@ func (x *AuditRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRevocation.ProtoReflect.Descriptor instead.
 func (*AuditRevocation) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditRevocation) GetKind() RevocationKind {
@@ -749,13 +918,14 @@ type Contribution struct {
 	PublishTimeMs  int64                  `protobuf:"varint,4,opt,name=publish_time_ms,json=publishTimeMs,proto3" json:"publish_time_ms,omitempty"`
 	Compensation   uint64                 `protobuf:"varint,5,opt,name=compensation,proto3" json:"compensation,omitempty"`
 	Currency       string                 `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
+	Charge         uint64                 `protobuf:"varint,7,opt,name=charge,proto3" json:"charge,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Contribution) Reset() {
 	*x = Contribution{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +937,7 @@ func (x *Contribution) String() string {
 func (*Contribution) ProtoMessage() {}
 
 func (x *Contribution) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +950,7 @@ func (x *Contribution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contribution.ProtoReflect.Descriptor instead.
 func (*Contribution) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Contribution) GetMandate() *MandateRef {
@@ -825,6 +995,13 @@ func (x *Contribution) GetCurrency() string {
 	return ""
 }
 
+func (x *Contribution) GetCharge() uint64 {
+	if x != nil {
+		return x.Charge
+	}
+	return 0
+}
+
 // Every mandate, revocation and contribution is on exactly one page. Grants and
 // revocations come in windows of 1,000, oldest first. The first page of a window
 // lists them, and its pages list the contributions of those mandates.
@@ -840,14 +1017,17 @@ type GetAuditResponse struct {
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,6,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// States what revocation does and does not do.
-	Notice        string `protobuf:"bytes,7,opt,name=notice,proto3" json:"notice,omitempty"`
+	Notice string `protobuf:"bytes,7,opt,name=notice,proto3" json:"notice,omitempty"`
+	// The studies of mandates, in ID order.
+	Studies       []*AuditStudy `protobuf:"bytes,8,rep,name=studies,proto3" json:"studies,omitempty"`
+	Cluster       *ClusterInfo  `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAuditResponse) Reset() {
 	*x = GetAuditResponse{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1039,7 @@ func (x *GetAuditResponse) String() string {
 func (*GetAuditResponse) ProtoMessage() {}
 
 func (x *GetAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1052,7 @@ func (x *GetAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditResponse.ProtoReflect.Descriptor instead.
 func (*GetAuditResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetAuditResponse) GetPosition() uint64 {
@@ -924,6 +1104,20 @@ func (x *GetAuditResponse) GetNotice() string {
 	return ""
 }
 
+func (x *GetAuditResponse) GetStudies() []*AuditStudy {
+	if x != nil {
+		return x.Studies
+	}
+	return nil
+}
+
+func (x *GetAuditResponse) GetCluster() *ClusterInfo {
+	if x != nil {
+		return x.Cluster
+	}
+	return nil
+}
+
 var File_fedfence_v1_patient_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_patient_service_proto_rawDesc = "" +
@@ -952,7 +1146,16 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\fR\tpageTokenB\t\n" +
-	"\asubject\"\xae\x03\n" +
+	"\asubject\"\xf2\x01\n" +
+	"\n" +
+	"AuditStudy\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x1d\n" +
+	"\n" +
+	"study_name\x18\x02 \x01(\tR\tstudyName\x12-\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x17.fedfence.v1.StudyStateR\x05state\x12;\n" +
+	"\freview_state\x18\x04 \x01(\x0e2\x18.fedfence.v1.ReviewStateR\vreviewState\x12(\n" +
+	"\x05terms\x18\x05 \x03(\v2\x12.fedfence.v1.TermsR\x05terms\x12\x14\n" +
+	"\x05spent\x18\x06 \x01(\x04R\x05spent\"\xa5\x04\n" +
 	"\fAuditMandate\x121\n" +
 	"\amandate\x18\x01 \x01(\v2\x17.fedfence.v1.MandateRefR\amandate\x12\x1d\n" +
 	"\n" +
@@ -967,20 +1170,25 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\fend_position\x18\t \x01(\x04R\vendPosition\x12-\n" +
 	"\x12contribution_count\x18\n" +
 	" \x01(\x04R\x11contributionCount\x12\x16\n" +
-	"\x06earned\x18\v \x01(\x04R\x06earned\"\xc1\x01\n" +
+	"\x06earned\x18\v \x01(\x04R\x06earned\x12#\n" +
+	"\rterms_version\x18\f \x01(\rR\ftermsVersion\x12\x1d\n" +
+	"\n" +
+	"terms_hash\x18\r \x01(\fR\ttermsHash\x121\n" +
+	"\bcoverage\x18\x0e \x01(\x0e2\x15.fedfence.v1.CoverageR\bcoverage\"\xc1\x01\n" +
 	"\x0fAuditRevocation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fedfence.v1.RevocationKindR\x04kind\x12\x19\n" +
 	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12-\n" +
-	"\x05ended\x18\x05 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\"\xec\x01\n" +
+	"\x05ended\x18\x05 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\"\x84\x02\n" +
 	"\fContribution\x121\n" +
 	"\amandate\x18\x01 \x01(\v2\x17.fedfence.v1.MandateRefR\amandate\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
 	"\x0fpinned_position\x18\x03 \x01(\x04R\x0epinnedPosition\x12&\n" +
 	"\x0fpublish_time_ms\x18\x04 \x01(\x03R\rpublishTimeMs\x12\"\n" +
 	"\fcompensation\x18\x05 \x01(\x04R\fcompensation\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\xcd\x02\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12\x16\n" +
+	"\x06charge\x18\a \x01(\x04R\x06charge\"\xb4\x03\n" +
 	"\x10GetAuditResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\rR\rkeyGeneration\x125\n" +
@@ -988,14 +1196,21 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\vrevocations\x18\x04 \x03(\v2\x1c.fedfence.v1.AuditRevocationR\vrevocations\x12?\n" +
 	"\rcontributions\x18\x05 \x03(\v2\x19.fedfence.v1.ContributionR\rcontributions\x12&\n" +
 	"\x0fnext_page_token\x18\x06 \x01(\fR\rnextPageToken\x12\x16\n" +
-	"\x06notice\x18\a \x01(\tR\x06notice*\xb8\x01\n" +
+	"\x06notice\x18\a \x01(\tR\x06notice\x121\n" +
+	"\astudies\x18\b \x03(\v2\x17.fedfence.v1.AuditStudyR\astudies\x122\n" +
+	"\acluster\x18\t \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster*\xb8\x01\n" +
 	"\fMandateState\x12\x1d\n" +
 	"\x19MANDATE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MANDATE_STATE_ACTIVE\x10\x01\x12\x19\n" +
 	"\x15MANDATE_STATE_REVOKED\x10\x02\x12\x1c\n" +
 	"\x18MANDATE_STATE_SUPERSEDED\x10\x03\x12\x19\n" +
 	"\x15MANDATE_STATE_EXPIRED\x10\x04\x12\x1b\n" +
-	"\x17MANDATE_STATE_SUSPENDED\x10\x05*\xac\x01\n" +
+	"\x17MANDATE_STATE_SUSPENDED\x10\x05*{\n" +
+	"\bCoverage\x12\x18\n" +
+	"\x14COVERAGE_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11COVERAGE_COVERING\x10\x01\x12\x1f\n" +
+	"\x1bCOVERAGE_SIGNATURE_REQUIRED\x10\x02\x12\x1d\n" +
+	"\x19COVERAGE_BUDGET_EXHAUSTED\x10\x03*\xac\x01\n" +
 	"\x0eRevocationKind\x12\x1f\n" +
 	"\x1bREVOCATION_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REVOCATION_KIND_PATIENT\x10\x01\x12\x1d\n" +
@@ -1021,57 +1236,69 @@ func file_fedfence_v1_patient_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_patient_service_proto_rawDescData
 }
 
-var file_fedfence_v1_patient_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedfence_v1_patient_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fedfence_v1_patient_service_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_fedfence_v1_patient_service_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fedfence_v1_patient_service_proto_goTypes = []any{
 	(MandateState)(0),          // 0: fedfence.v1.MandateState
-	(RevocationKind)(0),        // 1: fedfence.v1.RevocationKind
-	(*Receipt)(nil),            // 2: fedfence.v1.Receipt
-	(*WriteOutcome)(nil),       // 3: fedfence.v1.WriteOutcome
-	(*WriteRequest)(nil),       // 4: fedfence.v1.WriteRequest
-	(*WriteResponse)(nil),      // 5: fedfence.v1.WriteResponse
-	(*WriteBatchRequest)(nil),  // 6: fedfence.v1.WriteBatchRequest
-	(*WriteBatchResponse)(nil), // 7: fedfence.v1.WriteBatchResponse
-	(*GetAuditRequest)(nil),    // 8: fedfence.v1.GetAuditRequest
-	(*AuditMandate)(nil),       // 9: fedfence.v1.AuditMandate
-	(*AuditRevocation)(nil),    // 10: fedfence.v1.AuditRevocation
-	(*Contribution)(nil),       // 11: fedfence.v1.Contribution
-	(*GetAuditResponse)(nil),   // 12: fedfence.v1.GetAuditResponse
-	(*MandateRef)(nil),         // 13: fedfence.v1.MandateRef
-	(*Rejection)(nil),          // 14: fedfence.v1.Rejection
-	(*SignedPayload)(nil),      // 15: fedfence.v1.SignedPayload
-	(*Scope)(nil),              // 16: fedfence.v1.Scope
+	(Coverage)(0),              // 1: fedfence.v1.Coverage
+	(RevocationKind)(0),        // 2: fedfence.v1.RevocationKind
+	(*Receipt)(nil),            // 3: fedfence.v1.Receipt
+	(*WriteOutcome)(nil),       // 4: fedfence.v1.WriteOutcome
+	(*WriteRequest)(nil),       // 5: fedfence.v1.WriteRequest
+	(*WriteResponse)(nil),      // 6: fedfence.v1.WriteResponse
+	(*WriteBatchRequest)(nil),  // 7: fedfence.v1.WriteBatchRequest
+	(*WriteBatchResponse)(nil), // 8: fedfence.v1.WriteBatchResponse
+	(*GetAuditRequest)(nil),    // 9: fedfence.v1.GetAuditRequest
+	(*AuditStudy)(nil),         // 10: fedfence.v1.AuditStudy
+	(*AuditMandate)(nil),       // 11: fedfence.v1.AuditMandate
+	(*AuditRevocation)(nil),    // 12: fedfence.v1.AuditRevocation
+	(*Contribution)(nil),       // 13: fedfence.v1.Contribution
+	(*GetAuditResponse)(nil),   // 14: fedfence.v1.GetAuditResponse
+	(*MandateRef)(nil),         // 15: fedfence.v1.MandateRef
+	(*Rejection)(nil),          // 16: fedfence.v1.Rejection
+	(*SignedPayload)(nil),      // 17: fedfence.v1.SignedPayload
+	(StudyState)(0),            // 18: fedfence.v1.StudyState
+	(ReviewState)(0),           // 19: fedfence.v1.ReviewState
+	(*Terms)(nil),              // 20: fedfence.v1.Terms
+	(*Scope)(nil),              // 21: fedfence.v1.Scope
+	(*ClusterInfo)(nil),        // 22: fedfence.v1.ClusterInfo
 }
 var file_fedfence_v1_patient_service_proto_depIdxs = []int32{
-	13, // 0: fedfence.v1.Receipt.granted:type_name -> fedfence.v1.MandateRef
-	13, // 1: fedfence.v1.Receipt.ended:type_name -> fedfence.v1.MandateRef
-	2,  // 2: fedfence.v1.WriteOutcome.receipt:type_name -> fedfence.v1.Receipt
-	14, // 3: fedfence.v1.WriteOutcome.rejection:type_name -> fedfence.v1.Rejection
-	15, // 4: fedfence.v1.WriteRequest.write:type_name -> fedfence.v1.SignedPayload
-	2,  // 5: fedfence.v1.WriteResponse.receipt:type_name -> fedfence.v1.Receipt
-	15, // 6: fedfence.v1.WriteBatchRequest.writes:type_name -> fedfence.v1.SignedPayload
-	3,  // 7: fedfence.v1.WriteBatchResponse.outcomes:type_name -> fedfence.v1.WriteOutcome
-	15, // 8: fedfence.v1.GetAuditRequest.signed_request:type_name -> fedfence.v1.SignedPayload
-	13, // 9: fedfence.v1.AuditMandate.mandate:type_name -> fedfence.v1.MandateRef
-	16, // 10: fedfence.v1.AuditMandate.scope:type_name -> fedfence.v1.Scope
-	0,  // 11: fedfence.v1.AuditMandate.state:type_name -> fedfence.v1.MandateState
-	1,  // 12: fedfence.v1.AuditRevocation.kind:type_name -> fedfence.v1.RevocationKind
-	13, // 13: fedfence.v1.AuditRevocation.ended:type_name -> fedfence.v1.MandateRef
-	13, // 14: fedfence.v1.Contribution.mandate:type_name -> fedfence.v1.MandateRef
-	9,  // 15: fedfence.v1.GetAuditResponse.mandates:type_name -> fedfence.v1.AuditMandate
-	10, // 16: fedfence.v1.GetAuditResponse.revocations:type_name -> fedfence.v1.AuditRevocation
-	11, // 17: fedfence.v1.GetAuditResponse.contributions:type_name -> fedfence.v1.Contribution
-	4,  // 18: fedfence.v1.PatientService.Write:input_type -> fedfence.v1.WriteRequest
-	6,  // 19: fedfence.v1.PatientService.WriteBatch:input_type -> fedfence.v1.WriteBatchRequest
-	8,  // 20: fedfence.v1.PatientService.GetAudit:input_type -> fedfence.v1.GetAuditRequest
-	5,  // 21: fedfence.v1.PatientService.Write:output_type -> fedfence.v1.WriteResponse
-	7,  // 22: fedfence.v1.PatientService.WriteBatch:output_type -> fedfence.v1.WriteBatchResponse
-	12, // 23: fedfence.v1.PatientService.GetAudit:output_type -> fedfence.v1.GetAuditResponse
-	21, // [21:24] is the sub-list for method output_type
-	18, // [18:21] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 0: fedfence.v1.Receipt.granted:type_name -> fedfence.v1.MandateRef
+	15, // 1: fedfence.v1.Receipt.ended:type_name -> fedfence.v1.MandateRef
+	3,  // 2: fedfence.v1.WriteOutcome.receipt:type_name -> fedfence.v1.Receipt
+	16, // 3: fedfence.v1.WriteOutcome.rejection:type_name -> fedfence.v1.Rejection
+	17, // 4: fedfence.v1.WriteRequest.write:type_name -> fedfence.v1.SignedPayload
+	3,  // 5: fedfence.v1.WriteResponse.receipt:type_name -> fedfence.v1.Receipt
+	17, // 6: fedfence.v1.WriteBatchRequest.writes:type_name -> fedfence.v1.SignedPayload
+	4,  // 7: fedfence.v1.WriteBatchResponse.outcomes:type_name -> fedfence.v1.WriteOutcome
+	17, // 8: fedfence.v1.GetAuditRequest.signed_request:type_name -> fedfence.v1.SignedPayload
+	18, // 9: fedfence.v1.AuditStudy.state:type_name -> fedfence.v1.StudyState
+	19, // 10: fedfence.v1.AuditStudy.review_state:type_name -> fedfence.v1.ReviewState
+	20, // 11: fedfence.v1.AuditStudy.terms:type_name -> fedfence.v1.Terms
+	15, // 12: fedfence.v1.AuditMandate.mandate:type_name -> fedfence.v1.MandateRef
+	21, // 13: fedfence.v1.AuditMandate.scope:type_name -> fedfence.v1.Scope
+	0,  // 14: fedfence.v1.AuditMandate.state:type_name -> fedfence.v1.MandateState
+	1,  // 15: fedfence.v1.AuditMandate.coverage:type_name -> fedfence.v1.Coverage
+	2,  // 16: fedfence.v1.AuditRevocation.kind:type_name -> fedfence.v1.RevocationKind
+	15, // 17: fedfence.v1.AuditRevocation.ended:type_name -> fedfence.v1.MandateRef
+	15, // 18: fedfence.v1.Contribution.mandate:type_name -> fedfence.v1.MandateRef
+	11, // 19: fedfence.v1.GetAuditResponse.mandates:type_name -> fedfence.v1.AuditMandate
+	12, // 20: fedfence.v1.GetAuditResponse.revocations:type_name -> fedfence.v1.AuditRevocation
+	13, // 21: fedfence.v1.GetAuditResponse.contributions:type_name -> fedfence.v1.Contribution
+	10, // 22: fedfence.v1.GetAuditResponse.studies:type_name -> fedfence.v1.AuditStudy
+	22, // 23: fedfence.v1.GetAuditResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	5,  // 24: fedfence.v1.PatientService.Write:input_type -> fedfence.v1.WriteRequest
+	7,  // 25: fedfence.v1.PatientService.WriteBatch:input_type -> fedfence.v1.WriteBatchRequest
+	9,  // 26: fedfence.v1.PatientService.GetAudit:input_type -> fedfence.v1.GetAuditRequest
+	6,  // 27: fedfence.v1.PatientService.Write:output_type -> fedfence.v1.WriteResponse
+	8,  // 28: fedfence.v1.PatientService.WriteBatch:output_type -> fedfence.v1.WriteBatchResponse
+	14, // 29: fedfence.v1.PatientService.GetAudit:output_type -> fedfence.v1.GetAuditResponse
+	27, // [27:30] is the sub-list for method output_type
+	24, // [24:27] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_patient_service_proto_init() }
@@ -1090,8 +1317,8 @@ func file_fedfence_v1_patient_service_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_patient_service_proto_rawDesc), len(file_fedfence_v1_patient_service_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   11,
+			NumEnums:      3,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -92,7 +92,9 @@ type ReceiptContent struct {
 	StudyName string `protobuf:"bytes,2,opt,name=study_name,json=studyName,proto3" json:"study_name,omitempty"`
 	// For a revocation: each affected study for which the patient had ever
 	// granted a mandate, in ID order, as of the record's position.
-	LastVersions  []*LastVersion `protobuf:"bytes,3,rep,name=last_versions,json=lastVersions,proto3" json:"last_versions,omitempty"`
+	LastVersions []*LastVersion `protobuf:"bytes,3,rep,name=last_versions,json=lastVersions,proto3" json:"last_versions,omitempty"`
+	// For a grant of format 2: the terms document whose hash it signs.
+	Terms         []byte `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *ReceiptContent) GetStudyName() string {
 func (x *ReceiptContent) GetLastVersions() []*LastVersion {
 	if x != nil {
 		return x.LastVersions
+	}
+	return nil
+}
+
+func (x *ReceiptContent) GetTerms() []byte {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -502,12 +511,13 @@ const file_fedfence_v1_receipt_service_proto_rawDesc = "" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x1d\n" +
 	"\n" +
 	"study_name\x18\x02 \x01(\tR\tstudyName\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x86\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x9c\x01\n" +
 	"\x0eReceiptContent\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1d\n" +
 	"\n" +
 	"study_name\x18\x02 \x01(\tR\tstudyName\x12=\n" +
-	"\rlast_versions\x18\x03 \x03(\v2\x18.fedfence.v1.LastVersionR\flastVersions\"\xa0\x01\n" +
+	"\rlast_versions\x18\x03 \x03(\v2\x18.fedfence.v1.LastVersionR\flastVersions\x12\x14\n" +
+	"\x05terms\x18\x04 \x01(\fR\x05terms\"\xa0\x01\n" +
 	"\x11GetReceiptRequest\x12C\n" +
 	"\x0esigned_request\x18\x01 \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\rsignedRequest\x12\x1f\n" +
 	"\n" +

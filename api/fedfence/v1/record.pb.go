@@ -42,6 +42,10 @@ const (
 	RejectionReason_REJECTION_REASON_MODEL_NOT_DURABLE    RejectionReason = 14
 	RejectionReason_REJECTION_REASON_CLOCK_UNCONFIRMED    RejectionReason = 15
 	RejectionReason_REJECTION_REASON_REQUEST_EXPIRED      RejectionReason = 16
+	// A grant or review names other terms than the study's. Read them again.
+	RejectionReason_REJECTION_REASON_TERMS_CHANGED RejectionReason = 17
+	// The command needs a cluster version that not every replica runs yet.
+	RejectionReason_REJECTION_REASON_CLUSTER_VERSION RejectionReason = 18
 )
 
 // Enum value maps for RejectionReason.
@@ -64,6 +68,8 @@ var (
 		14: "REJECTION_REASON_MODEL_NOT_DURABLE",
 		15: "REJECTION_REASON_CLOCK_UNCONFIRMED",
 		16: "REJECTION_REASON_REQUEST_EXPIRED",
+		17: "REJECTION_REASON_TERMS_CHANGED",
+		18: "REJECTION_REASON_CLUSTER_VERSION",
 	}
 	RejectionReason_value = map[string]int32{
 		"REJECTION_REASON_UNSPECIFIED":          0,
@@ -83,6 +89,8 @@ var (
 		"REJECTION_REASON_MODEL_NOT_DURABLE":    14,
 		"REJECTION_REASON_CLOCK_UNCONFIRMED":    15,
 		"REJECTION_REASON_REQUEST_EXPIRED":      16,
+		"REJECTION_REASON_TERMS_CHANGED":        17,
+		"REJECTION_REASON_CLUSTER_VERSION":      18,
 	}
 )
 
@@ -534,6 +542,8 @@ func (x *CreateStudy) GetModelHolders() []*ModelHolder {
 	return nil
 }
 
+// AmendTerms submits terms for review, and replaces any that are pending. In a
+// record of format version 1 the terms take effect at once.
 type AmendTerms struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
@@ -773,8 +783,12 @@ type Publish struct {
 	Manifest      []byte                 `protobuf:"bytes,7,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	TotalWeight   uint64                 `protobuf:"varint,8,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"`
 	Counts        *RoundCounts           `protobuf:"bytes,9,opt,name=counts,proto3" json:"counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The charge for which the noise was drawn. Must be that of the round's terms.
+	Charge uint64 `protobuf:"varint,10,opt,name=charge,proto3" json:"charge,omitempty"`
+	// The one that the sums used. Must be that of the study's RoundConfig.
+	MaxScaleExponent uint32 `protobuf:"varint,11,opt,name=max_scale_exponent,json=maxScaleExponent,proto3" json:"max_scale_exponent,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
@@ -868,6 +882,20 @@ func (x *Publish) GetCounts() *RoundCounts {
 		return x.Counts
 	}
 	return nil
+}
+
+func (x *Publish) GetCharge() uint64 {
+	if x != nil {
+		return x.Charge
+	}
+	return 0
+}
+
+func (x *Publish) GetMaxScaleExponent() uint32 {
+	if x != nil {
+		return x.MaxScaleExponent
+	}
+	return 0
 }
 
 type AbortRound struct {
@@ -1010,10 +1038,11 @@ func (x *Restore) GetRestoreTimeMs() int64 {
 	return 0
 }
 
-// RevokeCredential makes the ledger refuse a client certificate.
+// RevokeCredential makes the ledger refuse client certificates.
 type RevokeCredential struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Big-endian, without leading zeros.
+	// Big-endian, without leading zeros. Empty revokes every certificate of the
+	// holder, except those that are first registered later.
 	SerialNumber []byte `protobuf:"bytes,1,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
 	// ROLE/NAME in the certificate.
 	Holder        string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -1065,6 +1094,106 @@ func (x *RevokeCredential) GetHolder() string {
 	return ""
 }
 
+// Credential describes a client certificate.
+type Credential struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Big-endian, without leading zeros.
+	SerialNumber []byte `protobuf:"bytes,1,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
+	// ROLE/NAME in the certificate.
+	Holder        string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	ExpiryMs      int64  `protobuf:"varint,3,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credential) Reset() {
+	*x = Credential{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credential) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credential) ProtoMessage() {}
+
+func (x *Credential) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credential.ProtoReflect.Descriptor instead.
+func (*Credential) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Credential) GetSerialNumber() []byte {
+	if x != nil {
+		return x.SerialNumber
+	}
+	return nil
+}
+
+func (x *Credential) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Credential) GetExpiryMs() int64 {
+	if x != nil {
+		return x.ExpiryMs
+	}
+	return 0
+}
+
+// MarkBenchmarkCluster is accepted only as the first record, and cannot be undone.
+type MarkBenchmarkCluster struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkBenchmarkCluster) Reset() {
+	*x = MarkBenchmarkCluster{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkBenchmarkCluster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkBenchmarkCluster) ProtoMessage() {}
+
+func (x *MarkBenchmarkCluster) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkBenchmarkCluster.ProtoReflect.Descriptor instead.
+func (*MarkBenchmarkCluster) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{16}
+}
+
 // Command is one input of the ledger state machine. Repeating an accepted
 // command returns its original record and changes nothing.
 type Command struct {
@@ -1091,14 +1220,19 @@ type Command struct {
 	//	*Command_AbortRound
 	//	*Command_Restore
 	//	*Command_RevokeCredential
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	//	*Command_Review
+	//	*Command_RegisterCredential
+	//	*Command_MarkBenchmarkCluster
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// A researcher's commands: the caller's certificate, which they register.
+	Credential    *Credential `protobuf:"bytes,20,opt,name=credential,proto3" json:"credential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[15]
+	mi := &file_fedfence_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1244,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[15]
+	mi := &file_fedfence_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1257,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Command) GetRequestId() []byte {
@@ -1273,6 +1407,40 @@ func (x *Command) GetRevokeCredential() *RevokeCredential {
 	return nil
 }
 
+func (x *Command) GetReview() *Review {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Review); ok {
+			return x.Review
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRegisterCredential() *Credential {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RegisterCredential); ok {
+			return x.RegisterCredential
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetMarkBenchmarkCluster() *MarkBenchmarkCluster {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_MarkBenchmarkCluster); ok {
+			return x.MarkBenchmarkCluster
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCredential() *Credential {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1333,6 +1501,18 @@ type Command_RevokeCredential struct {
 	RevokeCredential *RevokeCredential `protobuf:"bytes,16,opt,name=revoke_credential,json=revokeCredential,proto3,oneof"`
 }
 
+type Command_Review struct {
+	Review *Review `protobuf:"bytes,17,opt,name=review,proto3,oneof"`
+}
+
+type Command_RegisterCredential struct {
+	RegisterCredential *Credential `protobuf:"bytes,18,opt,name=register_credential,json=registerCredential,proto3,oneof"`
+}
+
+type Command_MarkBenchmarkCluster struct {
+	MarkBenchmarkCluster *MarkBenchmarkCluster `protobuf:"bytes,19,opt,name=mark_benchmark_cluster,json=markBenchmarkCluster,proto3,oneof"`
+}
+
 func (*Command_Enroll) isCommand_Kind() {}
 
 func (*Command_Grant) isCommand_Kind() {}
@@ -1361,11 +1541,18 @@ func (*Command_Restore) isCommand_Kind() {}
 
 func (*Command_RevokeCredential) isCommand_Kind() {}
 
+func (*Command_Review) isCommand_Kind() {}
+
+func (*Command_RegisterCredential) isCommand_Kind() {}
+
+func (*Command_MarkBenchmarkCluster) isCommand_Kind() {}
+
 // Record is an accepted command. Records are never changed or deleted.
 // A rejected command has no record.
 type Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster version at which the command was applied.
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Dense, from 1, and independent of Raft indexes.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// Nondecreasing in position.
@@ -1375,17 +1562,21 @@ type Record struct {
 	Granted *MandateRef `protobuf:"bytes,5,opt,name=granted,proto3" json:"granted,omitempty"`
 	// Mandates that this record revoked or superseded.
 	Ended []*MandateRef `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
-	// create_study: the new study.
+	// create_study: the new study. Otherwise the study of retired, if that is set.
 	StudyId uint32 `protobuf:"varint,7,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	// enroll and rotate_key: the generation of the new key.
 	KeyGeneration uint32 `protobuf:"varint,8,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
+	// grant, publish and review: bitmap of mandates that stay active but cover no
+	// later round, such as those whose budget is exhausted. It omits those that
+	// Terms.consent_position excludes.
+	Retired       []byte `protobuf:"bytes,9,opt,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[16]
+	mi := &file_fedfence_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1588,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[16]
+	mi := &file_fedfence_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1601,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -1469,6 +1660,13 @@ func (x *Record) GetKeyGeneration() uint32 {
 	return 0
 }
 
+func (x *Record) GetRetired() []byte {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
 // Rejection explains why a request changed nothing. Calls attach it to their
 // error as a detail.
 type Rejection struct {
@@ -1487,7 +1685,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[17]
+	mi := &file_fedfence_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1697,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[17]
+	mi := &file_fedfence_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1710,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Rejection) GetReason() RejectionReason {
@@ -1561,7 +1759,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[18]
+	mi := &file_fedfence_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1771,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[18]
+	mi := &file_fedfence_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1784,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Result) GetRecord() *Record {
@@ -1656,7 +1854,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\tOpenRound\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\x04R\x05round\"\xc6\x02\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\"\x8c\x03\n" +
 	"\aPublish\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1667,7 +1865,10 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\rmodel_holders\x18\x06 \x03(\v2\x18.fedfence.v1.ModelHolderR\fmodelHolders\x12\x1a\n" +
 	"\bmanifest\x18\a \x01(\fR\bmanifest\x12!\n" +
 	"\ftotal_weight\x18\b \x01(\x04R\vtotalWeight\x120\n" +
-	"\x06counts\x18\t \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\"\x9d\x01\n" +
+	"\x06counts\x18\t \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\x12\x16\n" +
+	"\x06charge\x18\n" +
+	" \x01(\x04R\x06charge\x12,\n" +
+	"\x12max_scale_exponent\x18\v \x01(\rR\x10maxScaleExponent\"\x9d\x01\n" +
 	"\n" +
 	"AbortRound\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
@@ -1682,7 +1883,13 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x0frestore_time_ms\x18\x03 \x01(\x03R\rrestoreTimeMs\"O\n" +
 	"\x10RevokeCredential\x12#\n" +
 	"\rserial_number\x18\x01 \x01(\fR\fserialNumber\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\tR\x06holder\"\x95\a\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\"f\n" +
+	"\n" +
+	"Credential\x12#\n" +
+	"\rserial_number\x18\x01 \x01(\fR\fserialNumber\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x1b\n" +
+	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\"\x16\n" +
+	"\x14MarkBenchmarkCluster\"\xa4\t\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
@@ -1707,8 +1914,14 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\vabort_round\x18\x0e \x01(\v2\x17.fedfence.v1.AbortRoundH\x00R\n" +
 	"abortRound\x120\n" +
 	"\arestore\x18\x0f \x01(\v2\x14.fedfence.v1.RestoreH\x00R\arestore\x12L\n" +
-	"\x11revoke_credential\x18\x10 \x01(\v2\x1d.fedfence.v1.RevokeCredentialH\x00R\x10revokeCredentialB\x06\n" +
-	"\x04kind\"\xb8\x02\n" +
+	"\x11revoke_credential\x18\x10 \x01(\v2\x1d.fedfence.v1.RevokeCredentialH\x00R\x10revokeCredential\x12-\n" +
+	"\x06review\x18\x11 \x01(\v2\x13.fedfence.v1.ReviewH\x00R\x06review\x12J\n" +
+	"\x13register_credential\x18\x12 \x01(\v2\x17.fedfence.v1.CredentialH\x00R\x12registerCredential\x12Y\n" +
+	"\x16mark_benchmark_cluster\x18\x13 \x01(\v2!.fedfence.v1.MarkBenchmarkClusterH\x00R\x14markBenchmarkCluster\x127\n" +
+	"\n" +
+	"credential\x18\x14 \x01(\v2\x17.fedfence.v1.CredentialR\n" +
+	"credentialB\x06\n" +
+	"\x04kind\"\xd2\x02\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
@@ -1717,7 +1930,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\agranted\x18\x05 \x01(\v2\x17.fedfence.v1.MandateRefR\agranted\x12-\n" +
 	"\x05ended\x18\x06 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\x12\x19\n" +
 	"\bstudy_id\x18\a \x01(\rR\astudyId\x12%\n" +
-	"\x0ekey_generation\x18\b \x01(\rR\rkeyGeneration\"\xbd\x01\n" +
+	"\x0ekey_generation\x18\b \x01(\rR\rkeyGeneration\x12\x18\n" +
+	"\aretired\x18\t \x01(\fR\aretired\"\xbd\x01\n" +
 	"\tRejection\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.fedfence.v1.RejectionReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12)\n" +
@@ -1726,7 +1940,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"k\n" +
 	"\x06Result\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.fedfence.v1.RecordR\x06record\x124\n" +
-	"\trejection\x18\x02 \x01(\v2\x16.fedfence.v1.RejectionR\trejection*\x8d\x05\n" +
+	"\trejection\x18\x02 \x01(\v2\x16.fedfence.v1.RejectionR\trejection*\xd7\x05\n" +
 	"\x0fRejectionReason\x12 \n" +
 	"\x1cREJECTION_REASON_UNSPECIFIED\x10\x00\x12%\n" +
 	"!REJECTION_REASON_INVALID_ARGUMENT\x10\x01\x12\"\n" +
@@ -1745,7 +1959,9 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"%REJECTION_REASON_MANDATE_NOT_COVERING\x10\r\x12&\n" +
 	"\"REJECTION_REASON_MODEL_NOT_DURABLE\x10\x0e\x12&\n" +
 	"\"REJECTION_REASON_CLOCK_UNCONFIRMED\x10\x0f\x12$\n" +
-	" REJECTION_REASON_REQUEST_EXPIRED\x10\x10B\xb0\x01\n" +
+	" REJECTION_REASON_REQUEST_EXPIRED\x10\x10\x12\"\n" +
+	"\x1eREJECTION_REASON_TERMS_CHANGED\x10\x11\x12$\n" +
+	" REJECTION_REASON_CLUSTER_VERSION\x10\x12B\xb0\x01\n" +
 	"\x0fcom.fedfence.v1B\vRecordProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -1761,42 +1977,45 @@ func file_fedfence_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fedfence_v1_record_proto_goTypes = []any{
-	(RejectionReason)(0),     // 0: fedfence.v1.RejectionReason
-	(*SignedPayload)(nil),    // 1: fedfence.v1.SignedPayload
-	(*MandateRef)(nil),       // 2: fedfence.v1.MandateRef
-	(*Enroll)(nil),           // 3: fedfence.v1.Enroll
-	(*RegistrarRevoke)(nil),  // 4: fedfence.v1.RegistrarRevoke
-	(*RotateKey)(nil),        // 5: fedfence.v1.RotateKey
-	(*ModelHolder)(nil),      // 6: fedfence.v1.ModelHolder
-	(*CreateStudy)(nil),      // 7: fedfence.v1.CreateStudy
-	(*AmendTerms)(nil),       // 8: fedfence.v1.AmendTerms
-	(*SetStudyState)(nil),    // 9: fedfence.v1.SetStudyState
-	(*AcquireEpoch)(nil),     // 10: fedfence.v1.AcquireEpoch
-	(*OpenRound)(nil),        // 11: fedfence.v1.OpenRound
-	(*Publish)(nil),          // 12: fedfence.v1.Publish
-	(*AbortRound)(nil),       // 13: fedfence.v1.AbortRound
-	(*Restore)(nil),          // 14: fedfence.v1.Restore
-	(*RevokeCredential)(nil), // 15: fedfence.v1.RevokeCredential
-	(*Command)(nil),          // 16: fedfence.v1.Command
-	(*Record)(nil),           // 17: fedfence.v1.Record
-	(*Rejection)(nil),        // 18: fedfence.v1.Rejection
-	(*Result)(nil),           // 19: fedfence.v1.Result
-	(*Terms)(nil),            // 20: fedfence.v1.Terms
-	(*RoundConfig)(nil),      // 21: fedfence.v1.RoundConfig
-	(StudyState)(0),          // 22: fedfence.v1.StudyState
-	(*RoundCounts)(nil),      // 23: fedfence.v1.RoundCounts
+	(RejectionReason)(0),         // 0: fedfence.v1.RejectionReason
+	(*SignedPayload)(nil),        // 1: fedfence.v1.SignedPayload
+	(*MandateRef)(nil),           // 2: fedfence.v1.MandateRef
+	(*Enroll)(nil),               // 3: fedfence.v1.Enroll
+	(*RegistrarRevoke)(nil),      // 4: fedfence.v1.RegistrarRevoke
+	(*RotateKey)(nil),            // 5: fedfence.v1.RotateKey
+	(*ModelHolder)(nil),          // 6: fedfence.v1.ModelHolder
+	(*CreateStudy)(nil),          // 7: fedfence.v1.CreateStudy
+	(*AmendTerms)(nil),           // 8: fedfence.v1.AmendTerms
+	(*SetStudyState)(nil),        // 9: fedfence.v1.SetStudyState
+	(*AcquireEpoch)(nil),         // 10: fedfence.v1.AcquireEpoch
+	(*OpenRound)(nil),            // 11: fedfence.v1.OpenRound
+	(*Publish)(nil),              // 12: fedfence.v1.Publish
+	(*AbortRound)(nil),           // 13: fedfence.v1.AbortRound
+	(*Restore)(nil),              // 14: fedfence.v1.Restore
+	(*RevokeCredential)(nil),     // 15: fedfence.v1.RevokeCredential
+	(*Credential)(nil),           // 16: fedfence.v1.Credential
+	(*MarkBenchmarkCluster)(nil), // 17: fedfence.v1.MarkBenchmarkCluster
+	(*Command)(nil),              // 18: fedfence.v1.Command
+	(*Record)(nil),               // 19: fedfence.v1.Record
+	(*Rejection)(nil),            // 20: fedfence.v1.Rejection
+	(*Result)(nil),               // 21: fedfence.v1.Result
+	(*Terms)(nil),                // 22: fedfence.v1.Terms
+	(*RoundConfig)(nil),          // 23: fedfence.v1.RoundConfig
+	(StudyState)(0),              // 24: fedfence.v1.StudyState
+	(*RoundCounts)(nil),          // 25: fedfence.v1.RoundCounts
+	(*Review)(nil),               // 26: fedfence.v1.Review
 }
 var file_fedfence_v1_record_proto_depIdxs = []int32{
-	20, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
-	21, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
+	22, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
+	23, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
 	6,  // 2: fedfence.v1.CreateStudy.model_holders:type_name -> fedfence.v1.ModelHolder
-	20, // 3: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
-	22, // 4: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
+	22, // 3: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
+	24, // 4: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
 	6,  // 5: fedfence.v1.Publish.model_holders:type_name -> fedfence.v1.ModelHolder
-	23, // 6: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
-	23, // 7: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
+	25, // 6: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
+	25, // 7: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
 	3,  // 8: fedfence.v1.Command.enroll:type_name -> fedfence.v1.Enroll
 	1,  // 9: fedfence.v1.Command.grant:type_name -> fedfence.v1.SignedPayload
 	1,  // 10: fedfence.v1.Command.revocation:type_name -> fedfence.v1.SignedPayload
@@ -1811,17 +2030,21 @@ var file_fedfence_v1_record_proto_depIdxs = []int32{
 	13, // 19: fedfence.v1.Command.abort_round:type_name -> fedfence.v1.AbortRound
 	14, // 20: fedfence.v1.Command.restore:type_name -> fedfence.v1.Restore
 	15, // 21: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
-	16, // 22: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
-	2,  // 23: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
-	2,  // 24: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
-	0,  // 25: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
-	17, // 26: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
-	18, // 27: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	26, // 22: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
+	16, // 23: fedfence.v1.Command.register_credential:type_name -> fedfence.v1.Credential
+	17, // 24: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
+	16, // 25: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
+	18, // 26: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
+	2,  // 27: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
+	2,  // 28: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
+	0,  // 29: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
+	19, // 30: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
+	20, // 31: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_record_proto_init() }
@@ -1830,7 +2053,7 @@ func file_fedfence_v1_record_proto_init() {
 		return
 	}
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_record_proto_msgTypes[15].OneofWrappers = []any{
+	file_fedfence_v1_record_proto_msgTypes[17].OneofWrappers = []any{
 		(*Command_Enroll)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Revocation)(nil),
@@ -1845,6 +2068,9 @@ func file_fedfence_v1_record_proto_init() {
 		(*Command_AbortRound)(nil),
 		(*Command_Restore)(nil),
 		(*Command_RevokeCredential)(nil),
+		(*Command_Review)(nil),
+		(*Command_RegisterCredential)(nil),
+		(*Command_MarkBenchmarkCluster)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1852,7 +2078,7 @@ func file_fedfence_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_record_proto_rawDesc), len(file_fedfence_v1_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

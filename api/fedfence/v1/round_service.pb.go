@@ -77,8 +77,11 @@ type ViewMandate struct {
 	ScopeIndex uint32 `protobuf:"varint,5,opt,name=scope_index,json=scopeIndex,proto3" json:"scope_index,omitempty"`
 	// Concatenated 16-byte fingerprints of the device keys.
 	DeviceFingerprints []byte `protobuf:"bytes,6,opt,name=device_fingerprints,json=deviceFingerprints,proto3" json:"device_fingerprints,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// index minus the index of the patient's first mandate in the study. The first
+	// index is a pseudonym that survives regrants and key rotation.
+	FirstIndexOffset uint32 `protobuf:"varint,7,opt,name=first_index_offset,json=firstIndexOffset,proto3" json:"first_index_offset,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ViewMandate) Reset() {
@@ -153,6 +156,13 @@ func (x *ViewMandate) GetDeviceFingerprints() []byte {
 	return nil
 }
 
+func (x *ViewMandate) GetFirstIndexOffset() uint32 {
+	if x != nil {
+		return x.FirstIndexOffset
+	}
+	return 0
+}
+
 // FollowResponse is applied in field order. A snapshot is a sequence of
 // messages of which the first has snapshot_start and only the last has a position.
 type FollowResponse struct {
@@ -162,7 +172,8 @@ type FollowResponse struct {
 	Studies []*Study       `protobuf:"bytes,2,rep,name=studies,proto3" json:"studies,omitempty"`
 	Scopes  []*Scope       `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	Granted []*ViewMandate `protobuf:"bytes,4,rep,name=granted,proto3" json:"granted,omitempty"`
-	Ended   []*MandateRef  `protobuf:"bytes,5,rep,name=ended,proto3" json:"ended,omitempty"`
+	// Revoked, superseded or retired.
+	Ended []*MandateRef `protobuf:"bytes,5,rep,name=ended,proto3" json:"ended,omitempty"`
 	// The receiver's view is now exact at this position. Unset in a message that
 	// the next one continues.
 	Position      *uint64 `protobuf:"varint,6,opt,name=position,proto3,oneof" json:"position,omitempty"`
@@ -731,7 +742,7 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1ffedfence/v1/round_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"6\n" +
 	"\rFollowRequest\x12%\n" +
-	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\"\xd4\x01\n" +
+	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\"\x82\x02\n" +
 	"\vViewMandate\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12%\n" +
@@ -739,7 +750,8 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\x12\x1f\n" +
 	"\vscope_index\x18\x05 \x01(\rR\n" +
 	"scopeIndex\x12/\n" +
-	"\x13device_fingerprints\x18\x06 \x01(\fR\x12deviceFingerprints\"\xa2\x02\n" +
+	"\x13device_fingerprints\x18\x06 \x01(\fR\x12deviceFingerprints\x12,\n" +
+	"\x12first_index_offset\x18\a \x01(\rR\x10firstIndexOffset\"\xa2\x02\n" +
 	"\x0eFollowResponse\x12%\n" +
 	"\x0esnapshot_start\x18\x01 \x01(\bR\rsnapshotStart\x12,\n" +
 	"\astudies\x18\x02 \x03(\v2\x12.fedfence.v1.StudyR\astudies\x12*\n" +

@@ -79,6 +79,123 @@ func (StudyState) EnumDescriptor() ([]byte, []int) {
 	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{0}
 }
 
+type ReviewState int32
+
+const (
+	// A study from cluster version 1 that no reviewer has approved. It runs.
+	ReviewState_REVIEW_STATE_UNSPECIFIED ReviewState = 0
+	// No terms were ever approved. Patients do not see the study.
+	ReviewState_REVIEW_STATE_PENDING  ReviewState = 1
+	ReviewState_REVIEW_STATE_APPROVED ReviewState = 2
+	// Like pending, but the owner must amend the terms before the next review.
+	ReviewState_REVIEW_STATE_REJECTED ReviewState = 3
+	// Grants are refused, and no round is open.
+	ReviewState_REVIEW_STATE_SUSPENDED ReviewState = 4
+)
+
+// Enum value maps for ReviewState.
+var (
+	ReviewState_name = map[int32]string{
+		0: "REVIEW_STATE_UNSPECIFIED",
+		1: "REVIEW_STATE_PENDING",
+		2: "REVIEW_STATE_APPROVED",
+		3: "REVIEW_STATE_REJECTED",
+		4: "REVIEW_STATE_SUSPENDED",
+	}
+	ReviewState_value = map[string]int32{
+		"REVIEW_STATE_UNSPECIFIED": 0,
+		"REVIEW_STATE_PENDING":     1,
+		"REVIEW_STATE_APPROVED":    2,
+		"REVIEW_STATE_REJECTED":    3,
+		"REVIEW_STATE_SUSPENDED":   4,
+	}
+)
+
+func (x ReviewState) Enum() *ReviewState {
+	p := new(ReviewState)
+	*p = x
+	return p
+}
+
+func (x ReviewState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReviewState) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedfence_v1_study_proto_enumTypes[1].Descriptor()
+}
+
+func (ReviewState) Type() protoreflect.EnumType {
+	return &file_fedfence_v1_study_proto_enumTypes[1]
+}
+
+func (x ReviewState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReviewState.Descriptor instead.
+func (ReviewState) EnumDescriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{1}
+}
+
+type ReviewDecision int32
+
+const (
+	ReviewDecision_REVIEW_DECISION_UNSPECIFIED ReviewDecision = 0
+	// Makes the pending terms current.
+	ReviewDecision_REVIEW_DECISION_APPROVE ReviewDecision = 1
+	// Discards the pending terms.
+	ReviewDecision_REVIEW_DECISION_REJECT ReviewDecision = 2
+	// Also aborts the open round, at the same record.
+	ReviewDecision_REVIEW_DECISION_SUSPEND   ReviewDecision = 3
+	ReviewDecision_REVIEW_DECISION_REINSTATE ReviewDecision = 4
+)
+
+// Enum value maps for ReviewDecision.
+var (
+	ReviewDecision_name = map[int32]string{
+		0: "REVIEW_DECISION_UNSPECIFIED",
+		1: "REVIEW_DECISION_APPROVE",
+		2: "REVIEW_DECISION_REJECT",
+		3: "REVIEW_DECISION_SUSPEND",
+		4: "REVIEW_DECISION_REINSTATE",
+	}
+	ReviewDecision_value = map[string]int32{
+		"REVIEW_DECISION_UNSPECIFIED": 0,
+		"REVIEW_DECISION_APPROVE":     1,
+		"REVIEW_DECISION_REJECT":      2,
+		"REVIEW_DECISION_SUSPEND":     3,
+		"REVIEW_DECISION_REINSTATE":   4,
+	}
+)
+
+func (x ReviewDecision) Enum() *ReviewDecision {
+	p := new(ReviewDecision)
+	*p = x
+	return p
+}
+
+func (x ReviewDecision) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReviewDecision) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedfence_v1_study_proto_enumTypes[2].Descriptor()
+}
+
+func (ReviewDecision) Type() protoreflect.EnumType {
+	return &file_fedfence_v1_study_proto_enumTypes[2]
+}
+
+func (x ReviewDecision) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReviewDecision.Descriptor instead.
+func (ReviewDecision) EnumDescriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{2}
+}
+
 type RoundState int32
 
 const (
@@ -115,11 +232,11 @@ func (x RoundState) String() string {
 }
 
 func (RoundState) Descriptor() protoreflect.EnumDescriptor {
-	return file_fedfence_v1_study_proto_enumTypes[1].Descriptor()
+	return file_fedfence_v1_study_proto_enumTypes[3].Descriptor()
 }
 
 func (RoundState) Type() protoreflect.EnumType {
-	return &file_fedfence_v1_study_proto_enumTypes[1]
+	return &file_fedfence_v1_study_proto_enumTypes[3]
 }
 
 func (x RoundState) Number() protoreflect.EnumNumber {
@@ -128,7 +245,7 @@ func (x RoundState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RoundState.Descriptor instead.
 func (RoundState) EnumDescriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{1}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{3}
 }
 
 // Scope is a use of patient data: what a study asks for or a mandate permits.
@@ -203,21 +320,94 @@ func (x *Scope) GetCurrency() string {
 	return ""
 }
 
-// Terms are one immutable version of what a study asks of its patients.
+// Privacy holds amounts of zero-concentrated differential privacy, in units of 1e-9 rho.
+type Privacy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bounds the sum of a patient's charges in the study.
+	Budget uint64 `protobuf:"varint,1,opt,name=budget,proto3" json:"budget,omitempty"`
+	// The cost of one contribution.
+	Charge        uint64 `protobuf:"varint,2,opt,name=charge,proto3" json:"charge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Privacy) Reset() {
+	*x = Privacy{}
+	mi := &file_fedfence_v1_study_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Privacy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Privacy) ProtoMessage() {}
+
+func (x *Privacy) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Privacy.ProtoReflect.Descriptor instead.
+func (*Privacy) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Privacy) GetBudget() uint64 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
+}
+
+func (x *Privacy) GetCharge() uint64 {
+	if x != nil {
+		return x.Charge
+	}
+	return 0
+}
+
+// Terms are one immutable version of what a study asks of its patients. A request
+// sets version and document, and the ledger sets the rest.
 type Terms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Assigned by the ledger, from 1.
+	// From 1.
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Scope   *Scope `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
-	// Plain-language explanation for patients.
-	Description   string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	// The canonical encoding, which clients decode, display and hash. Empty at
+	// cluster version 1, and in the rounds of ListRounds and WatchRounds.
+	Document []byte `protobuf:"bytes,4,opt,name=document,proto3" json:"document,omitempty"`
+	// The next five fields are derived from document.
+	Hash  []byte `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	Scope *Scope `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
+	// In the original language.
+	Description string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	// Unset if versions have no noise.
+	Privacy             *Privacy `protobuf:"bytes,6,opt,name=privacy,proto3" json:"privacy,omitempty"`
+	MinContributorCount uint32   `protobuf:"varint,7,opt,name=min_contributor_count,json=minContributorCount,proto3" json:"min_contributor_count,omitempty"`
+	// Only mandates granted after this position cover the terms. It is that of the
+	// latest approval that needed new signatures, or 0 in a study from cluster
+	// version 1 that has had none.
+	ConsentPosition uint64 `protobuf:"varint,8,opt,name=consent_position,json=consentPosition,proto3" json:"consent_position,omitempty"`
+	// 0 for pending terms, and for terms from cluster version 1.
+	ApprovalPosition uint64 `protobuf:"varint,9,opt,name=approval_position,json=approvalPosition,proto3" json:"approval_position,omitempty"`
+	ApprovalTimeMs   int64  `protobuf:"varint,10,opt,name=approval_time_ms,json=approvalTimeMs,proto3" json:"approval_time_ms,omitempty"`
+	// The reviewer marked the changes of text since the previous version as editorial.
+	Editorial     bool `protobuf:"varint,11,opt,name=editorial,proto3" json:"editorial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[1]
+	mi := &file_fedfence_v1_study_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +419,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[1]
+	mi := &file_fedfence_v1_study_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +432,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{1}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Terms) GetVersion() uint32 {
@@ -250,6 +440,20 @@ func (x *Terms) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Terms) GetDocument() []byte {
+	if x != nil {
+		return x.Document
+	}
+	return nil
+}
+
+func (x *Terms) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
 }
 
 func (x *Terms) GetScope() *Scope {
@@ -266,29 +470,77 @@ func (x *Terms) GetDescription() string {
 	return ""
 }
 
+func (x *Terms) GetPrivacy() *Privacy {
+	if x != nil {
+		return x.Privacy
+	}
+	return nil
+}
+
+func (x *Terms) GetMinContributorCount() uint32 {
+	if x != nil {
+		return x.MinContributorCount
+	}
+	return 0
+}
+
+func (x *Terms) GetConsentPosition() uint64 {
+	if x != nil {
+		return x.ConsentPosition
+	}
+	return 0
+}
+
+func (x *Terms) GetApprovalPosition() uint64 {
+	if x != nil {
+		return x.ApprovalPosition
+	}
+	return 0
+}
+
+func (x *Terms) GetApprovalTimeMs() int64 {
+	if x != nil {
+		return x.ApprovalTimeMs
+	}
+	return 0
+}
+
+func (x *Terms) GetEditorial() bool {
+	if x != nil {
+		return x.Editorial
+	}
+	return false
+}
+
 // RoundConfig holds the parameters that all rounds of a study share.
 type RoundConfig struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Time from the opening of a round to its upload deadline.
 	DurationMs uint32 `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	CohortSize uint32 `protobuf:"varint,2,opt,name=cohort_size,json=cohortSize,proto3" json:"cohort_size,omitempty"`
-	// 0 selects the default, 20.
+	// Set by the ledger, from the terms of the open round or else the current ones.
 	MinContributorCount uint32 `protobuf:"varint,3,opt,name=min_contributor_count,json=minContributorCount,proto3" json:"min_contributor_count,omitempty"`
 	// Bound on the L2 norm of an update. One quantization step is clip_norm / 32767.
 	ClipNorm float64 `protobuf:"fixed64,4,opt,name=clip_norm,json=clipNorm,proto3" json:"clip_norm,omitempty"`
-	// Bound on the weight of an update, at most 65535. 0 selects the default, 1.
+	// Bound on the weight of an update, at most 65535. 0 selects the default, 1,
+	// which a private study requires.
 	MaxWeight uint32 `protobuf:"varint,5,opt,name=max_weight,json=maxWeight,proto3" json:"max_weight,omitempty"`
 	// No round opens once the head has this version number. 0 means no limit.
 	VersionLimit uint64 `protobuf:"varint,6,opt,name=version_limit,json=versionLimit,proto3" json:"version_limit,omitempty"`
 	// The server optimizer. Unset selects FedAvg.
-	FedAdam       *FedAdam `protobuf:"bytes,7,opt,name=fed_adam,json=fedAdam,proto3" json:"fed_adam,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FedAdam *FedAdam `protobuf:"bytes,7,opt,name=fed_adam,json=fedAdam,proto3" json:"fed_adam,omitempty"`
+	// Set by the ledger: the sums of a round without noise are in steps of
+	// clip_norm / 32767 / 2^max_scale_exponent. 0 in a study from cluster version 1.
+	MaxScaleExponent uint32 `protobuf:"varint,8,opt,name=max_scale_exponent,json=maxScaleExponent,proto3" json:"max_scale_exponent,omitempty"`
+	// Set by the ledger: the number of values in statistic, variance and counter tensors.
+	StatisticCount uint32 `protobuf:"varint,9,opt,name=statistic_count,json=statisticCount,proto3" json:"statistic_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RoundConfig) Reset() {
 	*x = RoundConfig{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[2]
+	mi := &file_fedfence_v1_study_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +552,7 @@ func (x *RoundConfig) String() string {
 func (*RoundConfig) ProtoMessage() {}
 
 func (x *RoundConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[2]
+	mi := &file_fedfence_v1_study_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +565,7 @@ func (x *RoundConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundConfig.ProtoReflect.Descriptor instead.
 func (*RoundConfig) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{2}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RoundConfig) GetDurationMs() uint32 {
@@ -365,6 +617,20 @@ func (x *RoundConfig) GetFedAdam() *FedAdam {
 	return nil
 }
 
+func (x *RoundConfig) GetMaxScaleExponent() uint32 {
+	if x != nil {
+		return x.MaxScaleExponent
+	}
+	return 0
+}
+
+func (x *RoundConfig) GetStatisticCount() uint32 {
+	if x != nil {
+		return x.StatisticCount
+	}
+	return 0
+}
+
 // FedAdam holds the hyperparameters of Adam on the server. No value selects a
 // default. The ledger appends the optimizer's state to the initial model, as the
 // tensor "fedfence.optimizer_state", and every version carries its own.
@@ -383,7 +649,7 @@ type FedAdam struct {
 
 func (x *FedAdam) Reset() {
 	*x = FedAdam{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[3]
+	mi := &file_fedfence_v1_study_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +661,7 @@ func (x *FedAdam) String() string {
 func (*FedAdam) ProtoMessage() {}
 
 func (x *FedAdam) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[3]
+	mi := &file_fedfence_v1_study_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +674,7 @@ func (x *FedAdam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FedAdam.ProtoReflect.Descriptor instead.
 func (*FedAdam) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{3}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FedAdam) GetLearningRate() float64 {
@@ -439,16 +705,161 @@ func (x *FedAdam) GetTau() float64 {
 	return 0
 }
 
+// Review is a reviewer's decision.
+type Review struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StudyId  uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Decision ReviewDecision         `protobuf:"varint,2,opt,name=decision,proto3,enum=fedfence.v1.ReviewDecision" json:"decision,omitempty"`
+	// Approve and reject: the hash of the pending terms that the reviewer read.
+	TermsHash []byte `protobuf:"bytes,3,opt,name=terms_hash,json=termsHash,proto3" json:"terms_hash,omitempty"`
+	// Approve: the changes of text do not change its meaning, and so keep consent.
+	Editorial bool `protobuf:"varint,4,opt,name=editorial,proto3" json:"editorial,omitempty"`
+	// At most 1,024 bytes.
+	Comment       string `protobuf:"bytes,5,opt,name=comment,proto3" json:"comment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Review) Reset() {
+	*x = Review{}
+	mi := &file_fedfence_v1_study_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Review) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Review) ProtoMessage() {}
+
+func (x *Review) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Review.ProtoReflect.Descriptor instead.
+func (*Review) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Review) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *Review) GetDecision() ReviewDecision {
+	if x != nil {
+		return x.Decision
+	}
+	return ReviewDecision_REVIEW_DECISION_UNSPECIFIED
+}
+
+func (x *Review) GetTermsHash() []byte {
+	if x != nil {
+		return x.TermsHash
+	}
+	return nil
+}
+
+func (x *Review) GetEditorial() bool {
+	if x != nil {
+		return x.Editorial
+	}
+	return false
+}
+
+func (x *Review) GetComment() string {
+	if x != nil {
+		return x.Comment
+	}
+	return ""
+}
+
+// ClusterInfo describes the ledger that answered a request.
+type ClusterInfo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Current ledger time. Clients compute expiries from it, not from their own clocks.
+	TimeMs         int64  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Aggregators write their noise seeds to files, so no study is really private.
+	Benchmark     bool `protobuf:"varint,3,opt,name=benchmark,proto3" json:"benchmark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterInfo) Reset() {
+	*x = ClusterInfo{}
+	mi := &file_fedfence_v1_study_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterInfo) ProtoMessage() {}
+
+func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
+func (*ClusterInfo) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ClusterInfo) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ClusterInfo) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterInfo) GetBenchmark() bool {
+	if x != nil {
+		return x.Benchmark
+	}
+	return false
+}
+
 // Study is the current state of a study.
 type Study struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Assigned by the ledger, from 1.
 	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Unique: lower-case letters, digits, '-' and '_', beginning with a letter.
-	Name  string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// That of the terms, in the original language.
 	Title string `protobuf:"bytes,3,opt,name=title,proto3" json:"title,omitempty"`
 	// Name in the credential of the researcher who created the study.
-	Owner  string       `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The latest approved terms, or before any approval the first submitted ones.
 	Terms  *Terms       `protobuf:"bytes,5,opt,name=terms,proto3" json:"terms,omitempty"`
 	Config *RoundConfig `protobuf:"bytes,6,opt,name=config,proto3" json:"config,omitempty"`
 	State  StudyState   `protobuf:"varint,7,opt,name=state,proto3,enum=fedfence.v1.StudyState" json:"state,omitempty"`
@@ -462,14 +873,25 @@ type Study struct {
 	HeadVersion   uint64 `protobuf:"varint,12,opt,name=head_version,json=headVersion,proto3" json:"head_version,omitempty"`
 	HeadModelHash []byte `protobuf:"bytes,13,opt,name=head_model_hash,json=headModelHash,proto3" json:"head_model_hash,omitempty"`
 	// The latest round, open or ended. Unset before the first round.
-	LastRound     *Round `protobuf:"bytes,14,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastRound   *Round      `protobuf:"bytes,14,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	ReviewState ReviewState `protobuf:"varint,15,opt,name=review_state,json=reviewState,proto3,enum=fedfence.v1.ReviewState" json:"review_state,omitempty"`
+	// The terms that await review, in a new study too. Only readers see this field and the next.
+	PendingTerms *Terms  `protobuf:"bytes,16,opt,name=pending_terms,json=pendingTerms,proto3" json:"pending_terms,omitempty"`
+	LastReview   *Review `protobuf:"bytes,17,opt,name=last_review,json=lastReview,proto3" json:"last_review,omitempty"`
+	// Every credential of the owner that the ledger knows is revoked. No round opens.
+	OwnerRevoked bool `protobuf:"varint,18,opt,name=owner_revoked,json=ownerRevoked,proto3" json:"owner_revoked,omitempty"`
+	// When the last of the owner's known, unrevoked credentials expires. No round
+	// opens after it. 0 if the ledger knows none.
+	OwnerExpiryMs int64 `protobuf:"varint,19,opt,name=owner_expiry_ms,json=ownerExpiryMs,proto3" json:"owner_expiry_ms,omitempty"`
+	// A copy of ClusterInfo.benchmark.
+	BenchmarkCluster bool `protobuf:"varint,20,opt,name=benchmark_cluster,json=benchmarkCluster,proto3" json:"benchmark_cluster,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Study) Reset() {
 	*x = Study{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[4]
+	mi := &file_fedfence_v1_study_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +903,7 @@ func (x *Study) String() string {
 func (*Study) ProtoMessage() {}
 
 func (x *Study) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[4]
+	mi := &file_fedfence_v1_study_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +916,7 @@ func (x *Study) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Study.ProtoReflect.Descriptor instead.
 func (*Study) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Study) GetId() uint32 {
@@ -595,6 +1017,48 @@ func (x *Study) GetLastRound() *Round {
 	return nil
 }
 
+func (x *Study) GetReviewState() ReviewState {
+	if x != nil {
+		return x.ReviewState
+	}
+	return ReviewState_REVIEW_STATE_UNSPECIFIED
+}
+
+func (x *Study) GetPendingTerms() *Terms {
+	if x != nil {
+		return x.PendingTerms
+	}
+	return nil
+}
+
+func (x *Study) GetLastReview() *Review {
+	if x != nil {
+		return x.LastReview
+	}
+	return nil
+}
+
+func (x *Study) GetOwnerRevoked() bool {
+	if x != nil {
+		return x.OwnerRevoked
+	}
+	return false
+}
+
+func (x *Study) GetOwnerExpiryMs() int64 {
+	if x != nil {
+		return x.OwnerExpiryMs
+	}
+	return 0
+}
+
+func (x *Study) GetBenchmarkCluster() bool {
+	if x != nil {
+		return x.BenchmarkCluster
+	}
+	return false
+}
+
 // RoundCounts are the coordinator's counts of distinct mandates in one round.
 type RoundCounts struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -615,7 +1079,7 @@ type RoundCounts struct {
 
 func (x *RoundCounts) Reset() {
 	*x = RoundCounts{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[5]
+	mi := &file_fedfence_v1_study_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +1091,7 @@ func (x *RoundCounts) String() string {
 func (*RoundCounts) ProtoMessage() {}
 
 func (x *RoundCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[5]
+	mi := &file_fedfence_v1_study_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +1104,7 @@ func (x *RoundCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundCounts.ProtoReflect.Descriptor instead.
 func (*RoundCounts) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoundCounts) GetSelected() uint32 {
@@ -696,7 +1160,7 @@ type RefusalCount struct {
 
 func (x *RefusalCount) Reset() {
 	*x = RefusalCount{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[6]
+	mi := &file_fedfence_v1_study_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +1172,7 @@ func (x *RefusalCount) String() string {
 func (*RefusalCount) ProtoMessage() {}
 
 func (x *RefusalCount) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[6]
+	mi := &file_fedfence_v1_study_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +1185,7 @@ func (x *RefusalCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusalCount.ProtoReflect.Descriptor instead.
 func (*RefusalCount) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RefusalCount) GetCode() string {
@@ -764,7 +1228,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[7]
+	mi := &file_fedfence_v1_study_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +1240,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[7]
+	mi := &file_fedfence_v1_study_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +1253,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Round) GetStudyId() uint32 {
@@ -900,14 +1364,16 @@ type Version struct {
 	ContributorCount uint32 `protobuf:"varint,10,opt,name=contributor_count,json=contributorCount,proto3" json:"contributor_count,omitempty"`
 	TotalWeight      uint64 `protobuf:"varint,11,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"`
 	// Bitmap of contributors. Lists omit it.
-	Manifest      []byte `protobuf:"bytes,12,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Manifest []byte `protobuf:"bytes,12,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// What each contributor spent. 0 if the version has no noise.
+	Charge        uint64 `protobuf:"varint,13,opt,name=charge,proto3" json:"charge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[8]
+	mi := &file_fedfence_v1_study_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1385,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[8]
+	mi := &file_fedfence_v1_study_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1398,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Version) GetStudyId() uint32 {
@@ -1019,6 +1485,13 @@ func (x *Version) GetManifest() []byte {
 	return nil
 }
 
+func (x *Version) GetCharge() uint64 {
+	if x != nil {
+		return x.Charge
+	}
+	return 0
+}
+
 var File_fedfence_v1_study_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_study_proto_rawDesc = "" +
@@ -1028,11 +1501,23 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\apurpose\x18\x01 \x01(\tR\apurpose\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\tR\x06fields\x12\"\n" +
 	"\fcompensation\x18\x03 \x01(\x04R\fcompensation\x12\x1a\n" +
-	"\bcurrency\x18\x04 \x01(\tR\bcurrency\"m\n" +
+	"\bcurrency\x18\x04 \x01(\tR\bcurrency\"9\n" +
+	"\aPrivacy\x12\x16\n" +
+	"\x06budget\x18\x01 \x01(\x04R\x06budget\x12\x16\n" +
+	"\x06charge\x18\x02 \x01(\x04R\x06charge\"\xa1\x03\n" +
 	"\x05Terms\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
+	"\bdocument\x18\x04 \x01(\fR\bdocument\x12\x12\n" +
+	"\x04hash\x18\x05 \x01(\fR\x04hash\x12(\n" +
 	"\x05scope\x18\x02 \x01(\v2\x12.fedfence.v1.ScopeR\x05scope\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\"\x95\x02\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\x12.\n" +
+	"\aprivacy\x18\x06 \x01(\v2\x14.fedfence.v1.PrivacyR\aprivacy\x122\n" +
+	"\x15min_contributor_count\x18\a \x01(\rR\x13minContributorCount\x12)\n" +
+	"\x10consent_position\x18\b \x01(\x04R\x0fconsentPosition\x12+\n" +
+	"\x11approval_position\x18\t \x01(\x04R\x10approvalPosition\x12(\n" +
+	"\x10approval_time_ms\x18\n" +
+	" \x01(\x03R\x0eapprovalTimeMs\x12\x1c\n" +
+	"\teditorial\x18\v \x01(\bR\teditorial\"\xec\x02\n" +
 	"\vRoundConfig\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\rR\n" +
 	"durationMs\x12\x1f\n" +
@@ -1043,12 +1528,25 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\n" +
 	"max_weight\x18\x05 \x01(\rR\tmaxWeight\x12#\n" +
 	"\rversion_limit\x18\x06 \x01(\x04R\fversionLimit\x12/\n" +
-	"\bfed_adam\x18\a \x01(\v2\x14.fedfence.v1.FedAdamR\afedAdam\"l\n" +
+	"\bfed_adam\x18\a \x01(\v2\x14.fedfence.v1.FedAdamR\afedAdam\x12,\n" +
+	"\x12max_scale_exponent\x18\b \x01(\rR\x10maxScaleExponent\x12'\n" +
+	"\x0fstatistic_count\x18\t \x01(\rR\x0estatisticCount\"l\n" +
 	"\aFedAdam\x12#\n" +
 	"\rlearning_rate\x18\x01 \x01(\x01R\flearningRate\x12\x14\n" +
 	"\x05beta1\x18\x02 \x01(\x01R\x05beta1\x12\x14\n" +
 	"\x05beta2\x18\x03 \x01(\x01R\x05beta2\x12\x10\n" +
-	"\x03tau\x18\x04 \x01(\x01R\x03tau\"\xe5\x03\n" +
+	"\x03tau\x18\x04 \x01(\x01R\x03tau\"\xb3\x01\n" +
+	"\x06Review\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x127\n" +
+	"\bdecision\x18\x02 \x01(\x0e2\x1b.fedfence.v1.ReviewDecisionR\bdecision\x12\x1d\n" +
+	"\n" +
+	"terms_hash\x18\x03 \x01(\fR\ttermsHash\x12\x1c\n" +
+	"\teditorial\x18\x04 \x01(\bR\teditorial\x12\x18\n" +
+	"\acomment\x18\x05 \x01(\tR\acomment\"m\n" +
+	"\vClusterInfo\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12'\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12\x1c\n" +
+	"\tbenchmark\x18\x03 \x01(\bR\tbenchmark\"\x8b\x06\n" +
 	"\x05Study\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1065,7 +1563,14 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\fhead_version\x18\f \x01(\x04R\vheadVersion\x12&\n" +
 	"\x0fhead_model_hash\x18\r \x01(\fR\rheadModelHash\x121\n" +
 	"\n" +
-	"last_round\x18\x0e \x01(\v2\x12.fedfence.v1.RoundR\tlastRound\"\xdb\x01\n" +
+	"last_round\x18\x0e \x01(\v2\x12.fedfence.v1.RoundR\tlastRound\x12;\n" +
+	"\freview_state\x18\x0f \x01(\x0e2\x18.fedfence.v1.ReviewStateR\vreviewState\x127\n" +
+	"\rpending_terms\x18\x10 \x01(\v2\x12.fedfence.v1.TermsR\fpendingTerms\x124\n" +
+	"\vlast_review\x18\x11 \x01(\v2\x13.fedfence.v1.ReviewR\n" +
+	"lastReview\x12#\n" +
+	"\rowner_revoked\x18\x12 \x01(\bR\fownerRevoked\x12&\n" +
+	"\x0fowner_expiry_ms\x18\x13 \x01(\x03R\rownerExpiryMs\x12+\n" +
+	"\x11benchmark_cluster\x18\x14 \x01(\bR\x10benchmarkCluster\"\xdb\x01\n" +
 	"\vRoundCounts\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\rR\bselected\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\rR\baccepted\x12\x1a\n" +
@@ -1091,7 +1596,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	" \x01(\x04R\vendPosition\x12\x1e\n" +
 	"\vend_time_ms\x18\v \x01(\x03R\tendTimeMs\x120\n" +
 	"\x06counts\x18\f \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\x12!\n" +
-	"\fabort_reason\x18\r \x01(\tR\vabortReason\"\xa4\x03\n" +
+	"\fabort_reason\x18\r \x01(\tR\vabortReason\"\xbc\x03\n" +
 	"\aVersion\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1106,13 +1611,26 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x11contributor_count\x18\n" +
 	" \x01(\rR\x10contributorCount\x12!\n" +
 	"\ftotal_weight\x18\v \x01(\x04R\vtotalWeight\x12\x1a\n" +
-	"\bmanifest\x18\f \x01(\fR\bmanifest*q\n" +
+	"\bmanifest\x18\f \x01(\fR\bmanifest\x12\x16\n" +
+	"\x06charge\x18\r \x01(\x04R\x06charge*q\n" +
 	"\n" +
 	"StudyState\x12\x1b\n" +
 	"\x17STUDY_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STUDY_STATE_ACTIVE\x10\x01\x12\x16\n" +
 	"\x12STUDY_STATE_PAUSED\x10\x02\x12\x16\n" +
-	"\x12STUDY_STATE_CLOSED\x10\x03*s\n" +
+	"\x12STUDY_STATE_CLOSED\x10\x03*\x97\x01\n" +
+	"\vReviewState\x12\x1c\n" +
+	"\x18REVIEW_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14REVIEW_STATE_PENDING\x10\x01\x12\x19\n" +
+	"\x15REVIEW_STATE_APPROVED\x10\x02\x12\x19\n" +
+	"\x15REVIEW_STATE_REJECTED\x10\x03\x12\x1a\n" +
+	"\x16REVIEW_STATE_SUSPENDED\x10\x04*\xa6\x01\n" +
+	"\x0eReviewDecision\x12\x1f\n" +
+	"\x1bREVIEW_DECISION_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17REVIEW_DECISION_APPROVE\x10\x01\x12\x1a\n" +
+	"\x16REVIEW_DECISION_REJECT\x10\x02\x12\x1b\n" +
+	"\x17REVIEW_DECISION_SUSPEND\x10\x03\x12\x1d\n" +
+	"\x19REVIEW_DECISION_REINSTATE\x10\x04*s\n" +
 	"\n" +
 	"RoundState\x12\x1b\n" +
 	"\x17ROUND_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -1134,37 +1652,47 @@ func file_fedfence_v1_study_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_study_proto_rawDescData
 }
 
-var file_fedfence_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fedfence_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fedfence_v1_study_proto_goTypes = []any{
 	(StudyState)(0),      // 0: fedfence.v1.StudyState
-	(RoundState)(0),      // 1: fedfence.v1.RoundState
-	(*Scope)(nil),        // 2: fedfence.v1.Scope
-	(*Terms)(nil),        // 3: fedfence.v1.Terms
-	(*RoundConfig)(nil),  // 4: fedfence.v1.RoundConfig
-	(*FedAdam)(nil),      // 5: fedfence.v1.FedAdam
-	(*Study)(nil),        // 6: fedfence.v1.Study
-	(*RoundCounts)(nil),  // 7: fedfence.v1.RoundCounts
-	(*RefusalCount)(nil), // 8: fedfence.v1.RefusalCount
-	(*Round)(nil),        // 9: fedfence.v1.Round
-	(*Version)(nil),      // 10: fedfence.v1.Version
+	(ReviewState)(0),     // 1: fedfence.v1.ReviewState
+	(ReviewDecision)(0),  // 2: fedfence.v1.ReviewDecision
+	(RoundState)(0),      // 3: fedfence.v1.RoundState
+	(*Scope)(nil),        // 4: fedfence.v1.Scope
+	(*Privacy)(nil),      // 5: fedfence.v1.Privacy
+	(*Terms)(nil),        // 6: fedfence.v1.Terms
+	(*RoundConfig)(nil),  // 7: fedfence.v1.RoundConfig
+	(*FedAdam)(nil),      // 8: fedfence.v1.FedAdam
+	(*Review)(nil),       // 9: fedfence.v1.Review
+	(*ClusterInfo)(nil),  // 10: fedfence.v1.ClusterInfo
+	(*Study)(nil),        // 11: fedfence.v1.Study
+	(*RoundCounts)(nil),  // 12: fedfence.v1.RoundCounts
+	(*RefusalCount)(nil), // 13: fedfence.v1.RefusalCount
+	(*Round)(nil),        // 14: fedfence.v1.Round
+	(*Version)(nil),      // 15: fedfence.v1.Version
 }
 var file_fedfence_v1_study_proto_depIdxs = []int32{
-	2,  // 0: fedfence.v1.Terms.scope:type_name -> fedfence.v1.Scope
-	5,  // 1: fedfence.v1.RoundConfig.fed_adam:type_name -> fedfence.v1.FedAdam
-	3,  // 2: fedfence.v1.Study.terms:type_name -> fedfence.v1.Terms
-	4,  // 3: fedfence.v1.Study.config:type_name -> fedfence.v1.RoundConfig
-	0,  // 4: fedfence.v1.Study.state:type_name -> fedfence.v1.StudyState
-	9,  // 5: fedfence.v1.Study.last_round:type_name -> fedfence.v1.Round
-	8,  // 6: fedfence.v1.RoundCounts.refused:type_name -> fedfence.v1.RefusalCount
-	1,  // 7: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
-	3,  // 8: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
-	7,  // 9: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 0: fedfence.v1.Terms.scope:type_name -> fedfence.v1.Scope
+	5,  // 1: fedfence.v1.Terms.privacy:type_name -> fedfence.v1.Privacy
+	8,  // 2: fedfence.v1.RoundConfig.fed_adam:type_name -> fedfence.v1.FedAdam
+	2,  // 3: fedfence.v1.Review.decision:type_name -> fedfence.v1.ReviewDecision
+	6,  // 4: fedfence.v1.Study.terms:type_name -> fedfence.v1.Terms
+	7,  // 5: fedfence.v1.Study.config:type_name -> fedfence.v1.RoundConfig
+	0,  // 6: fedfence.v1.Study.state:type_name -> fedfence.v1.StudyState
+	14, // 7: fedfence.v1.Study.last_round:type_name -> fedfence.v1.Round
+	1,  // 8: fedfence.v1.Study.review_state:type_name -> fedfence.v1.ReviewState
+	6,  // 9: fedfence.v1.Study.pending_terms:type_name -> fedfence.v1.Terms
+	9,  // 10: fedfence.v1.Study.last_review:type_name -> fedfence.v1.Review
+	13, // 11: fedfence.v1.RoundCounts.refused:type_name -> fedfence.v1.RefusalCount
+	3,  // 12: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
+	6,  // 13: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
+	12, // 14: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_study_proto_init() }
@@ -1177,8 +1705,8 @@ func file_fedfence_v1_study_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_study_proto_rawDesc), len(file_fedfence_v1_study_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   9,
+			NumEnums:      4,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,10 +25,13 @@ type CreateStudyRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Title     string                 `protobuf:"bytes,3,opt,name=title,proto3" json:"title,omitempty"`
-	Terms     *Terms                 `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
-	Config    *RoundConfig           `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
-	Paused    bool                   `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
+	// Empty, or the title in terms.document.
+	Title string `protobuf:"bytes,3,opt,name=title,proto3" json:"title,omitempty"`
+	// Without a document, the ledger makes one from title, scope, description and
+	// config.min_contributor_count, with the default privacy and one column per field.
+	Terms  *Terms       `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
+	Config *RoundConfig `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
+	Paused bool         `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
 	// A safetensors file of finite F32 tensors. It becomes version 0.
 	InitialModel  []byte `protobuf:"bytes,7,opt,name=initial_model,json=initialModel,proto3" json:"initial_model,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -233,10 +236,12 @@ type AmendTermsResponse struct {
 	Study *Study                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
 	// Mandates that cover the previous terms.
 	CoveringCount uint32 `protobuf:"varint,2,opt,name=covering_count,json=coveringCount,proto3" json:"covering_count,omitempty"`
-	// Those of them that do not cover the new terms.
+	// Those of them that do not cover the new terms, once approved.
 	UncoveredCount uint32 `protobuf:"varint,3,opt,name=uncovered_count,json=uncoveredCount,proto3" json:"uncovered_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The same, if the reviewer marks the changes of text as editorial.
+	EditorialUncoveredCount uint32 `protobuf:"varint,4,opt,name=editorial_uncovered_count,json=editorialUncoveredCount,proto3" json:"editorial_uncovered_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *AmendTermsResponse) Reset() {
@@ -290,6 +295,286 @@ func (x *AmendTermsResponse) GetUncoveredCount() uint32 {
 	return 0
 }
 
+func (x *AmendTermsResponse) GetEditorialUncoveredCount() uint32 {
+	if x != nil {
+		return x.EditorialUncoveredCount
+	}
+	return 0
+}
+
+type ReviewStudyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Review        *Review                `protobuf:"bytes,2,opt,name=review,proto3" json:"review,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReviewStudyRequest) Reset() {
+	*x = ReviewStudyRequest{}
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviewStudyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviewStudyRequest) ProtoMessage() {}
+
+func (x *ReviewStudyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviewStudyRequest.ProtoReflect.Descriptor instead.
+func (*ReviewStudyRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReviewStudyRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *ReviewStudyRequest) GetReview() *Review {
+	if x != nil {
+		return x.Review
+	}
+	return nil
+}
+
+type ReviewStudyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Study         *Study                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReviewStudyResponse) Reset() {
+	*x = ReviewStudyResponse{}
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviewStudyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviewStudyResponse) ProtoMessage() {}
+
+func (x *ReviewStudyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviewStudyResponse.ProtoReflect.Descriptor instead.
+func (*ReviewStudyResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReviewStudyResponse) GetStudy() *Study {
+	if x != nil {
+		return x.Study
+	}
+	return nil
+}
+
+type ListTermsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	FirstVersion  uint32                 `protobuf:"varint,2,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTermsRequest) Reset() {
+	*x = ListTermsRequest{}
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTermsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTermsRequest) ProtoMessage() {}
+
+func (x *ListTermsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTermsRequest.ProtoReflect.Descriptor instead.
+func (*ListTermsRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListTermsRequest) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *ListTermsRequest) GetFirstVersion() uint32 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+type ListTermsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 16, oldest first.
+	Terms         []*Terms `protobuf:"bytes,1,rep,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTermsResponse) Reset() {
+	*x = ListTermsResponse{}
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTermsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTermsResponse) ProtoMessage() {}
+
+func (x *ListTermsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTermsResponse.ProtoReflect.Descriptor instead.
+func (*ListTermsResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListTermsResponse) GetTerms() []*Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+type GetClusterInfoRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetClusterInfoRequest) Reset() {
+	*x = GetClusterInfoRequest{}
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetClusterInfoRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetClusterInfoRequest) ProtoMessage() {}
+
+func (x *GetClusterInfoRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetClusterInfoRequest.ProtoReflect.Descriptor instead.
+func (*GetClusterInfoRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{8}
+}
+
+type GetClusterInfoResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       *ClusterInfo           `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetClusterInfoResponse) Reset() {
+	*x = GetClusterInfoResponse{}
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetClusterInfoResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetClusterInfoResponse) ProtoMessage() {}
+
+func (x *GetClusterInfoResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetClusterInfoResponse.ProtoReflect.Descriptor instead.
+func (*GetClusterInfoResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetClusterInfoResponse) GetCluster() *ClusterInfo {
+	if x != nil {
+		return x.Cluster
+	}
+	return nil
+}
+
 type SetStudyStateRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -303,7 +588,7 @@ type SetStudyStateRequest struct {
 
 func (x *SetStudyStateRequest) Reset() {
 	*x = SetStudyStateRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +600,7 @@ func (x *SetStudyStateRequest) String() string {
 func (*SetStudyStateRequest) ProtoMessage() {}
 
 func (x *SetStudyStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +613,7 @@ func (x *SetStudyStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyStateRequest.ProtoReflect.Descriptor instead.
 func (*SetStudyStateRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetStudyStateRequest) GetRequestId() []byte {
@@ -368,7 +653,7 @@ type SetStudyStateResponse struct {
 
 func (x *SetStudyStateResponse) Reset() {
 	*x = SetStudyStateResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +665,7 @@ func (x *SetStudyStateResponse) String() string {
 func (*SetStudyStateResponse) ProtoMessage() {}
 
 func (x *SetStudyStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +678,7 @@ func (x *SetStudyStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyStateResponse.ProtoReflect.Descriptor instead.
 func (*SetStudyStateResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetStudyStateResponse) GetStudy() *Study {
@@ -411,7 +696,7 @@ type ListStudiesRequest struct {
 
 func (x *ListStudiesRequest) Reset() {
 	*x = ListStudiesRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +708,7 @@ func (x *ListStudiesRequest) String() string {
 func (*ListStudiesRequest) ProtoMessage() {}
 
 func (x *ListStudiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,19 +721,20 @@ func (x *ListStudiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesRequest.ProtoReflect.Descriptor instead.
 func (*ListStudiesRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{12}
 }
 
 type ListStudiesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Studies       []*Study               `protobuf:"bytes,1,rep,name=studies,proto3" json:"studies,omitempty"`
+	Cluster       *ClusterInfo           `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListStudiesResponse) Reset() {
 	*x = ListStudiesResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +746,7 @@ func (x *ListStudiesResponse) String() string {
 func (*ListStudiesResponse) ProtoMessage() {}
 
 func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,12 +759,19 @@ func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesResponse.ProtoReflect.Descriptor instead.
 func (*ListStudiesResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListStudiesResponse) GetStudies() []*Study {
 	if x != nil {
 		return x.Studies
+	}
+	return nil
+}
+
+func (x *ListStudiesResponse) GetCluster() *ClusterInfo {
+	if x != nil {
+		return x.Cluster
 	}
 	return nil
 }
@@ -496,7 +789,7 @@ type GetStudyRequest struct {
 
 func (x *GetStudyRequest) Reset() {
 	*x = GetStudyRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +801,7 @@ func (x *GetStudyRequest) String() string {
 func (*GetStudyRequest) ProtoMessage() {}
 
 func (x *GetStudyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +814,7 @@ func (x *GetStudyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudyRequest.ProtoReflect.Descriptor instead.
 func (*GetStudyRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStudyRequest) GetStudy() isGetStudyRequest_Study {
@@ -568,13 +861,14 @@ func (*GetStudyRequest_Name) isGetStudyRequest_Study() {}
 type GetStudyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Study         *Study                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
+	Cluster       *ClusterInfo           `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStudyResponse) Reset() {
 	*x = GetStudyResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +880,7 @@ func (x *GetStudyResponse) String() string {
 func (*GetStudyResponse) ProtoMessage() {}
 
 func (x *GetStudyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,12 +893,19 @@ func (x *GetStudyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudyResponse.ProtoReflect.Descriptor instead.
 func (*GetStudyResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStudyResponse) GetStudy() *Study {
 	if x != nil {
 		return x.Study
+	}
+	return nil
+}
+
+func (x *GetStudyResponse) GetCluster() *ClusterInfo {
+	if x != nil {
+		return x.Cluster
 	}
 	return nil
 }
@@ -620,7 +921,7 @@ type GetVersionRequest struct {
 
 func (x *GetVersionRequest) Reset() {
 	*x = GetVersionRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +933,7 @@ func (x *GetVersionRequest) String() string {
 func (*GetVersionRequest) ProtoMessage() {}
 
 func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +946,7 @@ func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetVersionRequest) GetStudyId() uint32 {
@@ -671,7 +972,7 @@ type GetVersionResponse struct {
 
 func (x *GetVersionResponse) Reset() {
 	*x = GetVersionResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +984,7 @@ func (x *GetVersionResponse) String() string {
 func (*GetVersionResponse) ProtoMessage() {}
 
 func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +997,7 @@ func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionResponse.ProtoReflect.Descriptor instead.
 func (*GetVersionResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetVersionResponse) GetVersion() *Version {
@@ -718,7 +1019,7 @@ type ListVersionsRequest struct {
 
 func (x *ListVersionsRequest) Reset() {
 	*x = ListVersionsRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +1031,7 @@ func (x *ListVersionsRequest) String() string {
 func (*ListVersionsRequest) ProtoMessage() {}
 
 func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +1044,7 @@ func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListVersionsRequest) GetStudyId() uint32 {
@@ -776,7 +1077,7 @@ type ListVersionsResponse struct {
 
 func (x *ListVersionsResponse) Reset() {
 	*x = ListVersionsResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +1089,7 @@ func (x *ListVersionsResponse) String() string {
 func (*ListVersionsResponse) ProtoMessage() {}
 
 func (x *ListVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +1102,7 @@ func (x *ListVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsResponse.ProtoReflect.Descriptor instead.
 func (*ListVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListVersionsResponse) GetVersions() []*Version {
@@ -822,7 +1123,7 @@ type GetModelRequest struct {
 
 func (x *GetModelRequest) Reset() {
 	*x = GetModelRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +1135,7 @@ func (x *GetModelRequest) String() string {
 func (*GetModelRequest) ProtoMessage() {}
 
 func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1148,7 @@ func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelRequest.ProtoReflect.Descriptor instead.
 func (*GetModelRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{14}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetModelRequest) GetStudyId() uint32 {
@@ -875,7 +1176,7 @@ type GetModelResponse struct {
 
 func (x *GetModelResponse) Reset() {
 	*x = GetModelResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1188,7 @@ func (x *GetModelResponse) String() string {
 func (*GetModelResponse) ProtoMessage() {}
 
 func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1201,7 @@ func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelResponse.ProtoReflect.Descriptor instead.
 func (*GetModelResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{15}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetModelResponse) GetVersion() uint64 {
@@ -936,7 +1237,7 @@ type ListRoundsRequest struct {
 
 func (x *ListRoundsRequest) Reset() {
 	*x = ListRoundsRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[16]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1249,7 @@ func (x *ListRoundsRequest) String() string {
 func (*ListRoundsRequest) ProtoMessage() {}
 
 func (x *ListRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[16]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1262,7 @@ func (x *ListRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoundsRequest.ProtoReflect.Descriptor instead.
 func (*ListRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{16}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRoundsRequest) GetStudyId() uint32 {
@@ -994,7 +1295,7 @@ type ListRoundsResponse struct {
 
 func (x *ListRoundsResponse) Reset() {
 	*x = ListRoundsResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[17]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1307,7 @@ func (x *ListRoundsResponse) String() string {
 func (*ListRoundsResponse) ProtoMessage() {}
 
 func (x *ListRoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[17]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1320,7 @@ func (x *ListRoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoundsResponse.ProtoReflect.Descriptor instead.
 func (*ListRoundsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{17}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRoundsResponse) GetRounds() []*Round {
@@ -1038,7 +1339,7 @@ type WatchRoundsRequest struct {
 
 func (x *WatchRoundsRequest) Reset() {
 	*x = WatchRoundsRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[18]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1351,7 @@ func (x *WatchRoundsRequest) String() string {
 func (*WatchRoundsRequest) ProtoMessage() {}
 
 func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[18]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1364,7 @@ func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{18}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchRoundsRequest) GetAfterPosition() uint64 {
@@ -1084,7 +1385,7 @@ type WatchRoundsResponse struct {
 
 func (x *WatchRoundsResponse) Reset() {
 	*x = WatchRoundsResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[19]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1397,7 @@ func (x *WatchRoundsResponse) String() string {
 func (*WatchRoundsResponse) ProtoMessage() {}
 
 func (x *WatchRoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[19]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1410,7 @@ func (x *WatchRoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoundsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{19}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchRoundsResponse) GetRounds() []*Round {
@@ -1147,11 +1448,26 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
 	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12(\n" +
 	"\x05terms\x18\x03 \x01(\v2\x12.fedfence.v1.TermsR\x05terms\x12\x17\n" +
-	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"\x8e\x01\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"\xca\x01\n" +
 	"\x12AmendTermsResponse\x12(\n" +
 	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\x12%\n" +
 	"\x0ecovering_count\x18\x02 \x01(\rR\rcoveringCount\x12'\n" +
-	"\x0funcovered_count\x18\x03 \x01(\rR\x0euncoveredCount\"\xa3\x01\n" +
+	"\x0funcovered_count\x18\x03 \x01(\rR\x0euncoveredCount\x12:\n" +
+	"\x19editorial_uncovered_count\x18\x04 \x01(\rR\x17editorialUncoveredCount\"`\n" +
+	"\x12ReviewStudyRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12+\n" +
+	"\x06review\x18\x02 \x01(\v2\x13.fedfence.v1.ReviewR\x06review\"?\n" +
+	"\x13ReviewStudyResponse\x12(\n" +
+	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"R\n" +
+	"\x10ListTermsRequest\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12#\n" +
+	"\rfirst_version\x18\x02 \x01(\rR\ffirstVersion\"=\n" +
+	"\x11ListTermsResponse\x12(\n" +
+	"\x05terms\x18\x01 \x03(\v2\x12.fedfence.v1.TermsR\x05terms\"\x17\n" +
+	"\x15GetClusterInfoRequest\"L\n" +
+	"\x16GetClusterInfoResponse\x122\n" +
+	"\acluster\x18\x01 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\"\xa3\x01\n" +
 	"\x14SetStudyStateRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
@@ -1160,15 +1476,17 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\rstart_time_ms\x18\x04 \x01(\x03R\vstartTimeMs\"A\n" +
 	"\x15SetStudyStateResponse\x12(\n" +
 	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"\x14\n" +
-	"\x12ListStudiesRequest\"C\n" +
+	"\x12ListStudiesRequest\"w\n" +
 	"\x13ListStudiesResponse\x12,\n" +
-	"\astudies\x18\x01 \x03(\v2\x12.fedfence.v1.StudyR\astudies\"B\n" +
+	"\astudies\x18\x01 \x03(\v2\x12.fedfence.v1.StudyR\astudies\x122\n" +
+	"\acluster\x18\x02 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\"B\n" +
 	"\x0fGetStudyRequest\x12\x10\n" +
 	"\x02id\x18\x01 \x01(\rH\x00R\x02id\x12\x14\n" +
 	"\x04name\x18\x02 \x01(\tH\x00R\x04nameB\a\n" +
-	"\x05study\"<\n" +
+	"\x05study\"p\n" +
 	"\x10GetStudyResponse\x12(\n" +
-	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"V\n" +
+	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\x122\n" +
+	"\acluster\x18\x02 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\"V\n" +
 	"\x11GetVersionRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x1b\n" +
 	"\x06number\x18\x02 \x01(\x04H\x00R\x06number\x88\x01\x01B\t\n" +
@@ -1201,14 +1519,17 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\"]\n" +
 	"\x13WatchRoundsResponse\x12*\n" +
 	"\x06rounds\x18\x01 \x03(\v2\x12.fedfence.v1.RoundR\x06rounds\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition2\xb2\x06\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition2\xab\b\n" +
 	"\fStudyService\x12P\n" +
 	"\vCreateStudy\x12\x1f.fedfence.v1.CreateStudyRequest\x1a .fedfence.v1.CreateStudyResponse\x12M\n" +
 	"\n" +
 	"AmendTerms\x12\x1e.fedfence.v1.AmendTermsRequest\x1a\x1f.fedfence.v1.AmendTermsResponse\x12V\n" +
 	"\rSetStudyState\x12!.fedfence.v1.SetStudyStateRequest\x1a\".fedfence.v1.SetStudyStateResponse\x12P\n" +
+	"\vReviewStudy\x12\x1f.fedfence.v1.ReviewStudyRequest\x1a .fedfence.v1.ReviewStudyResponse\x12P\n" +
 	"\vListStudies\x12\x1f.fedfence.v1.ListStudiesRequest\x1a .fedfence.v1.ListStudiesResponse\x12G\n" +
-	"\bGetStudy\x12\x1c.fedfence.v1.GetStudyRequest\x1a\x1d.fedfence.v1.GetStudyResponse\x12M\n" +
+	"\bGetStudy\x12\x1c.fedfence.v1.GetStudyRequest\x1a\x1d.fedfence.v1.GetStudyResponse\x12J\n" +
+	"\tListTerms\x12\x1d.fedfence.v1.ListTermsRequest\x1a\x1e.fedfence.v1.ListTermsResponse\x12Y\n" +
+	"\x0eGetClusterInfo\x12\".fedfence.v1.GetClusterInfoRequest\x1a#.fedfence.v1.GetClusterInfoResponse\x12M\n" +
 	"\n" +
 	"GetVersion\x12\x1e.fedfence.v1.GetVersionRequest\x1a\x1f.fedfence.v1.GetVersionResponse\x12S\n" +
 	"\fListVersions\x12 .fedfence.v1.ListVersionsRequest\x1a!.fedfence.v1.ListVersionsResponse\x12G\n" +
@@ -1230,74 +1551,94 @@ func file_fedfence_v1_study_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_study_service_proto_rawDescData
 }
 
-var file_fedfence_v1_study_service_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fedfence_v1_study_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_fedfence_v1_study_service_proto_goTypes = []any{
-	(*CreateStudyRequest)(nil),    // 0: fedfence.v1.CreateStudyRequest
-	(*CreateStudyResponse)(nil),   // 1: fedfence.v1.CreateStudyResponse
-	(*AmendTermsRequest)(nil),     // 2: fedfence.v1.AmendTermsRequest
-	(*AmendTermsResponse)(nil),    // 3: fedfence.v1.AmendTermsResponse
-	(*SetStudyStateRequest)(nil),  // 4: fedfence.v1.SetStudyStateRequest
-	(*SetStudyStateResponse)(nil), // 5: fedfence.v1.SetStudyStateResponse
-	(*ListStudiesRequest)(nil),    // 6: fedfence.v1.ListStudiesRequest
-	(*ListStudiesResponse)(nil),   // 7: fedfence.v1.ListStudiesResponse
-	(*GetStudyRequest)(nil),       // 8: fedfence.v1.GetStudyRequest
-	(*GetStudyResponse)(nil),      // 9: fedfence.v1.GetStudyResponse
-	(*GetVersionRequest)(nil),     // 10: fedfence.v1.GetVersionRequest
-	(*GetVersionResponse)(nil),    // 11: fedfence.v1.GetVersionResponse
-	(*ListVersionsRequest)(nil),   // 12: fedfence.v1.ListVersionsRequest
-	(*ListVersionsResponse)(nil),  // 13: fedfence.v1.ListVersionsResponse
-	(*GetModelRequest)(nil),       // 14: fedfence.v1.GetModelRequest
-	(*GetModelResponse)(nil),      // 15: fedfence.v1.GetModelResponse
-	(*ListRoundsRequest)(nil),     // 16: fedfence.v1.ListRoundsRequest
-	(*ListRoundsResponse)(nil),    // 17: fedfence.v1.ListRoundsResponse
-	(*WatchRoundsRequest)(nil),    // 18: fedfence.v1.WatchRoundsRequest
-	(*WatchRoundsResponse)(nil),   // 19: fedfence.v1.WatchRoundsResponse
-	(*Terms)(nil),                 // 20: fedfence.v1.Terms
-	(*RoundConfig)(nil),           // 21: fedfence.v1.RoundConfig
-	(*Study)(nil),                 // 22: fedfence.v1.Study
-	(StudyState)(0),               // 23: fedfence.v1.StudyState
-	(*Version)(nil),               // 24: fedfence.v1.Version
-	(*Round)(nil),                 // 25: fedfence.v1.Round
+	(*CreateStudyRequest)(nil),     // 0: fedfence.v1.CreateStudyRequest
+	(*CreateStudyResponse)(nil),    // 1: fedfence.v1.CreateStudyResponse
+	(*AmendTermsRequest)(nil),      // 2: fedfence.v1.AmendTermsRequest
+	(*AmendTermsResponse)(nil),     // 3: fedfence.v1.AmendTermsResponse
+	(*ReviewStudyRequest)(nil),     // 4: fedfence.v1.ReviewStudyRequest
+	(*ReviewStudyResponse)(nil),    // 5: fedfence.v1.ReviewStudyResponse
+	(*ListTermsRequest)(nil),       // 6: fedfence.v1.ListTermsRequest
+	(*ListTermsResponse)(nil),      // 7: fedfence.v1.ListTermsResponse
+	(*GetClusterInfoRequest)(nil),  // 8: fedfence.v1.GetClusterInfoRequest
+	(*GetClusterInfoResponse)(nil), // 9: fedfence.v1.GetClusterInfoResponse
+	(*SetStudyStateRequest)(nil),   // 10: fedfence.v1.SetStudyStateRequest
+	(*SetStudyStateResponse)(nil),  // 11: fedfence.v1.SetStudyStateResponse
+	(*ListStudiesRequest)(nil),     // 12: fedfence.v1.ListStudiesRequest
+	(*ListStudiesResponse)(nil),    // 13: fedfence.v1.ListStudiesResponse
+	(*GetStudyRequest)(nil),        // 14: fedfence.v1.GetStudyRequest
+	(*GetStudyResponse)(nil),       // 15: fedfence.v1.GetStudyResponse
+	(*GetVersionRequest)(nil),      // 16: fedfence.v1.GetVersionRequest
+	(*GetVersionResponse)(nil),     // 17: fedfence.v1.GetVersionResponse
+	(*ListVersionsRequest)(nil),    // 18: fedfence.v1.ListVersionsRequest
+	(*ListVersionsResponse)(nil),   // 19: fedfence.v1.ListVersionsResponse
+	(*GetModelRequest)(nil),        // 20: fedfence.v1.GetModelRequest
+	(*GetModelResponse)(nil),       // 21: fedfence.v1.GetModelResponse
+	(*ListRoundsRequest)(nil),      // 22: fedfence.v1.ListRoundsRequest
+	(*ListRoundsResponse)(nil),     // 23: fedfence.v1.ListRoundsResponse
+	(*WatchRoundsRequest)(nil),     // 24: fedfence.v1.WatchRoundsRequest
+	(*WatchRoundsResponse)(nil),    // 25: fedfence.v1.WatchRoundsResponse
+	(*Terms)(nil),                  // 26: fedfence.v1.Terms
+	(*RoundConfig)(nil),            // 27: fedfence.v1.RoundConfig
+	(*Study)(nil),                  // 28: fedfence.v1.Study
+	(*Review)(nil),                 // 29: fedfence.v1.Review
+	(*ClusterInfo)(nil),            // 30: fedfence.v1.ClusterInfo
+	(StudyState)(0),                // 31: fedfence.v1.StudyState
+	(*Version)(nil),                // 32: fedfence.v1.Version
+	(*Round)(nil),                  // 33: fedfence.v1.Round
 }
 var file_fedfence_v1_study_service_proto_depIdxs = []int32{
-	20, // 0: fedfence.v1.CreateStudyRequest.terms:type_name -> fedfence.v1.Terms
-	21, // 1: fedfence.v1.CreateStudyRequest.config:type_name -> fedfence.v1.RoundConfig
-	22, // 2: fedfence.v1.CreateStudyResponse.study:type_name -> fedfence.v1.Study
-	20, // 3: fedfence.v1.AmendTermsRequest.terms:type_name -> fedfence.v1.Terms
-	22, // 4: fedfence.v1.AmendTermsResponse.study:type_name -> fedfence.v1.Study
-	23, // 5: fedfence.v1.SetStudyStateRequest.state:type_name -> fedfence.v1.StudyState
-	22, // 6: fedfence.v1.SetStudyStateResponse.study:type_name -> fedfence.v1.Study
-	22, // 7: fedfence.v1.ListStudiesResponse.studies:type_name -> fedfence.v1.Study
-	22, // 8: fedfence.v1.GetStudyResponse.study:type_name -> fedfence.v1.Study
-	24, // 9: fedfence.v1.GetVersionResponse.version:type_name -> fedfence.v1.Version
-	24, // 10: fedfence.v1.ListVersionsResponse.versions:type_name -> fedfence.v1.Version
-	25, // 11: fedfence.v1.ListRoundsResponse.rounds:type_name -> fedfence.v1.Round
-	25, // 12: fedfence.v1.WatchRoundsResponse.rounds:type_name -> fedfence.v1.Round
-	0,  // 13: fedfence.v1.StudyService.CreateStudy:input_type -> fedfence.v1.CreateStudyRequest
-	2,  // 14: fedfence.v1.StudyService.AmendTerms:input_type -> fedfence.v1.AmendTermsRequest
-	4,  // 15: fedfence.v1.StudyService.SetStudyState:input_type -> fedfence.v1.SetStudyStateRequest
-	6,  // 16: fedfence.v1.StudyService.ListStudies:input_type -> fedfence.v1.ListStudiesRequest
-	8,  // 17: fedfence.v1.StudyService.GetStudy:input_type -> fedfence.v1.GetStudyRequest
-	10, // 18: fedfence.v1.StudyService.GetVersion:input_type -> fedfence.v1.GetVersionRequest
-	12, // 19: fedfence.v1.StudyService.ListVersions:input_type -> fedfence.v1.ListVersionsRequest
-	14, // 20: fedfence.v1.StudyService.GetModel:input_type -> fedfence.v1.GetModelRequest
-	16, // 21: fedfence.v1.StudyService.ListRounds:input_type -> fedfence.v1.ListRoundsRequest
-	18, // 22: fedfence.v1.StudyService.WatchRounds:input_type -> fedfence.v1.WatchRoundsRequest
-	1,  // 23: fedfence.v1.StudyService.CreateStudy:output_type -> fedfence.v1.CreateStudyResponse
-	3,  // 24: fedfence.v1.StudyService.AmendTerms:output_type -> fedfence.v1.AmendTermsResponse
-	5,  // 25: fedfence.v1.StudyService.SetStudyState:output_type -> fedfence.v1.SetStudyStateResponse
-	7,  // 26: fedfence.v1.StudyService.ListStudies:output_type -> fedfence.v1.ListStudiesResponse
-	9,  // 27: fedfence.v1.StudyService.GetStudy:output_type -> fedfence.v1.GetStudyResponse
-	11, // 28: fedfence.v1.StudyService.GetVersion:output_type -> fedfence.v1.GetVersionResponse
-	13, // 29: fedfence.v1.StudyService.ListVersions:output_type -> fedfence.v1.ListVersionsResponse
-	15, // 30: fedfence.v1.StudyService.GetModel:output_type -> fedfence.v1.GetModelResponse
-	17, // 31: fedfence.v1.StudyService.ListRounds:output_type -> fedfence.v1.ListRoundsResponse
-	19, // 32: fedfence.v1.StudyService.WatchRounds:output_type -> fedfence.v1.WatchRoundsResponse
-	23, // [23:33] is the sub-list for method output_type
-	13, // [13:23] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	26, // 0: fedfence.v1.CreateStudyRequest.terms:type_name -> fedfence.v1.Terms
+	27, // 1: fedfence.v1.CreateStudyRequest.config:type_name -> fedfence.v1.RoundConfig
+	28, // 2: fedfence.v1.CreateStudyResponse.study:type_name -> fedfence.v1.Study
+	26, // 3: fedfence.v1.AmendTermsRequest.terms:type_name -> fedfence.v1.Terms
+	28, // 4: fedfence.v1.AmendTermsResponse.study:type_name -> fedfence.v1.Study
+	29, // 5: fedfence.v1.ReviewStudyRequest.review:type_name -> fedfence.v1.Review
+	28, // 6: fedfence.v1.ReviewStudyResponse.study:type_name -> fedfence.v1.Study
+	26, // 7: fedfence.v1.ListTermsResponse.terms:type_name -> fedfence.v1.Terms
+	30, // 8: fedfence.v1.GetClusterInfoResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	31, // 9: fedfence.v1.SetStudyStateRequest.state:type_name -> fedfence.v1.StudyState
+	28, // 10: fedfence.v1.SetStudyStateResponse.study:type_name -> fedfence.v1.Study
+	28, // 11: fedfence.v1.ListStudiesResponse.studies:type_name -> fedfence.v1.Study
+	30, // 12: fedfence.v1.ListStudiesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	28, // 13: fedfence.v1.GetStudyResponse.study:type_name -> fedfence.v1.Study
+	30, // 14: fedfence.v1.GetStudyResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	32, // 15: fedfence.v1.GetVersionResponse.version:type_name -> fedfence.v1.Version
+	32, // 16: fedfence.v1.ListVersionsResponse.versions:type_name -> fedfence.v1.Version
+	33, // 17: fedfence.v1.ListRoundsResponse.rounds:type_name -> fedfence.v1.Round
+	33, // 18: fedfence.v1.WatchRoundsResponse.rounds:type_name -> fedfence.v1.Round
+	0,  // 19: fedfence.v1.StudyService.CreateStudy:input_type -> fedfence.v1.CreateStudyRequest
+	2,  // 20: fedfence.v1.StudyService.AmendTerms:input_type -> fedfence.v1.AmendTermsRequest
+	10, // 21: fedfence.v1.StudyService.SetStudyState:input_type -> fedfence.v1.SetStudyStateRequest
+	4,  // 22: fedfence.v1.StudyService.ReviewStudy:input_type -> fedfence.v1.ReviewStudyRequest
+	12, // 23: fedfence.v1.StudyService.ListStudies:input_type -> fedfence.v1.ListStudiesRequest
+	14, // 24: fedfence.v1.StudyService.GetStudy:input_type -> fedfence.v1.GetStudyRequest
+	6,  // 25: fedfence.v1.StudyService.ListTerms:input_type -> fedfence.v1.ListTermsRequest
+	8,  // 26: fedfence.v1.StudyService.GetClusterInfo:input_type -> fedfence.v1.GetClusterInfoRequest
+	16, // 27: fedfence.v1.StudyService.GetVersion:input_type -> fedfence.v1.GetVersionRequest
+	18, // 28: fedfence.v1.StudyService.ListVersions:input_type -> fedfence.v1.ListVersionsRequest
+	20, // 29: fedfence.v1.StudyService.GetModel:input_type -> fedfence.v1.GetModelRequest
+	22, // 30: fedfence.v1.StudyService.ListRounds:input_type -> fedfence.v1.ListRoundsRequest
+	24, // 31: fedfence.v1.StudyService.WatchRounds:input_type -> fedfence.v1.WatchRoundsRequest
+	1,  // 32: fedfence.v1.StudyService.CreateStudy:output_type -> fedfence.v1.CreateStudyResponse
+	3,  // 33: fedfence.v1.StudyService.AmendTerms:output_type -> fedfence.v1.AmendTermsResponse
+	11, // 34: fedfence.v1.StudyService.SetStudyState:output_type -> fedfence.v1.SetStudyStateResponse
+	5,  // 35: fedfence.v1.StudyService.ReviewStudy:output_type -> fedfence.v1.ReviewStudyResponse
+	13, // 36: fedfence.v1.StudyService.ListStudies:output_type -> fedfence.v1.ListStudiesResponse
+	15, // 37: fedfence.v1.StudyService.GetStudy:output_type -> fedfence.v1.GetStudyResponse
+	7,  // 38: fedfence.v1.StudyService.ListTerms:output_type -> fedfence.v1.ListTermsResponse
+	9,  // 39: fedfence.v1.StudyService.GetClusterInfo:output_type -> fedfence.v1.GetClusterInfoResponse
+	17, // 40: fedfence.v1.StudyService.GetVersion:output_type -> fedfence.v1.GetVersionResponse
+	19, // 41: fedfence.v1.StudyService.ListVersions:output_type -> fedfence.v1.ListVersionsResponse
+	21, // 42: fedfence.v1.StudyService.GetModel:output_type -> fedfence.v1.GetModelResponse
+	23, // 43: fedfence.v1.StudyService.ListRounds:output_type -> fedfence.v1.ListRoundsResponse
+	25, // 44: fedfence.v1.StudyService.WatchRounds:output_type -> fedfence.v1.WatchRoundsResponse
+	32, // [32:45] is the sub-list for method output_type
+	19, // [19:32] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_study_service_proto_init() }
@@ -1306,19 +1647,19 @@ func file_fedfence_v1_study_service_proto_init() {
 		return
 	}
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_study_service_proto_msgTypes[8].OneofWrappers = []any{
+	file_fedfence_v1_study_service_proto_msgTypes[14].OneofWrappers = []any{
 		(*GetStudyRequest_Id)(nil),
 		(*GetStudyRequest_Name)(nil),
 	}
-	file_fedfence_v1_study_service_proto_msgTypes[10].OneofWrappers = []any{}
-	file_fedfence_v1_study_service_proto_msgTypes[14].OneofWrappers = []any{}
+	file_fedfence_v1_study_service_proto_msgTypes[16].OneofWrappers = []any{}
+	file_fedfence_v1_study_service_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_study_service_proto_rawDesc), len(file_fedfence_v1_study_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -51,6 +51,12 @@ const (
 	// OperatorServiceListRevokedCredentialsProcedure is the fully-qualified name of the
 	// OperatorService's ListRevokedCredentials RPC.
 	OperatorServiceListRevokedCredentialsProcedure = "/fedfence.v1.OperatorService/ListRevokedCredentials"
+	// OperatorServiceRegisterCredentialProcedure is the fully-qualified name of the OperatorService's
+	// RegisterCredential RPC.
+	OperatorServiceRegisterCredentialProcedure = "/fedfence.v1.OperatorService/RegisterCredential"
+	// OperatorServiceMarkBenchmarkClusterProcedure is the fully-qualified name of the OperatorService's
+	// MarkBenchmarkCluster RPC.
+	OperatorServiceMarkBenchmarkClusterProcedure = "/fedfence.v1.OperatorService/MarkBenchmarkCluster"
 )
 
 // OperatorServiceClient is a client for the fedfence.v1.OperatorService service.
@@ -66,6 +72,12 @@ type OperatorServiceClient interface {
 	RevokeCredential(context.Context, *v1.RevokeCredentialRequest) (*v1.RevokeCredentialResponse, error)
 	// ListRevokedCredentials is linearizable.
 	ListRevokedCredentials(context.Context, *v1.ListRevokedCredentialsRequest) (*v1.ListRevokedCredentialsResponse, error)
+	// RegisterCredential records a newly issued certificate. It is then valid although its
+	// holder was revoked by name before, and keeps a researcher's studies running.
+	RegisterCredential(context.Context, *v1.RegisterCredentialRequest) (*v1.RegisterCredentialResponse, error)
+	// MarkBenchmarkCluster lets aggregators disclose their noise, permanently. The
+	// ledger must be empty, or marked already.
+	MarkBenchmarkCluster(context.Context, *v1.MarkBenchmarkClusterRequest) (*v1.MarkBenchmarkClusterResponse, error)
 }
 
 // NewOperatorServiceClient constructs a client for the fedfence.v1.OperatorService service. By
@@ -115,6 +127,18 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("ListRevokedCredentials")),
 			connect.WithClientOptions(opts...),
 		),
+		registerCredential: connect.NewClient[v1.RegisterCredentialRequest, v1.RegisterCredentialResponse](
+			httpClient,
+			baseURL+OperatorServiceRegisterCredentialProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("RegisterCredential")),
+			connect.WithClientOptions(opts...),
+		),
+		markBenchmarkCluster: connect.NewClient[v1.MarkBenchmarkClusterRequest, v1.MarkBenchmarkClusterResponse](
+			httpClient,
+			baseURL+OperatorServiceMarkBenchmarkClusterProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("MarkBenchmarkCluster")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -126,6 +150,8 @@ type operatorServiceClient struct {
 	removeMember           *connect.Client[v1.RemoveMemberRequest, v1.RemoveMemberResponse]
 	revokeCredential       *connect.Client[v1.RevokeCredentialRequest, v1.RevokeCredentialResponse]
 	listRevokedCredentials *connect.Client[v1.ListRevokedCredentialsRequest, v1.ListRevokedCredentialsResponse]
+	registerCredential     *connect.Client[v1.RegisterCredentialRequest, v1.RegisterCredentialResponse]
+	markBenchmarkCluster   *connect.Client[v1.MarkBenchmarkClusterRequest, v1.MarkBenchmarkClusterResponse]
 }
 
 // GetReplicaStatus calls fedfence.v1.OperatorService.GetReplicaStatus.
@@ -182,6 +208,24 @@ func (c *operatorServiceClient) ListRevokedCredentials(ctx context.Context, req 
 	return nil, err
 }
 
+// RegisterCredential calls fedfence.v1.OperatorService.RegisterCredential.
+func (c *operatorServiceClient) RegisterCredential(ctx context.Context, req *v1.RegisterCredentialRequest) (*v1.RegisterCredentialResponse, error) {
+	response, err := c.registerCredential.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// MarkBenchmarkCluster calls fedfence.v1.OperatorService.MarkBenchmarkCluster.
+func (c *operatorServiceClient) MarkBenchmarkCluster(ctx context.Context, req *v1.MarkBenchmarkClusterRequest) (*v1.MarkBenchmarkClusterResponse, error) {
+	response, err := c.markBenchmarkCluster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // OperatorServiceHandler is an implementation of the fedfence.v1.OperatorService service.
 type OperatorServiceHandler interface {
 	// GetReplicaStatus answers from local state, also without a majority.
@@ -195,6 +239,12 @@ type OperatorServiceHandler interface {
 	RevokeCredential(context.Context, *v1.RevokeCredentialRequest) (*v1.RevokeCredentialResponse, error)
 	// ListRevokedCredentials is linearizable.
 	ListRevokedCredentials(context.Context, *v1.ListRevokedCredentialsRequest) (*v1.ListRevokedCredentialsResponse, error)
+	// RegisterCredential records a newly issued certificate. It is then valid although its
+	// holder was revoked by name before, and keeps a researcher's studies running.
+	RegisterCredential(context.Context, *v1.RegisterCredentialRequest) (*v1.RegisterCredentialResponse, error)
+	// MarkBenchmarkCluster lets aggregators disclose their noise, permanently. The
+	// ledger must be empty, or marked already.
+	MarkBenchmarkCluster(context.Context, *v1.MarkBenchmarkClusterRequest) (*v1.MarkBenchmarkClusterResponse, error)
 }
 
 // NewOperatorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -240,6 +290,18 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("ListRevokedCredentials")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceRegisterCredentialHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceRegisterCredentialProcedure,
+		svc.RegisterCredential,
+		connect.WithSchema(operatorServiceMethods.ByName("RegisterCredential")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceMarkBenchmarkClusterHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceMarkBenchmarkClusterProcedure,
+		svc.MarkBenchmarkCluster,
+		connect.WithSchema(operatorServiceMethods.ByName("MarkBenchmarkCluster")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fedfence.v1.OperatorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case OperatorServiceGetReplicaStatusProcedure:
@@ -254,6 +316,10 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceRevokeCredentialHandler.ServeHTTP(w, r)
 		case OperatorServiceListRevokedCredentialsProcedure:
 			operatorServiceListRevokedCredentialsHandler.ServeHTTP(w, r)
+		case OperatorServiceRegisterCredentialProcedure:
+			operatorServiceRegisterCredentialHandler.ServeHTTP(w, r)
+		case OperatorServiceMarkBenchmarkClusterProcedure:
+			operatorServiceMarkBenchmarkClusterHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -285,4 +351,12 @@ func (UnimplementedOperatorServiceHandler) RevokeCredential(context.Context, *v1
 
 func (UnimplementedOperatorServiceHandler) ListRevokedCredentials(context.Context, *v1.ListRevokedCredentialsRequest) (*v1.ListRevokedCredentialsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.OperatorService.ListRevokedCredentials is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) RegisterCredential(context.Context, *v1.RegisterCredentialRequest) (*v1.RegisterCredentialResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.OperatorService.RegisterCredential is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) MarkBenchmarkCluster(context.Context, *v1.MarkBenchmarkClusterRequest) (*v1.MarkBenchmarkClusterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.OperatorService.MarkBenchmarkCluster is not implemented"))
 }

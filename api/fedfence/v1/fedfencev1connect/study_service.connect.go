@@ -41,11 +41,19 @@ const (
 	// StudyServiceSetStudyStateProcedure is the fully-qualified name of the StudyService's
 	// SetStudyState RPC.
 	StudyServiceSetStudyStateProcedure = "/fedfence.v1.StudyService/SetStudyState"
+	// StudyServiceReviewStudyProcedure is the fully-qualified name of the StudyService's ReviewStudy
+	// RPC.
+	StudyServiceReviewStudyProcedure = "/fedfence.v1.StudyService/ReviewStudy"
 	// StudyServiceListStudiesProcedure is the fully-qualified name of the StudyService's ListStudies
 	// RPC.
 	StudyServiceListStudiesProcedure = "/fedfence.v1.StudyService/ListStudies"
 	// StudyServiceGetStudyProcedure is the fully-qualified name of the StudyService's GetStudy RPC.
 	StudyServiceGetStudyProcedure = "/fedfence.v1.StudyService/GetStudy"
+	// StudyServiceListTermsProcedure is the fully-qualified name of the StudyService's ListTerms RPC.
+	StudyServiceListTermsProcedure = "/fedfence.v1.StudyService/ListTerms"
+	// StudyServiceGetClusterInfoProcedure is the fully-qualified name of the StudyService's
+	// GetClusterInfo RPC.
+	StudyServiceGetClusterInfoProcedure = "/fedfence.v1.StudyService/GetClusterInfo"
 	// StudyServiceGetVersionProcedure is the fully-qualified name of the StudyService's GetVersion RPC.
 	StudyServiceGetVersionProcedure = "/fedfence.v1.StudyService/GetVersion"
 	// StudyServiceListVersionsProcedure is the fully-qualified name of the StudyService's ListVersions
@@ -68,10 +76,16 @@ type StudyServiceClient interface {
 	AmendTerms(context.Context, *v1.AmendTermsRequest) (*v1.AmendTermsResponse, error)
 	// Role: the owning researcher.
 	SetStudyState(context.Context, *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error)
-	// Public: patients read the terms before they grant.
+	// Role: reviewer.
+	ReviewStudy(context.Context, *v1.ReviewStudyRequest) (*v1.ReviewStudyResponse, error)
+	// Public: patients read the terms before they grant. Only readers see a study before its approval.
 	ListStudies(context.Context, *v1.ListStudiesRequest) (*v1.ListStudiesResponse, error)
 	// Public.
 	GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error)
+	// Public: the versions of the terms that have been in effect.
+	ListTerms(context.Context, *v1.ListTermsRequest) (*v1.ListTermsResponse, error)
+	// Public.
+	GetClusterInfo(context.Context, *v1.GetClusterInfoRequest) (*v1.GetClusterInfoResponse, error)
 	// Role: readers.
 	GetVersion(context.Context, *v1.GetVersionRequest) (*v1.GetVersionResponse, error)
 	// Role: readers.
@@ -115,6 +129,12 @@ func NewStudyServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(studyServiceMethods.ByName("SetStudyState")),
 			connect.WithClientOptions(opts...),
 		),
+		reviewStudy: connect.NewClient[v1.ReviewStudyRequest, v1.ReviewStudyResponse](
+			httpClient,
+			baseURL+StudyServiceReviewStudyProcedure,
+			connect.WithSchema(studyServiceMethods.ByName("ReviewStudy")),
+			connect.WithClientOptions(opts...),
+		),
 		listStudies: connect.NewClient[v1.ListStudiesRequest, v1.ListStudiesResponse](
 			httpClient,
 			baseURL+StudyServiceListStudiesProcedure,
@@ -125,6 +145,18 @@ func NewStudyServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+StudyServiceGetStudyProcedure,
 			connect.WithSchema(studyServiceMethods.ByName("GetStudy")),
+			connect.WithClientOptions(opts...),
+		),
+		listTerms: connect.NewClient[v1.ListTermsRequest, v1.ListTermsResponse](
+			httpClient,
+			baseURL+StudyServiceListTermsProcedure,
+			connect.WithSchema(studyServiceMethods.ByName("ListTerms")),
+			connect.WithClientOptions(opts...),
+		),
+		getClusterInfo: connect.NewClient[v1.GetClusterInfoRequest, v1.GetClusterInfoResponse](
+			httpClient,
+			baseURL+StudyServiceGetClusterInfoProcedure,
+			connect.WithSchema(studyServiceMethods.ByName("GetClusterInfo")),
 			connect.WithClientOptions(opts...),
 		),
 		getVersion: connect.NewClient[v1.GetVersionRequest, v1.GetVersionResponse](
@@ -162,16 +194,19 @@ func NewStudyServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // studyServiceClient implements StudyServiceClient.
 type studyServiceClient struct {
-	createStudy   *connect.Client[v1.CreateStudyRequest, v1.CreateStudyResponse]
-	amendTerms    *connect.Client[v1.AmendTermsRequest, v1.AmendTermsResponse]
-	setStudyState *connect.Client[v1.SetStudyStateRequest, v1.SetStudyStateResponse]
-	listStudies   *connect.Client[v1.ListStudiesRequest, v1.ListStudiesResponse]
-	getStudy      *connect.Client[v1.GetStudyRequest, v1.GetStudyResponse]
-	getVersion    *connect.Client[v1.GetVersionRequest, v1.GetVersionResponse]
-	listVersions  *connect.Client[v1.ListVersionsRequest, v1.ListVersionsResponse]
-	getModel      *connect.Client[v1.GetModelRequest, v1.GetModelResponse]
-	listRounds    *connect.Client[v1.ListRoundsRequest, v1.ListRoundsResponse]
-	watchRounds   *connect.Client[v1.WatchRoundsRequest, v1.WatchRoundsResponse]
+	createStudy    *connect.Client[v1.CreateStudyRequest, v1.CreateStudyResponse]
+	amendTerms     *connect.Client[v1.AmendTermsRequest, v1.AmendTermsResponse]
+	setStudyState  *connect.Client[v1.SetStudyStateRequest, v1.SetStudyStateResponse]
+	reviewStudy    *connect.Client[v1.ReviewStudyRequest, v1.ReviewStudyResponse]
+	listStudies    *connect.Client[v1.ListStudiesRequest, v1.ListStudiesResponse]
+	getStudy       *connect.Client[v1.GetStudyRequest, v1.GetStudyResponse]
+	listTerms      *connect.Client[v1.ListTermsRequest, v1.ListTermsResponse]
+	getClusterInfo *connect.Client[v1.GetClusterInfoRequest, v1.GetClusterInfoResponse]
+	getVersion     *connect.Client[v1.GetVersionRequest, v1.GetVersionResponse]
+	listVersions   *connect.Client[v1.ListVersionsRequest, v1.ListVersionsResponse]
+	getModel       *connect.Client[v1.GetModelRequest, v1.GetModelResponse]
+	listRounds     *connect.Client[v1.ListRoundsRequest, v1.ListRoundsResponse]
+	watchRounds    *connect.Client[v1.WatchRoundsRequest, v1.WatchRoundsResponse]
 }
 
 // CreateStudy calls fedfence.v1.StudyService.CreateStudy.
@@ -201,6 +236,15 @@ func (c *studyServiceClient) SetStudyState(ctx context.Context, req *v1.SetStudy
 	return nil, err
 }
 
+// ReviewStudy calls fedfence.v1.StudyService.ReviewStudy.
+func (c *studyServiceClient) ReviewStudy(ctx context.Context, req *v1.ReviewStudyRequest) (*v1.ReviewStudyResponse, error) {
+	response, err := c.reviewStudy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListStudies calls fedfence.v1.StudyService.ListStudies.
 func (c *studyServiceClient) ListStudies(ctx context.Context, req *v1.ListStudiesRequest) (*v1.ListStudiesResponse, error) {
 	response, err := c.listStudies.CallUnary(ctx, connect.NewRequest(req))
@@ -213,6 +257,24 @@ func (c *studyServiceClient) ListStudies(ctx context.Context, req *v1.ListStudie
 // GetStudy calls fedfence.v1.StudyService.GetStudy.
 func (c *studyServiceClient) GetStudy(ctx context.Context, req *v1.GetStudyRequest) (*v1.GetStudyResponse, error) {
 	response, err := c.getStudy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListTerms calls fedfence.v1.StudyService.ListTerms.
+func (c *studyServiceClient) ListTerms(ctx context.Context, req *v1.ListTermsRequest) (*v1.ListTermsResponse, error) {
+	response, err := c.listTerms.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetClusterInfo calls fedfence.v1.StudyService.GetClusterInfo.
+func (c *studyServiceClient) GetClusterInfo(ctx context.Context, req *v1.GetClusterInfoRequest) (*v1.GetClusterInfoResponse, error) {
+	response, err := c.getClusterInfo.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -268,10 +330,16 @@ type StudyServiceHandler interface {
 	AmendTerms(context.Context, *v1.AmendTermsRequest) (*v1.AmendTermsResponse, error)
 	// Role: the owning researcher.
 	SetStudyState(context.Context, *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error)
-	// Public: patients read the terms before they grant.
+	// Role: reviewer.
+	ReviewStudy(context.Context, *v1.ReviewStudyRequest) (*v1.ReviewStudyResponse, error)
+	// Public: patients read the terms before they grant. Only readers see a study before its approval.
 	ListStudies(context.Context, *v1.ListStudiesRequest) (*v1.ListStudiesResponse, error)
 	// Public.
 	GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error)
+	// Public: the versions of the terms that have been in effect.
+	ListTerms(context.Context, *v1.ListTermsRequest) (*v1.ListTermsResponse, error)
+	// Public.
+	GetClusterInfo(context.Context, *v1.GetClusterInfoRequest) (*v1.GetClusterInfoResponse, error)
 	// Role: readers.
 	GetVersion(context.Context, *v1.GetVersionRequest) (*v1.GetVersionResponse, error)
 	// Role: readers.
@@ -311,6 +379,12 @@ func NewStudyServiceHandler(svc StudyServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(studyServiceMethods.ByName("SetStudyState")),
 		connect.WithHandlerOptions(opts...),
 	)
+	studyServiceReviewStudyHandler := connect.NewUnaryHandlerSimple(
+		StudyServiceReviewStudyProcedure,
+		svc.ReviewStudy,
+		connect.WithSchema(studyServiceMethods.ByName("ReviewStudy")),
+		connect.WithHandlerOptions(opts...),
+	)
 	studyServiceListStudiesHandler := connect.NewUnaryHandlerSimple(
 		StudyServiceListStudiesProcedure,
 		svc.ListStudies,
@@ -321,6 +395,18 @@ func NewStudyServiceHandler(svc StudyServiceHandler, opts ...connect.HandlerOpti
 		StudyServiceGetStudyProcedure,
 		svc.GetStudy,
 		connect.WithSchema(studyServiceMethods.ByName("GetStudy")),
+		connect.WithHandlerOptions(opts...),
+	)
+	studyServiceListTermsHandler := connect.NewUnaryHandlerSimple(
+		StudyServiceListTermsProcedure,
+		svc.ListTerms,
+		connect.WithSchema(studyServiceMethods.ByName("ListTerms")),
+		connect.WithHandlerOptions(opts...),
+	)
+	studyServiceGetClusterInfoHandler := connect.NewUnaryHandlerSimple(
+		StudyServiceGetClusterInfoProcedure,
+		svc.GetClusterInfo,
+		connect.WithSchema(studyServiceMethods.ByName("GetClusterInfo")),
 		connect.WithHandlerOptions(opts...),
 	)
 	studyServiceGetVersionHandler := connect.NewUnaryHandlerSimple(
@@ -361,10 +447,16 @@ func NewStudyServiceHandler(svc StudyServiceHandler, opts ...connect.HandlerOpti
 			studyServiceAmendTermsHandler.ServeHTTP(w, r)
 		case StudyServiceSetStudyStateProcedure:
 			studyServiceSetStudyStateHandler.ServeHTTP(w, r)
+		case StudyServiceReviewStudyProcedure:
+			studyServiceReviewStudyHandler.ServeHTTP(w, r)
 		case StudyServiceListStudiesProcedure:
 			studyServiceListStudiesHandler.ServeHTTP(w, r)
 		case StudyServiceGetStudyProcedure:
 			studyServiceGetStudyHandler.ServeHTTP(w, r)
+		case StudyServiceListTermsProcedure:
+			studyServiceListTermsHandler.ServeHTTP(w, r)
+		case StudyServiceGetClusterInfoProcedure:
+			studyServiceGetClusterInfoHandler.ServeHTTP(w, r)
 		case StudyServiceGetVersionProcedure:
 			studyServiceGetVersionHandler.ServeHTTP(w, r)
 		case StudyServiceListVersionsProcedure:
@@ -396,12 +488,24 @@ func (UnimplementedStudyServiceHandler) SetStudyState(context.Context, *v1.SetSt
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.StudyService.SetStudyState is not implemented"))
 }
 
+func (UnimplementedStudyServiceHandler) ReviewStudy(context.Context, *v1.ReviewStudyRequest) (*v1.ReviewStudyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.StudyService.ReviewStudy is not implemented"))
+}
+
 func (UnimplementedStudyServiceHandler) ListStudies(context.Context, *v1.ListStudiesRequest) (*v1.ListStudiesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.StudyService.ListStudies is not implemented"))
 }
 
 func (UnimplementedStudyServiceHandler) GetStudy(context.Context, *v1.GetStudyRequest) (*v1.GetStudyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.StudyService.GetStudy is not implemented"))
+}
+
+func (UnimplementedStudyServiceHandler) ListTerms(context.Context, *v1.ListTermsRequest) (*v1.ListTermsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.StudyService.ListTerms is not implemented"))
+}
+
+func (UnimplementedStudyServiceHandler) GetClusterInfo(context.Context, *v1.GetClusterInfoRequest) (*v1.GetClusterInfoResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.StudyService.GetClusterInfo is not implemented"))
 }
 
 func (UnimplementedStudyServiceHandler) GetVersion(context.Context, *v1.GetVersionRequest) (*v1.GetVersionResponse, error) {

@@ -1,0 +1,53 @@
+package consent
+
+import (
+	"errors"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+// The reasons for which a study opens no round.
+var (
+	ErrStudyClosed      = errors.New("study is closed")
+	ErrStudyNotApproved = errors.New("no reviewer has approved the study")
+	ErrStudySuspended   = errors.New("a reviewer has suspended the study")
+	ErrStudyPaused      = errors.New("study is paused")
+	ErrVersionLimit     = errors.New("study has reached its version_limit")
+	ErrOwnerCredential  = errors.New("the ledger knows no valid credential of the study's owner, who can resume the study with one")
+)
+
+// IsPublic reports whether patients may see the study, which is once it has terms in effect.
+func IsPublic(study *fedfencev1.Study) bool {
+	state := study.GetReviewState()
+	return state != fedfencev1.ReviewState_REVIEW_STATE_PENDING && state != fedfencev1.ReviewState_REVIEW_STATE_REJECTED
+}
+
+// CheckAcceptsGrants returns the reason for which the study refuses grants, or nil.
+func CheckAcceptsGrants(study *fedfencev1.Study) error {
+	switch {
+	case study.GetState() == fedfencev1.StudyState_STUDY_STATE_CLOSED:
+		return ErrStudyClosed
+	case !IsPublic(study):
+		return ErrStudyNotApproved
+	case study.GetReviewState() == fedfencev1.ReviewState_REVIEW_STATE_SUSPENDED:
+		return ErrStudySuspended
+	}
+	return nil
+}
+
+// CheckOpensRounds returns the reason for which the study opens no round at ledger
+// time timeMs, or nil. It ignores the start time, which passes without a command.
+func CheckOpensRounds(study *fedfencev1.Study, timeMs int64) error {
+	if err := CheckAcceptsGrants(study); err != nil {
+		return err
+	}
+	switch limit, expiryMs := study.GetConfig().GetVersionLimit(), study.GetOwnerExpiryMs(); {
+	case study.GetState() != fedfencev1.StudyState_STUDY_STATE_ACTIVE:
+		return ErrStudyPaused
+	case limit != 0 && study.GetHeadVersion() >= limit:
+		return ErrVersionLimit
+	case study.GetOwnerRevoked(), expiryMs != 0 && IsExpired(expiryMs, timeMs):
+		return ErrOwnerCredential
+	}
+	return nil
+}
