@@ -33,6 +33,8 @@ const (
 	CodeNotCovered  RefusalCode = "not_covered"
 	CodeCohortFull  RefusalCode = "cohort_full"
 	CodeRoundClosed RefusalCode = "round_closed"
+	// CodeNotDue means that the patient's appointment is later. Version 1 has CodeCohortFull instead.
+	CodeNotDue RefusalCode = "not_due"
 )
 
 // Refusals after which the same request may succeed, here or at another aggregator.
@@ -66,7 +68,7 @@ func (r *Refusal) HTTPStatus() int {
 	switch r.Code {
 	case CodeNoOpenRound, CodeStaleView, CodeOverloaded, CodeUnavailable:
 		return http.StatusServiceUnavailable
-	case CodeCohortFull, CodeRoundClosed, CodeConflictingUpdate:
+	case CodeCohortFull, CodeNotDue, CodeRoundClosed, CodeConflictingUpdate:
 		return http.StatusConflict
 	case CodeBadSignature, CodeBadTicket, CodeNotCovered:
 		return http.StatusForbidden

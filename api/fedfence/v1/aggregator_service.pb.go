@@ -27,6 +27,13 @@ type QuotaUsage struct {
 	// Random for each process, because a restart resets selected_count.
 	ProcessId     uint64 `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	SelectedCount uint32 `protobuf:"varint,2,opt,name=selected_count,json=selectedCount,proto3" json:"selected_count,omitempty"`
+	// Only ReturnQuota sets the remaining fields.
+	// Bitmap of the selected mandates. Several processes may have selected the same.
+	Selected []byte `protobuf:"bytes,3,opt,name=selected,proto3" json:"selected,omitempty"`
+	// The limits in the latest RequestQuotaResponse of the round that this aggregator received, in any process.
+	KnownLimits []*QuotaLimit `protobuf:"bytes,4,rep,name=known_limits,json=knownLimits,proto3" json:"known_limits,omitempty"`
+	// The process started with an empty disk after the round opened.
+	HasLostState  bool `protobuf:"varint,5,opt,name=has_lost_state,json=hasLostState,proto3" json:"has_lost_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +82,80 @@ func (x *QuotaUsage) GetSelectedCount() uint32 {
 	return 0
 }
 
+func (x *QuotaUsage) GetSelected() []byte {
+	if x != nil {
+		return x.Selected
+	}
+	return nil
+}
+
+func (x *QuotaUsage) GetKnownLimits() []*QuotaLimit {
+	if x != nil {
+		return x.KnownLimits
+	}
+	return nil
+}
+
+func (x *QuotaUsage) GetHasLostState() bool {
+	if x != nil {
+		return x.HasLostState
+	}
+	return false
+}
+
+// QuotaLimit is the number of devices that one aggregator process may select in a round.
+type QuotaLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId     uint64                 `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	SelectedLimit uint32                 `protobuf:"varint,2,opt,name=selected_limit,json=selectedLimit,proto3" json:"selected_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaLimit) Reset() {
+	*x = QuotaLimit{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaLimit) ProtoMessage() {}
+
+func (x *QuotaLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaLimit.ProtoReflect.Descriptor instead.
+func (*QuotaLimit) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *QuotaLimit) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *QuotaLimit) GetSelectedLimit() uint32 {
+	if x != nil {
+		return x.SelectedLimit
+	}
+	return 0
+}
+
 type RequestQuotaRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
@@ -86,7 +167,7 @@ type RequestQuotaRequest struct {
 
 func (x *RequestQuotaRequest) Reset() {
 	*x = RequestQuotaRequest{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +179,7 @@ func (x *RequestQuotaRequest) String() string {
 func (*RequestQuotaRequest) ProtoMessage() {}
 
 func (x *RequestQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +192,7 @@ func (x *RequestQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestQuotaRequest.ProtoReflect.Descriptor instead.
 func (*RequestQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{1}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RequestQuotaRequest) GetStudyId() uint32 {
@@ -140,14 +221,16 @@ type RequestQuotaResponse struct {
 	// The caller may select devices until its selected_count reaches this value.
 	SelectedLimit uint32 `protobuf:"varint,1,opt,name=selected_limit,json=selectedLimit,proto3" json:"selected_limit,omitempty"`
 	// No more quota will follow.
-	CohortFull    bool `protobuf:"varint,2,opt,name=cohort_full,json=cohortFull,proto3" json:"cohort_full,omitempty"`
+	CohortFull bool `protobuf:"varint,2,opt,name=cohort_full,json=cohortFull,proto3" json:"cohort_full,omitempty"`
+	// The limits of all processes, for a coordinator that takes over the round.
+	Limits        []*QuotaLimit `protobuf:"bytes,3,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestQuotaResponse) Reset() {
 	*x = RequestQuotaResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +242,7 @@ func (x *RequestQuotaResponse) String() string {
 func (*RequestQuotaResponse) ProtoMessage() {}
 
 func (x *RequestQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +255,7 @@ func (x *RequestQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestQuotaResponse.ProtoReflect.Descriptor instead.
 func (*RequestQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{2}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RequestQuotaResponse) GetSelectedLimit() uint32 {
@@ -189,6 +272,289 @@ func (x *RequestQuotaResponse) GetCohortFull() bool {
 	return false
 }
 
+func (x *RequestQuotaResponse) GetLimits() []*QuotaLimit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// SavedQuota is the file in which an aggregator keeps a study's latest limits.
+type SavedQuota struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Limits        []*QuotaLimit          `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedQuota) Reset() {
+	*x = SavedQuota{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedQuota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedQuota) ProtoMessage() {}
+
+func (x *SavedQuota) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedQuota.ProtoReflect.Descriptor instead.
+func (*SavedQuota) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SavedQuota) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *SavedQuota) GetLimits() []*QuotaLimit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// BookingCursor is a reader's progress through one process's bookings of a study. Unset reads all.
+type BookingCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	UnreadCount   uint32                 `protobuf:"varint,2,opt,name=unread_count,json=unreadCount,proto3" json:"unread_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BookingCursor) Reset() {
+	*x = BookingCursor{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BookingCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BookingCursor) ProtoMessage() {}
+
+func (x *BookingCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BookingCursor.ProtoReflect.Descriptor instead.
+func (*BookingCursor) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BookingCursor) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *BookingCursor) GetUnreadCount() uint32 {
+	if x != nil {
+		return x.UnreadCount
+	}
+	return 0
+}
+
+// StudyBookings holds appointments of one study.
+type StudyBookings struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	// Records of 19 bytes, big-endian: the patient's first mandate index (4), the time
+	// (8), the round in which it was booked (4), the revision (2) and flags (1).
+	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	// The caller's progress through the coordinator's bookings: in a request before, and in a response after the call.
+	Cursor        *BookingCursor `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StudyBookings) Reset() {
+	*x = StudyBookings{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StudyBookings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StudyBookings) ProtoMessage() {}
+
+func (x *StudyBookings) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StudyBookings.ProtoReflect.Descriptor instead.
+func (*StudyBookings) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StudyBookings) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *StudyBookings) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *StudyBookings) GetCursor() *BookingCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type SyncBookingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The process that issued the cursors. Any other process ignores them.
+	ProcessId     uint64           `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Studies       []*StudyBookings `protobuf:"bytes,2,rep,name=studies,proto3" json:"studies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncBookingsRequest) Reset() {
+	*x = SyncBookingsRequest{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncBookingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncBookingsRequest) ProtoMessage() {}
+
+func (x *SyncBookingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncBookingsRequest.ProtoReflect.Descriptor instead.
+func (*SyncBookingsRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SyncBookingsRequest) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *SyncBookingsRequest) GetStudies() []*StudyBookings {
+	if x != nil {
+		return x.Studies
+	}
+	return nil
+}
+
+type SyncBookingsResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId uint64                 `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// A study that the callee's view lacks is omitted.
+	Studies       []*StudyBookings `protobuf:"bytes,2,rep,name=studies,proto3" json:"studies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncBookingsResponse) Reset() {
+	*x = SyncBookingsResponse{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncBookingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncBookingsResponse) ProtoMessage() {}
+
+func (x *SyncBookingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncBookingsResponse.ProtoReflect.Descriptor instead.
+func (*SyncBookingsResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SyncBookingsResponse) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *SyncBookingsResponse) GetStudies() []*StudyBookings {
+	if x != nil {
+		return x.Studies
+	}
+	return nil
+}
+
 type ReturnQuotaRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
@@ -199,7 +565,7 @@ type ReturnQuotaRequest struct {
 
 func (x *ReturnQuotaRequest) Reset() {
 	*x = ReturnQuotaRequest{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +577,7 @@ func (x *ReturnQuotaRequest) String() string {
 func (*ReturnQuotaRequest) ProtoMessage() {}
 
 func (x *ReturnQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +590,7 @@ func (x *ReturnQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnQuotaRequest.ProtoReflect.Descriptor instead.
 func (*ReturnQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{3}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReturnQuotaRequest) GetStudyId() uint32 {
@@ -250,7 +616,7 @@ type ReturnQuotaResponse struct {
 
 func (x *ReturnQuotaResponse) Reset() {
 	*x = ReturnQuotaResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +628,7 @@ func (x *ReturnQuotaResponse) String() string {
 func (*ReturnQuotaResponse) ProtoMessage() {}
 
 func (x *ReturnQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +641,7 @@ func (x *ReturnQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnQuotaResponse.ProtoReflect.Descriptor instead.
 func (*ReturnQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReturnQuotaResponse) GetUsage() *QuotaUsage {
@@ -299,7 +665,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +677,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +690,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CollectRequest) GetStudyId() uint32 {
@@ -365,16 +731,18 @@ type CollectResponse struct {
 	// Mandates whose upload was accepted, including those excluded or omitted since.
 	Accepted []byte `protobuf:"bytes,4,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	// Accepted mandates that no longer cover the round in the aggregator's view.
-	Excluded      []byte            `protobuf:"bytes,5,opt,name=excluded,proto3" json:"excluded,omitempty"`
-	Selected      []byte            `protobuf:"bytes,6,opt,name=selected,proto3" json:"selected,omitempty"`
-	Refused       []*RefusedUploads `protobuf:"bytes,7,rep,name=refused,proto3" json:"refused,omitempty"`
+	Excluded []byte            `protobuf:"bytes,5,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	Selected []byte            `protobuf:"bytes,6,opt,name=selected,proto3" json:"selected,omitempty"`
+	Refused  []*RefusedUploads `protobuf:"bytes,7,rep,name=refused,proto3" json:"refused,omitempty"`
+	// The sum is in steps of clip_norm / 32767 / 2^scale_exponent.
+	ScaleExponent uint32 `protobuf:"varint,8,opt,name=scale_exponent,json=scaleExponent,proto3" json:"scale_exponent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +754,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +767,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CollectResponse) GetSum() []byte {
@@ -451,6 +819,13 @@ func (x *CollectResponse) GetRefused() []*RefusedUploads {
 	return nil
 }
 
+func (x *CollectResponse) GetScaleExponent() uint32 {
+	if x != nil {
+		return x.ScaleExponent
+	}
+	return 0
+}
+
 // RefusedUploads are the selected mandates of which an upload got one refusal code.
 type RefusedUploads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -462,7 +837,7 @@ type RefusedUploads struct {
 
 func (x *RefusedUploads) Reset() {
 	*x = RefusedUploads{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +849,7 @@ func (x *RefusedUploads) String() string {
 func (*RefusedUploads) ProtoMessage() {}
 
 func (x *RefusedUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +862,7 @@ func (x *RefusedUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedUploads.ProtoReflect.Descriptor instead.
 func (*RefusedUploads) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RefusedUploads) GetCode() string {
@@ -514,7 +889,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +901,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +914,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetProgressRequest) GetStudyId() uint32 {
@@ -569,7 +944,7 @@ type GetProgressResponse struct {
 
 func (x *GetProgressResponse) Reset() {
 	*x = GetProgressResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +956,7 @@ func (x *GetProgressResponse) String() string {
 func (*GetProgressResponse) ProtoMessage() {}
 
 func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +969,7 @@ func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetProgressResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetProgressResponse) GetSelected() []byte {
@@ -629,20 +1004,48 @@ var File_fedfence_v1_aggregator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\n" +
-	"$fedfence/v1/aggregator_service.proto\x12\vfedfence.v1\"R\n" +
+	"$fedfence/v1/aggregator_service.proto\x12\vfedfence.v1\"\xd0\x01\n" +
 	"\n" +
 	"QuotaUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x04R\tprocessId\x12%\n" +
-	"\x0eselected_count\x18\x02 \x01(\rR\rselectedCount\"u\n" +
+	"\x0eselected_count\x18\x02 \x01(\rR\rselectedCount\x12\x1a\n" +
+	"\bselected\x18\x03 \x01(\fR\bselected\x12:\n" +
+	"\fknown_limits\x18\x04 \x03(\v2\x17.fedfence.v1.QuotaLimitR\vknownLimits\x12$\n" +
+	"\x0ehas_lost_state\x18\x05 \x01(\bR\fhasLostState\"R\n" +
+	"\n" +
+	"QuotaLimit\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x04R\tprocessId\x12%\n" +
+	"\x0eselected_limit\x18\x02 \x01(\rR\rselectedLimit\"u\n" +
 	"\x13RequestQuotaRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
-	"\x05usage\x18\x03 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"^\n" +
+	"\x05usage\x18\x03 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"\x8f\x01\n" +
 	"\x14RequestQuotaResponse\x12%\n" +
 	"\x0eselected_limit\x18\x01 \x01(\rR\rselectedLimit\x12\x1f\n" +
 	"\vcohort_full\x18\x02 \x01(\bR\n" +
-	"cohortFull\"E\n" +
+	"cohortFull\x12/\n" +
+	"\x06limits\x18\x03 \x03(\v2\x17.fedfence.v1.QuotaLimitR\x06limits\"S\n" +
+	"\n" +
+	"SavedQuota\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12/\n" +
+	"\x06limits\x18\x02 \x03(\v2\x17.fedfence.v1.QuotaLimitR\x06limits\"N\n" +
+	"\rBookingCursor\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
+	"\funread_count\x18\x02 \x01(\rR\vunreadCount\"x\n" +
+	"\rStudyBookings\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\fR\arecords\x122\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x1a.fedfence.v1.BookingCursorR\x06cursor\"j\n" +
+	"\x13SyncBookingsRequest\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x04R\tprocessId\x124\n" +
+	"\astudies\x18\x02 \x03(\v2\x1a.fedfence.v1.StudyBookingsR\astudies\"k\n" +
+	"\x14SyncBookingsResponse\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x04R\tprocessId\x124\n" +
+	"\astudies\x18\x02 \x03(\v2\x1a.fedfence.v1.StudyBookingsR\astudies\"E\n" +
 	"\x12ReturnQuotaRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"D\n" +
@@ -652,7 +1055,7 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x18\n" +
 	"\aomitted\x18\x03 \x01(\fR\aomitted\x12!\n" +
-	"\fbitmaps_only\x18\x04 \x01(\bR\vbitmapsOnly\"\xf5\x01\n" +
+	"\fbitmaps_only\x18\x04 \x01(\bR\vbitmapsOnly\"\x9c\x02\n" +
 	"\x0fCollectResponse\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x04R\vtotalWeight\x12\"\n" +
@@ -660,7 +1063,8 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\baccepted\x18\x04 \x01(\fR\baccepted\x12\x1a\n" +
 	"\bexcluded\x18\x05 \x01(\fR\bexcluded\x12\x1a\n" +
 	"\bselected\x18\x06 \x01(\fR\bselected\x125\n" +
-	"\arefused\x18\a \x03(\v2\x1b.fedfence.v1.RefusedUploadsR\arefused\"@\n" +
+	"\arefused\x18\a \x03(\v2\x1b.fedfence.v1.RefusedUploadsR\arefused\x12%\n" +
+	"\x0escale_exponent\x18\b \x01(\rR\rscaleExponent\"@\n" +
 	"\x0eRefusedUploads\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
 	"\bmandates\x18\x02 \x01(\fR\bmandates\"E\n" +
@@ -691,37 +1095,49 @@ func file_fedfence_v1_aggregator_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_aggregator_service_proto_rawDescData
 }
 
-var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_fedfence_v1_aggregator_service_proto_goTypes = []any{
 	(*QuotaUsage)(nil),           // 0: fedfence.v1.QuotaUsage
-	(*RequestQuotaRequest)(nil),  // 1: fedfence.v1.RequestQuotaRequest
-	(*RequestQuotaResponse)(nil), // 2: fedfence.v1.RequestQuotaResponse
-	(*ReturnQuotaRequest)(nil),   // 3: fedfence.v1.ReturnQuotaRequest
-	(*ReturnQuotaResponse)(nil),  // 4: fedfence.v1.ReturnQuotaResponse
-	(*CollectRequest)(nil),       // 5: fedfence.v1.CollectRequest
-	(*CollectResponse)(nil),      // 6: fedfence.v1.CollectResponse
-	(*RefusedUploads)(nil),       // 7: fedfence.v1.RefusedUploads
-	(*GetProgressRequest)(nil),   // 8: fedfence.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),  // 9: fedfence.v1.GetProgressResponse
+	(*QuotaLimit)(nil),           // 1: fedfence.v1.QuotaLimit
+	(*RequestQuotaRequest)(nil),  // 2: fedfence.v1.RequestQuotaRequest
+	(*RequestQuotaResponse)(nil), // 3: fedfence.v1.RequestQuotaResponse
+	(*SavedQuota)(nil),           // 4: fedfence.v1.SavedQuota
+	(*BookingCursor)(nil),        // 5: fedfence.v1.BookingCursor
+	(*StudyBookings)(nil),        // 6: fedfence.v1.StudyBookings
+	(*SyncBookingsRequest)(nil),  // 7: fedfence.v1.SyncBookingsRequest
+	(*SyncBookingsResponse)(nil), // 8: fedfence.v1.SyncBookingsResponse
+	(*ReturnQuotaRequest)(nil),   // 9: fedfence.v1.ReturnQuotaRequest
+	(*ReturnQuotaResponse)(nil),  // 10: fedfence.v1.ReturnQuotaResponse
+	(*CollectRequest)(nil),       // 11: fedfence.v1.CollectRequest
+	(*CollectResponse)(nil),      // 12: fedfence.v1.CollectResponse
+	(*RefusedUploads)(nil),       // 13: fedfence.v1.RefusedUploads
+	(*GetProgressRequest)(nil),   // 14: fedfence.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),  // 15: fedfence.v1.GetProgressResponse
 }
 var file_fedfence_v1_aggregator_service_proto_depIdxs = []int32{
-	0, // 0: fedfence.v1.RequestQuotaRequest.usage:type_name -> fedfence.v1.QuotaUsage
-	0, // 1: fedfence.v1.ReturnQuotaResponse.usage:type_name -> fedfence.v1.QuotaUsage
-	7, // 2: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	7, // 3: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	1, // 4: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
-	3, // 5: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
-	5, // 6: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
-	8, // 7: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
-	2, // 8: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
-	4, // 9: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
-	6, // 10: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
-	9, // 11: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
-	8, // [8:12] is the sub-list for method output_type
-	4, // [4:8] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1,  // 0: fedfence.v1.QuotaUsage.known_limits:type_name -> fedfence.v1.QuotaLimit
+	0,  // 1: fedfence.v1.RequestQuotaRequest.usage:type_name -> fedfence.v1.QuotaUsage
+	1,  // 2: fedfence.v1.RequestQuotaResponse.limits:type_name -> fedfence.v1.QuotaLimit
+	1,  // 3: fedfence.v1.SavedQuota.limits:type_name -> fedfence.v1.QuotaLimit
+	5,  // 4: fedfence.v1.StudyBookings.cursor:type_name -> fedfence.v1.BookingCursor
+	6,  // 5: fedfence.v1.SyncBookingsRequest.studies:type_name -> fedfence.v1.StudyBookings
+	6,  // 6: fedfence.v1.SyncBookingsResponse.studies:type_name -> fedfence.v1.StudyBookings
+	0,  // 7: fedfence.v1.ReturnQuotaResponse.usage:type_name -> fedfence.v1.QuotaUsage
+	13, // 8: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	13, // 9: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	2,  // 10: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
+	9,  // 11: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
+	11, // 12: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
+	14, // 13: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
+	3,  // 14: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
+	10, // 15: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
+	12, // 16: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
+	15, // 17: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_aggregator_service_proto_init() }
@@ -735,7 +1151,7 @@ func file_fedfence_v1_aggregator_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_aggregator_service_proto_rawDesc), len(file_fedfence_v1_aggregator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -153,7 +153,10 @@ type AggregatorPresence struct {
 	// Set while the aggregator drains or cannot reach most other aggregators.
 	DeclinesCoordination bool `protobuf:"varint,4,opt,name=declines_coordination,json=declinesCoordination,proto3" json:"declines_coordination,omitempty"`
 	// Time since the heartbeat. Set by the leader.
-	AgeMs         uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs uint32 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Unset unless the resource has been saturated.
+	CpuLimit      *ResourceLimit `protobuf:"bytes,8,opt,name=cpu_limit,json=cpuLimit,proto3" json:"cpu_limit,omitempty"`
+	LinkLimit     *ResourceLimit `protobuf:"bytes,9,opt,name=link_limit,json=linkLimit,proto3" json:"link_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +226,83 @@ func (x *AggregatorPresence) GetAgeMs() uint32 {
 	return 0
 }
 
+func (x *AggregatorPresence) GetCpuLimit() *ResourceLimit {
+	if x != nil {
+		return x.CpuLimit
+	}
+	return nil
+}
+
+func (x *AggregatorPresence) GetLinkLimit() *ResourceLimit {
+	if x != nil {
+		return x.LinkLimit
+	}
+	return nil
+}
+
+// ResourceLimit is the throughput that an aggregator measured while a resource was saturated.
+type ResourceLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Per second: selections of a small model for the CPU, and bytes for the link.
+	Rate float64 `protobuf:"fixed64,1,opt,name=rate,proto3" json:"rate,omitempty"`
+	// The saturated time of the latest episode, and the time since the resource was last saturated.
+	SaturatedMs   uint32 `protobuf:"varint,2,opt,name=saturated_ms,json=saturatedMs,proto3" json:"saturated_ms,omitempty"`
+	UnsaturatedMs uint32 `protobuf:"varint,3,opt,name=unsaturated_ms,json=unsaturatedMs,proto3" json:"unsaturated_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResourceLimit) Reset() {
+	*x = ResourceLimit{}
+	mi := &file_fedfence_v1_membership_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResourceLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResourceLimit) ProtoMessage() {}
+
+func (x *ResourceLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_membership_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResourceLimit.ProtoReflect.Descriptor instead.
+func (*ResourceLimit) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_membership_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ResourceLimit) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *ResourceLimit) GetSaturatedMs() uint32 {
+	if x != nil {
+		return x.SaturatedMs
+	}
+	return 0
+}
+
+func (x *ResourceLimit) GetUnsaturatedMs() uint32 {
+	if x != nil {
+		return x.UnsaturatedMs
+	}
+	return 0
+}
+
 var File_fedfence_v1_membership_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_membership_proto_rawDesc = "" +
@@ -236,13 +316,20 @@ const file_fedfence_v1_membership_proto_rawDesc = "" +
 	"\x05voter\x18\x05 \x01(\bR\x05voter\";\n" +
 	"\n" +
 	"Membership\x12-\n" +
-	"\amembers\x18\x01 \x03(\v2\x13.fedfence.v1.MemberR\amembers\"\xbe\x01\n" +
+	"\amembers\x18\x01 \x03(\v2\x13.fedfence.v1.MemberR\amembers\"\xb2\x02\n" +
 	"\x12AggregatorPresence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0edevice_address\x18\x03 \x01(\tR\rdeviceAddress\x123\n" +
 	"\x15declines_coordination\x18\x04 \x01(\bR\x14declinesCoordination\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\rR\x05ageMsB\xb4\x01\n" +
+	"\x06age_ms\x18\x05 \x01(\rR\x05ageMs\x127\n" +
+	"\tcpu_limit\x18\b \x01(\v2\x1a.fedfence.v1.ResourceLimitR\bcpuLimit\x129\n" +
+	"\n" +
+	"link_limit\x18\t \x01(\v2\x1a.fedfence.v1.ResourceLimitR\tlinkLimit\"m\n" +
+	"\rResourceLimit\x12\x12\n" +
+	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12!\n" +
+	"\fsaturated_ms\x18\x02 \x01(\rR\vsaturatedMs\x12%\n" +
+	"\x0eunsaturated_ms\x18\x03 \x01(\rR\runsaturatedMsB\xb4\x01\n" +
 	"\x0fcom.fedfence.v1B\x0fMembershipProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -257,19 +344,22 @@ func file_fedfence_v1_membership_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_membership_proto_rawDescData
 }
 
-var file_fedfence_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_fedfence_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_fedfence_v1_membership_proto_goTypes = []any{
 	(*Member)(nil),             // 0: fedfence.v1.Member
 	(*Membership)(nil),         // 1: fedfence.v1.Membership
 	(*AggregatorPresence)(nil), // 2: fedfence.v1.AggregatorPresence
+	(*ResourceLimit)(nil),      // 3: fedfence.v1.ResourceLimit
 }
 var file_fedfence_v1_membership_proto_depIdxs = []int32{
 	0, // 0: fedfence.v1.Membership.members:type_name -> fedfence.v1.Member
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: fedfence.v1.AggregatorPresence.cpu_limit:type_name -> fedfence.v1.ResourceLimit
+	3, // 2: fedfence.v1.AggregatorPresence.link_limit:type_name -> fedfence.v1.ResourceLimit
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_membership_proto_init() }
@@ -283,7 +373,7 @@ func file_fedfence_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_membership_proto_rawDesc), len(file_fedfence_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

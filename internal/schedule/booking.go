@@ -1,0 +1,60 @@
+package schedule
+
+import (
+	"cmp"
+	"encoding/binary"
+)
+
+// Flags describe the check-in at which a booking was made.
+type Flags uint8
+
+const (
+	// flagSelected marks a patient who is in the cohort of Booking.Round.
+	flagSelected Flags = 1 << iota
+	// flagAttended marks a check-in that kept its appointment in the round's first half.
+	flagAttended
+	// flagLate marks a check-in that missed its appointment.
+	flagLate
+	// flagUnreliable marks a mandate whose coverage may end before Booking.TimeMs.
+	flagUnreliable
+)
+
+// Booking is one patient's next appointment in one study. Copies at aggregators,
+// on disk and on devices converge, because all order bookings with supersedes.
+type Booking struct {
+	// TimeMs is the ledger time of the appointment, or 0 if there is none.
+	TimeMs int64
+	// Round is the number of the study's latest round when the booking was made.
+	Round uint32
+	// Revision counts the patient's bookings during Round.
+	Revision uint16
+	Flags    Flags
+}
+
+// supersedes orders concurrent bookings so that a patient who checks in at several
+// aggregators gains nothing: a selection is never forgotten, and the later time applies.
+func (b Booking) supersedes(other Booking) bool {
+	return cmp.Or(
+		cmp.Compare(b.Round, other.Round), cmp.Compare(b.Flags&flagSelected, other.Flags&flagSelected),
+		cmp.Compare(b.Revision, other.Revision), cmp.Compare(b.TimeMs, other.TimeMs),
+	) > 0
+}
+
+// RecordSize is the size of an encoded patient index and Booking.
+const RecordSize = 19
+
+// AppendRecord appends the encoding of a patient's booking.
+func AppendRecord(out []byte, patient uint32, b Booking) []byte {
+	out = binary.BigEndian.AppendUint32(out, patient)
+	out = binary.BigEndian.AppendUint64(out, uint64(b.TimeMs))
+	out = binary.BigEndian.AppendUint32(out, b.Round)
+	return append(binary.BigEndian.AppendUint16(out, b.Revision), byte(b.Flags))
+}
+
+// ParseRecord is the inverse of AppendRecord.
+func ParseRecord(record [RecordSize]byte) (patient uint32, b Booking) {
+	return binary.BigEndian.Uint32(record[:]), Booking{
+		TimeMs: int64(binary.BigEndian.Uint64(record[4:])), Round: binary.BigEndian.Uint32(record[12:]),
+		Revision: binary.BigEndian.Uint16(record[16:]), Flags: Flags(record[18]),
+	}
+}

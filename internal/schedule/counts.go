@@ -1,0 +1,73 @@
+package schedule
+
+const (
+	// binCount divides the latest round, to tell how many of its appointments are due.
+	binCount = 128
+	// maxSlotCount bounds the memory of the counts. Later appointments share the last slot.
+	maxSlotCount = 1 << 20
+)
+
+// counts summarize a Schedule's entries under one Timing. They are a sum over
+// the entries, so aggregators with the same entries have the same counts.
+type counts struct {
+	Timing
+	covered int
+	// booked has the appointments by slot, and missed those before slot 0. Both
+	// leave out patients whose coverage has ended or may end first.
+	booked []int
+	missed int
+	// bins divides booked[0] by time.
+	bins [binCount]int
+	// selected, attended and late count the check-ins of the latest round by their flags.
+	selected, attended, late int
+}
+
+// addEntry adds an entry with sign 1, and removes it with sign -1.
+func (c *counts) addEntry(e entry, sign int) {
+	if e.isCovered {
+		c.covered += sign
+	}
+	if e.Round == c.Round {
+		if e.Flags&flagSelected != 0 {
+			c.selected += sign
+		}
+		if e.Flags&flagAttended != 0 {
+			c.attended += sign
+		}
+		if e.Flags&flagLate != 0 {
+			c.late += sign
+		}
+	}
+	if e.TimeMs == 0 || !e.isCovered || e.expiresFirst || e.Flags&flagUnreliable != 0 {
+		return
+	}
+	slot := min(c.findSlot(e.TimeMs), maxSlotCount-1)
+	switch slot {
+	case missedSlot:
+		c.missed += sign
+		return
+	case 0:
+		c.bins[min((e.TimeMs-c.OpenMs)*binCount/c.DurationMs, binCount-1)] += sign
+	}
+	if missing := slot + 1 - len(c.booked); missing > 0 {
+		c.booked = append(c.booked, make([]int, missing)...)
+	}
+	c.booked[slot] += sign
+}
+
+func (c *counts) countBooked(slot int) int {
+	if slot < len(c.booked) {
+		return c.booked[slot]
+	}
+	return 0
+}
+
+// countAbsent returns the number of appointments in the latest round that are due at nowMs and not yet kept.
+func (c *counts) countAbsent(nowMs int64) float64 {
+	position := float64(nowMs-c.OpenMs) * binCount / float64(c.DurationMs)
+	absent := 0.0
+	for bin := 0; bin < binCount && float64(bin) < position; bin++ {
+		absent += float64(c.bins[bin]) * min(position-float64(bin), 1)
+	}
+	return absent
+}

@@ -1,0 +1,97 @@
+package schedule
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Times within a round, as fractions of its duration.
+const (
+	// windowStart allows for a round that opens later than predicted.
+	windowStart = 0.02
+	// windowLength leaves a device on a slow link time to be selected in the first half.
+	windowLength = 0.40
+	// slotLead is how long before a round opens an appointment counts as one of that round.
+	slotLead = 0.55
+	// attendanceEnd ends the part of a round in which a device counts as present.
+	attendanceEnd = 0.5
+	// selectionEnd leaves a selected device time to train.
+	selectionEnd = 0.75
+)
+
+// Timing holds a study's latest round and the prediction of the next ones, in ledger time.
+//
+// Appointments are times, not round numbers. A slot is the range of times that
+// belong to one round: slot 0 to the latest, and slot 1 to the next. After an
+// outage or a pause, appointments therefore apply to whichever round is then open.
+type Timing struct {
+	// Round is 0 before the first round, and OpenMs is then 0 too.
+	Round      uint32
+	OpenMs     int64
+	NextOpenMs int64
+	DurationMs int64
+	// PeriodMs is DurationMs plus the usual time from a close to the next open.
+	PeriodMs int64
+}
+
+func (t Timing) scaleDuration(fraction float64) int64 { return int64(fraction * float64(t.DurationMs)) }
+
+// missedSlot holds the times before the latest round.
+const missedSlot = -1
+
+func (t Timing) findSlot(timeMs int64) int {
+	sinceStartMs := timeMs - t.NextOpenMs + t.scaleDuration(slotLead)
+	switch {
+	case sinceStartMs >= 0:
+		return 1 + int(sinceStartMs/t.PeriodMs)
+	case t.Round > 0 && timeMs >= t.OpenMs:
+		return 0
+	default:
+		return missedSlot
+	}
+}
+
+// getWindowTime returns the time at fraction of the check-in window of a positive slot.
+func (t Timing) getWindowTime(slot int, fraction float64) int64 {
+	return t.NextOpenMs + int64(slot-1)*t.PeriodMs + t.scaleDuration(windowStart+windowLength*fraction)
+}
+
+// maxDelayMs keeps a delay within its 32 bits. A device that comes early only gets its appointment again.
+const maxDelayMs = 7 * 24 * 60 * 60 * 1000
+
+// NewAppointment returns the appointment at timeMs for a reply at nowMs, without a proof.
+func (t Timing) NewAppointment(timeMs, nowMs int64, aggregator string) protocol.Appointment {
+	return protocol.Appointment{
+		DelayMs: uint32(min(max(timeMs-nowMs, 0)+1, maxDelayMs)), WindowMs: uint32(max(t.scaleDuration(selectionEnd-attendanceEnd), 1)),
+		RoundMs: uint32(t.DurationMs), Aggregator: aggregator,
+	}
+}
+
+// Key is a pseudorandom function that orders the devices of a round. It is safe for concurrent use.
+type Key struct{ block cipher.Block }
+
+// NewKey returns the function with the given secret.
+func NewKey(secret [32]byte) Key {
+	block, err := aes.NewCipher(secret[:])
+	if err != nil {
+		panic(fmt.Sprintf("AES with a key of 32 bytes: %v", err))
+	}
+	return Key{block}
+}
+
+// Draw holds two independent numbers that are uniform in [0, 1).
+type Draw struct {
+	// Time selects the time within a window, and Server the aggregator.
+	Time, Server float64
+}
+
+// ComputeDraw returns the draw of a device during a round. Repeating a check-in repeats the draw.
+func (k Key) ComputeDraw(device protocol.ID, round uint32) Draw {
+	binary.BigEndian.PutUint32(device[:], binary.BigEndian.Uint32(device[:])^round)
+	k.block.Encrypt(device[:], device[:])
+	return Draw{float64(binary.BigEndian.Uint32(device[:])) / (1 << 32), float64(binary.BigEndian.Uint32(device[4:])) / (1 << 32)}
+}
