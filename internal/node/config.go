@@ -29,6 +29,7 @@ const (
 	CredentialFileName = "credential.pem"
 	ClusterFileName    = "cluster.json"
 	DataDirectoryName  = "data"
+	NoiseSeedFileName  = "noise-seeds.txt"
 )
 
 // ModelDirectoryName is that of the model store in a ledger's data directory.
@@ -67,6 +68,8 @@ type Config struct {
 	MetricsAddress string
 	// DataDirectory may be empty or missing.
 	DataDirectory string
+	// NoiseSeedPath is the file to which an aggregator of a benchmark cluster appends its noise seeds.
+	NoiseSeedPath string
 	Cluster       *protocol.Cluster
 	// Secret is shared by all nodes of the role. Use it only through DeriveKey.
 	Secret []byte
@@ -121,6 +124,7 @@ func LoadConfig(directory string) (*Config, error) {
 		ListenAddress:     settings.Address,
 		PeerListenAddress: settings.PeerAddress,
 		DataDirectory:     filepath.Join(directory, DataDirectoryName),
+		NoiseSeedPath:     filepath.Join(directory, NoiseSeedFileName),
 		Cluster:           cluster,
 		Secret:            settings.Secret,
 		Routes:            map[string]string{},

@@ -19,6 +19,7 @@ type Flags struct {
 	listenAddress     string
 	peerListenAddress string
 	metricsAddress    string
+	noiseSeedPath     string
 	routes            []string
 	clockOffset       time.Duration
 }
@@ -31,6 +32,8 @@ func AddFlags(set *pflag.FlagSet, role pki.Role) *Flags {
 	set.StringVar(&flags.listenAddress, "listen", "", "`host:port` to bind for clients (default: the advertised address)")
 	if role == pki.RoleAggregator {
 		set.StringVar(&flags.peerListenAddress, "peer-listen", "", "`host:port` to bind for other aggregators (default: the advertised peer address)")
+		set.StringVar(&flags.noiseSeedPath, "noise-seed-file", "",
+			"`file` to which the noise seeds of a benchmark cluster are appended; no other cluster writes it (default: "+NoiseSeedFileName+" in the node directory)")
 	}
 	set.StringVar(&flags.metricsAddress, "metrics-address", "",
 		"`host:port` for /metrics, /healthz, /readyz and /debug/pprof/ over plain HTTP; the host defaults to loopback (default: disabled)")
@@ -64,6 +67,7 @@ func (f *Flags) LoadConfig() (*Config, error) {
 	config.DataDirectory = cmp.Or(f.dataDirectory, config.DataDirectory)
 	config.ListenAddress = cmp.Or(f.listenAddress, config.ListenAddress)
 	config.PeerListenAddress = cmp.Or(f.peerListenAddress, config.PeerListenAddress)
+	config.NoiseSeedPath = cmp.Or(f.noiseSeedPath, config.NoiseSeedPath)
 	config.MetricsAddress = f.metricsAddress
 	config.ClockOffset = f.clockOffset
 	return config, nil
