@@ -3,7 +3,7 @@
 // with its own arithmetic, so it shares neither with the servers.
 //
 // Each section of the history is read once. Memory is about 40 bytes per ledger
-// record, 32 per mandate, 40 per patient and 8 per included update. Evidence that
+// record, 56 per mandate, 40 per patient and 8 per included update. Evidence that
 // is missing violates the invariant that needs it.
 package checker
 
@@ -74,6 +74,7 @@ func CheckHistory(h *history.History) (*Result, error) {
 	windows := run.ListRecoveryWindows()
 	for _, s := range studies {
 		c.checkVersionEvidence(s)
+		c.checkContributionLimit(s)
 		for _, r := range s.rounds {
 			c.checkSelection(r, windows)
 		}
@@ -99,7 +100,7 @@ func (c *checker) declareStudies() []*study {
 			c.addViolation(VersionChain, "study %d is not in the exported ledger", declared.ID)
 			continue
 		}
-		s.isDeclared = true
+		s.isDeclared, s.maxContributions = true, declared.MaxContributions
 		studies = append(studies, s)
 	}
 	return studies

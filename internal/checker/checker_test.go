@@ -17,6 +17,7 @@ func TestCorrectHistoryPasses(t *testing.T) {
 	require.Equal(t, []Round{{
 		Open: history.ConvertLedgerTime(openMs), Close: history.ConvertLedgerTime(closeMs), Published: history.ConvertLedgerTime(publishMs),
 		Readable: history.ConvertLedgerTime(readMs + 1), WasReachable: true,
+		SelectedCount: 4, FirstHalfSelectedCount: 4, TransferBytes: 2200,
 		ContributorCount: 3, EligibleCount: 3, IncludedEligibleCount: 3, ExcludedCount: 1,
 	}}, result.Rounds[1])
 }

@@ -9,17 +9,13 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/history"
 )
 
-const (
-	// eligibilityMargin is how long before round close an eligible update is scheduled.
-	eligibilityMargin = 100 * time.Millisecond
-	// minSelectionPercent is the part of the attainable cohort that a round must select.
-	minSelectionPercent = 99
-)
+// eligibilityMargin is how long before round close an eligible update is scheduled.
+const eligibilityMargin = 100 * time.Millisecond
 
 // deviceTraffic is what devices observed in one round. Bitmaps hold mandate indexes.
 type deviceTraffic struct {
-	checkInCount, unansweredCheckInCount int
-	coveredCheckIns, selected            roaring.Bitmap
+	checkInCount, unansweredCheckInCount           int
+	coveredCheckIns, selected, selectedInFirstHalf roaring.Bitmap
 	// delivered are the valid updates that an aggregator accepted or may have accepted.
 	delivered, invalid roaring.Bitmap
 	eligible           roaring.Bitmap
@@ -41,6 +37,9 @@ func (c *checker) observeCheckIn(shard *history.Shard, checkIn *history.CheckIn)
 	last := checkIn.GetLastAttempt()
 	if isSelected {
 		r.selected.Add(checkIn.Mandate)
+		if max(selection.Sent, selection.Received.Add(-checkIn.LinkAllowance)) <= r.getTimeAt(0.5) {
+			r.selectedInFirstHalf.Add(checkIn.Mandate)
+		}
 	} else if last.Outcome == history.Canceled || checkIn.Attempts[0].Started >= r.getCloseTime() {
 		// The generator, not the exchange, ended this check-in or sent it too late.
 		return
@@ -83,7 +82,7 @@ func (c *checker) observeUpload(shard *history.Shard, upload *history.Upload) {
 		endTimeMs = c.ledger.timeMs
 	}
 	isCovered := c.ledger.findCoverageGap(r, upload.Mandate, r.endPosition, endTimeMs) == ""
-	if isCovered && !upload.IsResend && upload.Scheduled.Add(eligibilityMargin) <= r.getCloseTime() {
+	if isCovered && !upload.IsResend && upload.Scheduled.Add(upload.LinkAllowance+eligibilityMargin) <= r.getCloseTime() {
 		r.eligible.Add(upload.Mandate)
 	}
 	if isAccepted && !isCovered {
@@ -118,15 +117,5 @@ func (c *checker) checkContributors(r *round) {
 		} else {
 			c.addViolation(ManifestValidity, "%v includes mandate %d, whose update was never sent or always refused", v, index)
 		}
-	}
-}
-
-func (c *checker) checkSelection(r *round, recoveryWindows history.Intervals) {
-	if recoveryWindows.OverlapsRange(history.ConvertLedgerTime(r.openTimeMs), r.getCloseTime()) {
-		return
-	}
-	cohortSize, coveredCount := uint64(r.study.config.GetCohortSize()), r.coveredCheckIns.GetCardinality()
-	if selectedCount := r.selected.GetCardinality(); selectedCount*100 < minSelectionPercent*min(cohortSize, coveredCount) {
-		c.addViolation(CohortSelection, "%v selected %d devices, with cohort_size %d and %d covered check-ins", r, selectedCount, cohortSize, coveredCount)
 	}
 }

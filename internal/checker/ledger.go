@@ -57,9 +57,9 @@ type mandate struct {
 	grantPosition       position
 	// endPosition is where the mandate was revoked or superseded, or 0.
 	endPosition position
-	// owner is the patient's enrollPosition.
-	owner      position
-	scopeIndex uint32
+	// memberIndex is the patient's index in study.members.
+	memberIndex uint32
+	scopeIndex  uint32
 }
 
 type mandateRef struct{ study, index uint32 }
@@ -179,7 +179,8 @@ func (l *ledger) applyGrant(record *fedfencev1.Record, data []byte) {
 			at, granted.GetIndex(), granted.GetStudyId(), index, s.id)
 	}
 	s.mandates = append(s.mandates, mandate{
-		expiryMs: int64(grant.expiryMs), grantPosition: at, owner: signer.enrollPosition, scopeIndex: grant.scopeIndex,
+		expiryMs: int64(grant.expiryMs), grantPosition: at, scopeIndex: grant.scopeIndex,
+		memberIndex: l.registerMember(s, signer, history.GetPatientKey(grant.patient)),
 	})
 	l.appendConsentEntry(record, grant.patient, signer,
 		entry{kind: grantEntry, fingerprint: computeFingerprint(sha256.Sum256(data)), study: s.id, mandateIndex: index})

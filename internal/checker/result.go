@@ -26,8 +26,13 @@ type Round struct {
 	Published history.Time
 	// Readable is when a client first received the version and its manifest, or history.Never.
 	Readable history.Time
-	// WasReachable is set if devices checked in, and every check-in got a final answer.
-	WasReachable     bool
+	// WasReachable is set if devices checked in or there was no supply, and every check-in got a final answer.
+	WasReachable bool
+	// AttainableCount is the smaller of the cohort size and the supply, or 0 if the round has no minimum selection.
+	AttainableCount                       int
+	SelectedCount, FirstHalfSelectedCount int
+	// TransferBytes is the size of the parameters that selected devices downloaded, and of the included updates.
+	TransferBytes    int
 	ContributorCount int
 	// EligibleCount is the number of well-formed updates that were scheduled at
 	// least 100 ms before Close, and whose mandate covered the round until it ended.
@@ -79,12 +84,14 @@ func (c *checker) buildResult(studies []*study, unfencedCount int) *Result {
 func summarizeRound(r *round) Round {
 	summary := Round{
 		Open: history.ConvertLedgerTime(r.openTimeMs), Close: r.getCloseTime(), Readable: history.Never,
-		WasReachable:  r.checkInCount > 0 && r.unansweredCheckInCount == 0,
-		EligibleCount: int(r.eligible.GetCardinality()),
+		WasReachable:  (r.checkInCount > 0 || (r.isSupplyKnown && r.attainableCount == 0)) && r.unansweredCheckInCount == 0,
+		EligibleCount: int(r.eligible.GetCardinality()), AttainableCount: int(r.attainableCount),
+		SelectedCount: int(r.selected.GetCardinality()), FirstHalfSelectedCount: int(r.selectedInFirstHalf.GetCardinality()),
 	}
 	if v := r.version; v != nil {
 		summary.Published, summary.Readable = history.ConvertLedgerTime(r.endTimeMs), v.firstRead
 		summary.ContributorCount = int(v.manifest.GetCardinality())
+		summary.TransferBytes = r.study.parameterCount * (float32Size*summary.SelectedCount + 2*summary.ContributorCount)
 		summary.IncludedEligibleCount = int(v.manifest.AndCardinality(&r.eligible))
 		summary.ExcludedCount = int(roaring.AndNot(&r.acceptedUncovered, v.manifest).GetCardinality())
 	}

@@ -18,6 +18,9 @@ type study struct {
 	scope          *fedfencev1.Scope
 	epoch          uint64
 	mandates       []mandate
+	members        []member
+	// maxContributions is history.Study.MaxContributions.
+	maxContributions uint32
 	// rounds holds round n at index n-1.
 	rounds []*round
 	// versions is indexed by number. Version 0 is the initial model.
@@ -43,6 +46,11 @@ type round struct {
 	version *version
 	// permittedScopes caches isPermitted by scope index.
 	permittedScopes map[uint32]bool
+	// memberCount is the length of study.members at the open position.
+	memberCount int
+	// attainableCount is the smaller of the cohort size and the supply, if isSupplyKnown.
+	attainableCount uint64
+	isSupplyKnown   bool
 	deviceTraffic
 }
 
@@ -188,6 +196,7 @@ func (l *ledger) applyOpenRound(open *fedfencev1.OpenRound) {
 	s.rounds = append(s.rounds, &round{
 		study: s, number: open.GetRound(), termsVersion: s.termsVersion, scope: s.scope, parentVersion: uint64(len(s.versions) - 1),
 		openPosition: l.getLastPosition(), openTimeMs: l.timeMs, endPosition: maxPosition, permittedScopes: make(map[uint32]bool),
+		memberCount: len(s.members),
 	})
 }
 
@@ -248,8 +257,13 @@ func (l *ledger) checkManifestConsent(v *version) {
 		if gap := l.findCoverageGap(r, index, r.endPosition, r.endTimeMs); gap != "" {
 			l.addViolation(Coverage, "%v, open at position %d and pinned at %d, includes mandate %d, which %s", v, r.openPosition, r.endPosition, index, gap)
 		}
-		if int(index) < len(r.study.mandates) && !owners.CheckedAdd(r.study.mandates[index].owner) {
+		if int(index) >= len(r.study.mandates) {
+			continue
+		}
+		memberIndex := r.study.mandates[index].memberIndex
+		if !owners.CheckedAdd(memberIndex) {
 			l.addViolation(ManifestValidity, "%v includes the patient of mandate %d twice", v, index)
 		}
+		r.study.members[memberIndex].contributionCount++
 	}
 }

@@ -31,11 +31,14 @@ const (
 	Freshness
 	// WriteAvailability: a replica that can reach a majority refuses no valid consent write.
 	WriteAvailability
-	// CohortSelection: a round outside the recovery windows selects at least
-	// 99% of the smaller of its cohort size and its covered check-ins.
+	// CohortSelection: a round outside the recovery windows selects, in its first half, at
+	// least min_cohort_fraction of the smaller of its cohort size and its supply. In all,
+	// it selects at most 101% of its cohort size.
 	CohortSelection
 	// Progress: every study publishes a version.
 	Progress
+	// ContributionLimit: no patient is in more of a study's versions than max_contributions.
+	ContributionLimit
 )
 
 // MaxViolationCount is the number of violations that a Result describes.
@@ -59,7 +62,7 @@ func (v Violation) MarshalText() ([]byte, error) { return []byte(v.String()), ni
 // invariant. It is not safe for concurrent use.
 type violationLog struct {
 	violationCount int
-	byInvariant    [Progress + 1][]Violation
+	byInvariant    [ContributionLimit + 1][]Violation
 }
 
 func (l *violationLog) addViolation(invariant Invariant, format string, args ...any) {

@@ -30,10 +30,19 @@ type Header struct {
 	// RecordedUpdates is set if uploads carry their values (Upload.AttachPayload).
 	// Otherwise every valid upload is a SeededUpdate.
 	RecordedUpdates bool `json:"recorded_updates"`
+	// CohortRule is set if every enrolled device follows its appointments for the whole
+	// timed phase. Otherwise a round is compared with the devices that checked in.
+	CohortRule *CohortRule `json:"cohort_rule,omitempty"`
 	// Workload is the workload document. A run without one has no report.
 	Workload       json.RawMessage `json:"workload,omitempty"`
 	ConnectionMode string          `json:"connection_mode,omitempty"`
 	Scale          float64         `json:"scale,omitempty"`
+}
+
+// CohortRule holds the workload's values on which the minimum selection of a round depends.
+type CohortRule struct {
+	MinFraction          float64 `json:"min_cohort_fraction"`
+	AvailabilityFraction float64 `json:"availability_fraction"`
 }
 
 // Event is a pointer to one of the event types of this package.
@@ -50,6 +59,8 @@ type Study struct {
 	// study's index in that group, from 0.
 	Group      string
 	GroupIndex uint32
+	// MaxContributions is the number of versions that may include one patient, or 0 for any number.
+	MaxContributions uint32
 }
 
 // TimedPhase is the interval from time 0 of the workload to its duration.
@@ -95,11 +106,12 @@ const (
 // never sent has no attempts.
 type Upload struct {
 	Request
-	Study    uint32
-	Round    uint64
-	Mandate  uint32
-	Weight   uint32
-	Validity Validity
+	Study         uint32
+	Round         uint64
+	Mandate       uint32
+	Weight        uint32
+	ScaleExponent uint8
+	Validity      Validity
 	// IsResend marks a duplicate of an upload that has its own event.
 	IsResend bool
 	// Values holds little-endian int16 values in a run with RecordedUpdates:
@@ -163,9 +175,23 @@ type ServerUsage struct {
 	PeakRSSBytes uint64
 }
 
-// SkippedArrivals counts arrivals of consent events that had no candidate.
-type SkippedArrivals struct {
-	Count uint64
+// GeneratorCounts are the totals of one generator.
+type GeneratorCounts struct {
+	// SkippedArrivalCount counts arrivals of consent events that had no candidate.
+	SkippedArrivalCount uint64
+	// DeviceConnectionCount counts the connections that devices opened to aggregators.
+	DeviceConnectionCount uint64
+	// ExhaustedDialCount counts the dials for which the generator had no free port or file descriptor.
+	ExhaustedDialCount uint64
+	// MaxSchedulerLag is the longest delay of a task that was due in the timed phase, sent or not.
+	MaxSchedulerLag time.Duration
+}
+
+// NoiseSeed is a seed that a coordinator drew for a round. After a failover, a round has several.
+type NoiseSeed struct {
+	Study uint32
+	Round uint64
+	Seed  [32]byte
 }
 
 // LedgerRecord is one exported record. One shard holds all records, in position order.

@@ -8,7 +8,8 @@ package history
 const (
 	magic = "fedfence-history"
 	// FormatVersion is the version of the file format and of the seeded updates.
-	FormatVersion = 2
+	FormatVersion    = 3
+	minFormatVersion = 2
 
 	blockPrefixSize = 9
 	// maxBlockSize bounds a block before and after compression. It exceeds the largest model.
@@ -20,7 +21,7 @@ const (
 type Section uint8
 
 const (
-	// RunSection holds Study, TimedPhase, Fault, ServerUsage and SkippedArrivals.
+	// RunSection holds Study, TimedPhase, Fault, ServerUsage, GeneratorCounts and NoiseSeed.
 	RunSection Section = iota
 	// ControlSection holds ConsentWrite, VersionRead, Audit and RoundNotice.
 	ControlSection
@@ -43,7 +44,7 @@ const (
 	timedPhaseKind
 	faultKind
 	serverUsageKind
-	skippedArrivalsKind
+	generatorCountsKind
 	consentWriteKind
 	versionReadKind
 	auditKind
@@ -52,6 +53,7 @@ const (
 	uploadKind
 	ledgerRecordKind
 	modelReadKind
+	noiseSeedKind
 )
 
 var kinds = [...]struct {
@@ -62,7 +64,7 @@ var kinds = [...]struct {
 	timedPhaseKind:      {RunSection, func() Event { return new(TimedPhase) }},
 	faultKind:           {RunSection, func() Event { return new(Fault) }},
 	serverUsageKind:     {RunSection, func() Event { return new(ServerUsage) }},
-	skippedArrivalsKind: {RunSection, func() Event { return new(SkippedArrivals) }},
+	generatorCountsKind: {RunSection, func() Event { return new(GeneratorCounts) }},
 	consentWriteKind:    {ControlSection, func() Event { return new(ConsentWrite) }},
 	versionReadKind:     {ControlSection, func() Event { return new(VersionRead) }},
 	auditKind:           {ControlSection, func() Event { return new(Audit) }},
@@ -71,13 +73,14 @@ var kinds = [...]struct {
 	uploadKind:          {DeviceSection, func() Event { return new(Upload) }},
 	ledgerRecordKind:    {LedgerSection, func() Event { return new(LedgerRecord) }},
 	modelReadKind:       {ModelSection, func() Event { return new(ModelRead) }},
+	noiseSeedKind:       {RunSection, func() Event { return new(NoiseSeed) }},
 }
 
 func (*Study) getKind() kind           { return studyKind }
 func (*TimedPhase) getKind() kind      { return timedPhaseKind }
 func (*Fault) getKind() kind           { return faultKind }
 func (*ServerUsage) getKind() kind     { return serverUsageKind }
-func (*SkippedArrivals) getKind() kind { return skippedArrivalsKind }
+func (*GeneratorCounts) getKind() kind { return generatorCountsKind }
 func (*ConsentWrite) getKind() kind    { return consentWriteKind }
 func (*VersionRead) getKind() kind     { return versionReadKind }
 func (*Audit) getKind() kind           { return auditKind }
@@ -86,6 +89,7 @@ func (*CheckIn) getKind() kind         { return checkInKind }
 func (*Upload) getKind() kind          { return uploadKind }
 func (*LedgerRecord) getKind() kind    { return ledgerRecordKind }
 func (*ModelRead) getKind() kind       { return modelReadKind }
+func (*NoiseSeed) getKind() kind       { return noiseSeedKind }
 
 func (c *codec) codeRequest(request *Request) {
 	c.codeTime(&request.Scheduled)
@@ -99,12 +103,18 @@ func (c *codec) codeRequest(request *Request) {
 		codeInteger(c, &attempt.Outcome)
 		c.codeString(&attempt.Code)
 	}
+	if !c.isVersion2 {
+		codeInteger(c, &request.LinkAllowance)
+	}
 }
 
 func (e *Study) codeFields(c *codec) {
 	codeInteger(c, &e.ID)
 	c.codeString(&e.Group)
 	codeInteger(c, &e.GroupIndex)
+	if !c.isVersion2 {
+		codeInteger(c, &e.MaxContributions)
+	}
 }
 
 func (e *TimedPhase) codeFields(c *codec) {
@@ -127,7 +137,20 @@ func (e *ServerUsage) codeFields(c *codec) {
 	codeInteger(c, &e.PeakRSSBytes)
 }
 
-func (e *SkippedArrivals) codeFields(c *codec) { codeInteger(c, &e.Count) }
+func (e *GeneratorCounts) codeFields(c *codec) {
+	codeInteger(c, &e.SkippedArrivalCount)
+	if !c.isVersion2 {
+		codeInteger(c, &e.DeviceConnectionCount)
+		codeInteger(c, &e.ExhaustedDialCount)
+		codeInteger(c, &e.MaxSchedulerLag)
+	}
+}
+
+func (e *NoiseSeed) codeFields(c *codec) {
+	codeInteger(c, &e.Study)
+	codeInteger(c, &e.Round)
+	c.codeArray(e.Seed[:])
+}
 
 func (e *ConsentWrite) codeFields(c *codec) {
 	c.codeRequest(&e.Request)
@@ -173,6 +196,9 @@ func (e *Upload) codeFields(c *codec) {
 	c.codeBool(&e.IsResend)
 	c.codeBytes(&e.Values)
 	c.codeBool(&e.HasAllValues)
+	if !c.isVersion2 {
+		codeInteger(c, &e.ScaleExponent)
+	}
 }
 
 func (e *LedgerRecord) codeFields(c *codec) { codeMessage(c, &e.Record) }

@@ -82,7 +82,7 @@ func FuzzOpen(f *testing.F) {
 func FuzzDecodeEvents(f *testing.F) {
 	f.Add([]byte{byte(sampleUpload.getKind()), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if events, err := decodeEvents(data); err == nil {
+		if events, err := decodeEvents(data, FormatVersion); err == nil {
 			require.LessOrEqual(t, len(events), len(data))
 		}
 	})

@@ -34,8 +34,9 @@ type blockExtent struct {
 // Shard is one file of a History.
 type Shard struct {
 	Header
-	path    string
-	extents []blockExtent
+	path          string
+	formatVersion uint8
+	extents       []blockExtent
 }
 
 // History is the complete set of shards of one run. It keeps no file open.
@@ -82,6 +83,9 @@ func openShard(path string) (*Shard, error) {
 	}
 	defer file.Close()
 	shard := &Shard{path: path}
+	if shard.formatVersion, err = readFormatVersion(file); err != nil {
+		return nil, err
+	}
 	if shard.extents, err = readExtents(file); err != nil {
 		return nil, err
 	}
@@ -102,17 +106,22 @@ func openShard(path string) (*Shard, error) {
 	return shard, nil
 }
 
-func readExtents(input io.ReaderAt) ([]blockExtent, error) {
+func readFormatVersion(input io.ReaderAt) (uint8, error) {
 	start := make([]byte, len(magic)+1)
 	if _, err := input.ReadAt(start, 0); err != nil || !bytes.HasPrefix(start, []byte(magic)) {
-		return nil, errors.Join(errors.New("file is not a fedfence history"), err)
+		return 0, errors.Join(errors.New("file is not a fedfence history"), err)
 	}
-	if version := start[len(magic)]; version != FormatVersion {
-		return nil, fmt.Errorf("file has format version %d, expected %d", version, FormatVersion)
+	version := start[len(magic)]
+	if version < minFormatVersion || version > FormatVersion {
+		return 0, fmt.Errorf("file has format version %d, expected %d to %d", version, minFormatVersion, FormatVersion)
 	}
+	return version, nil
+}
+
+func readExtents(input io.ReaderAt) ([]blockExtent, error) {
 	var extents []blockExtent
 	prefix := make([]byte, blockPrefixSize)
-	for offset := int64(len(start)); ; {
+	for offset := int64(len(magic) + 1); ; {
 		if _, err := input.ReadAt(prefix, offset); err != nil {
 			return nil, fmt.Errorf("file is truncated at the block at offset %d: %w", offset, err)
 		}
@@ -168,7 +177,7 @@ func (s *Shard) scanSection(section Section, visit func(*Shard, Event)) error {
 	for len(remaining)+len(pending) > 0 {
 		for ; len(remaining) > 0 && len(pending) <= runtime.GOMAXPROCS(0); remaining = remaining[1:] {
 			result := make(chan decodedBlock, 1)
-			go func(extent blockExtent) { result <- decodeBlock(file, extent) }(remaining[0])
+			go func(extent blockExtent) { result <- s.decodeBlock(file, extent) }(remaining[0])
 			pending = append(pending, result)
 		}
 		next := <-pending[0]
@@ -182,11 +191,11 @@ func (s *Shard) scanSection(section Section, visit func(*Shard, Event)) error {
 	return nil
 }
 
-func decodeBlock(input io.ReaderAt, extent blockExtent) decodedBlock {
+func (s *Shard) decodeBlock(input io.ReaderAt, extent blockExtent) decodedBlock {
 	var events []Event
 	data, err := readBlock(input, extent)
 	if err == nil {
-		events, err = decodeEvents(data)
+		events, err = decodeEvents(data, s.formatVersion)
 	}
 	if err != nil {
 		return decodedBlock{err: fmt.Errorf("block at offset %d: %w", extent.offset-blockPrefixSize, err)}

@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -103,16 +105,22 @@ func classifyConnectCode(code connect.Code) Outcome {
 type Request struct {
 	// Scheduled is when the generator intended to send the first attempt.
 	Scheduled Time
-	// Attempts are in the order in which they were sent.
+	// Attempts are in the order in which they were sent. They may overlap.
 	Attempts []Attempt
+	// LinkAllowance is the part of the latency that is attributed to the client's slow link.
+	LinkAllowance time.Duration
 }
 
 // AppendAttempt appends a client's attempt, with its times converted by convertTime.
 func (r *Request) AppendAttempt(attempt client.Attempt, convertTime func(time.Time) Time) {
 	outcome, code := classifyError(attempt.Err)
-	r.Attempts = append(r.Attempts, Attempt{
+	sent, index := convertTime(attempt.SendTime), len(r.Attempts)
+	for index > 0 && r.Attempts[index-1].Sent > sent {
+		index--
+	}
+	r.Attempts = slices.Insert(r.Attempts, index, Attempt{
 		Server: attempt.Server, Outcome: outcome, Code: code,
-		Started: convertTime(attempt.StartTime), Sent: convertTime(attempt.SendTime), Received: convertTime(attempt.ReplyTime),
+		Started: convertTime(attempt.StartTime), Sent: sent, Received: convertTime(attempt.ReplyTime),
 	})
 }
 
@@ -125,7 +133,12 @@ func (r *Request) GetLastAttempt() Attempt {
 	if len(r.Attempts) == 0 {
 		return Attempt{Started: r.Scheduled, Sent: r.Scheduled, Received: r.Scheduled, Outcome: Canceled}
 	}
-	return r.Attempts[len(r.Attempts)-1]
+	for _, attempt := range slices.Backward(r.Attempts) {
+		if attempt.Outcome == Accepted || attempt.Outcome == Refused {
+			return attempt
+		}
+	}
+	return slices.MaxFunc(r.Attempts, func(a, b Attempt) int { return cmp.Compare(a.Received, b.Received) })
 }
 
 // FindAccepted returns the first accepted attempt.

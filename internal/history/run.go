@@ -32,9 +32,10 @@ type Run struct {
 	// Studies are distinct and ordered by ID.
 	Studies []Study
 	// Faults have End set to Never if they were not removed.
-	Faults              []Fault
-	Usage               []ServerUsage
-	SkippedArrivalCount uint64
+	Faults     []Fault
+	Usage      []ServerUsage
+	NoiseSeeds []NoiseSeed
+	GeneratorCounts
 }
 
 // ReadRun merges the RunSection of all shards.
@@ -55,8 +56,13 @@ func (h *History) ReadRun() (*Run, error) {
 			run.Faults = append(run.Faults, *event)
 		case *ServerUsage:
 			run.Usage = append(run.Usage, *event)
-		case *SkippedArrivals:
-			run.SkippedArrivalCount += event.Count
+		case *NoiseSeed:
+			run.NoiseSeeds = append(run.NoiseSeeds, *event)
+		case *GeneratorCounts:
+			run.SkippedArrivalCount += event.SkippedArrivalCount
+			run.DeviceConnectionCount += event.DeviceConnectionCount
+			run.ExhaustedDialCount += event.ExhaustedDialCount
+			run.MaxSchedulerLag = max(run.MaxSchedulerLag, event.MaxSchedulerLag)
 		}
 	})
 	switch {

@@ -5,6 +5,7 @@ package report
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/checker"
 	"github.com/vuong-health-commons/fedfence/internal/history"
@@ -20,6 +21,8 @@ type Report struct {
 	Violations         []checker.Violation `json:"violations"`
 	ExpectationsMet    bool                `json:"expectations_met"`
 	MissedExpectations []string            `json:"missed_expectations"`
+	// GeneratorWarnings say that a generator, not the exchange, may have limited the run.
+	GeneratorWarnings []string `json:"generator_warnings"`
 
 	PublishedVersionCount       int     `json:"published_version_count"`
 	PublishedUpdateCount        int     `json:"published_update_count"`
@@ -28,6 +31,11 @@ type Report struct {
 	ExpectedRoundCount          int     `json:"expected_round_count"`
 	OnTimeRoundFraction         float64 `json:"on_time_round_fraction"`
 	IncludedUpdateFraction      float64 `json:"included_update_fraction"`
+	SelectedDeviceCount         int     `json:"selected_device_count"`
+	LowestCohortFraction        float64 `json:"lowest_cohort_fraction"`
+	ConnectionsPerUpdate        float64 `json:"connections_per_update"`
+	GoodputMegabitsPerSecond    float64 `json:"goodput_megabits_per_second"`
+	UnansweredAuditCount        int     `json:"unanswered_audit_count"`
 	AcknowledgedRevocationCount int     `json:"acknowledged_revocation_count"`
 	UnacknowledgedWriteCount    int     `json:"unacknowledged_write_count"`
 	UnfencedRevocationCount     int     `json:"unfenced_revocation_count"`
@@ -53,6 +61,9 @@ type Report struct {
 	UpdatesPerServerCPUSecond float64                `json:"updates_per_server_cpu_second"`
 	PeakServerRSSBytes        uint64                 `json:"peak_server_rss_bytes"`
 	Servers                   map[string]ServerUsage `json:"servers"`
+
+	// Rounds are those that closed in the timed phase.
+	Rounds []Round `json:"rounds"`
 }
 
 // ServerUsage is what one server used in the timed phase, over all its restarts.
@@ -85,6 +96,7 @@ func BuildFromHistory(h *history.History) (*Report, error) {
 		return nil, err
 	}
 	r.measureServers(result.Run.Usage)
+	r.measureGenerators(result.Run.GeneratorCounts)
 	r.checkExpectations(w.Expectations)
 	return r, nil
 }
@@ -102,6 +114,21 @@ func (r *Report) measureServers(usages []history.ServerUsage) {
 	}
 }
 
+func (r *Report) measureGenerators(counts history.GeneratorCounts) {
+	const maxLagP99Ms, maxSchedulerLag = 20, time.Second
+	if r.OnTimeUpdateCount > 0 {
+		r.ConnectionsPerUpdate = float64(counts.DeviceConnectionCount) / float64(r.OnTimeUpdateCount)
+	}
+	r.GeneratorWarnings = []string{}
+	if r.GeneratorLagP99Ms > maxLagP99Ms || counts.MaxSchedulerLag > maxSchedulerLag {
+		r.GeneratorWarnings = append(r.GeneratorWarnings, fmt.Sprintf("generators lagged by %.0f ms at p99 and by up to %v: give them more cores, or lower --scale",
+			r.GeneratorLagP99Ms, counts.MaxSchedulerLag.Round(time.Millisecond)))
+	}
+	if counts.ExhaustedDialCount > 0 {
+		r.GeneratorWarnings = append(r.GeneratorWarnings, fmt.Sprintf("generators had no free port or file descriptor for %d dials: raise --shard-count", counts.ExhaustedDialCount))
+	}
+}
+
 func (r *Report) checkExpectations(expected workload.Expectations) {
 	r.MissedExpectations = []string{}
 	check := func(key string, actual, limit float64, isMet bool) {
@@ -116,6 +143,10 @@ func (r *Report) checkExpectations(expected workload.Expectations) {
 	requireAtMost("max_publish_p99_ms", r.PublishP99Ms, expected.MaxPublishP99Ms)
 	requireAtMost("max_revocation_p99_ms", r.RevocationP99Ms, expected.MaxRevocationP99Ms)
 	requireAtMost("max_recovery_seconds", r.MaxRecoverySeconds, float64(expected.MaxRecoverySeconds))
+	requireAtMost("max_audit_p99_ms", r.AuditP99Ms, expected.MaxAuditP99Ms)
+	if r.UnansweredAuditCount > 0 {
+		r.MissedExpectations = append(r.MissedExpectations, fmt.Sprintf("%d audits were never answered", r.UnansweredAuditCount))
+	}
 	if r.UnacknowledgedWriteCount > 0 {
 		r.MissedExpectations = append(r.MissedExpectations, fmt.Sprintf("%d consent writes were never acknowledged", r.UnacknowledgedWriteCount))
 	}

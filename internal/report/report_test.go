@@ -17,6 +17,7 @@ func newPublishedRound(closeMs, lagMs int64, includedCount int) checker.Round {
 	return checker.Round{
 		Close: convertMs(closeMs), Published: convertMs(closeMs + 1), Readable: convertMs(closeMs + lagMs), WasReachable: true,
 		ContributorCount: includedCount, EligibleCount: 100, IncludedEligibleCount: includedCount, ExcludedCount: 1,
+		AttainableCount: 200, FirstHalfSelectedCount: includedCount, TransferBytes: 15e6,
 	}
 }
 
@@ -51,6 +52,8 @@ func TestRoundFiguresMatchHandComputedValues(t *testing.T) {
 	require.Equal(t, []int64{2, 3}, []int64{r.Publish.Count, r.Publish.WithRecoveryWindows.Count})
 	require.InEpsilon(t, 2000, r.PublishP99Ms, 0.001)
 	require.InDelta(t, 190.0/5, r.UpdatesPerServerCPUSecond, 1e-9)
+	require.InDelta(t, 0.3, r.LowestCohortFraction, 1e-9)
+	require.InDelta(t, 4, r.GoodputMegabitsPerSecond, 1e-9)
 	require.EqualValues(t, 7, r.PeakServerRSSBytes)
 }
 
@@ -76,6 +79,31 @@ func TestWriteLatencyStartsAtScheduledTimeOrMajorityReturn(t *testing.T) {
 	require.InEpsilon(t, 30, m.lags.ComputePercentiles().P99Ms, 0.001)
 }
 
+func TestLinkAllowanceIsSubtractedFromLatencies(t *testing.T) {
+	m := &requestMeter{Report: new(Report), revocations: newLatencyRecorder(), audits: newLatencyRecorder(), lags: NewDistribution()}
+	// The first attempt succeeds while a second one is open.
+	request := history.Request{LinkAllowance: 2400 * time.Millisecond, Attempts: []history.Attempt{
+		{Received: convertMs(2500), Outcome: history.Accepted}, {Sent: convertMs(1000), Received: convertMs(2600), Outcome: history.Canceled},
+	}}
+	m.observeEvent(&history.ConsentWrite{Request: request, IsRevocation: true, Position: 1}, convertMs(60_000))
+	m.observeEvent(&history.Audit{Request: request}, convertMs(60_000))
+	require.InDelta(t, 0.1, m.MaxRecoverySeconds, 1e-9)
+	require.InEpsilon(t, 100, m.revocations.summarizeLatency().P99Ms, 0.001)
+	require.InEpsilon(t, 100, m.audits.summarizeLatency().P99Ms, 0.001)
+	require.Equal(t, 1, m.UnansweredAuditCount, "the audit has no response")
+}
+
+func TestOverloadedGeneratorIsReported(t *testing.T) {
+	r := &Report{OnTimeUpdateCount: 10}
+	r.measureGenerators(history.GeneratorCounts{DeviceConnectionCount: 17})
+	require.InDelta(t, 1.7, r.ConnectionsPerUpdate, 1e-9)
+	require.Empty(t, r.GeneratorWarnings)
+	r.measureGenerators(history.GeneratorCounts{MaxSchedulerLag: 3 * time.Second, ExhaustedDialCount: 5})
+	require.Len(t, r.GeneratorWarnings, 2)
+	require.Contains(t, r.GeneratorWarnings[0], "by up to 3s")
+	require.Contains(t, r.GeneratorWarnings[1], "for 5 dials")
+}
+
 func TestEachMissedExpectationFailsTheRun(t *testing.T) {
 	expected := workload.Expectations{
 		MinOnTimeRoundFraction: 0.9, MinIncludedUpdateFraction: 0.8, MaxPublishP99Ms: 500, MaxRevocationP99Ms: 100, MaxRecoverySeconds: 3,
@@ -90,6 +118,8 @@ func TestEachMissedExpectationFailsTheRun(t *testing.T) {
 		"revocation latency":   func(r *Report) { r.RevocationP99Ms = 101 },
 		"recovery time":        func(r *Report) { r.MaxRecoverySeconds = 3.1 },
 		"unacknowledged write": func(r *Report) { r.UnacknowledgedWriteCount = 1 },
+		"audit latency":        func(r *Report) { r.AuditP99Ms = 1 },
+		"unanswered audit":     func(r *Report) { r.UnansweredAuditCount = 1 },
 		"violation":            func(r *Report) { r.ViolationCount = 1 },
 	} {
 		r := atLimits

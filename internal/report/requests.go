@@ -54,7 +54,10 @@ func (m *requestMeter) observeEvent(event history.Event, phaseEnd history.Time) 
 	case *history.Audit:
 		// Later audits are the evidence for the checker, not load.
 		if request.Scheduled <= phaseEnd {
-			m.audits.addSample(request.GetLastAttempt().Received.Sub(request.Scheduled), m.windows.ContainsTime(request.Scheduled))
+			m.audits.addSample(request.GetLastAttempt().Received.Sub(request.Scheduled)-request.LinkAllowance, m.windows.ContainsTime(request.Scheduled))
+		}
+		if event.Response == nil {
+			m.UnansweredAuditCount++
 		}
 	case *history.CheckIn, *history.Upload:
 		for _, attempt := range request.Attempts {
@@ -71,12 +74,12 @@ func (m *requestMeter) observeWrite(write *history.ConsentWrite) {
 		m.UnacknowledgedWriteCount++
 	}
 	if write.IsRevocation && !write.IsResend {
-		m.revocations.addSample(last.Received.Sub(write.Scheduled), m.windows.ContainsTime(write.Scheduled))
+		m.revocations.addSample(last.Received.Sub(write.Scheduled)-write.LinkAllowance, m.windows.ContainsTime(write.Scheduled))
 		if write.Position != 0 {
 			m.AcknowledgedRevocationCount++
 		}
 	}
-	recoverySeconds := m.getRecoveryTime(write.Scheduled, last.Received).Seconds()
+	recoverySeconds := (m.getRecoveryTime(write.Scheduled, last.Received) - write.LinkAllowance).Seconds()
 	m.MaxRecoverySeconds = max(m.MaxRecoverySeconds, recoverySeconds)
 	for i, fault := range m.faults {
 		if fault.Start <= last.Received && write.Scheduled <= fault.End {

@@ -17,10 +17,21 @@ const (
 	minEligibleCount = 20
 )
 
+// Round is the outcome of one round. OpenSeconds counts from time 0.
+type Round struct {
+	Study            uint32  `json:"study"`
+	OpenSeconds      float64 `json:"open_seconds"`
+	SelectedCount    int     `json:"selected_count"`
+	EligibleCount    int     `json:"eligible_count"`
+	ContributorCount int     `json:"contributor_count"`
+	IsOnTime         bool    `json:"on_time"`
+}
+
 func (r *Report) measureRounds(w *workload.Workload, result *checker.Result) error {
 	run, latency := result.Run, newLatencyRecorder()
 	windows := run.ListRecoveryWindows()
 	var onTimeCount, eligibleCount, includedCount int
+	r.LowestCohortFraction = 1
 	for _, study := range run.Studies {
 		groupIndex := slices.IndexFunc(w.StudyGroups, func(group workload.StudyGroup) bool { return group.Name == study.Group })
 		if groupIndex < 0 {
@@ -31,11 +42,15 @@ func (r *Report) measureRounds(w *workload.Workload, result *checker.Result) err
 			return round.Published != 0 && round.Readable.Sub(round.Close) <= max(minOnTimeBound, group.RoundSeconds.ConvertToDuration()/20)
 		}
 		for _, round := range rounds {
+			r.countSelections(round)
+			if round.Close <= run.Phase.End {
+				r.Rounds = append(r.Rounds, Round{study.ID, round.Open.Sub(run.Phase.Start).Seconds(), round.SelectedCount, round.EligibleCount, round.ContributorCount, isOnTime(round)})
+			}
 			if round.Published != 0 && round.Close <= run.Phase.End {
 				latency.addSample(round.Readable.Sub(round.Close), windows.ContainsTime(round.Close))
 			}
 			if round.Published != 0 && round.Published <= run.Phase.End {
-				r.countVersion(round, isOnTime(round))
+				r.countVersion(round, isOnTime(round), w.DurationSeconds)
 			}
 		}
 		firstOpen := workload.Seconds(study.GroupIndex) * group.StaggerSeconds
@@ -60,12 +75,18 @@ func (r *Report) measureRounds(w *workload.Workload, result *checker.Result) err
 	return nil
 }
 
-func (r *Report) countVersion(round checker.Round, isOnTime bool) {
+func (r *Report) countSelections(round checker.Round) {
+	r.SelectedDeviceCount += round.SelectedCount
+	r.LowestCohortFraction = min(r.LowestCohortFraction, getFraction(round.FirstHalfSelectedCount, round.AttainableCount))
+}
+
+func (r *Report) countVersion(round checker.Round, isOnTime bool, phaseDuration workload.Seconds) {
 	r.PublishedVersionCount++
 	r.PublishedUpdateCount += round.ContributorCount
 	r.ExcludedUpdateCount += round.ExcludedCount
 	if isOnTime {
 		r.OnTimeUpdateCount += round.ContributorCount
+		r.GoodputMegabitsPerSecond += float64(round.TransferBytes) * 8 / 1e6 / float64(phaseDuration)
 	}
 }
 

@@ -24,6 +24,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	addLine("Updates per server CPU second", "%.0f (%s connections, scale %v)", r.UpdatesPerServerCPUSecond, r.ConnectionMode, r.Scale)
 	addLine("Versions", "%d (%.2f%% of %d expected rounds on time)", r.PublishedVersionCount, 100*r.OnTimeRoundFraction, r.ExpectedRoundCount)
 	addLine("Updates", "%d (%.2f%% of eligible), %d excluded for consent", r.PublishedUpdateCount, 100*r.IncludedUpdateFraction, r.ExcludedUpdateCount)
+	addLine("Selected devices", "%d (lowest cohort fraction %.3f)", r.SelectedDeviceCount, r.LowestCohortFraction)
+	addLine("Device traffic", "%.2f connections per update, goodput %.1f Mbit/s", r.ConnectionsPerUpdate, r.GoodputMegabitsPerSecond)
 	addLine("Revocations", "%d acknowledged", r.AcknowledgedRevocationCount)
 	addLatency("Round close to version", r.Publish)
 	addLatency("Revocation", r.Revocation)
@@ -42,6 +44,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	}
 	for _, missed := range r.MissedExpectations {
 		addLine("Missed", "%s", missed)
+	}
+	for _, warning := range r.GeneratorWarnings {
+		addLine("Warning", "%s", warning)
 	}
 	verdict := "FAIL"
 	if r.IsPassing() {

@@ -39,7 +39,7 @@ func (g *generator) runAgainstLedger(statePath string) error {
 	}
 	g.scheduleConsentEvents()
 	g.generateTraffic(func() { watcher.watchRounds(lastPosition) })
-	g.recorder.RecordEvent(&history.SkippedArrivals{Count: g.skippedCount.Load()})
+	g.recorder.RecordEvent(&history.GeneratorCounts{SkippedArrivalCount: g.skippedCount.Load()})
 	return nil
 }
 
