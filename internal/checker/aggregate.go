@@ -14,7 +14,10 @@ import (
 // updatesPerTask balances the cores against the cost of merging one partial sum per task.
 const updatesPerTask = 512
 
-type seededUpdate struct{ mandate, weight uint32 }
+type seededUpdate struct {
+	mandate    uint32
+	multiplier int64
+}
 
 // aggregate is the expected weighted sum of a version's updates.
 type aggregate struct {
@@ -45,12 +48,29 @@ func addPayload(sums []int64, payload []byte, weight int64) {
 	}
 }
 
-func isWithinNormBound(payload []byte) bool {
+// getMaxScaleExponent returns the power of two by which the round's sums are finer than the quantization step.
+func (r *round) getMaxScaleExponent() uint8 {
+	if r.terms.charge != 0 {
+		return 0
+	}
+	return uint8(r.study.config.GetMaxScaleExponent())
+}
+
+func (r *round) getMaxWeight() uint32 {
+	if r.terms.charge != 0 {
+		return 1
+	}
+	return max(1, r.study.config.GetMaxWeight())
+}
+
+func isWithinNormBound(payload []byte, scaleExponent uint8) bool {
+	// No payload reaches the bound of this exponent, and a higher one would overflow.
+	const maxEffectiveExponent = 16
 	var squareSum int64
 	for i := range len(payload) / 2 {
 		squareSum += readValue(payload, i) * readValue(payload, i)
 	}
-	return squareSum <= history.MaxNorm*history.MaxNorm
+	return squareSum <= history.MaxNorm*history.MaxNorm<<(2*min(scaleExponent, maxEffectiveExponent))
 }
 
 func (v *version) allocateSums(isComplete bool) {
@@ -63,6 +83,7 @@ func (v *version) allocateSums(isComplete bool) {
 
 // addIncludedUpdate is called once for each update in the manifest of v.
 func (c *checker) addIncludedUpdate(v *version, upload *history.Upload) {
+	multiplier := int64(upload.Weight) << (v.round.getMaxScaleExponent() - upload.ScaleExponent)
 	if c.run.RecordedUpdates {
 		if v.sums == nil {
 			v.allocateSums(v.round.parentVersion == 0)
@@ -70,9 +91,9 @@ func (c *checker) addIncludedUpdate(v *version, upload *history.Upload) {
 		if upload.HasAllValues != v.isComplete || len(upload.Values) != 2*len(v.sums) {
 			return // The update count then shows that evidence is missing.
 		}
-		addPayload(v.sums, upload.Values, int64(upload.Weight))
+		addPayload(v.sums, upload.Values, multiplier)
 	} else {
-		v.seededUpdates = append(v.seededUpdates, seededUpdate{upload.Mandate, upload.Weight})
+		v.seededUpdates = append(v.seededUpdates, seededUpdate{upload.Mandate, multiplier})
 	}
 	v.weightSum += uint64(upload.Weight)
 	v.updateCount++
@@ -119,11 +140,11 @@ func sumSeededUpdates(seed uint64, v *version, updates []seededUpdate) []int64 {
 		update := history.NewSeededUpdate(seed, s.id, r.number, included.mandate, s.parameterCount)
 		if v.isComplete {
 			update.FillPayload(payload)
-			addPayload(sums, payload, int64(included.weight))
+			addPayload(sums, payload, included.multiplier)
 			continue
 		}
 		for i, coordinate := range coordinates {
-			sums[i] += int64(included.weight) * int64(update.GetValue(coordinate))
+			sums[i] += included.multiplier * int64(update.GetValue(coordinate))
 		}
 	}
 	return sums

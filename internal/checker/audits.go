@@ -93,7 +93,23 @@ func (c *checker) findAuditDifference(actual *fedfencev1.GetAuditResponse, obser
 	if actual.GetNotice() == "" {
 		return "has no notice of what revocation does"
 	}
-	return findContributionDifference(actual, contributions)
+	return cmp.Or(findContributionDifference(actual, contributions), findSpentDifference(actual, contributions))
+}
+
+func findSpentDifference(actual *fedfencev1.GetAuditResponse, contributions []*fedfencev1.Contribution) string {
+	differences := make(map[uint32]uint64)
+	for _, contribution := range contributions {
+		differences[contribution.GetMandate().GetStudyId()] += contribution.GetCharge()
+	}
+	for _, listed := range actual.GetStudies() {
+		differences[listed.GetStudyId()] -= listed.GetSpent()
+	}
+	for studyID, difference := range differences {
+		if difference != 0 {
+			return fmt.Sprintf("omits or misstates the privacy budget spent in study %d", studyID)
+		}
+	}
+	return ""
 }
 
 func findContributionDifference(actual *fedfencev1.GetAuditResponse, expected []*fedfencev1.Contribution) string {
@@ -119,7 +135,7 @@ func (c *checker) listContributions(ref mandateRef, through position) []*fedfenc
 			contributions = append(contributions, &fedfencev1.Contribution{
 				Mandate: &fedfencev1.MandateRef{StudyId: ref.study, Index: ref.index}, Version: v.number,
 				PinnedPosition: uint64(r.endPosition), PublishTimeMs: r.endTimeMs,
-				Compensation: r.scope.GetCompensation(), Currency: r.scope.GetCurrency(),
+				Compensation: r.terms.scope.GetCompensation(), Currency: r.terms.scope.GetCurrency(), Charge: r.terms.charge,
 			})
 		}
 	}

@@ -3,7 +3,7 @@
 // with its own arithmetic, so it shares neither with the servers.
 //
 // Each section of the history is read once. Memory is about 40 bytes per ledger
-// record, 56 per mandate, 40 per patient and 8 per included update. Evidence that
+// record, 64 per mandate, 40 per patient and 8 per included update. Evidence that
 // is missing violates the invariant that needs it.
 package checker
 
@@ -31,6 +31,7 @@ type checker struct {
 	// uncertainties holds the clock uncertainty of each shard.
 	uncertainties []time.Duration
 	ledger        *ledger
+	noise         noiseMeter
 
 	// unacknowledgedWrites holds the fingerprints of writes with an unknown outcome, and when each was sent.
 	unacknowledgedWrites map[uint64]sendTime
@@ -55,6 +56,7 @@ func CheckHistory(h *history.History) (*Result, error) {
 		return nil, err
 	}
 	studies := c.declareStudies()
+	c.assignNoiseSeeds()
 	for _, section := range []history.Section{history.ControlSection, history.DeviceSection} {
 		if err := h.ScanEvents(section, c.observeEvent); err != nil {
 			return nil, err
@@ -67,6 +69,7 @@ func CheckHistory(h *history.History) (*Result, error) {
 		return nil, err
 	}
 
+	c.checkNoiseScale()
 	c.checkWritesWereSent()
 	c.checkWriteOrder()
 	unfencedCount := c.checkFences(studies)

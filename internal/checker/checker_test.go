@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/history"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -17,9 +18,19 @@ func TestCorrectHistoryPasses(t *testing.T) {
 	require.Equal(t, []Round{{
 		Open: history.ConvertLedgerTime(openMs), Close: history.ConvertLedgerTime(closeMs), Published: history.ConvertLedgerTime(publishMs),
 		Readable: history.ConvertLedgerTime(readMs + 1), WasReachable: true,
-		SelectedCount: 4, FirstHalfSelectedCount: 4, TransferBytes: 2200,
+		AttainableCount: 4, SelectedCount: 4, FirstHalfSelectedCount: 4, TransferBytes: 2200,
 		ContributorCount: 3, EligibleCount: 3, IncludedEligibleCount: 3, ExcludedCount: 1,
 	}}, result.Rounds[1])
+}
+
+func useScaledUpdatesWithoutPrivacy(b *behavior) {
+	b.terms.Privacy, b.signedTerms, b.scaleExponent = protocol.Privacy{}, b.terms, 2
+}
+
+func TestScaledUpdatesWithoutPrivacyPass(t *testing.T) {
+	b := newCorrectBehavior()
+	useScaledUpdatesWithoutPrivacy(&b)
+	require.Empty(t, newFixture(t, b).checkEvents().Violations)
 }
 
 func TestEachFaultIsCaught(t *testing.T) {
@@ -49,7 +60,7 @@ func TestEachFaultIsCaught(t *testing.T) {
 		}, WriteOrder, "acknowledged at position 11, is not at that position"},
 		"reordered writes": {nil, func(f *fixture) {
 			listEvents[*history.ConsentWrite](f)[0].Request = newRequest("ledger-0", 500)
-		}, WriteOrder, "before the write at position 3 was sent"},
+		}, WriteOrder, "before the write at position 4 was sent"},
 		"audit without a contribution": {nil, func(f *fixture) {
 			getLastEvent[*history.Audit](f).Response.Contributions = nil
 		}, AuditAccuracy, "lists 0 contributions, but the manifests have 1"},
@@ -59,6 +70,7 @@ func TestEachFaultIsCaught(t *testing.T) {
 		"stale audit": {nil, func(f *fixture) {
 			audit := getLastEvent[*history.Audit](f).Response
 			audit.Position, audit.Contributions, audit.Mandates[0].ContributionCount, audit.Mandates[0].Earned = audit.GetPosition()-1, nil, 0, 0
+			audit.Studies[0].Spent = 0
 		}, AuditAccuracy, "after a client learned of the record"},
 		"version after a read that followed the revocation": {includeRevoked, func(f *fixture) {
 			f.addAcknowledgement(&history.VersionRead{Request: newRequest("ledger-1", revokeMs+100), Study: 1, IsHead: true, Version: listEvents[*history.VersionRead](f)[0].Version})
@@ -98,6 +110,46 @@ func TestEachFaultIsCaught(t *testing.T) {
 			attempt := &listEvents[*history.CheckIn](f)[0].Attempts[0]
 			attempt.Sent, attempt.Received, attempt.Outcome = history.ConvertLedgerTime(readMs), history.ConvertLedgerTime(readMs), history.NoAnswer
 		}, CohortSelection, "selected 3 devices"},
+		"cohort left unfilled in a run without a cohort rule": {nil, func(f *fixture) {
+			f.cohortRule = nil
+			refuse(&getLastEvent[*history.CheckIn](f).Request, history.Refused)
+		}, CohortSelection, "selected 3 devices, with cohort_size 4 and 4 covered check-ins"},
+		"covered patient never invited": {nil, func(f *fixture) { f.removeEvent(getLastEvent[*history.CheckIn](f)) }, CohortSelection, "3 in all, with cohort_size 4, supply 4"},
+		"selection in the second half": {nil, func(f *fixture) {
+			getLastEvent[*history.CheckIn](f).Attempts[0].Received = history.ConvertLedgerTime((openMs+closeMs)/2 + 1)
+		}, CohortSelection, "3 devices in its first half and 4 in all"},
+		"cohort exceeded":     {nil, func(f *fixture) { f.records[0].GetCommand().GetCreateStudy().Config.CohortSize = 2 }, CohortSelection, "expected at most 3"},
+		"model without noise": {func(b *behavior) { b.omitsNoise = true }, nil, ExactAggregate, "and noise in 100 of 100"},
+		"noise without a seed": {nil, func(f *fixture) {
+			for _, seed := range listEvents[*history.NoiseSeed](f) {
+				f.removeEvent(seed)
+			}
+		}, ExactAggregate, "no noise seed"},
+		"noise of another round": {nil, func(f *fixture) {
+			f.publishAfterRegrant()
+			f.addAcknowledgement(&history.NoiseSeed{Study: 1, Round: 2, Seed: noiseSeed})
+		}, ExactAggregate, "has the noise seed of round 1"},
+		"update summed at another scale": {useScaledUpdatesWithoutPrivacy, func(f *fixture) {
+			listEvents[*history.Upload](f)[0].ScaleExponent++
+		}, ExactAggregate, "differs from the aggregate"},
+		"scaled update in a private study":              {nil, func(f *fixture) { listEvents[*history.Upload](f)[0].ScaleExponent++ }, ManifestValidity, "accepted the invalid update"},
+		"version without a charge":                      {nil, func(f *fixture) { f.records[len(f.records)-1].GetCommand().GetPublish().Charge = 0 }, Coverage, "has charge 0"},
+		"too few contributors":                          {func(b *behavior) { b.manifest, b.summed = []uint32{1}, []uint32{1} }, nil, Coverage, "and 1 contributors"},
+		"contribution limit exceeded through a regrant": {nil, (*fixture).publishAfterRegrant, ContributionLimit, "patient of mandate 0 is in 2 versions"},
+		"budget exceeded through a regrant":             {nil, (*fixture).publishAfterRegrant, Coverage, "mandate 4, which has exhausted its privacy budget"},
+		"audit with a wrong spent budget":               {nil, func(f *fixture) { getLastEvent[*history.Audit](f).Response.Studies = nil }, AuditAccuracy, "budget spent in study 1"},
+		"signature of other terms":                      {func(b *behavior) { b.signedTerms.Texts[0].Title = "Other" }, nil, Coverage, "signs neither"},
+		"amendment without new signatures": {func(b *behavior) {
+			b.beforeOpen = func(f *fixture) {
+				amended := newTerms()
+				amended.Texts[0].Description = "Licensed to insurers."
+				f.commitCommand(openMs, &fedfencev1.Command{Kind: &fedfencev1.Command_AmendTerms{AmendTerms: &fedfencev1.AmendTerms{StudyId: 1, Terms: f.encodeTerms(amended)}}})
+				f.commitReview(openMs, fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, amended)
+			}
+		}, nil, Coverage, "signs neither"},
+		"round of a suspended study": {func(b *behavior) {
+			b.beforeOpen = func(f *fixture) { f.commitReview(openMs, fedfencev1.ReviewDecision_REVIEW_DECISION_SUSPEND, b.terms) }
+		}, nil, Coverage, "suspended or not approved"},
 		"no version": {nil, func(f *fixture) { f.removeEvent(getLastEvent[*history.LedgerRecord](f)) }, Progress, "published no version"},
 	} {
 		t.Run(name, func(t *testing.T) {

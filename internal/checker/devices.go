@@ -70,7 +70,7 @@ func (c *checker) observeUpload(shard *history.Shard, upload *history.Upload) {
 		return // The check-in that selected the device is the violation.
 	}
 	acceptance, isAccepted := upload.FindAccepted()
-	if !isValidUpload(r.study, upload) {
+	if !isValidUpload(r, upload) {
 		r.invalid.Add(upload.Mandate)
 		if isAccepted {
 			c.addViolation(ManifestValidity, "%s accepted the invalid update of mandate %d in %v", acceptance.Server, upload.Mandate, r)
@@ -98,11 +98,11 @@ func (c *checker) observeUpload(shard *history.Shard, upload *history.Upload) {
 }
 
 // isValidUpload does not rely on the generator's label where the history allows a check.
-func isValidUpload(s *study, upload *history.Upload) bool {
-	if upload.Validity != history.Valid || upload.Weight < 1 || upload.Weight > max(1, s.config.GetMaxWeight()) {
+func isValidUpload(r *round, upload *history.Upload) bool {
+	if upload.Validity != history.Valid || upload.Weight < 1 || upload.Weight > r.getMaxWeight() || upload.ScaleExponent > r.getMaxScaleExponent() {
 		return false
 	}
-	return !upload.HasAllValues || (len(upload.Values) == 2*s.parameterCount && isWithinNormBound(upload.Values))
+	return !upload.HasAllValues || (len(upload.Values) == 2*r.study.parameterCount && isWithinNormBound(upload.Values, upload.ScaleExponent))
 }
 
 // checkContributors checks that each update in the manifest of a published round is valid and from a selected device.

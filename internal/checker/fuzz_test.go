@@ -23,6 +23,9 @@ func FuzzParsePayload(f *testing.F) {
 	revocation, err := (&protocol.Revocation{Study: 2}).Marshal()
 	require.NoError(f, err)
 	f.Add(grant)
+	grant, err = (&protocol.Grant{Study: 1, TermsHash: protocol.Hash{1}, Scope: scope, ExpiryMs: 1, DeviceKeys: []protocol.PublicKey{key.PublicKey()}}).Marshal()
+	require.NoError(f, err)
+	f.Add(grant)
 	f.Add(revocation)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		table := &scopeTable{indexes: make(map[string]uint32)}
@@ -33,8 +36,8 @@ func FuzzParsePayload(f *testing.F) {
 		switch expected := payload.(type) {
 		case *protocol.Grant:
 			require.True(t, isGrant && !isRevocation)
-			require.Equal(t, []any{expected.Patient, expected.KeyGeneration, expected.Study, expected.PreviousPosition, uint64(expected.ExpiryMs)},
-				[]any{actualGrant.patient, actualGrant.keyGeneration, actualGrant.study, actualGrant.previousPosition, actualGrant.expiryMs})
+			require.Equal(t, []any{expected.Patient, expected.KeyGeneration, expected.Study, expected.PreviousPosition, expected.TermsHash, uint64(expected.ExpiryMs)},
+				[]any{actualGrant.patient, actualGrant.keyGeneration, actualGrant.study, actualGrant.previousPosition, actualGrant.termsHash, actualGrant.expiryMs})
 			require.True(t, proto.Equal(consent.ConvertScopeToProto(expected.Scope), table.scopes[actualGrant.scopeIndex]))
 		case *protocol.Revocation:
 			require.True(t, isRevocation && !isGrant)

@@ -60,6 +60,8 @@ type mandate struct {
 	// memberIndex is the patient's index in study.members.
 	memberIndex uint32
 	scopeIndex  uint32
+	// signsTerms is set if the grant signs the study's terms at its position, or wider ones.
+	signsTerms bool
 }
 
 type mandateRef struct{ study, index uint32 }
@@ -180,7 +182,7 @@ func (l *ledger) applyGrant(record *fedfencev1.Record, data []byte) {
 	}
 	s.mandates = append(s.mandates, mandate{
 		expiryMs: int64(grant.expiryMs), grantPosition: at, scopeIndex: grant.scopeIndex,
-		memberIndex: l.registerMember(s, signer, history.GetPatientKey(grant.patient)),
+		memberIndex: l.registerMember(s, signer, history.GetPatientKey(grant.patient)), signsTerms: s.isSignable(grant.termsHash),
 	})
 	l.appendConsentEntry(record, grant.patient, signer,
 		entry{kind: grantEntry, fingerprint: computeFingerprint(sha256.Sum256(data)), study: s.id, mandateIndex: index})

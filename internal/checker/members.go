@@ -1,6 +1,10 @@
 package checker
 
-import "github.com/vuong-health-commons/fedfence/internal/history"
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/vuong-health-commons/fedfence/internal/history"
+)
 
 // member is a patient who has ever granted a mandate for a study. It outlives regrants and key rotations.
 type member struct {
@@ -19,6 +23,16 @@ func (l *ledger) registerMember(s *study, signer patient, key history.PatientKey
 	}
 	s.members = append(s.members, member{key: key})
 	return uint32(len(s.members) - 1)
+}
+
+func (s *study) findExhaustedMembers() *roaring.Bitmap {
+	exhausted := roaring.New()
+	for index, m := range s.members {
+		if s.terms.charge > 0 && m.spent+s.terms.charge > s.terms.budget {
+			exhausted.AddInt(index)
+		}
+	}
+	return exhausted
 }
 
 // checkContributionLimit takes the limit from the run's declaration, not from the terms in the ledger.

@@ -108,7 +108,6 @@ func (c *checker) observeModel(read *history.ModelRead) {
 }
 
 func (c *checker) checkAggregate(v *version, parent, child *model) {
-	s := v.round.study
 	switch contributorCount := v.manifest.GetCardinality(); {
 	case contributorCount == 0 || v.updateCount != contributorCount:
 		c.addViolation(ExactAggregate, "%v has %d contributors, but the history has the valid updates of %d", v, contributorCount, v.updateCount)
@@ -120,8 +119,21 @@ func (c *checker) checkAggregate(v *version, parent, child *model) {
 		c.addViolation(ExactAggregate, "%v has a safetensors header that differs from its parent's", v)
 		return
 	}
+	difference := "cannot be checked: the history has no noise seed of its round"
+	for _, noise := range listNoiseVectors(v.round) {
+		if difference = c.findModelDifference(v, parent, child, noise); difference == "" {
+			c.noise.addNoise(noise, v.round.terms.charge)
+			return
+		}
+	}
+	c.addViolation(ExactAggregate, "%v %s", v, difference)
+}
+
+// findModelDifference describes how child differs from the aggregate of v and noise, or returns "".
+func (c *checker) findModelDifference(v *version, parent, child *model, noise []int64) string {
+	s := v.round.study
 	sampled := history.SampleCoordinates(c.run.Seed, s.id, v.round.number, s.parameterCount)
-	step := s.config.GetClipNorm() / history.MaxNorm
+	step := math.Ldexp(s.config.GetClipNorm()/history.MaxNorm, -int(v.round.getMaxScaleExponent()))
 	mismatchCount, firstMismatch := 0, 0
 	for i, sum := range v.sums {
 		coordinate := i
@@ -129,15 +141,15 @@ func (c *checker) checkAggregate(v *version, parent, child *model) {
 			coordinate = sampled[i]
 		}
 		// Each explicit conversion rounds, which forbids a fused multiply-add.
-		mean := float64(float64(float64(sum)*step) / float64(v.weightSum))
+		mean := float64(float64(float64(sum+noise[coordinate])*step) / float64(v.weightSum))
 		if !s.isOptimizerStep(parent, child, coordinate, mean) {
 			if mismatchCount++; mismatchCount == 1 {
 				firstMismatch = coordinate
 			}
 		}
 	}
-	if mismatchCount > 0 {
-		c.addViolation(ExactAggregate, "%v differs from the aggregate of its manifest in %d of %d checked coordinates, first in coordinate %d",
-			v, mismatchCount, len(v.sums), firstMismatch)
+	if mismatchCount == 0 {
+		return ""
 	}
+	return fmt.Sprintf("differs from the aggregate of its manifest and noise in %d of %d checked coordinates, first in coordinate %d", mismatchCount, len(v.sums), firstMismatch)
 }

@@ -18,8 +18,10 @@ type consentPayload struct {
 	study         uint32
 	// The remaining fields are set for a grant.
 	previousPosition uint64
-	scopeIndex       uint32
-	expiryMs         uint64
+	// termsHash is zero in grant format 1.
+	termsHash  protocol.Hash
+	scopeIndex uint32
+	expiryMs   uint64
 }
 
 // computeFingerprint shortens a write ID. Fingerprints are compared at one
@@ -55,8 +57,12 @@ type scopeTable struct {
 
 // parseGrant ignores the device keys.
 func (t *scopeTable) parseGrant(in cryptobyte.String) (payload consentPayload, ok bool) {
-	ok = readHeader(&in, "fedfence/grant/1", &payload) && in.ReadUint64(&payload.previousPosition) &&
-		t.readScope(&in, &payload.scopeIndex) && in.ReadUint64(&payload.expiryMs)
+	start := in
+	if ok = readHeader(&in, "fedfence/grant/1", &payload) && in.ReadUint64(&payload.previousPosition); !ok {
+		in = start
+		ok = readHeader(&in, "fedfence/grant/2", &payload) && in.ReadUint64(&payload.previousPosition) && in.CopyBytes(payload.termsHash[:])
+	}
+	ok = ok && t.readScope(&in, &payload.scopeIndex) && in.ReadUint64(&payload.expiryMs)
 	return payload, ok
 }
 

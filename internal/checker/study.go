@@ -7,6 +7,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/privacy"
 )
 
 type study struct {
@@ -14,11 +15,11 @@ type study struct {
 	isDeclared     bool
 	config         *fedfencev1.RoundConfig
 	parameterCount int
-	termsVersion   uint32
-	scope          *fedfencev1.Scope
-	epoch          uint64
-	mandates       []mandate
-	members        []member
+	title          string
+	studyReview
+	epoch    uint64
+	mandates []mandate
+	members  []member
 	// maxContributions is history.Study.MaxContributions.
 	maxContributions uint32
 	// rounds holds round n at index n-1.
@@ -34,8 +35,7 @@ type study struct {
 type round struct {
 	study         *study
 	number        uint64
-	termsVersion  uint32
-	scope         *fedfencev1.Scope
+	terms         *terms
 	parentVersion uint64
 	openPosition  position
 	openTimeMs    int64
@@ -46,6 +46,9 @@ type round struct {
 	version *version
 	// permittedScopes caches isPermitted by scope index.
 	permittedScopes map[uint32]bool
+	// exhaustedMembers holds the indexes of the members whose budget does not allow the round's charge.
+	exhaustedMembers *roaring.Bitmap
+	noiseSeeds       []privacy.Seed
 	// memberCount is the length of study.members at the open position.
 	memberCount int
 	// attainableCount is the smaller of the cohort size and the supply, if isSupplyKnown.
@@ -107,7 +110,7 @@ func (l *ledger) findCoverageGap(r *round, index uint32, at position, timeMs int
 	m := &r.study.mandates[index]
 	permitted, isCached := r.permittedScopes[m.scopeIndex]
 	if !isCached {
-		permitted = isPermitted(l.scopes[m.scopeIndex], r.scope)
+		permitted = isPermitted(l.scopes[m.scopeIndex], r.terms.scope)
 		r.permittedScopes[m.scopeIndex] = permitted
 	}
 	switch {
@@ -119,6 +122,10 @@ func (l *ledger) findCoverageGap(r *round, index uint32, at position, timeMs int
 		return "has expired"
 	case !permitted:
 		return "does not permit the round's terms"
+	case !m.signsTerms || m.grantPosition < r.terms.consentPosition:
+		return "signs neither the round's terms nor wider ones"
+	case r.exhaustedMembers.Contains(m.memberIndex):
+		return "has exhausted its privacy budget"
 	}
 	return ""
 }
@@ -126,10 +133,14 @@ func (l *ledger) findCoverageGap(r *round, index uint32, at position, timeMs int
 func (l *ledger) applyStudyRecord(record *fedfencev1.Record) {
 	switch command := record.GetCommand().GetKind().(type) {
 	case *fedfencev1.Command_CreateStudy:
-		l.applyCreateStudy(record.GetStudyId(), command.CreateStudy)
+		l.applyCreateStudy(record, command.CreateStudy)
 	case *fedfencev1.Command_AmendTerms:
 		if s := l.requireStudy(command.AmendTerms.GetStudyId()); s != nil {
-			s.termsVersion, s.scope = s.termsVersion+1, command.AmendTerms.GetTerms().GetScope()
+			l.submitTerms(s, record, command.AmendTerms.GetTerms())
+		}
+	case *fedfencev1.Command_Review:
+		if s := l.requireStudy(command.Review.GetStudyId()); s != nil {
+			l.applyReview(s, command.Review)
 		}
 	case *fedfencev1.Command_AcquireEpoch:
 		if s := l.requireStudy(command.AcquireEpoch.GetStudyId()); s != nil {
@@ -152,8 +163,9 @@ func (l *ledger) requireStudy(id uint32) *study {
 	return s
 }
 
-func (l *ledger) applyCreateStudy(id uint32, create *fedfencev1.CreateStudy) {
+func (l *ledger) applyCreateStudy(record *fedfencev1.Record, create *fedfencev1.CreateStudy) {
 	const maxParameterCount = 1 << 24
+	id := record.GetStudyId()
 	if count := create.GetParameterCount(); int(id) != len(l.studies)+1 || count == 0 || count > maxParameterCount {
 		l.addViolation(VersionChain, "record at position %d creates study %d with %d parameters, expected study %d with 1 to %d",
 			l.getLastPosition(), id, count, len(l.studies)+1, maxParameterCount)
@@ -161,8 +173,9 @@ func (l *ledger) applyCreateStudy(id uint32, create *fedfencev1.CreateStudy) {
 	}
 	s := &study{
 		id: id, config: create.GetConfig(), parameterCount: int(create.GetParameterCount()),
-		termsVersion: 1, scope: create.GetTerms().GetScope(),
+		title: create.GetTitle(),
 	}
+	l.submitTerms(s, record, create.GetTerms())
 	s.appendVersion(&version{modelHash: create.GetModelHash(), manifest: roaring.New()})
 	l.studies = append(l.studies, s)
 }
@@ -193,10 +206,14 @@ func (l *ledger) applyOpenRound(open *fedfencev1.OpenRound) {
 			l.getLastPosition(), open.GetRound(), s.id, lastNumber+1)
 		return
 	}
+	if s.terms == nil || s.isSuspended {
+		l.addViolation(Coverage, "record at position %d opens a round of study %d, which is suspended or not approved", l.getLastPosition(), s.id)
+		return
+	}
 	s.rounds = append(s.rounds, &round{
-		study: s, number: open.GetRound(), termsVersion: s.termsVersion, scope: s.scope, parentVersion: uint64(len(s.versions) - 1),
+		study: s, number: open.GetRound(), terms: s.terms, parentVersion: uint64(len(s.versions) - 1),
 		openPosition: l.getLastPosition(), openTimeMs: l.timeMs, endPosition: maxPosition, permittedScopes: make(map[uint32]bool),
-		memberCount: len(s.members),
+		memberCount: len(s.members), exhaustedMembers: s.findExhaustedMembers(),
 	})
 }
 
@@ -226,6 +243,10 @@ func (l *ledger) applyPublish(publish *fedfencev1.Publish, publisher string) {
 	var err error
 	if v.manifest, err = parseManifest(publish.GetManifest()); err != nil {
 		l.addViolation(ManifestValidity, "%v: %v", v, err)
+	}
+	if count := v.manifest.GetCardinality(); publish.GetCharge() != r.terms.charge || count < uint64(r.terms.minContributorCount) {
+		l.addViolation(Coverage, "%v has charge %d and %d contributors, but its terms require %d and at least %d",
+			v, publish.GetCharge(), count, r.terms.charge, r.terms.minContributorCount)
 	}
 	l.checkManifestConsent(v)
 }
@@ -265,5 +286,6 @@ func (l *ledger) checkManifestConsent(v *version) {
 			l.addViolation(ManifestValidity, "%v includes the patient of mandate %d twice", v, index)
 		}
 		r.study.members[memberIndex].contributionCount++
+		r.study.members[memberIndex].spent += r.terms.charge
 	}
 }

@@ -83,8 +83,8 @@ func findVersionDifference(s *study, expected *version, read *history.VersionRea
 	switch {
 	case !bytes.Equal(actual.GetParentModelHash(), s.versions[expected.number-1].modelHash):
 		return "parent model hash"
-	case actual.GetRound() != r.number || actual.GetTermsVersion() != r.termsVersion:
-		return "round or terms version"
+	case actual.GetRound() != r.number || actual.GetTermsVersion() != r.terms.version || actual.GetCharge() != r.terms.charge:
+		return "round, terms version or charge"
 	case actual.GetOpenPosition() != uint64(r.openPosition) || actual.GetPinnedPosition() != uint64(r.endPosition):
 		return "position"
 	case actual.GetPublishTimeMs() != r.endTimeMs:

@@ -255,3 +255,14 @@ func (c *Cluster) GetMetricsAddress(name string) string {
 	}
 	return node.metricsAddress
 }
+
+// ListNoiseSeedFiles returns the files in which the aggregators of a benchmark cluster have stored noise seeds.
+func (c *Cluster) ListNoiseSeedFiles() (paths []string) {
+	for _, name := range c.ListNodes(pki.RoleAggregator) {
+		path := filepath.Join(provision.GetNodePath(c.Directory, name), "noise-seeds.txt")
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}

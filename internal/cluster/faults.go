@@ -62,6 +62,15 @@ func (c *Cluster) RestartWithClockOffset(name string, offset time.Duration) erro
 	})
 }
 
+// UpgradeNode terminates a node, and starts it from another binary, which later restarts keep.
+func (c *Cluster) UpgradeNode(name, executable string) error {
+	return c.runOperation("upgrade", name, func(s *supervisor) error {
+		s.stopProcess(syscall.SIGTERM)
+		s.executable = executable
+		return s.startProcess()
+	})
+}
+
 // PauseNode stops a node with SIGSTOP.
 func (c *Cluster) PauseNode(name string) error {
 	return c.signalNode("pause", name, (*process).pauseProcess)

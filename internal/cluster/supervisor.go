@@ -41,6 +41,7 @@ type supervisor struct {
 
 	// operationMutex serializes starts, signals and changes to the data directory.
 	operationMutex sync.Mutex
+	executable     string
 	clockOffset    time.Duration
 	restartDelay   time.Duration
 	// operationCount lets a pending automatic restart detect that it was superseded.
@@ -89,7 +90,7 @@ func (s *supervisor) newCommand() *exec.Cmd {
 	if s.role == pki.RoleAggregator {
 		roleArguments = options.AggregatorArguments
 	}
-	command := exec.Command(options.Executable, slices.Concat(arguments, s.routeArguments, roleArguments)...)
+	command := exec.Command(cmp.Or(s.executable, options.Executable), slices.Concat(arguments, s.routeArguments, roleArguments)...)
 	command.Env = append(os.Environ(), options.Environment...)
 	if options.GOMAXPROCS > 0 {
 		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(options.GOMAXPROCS))

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,11 +23,14 @@ const (
 	auditSampleSize = 200
 	// concurrency bounds the studies, or the audits, that are read at once.
 	concurrency = 16
+	// progressTimeout ends a collection in which no reply has arrived for that long.
+	progressTimeout = 30 * time.Second
 )
 
 type collector struct {
-	recorder *history.Recorder
-	auditor  *client.Client
+	recorder      *history.Recorder
+	auditor       *client.Client
+	progressTimer *time.Timer
 	// headVersions holds the number of versions that the export shows for each study.
 	headVersions       map[uint32]uint64
 	granters, revokers sample
@@ -50,6 +54,10 @@ func (s *sample) offerWrite(write *fedfencev1.SignedPayload) {
 // auditor role, every replica must be running, and the run's traffic must have ended.
 func RecordStudies(ctx context.Context, recorder *history.Recorder, auditor *client.Client, studyIDs []uint32) error {
 	c := &collector{recorder: recorder, auditor: auditor, headVersions: make(map[uint32]uint64)}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c.progressTimer = time.AfterFunc(progressTimeout, func() { cancel(fmt.Errorf("no replica has replied for %v", progressTimeout)) })
+	defer c.progressTimer.Stop()
 	position, err := c.exportRecords(ctx, 0)
 	if err != nil {
 		return err
@@ -74,10 +82,15 @@ func RecordStudies(ctx context.Context, recorder *history.Recorder, auditor *cli
 	return reads.Wait()
 }
 
+func (c *collector) recordReply(event history.Event) {
+	c.progressTimer.Reset(progressTimeout)
+	c.recorder.RecordEvent(event)
+}
+
 // exportRecords returns the position of the last record.
 func (c *collector) exportRecords(ctx context.Context, position uint64) (uint64, error) {
 	err := c.auditor.ExportRecords(ctx, position, func(record *fedfencev1.Record) error {
-		c.recorder.RecordEvent(&history.LedgerRecord{Record: record})
+		c.recordReply(&history.LedgerRecord{Record: record})
 		position = record.GetPosition()
 		switch command := record.GetCommand().GetKind().(type) {
 		case *fedfencev1.Command_Grant:
@@ -111,7 +124,7 @@ func (c *collector) readAudit(ctx context.Context, write *fedfencev1.SignedPaylo
 	if audit.Response, err = c.auditor.GetPatientAudit(ctx, audit.Patient, StartRequest(&audit.Request)); err != nil {
 		return fmt.Errorf("read audit: %w", err)
 	}
-	c.recorder.RecordEvent(audit)
+	c.recordReply(audit)
 	return nil
 }
 
@@ -131,7 +144,7 @@ func (c *collector) readVersion(ctx context.Context, replicaName string, studyID
 	if read.Version, err = c.auditor.GetVersion(ctx, studyID, number, client.OnlyAt(replicaName), StartRequest(&read.Request)); err != nil {
 		return err
 	}
-	c.recorder.RecordEvent(read)
+	c.recordReply(read)
 	response, err := c.auditor.GetModel(ctx, studyID, number, client.OnlyAt(replicaName))
 	if err != nil {
 		return err
@@ -140,6 +153,6 @@ func (c *collector) readVersion(ctx context.Context, replicaName string, studyID
 	if keepModel {
 		model.Model = response.GetModel()
 	}
-	c.recorder.RecordEvent(model)
+	c.recordReply(model)
 	return nil
 }
