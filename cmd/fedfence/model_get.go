@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/durable"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
 )
 
 type modelRecord struct {
@@ -30,12 +32,14 @@ type modelRecord struct {
 	TotalWeight      uint64   `json:"total_weight"`
 	Manifest         []uint32 `json:"manifest"`
 	File             userText `json:"file"`
+	// FileHash differs from ModelHash if the optimizer state was removed.
+	FileHash string `json:"file_hash"`
 }
 
 func newModelGetCommand() *cobra.Command {
 	var number uint64
 	var outputPath string
-	var force bool
+	var force, keepsOptimizerState bool
 	cmd := &cobra.Command{
 		Use:   "get STUDY",
 		Short: "Save a version's safetensors file, checked against its hash in the ledger",
@@ -45,7 +49,7 @@ func newModelGetCommand() *cobra.Command {
 				number = client.HeadVersion
 			}
 			return runWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) error {
-				record, model, err := downloadModel(ctx, exchange, arguments[0], number)
+				record, model, err := downloadModel(ctx, exchange, arguments[0], number, keepsOptimizerState)
 				if err != nil {
 					return err
 				}
@@ -55,18 +59,22 @@ func newModelGetCommand() *cobra.Command {
 				}
 				return printResult(cmd, record, func(writer io.Writer) {
 					fmt.Fprintf(writer, "File:\t%s\nVersion:\t%d\nSHA-256:\t%s\nPinned position:\t%d\nContributors:\t%d\n",
-						record.File, record.Version, record.ModelHash, record.PinnedPosition, record.ContributorCount)
+						record.File, record.Version, record.FileHash, record.PinnedPosition, record.ContributorCount)
+					if record.FileHash != record.ModelHash {
+						fmt.Fprintf(writer, "Hash in the ledger:\t%s (of the file that --optimizer-state saves)\n", record.ModelHash)
+					}
 				})
 			})
 		},
 	}
 	cmd.Flags().Uint64Var(&number, "version", 0, "version `number`; 0 is the initial model (default: the latest)")
 	cmd.Flags().StringVarP(&outputPath, "output", "o", "", "output `file` (default: STUDY-vVERSION.safetensors)")
+	cmd.Flags().BoolVar(&keepsOptimizerState, "optimizer-state", false, "keep the tensor "+tensor.OptimizerStateTensor+" of a fedadam study")
 	cmd.Flags().BoolVar(&force, "force", false, "replace an output file that has other content")
 	return cmd
 }
 
-func downloadModel(ctx context.Context, exchange *client.Client, nameOrID string, number uint64) (modelRecord, []byte, error) {
+func downloadModel(ctx context.Context, exchange *client.Client, nameOrID string, number uint64, keepsOptimizerState bool) (modelRecord, []byte, error) {
 	study, err := exchange.FindStudy(ctx, nameOrID)
 	if err != nil {
 		return modelRecord{}, nil, err
@@ -86,13 +94,18 @@ func downloadModel(ctx context.Context, exchange *client.Client, nameOrID string
 	if !bytes.Equal(model.GetModelHash(), version.GetModelHash()) {
 		return modelRecord{}, nil, fmt.Errorf("model has hash %x, but version %d records %x", model.GetModelHash(), version.GetNumber(), version.GetModelHash())
 	}
+	file := model.GetModel()
+	// A version of a study from cluster version 1 must still equal the file that was saved then.
+	if !keepsOptimizerState && study.GetConfig().GetMaxScaleExponent() > 0 {
+		file = tensor.RemoveOptimizerState(file)
+	}
 	return modelRecord{
 		StudyID: study.GetId(), Version: version.GetNumber(), Round: version.GetRound(), TermsVersion: version.GetTermsVersion(),
 		ModelHash: hex.EncodeToString(version.GetModelHash()), ParentModelHash: hex.EncodeToString(version.GetParentModelHash()),
 		OpenPosition: version.GetOpenPosition(), PinnedPosition: version.GetPinnedPosition(), PublishTimeMs: version.GetPublishTimeMs(),
 		ContributorCount: version.GetContributorCount(), TotalWeight: version.GetTotalWeight(), Manifest: append([]uint32{}, manifest.ToArray()...),
-		File: userText(fmt.Sprintf("%s-v%d.safetensors", study.GetName(), version.GetNumber())),
-	}, model.GetModel(), nil
+		File: userText(fmt.Sprintf("%s-v%d.safetensors", study.GetName(), version.GetNumber())), FileHash: fmt.Sprintf("%x", sha256.Sum256(file)),
+	}, file, nil
 }
 
 func saveModel(path string, model []byte, force bool) error {

@@ -69,4 +69,5 @@ func (r *round) fillSum(response *fedfencev1.CollectResponse, omitted *roaring.B
 		}
 	}
 	response.Contributors, response.Sum, response.TotalWeight = consent.MarshalBitmap(contributors), sum.AppendEncoding(nil), totalWeight
+	response.ScaleExponent = uint32(r.format.MaxScaleExponent)
 }

@@ -8,7 +8,6 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // GetProgress returns this aggregator's share of a round's counts. Unlike
@@ -24,25 +23,6 @@ func (a *Aggregator) GetProgress(request *fedfencev1.GetProgressRequest) *fedfen
 		Selected: consent.MarshalBitmap(r.selected), Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),
 		Excluded: consent.MarshalBitmap(r.excluded), Refused: r.listRefusedLocked(),
 	}
-}
-
-// recordRefusal notes, for the round's counts, a refused upload of a selected device. It returns refusal.
-func (a *Aggregator) recordRefusal(body []byte, refusal *protocol.Refusal) *protocol.Refusal {
-	if refusal == nil {
-		return nil
-	}
-	upload, err := protocol.ParseUpload(body)
-	r := a.getRound(upload.Study)
-	if err != nil || r == nil || r.info.GetNumber() != upload.Round || !a.hasValidTicket(&upload, upload.Key.Fingerprint()) {
-		return refusal
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.refused[refusal.Code] == nil {
-		r.refused[refusal.Code] = roaring.New()
-	}
-	r.refused[refusal.Code].Add(upload.Mandate)
-	return refusal
 }
 
 func (r *round) listRefusedLocked() (refused []*fedfencev1.RefusedUploads) {

@@ -19,6 +19,7 @@ type round struct {
 	config         *fedfencev1.RoundConfig
 	coverage       consent.Round
 	parameterCount int
+	format         tensor.UpdateFormat
 	// task is the encoded protocol.Task, or nil until the first selection needs it.
 	task atomic.Pointer[[]byte]
 
@@ -47,8 +48,9 @@ type round struct {
 }
 
 type update struct {
-	offset int64
-	weight uint32
+	offset        int64
+	weight        uint32
+	scaleExponent uint8
 	// digest tells a repeated upload from a different one.
 	digest protocol.ID
 }
@@ -57,11 +59,10 @@ func newRound(study *fedfencev1.Study, log *retention.Log) *round {
 	return &round{
 		info: study.GetLastRound(), config: study.GetConfig(), coverage: consent.ConvertRoundFromProto(study.GetLastRound()),
 		parameterCount: int(study.GetParameterCount()), selected: roaring.New(), refused: make(map[protocol.RefusalCode]*roaring.Bitmap),
+		format:  tensor.NewRoundFormat(study),
 		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(),
 	}
 }
-
-func (r *round) getPayloadSize() int { return 2 * r.parameterCount }
 
 // addUpdate retains a verified update and adds it to the sum.
 func (r *round) addUpdate(upload *protocol.Upload, digest protocol.ID, timeMs int64) *protocol.Refusal {
@@ -84,11 +85,11 @@ func (r *round) addUpdate(upload *protocol.Upload, digest protocol.ID, timeMs in
 		return newTemporaryRefusal(protocol.CodeOverloaded, "this aggregator has no space to retain the update")
 	}
 	if r.sum == nil {
-		r.sum = make(tensor.Sum, r.parameterCount)
+		r.sum = r.format.NewSum()
 	}
-	r.updates[upload.Mandate] = update{offset, upload.Weight, digest}
+	r.updates[upload.Mandate] = update{offset, upload.Weight, upload.ScaleExponent, digest}
 	r.contributors.Add(upload.Mandate)
-	r.sum.AddUpdate(upload.Payload, int64(upload.Weight))
+	r.format.AddUpdate(r.sum, upload.Payload, upload.ScaleExponent, int64(upload.Weight))
 	r.totalWeight += uint64(upload.Weight)
 	return nil
 }
@@ -114,13 +115,13 @@ func (r *round) subtractUpdate(sum tensor.Sum, mandate uint32) uint64 {
 		return 0
 	}
 	if r.payload == nil {
-		r.payload = make([]byte, r.getPayloadSize())
+		r.payload = make([]byte, r.format.GetPayloadSize())
 	}
 	retained := r.updates[mandate]
 	if r.failure = r.log.ReadAt(r.payload, retained.offset); r.failure != nil {
 		return 0
 	}
-	sum.AddUpdate(r.payload, -int64(retained.weight))
+	r.format.AddUpdate(sum, r.payload, retained.scaleExponent, -int64(retained.weight))
 	return uint64(retained.weight)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -57,12 +58,14 @@ type collection struct {
 	parts []part
 	// uncovered are the mandates that the ledger or an aggregator found not to cover the round.
 	uncovered *roaring.Bitmap
+	// surplus are accepted mandates that exceed the cohort, as they can after a loss of quota state.
+	surplus *roaring.Bitmap
 	// readyCount is the number of aggregators that were ready at the start.
 	readyCount int
 }
 
 func newCollection(environment Environment, study *fedfencev1.Study, presence view.Presence) *collection {
-	c := &collection{environment: environment, study: study, uncovered: roaring.New(), readyCount: len(presence.ListReady())}
+	c := &collection{environment: environment, study: study, uncovered: roaring.New(), surplus: roaring.New(), readyCount: len(presence.ListReady())}
 	for _, peer := range presence.Aggregators {
 		c.parts = append(c.parts, part{peer: peer, accepted: roaring.New()})
 	}
@@ -90,7 +93,7 @@ func (c *collection) collectShares(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !bitmapsOnly && stable {
+		if isLimited := c.limitContributors(); !bitmapsOnly && stable && !isLimited {
 			return nil
 		}
 		bitmapsOnly = false
@@ -98,11 +101,31 @@ func (c *collection) collectShares(ctx context.Context) error {
 	return errors.New("the aggregators' accepted sets keep changing after the round closed")
 }
 
+// limitContributors adds a uniform sample of the accepted mandates to surplus, so that at most
+// 101% of the cohort size remain, rounded up. It reports whether it added any.
+func (c *collection) limitContributors() bool {
+	remaining := roaring.New()
+	for _, p := range c.parts {
+		remaining.Or(p.accepted)
+	}
+	remaining.AndNot(roaring.Or(c.uncovered, c.surplus))
+	limit := (101*uint64(c.study.GetConfig().GetCohortSize()) + 99) / 100
+	if remaining.GetCardinality() <= limit {
+		return false
+	}
+	mandates := remaining.ToArray()
+	random := rand.New(rand.NewPCG(uint64(c.study.GetId()), c.study.GetLastRound().GetOpenPosition()))
+	for _, index := range random.Perm(len(mandates))[limit:] {
+		c.surplus.Add(mandates[index])
+	}
+	return true
+}
+
 // runPass replaces all parts. It reports whether the accepted sets from which it
 // derived its requests still hold: they change when an aggregator drops out or restarts.
 func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool, err error) {
 	calls := make([]CollectCall, len(c.parts))
-	taken := c.uncovered.Clone()
+	taken := roaring.Or(c.uncovered, c.surplus)
 	for i, p := range c.parts {
 		calls[i] = CollectCall{Peer: p.peer, Timeout: c.getTimeout(p, bitmapsOnly), Request: &fedfencev1.CollectRequest{
 			StudyId: c.study.GetId(), Round: c.study.GetLastRound().GetNumber(),
@@ -152,7 +175,8 @@ type aggregate struct {
 }
 
 func (c *collection) mergeShares() (*aggregate, error) {
-	a := &aggregate{manifest: roaring.New(), sum: make(tensor.Sum, c.study.GetParameterCount())}
+	format := tensor.NewRoundFormat(c.study)
+	a := &aggregate{manifest: roaring.New(), sum: format.NewSum()}
 	for _, p := range c.parts {
 		if p.contributors.IsEmpty() {
 			continue
@@ -160,7 +184,7 @@ func (c *collection) mergeShares() (*aggregate, error) {
 		if a.manifest.Intersects(p.contributors) {
 			return nil, fmt.Errorf("contributors of %s overlap with those of another aggregator", p.peer.Name)
 		}
-		if err := a.sum.MergeEncoding(p.response.GetSum()); err != nil {
+		if err := format.MergeShare(a.sum, p.response.GetSum(), p.response.GetScaleExponent()); err != nil {
 			return nil, fmt.Errorf("sum of %s: %w", p.peer.Name, err)
 		}
 		a.manifest.Or(p.contributors)
@@ -170,13 +194,13 @@ func (c *collection) mergeShares() (*aggregate, error) {
 	return a, nil
 }
 
-// countMandates returns the round's statistics for a manifest, and the accepted mandates that it lacks.
+// countMandates returns the round's statistics for a manifest, and the accepted mandates that it lacks for consent.
 func (c *collection) countMandates(manifest *roaring.Bitmap) (*fedfencev1.RoundCounts, *roaring.Bitmap) {
 	tally := roundcount.NewTally()
 	for _, p := range c.parts {
 		_ = tally.AddShare(p.response) // Incomplete statistics must not prevent a publication.
 	}
-	counts, excluded := tally.CountMandates(), roaring.AndNot(tally.Accepted, manifest)
+	counts, excluded := tally.CountMandates(), roaring.AndNot(tally.Accepted, roaring.Or(manifest, c.surplus))
 	counts.Excluded = uint32(excluded.GetCardinality())
 	return counts, excluded
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/view"
 )
 
@@ -41,6 +42,8 @@ type Environment interface {
 	FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error)
 	// StageModel sends the request to every replica, and returns once a majority of voters has fsynced it.
 	StageModel(ctx context.Context, request *fedfencev1.StageModelRequest) ([]*fedfencev1.ModelHolder, error)
+	// DrawNoiseSeed returns a new secret seed for the study's last round.
+	DrawNoiseSeed(study *fedfencev1.Study) (privacy.Seed, error)
 	// CollectShares makes the calls in parallel. The response of a failed call is nil.
 	CollectShares(ctx context.Context, calls []CollectCall) []*fedfencev1.CollectResponse
 	// ReturnQuota calls the peers in parallel, and returns the usage of those that answered.
@@ -82,6 +85,7 @@ type Driver struct {
 	// failedAt is when a step last failed. The next decision waits for a
 	// quorum-confirmed read after it, which settles an unknown outcome and paces retries.
 	failedAt time.Time
+	noise    roundNoise
 }
 
 // NewDriver returns the driver of a study.
@@ -120,7 +124,10 @@ func (d *Driver) RunStep(ctx context.Context) time.Duration {
 			OpenRound: &fedfencev1.OpenRound{StudyId: d.studyID, Epoch: study.GetEpoch(), Round: round.GetNumber() + 1},
 		}})
 	case timeMs < round.GetCloseTimeMs():
-		return convertWait(round.GetCloseTimeMs() - timeMs)
+		if err = d.prepareNoise(study); err == nil {
+			timeMs, _ = v.GetTime(d.config.Environment.ReadClock())
+			return convertWait(max(round.GetCloseTimeMs()-timeMs, 0))
+		}
 	default:
 		err = d.finishRound(ctx, study)
 	}

@@ -48,7 +48,12 @@ type publication struct {
 }
 
 // finishRound publishes or aborts the study's closed round.
-func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) error {
+func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err error) {
+	defer func() {
+		if err == nil {
+			d.discardNoise()
+		}
+	}()
 	p := &publication{
 		Driver: d, study: study, round: study.GetLastRound(),
 		collection: newCollection(d.config.Environment, study, d.config.View.GetPresence()),
@@ -62,6 +67,9 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) error
 	}
 	if p.parent, err = tensor.ParseModel(file); err != nil {
 		return fmt.Errorf("parse version %d: %w", p.round.GetParentVersion(), err)
+	}
+	if err := d.prepareNoise(study); err != nil {
+		return err
 	}
 	for {
 		startedAt := d.config.Environment.ReadClock()
@@ -110,7 +118,11 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		}
 		return nil, p.abortRound(ctx, reason, counts)
 	}
-	model, err := p.parent.ComputeNextVersion(result.sum, result.totalWeight, p.study.GetConfig())
+	format := tensor.NewRoundFormat(p.study)
+	for i, value := range p.noise.values {
+		result.sum[i] += value
+	}
+	model, err := p.parent.ApplyAggregate(result.sum, result.totalWeight, format, p.study.GetConfig().GetFedAdam())
 	if err != nil {
 		return nil, p.abortRound(ctx, err.Error(), counts)
 	}
@@ -125,6 +137,7 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(), ParentVersion: p.round.GetParentVersion(),
 		ModelHash: modelHash[:], ModelHolders: holders,
 		Manifest: consent.MarshalBitmap(result.manifest), TotalWeight: result.totalWeight, Counts: counts,
+		Charge: p.noise.charge, MaxScaleExponent: p.study.GetConfig().GetMaxScaleExponent(),
 	}}})
 }
 

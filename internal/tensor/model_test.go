@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/nlpodyssey/safetensors"
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -12,10 +13,26 @@ import (
 
 func encodeFile(header string, parameters ...float32) []byte {
 	file := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...)
-	for _, value := range parameters {
-		file = appendParameter(file, value)
+	return appendFloat32s(file, parameters...)
+}
+
+func newStoredTensor[V any](name string, dataType safetensors.DType, values ...V) storedTensor {
+	data, _ := binary.Append(nil, binary.LittleEndian, values)
+	return storedTensor{Tensor{name, []uint64{uint64(len(values))}}, dataType, data}
+}
+
+func buildFile(kinds string, tensors ...storedTensor) []byte {
+	content := modelFile{tensors: tensors}
+	if kinds != "" {
+		content.metadata = map[string]string{KindsMetadataKey: kinds}
 	}
-	return file
+	return content.encodeFile()
+}
+
+func parseValidModel(t *testing.T, file []byte) *Model {
+	model, err := ParseModel(file)
+	require.NoError(t, err)
+	return model
 }
 
 const (
@@ -24,7 +41,7 @@ const (
 )
 
 func TestBuildModelRoundTrip(t *testing.T) {
-	tensors := []Tensor{{"bias", []uint64{1}}, {"weight", []uint64{1, 2}}}
+	tensors := []Tensor{{"weight", []uint64{1, 2}}, {"bias", []uint64{1}}}
 	file, err := BuildModel(tensors, []float32{1, 2, 3}, map[string]string{"key": "value"})
 	require.NoError(t, err)
 	model, err := ParseModel(file)
@@ -33,8 +50,8 @@ func TestBuildModelRoundTrip(t *testing.T) {
 	require.Equal(t, []float32{1, 2, 3}, model.Parameters)
 	require.Equal(t, map[string]string{"key": "value"}, model.Metadata)
 
-	_, err = BuildModel([]Tensor{tensors[1], tensors[0]}, []float32{1, 2, 3}, nil)
-	require.ErrorContains(t, err, "ascending order")
+	_, err = BuildModel([]Tensor{tensors[1], tensors[1]}, []float32{1, 2}, nil)
+	require.ErrorContains(t, err, `tensor "bias"`)
 	_, err = BuildModel(tensors, []float32{1, 2}, nil)
 	require.ErrorContains(t, err, "exceeds the 2 parameters")
 	_, err = BuildModel(tensors, []float32{1, 2, 3, 4}, nil)
@@ -71,7 +88,10 @@ var invalidFiles = []struct {
 	{"not a valid safetensors", encodeFile(pairHeader, 1)},
 	{"not a valid safetensors", encodeFile(pairHeader, 1, 2, 3)},
 	{"no parameters", encodeFile(`{}`)},
-	{"expected F32", encodeFile(`{"w":{"dtype":"I32","shape":[1],"data_offsets":[0,4]}}`, 1)},
+	{"range of float32", buildFile("", newStoredTensor("w", safetensors.F64, 1e39))},
+	{`names "v", which is not a tensor`, buildFile(`{"v":"counter"}`, newStoredTensor("w", safetensors.F64, 1.0))},
+	{`expected one of ["counter" "constant"]`, buildFile(`{"w":"weight"}`, newStoredTensor[int32]("w", safetensors.I32, 1))},
+	{"not a JSON object", buildFile(`[]`, newStoredTensor("w", safetensors.F64, 1.0))},
 	{`NaN in tensor "w" at index 1`, encodeFile(pairHeader, 1, float32(math.NaN()))},
 	{`-Inf in tensor "a" at index 0`, encodeFile(unsortedHeader, 1, 2, float32(math.Inf(-1)))},
 }
@@ -87,6 +107,7 @@ func TestParseModelRejectsInvalidFiles(t *testing.T) {
 
 func FuzzParseModel(f *testing.F) {
 	f.Add(encodeFile(unsortedHeader, 1, 2, 3))
+	f.Add(mixedFile)
 	for _, test := range invalidFiles {
 		f.Add(test.file)
 	}
@@ -100,17 +121,13 @@ func FuzzParseModel(f *testing.F) {
 			valueCount += tensor.CountValues()
 		}
 		require.Len(t, model.Parameters, valueCount)
-		next, err := applyFedAvg(model, make(Sum, valueCount), 1, 1)
+		initial, err := PrepareStudy(file, adamConfig)
 		require.NoError(t, err)
-		reparsed, err := ParseModel(next)
+		prepared := parseValidModel(t, initial.File)
+		next, err := prepared.ComputeNextVersion(NewUpdateFormat(initial.Config, valueCount, 0).NewSum(), 1, initial.Config)
 		require.NoError(t, err)
-		require.Equal(t, model, reparsed)
-		if prepared, _, err := PrepareInitialModel(file, adamConfig); err == nil {
-			reparsed, err = ParseModel(prepared)
-			require.NoError(t, err)
-			require.Equal(t, model.Tensors, reparsed.Tensors)
-			require.Equal(t, model.Parameters, reparsed.Parameters)
-		}
+		require.Equal(t, model.Tensors, parseValidModel(t, next).Tensors)
+		require.Equal(t, model.Parameters, parseValidModel(t, next).Parameters)
 	})
 }
 

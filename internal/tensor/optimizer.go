@@ -1,10 +1,8 @@
 package tensor
 
 import (
-	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -51,50 +49,17 @@ func ValidateFedAdam(adam *fedfencev1.FedAdam) error {
 	return nil
 }
 
-// ComputeNextVersion returns the file of the version that follows m, under the
-// study's optimizer. It does not modify m, so a rejected candidate leaves no
-// residue. The result is the same, bit for bit, on every platform: each product
-// has an explicit conversion, which forbids a fused multiply-add.
-func (m *Model) ComputeNextVersion(sum Sum, totalWeight uint64, config *fedfencev1.RoundConfig) ([]byte, error) {
-	count, adam := len(m.Parameters), config.GetFedAdam()
-	switch {
-	case len(sum) != count:
-		return nil, fmt.Errorf("sum has %d values, expected %d", len(sum), count)
-	case totalWeight == 0:
-		return nil, errors.New("total weight is 0, expected at least 1")
-	case adam != nil && len(m.optimizerState) == 0:
-		return nil, fmt.Errorf("model lacks the tensor %q", OptimizerStateTensor)
-	}
-	if err := checkClipNorm(config.GetClipNorm()); err != nil {
-		return nil, err
-	}
-	step, weight := config.GetClipNorm()/MaxQuantized, float64(totalWeight)
-	state := slices.Clone(m.optimizerState)
-	file := append(make([]byte, 0, len(m.header)+parameterSize*(count+len(state))), m.header...)
-	for i, parent := range m.Parameters {
-		change := float64(float64(float64(sum[i])*step) / weight)
-		if adam != nil {
-			change = applyAdam(adam, &state[i], &state[count+i], change)
-		}
-		value := float32(float64(parent) + change)
-		if !isFinite(value) {
-			return nil, fmt.Errorf("aggregate is not finite in %s", m.describeParameter(i))
-		}
-		file = appendParameter(file, value)
-	}
-	for i, value := range state {
-		if !isFinite(value) {
-			return nil, fmt.Errorf("optimizer state is not finite for %s", m.describeParameter(i%count))
-		}
-		file = appendParameter(file, value)
-	}
-	return file, nil
+// applyAdam updates the moments of one parameter, and returns the parameter's change. It follows Reddi et
+// al., "Adaptive Federated Optimization", without bias correction. The moments saturate at limit.
+func applyAdam(adam *fedfencev1.FedAdam, first, second *float32, mean, limit float64) float64 {
+	*first = float32(saturateValue(float64(adam.Beta1*float64(*first))+float64((1-adam.Beta1)*mean), limit))
+	*second = float32(saturateValue(float64(adam.Beta2*float64(*second))+float64((1-adam.Beta2)*float64(mean*mean)), limit))
+	return float64(adam.LearningRate*float64(*first)) / (math.Sqrt(float64(*second)) + adam.Tau)
 }
 
-// applyAdam updates the moments of one parameter, and returns the parameter's
-// change. It follows Reddi et al., "Adaptive Federated Optimization", without bias correction.
-func applyAdam(adam *fedfencev1.FedAdam, first, second *float32, mean float64) float64 {
-	*first = float32(float64(adam.Beta1*float64(*first)) + float64((1-adam.Beta1)*mean))
-	*second = float32(float64(adam.Beta2*float64(*second)) + float64((1-adam.Beta2)*float64(mean*mean)))
-	return float64(adam.LearningRate*float64(*first)) / (math.Sqrt(float64(*second)) + adam.Tau)
+func saturateValue(value, limit float64) float64 {
+	if math.Abs(value) > limit {
+		return math.Copysign(limit, value)
+	}
+	return value
 }

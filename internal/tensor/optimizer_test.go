@@ -13,20 +13,15 @@ import (
 var adamConfig = &fedfencev1.RoundConfig{ClipNorm: MaxQuantized, FedAdam: &fedfencev1.FedAdam{LearningRate: 3, Beta1: 0.5, Beta2: 0.75, Tau: 2}}
 
 func prepareModel(t *testing.T, file []byte, config *fedfencev1.RoundConfig) *Model {
-	file, count, err := PrepareInitialModel(file, config)
+	initial, err := PrepareStudy(file, config)
 	require.NoError(t, err)
-	model, err := ParseModel(file)
-	require.NoError(t, err)
-	require.Len(t, model.Parameters, count)
-	return model
+	return parseValidModel(t, initial.File)
 }
 
 func computeNextModel(t *testing.T, parent *Model, sum Sum) *Model {
 	file, err := parent.ComputeNextVersion(sum, 2, adamConfig)
 	require.NoError(t, err)
-	model, err := ParseModel(file)
-	require.NoError(t, err)
-	return model
+	return parseValidModel(t, file)
 }
 
 func TestFedAdamCarriesItsStateInEachVersion(t *testing.T) {
@@ -66,7 +61,7 @@ func TestFedAdamDoesNotFuseMultiplyAndAdd(t *testing.T) {
 		}
 		sensitiveCount++
 		first, second := moment, float32(0)
-		require.Zero(t, applyAdam(adam, &first, &second, mean))
+		require.Zero(t, applyAdam(adam, &first, &second, mean, math.Inf(1)))
 	}
 	require.Positive(t, sensitiveCount)
 }
@@ -80,9 +75,9 @@ func TestFedAdamRejectsInvalidInput(t *testing.T) {
 	_, err = ParseModel(encodeFile(`{"fedfence.optimizer_state":{"dtype":"F32","shape":[2,1],"data_offsets":[0,8]},"w":{"dtype":"F32","shape":[1],"data_offsets":[8,12]}}`, 1, 2, 3))
 	require.ErrorContains(t, err, "is reserved")
 
-	const count = MaxModelSize / parameterSize / 3
+	const count = MaxModelSize / float32Size / 3
 	large, err := BuildModel([]Tensor{{"w", []uint64{count}}}, make([]float32, count), nil)
 	require.NoError(t, err)
-	_, _, err = PrepareInitialModel(large, adamConfig)
-	require.ErrorContains(t, err, "with the state of fedadam, above the limit")
+	_, err = PrepareStudy(large, adamConfig)
+	require.ErrorContains(t, err, "with any state of fedadam, above the limit")
 }

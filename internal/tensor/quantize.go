@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 )
 
 const (
@@ -15,43 +16,64 @@ const (
 	quantizedSize  = 2
 )
 
-// QuantizeDelta clips delta to the L2 norm clipNorm and rounds it to the nearest
-// multiples of clipNorm / MaxQuantized. It returns one little-endian int16 per
-// value. The result always passes CheckNorm.
+// computeMaxSquaredNorm returns the squared clip norm in steps of the given exponent.
+// From an exponent of 16 on, that is beyond the norm of any payload.
+func computeMaxSquaredNorm(scaleExponent uint8) uint64 {
+	return maxSquaredNorm << (2 * min(scaleExponent, 16))
+}
+
+func computeNorm(values []float32) float64 {
+	var squaredNorm float64
+	for _, value := range values {
+		squaredNorm += float64(value) * float64(value)
+	}
+	return math.Sqrt(squaredNorm)
+}
+
+// quantizeValues clips values to the L2 norm clipNorm, and returns them as little-endian int16 at
+// the largest scale exponent at which they fit. It rounds up with a probability equal to
+// the fractional part, so the result has no bias.
+func quantizeValues(values []float32, clipNorm float64, maxScaleExponent uint8) (payload []byte, scaleExponent uint8, err error) {
+	norm := computeNorm(values)
+	if math.IsNaN(norm) || math.IsInf(norm, 0) {
+		return nil, 0, errors.New("update contains a NaN or an infinity")
+	}
+	payload = make([]byte, quantizedSize*len(values))
+	if norm == 0 {
+		return payload, 0, nil
+	}
+	// Without the sign bit, floats have the order of their bits.
+	var maxBits uint32
+	for _, value := range values {
+		maxBits = max(maxBits, math.Float32bits(value)&math.MaxInt32)
+	}
+	scale := MaxQuantized / max(norm, clipNorm)
+	for scaleExponent < maxScaleExponent && 2*scale*float64(math.Float32frombits(maxBits)) <= MaxQuantized {
+		scale, scaleExponent = 2*scale, scaleExponent+1
+	}
+	random, bound := rand.NewPCG(rand.Uint64(), rand.Uint64()), computeMaxSquaredNorm(scaleExponent)
+	// Rounding can lift an update at the clip norm above the bound. Each retry
+	// doubles the margin, so the loop ends at the latest when the scale reaches 0.
+	for margin := 0x1p-15; ; margin *= 2 {
+		for i, value := range values {
+			rounded := (int64(float64(value)*scale*(1<<32)) + int64(random.Uint64()>>32)) >> 32
+			binary.LittleEndian.PutUint16(payload[quantizedSize*i:], uint16(max(-MaxQuantized, min(rounded, MaxQuantized))))
+		}
+		squaredNorm := sumSquares(payload)
+		if squaredNorm <= bound {
+			return payload, scaleExponent, nil
+		}
+		scale *= math.Sqrt(float64(bound)/float64(squaredNorm)) * (1 - margin)
+	}
+}
+
+// QuantizeDelta is Model.EncodeUpdate for a model that has only weights, at the scale exponent 0.
 func QuantizeDelta(delta []float32, clipNorm float64) ([]byte, error) {
 	if err := checkClipNorm(clipNorm); err != nil {
 		return nil, err
 	}
-	var squaredNorm float64
-	for _, value := range delta {
-		squaredNorm += float64(float64(value) * float64(value))
-	}
-	if math.IsNaN(squaredNorm) || math.IsInf(squaredNorm, 0) {
-		return nil, errors.New("update contains a NaN or an infinity")
-	}
-	payload := make([]byte, quantizedSize*len(delta))
-	if squaredNorm == 0 {
-		return payload, nil
-	}
-	// Rounding can lift a clipped update above the bound. Each retry doubles
-	// the margin, so the loop ends at the latest when the scale reaches 0.
-	scale := MaxQuantized / max(math.Sqrt(squaredNorm), clipNorm)
-	for margin := 0x1p-15; ; margin *= 2 {
-		for i, value := range delta {
-			binary.LittleEndian.PutUint16(payload[quantizedSize*i:], uint16(int16(math.RoundToEven(float64(value)*scale))))
-		}
-		rounded := sumSquares(payload)
-		if rounded <= maxSquaredNorm {
-			return payload, nil
-		}
-		scale *= math.Sqrt(maxSquaredNorm/float64(rounded)) * (1 - margin)
-	}
-}
-
-// CheckNorm reports whether payload is a sequence of little-endian int16
-// values with an L2 norm of at most MaxQuantized.
-func CheckNorm(payload []byte) bool {
-	return len(payload)%quantizedSize == 0 && sumSquares(payload) <= maxSquaredNorm
+	payload, _, err := quantizeValues(delta, clipNorm, 0)
+	return payload, err
 }
 
 func checkClipNorm(clipNorm float64) error {

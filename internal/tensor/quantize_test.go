@@ -10,10 +10,25 @@ import (
 	"pgregory.net/rapid"
 )
 
-func TestQuantizeRoundsToNearestStep(t *testing.T) {
-	payload, err := QuantizeDelta([]float32{0.4, -0.6, 100.2, 0}, MaxQuantized)
-	require.NoError(t, err)
-	require.Equal(t, encodePayload(0, -1, 100, 0), payload)
+func computeMeanStep(payload []byte) float64 {
+	total := make(Sum, 1)
+	for value := range slices.Chunk(payload, quantizedSize) {
+		total.AddUpdate(value, 1)
+	}
+	return float64(total[0]) / float64(len(payload)/quantizedSize)
+}
+
+func checkNorm(payload []byte, scaleExponent uint8) bool {
+	return UpdateFormat{ParameterCount: len(payload) / quantizedSize}.CheckNorm(payload, scaleExponent)
+}
+
+func TestQuantizeHasNoBias(t *testing.T) {
+	for _, value := range []float32{0.33, -0.6, 10.2, 0, -7} {
+		payload, err := QuantizeDelta(slices.Repeat([]float32{value}, 1_000_000), MaxQuantized)
+		require.NoError(t, err)
+		// The standard error is at most 0.0005.
+		require.InDelta(t, value, computeMeanStep(payload), 0.004)
+	}
 }
 
 func TestQuantizePassesNormBoundAndKeepsDirection(t *testing.T) {
@@ -21,26 +36,28 @@ func TestQuantizePassesNormBoundAndKeepsDirection(t *testing.T) {
 		value := rapid.OneOf(rapid.Float32Range(-1, 1), rapid.Float32Range(-math.MaxFloat32, math.MaxFloat32))
 		delta := rapid.SliceOfN(value, 1, 200).Draw(t, "delta")
 		clipNorm := rapid.Float64Range(math.SmallestNonzeroFloat64, math.MaxFloat64).Draw(t, "clipNorm")
-		payload, err := QuantizeDelta(delta, clipNorm)
+		maxExponent := rapid.Uint8Range(0, 30).Draw(t, "maxExponent")
+		payload, exponent, err := quantizeValues(delta, clipNorm, maxExponent)
 		require.NoError(t, err)
-		require.True(t, CheckNorm(payload))
+		require.LessOrEqual(t, exponent, maxExponent)
+		require.True(t, checkNorm(payload, exponent))
 		var norm float64
 		for _, value := range delta {
 			norm = math.Hypot(norm, float64(value))
 		}
 		for i, value := range delta {
-			expected := float64(value) / max(norm, clipNorm) * MaxQuantized
-			require.InDelta(t, expected, int16(binary.LittleEndian.Uint16(payload[2*i:])), 0.5+math.Abs(expected)/1000)
+			expected := math.Ldexp(float64(value)/max(norm, clipNorm)*MaxQuantized, int(exponent))
+			require.InDelta(t, expected, int16(binary.LittleEndian.Uint16(payload[2*i:])), 1+math.Abs(expected)/1000)
 		}
 	})
 }
 
-func TestQuantizePassesNormBoundWhenEveryValueRoundsUp(t *testing.T) {
+func TestQuantizePassesNormBoundDespiteRoundingVariance(t *testing.T) {
 	// At the clip norm each value is 32.767 steps.
 	payload, err := QuantizeDelta(slices.Repeat([]float32{1}, 1_000_000), 1)
 	require.NoError(t, err)
-	require.True(t, CheckNorm(payload))
-	require.Equal(t, encodePayload(32), payload[:2])
+	require.True(t, checkNorm(payload, 0))
+	require.InEpsilon(t, 32.767, computeMeanStep(payload), 0.001)
 }
 
 func TestQuantizeRejectsInvalidInput(t *testing.T) {
@@ -56,10 +73,11 @@ func TestQuantizeRejectsInvalidInput(t *testing.T) {
 
 func TestCheckNormAtBound(t *testing.T) {
 	padding := make([]byte, 62)
-	require.True(t, CheckNorm(append(encodePayload(-32767), padding...)))
-	require.False(t, CheckNorm(append(encodePayload(32767, 1), padding...)))
-	require.False(t, CheckNorm(append(encodePayload(-32768), padding...)))
-	require.False(t, CheckNorm([]byte{0, 0, 0}))
+	require.True(t, checkNorm(append(encodePayload(-32767), padding...), 0))
+	require.False(t, checkNorm(append(encodePayload(32767, 1), padding...), 0))
+	require.False(t, checkNorm(append(encodePayload(-32768), padding...), 0))
+	require.True(t, checkNorm(encodePayload(32767, 32767, 32767, 32767), 1))
+	require.False(t, checkNorm(encodePayload(32767, 32767, 32767, 32767, 1), 1))
 	// The squares of any four of these values add up to 0 modulo 2^32.
 	extreme := encodePayload(slices.Repeat([]int16{math.MinInt16}, 64)...)
 	require.Equal(t, uint64(64<<30), sumSquares(extreme))

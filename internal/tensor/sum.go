@@ -6,12 +6,15 @@ import (
 	"slices"
 )
 
-const sumValueSize = 8
+const (
+	sumValueSize = 8
+	// maxSumWeight is the total of the multipliers up to which a Sum cannot overflow.
+	maxSumWeight = 1 << 48
+)
 
-// Sum is the weighted sum of quantized updates, one value per parameter.
+// Sum is the weighted sum of quantized updates, one value per int16 of their payloads.
 // Integer arithmetic is exact, so the order of additions is irrelevant and
-// subtracting an update leaves no residue. With weights below 2^16, a Sum
-// holds 2^32 updates without overflow.
+// subtracting an update leaves no residue.
 type Sum []int64
 
 // AddUpdate adds weight times the update in payload. A negative weight subtracts.
@@ -33,12 +36,14 @@ func (s Sum) AppendEncoding(out []byte) []byte {
 }
 
 // MergeEncoding adds a Sum that AppendEncoding encoded. After an error, s is unchanged.
-func (s Sum) MergeEncoding(encoded []byte) error {
+func (s Sum) MergeEncoding(encoded []byte) error { return s.mergeShifted(encoded, 0) }
+
+func (s Sum) mergeShifted(encoded []byte, shift uint8) error {
 	if len(encoded) != sumValueSize*len(s) {
 		return fmt.Errorf("encoded sum has %d bytes, expected %d", len(encoded), sumValueSize*len(s))
 	}
 	for i := range s {
-		s[i] += int64(binary.LittleEndian.Uint64(encoded[sumValueSize*i:]))
+		s[i] += int64(binary.LittleEndian.Uint64(encoded[sumValueSize*i:])) << shift
 	}
 	return nil
 }

@@ -106,7 +106,7 @@ func BenchmarkKernels(b *testing.B) {
 		}
 		run("Add", func() { sum.AddUpdate(payload, 3) })
 		run("AddPortable", func() { addScaledPortable(sum, payload, 3) })
-		run("CheckNorm", func() { CheckNorm(payload) })
+		run("CheckNorm", func() { checkNorm(payload, 0) })
 		run("CheckNormPortable", func() { sumSquaresPortable(payload) })
 	}
 }

@@ -1,0 +1,111 @@
+package tensor
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+)
+
+const (
+	// Without privacy, the change of a statistic is a fixed-point number of digitCount signed
+	// digits. One scale exponent cannot serve statistics: variances of 0.01 and 10^10 occur in one tensor.
+	digitCount     = 6
+	digitBase      = 1 << 15
+	firstDigitUnit = 1 << 30
+
+	// statisticNormShare is the part of the clip norm that the statistics of a private update may have.
+	statisticNormShare = 0.5
+	// privateStatisticRate is the root mean square of their changes, in private units, at that norm.
+	privateStatisticRate = 0.25
+)
+
+// EncodeUpdate returns the payload and the scale exponent of the update that changes
+// m's parameters by delta. The payload passes UpdateFormat.CheckNorm. It does not modify delta.
+func (m *Model) EncodeUpdate(delta []float32, clipNorm float64, maxScaleExponent uint8, isPrivate bool) (payload []byte, scaleExponent uint8, err error) {
+	if len(delta) != len(m.Parameters) {
+		return nil, 0, fmt.Errorf("update has %d values, expected %d", len(delta), len(m.Parameters))
+	}
+	if err := checkClipNorm(clipNorm); err != nil {
+		return nil, 0, err
+	}
+	clipped, digits := delta, []byte(nil)
+	if slices.ContainsFunc(m.segments, func(s segment) bool { return s.kind != kindWeight }) {
+		clipped = m.selectWeights(delta)
+		if isPrivate {
+			m.addPrivateStatistics(clipped, delta, clipNorm)
+		} else if digits, err = m.encodeStatistics(delta); err != nil {
+			return nil, 0, err
+		}
+	}
+	if payload, scaleExponent, err = quantizeValues(clipped, clipNorm, maxScaleExponent); err != nil {
+		return nil, 0, err
+	}
+	return append(payload, digits...), scaleExponent, nil
+}
+
+// selectWeights returns a copy of delta that is 0 in all tensors but weights.
+func (m *Model) selectWeights(delta []float32) []float32 {
+	weights := make([]float32, len(delta))
+	for _, s := range m.segments {
+		if s.kind == kindWeight {
+			copy(weights[s.start:s.end], delta[s.start:])
+		}
+	}
+	return weights
+}
+
+func (m *Model) encodeStatistics(delta []float32) (digits []byte, err error) {
+	for _, s := range m.segments {
+		if !s.kind.isStatistic() {
+			continue
+		}
+		for _, change := range delta[s.start:s.end] {
+			rest := float64(change) / firstDigitUnit
+			if !(math.Abs(rest) < digitBase) {
+				return nil, fmt.Errorf("update of tensor %q contains a NaN or a change of at least %.1e", s.Name, float64(digitBase*firstDigitUnit))
+			}
+			for range digitCount {
+				digit, fraction := math.Modf(rest)
+				digits, rest = binary.LittleEndian.AppendUint16(digits, uint16(int16(digit))), fraction*digitBase
+			}
+		}
+	}
+	return digits, nil
+}
+
+// combineDigits returns the number whose digits have the first digitCount of digitSums.
+func combineDigits(digitSums Sum) (total float64) {
+	unit := float64(firstDigitUnit)
+	for _, digitSum := range digitSums[:digitCount] {
+		total, unit = total+float64(float64(digitSum)*unit), unit/digitBase
+	}
+	return total
+}
+
+// computeStatisticGain returns the coordinate of a private update, in
+// multiples of the clip norm, that changes a statistic by its private unit.
+func (m *Model) computeStatisticGain() float64 {
+	return statisticNormShare / privateStatisticRate / math.Sqrt(float64(m.countValues(kind.isStatistic)))
+}
+
+// addPrivateStatistics clips the weights and the statistics of delta to their shares of
+// clipNorm, so that neither can displace the other, and adds the statistics to weights.
+func (m *Model) addPrivateStatistics(weights, delta []float32, clipNorm float64) {
+	if m.countValues(kind.isStatistic) == 0 {
+		return
+	}
+	statistics, gain := make([]float32, len(delta)), clipNorm*m.computeStatisticGain()
+	for _, s := range m.segments {
+		for i := s.start; i < s.end && s.kind.isStatistic(); i++ {
+			unit := s.kind.computePrivateUnit(float32(s.readValue(i - s.start)))
+			statistics[i] = float32(gain * max(-1, min(float64(delta[i])/unit, 1)))
+		}
+	}
+	computeClipFactor := func(values []float32, bound float64) float64 { return bound / max(computeNorm(values), bound) }
+	weightFactor := computeClipFactor(weights, clipNorm*math.Sqrt(1-statisticNormShare*statisticNormShare))
+	statisticFactor := computeClipFactor(statistics, clipNorm*statisticNormShare)
+	for i, weight := range weights {
+		weights[i] = float32(weightFactor*float64(weight) + statisticFactor*float64(statistics[i]))
+	}
+}

@@ -1,0 +1,69 @@
+package tensor
+
+import (
+	"fmt"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+// UpdateFormat describes the updates of one round, and their Sum.
+//
+// A payload has one little-endian int16 per parameter, in steps of ClipNorm / MaxQuantized / 2^e
+// for the update's scale exponent e, and then digitCount more for each of StatisticCount statistics.
+type UpdateFormat struct {
+	ParameterCount int
+	// StatisticCount is the number of values that the norm bound does not apply to.
+	StatisticCount int
+	ClipNorm       float64
+	MaxWeight      uint32
+	// MaxScaleExponent is also the scale exponent of the Sum.
+	MaxScaleExponent uint8
+	// Charge is that of the round's terms. It is positive if the round is private.
+	Charge uint64
+}
+
+// NewUpdateFormat returns the format of a round whose terms have the given charge. In a
+// private round every update changes the Sum by an L2 norm of at most MaxQuantized. Finer steps
+// would gain nothing there, because the noise has a scale of thousands of steps.
+func NewUpdateFormat(config *fedfencev1.RoundConfig, parameterCount int, charge uint64) UpdateFormat {
+	format := UpdateFormat{ParameterCount: parameterCount, ClipNorm: config.GetClipNorm(), MaxWeight: 1, Charge: charge}
+	if charge == 0 {
+		format.StatisticCount, format.MaxWeight, format.MaxScaleExponent = int(config.GetStatisticCount()), config.GetMaxWeight(), uint8(config.GetMaxScaleExponent())
+	}
+	return format
+}
+
+// NewRoundFormat returns the format of the study's last round.
+func NewRoundFormat(study *fedfencev1.Study) UpdateFormat {
+	return NewUpdateFormat(study.GetConfig(), int(study.GetParameterCount()), study.GetLastRound().GetTerms().GetPrivacy().GetCharge())
+}
+
+func (f UpdateFormat) countValues() int { return f.ParameterCount + digitCount*f.StatisticCount }
+
+// GetPayloadSize returns the number of bytes in every payload.
+func (f UpdateFormat) GetPayloadSize() int { return quantizedSize * f.countValues() }
+
+// NewSum returns the sum of no updates.
+func (f UpdateFormat) NewSum() Sum { return make(Sum, f.countValues()) }
+
+// CheckNorm reports whether a payload of the right size has an L2 norm of at most ClipNorm.
+func (f UpdateFormat) CheckNorm(payload []byte, scaleExponent uint8) bool {
+	return sumSquares(payload[:quantizedSize*f.ParameterCount]) <= computeMaxSquaredNorm(scaleExponent)
+}
+
+// AddUpdate adds weight times an update to sum. A negative weight subtracts.
+// scaleExponent must be at most MaxScaleExponent.
+func (f UpdateFormat) AddUpdate(sum Sum, payload []byte, scaleExponent uint8, weight int64) {
+	count := f.ParameterCount
+	sum[:count].AddUpdate(payload[:quantizedSize*count], weight<<(f.MaxScaleExponent-scaleExponent))
+	sum[count:].AddUpdate(payload[quantizedSize*count:], weight)
+}
+
+// MergeShare adds an aggregator's encoded Sum to sum. An aggregator of cluster
+// version 1 has the scaleExponent 0 in every round.
+func (f UpdateFormat) MergeShare(sum Sum, encoded []byte, scaleExponent uint32) error {
+	if scaleExponent > uint32(f.MaxScaleExponent) || f.StatisticCount > 0 && scaleExponent != uint32(f.MaxScaleExponent) {
+		return fmt.Errorf("sum has the scale exponent %d, expected %d", scaleExponent, f.MaxScaleExponent)
+	}
+	return sum.mergeShifted(encoded, f.MaxScaleExponent-uint8(scaleExponent))
+}
