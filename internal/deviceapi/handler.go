@@ -27,15 +27,16 @@ type route struct {
 	checkIn             func(Handler, context.Context, []byte) (aggregator.Selection, *protocol.Refusal)
 	refuseExcessCheckIn func(Handler, []byte) *protocol.Refusal
 
+	parseUpload  func([]byte) (protocol.Upload, error)
 	screenUpload func(Handler, []byte, int) *protocol.Refusal
 	handleUpload func(Handler, []byte) *protocol.Refusal
 }
 
 var routes = []route{
 	{path: protocol.CheckInPathV2, maxBodySize: maxCheckInSize, checkIn: Handler.CheckInV2, refuseExcessCheckIn: Handler.RefuseExcessCheckInV2},
-	{path: protocol.UploadPathV2, maxBodySize: maxUploadSize, screenUpload: Handler.ScreenUploadV2, handleUpload: Handler.HandleUploadV2},
+	{path: protocol.UploadPathV2, maxBodySize: maxUploadSize, parseUpload: protocol.ParseUploadV2, screenUpload: Handler.ScreenUploadV2, handleUpload: Handler.HandleUploadV2},
 	{path: protocol.CheckInPath, maxBodySize: maxCheckInSize, checkIn: Handler.CheckIn, refuseExcessCheckIn: Handler.RefuseExcessCheckIn},
-	{path: protocol.UploadPath, maxBodySize: maxUploadSize, screenUpload: Handler.ScreenUpload, handleUpload: Handler.HandleUpload},
+	{path: protocol.UploadPath, maxBodySize: maxUploadSize, parseUpload: protocol.ParseUpload, screenUpload: Handler.ScreenUpload, handleUpload: Handler.HandleUpload},
 }
 
 // findRoute returns nil for an unknown path.

@@ -1,11 +1,8 @@
 package deviceapi
 
 import (
-	"context"
 	"fmt"
 	"io"
-	"slices"
-	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/aggregator"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
@@ -15,8 +12,6 @@ import (
 const (
 	maxCheckInSize = 512
 	maxUploadSize  = protocol.MaxUploadHeaderSize + tensor.MaxModelSize/2
-	// budgetTimeout is how long an upload waits for memory before it is refused.
-	budgetTimeout = time.Second
 	// otherPath labels the metrics of requests that have no valid path.
 	otherPath = "other"
 )
@@ -25,10 +20,17 @@ func refuseMalformedRequest(message string) *protocol.Refusal {
 	return &protocol.Refusal{Code: protocol.CodeMalformed, Message: message}
 }
 
+// refuseInterruptedRequest is retryable: the link is at fault, and the same bytes may succeed.
+func refuseInterruptedRequest() *protocol.Refusal {
+	return &protocol.Refusal{Code: protocol.CodeUnavailable, Message: "the connection stalled or closed during the request"}
+}
+
 // handleRequest reads one request, as far as it needs to, and decides it.
 func (s *session) handleRequest(x *exchange) (path string, selection aggregator.Selection, refusal *protocol.Refusal) {
 	x.unreadSize = -1
-	if err := x.header.Read(x.reader); err != nil {
+	if err := x.header.Read(x.reader); err != nil && x.input.hasFailed {
+		return otherPath, selection, refuseInterruptedRequest()
+	} else if err != nil {
 		return otherPath, selection, refuseMalformedRequest(fmt.Sprintf("the request has no valid HTTP/1.1 header of at most %d bytes", maxHeaderSize))
 	}
 	r := findRoute(x.header.RequestURI())
@@ -58,9 +60,12 @@ func (s *session) handleRequest(x *exchange) (path string, selection aggregator.
 func (x *exchange) isContinueExpected() bool { return len(x.header.Peek("Expect")) > 0 }
 
 func (s *session) checkIn(x *exchange, r *route, size int) (aggregator.Selection, *protocol.Refusal) {
-	x.body = slices.Grow(x.body[:0], size)[:size]
-	if refusal := x.readBody(x.body); refusal != nil {
+	if refusal := x.readPrefix(size); refusal != nil {
 		return aggregator.Selection{}, refusal
+	}
+	// Selecting a device that has left would waste a download and a member of the cohort.
+	if s.conn.HasClientLeft() {
+		return aggregator.Selection{}, refuseInterruptedRequest()
 	}
 	// Under overload uploads go first, because their downloads are already paid
 	// for. So is most of the cost of a new connection's first check-in.
@@ -68,43 +73,4 @@ func (s *session) checkIn(x *exchange, r *route, size int) (aggregator.Selection
 		return aggregator.Selection{}, r.refuseExcessCheckIn(s.Handler, x.body)
 	}
 	return r.checkIn(s.Handler, s.ctx, x.body)
-}
-
-// maxPooledBodySize is the largest body buffer that an exchange keeps. Larger
-// ones are shared between exchanges, so that their number follows the budget.
-const maxPooledBodySize = 128 << 10
-
-func (s *session) receiveUpload(x *exchange, r *route, size int) *protocol.Refusal {
-	prefixSize := min(size, protocol.MaxUploadHeaderSize)
-	x.body = slices.Grow(x.body[:0], prefixSize)[:prefixSize]
-	if refusal := x.readBody(x.body); refusal != nil {
-		return refusal
-	}
-	if refusal := r.screenUpload(s.Handler, x.body, size); refusal != nil {
-		return refusal
-	}
-	if !s.acquireBudget(size) {
-		return aggregator.RefuseOverload()
-	}
-	defer s.uploadBudget.Release(int64(size))
-	s.setTimeout(getTransferTimeout(size))
-	body := &x.body
-	if size > maxPooledBodySize {
-		body = s.largeBodies.Get().(*[]byte)
-		defer s.largeBodies.Put(body)
-	}
-	*body = append(slices.Grow((*body)[:0], size), x.body...)[:size]
-	if refusal := x.readBody((*body)[prefixSize:]); refusal != nil {
-		return refusal
-	}
-	return r.handleUpload(s.Handler, *body)
-}
-
-func (s *session) acquireBudget(size int) bool {
-	if s.uploadBudget.TryAcquire(int64(size)) {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, budgetTimeout)
-	defer cancel()
-	return s.uploadBudget.Acquire(ctx, int64(size)) == nil
 }

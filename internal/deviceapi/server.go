@@ -4,17 +4,20 @@
 package deviceapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/unix"
 
+	"github.com/vuong-health-commons/fedfence/internal/admission"
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/poller"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -22,6 +25,8 @@ const (
 	reservedFileCount = 512
 	// maxConnectionCount bounds the memory of connections where the limit on open files does not.
 	maxConnectionCount = 100_000
+	// idleTimeout is how long a connection waits for the upload that follows a check-in.
+	idleTimeout = 3 * time.Minute
 )
 
 // Config holds the parameters of ServeListener.
@@ -31,43 +36,47 @@ type Config struct {
 	TLS *tls.Config
 	// UploadBudgetBytes bounds the memory of the uploads that are being received.
 	UploadBudgetBytes int64
-	// AdjustsCoreCount, HasUrgentWork and ReportLoad are those of poller.Config.
+	// StallTimeout replaces netconn.StallTimeout if it is not 0.
+	StallTimeout time.Duration
+	// AdjustsCoreCount, HasUrgentWork, ReportLoad and GetAcceptRate are those of poller.Config.
 	AdjustsCoreCount bool
 	HasUrgentWork    func() bool
 	ReportLoad       func(poller.Load)
+	GetAcceptRate    func() int
 	Metrics          prometheus.Registerer
 }
 
 type server struct {
 	Config
-	ctx          context.Context
-	uploadBudget *semaphore.Weighted
+	ctx           context.Context
+	uploadBudget  *admission.Budget
+	ticketUploads *admission.KeyedLimit[protocol.MAC]
 	// maxKeptCount is the number of open connections above which none is kept
 	// alive. The rest of the limit serves devices that come back to upload.
-	maxKeptCount           int
-	requests               *prometheus.CounterVec
-	exchanges, largeBodies sync.Pool
+	maxKeptCount int
+	requests     *prometheus.CounterVec
+	exchanges    sync.Pool
 }
 
 // acceptedOutcome labels a request that was not refused.
 const acceptedOutcome = "accepted"
 
-// ServeListener serves the listener until ctx ends, and closes it.
+// ServeListener serves a listener of netconn.ListenTCP until ctx ends, and closes it.
 func ServeListener(ctx context.Context, listener *net.TCPListener, config Config) error {
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return fmt.Errorf("read the limit on open files: %w", err)
+	fileLimit, err := netconn.GetOpenFileLimit()
+	if err != nil {
+		return err
 	}
-	fileCount := int(min(limit.Cur, maxConnectionCount+reservedFileCount))
+	fileCount := min(fileLimit, maxConnectionCount+reservedFileCount)
 	connectionLimit := max(fileCount-reservedFileCount, fileCount/2)
 	s := &server{
 		Config: config, ctx: ctx, maxKeptCount: connectionLimit * 9 / 10,
-		uploadBudget: semaphore.NewWeighted(max(config.UploadBudgetBytes, maxUploadSize)),
+		uploadBudget:  admission.NewBudget(max(config.UploadBudgetBytes, maxUploadSize)),
+		ticketUploads: admission.NewKeyedLimit[protocol.MAC](maxUploadsPerTicket),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "fedfence_aggregator_device_requests_total", Help: "Device requests by path and outcome.",
 		}, []string{"path", "outcome"}),
-		exchanges:   sync.Pool{New: func() any { return newExchange() }},
-		largeBodies: sync.Pool{New: func() any { return new([]byte) }},
+		exchanges: sync.Pool{New: func() any { return newExchange() }},
 	}
 	// A series that appears only with the first request has no rate until then.
 	for _, r := range routes {
@@ -78,7 +87,8 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 	config.TLS.DynamicRecordSizingDisabled = true
 	if err := poller.ServeListener(ctx, listener, poller.Config{
 		NewSession: s.newSession, MaxConnectionCount: connectionLimit, AdjustsCoreCount: config.AdjustsCoreCount, HasUrgentWork: config.HasUrgentWork,
-		ReportLoad: config.ReportLoad,
+		ReportLoad: config.ReportLoad, GetAcceptRate: config.GetAcceptRate,
+		StallTimeout: cmp.Or(config.StallTimeout, netconn.StallTimeout), IdleTimeout: idleTimeout,
 	}); err != nil {
 		return fmt.Errorf("serve device port: %w", err)
 	}

@@ -79,18 +79,20 @@ type connection struct {
 
 // startServer returns a function that opens a connection to a new server.
 func startServer(tb testing.TB) func(testing.TB) connection {
-	return startServerWithSocketOptions(tb, nil)
+	return startServerWithOptions(tb, 0, nil)
 }
 
-// startServerWithSocketOptions calls setOptions, unless nil, for the sockets of both sides.
-func startServerWithSocketOptions(tb testing.TB, setOptions func(_, _ string, socket syscall.RawConn) error) func(testing.TB) connection {
+// startServerWithOptions calls setOptions, unless nil, for the sockets of both sides.
+func startServerWithOptions(tb testing.TB, stallTimeout time.Duration, setOptions func(_, _ string, socket syscall.RawConn) error) func(testing.TB) connection {
 	nodes := nodetest.NewCluster(tb, 1, 1)
 	listener, err := (&net.ListenConfig{Control: setOptions}).Listen(tb.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(tb, err)
 	address, ctx := listener.Addr().String(), tb.Context()
 	var server errgroup.Group
 	server.Go(func() error {
-		return ServeListener(ctx, listener.(*net.TCPListener), Config{Handler: mockHandler{}, TLS: nodes.Aggregators[0].NewServerTLSConfig(), Metrics: prometheus.NewRegistry()})
+		return ServeListener(ctx, listener.(*net.TCPListener), Config{
+			Handler: mockHandler{}, TLS: nodes.Aggregators[0].NewServerTLSConfig(), StallTimeout: stallTimeout, Metrics: prometheus.NewRegistry(),
+		})
 	})
 	tb.Cleanup(func() { require.NoError(tb, server.Wait()) })
 	roots, err := nodes.Description.NewCertPool()
@@ -175,7 +177,7 @@ func TestRequestWithoutFramingIsRefusedAndEndsTheConnection(t *testing.T) {
 }
 
 func TestSlowReaderReceivesTheWholeResponseBeforeTheClose(t *testing.T) {
-	c := startServerWithSocketOptions(t, func(_, _ string, socket syscall.RawConn) error {
+	c := startServerWithOptions(t, 0, func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(descriptor uintptr) {
 			for _, option := range []int{syscall.SO_SNDBUF, syscall.SO_RCVBUF} {
 				require.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, option, 4096))
@@ -183,18 +185,18 @@ func TestSlowReaderReceivesTheWholeResponseBeforeTheClose(t *testing.T) {
 		})
 	})(t)
 	c.sendText(t, formatRequest(protocol.CheckInPath, shortTaskRequest, "Connection: close\r\n"))
-	time.Sleep(time.Second) // An expired deadline takes effect within this time.
+	time.Sleep(time.Second)
 	_, body := c.receiveResponse(t)
 	require.Equal(t, shortTask, body)
 }
 
-func TestTruncatedBodyIsRefused(t *testing.T) {
+func TestTruncatedBodyGetsARetryableRefusal(t *testing.T) {
 	c := startServer(t)(t)
 	request := formatRequest(protocol.UploadPath, strings.Repeat("u", 1000))
 	c.sendText(t, request[:len(request)-1])
 	require.NoError(t, c.CloseWrite())
 	code, _ := c.receiveResponse(t)
-	require.Equal(t, protocol.CodeMalformed, code)
+	require.Equal(t, protocol.CodeUnavailable, code)
 }
 
 func TestStalledClientsDelayNoOther(t *testing.T) {

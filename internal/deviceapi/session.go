@@ -7,8 +7,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
-	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -17,15 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const (
-	maxHeaderSize = 4 << 10
-	// requestTimeout bounds the handshake, and a request up to its verified ticket.
-	requestTimeout = 10 * time.Second
-	// minBytesPerSecond adds time for a model or an update on a slow link.
-	minBytesPerSecond = 32 << 10
-	// idleTimeout is how long a connection waits for the upload that follows a check-in.
-	idleTimeout = 3 * time.Minute
-)
+const maxHeaderSize = 4 << 10
 
 // errDone ends a session whose last response announced the close.
 var errDone = errors.New("connection is not kept alive")
@@ -41,6 +33,8 @@ type session struct {
 
 // exchange holds the buffers of one request and its response. An idle connection has none.
 type exchange struct {
+	input monitoredReader
+	// reader reads from input.
 	reader *bufio.Reader
 	header fasthttp.RequestHeader
 	// unreadSize is the part of the request body that was not read yet, or -1 if
@@ -50,22 +44,24 @@ type exchange struct {
 	output     []byte
 }
 
+// monitoredReader tells a failed connection from a malformed header, which the parser's errors do not.
+type monitoredReader struct {
+	source    io.Reader
+	hasFailed bool
+}
+
+func (r *monitoredReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	r.hasFailed = err != nil && count == 0
+	return count, err
+}
+
 func newExchange() *exchange {
 	return &exchange{reader: bufio.NewReaderSize(nil, maxHeaderSize), output: make([]byte, 0, 512)}
 }
 
 func (s *server) newSession(conn *poller.Conn) poller.Session {
-	session := &session{server: s, conn: conn, tls: tls.Server(conn, s.TLS)}
-	session.setTimeout(requestTimeout)
-	return session.serveRequests
-}
-
-func (s *session) setTimeout(timeout time.Duration) {
-	_ = s.conn.SetDeadline(time.Now().Add(timeout)) // The next read or write reports a broken connection.
-}
-
-func getTransferTimeout(sizeBytes int) time.Duration {
-	return requestTimeout + time.Duration(sizeBytes/minBytesPerSecond)*time.Second
+	return (&session{server: s, conn: conn, tls: tls.Server(conn, s.TLS)}).serveRequests
 }
 
 // serveRequests answers requests until the connection is idle or ends.
@@ -75,8 +71,9 @@ func (s *session) serveRequests() error {
 	}
 	x := s.exchanges.Get().(*exchange)
 	defer s.exchanges.Put(x)
-	x.reader.Reset(s.tls)
-	defer x.reader.Reset(nil)
+	x.input = monitoredReader{source: s.tls}
+	defer func() { x.input.source = nil }()
+	x.reader.Reset(&x.input)
 	for {
 		s.conn.MarkIdle()
 		if _, err := x.reader.Peek(1); errors.Is(err, poller.ErrIdle) {
@@ -85,12 +82,10 @@ func (s *session) serveRequests() error {
 			return err
 		}
 		s.conn.MarkBusy()
-		s.setTimeout(requestTimeout)
 		if err := s.serveRequest(x); err != nil {
 			return err
 		}
 		s.served = true
-		s.setTimeout(idleTimeout)
 	}
 }
 
@@ -103,23 +98,18 @@ func (s *session) serveRequest(x *exchange) error {
 	s.requests.WithLabelValues(path, outcome).Inc()
 	// A client that is still sending would see a reset instead of the refusal.
 	if x.unreadSize > 0 {
-		s.setTimeout(getTransferTimeout(x.unreadSize))
 		if _, err := x.reader.Discard(x.unreadSize); err != nil {
 			x.unreadSize = -1
 		}
 	}
 	keepAlive := x.unreadSize >= 0 && !x.header.ConnectionClose() && s.conn.GetOpenCount() <= s.maxKeptCount
-	s.setTimeout(getTransferTimeout(len(selection.Task)))
 	if err := s.writeResponse(x, selection, refusal, keepAlive); err != nil {
 		return err
 	}
 	if keepAlive {
 		return s.conn.Flush()
 	}
-	err := s.tls.CloseWrite()
-	// CloseWrite leaves an expired deadline, but the end of the response is still in the buffer.
-	s.setTimeout(getTransferTimeout(len(selection.Task)))
-	return errors.Join(errDone, err)
+	return errors.Join(errDone, s.tls.CloseWrite())
 }
 
 func (s *session) writeResponse(x *exchange, selection aggregator.Selection, refusal *protocol.Refusal, keepAlive bool) error {
@@ -147,11 +137,17 @@ func (s *session) writeResponse(x *exchange, selection aggregator.Selection, ref
 	return nil
 }
 
+// readPrefix replaces x.body with the first size bytes of the request body.
+func (x *exchange) readPrefix(size int) *protocol.Refusal {
+	x.body = slices.Grow(x.body[:0], size)[:size]
+	return x.readBody(x.body)
+}
+
 // readBody fills body with the next bytes of the request body.
 func (x *exchange) readBody(body []byte) *protocol.Refusal {
 	if _, err := io.ReadFull(x.reader, body); err != nil {
 		x.unreadSize = -1
-		return refuseMalformedRequest("the body is shorter than its Content-Length")
+		return refuseInterruptedRequest()
 	}
 	x.unreadSize -= len(body)
 	return nil

@@ -22,8 +22,11 @@ type Session func() error
 type Config struct {
 	// NewSession is called once for each connection.
 	NewSession func(*Conn) Session
-	// MaxConnectionCount bounds open connections. Further ones wait in the listen queue.
+	// MaxConnectionCount bounds open connections. Further ones wait in the listen queue,
+	// and on Linux replace those whose clients have made no progress for netconn.EvictionTimeout.
 	MaxConnectionCount int
+	// StallTimeout closes a connection whose client makes no progress. IdleTimeout replaces it between two requests.
+	StallTimeout, IdleTimeout time.Duration
 	// AdjustsCoreCount lets ServeListener lower the GOMAXPROCS of the process while the load is light, on Linux.
 	AdjustsCoreCount bool
 	// HasUrgentWork, if not nil, reports whether other goroutines of the process need a core without delay.
@@ -31,6 +34,9 @@ type Config struct {
 	HasUrgentWork func() bool
 	// ReportLoad, if not nil, is called about every 250 ms, on Linux. It must not block.
 	ReportLoad func(Load)
+	// GetAcceptRate, if not nil, is called after ReportLoad. It returns the most new connections
+	// per second, or 0 for no limit. The kernel drops the connection requests beyond a short queue.
+	GetAcceptRate func() int
 }
 
 // idleError is temporary, so crypto/tls passes it on and keeps the connection usable.
@@ -48,12 +54,12 @@ const bufferSize = 64 << 10
 
 var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
-// Conn is a buffered net.Conn with one deadline for reads and writes. Written
+// Conn is a buffered net.Conn with the timeouts of Config in place of deadlines. Written
 // bytes are sent when the buffer is full, before a Read waits, and at the close.
 // Only its Session may use it.
 type Conn struct {
 	socket
-	idle bool
+	idle, hasRequest bool
 	// The buffers are borrowed only while they hold bytes.
 	inputBuffer, outputBuffer *[bufferSize]byte
 	input                     []byte
@@ -61,10 +67,18 @@ type Conn struct {
 }
 
 // MarkIdle allows a Read that needs more input to return ErrIdle instead of waiting.
-func (c *Conn) MarkIdle() { c.idle = true }
+func (c *Conn) MarkIdle() {
+	if !c.idle && c.hasRequest {
+		c.endRequest()
+	}
+	c.idle = true
+}
 
-// MarkBusy makes Read wait for input, as it does at first.
-func (c *Conn) MarkBusy() { c.idle = false }
+// MarkBusy records the start of a request, and makes Read wait for input, as it does at first.
+func (c *Conn) MarkBusy() {
+	c.beginRequest(!c.hasRequest)
+	c.idle, c.hasRequest = false, true
+}
 
 // Read implements net.Conn.
 func (c *Conn) Read(p []byte) (int, error) {
@@ -141,14 +155,17 @@ func (*Conn) Close() error { return nil }
 func (c *Conn) flushAndCloseSocket() {
 	_ = c.Flush() // The peer may be gone already.
 	c.releaseInput()
-	c.closeSocket()
+	c.closeSocket(c.hasRequest)
 }
 
-// SetReadDeadline is SetDeadline.
-func (c *Conn) SetReadDeadline(t time.Time) error { return c.SetDeadline(t) }
+// SetDeadline does nothing.
+func (*Conn) SetDeadline(time.Time) error { return nil }
 
-// SetWriteDeadline is SetDeadline.
-func (c *Conn) SetWriteDeadline(t time.Time) error { return c.SetDeadline(t) }
+// SetReadDeadline does nothing.
+func (*Conn) SetReadDeadline(time.Time) error { return nil }
+
+// SetWriteDeadline does nothing.
+func (*Conn) SetWriteDeadline(time.Time) error { return nil }
 
 // LocalAddr returns an empty address. Asking the system would cost a call per connection.
 func (*Conn) LocalAddr() net.Addr { return &net.TCPAddr{} }

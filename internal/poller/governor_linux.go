@@ -5,8 +5,6 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -63,9 +61,7 @@ func (g *governor) runControlLoop(ctx context.Context) {
 			isDelayed = true
 		case <-ticks:
 		}
-		var usage unix.Rusage
-		_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-		g.chooseCoreCount(usageSample{time.Since(startedAt), time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}, isDelayed)
+		g.chooseCoreCount(usageSample{time.Since(startedAt), readCPUTime()}, isDelayed)
 		runtime.GOMAXPROCS(g.coreCount)
 		g.isReduced.Store(g.coreCount < g.maxCoreCount)
 		if isDelayed {

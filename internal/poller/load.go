@@ -21,9 +21,11 @@ type Load struct {
 	SentBytes, ReceivedBytes int64
 
 	// SampleCount is the number of connections whose TCP_INFO gave the remaining fields. They are 0 without one.
+	// Connections are sampled at their first request and at their end.
 	SampleCount int
-	// RoundTrip is the median of the smoothed round trip times.
-	RoundTrip time.Duration
+	// RoundTrip is the median of the smoothed round trip times. MinRoundTrip is their
+	// minimum, which rises only with a queue that all clients share.
+	RoundTrip, MinRoundTrip time.Duration
 	// QueueingDelay is the median of each connection's round trip time above its own minimum. It misses
 	// a queue that is older than the connections, which only a rise of RoundTrip shows.
 	QueueingDelay time.Duration

@@ -21,9 +21,9 @@ func startEchoServer(t *testing.T, config Config, idleTimeout time.Duration) (ad
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	errs := make(chan error, 1000)
+	config.StallTimeout, config.IdleTimeout = idleTimeout, idleTimeout
 	config.NewSession = func(conn *Conn) Session {
 		conn.MarkIdle()
-		_ = conn.SetDeadline(time.Now().Add(idleTimeout))
 		return func() error {
 			_, err := io.Copy(conn, conn)
 			if errors.Is(err, ErrIdle) {
@@ -102,7 +102,7 @@ func TestEveryByteArrivesOnConcurrentAndReusedDescriptors(t *testing.T) {
 	require.NoError(t, clients.Wait())
 }
 
-func TestDeadlineClosesAnIdleConnection(t *testing.T) {
+func TestTimeoutClosesAnIdleConnection(t *testing.T) {
 	address, sessionErrors, _ := startEchoServer(t, Config{MaxConnectionCount: 10}, 100*time.Millisecond)
 	conn := dialAndSendByte(t, address)
 	require.ErrorIs(t, <-sessionErrors, os.ErrDeadlineExceeded)

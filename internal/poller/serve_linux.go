@@ -12,27 +12,17 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vuong-health-commons/fedfence/internal/admission"
 )
 
 const (
-	// sweepInterval is the precision of deadlines, and the longest delay of a stop.
+	// sweepInterval is the interval of a Load, and the longest delay of an eviction or a stop.
 	sweepInterval = 250 * time.Millisecond
-	// batchSizePerCore is the number of sessions made runnable at once, about 3 ms of
-	// handshakes. It bounds how long the process's other goroutines wait for a core.
-	batchSizePerCore = 16
+	// timeoutChecksPerStall sets the precision of timeouts to a fraction of Config.StallTimeout.
+	timeoutChecksPerStall = 16
 	// urgentBatchSizePerCore applies, to the cores in use, while Config.HasUrgentWork. See journal/publication.md.
 	urgentBatchSizePerCore = 2
-	// shortBacklogPerCore is a length of the listen queue at which no client has waited long.
-	shortBacklogPerCore = 128
-	// maxBacklogPerCore is the length of the listen queue, about 300 ms of handshakes.
-	// The kernel drops further connection requests, which costs this process nothing.
-	// Accepting and closing them took half of its time: see journal/overload.md.
-	maxBacklogPerCore = 768
-	// maxBacklogDelay is the wait in the listen queue after which a connection is closed.
-	// Its client would otherwise time out after the server has paid for the handshake.
-	maxBacklogDelay = 500 * time.Millisecond
-	// deferAcceptSeconds is how long the kernel keeps a silent connection from the server.
-	deferAcceptSeconds = 5
 )
 
 // loop owns the listener, the epoll set and the table of connections.
@@ -42,18 +32,28 @@ type loop struct {
 	coreCount       int
 	startedAt       time.Time
 	// connections is indexed by descriptor. An entry outlives its connection
-	// until a sweep after its deadline, and an event for it then has no effect.
+	// until the next sweep, and an event for it then has no effect.
 	connections []*connection
 	workers     workerPool
-	yielder     *yielder
+	yielder     *admission.Yielder
 	governor    *governor
+	meter       meter
+	// reportedAt and sweptAt are offsets from startedAt.
+	reportedAt, sweptAt time.Duration
 
-	// sweptAt is in nanoseconds since startedAt.
-	sweptAt, openCount  atomic.Int64
-	overloaded, stopped atomic.Bool
+	// acceptRate is in connections per second, or 0 for no limit.
+	acceptRate, acceptTokens float64
+	refillTime               time.Time
+	maxBacklog               int
+	// missingSlotCount is the most connections that waited for another's end, in this interval.
+	missingSlotCount int
+
+	// handshakeCount connections have sent no request, and sessionCount have a worker.
+	openCount, handshakeCount, sessionCount atomic.Int64
+	overloaded, stopped                     atomic.Bool
 }
 
-// ServeListener serves the listener until ctx ends, then closes it and every connection,
+// ServeListener serves a listener of netconn.ListenTCP until ctx ends, then closes it and every connection,
 // and waits for the running sessions.
 func ServeListener(ctx context.Context, listener *net.TCPListener, config Config) error {
 	l := &loop{config: config, coreCount: runtime.GOMAXPROCS(0), startedAt: time.Now()}
@@ -66,22 +66,20 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 		return os.NewSyscallError("epoll_create1", err)
 	}
 	defer closeDescriptor(l.epoll)
-	if l.yielder, err = newYielder(); err != nil {
+	if l.yielder, err = admission.NewYielder(); err != nil {
 		return err
 	}
-	defer l.yielder.closeFile()
-	// Accepted sockets inherit TCP_NODELAY, and arrive together with their first bytes.
+	defer l.yielder.Close()
+	l.meter.cpuTime = readCPUTime()
 	if err := errors.Join(
-		unix.SetsockoptInt(l.listener, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
-		unix.SetsockoptInt(l.listener, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferAcceptSeconds),
-		unix.Listen(l.listener, maxBacklogPerCore*l.coreCount),
+		l.setAcceptRate(0),
 		unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, l.listener, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.listener)}),
 	); err != nil {
 		return fmt.Errorf("configure listener: %w", err)
 	}
 	defer func() {
 		l.stopped.Store(true)
-		l.wakeExpiredConnections()
+		l.sweepConnections()
 		l.workers.stopWorkers()
 	}()
 	l.governor = newGovernor(l.coreCount)
@@ -108,7 +106,7 @@ func detachListener(listener *net.TCPListener) (descriptor int, err error) {
 // runEventLoop leaves waiting input in the kernel's queues. In the scheduler's queue it
 // would delay heartbeats and collections by seconds: see journal/overload.md.
 func (l *loop) runEventLoop(ctx context.Context) error {
-	buffer := make([]unix.EpollEvent, batchSizePerCore*l.coreCount)
+	buffer := make([]unix.EpollEvent, admission.BatchSizePerCore*l.coreCount)
 	var load loadTracker
 	for ctx.Err() == nil {
 		events := buffer
@@ -123,12 +121,14 @@ func (l *loop) runEventLoop(ctx context.Context) error {
 		load.recordPoll(age, isBehind, !l.governor.isReduced.Load())
 		l.governor.reportDelay(load.busyPeriod)
 		l.overloaded.Store(load.isOverloaded)
-		if age-time.Duration(l.sweptAt.Load()) >= sweepInterval {
-			l.sweptAt.Store(int64(age))
-			l.wakeExpiredConnections()
+		l.meter.load.InputDelay = max(l.meter.load.InputDelay, load.busyPeriod)
+		if age-l.reportedAt >= sweepInterval {
+			if err := l.finishInterval(age); err != nil {
+				return err
+			}
 		}
 		if isBehind {
-			if err := l.yielder.waitForIdleCore(); err != nil {
+			if err := l.yielder.WaitForIdleCore(); err != nil {
 				return err
 			}
 		} else if count > 0 {
@@ -169,61 +169,29 @@ func (l *loop) dispatchEvents(events []unix.EpollEvent, batchSize int) bool {
 		}
 	}
 	if acceptable {
-		batchSize -= l.acceptConnections(min(batchSize, l.config.MaxConnectionCount-int(l.openCount.Load())))
+		batchSize -= l.acceptConnections(batchSize)
 	}
 	return isFull || batchSize == 0
 }
 
-// acceptConnections starts at most limit sessions, and returns their number.
-func (l *loop) acceptConnections(limit int) (count int) {
-	info, err := unix.GetsockoptTCPInfo(l.listener, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
+// finishInterval does the work of each sweepInterval.
+func (l *loop) finishInterval(age time.Duration) error {
+	if age-l.sweptAt >= l.config.StallTimeout/timeoutChecksPerStall {
+		l.sweptAt = age
+		l.sweepConnections()
 	}
-	// For a listener this field holds the queue's length.
-	backlog := int(info.Unacked)
-	mayBeAbandoned := backlog > shortBacklogPerCore*l.coreCount
-	for ; backlog > 0 && count < limit; backlog-- {
-		descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(l.listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
-		switch {
-		case errno != 0:
-			// The listener is level-triggered, so the next poll tries again.
-			return count
-		case mayBeAbandoned && isAbandoned(int(descriptor)):
-			closeDescriptor(int(descriptor))
-		default:
-			l.addConnection(int(descriptor))
-			count++
-		}
+	if l.missingSlotCount > 0 {
+		l.evictConnections(l.missingSlotCount)
+		l.missingSlotCount = 0
 	}
-	return count
-}
-
-// isAbandoned reports whether the client of a new connection has closed it, or has waited longer than maxBacklogDelay.
-func isAbandoned(descriptor int) bool {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err != nil || info.State != unix.BPF_TCP_ESTABLISHED || time.Duration(info.Last_data_recv)*time.Millisecond > maxBacklogDelay
-}
-
-func (l *loop) addConnection(descriptor int) {
-	if missing := descriptor + 1 - len(l.connections); missing > 0 {
-		l.connections = append(l.connections, make([]*connection, missing)...)
+	load := l.meter.finishInterval()
+	load.Interval, load.CoreCount, l.reportedAt = age-l.reportedAt, l.coreCount, age
+	load.OpenCount, load.HandshakeCount = int(l.openCount.Load()), int(l.handshakeCount.Load())
+	if l.config.ReportLoad != nil {
+		l.config.ReportLoad(load)
 	}
-	c := new(connection)
-	c.loop, c.descriptor = l, descriptor
-	l.connections[descriptor] = c
-	l.openCount.Add(1)
-	l.notifyConnection(c)
-}
-
-// wakeExpiredConnections wakes the connections whose deadline has passed, or all after a stop.
-func (l *loop) wakeExpiredConnections() {
-	for descriptor, c := range l.connections {
-		if c != nil && c.checkUsable() != nil {
-			l.notifyConnection(c)
-			if c.isClosed() {
-				l.connections[descriptor] = nil
-			}
-		}
+	if l.config.GetAcceptRate == nil {
+		return nil
 	}
+	return os.NewSyscallError("listen", l.setAcceptRate(l.config.GetAcceptRate()))
 }

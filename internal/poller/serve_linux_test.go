@@ -1,6 +1,7 @@
 package poller
 
 import (
+	"io"
 	"net"
 	"os"
 	"runtime"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/admission"
 )
 
 func TestLongListenQueueDropsConnectionsThatWaitedTooLong(t *testing.T) {
@@ -20,7 +23,7 @@ func TestLongListenQueueDropsConnectionsThatWaitedTooLong(t *testing.T) {
 	for i := range queued {
 		queued[i] = dialAndSendByte(t, address)
 	}
-	time.Sleep(2 * maxBacklogDelay)
+	time.Sleep(maxBacklogDelay * 3 / 2)
 	require.NoError(t, first.Close())
 	for _, conn := range queued {
 		err := readByte(conn, time.Minute)
@@ -39,7 +42,7 @@ func TestUrgentWorkReducesTheSessionsOfEachPoll(t *testing.T) {
 		pollCount.Add(1)
 		return true
 	}}, time.Minute)
-	queued := make([]net.Conn, 4*batchSizePerCore)
+	queued := make([]net.Conn, 4*admission.BatchSizePerCore)
 	for i := range queued {
 		queued[i] = dialAndSendByte(t, address)
 	}
@@ -48,4 +51,45 @@ func TestUrgentWorkReducesTheSessionsOfEachPoll(t *testing.T) {
 		require.NoError(t, readByte(conn, time.Minute))
 	}
 	require.GreaterOrEqual(t, int(pollCount.Load()), len(queued)/urgentBatchSizePerCore)
+}
+
+func TestSilentConnectionsYieldToANewOneAndAnActiveOneStays(t *testing.T) {
+	address, _, _ := startEchoServer(t, Config{MaxConnectionCount: 2}, time.Minute)
+	active, silent := dialAndSendByte(t, address), dialAndSendByte(t, address)
+	require.NoError(t, readByte(silent, time.Minute))
+	for waiting := dialAndSendByte(t, address); readByte(waiting, 50*time.Millisecond) != nil; {
+		_, err := active.Write(make([]byte, 1000))
+		require.NoError(t, err)
+	}
+	require.ErrorIs(t, readByte(silent, 10*time.Second), io.EOF)
+	require.NoError(t, active.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+	_, err := io.ReadAll(active)
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestLoadCountsTrafficAndTheAcceptRateLimitsIt(t *testing.T) {
+	const connectionsPerSecond = 20
+	loads := make(chan Load, 1000)
+	address, _, _ := startEchoServer(t, Config{
+		MaxConnectionCount: 100, ReportLoad: func(load Load) { loads <- load }, GetAcceptRate: func() int { return connectionsPerSecond },
+	}, time.Minute)
+	<-loads
+	<-loads
+	startTime := time.Now()
+	for range minBacklog + connectionsPerSecond {
+		conn := dialAndSendByte(t, address)
+		require.NoError(t, readByte(conn, time.Minute))
+		require.NoError(t, conn.Close())
+	}
+	require.GreaterOrEqual(t, time.Since(startTime), time.Second)
+	var total Load
+	for total.SampleCount < minBacklog+connectionsPerSecond {
+		load := <-loads
+		total.AcceptedCount += load.AcceptedCount
+		total.SampleCount += load.SampleCount
+		total.SentBytes += load.SentBytes
+		total.ReceivedBytes += load.ReceivedBytes
+		require.Equal(t, load.SampleCount > 0, load.MinRoundTrip > 0)
+	}
+	require.Equal(t, Load{AcceptedCount: 36, SampleCount: 36, SentBytes: 36, ReceivedBytes: 36}, total)
 }

@@ -15,8 +15,10 @@ import (
 const acceptRetryDelay = 10 * time.Millisecond
 
 type socket struct {
-	conn      net.Conn
-	openCount *atomic.Int64
+	conn              net.Conn
+	openCount         *atomic.Int64
+	config            *Config
+	isBetweenRequests bool
 }
 
 // ServeListener serves the listener until ctx ends, then closes it and every connection,
@@ -40,7 +42,7 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 		}
 		openCount.Add(1)
 		sessions.Go(func() {
-			conn := &Conn{socket: socket{accepted, &openCount}}
+			conn := &Conn{socket: socket{conn: accepted, openCount: &openCount, config: &config}}
 			defer conn.flushAndCloseSocket()
 			defer context.AfterFunc(ctx, func() { _ = accepted.Close() })()
 			// A Read never returns ErrIdle here, so the session returns only with an error.
@@ -56,19 +58,35 @@ func (s *socket) GetOpenCount() int { return int(s.openCount.Load()) }
 // IsOverloaded reports whether input waits for CPU time. It is not measured here.
 func (*socket) IsOverloaded() bool { return false }
 
-// SetDeadline implements net.Conn.
-func (s *socket) SetDeadline(t time.Time) error { return s.conn.SetDeadline(t) }
+// HasClientLeft reports whether the client is known to have closed the connection. It is not known here.
+func (*socket) HasClientLeft() bool { return false }
+
+// EvictIfStalled implements admission.Holder. Only Config.StallTimeout applies here.
+func (*socket) EvictIfStalled() bool { return false }
+
+func (s *socket) beginRequest(bool) { s.isBetweenRequests = false }
+
+func (s *socket) endRequest() { s.isBetweenRequests = true }
 
 func (*socket) awaitInput(bool) error { return nil }
 
-func (s *socket) receiveBytes(p []byte) (int, error) { return s.conn.Read(p) }
+func (s *socket) transferBytes(transfer func([]byte) (int, error), p []byte) (int, error) {
+	timeout := s.config.StallTimeout
+	if s.isBetweenRequests {
+		timeout = s.config.IdleTimeout
+	}
+	_ = s.conn.SetDeadline(time.Now().Add(timeout)) // The transfer reports a closed connection.
+	return transfer(p)
+}
+
+func (s *socket) receiveBytes(p []byte) (int, error) { return s.transferBytes(s.conn.Read, p) }
 
 func (s *socket) sendBytes(p []byte) error {
-	_, err := s.conn.Write(p)
+	_, err := s.transferBytes(s.conn.Write, p)
 	return err
 }
 
-func (s *socket) closeSocket() {
+func (s *socket) closeSocket(bool) {
 	_ = s.conn.Close()
 	s.openCount.Add(-1)
 }

@@ -6,31 +6,35 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 )
 
 // socket is a non-blocking descriptor in the loop's edge-triggered epoll set.
 // At most one worker runs its session at a time, and only that worker uses the descriptor.
 type socket struct {
 	loop       *loop
+	owner      *connection
 	descriptor int
 	// events is the registered interest, or 0 before the first wait.
 	events uint32
 	// drained is set when the last read emptied the kernel's buffer, so that
 	// another can succeed only after an event.
-	drained bool
-	// deadline is in nanoseconds since loop.startedAt, or 0 for none.
-	deadline atomic.Int64
+	drained  bool
+	progress netconn.Progress
+	// A timeout applies only while waitsForClient is set.
+	waitsForClient, isBetweenRequests, hasTimedOut atomic.Bool
 	// hungUp is set once the peer has closed. No event follows that one.
 	hungUp atomic.Bool
 
 	mu sync.Mutex
 	// wake holds an event that the running worker has not seen. It is nil while no worker runs.
-	wake   chan struct{}
-	closed bool
+	wake chan struct{}
+	// isClosed changes under mu.
+	isClosed atomic.Bool
 }
 
 const inputEvents = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
@@ -41,19 +45,21 @@ func (s *socket) GetOpenCount() int { return int(s.loop.openCount.Load()) }
 // IsOverloaded reports whether input has been waiting for CPU time for a while.
 func (s *socket) IsOverloaded() bool { return s.loop.overloaded.Load() }
 
-// SetDeadline implements net.Conn. The deadline takes effect up to sweepInterval late.
-func (s *socket) SetDeadline(t time.Time) error {
-	var deadline time.Duration
-	if !t.IsZero() {
-		deadline = max(t.Sub(s.loop.startedAt), 1)
+// HasClientLeft reports whether the client is known to have closed the connection.
+func (s *socket) HasClientLeft() bool { return s.hungUp.Load() }
+
+func (s *socket) beginRequest(isFirst bool) {
+	s.progress.Restart()
+	s.isBetweenRequests.Store(false)
+	if isFirst {
+		s.loop.handshakeCount.Add(-1)
+		s.loop.meter.offerSample(s.descriptor)
 	}
-	s.deadline.Store(int64(deadline))
-	return nil
 }
 
-func (s *socket) isExpired() bool {
-	deadline := s.deadline.Load()
-	return deadline != 0 && deadline < s.loop.sweptAt.Load()
+func (s *socket) endRequest() {
+	s.progress.Restart()
+	s.isBetweenRequests.Store(true)
 }
 
 func (s *socket) registerEvents(events uint32) error {
@@ -73,7 +79,7 @@ func (s *socket) checkUsable() error {
 	switch {
 	case s.loop.stopped.Load():
 		return net.ErrClosed
-	case s.isExpired():
+	case s.hasTimedOut.Load():
 		return os.ErrDeadlineExceeded
 	}
 	return nil
@@ -84,7 +90,9 @@ func (s *socket) waitForEvent(events uint32) error {
 	if err := s.registerEvents(events); err != nil {
 		return err
 	}
+	s.waitsForClient.Store(true)
 	<-s.wake
+	s.waitsForClient.Store(false)
 	s.drained = false
 	return s.checkUsable()
 }
@@ -100,6 +108,7 @@ func (s *socket) awaitInput(idle bool) error {
 	if err := s.registerEvents(inputEvents); err != nil {
 		return err
 	}
+	s.waitsForClient.Store(true)
 	return ErrIdle
 }
 
@@ -122,6 +131,8 @@ func (s *socket) receiveBytes(p []byte) (int, error) {
 		return 0, io.EOF
 	default:
 		s.drained = count < len(p) && !s.hungUp.Load()
+		s.progress.AddBytes(count)
+		s.loop.meter.receivedBytes.Add(int64(count))
 		return count, nil
 	}
 }
@@ -131,6 +142,8 @@ func (s *socket) sendBytes(p []byte) error {
 		switch count, errno := s.transferBytes(unix.SYS_SENDTO, p); errno {
 		case 0:
 			p = p[count:]
+			s.progress.AddBytes(count)
+			s.loop.meter.sentBytes.Add(int64(count))
 		case unix.EINTR:
 		case unix.EAGAIN:
 			if err := s.checkUsable(); err != nil {
@@ -147,10 +160,15 @@ func (s *socket) sendBytes(p []byte) error {
 }
 
 // closeSocket also removes the descriptor from the epoll set.
-func (s *socket) closeSocket() {
+func (s *socket) closeSocket(hadRequest bool) {
 	s.mu.Lock()
-	s.closed, s.wake = true, nil
+	s.wake = nil
+	s.isClosed.Store(true)
 	s.mu.Unlock()
+	if !hadRequest {
+		s.loop.handshakeCount.Add(-1)
+	}
+	s.loop.meter.offerSample(s.descriptor)
 	closeDescriptor(s.descriptor)
 	s.loop.openCount.Add(-1)
 }
@@ -171,10 +189,4 @@ func (s *socket) detachWorker() bool {
 		s.wake = nil
 		return true
 	}
-}
-
-func (s *socket) isClosed() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.closed
 }

@@ -43,7 +43,7 @@ func (l *loop) notifyConnection(c *connection) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case c.closed || c.isQueued:
+	case c.isClosed.Load() || c.isQueued:
 	case c.wake != nil:
 		select {
 		case c.wake <- struct{}{}:
@@ -114,10 +114,12 @@ func (c *connection) runSession(w *worker) {
 	c.mu.Lock()
 	c.isQueued, c.wake = false, w.wake
 	c.mu.Unlock()
+	c.loop.sessionCount.Add(1)
+	defer c.loop.sessionCount.Add(-1)
 	if c.session == nil {
 		c.session = c.loop.config.NewSession(&c.Conn)
 	}
-	for c.session() == nil {
+	for c.waitsForClient.Store(false); c.session() == nil; c.waitsForClient.Store(false) {
 		if c.detachWorker() {
 			return
 		}

@@ -19,10 +19,8 @@ func TestBlockedSessionsDelayNoQueuedSession(t *testing.T) {
 		}
 	}}}
 	started.Add(sessionCount)
-	l.openCount.Store(sessionCount)
 	for range sessionCount {
-		c := new(connection)
-		c.loop, c.descriptor = l, -1
+		c := l.newConnection(-1)
 		// A second event must not start a second worker for the connection.
 		l.notifyConnection(c)
 		l.notifyConnection(c)

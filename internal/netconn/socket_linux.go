@@ -1,0 +1,45 @@
+package netconn
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// deferAcceptSeconds is how long the kernel keeps a silent connection from the server.
+const deferAcceptSeconds = 5
+
+// ReadTCPState returns the state of the socket with this descriptor.
+func ReadTCPState(descriptor int) TCPState {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return TCPState{IsClosed: true}
+	}
+	// A peer that reads nothing still acknowledges window probes.
+	outputIdleMs := info.Last_data_sent
+	if info.Unacked > 0 {
+		outputIdleMs = info.Last_ack_recv
+	}
+	return TCPState{
+		IsClosed:  info.State != unix.BPF_TCP_ESTABLISHED,
+		RoundTrip: time.Duration(info.Rtt) * time.Microsecond, MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		InputIdleTime: time.Duration(info.Last_data_recv) * time.Millisecond,
+		HasOutput:     info.Unacked > 0 || info.Notsent_bytes > 0, OutputIdleTime: time.Duration(outputIdleMs) * time.Millisecond,
+		SegmentCount: int(info.Data_segs_out), RetransmissionCount: int(info.Total_retrans),
+	}
+}
+
+// configureListener makes accepted sockets inherit TCP_NODELAY, and arrive together with their first bytes.
+func configureListener(descriptor int) error {
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferAcceptSeconds),
+	)
+}
+
+// LimitUnsentBytes bounds the output that the kernel buffers beyond what the peer can
+// receive now. The sockets of a listener inherit it.
+func LimitUnsentBytes(descriptor, byteCount int) error {
+	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
+}

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package netconn
+
+// ReadTCPState returns the zero state.
+func ReadTCPState(int) TCPState { return TCPState{} }
+
+func configureListener(int) error { return nil }
+
+// LimitUnsentBytes does nothing.
+func LimitUnsentBytes(_, _ int) error { return nil }

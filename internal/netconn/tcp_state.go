@@ -1,0 +1,18 @@
+package netconn
+
+import "time"
+
+// TCPState is the kernel's view of a connection. Only Linux reports it; elsewhere it is zero.
+type TCPState struct {
+	// IsClosed is set once the peer has closed or reset the connection.
+	IsClosed bool
+	// RoundTrip is smoothed.
+	RoundTrip, MinRoundTrip time.Duration
+	// InputIdleTime is the time since the last data arrived.
+	InputIdleTime time.Duration
+	// HasOutput is set while written bytes are unacknowledged. OutputIdleTime is the time since they last advanced.
+	HasOutput      bool
+	OutputIdleTime time.Duration
+	// SegmentCount data segments were sent, and RetransmissionCount of them were retransmissions.
+	SegmentCount, RetransmissionCount int
+}
