@@ -34,43 +34,57 @@ func (c *Client) NewLinkedPatient(pairing protocol.Pairing, deviceKey protocol.S
 func (l *LinkedPatient) SyncMandates(ctx context.Context, options ...CallOption) ([]Mandate, error) {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	c, publicKey := l.Patient.client, l.deviceKey.PublicKey()
-	signature, err := l.deviceKey.Sign(protocol.EncodeMandateRequest(c.cluster.ID, l.pairing.Patient, publicKey))
-	if err != nil {
-		return nil, fmt.Errorf("sign mandate request: %w", err)
-	}
-	request := &fedfencev1.ListDeviceMandatesRequest{PatientId: l.pairing.Patient[:], DeviceKey: publicKey, Signature: signature}
-	response, err := callLedger(ctx, c, l.Patient.newCall("ListDeviceMandates"), options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.ListDeviceMandatesResponse, error) {
-			return services.device.ListDeviceMandates(ctx, request)
-		})
+	response, err := l.Patient.listDeviceMandates(ctx, l.deviceKey, options)
 	if err != nil {
 		return nil, err
 	}
-	mandates, studies, err := l.verifyMandates(response)
 	// A response that fails verification leaves the device without mandates.
-	return mandates, errors.Join(err, l.Patient.updateState(func(state *PatientState) { state.Studies = studies }))
+	verified, err := l.verifyMandates(response)
+	var mandates []Mandate
+	for _, study := range verified.Studies {
+		mandate, _ := verified.getMandate(study.Study)
+		mandates = append(mandates, mandate)
+	}
+	return mandates, errors.Join(err, l.Patient.updateState(func(state *PatientState) { state.Studies, state.Terms = verified.Studies, verified.Terms }))
+}
+
+func (p *Patient) listDeviceMandates(ctx context.Context, deviceKey protocol.Signer, options []CallOption) (*fedfencev1.ListDeviceMandatesResponse, error) {
+	signature, err := deviceKey.Sign(protocol.EncodeMandateRequest(p.client.cluster.ID, p.id, deviceKey.PublicKey()))
+	if err != nil {
+		return nil, fmt.Errorf("sign mandate request: %w", err)
+	}
+	request := &fedfencev1.ListDeviceMandatesRequest{PatientId: p.id[:], DeviceKey: deviceKey.PublicKey(), Signature: signature}
+	return callLedger(ctx, p.client, p.newCall("ListDeviceMandates"), options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.ListDeviceMandatesResponse, error) {
+			return services.device.ListDeviceMandates(ctx, request)
+		})
 }
 
 // ErrPairingMismatch means that the patient's key is not the one in the pairing code.
 var ErrPairingMismatch = errors.New("the patient's key does not match the pairing code: link the device again with the portal's current code")
 
-func (l *LinkedPatient) verifyMandates(response *fedfencev1.ListDeviceMandatesResponse) (mandates []Mandate, studies []StudyConsent, err error) {
+func (l *LinkedPatient) verifyMandates(response *fedfencev1.ListDeviceMandatesResponse) (verified PatientState, err error) {
 	patientKey, deviceKey := protocol.PublicKey(response.GetPatientKey()), l.deviceKey.PublicKey()
 	for _, listed := range response.GetMandates() {
 		if patientKey.Fingerprint() != l.pairing.KeyFingerprint {
-			return nil, nil, ErrPairingMismatch
+			return PatientState{}, ErrPairingMismatch
 		}
 		payload, _ := l.Patient.parseOwnWrite(listed.GetGrant())
 		grant, isGrant := payload.(*protocol.Grant)
 		if !isGrant || !patientKey.Verify(listed.GetGrant().GetPayload(), listed.GetGrant().GetSignature()) ||
 			!grant.NamesDevice(deviceKey) {
-			return nil, nil, fmt.Errorf("mandate at position %d is not the paired patient's signed grant for this device", listed.GetPosition())
+			return PatientState{}, fmt.Errorf("mandate at position %d is not the paired patient's signed grant for this device", listed.GetPosition())
 		}
-		mandates = append(mandates, Mandate{Index: listed.GetIndex(), Position: listed.GetPosition(), Grant: grant})
-		studies = append(studies, StudyConsent{Study: grant.Study, MandateIndex: listed.GetIndex(), Position: listed.GetPosition(), Grant: listed.GetGrant()})
+		terms := StoredTerms{Document: listed.GetSignedTerms().GetDocument()}
+		if grant.HasTermsHash() {
+			if terms.computeHash() != grant.TermsHash {
+				return PatientState{}, fmt.Errorf("mandate at position %d is listed with terms that its grant does not sign", listed.GetPosition())
+			}
+			verified.Terms = append(verified.Terms, terms)
+		}
+		verified.Studies = append(verified.Studies, StudyConsent{Study: grant.Study, MandateIndex: listed.GetIndex(), Position: listed.GetPosition(), Grant: listed.GetGrant()})
 	}
-	return mandates, studies, nil
+	return verified, nil
 }
 
 // absentKey is the patient key of a LinkedPatient.

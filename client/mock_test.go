@@ -55,6 +55,7 @@ type mockExchange struct {
 	positions map[uint32]uint64
 	receipts  map[protocol.Hash]*fedfencev1.Receipt
 	task      protocol.Task
+	terms     []byte
 	token     protocol.MAC
 	checkIns  []receivedCheckIn
 	uploads   []protocol.Upload
@@ -210,6 +211,9 @@ func (m *mockExchange) handleCheckIn(writer http.ResponseWriter, request *http.R
 		return
 	}
 	assignment := protocol.Assignment{Ticket: protocol.MAC{9}, Token: m.token, TimeMs: mockTimeMs}
+	if checkIn.TermsHash != m.task.TermsHash {
+		assignment.Terms = m.terms
+	}
 	response := m.task.AppendV2(assignment.AppendPrefixV2(nil))
 	writer.Header().Set("Content-Length", strconv.Itoa(len(response)))
 	_, _ = writer.Write(response)

@@ -11,8 +11,12 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// defaultRoundDuration replaces a round duration that no server has named yet.
-const defaultRoundDuration = 10 * time.Second
+const (
+	// defaultRoundDuration replaces a round duration that no server has named yet.
+	defaultRoundDuration = 10 * time.Second
+	// maxConnectedWaitMs is below the aggregators' idle timeout.
+	maxConnectedWaitMs = 150_000
+)
 
 // Pacer decides when one device checks in for one study. It starts no goroutine
 // or timer: wait until GetCheckInTime, and then call CheckIn. The zero value is
@@ -23,6 +27,16 @@ type Pacer struct {
 
 	appointment protocol.Appointment
 	checkInTime time.Time
+	// connectedDevice keeps its connection for the next check-in.
+	connectedDevice *Device
+}
+
+// Disconnect releases the connection that a refusal with a near appointment leaves open.
+func (p *Pacer) Disconnect() {
+	if p.connectedDevice != nil {
+		p.connectedDevice.releaseConnections()
+		p.connectedDevice = nil
+	}
 }
 
 // SetAppointment adopts an appointment whose delay counts from replyTime.
@@ -37,9 +51,21 @@ func (p *Pacer) SpreadStart(now time.Time, roundDuration time.Duration) {
 	p.MissAppointment(now)
 }
 
+// ScheduleStart is SpreadStart with a shorter wait for a low mandate index. Few
+// devices have one, so they cause no burst, and a small study starts at once.
+func (p *Pacer) ScheduleStart(now time.Time, mandateIndex uint32, roundDuration time.Duration) {
+	const spreadPerMandate = 20 * time.Millisecond
+	p.appointment.RoundMs = uint32(roundDuration.Milliseconds())
+	p.postponeCheckIn(now.Add(rand.N(min(p.getRoundDuration(), (time.Duration(mandateIndex)+1)*spreadPerMandate))))
+}
+
+func (p *Pacer) getRoundDuration() time.Duration {
+	return cmp.Or(convertMilliseconds(p.appointment.RoundMs), defaultRoundDuration)
+}
+
 // MissAppointment moves the check-in to a random time within one round after now.
 func (p *Pacer) MissAppointment(now time.Time) {
-	p.postponeCheckIn(now.Add(rand.N(cmp.Or(convertMilliseconds(p.appointment.RoundMs), defaultRoundDuration))))
+	p.postponeCheckIn(now.Add(rand.N(p.getRoundDuration())))
 }
 
 // postponeCheckIn keeps the proof, from which the server learns that the appointment was missed.
@@ -66,8 +92,14 @@ func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex
 	if p.TermsHash != nil {
 		checkIn.TermsHash = *p.TermsHash
 	}
+	device.userCount.Add(1)
+	p.Disconnect()
+	p.connectedDevice = device
 	selection, err := device.retryCheckIn(ctx, call, checkIn, options)
 	refusal, isRefused := errors.AsType[*protocol.Refusal](err)
+	if !isRefused || refusal.Appointment == nil || refusal.Appointment.DelayMs > min(refusal.Appointment.RoundMs, maxConnectedWaitMs) {
+		p.Disconnect()
+	}
 	switch now := time.Now(); {
 	case err == nil && selection.Appointment.RoundMs > 0:
 		p.SetAppointment(selection.Appointment, selection.responseTime)

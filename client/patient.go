@@ -25,6 +25,9 @@ type Patient struct {
 	state    PatientState
 	save     func(PatientState) error
 	watchers []*mandateWatcher
+	// spending is used unless spendingStore is set.
+	spending      map[uint32]Spending
+	spendingStore SpendingStore
 }
 
 // NewPatient returns a patient who has key generation 1 and has signed nothing.
@@ -58,6 +61,16 @@ type GrantRequest struct {
 	// ExpiryMs is ledger time in Unix milliseconds.
 	ExpiryMs   int64
 	DeviceKeys []protocol.PublicKey
+	// Terms are those that the patient read. A grant without them covers only a study from cluster version 1.
+	Terms StoredTerms
+}
+
+// NewGrantRequest returns a request for exactly the terms of study, which must be the value that the patient was shown.
+func NewGrantRequest(study *fedfencev1.Study, expiryMs int64, deviceKeys ...protocol.PublicKey) GrantRequest {
+	return GrantRequest{
+		Study: study.GetId(), Scope: GetStudyScope(study), ExpiryMs: expiryMs, DeviceKeys: deviceKeys,
+		Terms: StoredTerms{Document: study.GetTerms().GetDocument(), RoundMs: study.GetConfig().GetDurationMs()},
+	}
 }
 
 // SignGrant returns a grant for Send or WriteBatch. The grant names the latest
@@ -68,12 +81,13 @@ func (p *Patient) SignGrant(request GrantRequest) (*fedfencev1.SignedPayload, er
 	defer p.mutex.Unlock()
 	write, err := Sign(&protocol.Grant{
 		Header: p.newHeader(), Study: request.Study, PreviousPosition: p.state.getPosition(request.Study),
-		Scope: request.Scope, ExpiryMs: request.ExpiryMs, DeviceKeys: request.DeviceKeys,
+		TermsHash: request.Terms.computeHash(), Scope: request.Scope, ExpiryMs: request.ExpiryMs, DeviceKeys: request.DeviceKeys,
 	}, p.key)
 	if err != nil {
 		return nil, err
 	}
 	p.state.Unacknowledged = append(p.state.Unacknowledged, write)
+	p.state.storeTerms(request.Terms)
 	if err := p.publishStateLocked(); err != nil {
 		return nil, err
 	}

@@ -20,6 +20,8 @@ type PatientState struct {
 	Studies            []StudyConsent `json:"studies,omitempty"`
 	// Unacknowledged holds the signed writes that have no receipt, oldest first.
 	Unacknowledged []*fedfencev1.SignedPayload `json:"unacknowledged,omitempty"`
+	// Terms are those that the grants above sign.
+	Terms []StoredTerms `json:"terms,omitempty"`
 }
 
 // StudyConsent is the latest known write that names one study.
@@ -36,6 +38,10 @@ type Mandate struct {
 	Index    uint32
 	Position uint64
 	Grant    *protocol.Grant
+	// Terms is the signed document, for protocol.ParseTerms. A grant of format 1 has none.
+	Terms []byte
+
+	roundMs uint32
 }
 
 // RestorePatient returns a patient with a state from GetState. After a key
@@ -188,7 +194,7 @@ func (p *Patient) stopWatchersLocked() {
 }
 
 func (s PatientState) clone() PatientState {
-	s.Studies, s.Unacknowledged = slices.Clone(s.Studies), slices.Clone(s.Unacknowledged)
+	s.Studies, s.Unacknowledged, s.Terms = slices.Clone(s.Studies), slices.Clone(s.Unacknowledged), slices.Clone(s.Terms)
 	return s
 }
 
@@ -211,7 +217,11 @@ func (s PatientState) getMandate(study uint32) (Mandate, bool) {
 	}
 	consent := s.Studies[index]
 	grant, ok := parseStoredWrite(consent.Grant).(*protocol.Grant)
-	return Mandate{Index: consent.MandateIndex, Position: consent.Position, Grant: grant}, ok
+	if !ok {
+		return Mandate{}, false
+	}
+	terms := s.findTerms(grant.TermsHash)
+	return Mandate{Index: consent.MandateIndex, Position: consent.Position, Grant: grant, Terms: terms.Document, roundMs: terms.RoundMs}, true
 }
 
 // advanceStudy ignores a write that is not later than the known one, so the

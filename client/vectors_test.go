@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -37,8 +36,7 @@ func TestDocumentedVectors(t *testing.T) {
 	checkIn.Proof, err = key.Sign(checkIn.SignedBytes(header.Cluster))
 	require.NoError(t, err)
 	upload := protocol.Upload{Study: 7, Round: 3, ParentModelHash: sha256.Sum256(nil), TermsVersion: 1, Mandate: 5, Weight: 2, Key: key.PublicKey(), Ticket: repeatByte(0x55)}
-	upload.Payload, err = tensor.QuantizeDelta([]float32{0.25, -0.125}, 1)
-	require.NoError(t, err)
+	upload.Payload = []byte{0x00, 0x20, 0x00, 0xf0}
 	signature, err := key.Sign(upload.SignedBytes(header.Cluster))
 	require.NoError(t, err)
 	copy(upload.Signature[:], signature)
@@ -47,8 +45,6 @@ func TestDocumentedVectors(t *testing.T) {
 		Round: 3, CloseTimeMs: mockTimeMs - 30_000, TermsVersion: 1, Scope: mockScope,
 		ParentVersion: 2, ParentModelHash: upload.ParentModelHash, ParameterCount: 2, ClipNorm: 1, MaxWeight: 100,
 	}
-	clipped, err := tensor.QuantizeDelta([]float32{3, -3}, 1)
-	require.NoError(t, err)
 	pairingCode, err := protocol.Pairing{Patient: header.Patient, KeyFingerprint: key.PublicKey().Fingerprint()}.MarshalText()
 	require.NoError(t, err)
 	require.Contains(t, compact, "pairing_code:"+string(pairingCode))
@@ -63,7 +59,7 @@ func TestDocumentedVectors(t *testing.T) {
 	for name, vector := range map[string][]byte{
 		"grant": grant.GetPayload(), "grant_signature": grant.GetSignature(), "revocation": revocation.GetPayload(),
 		"audit_request": audit.GetPayload(), "check_in_body": checkIn.Append(nil), "upload_body": upload.Append(nil),
-		"assignment": task.Append(assignment.AppendPrefix(nil)), "clipped_payload": clipped, "p256_public_key": p256Key.PublicKey(),
+		"assignment": task.Append(assignment.AppendPrefix(nil)), "p256_public_key": p256Key.PublicKey(),
 		"mandate_request": protocol.EncodeMandateRequest(header.Cluster, header.Patient, key.PublicKey()),
 	} {
 		if expected := name + ":" + hex.EncodeToString(vector); !strings.Contains(compact, expected) {

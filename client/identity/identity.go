@@ -21,8 +21,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// FormatVersion is the version of the files that this package reads and writes.
-const FormatVersion = 1
+// FormatVersion is the version of the files that this package writes. Version 1, which it
+// also reads, lacks the signed terms.
+const FormatVersion = 2
 
 const (
 	fileMode          = 0o600
@@ -44,6 +45,9 @@ type Identity struct {
 	StudyIDs map[string]uint32 `json:"study_ids,omitempty"`
 	// State has KeyGeneration 0 until the ledger acknowledges PatientKey.
 	State client.PatientState `json:"state"`
+
+	// path is set by Load.
+	path string
 }
 
 // Generate returns an identity with new keys that no ledger knows yet.
@@ -58,8 +62,9 @@ func Generate(cluster protocol.ClusterID, patient protocol.PatientID, algorithm 
 
 // Load reads an identity file. To change the file, Lock it first.
 func Load(path string) (*Identity, error) {
-	identity := new(Identity)
-	err := jsonfile.ReadValue(path, FormatVersion, identity)
+	identity := &Identity{path: path}
+	err := jsonfile.ReadValue(path, FormatVersion, identity, 1)
+	identity.FormatVersion = FormatVersion
 	if _, isUnreadable := errors.AsType[*fs.PathError](err); isUnreadable {
 		return nil, fmt.Errorf("read identity file: %w", err)
 	} else if err != nil {
@@ -87,7 +92,8 @@ func (i *Identity) BindCluster(cluster *protocol.Cluster) error {
 	return nil
 }
 
-// NewPatient returns the identity's patient. Its later state is not saved.
+// NewPatient returns the identity's patient. Its later state is not saved, except
+// for the spent privacy budget of an identity from Load.
 func (i *Identity) NewPatient(c *client.Client) (*client.Patient, error) {
 	if err := i.BindCluster(c.Cluster()); err != nil {
 		return nil, err
@@ -95,7 +101,11 @@ func (i *Identity) NewPatient(c *client.Client) (*client.Patient, error) {
 	if !i.IsRegistered() {
 		return nil, errors.New("the ledger has not acknowledged this identity's key: repeat the command that created the file")
 	}
-	return c.RestorePatient(i.PatientID, i.PatientKey, i.State)
+	patient, err := c.RestorePatient(i.PatientID, i.PatientKey, i.State)
+	if err == nil && i.path != "" {
+		patient.PersistSpendingWith(NewSpendingStore(i.path, i.PatientID))
+	}
+	return patient, err
 }
 
 // File is an identity file that no other process changes until Unlock.

@@ -94,7 +94,7 @@ func TestLoadNamesTheDefectAndNeverTheKey(t *testing.T) {
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for expected, content := range map[string]string{
-		"format_version 2":     strings.Replace(string(data), `"format_version": 1`, `"format_version": 2`, 1),
+		"format_version 3":     strings.Replace(string(data), `"format_version": 2`, `"format_version": 3`, 1),
 		"unexpected end":       string(data[:len(data)/2]),
 		`unknown field "stat"`: strings.Replace(string(data), `"state"`, `"stat"`, 1),
 		"64 hexadecimal":       strings.Replace(string(data), "ed25519:", "", 1),

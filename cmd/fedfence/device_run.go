@@ -54,6 +54,7 @@ func runLinkedDevice(cmd *cobra.Command, path string, config linkeddevice.Config
 	}
 	defer exchange.Close()
 	config.Pairing, config.Key = *device.Pairing, device.DeviceKey
+	config.SpendingStore = identity.NewSpendingStore(path, device.Pairing.Patient)
 	config.Report = func(message string) { fmt.Fprintln(cmd.OutOrStdout(), userText(message)) }
 	return linkeddevice.RunTraining(cmd.Context(), exchange, config)
 }

@@ -6,13 +6,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/vuong-health-commons/fedfence/internal/durable"
 )
 
-// ReadValue decodes the file at path into value. It refuses another format_version,
-// and then an unknown key, which a later WriteValue would drop.
-func ReadValue(path string, formatVersion int, value any) error {
+// ReadValue decodes the file at path into value. It refuses a format_version other than
+// formatVersion and earlierVersions, and then an unknown key, which a later WriteValue would drop.
+func ReadValue(path string, formatVersion int, value any, earlierVersions ...int) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -23,7 +24,7 @@ func ReadValue(path string, formatVersion int, value any) error {
 	if err := json.Unmarshal(data, &header); err != nil {
 		return fmt.Errorf("parse %s: %w", path, err)
 	}
-	if header.FormatVersion != formatVersion {
+	if header.FormatVersion != formatVersion && !slices.Contains(earlierVersions, header.FormatVersion) {
 		return fmt.Errorf("%s has format_version %d, expected %d", path, header.FormatVersion, formatVersion)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(data))

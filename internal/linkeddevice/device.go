@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/csvfile"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/train"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	syncTimeout        = 10 * time.Second
+	syncTimeout        = 2 * time.Minute
 	syntheticBeatCount = 32
 )
 
@@ -30,6 +31,8 @@ type Config struct {
 	// DataPath is a CSV file, which is read in each round. Empty selects synthetic ECG beats.
 	DataPath     string
 	SyncInterval time.Duration
+	// SpendingStore, if set, keeps the spent privacy budget across restarts.
+	SpendingStore client.SpendingStore
 	// Report receives one line of progress at a time.
 	Report func(message string)
 }
@@ -48,6 +51,7 @@ func RunTraining(ctx context.Context, exchange *client.Client, config Config) er
 		return fmt.Errorf("read data file: %w", err)
 	}
 	r := &runner{Config: config, patient: exchange.NewLinkedPatient(config.Pairing, config.Key), device: exchange.NewDevice(config.Key)}
+	r.patient.Patient.PersistSpendingWith(config.SpendingStore)
 	var participants sync.WaitGroup
 	defer participants.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -55,6 +59,8 @@ func RunTraining(ctx context.Context, exchange *client.Client, config Config) er
 	r.reportProgress("Waiting for the mandates of patient %s.", config.Pairing.Patient)
 	// runningStudies has the ID of each study that has a participant.
 	var runningStudies sync.Map
+	// exhaustedPositions has the position of each mandate whose budget is spent.
+	var exhaustedPositions sync.Map
 	for {
 		syncCtx, cancelSync := context.WithTimeout(ctx, syncTimeout)
 		mandates, err := r.patient.SyncMandates(syncCtx)
@@ -66,10 +72,15 @@ func RunTraining(ctx context.Context, exchange *client.Client, config Config) er
 		}
 		for _, mandate := range mandates {
 			study := mandate.Grant.Study
+			if _, isExhausted := exhaustedPositions.Load(mandate.Position); isExhausted {
+				continue
+			}
 			if _, isRunning := runningStudies.LoadOrStore(study, nil); !isRunning {
 				participants.Go(func() {
 					defer runningStudies.Delete(study)
-					r.trainStudy(ctx, study)
+					if errors.Is(r.trainStudy(ctx, study), client.ErrBudgetExhausted) {
+						exhaustedPositions.Store(mandate.Position, nil)
+					}
 				})
 			}
 		}
@@ -85,13 +96,14 @@ func (r *runner) reportProgress(format string, arguments ...any) {
 	r.Report(fmt.Sprintf(format, arguments...))
 }
 
-func (r *runner) trainStudy(ctx context.Context, study uint32) {
+func (r *runner) trainStudy(ctx context.Context, study uint32) error {
 	r.reportProgress("study %d: received a mandate", study)
 	participant := client.Participant[struct{}]{
 		Patient: r.patient.Patient, Device: r.device, Study: study,
-		// Only the assigned model maps columns to fields, so computeUpdate reads the permitted fields.
-		ReadField: func(string) (struct{}, error) { return struct{}{}, nil },
-		Trainer:   client.TrainerFunc[struct{}](r.computeUpdate),
+		// The model says how to encode the signed columns, so computeUpdate reads them.
+		ReadField:  func(string) (struct{}, error) { return struct{}{}, nil },
+		Trainer:    client.TrainerFunc[struct{}](r.computeUpdate),
+		IsEligible: r.hasRecords,
 		OnOutcome: func(outcome client.Outcome, err error) {
 			if err == nil {
 				r.reportProgress("study %d: update accepted in round %d", study, outcome.Round)
@@ -100,9 +112,11 @@ func (r *runner) trainStudy(ctx context.Context, study uint32) {
 			}
 		},
 	}
-	if err := participant.Run(ctx); ctx.Err() == nil {
+	err := participant.Run(ctx)
+	if ctx.Err() == nil {
 		r.reportProgress("study %d: stopped: %v", study, err)
 	}
+	return err
 }
 
 func (r *runner) computeUpdate(_ context.Context, task *client.TrainingTask[struct{}]) (client.Update, error) {
@@ -119,7 +133,7 @@ func (r *runner) computeUpdate(_ context.Context, task *client.TrainingTask[stru
 			return client.Update{}, fmt.Errorf("model reads the data field %q, which the round does not ask for", field)
 		}
 	}
-	table, err := r.loadTable(spec)
+	table, err := r.loadTable(spec, task.Columns)
 	if err != nil {
 		return client.Update{}, err
 	}
@@ -131,8 +145,44 @@ func (r *runner) computeUpdate(_ context.Context, task *client.TrainingTask[stru
 	return client.Update{Delta: delta, Weight: uint32(rowCount)}, err
 }
 
-func (r *runner) loadTable(spec *train.Spec) (*train.Table, error) {
+// hasRecords reports whether the data file has a row. It is an error if a signed column is missing.
+func (r *runner) hasRecords(terms *protocol.Terms) (hasRow bool, err error) {
+	if len(terms.Criteria) > 0 {
+		return false, errors.New("terms have eligibility criteria, which this command cannot evaluate")
+	}
+	var columns []string
+	for _, field := range terms.Fields {
+		columns = append(columns, field.Columns...)
+	}
+	if r.DataPath == "" || len(columns) == 0 {
+		return true, nil
+	}
+	file, err := csvfile.ReadFile(r.DataPath)
+	if err != nil {
+		return false, err
+	}
+	table, err := file.FindTable(columns, nil)
+	if err != nil {
+		return false, err
+	}
+	if _, err := table.FindColumns(columns); err != nil {
+		return false, err
+	}
+	err = table.ForEachRow(func(csvfile.Row) error {
+		hasRow = true
+		return nil
+	})
+	return hasRow, err
+}
+
+func (r *runner) loadTable(spec *train.Spec, signedColumns map[string][]string) (*train.Table, error) {
 	if r.DataPath != "" {
+		for _, columns := range signedColumns {
+			if len(columns) > 0 {
+				return spec.LoadSignedFile(r.DataPath, signedColumns)
+			}
+		}
+		// The terms of a study from cluster version 1 list no columns.
 		return spec.LoadFile(r.DataPath)
 	}
 	if spec.Preset != train.PresetBeats {

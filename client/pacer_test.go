@@ -1,0 +1,82 @@
+package client_test
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func TestPacerKeepsTheAppointmentOfARefusal(t *testing.T) {
+	for delayMs, expectedDialCount := range map[uint32]int{20_000: 1, 90_000: 2} {
+		mock := startMockExchange(t)
+		appointment := &protocol.Appointment{DelayMs: delayMs, WindowMs: 5000, RoundMs: 30_000, Aggregator: "aggregator-1", Proof: []byte("proof")}
+		mock.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+			body, _ := io.ReadAll(request.Body)
+			checkIn, _ := protocol.ParseCheckInV2(body)
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(writer).Encode(protocol.Refusal{Code: protocol.CodeOverloaded, Message: "with " + string(checkIn.AppointmentProof), Appointment: appointment})
+		})
+		device := mock.newClient(t, client.Options{}).NewDevice(generateKey(t))
+		var pacer client.Pacer
+		var attempts []client.Attempt
+		startTime, delay := time.Now(), time.Duration(delayMs)*time.Millisecond
+		_, err := pacer.CheckIn(t.Context(), device, mockStudy, 0, client.StartAt("aggregator-1"), recordAttempts(&attempts))
+		requireRefusal(t, err, protocol.CodeOverloaded)
+		require.WithinRange(t, pacer.GetCheckInTime(startTime), startTime.Add(delay), time.Now().Add(delay))
+		_, err = pacer.CheckIn(t.Context(), device, mockStudy, 0, recordAttempts(&attempts))
+		require.ErrorContains(t, err, "with proof")
+		require.Len(t, attempts, 2)
+		require.Equal(t, "aggregator-1", attempts[1].Server)
+		require.EqualValues(t, expectedDialCount, mock.dialCount.Load())
+		pacer.Disconnect()
+		require.Zero(t, mock.openSocketCount.Load())
+	}
+}
+
+func TestPacersSpreadOverOneRound(t *testing.T) {
+	const round = 40 * time.Second
+	now := time.Now()
+	for name, schedule := range map[string]func(*client.Pacer){
+		"start": func(pacer *client.Pacer) { pacer.ScheduleStart(now, 100_000, round) },
+		"missed appointment": func(pacer *client.Pacer) {
+			pacer.SetAppointment(protocol.Appointment{WindowMs: 1000, RoundMs: 40_000}, now.Add(-2*time.Second))
+		},
+	} {
+		var quarterCounts [4]int
+		for range 4000 {
+			var pacer client.Pacer
+			schedule(&pacer)
+			quarterCounts[pacer.GetCheckInTime(now).Sub(now)/(round/4)]++
+		}
+		require.InDeltaSlice(t, []int{1000, 1000, 1000, 1000}, quarterCounts[:], 200, name)
+	}
+	var first client.Pacer
+	first.ScheduleStart(now, 0, round)
+	require.WithinDuration(t, now, first.GetCheckInTime(now), 20*time.Millisecond)
+}
+
+func TestStudiesOfOneDeviceShareAConnection(t *testing.T) {
+	t.Parallel()
+	mock := startMockExchange(t)
+	device := mock.newClient(t, client.Options{}).NewDevice(generateKey(t))
+	var selections []*client.Selection
+	for study := range uint32(3) {
+		selection, err := device.CheckIn(t.Context(), study+1, 0)
+		require.NoError(t, err)
+		selections = append(selections, selection)
+	}
+	for _, selection := range selections {
+		upload := selection.NewUpload(1, make([]byte, 4))
+		require.NoError(t, device.SignUpload(upload))
+		require.NoError(t, selection.Upload(t.Context(), upload))
+	}
+	require.EqualValues(t, 1, mock.dialCount.Load())
+	require.Zero(t, mock.openSocketCount.Load())
+}

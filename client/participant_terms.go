@@ -1,0 +1,94 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// ErrNotEligible means that the device has no records for the study.
+var ErrNotEligible = errors.New("device has no eligible records for the study")
+
+// mandateTerms is what a Participant knows of the mandate at position.
+type mandateTerms struct {
+	position uint64
+	// signed is nil for a grant of format 1. current is signed, or else the terms of the latest assignment.
+	signed, current *protocol.Terms
+	currentHash     protocol.Hash
+}
+
+// adoptMandate parses the signed terms and evaluates eligibility, once per grant.
+func (p *Participant[F]) adoptMandate(mandate Mandate) error {
+	if p.terms.position == mandate.Position {
+		return nil
+	}
+	var signed *protocol.Terms
+	if mandate.Grant.HasTermsHash() {
+		var err error
+		if signed, err = protocol.ParseTerms(mandate.Terms); err != nil {
+			return fmt.Errorf("read the signed terms: %w", err)
+		}
+		if err := p.checkEligibility(mandate, signed); err != nil {
+			return err
+		}
+	}
+	p.terms = mandateTerms{position: mandate.Position, signed: signed, current: signed, currentHash: mandate.Grant.TermsHash}
+	return nil
+}
+
+func (p *Participant[F]) checkEligibility(mandate Mandate, signed *protocol.Terms) error {
+	if p.IsEligible == nil {
+		if len(signed.Criteria) > 0 {
+			return errors.New("terms have eligibility criteria, so the participant needs IsEligible")
+		}
+		return nil
+	}
+	spending, err := p.Patient.getSpending(p.Study)
+	if err != nil || (spending.EligiblePosition == mandate.Position && spending.Cluster == mandate.Grant.Cluster) {
+		return err
+	}
+	isEligible, err := p.IsEligible(signed)
+	if err == nil && !isEligible {
+		return ErrNotEligible
+	}
+	return err
+}
+
+// checkAssignment returns the round's terms, if they are the signed ones or narrower.
+func (m *mandateTerms) checkAssignment(grant *protocol.Grant, selection *Selection) (*protocol.Terms, error) {
+	if !consent.PermitsTerms(grant.Scope, selection.Scope) {
+		return nil, ErrNotPermitted
+	}
+	if hash := selection.TermsHash; hash != (protocol.Hash{}) && hash != m.currentHash {
+		if protocol.ComputeTermsHash(selection.Terms) != hash {
+			return nil, fmt.Errorf("%w: the assignment's terms do not match their hash", ErrNotPermitted)
+		}
+		terms, err := protocol.ParseTerms(selection.Terms)
+		if err == nil && m.signed != nil {
+			err = protocol.CheckNarrowing(m.signed, terms)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNotPermitted, err)
+		}
+		m.current, m.currentHash = terms, hash
+	}
+	terms := m.current
+	if terms == nil {
+		terms = protocol.NewScopeTerms(selection.Scope, "", "", 0)
+	}
+	if selection.Charge != terms.Privacy.Charge || !consent.PermitsTerms(terms.GetScope(), selection.Scope) {
+		return nil, fmt.Errorf("%w: the assignment's scope or its charge of %d differs from its terms", ErrNotPermitted, selection.Charge)
+	}
+	return terms, nil
+}
+
+// hasRemovedColumns reports whether field lacks a column that the patient signed.
+func (m *mandateTerms) hasRemovedColumns(field protocol.Field) bool {
+	if m.signed == nil {
+		return false
+	}
+	signed, _ := m.signed.FindField(field.Name)
+	return len(field.Columns) < len(signed.Columns)
+}

@@ -1,0 +1,168 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/client/identity"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// newPrivateTerms allows two contributions.
+func newPrivateTerms() *protocol.Terms {
+	terms := protocol.NewScopeTerms(mockScope, "Title", "Never sold.", 20)
+	terms.Fields[0].Columns, terms.Fields[1].Columns = []string{"lead_1", "lead_2"}, []string{"label"}
+	terms.Privacy = protocol.Privacy{Budget: 200, Charge: 100}
+	return terms
+}
+
+func (m *mockExchange) setRoundTerms(t *testing.T, terms *protocol.Terms) []byte {
+	document, err := terms.Marshal()
+	require.NoError(t, err)
+	m.runLocked(func() {
+		m.terms, m.task.TermsHash, m.task.Charge = document, protocol.ComputeTermsHash(document), terms.Privacy.Charge
+	})
+	return document
+}
+
+// newPrivateParticipant also returns the spent budget that the mock ledger reports.
+func newPrivateParticipant(t *testing.T, train client.TrainerFunc[string]) (*testParticipant, *atomic.Uint64) {
+	p, recorded := newTestParticipant(t, train), new(atomic.Uint64)
+	p.grant.Terms.Document = p.mock.setRoundTerms(t, newPrivateTerms())
+	_, err := p.Patient.Grant(t.Context(), p.grant)
+	require.NoError(t, err)
+	grant := p.Patient.GetState().Studies[0].Grant
+	const procedure = fedfencev1connect.DeviceServiceListDeviceMandatesProcedure
+	p.mock.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.URL.Path == procedure {
+			next = connect.NewUnaryHandlerSimple(procedure, func(context.Context, *fedfencev1.ListDeviceMandatesRequest) (*fedfencev1.ListDeviceMandatesResponse, error) {
+				return &fedfencev1.ListDeviceMandatesResponse{Mandates: []*fedfencev1.DeviceMandate{{Grant: grant, Spent: recorded.Load()}}}, nil
+			})
+		}
+		next.ServeHTTP(writer, request)
+	})
+	return p, recorded
+}
+
+func TestDeviceReadsNothingUnderTermsWiderThanTheSignedOnes(t *testing.T) {
+	for name, change := range map[string]func(*protocol.Terms){
+		"less noise":         func(terms *protocol.Terms) { terms.Privacy.Charge++ },
+		"no noise":           func(terms *protocol.Terms) { terms.Privacy = protocol.Privacy{} },
+		"larger budget":      func(terms *protocol.Terms) { terms.Privacy.Budget++ },
+		"another column":     func(terms *protocol.Terms) { terms.Fields[1].Columns = []string{"hiv_status"} },
+		"fewer contributors": func(terms *protocol.Terms) { terms.MinContributorCount-- },
+		"charge alone":       nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, _ := newPrivateParticipant(t, trainConstant)
+			if terms := newPrivateTerms(); change != nil {
+				change(terms)
+				p.mock.setRoundTerms(t, terms)
+			} else {
+				p.mock.runLocked(func() { p.mock.task.Charge = 0 })
+			}
+			_, err := p.Participate(t.Context())
+			require.ErrorIs(t, err, client.ErrNotPermitted)
+			require.Empty(t, p.readFields)
+			p.requireNoUpload(t)
+		})
+	}
+}
+
+func TestRemovedColumnIsNotRead(t *testing.T) {
+	t.Parallel()
+	p, _ := newPrivateParticipant(t, trainConstant)
+	narrower := newPrivateTerms()
+	narrower.Fields[0].Columns = []string{"lead_2"}
+	p.mock.setRoundTerms(t, narrower)
+	_, err := p.Participate(t.Context())
+	require.ErrorContains(t, err, "needs ReadColumns")
+	require.Empty(t, p.readFields)
+	var readFields []protocol.Field
+	p.ReadColumns = func(field protocol.Field) (string, error) {
+		readFields = append(readFields, field)
+		return "", nil
+	}
+	_, err = p.Participate(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, narrower.Fields, readFields)
+}
+
+func TestFailedTrainingUploadsZerosOnlyInAPrivateStudy(t *testing.T) {
+	failure := errors.New("diverged")
+	for expected, trainingErr := range map[error]error{client.ErrNoExamples: nil, failure: failure} {
+		train := func(context.Context, *client.TrainingTask[string]) (client.Update, error) {
+			return client.Update{Delta: []float32{0, 0}}, trainingErr
+		}
+		p := newTestParticipant(t, train)
+		_, err := p.Participate(t.Context())
+		require.ErrorIs(t, err, expected)
+		p.requireNoUpload(t)
+
+		p, _ = newPrivateParticipant(t, train)
+		outcome, err := p.Participate(t.Context())
+		require.ErrorIs(t, err, expected)
+		require.True(t, outcome.Uploaded)
+		require.Equal(t, make([]byte, 4), outcome.Upload.Payload)
+		require.EqualValues(t, 1, outcome.Upload.Weight)
+	}
+}
+
+func TestEligibilityPrecedesTheCheckInAndIsEvaluatedOncePerGrant(t *testing.T) {
+	t.Parallel()
+	p, _ := newPrivateParticipant(t, trainConstant)
+	hasRecords := false
+	p.IsEligible = func(*protocol.Terms) (bool, error) { return hasRecords, nil }
+	restarted := p.Participant
+	require.ErrorIs(t, p.Run(t.Context()), client.ErrNotEligible)
+	p.mock.runLocked(func() { require.Empty(t, p.mock.checkIns) })
+	hasRecords = true
+	_, err := p.Participate(t.Context())
+	require.NoError(t, err)
+	hasRecords = false
+	_, err = restarted.Participate(t.Context())
+	require.NoError(t, err)
+}
+
+func TestOnlyPublishedUploadsSpendTheBudget(t *testing.T) {
+	t.Parallel()
+	p, recorded := newPrivateParticipant(t, trainConstant)
+	for range 4 {
+		_, err := p.Participate(t.Context())
+		require.NoError(t, err)
+	}
+	recorded.Store(200)
+	p.readFields = nil
+	_, err := p.Participate(t.Context())
+	require.ErrorIs(t, err, client.ErrBudgetExhausted)
+	require.Empty(t, p.readFields)
+}
+
+func TestSpentBudgetSurvivesARestartAndARestore(t *testing.T) {
+	t.Parallel()
+	path, patient := filepath.Join(t.TempDir(), "patient.json"), protocol.NewID()
+	// Each mock is a cluster with another ID, whose ledger has recorded nothing.
+	startDevice := func() (*testParticipant, *atomic.Uint64) {
+		p, recorded := newPrivateParticipant(t, trainConstant)
+		p.Patient.PersistSpendingWith(identity.NewSpendingStore(path, patient))
+		_, err := p.Participate(t.Context())
+		require.NoError(t, err)
+		return p, recorded
+	}
+	startDevice()
+	p, recorded := startDevice()
+	recorded.Store(100)
+	_, err := p.Participate(t.Context())
+	require.ErrorIs(t, err, client.ErrBudgetExhausted)
+}

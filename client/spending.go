@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// ErrBudgetExhausted means that another contribution would exceed the signed privacy budget.
+var ErrBudgetExhausted = errors.New("patient's privacy budget for the study is spent")
+
+// Spending is a device's own count of a patient's privacy budget in one study, in units of 1e-9 rho.
+type Spending struct {
+	// Spent counts every upload until the ledger shows that no version includes it.
+	Spent uint64 `json:"spent"`
+	// Unrecorded is the part of Spent that the ledger of Cluster lost in restores from backups.
+	Unrecorded uint64             `json:"unrecorded"`
+	Cluster    protocol.ClusterID `json:"cluster_id"`
+	// EligiblePosition is that of the latest grant under which the device has contributed.
+	EligiblePosition uint64 `json:"eligible_position"`
+}
+
+// SpendingStore calls update on the stored Spending of a study, or on the zero
+// value, and durably stores the result. Calls must not interleave.
+type SpendingStore func(study uint32, update func(*Spending)) error
+
+// PersistSpendingWith replaces the default store, which is in memory. Call it before a Participant runs.
+func (p *Patient) PersistSpendingWith(store SpendingStore) { p.spendingStore = store }
+
+func (p *Patient) updateSpending(study uint32, update func(*Spending)) error {
+	if p.spendingStore != nil {
+		return p.spendingStore(study, update)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.spending == nil {
+		p.spending = make(map[uint32]Spending)
+	}
+	spending := p.spending[study]
+	update(&spending)
+	p.spending[study] = spending
+	return nil
+}
+
+func (p *Patient) getSpending(study uint32) (spending Spending, err error) {
+	err = p.updateSpending(study, func(stored *Spending) { spending = *stored })
+	return spending, err
+}
+
+// chargeBudget counts a contribution before any data is read for it. It follows an
+// assignment, so every earlier round has ended, and the ledger's count is final.
+func (p *Participant[F]) chargeBudget(ctx context.Context, mandate Mandate, privacy protocol.Privacy) error {
+	spending, err := p.Patient.getSpending(p.Study)
+	if err != nil {
+		return err
+	}
+	cluster := p.Patient.client.cluster.ID
+	isRestored := spending.Spent > 0 && spending.Cluster != cluster
+	// Aborted rounds cost nothing, so they must not end the patient's participation.
+	needsLedgerCount := isRestored || !privacy.AllowsContribution(spending.Spent)
+	var recorded uint64
+	if needsLedgerCount {
+		if recorded, err = p.fetchRecordedSpending(ctx); err != nil {
+			return err
+		}
+	}
+	var refusal error
+	err = p.Patient.updateSpending(p.Study, func(s *Spending) {
+		if isRestored {
+			s.Unrecorded = max(s.Unrecorded, s.Spent-min(s.Spent, recorded))
+		}
+		if needsLedgerCount {
+			s.Spent = recorded + s.Unrecorded
+		}
+		s.Cluster, s.EligiblePosition = cluster, mandate.Position
+		if privacy.AllowsContribution(s.Spent) {
+			s.Spent += privacy.Charge
+		} else {
+			refusal = ErrBudgetExhausted
+		}
+	})
+	return errors.Join(refusal, err)
+}
+
+// isBudgetExhausted reports whether the ledger confirms the device's own count of that.
+func (p *Participant[F]) isBudgetExhausted(ctx context.Context, privacy protocol.Privacy) bool {
+	spending, err := p.Patient.getSpending(p.Study)
+	if err != nil || privacy.AllowsContribution(spending.Spent) {
+		return false
+	}
+	recorded, err := p.fetchRecordedSpending(ctx)
+	return err == nil && !privacy.AllowsContribution(recorded+spending.Unrecorded)
+}
+
+func (p *Participant[F]) fetchRecordedSpending(ctx context.Context) (uint64, error) {
+	response, err := p.Patient.listDeviceMandates(ctx, p.Device.key, nil)
+	if err != nil {
+		return 0, fmt.Errorf("read the spent privacy budget: %w", err)
+	}
+	for _, listed := range response.GetMandates() {
+		if grant, ok := parseStoredWrite(listed.GetGrant()).(*protocol.Grant); ok && grant.Study == p.Study {
+			return listed.GetSpent(), nil
+		}
+	}
+	return 0, ErrNoMandate
+}

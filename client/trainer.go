@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// ErrNoExamples means that a Trainer returned an Update that is empty: its Weight and its Delta are 0.
+var ErrNoExamples = errors.New("trainer had no examples")
+
+// TrainingTask is a Trainer's input. F is the type of one data field's values.
+type TrainingTask[F any] struct {
+	Study                uint32
+	Round, ParentVersion uint64
+	// Model is the parent version as a safetensors file.
+	Model []byte
+	// Parameters are the values of all tensors of Model, in file order. The Trainer may modify them.
+	Parameters []float32
+	// Data has exactly the fields that the round asks for. The mandate permits all of them.
+	Data map[string]F
+	// Columns has the columns that the terms list for each field of Data. A study from cluster version 1 lists none.
+	Columns   map[string][]string
+	MaxWeight uint32
+	// Deadline is when the result becomes too late to upload.
+	Deadline time.Time
+}
+
+// Update is a Trainer's result.
+type Update struct {
+	// Delta is the trained parameters minus the parent's. It is clipped to the study's norm bound.
+	Delta []float32
+	// Weight is usually the number of examples. It is clamped to between 1 and MaxWeight.
+	// Without examples, return the zero Update.
+	Weight uint32
+}
+
+// Trainer computes an update from a patient's data.
+type Trainer[F any] interface {
+	// Train must return soon after ctx ends, which happens at the deadline and
+	// at a local revocation. After an error, a private study gets zeros, and any other nothing.
+	Train(ctx context.Context, task *TrainingTask[F]) (Update, error)
+}
+
+// TrainerFunc adapts a function to a Trainer.
+type TrainerFunc[F any] func(ctx context.Context, task *TrainingTask[F]) (Update, error)
+
+// Train implements Trainer.
+func (f TrainerFunc[F]) Train(ctx context.Context, task *TrainingTask[F]) (Update, error) {
+	return f(ctx, task)
+}
+
+// buildUpload returns the unsigned upload of a selection under terms that the mandate permits.
+// In a private study an error comes with an upload of zeros: otherwise a model
+// that fails only on certain records would reveal them through the manifest.
+func (p *Participant[F]) buildUpload(ctx context.Context, selection *Selection, terms *protocol.Terms) (*protocol.Upload, error) {
+	deadline := selection.GetDeadline()
+	if !terms.Privacy.IsPrivate() {
+		return p.trainUpdate(ctx, selection, terms, deadline)
+	}
+	// An update is smaller than its model, so the time of the download suffices for the upload.
+	deadline = deadline.Add(-time.Until(deadline)/20 - selection.ReceiveTime.Sub(selection.responseTime))
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	upload, err := p.trainUpdate(ctx, selection, terms, deadline)
+	if err != nil {
+		upload = selection.NewUpload(1, make([]byte, 2*selection.ParameterCount))
+	}
+	return upload, err
+}
+
+func (p *Participant[F]) trainUpdate(ctx context.Context, selection *Selection, terms *protocol.Terms, deadline time.Time) (*protocol.Upload, error) {
+	model, err := tensor.ParseModel(selection.Model)
+	if err != nil {
+		return nil, fmt.Errorf("parse assigned model: %w", err)
+	}
+	task := &TrainingTask[F]{
+		Study: p.Study, Round: selection.Round, ParentVersion: selection.ParentVersion,
+		Model: selection.Model, Parameters: slices.Clone(model.Parameters), Data: make(map[string]F), Columns: make(map[string][]string),
+		MaxWeight: selection.MaxWeight, Deadline: deadline,
+	}
+	for _, name := range selection.Scope.Fields {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		field, _ := terms.FindField(name)
+		task.Columns[name] = field.Columns
+		if task.Data[name], err = p.readField(field); err != nil {
+			return nil, fmt.Errorf("read field %s: %w", name, err)
+		}
+	}
+	update, err := p.Trainer.Train(ctx, task)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("train: %w", err)
+	case update.Weight == 0 && !slices.ContainsFunc(update.Delta, func(value float32) bool { return value != 0 }):
+		return nil, ErrNoExamples
+	case len(update.Delta) != int(selection.ParameterCount):
+		return nil, fmt.Errorf("trainer returned a delta of %d values, expected %d", len(update.Delta), selection.ParameterCount)
+	}
+	upload := selection.NewUpload(max(1, min(update.Weight, selection.MaxWeight)), nil)
+	upload.Payload, upload.ScaleExponent, err = model.EncodeUpdate(update.Delta, selection.ClipNorm, 0, terms.Privacy.IsPrivate())
+	if err != nil {
+		return nil, fmt.Errorf("quantize update: %w", err)
+	}
+	return upload, nil
+}
+
+func (p *Participant[F]) readField(field protocol.Field) (values F, err error) {
+	if p.ReadColumns != nil {
+		return p.ReadColumns(field)
+	}
+	if p.terms.hasRemovedColumns(field) {
+		return values, errors.New("an amendment has removed some of its columns, so the participant needs ReadColumns")
+	}
+	return p.ReadField(field.Name)
+}
