@@ -14,11 +14,11 @@ terms:
 schedule:
   round_duration: 5s
 
-cohort_size: 200
+cohort_size: 400
 min_contributors: 20
 clip_norm: 1.0
-max_weight: 100
 
 model:
   architecture: mlp
+  hidden_size: 16
   preset: ecg_beats

@@ -13,7 +13,6 @@ schedule:
 
 cohort_size: 100
 clip_norm: 1.0
-max_weight: 50
 
 model:
   architecture: logistic

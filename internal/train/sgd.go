@@ -50,8 +50,9 @@ func (s *Spec) ComputeDelta(parameters []float32, data map[string]FieldValues, r
 	}
 	all := s.buildExamples(columns)
 	delta = slices.Clone(parameters)
-	network := s.newNetwork(delta, s.BatchSize)
-	batch := examples{inputs: newMatrix(s.BatchSize, len(s.Features)), targets: make([]float32, s.BatchSize)}
+	batchSize := min(s.BatchSize, len(all.targets))
+	network := s.newNetwork(delta, batchSize)
+	batch := examples{inputs: newMatrix(batchSize, len(s.Features)), targets: make([]float32, batchSize)}
 	for range s.EpochCount {
 		for rows := range slices.Chunk(random.Perm(len(all.targets)), s.BatchSize) {
 			for i, row := range rows {
