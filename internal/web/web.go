@@ -8,8 +8,10 @@ package web
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"embed"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -18,26 +20,30 @@ import (
 	"time"
 )
 
-// SharedFiles holds the directory that every page finds at /shared/.
+// SharedFiles holds the directory that every page finds at shared/, beside its own files.
 //
 //go:embed shared
 var SharedFiles embed.FS
 
 const (
-	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; worker-src 'self'; " +
-		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types service-worker"
+	contentSecurityPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; connect-src 'self'; worker-src 'self'; " +
+		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types service-worker; script-src 'self'"
 	readTimeout = 30 * time.Second
 	// writeTimeout allows for the download of the largest model.
 	writeTimeout    = 3 * time.Minute
 	shutdownTimeout = 5 * time.Second
 )
 
-// NewHandler serves the shared files and everything else through mux, with the security headers.
-func NewHandler(mux *http.ServeMux) http.Handler {
-	mux.Handle("GET /shared/{name}", http.FileServerFS(SharedFiles))
+// NewHandler serves mux with the security headers. Pages may contain inlineScripts, and no other inline script.
+func NewHandler(mux *http.ServeMux, inlineScripts ...string) http.Handler {
+	policy := contentSecurityPolicy
+	for _, script := range inlineScripts {
+		hash := sha256.Sum256([]byte(script))
+		policy += " 'sha256-" + base64.StdEncoding.EncodeToString(hash[:]) + "'"
+	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
-		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header.Set("Content-Security-Policy", policy)
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cross-Origin-Opener-Policy", "same-origin")

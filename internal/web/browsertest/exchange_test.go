@@ -28,6 +28,8 @@ type exchange struct {
 	*cluster.Cluster
 	t             *testing.T
 	portalAddress string
+	// portalURL is where browsers reach the portal.
+	portalURL string
 }
 
 func startExchange(t *testing.T, ledgerCount int) *exchange {
@@ -36,7 +38,7 @@ func startExchange(t *testing.T, ledgerCount int) *exchange {
 	t.Cleanup(ports.ReleaseAddresses)
 	address, err := ports.ReserveAddress()
 	require.NoError(t, err)
-	return &exchange{Cluster: clustertest.StartCluster(t, cluster.Options{LedgerCount: ledgerCount}), t: t, portalAddress: address}
+	return &exchange{Cluster: clustertest.StartCluster(t, cluster.Options{LedgerCount: ledgerCount}), t: t, portalAddress: address, portalURL: "http://" + address}
 }
 
 func (e *exchange) newCommand(arguments ...string) *exec.Cmd {

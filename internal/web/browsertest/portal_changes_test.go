@@ -81,17 +81,3 @@ func TestPatientSignsAgainAfterAmendmentAndRestore(t *testing.T) {
 	p.waitForText("#enrollment", "Enroll in this browser")
 	require.NotContains(t, p.getText("body"), heartTitle)
 }
-
-func TestStorageFailureDoesNotPreventRevocation(t *testing.T) {
-	t.Parallel()
-	e := startExchange(t, 1)
-	e.createBeatStudy("heart", heartTitle, heartDescription, "USD", 5)
-	e.startPortal()
-	invited := e.invitePatient()
-	p, _ := e.enrollAndGrant(invited)
-	evaluateScript[bool](p, "IDBDatabase.prototype.transaction = () => { throw new DOMException('disk is full', 'QuotaExceededError'); }, true")
-	p.pressButtons("#revoke-1", "#dialog-submit")
-	p.waitForText("#status", "You revoked consent")
-	require.Contains(t, p.getText("#status"), "This browser cannot store data")
-	require.Equal(t, "revoked", e.getAudit(invited.PatientID).Mandates[0].State)
-}

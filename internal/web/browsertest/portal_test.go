@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
@@ -28,6 +27,7 @@ type invitation struct {
 type audit struct {
 	Mandates []struct {
 		State, Purpose    string
+		ExpiryMs          int64 `json:"expiry_ms"`
 		Earned            int
 		ContributionCount int `json:"contribution_count"`
 	}
@@ -45,7 +45,7 @@ func startPortalExchange(t *testing.T) (*exchange, *process) {
 }
 
 func (e *exchange) invitePatient(arguments ...string) invitation {
-	return callLedger[invitation](e, append([]string{"patient", "invite", "--portal-url", "http://" + e.portalAddress}, arguments...)...)
+	return callLedger[invitation](e, append([]string{"patient", "invite", "--portal-url", e.portalURL}, arguments...)...)
 }
 
 func (e *exchange) getAudit(patientID string) audit {
@@ -75,6 +75,35 @@ func (e *exchange) enrollAndGrant(invited invitation) (*page, string) {
 	p.pressButtons("#review-1", "#dialog-submit")
 	p.waitForText("#status", "Saved.")
 	return p, devicePath
+}
+
+// participation is the page of a patient who has joined the only study of an exchange.
+type participation struct {
+	*page
+	exchange  *exchange
+	portal    *process
+	invited   invitation
+	studyPath string
+}
+
+func startParticipation(t *testing.T) participation { return startExchange(t, 1).startParticipation() }
+
+func (e *exchange) startParticipation() participation {
+	s := participation{exchange: e, studyPath: e.createBeatStudy("heart", heartTitle, heartDescription, "USD", 5), portal: e.startPortal(), invited: e.invitePatient()}
+	s.page, _ = e.enrollAndGrant(s.invited)
+	return s
+}
+
+// requireRevocation waits until the page reports a saved revocation, and checks it at the ledger.
+func (s participation) requireRevocation() {
+	s.t.Helper()
+	s.waitForText("#status", "You revoked consent")
+	require.Equal(s.t, "revoked", s.exchange.getAudit(s.invited.PatientID).Mandates[0].State)
+}
+
+// importModule returns an expression that imports one of the page's modules.
+func importModule(name string) string {
+	return fmt.Sprintf("import(new URL(%q, document.querySelector('script[src]').src))", name)
 }
 
 // refreshUntil makes the page visible again and again, because it otherwise refreshes only every 15 s.
@@ -109,7 +138,7 @@ func TestPatientEnrollsGrantsContributesRevokesAndAudits(t *testing.T) {
 	p.typeText("#code", strings.ToLower(invited.Link))
 	p.pressButtons("#enroll")
 	p.waitForText("#patient-id", invited.PatientID)
-	require.Equal(t, "ECDSA P-256 InvalidAccessError", evaluateScript[string](p, `import('/store.js').then(async ({ getState }) => {
+	require.Equal(t, "ECDSA P-256 InvalidAccessError", evaluateScript[string](p, importModule("store.js")+`.then(async ({ getState }) => {
 		const key = getState().identity.privateKey;
 		return [key.algorithm.name, key.algorithm.namedCurve, await crypto.subtle.exportKey('pkcs8', key).catch((error) => error.name)].join(' ');
 	})`))
@@ -212,9 +241,7 @@ func TestLostPhoneIsRevokedAndReplaced(t *testing.T) {
 	replacement.pressButtons("#enroll")
 	replacement.waitForText("#enrollment", "This code has already been used")
 	// The replacement's clock is a day behind.
-	_, err := chromedp.Call(replacement.ctx, cdppage.AddScriptToEvaluateOnNewDocument,
-		cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: "{ const readClock = Date.now; Date.now = () => readClock() - 86_400_000; }"})
-	require.NoError(t, err)
+	replacement.addStartupScript("{ const readClock = Date.now; Date.now = () => readClock() - 86_400_000; }")
 	replacement.runActions(chromedp.Reload())
 	replacement.typeText("#code", e.invitePatient("--patient", invited.PatientID).Code)
 	replacement.pressButtons("#enroll")
@@ -257,8 +284,8 @@ func TestMarkupStaysTextAndLanguagesHaveEqualKeys(t *testing.T) {
 	p.checkLayout("markup")
 
 	listKeys := func(language string) []string {
-		return evaluateScript[[]string](p, fmt.Sprintf(`import('/messages-%s.js').then((module) =>
-			Object.entries(module.default).map(([key, text]) => key + (text.match(/\{\w+\}/g) ?? []).sort()))`, language))
+		return evaluateScript[[]string](p, importModule("messages-"+language+".js")+`.then((module) =>
+			Object.entries(module.default).map(([key, text]) => key + (text.match(/\{\w+\}/g) ?? []).sort()))`)
 	}
 	require.Equal(t, listKeys("en"), listKeys("vi"))
 }

@@ -55,6 +55,7 @@ func New(reader *client.Client, studyID uint32, evaluate Evaluator) (*Dashboard,
 	d := &Dashboard{Token: rand.Text(), reader: reader, studyID: studyID, series: &metricSeries{evaluate: evaluate, points: map[uint64]metricPoint{}}}
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(staticFiles))
+	mux.Handle("GET /shared/{name}", http.FileServerFS(web.SharedFiles))
 	mux.Handle("GET /api/state", d.newAPIHandler(stateTimeout, d.serveState))
 	mux.Handle("GET /api/models/{version}", d.newAPIHandler(modelTimeout, d.serveModel))
 	d.Handler = web.NewHandler(mux)

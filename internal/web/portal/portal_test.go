@@ -37,7 +37,7 @@ func TestEveryCachedFileIsServedWithThePolicy(t *testing.T) {
 	match := regexp.MustCompile(`const PATHS = (.*);`).FindStringSubmatch(sendRequest(http.MethodGet, "/service-worker.js", "").Body.String())
 	var paths []string
 	require.NoError(t, json.Unmarshal([]byte(match[1]), &paths))
-	require.Subset(t, paths, []string{"/", "/main.js", "/shared/dom.js"})
+	require.Subset(t, paths, []string{paths[0] + "main.js", paths[0] + "shared/dom.js"})
 	for _, path := range paths {
 		response := sendRequest(http.MethodGet, path, "")
 		require.Equal(t, http.StatusOK, response.Code, path)

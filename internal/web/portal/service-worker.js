@@ -1,14 +1,17 @@
 // Serves the page from a cache, so that it loads, and resends pending writes,
-// while the portal's server is unreachable. The server prepends CACHE_NAME and PATHS.
+// while the portal's server is unreachable. The server prepends PREFIX and PATHS.
+//
+// Every path begins with PREFIX, which names one release. A server of another release
+// answers 404, so the installation fails as a whole, and the next visit repeats it.
 
 async function fillCache() {
-  await (await caches.open(CACHE_NAME)).addAll(PATHS);
+  await (await caches.open(PREFIX)).addAll(PATHS);
   await self.skipWaiting();
 }
 
 async function deleteOtherCaches() {
   for (const name of await caches.keys()) {
-    if (name !== CACHE_NAME) await caches.delete(name);
+    if (name !== PREFIX) await caches.delete(name);
   }
 }
 
@@ -16,7 +19,9 @@ self.addEventListener('install', (event) => event.waitUntil(fillCache()));
 self.addEventListener('activate', (event) => event.waitUntil(deleteOtherCaches()));
 self.addEventListener('fetch', (event) => {
   const { pathname } = new URL(event.request.url);
-  if (event.request.method === 'GET' && PATHS.includes(pathname)) {
-    event.respondWith(caches.match(pathname, { cacheName: CACHE_NAME }).then((response) => response ?? fetch(event.request)));
+  const path = pathname === '/' ? PREFIX : pathname;
+  if (event.request.method === 'GET' && PATHS.includes(path)) {
+    const cached = caches.match(path, { cacheName: PREFIX, ignoreVary: true }).catch(() => null);
+    event.respondWith(cached.then((response) => response ?? fetch(event.request)));
   }
 });

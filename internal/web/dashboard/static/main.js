@@ -4,9 +4,11 @@ import { createPlot, formatMetric } from './plot.js';
 import { formatCount, renderEndedRounds, renderLiveRound } from './rounds.js';
 import { decodeBase64, encodeHex } from './shared/bytes.js';
 import { createButton, createElement, createTable, createUserText, renderInto, saveFile, sleep } from './shared/dom.js';
+import { formatEpsilon } from './shared/privacy.js';
 
 const POLL_INTERVAL_MS = 1_000;
 const MAX_ROW_COUNT = 1_000;
+const REVIEW_DESCRIPTIONS = { UNSPECIFIED: 'never reviewed', PENDING: 'awaiting review', APPROVED: 'approved', REJECTED: 'rejected', SUSPENDED: 'suspended by the reviewer' };
 
 let rowCount = 10;
 let selectedMetric;
@@ -28,14 +30,29 @@ async function downloadModel(study, version) {
   }
 }
 
+function describeReview({ reviewState, terms, pendingTerms, lastReview }) {
+  const description = `Terms version ${terms.version}: ${REVIEW_DESCRIPTIONS[reviewState.replace('REVIEW_STATE_', '')] ?? reviewState}`;
+  if (pendingTerms?.version > terms.version) return `${description}; version ${pendingTerms.version} awaits review`;
+  const hasRejectedAmendment = lastReview?.decision === 'REVIEW_DECISION_REJECT' && reviewState !== 'REVIEW_STATE_REJECTED' && !pendingTerms;
+  return hasRejectedAmendment ? `${description}; an amendment was rejected` : description;
+}
+
+function describePrivacy({ terms: { privacy }, benchmarkCluster }) {
+  if (!privacy) return 'Privacy: none';
+  const description = `Privacy: ε = ${formatEpsilon(privacy.budget, 'en')} over ${formatCount(BigInt(privacy.budget) / BigInt(privacy.charge))} contributions per patient`;
+  return benchmarkCluster ? `${description}, void on this benchmark cluster` : description;
+}
+
 function renderHeader(study) {
   document.title = `${study.name} · Study dashboard`;
-  const state = study.state.replace('STUDY_STATE_', '').toLowerCase();
+  const isBlocked = study.state === 'STUDY_STATE_ACTIVE' && !['REVIEW_STATE_UNSPECIFIED', 'REVIEW_STATE_APPROVED'].includes(study.reviewState);
+  const state = (isBlocked ? study.reviewState : study.state).split('_').at(-1).toLowerCase();
   renderInto('header',
     createElement('img', { src: '/shared/icon.svg', alt: '', width: 32, height: 32 }),
     createElement('div', { class: 'grow' },
       createElement('h1', {}, createUserText(study.title)),
-      createElement('p', { class: 'muted' }, `${study.name} · ${state} · ${formatCount(study.parameterCount)} parameters`)),
+      createElement('p', { class: 'muted' }, `${study.name} · ${state} · ${formatCount(study.parameterCount)} parameters`),
+      createElement('p', { id: 'terms-summary', class: 'muted' }, `${describeReview(study)} · ${describePrivacy(study)}`)),
     createButton('download-head', 'primary', `Download version ${study.headVersion}`, () => downloadModel(study, study.headVersion)));
 }
 

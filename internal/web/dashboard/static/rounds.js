@@ -38,6 +38,10 @@ function createReasonList({ reasons }) {
 
 function describeIdleStudy(study, timeMs) {
   if (study.state === 'STUDY_STATE_CLOSED') return 'The study is closed.';
+  if (study.reviewState === 'REVIEW_STATE_PENDING') return 'The study awaits a reviewer’s approval. Patients do not see it yet.';
+  if (study.reviewState === 'REVIEW_STATE_REJECTED') return 'The reviewer rejected the study. Amend its terms for another review.';
+  if (study.reviewState === 'REVIEW_STATE_SUSPENDED') return 'The reviewer has suspended the study.';
+  if (study.ownerRevoked || (Number(study.ownerExpiryMs) || Infinity) <= timeMs) return 'The study’s owner has no valid credential.';
   if (study.state === 'STUDY_STATE_PAUSED') return 'The study is paused.';
   if (Number(study.config.versionLimit) > 0 && Number(study.headVersion) >= Number(study.config.versionLimit)) return 'The study has reached its version limit.';
   return Number(study.startTimeMs) > timeMs ? `The next round opens at ${new Date(Number(study.startTimeMs)).toLocaleString()}.` : 'The next round is about to open.';

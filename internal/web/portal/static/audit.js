@@ -6,24 +6,44 @@ import { decodeBase64, encodeHex } from './shared/bytes.js';
 
 const parseScope = (scope) => ({ compensation: '0', ...scope });
 
-export function parseStudy(study) {
+/** title, description and scope are shown only at cluster version 1, where a study has no termsDocument. */
+export function parseStudy(study, ledgerTimeMs) {
   return {
     id: study.id, title: study.title, owner: study.owner, state: study.state.replace('STUDY_STATE_', ''),
-    description: study.terms.description, scope: parseScope(study.terms.scope),
+    description: study.terms.description, scope: parseScope(study.terms.scope), minContributorCount: study.config.minContributorCount,
+    termsDocument: study.terms.document, isSuspended: study.reviewState === 'REVIEW_STATE_SUSPENDED',
+    lacksOwner: Boolean(study.ownerRevoked) || Number(study.ownerExpiryMs ?? Infinity) <= ledgerTimeMs,
   };
+}
+
+/** Returns each version of terms with its study, by the key "STUDY/VERSION". Several pages may list one study. */
+function indexTerms(studies) {
+  return new Map(studies.flatMap(({ studyId, terms = [] }) => terms.map((version) => [`${studyId}/${version.version}`, { studyId, ...version }])));
+}
+
+function listAmendments(termsByKey) {
+  return [...termsByKey.values()].filter(({ approvalPosition }) => approvalPosition).map((terms) => ({
+    studyId: terms.studyId, position: Number(terms.approvalPosition), timeMs: Number(terms.approvalTimeMs ?? 0),
+    previousDocument: termsByKey.get(`${terms.studyId}/${terms.version - 1}`)?.document, termsDocument: terms.document,
+    needsSignature: terms.consentPosition === terms.approvalPosition, isEditorial: Boolean(terms.editorial),
+  })).filter(({ previousDocument }) => previousDocument);
 }
 
 /** Merges the pages of a GetAudit call. Protobuf JSON omits zero values and empty lists. */
 export function parseAudit(pages) {
   const concatenate = (key) => pages.flatMap((page) => page[key] ?? []);
+  const termsByKey = indexTerms(concatenate('studies'));
   return {
     position: Number(pages[0].position),
     hasMoreContributions: Boolean(pages.at(-1).nextPageToken),
+    amendments: listAmendments(termsByKey),
+    spentByStudy: Object.fromEntries(concatenate('studies').map(({ studyId, spent = '0' }) => [studyId, spent])),
     mandates: concatenate('mandates').map((mandate) => ({
       studyId: mandate.mandate.studyId, state: mandate.state.replace('MANDATE_STATE_', ''), scope: parseScope(mandate.scope),
       position: Number(mandate.grantPosition), timeMs: Number(mandate.grantTimeMs ?? 0), expiryMs: Number(mandate.expiryMs),
       deviceKeys: mandate.deviceKeys.map((key) => encodeHex(decodeBase64(key))),
-      contributionCount: Number(mandate.contributionCount ?? 0), earned: mandate.earned ?? '0',
+      contributionCount: Number(mandate.contributionCount ?? 0), earned: mandate.earned ?? '0', coverage: mandate.coverage?.replace('COVERAGE_', ''),
+      termsDocument: mandate.termsHash && termsByKey.get(`${mandate.mandate.studyId}/${mandate.termsVersion}`).document,
     })),
     revocations: concatenate('revocations').map((revocation) => ({
       studyId: revocation.studyId ?? ALL_STUDIES, kind: revocation.kind.replace('REVOCATION_KIND_', ''),
@@ -64,7 +84,7 @@ export function applyReceipt(audit, write, receipt) {
   else audit.revocations.push({ ...event, kind: 'PATIENT' });
 }
 
-/** Reports whether a mandate's scope allows a study's terms. It only selects a label: the ledger enforces the rule. */
+/** Reports whether a mandate's scope allows a study's terms. It selects the label of a mandate whose coverage the ledger has not reported. */
 export function permitsTerms(mandate, terms) {
   return mandate.purpose === terms.purpose && mandate.currency === terms.currency &&
     BigInt(terms.compensation) >= BigInt(mandate.compensation) && terms.fields.every((field) => mandate.fields.includes(field));

@@ -49,7 +49,7 @@ export function createCodeInput(name, value) {
   const submitOnEnter = (event) => {
     if (event.key !== 'Enter') return;
     event.preventDefault();
-    event.target.form.requestSubmit();
+    event.target.form.querySelector('button:not([type="button"])').click();
   };
   return createElement('textarea', {
     id: name, name, rows: 3, maxlength: 300, required: true, autocomplete: 'off', autocapitalize: 'off', spellcheck: 'false', onkeydown: submitOnEnter,

@@ -1,10 +1,17 @@
-// Calls of the control API, which the portal's server relays to a ledger replica.
+// Calls of the control API, which the portal's server relays to the ledger replicas.
 
 import { sleep } from './shared/dom.js';
 
-const ATTEMPT_TIMEOUT_MS = 15_000;
-const MIN_RETRY_DELAY_MS = 300;
-const MAX_RETRY_DELAY_MS = 3_000;
+// The first timeout allows for DNS, TCP, TLS and the request at a round trip of 3 s.
+const MIN_TIMEOUT_MS = 20_000;
+const MAX_TIMEOUT_MS = 160_000;
+const MIN_HEDGE_TIMEOUT_MS = 2_000;
+const HEDGE_ROUND_TRIP_COUNT = 5;
+const MAX_RETRY_DELAY_MS = 1_000;
+
+// timeoutsByPath doubles after each expiry, and follows the latency of each response.
+const timeoutsByPath = new Map();
+let roundTripMs = 0;
 
 /** The ledger's final answer to a request that changed nothing. reason lacks the enum's prefix. */
 export class Rejection extends Error {
@@ -15,31 +22,93 @@ export class Rejection extends Error {
   }
 }
 
-/** Makes one attempt. After any error but a Rejection, the outcome of a write is unknown. */
-export async function fetchJson(path, options) {
-  const response = await fetch(path, { ...options, signal: AbortSignal.timeout(ATTEMPT_TIMEOUT_MS) });
-  const body = await response.json();
-  if (response.ok) return body;
-  const detail = body.details?.find(({ type }) => type === 'fedfence.v1.Rejection');
-  throw detail ? new Rejection(detail.debug) : new Error(`${path} returned status ${response.status}: ${body.message}`);
+/** Fetches a whole response, and fails once no byte has arrived for timeoutMs. */
+async function fetchText(path, options, timeoutMs) {
+  const controller = new AbortController();
+  const startTimeMs = performance.now();
+  let timer;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(), timeoutMs);
+  };
+  try {
+    restartTimer();
+    const response = await fetch(path, { ...options, signal: controller.signal });
+    const latencyMs = performance.now() - startTimeMs;
+    const chunks = [];
+    for (const reader = response.body.getReader(); ;) {
+      restartTimer();
+      const { done, value } = await reader.read();
+      if (done) return { status: response.status, text: await new Blob(chunks).text(), latencyMs };
+      chunks.push(value);
+    }
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
-export function callLedger(procedure, request) {
-  return fetchJson(`/fedfence.v1.${procedure}`, { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: JSON.stringify(request) });
+function parseResponse(path, { status, text }) {
+  const body = JSON.parse(text);
+  if (status === 200) return body;
+  const detail = body.details?.find(({ type }) => type === 'fedfence.v1.Rejection');
+  throw detail ? new Rejection(detail.debug) : new Error(`${path} returned status ${status}: ${body.message}`);
 }
+
+/** Calls sendRequest with the path's current timeout, and adapts that timeout. */
+async function sendWithAdaptiveTimeout(path, sendRequest) {
+  const timeoutMs = timeoutsByPath.get(path) ?? MIN_TIMEOUT_MS;
+  const setNextTimeout = (nextMs) => timeoutsByPath.set(path, Math.max(MIN_TIMEOUT_MS, Math.min(nextMs, MAX_TIMEOUT_MS)));
+  try {
+    const response = await sendRequest(timeoutMs);
+    // The relay reports its own expiry after half of the timeout, which this doubles too.
+    setNextTimeout(4 * response.latencyMs);
+    return response;
+  } catch (error) {
+    if (error.name === 'AbortError') setNextTimeout(2 * timeoutMs);
+    throw error;
+  }
+}
+
+export async function fetchConfig() {
+  const path = '/config.json';
+  const response = await sendWithAdaptiveTimeout(path, (timeoutMs) => fetchText(path, {}, timeoutMs));
+  roundTripMs = response.latencyMs;
+  return parseResponse(path, response);
+}
+
+/** Makes one attempt. After any error but a Rejection, the outcome of a write is unknown. */
+export async function callLedger(procedure, request, fixedTimeoutMs) {
+  const path = `/fedfence.v1.${procedure}`;
+  const sendRequest = (timeoutMs) => fetchText(path, {
+    method: 'POST', body: JSON.stringify(request),
+    headers: { 'Content-Type': 'application/json', 'Connect-Timeout-Ms': Math.ceil(fixedTimeoutMs ?? timeoutMs / 2) },
+  }, timeoutMs);
+  return parseResponse(path, await (fixedTimeoutMs ? sendRequest(fixedTimeoutMs) : sendWithAdaptiveTimeout(path, sendRequest)));
+}
+
+const getHedgeTimeoutMs = () => Math.max(MIN_HEDGE_TIMEOUT_MS, Math.min(HEDGE_ROUND_TRIP_COUNT * roundTripMs, MIN_TIMEOUT_MS));
 
 /**
- * Repeats attempt while isNeeded returns true. It returns { response } or
- * { rejection }, or null once the request is no longer needed.
+ * Repeats makeAttempt(fixedTimeoutMs) while isNeeded returns true. It returns
+ * { response } or { rejection }, or null once the request is no longer needed.
+ *
+ * At most two attempts are open. One has the adaptive timeout, so that it completes
+ * on any link. The other is replaced after a few round trips, to notice the end of an outage.
  */
-export async function retryUntilAnswered(isNeeded, attempt) {
-  for (let delayMs = MIN_RETRY_DELAY_MS; isNeeded(); delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
-    try {
-      return { response: await attempt() };
-    } catch (error) {
-      if (error instanceof Rejection) return { rejection: error };
+export async function retryUntilAnswered(isNeeded, makeAttempt) {
+  let isAnswered = false;
+  const repeatAttempts = async (getFixedTimeoutMs) => {
+    while (!isAnswered && isNeeded()) {
+      try {
+        return { response: await makeAttempt(getFixedTimeoutMs?.()) };
+      } catch (error) {
+        if (error instanceof Rejection) return { rejection: error };
+      }
+      await sleep(MAX_RETRY_DELAY_MS * Math.random());
     }
-    await sleep(delayMs * (0.5 + Math.random()));
-  }
-  return null;
+    return null;
+  };
+  const answer = await Promise.race([repeatAttempts(), sleep(getHedgeTimeoutMs()).then(() => repeatAttempts(getHedgeTimeoutMs))]);
+  isAnswered = true;
+  return answer;
 }

@@ -1,12 +1,14 @@
 // Starts the portal, and renders it after every change of the state.
 
 import { getLanguage, getOtherLanguage, switchLanguage, translateKey } from './language.js';
-import { refreshState, resumePendingWork } from './patient.js';
+import { restoreRevocations, resumePendingWork } from './patient.js';
+import { isOutdated, refreshState } from './refresh.js';
 import { createButton, createElement, renderInto, sleep } from './shared/dom.js';
 import { getState, openStore } from './store.js';
 import { renderAccount, renderEnrollment } from './view-account.js';
 import { openDeviceLink, renderDevices } from './view-devices.js';
 import { renderEarnings, renderHistory } from './view-history.js';
+import { renderPrivacy } from './view-privacy.js';
 import { renderStatus } from './view-status.js';
 import { renderStudies } from './view-studies.js';
 
@@ -34,7 +36,7 @@ function renderHeader() {
   document.documentElement.lang = getLanguage();
   document.title = translateKey('title').join('');
   renderInto('header',
-    createElement('img', { src: '/shared/icon.svg', alt: '', width: 32, height: 32 }),
+    createElement('img', { src: new URL('shared/icon.svg', import.meta.url), alt: '', width: 32, height: 32 }),
     createElement('h1', { class: 'grow' }, translateKey('title')),
     createButton('language', '', translateKey('otherLanguage'), changeLanguage, { lang: getOtherLanguage() }));
 }
@@ -42,9 +44,9 @@ function renderHeader() {
 function renderPage() {
   const state = getState();
   renderHeader();
-  renderStatus(state, linkCode !== null);
+  renderStatus(state, linkCode);
   renderEnrollment(state, linkCode, () => { linkCode = null; });
-  for (const renderSection of [renderStudies, renderEarnings, renderDevices, renderHistory, renderAccount]) renderSection(state);
+  for (const renderSection of [renderStudies, renderEarnings, renderPrivacy, renderDevices, renderHistory, renderAccount]) renderSection(state);
   if (linkDeviceKey && state.identity) {
     openDeviceLink(linkDeviceKey);
     linkDeviceKey = null;
@@ -64,6 +66,7 @@ async function startPortal() {
     resumePendingWork();
     renderPage();
   });
+  restoreRevocations();
   registerServiceWorker();
   window.addEventListener('hashchange', () => {
     readFragment();
@@ -71,12 +74,15 @@ async function startPortal() {
   });
   window.addEventListener('online', refreshState);
   document.addEventListener('visibilitychange', () => document.hidden || refreshState());
-  await refreshState();
-  for (;;) {
-    await sleep(REFRESH_INTERVAL_MS);
-    if (!document.hidden) await refreshState();
+  for (let isFirst = true; ; isFirst = false) {
+    const startTimeMs = performance.now();
+    if (isFirst || !document.hidden) await refreshState();
+    // On a slow link the interval grows, which leaves most of the link to consent writes.
+    await sleep(Math.max(REFRESH_INTERVAL_MS, isOutdated() ? 0 : 3 * (performance.now() - startTimeMs)));
   }
 }
 
-if (window.isSecureContext) startPortal();
-else renderInto('status', createElement('p', { class: 'banner error' }, translateKey('insecure')));
+// These are the newest APIs that the page uses. Safari has them from 15.4.
+const isSupported = [window.BroadcastChannel, window.HTMLDialogElement, window.structuredClone, Array.prototype.findLast].every(Boolean);
+if (window.isSecureContext && isSupported) startPortal();
+else renderInto('status', createElement('p', { class: 'banner error' }, translateKey(isSupported ? 'insecure' : 'unsupported')));

@@ -1,7 +1,10 @@
-// The page's state: one IndexedDB record, which all tabs share.
+// The page's state: one IndexedDB record, which all tabs share. A tab of an earlier
+// release may read and write it too, so properties are only ever added.
 
-const FORMAT_VERSION = 1;
-const STORE_NAME = 'state';
+import { updateRecord } from './database.js';
+import { sleep } from './shared/dom.js';
+
+const RECOVERY_INTERVAL_MS = 1_000;
 
 export function createEmptyState() {
   return {
@@ -19,66 +22,68 @@ export function createEmptyState() {
     audit: null,
     // An audit below the position of the latest receipt is outdated.
     acknowledgedPosition: 0,
+    // clockOffsetMs corrects the time of audit requests. ledgerTimeMs is that of the latest refresh.
     clockOffsetMs: 0,
+    ledgerTimeMs: 0,
+    isBenchmarkCluster: false,
   };
 }
 
-let database;
 let state = createEmptyState();
-let storageError = null;
+let hasFailed = false;
+// unsavedChanges have been applied to state since the storage failed.
+const unsavedChanges = [];
+let lastChange = Promise.resolve();
 let handleChange;
-const otherTabs = new BroadcastChannel('state');
+let otherTabs;
 
 export const getState = () => state;
-export const hasStorageFailed = () => storageError !== null;
+export const hasStorageFailed = () => hasFailed;
 
 /** Loads the state. listener is called after every change, also one by another tab. */
 export async function openStore(listener) {
   handleChange = listener;
-  try {
-    database = await new Promise((resolve, reject) => {
-      const request = indexedDB.open('fedfence', FORMAT_VERSION);
-      request.onupgradeneeded = () => request.result.createObjectStore(STORE_NAME);
-      request.onsuccess = () => resolve(request.result);
-      request.onerror = () => reject(request.error);
-    });
-  } catch (error) {
-    storageError = error;
-  }
-  otherTabs.onmessage = () => applyChange(() => {});
-  await applyChange(() => {});
+  otherTabs = new BroadcastChannel('state');
+  otherTabs.onmessage = () => applyChanges([]);
+  await applyChanges([]);
 }
 
 /**
- * Calls mutate with the stored state, and resolves once the result is on disk.
- * After a storage failure the state lives in memory, so that a revocation is still sent.
+ * Calls mutate with the stored state, and resolves once the result is on disk. While the
+ * storage fails, the state lives in memory, so that a revocation is still sent. mutate is
+ * then called again when the storage recovers, unless canBeFetchedAgain. It must be idempotent.
  */
-export async function updateState(mutate) {
-  await applyChange(mutate);
+export async function updateState(mutate, { canBeFetchedAgain = false } = {}) {
+  await applyChanges([mutate], canBeFetchedAgain);
   otherTabs.postMessage(null);
 }
 
-async function applyChange(mutate) {
-  try {
-    if (!storageError) state = await runTransaction(mutate);
-  } catch (error) {
-    storageError = error;
-  }
-  if (storageError) mutate(state);
+async function applyChanges(changes, canBeFetchedAgain) {
+  const saveChanges = async () => {
+    try {
+      if (!hasFailed) state = await updateRecord(createEmptyState(), changes);
+    } catch {
+      hasFailed = true;
+      recoverStorage();
+    }
+    if (!hasFailed) return;
+    for (const mutate of changes) mutate(state);
+    if (!canBeFetchedAgain) unsavedChanges.push(...changes);
+  };
+  lastChange = lastChange.then(saveChanges, saveChanges);
+  await lastChange;
   handleChange();
 }
 
-function runTransaction(mutate) {
-  return new Promise((resolve, reject) => {
-    const transaction = database.transaction(STORE_NAME, 'readwrite', { durability: 'strict' });
-    const request = transaction.objectStore(STORE_NAME).get(0);
-    let stored;
-    request.onsuccess = () => {
-      stored = request.result ?? createEmptyState();
-      mutate(stored);
-      transaction.objectStore(STORE_NAME).put(stored, 0);
-    };
-    transaction.oncomplete = () => resolve(stored);
-    transaction.onabort = () => reject(transaction.error ?? new Error('IndexedDB transaction was aborted'));
-  });
+async function recoverStorage() {
+  while (hasFailed) {
+    await sleep(RECOVERY_INTERVAL_MS);
+    const changes = [...unsavedChanges];
+    const stored = await updateRecord(createEmptyState(), changes).catch(() => null);
+    if (!stored) continue;
+    unsavedChanges.splice(0, changes.length);
+    if (unsavedChanges.length === 0) [state, hasFailed] = [stored, false];
+  }
+  handleChange();
+  otherTabs.postMessage(null);
 }

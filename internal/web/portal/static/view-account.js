@@ -1,8 +1,9 @@
 // The enrollment form, and the patient's ID and key.
 
-import { createCodeInput, createField, openDialog } from './dialog.js';
+import { createCodeInput, createField, openDialog, showStatus } from './dialog.js';
 import { translateKey, translateValue } from './language.js';
-import { enrollWithCode } from './patient.js';
+import { enrollWithCode, revokeConsent } from './patient.js';
+import { ALL_STUDIES } from './payload.js';
 import { createButton, createElement, renderInto } from './shared/dom.js';
 import { createEmptyState, getState, hasStorageFailed, updateState } from './store.js';
 
@@ -29,10 +30,19 @@ export function renderEnrollment(state, linkCode, handleSubmit) {
   if (input && typedCode && !linkCode) input.value = typedCode;
 }
 
+/** Without the key the patient cannot revoke, so by default all consent ends first. */
 function openKeyRemoval() {
+  const { audit, keyProblem } = getState();
+  const canRevoke = !keyProblem && (!audit || audit.mandates.some((mandate) => mandate.state === 'ACTIVE'));
   openDialog({
-    title: translateKey('removeKey'), content: createElement('p', {}, translateKey('removeKeyNotice')), submitKey: 'confirmRemoveKey', submitClass: 'danger',
-    handleSubmit: async () => {
+    title: translateKey('removeKey'), submitKey: 'confirmRemoveKey', submitClass: 'danger',
+    content: [
+      createElement('p', {}, translateKey('removeKeyNotice')),
+      canRevoke && createElement('fieldset', {},
+        createElement('label', {}, createElement('input', { type: 'checkbox', name: 'revoke', checked: true }), translateKey('revokeBeforeRemoval'))),
+    ],
+    handleSubmit: async (form) => {
+      if (form.has('revoke')) return revokeConsent(ALL_STUDIES, { removesKey: true }).then(showStatus);
       await updateState((state) => {
         if (state.pendingWrites.length === 0) Object.assign(state, createEmptyState());
       });

@@ -1,11 +1,13 @@
-// The audit: contributions, earnings, grants and revocations.
+// The audit: contributions, earnings, grants, revocations and amendments.
 
 import { listEvents, sumEarnings } from './audit.js';
 import { openDialog } from './dialog.js';
-import { formatCount, formatDate, formatMoney, formatTime, translateKey, translateValue } from './language.js';
-import { fetchReceipt, showMoreContributions } from './patient.js';
-import { createButton, createElement, renderInto, saveFile } from './shared/dom.js';
+import { formatCount, formatDate, formatMoney, formatTime, getLanguage, translateKey, translateValue } from './language.js';
+import { fetchReceipt, showMoreContributions } from './refresh.js';
+import { createButton, createElement, createUserText, renderInto, saveFile } from './shared/dom.js';
+import { createScopeTerms, decodeTerms, selectText } from './terms.js';
 import { formatStudy } from './view-status.js';
+import { createDifferenceList, createTermsList } from './view-terms.js';
 
 export const formatEarnings = (totals) => totals.map(([currency, minorUnits]) => formatMoney(minorUnits, currency)).join(' + ');
 
@@ -39,20 +41,52 @@ async function downloadReceipt(position) {
   }
 }
 
-function createEventItem(state, { kind = 'GRANT', studyId, position, timeMs, expiryMs }) {
+const createUnreadableNotice = () => createElement('p', {}, translateKey('unreadableTerms'));
+
+function openSignedTerms({ termsDocument, scope, timeMs }) {
+  const terms = termsDocument ? decodeTerms(termsDocument) : createScopeTerms({ scope });
+  openDialog({
+    title: translateKey('signedTerms', { date: formatDate(timeMs) }),
+    content: terms ? [
+      termsDocument ? createElement('h3', {}, createUserText(selectText(terms, getLanguage()).title)) : createElement('p', {}, translateKey('signedScopeNotice')),
+      createTermsList(terms),
+    ] : createUnreadableNotice(),
+  });
+}
+
+function openAmendment({ previousDocument, termsDocument, timeMs }) {
+  const [previous, next] = [previousDocument, termsDocument].map(decodeTerms);
+  openDialog({ title: translateKey('amendment', { date: formatDate(timeMs) }), content: previous && next ? createDifferenceList(previous, next) : createUnreadableNotice() });
+}
+
+/** links has a [message key, handleClick] pair for each ID prefix. */
+function createHistoryItem({ position, timeMs }, text, links) {
   return createElement('li', {},
-    createElement('p', { id: `event-${position}` }, translateValue('event.', kind, { study: formatStudy(state, studyId), date: expiryMs && formatDate(expiryMs) })),
-    createElement('div', { class: 'row spread' },
-      createElement('p', { class: 'muted' }, translateKey('eventDetail', { time: formatTime(timeMs), position })),
-      kind !== 'RESTORE' &&
-        createButton(`receipt-${position}`, 'link', translateKey('downloadReceipt'), () => downloadReceipt(position), { 'aria-describedby': `event-${position}` })));
+    createElement('p', { id: `event-${position}` }, text),
+    createElement('p', { class: 'muted' }, translateKey('eventDetail', { time: formatTime(timeMs), position })),
+    createElement('div', { class: 'row' }, Object.entries(links).map(([prefix, link]) =>
+      link && createButton(`${prefix}-${position}`, 'link', translateKey(link[0]), link[1], { 'aria-describedby': `event-${position}` }))));
+}
+
+function createEventItem(state, event) {
+  const { kind = 'GRANT', studyId, position, expiryMs } = event;
+  return createHistoryItem(event, translateValue('event.', kind, { study: formatStudy(state, studyId), date: expiryMs && formatDate(expiryMs) }), {
+    signed: kind === 'GRANT' && ['showSignedTerms', () => openSignedTerms(event)],
+    receipt: kind !== 'RESTORE' && ['downloadReceipt', () => downloadReceipt(position)],
+  });
+}
+
+function createAmendmentItem(state, amendment) {
+  const keptKey = amendment.isEditorial ? 'amendment.editorial' : 'amendment.narrowing';
+  const text = translateKey(amendment.needsSignature ? 'amendment.needsSignature' : keptKey, { study: formatStudy(state, amendment.studyId) });
+  return createHistoryItem(amendment, text, { amendment: ['showChanges', () => openAmendment(amendment)] });
 }
 
 export function renderHistory(state) {
-  const events = state.audit ? listEvents(state.audit) : [];
-  renderInto('history', events.length > 0 && [
+  const entries = state.audit ? [...listEvents(state.audit), ...state.audit.amendments ?? []].sort((first, second) => second.position - first.position) : [];
+  renderInto('history', entries.length > 0 && [
     createElement('h2', {}, translateKey('history')),
-    createElement('ol', { class: 'card items' }, events.map((event) => createEventItem(state, event))),
+    createElement('ol', { class: 'card items' }, entries.map((entry) => (entry.previousDocument ? createAmendmentItem : createEventItem)(state, entry))),
     state.audit.revocations.length > 0 && createElement('p', { class: 'muted' }, translateKey('notErased')),
   ]);
 }

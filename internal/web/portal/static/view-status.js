@@ -2,14 +2,16 @@
 
 import { getLatestMandate } from './audit.js';
 import { translateKey, translateValue } from './language.js';
-import { isOutdated } from './patient.js';
-import { ALL_STUDIES } from './payload.js';
+import { ALL_STUDIES, getInvitedPatientId } from './payload.js';
+import { isOutdated } from './refresh.js';
 import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
 import { hasStorageFailed, updateState } from './store.js';
+import { getStudyTitle } from './view-terms.js';
 
 export function formatStudy(state, studyId) {
   if (studyId === ALL_STUDIES) return createElement('span', {}, translateKey('allStudies'));
-  return createElement('q', {}, createUserText(state.studies.find(({ id }) => id === studyId)?.title ?? String(studyId)));
+  const study = state.studies.find(({ id }) => id === studyId);
+  return createElement('q', {}, createUserText(study ? getStudyTitle(study) : String(studyId)));
 }
 
 function createBanner(className, headingKey, paragraphs, button) {
@@ -30,12 +32,17 @@ function createOutcomeBanner(state, outcome, index) {
   return isStillActive && createBanner('success', 'savedHeading', [translateKey('savedGrant', { study })], dismissButton);
 }
 
-export function renderStatus(state, hasUnusedCode) {
+export const createBenchmarkBanner = (state) => state.isBenchmarkCluster && createBanner('error', 'benchmarkHeading', [translateKey('benchmarkNotice')]);
+
+/** linkCode is the enrollment code from the page's URL, if it has one. */
+export function renderStatus(state, linkCode) {
   const hasPendingWrites = state.pendingWrites.length > 0;
   renderInto('status',
+    createBenchmarkBanner(state),
     hasStorageFailed() && createBanner('error', null, [translateKey('storageFailed')]),
     state.keyProblem && createBanner('error', null, [translateKey(`keyProblem.${state.keyProblem}`)]),
-    state.identity && hasUnusedCode && createBanner('warning', null, [translateKey('alreadyEnrolled')]),
+    state.identity && linkCode && (getInvitedPatientId(linkCode) === state.identity.patientId ?
+      createBanner('success', null, [translateKey('ownInvitation')]) : createBanner('warning', null, [translateKey('otherInvitation')])),
     state.pendingWrites.map((write) => createBanner('warning', 'pendingHeading',
       [translateKey(write.grant ? 'pendingGrant' : 'pendingRevocation', { study: formatStudy(state, write.studyId) })])),
     state.outcomes.map((outcome, index) => createOutcomeBanner(state, outcome, index)),

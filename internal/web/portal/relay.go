@@ -1,0 +1,90 @@
+package portal
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/web"
+)
+
+const (
+	maxRequestBytes = 16 << 10
+	// defaultRelayTimeout applies without the header Connect-Timeout-Ms, which the page doubles after each expiry.
+	defaultRelayTimeout = 30 * time.Second
+	maxRelayTimeout     = 2 * time.Minute
+	// A browser must accept each responseChunkBytes of a response within responseChunkTimeout.
+	responseChunkBytes   = 32 << 10
+	responseChunkTimeout = 3 * time.Minute
+	// healthTimeout spans several elections.
+	healthTimeout = 3 * time.Second
+)
+
+var relayedProcedures = []string{
+	rpc.EnrollmentServiceRedeemEnrollmentCodeProcedure,
+	rpc.StudyServiceListStudiesProcedure,
+	rpc.PatientServiceWriteProcedure,
+	rpc.PatientServiceGetAuditProcedure,
+	rpc.ReceiptServiceGetReceiptProcedure,
+}
+
+func getRelayTimeout(request *http.Request) time.Duration {
+	timeoutMs, err := strconv.ParseUint(request.Header.Get("Connect-Timeout-Ms"), 10, 32)
+	if err != nil {
+		return defaultRelayTimeout
+	}
+	return min(time.Duration(timeoutMs)*time.Millisecond, maxRelayTimeout)
+}
+
+func (p *Portal) relayCall(writer http.ResponseWriter, request *http.Request, procedure string) {
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
+	if err != nil {
+		web.WriteError(writer, http.StatusRequestEntityTooLarge, "resource_exhausted", fmt.Sprintf("request is truncated or exceeds %d bytes", maxRequestBytes))
+		return
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), getRelayTimeout(request))
+	defer cancel()
+	exchange := p.reader
+	if procedure == rpc.PatientServiceWriteProcedure {
+		exchange = p.writer
+	}
+	statusCode, response, err := exchange.RelayJSON(ctx, procedure, body)
+	if err != nil {
+		// err names the replicas' addresses, which the public need not learn here.
+		slog.Debug("relay failed", "error", err)
+		web.WriteError(writer, http.StatusServiceUnavailable, "unavailable", "no ledger majority answered before the timeout, and the outcome of a write is unknown")
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	for chunk := range slices.Chunk(response, responseChunkBytes) {
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(responseChunkTimeout)) // Otherwise the server's deadline stays.
+		if _, err := writer.Write(chunk); err != nil {
+			return
+		}
+	}
+}
+
+// serveHealth answers 200 only if a ledger majority confirms a read on the connections
+// that carry consent writes. Concurrent requests share one read.
+func (p *Portal) serveHealth(writer http.ResponseWriter, request *http.Request) {
+	_, err, _ := p.healthChecks.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), healthTimeout)
+		defer cancel()
+		// The read is linearizable on replicas of every release, also if the study does not exist.
+		_, _, err := p.writer.RelayJSON(ctx, rpc.StudyServiceGetStudyProcedure, []byte(`{"name":"portal-health-check"}`))
+		return nil, err
+	})
+	if err != nil {
+		slog.Debug("health check failed", "error", err)
+		http.Error(writer, "no ledger majority is reachable", http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = io.WriteString(writer, "ok\n")
+}

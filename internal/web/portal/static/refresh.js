@@ -1,0 +1,117 @@
+// Reads from the ledger: the configuration, the audit, the studies and receipts.
+
+import { parseAudit, parseStudy } from './audit.js';
+import { recordLedgerTime } from './clock.js';
+import { callLedger, fetchConfig, Rejection } from './ledger.js';
+import { signAuditRequest } from './payload.js';
+import { createEmptyState, getState, updateState } from './store.js';
+
+// An audit has all grants and revocations on its first page unless they reach this count.
+const MAX_EVENT_COUNT_PER_PAGE = 1_000;
+const MAX_PAGE_SIZE = 10_000;
+
+let contributionLimit = 10;
+let isLedgerReachable = true;
+let runningRefresh = Promise.resolve();
+let queuedRefresh = null;
+
+export const isOutdated = () => !isLedgerReachable;
+
+export async function refreshConfig() {
+  const config = await fetchConfig();
+  if (JSON.stringify(config) === JSON.stringify(getState().config)) return config;
+  await updateState((state) => {
+    state.config = config;
+    if (config.previousClusterIds?.includes(state.identity?.clusterId)) {
+      // The cluster was restored from a backup. That ended every mandate, and positions from before it are void.
+      state.identity.clusterId = config.clusterId;
+      Object.assign(state, { pendingWrites: [], outcomes: [], audit: null, acknowledgedPosition: 0 });
+    }
+  });
+  return config;
+}
+
+const getRequestTimeMs = () => Date.now() + getState().clockOffsetMs;
+
+/** Sends a request that a signed audit request authorizes, and corrects for a wrong local clock. */
+async function callAsPatient(identity, procedure, request) {
+  const sendRequest = async () => callLedger(procedure, { ...request, signedRequest: await signAuditRequest(identity, Math.max(0, getRequestTimeMs())) });
+  try {
+    return await sendRequest();
+  } catch (error) {
+    if (error.reason !== 'REQUEST_EXPIRED') throw error;
+    const clockOffsetMs = error.timeMs - Date.now();
+    await updateState((state) => { state.clockOffsetMs = clockOffsetMs; });
+    return sendRequest();
+  }
+}
+
+async function fetchAudit(identity) {
+  const pages = [await callAsPatient(identity, 'PatientService/GetAudit', { pageSize: contributionLimit })];
+  const eventCount = (pages[0].mandates?.length ?? 0) + (pages[0].revocations?.length ?? 0);
+  const needsAllPages = eventCount >= MAX_EVENT_COUNT_PER_PAGE || contributionLimit > MAX_PAGE_SIZE;
+  while (needsAllPages && pages.at(-1).nextPageToken) {
+    pages.push(await callAsPatient(identity, 'PatientService/GetAudit', { pageSize: MAX_PAGE_SIZE, pageToken: pages.at(-1).nextPageToken }));
+  }
+  return parseAudit(pages);
+}
+
+async function fetchLedgerState(identity) {
+  const audit = await fetchAudit(identity);
+  // A replica that reports no time, during a rolling upgrade, has just accepted this one.
+  const acceptedTimeMs = getRequestTimeMs();
+  // Listed after the audit, the studies include every study that it names.
+  const { studies = [], cluster = {} } = await callLedger('StudyService/ListStudies', {});
+  const ledgerTimeMs = Number(cluster.timeMs ?? acceptedTimeMs);
+  recordLedgerTime(ledgerTimeMs);
+  return { audit, studies: studies.map((study) => parseStudy(study, ledgerTimeMs)), ledgerTimeMs, isBenchmarkCluster: Boolean(cluster.benchmark), keyProblem: null };
+}
+
+async function runRefresh() {
+  let identity;
+  let mutate;
+  try {
+    await refreshConfig();
+    if (!(identity = getState().identity)) return;
+    const fetched = await fetchLedgerState(identity);
+    isLedgerReachable = true;
+    mutate = (state) => {
+      if (fetched.audit.position >= Math.max(state.acknowledgedPosition, state.audit?.position ?? 0)) Object.assign(state, fetched);
+    };
+  } catch (error) {
+    isLedgerReachable = error instanceof Rejection;
+    mutate = (state) => {
+      // A browser whose key was replaced may be on a lost phone, so it keeps nothing about the patient.
+      if (error.reason === 'STALE_KEY_GENERATION') Object.assign(state, createEmptyState(), { keyProblem: 'replaced' });
+      else if (isLedgerReachable) state.keyProblem = 'unknown';
+    };
+  }
+  await updateState((state) => {
+    const isSameIdentity = ['clusterId', 'patientId', 'keyGeneration'].every((key) => state.identity?.[key] === identity?.[key]);
+    if (isSameIdentity) mutate(state);
+  }, { canBeFetchedAgain: true });
+}
+
+/**
+ * Fetches the studies and the audit. After a failure the page keeps the stored ones.
+ * Refreshes do not overlap, so that they cannot fill a slow link.
+ */
+export function refreshState() {
+  const startRefresh = () => {
+    queuedRefresh = null;
+    runningRefresh = runRefresh();
+    return runningRefresh;
+  };
+  queuedRefresh ??= runningRefresh.then(startRefresh, startRefresh);
+  return queuedRefresh;
+}
+
+export function showMoreContributions() {
+  contributionLimit *= 10;
+  return refreshState();
+}
+
+/** Returns the text of a receipt file, which "fedfence verify" checks. */
+export async function fetchReceipt(position) {
+  return (await callAsPatient(getState().identity, 'ReceiptService/GetReceipt', { position: String(position) })).receipt;
+}

@@ -1,0 +1,97 @@
+// A study's terms in the patient's language, and the differences between two versions.
+
+import { formatCount, formatIdentifier, formatMoney, getLanguage, translateKey, translateValue } from './language.js';
+import { createElement, createUserText } from './shared/dom.js';
+import { formatEpsilon, UNITS_PER_RHO } from './shared/privacy.js';
+import { getStudyTerms, selectText } from './terms.js';
+
+// A longer list of columns is collapsed, so that it does not hide the other terms.
+const MAX_EXPANDED_COLUMN_COUNT = 12;
+
+export function getStudyTitle(study) {
+  const terms = getStudyTerms(study);
+  return terms ? selectText(terms, getLanguage()).title : study.title;
+}
+
+export function formatPayment({ compensation, currency }) {
+  return compensation === '0' ? translateKey('noPayment') : translateKey('payment', { amount: formatMoney(compensation, currency) });
+}
+
+const createLiteral = (text) => createElement('code', { class: 'literal' }, createUserText(text));
+
+function createColumnList(columns) {
+  const list = createElement('p', { class: 'muted' }, columns.length === 0 ? translateKey('columnsUnlisted') : columns.map((name) => [createLiteral(name), ' ']));
+  if (columns.length <= MAX_EXPANDED_COLUMN_COUNT) return list;
+  return createElement('details', {}, createElement('summary', {}, translateKey('showColumns', { count: formatCount(columns.length) })), list);
+}
+
+function describeCriteria({ criteria }) {
+  return criteria.length > 0 && [
+    createElement('ul', {}, criteria.map(({ column, operator, value }) =>
+      createElement('li', {}, translateValue('criterion.', operator, { column: createLiteral(column), operator, value: createLiteral(value) })))),
+    createElement('p', {}, translateKey('criteriaNotice')),
+  ];
+}
+
+function describePrivacy({ budget, charge }) {
+  if (charge === 0n) return createElement('p', { class: 'banner warning' }, createElement('strong', {}, translateKey('noNoise'), '. '), translateKey('noNoiseNotice'));
+  const formatRho = (units) => (Number(units) / UNITS_PER_RHO).toLocaleString(getLanguage(), { maximumFractionDigits: 9 });
+  return [
+    createElement('p', {}, translateKey('noiseNotice', { count: formatCount(budget / charge), epsilon: formatEpsilon(budget, getLanguage()) })),
+    createElement('p', { class: 'muted' }, translateKey('noiseParameters', { budget: formatRho(budget), charge: formatRho(charge) })),
+  ];
+}
+
+/** Returns the content of each item of the terms by its message key, with one of their texts. An absent item is falsy. */
+function describeTerms(terms, text) {
+  const createText = (value) => createElement('bdi', { lang: text.language }, value);
+  const createLabel = (label, identifier) => (label ? createText(label) : formatIdentifier(identifier));
+  return {
+    studyTitle: createText(text.title),
+    description: text.description && createElement('blockquote', {}, createText(text.description.trim())),
+    purpose: [createLabel(text.purposeLabel, terms.purpose), ' ', createLiteral(terms.purpose)],
+    fields: createElement('ul', {}, terms.fields.map(({ name, columns }, index) =>
+      createElement('li', { 'data-field': name }, createLabel(text.fieldLabels[index], name), createColumnList(columns)))),
+    criteria: describeCriteria(terms),
+    protection: describePrivacy(terms),
+    minContributors: terms.minContributorCount &&
+      translateKey(terms.minContributorCount === 1 ? 'singleContributorNotice' : 'minContributorsNotice', { count: formatCount(terms.minContributorCount) }),
+    compensation: formatPayment(terms),
+  };
+}
+
+/** extraItems has further contents by message key. The caller shows the title. */
+export function createTermsList(terms, extraItems = {}) {
+  const items = { ...describeTerms(terms, selectText(terms, getLanguage())), studyTitle: null, ...extraItems };
+  return createElement('dl', {}, Object.entries(items).filter(([, content]) => content).map(([key, content]) =>
+    [createElement('dt', {}, translateKey(key)), createElement('dd', {}, content)]));
+}
+
+/** Returns the items whose content differs, each with its old and new content. */
+function createChangedItems(previousItems, nextItems, suffix) {
+  const createValue = (content) => createElement('div', {}, content || translateKey('noValue'));
+  return Object.keys({ ...previousItems, ...nextItems }).map((key) => {
+    const values = { oldValue: createValue(previousItems[key]), newValue: createValue(nextItems[key]) };
+    return !values.oldValue.isEqualNode(values.newValue) && [
+      createElement('dt', {}, translateKey(key), suffix),
+      Object.entries(values).map(([valueKey, value]) => createElement('dd', { class: 'change' }, createElement('span', { class: 'muted' }, translateKey(valueKey)), value)),
+    ];
+  });
+}
+
+/** Returns only the items that a translation holds, which are none if the terms lack the language. */
+function describeTranslation({ texts }, language) {
+  const text = texts.find((other) => other.language === language);
+  if (!text) return {};
+  const values = { studyTitle: text.title, description: text.description, purpose: text.purposeLabel, fields: text.fieldLabels.filter(Boolean).join('; ') };
+  return Object.fromEntries(Object.entries(values).map(([key, value]) => [key, value && createUserText(value)]));
+}
+
+/** Lists the changes in the patient's language, and then those of the other translations. */
+export function createDifferenceList(previous, next) {
+  const [previousText, nextText] = [previous, next].map((terms) => selectText(terms, getLanguage()));
+  const otherLanguages = new Set([...previous.texts, ...next.texts].filter((text) => text !== previousText && text !== nextText).map(({ language }) => language));
+  return createElement('dl', {},
+    createChangedItems(describeTerms(previous, previousText), describeTerms(next, nextText)),
+    [...otherLanguages].map((language) => createChangedItems(describeTranslation(previous, language), describeTranslation(next, language), ` (${language})`)));
+}
