@@ -24,8 +24,9 @@ const listPageLength = 1000
 // CreateStudy creates a study that the caller owns, and submits it for review. It
 // chooses a request ID if request has none. It requires the researcher role.
 func (c *Client) CreateStudy(ctx context.Context, request *fedfencev1.CreateStudyRequest, options ...CallOption) (*fedfencev1.Study, error) {
+	request = proto.CloneOf(request)
+	clearDerivedScope(request.GetTerms())
 	if len(request.GetRequestId()) == 0 {
-		request = proto.CloneOf(request)
 		request.RequestId = newRequestID()
 	}
 	response, err := callLedger(ctx, c, call{operation: "CreateStudy", extraTimeout: slowCallTimeout}, options,
@@ -39,8 +40,9 @@ func (c *Client) CreateStudy(ctx context.Context, request *fedfencev1.CreateStud
 // the mandates that it would stop covering. It chooses a request ID if request
 // has none. The caller must own the study.
 func (c *Client) AmendTerms(ctx context.Context, request *fedfencev1.AmendTermsRequest, options ...CallOption) (*fedfencev1.AmendTermsResponse, error) {
+	request = proto.CloneOf(request)
+	clearDerivedScope(request.GetTerms())
 	if len(request.GetRequestId()) == 0 {
-		request = proto.CloneOf(request)
 		request.RequestId = newRequestID()
 	}
 	return callLedger(ctx, c, call{operation: "AmendTerms", extraTimeout: slowCallTimeout}, options,

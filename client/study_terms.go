@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -12,6 +14,14 @@ import (
 // EncodeTerms returns terms as CreateStudy, with version 1, and AmendTerms take them.
 func EncodeTerms(version uint32, terms *protocol.Terms) (*fedfencev1.Terms, error) {
 	return consent.EncodeTerms(version, terms)
+}
+
+// clearDerivedScope removes a scope that only repeats the document. A ledger that predates
+// documents then refuses the terms, and does not run the study without noise and review.
+func clearDerivedScope(message *fedfencev1.Terms) {
+	if terms, err := protocol.ParseTerms(message.GetDocument()); err == nil && proto.Equal(message.GetScope(), consent.ConvertScopeToProto(terms.GetScope())) {
+		message.Scope = nil
+	}
 }
 
 // ParseStudyTerms decodes a study's current terms, for display to a patient.

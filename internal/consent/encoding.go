@@ -2,6 +2,7 @@ package consent
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -31,7 +32,14 @@ func ConvertScopeToProto(scope protocol.Scope) *fedfencev1.Scope {
 
 // ConvertRoundFromProto returns the part of round that coverage depends on.
 func ConvertRoundFromProto(round *fedfencev1.Round) Round {
-	return Round{Scope: ConvertScopeFromProto(round.GetTerms().GetScope()), OpenPosition: round.GetOpenPosition()}
+	converted := NewFutureRound(round.GetTerms())
+	converted.OpenPosition = round.GetOpenPosition()
+	return converted
+}
+
+// NewFutureRound returns a round with the given terms that opens after every grant so far.
+func NewFutureRound(terms *fedfencev1.Terms) Round {
+	return Round{Scope: ConvertScopeFromProto(terms.GetScope()), ConsentPosition: terms.GetConsentPosition(), OpenPosition: math.MaxUint64}
 }
 
 // MarshalBitmap returns the portable serialization of a set of mandate indexes.

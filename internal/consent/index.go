@@ -8,13 +8,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// Mandate is what coverage depends on in a mandate.
-type Mandate struct {
-	Scope         protocol.Scope
-	GrantPosition uint64
-	ExpiryMs      int64
-}
-
 // entry has no pointers, so the garbage collector does not scan an Index.
 // The zero entry is a mandate that has ended or does not exist.
 type entry struct {
@@ -99,19 +92,11 @@ func (x *Index) IterateActiveMandates() iter.Seq2[uint32, Mandate] {
 	}
 }
 
-// isValidThroughout reports whether the mandate was granted before the round
-// opened, is still active, and has not expired at timeMs. An ended mandate never
-// becomes active again and ledger time never decreases, so it was then valid at
-// every position since the open position.
-func (e entry) isValidThroughout(round Round, timeMs int64) bool {
-	return e.grantPosition != 0 && e.grantPosition < round.OpenPosition && !IsExpired(e.expiryMs, timeMs)
-}
-
 // CoversRound reports whether the mandate covers round both at the round's open
 // position and in the index's current state at ledger time timeMs.
 func (x *Index) CoversRound(index uint32, round Round, timeMs int64) bool {
 	e := x.getEntry(index)
-	return e.isValidThroughout(round, timeMs) && PermitsTerms(x.scopes[e.scopeID].Scope, round.Scope)
+	return round.admitsGrant(e.grantPosition, e.expiryMs, timeMs) && PermitsTerms(x.scopes[e.scopeID].Scope, round.Scope)
 }
 
 // FindUncovered returns the indexes in manifest for which CoversRound is false.
@@ -121,7 +106,7 @@ func (x *Index) FindUncovered(manifest *roaring.Bitmap, round Round, timeMs int6
 	permittedScopeID := int64(-1)
 	manifest.Iterate(func(index uint32) bool {
 		e := x.getEntry(index)
-		if e.isValidThroughout(round, timeMs) && (int64(e.scopeID) == permittedScopeID || PermitsTerms(x.scopes[e.scopeID].Scope, round.Scope)) {
+		if round.admitsGrant(e.grantPosition, e.expiryMs, timeMs) && (int64(e.scopeID) == permittedScopeID || PermitsTerms(x.scopes[e.scopeID].Scope, round.Scope)) {
 			permittedScopeID = int64(e.scopeID)
 		} else {
 			uncovered.Add(index)

@@ -65,7 +65,7 @@ func (l *Ledger) ApplyEntry(entry Entry) ([]*fedfencev1.Result, error) {
 		return nil, fmt.Errorf("apply entry: index %d does not exceed applied_index %d", entry.Index, previous.AppliedIndex)
 	}
 	t := beginTransaction(s, previous, entry)
-	if err := t.finishBatch(t.applyCommands(commands, results)); err != nil {
+	if err := t.finishBatch(t.applyCommands(entry.ClusterVersion, commands, results)); err != nil {
 		// The in-memory tables may be ahead of the database.
 		err = s.reportError(fmt.Errorf("apply entry %d: %w", entry.Index, err))
 		s.stop(err)
@@ -91,25 +91,27 @@ func (l *Ledger) parseEntry(entry Entry) ([]*command, []*fedfencev1.Result, erro
 	results := make([]*fedfencev1.Result, len(entry.Commands))
 	isInitialVersion := max(entry.ClusterVersion, l.getHead().ClusterVersion) == initialClusterVersion
 	for i, message := range entry.Commands {
-		// A replica of the initial version proposes a client's unknown fields, and records them without effect.
-		if _, err := findFieldVersion(message); err != nil && !isInitialVersion {
+		effective := message
+		if version, err := findFieldVersion(message); isInitialVersion && (err != nil || version > initialClusterVersion) {
+			effective = proto.CloneOf(message)
+			clearLaterFields(effective.ProtoReflect())
+		} else if err != nil {
 			return nil, nil, err
 		}
 		results[i] = new(fedfencev1.Result)
-		commands[i], results[i].Rejection = parseCommand(l.options.Cluster, message)
+		commands[i], results[i].Rejection = (&command{Command: effective, recorded: message}).parseMessage(l.options.Cluster)
 	}
 	return commands, results, nil
 }
 
 func beginTransaction(s *store, previous *head, entry Entry) *transaction {
-	next := &head{State: previous.State, studies: previous.studies, superseded: make(chan struct{})}
+	next := &head{State: previous.State, studies: previous.studies, credentials: previous.credentials, superseded: make(chan struct{})}
 	t := &transaction{
 		rules:    rules{head: next, store: s, clockConfirmed: entry.ClockConfirmed},
 		batch:    s.db.NewBatch(),
 		accepted: make(map[string]*fedfencev1.Record, len(entry.Commands)),
 	}
 	t.AppliedIndex, t.AppliedTerm = entry.Index, entry.Term
-	t.ClusterVersion = max(t.ClusterVersion, entry.ClusterVersion)
 	if entry.ClockConfirmed {
 		t.TimeMs = max(t.TimeMs, entry.TimeMs)
 	}
@@ -134,9 +136,13 @@ func (t *transaction) finishBatch(err error) error {
 }
 
 // applyCommands completes the result of each command that is not nil.
-func (t *transaction) applyCommands(commands []*command, results []*fedfencev1.Result) error {
+func (t *transaction) applyCommands(clusterVersion uint32, commands []*command, results []*fedfencev1.Result) error {
 	t.store.tableMutex.Lock()
 	defer t.store.tableMutex.Unlock()
+	t.store.tableHead = t.head
+	if err := t.raiseClusterVersion(clusterVersion); err != nil {
+		return err
+	}
 	for i, c := range commands {
 		if c == nil {
 			continue
@@ -156,7 +162,7 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 		switch {
 		case err != nil:
 			return nil, nil, err
-		case original != nil && isRepetition(c.Command, original.Command):
+		case original != nil && isRepetition(c.recorded, original.Command):
 			return original, nil, nil
 		case original != nil && c.GetEnroll() == nil:
 			rejection = newRejection(reasonAlreadyExists, "request_id %x was used for a different command", c.RequestId)
@@ -166,7 +172,7 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 		return nil, rejection, nil
 	}
 	t.Position++
-	record := &fedfencev1.Record{FormatVersion: initialClusterVersion, Position: t.Position, TimeMs: t.TimeMs, Command: c.Command}
+	record := &fedfencev1.Record{FormatVersion: t.ClusterVersion, Position: t.Position, TimeMs: t.TimeMs, Command: c.recorded}
 	t.executeCommand(c, record)
 	if c.GetEnroll() == nil { // The row of the patient's first key identifies an enrollment.
 		t.setRow(c.identityKey, bigEndian.AppendUint64(t.buffer[:0], record.Position))
@@ -210,7 +216,7 @@ func (t *transaction) findOriginalRecord(c *command) (*fedfencev1.Record, error)
 }
 
 // isRepetition reports whether two commands of one identity ask for the same
-// change. A retry may have another signature, or other model holders.
+// change. A retry may have another signature, credential, or model holders.
 func isRepetition(message, original *fedfencev1.Command) bool {
 	switch {
 	case message.GetGrant() != nil || message.GetRevocation() != nil:
@@ -218,11 +224,12 @@ func isRepetition(message, original *fedfencev1.Command) bool {
 	case message.GetEnroll() != nil:
 		return bytes.Equal(message.GetEnroll().PublicKey, original.GetEnroll().GetPublicKey())
 	}
-	return proto.Equal(removeModelHolders(message), removeModelHolders(original))
+	return proto.Equal(removeAttemptFields(message), removeAttemptFields(original))
 }
 
-func removeModelHolders(message *fedfencev1.Command) *fedfencev1.Command {
+func removeAttemptFields(message *fedfencev1.Command) *fedfencev1.Command {
 	message = proto.CloneOf(message)
+	message.Credential = nil
 	if create := message.GetCreateStudy(); create != nil {
 		create.ModelHolders = nil
 	}

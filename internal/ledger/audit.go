@@ -38,21 +38,27 @@ func (l *Ledger) GetAudit(ctx context.Context, patient protocol.PatientID, nowMs
 type auditLimits struct{ windowSize, pageSize int }
 
 func (l *Ledger) readAuditPage(ctx context.Context, patient protocol.PatientID, nowMs int64, limits auditLimits, encodedToken []byte) (*fedfencev1.GetAuditResponse, error) {
+	summary, err := l.summarizePatient(ctx, patient, nowMs)
+	if err != nil {
+		return nil, err
+	}
+	token, err := parsePageToken(encodedToken, summary.Position)
+	if err != nil {
+		return nil, err
+	}
 	return readSnapshot(l, func(reader snapshot) (*fedfencev1.GetAuditResponse, error) {
-		var state State
-		if err := readRow(reader, progressTable.newKey(), func(value []byte) error { return parseProgress(value, &state) }); err != nil {
-			return nil, fmt.Errorf("read audit: %w", err)
-		}
-		token, err := parsePageToken(encodedToken, state.Position)
-		if err != nil {
-			return nil, err
-		}
-		a := newAudit(reader, patient, token.position, max(nowMs, state.TimeMs))
+		a := newAudit(reader, patient, token.position, summary.TimeMs)
+		a.response.Cluster = summary.GetClusterInfo(nowMs)
 		if err := errors.Join(a.readKeyGeneration(), a.addRestoreNotice()); err != nil {
 			return nil, err
 		}
 		if err := a.readWindow(ctx, token.windowStart, limits.windowSize); err != nil {
 			return nil, err
+		}
+		if len(token.cursors) == 0 {
+			if err := a.addStudies(summary.participations); err != nil {
+				return nil, err
+			}
 		}
 		return a.response, a.readContributions(ctx, limits.pageSize, token)
 	})
@@ -201,6 +207,9 @@ func (a *audit) addMandate(record *fedfencev1.Record) error {
 	mandate := &fedfencev1.AuditMandate{
 		Mandate: record.Granted, StudyName: study.study.Name, Scope: consent.ConvertScopeToProto(grant.Scope), ExpiryMs: grant.ExpiryMs,
 		State: fedfencev1.MandateState_MANDATE_STATE_ACTIVE, GrantPosition: record.Position, GrantTimeMs: record.TimeMs,
+	}
+	if grant.HasTermsHash() {
+		mandate.TermsHash = grant.TermsHash[:]
 	}
 	if consent.IsExpired(grant.ExpiryMs, a.timeMs) {
 		mandate.State = fedfencev1.MandateState_MANDATE_STATE_EXPIRED

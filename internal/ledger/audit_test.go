@@ -25,6 +25,9 @@ func (m *machine) readAudit(t require.TestingT, patient int, size uint32, betwee
 		require.NoError(t, err)
 		require.LessOrEqual(t, max(len(page.GetMandates())+len(page.GetRevocations()), len(page.GetContributions())), limit)
 		token, page.NextPageToken = page.GetNextPageToken(), nil
+		page.Studies = slices.DeleteFunc(page.Studies, func(study *fedfencev1.AuditStudy) bool {
+			return slices.ContainsFunc(merged.Studies, func(earlier *fedfencev1.AuditStudy) bool { return earlier.StudyId == study.StudyId })
+		})
 		proto.Merge(merged, page)
 	}
 	if len(merged.GetMandates())+len(merged.GetRevocations()) > limit {

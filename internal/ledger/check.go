@@ -30,6 +30,8 @@ const (
 	reasonModelNotDurable    = fedfencev1.RejectionReason_REJECTION_REASON_MODEL_NOT_DURABLE
 	reasonClockUnconfirmed   = fedfencev1.RejectionReason_REJECTION_REASON_CLOCK_UNCONFIRMED
 	reasonClusterVersion     = fedfencev1.RejectionReason_REJECTION_REASON_CLUSTER_VERSION
+	reasonTermsChanged       = fedfencev1.RejectionReason_REJECTION_REASON_TERMS_CHANGED
+	reasonCredentialRevoked  = fedfencev1.RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED
 
 	studyActive = fedfencev1.StudyState_STUDY_STATE_ACTIVE
 	studyPaused = fedfencev1.StudyState_STUDY_STATE_PAUSED
@@ -53,6 +55,12 @@ type rules struct {
 }
 
 func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
+	if rejection := r.checkClusterVersion(findValueVersion(c.Command)); rejection != nil {
+		return rejection
+	}
+	if c.Credential != nil && r.credentials.isRevoked(c.Credential) {
+		return newRejection(reasonCredentialRevoked, "the credential with serial number %x is revoked", c.Credential.SerialNumber)
+	}
 	switch kind := c.Kind.(type) {
 	case *fedfencev1.Command_Enroll:
 		if r.store.patients.getPatient(c.patient).getKeyGeneration() != 0 {
@@ -74,7 +82,7 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 		}
 		return r.checkModelHolders(kind.CreateStudy.ModelHolders)
 	case *fedfencev1.Command_AmendTerms:
-		return r.checkAmendTerms(c.Actor, kind.AmendTerms)
+		return r.checkAmendTerms(c, kind.AmendTerms)
 	case *fedfencev1.Command_SetStudyState:
 		return r.checkOwner(c.Actor, kind.SetStudyState.StudyId)
 	case *fedfencev1.Command_AcquireEpoch:
@@ -85,8 +93,24 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 		return r.checkPublish(c.Actor, kind.Publish, c.manifest)
 	case *fedfencev1.Command_AbortRound:
 		return r.checkRoundEnd(c.Actor, kind.AbortRound)
+	case *fedfencev1.Command_Review:
+		return r.checkReview(kind.Review)
+	case *fedfencev1.Command_RegisterCredential:
+		return r.checkRegistration(kind.RegisterCredential)
+	case *fedfencev1.Command_MarkBenchmarkCluster:
+		if r.Position != 0 {
+			return newRejection(reasonAlreadyExists, "the ledger has %d records, but only an empty one can become a benchmark cluster", r.Position)
+		}
 	}
 	return nil
+}
+
+// rejectInactiveStudy returns nil if cause is nil.
+func rejectInactiveStudy(study *fedfencev1.Study, cause error) *fedfencev1.Rejection {
+	if cause == nil {
+		return nil
+	}
+	return newRejection(reasonStudyNotActive, "study %d: %v", study.Id, cause)
 }
 
 func (r rules) checkStudyExists(studyID uint32) *fedfencev1.Rejection {
@@ -112,10 +136,11 @@ func (r rules) checkWrite(c *command) *fedfencev1.Rejection {
 		return newRejection(reasonStaleKeyGeneration, "key generation %d was replaced by a key rotation", c.keyGeneration)
 	case c.consentStudy == protocol.AllStudies:
 		return nil
-	case c.grant == nil:
+	case c.grant == nil || r.getStudy(c.consentStudy) == nil:
 		return r.checkStudyExists(c.consentStudy)
 	}
-	if rejection := r.checkStudyNotClosed(c.consentStudy); rejection != nil {
+	study := r.getStudy(c.consentStudy)
+	if rejection := cmp.Or(rejectInactiveStudy(study, consent.CheckAcceptsGrants(study)), checkSignedTerms(c.grant, study.Terms)); rejection != nil {
 		return rejection
 	}
 	if position := r.store.patients.getPatient(c.patient).getLastPosition(c.consentStudy); position != c.grant.PreviousPosition && !r.isFirstAfterRestore(c.grant, position) {
@@ -131,16 +156,6 @@ func (r rules) checkOwner(actor string, studyID uint32) *fedfencev1.Rejection {
 		return newRejection(reasonNotOwner, "%q does not own study %d", actor, studyID)
 	}
 	return r.checkStudyNotClosed(studyID)
-}
-
-func (r rules) checkAmendTerms(actor string, amend *fedfencev1.AmendTerms) *fedfencev1.Rejection {
-	if rejection := r.checkOwner(actor, amend.StudyId); rejection != nil {
-		return rejection
-	}
-	if expected := r.getStudy(amend.StudyId).Terms.Version + 1; amend.Terms.Version != expected {
-		return newRejection(reasonInvalidArgument, "terms.version is %d, expected %d: read the current terms and amend those", amend.Terms.Version, expected)
-	}
-	return nil
 }
 
 func (r rules) checkEpoch(studyID uint32, epoch uint64) *fedfencev1.Rejection {
@@ -179,15 +194,13 @@ func (r rules) checkOpenRound(actor string, open *fedfencev1.OpenRound) *fedfenc
 		return rejection
 	}
 	study := r.getStudy(open.StudyId)
-	switch last := study.LastRound; {
+	switch last, cause := study.LastRound, consent.CheckOpensRounds(study, r.TimeMs); {
 	case last.GetState() == roundOpen:
 		return newRejection(reasonWrongRound, "round %d of study %d is still open", last.Number, study.Id)
 	case open.Round != last.GetNumber()+1:
 		return newRejection(reasonWrongRound, "round is %d, expected %d", open.Round, last.GetNumber()+1)
-	case study.State != studyActive:
-		return newRejection(reasonStudyNotActive, "study %d has state %v", study.Id, study.State)
-	case study.Config.VersionLimit != 0 && study.HeadVersion >= study.Config.VersionLimit:
-		return newRejection(reasonStudyNotActive, "study %d has reached its version_limit of %d", study.Id, study.Config.VersionLimit)
+	case cause != nil:
+		return rejectInactiveStudy(study, cause)
 	case r.clockConfirmed && r.TimeMs < study.StartTimeMs:
 		return newRejection(reasonStudyNotActive, "study %d has start_time_ms %d, and ledger time is %d", study.Id, study.StartTimeMs, r.TimeMs)
 	}
@@ -215,6 +228,7 @@ func (r rules) checkPublish(actor string, publish *fedfencev1.Publish, manifest 
 		return rejection
 	}
 	study, count := r.getStudy(publish.StudyId), manifest.GetCardinality()
+	charge := consent.GetPrivacy(study.LastRound.Terms).Charge
 	switch maxTotalWeight := count * uint64(study.Config.MaxWeight); {
 	case publish.ParentVersion != study.HeadVersion:
 		return newRejection(reasonWrongParent, "parent_version is %d, but the head of study %d is version %d", publish.ParentVersion, study.Id, study.HeadVersion)
@@ -222,6 +236,10 @@ func (r rules) checkPublish(actor string, publish *fedfencev1.Publish, manifest 
 		return newRejection(reasonTooFewContributors, "manifest has %d contributors, below min_contributor_count %d", count, study.Config.MinContributorCount)
 	case publish.TotalWeight < count || publish.TotalWeight > maxTotalWeight:
 		return newRejection(reasonInvalidArgument, "total_weight is %d, expected %d to %d", publish.TotalWeight, count, maxTotalWeight)
+	case publish.Charge != charge:
+		return newRejection(reasonInvalidArgument, "the noise was drawn for charge %d, but the terms of round %d have charge %d", publish.Charge, publish.Round, charge)
+	case publish.MaxScaleExponent != study.Config.MaxScaleExponent:
+		return newRejection(reasonInvalidArgument, "max_scale_exponent is %d, but study %d has %d", publish.MaxScaleExponent, study.Id, study.Config.MaxScaleExponent)
 	}
 	if rejection := r.checkClock(); rejection != nil {
 		return rejection
@@ -236,8 +254,11 @@ func (r rules) checkPublish(actor string, publish *fedfencev1.Publish, manifest 
 
 // findUncoveredMandates returns the mandates of manifest that do not cover the study's last round at timeMs.
 func (r rules) findUncoveredMandates(studyID uint32, manifest *roaring.Bitmap, timeMs int64) *roaring.Bitmap {
-	round := consent.ConvertRoundFromProto(r.getStudy(studyID).LastRound)
-	return r.store.mandates[studyID-1].active.FindUncovered(manifest, round, timeMs)
+	round, mandates := r.getStudy(studyID).LastRound, r.getMandates(studyID)
+	uncovered := mandates.active.FindUncovered(manifest, consent.ConvertRoundFromProto(round), timeMs)
+	// Retirement has removed these already. The fence checks the budget itself, so that it does not depend on that.
+	uncovered.Or(mandates.findExhausted(manifest, consent.GetPrivacy(round.Terms)))
+	return uncovered
 }
 
 // checkModelHolders requires a majority of the voters, each in its current
@@ -279,6 +300,17 @@ func (l *Ledger) FindEndedMandates(message *fedfencev1.Command) []*fedfencev1.Ma
 	return r.store.patients.getPatient(c.patient).listActiveMandates(c.consentStudy)
 }
 
+// CheckCommand returns the rejection that a new command would get now, or nil. It changes nothing.
+func (l *Ledger) CheckCommand(message *fedfencev1.Command) *fedfencev1.Rejection {
+	c, rejection := parseCommand(l.options.Cluster, message)
+	if rejection = cmp.Or(rejection, l.CheckProposal(message)); rejection != nil {
+		return rejection
+	}
+	r := l.lockRules()
+	defer r.store.tableMutex.RUnlock()
+	return r.checkCommand(c)
+}
+
 // FindUncovered returns the mandates of manifest that do not cover the round at
 // timeMs, or a rejection if epoch is stale or the round is not open.
 func (l *Ledger) FindUncovered(studyID uint32, epoch, round uint64, manifest *roaring.Bitmap, timeMs int64) (*roaring.Bitmap, *fedfencev1.Rejection) {
@@ -303,5 +335,5 @@ func (r rules) checkRound(studyID uint32, epoch, round uint64) *fedfencev1.Rejec
 func (l *Ledger) lockRules() rules {
 	s := l.current.Load()
 	s.tableMutex.RLock()
-	return rules{head: s.head.Load(), store: s}
+	return rules{head: s.tableHead, store: s}
 }

@@ -44,6 +44,9 @@ var fieldVersions = map[protoreflect.FullName]uint32{
 	"fedfence.v1.Publish.max_scale_exponent":     signedTermsVersion,
 }
 
+// HasCredentialRegistry reports whether a command may have the field credential.
+func (s State) HasCredentialRegistry() bool { return s.ClusterVersion >= signedTermsVersion }
+
 // CheckProposal returns a rejection if some replica could not apply the command.
 // No such command may enter the Raft log. It takes no lock.
 func (l *Ledger) CheckProposal(message *fedfencev1.Command) *fedfencev1.Rejection {
@@ -65,11 +68,15 @@ func (h *head) checkClusterVersion(required uint32) *fedfencev1.Rejection {
 // or an error if the command has a field that this build does not know.
 func findRequiredVersion(message *fedfencev1.Command) (uint32, error) {
 	version, err := findFieldVersion(message)
-	revoke := message.GetRevokeCredential()
-	if protocol.IsTermsGrant(message.GetGrant().GetPayload()) || revoke != nil && len(revoke.SerialNumber) == 0 {
-		version = max(version, signedTermsVersion)
+	return max(version, findValueVersion(message)), err
+}
+
+// findValueVersion returns the first cluster version that permits the command's values in its fields.
+func findValueVersion(message *fedfencev1.Command) uint32 {
+	if revoke := message.GetRevokeCredential(); revoke != nil && len(revoke.SerialNumber) == 0 || protocol.IsTermsGrant(message.GetGrant().GetPayload()) {
+		return signedTermsVersion
 	}
-	return version, err
+	return initialClusterVersion
 }
 
 func findFieldVersion(message proto.Message) (version uint32, err error) {

@@ -1,11 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"regexp"
-	"unicode/utf8"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -18,16 +18,14 @@ import (
 
 const (
 	maxActorBytes       = 255
-	maxTitleBytes       = 200
-	maxDescriptionBytes = 4096
 	maxAbortReasonBytes = 1024
 	maxCommandBytes     = 16 << 10
+	maxTermsBytes       = protocol.MaxTermsSize + protocol.MaxDescriptionSize + maxCommandBytes
 	maxPublishBytes     = 4 << 20
 	maxParameterCount   = 1 << 24
 	maxUpdateWeight     = math.MaxUint16
 
-	defaultMinContributorCount = 20
-	defaultMaxWeight           = 1
+	defaultMaxWeight = 1
 )
 
 var studyNamePattern = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,63}$`)
@@ -35,6 +33,8 @@ var studyNamePattern = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,63}$`)
 // command is a Command that passed stateless validation, with its parsed parts.
 type command struct {
 	*fedfencev1.Command
+	// recorded is Command as proposed, with any fields that have no effect at the cluster version.
+	recorded *fedfencev1.Command
 	// identityKey is the key of a row that exists once the command is accepted,
 	// and whose value begins with the position of its record.
 	identityKey key
@@ -48,6 +48,8 @@ type command struct {
 	consentStudy uint32
 	grant        *protocol.Grant
 	manifest     *roaring.Bitmap
+	// terms is the document of a new study or an amendment, if it has one.
+	terms *protocol.Terms
 }
 
 // ValidateCommand returns the rejection that ApplyEntry gives the command in every
@@ -85,7 +87,10 @@ func getSigner(signed *fedfencev1.SignedPayload) (protocol.PatientID, bool) {
 }
 
 func parseCommand(cluster protocol.ClusterID, message *fedfencev1.Command) (*command, *fedfencev1.Rejection) {
-	c := &command{Command: message}
+	return (&command{Command: message, recorded: message}).parseMessage(cluster)
+}
+
+func (c *command) parseMessage(cluster protocol.ClusterID) (*command, *fedfencev1.Rejection) {
 	if err := c.parseFields(cluster); err != nil {
 		return nil, newRejection(reasonInvalidArgument, "%v", err)
 	}
@@ -96,9 +101,16 @@ func (c *command) parseFields(cluster protocol.ClusterID) error {
 	sizeLimit := maxCommandBytes
 	if c.GetPublish() != nil {
 		sizeLimit = maxPublishBytes
+	} else if len(cmp.Or(c.GetCreateStudy().GetTerms(), c.GetAmendTerms().GetTerms()).GetDocument()) > 0 {
+		sizeLimit = maxTermsBytes
 	}
-	if size := proto.Size(c.Command); size > sizeLimit {
+	if size := proto.Size(c.recorded); size > sizeLimit {
 		return fmt.Errorf("command has %d bytes, above the limit of %d", size, sizeLimit)
+	}
+	if c.GetCredential() != nil {
+		if err := validateCredential(c.Credential); err != nil {
+			return err
+		}
 	}
 	switch kind := c.GetKind().(type) {
 	case nil:
@@ -113,7 +125,7 @@ func (c *command) parseFields(cluster protocol.ClusterID) error {
 	if len(c.RequestId) != len(protocol.ID{}) {
 		return fmt.Errorf("request_id has %d bytes, expected %d", len(c.RequestId), len(protocol.ID{}))
 	}
-	if err := validateText("actor", c.Actor, 1, maxActorBytes); err != nil {
+	if err := protocol.ValidateText("actor", c.Actor, 1, maxActorBytes); err != nil {
 		return err
 	}
 	c.identityKey = requestTable.newKey().addBytes(c.RequestId).addBytes([]byte(c.Actor))
@@ -152,7 +164,7 @@ func (c *command) parseEnroll(enroll *fedfencev1.Enroll) error {
 	if len(c.RequestId) != 0 {
 		return errors.New("request_id must be unset for an enrollment")
 	}
-	err := errors.Join(validateText("actor", c.Actor, 1, maxActorBytes), c.parsePatient(enroll.GetPatientId()),
+	err := errors.Join(protocol.ValidateText("actor", c.Actor, 1, maxActorBytes), c.parsePatient(enroll.GetPatientId()),
 		protocol.PublicKey(enroll.GetPublicKey()).Validate())
 	c.identityKey = getPatientKeyKey(c.patient, 1)
 	return err
@@ -175,9 +187,10 @@ func (c *command) parseRequest(cluster protocol.ClusterID) (err error) {
 		c.endsMandates = true
 		return errors.Join(c.parsePatient(kind.RotateKey.GetPatientId()), protocol.PublicKey(kind.RotateKey.GetPublicKey()).Validate())
 	case *fedfencev1.Command_CreateStudy:
-		return validateCreateStudy(kind.CreateStudy)
+		return c.parseCreateStudy(kind.CreateStudy)
 	case *fedfencev1.Command_AmendTerms:
-		return ValidateTerms(kind.AmendTerms.GetTerms())
+		c.terms, err = parseTerms(kind.AmendTerms.GetTerms())
+		return err
 	case *fedfencev1.Command_SetStudyState:
 		return validateSetStudyState(kind.SetStudyState)
 	case *fedfencev1.Command_Publish:
@@ -186,23 +199,15 @@ func (c *command) parseRequest(cluster protocol.ClusterID) (err error) {
 		}
 		return validateModelHash(kind.Publish.GetModelHash())
 	case *fedfencev1.Command_AbortRound:
-		return validateText("reason", kind.AbortRound.GetReason(), 1, maxAbortReasonBytes)
+		return protocol.ValidateText("reason", kind.AbortRound.GetReason(), 1, maxAbortReasonBytes)
 	case *fedfencev1.Command_Restore:
 		return validateRestore(cluster, kind.Restore)
 	case *fedfencev1.Command_RevokeCredential:
 		return validateRevokeCredential(kind.RevokeCredential)
-	case *fedfencev1.Command_Review, *fedfencev1.Command_RegisterCredential, *fedfencev1.Command_MarkBenchmarkCluster:
-		return errors.ErrUnsupported
-	}
-	return nil
-}
-
-func validateText(name, value string, minBytes, maxBytes int) error {
-	if len(value) < minBytes || len(value) > maxBytes {
-		return fmt.Errorf("%s has %d bytes, expected %d to %d", name, len(value), minBytes, maxBytes)
-	}
-	if !utf8.ValidString(value) {
-		return fmt.Errorf("%s is not valid UTF-8", name)
+	case *fedfencev1.Command_RegisterCredential:
+		return validateCredential(kind.RegisterCredential)
+	case *fedfencev1.Command_Review:
+		return validateReview(kind.Review)
 	}
 	return nil
 }
@@ -214,15 +219,7 @@ func validateModelHash(hash []byte) error {
 	return nil
 }
 
-// ValidateTerms returns an error that names the first invalid value, other than the version.
-func ValidateTerms(terms *fedfencev1.Terms) error {
-	if err := consent.ConvertScopeFromProto(terms.GetScope()).Validate(); err != nil {
-		return err
-	}
-	return validateText("description", terms.GetDescription(), 0, maxDescriptionBytes)
-}
-
-func validateCreateStudy(create *fedfencev1.CreateStudy) error {
+func (c *command) parseCreateStudy(create *fedfencev1.CreateStudy) (err error) {
 	switch {
 	case !studyNamePattern.MatchString(create.GetName()):
 		return fmt.Errorf("name %.80q must begin with a lower-case letter and have 1 to 64 lower-case letters, digits, '-' or '_'", create.GetName())
@@ -231,13 +228,24 @@ func validateCreateStudy(create *fedfencev1.CreateStudy) error {
 	case create.ParameterCount == 0 || create.ParameterCount > maxParameterCount:
 		return fmt.Errorf("parameter_count is %d, expected 1 to %d", create.ParameterCount, maxParameterCount)
 	}
-	return errors.Join(validateText("title", create.Title, 0, maxTitleBytes), ValidateTerms(create.Terms),
-		validateRoundConfig(addConfigDefaults(create.Config)), validateModelHash(create.ModelHash))
+	config := addConfigDefaults(create.Config)
+	c.terms, err = parseTerms(create.Terms)
+	switch err = errors.Join(err, validateRoundConfig(config), validateModelHash(create.ModelHash)); {
+	case err != nil:
+		return err
+	case c.terms == nil:
+		return protocol.ValidateText("title", create.Title, 0, maxTitleBytes)
+	case create.Title != c.terms.Texts[0].Title:
+		return fmt.Errorf("title is %.80q, but terms.document has %.80q", create.Title, c.terms.Texts[0].Title)
+	case config.MinContributorCount != c.terms.MinContributorCount:
+		return fmt.Errorf("config.min_contributor_count is %d, but terms.document has %d", config.MinContributorCount, c.terms.MinContributorCount)
+	}
+	return validateStudyTerms(c.terms, nil, config)
 }
 
 // addConfigDefaults returns a copy of config in which no field selects a default.
 func addConfigDefaults(config *fedfencev1.RoundConfig) *fedfencev1.RoundConfig {
-	complete := &fedfencev1.RoundConfig{MinContributorCount: defaultMinContributorCount, MaxWeight: defaultMaxWeight}
+	complete := &fedfencev1.RoundConfig{MinContributorCount: protocol.DefaultMinContributorCount, MaxWeight: defaultMaxWeight}
 	proto.Merge(complete, config)
 	return complete
 }

@@ -166,7 +166,7 @@ func (s *studyAudit) advanceContribution() error {
 		// Coverage requires the mandate's currency to be that of the terms.
 		s.current = &fedfencev1.Contribution{
 			Mandate: mandate.Mandate, Version: number, PinnedPosition: version.pinnedPosition,
-			PublishTimeMs: version.publishTimeMs, Compensation: version.compensation, Currency: mandate.Scope.Currency,
+			PublishTimeMs: version.publishTimeMs, Compensation: version.compensation, Currency: mandate.Scope.Currency, Charge: version.charge,
 		}
 		return nil
 	}

@@ -2,7 +2,8 @@ package ledger
 
 import (
 	"context"
-	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -12,36 +13,52 @@ import (
 // ListDeviceMandates returns the patient's active mandates that name deviceKey,
 // all from one state. An unknown patient has none.
 func (l *Ledger) ListDeviceMandates(ctx context.Context, patient protocol.PatientID, deviceKey protocol.PublicKey, nowMs int64) (*fedfencev1.ListDeviceMandatesResponse, error) {
-	r := l.lockRules()
-	entry := r.store.patients.getPatient(patient)
-	keyGeneration, active := entry.getKeyGeneration(), entry.listActiveMandates(protocol.AllStudies)
-	positions := make([]uint64, len(active))
-	for i, mandate := range active {
-		positions[i] = entry.getLastPosition(mandate.StudyId)
-	}
-	r.store.tableMutex.RUnlock()
-	// ApplyEntry changes the tables before it commits their records.
-	if err := l.WaitForPosition(ctx, slices.Max(append(positions, 0))); err != nil {
+	summary, err := l.summarizePatient(ctx, patient, nowMs)
+	if err != nil {
 		return nil, err
 	}
 	return readStore(l, func(s *store) (response *fedfencev1.ListDeviceMandatesResponse, err error) {
-		response = new(fedfencev1.ListDeviceMandatesResponse)
-		for _, position := range positions {
-			record, err := readRecord(s.db, position)
+		response = &fedfencev1.ListDeviceMandatesResponse{Cluster: summary.GetClusterInfo(nowMs)}
+		for _, p := range summary.participations {
+			mandate, err := p.readDeviceMandate(s.db, deviceKey, summary.TimeMs)
 			if err != nil {
 				return nil, err
 			}
-			grant, err := parseRecordedPayload[*protocol.Grant](record.Command.GetGrant())
-			if err != nil {
-				return nil, err
-			}
-			if grant.NamesDevice(deviceKey) && !consent.IsExpired(grant.ExpiryMs, max(nowMs, r.TimeMs)) {
-				response.Mandates = append(response.Mandates, &fedfencev1.DeviceMandate{Grant: record.Command.GetGrant(), Index: record.Granted.Index, Position: position})
+			if mandate != nil {
+				response.Mandates = append(response.Mandates, mandate)
 			}
 		}
 		if len(response.Mandates) > 0 {
-			response.PatientKey, err = l.GetPatientKey(patient, keyGeneration)
+			response.PatientKey, err = l.GetPatientKey(patient, summary.keyGeneration)
 		}
 		return response, err
 	})
+}
+
+// readDeviceMandate returns nil unless the patient's last mandate is active at timeMs and names deviceKey.
+func (p participation) readDeviceMandate(reader pebble.Reader, deviceKey protocol.PublicKey, timeMs int64) (*fedfencev1.DeviceMandate, error) {
+	if !p.link.isActive {
+		return nil, nil
+	}
+	record, grant, err := readGrant(reader, p.link.position)
+	if err != nil || !grant.NamesDevice(deviceKey) || consent.IsExpired(grant.ExpiryMs, timeMs) {
+		return nil, err
+	}
+	terms, err := listTermsSince(reader, p.study, record.Position)
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.DeviceMandate{
+		Grant: record.Command.GetGrant(), Index: p.link.index, Position: record.Position,
+		SignedTerms: terms[0], Spent: p.spent, Coverage: p.coverage, RoundDurationMs: p.study.Config.DurationMs,
+	}, nil
+}
+
+func readGrant(reader pebble.Reader, position uint64) (*fedfencev1.Record, *protocol.Grant, error) {
+	record, err := readRecord(reader, position)
+	if err != nil {
+		return nil, nil, err
+	}
+	grant, err := parseRecordedPayload[*protocol.Grant](record.Command.GetGrant())
+	return record, grant, err
 }

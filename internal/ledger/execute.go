@@ -3,15 +3,18 @@ package ledger
 import (
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
 
 // executeCommand makes the changes of a command that passed its checks, and completes its record.
 func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
+	if c.Credential != nil {
+		t.registerCredential(c.Credential)
+	}
 	if c.endsMandates {
 		t.changeConsent(c, record)
 	}
@@ -23,8 +26,9 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 	case *fedfencev1.Command_CreateStudy:
 		record.StudyId = t.createStudy(c.Actor, kind.CreateStudy)
 	case *fedfencev1.Command_AmendTerms:
-		t.updateStudy(kind.AmendTerms.StudyId, func(study *fedfencev1.Study) { study.Terms = kind.AmendTerms.Terms })
-		t.setMessage(getTermsKey(kind.AmendTerms.StudyId, kind.AmendTerms.Terms.Version), kind.AmendTerms.Terms)
+		t.updateStudy(kind.AmendTerms.StudyId, func(study *fedfencev1.Study) { t.amendTerms(study, kind.AmendTerms.Terms) })
+	case *fedfencev1.Command_Review:
+		t.updateStudy(kind.Review.StudyId, func(study *fedfencev1.Study) { t.reviewStudy(study, kind.Review, record) })
 	case *fedfencev1.Command_SetStudyState:
 		t.updateStudy(kind.SetStudyState.StudyId, func(study *fedfencev1.Study) {
 			study.State, study.StartTimeMs = kind.SetStudyState.State, kind.SetStudyState.StartTimeMs
@@ -35,18 +39,21 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 		t.updateStudy(kind.OpenRound.StudyId, t.openRound)
 	case *fedfencev1.Command_Publish:
 		t.updateStudy(kind.Publish.StudyId, func(study *fedfencev1.Study) {
-			t.publishVersion(study, kind.Publish, uint32(c.manifest.GetCardinality()))
-			t.endRound(study.LastRound, roundPublished, kind.Publish.Counts)
+			t.publishVersion(study, kind.Publish, c.manifest)
+			t.endRound(study, roundPublished, kind.Publish.Counts)
 		})
+		t.retireExhausted(kind.Publish.StudyId, c.manifest, record)
 	case *fedfencev1.Command_AbortRound:
-		t.updateStudy(kind.AbortRound.StudyId, func(study *fedfencev1.Study) {
-			study.LastRound.AbortReason = kind.AbortRound.Reason
-			t.endRound(study.LastRound, roundAborted, kind.AbortRound.Counts)
-		})
+		t.updateStudy(kind.AbortRound.StudyId, func(study *fedfencev1.Study) { t.abortRound(study, kind.AbortRound.Reason, kind.AbortRound.Counts) })
 	case *fedfencev1.Command_Restore:
 		t.suspendMandates()
 	case *fedfencev1.Command_RevokeCredential:
-		t.setRow(getCredentialKey(kind.RevokeCredential.SerialNumber), []byte(kind.RevokeCredential.Holder))
+		t.revokeCredential(kind.RevokeCredential)
+	case *fedfencev1.Command_RegisterCredential:
+		t.registerCredential(kind.RegisterCredential)
+	case *fedfencev1.Command_MarkBenchmarkCluster:
+		t.IsBenchmark = true
+		t.setRow(benchmarkTable.newKey(), nil)
 	}
 }
 
@@ -67,17 +74,15 @@ func (t *transaction) addPatientKey(c *command, publicKey []byte) uint32 {
 func (t *transaction) changeConsent(c *command, record *fedfencev1.Record) {
 	record.Ended = t.store.patients.getPatient(c.patient).listActiveMandates(c.consentStudy)
 	for _, ended := range record.Ended {
-		t.store.mandates[ended.StudyId-1].active.EndMandate(ended.Index)
-		t.deleteRow(getMandateKey(ended.StudyId, ended.Index))
+		t.removeMandate(ended.StudyId, ended.Index)
 	}
 	event := consentEvent{study: c.consentStudy}
 	if grant := c.grant; grant != nil {
-		mandates := &t.store.mandates[grant.Study-1]
-		event.isGrant, event.index = true, mandates.grantCount
-		mandates.grantCount++
-		mandates.active.GrantMandate(event.index, consent.Mandate{Scope: grant.Scope, GrantPosition: t.Position, ExpiryMs: grant.ExpiryMs})
-		t.setRow(getMandateKey(grant.Study, event.index), newMandateRow(grant, event.index, t.Position).appendValue(t.buffer[:0]))
+		event.isGrant, event.index = true, t.addMandate(grant)
 		record.Granted = &fedfencev1.MandateRef{StudyId: grant.Study, Index: event.index}
+		if t.getMandates(grant.Study).getSpent(event.index) > 0 {
+			t.retireExhausted(grant.Study, roaring.BitmapOf(event.index), record)
+		}
 	}
 	t.store.patients.getPatient(c.patient).addEvent(t.Position, event)
 	t.setRow(historyTable.newKey().addBytes(c.patient[:]).addUint64(t.Position), event.appendValue(t.buffer[:0]))
@@ -105,14 +110,19 @@ func (t *transaction) createStudy(owner string, create *fedfencev1.CreateStudy) 
 	study := &fedfencev1.Study{
 		Id: uint32(len(t.studies) + 1), Name: create.Name, Title: create.Title, Owner: owner,
 		Terms: proto.CloneOf(create.Terms), Config: addConfigDefaults(create.Config), State: studyActive,
-		ParameterCount: create.ParameterCount, HeadModelHash: create.ModelHash,
+		ParameterCount: create.ParameterCount, HeadModelHash: create.ModelHash, BenchmarkCluster: t.IsBenchmark,
 	}
 	study.Terms.Version = 1
 	if create.Paused {
 		study.State = studyPaused
 	}
+	if len(study.Terms.Document) == 0 {
+		t.amendTerms(study, study.Terms)
+	} else {
+		study.ReviewState, study.PendingTerms = reviewPending, study.Terms
+		study.OwnerRevoked, study.OwnerExpiryMs = t.credentials.describeOwner(owner)
+	}
 	t.setStudy(study)
-	t.setMessage(getTermsKey(study.Id, 1), study.Terms)
 	t.store.mandates = append(t.store.mandates, mandateTable{})
 	t.addVersion(&fedfencev1.Version{StudyId: study.Id, TermsVersion: 1, ModelHash: create.ModelHash}, 0)
 	return study.Id
@@ -127,24 +137,38 @@ func (t *transaction) openRound(study *fedfencev1.Study) {
 	t.setRound(study.LastRound)
 }
 
-func (t *transaction) endRound(round *fedfencev1.Round, state fedfencev1.RoundState, counts *fedfencev1.RoundCounts) {
-	round.State, round.Counts, round.EndPosition, round.EndTimeMs = state, counts, t.Position, t.TimeMs
-	t.setRound(round)
+func (t *transaction) abortRound(study *fedfencev1.Study, reason string, counts *fedfencev1.RoundCounts) {
+	study.LastRound.AbortReason = reason
+	t.endRound(study, roundAborted, counts)
 }
 
+func (t *transaction) endRound(study *fedfencev1.Study, state fedfencev1.RoundState, counts *fedfencev1.RoundCounts) {
+	round := study.LastRound
+	round.State, round.Counts, round.EndPosition, round.EndTimeMs = state, counts, t.Position, t.TimeMs
+	t.setRound(round)
+	updateMinContributorCount(study)
+}
+
+// setRound stores a round without the document of its terms, which termsTable holds once.
 func (t *transaction) setRound(round *fedfencev1.Round) {
+	round = proto.CloneOf(round)
+	round.Terms.Document = nil
 	t.setMessage(roundTable.newKey().addUint32(round.StudyId).addUint64(round.Number), round)
 	t.setRow(roundEventTable.newKey().addUint64(t.Position), t.buffer)
 }
 
-func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev1.Publish, contributorCount uint32) {
+func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev1.Publish, manifest *roaring.Bitmap) {
 	round := study.LastRound
 	study.HeadVersion, study.HeadModelHash = study.HeadVersion+1, publish.ModelHash
-	t.addVersion(&fedfencev1.Version{
+	version := &fedfencev1.Version{
 		StudyId: study.Id, Number: study.HeadVersion, Round: round.Number, TermsVersion: round.Terms.Version,
 		ModelHash: publish.ModelHash, ParentModelHash: round.ParentModelHash, OpenPosition: round.OpenPosition,
-		ContributorCount: contributorCount, TotalWeight: publish.TotalWeight,
-	}, round.Terms.Scope.Compensation)
+		ContributorCount: uint32(manifest.GetCardinality()), TotalWeight: publish.TotalWeight, Charge: publish.Charge,
+	}
+	t.addVersion(version, round.Terms.Scope.Compensation)
+	if version.Charge != 0 {
+		t.chargeManifest(version, manifest)
+	}
 	if study.HeadVersion%auditindex.BlockSize == 0 {
 		t.completedBlock = true
 	}

@@ -86,7 +86,8 @@ func (s State) GetClusterInfo(nowMs int64) *fedfencev1.ClusterInfo {
 type head struct {
 	State
 	// studies is indexed by study ID minus 1.
-	studies []studyHead
+	studies     []studyHead
+	credentials *credentialRegistry
 	// superseded is closed once the next head is published.
 	superseded chan struct{}
 }

@@ -28,6 +28,9 @@ func (s *store) loadTables() error {
 		if err := parseMessage(studyTable, value, study); err != nil {
 			return err
 		}
+		if state.ClusterVersion == initialClusterVersion {
+			clearLaterFields(study.ProtoReflect())
+		}
 		if h.studies = append(h.studies, studyHead{study, state.Position}); h.getStudy(study.Id) != study {
 			return newRowError(studyTable, "missing")
 		}
@@ -36,8 +39,11 @@ func (s *store) loadTables() error {
 	if err != nil {
 		return err
 	}
+	if h.credentials, err = loadCredentials(s.db); err != nil {
+		return err
+	}
 	s.head.Store(h)
-	s.mandates = make([]mandateTable, len(h.studies))
+	s.tableHead, s.mandates = h, make([]mandateTable, len(h.studies))
 
 	// The loaders write to different fields. The longest ones start first.
 	var group errgroup.Group
@@ -45,9 +51,9 @@ func (s *store) loadTables() error {
 	for _, entry := range h.studies {
 		group.Go(func() error { return s.loadMandates(entry.study.Id) })
 	}
-	var grantCounts [shardCount][]uint32
+	var grants [shardCount][]grantSummary
 	for shard := range shardCount {
-		group.Go(func() (err error) { grantCounts[shard], err = s.loadShard(h, byte(shard)); return err })
+		group.Go(func() (err error) { grants[shard], err = s.loadShard(h, byte(shard)); return err })
 	}
 	group.Go(func() error { return s.checkMandateStudies(h) })
 	group.Go(func() error { return s.loadFrontier(state.Position) })
@@ -55,12 +61,17 @@ func (s *store) loadTables() error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for _, counts := range grantCounts {
-		for i, count := range counts {
-			s.mandates[i].grantCount = max(s.mandates[i].grantCount, count)
-		}
+	for i, entry := range h.studies {
+		group.Go(func() error {
+			summaries := make([]grantSummary, shardCount)
+			for shard := range summaries {
+				summaries[shard] = grants[shard][i]
+			}
+			s.mandates[i].firstIndexes = buildFirstIndexes(summaries)
+			return s.mandates[i].loadSpent(s.db, entry.study)
+		})
 	}
-	return nil
+	return group.Wait()
 }
 
 func readState(reader pebble.Reader) (State, error) {
@@ -73,11 +84,15 @@ func readState(reader pebble.Reader) (State, error) {
 	if err != nil {
 		return state, err
 	}
-	return state, scanRows(reader, membershipTable.newKey(), metadataTable.newKey().getPrefixEnd(), func(k key, value []byte) error {
-		if table(k[0]) == membershipTable {
+	return state, scanRows(reader, membershipTable.newKey(), benchmarkTable.newKey().getPrefixEnd(), func(k key, value []byte) error {
+		switch table(k[0]) {
+		case membershipTable:
 			return parseMessage(membershipTable, value, state.Membership)
+		case metadataTable:
+			state.Metadata = bytes.Clone(value)
+		default:
+			state.IsBenchmark = true
 		}
-		state.Metadata = bytes.Clone(value)
 		return nil
 	})
 }
@@ -89,9 +104,9 @@ type loadedPatient struct {
 	state    patientState
 }
 
-// loadShard loads the patients whose IDs begin with the byte shard. For each
-// study it returns one more than the highest mandate index that they were granted.
-func (s *store) loadShard(h *head, shard byte) (grantCounts []uint32, err error) {
+// loadShard loads the patients whose IDs begin with the byte shard. It
+// returns a summary of their grants for each study.
+func (s *store) loadShard(h *head, shard byte) (grants []grantSummary, err error) {
 	// Local copies, because adjacent shards share cache lines.
 	var keys keyShard
 	loaded, err := s.loadKeys(shard, &keys)
@@ -101,7 +116,7 @@ func (s *store) loadShard(h *head, shard byte) (grantCounts []uint32, err error)
 	patients := newPatientShard(len(loaded))
 	// Nearly every patient has a link.
 	patients.links = slices.Grow(patients.links, len(loaded))
-	grantCounts = make([]uint32, len(h.studies))
+	grants = make([]grantSummary, len(h.studies))
 	remaining := loaded
 	err = scanHistory(s.db, historyTable.newKey().addBytes([]byte{shard}), func(patient protocol.PatientID, position uint64, event consentEvent) error {
 		for len(remaining) > 0 && remaining[0].id != patient {
@@ -114,7 +129,11 @@ func (s *store) loadShard(h *head, shard byte) (grantCounts []uint32, err error)
 			if h.getStudy(event.study) == nil {
 				return newRowError(studyTable, "missing")
 			}
-			grantCounts[event.study-1] = max(grantCounts[event.study-1], event.index+1)
+			summary := &grants[event.study-1]
+			summary.indexLimit = max(summary.indexLimit, event.index+1)
+			if previousIndex, found := patients.findLastIndex(remaining[0].state, event.study); found {
+				summary.regrants = append(summary.regrants, regrant{event.index, previousIndex})
+			}
 		}
 		remaining[0].state = patients.updateLinks(remaining[0].state, position, event)
 		return nil
@@ -128,7 +147,7 @@ func (s *store) loadShard(h *head, shard byte) (grantCounts []uint32, err error)
 	}
 	s.keys.shards[shard], s.patients[shard] = keys, patients
 	s.patientCount.Add(int64(len(loaded)))
-	return grantCounts, nil
+	return grants, nil
 }
 
 // loadKeys appends the shard's keys to keys, and lists its patients with their current keys.

@@ -22,7 +22,7 @@ func newSmallStudy(t *testing.T, patientCount int) *generatedStudy {
 
 // describeTables lists what the in-memory tables hold about patients and study 1.
 func describeTables(s *store, patients []protocol.PatientID) []any {
-	description := []any{s.patientCount.Load(), s.mandates[0].grantCount, maps.Collect(s.mandates[0].active.IterateActiveMandates())}
+	description := []any{s.patientCount.Load(), s.mandates[0].firstIndexes, maps.Collect(s.mandates[0].active.IterateActiveMandates())}
 	for _, patient := range patients {
 		entry := s.patients.getPatient(patient)
 		publicKey, generation := s.keys.getCurrentKey(patient)

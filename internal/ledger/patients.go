@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"iter"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -71,7 +73,9 @@ type studyLink struct {
 	position uint64
 	study    uint32
 	next     uint32
+	// index is that of the patient's last mandate, if hasGrant is set.
 	index    uint32
+	hasGrant bool
 	isActive bool
 	// hasRevocation is set if any event that named the study was a revocation.
 	hasRevocation bool
@@ -100,6 +104,23 @@ func (t *patientShard) findLink(state patientState, study uint32) (previous, lin
 	return previous, link
 }
 
+// findLastIndex returns the index of the patient's last mandate for study, which may have ended.
+func (t *patientShard) findLastIndex(state patientState, study uint32) (index uint32, found bool) {
+	_, link := t.findLink(state, study)
+	return t.links[link].index, t.links[link].study == study && t.links[link].hasGrant
+}
+
+// iterateLinks iterates over the patient's links in study order.
+func (t patientEntry) iterateLinks() iter.Seq[studyLink] {
+	return func(yield func(studyLink) bool) {
+		for i := t.patients[t.id].firstLink; i != 0; i = t.links[i].next {
+			if !yield(t.links[i]) {
+				return
+			}
+		}
+	}
+}
+
 // getLastPosition returns the position that the patient's next grant for study must name.
 func (t patientEntry) getLastPosition(study uint32) uint64 {
 	state := t.patients[t.id]
@@ -123,8 +144,8 @@ func (t patientEntry) hasRevocation(study uint32) bool {
 // protocol.AllStudies, in study order.
 func (t patientEntry) listActiveMandates(study uint32) []*fedfencev1.MandateRef {
 	var mandates []*fedfencev1.MandateRef
-	for i := t.patients[t.id].firstLink; i != 0; i = t.links[i].next {
-		if link := t.links[i]; link.isActive && (study == protocol.AllStudies || study == link.study) {
+	for link := range t.iterateLinks() {
+		if link.isActive && (study == protocol.AllStudies || study == link.study) {
 			mandates = append(mandates, &fedfencev1.MandateRef{StudyId: link.study, Index: link.index})
 		}
 	}
@@ -155,8 +176,10 @@ func (t *patientShard) updateLinks(state patientState, position uint64, event co
 			t.links[previous].next = link
 		}
 	}
-	t.links[link].position, t.links[link].index, t.links[link].isActive = position, event.index, event.isGrant
-	if !event.isGrant {
+	t.links[link].position, t.links[link].isActive = position, event.isGrant
+	if event.isGrant {
+		t.links[link].index, t.links[link].hasGrant = event.index, true
+	} else {
 		t.links[link].hasRevocation = true
 	}
 	return state

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -45,27 +44,6 @@ func (l *Ledger) GetStudy(id uint32) (*fedfencev1.Study, error) {
 		return study, nil
 	}
 	return nil, fmt.Errorf("study %d: %w", id, ErrNotFound)
-}
-
-// GetTerms returns any version of a study's terms, or ErrNotFound.
-func (l *Ledger) GetTerms(studyID, version uint32) (*fedfencev1.Terms, error) {
-	return readStore(l, func(s *store) (*fedfencev1.Terms, error) {
-		terms := new(fedfencev1.Terms)
-		return terms, readRow(s.db, getTermsKey(studyID, version), func(value []byte) error { return parseMessage(termsTable, value, terms) })
-	})
-}
-
-// ListTerms returns up to limit versions of a study's terms that have been in effect, from firstVersion.
-func (l *Ledger) ListTerms(studyID, firstVersion uint32, limit int) ([]*fedfencev1.Terms, error) {
-	return readStore(l, func(s *store) ([]*fedfencev1.Terms, error) { return listTerms(s.db, studyID, firstVersion, limit) })
-}
-
-func listTerms(reader pebble.Reader, studyID, firstVersion uint32, limit int) ([]*fedfencev1.Terms, error) {
-	end := termsTable.newKey().addUint32(studyID).getPrefixEnd()
-	return listRows(reader, getTermsKey(studyID, firstVersion), end, limit, func(_ key, value []byte) (*fedfencev1.Terms, error) {
-		terms := new(fedfencev1.Terms)
-		return terms, parseMessage(termsTable, value, terms)
-	})
 }
 
 // IsRecorded reports whether a command with the same identity was accepted.
@@ -230,26 +208,4 @@ func (l *Ledger) ListRecords(afterPosition, throughPosition uint64, maxBytes int
 		}
 		return records, nil
 	})
-}
-
-// CountAmendmentImpact counts the study's active mandates that are unexpired at
-// timeMs and permit the scope previous, and those of them that do not permit next.
-func (l *Ledger) CountAmendmentImpact(studyID uint32, previous, next protocol.Scope, timeMs int64) (coveringCount, uncoveredCount uint32, err error) {
-	s, err := l.acquireStore()
-	if err != nil {
-		return 0, 0, err
-	}
-	defer s.releaseReference()
-	timeMs = max(timeMs, s.head.Load().TimeMs)
-	// Scanning the in-memory index instead would block ApplyEntry.
-	err = scanMandates(s.db, mandateRowTable.newKey().addUint32(studyID), func(_, _ uint32, mandate consent.Mandate) error {
-		if !consent.IsExpired(mandate.ExpiryMs, timeMs) && consent.PermitsTerms(mandate.Scope, previous) {
-			coveringCount++
-			if !consent.PermitsTerms(mandate.Scope, next) {
-				uncoveredCount++
-			}
-		}
-		return nil
-	})
-	return coveringCount, uncoveredCount, s.reportError(err)
 }

@@ -33,7 +33,7 @@ func (l *Ledger) ReplayRecords(records []*fedfencev1.Record) error {
 		for i, record := range records[:count] {
 			commands[i] = record.GetCommand()
 		}
-		results, err := l.applyOffline(records[0].GetTimeMs(), commands...)
+		results, err := l.applyOffline(records[0].GetFormatVersion(), records[0].GetTimeMs(), commands...)
 		if err != nil {
 			return err
 		}
@@ -50,9 +50,10 @@ func (l *Ledger) ReplayRecords(records []*fedfencev1.Record) error {
 	return nil
 }
 
-// canShareEntry reports whether two consecutive records need the same time, membership and cluster ID.
+// canShareEntry reports whether two consecutive records need the same time, membership, cluster ID and cluster version.
 func canShareEntry(previous, next *fedfencev1.Record) bool {
-	return previous.GetTimeMs() == next.GetTimeMs() && previous.GetCommand().GetRestore() == nil && listModelHolders(next.GetCommand()) == nil
+	return previous.GetTimeMs() == next.GetTimeMs() && previous.GetFormatVersion() == next.GetFormatVersion() &&
+		previous.GetCommand().GetRestore() == nil && listModelHolders(next.GetCommand()) == nil
 }
 
 func listModelHolders(message *fedfencev1.Command) []*fedfencev1.ModelHolder {
@@ -66,7 +67,7 @@ func listModelHolders(message *fedfencev1.Command) []*fedfencev1.ModelHolder {
 // continues the ledger as cluster. The ledger must have no other user.
 func (l *Ledger) AppendRestore(cluster protocol.ClusterID, restoreTimeMs int64) error {
 	requestID, previous := protocol.NewID(), l.options.Cluster
-	results, err := l.applyOffline(0, &fedfencev1.Command{RequestId: requestID[:], Actor: restoreActor, Kind: &fedfencev1.Command_Restore{
+	results, err := l.applyOffline(MaxClusterVersion, 0, &fedfencev1.Command{RequestId: requestID[:], Actor: restoreActor, Kind: &fedfencev1.Command_Restore{
 		Restore: &fedfencev1.Restore{PreviousClusterId: previous[:], ClusterId: cluster[:], RestoreTimeMs: restoreTimeMs},
 	}})
 	if err == nil && results[0].GetRejection() != nil {
@@ -77,8 +78,8 @@ func (l *Ledger) AppendRestore(cluster protocol.ClusterID, restoreTimeMs int64) 
 
 // applyOffline applies one entry without Raft. Membership is not recorded, so the
 // holders of the first command's model stand in for the voters.
-func (l *Ledger) applyOffline(timeMs int64, commands ...*fedfencev1.Command) ([]*fedfencev1.Result, error) {
-	entry := Entry{Index: l.GetState().AppliedIndex + 1, Term: ReplayTerm, TimeMs: timeMs, ClockConfirmed: true, Commands: commands}
+func (l *Ledger) applyOffline(clusterVersion uint32, timeMs int64, commands ...*fedfencev1.Command) ([]*fedfencev1.Result, error) {
+	entry := Entry{Index: l.GetState().AppliedIndex + 1, Term: ReplayTerm, TimeMs: timeMs, ClockConfirmed: true, Commands: commands, ClusterVersion: clusterVersion}
 	if holders := listModelHolders(commands[0]); holders != nil {
 		entry.Membership = new(fedfencev1.Membership)
 		for _, holder := range holders {

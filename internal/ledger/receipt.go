@@ -23,12 +23,31 @@ func (l *Ledger) DescribeConsentEvent(ctx context.Context, patient protocol.Pati
 		if err != nil {
 			return nil, err
 		}
-		content := &fedfencev1.ReceiptContent{StudyName: l.getHead().getStudy(event.study).GetName()}
-		if !event.isGrant {
+		// The snapshot can be one entry ahead of the head.
+		if err := l.WaitForPosition(ctx, position); err != nil {
+			return nil, err
+		}
+		study := l.getHead().getStudy(event.study)
+		content := &fedfencev1.ReceiptContent{StudyName: study.GetName()}
+		if event.isGrant {
+			content.Terms, err = readSignedDocument(reader, study, position)
+		} else {
 			content.LastVersions, err = listLastVersions(ctx, reader, patient, event.study, position, auditWindowSize)
 		}
 		return content, err
 	})
+}
+
+// readSignedDocument returns nil for a grant of format 1.
+func readSignedDocument(reader snapshot, study *fedfencev1.Study, grantPosition uint64) ([]byte, error) {
+	if _, grant, err := readGrant(reader, grantPosition); err != nil || !grant.HasTermsHash() {
+		return nil, err
+	}
+	terms, err := listTermsSince(reader, study, grantPosition)
+	if err != nil {
+		return nil, err
+	}
+	return terms[0].Document, nil
 }
 
 // listLastVersions returns the patient's last contribution through position to

@@ -198,7 +198,7 @@ func TestEachRejectionNamesItsCauseAndChangesNothing(t *testing.T) {
 		{"open", func(c *command) { c.Actor = "other" }, reasonStaleEpoch, "does not hold epoch 1"},
 		{"open", func(c *command) { c.GetOpenRound().Round = 2 }, reasonWrongRound, "round is 2"},
 		{"open", func(c *command) { c.GetOpenRound().StudyId, c.GetOpenRound().Round = 1, 2 }, reasonWrongRound, "still open"},
-		{"open", func(c *command) { c.GetOpenRound().StudyId = pausedStudy }, reasonStudyNotActive, "PAUSED"},
+		{"open", func(c *command) { c.GetOpenRound().StudyId = pausedStudy }, reasonStudyNotActive, "is paused"},
 		{"open", func(c *command) { c.GetOpenRound().StudyId = futureStudy }, reasonStudyNotActive, "start_time_ms"},
 		{"open", nil, reasonClockUnconfirmed, "clock"},
 		{"abort", func(c *command) { c.GetAbortRound().Epoch = 0 }, reasonStaleEpoch, "epoch is 0"},

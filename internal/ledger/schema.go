@@ -18,23 +18,27 @@ type table byte
 
 // The comments give the rest of the key, and the value. Integers are big-endian.
 const (
-	progressTable   table = 'a' // -> cluster version, applied index, term, position, time
-	membershipTable table = 'b' // -> Membership
-	metadataTable   table = 'c' // -> Entry.Metadata
-	roundEventTable table = 'e' // position -> Round, as it opened or ended there
-	historyTable    table = 'h' // patient, position -> consentEvent
-	patientKeyTable table = 'k' // patient, key generation -> position, public key
-	mandateRowTable table = 'm' // study, index -> mandateRow, while the mandate is active
-	roundTable      table = 'n' // study, number -> Round
-	requestTable    table = 'q' // request ID, actor -> position
-	recordTable     table = 'r' // position -> Record
-	studyTable      table = 's' // study -> Study
-	treeHashTable   table = 't' // tlog.StoredHashIndex -> hash
-	termsTable      table = 'u' // study, version -> Terms
-	versionTable    table = 'v' // study, number -> compensation, Version without manifest
-	writeTable      table = 'w' // write ID -> position
-	restoreTable    table = 'x' // -> position of the last restore
-	credentialTable table = 'y' // serial number of a revoked certificate -> holder
+	progressTable      table = 'a' // -> cluster version, applied index, term, position, time
+	membershipTable    table = 'b' // -> Membership
+	metadataTable      table = 'c' // -> Entry.Metadata
+	benchmarkTable     table = 'd' // -> nothing, in a benchmark cluster
+	roundEventTable    table = 'e' // position -> Round, as it opened or ended there
+	spentTable         table = 'f' // study, chunk number -> varints of mandateTable.spent
+	historyTable       table = 'h' // patient, position -> consentEvent
+	patientKeyTable    table = 'k' // patient, key generation -> position, public key
+	mandateRowTable    table = 'm' // study, index -> mandateRow, until the mandate ends or is retired
+	roundTable         table = 'n' // study, number -> Round
+	revokedHolderTable table = 'o' // holder -> number of revocations by name
+	registrationTable  table = 'p' // serial number of a registered certificate -> Credential
+	requestTable       table = 'q' // request ID, actor -> position
+	recordTable        table = 'r' // position -> Record
+	studyTable         table = 's' // study -> Study
+	treeHashTable      table = 't' // tlog.StoredHashIndex -> hash
+	termsTable         table = 'u' // study, version -> Terms, once in effect
+	versionTable       table = 'v' // study, number -> compensation, Version without manifest
+	writeTable         table = 'w' // write ID -> position
+	restoreTable       table = 'x' // -> position of the last restore
+	credentialTable    table = 'y' // serial number of a revoked certificate -> holder
 )
 
 var bigEndian = binary.BigEndian

@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
 
@@ -42,8 +41,9 @@ type store struct {
 
 	patientCount atomic.Int64
 
-	// tableMutex guards patients and mandates, which can be one entry ahead of head.
+	// tableMutex guards the next four fields, which can be one entry ahead of head.
 	tableMutex sync.RWMutex
+	tableHead  *head
 	patients   patientTable
 	// mandates is indexed by study ID minus 1.
 	mandates []mandateTable
@@ -60,13 +60,6 @@ type store struct {
 	// frontier holds the roots of the Merkle tree's maximal complete subtrees,
 	// from left to right. Only ApplyEntry uses it.
 	frontier []tlog.Hash
-}
-
-// mandateTable holds the mandates of one study.
-type mandateTable struct {
-	active consent.Index
-	// grantCount is the index of the next mandate.
-	grantCount uint32
 }
 
 func newPebbleOptions(options Options, onCorruption func(error)) *pebble.Options {

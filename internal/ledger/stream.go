@@ -47,7 +47,7 @@ func (l *Ledger) SendChanges(ctx context.Context, afterPosition uint64, send fun
 	}
 	position := max(afterPosition, h.Position)
 	stream.message.Position = &position
-	return position, send(stream.message)
+	return position, stream.sendMessage()
 }
 
 func (l *Ledger) isSnapshotCheaper(backlogCount uint64) bool {
@@ -58,7 +58,7 @@ func (l *Ledger) isSnapshotCheaper(backlogCount uint64) bool {
 	defer r.store.tableMutex.RUnlock()
 	var grantCount uint64
 	for i := range r.store.mandates {
-		grantCount += uint64(r.store.mandates[i].grantCount)
+		grantCount += uint64(len(r.store.mandates[i].firstIndexes))
 	}
 	return backlogCount > grantCount
 }
@@ -80,9 +80,32 @@ func (c *changeStream) sendIfFull(ctx context.Context) error {
 	if err := ctx.Err(); err != nil || !c.isFull() {
 		return err
 	}
+	return c.sendMessage()
+}
+
+func (c *changeStream) sendMessage() error {
 	message := c.message
 	c.message, c.sizeBytes, c.scopeIndexes = new(fedfencev1.FollowResponse), 0, nil
+	if err := c.setFirstIndexes(message.Granted); err != nil {
+		return err
+	}
 	return c.send(message)
+}
+
+// setFirstIndexes sets the field that only the in-memory tables have.
+func (c *changeStream) setFirstIndexes(granted []*fedfencev1.ViewMandate) error {
+	if len(granted) == 0 {
+		return nil
+	}
+	r := c.ledger.lockRules()
+	defer r.store.tableMutex.RUnlock()
+	for _, mandate := range granted {
+		if r.getStudy(mandate.StudyId) == nil || int(mandate.Index) >= len(r.getMandates(mandate.StudyId).firstIndexes) {
+			return errReplaced // RestoreCheckpoint moved the ledger to an earlier position.
+		}
+		mandate.FirstIndexOffset = mandate.Index - r.getMandates(mandate.StudyId).firstIndexes[mandate.Index]
+	}
+	return nil
 }
 
 func (c *changeStream) addStudies(ctx context.Context, studies []*fedfencev1.Study) error {
@@ -178,7 +201,7 @@ func (c *changeStream) addChanges(ctx context.Context, position uint64, h *head)
 			if err := c.sendIfFull(ctx); err != nil {
 				return err
 			}
-			if err := c.addRecord(record); err != nil {
+			if err := c.addRecord(ctx, record); err != nil {
 				return err
 			}
 		}
@@ -187,17 +210,29 @@ func (c *changeStream) addChanges(ctx context.Context, position uint64, h *head)
 	return nil
 }
 
-func (c *changeStream) addRecord(record *fedfencev1.Record) error {
-	c.message.Ended = append(c.message.Ended, record.Ended...)
-	c.sizeBytes += len(record.Ended) * mandateOverheadBytes
-	if record.Granted == nil {
-		return nil
+func (c *changeStream) addRecord(ctx context.Context, record *fedfencev1.Record) error {
+	c.addEnded(record.Ended...)
+	if record.Granted != nil {
+		grant, err := parseRecordedPayload[*protocol.Grant](record.Command.GetGrant())
+		if err != nil {
+			return err
+		}
+		if err := c.addMandate(newMandateRow(grant, record.Granted.Index, record.Position)); err != nil {
+			return err
+		}
 	}
-	grant, err := parseRecordedPayload[*protocol.Grant](record.Command.GetGrant())
-	if err != nil {
-		return err
+	for _, index := range record.Retired {
+		if err := c.sendIfFull(ctx); err != nil {
+			return err
+		}
+		c.addEnded(&fedfencev1.MandateRef{StudyId: record.StudyId, Index: index})
 	}
-	return c.addMandate(newMandateRow(grant, record.Granted.Index, record.Position))
+	return nil
+}
+
+func (c *changeStream) addEnded(mandates ...*fedfencev1.MandateRef) {
+	c.message.Ended = append(c.message.Ended, mandates...)
+	c.sizeBytes += len(mandates) * mandateOverheadBytes
 }
 
 // parseRecordedPayload parses a payload that ApplyEntry accepted.

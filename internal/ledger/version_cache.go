@@ -47,7 +47,7 @@ func (c *versionCache[T]) getValue(studyID uint32, number uint64, read func() (T
 type versionSummary struct {
 	openPosition, pinnedPosition uint64
 	publishTimeMs                int64
-	compensation                 uint64
+	compensation, charge         uint64
 }
 
 // snapshot reads one state of a store. Without the store's caches, an audit would
@@ -62,7 +62,7 @@ func (s snapshot) getVersionSummary(studyID uint32, number uint64) (versionSumma
 	return s.summaries.getValue(studyID, number, func() (versionSummary, error) {
 		var row versionRow
 		err := readRequiredRow(s, getVersionKey(studyID, number), row.parseValue)
-		return versionSummary{row.GetOpenPosition(), row.GetPinnedPosition(), row.GetPublishTimeMs(), row.compensation}, err
+		return versionSummary{row.GetOpenPosition(), row.GetPinnedPosition(), row.GetPublishTimeMs(), row.compensation, row.GetCharge()}, err
 	})
 }
 

@@ -2,12 +2,12 @@ package ledgerapi
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 
 	"connectrpc.com/connect"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
@@ -24,43 +24,54 @@ func (s *server) refuseRevokedCredentials(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		serialNumber := r.TLS.VerifiedChains[0][0].SerialNumber.Bytes()
-		if err := s.admitCredential(r.Context(), policies[procedure], serialNumber); err != nil {
+		certificate := r.TLS.VerifiedChains[0][0]
+		credential := &fedfencev1.Credential{
+			SerialNumber: certificate.SerialNumber.Bytes(), Holder: getCaller(r.Context()).String(), ExpiryMs: certificate.NotAfter.UnixMilli(),
+		}
+		if err := s.admitCredential(r.Context(), policies[procedure], credential); err != nil {
 			_ = errorWriter.Write(w, r, translator.translateError(procedure, err)) // The client has disconnected.
 			return
 		}
-		next.ServeHTTP(credentialWriter{w, s, serialNumber}, r)
+		next.ServeHTTP(credentialWriter{w, s, credential}, r.WithContext(context.WithValue(r.Context(), credentialKey{}, credential)))
 	})
+}
+
+type credentialKey struct{}
+
+// setCaller names the caller in command. With the credential, the state machine
+// orders the command against revocations, and learns of the certificate.
+func (s *server) setCaller(ctx context.Context, command *fedfencev1.Command) {
+	caller := getCaller(ctx)
+	command.Actor, command.Credential = caller.Name, nil
+	if caller.Role != pki.RoleRegistrar && s.ledger.GetState().HasCredentialRegistry() {
+		command.Credential, _ = ctx.Value(credentialKey{}).(*fedfencev1.Credential)
+	}
 }
 
 // admitCredential spares a read a second barrier: its response is checked after its
 // own. Every procedure that changes state admits one role, and gets a barrier here.
-func (s *server) admitCredential(ctx context.Context, p policy, serialNumber []byte) error {
+func (s *server) admitCredential(ctx context.Context, p policy, credential *fedfencev1.Credential) error {
 	if len(p.roles) == 1 && !p.servedWhileRecovering {
 		if err := s.awaitBarrier(ctx); err != nil {
 			return err
 		}
 	}
-	return s.checkCredential(serialNumber)
-}
-
-func (s *server) checkCredential(serialNumber []byte) error {
-	isRevoked, err := s.ledger.IsCredentialRevoked(serialNumber)
-	if isRevoked {
-		return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the credential with serial number %x is revoked", serialNumber))
+	if s.ledger.IsCredentialRevoked(credential) {
+		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED,
+			"the credential with serial number %x is revoked: an operator can issue and register a new one for %s", credential.GetSerialNumber(), credential.GetHolder())
 	}
-	return err
+	return nil
 }
 
 // credentialWriter aborts a response whose credential is revoked. The client's retry learns the cause.
 type credentialWriter struct {
 	http.ResponseWriter
-	server       *server
-	serialNumber []byte
+	server     *server
+	credential *fedfencev1.Credential
 }
 
 func (w credentialWriter) Write(data []byte) (int, error) {
-	if w.server.checkCredential(w.serialNumber) != nil {
+	if w.server.ledger.IsCredentialRevoked(w.credential) {
 		// Returning an error would end the body normally, and an empty body is a valid message.
 		panic(http.ErrAbortHandler)
 	}

@@ -9,9 +9,20 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
 
+func validateHolder(holder string) error {
+	role, name, _ := strings.Cut(holder, "/")
+	if identity := (pki.Identity{Role: pki.Role(role), Name: name}); !slices.Contains(pki.ClientRoles, identity.Role) || identity.ValidateFields() != nil {
+		return rejectRequest(reasonInvalidArgument, "holder is %.80q, expected ROLE/NAME with a role in %v and a name that a credential can have", holder, pki.ClientRoles)
+	}
+	return nil
+}
+
 func (s operatorService) RevokeCredential(ctx context.Context, request *fedfencev1.RevokeCredentialRequest) (*fedfencev1.RevokeCredentialResponse, error) {
-	if role, _, _ := strings.Cut(request.GetHolder(), "/"); !slices.Contains(pki.ClientRoles, pki.Role(role)) {
-		return nil, rejectRequest(reasonInvalidArgument, "holder is %.80q, expected ROLE/NAME with a role in %v", request.GetHolder(), pki.ClientRoles)
+	if err := validateHolder(request.GetHolder()); err != nil {
+		return nil, err
+	}
+	if len(request.GetSerialNumber()) == 0 && request.GetHolder() == getCaller(ctx).String() {
+		return nil, rejectRequest(reasonInvalidArgument, "holder is %q, which is the caller, who could then register no new credential: use another operator's", request.GetHolder())
 	}
 	_, err := s.commitAsCaller(ctx, &fedfencev1.Command{RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_RevokeCredential{
 		RevokeCredential: &fedfencev1.RevokeCredential{SerialNumber: request.GetSerialNumber(), Holder: request.GetHolder()},
@@ -26,14 +37,13 @@ func (s operatorService) ListRevokedCredentials(ctx context.Context, _ *fedfence
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
 	}
-	serialNumbers, err := s.ledger.ListRevokedCredentials("")
-	if err != nil {
-		return nil, err
-	}
-	return &fedfencev1.ListRevokedCredentialsResponse{SerialNumbers: serialNumbers}, nil
+	return s.ledger.ListRevokedCredentials(), nil
 }
 
 func (s operatorService) RegisterCredential(ctx context.Context, request *fedfencev1.RegisterCredentialRequest) (*fedfencev1.RegisterCredentialResponse, error) {
+	if err := validateHolder(request.GetCredential().GetHolder()); err != nil {
+		return nil, err
+	}
 	_, err := s.commitAsCaller(ctx, &fedfencev1.Command{
 		RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_RegisterCredential{RegisterCredential: request.GetCredential()},
 	})

@@ -39,10 +39,7 @@ func (s enrollmentService) IssueEnrollmentCode(ctx context.Context, request *fed
 			return nil, rejectRequest(reasonNotFound, "patient_id is not enrolled")
 		}
 	}
-	key, err := s.deriveCodeKey(code.registrar)
-	if err != nil {
-		return nil, err
-	}
+	key := s.deriveCodeKey(code.registrar)
 	code.mac = code.computeMAC(key, currentGeneration+1)
 	return &fedfencev1.IssueEnrollmentCodeResponse{
 		Code: code.formatText(), PatientId: code.patient[:], KeyGeneration: currentGeneration + 1, ExpiryMs: code.getExpiryMs(),
@@ -57,10 +54,7 @@ func (s enrollmentService) RedeemEnrollmentCode(ctx context.Context, request *fe
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
 	}
-	key, err := s.deriveCodeKey(code.registrar)
-	if err != nil {
-		return nil, err
-	}
+	key := s.deriveCodeKey(code.registrar)
 	generation := s.ledger.GetKeyGeneration(code.patient)
 	switch {
 	case code.isForGeneration(key, generation+1):
@@ -78,9 +72,9 @@ func (s enrollmentService) RedeemEnrollmentCode(ctx context.Context, request *fe
 
 // deriveCodeKey returns a key that changes whenever a credential of the
 // registrar is revoked, which cancels that registrar's unused codes.
-func (s enrollmentService) deriveCodeKey(registrar string) ([32]byte, error) {
-	revoked, err := s.ledger.ListRevokedCredentials(pki.Identity{Role: pki.RoleRegistrar, Name: registrar}.String())
-	return sha256.Sum256(fmt.Appendf(nil, "%x %d", s.enrollmentKey, len(revoked))), err
+func (s enrollmentService) deriveCodeKey(registrar string) [32]byte {
+	revocationCount := s.ledger.CountRevocations(pki.Identity{Role: pki.RoleRegistrar, Name: registrar}.String())
+	return sha256.Sum256(fmt.Appendf(nil, "%x %d", s.enrollmentKey, revocationCount))
 }
 
 // checkRepetition succeeds also after the code's expiry, so that a lost reply never loses a registered key.

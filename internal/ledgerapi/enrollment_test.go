@@ -142,6 +142,7 @@ func TestDeviceListsOnlyActiveMandatesThatNameIt(t *testing.T) {
 	for _, patient := range []protocol.PatientID{p.id, other.id, protocol.NewID()} {
 		listed, err := listMandates(patient, p.key, p.key)
 		require.NoError(t, err)
-		require.Empty(t, listed.String())
+		require.Empty(t, listed.GetMandates())
+		require.Empty(t, listed.GetPatientKey())
 	}
 }

@@ -42,6 +42,7 @@ func getRejectionCode(reason fedfencev1.RejectionReason) connect.Code {
 		return connect.CodeInvalidArgument
 	case fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE,
 		fedfencev1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION,
+		fedfencev1.RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED,
 		fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED:
 		return connect.CodeUnauthenticated
 	case fedfencev1.RejectionReason_REJECTION_REASON_GRANT_CONFLICT:

@@ -43,5 +43,8 @@ func (s operatorService) MarkBenchmarkCluster(ctx context.Context, request *fedf
 	_, err := s.commitAsCaller(ctx, &fedfencev1.Command{
 		RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_MarkBenchmarkCluster{MarkBenchmarkCluster: new(fedfencev1.MarkBenchmarkCluster)},
 	})
+	if s.ledger.GetState().IsBenchmark {
+		err = nil
+	}
 	return &fedfencev1.MarkBenchmarkClusterResponse{}, err
 }

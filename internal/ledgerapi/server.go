@@ -139,7 +139,7 @@ func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Co
 // proposeAsCaller proposes a command in the name of the caller's credential.
 // A malformed command is rejected without entering the log.
 func (s *server) proposeAsCaller(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.Result, error) {
-	command.Actor = getCaller(ctx).Name
+	s.setCaller(ctx, command)
 	if rejection := ledger.ValidateCommand(s.cluster, command); rejection != nil {
 		return &fedfencev1.Result{Rejection: rejection}, nil
 	}

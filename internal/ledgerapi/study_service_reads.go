@@ -3,12 +3,15 @@ package ledgerapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
@@ -48,31 +51,48 @@ func isReader(caller pki.Identity, study *fedfencev1.Study) bool {
 	return caller.Role != pki.RoleResearcher || caller.Name == study.GetOwner()
 }
 
+// redactStudy returns what caller may see of study, or nil. Patients see nothing that no reviewer has approved.
+func redactStudy(caller pki.Identity, study *fedfencev1.Study) *fedfencev1.Study {
+	switch {
+	case study == nil || slices.Contains(modelReaders, caller.Role) && isReader(caller, study):
+		return study
+	case !consent.IsPublic(study):
+		return nil
+	}
+	study = proto.CloneOf(study)
+	study.PendingTerms, study.LastReview = nil, nil
+	return study
+}
+
 func (s studyService) ListStudies(ctx context.Context, _ *fedfencev1.ListStudiesRequest) (*fedfencev1.ListStudiesResponse, error) {
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
 	}
-	return &fedfencev1.ListStudiesResponse{Studies: s.ledger.ListStudies(), Cluster: s.getClusterInfo()}, nil
+	response := &fedfencev1.ListStudiesResponse{Cluster: s.getClusterInfo()}
+	for _, study := range s.ledger.ListStudies() {
+		if visible := redactStudy(getCaller(ctx), study); visible != nil {
+			response.Studies = append(response.Studies, visible)
+		}
+	}
+	return response, nil
 }
 
 func (s studyService) GetStudy(ctx context.Context, request *fedfencev1.GetStudyRequest) (*fedfencev1.GetStudyResponse, error) {
-	var study *fedfencev1.Study
-	var err error
-	switch key := request.GetStudy().(type) {
-	case *fedfencev1.GetStudyRequest_Id:
-		study, err = s.readStudy(ctx, key.Id)
-	case *fedfencev1.GetStudyRequest_Name:
-		if err = s.awaitBarrier(ctx); err == nil {
-			study, err = s.ledger.GetStudyByName(key.Name)
-		}
-		if errors.Is(err, ledger.ErrNotFound) {
-			err = rejectRequest(reasonNotFound, "study %.80q does not exist", key.Name)
-		}
-	default:
-		err = rejectRequest(reasonInvalidArgument, "neither id nor name is set")
+	if request.GetStudy() == nil {
+		return nil, rejectRequest(reasonInvalidArgument, "neither id nor name is set")
 	}
-	if err != nil {
+	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
+	}
+	// The only error is ErrNotFound, with a nil study.
+	study, _ := s.ledger.GetStudy(request.GetId())
+	name := fmt.Sprint(request.GetId())
+	if key, ok := request.GetStudy().(*fedfencev1.GetStudyRequest_Name); ok {
+		study, _ = s.ledger.GetStudyByName(key.Name)
+		name = fmt.Sprintf("%.80q", key.Name)
+	}
+	if study = redactStudy(getCaller(ctx), study); study == nil {
+		return nil, rejectRequest(reasonNotFound, "study %s does not exist, or is not approved", name)
 	}
 	return &fedfencev1.GetStudyResponse{Study: study, Cluster: s.getClusterInfo()}, nil
 }
@@ -105,9 +125,10 @@ func (s studyService) GetVersion(ctx context.Context, request *fedfencev1.GetVer
 
 func (s studyService) GetModel(ctx context.Context, request *fedfencev1.GetModelRequest) (*fedfencev1.GetModelResponse, error) {
 	studyID, number := request.GetStudyId(), request.GetVersion()
-	// Versions and owners never change, so a version that is applied here needs no barrier.
+	// Versions never change, so an aggregator needs no barrier for a version that
+	// is applied here. Any other caller's credential may have been revoked.
 	study, err := s.ledger.GetStudy(studyID)
-	if err != nil || request.Version == nil || number > study.GetHeadVersion() || !isReader(getCaller(ctx), study) {
+	if err != nil || request.Version == nil || number > study.GetHeadVersion() || getCaller(ctx).Role != pki.RoleAggregator {
 		if number, err = s.resolveVersion(ctx, studyID, request.Version); err != nil {
 			return nil, err
 		}

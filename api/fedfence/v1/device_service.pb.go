@@ -90,10 +90,11 @@ type DeviceMandate struct {
 	// As in AuditMandate.terms_version. The device checks document against the grant's hash.
 	SignedTerms *Terms `protobuf:"bytes,4,opt,name=signed_terms,json=signedTerms,proto3" json:"signed_terms,omitempty"`
 	// As in AuditStudy.
-	Spent         uint64   `protobuf:"varint,5,opt,name=spent,proto3" json:"spent,omitempty"`
-	Coverage      Coverage `protobuf:"varint,6,opt,name=coverage,proto3,enum=fedfence.v1.Coverage" json:"coverage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Spent           uint64   `protobuf:"varint,5,opt,name=spent,proto3" json:"spent,omitempty"`
+	Coverage        Coverage `protobuf:"varint,6,opt,name=coverage,proto3,enum=fedfence.v1.Coverage" json:"coverage,omitempty"`
+	RoundDurationMs uint32   `protobuf:"varint,7,opt,name=round_duration_ms,json=roundDurationMs,proto3" json:"round_duration_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeviceMandate) Reset() {
@@ -168,7 +169,14 @@ func (x *DeviceMandate) GetCoverage() Coverage {
 	return Coverage_COVERAGE_UNSPECIFIED
 }
 
-// ListDeviceMandatesResponse is empty if the patient is unknown or has no such mandate.
+func (x *DeviceMandate) GetRoundDurationMs() uint32 {
+	if x != nil {
+		return x.RoundDurationMs
+	}
+	return 0
+}
+
+// ListDeviceMandatesResponse has only cluster if the patient is unknown or has no such mandate.
 type ListDeviceMandatesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key that signed the grants.
@@ -241,14 +249,15 @@ const file_fedfence_v1_device_service_proto_rawDesc = "" +
 	"patient_id\x18\x01 \x01(\fR\tpatientId\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf3\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9f\x02\n" +
 	"\rDeviceMandate\x120\n" +
 	"\x05grant\x18\x01 \x01(\v2\x1a.fedfence.v1.SignedPayloadR\x05grant\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x125\n" +
 	"\fsigned_terms\x18\x04 \x01(\v2\x12.fedfence.v1.TermsR\vsignedTerms\x12\x14\n" +
 	"\x05spent\x18\x05 \x01(\x04R\x05spent\x121\n" +
-	"\bcoverage\x18\x06 \x01(\x0e2\x15.fedfence.v1.CoverageR\bcoverage\"\xa9\x01\n" +
+	"\bcoverage\x18\x06 \x01(\x0e2\x15.fedfence.v1.CoverageR\bcoverage\x12*\n" +
+	"\x11round_duration_ms\x18\a \x01(\rR\x0froundDurationMs\"\xa9\x01\n" +
 	"\x1aListDeviceMandatesResponse\x12\x1f\n" +
 	"\vpatient_key\x18\x01 \x01(\fR\n" +
 	"patientKey\x126\n" +

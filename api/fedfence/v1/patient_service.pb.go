@@ -1018,7 +1018,8 @@ type GetAuditResponse struct {
 	NextPageToken []byte `protobuf:"bytes,6,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// States what revocation does and does not do.
 	Notice string `protobuf:"bytes,7,opt,name=notice,proto3" json:"notice,omitempty"`
-	// The studies of mandates, in ID order.
+	// The current state of the studies of mandates, in ID order. A study that
+	// several windows list has all its terms in the first.
 	Studies       []*AuditStudy `protobuf:"bytes,8,rep,name=studies,proto3" json:"studies,omitempty"`
 	Cluster       *ClusterInfo  `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields

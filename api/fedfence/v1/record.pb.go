@@ -45,7 +45,8 @@ const (
 	// A grant or review names other terms than the study's. Read them again.
 	RejectionReason_REJECTION_REASON_TERMS_CHANGED RejectionReason = 17
 	// The command needs a cluster version that not every replica runs yet.
-	RejectionReason_REJECTION_REASON_CLUSTER_VERSION RejectionReason = 18
+	RejectionReason_REJECTION_REASON_CLUSTER_VERSION    RejectionReason = 18
+	RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED RejectionReason = 19
 )
 
 // Enum value maps for RejectionReason.
@@ -70,6 +71,7 @@ var (
 		16: "REJECTION_REASON_REQUEST_EXPIRED",
 		17: "REJECTION_REASON_TERMS_CHANGED",
 		18: "REJECTION_REASON_CLUSTER_VERSION",
+		19: "REJECTION_REASON_CREDENTIAL_REVOKED",
 	}
 	RejectionReason_value = map[string]int32{
 		"REJECTION_REASON_UNSPECIFIED":          0,
@@ -91,6 +93,7 @@ var (
 		"REJECTION_REASON_REQUEST_EXPIRED":      16,
 		"REJECTION_REASON_TERMS_CHANGED":        17,
 		"REJECTION_REASON_CLUSTER_VERSION":      18,
+		"REJECTION_REASON_CREDENTIAL_REVOKED":   19,
 	}
 )
 
@@ -1224,7 +1227,8 @@ type Command struct {
 	//	*Command_RegisterCredential
 	//	*Command_MarkBenchmarkCluster
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
-	// A researcher's commands: the caller's certificate, which they register.
+	// The certificate of a researcher, reviewer or operator who made the command. The
+	// command is rejected if it is revoked, and otherwise registers it.
 	Credential    *Credential `protobuf:"bytes,20,opt,name=credential,proto3" json:"credential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1566,10 +1570,10 @@ type Record struct {
 	StudyId uint32 `protobuf:"varint,7,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	// enroll and rotate_key: the generation of the new key.
 	KeyGeneration uint32 `protobuf:"varint,8,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
-	// grant, publish and review: bitmap of mandates that stay active but cover no
+	// grant, publish and review: ascending indexes of mandates that stay active but cover no
 	// later round, such as those whose budget is exhausted. It omits those that
 	// Terms.consent_position excludes.
-	Retired       []byte `protobuf:"bytes,9,opt,name=retired,proto3" json:"retired,omitempty"`
+	Retired       []uint32 `protobuf:"varint,9,rep,packed,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1660,7 +1664,7 @@ func (x *Record) GetKeyGeneration() uint32 {
 	return 0
 }
 
-func (x *Record) GetRetired() []byte {
+func (x *Record) GetRetired() []uint32 {
 	if x != nil {
 		return x.Retired
 	}
@@ -1931,7 +1935,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\x12\x19\n" +
 	"\bstudy_id\x18\a \x01(\rR\astudyId\x12%\n" +
 	"\x0ekey_generation\x18\b \x01(\rR\rkeyGeneration\x12\x18\n" +
-	"\aretired\x18\t \x01(\fR\aretired\"\xbd\x01\n" +
+	"\aretired\x18\t \x03(\rR\aretired\"\xbd\x01\n" +
 	"\tRejection\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.fedfence.v1.RejectionReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12)\n" +
@@ -1940,7 +1944,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"k\n" +
 	"\x06Result\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.fedfence.v1.RecordR\x06record\x124\n" +
-	"\trejection\x18\x02 \x01(\v2\x16.fedfence.v1.RejectionR\trejection*\xd7\x05\n" +
+	"\trejection\x18\x02 \x01(\v2\x16.fedfence.v1.RejectionR\trejection*\x80\x06\n" +
 	"\x0fRejectionReason\x12 \n" +
 	"\x1cREJECTION_REASON_UNSPECIFIED\x10\x00\x12%\n" +
 	"!REJECTION_REASON_INVALID_ARGUMENT\x10\x01\x12\"\n" +
@@ -1961,7 +1965,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\"REJECTION_REASON_CLOCK_UNCONFIRMED\x10\x0f\x12$\n" +
 	" REJECTION_REASON_REQUEST_EXPIRED\x10\x10\x12\"\n" +
 	"\x1eREJECTION_REASON_TERMS_CHANGED\x10\x11\x12$\n" +
-	" REJECTION_REASON_CLUSTER_VERSION\x10\x12B\xb0\x01\n" +
+	" REJECTION_REASON_CLUSTER_VERSION\x10\x12\x12'\n" +
+	"#REJECTION_REASON_CREDENTIAL_REVOKED\x10\x13B\xb0\x01\n" +
 	"\x0fcom.fedfence.v1B\vRecordProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (

@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"context"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// patientSummary is what the in-memory tables hold about a patient in one state.
+type patientSummary struct {
+	State
+	keyGeneration uint32
+	// participations has each study to which the patient ever granted a mandate, in ID order.
+	participations []participation
+}
+
+type participation struct {
+	study *fedfencev1.Study
+	link  studyLink
+	spent uint64
+	// coverage is that of the patient's last mandate.
+	coverage fedfencev1.Coverage
+}
+
+// summarizePatient returns once the database has every row of the summary's state.
+// The state's time is nowMs if that is later.
+func (l *Ledger) summarizePatient(ctx context.Context, patient protocol.PatientID, nowMs int64) (patientSummary, error) {
+	r := l.lockRules()
+	entry := r.store.patients.getPatient(patient)
+	summary := patientSummary{State: r.State, keyGeneration: entry.getKeyGeneration()}
+	summary.TimeMs = max(summary.TimeMs, nowMs)
+	for link := range entry.iterateLinks() {
+		if link.hasGrant {
+			summary.participations = append(summary.participations, r.describeParticipation(link, summary.TimeMs))
+		}
+	}
+	r.store.tableMutex.RUnlock()
+	// ApplyEntry changes the tables before it commits their records.
+	return summary, l.WaitForPosition(ctx, summary.Position)
+}
+
+func (r rules) describeParticipation(link studyLink, timeMs int64) participation {
+	mandates := r.getMandates(link.study)
+	p := participation{study: r.getStudy(link.study), link: link, spent: mandates.getSpent(link.index)}
+	switch {
+	case !consent.GetPrivacy(p.study.Terms).AllowsContribution(p.spent):
+		p.coverage = fedfencev1.Coverage_COVERAGE_BUDGET_EXHAUSTED
+	case mandates.active.CoversRound(link.index, consent.NewFutureRound(p.study.Terms), timeMs):
+		p.coverage = fedfencev1.Coverage_COVERAGE_COVERING
+	default:
+		p.coverage = fedfencev1.Coverage_COVERAGE_SIGNATURE_REQUIRED
+	}
+	return p
+}
+
+// addStudies adds the terms, the spent budget and the coverage of the page's mandates.
+func (a *audit) addStudies(participations []participation) error {
+	for _, p := range participations {
+		study := a.studies[p.study.Id]
+		if study == nil {
+			continue
+		}
+		terms, err := listTermsSince(a.reader, p.study, study.mandates[0].GrantPosition)
+		if err != nil {
+			return err
+		}
+		a.response.Studies = append(a.response.Studies, &fedfencev1.AuditStudy{
+			StudyId: p.study.Id, StudyName: p.study.Name, State: p.study.State, ReviewState: p.study.ReviewState, Terms: terms, Spent: p.spent,
+		})
+		for _, mandate := range study.mandates {
+			for len(terms) > 1 && terms[1].ApprovalPosition < mandate.GrantPosition {
+				terms = terms[1:]
+			}
+			mandate.TermsVersion = terms[0].Version
+			if mandate.State == fedfencev1.MandateState_MANDATE_STATE_ACTIVE {
+				mandate.Coverage = p.coverage
+			}
+		}
+	}
+	return nil
+}
