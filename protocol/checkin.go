@@ -127,6 +127,9 @@ func (a *Assignment) AppendPrefixV2(out []byte) []byte {
 	return append(bigEndian.AppendUint32(out, uint32(len(a.Terms))), a.Terms...)
 }
 
+// TaskV2PrefixSize is the number of bytes that AppendV2 puts before the output of Append.
+const TaskV2PrefixSize = len(Hash{}) + 8
+
 // AppendV2 is Append for version 2.
 func (t *Task) AppendV2(out []byte) []byte {
 	return t.Append(bigEndian.AppendUint64(append(out, t.TermsHash[:]...), t.Charge))

@@ -11,6 +11,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/retention"
+	"github.com/vuong-health-commons/fedfence/internal/schedule"
 	"github.com/vuong-health-commons/fedfence/internal/view"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -38,13 +40,15 @@ type Environment interface {
 // Config holds the parameters of New.
 type Config struct {
 	Cluster protocol.ClusterID
-	// MACKey authenticates tickets and tokens. All aggregators have the same.
-	MACKey [32]byte
+	// MACKey authenticates tickets, tokens and appointments, and ScheduleKey orders a round's devices. All aggregators have the same.
+	MACKey, ScheduleKey [32]byte
 	// ProcessID is random for each start.
-	ProcessID   uint64
-	View        *view.View
-	Retention   *retention.Store
-	Environment Environment
+	ProcessID uint64
+	// HasSavedState is set if the caller passes to SetKnownQuota all that earlier processes received.
+	HasSavedState bool
+	View          *view.View
+	Retention     *retention.Store
+	Environment   Environment
 }
 
 // Aggregator is safe for concurrent use.
@@ -53,16 +57,27 @@ type Aggregator struct {
 	macs     *authenticator
 	draining atomic.Bool
 
+	scheduleKey      schedule.Key
+	meter            schedule.Meter
 	overloadRefusals refusalCounter
+	// isInSnapshot belongs to ApplyChanges.
+	isInSnapshot bool
 
 	mu sync.RWMutex
 	// rounds holds the open round of each study.
-	rounds map[uint32]*round
+	rounds      map[uint32]*round
+	schedules   map[uint32]*studySchedule
+	knownQuotas map[uint32]*fedfencev1.SavedQuota
+	// startPosition is the first position of the view.
+	startPosition uint64
 }
 
 // New returns an aggregator without rounds.
 func New(config Config) *Aggregator {
-	return &Aggregator{config: config, macs: newAuthenticator(config.MACKey), rounds: make(map[uint32]*round)}
+	return &Aggregator{
+		config: config, macs: newAuthenticator(config.MACKey, config.Cluster), scheduleKey: schedule.NewKey(config.ScheduleKey),
+		rounds: make(map[uint32]*round), schedules: make(map[uint32]*studySchedule), knownQuotas: make(map[uint32]*fedfencev1.SavedQuota),
+	}
 }
 
 // ApplyChanges applies the next message of the consent stream to the view, subtracts
@@ -77,6 +92,7 @@ func (a *Aggregator) ApplyChanges(message *fedfencev1.FollowResponse) error {
 			r.excludeUpdate(mandate.GetIndex())
 		}
 	}
+	a.updateCoverage(message)
 	if message.Position != nil {
 		a.discardEndedRounds()
 	}
@@ -86,6 +102,7 @@ func (a *Aggregator) ApplyChanges(message *fedfencev1.FollowResponse) error {
 func (a *Aggregator) discardEndedRounds() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.startPosition = cmp.Or(a.startPosition, a.config.View.GetPosition(), 1)
 	for studyID, r := range a.rounds {
 		last := a.config.View.GetStudy(studyID).GetLastRound()
 		if last.GetNumber() != r.info.GetNumber() || last.GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN {

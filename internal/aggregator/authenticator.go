@@ -14,11 +14,13 @@ import (
 const (
 	tokenFormat  = 1
 	ticketFormat = 2
+	proofFormat  = 3
 )
 
-// authenticator computes tokens and tickets as truncated HMAC-SHA256.
+// authenticator computes tokens, tickets and the proofs of appointments as truncated HMAC-SHA256.
 type authenticator struct {
-	states sync.Pool
+	cluster protocol.ClusterID
+	states  sync.Pool
 }
 
 // macState is a keyed hash with its buffer, pooled because keying costs more than a MAC.
@@ -27,8 +29,8 @@ type macState struct {
 	buffer [64]byte
 }
 
-func newAuthenticator(key [32]byte) *authenticator {
-	return &authenticator{sync.Pool{New: func() any { return &macState{hash: hmac.New(sha256.New, key[:])} }}}
+func newAuthenticator(key [32]byte, cluster protocol.ClusterID) *authenticator {
+	return &authenticator{cluster, sync.Pool{New: func() any { return &macState{hash: hmac.New(sha256.New, key[:])} }}}
 }
 
 func (a *authenticator) computeMAC(format byte, device protocol.ID, numbers ...uint64) protocol.MAC {

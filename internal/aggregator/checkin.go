@@ -1,10 +1,12 @@
 package aggregator
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 
-	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/schedule"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -15,49 +17,116 @@ type Selection struct {
 	Task []byte
 }
 
-// CheckIn answers a check-in request body. Nothing that depends on a mandate's
-// key is looked up before the device has proven that it holds the key.
+// CheckIn answers a request body of protocol.CheckInPath.
 func (a *Aggregator) CheckIn(ctx context.Context, body []byte) (Selection, *protocol.Refusal) {
-	request, err := protocol.ParseCheckIn(body)
+	return a.handleCheckIn(ctx, body, protocol.ParseCheckIn)
+}
+
+// CheckInV2 answers a request body of protocol.CheckInPathV2.
+func (a *Aggregator) CheckInV2(ctx context.Context, body []byte) (Selection, *protocol.Refusal) {
+	return a.handleCheckIn(ctx, body, protocol.ParseCheckInV2)
+}
+
+type checkInParser func(body []byte) (protocol.CheckIn, error)
+
+// handleCheckIn looks up nothing that depends on a mandate's key before the device has proven that it holds the key.
+func (a *Aggregator) handleCheckIn(ctx context.Context, body []byte, parse checkInParser) (Selection, *protocol.Refusal) {
+	a.meter.RecordCheckIn()
+	request, err := parse(body)
 	if err != nil {
 		return Selection{}, newRefusal(protocol.CodeMalformed, "%v", err)
 	}
-	timeMs, refusal := a.CheckAdmission()
-	if refusal != nil {
+	if _, refusal := a.CheckAdmission(); refusal != nil {
 		return Selection{}, refusal
 	}
-	study, r := a.getOpenRound(request.Study)
-	switch {
-	case study == nil:
+	if a.config.View.GetStudy(request.Study) == nil {
 		return Selection{}, newRefusal(protocol.CodeUnknownStudy, "study %d does not exist", request.Study)
-	case r == nil:
-		return Selection{}, refuseNoOpenRound(study, timeMs)
-	case timeMs >= r.info.GetCloseTimeMs():
-		return Selection{}, r.refuseRoundClosed(timeMs)
-	case r.isFullFor(request.Mandate):
-		return Selection{}, r.refuseCohortFull(timeMs)
 	}
 	device := request.Key.Fingerprint()
 	assignment := protocol.Assignment{Token: a.macs.computeToken(device)}
 	if !a.verifyProof(&request, assignment.Token) {
 		return Selection{}, newRefusal(protocol.CodeBadSignature, "the proof is neither the key's signature of this check-in nor its token")
 	}
-	if !a.config.View.AuthorizesDevice(request.Study, request.Mandate, device, r.coverage, timeMs) {
-		return Selection{}, r.refuseNotCovered(timeMs)
+	// Verification can wait, and a round may have opened meanwhile.
+	timeMs, refusal := a.CheckAdmission()
+	study, r := a.getOpenRound(request.Study)
+	if refusal != nil || study == nil {
+		return Selection{}, cmp.Or(refusal, newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator has not yet seen the round open"))
 	}
-	task, err := a.loadTask(ctx, r)
-	if err != nil {
-		return Selection{}, newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator cannot fetch the round's model")
+	v := &visit{}
+	v.schedule, v.studyPlan = a.getPlan(study, timeMs)
+	patient, isNamed := a.config.View.FindPatient(request.Study, request.Mandate, &device)
+	refusal = a.checkEligibility(r, request.Mandate, device, timeMs)
+	if refusal != nil && (!isNamed || patient.CoverageEndMs <= timeMs || !v.isRunning) {
+		return Selection{}, attachAppointment(refusal, &request, v.newUnbookedAppointment(timeMs))
 	}
-	if refusal := a.selectMandate(ctx, r, request.Mandate, timeMs); refusal != nil {
-		return Selection{}, refusal
+	v.patient, v.draw = patient, a.scheduleKey.ComputeDraw(device, v.Round)
+	verdict, booking := v.schedule.CheckAppointment(patient.Index, a.parseProof(v, request.AppointmentProof), timeMs)
+	var task []byte
+	if refusal == nil {
+		if task, refusal = a.admitDevice(ctx, r, &request, v, verdict, timeMs); refusal != nil && refusal.IsRetryable() {
+			return Selection{}, refusal
+		}
+	}
+	if verdict != schedule.NotDue {
+		booking = v.bookNext(refusal == nil, timeMs)
+	}
+	if refusal != nil {
+		return Selection{}, attachAppointment(refusal, &request, a.newAppointment(v, booking, timeMs))
 	}
 	// The steps above can wait, and the view may have become stale meanwhile.
 	if assignment.TimeMs, refusal = a.CheckAdmission(); refusal != nil {
 		return Selection{}, refusal
 	}
 	assignment.Ticket = a.macs.computeTicket(device, request.Study, r.info.GetNumber(), request.Mandate)
-	return Selection{Prefix: assignment.AppendPrefix(make([]byte, 0, 64)), Task: task}, nil
+	if !request.V2 {
+		return Selection{Prefix: assignment.AppendPrefix(make([]byte, 0, 64)), Task: task[protocol.TaskV2PrefixSize:]}, nil
+	}
+	assignment.Appointment = a.newAppointment(v, booking, assignment.TimeMs)
+	if terms := r.info.GetTerms(); !bytes.Equal(request.TermsHash[:], terms.GetHash()) {
+		assignment.Terms = terms.GetDocument()
+	}
+	return Selection{Prefix: assignment.AppendPrefixV2(make([]byte, 0, 128+len(assignment.Terms))), Task: task}, nil
+}
+
+// checkEligibility returns the refusal that a device gets whatever its appointment. r may be nil.
+func (a *Aggregator) checkEligibility(r *round, mandate uint32, device protocol.ID, timeMs int64) *protocol.Refusal {
+	switch {
+	case r == nil:
+		return newRefusal(protocol.CodeNoOpenRound, "the study has no open round")
+	case timeMs >= r.info.GetCloseTimeMs():
+		return r.refuseRoundClosed(timeMs)
+	case !a.config.View.AuthorizesDevice(r.info.GetStudyId(), mandate, device, r.coverage, timeMs):
+		return r.refuseNotCovered(timeMs)
+	}
+	return nil
+}
+
+// admitDevice adds an eligible device to the cohort, and returns the task.
+func (a *Aggregator) admitDevice(
+	ctx context.Context, r *round, request *protocol.CheckIn, v *visit, verdict schedule.Verdict, timeMs int64,
+) ([]byte, *protocol.Refusal) {
+	selectedCount, isFull := r.getQuotaStatus(request.Mandate)
+	switch {
+	case verdict == schedule.AlreadySelected:
+	case isFull || verdict == schedule.Rebook:
+		return nil, r.refuseCohortFull(timeMs)
+	case verdict == schedule.NotDue:
+		return nil, refuseNotDue(request)
+	case int(selectedCount) >= v.guaranteedCount && !a.meter.HasLinkCapacity(timeMs):
+		return nil, r.refuseExcessDevice(timeMs)
+	}
+	task, err := a.loadTask(ctx, r)
+	if err != nil {
+		return nil, newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator cannot fetch the round's model")
+	}
+	if verdict == schedule.Admit {
+		if refusal := a.selectMandate(ctx, r, request.Mandate, timeMs); refusal != nil {
+			return nil, refusal
+		}
+	}
+	a.meter.RecordSelection(v.getDemand().TransferBytes)
+	return task, nil
 }
 
 func (a *Aggregator) verifyProof(request *protocol.CheckIn, token protocol.MAC) bool {
@@ -69,7 +138,7 @@ func (a *Aggregator) verifyProof(request *protocol.CheckIn, token protocol.MAC) 
 	})
 }
 
-// loadTask returns the round's encoded task, and fetches the model on first use.
+// loadTask returns the round's task in the encoding of version 2, and fetches the model on first use.
 func (a *Aggregator) loadTask(ctx context.Context, r *round) ([]byte, error) {
 	if task := r.task.Load(); task != nil {
 		return *task, nil
@@ -81,76 +150,15 @@ func (a *Aggregator) loadTask(ctx context.Context, r *round) ([]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.task.Load() == nil {
-		encoded := (&protocol.Task{
+		task := protocol.Task{
 			Round: r.info.GetNumber(), CloseTimeMs: r.info.GetCloseTimeMs(),
 			TermsVersion: r.info.GetTerms().GetVersion(), Scope: r.coverage.Scope,
 			ParentVersion: r.info.GetParentVersion(), ParentModelHash: protocol.Hash(r.info.GetParentModelHash()),
 			ParameterCount: uint32(r.parameterCount), ClipNorm: r.config.GetClipNorm(), MaxWeight: r.config.GetMaxWeight(),
-			Model: model,
-		}).Append(nil)
-		r.task.Store(&encoded)
+			Charge: r.info.GetTerms().GetPrivacy().GetCharge(), Model: model,
+		}
+		copy(task.TermsHash[:], r.info.GetTerms().GetHash())
+		r.task.Store(new(task.AppendV2(nil)))
 	}
 	return *r.task.Load(), nil
-}
-
-// selectMandate counts the mandate against the cohort, once, and requests quota when it has none.
-func (a *Aggregator) selectMandate(ctx context.Context, r *round, mandate uint32, timeMs int64) *protocol.Refusal {
-	for {
-		selectedCount, ok, refusal := r.trySelectMandate(mandate, timeMs)
-		if ok || refusal != nil {
-			return refusal
-		}
-		response, err := a.config.Environment.RequestQuota(ctx, &fedfencev1.RequestQuotaRequest{
-			StudyId: r.info.GetStudyId(), Round: r.info.GetNumber(),
-			Usage: &fedfencev1.QuotaUsage{ProcessId: a.config.ProcessID, SelectedCount: selectedCount},
-		})
-		if err != nil {
-			return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator cannot reach the study's coordinator")
-		}
-		r.addQuota(response)
-	}
-}
-
-// isFullFor reports whether the cohort is full and does not include the mandate.
-func (r *round) isFullFor(mandate uint32) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.cohortFull && r.selectedCount >= r.selectedLimit && !r.selected.Contains(mandate)
-}
-
-// trySelectMandate returns neither ok nor a refusal if the round needs more quota.
-func (r *round) trySelectMandate(mandate uint32, timeMs int64) (selectedCount uint32, ok bool, refusal *protocol.Refusal) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	switch {
-	case r.closed:
-		refusal = r.refuseRoundClosed(timeMs)
-	case r.selected.Contains(mandate):
-		ok = true
-	case r.selectedCount < r.selectedLimit:
-		r.selected.Add(mandate)
-		r.selectedCount++
-		ok = true
-	case r.cohortFull:
-		refusal = r.refuseCohortFull(timeMs)
-	}
-	return r.selectedCount, ok, refusal
-}
-
-func (r *round) addQuota(response *fedfencev1.RequestQuotaResponse) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.selectedLimit = max(r.selectedLimit, response.GetSelectedLimit())
-	r.cohortFull = r.cohortFull || response.GetCohortFull()
-}
-
-// ReturnQuota gives up the unused quota of a round and reports the used quota.
-func (a *Aggregator) ReturnQuota(request *fedfencev1.ReturnQuotaRequest) *fedfencev1.ReturnQuotaResponse {
-	usage := &fedfencev1.QuotaUsage{ProcessId: a.config.ProcessID}
-	if r := a.getRound(request.GetStudyId()); r != nil && r.info.GetNumber() == request.GetRound() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.selectedLimit, usage.SelectedCount = r.selectedCount, r.selectedCount
-	}
-	return &fedfencev1.ReturnQuotaResponse{Usage: usage}
 }

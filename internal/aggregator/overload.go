@@ -39,10 +39,19 @@ func RefuseOverload() *protocol.Refusal {
 // RefuseExcessCheckIn answers a check-in that the server has no capacity for. After
 // a short burst the device may retry at once. Otherwise it is sent to the next round.
 func (a *Aggregator) RefuseExcessCheckIn(body []byte) *protocol.Refusal {
+	return a.refuseExcessCheckIn(body, protocol.ParseCheckIn)
+}
+
+// RefuseExcessCheckInV2 is RefuseExcessCheckIn for a body of protocol.CheckInPathV2.
+func (a *Aggregator) RefuseExcessCheckInV2(body []byte) *protocol.Refusal {
+	return a.refuseExcessCheckIn(body, protocol.ParseCheckInV2)
+}
+
+func (a *Aggregator) refuseExcessCheckIn(body []byte, parse checkInParser) *protocol.Refusal {
 	if a.overloadRefusals.countRefusal(a.config.Environment.ReadClock()) <= maxRetryableRefusalCount {
 		return RefuseOverload()
 	}
-	request, err := protocol.ParseCheckIn(body)
+	request, err := parse(body)
 	if err != nil {
 		return newRefusal(protocol.CodeMalformed, "%v", err)
 	}
@@ -51,7 +60,7 @@ func (a *Aggregator) RefuseExcessCheckIn(body []byte) *protocol.Refusal {
 		return refusal
 	}
 	if _, r := a.getOpenRound(request.Study); r != nil {
-		return r.refuseUntilNextRound(protocol.CodeCohortFull, "this aggregator has no capacity for more devices in the open round", timeMs)
+		return r.refuseExcessDevice(timeMs)
 	}
 	return RefuseOverload()
 }

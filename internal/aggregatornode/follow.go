@@ -30,6 +30,7 @@ func (s *server) runHeartbeats(ctx context.Context) {
 				Name: s.config.Name, PeerAddress: s.config.PeerAddress, DeviceAddress: s.config.Address,
 				DeclinesCoordination: s.coordinator.DeclinesCoordination(),
 			}
+			request.Presence.CpuLimit, request.Presence.LinkLimit = s.aggregator.GetResourceLimits()
 		}
 		requestedAt := time.Now()
 		response, err := s.ledger.sendHeartbeat(ctx, request)

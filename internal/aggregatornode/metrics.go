@@ -7,6 +7,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/retention"
+	"github.com/vuong-health-commons/fedfence/internal/schedule"
 )
 
 func (s *server) registerMetrics(store *retention.Store) {
@@ -23,7 +24,23 @@ func (s *server) registerMetrics(store *retention.Store) {
 	addGauge("retained_memory_bytes", "Memory that holds the updates of open rounds.", func() float64 {
 		return float64(store.GetUsedBytes())
 	})
+	addGauge("cohort_capacity_ratio", "Smallest fraction of a study's cohort that the aggregators have capacity for.", s.aggregator.GetCohortFraction)
+	addGauge("cpu_saturated", "1 if this aggregator's CPU was saturated in the last 30 s.", func() float64 {
+		cpu, _ := s.aggregator.GetMeter().GetLimits()
+		return convertSaturation(cpu)
+	})
+	addGauge("link_saturated", "1 if this aggregator's link to the devices was saturated in the last 30 s.", func() float64 {
+		_, link := s.aggregator.GetMeter().GetLimits()
+		return convertSaturation(link)
+	})
 	addGauge("round_overdue_seconds", "Longest time for which a round has been past its deadline without ending.", s.getMaxOverdueSeconds)
+}
+
+func convertSaturation(limit schedule.Limit) float64 {
+	if limit.IsRecent() {
+		return 1
+	}
+	return 0
 }
 
 func (s *server) getMaxOverdueSeconds() float64 {

@@ -50,6 +50,14 @@ func (s peerService) ReturnQuota(_ context.Context, request *fedfencev1.ReturnQu
 	return s.aggregator.ReturnQuota(request), nil
 }
 
+func (s peerService) SyncBookings(_ context.Context, request *fedfencev1.SyncBookingsRequest) (*fedfencev1.SyncBookingsResponse, error) {
+	response, err := s.aggregator.SyncBookings(request)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return response, nil
+}
+
 func (s peerService) Collect(_ context.Context, request *fedfencev1.CollectRequest) (*fedfencev1.CollectResponse, error) {
 	response, err := s.aggregator.CollectShare(request)
 	if err != nil {

@@ -59,15 +59,17 @@ type server struct {
 	coordinator *coordinator.Coordinator
 	ledger      *ledgerLink
 	peers       *peerClients
+	files       *stateFiles
 }
 
-func newServer(config *node.Config, store *retention.Store) *server {
-	s := &server{config: config, view: view.New(), ledger: newLedgerLink(config.NewPeerClient(pki.RoleLedger), config.Cluster.Ledgers)}
+func newServer(config *node.Config, store *retention.Store, files *stateFiles) *server {
+	s := &server{config: config, files: files, view: view.New(), ledger: newLedgerLink(config.NewPeerClient(pki.RoleLedger), config.Cluster.Ledgers)}
 	s.peers = &peerClients{localName: config.Name, local: peerService{s}, httpClient: config.NewPeerClient(pki.RoleAggregator)}
 	environment := &environment{server: s}
 	s.aggregator = aggregator.New(aggregator.Config{
 		Cluster: config.Cluster.ID, MACKey: config.DeriveKey("fedfence device MAC v1"), ProcessID: rand.Uint64(),
-		View: s.view, Retention: store, Environment: environment,
+		ScheduleKey: config.DeriveKey("fedfence schedule v1"), HasSavedState: files.existedAtStart,
+		View: s.view, Retention: store, Environment: savingEnvironment{environment},
 	})
 	s.coordinator = coordinator.New(coordinator.Config{Name: config.Name, View: s.view, Environment: environment, Logger: config.Logger})
 	return s
@@ -92,7 +94,12 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 		return err
 	}
 	defer store.Close()
-	s := newServer(config, store)
+	files, err := openStateFiles(config)
+	if err != nil {
+		return err
+	}
+	s := newServer(config, store, files)
+	s.restoreState()
 	defer s.aggregator.Close()
 	defer s.ledger.httpClient.CloseIdleConnections()
 	defer s.peers.httpClient.CloseIdleConnections()
@@ -111,6 +118,8 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	tasks, serving := errgroup.WithContext(serving)
 	tasks.Go(func() error { s.runHeartbeats(serving); return nil })
 	tasks.Go(func() error { s.runStream(serving); return nil })
+	tasks.Go(func() error { s.runBookingSync(serving, tasks); return nil })
+	tasks.Go(func() error { s.runBookingSaves(serving); return nil })
 	tasks.Go(func() error { s.runKeepalives(serving); return nil })
 	tasks.Go(func() error { s.runDrivers(serving, tasks); return nil })
 	tasks.Go(func() error {
@@ -118,6 +127,7 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 			Handler: s.aggregator, TLS: deviceTLS, UploadBudgetBytes: uploadBudgetBytes, AdjustsCoreCount: true, Metrics: config.Metrics,
 			// Each call of a publication would otherwise wait for a core behind a batch of device requests.
 			HasUrgentWork: func() bool { return s.view.IsPublicationDue(time.Now()) },
+			ReportLoad:    s.reportLoad,
 		})
 	})
 	tasks.Go(func() error {

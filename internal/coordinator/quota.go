@@ -3,23 +3,35 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 )
 
 // ErrNotCoordinating is the error of a quota request for a round that this
 // aggregator, as far as its view shows, does not coordinate.
 var ErrNotCoordinating = errors.New("this aggregator does not coordinate the round")
 
-// quota divides one round's cohort among aggregator processes. It is accounting,
-// not safety: a failure may make a cohort slightly too large or too small.
+// quota divides one round's cohort among aggregator processes. A process that cannot be asked
+// counts as having used its whole limit, so a failure makes a cohort too small rather than too large.
 type quota struct {
 	epoch, round uint64
 	cohortSize   uint32
 	// inherited is set until the usage under earlier coordinators has been counted.
 	inherited bool
-	shares    map[uint64]share
+	// isCounted is set by a recount, until the next block.
+	isCounted bool
+	// duplicateCount is the part of the usage that selected a mandate again at another process.
+	duplicateCount uint32
+	shares         map[uint64]share
 }
+
+// lostProcess holds the quota that unknown processes may have used.
+const lostProcess = 0
 
 // share is the quota of one aggregator process.
 type share struct {
@@ -30,8 +42,8 @@ type share struct {
 
 func newQuota(study *fedfencev1.Study, round uint64, inherited bool) *quota {
 	cohortSize := study.GetConfig().GetCohortSize()
-	// A device that misses its reply uses quota twice, or without training. Another 0.5% makes up for those.
-	return &quota{study.GetEpoch(), round, cohortSize + cohortSize/200, inherited, make(map[uint64]share)}
+	// A device that misses its reply uses quota without training. Another 0.5% makes up for those.
+	return &quota{epoch: study.GetEpoch(), round: round, cohortSize: cohortSize + cohortSize/200, inherited: inherited, shares: make(map[uint64]share)}
 }
 
 // startQuota records that this coordinator is about to open the round, so no one has quota for it.
@@ -47,7 +59,8 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 	if study.GetCoordinator() != c.config.Name || study.GetLastRound().GetNumber() != request.GetRound() {
 		return nil, ErrNotCoordinating
 	}
-	ready := c.config.View.GetPresence().ListReady()
+	presence := c.config.View.GetPresence()
+	ready := presence.ListReady()
 	c.mu.Lock()
 	q := c.quotas[study.GetId()]
 	if q == nil || q.epoch != study.GetEpoch() || q.round != request.GetRound() {
@@ -57,15 +70,20 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 	usage := request.GetUsage()
 	if limit := q.shares[usage.GetProcessId()].limit; usage.GetSelectedCount() < limit {
 		// The request repeats one that was answered.
-		c.mu.Unlock()
-		return &fedfencev1.RequestQuotaResponse{SelectedLimit: limit}, nil
+		defer c.mu.Unlock()
+		return q.newResponse(usage.GetProcessId(), false), nil
 	}
 	q.recordUsage(usage)
 	if q.needsRecount() {
 		c.mu.Unlock()
 		usages := c.config.Environment.ReturnQuota(ctx, ready, &fedfencev1.ReturnQuotaRequest{StudyId: study.GetId(), Round: q.round})
+		isComplete := len(usages) == len(presence.Aggregators) && !slices.ContainsFunc(usages, (*fedfencev1.QuotaUsage).GetHasLostState)
+		isOversubscribed := c.isOversubscribed(study)
 		c.mu.Lock()
-		q.reclaimUnusedQuota(usages)
+		if q.inherited {
+			q.inheritLimits(usages, isComplete)
+		}
+		q.reclaimUnusedQuota(usages, isOversubscribed)
 	}
 	defer c.mu.Unlock()
 	return q.grantBlock(usage.GetProcessId(), len(ready)), nil
@@ -76,43 +94,80 @@ func (q *quota) recordUsage(usage *fedfencev1.QuotaUsage) {
 	q.shares[usage.GetProcessId()] = share{limit: usage.GetSelectedCount()}
 }
 
-func (q *quota) countRemaining() (remaining, unconfirmed uint32) {
-	remaining = q.cohortSize
+func (q *quota) countRemaining() (remaining uint32) {
+	remaining = q.cohortSize + q.duplicateCount
 	for _, s := range q.shares {
 		remaining -= min(remaining, s.limit)
-		unconfirmed += s.unconfirmed
 	}
-	return remaining, unconfirmed
+	return remaining
 }
 
-// needsRecount reports whether usage is unknown, or the cohort seems full while
-// more than 0.2% of it may lie unused at aggregators that get no more check-ins.
+// needsRecount reports whether usage is unknown, or the cohort seems full while a
+// part of it may lie unused at other aggregators, or have been used twice.
 func (q *quota) needsRecount() bool {
-	remaining, unconfirmed := q.countRemaining()
-	return q.inherited || (remaining == 0 && unconfirmed > q.cohortSize/500)
+	return q.inherited || (q.countRemaining() == 0 && !q.isCounted && len(q.shares) > 1)
 }
 
-// reclaimUnusedQuota takes back unused quota. A process that did not answer keeps only
-// what it is known to have used.
-func (q *quota) reclaimUnusedQuota(usages []*fedfencev1.QuotaUsage) {
+// isOversubscribed reports whether more mandates cover the study's open round than fit in its cohort.
+func (c *Coordinator) isOversubscribed(study *fedfencev1.Study) bool {
+	round := study.GetLastRound()
+	return c.config.View.CoversMoreThan(study.GetId(), consent.ConvertRoundFromProto(round), round.GetOpenTimeMs(), study.GetConfig().GetCohortSize())
+}
+
+// inheritLimits adopts the limits that earlier coordinators granted. Tickets outlive processes, so if nobody
+// remembers the limits and some aggregator cannot vouch for its past, the whole cohort may have been selected.
+func (q *quota) inheritLimits(usages []*fedfencev1.QuotaUsage, isComplete bool) {
 	q.inherited = false
-	for process, s := range q.shares {
-		q.shares[process] = share{limit: s.limit - s.unconfirmed}
-	}
 	for _, usage := range usages {
-		q.recordUsage(usage)
+		for _, known := range usage.GetKnownLimits() {
+			isComplete = true
+			if s := q.shares[known.GetProcessId()]; known.GetSelectedLimit() > s.limit {
+				q.shares[known.GetProcessId()] = share{known.GetSelectedLimit(), s.unconfirmed + known.GetSelectedLimit() - s.limit}
+			}
+		}
 	}
+	if !isComplete {
+		q.shares[lostProcess] = share{q.cohortSize, q.cohortSize}
+	}
+}
+
+// reclaimUnusedQuota takes back the unused quota of the processes that answered. If the round
+// is not oversubscribed, no selection can exceed the cohort, and the others lose their quota too.
+func (q *quota) reclaimUnusedQuota(usages []*fedfencev1.QuotaUsage, isOversubscribed bool) {
+	previous := q.shares
+	if !isOversubscribed {
+		q.shares = make(map[uint64]share)
+	}
+	selected, selectedCount := roaring.New(), uint64(0)
+	for _, usage := range usages {
+		// A block that was granted during the call is not in usage, but its first unit is used.
+		s := previous[usage.GetProcessId()]
+		q.shares[usage.GetProcessId()] = share{limit: max(usage.GetSelectedCount(), s.limit-s.unconfirmed)}
+		if mandates, err := consent.ParseBitmap(usage.GetSelected()); err == nil {
+			selectedCount += mandates.GetCardinality()
+			selected.Or(mandates)
+		}
+	}
+	q.isCounted, q.duplicateCount = true, uint32(selectedCount-selected.GetCardinality())
 }
 
 // grantBlock hands out a block that shrinks, down to one, as the quota runs out.
 func (q *quota) grantBlock(process uint64, aggregatorCount int) *fedfencev1.RequestQuotaResponse {
-	s := q.shares[process]
-	remaining, _ := q.countRemaining()
-	if remaining == 0 {
-		return &fedfencev1.RequestQuotaResponse{SelectedLimit: s.limit, CohortFull: true}
+	// maxBlockDivisor bounds the part of a cohort that is lost if all processes crash with their blocks unused.
+	const maxBlockDivisor = 8
+	remaining, count := q.countRemaining(), uint32(max(1, aggregatorCount))
+	if remaining > 0 {
+		block := max(1, min(remaining/(2*count-1), q.cohortSize/(maxBlockDivisor*count)))
+		// The device that caused the request uses the first unit of the block.
+		q.shares[process], q.isCounted = share{limit: q.shares[process].limit + block, unconfirmed: block - 1}, false
 	}
-	block := max(1, remaining/uint32(max(1, 2*aggregatorCount-1)))
-	// The device that caused the request uses the first unit of the block.
-	q.shares[process] = share{limit: s.limit + block, unconfirmed: block - 1}
-	return &fedfencev1.RequestQuotaResponse{SelectedLimit: s.limit + block}
+	return q.newResponse(process, remaining == 0)
+}
+
+func (q *quota) newResponse(process uint64, isFull bool) *fedfencev1.RequestQuotaResponse {
+	response := &fedfencev1.RequestQuotaResponse{SelectedLimit: q.shares[process].limit, CohortFull: isFull}
+	for _, process := range slices.Sorted(maps.Keys(q.shares)) {
+		response.Limits = append(response.Limits, &fedfencev1.QuotaLimit{ProcessId: process, SelectedLimit: q.shares[process].limit})
+	}
+	return response
 }

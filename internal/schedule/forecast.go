@@ -13,8 +13,6 @@ const (
 	shortRoundFactor = 1.1
 	// headFraction is the part of a window for devices that waited. A cohort fills after it.
 	headFraction = 0.7
-	// uncontendedGapMs is the mean time between the appointments of a study that selects all its patients.
-	uncontendedGapMs = 5
 
 	// initialAttendance is assumed before a study's first round. That round fills if half of the devices are online.
 	initialAttendance = 0.55
@@ -74,7 +72,7 @@ func getBookingLimit(arrivalCount, attendance float64) int {
 // chooseTime returns the time of a new appointment. hasWaited is set for a device that was due and not selected.
 func (s *Schedule) chooseTime(hasWaited bool, draw Draw, nowMs int64) int64 {
 	if s.fitsAllPatients() {
-		return s.plan.getWindowTime(1, draw.Time*s.plan.getUncontendedFraction(s.counts.covered))
+		return s.plan.getUncontendedTime(s.counts.covered, draw.Time)
 	}
 	nextLimit, reservedCount := s.forecastDemand(nowMs)
 	switch {
@@ -85,11 +83,6 @@ func (s *Schedule) chooseTime(hasWaited bool, draw Draw, nowMs int64) int64 {
 	default:
 		return s.plan.getWindowTime(s.findVacancy(max(int(topUpFraction*float64(nextLimit)), s.getTurnCount()), reservedCount), draw.Time)
 	}
-}
-
-// getUncontendedFraction returns the part of a window that a study uses if it selects all its patients.
-func (t Timing) getUncontendedFraction(patientCount int) float64 {
-	return min(float64(patientCount)*uncontendedGapMs/(windowLength*float64(t.DurationMs)), 1)
 }
 
 // forecastDemand returns the number of appointments that the next round should have, and the number

@@ -89,5 +89,6 @@ func (s *Schedule) mergeBooking(patient uint32, booking Booking) bool {
 		return false
 	}
 	s.replaceEntry(e, entry{Booking: booking, isCovered: e.isCovered})
+	s.changeCount++
 	return true
 }

@@ -54,6 +54,7 @@ type Schedule struct {
 	// fullThroughSlot caches that the slots from 2 to it have no vacancy.
 	fullThroughSlot int
 	changes         changeLog
+	changeCount     uint64
 }
 
 // New returns an empty schedule. It iterates over coverage about once per round, with its lock held.
@@ -142,15 +143,15 @@ func (s *Schedule) ReloadCoverage(nowMs int64) {
 type Status struct {
 	// CoveredCount is the number of patients who could be selected.
 	CoveredCount int
-	// Attendance is the fraction of appointments that were kept in recent rounds.
-	Attendance float64
+	// ChangeCount is the number of bookings that were made or merged.
+	ChangeCount uint64
 }
 
 // GetStatus returns the current status.
 func (s *Schedule) GetStatus() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Status{s.counts.covered, s.history.attendance}
+	return Status{s.counts.covered, s.changeCount}
 }
 
 // Verdict is the result of CheckAppointment.
@@ -230,5 +231,6 @@ func (s *Schedule) BookNext(visit Visit, nowMs int64) Booking {
 	}
 	s.replaceEntry(e, entry{Booking: next, isCovered: e.isCovered})
 	s.changes.addPatient(visit.Patient)
+	s.changeCount++
 	return next
 }

@@ -60,6 +60,14 @@ func (t Timing) getWindowTime(slot int, fraction float64) int64 {
 	return t.NextOpenMs + int64(slot-1)*t.PeriodMs + t.scaleDuration(windowStart+windowLength*fraction)
 }
 
+// getUncontendedTime is getWindowTime in slot 1 for a study that selects all its patientCount
+// patients. Their order decides nothing, so a small study needs no more than a moment.
+func (t Timing) getUncontendedTime(patientCount int, fraction float64) int64 {
+	const minStartMs, gapMs = 100, 5
+	lengthMs := min(int64(patientCount)*gapMs, t.scaleDuration(windowLength))
+	return t.NextOpenMs + min(t.scaleDuration(windowStart), minStartMs+lengthMs/20) + int64(fraction*float64(lengthMs))
+}
+
 // maxDelayMs keeps a delay within its 32 bits. A device that comes early only gets its appointment again.
 const maxDelayMs = 7 * 24 * 60 * 60 * 1000
 

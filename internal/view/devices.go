@@ -9,21 +9,23 @@ import (
 
 const fingerprintSize = len(protocol.ID{})
 
-// deviceIndex maps a mandate index to the fingerprints of its device keys.
+// deviceIndex maps a mandate index to the fingerprints of its device keys, and to its Patient.Index.
 // Most mandates name one device, which is stored without pointers.
 type deviceIndex struct {
-	first  []protocol.ID
-	others map[uint32][]protocol.ID
+	first    []protocol.ID
+	patients []uint32
+	others   map[uint32][]protocol.ID
 }
 
-func (x *deviceIndex) setDevices(mandate uint32, fingerprints []byte) error {
+func (x *deviceIndex) setDevices(mandate, patient uint32, fingerprints []byte) error {
 	if len(fingerprints) == 0 || len(fingerprints)%fingerprintSize != 0 {
 		return fmt.Errorf("device_fingerprints has %d bytes, expected a positive multiple of %d", len(fingerprints), fingerprintSize)
 	}
 	if missing := int(mandate) + 1 - len(x.first); missing > 0 {
 		x.first = append(x.first, make([]protocol.ID, missing)...)
+		x.patients = append(x.patients, make([]uint32, missing)...)
 	}
-	x.first[mandate] = protocol.ID(fingerprints)
+	x.first[mandate], x.patients[mandate] = protocol.ID(fingerprints), patient
 	delete(x.others, mandate)
 	for fingerprint := range slices.Chunk(fingerprints[fingerprintSize:], fingerprintSize) {
 		if x.others == nil {
@@ -35,6 +37,11 @@ func (x *deviceIndex) setDevices(mandate uint32, fingerprints []byte) error {
 }
 
 func (x *deviceIndex) removeMandate(mandate uint32) { delete(x.others, mandate) }
+
+// containsMandate is false for a mandate that ended before the view's snapshot.
+func (x *deviceIndex) containsMandate(mandate uint32) bool {
+	return int(mandate) < len(x.first) && x.first[mandate] != protocol.ID{}
+}
 
 func (x *deviceIndex) containsDevice(mandate uint32, device protocol.ID) bool {
 	return int(mandate) < len(x.first) && (x.first[mandate] == device || slices.Contains(x.others[mandate], device))

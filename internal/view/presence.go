@@ -22,6 +22,8 @@ type Peer struct {
 	PeerAddress string
 	// DeclinesCoordination is set while the aggregator drains or has resigned.
 	DeclinesCoordination bool
+	// CPULimit and LinkLimit are nil unless the resource has been saturated.
+	CPULimit, LinkLimit *fedfencev1.ResourceLimit
 	// silence is for how long a ledger leader has listened without hearing from it.
 	silence time.Duration
 }
@@ -48,7 +50,8 @@ func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
 		next.Aggregators = append(next.Aggregators, Peer{
 			Name: reported.GetName(), PeerAddress: reported.GetPeerAddress(),
 			DeclinesCoordination: reported.GetDeclinesCoordination(),
-			silence:              time.Duration(reported.GetAgeMs()) * time.Millisecond,
+			CPULimit:             reported.GetCpuLimit(), LinkLimit: reported.GetLinkLimit(),
+			silence: time.Duration(reported.GetAgeMs()) * time.Millisecond,
 		})
 	}
 	for _, known := range p.Aggregators {

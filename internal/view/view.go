@@ -44,9 +44,11 @@ type state struct {
 }
 
 type study struct {
-	info     *fedfencev1.Study
-	mandates consent.Index
-	devices  deviceIndex
+	info *fedfencev1.Study
+	// nextRound is a round that would open now.
+	nextRound consent.Round
+	mandates  consent.Index
+	devices   deviceIndex
 }
 
 func newState() *state { return &state{studies: make(map[uint32]*study)} }
@@ -104,7 +106,7 @@ func (v *View) ApplyMessage(message *fedfencev1.FollowResponse) error {
 
 func (s *state) applyMessage(message *fedfencev1.FollowResponse) error {
 	for _, info := range message.GetStudies() {
-		s.getOrAddStudy(info.GetId()).info = info
+		s.getOrAddStudy(info.GetId()).setInfo(info)
 	}
 	if len(message.GetStudies()) > 0 {
 		s.indexCloseTimes()
@@ -118,7 +120,7 @@ func (s *state) applyMessage(message *fedfencev1.FollowResponse) error {
 			return fmt.Errorf("mandate has scope_index %d, but the message has %d scopes", mandate.GetScopeIndex(), len(scopes))
 		}
 		study := s.getOrAddStudy(mandate.GetStudyId())
-		if err := study.devices.setDevices(mandate.GetIndex(), mandate.GetDeviceFingerprints()); err != nil {
+		if err := study.devices.setDevices(mandate.GetIndex(), mandate.GetIndex()-mandate.GetFirstIndexOffset(), mandate.GetDeviceFingerprints()); err != nil {
 			return err
 		}
 		study.mandates.GrantMandate(mandate.GetIndex(), consent.Mandate{
@@ -193,6 +195,5 @@ func (v *View) FindUncovered(studyID uint32, mandates *roaring.Bitmap, round con
 
 // OpensRounds reports whether the study will open another round without a change by its researcher.
 func OpensRounds(study *fedfencev1.Study) bool {
-	limit := study.GetConfig().GetVersionLimit()
-	return study.GetState() == fedfencev1.StudyState_STUDY_STATE_ACTIVE && (limit == 0 || study.GetHeadVersion() < limit)
+	return consent.CheckOpensRounds(study, 0) == nil
 }

@@ -1075,10 +1075,11 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\bselected\x18\x01 \x01(\fR\bselected\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12\x1a\n" +
 	"\bexcluded\x18\x03 \x01(\fR\bexcluded\x125\n" +
-	"\arefused\x18\x04 \x03(\v2\x1b.fedfence.v1.RefusedUploadsR\arefused2\xd2\x02\n" +
+	"\arefused\x18\x04 \x03(\v2\x1b.fedfence.v1.RefusedUploadsR\arefused2\xa7\x03\n" +
 	"\x11AggregatorService\x12S\n" +
 	"\fRequestQuota\x12 .fedfence.v1.RequestQuotaRequest\x1a!.fedfence.v1.RequestQuotaResponse\x12P\n" +
-	"\vReturnQuota\x12\x1f.fedfence.v1.ReturnQuotaRequest\x1a .fedfence.v1.ReturnQuotaResponse\x12D\n" +
+	"\vReturnQuota\x12\x1f.fedfence.v1.ReturnQuotaRequest\x1a .fedfence.v1.ReturnQuotaResponse\x12S\n" +
+	"\fSyncBookings\x12 .fedfence.v1.SyncBookingsRequest\x1a!.fedfence.v1.SyncBookingsResponse\x12D\n" +
 	"\aCollect\x12\x1b.fedfence.v1.CollectRequest\x1a\x1c.fedfence.v1.CollectResponse\x12P\n" +
 	"\vGetProgress\x12\x1f.fedfence.v1.GetProgressRequest\x1a .fedfence.v1.GetProgressResponseB\xbb\x01\n" +
 	"\x0fcom.fedfence.v1B\x16AggregatorServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
@@ -1127,14 +1128,16 @@ var file_fedfence_v1_aggregator_service_proto_depIdxs = []int32{
 	13, // 9: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
 	2,  // 10: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
 	9,  // 11: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
-	11, // 12: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
-	14, // 13: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
-	3,  // 14: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
-	10, // 15: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
-	12, // 16: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
-	15, // 17: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
+	7,  // 12: fedfence.v1.AggregatorService.SyncBookings:input_type -> fedfence.v1.SyncBookingsRequest
+	11, // 13: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
+	14, // 14: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
+	3,  // 15: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
+	10, // 16: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
+	8,  // 17: fedfence.v1.AggregatorService.SyncBookings:output_type -> fedfence.v1.SyncBookingsResponse
+	12, // 18: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
+	15, // 19: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name

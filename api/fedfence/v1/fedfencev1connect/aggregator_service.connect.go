@@ -39,6 +39,9 @@ const (
 	// AggregatorServiceReturnQuotaProcedure is the fully-qualified name of the AggregatorService's
 	// ReturnQuota RPC.
 	AggregatorServiceReturnQuotaProcedure = "/fedfence.v1.AggregatorService/ReturnQuota"
+	// AggregatorServiceSyncBookingsProcedure is the fully-qualified name of the AggregatorService's
+	// SyncBookings RPC.
+	AggregatorServiceSyncBookingsProcedure = "/fedfence.v1.AggregatorService/SyncBookings"
 	// AggregatorServiceCollectProcedure is the fully-qualified name of the AggregatorService's Collect
 	// RPC.
 	AggregatorServiceCollectProcedure = "/fedfence.v1.AggregatorService/Collect"
@@ -53,6 +56,8 @@ type AggregatorServiceClient interface {
 	RequestQuota(context.Context, *v1.RequestQuotaRequest) (*v1.RequestQuotaResponse, error)
 	// ReturnQuota makes an aggregator give up its unused quota.
 	ReturnQuota(context.Context, *v1.ReturnQuotaRequest) (*v1.ReturnQuotaResponse, error)
+	// SyncBookings exchanges new appointments with the coordinator of some studies, which relays them.
+	SyncBookings(context.Context, *v1.SyncBookingsRequest) (*v1.SyncBookingsResponse, error)
 	// Collect closes the round on an aggregator and returns its share. It is idempotent.
 	Collect(context.Context, *v1.CollectRequest) (*v1.CollectResponse, error)
 	// GetProgress returns an aggregator's share of the counts, and leaves the
@@ -83,6 +88,12 @@ func NewAggregatorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(aggregatorServiceMethods.ByName("ReturnQuota")),
 			connect.WithClientOptions(opts...),
 		),
+		syncBookings: connect.NewClient[v1.SyncBookingsRequest, v1.SyncBookingsResponse](
+			httpClient,
+			baseURL+AggregatorServiceSyncBookingsProcedure,
+			connect.WithSchema(aggregatorServiceMethods.ByName("SyncBookings")),
+			connect.WithClientOptions(opts...),
+		),
 		collect: connect.NewClient[v1.CollectRequest, v1.CollectResponse](
 			httpClient,
 			baseURL+AggregatorServiceCollectProcedure,
@@ -102,6 +113,7 @@ func NewAggregatorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 type aggregatorServiceClient struct {
 	requestQuota *connect.Client[v1.RequestQuotaRequest, v1.RequestQuotaResponse]
 	returnQuota  *connect.Client[v1.ReturnQuotaRequest, v1.ReturnQuotaResponse]
+	syncBookings *connect.Client[v1.SyncBookingsRequest, v1.SyncBookingsResponse]
 	collect      *connect.Client[v1.CollectRequest, v1.CollectResponse]
 	getProgress  *connect.Client[v1.GetProgressRequest, v1.GetProgressResponse]
 }
@@ -118,6 +130,15 @@ func (c *aggregatorServiceClient) RequestQuota(ctx context.Context, req *v1.Requ
 // ReturnQuota calls fedfence.v1.AggregatorService.ReturnQuota.
 func (c *aggregatorServiceClient) ReturnQuota(ctx context.Context, req *v1.ReturnQuotaRequest) (*v1.ReturnQuotaResponse, error) {
 	response, err := c.returnQuota.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SyncBookings calls fedfence.v1.AggregatorService.SyncBookings.
+func (c *aggregatorServiceClient) SyncBookings(ctx context.Context, req *v1.SyncBookingsRequest) (*v1.SyncBookingsResponse, error) {
+	response, err := c.syncBookings.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -148,6 +169,8 @@ type AggregatorServiceHandler interface {
 	RequestQuota(context.Context, *v1.RequestQuotaRequest) (*v1.RequestQuotaResponse, error)
 	// ReturnQuota makes an aggregator give up its unused quota.
 	ReturnQuota(context.Context, *v1.ReturnQuotaRequest) (*v1.ReturnQuotaResponse, error)
+	// SyncBookings exchanges new appointments with the coordinator of some studies, which relays them.
+	SyncBookings(context.Context, *v1.SyncBookingsRequest) (*v1.SyncBookingsResponse, error)
 	// Collect closes the round on an aggregator and returns its share. It is idempotent.
 	Collect(context.Context, *v1.CollectRequest) (*v1.CollectResponse, error)
 	// GetProgress returns an aggregator's share of the counts, and leaves the
@@ -174,6 +197,12 @@ func NewAggregatorServiceHandler(svc AggregatorServiceHandler, opts ...connect.H
 		connect.WithSchema(aggregatorServiceMethods.ByName("ReturnQuota")),
 		connect.WithHandlerOptions(opts...),
 	)
+	aggregatorServiceSyncBookingsHandler := connect.NewUnaryHandlerSimple(
+		AggregatorServiceSyncBookingsProcedure,
+		svc.SyncBookings,
+		connect.WithSchema(aggregatorServiceMethods.ByName("SyncBookings")),
+		connect.WithHandlerOptions(opts...),
+	)
 	aggregatorServiceCollectHandler := connect.NewUnaryHandlerSimple(
 		AggregatorServiceCollectProcedure,
 		svc.Collect,
@@ -192,6 +221,8 @@ func NewAggregatorServiceHandler(svc AggregatorServiceHandler, opts ...connect.H
 			aggregatorServiceRequestQuotaHandler.ServeHTTP(w, r)
 		case AggregatorServiceReturnQuotaProcedure:
 			aggregatorServiceReturnQuotaHandler.ServeHTTP(w, r)
+		case AggregatorServiceSyncBookingsProcedure:
+			aggregatorServiceSyncBookingsHandler.ServeHTTP(w, r)
 		case AggregatorServiceCollectProcedure:
 			aggregatorServiceCollectHandler.ServeHTTP(w, r)
 		case AggregatorServiceGetProgressProcedure:
@@ -211,6 +242,10 @@ func (UnimplementedAggregatorServiceHandler) RequestQuota(context.Context, *v1.R
 
 func (UnimplementedAggregatorServiceHandler) ReturnQuota(context.Context, *v1.ReturnQuotaRequest) (*v1.ReturnQuotaResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.AggregatorService.ReturnQuota is not implemented"))
+}
+
+func (UnimplementedAggregatorServiceHandler) SyncBookings(context.Context, *v1.SyncBookingsRequest) (*v1.SyncBookingsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.AggregatorService.SyncBookings is not implemented"))
 }
 
 func (UnimplementedAggregatorServiceHandler) Collect(context.Context, *v1.CollectRequest) (*v1.CollectResponse, error) {

@@ -1,0 +1,57 @@
+package aggregatornode
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregator"
+	"github.com/vuong-health-commons/fedfence/internal/poller"
+	"github.com/vuong-health-commons/fedfence/internal/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
+)
+
+const (
+	syncPollInterval = 25 * time.Millisecond
+	syncTimeout      = 5 * time.Second
+)
+
+// runBookingSync replicates appointments until ctx ends. No check-in waits for it.
+func (s *server) runBookingSync(ctx context.Context, tasks *errgroup.Group) {
+	bookingSync := s.aggregator.NewBookingSync(s.config.Name)
+	for timeutil.Sleep(ctx, syncPollInterval) == nil {
+		for _, call := range bookingSync.StartCalls() {
+			tasks.Go(func() error {
+				if err := bookingSync.FinishCall(call, s.sendSyncCall(ctx, call)); err != nil {
+					s.config.Logger.Warn("invalid bookings", "aggregator", call.Coordinator, "error", err)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+// sendSyncCall returns nil if the call fails.
+func (s *server) sendSyncCall(ctx context.Context, call aggregator.SyncCall) *fedfencev1.SyncBookingsResponse {
+	peer, ok := s.view.GetPresence().FindAggregator(call.Coordinator)
+	if !ok || !peer.IsReady() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	response, err := s.peers.getClient(peer).SyncBookings(ctx, call.Request)
+	if err != nil {
+		s.config.Logger.Debug("bookings not synchronized", "aggregator", peer.Name, "error", err)
+	}
+	return response
+}
+
+func (s *server) reportLoad(load poller.Load) {
+	s.aggregator.GetMeter().AddSample(schedule.Sample{
+		Interval: load.Interval, InputDelay: load.InputDelay, AcceptedCount: load.AcceptedCount, AcceptQueueLength: load.AcceptQueueLength,
+		RoundTripCount: load.SampleCount, MedianRoundTrip: load.RoundTrip,
+		SegmentCount: load.SegmentCount, RetransmissionCount: load.RetransmissionCount,
+	})
+}

@@ -1,0 +1,130 @@
+package schedule
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A link is congested if the fastest of minRoundTripCount connections is maxQueueingDelay slower than the
+	// usual median. The devices' own links differ widely, but only a queue that they share delays all of them.
+	minRoundTripCount = 20
+	maxQueueingDelay  = 10 * time.Millisecond
+	// A link is also congested if more than maxLossFraction of at least minSegmentCount segments are resent.
+	minSegmentCount = 100
+	maxLossFraction = 0.08
+	// The usual median follows a lower sample quickly, and a higher one slowly.
+	baseFallGain, baseRiseGain = 0.5, 0.005
+
+	// engageTime of uninterrupted congestion starts the limit, so that a burst reduces no cohort.
+	engageTime = 750 * time.Millisecond
+	// The limit is multiplied by these factors per second: during congestion, for cautiousTime after it, and later.
+	decreaseFactor, cautiousIncreaseFactor, increaseFactor = 0.55, 1.08, 1.5
+	cautiousTime                                           = 2 * time.Second
+	minBytesPerSecond                                      = 100_000
+	// burstTime of unused limit may be spent at once.
+	burstTime = 100 * time.Millisecond
+	// maxConnectionFraction of the limit may go to handshakes, so that refusals cannot displace all transfers.
+	maxConnectionFraction = 0.6
+)
+
+// congestionDetector decides from connections' round trips and losses whether their shared link has a queue.
+type congestionDetector struct {
+	isCongested bool
+	baseMedian  time.Duration
+	// pending accumulates samples until they suffice for a decision.
+	pending Sample
+}
+
+func (d *congestionDetector) addSample(sample Sample) {
+	if sample.RoundTripCount == 0 {
+		d.isCongested = false
+		return
+	}
+	p := &d.pending
+	if p.RoundTripCount == 0 || sample.MinRoundTrip < p.MinRoundTrip {
+		p.MinRoundTrip = sample.MinRoundTrip
+	}
+	p.RoundTripCount += sample.RoundTripCount
+	p.MedianRoundTrip += (sample.MedianRoundTrip - p.MedianRoundTrip) * time.Duration(sample.RoundTripCount) / time.Duration(p.RoundTripCount)
+	p.SegmentCount += sample.SegmentCount
+	p.RetransmissionCount += sample.RetransmissionCount
+	d.isCongested = p.SegmentCount >= minSegmentCount && float64(p.RetransmissionCount) > maxLossFraction*float64(p.SegmentCount)
+	if p.RoundTripCount < minRoundTripCount {
+		if p.SegmentCount >= minSegmentCount {
+			p.SegmentCount, p.RetransmissionCount = 0, 0
+		}
+		return
+	}
+	gain := baseRiseGain
+	if d.baseMedian == 0 {
+		gain = 1
+	} else if p.MedianRoundTrip < d.baseMedian {
+		gain = baseFallGain
+	}
+	d.baseMedian += time.Duration(gain * float64(p.MedianRoundTrip-d.baseMedian))
+	d.isCongested = d.isCongested || p.MinRoundTrip > d.baseMedian+maxQueueingDelay
+	*p = Sample{}
+}
+
+// linkControl limits an aggregator's traffic with a token bucket, whose rate follows congestion.
+type linkControl struct {
+	congestionDetector
+	limit Limit
+	// rate is in bytes per second, or 0 for no limit.
+	rate, tokens float64
+	refillTimeMs int64
+	// usedRate is the smoothed traffic, and congestedTime the length of the current congestion.
+	usedRate      float64
+	congestedTime time.Duration
+}
+
+func (l *linkControl) addSample(sample Sample, bytesPerSecond float64) {
+	l.congestionDetector.addSample(sample)
+	l.usedRate += (bytesPerSecond - l.usedRate) / 2
+	seconds := sample.Interval.Seconds()
+	if l.congestedTime += sample.Interval; !l.isCongested {
+		l.congestedTime = 0
+	}
+	if l.rate == 0 && l.congestedTime >= engageTime {
+		l.rate, l.tokens = max(l.usedRate, minBytesPerSecond), 0
+	}
+	if l.rate > 0 && l.isCongested {
+		l.limit.recordSaturation(l.rate, sample.Interval)
+		l.rate = max(l.rate*math.Pow(decreaseFactor, seconds), minBytesPerSecond)
+		return
+	}
+	switch l.limit.Unsaturated += sample.Interval; {
+	case l.limit.Unsaturated > episodeGap:
+		l.rate = 0
+	case l.usedRate < l.rate*3/4:
+		// A limit that is not reached shows nothing about a higher one.
+	case l.limit.Unsaturated < cautiousTime:
+		l.rate *= math.Pow(cautiousIncreaseFactor, seconds)
+	default:
+		l.rate *= math.Pow(increaseFactor, seconds)
+	}
+	if l.limit.Rate > 0 {
+		l.limit.Rate = max(l.limit.Rate, min(l.usedRate, l.rate))
+	}
+}
+
+// chargeConnection adds no debt beyond one burst, or a flood of refusals would stop all later transfers.
+func (l *linkControl) chargeConnection() {
+	if l.tokens > -l.rate*burstTime.Seconds() {
+		l.tokens -= connectionBytes
+	}
+}
+
+// hasTokens is true for any positive balance, so that a model of any size passes at the limit's average rate.
+func (l *linkControl) hasTokens(nowMs int64) bool {
+	if nowMs > l.refillTimeMs {
+		l.tokens = min(l.tokens+l.rate*float64(nowMs-l.refillTimeMs)/1000, l.rate*burstTime.Seconds())
+		l.refillTimeMs = nowMs
+	}
+	return l.rate == 0 || l.tokens > 0
+}
+
+func (l *linkControl) getConnectionRate() int {
+	return int(maxConnectionFraction * l.rate / connectionBytes)
+}

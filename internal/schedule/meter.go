@@ -1,0 +1,130 @@
+package schedule
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// Costs of serving devices. The CPU's unit is one selection of a small model, with its upload.
+const (
+	refusalCPUCost  = 0.55
+	bytesPerCPUCost = 400_000
+	// connectionBytes is the traffic of a TLS connection with one short request.
+	connectionBytes = 3000
+)
+
+const (
+	// saturatedInputDelay is the wait for a core from which the CPU counts as saturated.
+	saturatedInputDelay = 200 * time.Millisecond
+	// The CPU's capacity is the highest throughput among the last cpuRateCount periods of cpuRatePeriod.
+	// A stall lowers the throughput, but does not show the capacity.
+	cpuRatePeriod = time.Second
+	cpuRateCount  = 8
+	// episodeGap without saturation ends an episode.
+	episodeGap = 30 * time.Second
+)
+
+// Sample is one interval of an aggregator's device traffic.
+type Sample struct {
+	Interval time.Duration
+	// InputDelay is the longest period in which input waited for a core.
+	InputDelay                       time.Duration
+	AcceptedCount, AcceptQueueLength int
+	// RoundTripCount connections gave the remaining fields.
+	RoundTripCount                    int
+	MinRoundTrip, MedianRoundTrip     time.Duration
+	SegmentCount, RetransmissionCount int
+}
+
+// Limit is the throughput of a resource when it was last saturated. The zero Limit was never saturated.
+type Limit struct {
+	// Rate is in the resource's units per second.
+	Rate float64
+	// Saturated is the saturated time of the latest episode, and Unsaturated the time since.
+	Saturated, Unsaturated time.Duration
+}
+
+// IsRecent reports whether the latest episode of saturation continues.
+func (l *Limit) IsRecent() bool { return l.Rate > 0 && l.Unsaturated <= episodeGap }
+
+func (l *Limit) recordSaturation(rate float64, interval time.Duration) {
+	if !l.IsRecent() {
+		l.Saturated = 0
+	}
+	*l = Limit{Rate: rate, Saturated: l.Saturated + interval}
+}
+
+// Meter measures the capacity of one aggregator's CPU and link. It is safe for concurrent use.
+//
+// A saturated CPU sheds load by itself, because connections wait in the kernel.
+// A saturated link delays revocations too, so the Meter also limits transfers.
+type Meter struct {
+	mu sync.Mutex
+	// The counts are those since the last sample.
+	checkInCount, selectedCount, transferBytes int
+
+	cpu        Limit
+	cpuCost    float64
+	cpuElapsed time.Duration
+	cpuRates   [cpuRateCount]float64
+
+	link linkControl
+}
+
+// RecordCheckIn counts a check-in, whatever its outcome.
+func (m *Meter) RecordCheckIn() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.checkInCount++
+	m.link.chargeConnection()
+}
+
+// HasLinkCapacity reports whether the link can carry another selection at nowMs.
+func (m *Meter) HasLinkCapacity(nowMs int64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.link.hasTokens(nowMs)
+}
+
+// RecordSelection counts a selection whose download and upload have transferBytes together.
+func (m *Meter) RecordSelection(transferBytes int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.selectedCount++
+	m.transferBytes += transferBytes
+	m.link.tokens -= float64(transferBytes)
+}
+
+// AddSample returns the number of connections per second that the aggregator may accept, or 0 for any number.
+func (m *Meter) AddSample(sample Sample) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// A refusal on an open connection costs next to nothing.
+	refusedConnectionCount := max(min(m.checkInCount, sample.AcceptedCount)-m.selectedCount, 0)
+	m.cpuCost += getCPUCost(m.selectedCount, m.transferBytes) + refusalCPUCost*float64(refusedConnectionCount)
+	if m.cpuElapsed += sample.Interval; m.cpuElapsed >= cpuRatePeriod {
+		copy(m.cpuRates[1:], m.cpuRates[:])
+		m.cpuRates[0], m.cpuCost, m.cpuElapsed = m.cpuCost/m.cpuElapsed.Seconds(), 0, 0
+	}
+	isQueueLong := m.link.rate == 0 && sample.AcceptQueueLength > sample.AcceptedCount
+	if rate := slices.Max(m.cpuRates[:]); rate > 0 && (sample.InputDelay >= saturatedInputDelay || isQueueLong) {
+		m.cpu.recordSaturation(rate, sample.Interval)
+	} else {
+		m.cpu.Unsaturated += sample.Interval
+	}
+	m.link.addSample(sample, float64(m.checkInCount*connectionBytes+m.transferBytes)/sample.Interval.Seconds())
+	m.checkInCount, m.selectedCount, m.transferBytes = 0, 0, 0
+	return m.link.getConnectionRate()
+}
+
+func getCPUCost(selectedCount, transferBytes int) float64 {
+	return float64(selectedCount) + float64(transferBytes)/bytesPerCPUCost
+}
+
+// GetLimits returns what the aggregator reports to the others.
+func (m *Meter) GetLimits() (cpu, link Limit) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.cpu, m.link.limit
+}
