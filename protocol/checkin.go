@@ -107,11 +107,13 @@ type Task struct {
 	ParameterCount  uint32
 	ClipNorm        float64
 	MaxWeight       uint32
-	// TermsHash and Charge exist only in version 2.
+	// TermsHash, Charge and MaxScaleExponent exist only in version 2.
 	TermsHash Hash
 	// Charge is the privacy cost of a contribution, which determines the noise. It is 0 in a study without privacy.
 	Charge uint64
-	// Model is a safetensors file.
+	// MaxScaleExponent bounds the ScaleExponent of an Upload.
+	MaxScaleExponent uint8
+	// Model is a safetensors file. In version 2 it lacks the optimizer's state, and so may not match ParentModelHash.
 	Model []byte
 }
 
@@ -127,12 +129,9 @@ func (a *Assignment) AppendPrefixV2(out []byte) []byte {
 	return append(bigEndian.AppendUint32(out, uint32(len(a.Terms))), a.Terms...)
 }
 
-// TaskV2PrefixSize is the number of bytes that AppendV2 puts before the output of Append.
-const TaskV2PrefixSize = len(Hash{}) + 8
-
 // AppendV2 is Append for version 2.
 func (t *Task) AppendV2(out []byte) []byte {
-	return t.Append(bigEndian.AppendUint64(append(out, t.TermsHash[:]...), t.Charge))
+	return t.Append(append(bigEndian.AppendUint64(append(out, t.TermsHash[:]...), t.Charge), t.MaxScaleExponent))
 }
 
 // Append appends the rest of the response body.
@@ -153,13 +152,13 @@ func (t *Task) Append(out []byte) []byte {
 // hash. Model aliases body.
 func ParseAssignment(body []byte) (*Assignment, error) { return parseAssignment(body, false) }
 
-// ParseAssignmentV2 is ParseAssignment for version 2. Terms aliases body too.
+// ParseAssignmentV2 parses a response body of version 2. Model and Terms alias body.
 func ParseAssignmentV2(body []byte) (*Assignment, error) { return parseAssignment(body, true) }
 
 func (a *Assignment) readV2Fields(in *cryptobyte.String) bool {
 	var termsSize uint32
 	return readAppointment(in, &a.Appointment) && in.ReadUint32(&termsSize) && in.ReadBytes(&a.Terms, int(termsSize)) &&
-		in.CopyBytes(a.TermsHash[:]) && in.ReadUint64(&a.Charge)
+		in.CopyBytes(a.TermsHash[:]) && in.ReadUint64(&a.Charge) && in.ReadUint8(&a.MaxScaleExponent)
 }
 
 func parseAssignment(body []byte, v2 bool) (*Assignment, error) {
@@ -173,7 +172,7 @@ func parseAssignment(body []byte, v2 bool) (*Assignment, error) {
 		return nil, fmt.Errorf("assignment of %d bytes is truncated", len(body))
 	}
 	a.ClipNorm, a.Model = math.Float64frombits(clipNormBits), in
-	if sha256.Sum256(a.Model) != a.ParentModelHash {
+	if !v2 && sha256.Sum256(a.Model) != a.ParentModelHash {
 		return nil, errors.New("model in the assignment does not match its hash")
 	}
 	return a, a.Scope.Validate()

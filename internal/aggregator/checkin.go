@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/hmac"
+	"sync"
 
 	"github.com/vuong-health-commons/fedfence/internal/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -62,7 +64,7 @@ func (a *Aggregator) handleCheckIn(ctx context.Context, body []byte, parse check
 	}
 	v.patient, v.draw = patient, a.scheduleKey.ComputeDraw(device, v.Round)
 	verdict, booking := v.schedule.CheckAppointment(patient.Index, a.parseProof(v, request.AppointmentProof), timeMs)
-	var task []byte
+	var task *encodedTask
 	if refusal == nil {
 		if task, refusal = a.admitDevice(ctx, r, &request, v, verdict, timeMs); refusal != nil && refusal.IsRetryable() {
 			return Selection{}, refusal
@@ -80,13 +82,13 @@ func (a *Aggregator) handleCheckIn(ctx context.Context, body []byte, parse check
 	}
 	assignment.Ticket = a.macs.computeTicket(device, request.Study, r.info.GetNumber(), request.Mandate)
 	if !request.V2 {
-		return Selection{Prefix: assignment.AppendPrefix(make([]byte, 0, 64)), Task: task[protocol.TaskV2PrefixSize:]}, nil
+		return Selection{Prefix: assignment.AppendPrefix(make([]byte, 0, 64)), Task: task.getV1()}, nil
 	}
 	assignment.Appointment = a.newAppointment(v, booking, assignment.TimeMs)
 	if terms := r.info.GetTerms(); !bytes.Equal(request.TermsHash[:], terms.GetHash()) {
 		assignment.Terms = terms.GetDocument()
 	}
-	return Selection{Prefix: assignment.AppendPrefixV2(make([]byte, 0, 128+len(assignment.Terms))), Task: task}, nil
+	return Selection{Prefix: assignment.AppendPrefixV2(make([]byte, 0, 128+len(assignment.Terms))), Task: task.v2}, nil
 }
 
 // checkEligibility returns the refusal that a device gets whatever its appointment. r may be nil.
@@ -94,7 +96,7 @@ func (a *Aggregator) checkEligibility(r *round, mandate uint32, device protocol.
 	switch {
 	case r == nil:
 		return newRefusal(protocol.CodeNoOpenRound, "the study has no open round")
-	case timeMs >= r.info.GetCloseTimeMs():
+	case timeMs >= r.info.GetCloseTimeMs() || r.isClosed():
 		return r.refuseRoundClosed(timeMs)
 	case !a.config.View.AuthorizesDevice(r.info.GetStudyId(), mandate, device, r.coverage, timeMs):
 		return r.refuseNotCovered(timeMs)
@@ -105,7 +107,7 @@ func (a *Aggregator) checkEligibility(r *round, mandate uint32, device protocol.
 // admitDevice adds an eligible device to the cohort, and returns the task.
 func (a *Aggregator) admitDevice(
 	ctx context.Context, r *round, request *protocol.CheckIn, v *visit, verdict schedule.Verdict, timeMs int64,
-) ([]byte, *protocol.Refusal) {
+) (*encodedTask, *protocol.Refusal) {
 	selectedCount, isFull := r.getQuotaStatus(request.Mandate)
 	switch {
 	case verdict == schedule.AlreadySelected:
@@ -138,10 +140,16 @@ func (a *Aggregator) verifyProof(request *protocol.CheckIn, token protocol.MAC) 
 	})
 }
 
-// loadTask returns the round's task in the encoding of version 2, and fetches the model on first use.
-func (a *Aggregator) loadTask(ctx context.Context, r *round) ([]byte, error) {
+// encodedTask is a round's protocol.Task in each version of the device API.
+type encodedTask struct {
+	v2    []byte
+	getV1 func() []byte
+}
+
+// loadTask returns the round's encoded task, and fetches the model on first use.
+func (a *Aggregator) loadTask(ctx context.Context, r *round) (*encodedTask, error) {
 	if task := r.task.Load(); task != nil {
-		return *task, nil
+		return task, nil
 	}
 	model, err := a.config.Environment.FetchParentModel(ctx, r.info)
 	if err != nil {
@@ -154,11 +162,13 @@ func (a *Aggregator) loadTask(ctx context.Context, r *round) ([]byte, error) {
 			Round: r.info.GetNumber(), CloseTimeMs: r.info.GetCloseTimeMs(),
 			TermsVersion: r.info.GetTerms().GetVersion(), Scope: r.coverage.Scope,
 			ParentVersion: r.info.GetParentVersion(), ParentModelHash: protocol.Hash(r.info.GetParentModelHash()),
-			ParameterCount: uint32(r.parameterCount), ClipNorm: r.config.GetClipNorm(), MaxWeight: r.config.GetMaxWeight(),
-			Charge: r.info.GetTerms().GetPrivacy().GetCharge(), Model: model,
+			ParameterCount: uint32(r.parameterCount), ClipNorm: r.config.GetClipNorm(), MaxWeight: r.format.MaxWeight,
+			Charge: r.format.Charge, MaxScaleExponent: r.format.MaxScaleExponent, Model: tensor.RemoveOptimizerState(model),
 		}
 		copy(task.TermsHash[:], r.info.GetTerms().GetHash())
-		r.task.Store(new(task.AppendV2(nil)))
+		encoded := &encodedTask{v2: task.AppendV2(nil), getV1: sync.OnceValue(func() []byte { return task.Append(nil) })}
+		task.Model = model // A device of version 1 checks the hash of the whole file.
+		r.task.Store(encoded)
 	}
-	return *r.task.Load(), nil
+	return r.task.Load(), nil
 }

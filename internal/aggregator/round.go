@@ -20,8 +20,8 @@ type round struct {
 	coverage       consent.Round
 	parameterCount int
 	format         tensor.UpdateFormat
-	// task is the encoded protocol.Task, or nil until the first selection needs it.
-	task atomic.Pointer[[]byte]
+	// task is nil until the first selection needs it.
+	task atomic.Pointer[encodedTask]
 
 	mu sync.Mutex
 	// closed is set by the first collection. The accepted set is final from then on.
@@ -123,6 +123,12 @@ func (r *round) subtractUpdate(sum tensor.Sum, mandate uint32) uint64 {
 	}
 	r.format.AddUpdate(sum, r.payload, retained.scaleExponent, -int64(retained.weight))
 	return uint64(retained.weight)
+}
+
+func (r *round) isClosed() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.closed
 }
 
 func (r *round) hasContributors() bool {

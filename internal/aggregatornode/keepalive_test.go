@@ -38,7 +38,7 @@ func TestKeepalivesOpenTheConnectionsThatAPublicationUses(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 3, 2)
 	replicaAddress, replicaCounts := startCountingServer(t, cluster.Ledgers[1])
 	peerAddress, peerCounts := startCountingServer(t, cluster.Aggregators[1])
-	s := newServer(cluster.Aggregators[0], nil)
+	s := newServer(cluster.Aggregators[0], nil, new(stateFiles))
 	s.view.ConfirmFreshness(&fedfencev1.HeartbeatResponse{
 		Members:     []*fedfencev1.Member{{Address: replicaAddress, Voter: true}},
 		Aggregators: []*fedfencev1.AggregatorPresence{{Name: cluster.Aggregators[1].Name, PeerAddress: peerAddress}},

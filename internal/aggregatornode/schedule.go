@@ -51,7 +51,7 @@ func (s *server) sendSyncCall(ctx context.Context, call aggregator.SyncCall) *fe
 func (s *server) reportLoad(load poller.Load) {
 	s.aggregator.GetMeter().AddSample(schedule.Sample{
 		Interval: load.Interval, InputDelay: load.InputDelay, AcceptedCount: load.AcceptedCount, AcceptQueueLength: load.AcceptQueueLength,
-		RoundTripCount: load.SampleCount, MedianRoundTrip: load.RoundTrip,
+		RoundTripCount: load.SampleCount, MinRoundTrip: load.MinRoundTrip, MedianRoundTrip: load.RoundTrip,
 		SegmentCount: load.SegmentCount, RetransmissionCount: load.RetransmissionCount,
 	})
 }

@@ -127,7 +127,7 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 			Handler: s.aggregator, TLS: deviceTLS, UploadBudgetBytes: uploadBudgetBytes, AdjustsCoreCount: true, Metrics: config.Metrics,
 			// Each call of a publication would otherwise wait for a core behind a batch of device requests.
 			HasUrgentWork: func() bool { return s.view.IsPublicationDue(time.Now()) },
-			ReportLoad:    s.reportLoad,
+			ReportLoad:    s.reportLoad, GetAcceptRate: s.aggregator.GetMeter().GetAcceptRate,
 		})
 	})
 	tasks.Go(func() error {

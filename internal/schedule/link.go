@@ -124,7 +124,3 @@ func (l *linkControl) hasTokens(nowMs int64) bool {
 	}
 	return l.rate == 0 || l.tokens > 0
 }
-
-func (l *linkControl) getConnectionRate() int {
-	return int(maxConnectionFraction * l.rate / connectionBytes)
-}

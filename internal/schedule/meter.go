@@ -96,8 +96,8 @@ func (m *Meter) RecordSelection(transferBytes int) {
 	m.link.tokens -= float64(transferBytes)
 }
 
-// AddSample returns the number of connections per second that the aggregator may accept, or 0 for any number.
-func (m *Meter) AddSample(sample Sample) int {
+// AddSample ends an interval.
+func (m *Meter) AddSample(sample Sample) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	// A refusal on an open connection costs next to nothing.
@@ -115,7 +115,13 @@ func (m *Meter) AddSample(sample Sample) int {
 	}
 	m.link.addSample(sample, float64(m.checkInCount*connectionBytes+m.transferBytes)/sample.Interval.Seconds())
 	m.checkInCount, m.selectedCount, m.transferBytes = 0, 0, 0
-	return m.link.getConnectionRate()
+}
+
+// GetAcceptRate returns the number of connections per second that the aggregator may accept, or 0 for any number.
+func (m *Meter) GetAcceptRate() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return int(maxConnectionFraction * m.link.rate / connectionBytes)
 }
 
 func getCPUCost(selectedCount, transferBytes int) float64 {
