@@ -18,7 +18,7 @@ const transferPollInterval = 5 * time.Millisecond
 // a backup, through appliedIndex. Every replica must hold the same one.
 func BootstrapFromState(fs vfs.FS, directory, name string, members []*v1.Member, appliedIndex uint64) error {
 	base := &peerv1.EntryID{Term: ledger.ReplayTerm, Index: appliedIndex}
-	if err := storage.BootstrapAfterEntry(newStorageOptions(fs, directory, name), members, base); err != nil {
+	if err := storage.BootstrapAfterEntry(newStorageOptions(fs, directory, name), members, ledger.MaxClusterVersion, base); err != nil {
 		return fmt.Errorf("bootstrap replica %s: %w", name, err)
 	}
 	return nil

@@ -117,7 +117,7 @@ func newStorageOptions(fs vfs.FS, directory, name string) storage.Options {
 // BootstrapDirectory prepares the data directory of the replica name in a new cluster.
 // Every replica must get the same names and addresses in the same order.
 func BootstrapDirectory(fs vfs.FS, directory, name string, members []*v1.Member) error {
-	if err := storage.BootstrapMember(newStorageOptions(fs, directory, name), members); err != nil {
+	if err := storage.BootstrapMember(newStorageOptions(fs, directory, name), members, ledger.MaxClusterVersion); err != nil {
 		return fmt.Errorf("bootstrap replica %s: %w", name, err)
 	}
 	return nil
@@ -157,6 +157,7 @@ func Start(config Config) (*Replica, error) {
 		Ledger:             r.ledger,
 		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:             config.Logger,
+		MaxClusterVersion:  ledger.MaxClusterVersion,
 		FlushIntervalBytes: min(config.RetainedLogBytes/flushesPerRetainedLog, maxFlushIntervalBytes),
 		RetainedLogBytes:   config.RetainedLogBytes,
 	}, content, 0)

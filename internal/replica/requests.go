@@ -21,7 +21,40 @@ const MaxProposalBytes = core.MaxProposalBytes
 
 // ProposeCommands commits commands in one entry and returns a result for each. The
 // results may precede the local ledger: call ReadBarrier before reading it.
+// A command that some member could not apply is rejected without entering the log.
 func (r *Replica) ProposeCommands(ctx context.Context, commands ...*v1.Command) ([]*v1.Result, error) {
+	if !slices.ContainsFunc(commands, func(command *v1.Command) bool { return r.ledger.CheckProposal(command) != nil }) {
+		return r.commitCommands(ctx, commands)
+	}
+	// The local cluster version may be stale.
+	if err := r.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	results := make([]*v1.Result, len(commands))
+	var supported []*v1.Command
+	for i, command := range commands {
+		if rejection := r.ledger.CheckProposal(command); rejection != nil {
+			results[i] = &v1.Result{Rejection: rejection}
+		} else {
+			supported = append(supported, command)
+		}
+	}
+	committed, err := r.commitCommands(ctx, supported)
+	if err != nil {
+		return nil, err
+	}
+	for i := range results {
+		if results[i] == nil {
+			results[i], committed = committed[0], committed[1:]
+		}
+	}
+	return results, nil
+}
+
+func (r *Replica) commitCommands(ctx context.Context, commands []*v1.Command) ([]*v1.Result, error) {
+	if len(commands) == 0 {
+		return nil, nil
+	}
 	request, err := core.NewProposal(commands)
 	if err != nil {
 		return nil, err

@@ -47,6 +47,12 @@ func (r *Replica) stepCore(input func()) {
 	for _, task := range output.Snapshots {
 		r.workers.Go(func() { r.sendSnapshot(task) })
 	}
+	for _, query := range output.Queries {
+		r.workers.Go(func() { r.stepCore(query(r.ledger)) })
+	}
+	if output.Halt != nil {
+		r.haltReplica(r.storage.RecordDamage(output.Halt))
+	}
 	for _, response := range output.Responses {
 		if waiter := r.waiters[response.Id]; waiter != nil {
 			delete(r.waiters, response.Id)
@@ -54,6 +60,11 @@ func (r *Replica) stepCore(input func()) {
 		}
 	}
 	r.setDeadline(output.Deadline)
+}
+
+func (r *Replica) haltReplica(cause error) {
+	r.config.Logger.Error("stopping the replica", "error", cause)
+	r.stop(fmt.Errorf("%w: %w", ErrClosed, cause))
 }
 
 func (r *Replica) setDeadline(deadline time.Duration) {
@@ -90,8 +101,7 @@ func startWorker[Task any](r *Replica, tasks <-chan Task, run func(Task) error) 
 				return
 			case task := <-tasks:
 				if err := run(task); err != nil {
-					r.config.Logger.Error("stopping the replica", "error", err)
-					r.stop(fmt.Errorf("%w: %w", ErrClosed, err))
+					r.haltReplica(err)
 					return
 				}
 			}

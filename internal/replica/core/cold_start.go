@@ -5,8 +5,6 @@ import (
 	"math"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 )
 
@@ -137,13 +135,5 @@ func (c *Core) computeMaxPosition() uint64 {
 		// A snapshot is about to be restored.
 		return math.MaxUint64
 	}
-	position := state.Position
-	for _, entry := range convertToLogEntries(c.log.listEntriesAfter(state.AppliedIndex)) {
-		if !entry.MembershipChange {
-			batch := new(peerv1.Batch)
-			requireNoError(proto.Unmarshal(entry.Data, batch))
-			position += uint64(len(batch.Commands))
-		}
-	}
-	return position
+	return state.Position + c.log.countCommandsAfter(state.AppliedIndex)
 }

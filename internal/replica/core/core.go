@@ -42,6 +42,8 @@ type Config struct {
 	Ledger StateReader
 	Random *rand.Rand
 	Logger *slog.Logger
+	// MaxClusterVersion is the highest cluster version that the ledger can apply.
+	MaxClusterVersion uint32
 	// At most FlushIntervalBytes of entries are applied between ledger flushes. It bounds the replay at a restart.
 	FlushIntervalBytes int
 	// About RetainedLogBytes of flushed entries are kept at most, so that a slow follower needs no snapshot.
@@ -62,9 +64,17 @@ type Output struct {
 	Flush bool
 	// Snapshots are each answered with FinishSnapshot.
 	Snapshots []SnapshotTask
+	// Queries may run concurrently with everything else.
+	Queries []Query
+	// Halt, unless nil, is why the host must stop the replica and mark its state as damaged.
+	Halt error
 	// Deadline, if not 0, is a monotonic time at which the host calls TakeOutput again.
 	Deadline time.Duration
 }
+
+// Query is a read of the ledger that may wait for the disk or for an apply. The host runs it
+// without blocking the core's other inputs, and then calls finish as an input.
+type Query func(*ledger.Ledger) (finish func())
 
 // Message is an envelope and the address of its next hop. Delivery is best effort.
 type Message struct {
@@ -126,6 +136,7 @@ type Core struct {
 	peers []*peer
 	// clock is the last sample that a majority confirmed. The local wall clock is only one vote.
 	clock    clockSample
+	roots    rootCheck
 	requests requestTable
 	output   Output
 }
@@ -179,6 +190,7 @@ func (c *Core) AdvanceTick() {
 		c.tickRaft()
 	}
 	c.retryRequests(false)
+	c.tickRoots()
 	c.tickPeers()
 }
 

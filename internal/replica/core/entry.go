@@ -1,9 +1,12 @@
 package core
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
@@ -32,39 +35,69 @@ func NewProposal(commands []*v1.Command) (*peerv1.Request, error) {
 	return &peerv1.Request{Kind: &peerv1.Request_Proposal{Proposal: proposal}}, nil
 }
 
-// DecodeEntry converts a committed entry to the ledger's input.
+// DecodeEntry converts a committed entry to the ledger's input. Any error wraps ledger.ErrUnsupported:
+// the entry passed the log's checksum, so a newer build wrote it.
 func DecodeEntry(entry *peerv1.LogEntry) (ledger.Entry, error) {
-	decoded := ledger.Entry{Index: entry.Index, Term: entry.Term}
+	decoded, decode := ledger.Entry{Index: entry.Index, Term: entry.Term}, decodeBatch
 	if entry.MembershipChange {
-		change := new(raftpb.ConfChange)
-		decoded.Membership = new(v1.Membership)
-		decoded.Metadata = mustMarshalMessage(getEntryID(entry))
-		err := proto.Unmarshal(entry.Data, change)
-		if err == nil {
-			err = proto.Unmarshal(change.GetContext(), decoded.Membership)
-		}
-		return decoded, wrapDecodeError(entry, err)
+		decoded.Metadata, decode = mustMarshalMessage(getEntryID(entry)), decodeMembership
 	}
-	batch := new(peerv1.Batch)
-	if err := proto.Unmarshal(entry.Data, batch); err != nil {
-		return decoded, wrapDecodeError(entry, err)
-	}
-	decoded.TimeMs, decoded.ClockConfirmed = batch.TimeMs, batch.TimeMs != 0
-	decoded.Commands = make([]*v1.Command, len(batch.Commands))
-	for i, data := range batch.Commands {
-		decoded.Commands[i] = new(v1.Command)
-		if err := proto.Unmarshal(data, decoded.Commands[i]); err != nil {
-			return decoded, wrapDecodeError(entry, err)
-		}
+	if err := decode(entry.Data, &decoded); err != nil {
+		return decoded, fmt.Errorf("%w: decode raft entry %d: %w", ledger.ErrUnsupported, entry.Index, err)
 	}
 	return decoded, nil
 }
 
-func wrapDecodeError(entry *peerv1.LogEntry, err error) error {
+func decodeMembership(data []byte, decoded *ledger.Entry) error {
+	change := new(raftpb.ConfChange)
+	decoded.Membership = new(v1.Membership)
+	err := proto.Unmarshal(data, change)
 	if err == nil {
-		return nil
+		err = proto.Unmarshal(change.GetContext(), decoded.Membership)
 	}
-	return fmt.Errorf("decode raft entry %d: %w", entry.Index, err)
+	for _, member := range decoded.Membership.Members {
+		err = cmp.Or(err, checkFieldsKnown(member))
+	}
+	return cmp.Or(err, checkFieldsKnown(decoded.Membership))
+}
+
+func decodeBatch(data []byte, decoded *ledger.Entry) error {
+	batch := new(peerv1.Batch)
+	if err := proto.Unmarshal(bytes.TrimPrefix(data, []byte(versionEntryPrefix)), batch); err != nil {
+		return err
+	}
+	decoded.TimeMs, decoded.ClockConfirmed, decoded.ClusterVersion = batch.TimeMs, batch.TimeMs != 0, batch.ClusterVersion
+	decoded.Commands = make([]*v1.Command, len(batch.Commands))
+	for i, data := range batch.Commands {
+		decoded.Commands[i] = new(v1.Command)
+		if err := proto.Unmarshal(data, decoded.Commands[i]); err != nil {
+			return err
+		}
+	}
+	return checkFieldsKnown(batch)
+}
+
+// countCommands counts the commands of an entry without copying them. A raise of the cluster version counts as one.
+func countCommands(entry *raftpb.Entry) (count uint64) {
+	const commandsFieldNumber = 2
+	for data := entry.GetData(); len(data) > 0 && entry.GetType() == raftpb.EntryNormal; {
+		number, _, size := protowire.ConsumeField(data)
+		if size < 0 {
+			return count + 1
+		}
+		if data = data[size:]; number == commandsFieldNumber {
+			count++
+		}
+	}
+	return count
+}
+
+func checkFieldsKnown(message proto.Message) error {
+	if unknown := message.ProtoReflect().GetUnknown(); len(unknown) > 0 {
+		number, _, _ := protowire.ConsumeTag(unknown)
+		return fmt.Errorf("%s has the unknown field %d", proto.MessageName(message), number)
+	}
+	return nil
 }
 
 // GetMembershipEntry returns the entry that set the membership of state.
@@ -77,8 +110,8 @@ func GetMembershipEntry(state ledger.State) (*peerv1.EntryID, error) {
 }
 
 // NewBootstrapRecord returns the first log record of the replica name in a new
-// cluster: one committed entry that makes every member a voter.
-func NewBootstrapRecord(name string, members []*v1.Member) (*peerv1.LogRecord, error) {
+// cluster: committed entries that make every member a voter, and that set clusterVersion.
+func NewBootstrapRecord(name string, members []*v1.Member, clusterVersion uint32) (*peerv1.LogRecord, error) {
 	var voters committedMembership
 	for i, member := range members {
 		if refusal := voters.checkNewMember(member); refusal != "" {
@@ -90,10 +123,14 @@ func NewBootstrapRecord(name string, members []*v1.Member) (*peerv1.LogRecord, e
 	if self == nil {
 		return nil, fmt.Errorf("replica %q is not among the %d members", name, len(members))
 	}
+	entries := []*peerv1.LogEntry{{Term: 1, Index: 1, MembershipChange: true, Data: mustMarshalMessage(newConfChange(voters.members))}}
+	if clusterVersion > 1 {
+		entries = append(entries, &peerv1.LogEntry{Term: 1, Index: 2, Data: encodeVersionEntry(clusterVersion)})
+	}
 	return &peerv1.LogRecord{
 		Identity:  &peerv1.Identity{Name: name, RaftId: self.RaftId},
-		Entries:   []*peerv1.LogEntry{{Term: 1, Index: 1, MembershipChange: true, Data: mustMarshalMessage(newConfChange(voters.members))}},
-		HardState: &peerv1.HardState{Term: 1, Commit: 1},
+		Entries:   entries,
+		HardState: &peerv1.HardState{Term: 1, Commit: uint64(len(entries))},
 	}, nil
 }
 

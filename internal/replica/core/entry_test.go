@@ -24,3 +24,22 @@ func FuzzDecodeEntry(f *testing.F) {
 		require.NotContains(t, entry.Commands, (*v1.Command)(nil))
 	})
 }
+
+func TestCommandCountFollowsTheLogAndReadsEachEntryOnce(t *testing.T) {
+	log := newScriptedReplica(t).log
+	appendEntry := func(term, index uint64, commandCount int) []byte {
+		data := mustMarshalMessage(&peerv1.Batch{TimeMs: 1, Commands: make([][]byte, commandCount)})
+		require.NoError(t, log.Append(convertToRaftEntries([]*peerv1.LogEntry{{Term: term, Index: index, Data: data}})))
+		return data
+	}
+	first := appendEntry(2, 2, 100)
+	appendEntry(2, 3, 20)
+	appendEntry(2, 4, 3)
+	require.EqualValues(t, 123, log.countCommandsAfter(1))
+	clear(first)
+	require.EqualValues(t, 123, log.countCommandsAfter(1), "an entry was read again")
+	appendEntry(3, 3, 40)
+	require.EqualValues(t, 140, log.countCommandsAfter(1))
+	require.EqualValues(t, 40, log.countCommandsAfter(2))
+	require.Zero(t, log.countCommandsAfter(3))
+}

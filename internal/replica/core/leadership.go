@@ -59,6 +59,7 @@ type leadership struct {
 	replacedMembershipIndex uint64
 	acknowledged            map[uint64]*peerv1.EntryID
 	commitAtLastTick        uint64
+	proposedVersion         uint32
 
 	writeLagTicks, applyLagTicks int
 }
@@ -174,6 +175,7 @@ func (c *Core) advanceLeadership() bool {
 	// proposeBatch derives the entry's index from the log, so it must precede other proposals.
 	c.proposeBatch()
 	c.advanceMembership()
+	c.advanceClusterVersion()
 	return c.node != nil && c.node.HasReady()
 }
 

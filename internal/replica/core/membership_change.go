@@ -69,9 +69,12 @@ func (c *Core) newRaftID() uint64 {
 func (c *Core) planJoin(join *peerv1.Join) membershipPlan {
 	joining := join.GetMember()
 	member := c.membership.findByName(joining.GetName())
+	clusterVersion, supportedVersion := c.config.Ledger.GetState().ClusterVersion, max(join.MaxClusterVersion, 1)
 	switch p := c.findPeer(joining.GetName()); {
 	case member == nil:
 		return planRefusal("waiting to be added: %s is not a member", joining.GetName())
+	case supportedVersion < clusterVersion:
+		return planRefusal("waiting for an upgrade: this build supports cluster version %d, and the cluster has version %d", supportedVersion, clusterVersion)
 	case joining.Incarnation < member.Incarnation || p != nil && joining.Incarnation < p.incarnation:
 		return planRefusal("incarnation %d has been superseded", joining.Incarnation)
 	case joining.Incarnation == member.Incarnation:

@@ -22,6 +22,12 @@ type memoryLog struct {
 	// hardState is replaced, never modified.
 	hardState *peerv1.HardState
 	confState *raftpb.ConfState
+	// commandSums has a running count of commands for consecutive entries. It may be stale or short.
+	commandSums []commandSum
+}
+
+type commandSum struct {
+	term, index, count uint64
 }
 
 func newMemoryLog(content *raftlog.Content, appliedIndex uint64) (*memoryLog, error) {
@@ -80,6 +86,26 @@ func (l *memoryLog) listEntriesAfter(index uint64) []*raftpb.Entry {
 	entries, err := l.Entries(index+1, lastIndex+1, math.MaxUint64)
 	requireNoError(err)
 	return entries
+}
+
+// countCommandsAfter bounds the records that the entries after index can add. index must be at or
+// after the base. Every probe of a leaderless replica calls it, so each entry is read only once.
+func (l *memoryLog) countCommandsAfter(index uint64) uint64 {
+	sums := l.commandSums
+	for len(sums) > 0 && sums[0].index < index {
+		sums = sums[1:]
+	}
+	for len(sums) > 0 && l.getEntryID(sums[len(sums)-1].index).Term != sums[len(sums)-1].term {
+		sums = sums[:len(sums)-1]
+	}
+	if len(sums) == 0 || sums[0].index != index {
+		sums = []commandSum{{term: l.getEntryID(index).Term, index: index}}
+	}
+	for _, entry := range l.listEntriesAfter(sums[len(sums)-1].index) {
+		sums = append(sums, commandSum{entry.GetTerm(), entry.GetIndex(), sums[len(sums)-1].count + countCommands(entry)})
+	}
+	l.commandSums = sums
+	return sums[len(sums)-1].count - sums[0].count
 }
 
 // findIndexBefore returns the index that precedes the last sizeBytes of the log, or 0 if the log is no larger.

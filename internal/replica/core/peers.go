@@ -36,6 +36,9 @@ type peer struct {
 	lastProbeAt time.Duration
 	status      *peerv1.Probe
 	clockSample clockSample
+	// echoRoot is this replica's root at the position of the peer's.
+	echoRoot    *peerv1.TreeRoot
+	hasDiverged bool
 
 	envelope      *peerv1.Envelope
 	envelopeBytes int
@@ -53,7 +56,7 @@ type appendResponse struct {
 func (p *peer) observeIncarnation(incarnation uint64) bool {
 	if incarnation > p.incarnation {
 		p.incarnation, p.appliedIndex = incarnation, 0
-		p.status = nil
+		p.status, p.hasDiverged = nil, false
 	}
 	return incarnation == p.incarnation
 }
@@ -106,6 +109,7 @@ func (c *Core) sendProbes() {
 func (c *Core) sendProbe(recipient *peer) {
 	probe := c.newProbe()
 	probe.RecipientIncarnation, probe.RecipientAppliedIndex = recipient.incarnation, recipient.appliedIndex
+	probe.Root, probe.EchoRoot = c.roots.root, recipient.echoRoot
 	if last := recipient.lastProbe; last != nil {
 		probe.EchoBootId, probe.EchoMonotonicNs, probe.EchoDelayNs = last.BootId, last.MonotonicNs, int64(c.now-recipient.lastProbeAt)
 	}
@@ -125,6 +129,7 @@ func (c *Core) newProbe() *peerv1.Probe {
 		Active:            c.node != nil,
 		Leader:            c.leadership != nil,
 		RollbackSuspected: c.identity.RollbackSuspected,
+		MaxClusterVersion: c.config.MaxClusterVersion,
 		LogLost:           c.identity.LogLost,
 		ModelsRepaired:    c.modelsRepaired && c.IsServing(),
 		Term:              c.log.hardState.Term,

@@ -166,7 +166,7 @@ func (c *Core) advanceProbing() {
 }
 
 func (c *Core) submitJoin(replace bool) {
-	join := &peerv1.Join{Member: c.describeLocalMember(), Replace: replace}
+	join := &peerv1.Join{Member: c.describeLocalMember(), Replace: replace, MaxClusterVersion: c.config.MaxClusterVersion}
 	c.recovery.joinRequestID = c.SubmitRequest(&peerv1.Request{Kind: &peerv1.Request_Join{Join: join}})
 }
 

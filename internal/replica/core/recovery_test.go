@@ -36,7 +36,7 @@ type scriptedReplica struct {
 }
 
 func newScriptedReplica(t *testing.T) *scriptedReplica {
-	record, err := NewBootstrapRecord("a", []*v1.Member{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}})
+	record, err := NewBootstrapRecord("a", []*v1.Member{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}, 1)
 	require.NoError(t, err)
 	logger := slog.New(slog.DiscardHandler)
 	state, err := ledger.Open(ledger.Options{FS: vfs.NewMem(), Directory: "state", Logger: logger})

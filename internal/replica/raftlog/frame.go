@@ -69,6 +69,10 @@ func decodeSegment(data []byte, segment uint64) (records []*peerv1.LogRecord, en
 		if err := proto.Unmarshal(payload, record); err != nil {
 			return nil, 0, fmt.Errorf("%w: segment %d, offset %d: %w", ErrCorrupt, segment, endOffset, err)
 		}
+		// Every format keeps the first frame as it is, because later frames of a newer one look damaged.
+		if header := record.Header; header != nil && header.FormatVersion != formatVersion {
+			return nil, 0, fmt.Errorf("raft log segment %d has format_version %d, but this build reads only version %d", segment, header.FormatVersion, formatVersion)
+		}
 		records = append(records, record)
 		endOffset += frameHeaderSize + len(payload)
 	}

@@ -155,3 +155,14 @@ func FuzzDecodeSegment(f *testing.F) {
 		require.Len(t, again, len(records))
 	})
 }
+
+func TestNewerFormatIsNotDamage(t *testing.T) {
+	header, err := encodeFrame(nil, 1, 0, &peerv1.LogRecord{Header: &peerv1.SegmentHeader{FormatVersion: formatVersion + 1}})
+	require.NoError(t, err)
+	data := append(header, "a frame of the newer format"...)
+	seal, err := encodeFrame(nil, 1, len(data), nil)
+	require.NoError(t, err)
+	_, _, err = decodeSegment(append(data, seal...), 1)
+	require.ErrorContains(t, err, "format_version 2")
+	require.NotErrorIs(t, err, ErrCorrupt)
+}

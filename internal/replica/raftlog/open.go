@@ -115,8 +115,6 @@ func (l *Log) readSegment(number uint64, content *Content) (tail segmentTail, er
 	}
 	header := records[0].Header
 	switch {
-	case header.FormatVersion != formatVersion:
-		return tail, fmt.Errorf("raft log segment %d has format_version %d, expected %d", number, header.FormatVersion, formatVersion)
 	case uint64(len(data)) < header.AllocatedBytes:
 		return tail, fmt.Errorf("%w: segment %d has %d bytes, expected at least %d", ErrCorrupt, number, len(data), header.AllocatedBytes)
 	case len(l.segments) == 0:

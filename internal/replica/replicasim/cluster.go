@@ -7,6 +7,7 @@
 package replicasim
 
 import (
+	"cmp"
 	"container/heap"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger"
 	"github.com/vuong-health-commons/fedfence/internal/replica/storage"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -30,6 +32,8 @@ type Options struct {
 	Seed         uint64
 	ReplicaCount int
 	ClusterID    protocol.ClusterID
+	// ClusterVersion is the initial one, and each replica's initial MaxClusterVersion. It defaults to the ledger's maximum.
+	ClusterVersion uint32
 	// Logger may be nil.
 	Logger *slog.Logger
 	// OnStart, unless nil, is called with each replica that starts, and its disk.
@@ -57,6 +61,7 @@ func New(options Options) *Cluster {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	options.ClusterVersion = cmp.Or(options.ClusterVersion, ledger.MaxClusterVersion)
 	c := &Cluster{
 		Random:     rand.New(rand.NewPCG(options.Seed, 0)),
 		Network:    Network{MaxDelay: time.Millisecond},
@@ -68,7 +73,7 @@ func New(options Options) *Cluster {
 		c.seeds = append(c.seeds, &v1.Member{Name: replica.Name, Address: replica.Address})
 	}
 	for _, replica := range c.Replicas {
-		if c.checkError(storage.BootstrapMember(replica.getStorageOptions(), c.seeds)) {
+		if c.checkError(storage.BootstrapMember(replica.getStorageOptions(), c.seeds, options.ClusterVersion)) {
 			replica.StartProcess()
 		}
 	}
@@ -79,6 +84,7 @@ func New(options Options) *Cluster {
 func (c *Cluster) AddReplica() *Replica {
 	name := fmt.Sprintf("ledger-%d", len(c.Replicas))
 	replica := &Replica{Name: name, Address: name + ":1", MaxDiskLatency: 2 * time.Millisecond, cluster: c, disk: vfs.NewCrashableMem()}
+	replica.MaxClusterVersion = c.options.ClusterVersion
 	c.Replicas = append(c.Replicas, replica)
 	return replica
 }

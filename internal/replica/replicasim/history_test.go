@@ -37,10 +37,13 @@ type simulation struct {
 }
 
 func newSimulation(t *testing.T, seed uint64, replicaCount int) *simulation {
+	return startSimulation(t, replicasim.Options{Seed: seed, ReplicaCount: replicaCount})
+}
+
+func startSimulation(t *testing.T, options replicasim.Options) *simulation {
 	key, err := protocol.NewPrivateKey(protocol.Ed25519, [32]byte{1})
 	require.NoError(t, err)
 	s := &simulation{t: t, key: key}
-	options := replicasim.Options{Seed: seed, ReplicaCount: replicaCount}
 	if *logReplicas {
 		options.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey && s.Cluster != nil {

@@ -49,6 +49,10 @@ func (p *process) stepCore(input func()) {
 	p.setTime()
 	input()
 	output := p.core.TakeOutput()
+	if output.Halt != nil {
+		p.haltProcess(output.Halt)
+		return
+	}
 	for _, message := range output.Messages {
 		p.sendMessage(message)
 	}
@@ -66,6 +70,16 @@ func (p *process) stepCore(input func()) {
 			// A callback may crash this process, so it runs outside the step.
 			c.ScheduleAction(0, func() { callback(response) })
 		}
+	}
+}
+
+func (p *process) haltProcess(cause error) {
+	r, err := p.replica, p.storage.RecordDamage(cause)
+	r.CrashProcess()
+	if r.OnHalt != nil {
+		r.OnHalt(err)
+	} else {
+		r.cluster.checkError(err)
 	}
 }
 
@@ -107,6 +121,9 @@ func (p *process) startStorageTasks(output core.Output) {
 			}
 		})
 	}
+	for _, query := range output.Queries {
+		p.scheduleInput(r.MaxDiskLatency/4, query(p.storage.GetLedger()))
+	}
 	if output.Flush {
 		p.scheduleInput(r.MinDiskLatency+c.DrawDuration(r.MaxDiskLatency), func() {
 			if durableIndex, err := p.storage.FlushLedger(context.Background()); c.checkError(err) {
@@ -128,15 +145,28 @@ func (p *process) applyEntries(task *core.ApplyTask) (results [][]*v1.Result, er
 		return p.storage.RunApplyTask(task)
 	}
 	c := p.replica.cluster
-	for i, entry := range task.Entries {
+	for _, entry := range task.Entries {
 		c.checkError(c.durability.checkEntry(entry, p.storage.GetLedger().GetState().Membership.GetMembers()))
-		entryResults, err := p.storage.RunApplyTask(&core.ApplyTask{Entries: task.Entries[i : i+1]})
+		entryResults, err := p.applyEntry(entry)
 		if err != nil {
 			return nil, err
 		}
-		results = append(results, entryResults...)
+		results = append(results, entryResults)
 	}
 	return results, nil
+}
+
+func (p *process) applyEntry(entry *peerv1.LogEntry) ([]*v1.Result, error) {
+	decoded, err := core.DecodeEntry(entry)
+	if err != nil {
+		return nil, err
+	}
+	if alter := p.replica.AlterCommand; alter != nil {
+		for _, command := range decoded.Commands {
+			alter(command)
+		}
+	}
+	return p.storage.GetLedger().ApplyEntry(decoded)
 }
 
 // sendSnapshot reports a failure unless the recipient's confirmation arrives in time.

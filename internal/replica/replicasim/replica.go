@@ -33,6 +33,12 @@ type Replica struct {
 	MinDiskLatency, MaxDiskLatency time.Duration
 	// ModelsMissing keeps a learner from being promoted.
 	ModelsMissing bool
+	// MaxClusterVersion is what the next process advertises.
+	MaxClusterVersion uint32
+	// AlterCommand, unless nil, changes each command before it is applied, as a faulty build would.
+	AlterCommand func(*v1.Command)
+	// OnHalt, unless nil, takes the error with which the core halts. Otherwise Cluster.Close returns it.
+	OnHalt func(error)
 	// ReceivedSnapshotCount covers all of the replica's processes.
 	ReceivedSnapshotCount int
 
@@ -90,6 +96,7 @@ func (r *Replica) StartProcess() {
 		Ledger:             store.GetLedger(),
 		Random:             rand.New(rand.NewPCG(c.Random.Uint64(), 0)),
 		Logger:             options.Logger,
+		MaxClusterVersion:  r.MaxClusterVersion,
 		FlushIntervalBytes: flushIntervalBytes,
 		RetainedLogBytes:   retainedLogBytes,
 	}, content, 0)

@@ -24,13 +24,13 @@ func isCorruption(err error) bool {
 // CheckLedger returns an error if a read or a compaction has found the ledger corrupt. The error is fatal.
 func (s *Storage) CheckLedger() error {
 	if _, err := s.ledger.ListRecords(0, 0, 0); isCorruption(err) {
-		return s.recordDamage(err)
+		return s.RecordDamage(err)
 	}
 	return nil
 }
 
-// recordDamage returns cause, after it has arranged for the next Open to quarantine corrupt state.
-func (s *Storage) recordDamage(cause error) error {
+// RecordDamage returns cause, after it has arranged for the next Open to quarantine corrupt state.
+func (s *Storage) RecordDamage(cause error) error {
 	if !isCorruption(cause) || !s.options.HasPeers {
 		return cause
 	}

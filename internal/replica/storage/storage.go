@@ -68,18 +68,20 @@ func (o Options) openLog() (*raftlog.Log, *raftlog.Content, error) {
 }
 
 // BootstrapMember prepares the directory of one member of a new cluster.
-func BootstrapMember(options Options, members []*v1.Member) error {
-	return BootstrapAfterEntry(options, members, nil)
+func BootstrapMember(options Options, members []*v1.Member, clusterVersion uint32) error {
+	return BootstrapAfterEntry(options, members, clusterVersion, nil)
 }
 
 // BootstrapAfterEntry is BootstrapMember for a ledger that has applied the entries through base, unless that is nil.
-func BootstrapAfterEntry(options Options, members []*v1.Member, base *peerv1.EntryID) error {
-	record, err := core.NewBootstrapRecord(options.Name, members)
+func BootstrapAfterEntry(options Options, members []*v1.Member, clusterVersion uint32, base *peerv1.EntryID) error {
+	record, err := core.NewBootstrapRecord(options.Name, members, clusterVersion)
 	if err != nil {
 		return err
 	}
 	record.Snapshot = base
-	record.Entries[0].Index += base.GetIndex()
+	for _, entry := range record.Entries {
+		entry.Index += base.GetIndex()
+	}
 	record.HardState.Commit += base.GetIndex()
 	if names, _ := options.FS.List(options.getPath(LogDirectoryName)); len(names) > 0 {
 		return fmt.Errorf("%s already holds a Raft log", options.Directory)
@@ -178,7 +180,7 @@ func (s *Storage) PrepareSegment() error {
 // RunApplyTask carries out a task of the core and returns the results of each entry. An error is fatal.
 func (s *Storage) RunApplyTask(task *core.ApplyTask) ([][]*v1.Result, error) {
 	if task.Snapshot != nil {
-		return nil, s.recordDamage(s.restoreSnapshot(task.Snapshot.Index))
+		return nil, s.RecordDamage(s.restoreSnapshot(task.Snapshot.Index))
 	}
 	results := make([][]*v1.Result, len(task.Entries))
 	for i, entry := range task.Entries {
@@ -187,7 +189,7 @@ func (s *Storage) RunApplyTask(task *core.ApplyTask) ([][]*v1.Result, error) {
 			results[i], err = s.ledger.ApplyEntry(decoded)
 		}
 		if err != nil {
-			return nil, s.recordDamage(err)
+			return nil, s.RecordDamage(err)
 		}
 	}
 	return results, nil

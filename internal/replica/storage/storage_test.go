@@ -3,11 +3,15 @@ package storage
 import (
 	"bufio"
 	"bytes"
+	"io/fs"
 	"log/slog"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -31,7 +35,7 @@ func openStorage(t testing.TB, disk *vfs.MemFS) *Storage {
 }
 
 func openBootstrapped(t testing.TB, disk *vfs.MemFS) *Storage {
-	require.NoError(t, BootstrapMember(newOptions(disk), []*v1.Member{{Name: "ledger-0", Address: "host:1"}}))
+	require.NoError(t, BootstrapMember(newOptions(disk), []*v1.Member{{Name: "ledger-0", Address: "host:1"}}, ledger.MaxClusterVersion))
 	return openStorage(t, disk)
 }
 
@@ -78,7 +82,7 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 
 func TestDamageFoundWhileRunningIsQuarantinedAtRestart(t *testing.T) {
 	disk := vfs.NewCrashableMem()
-	require.ErrorIs(t, openBootstrapped(t, disk).recordDamage(ledger.ErrCorrupt), ledger.ErrCorrupt)
+	require.ErrorIs(t, openBootstrapped(t, disk).RecordDamage(ledger.ErrCorrupt), ledger.ErrCorrupt)
 	disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	require.Zero(t, openStorage(t, disk).GetLedger().GetState().AppliedIndex)
 	names, err := disk.List("data/quarantine/1")
@@ -103,4 +107,35 @@ func TestDiskSpaceIsReservedForConsentWrites(t *testing.T) {
 	require.ErrorIs(t, err, ErrDiskReserved)
 	require.False(t, hasBallastWith(maxReservedBytes/4-1))
 	require.False(t, hasBallastWith(maxReservedBytes/2))
+}
+
+func TestUnknownEntryHaltsWithoutQuarantine(t *testing.T) {
+	unknownField := protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), nil)
+	encodeMessage := func(message proto.Message) []byte {
+		data, err := proto.Marshal(message)
+		require.NoError(t, err)
+		return data
+	}
+	for name, entry := range map[string]*peerv1.LogEntry{
+		"command":          {Data: encodeMessage(&peerv1.Batch{Commands: [][]byte{unknownField}})},
+		"batch field":      {Data: unknownField},
+		"cluster version":  {Data: encodeMessage(&peerv1.Batch{ClusterVersion: ledger.MaxClusterVersion + 1})},
+		"membership field": {MembershipChange: true, Data: encodeMessage(&raftpb.ConfChange{Context: unknownField})},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewCrashableMem()
+			s := openBootstrapped(t, disk)
+			entry.Term, entry.Index = 1, s.GetLedger().GetState().AppliedIndex+1
+			record := &peerv1.LogRecord{Entries: []*peerv1.LogEntry{entry}, HardState: &peerv1.HardState{Term: 1, Commit: entry.Index}}
+			require.NoError(t, s.RunWriteTask(&core.WriteTask{Record: record}))
+			_, err := s.RunApplyTask(&core.ApplyTask{Entries: record.Entries})
+			require.ErrorIs(t, err, ledger.ErrUnsupported)
+
+			disk = disk.CrashClone(vfs.CrashCloneCfg{})
+			_, _, err = Open(newOptions(disk))
+			require.ErrorIs(t, err, ledger.ErrUnsupported)
+			_, err = disk.Stat("data/" + QuarantineDirectoryName)
+			require.ErrorIs(t, err, fs.ErrNotExist)
+		})
+	}
 }

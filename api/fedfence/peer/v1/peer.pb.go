@@ -212,7 +212,12 @@ type Probe struct {
 	// Set if the recipient may not know it.
 	Membership *v1.Membership `protobuf:"bytes,23,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The sender has taken raft_id back without its log, and has not yet caught up.
-	LogLost       bool `protobuf:"varint,24,opt,name=log_lost,json=logLost,proto3" json:"log_lost,omitempty"`
+	LogLost bool `protobuf:"varint,24,opt,name=log_lost,json=logLost,proto3" json:"log_lost,omitempty"`
+	// The highest cluster version that the sender can apply. 0 means 1.
+	MaxClusterVersion uint32 `protobuf:"varint,25,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// A recent Merkle root of the sender, and its root at the position of the recipient's last one.
+	Root          *TreeRoot `protobuf:"bytes,26,opt,name=root,proto3" json:"root,omitempty"`
+	EchoRoot      *TreeRoot `protobuf:"bytes,27,opt,name=echo_root,json=echoRoot,proto3" json:"echo_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +420,80 @@ func (x *Probe) GetLogLost() bool {
 	return false
 }
 
+func (x *Probe) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *Probe) GetRoot() *TreeRoot {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Probe) GetEchoRoot() *TreeRoot {
+	if x != nil {
+		return x.EchoRoot
+	}
+	return nil
+}
+
+// TreeRoot is the Merkle root of the records through position.
+type TreeRoot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreeRoot) Reset() {
+	*x = TreeRoot{}
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreeRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreeRoot) ProtoMessage() {}
+
+func (x *TreeRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreeRoot.ProtoReflect.Descriptor instead.
+func (*TreeRoot) Descriptor() ([]byte, []int) {
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TreeRoot) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *TreeRoot) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 // Request asks the leader for an operation. Its sender repeats it until it has a response.
 type Request struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -436,7 +515,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +527,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +540,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetBootId() uint64 {
@@ -604,7 +683,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +695,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +708,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Proposal) GetCommands() [][]byte {
@@ -647,7 +726,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +738,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +751,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 // Join commits the incarnation of a replica that has started.
@@ -680,14 +759,16 @@ type Join struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *v1.Member             `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// Replace the Raft ID of the member with a new learner.
-	Replace       bool `protobuf:"varint,2,opt,name=replace,proto3" json:"replace,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replace bool `protobuf:"varint,2,opt,name=replace,proto3" json:"replace,omitempty"`
+	// As in Probe.
+	MaxClusterVersion uint32 `protobuf:"varint,3,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +780,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +793,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Join) GetMember() *v1.Member {
@@ -727,6 +808,13 @@ func (x *Join) GetReplace() bool {
 		return x.Replace
 	}
 	return false
+}
+
+func (x *Join) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 type Response struct {
@@ -747,7 +835,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +847,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +860,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Response) GetBootId() uint64 {
@@ -845,7 +933,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +945,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +958,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Admission) GetRaftId() uint64 {
@@ -900,14 +988,16 @@ type Batch struct {
 	// 0 if the leader had no confirmed clock.
 	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Encoded fedfence.v1.Command values.
-	Commands      [][]byte `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Commands [][]byte `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// If set, the entry raises the cluster version, and a zero byte precedes the Batch in its data.
+	ClusterVersion uint32 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1009,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1022,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Batch) GetTimeMs() int64 {
@@ -947,6 +1037,13 @@ func (x *Batch) GetCommands() [][]byte {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *Batch) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // SnapshotHeader describes a ledger checkpoint. On a snapshot connection the files follow it.
@@ -968,7 +1065,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1077,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1090,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetFrom() string {
@@ -1069,7 +1166,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1178,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_fedfence_peer_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1191,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -1126,7 +1223,7 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\tresponses\x18\a \x03(\v2\x1a.fedfence.peer.v1.ResponseR\tresponses\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9e\a\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb7\b\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
@@ -1158,7 +1255,13 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x17 \x01(\v2\x17.fedfence.v1.MembershipR\n" +
 	"membership\x12\x19\n" +
-	"\blog_lost\x18\x18 \x01(\bR\alogLost\"\x9c\x03\n" +
+	"\blog_lost\x18\x18 \x01(\bR\alogLost\x12.\n" +
+	"\x13max_cluster_version\x18\x19 \x01(\rR\x11maxClusterVersion\x12.\n" +
+	"\x04root\x18\x1a \x01(\v2\x1a.fedfence.peer.v1.TreeRootR\x04root\x127\n" +
+	"\techo_root\x18\x1b \x01(\v2\x1a.fedfence.peer.v1.TreeRootR\bechoRoot\":\n" +
+	"\bTreeRoot\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x9c\x03\n" +
 	"\aRequest\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x128\n" +
@@ -1173,10 +1276,11 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\x04kind\"&\n" +
 	"\bProposal\x12\x1a\n" +
 	"\bcommands\x18\x01 \x03(\fR\bcommands\"\x06\n" +
-	"\x04Read\"M\n" +
+	"\x04Read\"}\n" +
 	"\x04Join\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
-	"\areplace\x18\x02 \x01(\bR\areplace\"\xc3\x02\n" +
+	"\areplace\x18\x02 \x01(\bR\areplace\x12.\n" +
+	"\x13max_cluster_version\x18\x03 \x01(\rR\x11maxClusterVersion\"\xc3\x02\n" +
 	"\bResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
@@ -1190,10 +1294,11 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\tAdmission\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x127\n" +
 	"\tcommitted\x18\x02 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\tcommitted\x12=\n" +
-	"\facknowledged\x18\x03 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\facknowledged\"<\n" +
+	"\facknowledged\x18\x03 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\facknowledged\"e\n" +
 	"\x05Batch\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1a\n" +
-	"\bcommands\x18\x02 \x03(\fR\bcommands\"\x89\x03\n" +
+	"\bcommands\x18\x02 \x03(\fR\bcommands\x12'\n" +
+	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"\x89\x03\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12 \n" +
@@ -1227,57 +1332,60 @@ func file_fedfence_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_fedfence_peer_v1_peer_proto_rawDescData
 }
 
-var file_fedfence_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fedfence_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fedfence_peer_v1_peer_proto_goTypes = []any{
 	(*Envelope)(nil),             // 0: fedfence.peer.v1.Envelope
 	(*EntryID)(nil),              // 1: fedfence.peer.v1.EntryID
 	(*Probe)(nil),                // 2: fedfence.peer.v1.Probe
-	(*Request)(nil),              // 3: fedfence.peer.v1.Request
-	(*Proposal)(nil),             // 4: fedfence.peer.v1.Proposal
-	(*Read)(nil),                 // 5: fedfence.peer.v1.Read
-	(*Join)(nil),                 // 6: fedfence.peer.v1.Join
-	(*Response)(nil),             // 7: fedfence.peer.v1.Response
-	(*Admission)(nil),            // 8: fedfence.peer.v1.Admission
-	(*Batch)(nil),                // 9: fedfence.peer.v1.Batch
-	(*SnapshotHeader)(nil),       // 10: fedfence.peer.v1.SnapshotHeader
-	(*SnapshotFile)(nil),         // 11: fedfence.peer.v1.SnapshotFile
-	(*v1.Membership)(nil),        // 12: fedfence.v1.Membership
-	(*v1.HeartbeatRequest)(nil),  // 13: fedfence.v1.HeartbeatRequest
-	(*v1.HoldRequest)(nil),       // 14: fedfence.v1.HoldRequest
-	(*v1.Member)(nil),            // 15: fedfence.v1.Member
-	(*v1.Result)(nil),            // 16: fedfence.v1.Result
-	(*v1.HeartbeatResponse)(nil), // 17: fedfence.v1.HeartbeatResponse
-	(*v1.HoldResponse)(nil),      // 18: fedfence.v1.HoldResponse
+	(*TreeRoot)(nil),             // 3: fedfence.peer.v1.TreeRoot
+	(*Request)(nil),              // 4: fedfence.peer.v1.Request
+	(*Proposal)(nil),             // 5: fedfence.peer.v1.Proposal
+	(*Read)(nil),                 // 6: fedfence.peer.v1.Read
+	(*Join)(nil),                 // 7: fedfence.peer.v1.Join
+	(*Response)(nil),             // 8: fedfence.peer.v1.Response
+	(*Admission)(nil),            // 9: fedfence.peer.v1.Admission
+	(*Batch)(nil),                // 10: fedfence.peer.v1.Batch
+	(*SnapshotHeader)(nil),       // 11: fedfence.peer.v1.SnapshotHeader
+	(*SnapshotFile)(nil),         // 12: fedfence.peer.v1.SnapshotFile
+	(*v1.Membership)(nil),        // 13: fedfence.v1.Membership
+	(*v1.HeartbeatRequest)(nil),  // 14: fedfence.v1.HeartbeatRequest
+	(*v1.HoldRequest)(nil),       // 15: fedfence.v1.HoldRequest
+	(*v1.Member)(nil),            // 16: fedfence.v1.Member
+	(*v1.Result)(nil),            // 17: fedfence.v1.Result
+	(*v1.HeartbeatResponse)(nil), // 18: fedfence.v1.HeartbeatResponse
+	(*v1.HoldResponse)(nil),      // 19: fedfence.v1.HoldResponse
 }
 var file_fedfence_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: fedfence.peer.v1.Envelope.probe:type_name -> fedfence.peer.v1.Probe
-	3,  // 1: fedfence.peer.v1.Envelope.requests:type_name -> fedfence.peer.v1.Request
-	7,  // 2: fedfence.peer.v1.Envelope.responses:type_name -> fedfence.peer.v1.Response
+	4,  // 1: fedfence.peer.v1.Envelope.requests:type_name -> fedfence.peer.v1.Request
+	8,  // 2: fedfence.peer.v1.Envelope.responses:type_name -> fedfence.peer.v1.Response
 	1,  // 3: fedfence.peer.v1.Probe.last_entry:type_name -> fedfence.peer.v1.EntryID
 	1,  // 4: fedfence.peer.v1.Probe.membership_entry:type_name -> fedfence.peer.v1.EntryID
-	12, // 5: fedfence.peer.v1.Probe.membership:type_name -> fedfence.v1.Membership
-	4,  // 6: fedfence.peer.v1.Request.proposal:type_name -> fedfence.peer.v1.Proposal
-	5,  // 7: fedfence.peer.v1.Request.read:type_name -> fedfence.peer.v1.Read
-	13, // 8: fedfence.peer.v1.Request.heartbeat:type_name -> fedfence.v1.HeartbeatRequest
-	14, // 9: fedfence.peer.v1.Request.hold:type_name -> fedfence.v1.HoldRequest
-	6,  // 10: fedfence.peer.v1.Request.join:type_name -> fedfence.peer.v1.Join
-	15, // 11: fedfence.peer.v1.Request.add_member:type_name -> fedfence.v1.Member
-	15, // 12: fedfence.peer.v1.Join.member:type_name -> fedfence.v1.Member
-	16, // 13: fedfence.peer.v1.Response.results:type_name -> fedfence.v1.Result
-	17, // 14: fedfence.peer.v1.Response.heartbeat:type_name -> fedfence.v1.HeartbeatResponse
-	18, // 15: fedfence.peer.v1.Response.hold:type_name -> fedfence.v1.HoldResponse
-	8,  // 16: fedfence.peer.v1.Response.admission:type_name -> fedfence.peer.v1.Admission
-	1,  // 17: fedfence.peer.v1.Admission.committed:type_name -> fedfence.peer.v1.EntryID
-	1,  // 18: fedfence.peer.v1.Admission.acknowledged:type_name -> fedfence.peer.v1.EntryID
-	1,  // 19: fedfence.peer.v1.SnapshotHeader.last_entry:type_name -> fedfence.peer.v1.EntryID
-	12, // 20: fedfence.peer.v1.SnapshotHeader.membership:type_name -> fedfence.v1.Membership
-	1,  // 21: fedfence.peer.v1.SnapshotHeader.membership_entry:type_name -> fedfence.peer.v1.EntryID
-	11, // 22: fedfence.peer.v1.SnapshotHeader.files:type_name -> fedfence.peer.v1.SnapshotFile
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 5: fedfence.peer.v1.Probe.membership:type_name -> fedfence.v1.Membership
+	3,  // 6: fedfence.peer.v1.Probe.root:type_name -> fedfence.peer.v1.TreeRoot
+	3,  // 7: fedfence.peer.v1.Probe.echo_root:type_name -> fedfence.peer.v1.TreeRoot
+	5,  // 8: fedfence.peer.v1.Request.proposal:type_name -> fedfence.peer.v1.Proposal
+	6,  // 9: fedfence.peer.v1.Request.read:type_name -> fedfence.peer.v1.Read
+	14, // 10: fedfence.peer.v1.Request.heartbeat:type_name -> fedfence.v1.HeartbeatRequest
+	15, // 11: fedfence.peer.v1.Request.hold:type_name -> fedfence.v1.HoldRequest
+	7,  // 12: fedfence.peer.v1.Request.join:type_name -> fedfence.peer.v1.Join
+	16, // 13: fedfence.peer.v1.Request.add_member:type_name -> fedfence.v1.Member
+	16, // 14: fedfence.peer.v1.Join.member:type_name -> fedfence.v1.Member
+	17, // 15: fedfence.peer.v1.Response.results:type_name -> fedfence.v1.Result
+	18, // 16: fedfence.peer.v1.Response.heartbeat:type_name -> fedfence.v1.HeartbeatResponse
+	19, // 17: fedfence.peer.v1.Response.hold:type_name -> fedfence.v1.HoldResponse
+	9,  // 18: fedfence.peer.v1.Response.admission:type_name -> fedfence.peer.v1.Admission
+	1,  // 19: fedfence.peer.v1.Admission.committed:type_name -> fedfence.peer.v1.EntryID
+	1,  // 20: fedfence.peer.v1.Admission.acknowledged:type_name -> fedfence.peer.v1.EntryID
+	1,  // 21: fedfence.peer.v1.SnapshotHeader.last_entry:type_name -> fedfence.peer.v1.EntryID
+	13, // 22: fedfence.peer.v1.SnapshotHeader.membership:type_name -> fedfence.v1.Membership
+	1,  // 23: fedfence.peer.v1.SnapshotHeader.membership_entry:type_name -> fedfence.peer.v1.EntryID
+	12, // 24: fedfence.peer.v1.SnapshotHeader.files:type_name -> fedfence.peer.v1.SnapshotFile
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_peer_v1_peer_proto_init() }
@@ -1285,7 +1393,7 @@ func file_fedfence_peer_v1_peer_proto_init() {
 	if File_fedfence_peer_v1_peer_proto != nil {
 		return
 	}
-	file_fedfence_peer_v1_peer_proto_msgTypes[3].OneofWrappers = []any{
+	file_fedfence_peer_v1_peer_proto_msgTypes[4].OneofWrappers = []any{
 		(*Request_Proposal)(nil),
 		(*Request_Read)(nil),
 		(*Request_Heartbeat)(nil),
@@ -1300,7 +1408,7 @@ func file_fedfence_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_peer_v1_peer_proto_rawDesc), len(file_fedfence_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
