@@ -55,7 +55,7 @@ func (r *Replica) commitCommands(ctx context.Context, commands []*v1.Command) ([
 	if len(commands) == 0 {
 		return nil, nil
 	}
-	request, err := core.NewProposal(commands)
+	request, err := core.NewProposal(r.ledger, commands)
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -27,11 +26,11 @@ import (
 const TickInterval = 50 * time.Millisecond
 
 // StateReader is the part of the ledger that the core reads. It may be ahead of FinishApply.
+// No method may wait, because heartbeats would wait with it. Any other read is a Query.
 type StateReader interface {
 	GetState() ledger.State
 	GetPatientCount() int
-	FindEndedMandates(command *v1.Command) []*v1.MandateRef
-	FindUncovered(studyID uint32, epoch, round uint64, manifest *roaring.Bitmap, timeMs int64) (*roaring.Bitmap, *v1.Rejection)
+	CheckRound(studyID uint32, epoch, round uint64) *v1.Rejection
 }
 
 // Config configures a Core.
@@ -158,7 +157,9 @@ func New(config Config, content *raftlog.Content, now time.Duration) (*Core, err
 		incarnation:        content.Identity.GetIncarnation(),
 		applies:            applyQueue{appliedIndex: state.AppliedIndex},
 		snapshotRecipients: map[uint64]bool{},
-		requests:           requestTable{pending: map[uint64]*pendingRequest{}, unappliedReads: map[uint64]*peerv1.Response{}},
+		requests: requestTable{
+			pending: map[uint64]*pendingRequest{}, waiting: map[uint64]*peerv1.Request{}, unappliedReads: map[uint64]*peerv1.Response{},
+		},
 	}
 	if c.log, err = newMemoryLog(content, state.AppliedIndex); err != nil {
 		return nil, err
@@ -231,6 +232,7 @@ func (c *Core) TakeOutput() Output {
 	c.processReady()
 	c.advanceRecovery()
 	c.followLeaderChange()
+	c.fillWindows()
 	for c.processReady(); c.advanceLeadership(); {
 		c.processReady()
 	}

@@ -14,27 +14,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
 )
 
-// MaxProposalBytes limits the encoded commands of one proposal.
-const MaxProposalBytes = 8 << 20
-
-// NewProposal returns the request that commits commands in one entry.
-func NewProposal(commands []*v1.Command) (*peerv1.Request, error) {
-	proposal := &peerv1.Proposal{Commands: make([][]byte, len(commands))}
-	sizeBytes := 0
-	for i, command := range commands {
-		data, err := proto.Marshal(command)
-		if err != nil {
-			return nil, fmt.Errorf("encode command %d: %w", i, err)
-		}
-		proposal.Commands[i] = data
-		sizeBytes += len(data)
-	}
-	if sizeBytes > MaxProposalBytes {
-		return nil, fmt.Errorf("proposal has %d bytes, above the limit of %d", sizeBytes, MaxProposalBytes)
-	}
-	return &peerv1.Request{Kind: &peerv1.Request_Proposal{Proposal: proposal}}, nil
-}
-
 // DecodeEntry converts a committed entry to the ledger's input. Any error wraps ledger.ErrUnsupported:
 // the entry passed the log's checksum, so a newer build wrote it.
 func DecodeEntry(entry *peerv1.LogEntry) (ledger.Entry, error) {

@@ -12,7 +12,6 @@ import (
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const maxHoldTimeoutMs = 1000
@@ -24,9 +23,10 @@ type holds struct {
 	// Holds that await their response. They may already have ended.
 	unanswered []*hold
 	// In order of arrival.
-	writes []*heldWrite
+	writes        []heldWrite
+	firstDeadline time.Duration
 	// For each patient with a held write, the deadline of the last one.
-	patientDeadlines map[protocol.PatientID]time.Duration
+	patientDeadlines map[string]time.Duration
 }
 
 type hold struct {
@@ -39,19 +39,18 @@ type hold struct {
 }
 
 type heldWrite struct {
-	request  leaderRequest
-	commands []*v1.Command
+	request leaderRequest
 	// deadline is set once, so a write waits for one timeout however many holds cover it.
 	deadline time.Duration
 }
 
 func (c *Core) startHold(request leaderRequest) {
 	l := c.leadership
-	h := &hold{HoldRequest: request.GetHold(), request: request, precedingCount: l.queuedCount}
+	h := &hold{HoldRequest: request.GetHold(), request: request, precedingCount: l.batching.proposedCount + uint64(len(l.batching.released))}
 	var rejection *v1.Rejection
 	if h.mandates, rejection = parseHold(h.HoldRequest); rejection == nil {
 		// A coordinator with a stale epoch must not delay anything.
-		_, rejection = c.config.Ledger.FindUncovered(h.StudyId, h.Epoch, h.Round, roaring.New(), 0)
+		rejection = c.config.Ledger.CheckRound(h.StudyId, h.Epoch, h.Round)
 	}
 	if rejection != nil {
 		c.sendResponse(request, &peerv1.Response{Hold: &v1.HoldResponse{Rejection: rejection}})
@@ -76,27 +75,27 @@ func parseHold(request *v1.HoldRequest) (*roaring.Bitmap, *v1.Rejection) {
 	return mandates, nil
 }
 
-// admitProposal queues a proposal or holds it. A Publish or AbortRound ends its
-// round's hold and is queued ahead of the writes that this releases.
-func (c *Core) admitProposal(request leaderRequest) {
-	l := c.leadership
-	c.expireHolds()
-	if len(l.holds.active) == 0 && len(l.holds.writes) == 0 {
-		c.queueProposal(request)
-		return
+// applyHolds reports whether it holds a proposal that is about to enter the log. A Publish
+// or AbortRound ends its round's hold, and precedes the writes that this releases.
+func (c *Core) applyHolds(request leaderRequest) (isHeld bool) {
+	state, proposal := &c.leadership.holds, request.GetProposal()
+	if len(state.active) == 0 && len(state.writes) == 0 {
+		return false
 	}
-	write := &heldWrite{request: request}
-	for _, data := range request.GetProposal().GetCommands() {
-		command := new(v1.Command)
-		requireNoError(proto.Unmarshal(data, command))
-		write.commands = append(write.commands, command)
+	if deadline := state.findDeadline(proposal); deadline != 0 {
+		state.addWrite(heldWrite{request, deadline})
+		c.requestDeadline(deadline)
+		c.deliverResponse(request, &peerv1.Response{Held: true}, 0)
+		return true
 	}
-	if write.deadline = c.findHoldDeadline(write); write.deadline != 0 {
-		l.holds.addWrite(write)
-		return
+	if proposal.Priority == priorityRound {
+		for _, data := range proposal.Commands {
+			command := new(v1.Command)
+			requireNoError(proto.Unmarshal(data, command))
+			c.endHolds(func(h *hold) bool { return h.isEndedBy(command) })
+		}
 	}
-	c.queueProposal(request)
-	c.endHolds(func(h *hold) bool { return slices.ContainsFunc(write.commands, h.isEndedBy) })
+	return false
 }
 
 func (h *hold) isEndedBy(command *v1.Command) bool {
@@ -107,36 +106,29 @@ func (h *hold) isEndedBy(command *v1.Command) bool {
 	return abort != nil && abort.StudyId == h.StudyId && abort.Epoch == h.Epoch && abort.Round == h.Round
 }
 
-// findHoldDeadline returns until when write has a reason to wait, or 0: it ends
+// findDeadline returns until when proposal has a reason to wait, or 0: it ends
 // a mandate under a hold, or it follows a held write of the same patient.
-func (c *Core) findHoldDeadline(write *heldWrite) (deadline time.Duration) {
-	state := &c.leadership.holds
-	for _, command := range write.commands {
-		patient, isConsentWrite := ledger.GetPatient(command)
-		if !isConsentWrite {
-			continue
-		}
-		deadline = max(deadline, state.patientDeadlines[patient])
-		for _, mandate := range c.config.Ledger.FindEndedMandates(command) {
-			for _, h := range state.active {
-				if h.StudyId == mandate.StudyId && h.mandates.Contains(mandate.Index) {
-					deadline = max(deadline, h.deadline)
-				}
+func (h *holds) findDeadline(proposal *peerv1.Proposal) (deadline time.Duration) {
+	for _, patient := range proposal.PatientIds {
+		deadline = max(deadline, h.patientDeadlines[string(patient)])
+	}
+	for _, mandate := range proposal.EndedMandates {
+		for _, active := range h.active {
+			if active.StudyId == mandate.StudyId && active.mandates.Contains(mandate.Index) {
+				deadline = max(deadline, active.deadline)
 			}
 		}
 	}
 	return deadline
 }
 
-func (h *holds) addWrite(write *heldWrite) {
-	if h.patientDeadlines == nil {
-		h.patientDeadlines = map[protocol.PatientID]time.Duration{}
+func (h *holds) addWrite(write heldWrite) {
+	if len(h.writes) == 0 {
+		h.patientDeadlines, h.firstDeadline = map[string]time.Duration{}, write.deadline
 	}
-	h.writes = append(h.writes, write)
-	for _, command := range write.commands {
-		if patient, isConsentWrite := ledger.GetPatient(command); isConsentWrite {
-			h.patientDeadlines[patient] = write.deadline
-		}
+	h.writes, h.firstDeadline = append(h.writes, write), min(h.firstDeadline, write.deadline)
+	for _, patient := range write.request.GetProposal().PatientIds {
+		h.patientDeadlines[string(patient)] = write.deadline
 	}
 }
 
@@ -155,47 +147,50 @@ func (c *Core) releaseWrites() {
 	writes := l.holds.writes
 	l.holds.writes, l.holds.patientDeadlines = nil, nil
 	for _, write := range writes {
-		if c.now < write.deadline && c.findHoldDeadline(write) != 0 {
+		if c.now < write.deadline && l.holds.findDeadline(write.request.GetProposal()) != 0 {
 			l.holds.addWrite(write)
 		} else {
-			c.queueProposal(write.request)
+			l.batching.released = append(l.batching.released, write.request)
 		}
-	}
-}
-
-func (c *Core) expireHolds() {
-	c.endHolds(func(h *hold) bool { return c.now >= h.deadline })
-	if slices.ContainsFunc(c.leadership.holds.writes, func(write *heldWrite) bool { return c.now >= write.deadline }) {
-		c.releaseWrites()
 	}
 }
 
 func (c *Core) advanceHolds() {
 	state := &c.leadership.holds
-	c.expireHolds()
-	for len(state.unanswered) > 0 && state.unanswered[0].precedingCount <= c.leadership.appliedCount {
-		c.answerHold(state.unanswered[0])
-		state.unanswered = state.unanswered[1:]
+	c.endHolds(func(h *hold) bool { return c.now >= h.deadline })
+	if len(state.writes) > 0 && c.now >= state.firstDeadline {
+		c.releaseWrites()
+	}
+	for len(state.unanswered) > 0 && state.unanswered[0].precedingCount <= c.leadership.batching.appliedCount {
+		c.answerHold(popFirst(&state.unanswered))
 	}
 	if len(state.writes) == 0 {
 		return
 	}
-	for _, write := range state.writes {
-		c.requestDeadline(write.deadline)
-	}
+	c.requestDeadline(state.firstDeadline)
 	for _, h := range state.active {
 		c.requestDeadline(h.deadline)
 	}
 }
 
 func (c *Core) answerHold(h *hold) {
+	l := c.leadership
 	timeMs, _ := c.GetLedgerTime()
-	uncovered, rejection := c.config.Ledger.FindUncovered(h.StudyId, h.Epoch, h.Round, h.mandates, timeMs+max(h.deadline-c.now, 0).Milliseconds())
-	response := &v1.HoldResponse{Rejection: rejection}
-	if rejection == nil {
-		response.Uncovered = consent.MarshalBitmap(uncovered)
-	} else {
-		c.endHolds(func(other *hold) bool { return other == h })
-	}
-	c.sendResponse(h.request, &peerv1.Response{Hold: response})
+	timeMs += max(h.deadline-c.now, 0).Milliseconds()
+	c.output.Queries = append(c.output.Queries, func(state *ledger.Ledger) func() {
+		uncovered, rejection := state.FindUncovered(h.StudyId, h.Epoch, h.Round, h.mandates, timeMs)
+		response := &v1.HoldResponse{Rejection: rejection}
+		if rejection == nil {
+			response.Uncovered = consent.MarshalBitmap(uncovered)
+		}
+		return func() {
+			if c.leadership != l {
+				return
+			}
+			if rejection != nil {
+				c.endHolds(func(other *hold) bool { return other == h })
+			}
+			c.sendResponse(h.request, &peerv1.Response{Hold: response})
+		}
+	})
 }

@@ -12,16 +12,6 @@ import (
 const (
 	// Beyond maxLeaderQueueBytes of unanswered requests the leader drops new ones. Their senders repeat them.
 	maxLeaderQueueBytes = 128 << 20
-	maxBatchBytes       = 1 << 20
-	maxUnappliedBatches = 64
-	// An entry costs three fsyncs and several messages whatever its size, so small
-	// batches are at least batchInterval apart. That applies only for concurrencyTimeout
-	// after proposals overlapped: a sequential writer has nothing to share an entry with.
-	batchInterval      = 4 * time.Millisecond
-	concurrencyTimeout = 100 * time.Millisecond
-	minUnpacedBytes    = 4 << 10
-	// At this rate of batches, followers learn of a commit with the next batch.
-	busyInterval = 20 * time.Millisecond
 	// The leader steps aside if a follower's disk is ahead of its own, or its
 	// ledger applies nothing, for this long.
 	maxWriteLagTicks = 8
@@ -40,19 +30,9 @@ type leadership struct {
 	active      map[requestKey]bool
 	activeBytes int
 
-	// Proposals move from queue to batches. The counts tell a hold when all earlier ones are applied.
-	queue                     []leaderRequest
-	batches                   []proposedBatch
-	queuedCount, appliedCount uint64
-	// isBusy is set if the last two batches were less than busyInterval apart.
-	isBusy     bool
-	proposedAt time.Duration
-	// Batches are paced until concurrentUntil.
-	concurrentUntil time.Duration
-	queuedBytes     int
-
-	reads reads
-	holds holds
+	batching batching
+	reads    reads
+	holds    holds
 
 	membershipRequests []leaderRequest
 	// Index of the membership for which a successor has been proposed.
@@ -70,11 +50,6 @@ type leaderRequest struct {
 }
 
 type requestKey struct{ bootID, id uint64 }
-
-type proposedBatch struct {
-	index    uint64
-	requests []leaderRequest
-}
 
 func (l *leadership) recordAcknowledgement(raftID uint64, entry *peerv1.EntryID) {
 	if entry.Index > l.acknowledged[raftID].GetIndex() {
@@ -138,7 +113,7 @@ func (c *Core) dispatchRequest(request leaderRequest) {
 	l := c.leadership
 	switch request.Kind.(type) {
 	case *peerv1.Request_Proposal:
-		c.admitProposal(request)
+		c.queueProposal(request)
 	case *peerv1.Request_Read, *peerv1.Request_Heartbeat:
 		c.queueRead(request)
 	case *peerv1.Request_Hold:
@@ -154,13 +129,17 @@ func (c *Core) sendResponse(request leaderRequest, response *peerv1.Response) {
 	l, sizeBytes := c.leadership, getRequestBytes(request.Request)
 	delete(l.active, requestKey{request.BootId, request.Id})
 	l.activeBytes -= sizeBytes
+	// A result repeats its command.
+	c.deliverResponse(request, response, sizeBytes)
+}
+
+func (c *Core) deliverResponse(request leaderRequest, response *peerv1.Response, sizeBytes int) {
 	response.BootId, response.Id = request.BootId, request.Id
 	if request.origin == c.name {
 		c.receiveResponse(response)
 	} else if recipient := c.findPeer(request.origin); recipient != nil {
 		envelope := c.getEnvelope(recipient)
 		envelope.Responses = append(envelope.Responses, response)
-		// A result repeats its command.
 		c.addEnvelopeBytes(recipient, sizeBytes)
 	}
 }
@@ -179,47 +158,6 @@ func (c *Core) advanceLeadership() bool {
 	return c.node != nil && c.node.HasReady()
 }
 
-func (c *Core) queueProposal(request leaderRequest) {
-	l := c.leadership
-	if l.queuedCount > l.appliedCount {
-		l.concurrentUntil = c.now + concurrencyTimeout
-	}
-	l.queuedBytes += getRequestBytes(request.Request)
-	l.queue = append(l.queue, request)
-	l.queuedCount++
-}
-
-// proposeBatch is the group commit: proposals collect while the leader's previous
-// write is in flight, and then share one entry. Followers receive it during the leader's fsync.
-//
-// No batch follows an uncommitted membership change. A promoted learner therefore
-// knows that it is a voter before its copy of a batch counts, which evaluateColdStart relies on.
-func (c *Core) proposeBatch() {
-	l := c.leadership
-	if len(l.queue) == 0 || c.writes.inFlight != nil || len(l.batches) >= maxUnappliedBatches || c.isMembershipChanging() {
-		return
-	}
-	if dueAt := l.proposedAt + batchInterval; c.now < min(dueAt, l.concurrentUntil) && l.queuedBytes < minUnpacedBytes {
-		c.requestDeadline(dueAt)
-		return
-	}
-	batch := new(peerv1.Batch)
-	if timeMs, confirmed := c.GetLedgerTime(); confirmed {
-		batch.TimeMs = timeMs
-	}
-	count, sizeBytes := 0, 0
-	for ; count < len(l.queue) && sizeBytes < maxBatchBytes; count++ {
-		batch.Commands = append(batch.Commands, l.queue[count].GetProposal().GetCommands()...)
-		sizeBytes += getRequestBytes(l.queue[count].Request)
-	}
-	// Raft refuses proposals during a leadership transfer.
-	if c.node.Propose(mustMarshalMessage(batch)) == nil {
-		l.batches = append(l.batches, proposedBatch{index: c.log.getLastEntry().Index + 1, requests: l.queue[:count:count]})
-		l.queue, l.queuedBytes = l.queue[count:], l.queuedBytes-sizeBytes
-		l.isBusy, l.proposedAt = c.now-l.proposedAt < busyInterval, c.now
-	}
-}
-
 func (c *Core) finishLeaderEntry(entry *peerv1.LogEntry, results []*v1.Result) {
 	l := c.leadership
 	l.applyLagTicks = 0
@@ -233,15 +171,5 @@ func (c *Core) finishLeaderEntry(entry *peerv1.LogEntry, results []*v1.Result) {
 		}
 		l.early = nil
 	}
-	if len(l.batches) == 0 || l.batches[0].index != entry.Index {
-		return
-	}
-	for _, request := range l.batches[0].requests {
-		count := len(request.GetProposal().GetCommands())
-		c.sendResponse(request, &peerv1.Response{Results: results[:count:count]})
-		results = results[count:]
-		l.appliedCount++
-	}
-	clear(l.batches[0].requests)
-	l.batches = l.batches[1:]
+	c.answerBatch(entry.Index, results)
 }

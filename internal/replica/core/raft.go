@@ -177,7 +177,7 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 func (c *Core) canDefer(recipient *peer, message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		return len(message.GetEntries()) == 0 && c.leadership != nil && c.leadership.isBusy
+		return len(message.GetEntries()) == 0 && c.leadership != nil && c.leadership.batching.isBusy
 	case raftpb.MsgAppResp:
 		response := appendResponse{term: message.GetTerm(), index: message.GetIndex(), isRejection: message.GetReject()}
 		isRepeated := response == recipient.lastAppendResponse && !response.isRejection

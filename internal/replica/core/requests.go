@@ -19,6 +19,9 @@ const (
 type requestTable struct {
 	lastID  uint64
 	pending map[uint64]*pendingRequest
+	// Proposals that are not yet pending, because the window of their class is full.
+	waiting map[uint64]*peerv1.Request
+	windows [priorityCount]proposalWindow
 	// Confirmed reads that wait for the local ledger.
 	unappliedReads map[uint64]*peerv1.Response
 	leader         leaderID
@@ -28,6 +31,8 @@ type pendingRequest struct {
 	request       *peerv1.Request
 	retryAt       time.Duration
 	retryInterval time.Duration
+	// window is set while the request counts toward it.
+	window *proposalWindow
 }
 
 // leaderID names a leader in one term. The name is empty if no leader is known.
@@ -42,15 +47,28 @@ func (c *Core) SubmitRequest(request *peerv1.Request) uint64 {
 	c.requests.lastID++
 	request.BootId, request.Id = c.bootID, c.requests.lastID
 	c.recovery.knownPosition = max(c.recovery.knownPosition, request.GetHeartbeat().GetKnownPosition())
-	pending := &pendingRequest{request: request, retryInterval: minRetryInterval}
+	if request.GetProposal() == nil {
+		c.startRequest(request, nil)
+	} else {
+		window := &c.requests.windows[getPriority(request)]
+		window.waitingIDs, c.requests.waiting[request.Id] = append(window.waitingIDs, request.Id), request
+	}
+	return request.Id
+}
+
+func (c *Core) startRequest(request *peerv1.Request, window *proposalWindow) {
+	pending := &pendingRequest{request: request, retryInterval: minRetryInterval, window: window}
 	c.requests.pending[request.Id] = pending
 	c.sendRequest(pending)
-	return request.Id
 }
 
 // CancelRequest stops repeating a request. It may still take effect.
 func (c *Core) CancelRequest(id uint64) {
+	if pending := c.requests.pending[id]; pending != nil {
+		pending.leaveWindow()
+	}
 	delete(c.requests.pending, id)
+	delete(c.requests.waiting, id)
 	delete(c.requests.unappliedReads, id)
 }
 
@@ -89,7 +107,7 @@ func (c *Core) retryRequests(all bool) {
 	}
 	var ids []uint64
 	for id, pending := range c.requests.pending {
-		if all || c.now >= pending.retryAt {
+		if all || c.now >= pending.retryAt && !pending.isQueuedAtLeader(c.now) {
 			ids = append(ids, id)
 		}
 	}
@@ -137,6 +155,17 @@ func (c *Core) receiveResponse(response *peerv1.Response) {
 		if c.receiveAdmission(response) {
 			c.CancelRequest(response.Id)
 		}
+		return
+	}
+	if window := pending.window; window != nil {
+		window.answeredAt = c.now
+		if !response.Held {
+			window.answeredID = max(window.answeredID, response.Id)
+		}
+	}
+	if response.Held {
+		pending.leaveWindow()
+		pending.retryAt = c.now + maxRetryInterval
 		return
 	}
 	c.CancelRequest(response.Id)

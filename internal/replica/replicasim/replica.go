@@ -206,7 +206,10 @@ func (r *Replica) SubmitRequest(request *peerv1.Request, callback func(*peerv1.R
 
 // ProposeCommands is SubmitRequest for commands.
 func (r *Replica) ProposeCommands(commands []*v1.Command, callback func([]*v1.Result)) (cancel func()) {
-	request, err := core.NewProposal(commands)
+	if !r.IsRunning() {
+		return func() {}
+	}
+	request, err := core.NewProposal(r.GetLedger(), commands)
 	if !r.cluster.checkError(err) {
 		return func() {}
 	}

@@ -24,6 +24,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Priority is the class of a proposal, from the highest to the lowest.
+type Priority int32
+
+const (
+	// Rounds, and every other command that is not a consent write.
+	Priority_PRIORITY_UNSPECIFIED Priority = 0
+	// Revocations that end a mandate.
+	Priority_PRIORITY_REVOCATION Priority = 1
+	Priority_PRIORITY_CONSENT    Priority = 2
+	// Batches of enrollments and of other consent writes.
+	Priority_PRIORITY_BULK Priority = 3
+)
+
+// Enum value maps for Priority.
+var (
+	Priority_name = map[int32]string{
+		0: "PRIORITY_UNSPECIFIED",
+		1: "PRIORITY_REVOCATION",
+		2: "PRIORITY_CONSENT",
+		3: "PRIORITY_BULK",
+	}
+	Priority_value = map[string]int32{
+		"PRIORITY_UNSPECIFIED": 0,
+		"PRIORITY_REVOCATION":  1,
+		"PRIORITY_CONSENT":     2,
+		"PRIORITY_BULK":        3,
+	}
+)
+
+func (x Priority) Enum() *Priority {
+	p := new(Priority)
+	*p = x
+	return p
+}
+
+func (x Priority) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Priority) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedfence_peer_v1_peer_proto_enumTypes[0].Descriptor()
+}
+
+func (Priority) Type() protoreflect.EnumType {
+	return &file_fedfence_peer_v1_peer_proto_enumTypes[0]
+}
+
+func (x Priority) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Priority.Descriptor instead.
+func (Priority) EnumDescriptor() ([]byte, []int) {
+	return file_fedfence_peer_v1_peer_proto_rawDescGZIP(), []int{0}
+}
+
 // Envelope is one frame between replicas. It may be lost, repeated or reordered.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -676,7 +732,13 @@ func (*Request_RemoveMember) isRequest_Kind() {}
 type Proposal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Encoded fedfence.v1.Command values.
-	Commands      [][]byte `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	Commands [][]byte `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The sender derives the other fields from its own ledger, so that the leader need not
+	// wait for its. They affect only when the commands are ordered, never their results.
+	Priority Priority `protobuf:"varint,2,opt,name=priority,proto3,enum=fedfence.peer.v1.Priority" json:"priority,omitempty"`
+	// The patients of the consent writes, and the mandates that those would end.
+	PatientIds    [][]byte         `protobuf:"bytes,3,rep,name=patient_ids,json=patientIds,proto3" json:"patient_ids,omitempty"`
+	EndedMandates []*v1.MandateRef `protobuf:"bytes,4,rep,name=ended_mandates,json=endedMandates,proto3" json:"ended_mandates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +776,27 @@ func (*Proposal) Descriptor() ([]byte, []int) {
 func (x *Proposal) GetCommands() [][]byte {
 	if x != nil {
 		return x.Commands
+	}
+	return nil
+}
+
+func (x *Proposal) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_UNSPECIFIED
+}
+
+func (x *Proposal) GetPatientIds() [][]byte {
+	if x != nil {
+		return x.PatientIds
+	}
+	return nil
+}
+
+func (x *Proposal) GetEndedMandates() []*v1.MandateRef {
+	if x != nil {
+		return x.EndedMandates
 	}
 	return nil
 }
@@ -825,10 +908,12 @@ type Response struct {
 	Refusal string       `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Results []*v1.Result `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
 	// The requester applies this index before it delivers the response.
-	ReadIndex     uint64                `protobuf:"varint,5,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
-	Heartbeat     *v1.HeartbeatResponse `protobuf:"bytes,6,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Hold          *v1.HoldResponse      `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
-	Admission     *Admission            `protobuf:"bytes,8,opt,name=admission,proto3" json:"admission,omitempty"`
+	ReadIndex uint64                `protobuf:"varint,5,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
+	Heartbeat *v1.HeartbeatResponse `protobuf:"bytes,6,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Hold      *v1.HoldResponse      `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
+	Admission *Admission            `protobuf:"bytes,8,opt,name=admission,proto3" json:"admission,omitempty"`
+	// The proposal waits for a hold, and another response follows.
+	Held          bool `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +1002,13 @@ func (x *Response) GetAdmission() *Admission {
 		return x.Admission
 	}
 	return nil
+}
+
+func (x *Response) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 // Admission answers Join.
@@ -1273,14 +1365,18 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"add_member\x18\b \x01(\v2\x13.fedfence.v1.MemberH\x00R\taddMember\x12%\n" +
 	"\rremove_member\x18\t \x01(\tH\x00R\fremoveMemberB\x06\n" +
-	"\x04kind\"&\n" +
+	"\x04kind\"\xbf\x01\n" +
 	"\bProposal\x12\x1a\n" +
-	"\bcommands\x18\x01 \x03(\fR\bcommands\"\x06\n" +
+	"\bcommands\x18\x01 \x03(\fR\bcommands\x126\n" +
+	"\bpriority\x18\x02 \x01(\x0e2\x1a.fedfence.peer.v1.PriorityR\bpriority\x12\x1f\n" +
+	"\vpatient_ids\x18\x03 \x03(\fR\n" +
+	"patientIds\x12>\n" +
+	"\x0eended_mandates\x18\x04 \x03(\v2\x17.fedfence.v1.MandateRefR\rendedMandates\"\x06\n" +
 	"\x04Read\"}\n" +
 	"\x04Join\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\areplace\x18\x02 \x01(\bR\areplace\x12.\n" +
-	"\x13max_cluster_version\x18\x03 \x01(\rR\x11maxClusterVersion\"\xc3\x02\n" +
+	"\x13max_cluster_version\x18\x03 \x01(\rR\x11maxClusterVersion\"\xd7\x02\n" +
 	"\bResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
@@ -1290,7 +1386,8 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"read_index\x18\x05 \x01(\x04R\treadIndex\x12<\n" +
 	"\theartbeat\x18\x06 \x01(\v2\x1e.fedfence.v1.HeartbeatResponseR\theartbeat\x12-\n" +
 	"\x04hold\x18\a \x01(\v2\x19.fedfence.v1.HoldResponseR\x04hold\x129\n" +
-	"\tadmission\x18\b \x01(\v2\x1b.fedfence.peer.v1.AdmissionR\tadmission\"\x9c\x01\n" +
+	"\tadmission\x18\b \x01(\v2\x1b.fedfence.peer.v1.AdmissionR\tadmission\x12\x12\n" +
+	"\x04held\x18\t \x01(\bR\x04held\"\x9c\x01\n" +
 	"\tAdmission\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x127\n" +
 	"\tcommitted\x18\x02 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\tcommitted\x12=\n" +
@@ -1317,7 +1414,12 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytesB\xc9\x01\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes*f\n" +
+	"\bPriority\x12\x18\n" +
+	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13PRIORITY_REVOCATION\x10\x01\x12\x14\n" +
+	"\x10PRIORITY_CONSENT\x10\x02\x12\x11\n" +
+	"\rPRIORITY_BULK\x10\x03B\xc9\x01\n" +
 	"\x14com.fedfence.peer.v1B\tPeerProtoP\x01ZDgithub.com/vuong-health-commons/fedfence/api/fedfence/peer/v1;peerv1\xa2\x02\x03FPX\xaa\x02\x10Fedfence.Peer.V1\xca\x02\x10Fedfence\\Peer\\V1\xe2\x02\x1cFedfence\\Peer\\V1\\GPBMetadata\xea\x02\x12Fedfence::Peer::V1b\x06proto3"
 
 var (
@@ -1332,60 +1434,65 @@ func file_fedfence_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_fedfence_peer_v1_peer_proto_rawDescData
 }
 
+var file_fedfence_peer_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_fedfence_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fedfence_peer_v1_peer_proto_goTypes = []any{
-	(*Envelope)(nil),             // 0: fedfence.peer.v1.Envelope
-	(*EntryID)(nil),              // 1: fedfence.peer.v1.EntryID
-	(*Probe)(nil),                // 2: fedfence.peer.v1.Probe
-	(*TreeRoot)(nil),             // 3: fedfence.peer.v1.TreeRoot
-	(*Request)(nil),              // 4: fedfence.peer.v1.Request
-	(*Proposal)(nil),             // 5: fedfence.peer.v1.Proposal
-	(*Read)(nil),                 // 6: fedfence.peer.v1.Read
-	(*Join)(nil),                 // 7: fedfence.peer.v1.Join
-	(*Response)(nil),             // 8: fedfence.peer.v1.Response
-	(*Admission)(nil),            // 9: fedfence.peer.v1.Admission
-	(*Batch)(nil),                // 10: fedfence.peer.v1.Batch
-	(*SnapshotHeader)(nil),       // 11: fedfence.peer.v1.SnapshotHeader
-	(*SnapshotFile)(nil),         // 12: fedfence.peer.v1.SnapshotFile
-	(*v1.Membership)(nil),        // 13: fedfence.v1.Membership
-	(*v1.HeartbeatRequest)(nil),  // 14: fedfence.v1.HeartbeatRequest
-	(*v1.HoldRequest)(nil),       // 15: fedfence.v1.HoldRequest
-	(*v1.Member)(nil),            // 16: fedfence.v1.Member
-	(*v1.Result)(nil),            // 17: fedfence.v1.Result
-	(*v1.HeartbeatResponse)(nil), // 18: fedfence.v1.HeartbeatResponse
-	(*v1.HoldResponse)(nil),      // 19: fedfence.v1.HoldResponse
+	(Priority)(0),                // 0: fedfence.peer.v1.Priority
+	(*Envelope)(nil),             // 1: fedfence.peer.v1.Envelope
+	(*EntryID)(nil),              // 2: fedfence.peer.v1.EntryID
+	(*Probe)(nil),                // 3: fedfence.peer.v1.Probe
+	(*TreeRoot)(nil),             // 4: fedfence.peer.v1.TreeRoot
+	(*Request)(nil),              // 5: fedfence.peer.v1.Request
+	(*Proposal)(nil),             // 6: fedfence.peer.v1.Proposal
+	(*Read)(nil),                 // 7: fedfence.peer.v1.Read
+	(*Join)(nil),                 // 8: fedfence.peer.v1.Join
+	(*Response)(nil),             // 9: fedfence.peer.v1.Response
+	(*Admission)(nil),            // 10: fedfence.peer.v1.Admission
+	(*Batch)(nil),                // 11: fedfence.peer.v1.Batch
+	(*SnapshotHeader)(nil),       // 12: fedfence.peer.v1.SnapshotHeader
+	(*SnapshotFile)(nil),         // 13: fedfence.peer.v1.SnapshotFile
+	(*v1.Membership)(nil),        // 14: fedfence.v1.Membership
+	(*v1.HeartbeatRequest)(nil),  // 15: fedfence.v1.HeartbeatRequest
+	(*v1.HoldRequest)(nil),       // 16: fedfence.v1.HoldRequest
+	(*v1.Member)(nil),            // 17: fedfence.v1.Member
+	(*v1.MandateRef)(nil),        // 18: fedfence.v1.MandateRef
+	(*v1.Result)(nil),            // 19: fedfence.v1.Result
+	(*v1.HeartbeatResponse)(nil), // 20: fedfence.v1.HeartbeatResponse
+	(*v1.HoldResponse)(nil),      // 21: fedfence.v1.HoldResponse
 }
 var file_fedfence_peer_v1_peer_proto_depIdxs = []int32{
-	2,  // 0: fedfence.peer.v1.Envelope.probe:type_name -> fedfence.peer.v1.Probe
-	4,  // 1: fedfence.peer.v1.Envelope.requests:type_name -> fedfence.peer.v1.Request
-	8,  // 2: fedfence.peer.v1.Envelope.responses:type_name -> fedfence.peer.v1.Response
-	1,  // 3: fedfence.peer.v1.Probe.last_entry:type_name -> fedfence.peer.v1.EntryID
-	1,  // 4: fedfence.peer.v1.Probe.membership_entry:type_name -> fedfence.peer.v1.EntryID
-	13, // 5: fedfence.peer.v1.Probe.membership:type_name -> fedfence.v1.Membership
-	3,  // 6: fedfence.peer.v1.Probe.root:type_name -> fedfence.peer.v1.TreeRoot
-	3,  // 7: fedfence.peer.v1.Probe.echo_root:type_name -> fedfence.peer.v1.TreeRoot
-	5,  // 8: fedfence.peer.v1.Request.proposal:type_name -> fedfence.peer.v1.Proposal
-	6,  // 9: fedfence.peer.v1.Request.read:type_name -> fedfence.peer.v1.Read
-	14, // 10: fedfence.peer.v1.Request.heartbeat:type_name -> fedfence.v1.HeartbeatRequest
-	15, // 11: fedfence.peer.v1.Request.hold:type_name -> fedfence.v1.HoldRequest
-	7,  // 12: fedfence.peer.v1.Request.join:type_name -> fedfence.peer.v1.Join
-	16, // 13: fedfence.peer.v1.Request.add_member:type_name -> fedfence.v1.Member
-	16, // 14: fedfence.peer.v1.Join.member:type_name -> fedfence.v1.Member
-	17, // 15: fedfence.peer.v1.Response.results:type_name -> fedfence.v1.Result
-	18, // 16: fedfence.peer.v1.Response.heartbeat:type_name -> fedfence.v1.HeartbeatResponse
-	19, // 17: fedfence.peer.v1.Response.hold:type_name -> fedfence.v1.HoldResponse
-	9,  // 18: fedfence.peer.v1.Response.admission:type_name -> fedfence.peer.v1.Admission
-	1,  // 19: fedfence.peer.v1.Admission.committed:type_name -> fedfence.peer.v1.EntryID
-	1,  // 20: fedfence.peer.v1.Admission.acknowledged:type_name -> fedfence.peer.v1.EntryID
-	1,  // 21: fedfence.peer.v1.SnapshotHeader.last_entry:type_name -> fedfence.peer.v1.EntryID
-	13, // 22: fedfence.peer.v1.SnapshotHeader.membership:type_name -> fedfence.v1.Membership
-	1,  // 23: fedfence.peer.v1.SnapshotHeader.membership_entry:type_name -> fedfence.peer.v1.EntryID
-	12, // 24: fedfence.peer.v1.SnapshotHeader.files:type_name -> fedfence.peer.v1.SnapshotFile
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	3,  // 0: fedfence.peer.v1.Envelope.probe:type_name -> fedfence.peer.v1.Probe
+	5,  // 1: fedfence.peer.v1.Envelope.requests:type_name -> fedfence.peer.v1.Request
+	9,  // 2: fedfence.peer.v1.Envelope.responses:type_name -> fedfence.peer.v1.Response
+	2,  // 3: fedfence.peer.v1.Probe.last_entry:type_name -> fedfence.peer.v1.EntryID
+	2,  // 4: fedfence.peer.v1.Probe.membership_entry:type_name -> fedfence.peer.v1.EntryID
+	14, // 5: fedfence.peer.v1.Probe.membership:type_name -> fedfence.v1.Membership
+	4,  // 6: fedfence.peer.v1.Probe.root:type_name -> fedfence.peer.v1.TreeRoot
+	4,  // 7: fedfence.peer.v1.Probe.echo_root:type_name -> fedfence.peer.v1.TreeRoot
+	6,  // 8: fedfence.peer.v1.Request.proposal:type_name -> fedfence.peer.v1.Proposal
+	7,  // 9: fedfence.peer.v1.Request.read:type_name -> fedfence.peer.v1.Read
+	15, // 10: fedfence.peer.v1.Request.heartbeat:type_name -> fedfence.v1.HeartbeatRequest
+	16, // 11: fedfence.peer.v1.Request.hold:type_name -> fedfence.v1.HoldRequest
+	8,  // 12: fedfence.peer.v1.Request.join:type_name -> fedfence.peer.v1.Join
+	17, // 13: fedfence.peer.v1.Request.add_member:type_name -> fedfence.v1.Member
+	0,  // 14: fedfence.peer.v1.Proposal.priority:type_name -> fedfence.peer.v1.Priority
+	18, // 15: fedfence.peer.v1.Proposal.ended_mandates:type_name -> fedfence.v1.MandateRef
+	17, // 16: fedfence.peer.v1.Join.member:type_name -> fedfence.v1.Member
+	19, // 17: fedfence.peer.v1.Response.results:type_name -> fedfence.v1.Result
+	20, // 18: fedfence.peer.v1.Response.heartbeat:type_name -> fedfence.v1.HeartbeatResponse
+	21, // 19: fedfence.peer.v1.Response.hold:type_name -> fedfence.v1.HoldResponse
+	10, // 20: fedfence.peer.v1.Response.admission:type_name -> fedfence.peer.v1.Admission
+	2,  // 21: fedfence.peer.v1.Admission.committed:type_name -> fedfence.peer.v1.EntryID
+	2,  // 22: fedfence.peer.v1.Admission.acknowledged:type_name -> fedfence.peer.v1.EntryID
+	2,  // 23: fedfence.peer.v1.SnapshotHeader.last_entry:type_name -> fedfence.peer.v1.EntryID
+	14, // 24: fedfence.peer.v1.SnapshotHeader.membership:type_name -> fedfence.v1.Membership
+	2,  // 25: fedfence.peer.v1.SnapshotHeader.membership_entry:type_name -> fedfence.peer.v1.EntryID
+	13, // 26: fedfence.peer.v1.SnapshotHeader.files:type_name -> fedfence.peer.v1.SnapshotFile
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_peer_v1_peer_proto_init() }
@@ -1407,13 +1514,14 @@ func file_fedfence_peer_v1_peer_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_peer_v1_peer_proto_rawDesc), len(file_fedfence_peer_v1_peer_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_fedfence_peer_v1_peer_proto_goTypes,
 		DependencyIndexes: file_fedfence_peer_v1_peer_proto_depIdxs,
+		EnumInfos:         file_fedfence_peer_v1_peer_proto_enumTypes,
 		MessageInfos:      file_fedfence_peer_v1_peer_proto_msgTypes,
 	}.Build()
 	File_fedfence_peer_v1_peer_proto = out.File

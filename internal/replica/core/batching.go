@@ -1,0 +1,123 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+const (
+	// Entries are applied in the order of the log, so priority ends where a proposal enters it.
+	// The leader therefore keeps only enough there for a replication and an apply to overlap.
+	maxBatchCost        = 512
+	maxUnappliedCost    = 1024
+	maxUnappliedBatches = 64
+	// An entry costs three fsyncs and several messages whatever its size, so small
+	// batches are at least batchInterval apart. That applies only for concurrencyTimeout
+	// after proposals overlapped: a sequential writer has nothing to share an entry with.
+	batchInterval      = 4 * time.Millisecond
+	concurrencyTimeout = 100 * time.Millisecond
+	minUnpacedBytes    = 4 << 10
+	// At this rate of batches, followers learn of a commit with the next batch.
+	busyInterval = 20 * time.Millisecond
+)
+
+// batching is a leader's group commit. Proposals move from queue, perhaps through a hold, to batches.
+type batching struct {
+	queue proposalQueue
+	// released has the writes that holds have released. They precede queue, so a patient's writes keep their order.
+	released      []leaderRequest
+	batches       []proposedBatch
+	unappliedCost int
+	// The counts tell a hold when all earlier proposals are applied.
+	proposedCount, appliedCount uint64
+	// isBusy is set if the last two batches were less than busyInterval apart.
+	isBusy     bool
+	proposedAt time.Duration
+	// Batches are paced until concurrentUntil.
+	concurrentUntil time.Duration
+}
+
+type proposedBatch struct {
+	index    uint64
+	cost     int
+	requests []leaderRequest
+}
+
+func (b *batching) hasProposals() bool {
+	return b.queue.sizeBytes > 0 || len(b.released) > 0
+}
+
+func (c *Core) queueProposal(request leaderRequest) {
+	b := &c.leadership.batching
+	if b.hasProposals() || len(b.batches) > 0 {
+		b.concurrentUntil = c.now + concurrencyTimeout
+	}
+	b.queue.pushRequest(request)
+}
+
+// isBatchDue lets proposals collect while the leader's previous write is in flight.
+//
+// No batch follows an uncommitted membership change. A promoted learner therefore
+// knows that it is a voter before its copy of a batch counts, which evaluateColdStart relies on.
+func (c *Core) isBatchDue() bool {
+	b := &c.leadership.batching
+	isFull := b.unappliedCost >= maxUnappliedCost || len(b.batches) >= maxUnappliedBatches
+	if !b.hasProposals() || c.writes.inFlight != nil || isFull || c.isMembershipChanging() {
+		return false
+	}
+	if dueAt := b.proposedAt + batchInterval; c.now < min(dueAt, b.concurrentUntil) && b.queue.sizeBytes < minUnpacedBytes {
+		c.requestDeadline(dueAt)
+		return false
+	}
+	// Raft refuses proposals during a leadership transfer.
+	return c.node.BasicStatus().LeadTransferee == raft.None
+}
+
+// proposeBatch puts the next proposals in one entry. Followers receive it during the leader's fsync.
+func (c *Core) proposeBatch() {
+	if !c.isBatchDue() {
+		return
+	}
+	b := &c.leadership.batching
+	batch, proposed := new(peerv1.Batch), proposedBatch{index: c.log.getLastEntry().Index + 1}
+	for b.hasProposals() && proposed.cost < maxBatchCost {
+		var request leaderRequest
+		if len(b.released) > 0 {
+			request = popFirst(&b.released)
+		} else if request = b.queue.popRequest(); c.applyHolds(request) {
+			continue
+		}
+		batch.Commands = append(batch.Commands, request.GetProposal().GetCommands()...)
+		proposed.requests, proposed.cost = append(proposed.requests, request), proposed.cost+getProposalCost(request.Request)
+	}
+	if len(proposed.requests) == 0 {
+		return
+	}
+	if timeMs, confirmed := c.GetLedgerTime(); confirmed {
+		batch.TimeMs = timeMs
+	}
+	requireNoError(c.node.Propose(mustMarshalMessage(batch)))
+	b.batches, b.unappliedCost = append(b.batches, proposed), b.unappliedCost+proposed.cost
+	b.proposedCount += uint64(len(proposed.requests))
+	b.isBusy, b.proposedAt = c.now-b.proposedAt < busyInterval, c.now
+}
+
+// answerBatch responds to the proposals of the applied entry at index, if it has any.
+func (c *Core) answerBatch(index uint64, results []*v1.Result) {
+	b := &c.leadership.batching
+	if len(b.batches) == 0 || b.batches[0].index != index {
+		return
+	}
+	applied := popFirst(&b.batches)
+	b.unappliedCost -= applied.cost
+	b.appliedCount += uint64(len(applied.requests))
+	for _, request := range applied.requests {
+		count := len(request.GetProposal().GetCommands())
+		c.sendResponse(request, &peerv1.Response{Results: results[:count:count]})
+		results = results[count:]
+	}
+}
