@@ -32,8 +32,9 @@ type survey struct {
 	// Voters that still have their Raft ID, those of them that are not suspected
 	// of a rollback, and those that already take part in Raft.
 	voterCount, trustedVoterCount, activeVoterCount int
-	// Voters that have lost the log of their Raft ID.
-	lostVoterCount int
+	maxAppliedIndex                                 uint64
+	// statuses has an element for each member, which is nil if that is unreachable.
+	statuses []*peerv1.Probe
 }
 
 func (c *Core) surveyMembers() survey {
@@ -45,21 +46,18 @@ func (c *Core) surveyMembers() survey {
 		} else if status = c.getFreshStatus(c.findPeer(member.Name)); status.GetEchoMonotonicNs() < int64(c.recovery.startedAt) {
 			status = nil
 		}
-		if status == nil {
+		if result.statuses = append(result.statuses, status); status == nil {
 			// A learner that never started holds nothing.
 			result.isComplete = result.isComplete && !member.Voter && member.Incarnation == 0
 			continue
 		}
 		result.addStatus(status, member.Voter && member.RaftId == status.RaftId)
-		if member.Voter && (member.RaftId != status.RaftId || status.LogLost) {
-			result.lostVoterCount++
-		}
 	}
 	return result
 }
 
 func (s *survey) addStatus(status *peerv1.Probe, isVoter bool) {
-	s.term = max(s.term, status.Term)
+	s.term, s.maxAppliedIndex = max(s.term, status.Term), max(s.maxAppliedIndex, status.AppliedIndex)
 	// A learner cannot win an election, and what only it holds is not committed.
 	if !isVoter {
 		return
@@ -75,29 +73,6 @@ func (s *survey) addStatus(status *peerv1.Probe, isVoter bool) {
 	if status.Active {
 		s.activeVoterCount++
 	}
-}
-
-// reclaimRaftID lets a voter without its log continue as an older copy would, and reports whether it
-// does. That is needed when it was one of two voters, beside a learner: no leader can replace it. It
-// is safe if every member is reachable and every quorum has a voter that still has its log.
-func (c *Core) reclaimRaftID() bool {
-	member := c.latestMembership.findByName(c.name)
-	if !member.GetVoter() || member.RaftId == c.identity.RaftId {
-		return false
-	}
-	result, quorum := c.surveyMembers(), c.latestMembership.getQuorum()
-	if !result.isComplete || result.voterCount >= quorum || result.lostVoterCount >= quorum || c.knowsEntriesBeyond(result) {
-		return false
-	}
-	c.config.Logger.Warn("keeping the Raft ID without its log, because the other voters are no quorum", "raft_id", member.RaftId)
-	c.updateIdentity(func(identity *peerv1.Identity) {
-		identity.RaftId, identity.RollbackSuspected, identity.LogLost = member.RaftId, true, true
-	})
-	return true
-}
-
-func (c *Core) knowsEntriesBeyond(result survey) bool {
-	return c.recovery.knownIndex > result.bestEntry.GetIndex() || c.recovery.knownPosition > result.maxPosition
 }
 
 // evaluateColdStart decides for a replica that sees no leader. If every member
@@ -120,7 +95,7 @@ func (c *Core) evaluateColdStart() coldStart {
 		result.obstacle = "waiting for a leader or for all replicas: the data directory is a copy"
 	case result.trustedVoterCount < quorum:
 		result.obstacle = "waiting for more replicas: the data directory of another replica is a copy"
-	case c.knowsEntriesBeyond(result):
+	case c.recovery.knownIndex > result.bestEntry.GetIndex() || c.recovery.knownPosition > result.maxPosition:
 		result.obstacle = "waiting for more replicas: a peer or an aggregator has seen entries beyond every reachable log"
 	case elapsed < evidenceDelay, result.activeVoterCount >= quorum && elapsed < electionDelay:
 		result.obstacle = "waiting briefly for a leader or for more replicas"

@@ -187,6 +187,7 @@ func (c *Core) AdvanceTick() {
 	c.recordCommitIndex()
 	c.updateClock()
 	c.tickRecovery()
+	c.shareAppliedEntries()
 	if c.node != nil {
 		c.tickRaft()
 	}

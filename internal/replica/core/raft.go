@@ -223,6 +223,10 @@ func (c *Core) ReceiveSnapshot(header *peerv1.SnapshotHeader) {
 	membership := committedMembership{entry: header.MembershipEntry, members: header.Membership.GetMembers()}
 	snapshot := newRaftSnapshot(header.LastEntry, membership.convertToConfState())
 	snapshot.Data = mustMarshalMessage(header)
+	if c.node == nil {
+		c.installSnapshot(snapshot, header.LastEntry)
+		return
+	}
 	c.stepRemoteMessage(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(header.FromRaftId), To: new(header.ToRaftId), Term: new(header.Term), Snapshot: snapshot,
 	})

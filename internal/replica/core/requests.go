@@ -32,7 +32,8 @@ type pendingRequest struct {
 	retryAt       time.Duration
 	retryInterval time.Duration
 	// window is set while the request counts toward it.
-	window *proposalWindow
+	window     *proposalWindow
+	isCanceled bool
 }
 
 // leaderID names a leader in one term. The name is empty if no leader is known.
@@ -64,8 +65,10 @@ func (c *Core) startRequest(request *peerv1.Request, window *proposalWindow) {
 
 // CancelRequest stops repeating a request. It may still take effect.
 func (c *Core) CancelRequest(id uint64) {
-	if pending := c.requests.pending[id]; pending != nil {
-		pending.leaveWindow()
+	if pending := c.requests.pending[id]; pending != nil && pending.window != nil {
+		// The leader still has it, so it stays in the window until it is answered or would be resent.
+		pending.isCanceled = true
+		return
 	}
 	delete(c.requests.pending, id)
 	delete(c.requests.waiting, id)
@@ -120,6 +123,11 @@ func (c *Core) retryRequests(all bool) {
 }
 
 func (c *Core) sendRequest(pending *pendingRequest) {
+	if pending.isCanceled {
+		pending.leaveWindow()
+		c.CancelRequest(pending.request.Id)
+		return
+	}
 	request, leader := pending.request, c.requests.leader.name
 	// A removed replica stops serving, and may still need the response to its own removal.
 	if leader == "" || !c.IsServing() && request.GetJoin() == nil && request.GetRemoveMember() == "" {
@@ -163,8 +171,8 @@ func (c *Core) receiveResponse(response *peerv1.Response) {
 			window.answeredID = max(window.answeredID, response.Id)
 		}
 	}
+	pending.leaveWindow()
 	if response.Held {
-		pending.leaveWindow()
 		pending.retryAt = c.now + maxRetryInterval
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger"
 )
 
 // durabilityChecker verifies that a majority of the configured members has synced each
@@ -32,7 +33,7 @@ func (d durabilityChecker) recordWrite(name string, record *peerv1.LogRecord) {
 }
 
 // checkEntry returns an error if entry, which follows the given membership, has too few holders.
-func (d durabilityChecker) checkEntry(entry *peerv1.LogEntry, members []*v1.Member) error {
+func (d durabilityChecker) checkEntry(entry ledger.Entry, members []*v1.Member) error {
 	holders, memberCount, holderCount := d.holders[entryKey{entry.Term, entry.Index}], 0, 0
 	for _, member := range members {
 		if d.configured[member.Name] = d.configured[member.Name] || member.Voter; !d.configured[member.Name] {
@@ -43,7 +44,7 @@ func (d durabilityChecker) checkEntry(entry *peerv1.LogEntry, members []*v1.Memb
 			holderCount++
 		}
 	}
-	if entry.MembershipChange || len(entry.Data) == 0 || 2*holderCount > memberCount {
+	if len(entry.Commands) == 0 || 2*holderCount > memberCount {
 		return nil
 	}
 	return fmt.Errorf("entry %d of term %d is committed on %v, expected a majority of %d members", entry.Index, entry.Term, holders, memberCount)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
@@ -91,6 +92,7 @@ func (p *process) tickCore() {
 
 func (p *process) sendMessage(message core.Message) {
 	c, sender := p.replica.cluster, p.replica.Name
+	p.replica.SentRequestCount += len(message.Envelope.Requests)
 	recipient := c.findReplica(message.Address)
 	if recipient == nil {
 		return
@@ -117,7 +119,7 @@ func (p *process) startStorageTasks(output core.Output) {
 	if output.Apply != nil {
 		p.scheduleInput(c.DrawDuration(r.MaxDiskLatency/4), func() {
 			if results, err := p.applyEntries(output.Apply); c.checkError(err) {
-				p.core.FinishApply(results)
+				p.finishApply(results)
 			}
 		})
 	}
@@ -144,9 +146,7 @@ func (p *process) applyEntries(task *core.ApplyTask) (results [][]*v1.Result, er
 	if task.Snapshot != nil {
 		return p.storage.RunApplyTask(task)
 	}
-	c := p.replica.cluster
 	for _, entry := range task.Entries {
-		c.checkError(c.durability.checkEntry(entry, p.storage.GetLedger().GetState().Membership.GetMembers()))
 		entryResults, err := p.applyEntry(entry)
 		if err != nil {
 			return nil, err
@@ -156,11 +156,21 @@ func (p *process) applyEntries(task *core.ApplyTask) (results [][]*v1.Result, er
 	return results, nil
 }
 
+func (p *process) finishApply(results [][]*v1.Result) {
+	if latency := time.Duration(len(slices.Concat(results...))) * p.replica.CommandApplyLatency; latency > 0 {
+		p.scheduleInput(latency, func() { p.core.FinishApply(results) })
+	} else {
+		p.core.FinishApply(results)
+	}
+}
+
 func (p *process) applyEntry(entry *peerv1.LogEntry) ([]*v1.Result, error) {
 	decoded, err := core.DecodeEntry(entry)
 	if err != nil {
 		return nil, err
 	}
+	c := p.replica.cluster
+	c.checkError(c.durability.checkEntry(decoded, p.storage.GetLedger().GetState().Membership.GetMembers()))
 	if alter := p.replica.AlterCommand; alter != nil {
 		for _, command := range decoded.Commands {
 			alter(command)

@@ -2,6 +2,7 @@ package replicasim_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -297,5 +298,32 @@ func TestReclaimedRaftIDDoesNotCountAsLog(t *testing.T) {
 		replicas[1].WipeDisk()
 		replicas[1].StartProcess()
 		s.requireNoWrite(replicas...)
+	})
+}
+
+// The copy acknowledges its own replacement, and then has the only log with the last write.
+func TestLearnerSuppliesEntriesThatTheRemainingVoterLacks(t *testing.T) {
+	forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		leader, copied, behind := replicas[0], replicas[1], replicas[2]
+		s.IsolateReplica(behind)
+		s.enrollPatients(leader, 3)
+		copied.RestoreFiles(copied.CopyDisk())
+		copied.StartProcess()
+		s.RunFor(3 * time.Second)
+		behind.MinDiskLatency = time.Hour
+		image := behind.CopyDisk()
+		s.Network.UnblockLinks()
+		s.waitUntil(requestTimeout, func() bool {
+			return slices.ContainsFunc(leader.GetLedger().GetState().Membership.Members, func(member *v1.Member) bool { return !member.Voter })
+		})
+		s.RunFor(100 * time.Millisecond)
+		leader.WipeDisk()
+		leader.StartProcess()
+		behind.RestoreVolume(image)
+		behind.MinDiskLatency = 0
+		behind.StartProcess()
+		s.waitUntilHealthy()
+		s.checkHistory(s.Replicas...)
 	})
 }

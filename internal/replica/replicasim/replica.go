@@ -31,6 +31,8 @@ type Replica struct {
 	ClockOffset time.Duration
 	// A disk operation takes MinDiskLatency plus up to MaxDiskLatency.
 	MinDiskLatency, MaxDiskLatency time.Duration
+	// CommandApplyLatency is the time that applying one command takes.
+	CommandApplyLatency time.Duration
 	// ModelsMissing keeps a learner from being promoted.
 	ModelsMissing bool
 	// MaxClusterVersion is what the next process advertises.
@@ -39,8 +41,8 @@ type Replica struct {
 	AlterCommand func(*v1.Command)
 	// OnHalt, unless nil, takes the error with which the core halts. Otherwise Cluster.Close returns it.
 	OnHalt func(error)
-	// ReceivedSnapshotCount covers all of the replica's processes.
-	ReceivedSnapshotCount int
+	// The counts cover all of the replica's processes.
+	ReceivedSnapshotCount, SentRequestCount int
 
 	cluster *Cluster
 	disk    *vfs.MemFS
