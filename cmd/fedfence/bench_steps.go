@@ -134,6 +134,7 @@ func newBenchCollectCommand() *cobra.Command {
 	step.Flags().StringVar(&options.HistoryPath, "history", "", "write the last part of the history to `file`")
 	step.Flags().StringSliceVar(&options.UsagePaths, "usage", nil, "`files` that 'fedfence bench record' wrote; without them the report has no CPU time or memory")
 	step.Flags().StringVar(&options.FaultsPath, "faults", "", "JSON `file` that lists the faults you injected")
+	step.Flags().StringSliceVar(&options.NoiseSeedPaths, "noise-seeds", nil, "copies of every aggregator's noise seed `files`, without which no private version passes the check")
 	step.requireFlags("history")
 	return step.Command
 }

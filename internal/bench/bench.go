@@ -137,6 +137,9 @@ func (l *localRun) buildReport() (Report, error) {
 	return report.BuildFromHistory(h)
 }
 
+// getEndTime returns the end of the timed phase.
+func (l *localRun) getEndTime() time.Time { return time.UnixMicro(int64(l.run.GetTimedPhase().End)) }
+
 func (l *localRun) getWorkloadPath() string     { return filepath.Join(l.WorkDirectory, "workload.json") }
 func (l *localRun) getClusterDirectory() string { return filepath.Join(l.WorkDirectory, "cluster") }
 

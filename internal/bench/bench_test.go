@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,17 +26,19 @@ import (
 // tinyWorkload has every consent action, and expectations that any speed meets.
 const tinyWorkload = "testdata/tiny.json"
 
+func runCommand(ctx context.Context, binary string, arguments ...string) error {
+	if output, err := exec.CommandContext(ctx, binary, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("fedfence %v: %w\n%s", arguments, err, output)
+	}
+	return nil
+}
+
 // runBench runs the commands concurrently, and returns the first failure with its output.
 func runBench(t *testing.T, commands ...[]string) error {
 	binary := clustertest.BuildBinary(t)
 	group, ctx := errgroup.WithContext(t.Context())
 	for _, arguments := range commands {
-		group.Go(func() error {
-			if output, err := exec.CommandContext(ctx, binary, append([]string{"bench"}, arguments...)...).CombinedOutput(); err != nil {
-				return fmt.Errorf("bench %v: %w\n%s", arguments, err, output)
-			}
-			return nil
-		})
+		group.Go(func() error { return runCommand(ctx, binary, append([]string{"bench"}, arguments...)...) })
 	}
 	return group.Wait()
 }
@@ -94,7 +98,8 @@ func TestSeparateStepsHaveNoViolation(t *testing.T) {
 	}
 	require.NoError(t, runBench(t, record,
 		newShardStep("shard", "0", start, "--history", getPath("0")), newShardStep("shard", "1", start, "--history", getPath("1"))))
-	require.NoError(t, runBench(t, newStep("collect", start, "--shard-count=2", "--usage", getPath("usage"), "--history", getPath("2"))))
+	require.NoError(t, runBench(t, newStep("collect", start, "--shard-count=2", "--usage", getPath("usage"),
+		"--noise-seeds", strings.Join(servers.ListNoiseSeedFiles(), ","), "--history", getPath("2"))))
 
 	result := runForReport(t, "check", getPath("0"), getPath("1"), getPath("2"))
 	requireCorrectRun(t, result)

@@ -17,10 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
 
-const (
-	pauseTimeout      = 2 * time.Minute
-	collectionTimeout = 30 * time.Minute
-)
+const pauseTimeout = 30 * time.Second
 
 // CollectOptions configure the last step of a run on many machines.
 type CollectOptions struct {
@@ -29,6 +26,8 @@ type CollectOptions struct {
 	HistoryPath string
 	// UsagePaths are the outputs of the recorders on the server machines.
 	UsagePaths []string
+	// NoiseSeedPaths are copies of the aggregators' seed files, taken after the generators ended.
+	NoiseSeedPaths []string
 	// FaultsPath lists the faults that were injected. It may be empty.
 	FaultsPath string
 }
@@ -71,6 +70,9 @@ func CollectEvidence(ctx context.Context, run *config.Run, options CollectOption
 			return err
 		}
 	}
+	if err := evidence.RecordNoiseSeeds(recorder, options.NoiseSeedPaths); err != nil {
+		return err
+	}
 	return collectEvidence(ctx, run, recorder)
 }
 
@@ -84,7 +86,7 @@ func collectEvidence(ctx context.Context, run *config.Run, recorder *history.Rec
 	recorder.RecordEvent(new(run.GetTimedPhase()))
 	groupSizes := make(map[string]uint32)
 	for _, study := range run.Workload.ListStudies() {
-		recorder.RecordEvent(&history.Study{ID: studyIDs[study.Index], Group: study.Name, GroupIndex: groupSizes[study.Name]})
+		recorder.RecordEvent(&history.Study{ID: studyIDs[study.Index], Group: study.Name, GroupIndex: groupSizes[study.Name], MaxContributions: uint32(study.MaxContributions)})
 		groupSizes[study.Name]++
 	}
 	auditor, err := run.NewClient(pki.RoleAuditor, client.Options{})
@@ -92,8 +94,6 @@ func collectEvidence(ctx context.Context, run *config.Run, recorder *history.Rec
 		return err
 	}
 	defer auditor.Close()
-	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
-	defer cancel()
 	return evidence.RecordStudies(ctx, recorder, auditor, studyIDs)
 }
 
@@ -105,13 +105,15 @@ func pauseStudies(ctx context.Context, run *config.Run) ([]uint32, error) {
 	defer researcher.Close()
 	ctx, cancel := context.WithTimeout(ctx, pauseTimeout)
 	defer cancel()
-	studyIDs, err := setup.FindStudyIDs(ctx, researcher, run.Workload)
+	studies, err := setup.FindStudies(ctx, researcher, run.Workload)
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range studyIDs {
-		if _, err := researcher.SetStudyState(ctx, id, fedfencev1.StudyState_STUDY_STATE_PAUSED, 0); err != nil {
-			return nil, fmt.Errorf("pause study %d: %w", id, err)
+	var studyIDs []uint32
+	for _, study := range studies {
+		studyIDs = append(studyIDs, study.ID)
+		if _, err := researcher.SetStudyState(ctx, study.ID, fedfencev1.StudyState_STUDY_STATE_PAUSED, 0); err != nil {
+			return nil, fmt.Errorf("pause study %d: %w", study.ID, err)
 		}
 	}
 	return studyIDs, nil

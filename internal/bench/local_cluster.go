@@ -15,11 +15,14 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/bench/setup"
 	"github.com/vuong-health-commons/fedfence/internal/bench/usage"
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/evidence"
 	"github.com/vuong-health-commons/fedfence/internal/history"
 )
 
 const (
 	readinessTimeout = 2 * time.Minute
+	// finalReadinessTimeout counts from the end of the timed phase.
+	finalReadinessTimeout = 90 * time.Second
 	// setupBatchCount is the number of setup batches in flight, over all shards.
 	setupBatchCount = 16
 	// Generators need time to start and to load what setup wrote. That is a
@@ -88,10 +91,15 @@ func (l *localRun) runWorkload(ctx context.Context, servers *cluster.Cluster) (e
 	if err := l.runTimedPhase(ctx, servers, injector, recorder); err != nil {
 		return err
 	}
-	if err := waitUntilReady(ctx, servers); err != nil {
+	readyContext, cancel := context.WithDeadline(ctx, l.getEndTime().Add(finalReadinessTimeout))
+	defer cancel()
+	if err := servers.WaitUntilReady(readyContext); err != nil {
 		return fmt.Errorf("after the timed phase: %w", err)
 	}
-	return collectEvidence(ctx, l.run, recorder)
+	if err := collectEvidence(ctx, l.run, recorder); err != nil {
+		return err
+	}
+	return evidence.RecordNoiseSeeds(recorder, servers.ListNoiseSeedFiles())
 }
 
 func waitUntilReady(ctx context.Context, servers *cluster.Cluster) error {
@@ -121,7 +129,7 @@ func (l *localRun) runTimedPhase(ctx context.Context, servers *cluster.Cluster, 
 	phase := l.run.GetTimedPhase()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return l.runGenerators(ctx, &injector.Uploads) })
-	group.Go(func() error { return injector.InjectFaults(ctx, phase.Start, recorder) })
+	group.Go(func() error { return injector.InjectFaults(ctx, phase, recorder) })
 	group.Go(func() error { return usage.RecordUsage(ctx, phase, servers.GetUsage, recorder) })
 	if l.ProfileDirectory != "" {
 		group.Go(func() error { return takeProfiles(ctx, servers, phase, l.ProfileDirectory) })

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -46,11 +47,15 @@ func (l *localRun) newCommand(ctx context.Context, coreCount int, step string, a
 
 // runGenerators runs one process per shard to completion.
 func (l *localRun) runGenerators(ctx context.Context, uploads *faults.UploadWindow) error {
+	const exitTimeout = generator.DrainTimeout + 20*time.Second
+	ctx, cancel := context.WithDeadlineCause(ctx, l.getEndTime().Add(exitTimeout),
+		fmt.Errorf("generator lags by more than %v: give it more cores, or lower --scale", exitTimeout))
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range l.ShardCount {
 		group.Go(func() error {
 			if err := l.runGenerator(ctx, index, uploads); err != nil {
-				return fmt.Errorf("generator of shard %d: %w", index, err)
+				return fmt.Errorf("generator of shard %d: %w", index, errors.Join(err, context.Cause(ctx)))
 			}
 			return nil
 		})

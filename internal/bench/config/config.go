@@ -123,8 +123,11 @@ func (r *Run) CreateHistory(path string, fileIndex, fileCount int, clockUncertai
 		LedgerCount:      len(r.Cluster.Ledgers),
 		RecoveryBound:    r.Workload.Expectations.MaxRecoverySeconds.ConvertToDuration(),
 		RecordedUpdates:  r.Train,
-		Workload:         document,
-		ConnectionMode:   r.Connections.String(),
-		Scale:            r.Scale,
+		CohortRule: &history.CohortRule{
+			MinFraction: r.Workload.Expectations.MinCohortFraction, AvailabilityFraction: r.Workload.DeviceBehavior.AvailabilityFraction,
+		},
+		Workload:       document,
+		ConnectionMode: r.Connections.String(),
+		Scale:          r.Scale,
 	})
 }

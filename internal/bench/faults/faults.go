@@ -63,12 +63,12 @@ func NewInjector(c *cluster.Cluster, faults []workload.Fault, copyDirectory stri
 	return in, nil
 }
 
-// InjectFaults returns once every fault has been removed. start is time 0.
-func (in *Injector) InjectFaults(ctx context.Context, start history.Time, recorder *history.Recorder) error {
+// InjectFaults returns once every fault has been removed, which is at the end of phase at the latest.
+func (in *Injector) InjectFaults(ctx context.Context, phase history.TimedPhase, recorder *history.Recorder) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, fault := range in.faults {
 		group.Go(func() error {
-			if err := in.injectFault(ctx, fault, start, recorder); err != nil {
+			if err := in.injectFault(ctx, fault, phase, recorder); err != nil {
 				return fmt.Errorf("%s of %s at %v s: %w", fault.Action, fault.Target, fault.StartSeconds, err)
 			}
 			return nil
@@ -77,9 +77,9 @@ func (in *Injector) InjectFaults(ctx context.Context, start history.Time, record
 	return group.Wait()
 }
 
-func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, start history.Time, recorder *history.Recorder) error {
+func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, phase history.TimedPhase, recorder *history.Recorder) error {
 	var clock config.Clock
-	if err := clock.WaitUntil(ctx, start.Add(fault.StartSeconds.ConvertToDuration())); err != nil {
+	if err := clock.WaitUntil(ctx, phase.Start.Add(fault.StartSeconds.ConvertToDuration())); err != nil {
 		return err
 	}
 	names := in.resolveTarget(ctx, fault.Target)
@@ -104,7 +104,7 @@ func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, start
 		}
 	}
 	event.Applied = history.ReadClock()
-	if err := clock.WaitUntil(ctx, start.Add((fault.StartSeconds + fault.DurationSeconds).ConvertToDuration())); err != nil {
+	if err := clock.WaitUntil(ctx, min(phase.End, phase.Start.Add((fault.StartSeconds+fault.DurationSeconds).ConvertToDuration()))); err != nil {
 		return err
 	}
 	event.End = history.ReadClock()

@@ -2,188 +2,60 @@ package generator
 
 import (
 	"context"
-	"encoding/binary"
 	"time"
 
-	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/bench/plan"
 	"github.com/vuong-health-commons/fedfence/internal/history"
-	"github.com/vuong-health-commons/fedfence/internal/tensor"
-	"github.com/vuong-health-commons/fedfence/internal/train"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-var validityByDefect = [...]history.Validity{
-	plan.DefectNone:        history.Valid,
-	plan.DefectSignature:   history.CorruptSignature,
-	plan.DefectBaseVersion: history.IncorrectBaseVersion,
-	plan.DefectLength:      history.IncorrectLength,
-	plan.DefectNorm:        history.NormAboveBound,
+// startDevice begins the check-ins of a membership that has no appointment, unless they have begun.
+func (g *generator) startDevice(m *membership, startTime time.Time) {
+	if !m.isDeviceStarted.Swap(true) {
+		m.pacer.SpreadStart(startTime, m.study.RoundSeconds.ConvertToDuration())
+		g.scheduleCheckIn(m)
+	}
 }
 
-// scheduleCheckIns schedules the shard's check-ins of a round that has opened.
-func (g *generator) scheduleCheckIns(s *study, round *fedfencev1.Round) {
-	openTime := g.clock.ConvertToLocalTime(history.ConvertLedgerTime(round.GetOpenTimeMs()))
-	closeTime := g.clock.ConvertToLocalTime(history.ConvertLedgerTime(round.GetCloseTimeMs()))
-	// Every shard must compute the same value here, so it uses only ledger times.
-	openOffset := time.Duration(round.GetOpenTimeMs()-g.run.StartTimeMs) * time.Millisecond
-	for _, checkIn := range g.plan.DrawCheckIns(s.Study, round.GetNumber(), openOffset) {
-		scheduled := openTime.Add(checkIn.Offset)
-		g.scheduler.addTask(task{time: scheduled, run: func() {
-			g.checkInDevice(&s.memberships[checkIn.Member], round.GetNumber(), scheduled, closeTime)
-		}})
-	}
+// scheduleCheckIn follows the client library's pacer, as a client.Participant
+// does, but without a goroutine for each device.
+func (g *generator) scheduleCheckIn(m *membership) {
+	scheduled := m.pacer.GetCheckInTime(time.Now())
+	g.deviceTasks.addTask(task{time: scheduled, run: func() {
+		phone := g.getPhone(m.patient)
+		if phone == nil {
+			return
+		}
+		now := time.Now()
+		round := m.study.getRoundAt(now)
+		draws := history.NewRoundDraws(uint64(g.run.Workload.Seed), m.study.created.ID, round)
+		if draws.IsOnline(history.GetPatientKey(phone.ID), g.run.Workload.DeviceBehavior.AvailabilityFraction) {
+			g.checkInDevice(m, &m.pacer, round, scheduled)
+		} else {
+			m.pacer.MissAppointment(now)
+		}
+		g.scheduleCheckIn(m)
+	}})
 }
 
 // checkInDevice presents the latest mandate, valid or not: devices do not enforce consent.
-func (g *generator) checkInDevice(m *membership, round uint64, scheduled, closeTime time.Time) {
+func (g *generator) checkInDevice(m *membership, pacer *client.Pacer, round uint64, scheduled time.Time) {
 	latest, _ := g.population.getMandate(m)
 	phone := g.getPhone(m.patient)
-	if latest.position == 0 || phone == nil {
-		return // The patient's first grant is still in flight.
+	if phone == nil {
+		return
 	}
-	// The end of the timed phase must not cancel a retry: the check-in would count as covered but not selected.
-	ctx, cancel := context.WithDeadline(g.drainContext, closeTime)
+	event := history.CheckIn{Request: g.newRequest(scheduled), Study: m.study.created.ID, Round: round, Mandate: latest.index}
+	const float32Size = 4
+	event.LinkAllowance = phone.link.ComputeAllowance(float32Size * m.study.ParameterCount)
+	// The call outlasts the timed phase for as long as its selection could count as one in it.
+	ctx, cancel := context.WithCancel(phone.attachLink(g.drainContext))
 	defer cancel()
-	event := history.CheckIn{Request: g.newRequest(scheduled), Study: m.study.id, Round: round, Mandate: latest.index}
-	selection, err := phone.device.CheckIn(ctx, m.study.id, latest.index, g.clock.ObserveRequest(&event.Request))
+	defer time.AfterFunc(time.Until(g.endTime)+event.LinkAllowance, cancel).Stop()
+	selection, err := pacer.CheckIn(ctx, phone.device, m.study.created.ID, latest.index, g.clock.ObserveRequest(&event.Request))
 	if err == nil {
 		event.Round = selection.Round
 		p := &participation{generator: g, membership: m, phone: phone, selection: selection}
 		p.scheduleUpload()
 	}
 	g.recorder.RecordEvent(&event)
-}
-
-// participation is a device's part in a round that selected it.
-type participation struct {
-	*generator
-	membership *membership
-	phone      *phone
-	selection  *client.Selection
-	behavior   plan.Behavior
-	// trained is the result of SGD. A seeded update is generated when it is sent.
-	trained []byte
-}
-
-func (p *participation) scheduleUpload() {
-	s := p.membership.study
-	p.behavior = p.plan.DrawBehavior(s.Study, p.selection.Round, p.membership.patient.index)
-	if p.behavior.DropsOut {
-		p.selection.Disconnect()
-		return
-	}
-	if p.run.Train {
-		if err := p.trainModel(); err != nil {
-			p.failRun(err)
-		}
-	}
-	p.selection.Model = nil
-	scheduled := p.selection.ReceiveTime.Add(p.behavior.UploadDelay)
-	if p.behavior.IsStraggler {
-		scheduled = p.getCloseTime().Add(p.behavior.UploadDelay - s.RoundSeconds.ConvertToDuration())
-	}
-	p.scheduler.addTask(task{
-		time: scheduled,
-		run:  func() { p.uploadUpdate(scheduled) },
-		discard: func() {
-			p.selection.Disconnect()
-			p.recorder.RecordEvent(p.newUploadEvent(scheduled))
-		},
-	})
-}
-
-func (p *participation) getCloseTime() time.Time {
-	return p.clock.ConvertToLocalTime(history.ConvertLedgerTime(p.selection.CloseTimeMs))
-}
-
-func (p *participation) trainModel() error {
-	model, err := tensor.ParseModel(p.selection.Model)
-	if err != nil {
-		return err
-	}
-	seed := p.plan.DeriveTrainingSeed(p.membership.study.Study, p.membership.patient.index)
-	p.trained, err = tensor.QuantizeDelta(train.ComputeSyntheticDelta(model.Parameters, seed), p.selection.ClipNorm)
-	return err
-}
-
-func (p *participation) newUploadEvent(scheduled time.Time) *history.Upload {
-	event := &history.Upload{
-		Request:  p.newRequest(scheduled),
-		Study:    p.selection.Study,
-		Round:    p.selection.Round,
-		Mandate:  p.selection.Mandate,
-		Weight:   p.behavior.Weight,
-		Validity: validityByDefect[p.behavior.Defect],
-	}
-	if p.trained != nil {
-		event.AttachPayload(uint64(p.run.Workload.Seed), p.selection.ParentVersion, p.trained)
-	}
-	return event
-}
-
-func (p *participation) uploadUpdate(scheduled time.Time) {
-	upload, err := p.buildUpload()
-	if err != nil {
-		p.selection.Disconnect()
-		p.failRun(err)
-		return
-	}
-	if duplicate := p.behavior.Duplicate; duplicate.IsSent {
-		resendTime := scheduled.Add(duplicate.Delay)
-		p.scheduler.addTask(task{time: resendTime, run: func() {
-			event := p.newUploadEvent(resendTime)
-			event.IsResend = true
-			p.sendUpload(upload, event, client.StartAfter(p.selection.Server))
-		}})
-	}
-	p.sendUpload(upload, p.newUploadEvent(scheduled))
-}
-
-// buildUpload returns a signed upload that has the planned defect and no other.
-func (p *participation) buildUpload() (*protocol.Upload, error) {
-	payload := p.trained
-	if payload == nil {
-		parameterCount := int(p.selection.ParameterCount)
-		payload = make([]byte, 2*parameterCount)
-		history.NewSeededUpdate(uint64(p.run.Workload.Seed), p.selection.Study, p.selection.Round, p.selection.Mandate, parameterCount).FillPayload(payload)
-	}
-	upload := p.selection.NewUpload(p.behavior.Weight, payload)
-	switch p.behavior.Defect {
-	case plan.DefectBaseVersion:
-		upload.ParentModelHash[0] ^= 1
-	case plan.DefectLength:
-		upload.Payload = payload[:len(payload)-2]
-	case plan.DefectNorm:
-		// The magnitude of the smallest int16 alone exceeds the bound.
-		upload.Payload = append(binary.LittleEndian.AppendUint16(nil, 0x8000), payload[2:]...)
-	}
-	err := p.phone.device.SignUpload(upload)
-	if p.behavior.Defect == plan.DefectSignature {
-		upload.Signature[protocol.SignatureSize/2] ^= 1
-	}
-	return upload, err
-}
-
-// sendUpload gives the first attempt its full timeout, also after the round's
-// close, and retries only until the close.
-func (p *participation) sendUpload(upload *protocol.Upload, event *history.Upload, options ...client.CallOption) {
-	ctx, cancel := context.WithCancel(p.phaseContext)
-	defer cancel()
-	var closeTimer *time.Timer
-	err := p.selection.Upload(ctx, upload, append(options, client.Observe(func(attempt client.Attempt) {
-		event.AppendAttempt(attempt, p.clock.ConvertToLedgerTime)
-		if attempt.Err != nil && closeTimer == nil {
-			closeTimer = time.AfterFunc(time.Until(p.getCloseTime()), cancel)
-		}
-	}))...)
-	if closeTimer != nil {
-		closeTimer.Stop()
-	}
-	if err == nil {
-		p.population.applyUpload(p.membership, p.selection.Round)
-		p.progress.countUpload(event.GetLastAttempt().Server)
-	}
-	p.recorder.RecordEvent(event)
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/bench/plan"
@@ -24,7 +26,7 @@ func (g *generator) scheduleConsentEvents() {
 	for _, s := range g.population.selectors {
 		for i, arrival := range s.event.Arrivals {
 			scheduled := g.startTime.Add(arrival.Time)
-			g.scheduler.addTask(task{time: scheduled, run: func() {
+			g.controlTasks.addTask(task{time: scheduled, run: func() {
 				step{generator: g, selector: s, scheduled: scheduled}.handleArrival(i)
 			}})
 		}
@@ -49,13 +51,13 @@ func (s step) handleArrival(arrivalIndex int) {
 		s.grantMandate(memberships[0])
 	case event.Action == workload.ActionShortenExpiry || event.Action == workload.ActionChangeTerms:
 		for _, m := range memberships {
-			s.scheduler.running.Go(func() { s.replaceMandate(m, arrivalIndex+s.plan.Shard.Index) })
+			s.controlTasks.running.Go(func() { s.replaceMandate(m, arrivalIndex+s.plan.Shard.Index) })
 		}
 	case event.Target == workload.TargetAll:
 		s.revokeMandates(protocol.AllStudies, memberships...)
 	default:
 		for _, m := range memberships {
-			s.scheduler.running.Go(func() { s.revokeMandates(m.study.id, m) })
+			s.controlTasks.running.Go(func() { s.revokeMandates(m.study.created.ID, m) })
 		}
 	}
 }
@@ -67,7 +69,8 @@ func (s step) readAudit() {
 	}
 	event := history.Audit{Request: s.newRequest(s.scheduled), Patient: phone.ID}
 	// A failure is recorded as attempts without a response.
-	event.Response, _ = phone.patient.GetAuditPage(s.drainContext, 0, nil, s.clock.ObserveRequest(&event.Request))
+	event.Response, _ = phone.getPatient().GetAuditPage(phone.attachLink(s.drainContext), 0, nil, s.clock.ObserveRequest(&event.Request))
+	event.LinkAllowance = phone.link.ComputeAllowance(proto.Size(event.Response))
 	s.recorder.RecordEvent(&event)
 }
 
@@ -113,7 +116,7 @@ func (s step) replaceMandate(m *membership, alternation int) {
 		!client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_GRANT_CONFLICT) {
 		s.scheduled = time.Now()
 		s.population.beginWrite(m)
-		s.revokeMandates(m.study.id, m)
+		s.revokeMandates(m.study.created.ID, m)
 	}
 }
 
@@ -123,12 +126,13 @@ func (s step) sendGrant(m *membership, satisfiesTerms bool, edit func(*protocol.
 	if phone == nil {
 		return errGeneratorFailed
 	}
-	grant := phone.NewGrant(s.run.Cluster.ID, m.study.id)
+	grant := phone.NewGrant(s.run.Cluster.ID, m.study.created)
 	_, grant.PreviousPosition = s.population.getMandate(m)
 	edit(grant)
 	write, receipt, err := s.sendPayload(phone, grant)
 	if err == nil {
 		s.population.applyGrant(m, mandate{receipt.GetPosition(), grant.ExpiryMs, write, receipt.GetGranted().GetIndex(), satisfiesTerms})
+		s.startDevice(m, time.Now())
 	}
 	return err
 }
@@ -153,10 +157,10 @@ func (s step) revokeMandates(studyID uint32, memberships ...*membership) {
 	for _, m := range memberships {
 		switch s.selector.event.Action {
 		case workload.ActionRevokeThenRegrant:
-			s.scheduler.addTask(task{time: s.scheduled, run: func() { s.grantMandate(m) }})
+			s.controlTasks.addTask(task{time: s.scheduled, run: func() { s.grantMandate(m) }})
 		case workload.ActionRevokeThenReplayGrant:
 			revoked, _ := s.population.getMandate(m)
-			s.scheduler.addTask(task{time: s.scheduled, run: func() { s.resendWrite(phone, revoked.write, false) }})
+			s.controlTasks.addTask(task{time: s.scheduled, run: func() { s.resendWrite(phone, revoked.write, false) }})
 		}
 	}
 }
@@ -171,18 +175,18 @@ func (s step) sendPayload(phone *phone, payload protocol.Payload) (*fedfencev1.S
 	_, isRevocation := payload.(*protocol.Revocation)
 	event := history.ConsentWrite{Request: s.newRequest(s.scheduled), ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation}
 	duplicate := s.population.drawDuplicate(s.selector, s.plan)
-	receipt, err := phone.patient.Send(s.drainContext, write, client.Observe(func(attempt client.Attempt) {
+	receipt, err := phone.getPatient().Send(phone.attachLink(s.drainContext), write, client.Observe(func(attempt client.Attempt) {
 		event.AppendAttempt(attempt, s.clock.ConvertToLedgerTime)
 		// The duplicate goes to another server, so it waits until the first is known.
 		if duplicate.IsSent && attempt.Number == 1 {
 			resend := s
 			resend.scheduled = time.Now().Add(max(0, duplicate.Delay-time.Since(attempt.StartTime)))
-			s.scheduler.addTask(task{time: resend.scheduled, run: func() {
+			s.controlTasks.addTask(task{time: resend.scheduled, run: func() {
 				resend.resendWrite(phone, write, isRevocation, client.StartAfter(attempt.Server))
 			}})
 		}
 	}))
-	event.Position = receipt.GetPosition()
+	event.Position, event.LinkAllowance = receipt.GetPosition(), phone.link.ComputeAllowance(proto.Size(write)+proto.Size(receipt))
 	s.recorder.RecordEvent(&event)
 	return write, receipt, err
 }
@@ -193,7 +197,7 @@ func (s step) resendWrite(phone *phone, write *fedfencev1.SignedPayload, isRevoc
 	event := history.ConsentWrite{
 		Request: s.newRequest(s.scheduled), ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation, IsResend: true,
 	}
-	receipt, _ := phone.patient.Send(s.drainContext, write, append(options, s.clock.ObserveRequest(&event.Request))...)
-	event.Position = receipt.GetPosition()
+	receipt, _ := phone.getPatient().Send(phone.attachLink(s.drainContext), write, append(options, s.clock.ObserveRequest(&event.Request))...)
+	event.Position, event.LinkAllowance = receipt.GetPosition(), phone.link.ComputeAllowance(proto.Size(write)+proto.Size(receipt))
 	s.recorder.RecordEvent(&event)
 }

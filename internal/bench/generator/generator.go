@@ -19,13 +19,15 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/bench/plan"
-	"github.com/vuong-health-commons/fedfence/internal/bench/setup"
 	"github.com/vuong-health-commons/fedfence/internal/history"
 )
 
-// drainTimeout bounds the wait for consent writes and publications after the
-// timed phase and its faults have ended.
-const drainTimeout = 30 * time.Second
+// DrainTimeout bounds the wait for consent writes, audits and publications after the timed phase.
+const DrainTimeout = time.Minute
+
+// maxRunningTaskCount bounds the calls in flight of each scheduler, and so the
+// generator's memory. Further tasks start late, which the report shows as lag.
+const maxRunningTaskCount = 50_000
 
 // maxStartDelay is how long after the start time a generator may be launched. A
 // later one would send its backlog at once, and a cluster can run a seed only once.
@@ -48,21 +50,24 @@ type Options struct {
 }
 
 type generator struct {
-	run        *config.Run
-	plan       *plan.Plan
-	clock      config.Clock
-	recorder   *history.Recorder
-	phones     *client.Client
-	population *population
-	scheduler  *scheduler
-	progress   progressCounter
-	startTime  time.Time
+	run      *config.Run
+	plan     *plan.Plan
+	clock    config.Clock
+	recorder *history.Recorder
+	dialer   *dialer
+	// slowPhones never pools connections: each of its patients has a link of their own.
+	phones, slowPhones *client.Client
+	population         *population
+	// controlTasks are consent events and version reads, which a backlog of deviceTasks must not delay.
+	controlTasks, deviceTasks *scheduler
+	progress                  progressCounter
+	startTime, endTime        time.Time
 
-	// phaseContext ends with the timed phase. drainContext outlives it, for
-	// the requests that must be retried until they are answered.
-	phaseContext, drainContext context.Context
-	failRun                    context.CancelCauseFunc
-	skippedCount               atomic.Uint64
+	// phaseContext ends with the timed phase. drainContext outlives it, for the requests
+	// that must be retried until they are answered. runContext ends only at a failure.
+	phaseContext, drainContext, runContext context.Context
+	failRun                                context.CancelCauseFunc
+	skippedCount                           atomic.Uint64
 }
 
 // RunShard generates the shard's traffic from run.StartTimeMs, and writes its history file.
@@ -70,23 +75,18 @@ func RunShard(ctx context.Context, run *config.Run, options Options) (err error)
 	if delay := time.Since(time.UnixMilli(run.StartTimeMs)); delay > maxStartDelay {
 		return fmt.Errorf("--start-time-ms %d was %v ago, expected a time in the future", run.StartTimeMs, delay.Round(time.Second))
 	}
-	g := &generator{run: run, plan: plan.New(run.Workload, options.Shard), scheduler: newScheduler()}
+	g := &generator{
+		run: run, plan: plan.New(run.Workload, options.Shard),
+		controlTasks: newScheduler(maxRunningTaskCount), deviceTasks: newScheduler(maxRunningTaskCount),
+	}
 	if g.clock, err = run.MeasureClock(ctx); err != nil {
 		return err
 	}
-	dial, err := newServerDialer(run.Cluster)
-	if err != nil {
-		return err
-	}
-	g.phones, err = client.New(run.Cluster, client.Options{
-		Connections: run.Connections,
-		Dial:        dial,
-		Now:         func() time.Time { return time.Now().Add(g.clock.Offset) },
-	})
-	if err != nil {
+	if err := g.createClients(); err != nil {
 		return err
 	}
 	defer g.phones.Close()
+	defer g.slowPhones.Close()
 	if g.recorder, err = run.CreateHistory(options.HistoryPath, options.Shard.Index, options.Shard.Count+1, g.clock.Uncertainty); err != nil {
 		return err
 	}
@@ -109,22 +109,36 @@ func RunShard(ctx context.Context, run *config.Run, options Options) (err error)
 	} else if err := g.runAgainstLedger(options.StatePath); err != nil {
 		return err
 	}
+	g.recorder.RecordEvent(&history.GeneratorCounts{
+		SkippedArrivalCount: g.skippedCount.Load(), MaxSchedulerLag: max(g.controlTasks.maxLag, g.deviceTasks.maxLag),
+		DeviceConnectionCount: g.dialer.deviceConnectionCount.Load(), ExhaustedDialCount: g.dialer.exhaustedCount.Load(),
+	})
 	return context.Cause(ctx)
+}
+
+func (g *generator) createClients() (err error) {
+	if g.dialer, err = newDialer(g.run.Cluster); err != nil {
+		return err
+	}
+	options := client.Options{Dial: g.dialer.dialThroughLink, Now: func() time.Time { return time.Now().Add(g.clock.Offset) }}
+	if g.slowPhones, err = client.New(g.run.Cluster, options); err != nil {
+		return err
+	}
+	options.Connections = g.run.Connections
+	g.phones, err = client.New(g.run.Cluster, options)
+	return err
 }
 
 // createContexts derives the phase and drain contexts, and returns their cleanup.
 func (g *generator) createContexts(ctx context.Context) (cleanup func()) {
-	w := g.run.Workload
 	g.startTime = g.clock.ConvertToLocalTime(g.run.GetTimedPhase().Start)
-	lastEnd := w.DurationSeconds
-	for _, fault := range w.Faults {
-		lastEnd = max(lastEnd, fault.StartSeconds+fault.DurationSeconds)
-	}
+	g.endTime = g.startTime.Add(g.run.Workload.DurationSeconds.ConvertToDuration())
+	g.runContext = ctx
 	var endDrain, endPhase context.CancelFunc
-	g.drainContext, endDrain = context.WithDeadline(ctx, g.startTime.Add(lastEnd.ConvertToDuration()+drainTimeout))
+	g.drainContext, endDrain = context.WithDeadline(ctx, g.endTime.Add(DrainTimeout))
 	// The phase ends by cancellation, so that its last requests do not count as timeouts.
 	g.phaseContext, endPhase = context.WithCancel(ctx)
-	timer := time.AfterFunc(time.Until(g.startTime.Add(w.DurationSeconds.ConvertToDuration())), endPhase)
+	timer := time.AfterFunc(time.Until(g.endTime), endPhase)
 	return func() {
 		timer.Stop()
 		endPhase()
@@ -132,7 +146,7 @@ func (g *generator) createContexts(ctx context.Context) (cleanup func()) {
 	}
 }
 
-// generateTraffic runs the scheduler, and the given functions beside it, to completion.
+// generateTraffic runs the schedulers, and the given functions beside them, to completion.
 func (g *generator) generateTraffic(companions ...func()) {
 	if delay := time.Since(g.startTime); delay > 0 {
 		slog.Warn("generator is ready only after the start time", "shard_index", g.plan.Shard.Index, "delay", delay)
@@ -141,21 +155,10 @@ func (g *generator) generateTraffic(companions ...func()) {
 	for _, companion := range companions {
 		running.Go(companion)
 	}
-	g.scheduler.runTasks(g.phaseContext)
+	running.Go(func() { g.deviceTasks.runTasks(g.phaseContext, g.endTime) })
+	// Every consent event of the timed phase is sent or recorded as unanswered, however late.
+	g.controlTasks.runTasks(g.runContext, g.endTime)
 	running.Wait()
-}
-
-// getPhone returns nil if the patient's key cannot be derived, which fails the run.
-func (g *generator) getPhone(p *patient) *phone {
-	p.createPhone.Do(func() {
-		identity, err := setup.DeriveIdentity(g.run, p.index)
-		if err != nil {
-			g.failRun(err)
-			return
-		}
-		p.phone = &phone{identity, g.phones.NewPatient(identity.ID, identity.Key), g.phones.NewDevice(identity.Key)}
-	})
-	return p.phone
 }
 
 func (g *generator) newRequest(scheduled time.Time) history.Request {

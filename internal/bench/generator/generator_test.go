@@ -2,6 +2,7 @@ package generator
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,7 +24,7 @@ func newEnrolledPopulation(events ...workload.ConsentEvent) *population {
 		Population:    workload.Population{PatientCount: 5, ActivitySkew: 1},
 		StudyGroups:   []workload.StudyGroup{{Name: "group", StudyCount: 1, EnrolledCount: 5}},
 		ConsentEvents: events,
-	}, plan.Shard{Count: 1}), []uint32{1})
+	}, plan.Shard{Count: 1}), []setup.Study{{ID: 1}})
 	for i := range p.patients {
 		p.applyGrant(p.patients[i].memberships[0], newMandate(1))
 	}
@@ -74,9 +75,7 @@ func TestUploadedSelectionPrefersUploadsOfOpenRounds(t *testing.T) {
 
 func TestSchedulerIsOpenLoopAndDiscardsLateTasks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, start := newScheduler(), time.Now()
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
+		s, start := newScheduler(2), time.Now()
 		started, discardedCount := make(chan time.Duration, 4), 0
 		addSlowTask := func(offset time.Duration) {
 			s.addTask(task{time: start.Add(offset), discard: func() { discardedCount++ }, run: func() {
@@ -87,11 +86,31 @@ func TestSchedulerIsOpenLoopAndDiscardsLateTasks(t *testing.T) {
 		addSlowTask(3 * time.Second)
 		addSlowTask(9 * time.Second)
 		time.AfterFunc(time.Second, func() { addSlowTask(2 * time.Second) })
-		s.runTasks(ctx)
+		s.runTasks(t.Context(), start.Add(5*time.Second))
 		addSlowTask(0)
 		require.Len(t, started, 2)
 		require.Equal(t, []time.Duration{2 * time.Second, 3 * time.Second}, []time.Duration{<-started, <-started})
 		require.Equal(t, 2, discardedCount)
 		require.Equal(t, 63*time.Second, time.Since(start))
 	})
+}
+
+func TestSchedulerBoundsRunningTasksAndReportsTheirLag(t *testing.T) {
+	for timeout, expectedCount := range map[time.Duration]int32{15 * time.Second: 4, time.Hour: 6} {
+		synctest.Test(t, func(t *testing.T) {
+			s, start := newScheduler(2), time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			var startedCount, discardedCount atomic.Int32
+			for range 6 {
+				s.addTask(task{time: start, discard: func() { discardedCount.Add(1) }, run: func() {
+					startedCount.Add(1)
+					time.Sleep(10 * time.Second)
+				}})
+			}
+			s.runTasks(ctx, start.Add(time.Second))
+			require.Equal(t, []int32{expectedCount, 6 - expectedCount}, []int32{startedCount.Load(), discardedCount.Load()})
+			require.Equal(t, min(timeout, 20*time.Second), s.maxLag)
+		})
+	}
 }

@@ -3,6 +3,7 @@ package generator
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
@@ -14,11 +15,30 @@ import (
 // study is the shard's state of one study.
 type study struct {
 	*plan.Study
-	id uint32
+	created setup.Study
 	// memberships has the order of Members.
 	memberships []membership
 	// endedRound is the number of the last round known to be published or aborted.
 	endedRound atomic.Uint64
+	// lastOpened is nil before the first round.
+	lastOpened atomic.Pointer[openedRound]
+}
+
+type openedRound struct {
+	number    uint64
+	closeTime time.Time
+}
+
+// getRoundAt returns the number of the round that is open at now, or else of the next one.
+func (s *study) getRoundAt(now time.Time) uint64 {
+	last := s.lastOpened.Load()
+	if last == nil {
+		return 1
+	}
+	if now.Before(last.closeTime) {
+		return last.number
+	}
+	return last.number + 1
 }
 
 // patient is one of the shard's patients.
@@ -30,13 +50,6 @@ type patient struct {
 
 	createPhone sync.Once
 	phone       *phone
-}
-
-// phone holds a patient's key and TLS sessions. It is created at first use.
-type phone struct {
-	setup.Identity
-	patient *client.Patient
-	device  *client.Device
 }
 
 // mandate is an acknowledged grant.
@@ -54,6 +67,9 @@ type mandate struct {
 type membership struct {
 	patient *patient
 	study   *study
+	// pacer belongs to the device's scheduled or running check-in, once isDeviceStarted is set.
+	pacer           client.Pacer
+	isDeviceStarted atomic.Bool
 
 	// The fields below are guarded by population.mutex.
 	// latest has position 0 until the first grant is acknowledged.
@@ -87,17 +103,17 @@ type population struct {
 	selectors []*selector
 }
 
-// newPopulation returns a population without mandates. studyIDs has the order of p.Studies.
-func newPopulation(p *plan.Plan, studyIDs []uint32) *population {
+// newPopulation returns a population without mandates. studies has the order of p.Studies.
+func newPopulation(p *plan.Plan, studies []setup.Study) *population {
 	pop := &population{shard: p.Shard, patients: make([]patient, p.CountPatients())}
 	for i := range pop.patients {
 		pop.patients[i].index = uint32(i*p.Shard.Count + p.Shard.Index)
 	}
 	for i, planned := range p.Studies {
-		s := &study{Study: planned, id: studyIDs[i], memberships: make([]membership, len(planned.Members))}
+		s := &study{Study: planned, created: studies[i], memberships: make([]membership, len(planned.Members))}
 		for j, member := range planned.Members {
 			owner := &pop.patients[pop.getLocalIndex(member.Patient)]
-			s.memberships[j] = membership{patient: owner, study: s}
+			s.memberships[j] = membership{patient: owner, study: s, pacer: client.Pacer{TermsHash: &s.created.TermsHash}}
 			owner.memberships = append(owner.memberships, &s.memberships[j])
 		}
 		pop.studies = append(pop.studies, s)

@@ -24,11 +24,11 @@ func (g *generator) runAgainstLedger(statePath string) error {
 	defer researcher.Close()
 	ctx, cancel := context.WithTimeout(g.drainContext, prepareTimeout)
 	defer cancel()
-	studyIDs, err := setup.FindStudyIDs(ctx, researcher, g.run.Workload)
+	studies, err := setup.FindStudies(ctx, researcher, g.run.Workload)
 	if err != nil {
 		return err
 	}
-	g.population = newPopulation(g.plan, studyIDs)
+	g.population = newPopulation(g.plan, studies)
 	lastPosition, err := g.restoreMandates(statePath)
 	if err != nil {
 		return err
@@ -38,8 +38,12 @@ func (g *generator) runAgainstLedger(statePath string) error {
 		return err
 	}
 	g.scheduleConsentEvents()
+	for _, s := range g.population.studies {
+		for i := range s.InitialCount {
+			g.startDevice(&s.memberships[i], g.startTime)
+		}
+	}
 	g.generateTraffic(func() { watcher.watchRounds(lastPosition) })
-	g.recorder.RecordEvent(&history.GeneratorCounts{SkippedArrivalCount: g.skippedCount.Load()})
 	return nil
 }
 
@@ -76,11 +80,11 @@ func (g *generator) restoreMandates(statePath string) (lastPosition uint64, err 
 // prepareFloor schedules the floor's fixed rounds. The floor has no mandates, so
 // a device presents its patient's index as the mandate index.
 func (g *generator) prepareFloor() {
-	var studyIDs []uint32
+	var studies []setup.Study
 	for _, s := range g.plan.Studies {
-		studyIDs = append(studyIDs, floor.GetStudyID(s.Study))
+		studies = append(studies, setup.Study{ID: floor.GetStudyID(s.Study)})
 	}
-	g.population = newPopulation(g.plan, studyIDs)
+	g.population = newPopulation(g.plan, studies)
 	for _, s := range g.population.studies {
 		for i := range s.memberships {
 			s.memberships[i].latest = mandate{position: 1, index: s.Members[i].Patient}
@@ -91,8 +95,16 @@ func (g *generator) prepareFloor() {
 
 func (g *generator) scheduleFloorRound(s *study, number uint64) {
 	round := floor.GetRound(g.run, s.Study.Study, number)
-	g.scheduler.addTask(task{time: g.clock.ConvertToLocalTime(history.ConvertLedgerTime(round.GetOpenTimeMs())), run: func() {
-		g.scheduleCheckIns(s, round)
+	openTime := g.clock.ConvertToLocalTime(history.ConvertLedgerTime(round.GetOpenTimeMs()))
+	g.controlTasks.addTask(task{time: openTime, run: func() {
+		// Every shard must compute the same offset, so it uses only ledger times.
+		openOffset := time.Duration(round.GetOpenTimeMs()-g.run.StartTimeMs) * time.Millisecond
+		for _, checkIn := range g.plan.DrawCheckIns(s.Study, number, openOffset) {
+			scheduled := openTime.Add(checkIn.Offset)
+			g.deviceTasks.addTask(task{time: scheduled, run: func() {
+				g.checkInDevice(&s.memberships[checkIn.Member], new(client.Pacer), number, scheduled)
+			}})
+		}
 		g.scheduleFloorRound(s, number+1)
 	}})
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/history"
 )
 
-// roundWatcher follows the ledger's rounds. Every shard schedules check-ins for
+// roundWatcher follows the ledger's rounds. Every shard follows
 // every study, but only the shard that owns a study's index starts the study and
 // reads its versions, so the number of reads does not grow with the shard count.
 type roundWatcher struct {
@@ -34,7 +34,7 @@ func newRoundWatcher(g *generator, researcher *client.Client) *roundWatcher {
 		studiesByID: make(map[uint32]*study), awaited: make(map[*study]bool), changed: make(chan struct{}, 1),
 	}
 	for _, s := range g.population.studies {
-		w.studiesByID[s.id] = s
+		w.studiesByID[s.created.ID] = s
 	}
 	return w
 }
@@ -46,8 +46,8 @@ func (w *roundWatcher) startStudies(ctx context.Context) error {
 			continue
 		}
 		startTimeMs := w.run.StartTimeMs + s.FirstOpenSeconds.ConvertToDuration().Milliseconds()
-		if _, err := w.researcher.SetStudyState(ctx, s.id, fedfencev1.StudyState_STUDY_STATE_ACTIVE, startTimeMs); err != nil {
-			return fmt.Errorf("start study %d: %w", s.id, err)
+		if _, err := w.researcher.SetStudyState(ctx, s.created.ID, fedfencev1.StudyState_STUDY_STATE_ACTIVE, startTimeMs); err != nil {
+			return fmt.Errorf("start study %d: %w", s.created.ID, err)
 		}
 	}
 	return nil
@@ -87,21 +87,20 @@ func (w *roundWatcher) handleRound(round *fedfencev1.Round) error {
 	if s == nil {
 		return nil
 	}
-	now := time.Now()
+	now, closeTime := time.Now(), history.ConvertLedgerTime(round.GetCloseTimeMs())
 	isOpen := round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN
 	if w.plan.Shard.OwnsIndex(s.Index) {
 		w.recorder.RecordEvent(&history.RoundNotice{Received: w.clock.ConvertToLedgerTime(now), Round: round})
 		if round.GetState() == fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
 			w.reads.Go(func() { w.readVersion(s, round.GetParentVersion()+1, now) })
 		}
-		closeTime := history.ConvertLedgerTime(round.GetCloseTimeMs())
 		w.setStudyAwaited(s, isOpen && closeTime <= w.run.GetTimedPhase().End)
 		if isOpen {
 			w.scheduleHeadReads(s, w.clock.ConvertToLocalTime(closeTime))
 		}
 	}
 	if isOpen {
-		w.scheduleCheckIns(s, round)
+		s.lastOpened.Store(&openedRound{round.GetNumber(), w.clock.ConvertToLocalTime(closeTime)})
 	} else {
 		s.endedRound.Store(round.GetNumber())
 	}
@@ -127,16 +126,16 @@ func (w *roundWatcher) setStudyAwaited(s *study, isAwaited bool) {
 func (w *roundWatcher) scheduleHeadReads(s *study, closeTime time.Time) {
 	const delayAfterClose = 3 * time.Millisecond
 	for _, scheduled := range []time.Time{closeTime.Add(-s.RoundSeconds.ConvertToDuration() / 2), closeTime.Add(delayAfterClose)} {
-		w.scheduler.addTask(task{time: scheduled, run: func() { w.readVersion(s, client.HeadVersion, scheduled) }})
+		w.controlTasks.addTask(task{time: scheduled, run: func() { w.readVersion(s, client.HeadVersion, scheduled) }})
 	}
 }
 
 func (w *roundWatcher) readVersion(s *study, number uint64, scheduled time.Time) {
-	event := history.VersionRead{Request: w.newRequest(scheduled), Study: s.id, IsHead: number == client.HeadVersion}
+	event := history.VersionRead{Request: w.newRequest(scheduled), Study: s.created.ID, IsHead: number == client.HeadVersion}
 	if !event.IsHead {
 		event.Number = number
 	}
 	// A failure is recorded as attempts without a version.
-	event.Version, _ = w.researcher.GetVersion(w.drainContext, s.id, number, w.clock.ObserveRequest(&event.Request))
+	event.Version, _ = w.researcher.GetVersion(w.drainContext, s.created.ID, number, w.clock.ObserveRequest(&event.Request))
 	w.recorder.RecordEvent(&event)
 }

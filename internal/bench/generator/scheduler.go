@@ -34,13 +34,19 @@ type scheduler struct {
 	// running counts started tasks. A running task may add goroutines to it.
 	running sync.WaitGroup
 	wake    chan struct{}
+	// slots is the semaphore of running tasks.
+	slots chan struct{}
+	// maxLag is the longest delay of a due task. It is valid after runTasks.
+	maxLag time.Duration
 
 	mutex     sync.Mutex
 	tasks     taskHeap
 	isStopped bool
 }
 
-func newScheduler() *scheduler { return &scheduler{wake: make(chan struct{}, 1)} }
+func newScheduler(maxRunningCount int) *scheduler {
+	return &scheduler{wake: make(chan struct{}, 1), slots: make(chan struct{}, maxRunningCount)}
+}
 
 func (s *scheduler) addTask(t task) {
 	s.mutex.Lock()
@@ -60,17 +66,21 @@ func (s *scheduler) addTask(t task) {
 	}
 }
 
-// runTasks starts tasks until ctx ends, discards the rest, and waits for those that started.
-func (s *scheduler) runTasks(ctx context.Context) {
+// runTasks returns once the tasks that are due before endTime have completed, and
+// discards the others. After ctx ends, it starts no further task.
+func (s *scheduler) runTasks(ctx context.Context, endTime time.Time) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
-		run, delay := s.popDueTask()
-		if run != nil {
-			s.running.Go(run)
+		next, isDue := s.popDueTask(endTime)
+		if isDue {
+			s.startTask(ctx, next)
 			continue
 		}
-		timer.Reset(delay)
+		if !next.time.Before(endTime) && !time.Now().Before(endTime) {
+			break
+		}
+		timer.Reset(min(time.Until(next.time), time.Until(endTime)))
 		select {
 		case <-timer.C:
 		case <-s.wake:
@@ -89,15 +99,29 @@ func (s *scheduler) runTasks(ctx context.Context) {
 	s.running.Wait()
 }
 
-// popDueTask returns a task whose time has come, or else the delay until the next one.
-func (s *scheduler) popDueTask() (run func(), delay time.Duration) {
+func (s *scheduler) startTask(ctx context.Context, t task) {
+	select {
+	case s.slots <- struct{}{}:
+		s.running.Go(func() {
+			t.run()
+			<-s.slots
+		})
+	case <-ctx.Done():
+		s.addTask(t)
+	}
+	s.maxLag = max(s.maxLag, time.Since(t.time))
+}
+
+// popDueTask returns the earliest task, and removes it if its time has come and
+// precedes endTime. Without tasks, it returns one at endTime.
+func (s *scheduler) popDueTask(endTime time.Time) (_ task, isDue bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.tasks) == 0 {
-		return nil, time.Hour
+		return task{time: endTime}, false
 	}
-	if delay := time.Until(s.tasks[0].time); delay > 0 {
-		return nil, delay
+	if next := s.tasks[0]; time.Until(next.time) > 0 || !next.time.Before(endTime) {
+		return next, false
 	}
-	return heap.Pop(&s.tasks).(task).run, 0
+	return heap.Pop(&s.tasks).(task), true
 }

@@ -134,3 +134,13 @@ func TestBehaviorFollowsItsDistributions(t *testing.T) {
 	// One sigma above the median is 2 s * e^0.5.
 	requireFraction(0.841, func(b Behavior) bool { return b.UploadDelay < 3297*time.Millisecond })
 }
+
+func TestLinksFollowTheirFractions(t *testing.T) {
+	w := newWorkload(1, 1, 1, 0)
+	w.DeviceBehavior.Links = []workload.Link{{Fraction: 0.6}, {Fraction: 0.1}}
+	p, counts := New(w, Shard{0, 1}), make(map[*workload.Link]int)
+	for patient := range uint32(10_000) {
+		counts[p.DrawLink(patient)]++
+	}
+	require.InDeltaMapValues(t, map[*workload.Link]int{&w.DeviceBehavior.Links[0]: 6000, &w.DeviceBehavior.Links[1]: 1000, nil: 3000}, counts, 200)
+}

@@ -17,6 +17,7 @@ const (
 	streamBehavior
 	streamEventChoices
 	streamTrainingData
+	streamLink
 )
 
 // mixBits is the SplitMix64 output function.

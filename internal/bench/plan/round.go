@@ -66,8 +66,8 @@ func (p *Plan) DrawDuplicate(random *rand.Rand) Duplicate {
 	return Duplicate{random.Float64() < p.Workload.DeviceBehavior.DuplicateFraction, time.Duration(random.Int64N(int64(maxDelay)))}
 }
 
-// MaxWeight is the largest weight of an update.
-const MaxWeight = 100
+// MaxWeight is the weight of every update, as private studies require.
+const MaxWeight = 1
 
 // Behavior is what a selected device does in one round.
 type Behavior struct {
@@ -76,7 +76,6 @@ type Behavior struct {
 	// UploadDelay is measured from the opening of the round for a straggler,
 	// and from the selection otherwise.
 	UploadDelay time.Duration
-	Weight      uint32
 	Defect      Defect
 	Duplicate   Duplicate
 }
@@ -95,7 +94,6 @@ func (p *Plan) DrawBehavior(study *Study, round uint64, patient uint32) Behavior
 		roundFraction = 0.95 + 0.3*random.Float64()
 	}
 	behavior.UploadDelay = (workload.Seconds(roundFraction) * study.RoundSeconds).ConvertToDuration()
-	behavior.Weight = 1 + random.Uint32N(MaxWeight)
 	if random.Float64() < fractions.InvalidFraction {
 		behavior.Defect = DefectSignature + Defect(random.IntN(int(DefectNorm)))
 	}
@@ -105,4 +103,16 @@ func (p *Plan) DrawBehavior(study *Study, round uint64, patient uint32) Behavior
 // DeriveTrainingSeed returns the seed of a patient's training data for a study.
 func (p *Plan) DeriveTrainingSeed(study *Study, patient uint32) uint64 {
 	return p.hashKeys(streamTrainingData, uint64(study.Index), uint64(patient))
+}
+
+// DrawLink returns the patient's slow link, or nil if the patient has none.
+func (p *Plan) DrawLink(patient uint32) *workload.Link {
+	links := p.Workload.DeviceBehavior.Links
+	draw := p.newRandom(streamLink, uint64(patient)).Float64()
+	for i := range links {
+		if draw -= links[i].Fraction; draw < 0 {
+			return &links[i]
+		}
+	}
+	return nil
 }

@@ -34,10 +34,11 @@ func (i Identity) NewHeader(cluster protocol.ClusterID) protocol.Header {
 }
 
 // NewGrant returns a first grant that satisfies the study's terms and outlasts the run.
-func (i Identity) NewGrant(cluster protocol.ClusterID, studyID uint32) *protocol.Grant {
+func (i Identity) NewGrant(cluster protocol.ClusterID, study Study) *protocol.Grant {
 	return &protocol.Grant{
 		Header:     i.NewHeader(cluster),
-		Study:      studyID,
+		Study:      study.ID,
+		TermsHash:  study.TermsHash,
 		Scope:      GetScope(),
 		ExpiryMs:   DistantExpiryMs,
 		DeviceKeys: []protocol.PublicKey{i.Key.PublicKey()},

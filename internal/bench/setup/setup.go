@@ -49,24 +49,23 @@ type loader struct {
 	run       *config.Run
 	plan      *plan.Plan
 	registrar *client.Client
-	studyIDs  []uint32
+	studies   []Study
 }
 
 // PrepareShard returns once all of the shard's initial grants are acknowledged.
 func PrepareShard(ctx context.Context, run *config.Run, options Options) error {
-	researcher, err := run.NewClient(pki.RoleResearcher, client.Options{AttemptTimeout: attemptTimeout})
-	if err != nil {
-		return err
+	clients := make(map[pki.Role]*client.Client)
+	for _, role := range []pki.Role{pki.RoleOperator, pki.RoleResearcher, pki.RoleReviewer, pki.RoleRegistrar} {
+		created, err := run.NewClient(role, client.Options{AttemptTimeout: attemptTimeout})
+		if err != nil {
+			return err
+		}
+		defer created.Close()
+		clients[role] = created
 	}
-	defer researcher.Close()
-	registrar, err := run.NewClient(pki.RoleRegistrar, client.Options{AttemptTimeout: attemptTimeout})
-	if err != nil {
-		return err
-	}
-	defer registrar.Close()
-	l := &loader{Options: options, run: run, plan: plan.New(run.Workload, options.Shard), registrar: registrar}
+	l := &loader{Options: options, run: run, plan: plan.New(run.Workload, options.Shard), registrar: clients[pki.RoleRegistrar]}
 	return durable.WriteStream(options.StatePath, stateFileMode, func(file io.Writer) error {
-		if l.studyIDs, err = prepareStudies(ctx, researcher, l.plan); err != nil {
+		if err := l.prepareStudies(ctx, clients); err != nil {
 			return err
 		}
 		if err := l.runBatches(ctx, l.plan.CountPatients(), l.enrollPatients); err != nil {
@@ -77,6 +76,18 @@ func PrepareShard(ctx context.Context, run *config.Run, options Options) error {
 		}
 		return nil
 	})
+}
+
+func (l *loader) prepareStudies(ctx context.Context, clients map[pki.Role]*client.Client) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, studyTimeout)
+	defer cancel()
+	if l.Shard.Index == 0 {
+		if err := createStudies(ctx, clients, l.run.Workload); err != nil {
+			return err
+		}
+	}
+	l.studies, err = waitForStudies(ctx, clients[pki.RoleResearcher], l.run.Workload)
+	return err
 }
 
 // runBatches divides [0, count) into batches, and calls send for each.
@@ -156,7 +167,7 @@ func (l *loader) grantBatch(ctx context.Context, study *plan.Study, first, limit
 		if err != nil {
 			return nil, err
 		}
-		grant := identity.NewGrant(l.run.Cluster.ID, l.studyIDs[study.Index])
+		grant := identity.NewGrant(l.run.Cluster.ID, l.studies[study.Index])
 		grant.Nonce = identity.ID // A repeated setup then repeats the same write.
 		write, err := client.Sign(grant, identity.Key)
 		if err != nil {

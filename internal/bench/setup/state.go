@@ -3,6 +3,7 @@ package setup
 import (
 	"bufio"
 	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/bench/plan"
 	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/workload"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -73,6 +75,11 @@ func decodeState(decoder *gob.Decoder, run *config.Run, p *plan.Plan, visit func
 	var header stateHeader
 	if err := decoder.Decode(&header); err != nil {
 		return err
+	}
+	// A document of an earlier release lacks the keys that have defaults.
+	if w, err := workload.ParseJSON([]byte(header.Workload)); err == nil {
+		document, _ := json.Marshal(w) // A parsed workload has only finite numbers.
+		header.Workload = string(document)
 	}
 	if header != expected {
 		return fmt.Errorf("setup ran with another cluster, workload or flag: it had format version %d, cluster %v, scale %v, key algorithm %v and shard %d of %d",

@@ -8,8 +8,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/bench/plan"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/workload"
@@ -53,9 +52,9 @@ func chooseMinContributorCount(w *workload.Workload, study workload.Study) uint3
 	return uint32(min(defaultMinContributorCount, max(1, expectedUploadCount/2)))
 }
 
-// findStudies returns the workload's studies by workload.Study.Index, with nil
+// listStudies returns the workload's studies by workload.Study.Index, with nil
 // for each that does not exist.
-func findStudies(ctx context.Context, researcher *client.Client, w *workload.Workload) ([]*fedfencev1.Study, error) {
+func listStudies(ctx context.Context, researcher *client.Client, w *workload.Workload) ([]*fedfencev1.Study, error) {
 	listed, err := researcher.ListStudies(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("list studies: %w", err)
@@ -71,48 +70,51 @@ func findStudies(ctx context.Context, researcher *client.Client, w *workload.Wor
 	return studies, nil
 }
 
-// FindStudyIDs returns the IDs of the studies that setup created, by workload.Study.Index.
-func FindStudyIDs(ctx context.Context, researcher *client.Client, w *workload.Workload) ([]uint32, error) {
-	studies, err := findStudies(ctx, researcher, w)
+// Study is what patients know of a study that setup created.
+type Study struct {
+	ID uint32
+	// TermsHash is zero at cluster version 1.
+	TermsHash protocol.Hash
+}
+
+func newStudy(study *fedfencev1.Study) Study {
+	return Study{study.GetId(), client.ComputeStudyTermsHash(study)}
+}
+
+// FindStudies returns the studies that setup created, by workload.Study.Index.
+func FindStudies(ctx context.Context, researcher *client.Client, w *workload.Workload) ([]Study, error) {
+	listed, err := listStudies(ctx, researcher, w)
 	if err != nil {
 		return nil, err
 	}
-	ids := make([]uint32, len(studies))
-	for i, study := range studies {
+	studies := make([]Study, len(listed))
+	for i, study := range listed {
 		if study == nil {
 			return nil, fmt.Errorf("study %d of the workload does not exist: run 'fedfence bench setup' first", i)
 		}
-		ids[i] = study.GetId()
+		studies[i] = newStudy(study)
 	}
-	return ids, nil
+	return studies, nil
 }
 
-// prepareStudies returns the study IDs by index. Shard 0 creates the studies,
-// paused, and the other shards wait for them.
-func prepareStudies(ctx context.Context, researcher *client.Client, p *plan.Plan) ([]uint32, error) {
-	ctx, cancel := context.WithTimeout(ctx, studyTimeout)
-	defer cancel()
+// waitForStudies returns the studies by index, once shard 0 has created and approved them.
+func waitForStudies(ctx context.Context, researcher *client.Client, w *workload.Workload) ([]Study, error) {
 	for {
-		studies, err := findStudies(ctx, researcher, p.Workload)
+		listed, err := listStudies(ctx, researcher, w)
 		if err != nil {
 			return nil, err
 		}
-		var ids []uint32
-		for i, study := range studies {
-			if study == nil && p.Shard.Index == 0 {
-				if study, err = createStudy(ctx, researcher, p.Workload, p.Studies[i].Study); err != nil {
-					return nil, err
-				}
-			}
+		var studies []Study
+		for _, study := range listed {
 			if study.GetLastRound() != nil {
 				return nil, fmt.Errorf("study %s has rounds of an earlier run: use a new cluster or another seed", study.GetName())
 			}
-			if study != nil {
-				ids = append(ids, study.GetId())
+			if study != nil && study.GetPendingTerms() == nil {
+				studies = append(studies, newStudy(study))
 			}
 		}
-		if len(ids) == len(studies) {
-			return ids, nil
+		if len(studies) == len(listed) {
+			return studies, nil
 		}
 		if timeutil.Sleep(ctx, studyPollInterval) != nil {
 			return nil, fmt.Errorf("wait for the setup of shard 0 to create the studies: %w", ctx.Err())
@@ -120,30 +122,63 @@ func prepareStudies(ctx context.Context, researcher *client.Client, p *plan.Plan
 	}
 }
 
+// createStudies marks the cluster as a benchmark cluster, and creates and approves the missing studies, paused.
+func createStudies(ctx context.Context, clients map[pki.Role]*client.Client, w *workload.Workload) error {
+	if err := clients[pki.RoleOperator].MarkBenchmarkCluster(ctx); err != nil {
+		return fmt.Errorf("mark the cluster as a benchmark cluster, which requires an empty ledger: %w", err)
+	}
+	listed, err := listStudies(ctx, clients[pki.RoleResearcher], w)
+	if err != nil {
+		return err
+	}
+	for i, planned := range w.ListStudies() {
+		study := listed[i]
+		if study == nil {
+			study, err = createStudy(ctx, clients[pki.RoleResearcher], w, planned)
+		}
+		if study.GetPendingTerms() != nil {
+			_, err = clients[pki.RoleReviewer].ApproveStudy(ctx, study)
+		}
+		if err != nil {
+			return fmt.Errorf("create study %d of group %q: %w", planned.Index, planned.Name, err)
+		}
+	}
+	return nil
+}
+
+// newTerms gives a contribution the default charge, whatever their number: with more
+// noise, a float32 parameter could not show the checker the residue of one update.
+func newTerms(w *workload.Workload, study workload.Study) *protocol.Terms {
+	terms := protocol.NewScopeTerms(GetScope(), fmt.Sprintf("Benchmark study %d", study.Index),
+		"Synthetic load. The study uses no patient data.", chooseMinContributorCount(w, study))
+	for i, field := range terms.Fields {
+		terms.Fields[i].Columns = []string{field.Name}
+	}
+	// Only rounds that open in the timed phase have updates.
+	contributionCount := min(uint64(study.MaxContributions), uint64(w.DurationSeconds/study.RoundSeconds)+2)
+	charge := min(protocol.DefaultPrivacyCharge, protocol.MaxPrivacyBudget/contributionCount)
+	terms.Privacy = protocol.Privacy{Budget: contributionCount * charge, Charge: charge}
+	return terms
+}
+
 func createStudy(ctx context.Context, researcher *client.Client, w *workload.Workload, study workload.Study) (*fedfencev1.Study, error) {
 	model, err := BuildInitialModel(w.Seed, study)
 	if err != nil {
 		return nil, err
 	}
-	created, err := researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
+	terms, err := client.EncodeTerms(1, newTerms(w, study))
+	if err != nil {
+		return nil, err
+	}
+	return researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
 		Name:  formatStudyName(w.Seed, study),
-		Title: fmt.Sprintf("Benchmark study %d", study.Index),
-		Terms: &fedfencev1.Terms{
-			Scope:       consent.ConvertScopeToProto(GetScope()),
-			Description: "Synthetic load. The study uses no patient data.",
-		},
+		Terms: terms,
 		Config: &fedfencev1.RoundConfig{
-			DurationMs:          uint32(study.RoundSeconds.ConvertToDuration().Milliseconds()),
-			CohortSize:          uint32(study.CohortSize),
-			MinContributorCount: chooseMinContributorCount(w, study),
-			ClipNorm:            ClipNorm,
-			MaxWeight:           plan.MaxWeight,
+			DurationMs: uint32(study.RoundSeconds.ConvertToDuration().Milliseconds()),
+			CohortSize: uint32(study.CohortSize),
+			ClipNorm:   ClipNorm,
 		},
 		Paused:       true,
 		InitialModel: model,
 	})
-	if err != nil {
-		return nil, fmt.Errorf("create study %d of group %q: %w", study.Index, study.Name, err)
-	}
-	return created, nil
 }
