@@ -13,7 +13,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
@@ -52,11 +51,10 @@ func startExchange(t *testing.T, options cluster.Options) *exchange {
 	e.public, e.registrar, e.researcher = e.newClient(noRole), e.newClient(pki.RoleRegistrar), e.newClient(pki.RoleResearcher)
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{1}}}, []float32{0}, nil)
 	require.NoError(t, err)
-	e.study, err = e.researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
-		Name: "study", Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope)}, InitialModel: model, Paused: true,
+	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.researcher, &fedfencev1.CreateStudyRequest{
+		Name: "study", Terms: clustertest.NewTerms(t, scope, 1), InitialModel: model, Paused: true,
 		Config: &fedfencev1.RoundConfig{DurationMs: 5000, CohortSize: 10, MinContributorCount: 1, ClipNorm: 1},
 	})
-	require.NoError(t, err)
 	return e
 }
 
@@ -103,9 +101,7 @@ func (e *exchange) enrollPatient(algorithm protocol.Algorithm) *patient {
 }
 
 func (e *exchange) newGrantRequest(p *patient) client.GrantRequest {
-	return client.GrantRequest{
-		Study: e.study.GetId(), Scope: scope, ExpiryMs: time.Now().Add(time.Hour).UnixMilli(), DeviceKeys: []protocol.PublicKey{p.key.PublicKey()},
-	}
+	return client.NewGrantRequest(e.study, time.Now().Add(time.Hour).UnixMilli(), p.key.PublicKey())
 }
 
 // addMember enrolls a patient who grants a mandate to the study.

@@ -10,6 +10,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -22,7 +23,7 @@ func TestFedAdamSurvivesCoordinatorFailover(t *testing.T) {
 	initial, err := e.researcher.GetModel(e.ctx, e.study.GetId(), 0)
 	require.NoError(t, err)
 	request := &fedfencev1.CreateStudyRequest{
-		Name: "adam", Terms: &fedfencev1.Terms{Scope: e.study.GetTerms().GetScope()}, InitialModel: initial.GetModel(), Paused: true,
+		Name: "adam", Terms: clustertest.NewTerms(t, scope, 1), InitialModel: initial.GetModel(), Paused: true,
 		Config: &fedfencev1.RoundConfig{
 			DurationMs: 4000, CohortSize: 10, MinContributorCount: 1, ClipNorm: tensor.MaxQuantized,
 			FedAdam: &fedfencev1.FedAdam{LearningRate: 0.1, Beta1: 1, Beta2: 0.75, Tau: 0.01},
@@ -31,8 +32,7 @@ func TestFedAdamSurvivesCoordinatorFailover(t *testing.T) {
 	_, err = e.researcher.CreateStudy(e.ctx, request)
 	require.ErrorContains(t, err, "beta1 is 1")
 	request.Config.FedAdam.Beta1 = 0.5
-	e.study, err = e.researcher.CreateStudy(e.ctx, request)
-	require.NoError(t, err)
+	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.researcher, request)
 	require.EqualValues(t, 1, e.study.GetParameterCount())
 	const steps = 7
 	contributor := e.addMember(protocol.Ed25519)

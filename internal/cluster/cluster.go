@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vuong-health-commons/fedfence/internal/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -259,7 +260,7 @@ func (c *Cluster) GetMetricsAddress(name string) string {
 // ListNoiseSeedFiles returns the files in which the aggregators of a benchmark cluster have stored noise seeds.
 func (c *Cluster) ListNoiseSeedFiles() (paths []string) {
 	for _, name := range c.ListNodes(pki.RoleAggregator) {
-		path := filepath.Join(provision.GetNodePath(c.Directory, name), "noise-seeds.txt")
+		path := filepath.Join(provision.GetNodePath(c.Directory, name), node.NoiseSeedFileName)
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 			paths = append(paths, path)
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/history"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
@@ -40,20 +39,17 @@ func TestCollectRecordsTheLogAuditsAndEveryReplicasModels(t *testing.T) {
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{1}}}, []float32{0}, nil)
 	require.NoError(t, err)
 	scope, registrar := protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Currency: "USD"}, clustertest.NewRoleClient(t, servers, pki.RoleRegistrar)
-	study, err := clustertest.NewRoleClient(t, servers, pki.RoleResearcher).CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
-		Name: "study", Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope)}, InitialModel: model, Paused: true,
+	study := clustertest.CreateApprovedStudy(t, servers, clustertest.NewRoleClient(t, servers, pki.RoleResearcher), &fedfencev1.CreateStudyRequest{
+		Name: "study", Terms: clustertest.NewTerms(t, scope, 20), InitialModel: model, Paused: true,
 		Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 20, ClipNorm: 1},
 	})
-	require.NoError(t, err)
 	key, err := protocol.GenerateKey(protocol.Ed25519)
 	require.NoError(t, err)
 	patientID := protocol.NewID()
 	_, err = registrar.EnrollPatient(ctx, patientID, key.PublicKey())
 	require.NoError(t, err)
 	patient := registrar.NewPatient(patientID, key)
-	_, err = patient.Grant(ctx, client.GrantRequest{
-		Study: study.GetId(), Scope: scope, ExpiryMs: time.Now().Add(time.Hour).UnixMilli(), DeviceKeys: []protocol.PublicKey{key.PublicKey()},
-	})
+	_, err = patient.Grant(ctx, client.NewGrantRequest(study, time.Now().Add(time.Hour).UnixMilli(), key.PublicKey()))
 	require.NoError(t, err)
 	receipt, err := patient.Revoke(ctx, study.GetId())
 	require.NoError(t, err)

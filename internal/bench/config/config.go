@@ -24,6 +24,7 @@ type Flags struct {
 	Connections  string
 	KeyAlgorithm string
 	Train        bool
+	ColdStart    bool
 }
 
 // AddFlags defines the flags on set.
@@ -33,6 +34,7 @@ func AddFlags(set *pflag.FlagSet) *Flags {
 	set.StringVar(&f.Connections, "connections", client.PerDevice.String(), "connection `mode`: per-device or pooled")
 	set.StringVar(&f.KeyAlgorithm, "key-algorithm", protocol.Ed25519.String(), "`algorithm` of the patients' keys: ed25519 or p256")
 	set.BoolVar(&f.Train, "train", false, "compute updates with SGD instead of deriving them from the seed")
+	set.BoolVar(&f.ColdStart, "cold-start", false, "start every device at time 0, without its first appointment")
 	return f
 }
 
@@ -44,6 +46,7 @@ type Run struct {
 	Connections  client.ConnectionMode
 	KeyAlgorithm protocol.Algorithm
 	Train        bool
+	ColdStart    bool
 	// Cluster is nil until LoadCluster is called.
 	Cluster *protocol.Cluster
 	// StartTimeMs is time 0 of the workload in ledger time. It is 0 during setup.
@@ -55,7 +58,7 @@ type Run struct {
 
 // LoadRun reads the workload file and validates the flags.
 func (f *Flags) LoadRun(workloadPath string) (*Run, error) {
-	run := &Run{Scale: f.Scale, Train: f.Train}
+	run := &Run{Scale: f.Scale, Train: f.Train, ColdStart: f.ColdStart}
 	var err error
 	if run.Connections, err = client.ParseConnectionMode(f.Connections); err != nil {
 		return nil, err
@@ -86,6 +89,7 @@ func (r *Run) FormatArguments() []string {
 		"--connections=" + r.Connections.String(),
 		"--key-algorithm=" + r.KeyAlgorithm.String(),
 		"--train=" + strconv.FormatBool(r.Train),
+		"--cold-start=" + strconv.FormatBool(r.ColdStart),
 		"--cluster=" + r.clusterDirectory,
 		"--start-time-ms=" + strconv.FormatInt(r.StartTimeMs, 10),
 	}

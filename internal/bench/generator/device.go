@@ -2,11 +2,37 @@ package generator
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/schedule"
 )
+
+// startInitialDevices gives every device with an initial mandate its first appointment.
+func (g *generator) startInitialDevices() {
+	var group sync.WaitGroup
+	for _, s := range g.population.studies {
+		group.Go(func() { g.startStudyDevices(s) })
+	}
+	group.Wait()
+}
+
+func (g *generator) startStudyDevices(s *study) {
+	appointments := schedule.NewFirstAppointments(g.run.Cluster, uint32(s.CohortSize), uint32(s.RoundSeconds.ConvertToDuration().Milliseconds()), s.EnrolledCount)
+	firstOpenTime := g.startTime.Add(s.FirstOpenSeconds.ConvertToDuration())
+	for i := range s.InitialCount {
+		m := &s.memberships[i]
+		if g.run.ColdStart || !s.created.HasFirstAppointments {
+			g.startDevice(m, g.startTime)
+		} else if phone := g.getPhone(m.patient); phone != nil {
+			m.isDeviceStarted.Store(true)
+			m.pacer.SetAppointment(appointments.Get(m.latest.index, phone.Key.PublicKey().Fingerprint()), firstOpenTime)
+			g.scheduleCheckIn(m)
+		}
+	}
+}
 
 // startDevice begins the check-ins of a membership that has no appointment, unless they have begun.
 func (g *generator) startDevice(m *membership, startTime time.Time) {

@@ -38,11 +38,7 @@ func (g *generator) runAgainstLedger(statePath string) error {
 		return err
 	}
 	g.scheduleConsentEvents()
-	for _, s := range g.population.studies {
-		for i := range s.InitialCount {
-			g.startDevice(&s.memberships[i], g.startTime)
-		}
-	}
+	g.startInitialDevices()
 	g.generateTraffic(func() { watcher.watchRounds(lastPosition) })
 	return nil
 }

@@ -75,10 +75,12 @@ type Study struct {
 	ID uint32
 	// TermsHash is zero at cluster version 1.
 	TermsHash protocol.Hash
+	// HasFirstAppointments is unset if a release without benchmark clusters did the setup.
+	HasFirstAppointments bool
 }
 
 func newStudy(study *fedfencev1.Study) Study {
-	return Study{study.GetId(), client.ComputeStudyTermsHash(study)}
+	return Study{study.GetId(), client.ComputeStudyTermsHash(study), study.GetBenchmarkCluster()}
 }
 
 // FindStudies returns the studies that setup created, by workload.Study.Index.
