@@ -15,8 +15,9 @@ func TestFedAdamStepDetectsAnyChangedValue(t *testing.T) {
 	s.config.FedAdam.Beta1 = 0.9
 	file, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{1}}}, []float32{1}, nil)
 	require.NoError(t, err)
-	file, _, err = tensor.PrepareInitialModel(file, s.config)
+	initial, err := tensor.PrepareStudy(file, s.config)
 	require.NoError(t, err)
+	file = initial.File
 	for version, mean := range []int64{3, -7} {
 		parent, err := parseModel(file, uint64(version), s.countStoredValues())
 		require.NoError(t, err)

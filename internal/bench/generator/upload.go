@@ -69,7 +69,7 @@ func (p *participation) trainModel() error {
 		return err
 	}
 	seed := p.plan.DeriveTrainingSeed(p.membership.study.Study, p.membership.patient.index)
-	p.trained, err = tensor.QuantizeDelta(train.ComputeSyntheticDelta(model.Parameters, seed), p.selection.ClipNorm)
+	p.trained, _, err = model.EncodeUpdate(train.ComputeSyntheticDelta(model.Parameters, seed), p.selection.ClipNorm, 0, p.selection.Charge != 0)
 	return err
 }
 

@@ -60,15 +60,15 @@ func TestShardsPartitionOnePlan(t *testing.T) {
 		cohortSize, grantCount := rapid.IntRange(1, 200).Draw(t, "cohort_size"), rapid.IntRange(0, 50).Draw(t, "grant_count")
 		w := newWorkload(patientCount, enrolledCount, cohortSize, grantCount)
 		w.Seed = rapid.Int64().Draw(t, "seed")
-		memberCount, checkInCount := min(patientCount, enrolledCount+grantCount), cohortSize+(cohortSize+3)/4
+		memberCount := min(patientCount, enrolledCount+grantCount)
 
 		whole := mergeShards(t, w, 1, time.Minute)
 		require.Equal(t, whole, mergeShards(t, w, rapid.IntRange(2, 9).Draw(t, "shard_count"), time.Minute))
 		require.Len(t, whole.members, memberCount)
 		require.Len(t, slices.Compact(whole.members), memberCount)
 		require.Len(t, whole.arrivalTimes, 2*grantCount)
-		require.Len(t, whole.checkIns, min(checkInCount, memberCount))
-		require.Len(t, mergeShards(t, w, 1, 0).checkIns, min(checkInCount, enrolledCount))
+		require.Len(t, whole.checkIns, min(cohortSize, memberCount))
+		require.Len(t, mergeShards(t, w, 1, 0).checkIns, min(cohortSize, enrolledCount))
 	})
 }
 
@@ -82,7 +82,7 @@ func TestMembersCheckInEquallyOften(t *testing.T) {
 		}
 	}
 	for _, count := range counts {
-		require.InDelta(t, roundCount/4, count, 140) // 5 standard deviations.
+		require.Equal(t, roundCount/5, count)
 	}
 }
 

@@ -1,9 +1,6 @@
 package plan
 
-import (
-	"math/bits"
-	"math/rand/v2"
-)
+import "math/rand/v2"
 
 // stream separates the draws for different purposes.
 type stream uint64
@@ -12,12 +9,11 @@ const (
 	streamEnrollment stream = iota + 1
 	streamGrantee
 	streamArrival
-	streamCohort
+	streamLink
 	streamCheckInTime
 	streamBehavior
 	streamEventChoices
 	streamTrainingData
-	streamLink
 )
 
 // mixBits is the SplitMix64 output function.
@@ -45,21 +41,4 @@ func (p *Plan) newRandom(s stream, keys ...uint64) *rand.Rand {
 // state at arrival time, such as the selected patient.
 func (p *Plan) NewEventRandom(eventIndex int) *rand.Rand {
 	return p.newRandom(streamEventChoices, uint64(eventIndex), uint64(p.Shard.Index))
-}
-
-// permuteIndex maps index through the pseudorandom permutation of [0, size)
-// that key selects: a Feistel network with cycle walking.
-func permuteIndex(index, size, key uint64) uint64 {
-	const roundCount = 8
-	halfBits := max(2, (bits.Len64(size-1)+1)/2)
-	mask := uint64(1)<<halfBits - 1
-	for {
-		left, right := index>>halfBits, index&mask
-		for round := range uint64(roundCount) {
-			left, right = right, left^mixBits(key^(round<<32|right))&mask
-		}
-		if index = left<<halfBits | right; index < size {
-			return index
-		}
-	}
 }

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -18,27 +17,20 @@ type CheckIn struct {
 	Member int
 }
 
-// DrawCheckIns returns the shard's check-ins of a round that opens at openTime,
-// sorted by Offset. Over all shards they are ceil(1.25 * cohort_size) distinct
-// patients, or all who have enrolled by openTime if those are fewer. The cost is
-// proportional to the shard's members: each evaluates a permutation of the ranks.
+// DrawCheckIns returns the shard's part of the cohort of a round that opens at openTime, for
+// the floor, which gives no appointments. As with appointments, selection rotates through
+// the enrolled patients, and the cohort arrives in the first third of the round.
 func (p *Plan) DrawCheckIns(study *Study, round uint64, openTime time.Duration) []CheckIn {
 	grantCount, _ := slices.BinarySearch(study.grantTimes, openTime)
-	memberCount := uint64(study.EnrolledCount + grantCount)
-	checkInCount := uint64(5*study.CohortSize+3) / 4
-	key := p.hashKeys(streamCohort, uint64(study.Index), round)
-	window := uint64(study.RoundSeconds.ConvertToDuration() / 4)
+	memberCount, cohortSize := uint64(study.EnrolledCount+grantCount), uint64(study.CohortSize)
+	window := uint64(study.RoundSeconds.ConvertToDuration() / 3)
 	var checkIns []CheckIn
 	for i, member := range study.Members {
-		if uint64(member.rank) >= memberCount {
-			break
-		}
-		if permuteIndex(uint64(member.rank), memberCount, key) < checkInCount {
+		if rank := uint64(member.rank); rank < memberCount && (rank+round*cohortSize)%memberCount < cohortSize {
 			offset := p.hashKeys(streamCheckInTime, uint64(study.Index), round, uint64(member.Patient)) % window
 			checkIns = append(checkIns, CheckIn{time.Duration(offset), i})
 		}
 	}
-	slices.SortFunc(checkIns, func(a, b CheckIn) int { return cmp.Compare(a.Offset, b.Offset) })
 	return checkIns
 }
 
