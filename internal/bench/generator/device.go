@@ -37,7 +37,8 @@ func (g *generator) startStudyDevices(s *study) {
 // startDevice begins the check-ins of a membership that has no appointment, unless they have begun.
 func (g *generator) startDevice(m *membership, startTime time.Time) {
 	if !m.isDeviceStarted.Swap(true) {
-		m.pacer.SpreadStart(startTime, m.study.RoundSeconds.ConvertToDuration())
+		latest, _ := g.population.getMandate(m)
+		m.pacer.ScheduleStart(startTime, latest.index, m.study.RoundSeconds.ConvertToDuration())
 		g.scheduleCheckIn(m)
 	}
 }
@@ -57,6 +58,7 @@ func (g *generator) scheduleCheckIn(m *membership) {
 		if draws.IsOnline(history.GetPatientKey(phone.ID), g.run.Workload.DeviceBehavior.AvailabilityFraction) {
 			g.checkInDevice(m, &m.pacer, round, scheduled)
 		} else {
+			m.pacer.Disconnect()
 			m.pacer.MissAppointment(now)
 		}
 		g.scheduleCheckIn(m)

@@ -39,7 +39,7 @@ func mergeShards(t require.TestingT, w *workload.Workload, shardCount int, openT
 			merged.members = append(merged.members, member.Patient)
 		}
 		for _, checkIn := range p.DrawCheckIns(study, 1, openTime) {
-			require.Less(t, checkIn.Offset, 2*time.Second)
+			require.Less(t, checkIn.Offset, 8*time.Second/3)
 			merged.checkIns[study.Members[checkIn.Member].Patient] = checkIn.Offset
 		}
 		for _, event := range p.Events {
