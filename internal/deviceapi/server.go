@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// reservedFileCount is kept free for peers, the ledger and spill files.
-	reservedFileCount = 512
+	// reservedFileCount is kept free for the other ports, the ledger and spill files.
+	reservedFileCount = 1024
 	// maxConnectionCount bounds the memory of connections where the limit on open files does not.
 	maxConnectionCount = 100_000
 	// idleTimeout is how long a connection waits for the upload that follows a check-in.

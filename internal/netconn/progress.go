@@ -32,10 +32,15 @@ func (p *Progress) Restart() { p.creditedUntil.Store(int64(time.Since(processSta
 
 // AddBytes records a transfer in either direction.
 func (p *Progress) AddBytes(byteCount int) {
-	now, credit := int64(time.Since(processStartTime)), int64(byteCount)*int64(time.Second/minBytesPerSecond)
+	p.AddTime(time.Duration(byteCount) * (time.Second / minBytesPerSecond))
+}
+
+// AddTime shortens the stall duration by a time that the client did not cause.
+func (p *Progress) AddTime(credit time.Duration) {
+	now := int64(time.Since(processStartTime))
 	for {
 		previous := p.creditedUntil.Load()
-		if p.creditedUntil.CompareAndSwap(previous, max(previous, min(previous+credit, now))) {
+		if p.creditedUntil.CompareAndSwap(previous, max(previous, min(previous+int64(credit), now))) {
 			return
 		}
 	}

@@ -79,8 +79,10 @@ type Config struct {
 	Routes map[string]string
 	// ClockOffset is added to the wall clock, to test clock faults.
 	ClockOffset time.Duration
-	Metrics     *prometheus.Registry
-	Logger      *slog.Logger
+	// StallTimeout replaces netconn.StallTimeout on a ledger's port if it is not 0, for tests.
+	StallTimeout time.Duration
+	Metrics      *prometheus.Registry
+	Logger       *slog.Logger
 
 	credential *credentialFile
 	roots      *x509.CertPool

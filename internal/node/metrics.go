@@ -1,23 +1,21 @@
 package node
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/vuong-health-commons/fedfence/internal/httpserver"
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 )
 
-const (
-	metricsReadTimeout = 10 * time.Second
-	// metricsWriteTimeout is extended by the pprof handlers for the duration of a profile.
-	metricsWriteTimeout = 30 * time.Second
-)
+// maxMetricsConnectionCount is far above what scrapers and probes need, and far below the limit on open files.
+const maxMetricsConnectionCount = 100
 
 // StartMetricsServer serves /metrics, /healthz, /readyz and /debug/pprof/ over
 // plain HTTP at MetricsAddress until stop is called. It does nothing if
@@ -33,15 +31,15 @@ func (c *Config) StartMetricsServer(checkReady func() error) (stop func(), err e
 	if address[0] == ':' {
 		address = "127.0.0.1" + address
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := netconn.ListenTCP(context.Background(), address)
 	if err != nil {
 		return nil, fmt.Errorf("start metrics server: %w", err)
 	}
-	server := &http.Server{Handler: c.newMetricsHandler(checkReady), ReadTimeout: metricsReadTimeout, WriteTimeout: metricsWriteTimeout}
+	server := httpserver.New(httpserver.Config{Handler: c.newMetricsHandler(checkReady), MaxConnectionCount: maxMetricsConnectionCount, Logger: c.Logger})
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.ServeListener(listener); err != nil {
 			c.Logger.Error("metrics server failed", "error", err)
 		}
 	}()

@@ -7,9 +7,11 @@ import (
 	"net"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/internal/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
@@ -56,7 +58,7 @@ func (c *Config) NewServerTLSConfig() *tls.Config {
 		ClientCAs:      c.roots,
 		Time:           c.ReadClock,
 	}
-	config.SetSessionTicketKeys([][32]byte{c.DeriveKey("fedfence TLS session ticket v1")})
+	c.useRotatingTicketKeys(config)
 	return config
 }
 
@@ -76,12 +78,16 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 	if err != nil {
 		return nil, fmt.Errorf("dial %s at %s: %w", role, address, err)
 	}
+	offered := slices.Clip(alpn)
+	if len(alpn) > 0 {
+		offered = append(offered, httpserver.NodeALPN)
+	}
 	tlsConnection := tls.Client(netconn.UseRawCalls(socket), &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{*c.GetCredential()},
 		RootCAs:      c.roots,
 		ServerName:   role.GetServerName(),
-		NextProtos:   alpn,
+		NextProtos:   offered,
 		Time:         c.ReadClock,
 		// Peer connections are long-lived, so small initial records only add system calls.
 		DynamicRecordSizingDisabled: true,

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,4 +139,51 @@ func TestPeerClientDetectsAnUnresponsivePeer(t *testing.T) {
 			require.ErrorContains(t, err, testCase.expected)
 		})
 	}
+}
+
+func TestSessionTicketKeysRotateAndAreSharedWithinARole(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 1, 2)
+	issuer, other := cluster.Aggregators[0], cluster.Aggregators[1]
+	serveIdentity(t, issuer)
+	client, cache := cluster.NewHTTPClient(t, "", pki.RoleAggregator), tls.NewLRUClientSessionCache(1)
+	getTLSConfig(client).ClientSessionCache = cache
+	_, err := fetchText(client, issuer.Address)
+	require.NoError(t, err)
+	session, _ := cache.Get(pki.RoleAggregator.GetServerName())
+	ticket, _, err := session.ResumptionState()
+	require.NoError(t, err)
+	canDecrypt := func(config *tls.Config) bool {
+		state, err := config.UnwrapSession(ticket, tls.ConnectionState{})
+		require.NoError(t, err)
+		return state != nil
+	}
+	require.False(t, canDecrypt(cluster.Ledgers[0].NewServerTLSConfig()))
+	config := other.NewServerTLSConfig()
+	for dayCount, expected := range map[int]bool{-3: false, -1: true, 0: true, 6: true, 8: false} {
+		other.ClockOffset = time.Duration(dayCount) * 24 * time.Hour
+		require.Equal(t, expected, canDecrypt(config), "after %d days", dayCount)
+	}
+}
+
+func TestIdleConnectionsOnTheMetricsPortAreBounded(t *testing.T) {
+	config := nodetest.NewCluster(t, 1, 1).Ledgers[0]
+	config.MetricsAddress = config.Address
+	stop, err := config.StartMetricsServer(nil)
+	require.NoError(t, err)
+	defer stop()
+	var closedCount atomic.Int64
+	for range 400 {
+		conn, err := net.Dial("tcp", config.MetricsAddress)
+		require.NoError(t, err)
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "GET /")
+		go func() {
+			_, _ = io.ReadAll(conn)
+			closedCount.Add(1)
+		}()
+	}
+	require.Eventually(t, func() bool { return closedCount.Load() >= 300 }, 5*time.Second, time.Millisecond)
+	response, err := http.Get("http://" + config.MetricsAddress + "/healthz")
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
 }
