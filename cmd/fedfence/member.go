@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -13,17 +16,71 @@ import (
 )
 
 func newMemberCommand() *cobra.Command {
-	cmd := newGroupCommand("member", "List, add and remove ledger replicas", newMemberListCommand(), newMemberAddCommand(), newMemberRemoveCommand())
+	cmd := newGroupCommand("member", "List, check, add and remove ledger replicas",
+		newMemberListCommand(), newMemberSafeToStopCommand(), newMemberAddCommand(), newMemberRemoveCommand())
 	addCredentialFlag(cmd, pki.RoleOperator)
 	return addRemoteFlags(cmd)
 }
 
 type memberRecord struct {
-	Name        userText `json:"name"`
-	Address     userText `json:"address"`
-	Role        string   `json:"role"`
-	RaftID      uint64   `json:"raft_id"`
-	Incarnation uint64   `json:"incarnation"`
+	Name    userText `json:"name"`
+	Address userText `json:"address"`
+	// Role is leader or voter only for a replica that has just proved that it holds everything.
+	Role        string `json:"role"`
+	RaftID      uint64 `json:"raft_id"`
+	Incarnation uint64 `json:"incarnation"`
+	// Detail is why the replica does not count toward a majority.
+	Detail              userText `json:"detail"`
+	disconnectedMembers []string
+}
+
+func (m memberRecord) isHealthyVoter() bool {
+	return m.Role == "leader" || m.Role == "voter"
+}
+
+// listMemberRecords asks each member itself, because the membership still names a voter that has lost its disk.
+func listMemberRecords(ctx context.Context, exchange *client.Client, status *fedfencev1.GetClusterStatusResponse) []memberRecord {
+	records := make([]memberRecord, len(status.GetMembers()))
+	var group sync.WaitGroup
+	for i, member := range status.GetMembers() {
+		group.Go(func() { records[i] = getMemberRecord(ctx, exchange, member) })
+	}
+	group.Wait()
+	return records
+}
+
+func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfencev1.Member) memberRecord {
+	status, err := getReplicaStatus(ctx, exchange, member.GetName())
+	role, detail := "recovering", ""
+	switch {
+	case err != nil:
+		role, detail = "unreachable", err.Error()
+	case !status.GetServing() || status.GetMember().GetRaftId() != member.GetRaftId():
+		detail = cmp.Or(status.GetRecoveryState(), "rejoining as a learner")
+	case len(status.GetDivergedMembers()) > 0:
+		role, detail = "diverged", "its records differ from those of "+strings.Join(status.GetDivergedMembers(), ", ")
+	case status.GetLeader() == "" || !completesRead(ctx, exchange, member.GetName()):
+		role, detail = "no_leader", "it cannot complete a linearizable read"
+	case status.GetModelsMissing():
+		detail = "copying models"
+	case status.GetLeader() == member.GetName():
+		role = "leader"
+	default:
+		role = "voter"
+	}
+	if !member.GetVoter() {
+		role, detail = "learner", cmp.Or(detail, "waiting for its promotion")
+	}
+	return memberRecord{
+		Name: userText(member.GetName()), Address: userText(member.GetAddress()), Role: role, RaftID: member.GetRaftId(),
+		Incarnation: member.GetIncarnation(), Detail: userText(detail), disconnectedMembers: status.GetDisconnectedMembers(),
+	}
+}
+
+// completesRead reports whether the replica name reaches a majority and has applied every acknowledged write.
+func completesRead(ctx context.Context, exchange *client.Client, name string) bool {
+	_, err := exchange.GetClusterStatus(ctx, client.OnlyAt(name), client.MaxAttempts(1))
+	return err == nil
 }
 
 func printMembers(ctx context.Context, cmd *cobra.Command, exchange *client.Client) error {
@@ -31,19 +88,11 @@ func printMembers(ctx context.Context, cmd *cobra.Command, exchange *client.Clie
 	if err != nil {
 		return fmt.Errorf("list members: %w", err)
 	}
-	records := convertValues(status.GetMembers(), func(member *fedfencev1.Member) memberRecord {
-		role := "learner"
-		if member.GetName() == status.GetLeader() && member.GetVoter() {
-			role = "leader"
-		} else if member.GetVoter() {
-			role = "voter"
-		}
-		return memberRecord{userText(member.GetName()), userText(member.GetAddress()), role, member.GetRaftId(), member.GetIncarnation()}
-	})
+	records := listMemberRecords(ctx, exchange, status)
 	return printResult(cmd, records, func(writer io.Writer) {
-		fmt.Fprintln(writer, "NAME\tADDRESS\tROLE\tRAFT ID\tINCARNATION")
+		fmt.Fprintln(writer, "NAME\tADDRESS\tROLE\tRAFT ID\tINCARNATION\tDETAIL")
 		for _, member := range records {
-			fmt.Fprintf(writer, "%s\t%s\t%s\t%d\t%d\n", member.Name, member.Address, member.Role, member.RaftID, member.Incarnation)
+			fmt.Fprintf(writer, "%s\t%s\t%s\t%d\t%d\t%s\n", member.Name, member.Address, member.Role, member.RaftID, member.Incarnation, member.Detail)
 		}
 	})
 }

@@ -31,13 +31,15 @@ type statusRecord struct {
 }
 
 type replicaRecord struct {
-	Name           userText `json:"name"`
-	Address        userText `json:"address"`
-	State          string   `json:"state"`
-	Term           uint64   `json:"term"`
-	Position       uint64   `json:"position"`
-	ClockConfirmed bool     `json:"clock_confirmed"`
-	Detail         userText `json:"detail"`
+	Name              userText `json:"name"`
+	Address           userText `json:"address"`
+	State             string   `json:"state"`
+	Term              uint64   `json:"term"`
+	Position          uint64   `json:"position"`
+	ClockConfirmed    bool     `json:"clock_confirmed"`
+	Detail            userText `json:"detail"`
+	ClusterVersion    uint32   `json:"cluster_version"`
+	MaxClusterVersion uint32   `json:"max_cluster_version"`
 }
 
 type aggregatorRecord struct {
@@ -86,22 +88,35 @@ func getStatus(ctx context.Context, exchange *client.Client) (statusRecord, erro
 	}, err
 }
 
-func getReplicaRecord(ctx context.Context, exchange *client.Client, server protocol.Server) replicaRecord {
+// getReplicaStatus makes one attempt, and returns that attempt's own error.
+func getReplicaStatus(ctx context.Context, exchange *client.Client, name string) (*fedfencev1.ReplicaStatus, error) {
 	var attemptErr error
-	status, err := exchange.GetReplicaStatus(ctx, server.Name, client.MaxAttempts(1), client.Observe(func(attempt client.Attempt) { attemptErr = attempt.Err }))
+	status, err := exchange.GetReplicaStatus(ctx, name, client.MaxAttempts(1), client.Observe(func(attempt client.Attempt) { attemptErr = attempt.Err }))
+	return status, cmp.Or(attemptErr, err)
+}
+
+func getReplicaRecord(ctx context.Context, exchange *client.Client, server protocol.Server) replicaRecord {
+	status, err := getReplicaStatus(ctx, exchange, server.Name)
 	record := replicaRecord{
 		Name: userText(server.Name), Address: userText(server.Address), Term: status.GetTerm(), Position: status.GetPosition(),
 		ClockConfirmed: status.GetClockConfirmed(), Detail: userText(status.GetRecoveryState()),
 	}
+	if err == nil {
+		record.ClusterVersion, record.MaxClusterVersion = max(status.GetClusterVersion(), 1), max(status.GetMaxClusterVersion(), 1)
+	}
 	switch {
 	case err != nil:
-		record.State, record.Detail = "unreachable", userText(cmp.Or(attemptErr, err).Error())
+		record.State, record.Detail = "unreachable", userText(err.Error())
 	case !status.GetServing():
 		record.State = "recovering"
+	case len(status.GetDivergedMembers()) > 0:
+		record.State = "diverged"
 	case status.GetLeader() == server.Name:
 		record.State = "leader"
 	case status.GetLeader() == "":
 		record.State = "no_leader"
+	case !status.GetMember().GetVoter():
+		record.State = "learner"
 	default:
 		record.State = "follower"
 	}
@@ -141,14 +156,14 @@ func (s statusRecord) printText(writer io.Writer) {
 	} else {
 		fmt.Fprintf(writer, "Cluster %s: no ledger majority\n", s.ClusterID)
 	}
-	printSection(writer, "Ledger replicas", "NAME\tADDRESS\tSTATE\tTERM\tPOSITION\tDETAIL", s.Ledgers, func(r replicaRecord) string {
+	printSection(writer, "Ledger replicas", "NAME\tADDRESS\tSTATE\tTERM\tPOSITION\tCLUSTER VERSION\tDETAIL", s.Ledgers, func(r replicaRecord) string {
 		if r.State == "unreachable" {
-			return fmt.Sprintf("%s\t%s\t%s\t-\t-\t%s", r.Name, r.Address, r.State, r.Detail)
+			return fmt.Sprintf("%s\t%s\t%s\t-\t-\t-\t%s", r.Name, r.Address, r.State, r.Detail)
 		}
 		if r.State == "leader" && !r.ClockConfirmed {
 			r.Detail = "no majority confirms the clock, so rounds wait"
 		}
-		return fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s", r.Name, r.Address, r.State, r.Term, r.Position, r.Detail)
+		return fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%d of %d\t%s", r.Name, r.Address, r.State, r.Term, r.Position, r.ClusterVersion, r.MaxClusterVersion, r.Detail)
 	})
 	printSection(writer, "Aggregators", "NAME\tADDRESS\tSTATE\tLAST HEARTBEAT", s.Aggregators, func(a aggregatorRecord) string {
 		age := "-"

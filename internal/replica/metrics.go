@@ -35,6 +35,8 @@ func newMetrics(r *Replica) (*metrics, error) {
 		m.sentSnapshots,
 		newGauge("term", "Current Raft term.", func(s *v1.ReplicaStatus) float64 { return float64(s.Term) }),
 		newGauge("position", "Position of the last applied record.", func(s *v1.ReplicaStatus) float64 { return float64(s.Position) }),
+		newGauge("cluster_version", "Committed cluster version.", func(s *v1.ReplicaStatus) float64 { return float64(s.ClusterVersion) }),
+		newGauge("diverged_members", "Reachable members whose Merkle root differs from this replica's.", func(s *v1.ReplicaStatus) float64 { return float64(len(s.DivergedMembers)) }),
 		newGauge("serving", "1 if recovery is complete.", func(s *v1.ReplicaStatus) float64 { return convertToFloat(s.Serving) }),
 		newGauge("leader", "1 if this replica leads.", func(s *v1.ReplicaStatus) float64 { return convertToFloat(s.Leader == s.Member.Name) }),
 		newGauge("clock_confirmed", "1 if a majority agrees on the time.", func(s *v1.ReplicaStatus) float64 { return convertToFloat(s.ClockConfirmed) }),

@@ -65,8 +65,8 @@ type Config struct {
 	Now func() time.Time
 	// Dial opens a mutual TLS connection with ALPN to a replica.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
-	// AreModelsRepaired is polled on a learner that has caught up, which is
-	// promoted once it returns true. If it is nil, there is nothing to wait for.
+	// AreModelsRepaired must not block. A learner is promoted only once it
+	// returns true. If it is nil, there is nothing to wait for.
 	AreModelsRepaired func() bool
 	// RetainedLogBytes bounds how far a follower may lag before it needs a snapshot. It defaults to 512 MiB.
 	RetainedLogBytes int
@@ -222,7 +222,7 @@ func (r *Replica) GetStatus() *v1.ReplicaStatus {
 	r.lockCore()
 	defer r.mutex.Unlock()
 	status := r.core.GetStatus()
-	status.Serving = r.IsServing()
+	status.Serving, status.ModelsMissing = r.IsServing(), r.config.AreModelsRepaired != nil && !r.config.AreModelsRepaired()
 	return status
 }
 

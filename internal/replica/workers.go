@@ -154,8 +154,7 @@ func (r *Replica) pollModels() error {
 	if !status.Serving || status.Member.Voter {
 		return nil
 	}
-	repaired := r.config.AreModelsRepaired == nil || r.config.AreModelsRepaired()
-	r.stepCore(func() { r.core.SetModelsRepaired(repaired) })
+	r.stepCore(func() { r.core.SetModelsRepaired(!status.ModelsMissing) })
 	return nil
 }
 

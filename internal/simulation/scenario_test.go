@@ -259,7 +259,9 @@ func TestMandateExpiresWithoutLedgerTraffic(t *testing.T) {
 	}
 	round := e.waitForRoundEnd(number)
 	requirePublished(t, round)
-	require.Equal(t, round.GetOpenPosition()+1, round.GetEndPosition(), "records in the round")
+	records, err := e.FindLeader().GetLedger().ListRecords(round.GetEndPosition()-2, round.GetEndPosition()-1, 1)
+	require.NoError(t, err)
+	require.Less(t, records[0].GetTimeMs(), round.GetCloseTimeMs()-(roundDuration*9/10).Milliseconds(), "a record advanced ledger time during the round")
 	require.Positive(t, round.GetCounts().GetExcluded())
 	require.Equal(t, round.GetCounts().GetExcluded(), round.GetCounts().GetExpired())
 }

@@ -33,8 +33,17 @@ type ReplicaStatus struct {
 	ClockConfirmed bool   `protobuf:"varint,6,opt,name=clock_confirmed,json=clockConfirmed,proto3" json:"clock_confirmed,omitempty"`
 	// What a recovering replica waits for.
 	RecoveryState string `protobuf:"bytes,7,opt,name=recovery_state,json=recoveryState,proto3" json:"recovery_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The cluster version that the replica has applied, and the highest that its build supports.
+	ClusterVersion    uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,9,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// The replica has not yet confirmed that it stores every published model.
+	ModelsMissing bool `protobuf:"varint,10,opt,name=models_missing,json=modelsMissing,proto3" json:"models_missing,omitempty"`
+	// Members with which the replica has no direct connection in both directions.
+	DisconnectedMembers []string `protobuf:"bytes,11,rep,name=disconnected_members,json=disconnectedMembers,proto3" json:"disconnected_members,omitempty"`
+	// Reachable members whose Merkle root differs from the replica's.
+	DivergedMembers []string `protobuf:"bytes,12,rep,name=diverged_members,json=divergedMembers,proto3" json:"diverged_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -114,6 +123,41 @@ func (x *ReplicaStatus) GetRecoveryState() string {
 		return x.RecoveryState
 	}
 	return ""
+}
+
+func (x *ReplicaStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetModelsMissing() bool {
+	if x != nil {
+		return x.ModelsMissing
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetDisconnectedMembers() []string {
+	if x != nil {
+		return x.DisconnectedMembers
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetDivergedMembers() []string {
+	if x != nil {
+		return x.DivergedMembers
+	}
+	return nil
 }
 
 type GetReplicaStatusRequest struct {
@@ -889,7 +933,7 @@ var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xee\x01\n" +
+	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xcc\x03\n" +
 	"\rReplicaStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
@@ -897,7 +941,13 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12'\n" +
 	"\x0fclock_confirmed\x18\x06 \x01(\bR\x0eclockConfirmed\x12%\n" +
-	"\x0erecovery_state\x18\a \x01(\tR\rrecoveryState\"\x19\n" +
+	"\x0erecovery_state\x18\a \x01(\tR\rrecoveryState\x12'\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18\t \x01(\rR\x11maxClusterVersion\x12%\n" +
+	"\x0emodels_missing\x18\n" +
+	" \x01(\bR\rmodelsMissing\x121\n" +
+	"\x14disconnected_members\x18\v \x03(\tR\x13disconnectedMembers\x12)\n" +
+	"\x10diverged_members\x18\f \x03(\tR\x0fdivergedMembers\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"N\n" +
 	"\x18GetReplicaStatusResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.fedfence.v1.ReplicaStatusR\x06status\"\x19\n" +

@@ -11,6 +11,7 @@ package core
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -258,15 +259,31 @@ func (c *Core) IsServing() bool {
 // GetStatus describes the replica from local state.
 func (c *Core) GetStatus() *v1.ReplicaStatus {
 	_, clockConfirmed := c.GetLedgerTime()
-	return &v1.ReplicaStatus{
-		Member:         c.describeLocalMember(),
-		Serving:        c.IsServing(),
-		Leader:         c.findLeader().name,
-		Term:           c.log.hardState.GetTerm(),
-		Position:       c.config.Ledger.GetState().Position,
-		ClockConfirmed: clockConfirmed,
-		RecoveryState:  c.recovery.description,
+	state := c.config.Ledger.GetState()
+	status := &v1.ReplicaStatus{
+		Member:            c.describeLocalMember(),
+		Serving:           c.IsServing(),
+		Leader:            c.findLeader().name,
+		Term:              c.log.hardState.GetTerm(),
+		Position:          state.Position,
+		ClockConfirmed:    clockConfirmed,
+		RecoveryState:     c.recovery.description,
+		ClusterVersion:    state.ClusterVersion,
+		MaxClusterVersion: c.config.MaxClusterVersion,
 	}
+	for _, member := range c.latestMembership.members {
+		p := c.findPeer(member.Name)
+		if p == nil {
+			continue
+		}
+		if senders, _ := c.getDirectSenders(p); c.now >= p.directUntil || !slices.Contains(senders, c.name) {
+			status.DisconnectedMembers = append(status.DisconnectedMembers, p.name)
+		}
+		if p.hasDiverged && c.getFreshStatus(p) != nil {
+			status.DivergedMembers = append(status.DivergedMembers, p.name)
+		}
+	}
+	return status
 }
 
 func (c *Core) describeLocalMember() *v1.Member {

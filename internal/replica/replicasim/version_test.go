@@ -81,4 +81,5 @@ func TestReplicaWithDifferentRecordsHaltsAndRejoins(t *testing.T) {
 func TestNoReplicaIsSetAsideWithoutAnAgreeingMajority(t *testing.T) {
 	s := newSimulation(t, 1, 3)
 	require.Empty(t, s.divergeReplicas(s.Replicas...))
+	require.Equal(t, []string{"ledger-1", "ledger-2"}, s.Replicas[0].GetStatus().DivergedMembers)
 }
