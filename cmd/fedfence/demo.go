@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +18,7 @@ func newDemoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Train three studies on a local cluster, through a revocation storm and a crash",
 		Long: `Start three ledger replicas and three aggregators, enroll simulated patients in
-three studies, and train while patients revoke and the ledger leader is killed.
+three private studies, and train while patients revoke and the ledger leader is killed.
 It ends with a revoked patient's audit and the verdict of the history checker.`,
 		Args: requireArguments(0, 0),
 	}
@@ -27,9 +26,10 @@ It ends with a revoked patient's audit and the verdict of the history checker.`,
 	set.StringVar(&options.TrainDataPath, "train-data", "", "beat table `file` to divide among the devices (default: synthetic beats)")
 	set.StringVar(&options.TestDataPath, "test-data", "", "beat table `file` on which each version is scored")
 	set.IntVar(&options.RoundCount, "rounds", 24, "number of versions of the arrhythmia study")
-	set.DurationVar(&options.RoundDuration, "round-duration", 2*time.Second, "time from the opening of a round to its upload deadline")
-	set.Uint64Var(&options.Seed, "seed", 1, "seed of the data, the initial models, the cohorts and the storm")
-	set.StringVar(&options.ServerOptimizer, "server-optimizer", "fedavg", "`optimizer` of the arrhythmia study: fedavg or fedadam")
+	set.DurationVar(&options.RoundDuration, "round-duration", 0, "time from the opening of a round to its upload deadline (default: 2s, or longer on few cores)")
+	set.Uint64Var(&options.Seed, "seed", 1, "seed of the data, the initial models, the dropouts and the storm")
+	set.StringVar(&options.ServerOptimizer, "server-optimizer", "fedadam", "`optimizer` of the arrhythmia study: fedavg or fedadam")
+	set.BoolVar(&options.WithoutPrivacy, "no-privacy", false, "create the studies with 'privacy: none', which adds no noise")
 	set.StringVar(&reportPath, "report", "", "write the report as JSON to `file`")
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := checkOutputPaths(reportPath); err != nil {
@@ -55,6 +55,9 @@ It ends with a revoked patient's audit and the verdict of the history checker.`,
 func printDemoResult(writer io.Writer, result *demo.Result) {
 	fmt.Fprint(writer, "\nAudit of a patient who revoked:\n\n")
 	newAuditRecord(result.RevokedPatient, result.Audit).printText(writer)
+	if result.Epsilon != nil {
+		fmt.Fprintf(writer, "\nPrivacy: no patient spent more than epsilon %.2f, in all studies together.\n", *result.Epsilon)
+	}
 	fmt.Fprintf(writer, "\nChecker: %d violations in %d versions. %d accepted updates were excluded because their patients revoked.\n",
 		result.ViolationCount, result.PublishedVersionCount, result.ExcludedUpdateCount)
 	for _, violation := range result.Violations {

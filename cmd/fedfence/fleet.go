@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/fleet"
 	"github.com/vuong-health-commons/fedfence/internal/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/provision"
 	"github.com/vuong-health-commons/fedfence/internal/train"
-	"github.com/vuong-health-commons/fedfence/internal/view"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -50,7 +50,7 @@ credentials in the cluster directory, and prints a line per round.`,
 	set.IntVar(&flags.deviceCount, "devices", 0, "number of devices (default: enough for the cohort and the data)")
 	set.Uint64Var(&flags.versionCount, "versions", 0, "stop after this many versions (default: run until interrupted)")
 	set.Float64Var(&flags.config.DropoutFraction, "dropout", 0, "`fraction` of selected devices that never upload")
-	set.Uint64Var(&flags.config.Seed, "seed", 1, "seed of the synthetic data, the cohorts and the dropouts")
+	set.Uint64Var(&flags.config.Seed, "seed", 1, "seed of the synthetic data and the dropouts")
 	set.StringVar(&flags.algorithm, "key-algorithm", protocol.Ed25519.String(), "`algorithm` of the keys: ed25519 or p256")
 	addCredentialFlag(command, pki.RoleResearcher)
 	return command
@@ -113,6 +113,9 @@ func runFleet(cmd *cobra.Command, flags fleetFlags) error {
 		return err
 	}
 	cmd.Printf("%d patients granted mandates to study %s. Their devices join the next round that opens.\n", flags.deviceCount, study.GetName())
+	if cohortSize := int(study.GetConfig().GetCohortSize()); flags.deviceCount < cohortSize && consent.GetPrivacy(study.GetTerms()).IsPrivate() {
+		cmd.Printf("They do not fill the cohort of %d, so a version has %.1f times the planned noise.\n", cohortSize, float64(cohortSize)/float64(flags.deviceCount))
+	}
 	err = devices.RunTraining(cmd.Context(), func(result *fleet.RoundResult) error {
 		line := result.FormatCounts()
 		if result.Metrics != nil {
@@ -128,6 +131,10 @@ func runFleet(cmd *cobra.Command, flags fleetFlags) error {
 	if cmd.Context().Err() != nil {
 		return nil
 	}
+	if errors.Is(err, fleet.ErrTooFewDevices) && flags.versionCount == 0 {
+		cmd.Printf("Training has ended, because %v.\n", err)
+		return nil
+	}
 	return err
 }
 
@@ -136,11 +143,13 @@ func (f *fleetFlags) loadStudy(cmd *cobra.Command) (study fleet.Study, err error
 	ctx, cancel := context.WithTimeout(cmd.Context(), fleetSetupTimeout)
 	defer cancel()
 	study.VersionCount = f.versionCount
-	if study.Study, err = f.config.Reader.FindStudy(ctx, f.study); err != nil {
+	described, err := f.config.Reader.DescribeStudy(ctx, f.study)
+	if err != nil {
 		return study, err
 	}
-	if !view.OpensRounds(study.Study) {
-		return study, fmt.Errorf("study %s opens no rounds: it is paused, closed, or at its version limit", study.GetName())
+	study.Study = described.GetStudy()
+	if err := consent.CheckOpensRounds(study.Study, described.GetCluster().GetTimeMs()); err != nil {
+		return study, fmt.Errorf("study %s opens no rounds: %w", study.GetName(), err)
 	}
 	model, err := fleet.ReadModel(ctx, f.config.Reader, study.Study, 0)
 	if err != nil {
@@ -148,6 +157,9 @@ func (f *fleetFlags) loadStudy(cmd *cobra.Command) (study fleet.Study, err error
 	}
 	if study.Spec, err = train.ParseSpec(model); err != nil {
 		return study, fmt.Errorf("simulated devices cannot train study %s: %w", study.GetName(), err)
+	}
+	if err := study.CheckTerms(); err != nil {
+		return study, err
 	}
 	cmd.Printf("Model: %s.\n", study.Spec.DescribeTask())
 	if f.testDataPath != "" {

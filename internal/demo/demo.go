@@ -4,12 +4,14 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -44,11 +46,14 @@ type Options struct {
 	// TrainDataPath and TestDataPath are beat tables. Both empty selects synthetic beats.
 	TrainDataPath, TestDataPath string
 	// RoundCount is the number of versions that the main study publishes.
-	RoundCount    int
+	RoundCount int
+	// RoundDuration 0 selects a duration in which this machine can simulate a cohort.
 	RoundDuration time.Duration
 	Seed          uint64
-	// ServerOptimizer names the optimizer of the main study. Empty selects FedAvg.
+	// ServerOptimizer names the optimizer of the main study. Empty selects FedAdam.
 	ServerOptimizer string
+	// WithoutPrivacy makes the studies add no noise.
+	WithoutPrivacy bool
 	// Output receives the progress.
 	Output io.Writer
 }
@@ -59,6 +64,8 @@ type Result struct {
 	Violations            []checker.Violation `json:"violations"`
 	PublishedVersionCount int                 `json:"published_version_count"`
 	ExcludedUpdateCount   int                 `json:"excluded_update_count"`
+	// Epsilon is the most that any patient spent, in all studies together. It is nil without privacy.
+	Epsilon *float64 `json:"epsilon"`
 	// F1ByClass scores the main study's last version on the test data.
 	F1ByClass map[string]float64 `json:"f1_by_class"`
 	// Audit is that of RevokedPatient, who contributed and then revoked.
@@ -67,16 +74,17 @@ type Result struct {
 }
 
 type demo struct {
-	options                      Options
-	data                         *dataset
-	cluster                      *cluster.Cluster
-	recorder                     *history.Recorder
-	devices, researcher, auditor *client.Client
-	fleet                        *fleet.Fleet
-	storm                        *storm
+	options                                Options
+	data                                   *dataset
+	cluster                                *cluster.Cluster
+	recorder                               *history.Recorder
+	devices, researcher, reviewer, auditor *client.Client
+	fleet                                  *fleet.Fleet
+	storm                                  *storm
 	// studyIDs has the main study first.
 	studyIDs []uint32
 	result   Result
+	spending spending
 
 	outputMutex sync.Mutex
 }
@@ -87,10 +95,16 @@ func (o Options) validateOptions() error {
 		return errors.New("--train-data and --test-data must be given together")
 	case o.RoundCount < 1:
 		return fmt.Errorf("--rounds is %d, expected at least 1", o.RoundCount)
-	case o.RoundDuration < minRoundDuration || o.RoundDuration > time.Hour:
+	case o.RoundDuration != 0 && o.RoundDuration < minRoundDuration || o.RoundDuration > time.Hour:
 		return fmt.Errorf("--round-duration is %v, expected %v to 1h", o.RoundDuration, minRoundDuration)
 	}
 	return nil
+}
+
+// chooseRoundDuration allows for devices and servers that share this machine's cores, and do their work in the first half of a round.
+func chooseRoundDuration(deviceCount int) time.Duration {
+	const coreTimePerDevice = 10 * time.Millisecond
+	return max(2*time.Second, (coreTimePerDevice * time.Duration(min(deviceCount, maxCohortSize)/runtime.GOMAXPROCS(0))).Round(time.Second))
 }
 
 // RunScenario runs the demo in a temporary directory, and leaves neither files nor
@@ -99,7 +113,7 @@ func RunScenario(ctx context.Context, options Options) (_ *Result, err error) {
 	if err := options.validateOptions(); err != nil {
 		return nil, err
 	}
-	plans, err := planStudies(options.ServerOptimizer)
+	plans, err := planStudies(options)
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +121,7 @@ func RunScenario(ctx context.Context, options Options) (_ *Result, err error) {
 	if d.data, err = loadDataset(options, plans[0].spec); err != nil {
 		return nil, err
 	}
+	d.options.RoundDuration = cmp.Or(options.RoundDuration, chooseRoundDuration(d.data.deviceCount))
 	d.storm = newStorm(options.Seed, d.data.deviceCount)
 	d.printProgress("Data: %s.\n", d.data.description)
 	directory, err := os.MkdirTemp("", "fedfence-demo-")
@@ -151,16 +166,17 @@ func (d *demo) runCluster(ctx context.Context, plans []studyPlan, directory, his
 		return err
 	}
 	defer func() { err = errors.Join(err, d.recorder.Close()) }()
-	var registrar *client.Client
+	var registrar, operator *client.Client
 	for role, target := range map[pki.Role]**client.Client{
 		"": &d.devices, pki.RoleRegistrar: &registrar, pki.RoleResearcher: &d.researcher, pki.RoleAuditor: &d.auditor,
+		pki.RoleReviewer: &d.reviewer, pki.RoleOperator: &operator,
 	} {
 		if *target, err = d.newClient(role); err != nil {
 			return err
 		}
 		defer (*target).Close()
 	}
-	if err := d.enrollPatients(ctx, registrar, plans); err != nil {
+	if err := d.enrollPatients(ctx, operator, registrar, plans); err != nil {
 		return err
 	}
 	if err := d.trainStudies(ctx); err != nil {
@@ -182,9 +198,13 @@ func (d *demo) newClient(role pki.Role) (*client.Client, error) {
 	return client.New(d.cluster.Description, options)
 }
 
-func (d *demo) enrollPatients(ctx context.Context, registrar *client.Client, plans []studyPlan) (err error) {
+func (d *demo) enrollPatients(ctx context.Context, operator, registrar *client.Client, plans []studyPlan) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	// The checker needs the noise seeds.
+	if err := operator.MarkBenchmarkCluster(ctx); err != nil {
+		return fmt.Errorf("mark benchmark cluster: %w", err)
+	}
 	d.fleet, err = fleet.EnrollDevices(ctx, fleet.Config{
 		DeviceClient: d.devices, Registrar: registrar, Reader: d.researcher, Algorithm: protocol.Ed25519,
 		Seed: d.options.Seed, DropoutFraction: dropoutFraction, MaxConnectionCount: fleet.ChooseConnectionCount(),
@@ -200,6 +220,7 @@ func (d *demo) enrollPatients(ctx context.Context, registrar *client.Client, pla
 		}
 		d.studyIDs = append(d.studyIDs, study.GetId())
 	}
+	d.spending = d.newSpending()
 	return nil
 }
 
@@ -231,6 +252,9 @@ func (d *demo) trainStudies(ctx context.Context) error {
 				return nil
 			}
 			abortCounts[id] = 0
+			if err := d.spending.addVersion(result.Version); err != nil {
+				return err
+			}
 			if id == d.studyIDs[0] {
 				d.result.F1ByClass = result.Metrics.F1ByClass
 				if result.Version.GetNumber() == stormVersion {
@@ -268,7 +292,13 @@ func (d *demo) collectEvidence(ctx context.Context) (err error) {
 	}
 	d.recorder.RecordEvent(audit)
 	d.result.Audit = audit.Response
-	return evidence.RecordStudies(ctx, d.recorder, d.auditor, d.studyIDs)
+	if !d.options.WithoutPrivacy {
+		d.result.Epsilon = new(d.spending.computeMaxEpsilon())
+	}
+	if err := evidence.RecordStudies(ctx, d.recorder, d.auditor, d.studyIDs); err != nil {
+		return err
+	}
+	return evidence.RecordNoiseSeeds(d.recorder, d.cluster.ListNoiseSeedFiles())
 }
 
 func (d *demo) printProgress(format string, arguments ...any) {

@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -78,4 +80,11 @@ func TestStormPrefersLatestUploadsAndSelectsEachDeviceOnce(t *testing.T) {
 	require.ElementsMatch(t, []int{3, 4}, []int{storm.selectDevice(true), storm.selectDevice(true)})
 	require.ElementsMatch(t, []int{0, 1, 2}, []int{storm.selectDevice(true), storm.selectDevice(false), storm.selectDevice(true)})
 	require.Equal(t, 3, storm.findMostActiveRevoked())
+}
+
+func TestBudgetsOfOnePatientAddUpToAtMostTheDefault(t *testing.T) {
+	mainBudget, _, mainErr := privacy.ComputeBudget(mainEpsilon, 1)
+	sideBudget, _, sideErr := privacy.ComputeBudget(sideEpsilon, 1)
+	require.NoError(t, errors.Join(mainErr, sideErr))
+	require.LessOrEqual(t, privacy.ComputeEpsilon(mainBudget+sideBudget), float64(privacy.DefaultEpsilon))
 }

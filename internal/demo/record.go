@@ -38,13 +38,14 @@ func (d *demo) recordParticipation(p fleet.Participation) {
 		checkInCount = len(p.Attempts)
 	}
 	d.recorder.RecordEvent(&history.CheckIn{
-		Request: convertAttempts(p.Attempts[:checkInCount]), Study: p.Study, Round: cmp.Or(p.Round, p.InvitedRound), Mandate: p.Mandate,
+		Request: convertAttempts(p.Attempts[:checkInCount]), Study: p.Study, Round: cmp.Or(p.Round, p.LatestRound), Mandate: p.Mandate,
 	})
 	if p.Upload == nil {
 		return
 	}
 	upload := &history.Upload{
-		Request: convertAttempts(p.Attempts[checkInCount:]), Study: p.Study, Round: p.Round, Mandate: p.Mandate, Weight: p.Upload.Weight,
+		Request: convertAttempts(p.Attempts[checkInCount:]), Study: p.Study, Round: p.Round, Mandate: p.Mandate,
+		Weight: p.Upload.Weight, ScaleExponent: p.Upload.ScaleExponent,
 	}
 	upload.AttachPayload(d.options.Seed, p.ParentVersion, p.Upload.Payload)
 	d.recorder.RecordEvent(upload)

@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -9,19 +10,28 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/fleet"
 	"github.com/vuong-health-commons/fedfence/internal/history"
+	"github.com/vuong-health-commons/fedfence/internal/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/internal/train"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
-	syntheticDeviceCount      = 1500
+	syntheticDeviceCount      = 800
 	syntheticTestSubjectCount = 300
 
-	// With dropoutFraction, a round of the main study has about 500 updates.
-	mainCohortSize  = 600
-	sideCohortSize  = 60
+	// A patient's two budgets add up to less than privacy.DefaultEpsilon.
+	mainEpsilon = 3.65
+	sideEpsilon = 1.45
+	// journal/private-training.md derives privateHiddenSize from the training table.
+	privateHiddenSize = 32
+
+	// The main study selects every device up to maxCohortSize, which gets the most from their budgets.
+	maxCohortSize   = 1600
+	sideCohortSize  = 100
 	dropoutFraction = 0.15
 	// A round of a side study lasts as long as this many of the main study.
 	sideRoundLength = 2
@@ -76,17 +86,24 @@ type studyPlan struct {
 	// compensationCents is paid per included update.
 	compensationCents uint64
 	spec              *train.Spec
-	// fedAdam is nil for FedAvg.
+	clipNorm          float64
+	// fedAdam is nil for FedAvg. A private study keeps only its beta1.
 	fedAdam *fedfencev1.FedAdam
 }
 
 // planStudies returns the main study, followed by two side studies that ask for fewer data fields.
-func planStudies(mainOptimizer string) ([]studyPlan, error) {
-	fedAdam, err := tensor.ParseServerOptimizer(mainOptimizer)
+func planStudies(options Options) ([]studyPlan, error) {
+	const clipNorm = 1
+	fedAdam, err := tensor.ParseServerOptimizer(cmp.Or(options.ServerOptimizer, tensor.FedAdamName))
 	if err != nil {
 		return nil, err
 	}
-	arrhythmia, err := train.Definition{Architecture: "mlp", Preset: train.PresetBeats}.BuildSpec("")
+	definition := train.Definition{Architecture: "mlp", Preset: train.PresetBeats}
+	if !options.WithoutPrivacy {
+		definition.HiddenSize = privateHiddenSize
+		definition = definition.AddPrivateDefaults(clipNorm)
+	}
+	arrhythmia, err := definition.BuildSpec("")
 	if err != nil {
 		return nil, err
 	}
@@ -99,48 +116,85 @@ func planStudies(mainOptimizer string) ([]studyPlan, error) {
 	morphology.Preset, morphology.HiddenSize, morphology.Features = "", 0, waveform
 	heartRate := morphology
 	heartRate.Features, heartRate.Label, heartRate.Classes = []train.Column{intervals[0], intervals[2]}, intervals[1], nil
-	heartRate.LearningRate = 0.05
+	heartRate.LearningRate, heartRate.BatchSize = 0.05, 8
 	withMomentum := tensor.NewFedAdam()
 	withMomentum.Beta1 = 0.5
 	return []studyPlan{
-		{"arrhythmia", "Dr. Vu Lan's rare-arrhythmia study", "arrhythmia-detection", 25, arrhythmia, fedAdam},
-		{"morphology", "Beat classes from the waveform alone", "ecg-morphology", 10, &morphology, withMomentum},
-		{"heart-rate", "Prediction of the next RR interval", "heart-rate-variability", 5, &heartRate, nil},
+		{"arrhythmia", "Dr. Vu Lan's rare-arrhythmia study", "arrhythmia-detection", 25, arrhythmia, clipNorm, fedAdam},
+		{"morphology", "Beat classes from the waveform alone", "ecg-morphology", 10, &morphology, clipNorm, withMomentum},
+		{"heart-rate", "Prediction of the next RR interval", "heart-rate-variability", 5, &heartRate, 0.1, nil},
 	}, nil
 }
 
-// createStudy creates the study with the given index in planStudies, paused,
-// and has patients grant to it: all to the main study, and half to a side study.
-func (d *demo) createStudy(ctx context.Context, index int, plan studyPlan) (*fedfencev1.Study, error) {
-	config := &fedfencev1.RoundConfig{
-		DurationMs: uint32(d.options.RoundDuration / time.Millisecond), CohortSize: mainCohortSize,
-		ClipNorm: 1, VersionLimit: uint64(d.options.RoundCount), FedAdam: plan.fedAdam,
+func (p studyPlan) encodeTerms(budget protocol.Privacy) (*fedfencev1.Terms, error) {
+	terms := &protocol.Terms{
+		Purpose: p.purpose, Compensation: p.compensationCents, Currency: "USD", MinContributorCount: protocol.DefaultMinContributorCount,
+		Privacy: budget, Texts: []protocol.Text{{Language: "en", Title: p.title, Description: p.title}},
 	}
-	members := rand.New(rand.NewPCG(d.options.Seed, uint64(index))).Perm(d.data.deviceCount)
+	for name, columns := range p.spec.ListFieldColumns() {
+		terms.Fields = append(terms.Fields, protocol.Field{Name: name, Columns: columns})
+	}
+	return client.EncodeTerms(1, terms)
+}
+
+// buildRequest returns the request for the study with the given index in planStudies, paused.
+func (d *demo) buildRequest(index int, plan studyPlan, memberCount int) (request *fedfencev1.CreateStudyRequest, budget protocol.Privacy, err error) {
+	epsilon, config := mainEpsilon, &fedfencev1.RoundConfig{
+		DurationMs: uint32(d.options.RoundDuration / time.Millisecond), CohortSize: uint32(min(memberCount, maxCohortSize)),
+		ClipNorm: plan.clipNorm, VersionLimit: uint64(d.options.RoundCount), FedAdam: plan.fedAdam,
+	}
 	if index > 0 {
 		config.DurationMs *= sideRoundLength
-		config.CohortSize, config.VersionLimit = sideCohortSize, (config.GetVersionLimit()+sideRoundLength-1)/sideRoundLength
-		members = members[:len(members)/2]
+		epsilon, config.CohortSize, config.VersionLimit = sideEpsilon, sideCohortSize, (config.GetVersionLimit()+sideRoundLength-1)/sideRoundLength
 	}
-	model, err := plan.spec.BuildModel(d.options.Seed)
+	if !d.options.WithoutPrivacy {
+		// Twice a patient's mean share of the versions leaves the last rounds enough contributors.
+		maxContributions := min(config.GetVersionLimit(), 1+2*config.GetVersionLimit()*uint64(config.GetCohortSize())/uint64(memberCount))
+		if budget.Budget, budget.Charge, err = privacy.ComputeBudget(epsilon, maxContributions); err != nil {
+			return nil, budget, err
+		}
+		if plan.fedAdam != nil {
+			config.FedAdam = plan.spec.NewPrivateFedAdam(plan.clipNorm, budget.Charge, config.GetCohortSize())
+			config.FedAdam.Beta1 = plan.fedAdam.GetBeta1()
+		}
+	}
+	request = &fedfencev1.CreateStudyRequest{Name: plan.name, Config: config, Paused: true}
+	if request.InitialModel, err = plan.spec.BuildModel(d.options.Seed); err == nil {
+		request.Terms, err = plan.encodeTerms(budget)
+	}
+	return request, budget, err
+}
+
+// createStudy creates and approves the study with the given index in planStudies. All
+// patients grant to the main study, and each to one of the side studies.
+func (d *demo) createStudy(ctx context.Context, index int, plan studyPlan) (*fedfencev1.Study, error) {
+	members := rand.New(rand.NewPCG(d.options.Seed, 0)).Perm(d.data.deviceCount)
+	if index > 0 {
+		members = members[(index-1)*len(members)/2 : index*len(members)/2]
+	}
+	request, budget, err := d.buildRequest(index, plan, len(members))
 	if err != nil {
 		return nil, err
 	}
-	scope := &fedfencev1.Scope{Purpose: plan.purpose, Fields: plan.spec.ListFields(), Compensation: plan.compensationCents, Currency: "USD"}
-	study, err := d.researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
-		Name: plan.name, Title: plan.title, Terms: &fedfencev1.Terms{Scope: scope, Description: plan.title},
-		Config: config, Paused: true, InitialModel: model,
-	})
+	study, err := d.researcher.CreateStudy(ctx, request)
+	if err == nil {
+		study, err = d.reviewer.ApproveStudy(ctx, study)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("create study %s: %w", plan.name, err)
 	}
-	d.recorder.RecordEvent(&history.Study{ID: study.GetId(), Group: plan.name})
+	event, privacyText := &history.Study{ID: study.GetId(), Group: plan.name}, "without privacy noise"
+	if budget.IsPrivate() {
+		event.MaxContributions = uint32(budget.Budget / budget.Charge)
+		privacyText = fmt.Sprintf("with epsilon %.2f for %d contributions", privacy.ComputeEpsilon(budget.Budget), event.MaxContributions)
+	}
+	d.recorder.RecordEvent(event)
 	err = d.fleet.GrantMandates(ctx, fleet.Study{
 		Study: study, Spec: plan.spec, ReadTable: d.data.readTable, Evaluator: plan.spec.NewEvaluator(d.data.test),
 	}, members)
 	if err != nil {
 		return nil, err
 	}
-	d.printProgress("Study %s: %s. %d patients granted %s.\n", plan.name, plan.title, len(members), strings.Join(scope.GetFields(), ", "))
+	d.printProgress("Study %s: %s. %d patients granted %s, %s.\n", plan.name, plan.title, len(members), strings.Join(plan.spec.ListFields(), ", "), privacyText)
 	return study, nil
 }

@@ -27,5 +27,6 @@ func PartitionTable(table *train.Table, deviceCount int) func(deviceIndex int) *
 // ChooseDeviceCount returns a number of devices for a table of rowCount rows.
 // It is enough to publish, and as far as the rows allow, to fill the cohort.
 func ChooseDeviceCount(config *fedfencev1.RoundConfig, rowCount int) int {
-	return max(2*int(config.GetMinContributorCount()), rowCount/RowsPerDevice, min(rowCount, countInvitations(config)))
+	cohortSize := int(config.GetCohortSize())
+	return max(2*int(config.GetMinContributorCount()), rowCount/RowsPerDevice, min(rowCount, cohortSize+cohortSize/4))
 }

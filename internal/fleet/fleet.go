@@ -1,9 +1,8 @@
 // Package fleet simulates patients' devices. It reaches the exchange only
 // through the public client library, as an app on a phone does.
 //
-// A device is a goroutine with its own key, mandates, TLS session and data. It
-// is idle until the fleet invites it to a round, as a push notification would,
-// and holds a socket only from its check-in to its upload.
+// A device has its own key, mandates, TLS session and data, and a goroutine per study.
+// It is idle until its appointment, and holds a socket only from its check-in to its upload.
 package fleet
 
 import (
@@ -11,9 +10,11 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
@@ -45,7 +46,7 @@ type Config struct {
 	DeviceClient, Registrar, Reader *client.Client
 
 	Algorithm protocol.Algorithm
-	// Seed determines invitations, dropouts and the order of training rows. Keys are random.
+	// Seed determines start times, dropouts and the order of training rows. Keys are random.
 	Seed uint64
 	// DropoutFraction is the probability that a selected device never uploads.
 	DropoutFraction float64
@@ -76,13 +77,30 @@ type Study struct {
 	Evaluator *train.Evaluator
 }
 
+// CheckTerms returns an error if the model reads a field or a column that the terms do not list.
+func (s Study) CheckTerms() error {
+	terms, err := client.ParseStudyTerms(s.Study)
+	if err != nil {
+		return err
+	}
+	signedColumns, modelColumns := map[string][]string{}, s.Spec.ListFieldColumns()
+	for _, field := range terms.Fields {
+		if signedColumns[field.Name] = field.Columns; len(field.Columns) == 0 {
+			signedColumns[field.Name] = modelColumns[field.Name]
+		}
+	}
+	if err := s.Spec.CheckSignedColumns(signedColumns); err != nil {
+		return fmt.Errorf("study %s: %w", s.GetName(), err)
+	}
+	return nil
+}
+
 // Fleet is a set of devices. Call EnrollDevices, then GrantMandates for each study, then RunTraining.
 type Fleet struct {
-	config  Config
-	devices []*device
-	studies map[uint32]*studyState
-	// connections is a semaphore of MaxConnectionCount.
-	connections chan struct{}
+	config      Config
+	devices     []*device
+	studies     map[uint32]*studyState
+	connections *semaphore.Weighted
 }
 
 // studyState is a Study with the devices that granted it a mandate.
@@ -92,17 +110,19 @@ type studyState struct {
 	// grantPosition is the position of the last grant. A mandate covers only
 	// the rounds that open after it, so the fleet ignores earlier ones.
 	grantPosition uint64
-	// selectedRounds has, by device index, the last round that selected the device. Each device owns its element.
-	selectedRounds []uint64
-	// publishedCount belongs to followRounds.
+	latestRound   atomic.Pointer[openRound]
+	// stoppedCount counts the members whose mandate or privacy budget has ended.
+	stoppedCount atomic.Int64
+	// publishedCount and stopMembers belong to followRounds.
 	publishedCount uint64
+	stopMembers    context.CancelFunc
 }
 
 // EnrollDevices creates deviceCount devices, and enrolls a new patient for each.
 func EnrollDevices(ctx context.Context, config Config, deviceCount int) (*Fleet, error) {
 	f := &Fleet{
 		config: config, devices: make([]*device, deviceCount), studies: map[uint32]*studyState{},
-		connections: make(chan struct{}, config.MaxConnectionCount),
+		connections: semaphore.NewWeighted(int64(config.MaxConnectionCount)),
 	}
 	for i := range f.devices {
 		f.devices[i] = &device{index: i}
@@ -134,21 +154,22 @@ func (f *Fleet) enrollBatch(ctx context.Context, batch []*device) error {
 // GrantMandates has the patients with the given device indexes consent to the study's
 // terms. Nil selects all of them.
 func (f *Fleet) GrantMandates(ctx context.Context, study Study, deviceIndexes []int) error {
-	scope := client.GetStudyScope(study.Study)
-	for _, field := range study.Spec.ListFields() {
-		if !slices.Contains(scope.Fields, field) {
-			return fmt.Errorf("the model of study %s reads the data field %q, which its terms do not ask for", study.GetName(), field)
-		}
+	if err := study.CheckTerms(); err != nil {
+		return err
 	}
-	state := &studyState{Study: study, selectedRounds: make([]uint64, len(f.devices))}
+	state := &studyState{Study: study}
 	for _, index := range deviceIndexes {
 		state.members = append(state.members, f.devices[index])
 	}
 	if deviceIndexes == nil {
 		state.members = slices.Clone(f.devices)
 	}
-	request := client.GrantRequest{Study: study.GetId(), Scope: scope, ExpiryMs: time.Now().Add(mandateLifetime).UnixMilli()}
-	err := f.runBatches(ctx, state.members, func(ctx context.Context, batch []*device) error { return f.grantBatch(ctx, request, batch) })
+	cluster, err := f.config.DeviceClient.GetClusterInfo(ctx)
+	if err != nil {
+		return fmt.Errorf("read ledger time: %w", err)
+	}
+	request := client.NewGrantRequest(study.Study, cluster.GetTimeMs()+mandateLifetime.Milliseconds())
+	err = f.runBatches(ctx, state.members, func(ctx context.Context, batch []*device) error { return f.grantBatch(ctx, request, batch) })
 	if err != nil {
 		return fmt.Errorf("grant mandates to study %s: %w", study.GetName(), err)
 	}

@@ -53,7 +53,7 @@ func (d *countingDialer) dialAddress(ctx context.Context, network, address strin
 	return countedConn{conn, sync.OnceFunc(func() { d.addConnections(-1) })}, nil
 }
 
-func TestFleetTrainsWithConsentingDevicesWithinConnectionLimit(t *testing.T) {
+func TestFleetTrainsWithConsentingDevicesWithinBudgetAndConnectionLimit(t *testing.T) {
 	const deviceCount, revokedCount = 40, 10
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
@@ -78,20 +78,36 @@ func TestFleetTrainsWithConsentingDevicesWithinConnectionLimit(t *testing.T) {
 	require.NoError(t, err)
 	model, err := spec.BuildModel(1)
 	require.NoError(t, err)
-	createStudy := func(name string, fields []string) Study {
+	createStudy := func(name string, columnsByField map[string][]string) Study {
+		// At this charge the noise is negligible.
+		const charge = 5e11
+		terms := &protocol.Terms{
+			Purpose: "test", Currency: "USD", MinContributorCount: 2, Privacy: protocol.Privacy{Budget: 2 * charge, Charge: charge},
+			Texts: []protocol.Text{{Language: "en", Title: name, Description: name}},
+		}
+		for field, columns := range columnsByField {
+			terms.Fields = append(terms.Fields, protocol.Field{Name: field, Columns: columns})
+		}
+		encoded, err := client.EncodeTerms(1, terms)
+		require.NoError(t, err)
 		created, err := config.Reader.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
-			Name: name, Title: name, InitialModel: model, Paused: true,
-			Terms:  &fedfencev1.Terms{Description: name, Scope: &fedfencev1.Scope{Purpose: "test", Fields: fields, Currency: "USD"}},
-			Config: &fedfencev1.RoundConfig{DurationMs: 1500, CohortSize: deviceCount, MinContributorCount: 2, ClipNorm: 1},
+			Name: name, InitialModel: model, Paused: true, Terms: encoded,
+			Config: &fedfencev1.RoundConfig{DurationMs: 1500, CohortSize: deviceCount, ClipNorm: 1},
 		})
 		require.NoError(t, err)
-		return Study{Study: created, Spec: spec, ReadTable: GenerateBeats(1), VersionCount: 2, Evaluator: spec.NewEvaluator(train.GenerateBeats(1, 100, 20, 32))}
+		created, err = clustertest.NewRoleClient(t, servers, pki.RoleReviewer).ApproveStudy(ctx, created)
+		require.NoError(t, err)
+		return Study{Study: created, Spec: spec, ReadTable: GenerateBeats(1), Evaluator: spec.NewEvaluator(train.GenerateBeats(1, 100, 20, 32))}
 	}
 
 	devices, err := EnrollDevices(ctx, config, deviceCount)
 	require.NoError(t, err)
-	require.ErrorContains(t, devices.GrantMandates(ctx, createStudy("narrow", []string{"beat_labels"}), nil), `"ecg_waveform", which its terms do not ask for`)
-	study := createStudy("beats", spec.ListFields())
+	narrow := spec.ListFieldColumns()
+	narrow["rr_intervals"] = []string{"rr_previous", "rr_next"}
+	require.ErrorContains(t, devices.GrantMandates(ctx, createStudy("fewer-columns", narrow), nil), `model reads column "rr_local_mean"`)
+	delete(narrow, "rr_intervals")
+	require.ErrorContains(t, devices.GrantMandates(ctx, createStudy("fewer-fields", narrow), nil), `as field "rr_intervals"`)
+	study := createStudy("beats", spec.ListFieldColumns())
 	require.NoError(t, devices.GrantMandates(ctx, study, nil))
 	require.EqualValues(t, 2*deviceCount, progress.Load())
 	var revoked []uint32
@@ -105,28 +121,37 @@ func TestFleetTrainsWithConsentingDevicesWithinConnectionLimit(t *testing.T) {
 	require.NoError(t, err)
 
 	var published []*RoundResult
-	require.NoError(t, devices.RunTraining(ctx, func(result *RoundResult) error {
+	require.ErrorIs(t, devices.RunTraining(ctx, func(result *RoundResult) error {
 		if result.Version != nil {
 			published = append(published, result)
 		}
 		return nil
-	}))
-	require.Len(t, published, 2)
-	var includedCount int64
+	}), ErrTooFewDevices)
+	contributionCounts := make([]int, deviceCount)
 	for _, result := range published {
 		manifest, err := client.ParseManifest(result.Version)
 		require.NoError(t, err)
 		require.False(t, slices.ContainsFunc(revoked, manifest.Contains))
 		require.NotEqual(t, result.Version.GetParentModelHash(), result.Version.GetModelHash())
 		require.Greater(t, result.Metrics.Accuracy, 0.5)
-		includedCount += int64(manifest.GetCardinality())
+		for _, mandate := range manifest.ToArray() {
+			contributionCounts[mandate]++
+		}
 	}
-	require.Positive(t, includedCount)
+	slices.Sort(contributionCounts)
+	// The last device may be left without a second contributor.
+	require.Equal(t, slices.Repeat([]int{2}, deviceCount-revokedCount-1), contributionCounts[revokedCount+1:])
 	require.Positive(t, uploadCount.Load())
 	require.Positive(t, dropoutCount.Load())
 	require.Zero(t, dialer.openCount)
 	require.Positive(t, dialer.peakCount)
 	require.LessOrEqual(t, dialer.peakCount, config.MaxConnectionCount)
+}
+
+func TestDeviceReadsOnlyTheColumnsOfTheTerms(t *testing.T) {
+	table := train.GenerateBeats(1, 0, 1, 10)
+	expected := train.FieldValues{"rr_next": table.ReadField("rr_intervals")["rr_next"]}
+	require.Equal(t, expected, readColumns(table, protocol.Field{Name: "rr_intervals", Columns: []string{"label", "rr_next"}}))
 }
 
 func TestPartitionTableUsesEveryRow(t *testing.T) {

@@ -24,7 +24,7 @@ type RoundResult struct {
 	// Metrics are set if the round has a Version and the study has an Evaluator.
 	Metrics *train.Metrics
 	// FailureCount counts the participations that ended with an error other
-	// than a full cohort, a dropout or a revocation. FirstFailure is one of them.
+	// than a full cohort, a dropout or the end of a mandate. FirstFailure is one of them.
 	FailureCount int64
 	FirstFailure error
 }
