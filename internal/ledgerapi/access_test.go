@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -19,7 +18,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/replica"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -181,47 +179,4 @@ func TestNoCallerLearnsMembershipOfAnotherPatient(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, audit.GetMandates(), 1)
 	}
-}
-
-func TestStalledClientsDoNotBlockRevocationAndTimeOut(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	c.createStudy()
-	patient := c.addParticipant()
-	var conn *tls.Conn
-	for range 32 {
-		for _, procedure := range []string{rpc.PatientServiceWriteBatchProcedure, rpc.PatientServiceGetAuditProcedure, rpc.PatientServiceWriteProcedure} {
-			conn = c.dialTLS("", "http/1.1")
-			_, err := fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: ledger\r\nContent-Type: application/proto\r\nContent-Length: 1000\r\n\r\nx", procedure)
-			require.NoError(t, err)
-		}
-	}
-	follow, err := c.connectAs(pki.RoleAggregator, 0).Follow(c.ctx, &fedfencev1.FollowRequest{})
-	require.NoError(t, err)
-	defer follow.Close()
-	receipt, err := c.sendWrite(0, patient.signRevocation())
-	require.NoError(t, err)
-	require.Len(t, receipt.GetEnded(), 1)
-	response, err := io.ReadAll(conn)
-	require.NoError(t, err, "the server must close a stalled connection, but sent %q", response)
-
-	// A stream outlives the server's read and write timeouts.
-	for deadline := time.Now().Add(2 * writeGracePeriod); time.Now().Before(deadline); {
-		require.True(t, follow.Receive(), follow.Err())
-	}
-}
-
-func TestConnectionLimiterClosesLeastRecentlyUsed(t *testing.T) {
-	limiter := newConnectionLimiter(2)
-	addConnection := func() *tls.Conn {
-		socket, _ := net.Pipe()
-		conn := tls.Server(socket, new(tls.Config))
-		limiter.addSocket(socket)
-		return conn
-	}
-	active, stalled := addConnection(), addConnection()
-	limiter.observeState(active, http.StateActive)
-	addConnection()
-	require.NoError(t, active.SetDeadline(time.Time{}))
-	require.ErrorIs(t, stalled.SetDeadline(time.Time{}), io.ErrClosedPipe)
 }

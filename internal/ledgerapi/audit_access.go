@@ -3,16 +3,17 @@ package ledgerapi
 import (
 	"cmp"
 	"context"
-	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// auditQueueTimeout is below a client's timeout of 1 s. With a longer queue, a saturated
-// replica would compute only audits whose clients have left. See journal/audit-load.md.
-const auditQueueTimeout = 500 * time.Millisecond
+// maxAuditsPerPatient bounds a patient's audits and receipts in progress, their transfer
+// included. It is thus the patient's share of the audit slots and of the memory for responses.
+const maxAuditsPerPatient = 8
+
+var errAuditShare = newUnavailableError("the patient has too many audits in progress")
 
 // runAudit calls read in an audit slot, with the patient whose history the caller may read.
 // The caller must discard what read produced if runAudit returns an error.
@@ -22,6 +23,12 @@ func (s *server) runAudit(ctx context.Context, request *fedfencev1.GetAuditReque
 		signed, err := s.authorizeSignedAudit(ctx, subject.SignedRequest)
 		if err != nil {
 			return err
+		}
+		if call, hasResponse := ctx.Value(admittedCallKey{}).(*admittedCall); hasResponse {
+			if !s.patientAudits.TryAcquire(signed.Patient) {
+				return errAuditShare
+			}
+			call.releases = append(call.releases, func() { s.patientAudits.Release(signed.Patient) })
 		}
 		err = s.readInAuditSlot(ctx, signed.Patient, read)
 		// After a rotation during the wait or the read, the result may hold records that follow it.
@@ -43,8 +50,6 @@ func (s *server) runAudit(ctx context.Context, request *fedfencev1.GetAuditReque
 }
 
 func (s *server) readInAuditSlot(ctx context.Context, patient protocol.PatientID, read func(protocol.PatientID) error) error {
-	ctx, cancel := context.WithTimeout(ctx, auditQueueTimeout)
-	defer cancel()
 	return runInSlot(ctx, s.auditSlots, func() error { return read(patient) })
 }
 

@@ -1,6 +1,7 @@
 package ledgerapi
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -60,9 +61,13 @@ func TestAuditIsRefusedWhileNoSlotIsFree(t *testing.T) {
 	s, patient := startSingleReplica(t)
 	s.auditSlots = semaphore.NewWeighted(1)
 	require.True(t, s.auditSlots.TryAcquire(1))
-	_, err := patientService{s}.GetAudit(t.Context(), newSignedAuditRequest(patient))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := patientService{s}.GetAudit(ctx, newSignedAuditRequest(patient))
 	require.ErrorIs(t, err, errBusy)
-	_, err = receiptService{s}.GetReceipt(t.Context(), &fedfencev1.GetReceiptRequest{
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = receiptService{s}.GetReceipt(ctx, &fedfencev1.GetReceiptRequest{
 		Subject: &fedfencev1.GetReceiptRequest_SignedRequest{SignedRequest: patient.signAuditRequest()},
 	})
 	require.ErrorIs(t, err, errBusy)
@@ -78,6 +83,6 @@ func TestWaitForAuditSlotEndsAtTheQueueTimeout(t *testing.T) {
 		s, startTime := &server{auditSlots: semaphore.NewWeighted(1)}, time.Now()
 		require.True(t, s.auditSlots.TryAcquire(1))
 		require.ErrorIs(t, s.readInAuditSlot(t.Context(), protocol.NewID(), nil), errBusy)
-		require.Equal(t, auditQueueTimeout, time.Since(startTime))
+		require.Equal(t, quorumTimeout, time.Since(startTime))
 	})
 }

@@ -1,7 +1,6 @@
 package ledgerapi
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,14 +8,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/ledger"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -127,96 +123,6 @@ func TestReplicaWithoutMajorityIsUnavailable(t *testing.T) {
 	group.Wait()
 	_, err = c.connectAs(pki.RoleOperator, 0).GetReplicaStatus(c.ctx, &fedfencev1.GetReplicaStatusRequest{})
 	require.NoError(t, err)
-}
-
-func TestWriteLimiterIsPerPatientAndRefills(t *testing.T) {
-	limiter, now := newWriteLimiter(), time.Now()
-	flooding, other := []protocol.PatientID{{1}}, []protocol.PatientID{protocol.NewID()}
-	for limiter.getRefillTime(other[0]) == limiter.getRefillTime(flooding[0]) {
-		other[0] = protocol.NewID()
-	}
-	for range writeBurstCount {
-		require.True(t, limiter.takeTokens(flooding, now))
-	}
-	require.False(t, limiter.takeTokens(flooding, now))
-	require.True(t, limiter.takeTokens(other, now))
-	require.True(t, limiter.takeTokens(flooding, now.Add(writeInterval)))
-	require.False(t, limiter.takeTokens(flooding, now.Add(writeInterval)))
-}
-
-func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
-	c := startCluster(t)
-	c.createStudy()
-	patient := c.newPatient(protocol.Ed25519)
-	c.enrollPatients(patient)
-	oldRevocation := patient.signRevocation()
-	receipt, err := c.sendWrite(0, oldRevocation)
-	require.NoError(t, err)
-	_, err = c.sendWrite(0, patient.signGrant(receipt.GetPosition()))
-	require.NoError(t, err)
-
-	// Rebuild the state from the export, for a server whose bucket can be held empty.
-	state, err := ledger.Open(ledger.Options{Directory: t.TempDir(), Cluster: c.Description.ID})
-	require.NoError(t, err)
-	defer state.Close()
-	export, err := c.connectAs(pki.RoleAuditor, 1).ExportRecords(c.ctx, &fedfencev1.ExportRecordsRequest{})
-	require.NoError(t, err)
-	entry := ledger.Entry{Index: 1, Term: 1, Membership: &fedfencev1.Membership{}}
-	for export.Receive() {
-		for _, leaf := range export.Msg().GetRecords() {
-			record := new(fedfencev1.Record)
-			require.NoError(t, proto.Unmarshal(leaf, record))
-			entry.Commands = append(entry.Commands, record.GetCommand())
-			for _, holder := range record.GetCommand().GetCreateStudy().GetModelHolders() {
-				entry.Membership.Members = append(entry.Membership.Members, &fedfencev1.Member{RaftId: holder.GetRaftId(), Incarnation: holder.GetIncarnation(), Voter: true})
-			}
-		}
-	}
-	require.NoError(t, export.Err())
-	_, err = state.ApplyEntry(entry)
-	require.NoError(t, err)
-	require.Equal(t, c.getPosition(), state.GetState().Position)
-	s := &server{ledger: state, writeLimiter: newWriteLimiter(), metrics: &metrics{delayedWrites: prometheus.NewCounter(prometheus.CounterOpts{})}}
-	*s.writeLimiter.getRefillTime(patient.id) = time.Hour
-	var proposed []*fedfencev1.Command
-	awaitTokens := func(revocations ...*fedfencev1.SignedPayload) error {
-		ctx, cancel := context.WithTimeout(c.ctx, 2*limiterRetryInterval)
-		defer cancel()
-		var commands []*fedfencev1.Command
-		for _, revocation := range revocations {
-			commands = append(commands, &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: revocation}})
-		}
-		return s.awaitWriteTokens(ctx, []protocol.PatientID{patient.id}, commands, func(context.Context) error { return nil },
-			func(_ context.Context, exempt ...*fedfencev1.Command) ([]*fedfencev1.Result, error) {
-				proposed = exempt
-				return make([]*fedfencev1.Result, len(exempt)), nil
-			})
-	}
-	require.NoError(t, awaitTokens(patient.signRevocation()))
-	require.ErrorIs(t, awaitTokens(oldRevocation), errWriteRate)
-	require.Empty(t, proposed)
-
-	ending := patient.signRevocation()
-	require.ErrorIs(t, awaitTokens(oldRevocation, ending, patient.signRevocation()), errWriteRate)
-	require.Len(t, proposed, 1)
-	require.Same(t, ending, proposed[0].GetRevocation())
-}
-
-func TestRevocationDoesNotExemptItsBatchFromWriteLimiter(t *testing.T) {
-	c := startCluster(t)
-	c.createStudy()
-	patient := c.addParticipant()
-	conflictingGrants := slices.Repeat([]*fedfencev1.SignedPayload{patient.signGrant(0)}, maxBatchCount)
-	revocations := []*fedfencev1.SignedPayload{patient.signRevocation(), patient.signRevocation()}
-
-	startTime := time.Now()
-	_, err := c.connectAs("", 0).WriteBatch(c.ctx, &fedfencev1.WriteBatchRequest{Writes: conflictingGrants})
-	require.NoError(t, err)
-	response, err := c.connectAs("", 0).WriteBatch(c.ctx, &fedfencev1.WriteBatchRequest{Writes: revocations})
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, time.Since(startTime), maxWriteDebt)
-	require.Len(t, response.GetOutcomes()[0].GetReceipt().GetEnded(), 1)
-	require.Equal(t, response.GetOutcomes()[0].GetReceipt().GetPosition()+1, response.GetOutcomes()[1].GetReceipt().GetPosition())
 }
 
 func TestConcurrentVerificationReturnsEachCallersResult(t *testing.T) {

@@ -5,9 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -15,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vuong-health-commons/fedfence/internal/admission"
+	"github.com/vuong-health-commons/fedfence/internal/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -29,7 +29,8 @@ const (
 	drainPollInterval         = 5 * time.Millisecond
 	// flushTimeout lets finished handlers' responses reach the sockets.
 	flushTimeout = 250 * time.Millisecond
-	idleTimeout  = time.Minute
+	// maxConnectionCount bounds the memory of connections at about 500 MB.
+	maxConnectionCount = 10_000
 )
 
 // RunNode serves one ledger node at config.ListenAddress. When ctx ends, it hands
@@ -64,11 +65,14 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 	}
 	defer stopMetrics()
 
-	tlsConfig, connections := config.NewServerTLSConfig(), newConnectionLimiter(getConnectionLimit())
-	tlsConfig.NextProtos = []string{replica.ALPN, "h2", "http/1.1"}
-	httpServer := s.newHTTPServer(connections)
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	httpServer, err := s.newHTTPServer(serving, config)
+	if err != nil {
+		return err
+	}
 	serveErr := make(chan error, 1)
-	go func() { serveErr <- httpServer.Serve(newRoutingListener(s, listener, tlsConfig, connections)) }()
+	go func() { serveErr <- httpServer.ServeListener(listener) }()
 	var maintenance sync.WaitGroup
 	maintenance.Go(func() { (&modelMaintainer{server: s, repaired: &modelsRepaired}).runUntilDone(draining) })
 	s.logger.Info("ledger is listening", "address", listener.Addr().String())
@@ -87,11 +91,7 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 	}
 	maintenance.Wait()
 	_ = closeReplica() // The deferred call returns its error.
-	flushCtx, cancel := context.WithTimeout(context.Background(), flushTimeout)
-	defer cancel()
-	if httpServer.Shutdown(flushCtx) != nil {
-		_ = httpServer.Close() // Shutdown has closed the listener.
-	}
+	httpServer.Shutdown(flushTimeout)
 	return err
 }
 
@@ -140,28 +140,23 @@ func (s *server) checkReadiness() error {
 	return nil
 }
 
-func (s *server) newHTTPServer(connections *connectionLimiter) *http.Server {
-	servePeer := func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-		state := conn.ConnectionState()
-		if identity, _ := pki.GetPeerIdentity(&state); identity.Role == pki.RoleLedger {
-			s.replica.ServePeer(conn, identity.Name)
-		}
+// newHTTPServer returns a server that admits requests until ctx ends.
+func (s *server) newHTTPServer(ctx context.Context, config *node.Config) (*httpserver.Server, error) {
+	fileLimit, err := netconn.GetOpenFileLimit()
+	if err != nil {
+		return nil, err
 	}
-	protocols := new(http.Protocols)
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	return &http.Server{
-		Handler: s.newHandler(), Protocols: protocols, ConnState: connections.observeState,
-		TLSNextProto:      map[string]func(*http.Server, *tls.Conn, http.Handler){replica.ALPN: servePeer},
-		ReadHeaderTimeout: quorumTimeout, ReadTimeout: shortTimeout, WriteTimeout: shortTimeout + writeGracePeriod,
-		IdleTimeout: idleTimeout, MaxHeaderBytes: 8 << 10,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: 1024, WriteByteTimeout: shortTimeout,
-			// A call that waits for a slot leaves its body unread. The connection's
-			// window is larger than a stream's, so that other calls still proceed.
-			MaxReceiveBufferPerStream: 1 << 20, MaxReceiveBufferPerConnection: 4<<20 - 1,
-		},
-		// Any client can cause handshake errors, so they are not worth a warning.
-		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+	if s.cpuGate, err = admission.StartCPUGate(ctx); err != nil {
+		return nil, err
 	}
+	return httpserver.New(httpserver.Config{
+		Handler: s.newHandler(), TLS: config.NewServerTLSConfig(), CPUGate: s.cpuGate, StallTimeout: config.StallTimeout, Logger: s.logger,
+		// Half of the file descriptors are left to storage and to peers.
+		MaxConnectionCount: min(fileLimit/2, maxConnectionCount),
+		NodeProtocols: map[string]func(*tls.Conn, pki.Identity){replica.ALPN: func(conn *tls.Conn, identity pki.Identity) {
+			if identity.Role == pki.RoleLedger {
+				s.replica.ServePeer(conn, identity.Name)
+			}
+		}},
+	}), nil
 }

@@ -1,12 +1,10 @@
 // Package ledgerapi serves the control API of one ledger replica.
 //
-// A request passes three layers. The guard applies the procedure's policy (role,
-// size, timeout, concurrency) before any byte of the body is read. The service
-// authorizes what depends on the message (study ownership, a patient's
-// signature) and turns it into commands or reads. The replica orders commands
-// and confirms reads with a majority.
-//
-// Consent writes share no queue or limit with any other kind of request.
+// A request passes four layers. The guard applies the procedure's policy (role
+// and size) before any byte of the body is read. scheduleCalls gives the decoded
+// request its turn, by priority. The service authorizes what depends on the message
+// (study ownership, a patient's signature) and turns it into commands or reads.
+// The replica orders commands and confirms reads with a majority.
 package ledgerapi
 
 import (
@@ -23,6 +21,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/admission"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
 	"github.com/vuong-health-commons/fedfence/internal/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
@@ -53,10 +52,12 @@ type server struct {
 	// enrollmentKey authenticates enrollment codes. All replicas have the same.
 	enrollmentKey [32]byte
 
-	verifier     *signatureVerifier
-	writeLimiter *writeLimiter
+	verifier      *signatureVerifier
+	writeLimiter  *writeLimiter
+	cpuGate       *admission.CPUGate
+	patientAudits *admission.KeyedLimit[protocol.PatientID]
 	// bulkSlots bounds the commands of batches that are proposed and not yet applied. Further
-	// batches wait here, where they neither delay a single write nor use up their quorumTimeout.
+	// batches wait here, where they delay no single write.
 	bulkSlots *semaphore.Weighted
 	// auditSlots bounds the cores that audits and other scans occupy.
 	auditSlots *semaphore.Weighted
@@ -79,6 +80,7 @@ func (s *server) createLimiters() {
 	coreCount := runtime.GOMAXPROCS(0)
 	s.verifier = newSignatureVerifier(coreCount)
 	s.writeLimiter = newWriteLimiter()
+	s.patientAudits = admission.NewKeyedLimit[protocol.PatientID](maxAuditsPerPatient)
 	s.bulkSlots = semaphore.NewWeighted(4 * maxBatchCount)
 	s.auditSlots = semaphore.NewWeighted(int64(max(1, coreCount/2)))
 	s.stagingSlots = semaphore.NewWeighted(maxConcurrentStagings)
@@ -93,7 +95,7 @@ func (s *server) newHandler() http.Handler {
 			return []connect.HandlerOption{connect.WithReadMaxBytes(policies[spec.Procedure].maxRequestBytes)}
 		}),
 		limitRequestValues(),
-		connect.WithInterceptors(errorTranslator{s.logger}),
+		connect.WithInterceptors(errorTranslator{s.logger}, connect.UnaryInterceptorFunc(s.scheduleCalls)),
 	)
 	mux := http.NewServeMux()
 	mux.Handle(fedfencev1connect.NewPatientServiceHandler(patientService{s}, options))
@@ -118,9 +120,7 @@ func getCaller(ctx context.Context) pki.Identity {
 
 // awaitBarrier makes the local reads that follow it linearizable.
 func (s *server) awaitBarrier(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
-	defer cancel()
-	return s.replica.ReadBarrier(ctx)
+	return s.runWhileMajorityIsReachable(ctx, s.replica.ReadBarrier)
 }
 
 func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Command) ([]*fedfencev1.Result, error) {
@@ -131,9 +131,12 @@ func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Co
 		defer s.bulkSlots.Release(count)
 		s.replica.AwaitApplyCapacity(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
-	defer cancel()
-	return s.replica.ProposeCommands(ctx, commands...)
+	var results []*fedfencev1.Result
+	err := s.runWhileMajorityIsReachable(ctx, func(ctx context.Context) (err error) {
+		results, err = s.replica.ProposeCommands(ctx, commands...)
+		return err
+	})
+	return results, err
 }
 
 // proposeAsCaller proposes a command in the name of the caller's credential.

@@ -2,11 +2,14 @@ package ledgerapi
 
 import (
 	"context"
-	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -16,47 +19,74 @@ const (
 	writeInterval   = 10 * time.Millisecond
 	writeBurstCount = 200
 	// maxWriteDebt caps the delay that one large batch causes afterwards.
-	maxWriteDebt         = 2 * time.Second
-	limiterSlotCount     = 1 << 18
+	maxWriteDebt = 2 * time.Second
+	// A patient may add writeBurstBytes to the ledger at once, which is thousands of
+	// writes, and then 256 bytes per second, or 22 MB per day, at each replica.
+	byteInterval    = time.Second / 256
+	writeBurstBytes = 4 << 20
+	// recordOverheadBytes stands for the index rows and Merkle nodes of a record.
+	recordOverheadBytes = 256
+	// uncheckedDebt is the byte debt up to which a repeated write is charged too, which saves a lookup.
+	uncheckedDebt        = writeBurstBytes / 16 * byteInterval
 	limiterRetryInterval = 50 * time.Millisecond
 )
 
-var errWriteRate = newUnavailableError("the patient's other writes exceeded the rate limit until this one timed out")
+var errWriteRate = newUnavailableError("the patient's other writes exceeded the rate limit until this one was canceled")
 
-// writeLimiter is a token bucket per patient. Patients hash into a fixed table
-// under a secret seed, so its size does not depend on their number.
+// writeLimiter limits the number of each patient's writes, for CPU time, and their size, for disk space.
 type writeLimiter struct {
-	seed      maphash.Seed
-	startTime time.Time
-	mutex     sync.Mutex
-	// refillTimes holds, as time since startTime, when each bucket is full again.
-	refillTimes []time.Duration
+	mutex         sync.Mutex
+	counts, bytes *rateTable
 }
 
 func newWriteLimiter() *writeLimiter {
-	return &writeLimiter{seed: maphash.MakeSeed(), startTime: time.Now(), refillTimes: make([]time.Duration, limiterSlotCount)}
+	return &writeLimiter{counts: newRateTable(), bytes: newRateTable()}
 }
 
-// takeTokens charges one write to each element of patients, unless one of their buckets is empty.
-func (l *writeLimiter) takeTokens(patients []protocol.PatientID, now time.Time) bool {
+// writeCharge is the cost of one write. byteCount is 0 if the ledger holds it already.
+type writeCharge struct {
+	patient   protocol.PatientID
+	byteCount int
+}
+
+// takeTokens applies all charges, unless one of their buckets is empty.
+func (l *writeLimiter) takeTokens(charges []writeCharge, now time.Time) bool {
 	const burstDuration = writeBurstCount * writeInterval
-	elapsed := now.Sub(l.startTime)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, patient := range patients {
-		if *l.getRefillTime(patient) >= elapsed+burstDuration {
+	for _, c := range charges {
+		if l.counts.getDebt(c.patient, now) >= burstDuration || c.byteCount > 0 && l.bytes.getDebt(c.patient, now) >= writeBurstBytes*byteInterval {
 			return false
 		}
 	}
-	for _, patient := range patients {
-		refillTime := l.getRefillTime(patient)
-		*refillTime = min(max(*refillTime, elapsed)+writeInterval, elapsed+burstDuration+maxWriteDebt)
+	for _, c := range charges {
+		l.counts.raiseDebt(c.patient, min(l.counts.getDebt(c.patient, now)+writeInterval, burstDuration+maxWriteDebt), now)
+		l.bytes.raiseDebt(c.patient, l.bytes.getDebt(c.patient, now)+time.Duration(c.byteCount)*byteInterval, now)
 	}
 	return true
 }
 
-func (l *writeLimiter) getRefillTime(patient protocol.PatientID) *time.Duration {
-	return &l.refillTimes[maphash.Bytes(l.seed, patient[:])%limiterSlotCount]
+func (l *writeLimiter) getByteDebt(patient protocol.PatientID) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.bytes.getDebt(patient, time.Now())
+}
+
+// computeCharges lets neither retries nor a third party's replays use up a patient's bytes.
+func (s *server) computeCharges(patients []protocol.PatientID, commands []*fedfencev1.Command) ([]writeCharge, error) {
+	charges := make([]writeCharge, len(patients))
+	for i, patient := range patients {
+		charges[i] = writeCharge{patient, proto.Size(commands[i]) + recordOverheadBytes}
+		if s.writeLimiter.getByteDebt(patient) <= uncheckedDebt && !slices.Contains(patients[:i], patient) {
+			continue
+		}
+		if isRecorded, err := s.ledger.IsRecorded(commands[i]); err != nil {
+			return nil, err
+		} else if isRecorded {
+			charges[i].byteCount = 0
+		}
+	}
+	return charges, nil
 }
 
 type proposeFunc func(context.Context, ...*fedfencev1.Command) ([]*fedfencev1.Result, error)
@@ -65,7 +95,11 @@ type proposeFunc func(context.Context, ...*fedfencev1.Command) ([]*fedfencev1.Re
 // the ledger, except revocations that end a mandate. If commands has both kinds, it
 // proposes those revocations at once. Proposing them again returns their records.
 func (s *server) awaitWriteTokens(ctx context.Context, patients []protocol.PatientID, commands []*fedfencev1.Command, awaitBarrier func(context.Context) error, propose proposeFunc) error {
-	for attempt := 0; !s.writeLimiter.takeTokens(patients, time.Now()); attempt++ {
+	charges, err := s.computeCharges(patients, commands)
+	if err != nil {
+		return err
+	}
+	for attempt := 0; !s.writeLimiter.takeTokens(charges, time.Now()); attempt++ {
 		if attempt == 0 {
 			s.metrics.delayedWrites.Inc()
 			// Stale state could hide the mandate that a revocation ends.
@@ -82,7 +116,10 @@ func (s *server) awaitWriteTokens(ctx context.Context, patients []protocol.Patie
 				return err
 			}
 		}
-		if timeutil.Sleep(ctx, limiterRetryInterval) != nil {
+		// A flood of delayed writes must not keep other patients' connections out.
+		httpserver.GetCall(ctx).BeginWait()
+		err = timeutil.Sleep(ctx, limiterRetryInterval)
+		if httpserver.GetCall(ctx).EndWait(); err != nil {
 			return errWriteRate
 		}
 	}
