@@ -74,6 +74,9 @@ func (x *Index) EndMandate(index uint32) {
 	}
 }
 
+// ContainsMandate reports whether the mandate is active.
+func (x *Index) ContainsMandate(index uint32) bool { return x.getEntry(index).grantPosition != 0 }
+
 func (x *Index) getEntry(index uint32) entry {
 	if int(index) < len(x.entries) {
 		return x.entries[index]

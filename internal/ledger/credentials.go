@@ -96,7 +96,7 @@ func (t *transaction) updateCredentials(holder string, update func(*credentialRe
 	t.credentials = &credentialRegistry{maps.Clone(t.credentials.revoked), maps.Clone(t.credentials.registered), maps.Clone(t.credentials.nameRevocationCounts)}
 	update(t.credentials)
 	for _, entry := range t.studies {
-		if ownerHolderPrefix+entry.study.Owner == holder {
+		if t.HasCredentialRegistry() && ownerHolderPrefix+entry.study.Owner == holder {
 			t.updateStudy(entry.study.Id, func(study *fedfencev1.Study) {
 				study.OwnerRevoked, study.OwnerExpiryMs = t.credentials.describeOwner(study.Owner)
 			})

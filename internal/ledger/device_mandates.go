@@ -50,7 +50,8 @@ func (p participation) readDeviceMandate(reader pebble.Reader, deviceKey protoco
 	}
 	return &fedfencev1.DeviceMandate{
 		Grant: record.Command.GetGrant(), Index: p.link.index, Position: record.Position,
-		SignedTerms: terms[0], Spent: p.spent, Coverage: p.coverage, RoundDurationMs: p.study.Config.DurationMs,
+		SignedTerms: terms[0], Spent: p.spent, RoundDurationMs: p.study.Config.DurationMs,
+		Coverage: p.getCoverage(consent.Mandate{Scope: grant.Scope, GrantPosition: record.Position, ExpiryMs: grant.ExpiryMs}, timeMs),
 	}, nil
 }
 

@@ -18,6 +18,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+// lastingPrivacy exhausts no budget in a year.
+var lastingPrivacy = protocol.Privacy{Budget: protocol.MaxPrivacyBudget, Charge: 1_000_000}
+
 // generatedStudy is a ledger on disk with one study of workloads/commons.json.
 // IDs, keys, hashes and signatures are random, so that they do not compress.
 type generatedStudy struct {
@@ -25,6 +28,7 @@ type generatedStudy struct {
 	options Options
 	ledger  *Ledger
 	group   workload.StudyGroup
+	terms   *fedfencev1.Terms
 	source  *rand.ChaCha8
 	random  *rand.Rand
 	// contributorFraction is the share of the active mandates that a manifest includes.
@@ -41,20 +45,21 @@ func loadCommons(b testing.TB) *workload.Workload {
 	return commons
 }
 
-func newGeneratedStudy(b testing.TB, commons *workload.Workload, group workload.StudyGroup) *generatedStudy {
+func newGeneratedStudy(b testing.TB, commons *workload.Workload, group workload.StudyGroup, privacy protocol.Privacy) *generatedStudy {
 	g := &generatedStudy{
 		b: b, options: Options{Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)}, group: group, source: rand.NewChaCha8([32]byte{}),
 		contributorFraction: float64(group.CohortSize) * (1 - commons.DeviceBehavior.DropoutFraction) / float64(group.EnrolledCount),
 	}
-	g.random = rand.New(g.source)
+	g.random, g.terms = rand.New(g.source), encodeTerms(1, newTerms(scopes[0], privacy, ""))
 	g.openLedger()
 	b.Cleanup(func() { require.NoError(b, g.ledger.Close()) })
-	_, err := g.ledger.ApplyEntry(Entry{Index: 1, Membership: &fedfencev1.Membership{Members: []*fedfencev1.Member{{RaftId: 1, Incarnation: 1, Voter: true}}}})
+	_, err := g.ledger.ApplyEntry(Entry{Index: 1, ClusterVersion: MaxClusterVersion, Membership: &fedfencev1.Membership{Members: []*fedfencev1.Member{{RaftId: 1, Incarnation: 1, Voter: true}}}})
 	require.NoError(b, err)
 	g.applyCommands(g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
-		Name: group.Name, Terms: initialTerms, ParameterCount: uint32(group.ParameterCount), ModelHash: g.drawBytes(32), ModelHolders: holders,
-		Config: &fedfencev1.RoundConfig{DurationMs: uint32(1000 * group.RoundSeconds), CohortSize: uint32(group.CohortSize), ClipNorm: 1},
-	}}}), g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: 1}}}))
+		Name: group.Name, Terms: g.terms, ParameterCount: uint32(group.ParameterCount), ModelHash: g.drawBytes(32), ModelHolders: holders,
+		Config: &fedfencev1.RoundConfig{DurationMs: uint32(1000 * group.RoundSeconds), CohortSize: uint32(group.CohortSize), MinContributorCount: 1, ClipNorm: 1},
+	}}}), g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: 1}}}),
+		g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_Review{Review: &fedfencev1.Review{StudyId: 1, Decision: decisionApprove, TermsHash: g.terms.Hash}}}))
 	return g
 }
 
@@ -102,7 +107,8 @@ func (g *generatedStudy) addPatient() {
 	g.applyCommands(
 		&fedfencev1.Command{Actor: "registrar", Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: patient[:], PublicKey: key.PublicKey()}}},
 		&fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: g.signPayload(&protocol.Grant{
-			Header: g.newHeader(patient), Study: 1, Scope: scopes[0], ExpiryMs: 1 << 42, DeviceKeys: []protocol.PublicKey{key.PublicKey()},
+			Header: g.newHeader(patient), Study: 1, TermsHash: protocol.Hash(g.terms.Hash),
+			Scope: scopes[0], ExpiryMs: 1 << 42, DeviceKeys: []protocol.PublicKey{key.PublicKey()},
 		})}})
 	if g.patients = append(g.patients, patient); index%64 == 0 {
 		g.active = append(g.active, 0)
@@ -147,7 +153,7 @@ func (g *generatedStudy) publishVersion() {
 		g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: 1, Epoch: 1, Round: round}}}),
 		g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
 			StudyId: 1, Epoch: 1, Round: round, ParentVersion: g.versionCount, ModelHash: g.drawBytes(32), ModelHolders: holders,
-			Manifest: consent.MarshalBitmap(manifest), TotalWeight: uint64(count),
+			Manifest: consent.MarshalBitmap(manifest), TotalWeight: uint64(count), Charge: g.terms.GetPrivacy().GetCharge(),
 			Counts: &fedfencev1.RoundCounts{Selected: uint32(g.group.CohortSize), Accepted: count, PublishAttempts: 1},
 		}}}))
 	g.versionCount++
@@ -171,7 +177,7 @@ func BenchmarkFirstAuditPage(b *testing.B) {
 	// The last block lacks one version, so each audit reads the most unindexed manifests.
 	const versionCount = 175_000 | (auditindex.BlockSize - 1)
 	commons := loadCommons(b)
-	g := newGeneratedStudy(b, commons, commons.StudyGroups[1])
+	g := newGeneratedStudy(b, commons, commons.StudyGroups[1], lastingPrivacy)
 	for range g.group.EnrolledCount {
 		g.addPatient()
 	}
@@ -213,7 +219,7 @@ func BenchmarkFirstAuditPage(b *testing.B) {
 // BenchmarkLargeStudyAudit reads audits of one "population" study, with the most unindexed manifests.
 func BenchmarkLargeStudyAudit(b *testing.B) {
 	commons := loadCommons(b)
-	g := newGeneratedStudy(b, commons, commons.StudyGroups[0])
+	g := newGeneratedStudy(b, commons, commons.StudyGroups[0], lastingPrivacy)
 	for range g.group.EnrolledCount {
 		g.addPatient()
 	}
@@ -235,7 +241,7 @@ func BenchmarkDiskGrowth(b *testing.B) {
 	for _, group := range commons.StudyGroups {
 		b.Run(group.Name, func(b *testing.B) {
 			for b.Loop() {
-				g := newGeneratedStudy(b, commons, group)
+				g := newGeneratedStudy(b, commons, group, lastingPrivacy)
 				var previousBytes float64
 				measureGrowth := func(count int, addRecords func()) float64 {
 					for range count {

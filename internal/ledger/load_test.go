@@ -13,7 +13,7 @@ import (
 
 func newSmallStudy(t *testing.T, patientCount int) *generatedStudy {
 	commons := loadCommons(t)
-	g := newGeneratedStudy(t, commons, commons.StudyGroups[1])
+	g := newGeneratedStudy(t, commons, commons.StudyGroups[1], lastingPrivacy)
 	for range patientCount {
 		g.addPatient()
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -74,19 +75,12 @@ func (log naiveLog) getHeadVersion(study uint32) uint64 {
 // getOpenPosition returns the position of the study's open round, or 0.
 func (log naiveLog) getOpenPosition(study uint32) int {
 	position := log.findLastPosition(func(o operation) bool {
-		return o.study == study && (o.command.GetOpenRound() != nil || o.manifest != nil || o.command.GetAbortRound() != nil)
+		return o.study == study && (o.command.GetOpenRound() != nil || o.manifest != nil || o.command.GetAbortRound() != nil || o.hasDecision(decisionSuspend))
 	})
 	if position == 0 || log[position-1].command.GetOpenRound() == nil {
 		return 0
 	}
 	return position
-}
-
-func (log naiveLog) getTerms(study uint32) *fedfencev1.Terms {
-	if position := log.findLastPosition(func(o operation) bool { return o.study == study && o.command.GetAmendTerms() != nil }); position > 0 {
-		return log[position-1].command.GetAmendTerms().GetTerms()
-	}
-	return initialTerms
 }
 
 // listGrants returns the position of each mandate of the study, by mandate index.
@@ -100,23 +94,26 @@ func (log naiveLog) listGrants(study uint32) (positions []int) {
 }
 
 // coversTerms applies the coverage rule at the end of the log.
-func (log naiveLog) coversTerms(study, index uint32, terms *fedfencev1.Scope, timeMs int64) bool {
+func (log naiveLog) coversTerms(study, index uint32, terms *fedfencev1.Terms, timeMs int64) bool {
 	grants := log.listGrants(study)
 	if int(index) >= len(grants) {
 		return false
 	}
 	o := log[grants[index]-1]
-	scope := o.grant.Scope
 	return log.getPreviousPosition(o.patient, study) == uint64(grants[index]) && timeMs+250 < o.grant.ExpiryMs &&
-		scope.Purpose == terms.GetPurpose() && scope.Currency == terms.GetCurrency() && scope.Compensation <= terms.GetCompensation() &&
-		!slices.ContainsFunc(terms.GetFields(), func(field string) bool { return !slices.Contains(scope.Fields, field) })
+		o.permitsTerms(terms) && !log.isExhausted(o.patient, study, terms) && !log.isRetired(grants[index])
+}
+
+func (o operation) permitsTerms(terms *fedfencev1.Terms) bool {
+	return permitsScope(consent.ConvertScopeToProto(o.grant.Scope), terms.GetScope())
 }
 
 // coversOpenRound applies the rule both at the open position and now.
 func (log naiveLog) coversOpenRound(study, index uint32, timeMs int64) bool {
 	atOpen := log[:log.getOpenPosition(study)]
-	terms := atOpen.getTerms(study).GetScope()
-	return atOpen.coversTerms(study, index, terms, atOpen[len(atOpen)-1].timeMs) && log.coversTerms(study, index, terms, timeMs)
+	terms := atOpen.getTerms(study)
+	return atOpen.coversTerms(study, index, terms, atOpen[len(atOpen)-1].timeMs) && log.coversTerms(study, index, terms, timeMs) &&
+		atOpen.findSignatureRequest(study, log.listGrants(study)[index]) == 0
 }
 
 // decideOperation returns the position of an earlier identical command, or else the
@@ -130,11 +127,13 @@ func (log naiveLog) decideOperation(o operation, timeMs int64, clockConfirmed bo
 		if o.keyGeneration != log.getKeyGeneration(o.patient) {
 			return 0, reasonStaleKeyGeneration
 		}
-		if o.grant != nil && o.grant.PreviousPosition != log.getPreviousPosition(o.patient, o.study) {
-			return 0, reasonGrantConflict
+		if o.grant != nil {
+			return 0, log.decideGrant(o.grant)
 		}
+	case *fedfencev1.Command_Review:
+		return 0, log.decideReview(kind.Review)
 	case *fedfencev1.Command_AmendTerms:
-		if kind.AmendTerms.GetTerms().GetVersion() != log.getTerms(o.study).GetVersion()+1 {
+		if kind.AmendTerms.GetTerms().GetVersion() != log.getNextTermsVersion(o.study) {
 			return 0, reasonInvalidArgument
 		}
 	case *fedfencev1.Command_AcquireEpoch:
@@ -165,6 +164,10 @@ func (log naiveLog) decideRoundCommand(o operation, c roundCommand, timeMs int64
 		return reasonWrongParent
 	case o.manifest != nil && o.manifest.IsEmpty():
 		return reasonTooFewContributors
+	case isOpening && !log.isRunning(o.study):
+		return reasonStudyNotActive
+	case o.manifest != nil && o.command.GetPublish().GetCharge() != log[:log.getOpenPosition(o.study)].getTerms(o.study).GetPrivacy().GetCharge():
+		return reasonInvalidArgument
 	case !clockConfirmed:
 		return reasonClockUnconfirmed
 	case o.manifest != nil && len(log.listUncoveredMandates(o, timeMs)) > 0:

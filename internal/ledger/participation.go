@@ -20,8 +20,8 @@ type participation struct {
 	study *fedfencev1.Study
 	link  studyLink
 	spent uint64
-	// coverage is that of the patient's last mandate.
-	coverage fedfencev1.Coverage
+	// isRetired is set if the patient's last mandate is active, but retired.
+	isRetired bool
 }
 
 // summarizePatient returns once the database has every row of the summary's state.
@@ -33,7 +33,7 @@ func (l *Ledger) summarizePatient(ctx context.Context, patient protocol.PatientI
 	summary.TimeMs = max(summary.TimeMs, nowMs)
 	for link := range entry.iterateLinks() {
 		if link.hasGrant {
-			summary.participations = append(summary.participations, r.describeParticipation(link, summary.TimeMs))
+			summary.participations = append(summary.participations, r.describeParticipation(link))
 		}
 	}
 	r.store.tableMutex.RUnlock()
@@ -41,18 +41,20 @@ func (l *Ledger) summarizePatient(ctx context.Context, patient protocol.PatientI
 	return summary, l.WaitForPosition(ctx, summary.Position)
 }
 
-func (r rules) describeParticipation(link studyLink, timeMs int64) participation {
+func (r rules) describeParticipation(link studyLink) participation {
 	mandates := r.getMandates(link.study)
-	p := participation{study: r.getStudy(link.study), link: link, spent: mandates.getSpent(link.index)}
+	return participation{r.getStudy(link.study), link, mandates.getSpent(link.index), link.isActive && !mandates.active.ContainsMandate(link.index)}
+}
+
+// getCoverage describes an active mandate of the patient.
+func (p participation) getCoverage(mandate consent.Mandate, timeMs int64) fedfencev1.Coverage {
 	switch {
 	case !consent.GetPrivacy(p.study.Terms).AllowsContribution(p.spent):
-		p.coverage = fedfencev1.Coverage_COVERAGE_BUDGET_EXHAUSTED
-	case mandates.active.CoversRound(link.index, consent.NewFutureRound(p.study.Terms), timeMs):
-		p.coverage = fedfencev1.Coverage_COVERAGE_COVERING
-	default:
-		p.coverage = fedfencev1.Coverage_COVERAGE_SIGNATURE_REQUIRED
+		return fedfencev1.Coverage_COVERAGE_BUDGET_EXHAUSTED
+	case p.isRetired || !mandate.CoversRound(consent.NewFutureRound(p.study.Terms), timeMs):
+		return fedfencev1.Coverage_COVERAGE_SIGNATURE_REQUIRED
 	}
-	return p
+	return fedfencev1.Coverage_COVERAGE_COVERING
 }
 
 // addStudies adds the terms, the spent budget and the coverage of the page's mandates.
@@ -75,7 +77,9 @@ func (a *audit) addStudies(participations []participation) error {
 			}
 			mandate.TermsVersion = terms[0].Version
 			if mandate.State == fedfencev1.MandateState_MANDATE_STATE_ACTIVE {
-				mandate.Coverage = p.coverage
+				mandate.Coverage = p.getCoverage(consent.Mandate{
+					Scope: consent.ConvertScopeFromProto(mandate.Scope), GrantPosition: mandate.GrantPosition, ExpiryMs: mandate.ExpiryMs,
+				}, a.timeMs)
 			}
 		}
 	}

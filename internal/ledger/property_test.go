@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -50,6 +51,10 @@ type machine struct {
 	// drawn holds every operation so far, so that any can arrive again, or late.
 	drawn          []operation
 	sequenceNumber uint64
+	// clusterVersion is 0 before upgradeLedger.
+	clusterVersion uint32
+	// studies are those for which operations are drawn.
+	studies []uint32
 }
 
 func newMachine(t require.TestingT) *machine {
@@ -66,10 +71,7 @@ func newMachine(t require.TestingT) *machine {
 		}}})
 	}
 	for study := uint32(1); study <= testStudyCount; study++ {
-		m.applyOperations(t, true, m.newRequest(study, &fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
-			Name: fmt.Sprint("study", study), Terms: initialTerms, ParameterCount: 1, ModelHash: make([]byte, 32), ModelHolders: holders,
-			Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10, MinContributorCount: 1, ClipNorm: 1},
-		}}}), m.newAcquisition(study))
+		m.applyOperations(t, true, m.newCreation(study, initialTerms), m.newAcquisition(study))
 	}
 	return m
 }
@@ -92,6 +94,33 @@ func (m *machine) newRequest(study uint32, command *fedfencev1.Command) operatio
 	return operation{command: command, patient: -1, study: study}
 }
 
+func (m *machine) newCreation(study uint32, terms *fedfencev1.Terms) operation {
+	return m.newRequest(study, &fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
+		Name: fmt.Sprint("study", study), Terms: terms, ParameterCount: 1, ModelHash: make([]byte, 32), ModelHolders: holders,
+		Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10, MinContributorCount: 1, ClipNorm: 1},
+	}}})
+}
+
+func (m *machine) newStateChange(study uint32, state fedfencev1.StudyState, startTimeMs int64) operation {
+	return m.newRequest(study, &fedfencev1.Command{Kind: &fedfencev1.Command_SetStudyState{
+		SetStudyState: &fedfencev1.SetStudyState{StudyId: study, State: state, StartTimeMs: startTimeMs},
+	}})
+}
+
+func (m *machine) newRotation(patient int) operation {
+	o := m.newRequest(protocol.AllStudies, &fedfencev1.Command{Kind: &fedfencev1.Command_RotateKey{
+		RotateKey: &fedfencev1.RotateKey{PatientId: new(protocol.PatientID{byte(patient)})[:], PublicKey: m.key},
+	}})
+	o.patient = patient
+	return o
+}
+
+func (m *machine) newAbort(study uint32) operation {
+	return m.newRequest(study, &fedfencev1.Command{Kind: &fedfencev1.Command_AbortRound{
+		AbortRound: &fedfencev1.AbortRound{StudyId: study, Epoch: m.log.getEpoch(study), Round: m.log.getRoundNumber(study), Reason: "test"},
+	}})
+}
+
 func (m *machine) newAcquisition(study uint32) operation {
 	return m.newRequest(study, &fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{
 		AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: study, CurrentEpoch: m.log.getEpoch(study)},
@@ -109,6 +138,9 @@ func (m *machine) newWrite(t require.TestingT, patient int, study uint32, scope 
 		o.grant = &protocol.Grant{
 			Header: header, Study: study, PreviousPosition: m.log.getPreviousPosition(patient, study),
 			Scope: *scope, ExpiryMs: m.timeMs + lifetimeMs, DeviceKeys: []protocol.PublicKey{m.key},
+		}
+		if m.clusterVersion != 0 {
+			o.grant.TermsHash = m.log.getTermsHash(study)
 		}
 		payload, o.command.Kind = o.grant, &fedfencev1.Command_Grant{Grant: signed}
 	}
@@ -133,16 +165,17 @@ func (m *machine) newRoundStep(study uint32, extra ...uint32) operation {
 	o := m.newRequest(study, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
 		StudyId: study, Epoch: epoch, Round: round, ParentVersion: m.log.getHeadVersion(study), ModelHash: make([]byte, 32),
 		ModelHolders: holders, Manifest: consent.MarshalBitmap(manifest), TotalWeight: manifest.GetCardinality(),
+		Charge: m.log[:m.log.getOpenPosition(study)].getTerms(study).GetPrivacy().GetCharge(),
 	}}})
 	o.manifest = manifest
 	return o
 }
 
 func (m *machine) drawOperation(t *rapid.T) operation {
-	patient, study := rapid.IntRange(0, testPatientCount-1).Draw(t, "patient"), rapid.Uint32Range(1, testStudyCount).Draw(t, "study")
+	patient, study := rapid.IntRange(0, testPatientCount-1).Draw(t, "patient"), rapid.SampledFrom(m.studies).Draw(t, "study")
 	scope := scopes[rapid.SampledFrom([]int{0, 0, 0, 0, 0, 1, 2, 3, 4, 5}).Draw(t, "scope")]
 	switch kind := rapid.SampledFrom([]string{
-		"grant", "round", "grant", "round", "grant", "round", "bad publish", "revoke", "revoke all", "rotate", "amend", "acquire", "abort",
+		"grant", "round", "grant", "round", "grant", "round", "amend", "bad publish", "revoke", "revoke all", "rotate", "amend", "acquire", "abort",
 	}).Draw(t, "kind"); kind {
 	case "grant":
 		return m.newWrite(t, patient, study, &scope, rapid.SampledFrom([]int64{1 << 40, 1 << 40, 251, 350, 850}).Draw(t, "lifetime_ms"))
@@ -151,22 +184,16 @@ func (m *machine) drawOperation(t *rapid.T) operation {
 	case "revoke all":
 		return m.newWrite(t, patient, protocol.AllStudies, nil, 0)
 	case "rotate":
-		o := m.newRequest(protocol.AllStudies, &fedfencev1.Command{Kind: &fedfencev1.Command_RotateKey{
-			RotateKey: &fedfencev1.RotateKey{PatientId: new(protocol.PatientID{byte(patient)})[:], PublicKey: m.key},
-		}})
-		o.patient = patient
-		return o
+		return m.newRotation(patient)
 	case "amend":
-		terms := &fedfencev1.Terms{Version: m.log.getTerms(study).GetVersion() + 1, Scope: consent.ConvertScopeToProto(scope)}
-		return m.newRequest(study, &fedfencev1.Command{Kind: &fedfencev1.Command_AmendTerms{AmendTerms: &fedfencev1.AmendTerms{StudyId: study, Terms: terms}}})
+		return m.drawTermsOperation(t, study, scope)
 	case "acquire":
 		return m.newAcquisition(study)
 	case "abort":
-		return m.newRequest(study, &fedfencev1.Command{Kind: &fedfencev1.Command_AbortRound{
-			AbortRound: &fedfencev1.AbortRound{StudyId: study, Epoch: m.log.getEpoch(study), Round: m.log.getRoundNumber(study), Reason: "test"},
-		}})
+		return m.newAbort(study)
 	case "bad publish":
-		o := m.newRoundStep(study, rapid.SliceOfN(rapid.Uint32Range(0, 8), 0, 2).Draw(t, "extra")...)
+		grantCount := uint32(len(m.log.listGrants(study)))
+		o := m.newRoundStep(study, rapid.SliceOfN(rapid.Uint32Range(max(grantCount, 8)-8, grantCount), 0, 2).Draw(t, "extra")...)
 		if publish, flaw := o.command.GetPublish(), rapid.IntRange(0, 3).Draw(t, "flaw"); publish != nil && flaw == 2 {
 			publish.ParentVersion++
 		} else if publish != nil && flaw == 3 {
@@ -178,8 +205,8 @@ func (m *machine) drawOperation(t *rapid.T) operation {
 }
 
 // applyOperations applies the operations as one entry, and compares each result with the model's decision.
-func (m *machine) applyOperations(t require.TestingT, clockConfirmed bool, operations ...operation) {
-	entry := Entry{Index: uint64(len(m.entries) + 1), TimeMs: m.timeMs, ClockConfirmed: clockConfirmed}
+func (m *machine) applyOperations(t require.TestingT, clockConfirmed bool, operations ...operation) []*fedfencev1.Result {
+	entry := Entry{Index: uint64(len(m.entries) + 1), TimeMs: m.timeMs, ClockConfirmed: clockConfirmed, ClusterVersion: m.clusterVersion}
 	for _, o := range operations {
 		entry.Commands = append(entry.Commands, o.command)
 	}
@@ -201,6 +228,7 @@ func (m *machine) applyOperations(t require.TestingT, clockConfirmed bool, opera
 		}
 		require.EqualValues(t, position, results[i].GetRecord().GetPosition())
 	}
+	return results
 }
 
 // applyEntry draws operations against the current state, and applies some of them with earlier ones.
@@ -249,9 +277,16 @@ func (m *machine) restoreCheckpoint(t *rapid.T) {
 }
 
 func (m *machine) compareView(t *rapid.T) {
-	_, err := m.ledger.SendChanges(context.Background(), m.view.StartStream(), m.view.ApplyMessage)
+	_, err := m.ledger.SendChanges(context.Background(), m.view.StartStream(), func(message *fedfencev1.FollowResponse) error {
+		for _, mandate := range message.Granted {
+			patient := m.log[mandate.GrantPosition-1].patient
+			firstIndex := slices.IndexFunc(m.log.listGrants(mandate.StudyId), func(position int) bool { return m.log[position-1].patient == patient })
+			require.EqualValues(t, firstIndex, mandate.Index-mandate.FirstIndexOffset)
+		}
+		return m.view.ApplyMessage(message)
+	})
 	require.NoError(t, err)
-	for study := uint32(1); study <= testStudyCount; study++ {
+	for _, study := range m.studies {
 		info := m.view.GetStudy(study)
 		require.Equal(t, m.log.getHeadVersion(study), info.GetHeadVersion())
 		for index := 0; m.log.getOpenPosition(study) > 0 && index <= len(m.log.listGrants(study)); index++ {
@@ -279,10 +314,28 @@ func (m *machine) compareAudits(t require.TestingT, pageSize uint32) {
 			require.Equal(t, isLatest, mandate.GetEndPosition() == 0)
 		}
 		require.Equal(t, expectedEarned, actualEarned)
+		m.compareParticipation(t, patient, merged)
 		m.compareLastVersions(t, patient, merged.GetRevocations())
 		require.Len(t, merged.GetMandates(), m.log.countOperations(func(o operation) bool { return o.patient == patient && o.grant != nil }))
 		require.Len(t, merged.GetRevocations(), m.log.countOperations(func(o operation) bool { return o.patient == patient && o.grant == nil }))
 	}
+}
+
+// runHistory applies random operations on the studies, with faults in between, and then compares the view and the audits.
+func (m *machine) runHistory(t *rapid.T, stepCount int, studies ...uint32) {
+	m.studies = studies
+	flush := func(t *rapid.T) {
+		_, err := m.ledger.FlushEntries(context.Background())
+		require.NoError(t, err)
+	}
+	for range stepCount {
+		for range 5 {
+			m.applyEntry(t)
+		}
+		rapid.SampledFrom([]func(*rapid.T){m.compareView, m.compareView, m.compareView, flush, m.crashLedger, m.restoreCheckpoint}).Draw(t, "action")(t)
+	}
+	m.compareView(t)
+	m.compareAudits(t, rapid.Uint32Range(0, 3).Draw(t, "page_size"))
 }
 
 func TestLedgerAgreesWithNaiveReplay(t *testing.T) {
@@ -290,18 +343,7 @@ func TestLedgerAgreesWithNaiveReplay(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := newMachine(t)
 		defer func() { require.NoError(t, m.ledger.Close()) }()
-		flush := func(t *rapid.T) {
-			_, err := m.ledger.FlushEntries(context.Background())
-			require.NoError(t, err)
-		}
-		for range 12 {
-			for range 5 {
-				m.applyEntry(t)
-			}
-			rapid.SampledFrom([]func(*rapid.T){m.compareView, m.compareView, m.compareView, flush, m.crashLedger, m.restoreCheckpoint}).Draw(t, "action")(t)
-		}
-		m.compareView(t)
-		m.compareAudits(t, rapid.Uint32Range(0, 3).Draw(t, "page_size"))
+		m.runHistory(t, 12, 1, 2)
 		versionCount += m.log.getHeadVersion(1)
 	})
 	require.Positive(t, versionCount, "no generated history published a version")

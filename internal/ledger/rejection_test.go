@@ -49,24 +49,14 @@ func newRejectionMachine(t require.TestingT) (*machine, map[string]*fedfencev1.C
 		command.GetCreateStudy().Name = name
 		return command
 	}
-	newStateChange := func(study uint32, state fedfencev1.StudyState, startTimeMs int64) *fedfencev1.Command {
-		return m.newCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_SetStudyState{
-			SetStudyState: &fedfencev1.SetStudyState{StudyId: study, State: state, StartTimeMs: startTimeMs},
-		}})
-	}
-	newRotation := func(patient byte) *fedfencev1.Command {
-		return m.newCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_RotateKey{
-			RotateKey: &fedfencev1.RotateKey{PatientId: new(protocol.PatientID{patient})[:], PublicKey: m.key},
-		}})
-	}
 	for i, state := range []fedfencev1.StudyState{studyClosed, studyPaused, studyActive} {
 		study := uint32(closedStudy + i)
 		m.applyOperations(t, true, operation{patient: -1, command: newCreation(strings.Repeat("a", 1+i))}, m.newAcquisition(study),
-			operation{patient: -1, command: newStateChange(study, state, math.MaxInt64)})
+			m.newStateChange(study, state, math.MaxInt64))
 	}
 	m.applyOperations(t, true, m.newWrite(t, 0, 1, &scopes[0], 1<<40), m.newWrite(t, rotatedPatient, 1, &scopes[0], 1<<40),
 		m.newWrite(t, 2, 1, &scopes[0], 1000), m.newWrite(t, 3, 1, &scopes[3], 1<<40), m.newRoundStep(1),
-		operation{patient: rotatedPatient, command: newRotation(rotatedPatient)})
+		m.newRotation(rotatedPatient))
 	m.timeMs += 1000
 	m.applyOperations(t, true, m.newWrite(t, rotatedPatient, 1, &scopes[0], 1<<40))
 	return m, map[string]*fedfencev1.Command{
@@ -74,37 +64,22 @@ func newRejectionMachine(t require.TestingT) (*machine, map[string]*fedfencev1.C
 		"registrar revoke": m.newCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_RegistrarRevoke{
 			RegistrarRevoke: &fedfencev1.RegistrarRevoke{PatientId: new(protocol.PatientID{})[:]},
 		}}),
-		"amend": m.newCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_AmendTerms{
-			AmendTerms: &fedfencev1.AmendTerms{StudyId: 1, Terms: &fedfencev1.Terms{Version: 2, Scope: consent.ConvertScopeToProto(scopes[1])}},
-		}}),
-		"abort": m.newCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_AbortRound{
-			AbortRound: &fedfencev1.AbortRound{StudyId: 1, Epoch: 1, Round: 1, Reason: "test"},
-		}}),
+		"amend": m.newAmendment(1, &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scopes[1])}).command, "abort": m.newAbort(1).command,
 		"grant": m.newWrite(t, rotatedPatient, 2, &scopes[0], 1<<40).command, "revoke": m.newWrite(t, rotatedPatient, 1, nil, 0).command,
-		"rotate": newRotation(0), "create": newCreation("new"), "set state": newStateChange(1, studyPaused, 0),
+		"rotate": m.newRotation(0).command, "create": newCreation("new"), "set state": m.newStateChange(1, studyPaused, 0).command,
 		"acquire": m.newAcquisition(1).command, "open": m.newRoundStep(2).command, "publish": m.newRoundStep(1).command,
 	}
 }
 
-// listRows returns every row but the applied index, which each entry changes.
-func (m *machine) listRows(t require.TestingT) map[string]string {
-	rows := make(map[string]string)
-	require.NoError(t, scanRows(m.ledger.current.Load().db, progressTable.newKey().getPrefixEnd(), nil, func(k key, value []byte) error {
-		rows[string(k)] = string(value)
-		return nil
-	}))
-	return rows
-}
-
 // applyCommand applies one command without the naive model, and requires a rejected one to change nothing.
 func (m *machine) applyCommand(t require.TestingT, command *fedfencev1.Command, clockConfirmed bool) *fedfencev1.Result {
-	state, rows := m.ledger.GetState(), m.listRows(t)
+	state, rows := m.ledger.GetState(), listDerivedRows(t, m.ledger)
 	results, err := m.ledger.ApplyEntry(Entry{Index: state.AppliedIndex + 1, TimeMs: m.timeMs, ClockConfirmed: clockConfirmed, Commands: []*fedfencev1.Command{command}})
 	require.NoError(t, err)
 	require.NotEqual(t, results[0].GetRecord() == nil, results[0].GetRejection() == nil)
 	if results[0].GetRejection() != nil {
 		require.Equal(t, state.Position, m.ledger.GetState().Position)
-		require.Equal(t, rows, m.listRows(t))
+		require.Equal(t, rows, listDerivedRows(t, m.ledger))
 	}
 	return results[0]
 }
@@ -139,6 +114,10 @@ func TestEachRejectionNamesItsCauseAndChangesNothing(t *testing.T) {
 	untested := maps.Clone(fedfencev1.RejectionReason_name)
 	delete(untested, int32(fedfencev1.RejectionReason_REJECTION_REASON_UNSPECIFIED))
 	delete(untested, int32(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED))
+	// The tests of signed terms, credentials and the cluster version have these.
+	for _, reason := range []fedfencev1.RejectionReason{reasonTermsChanged, reasonCredentialRevoked, reasonClusterVersion} {
+		delete(untested, int32(reason))
+	}
 	for _, test := range []struct {
 		kind string
 		// A nil change applies the valid command without a confirmed clock.
@@ -256,18 +235,18 @@ func FuzzApply(f *testing.F) {
 			return
 		}
 		m, _ := newRejectionMachine(t)
-		first, rows := m.applyCommand(t, command, true), m.listRows(t)
+		first, rows := m.applyCommand(t, command, true), listDerivedRows(t, m.ledger)
 		require.NoError(t, m.ledger.Close())
 		m.openLedger(t)
 		defer func() { require.NoError(t, m.ledger.Close()) }()
 		require.True(t, proto.Equal(first, m.applyCommand(t, command, true)))
-		require.Equal(t, rows, m.listRows(t))
+		require.Equal(t, rows, listDerivedRows(t, m.ledger))
 	})
 }
 
 // FuzzParseRow requires that each row which parses has exactly one encoding.
 func FuzzParseRow(f *testing.F) {
-	f.Add(appendProgress(nil, State{Position: 1}))
+	f.Add(appendProgress(nil, State{Position: 1, ClusterVersion: MaxClusterVersion}))
 	f.Add(consentEvent{study: 1, isGrant: true}.appendValue(nil))
 	f.Add(mandateRow{fingerprints: make([]byte, fingerprintSize), scope: []byte{1}}.appendValue(nil))
 	f.Add(versionRow{&fedfencev1.Version{Number: 1}, 5}.appendValue(nil))
