@@ -80,8 +80,6 @@ func mergeAuditPages(getPage func(pageToken []byte) (*fedfencev1.GetAuditRespons
 			index, found := slices.BinarySearchFunc(audit.Studies, study, func(x, y *fedfencev1.AuditStudy) int { return cmp.Compare(x.GetStudyId(), y.GetStudyId()) })
 			if !found {
 				audit.Studies = slices.Insert(audit.Studies, index, study)
-			} else if len(study.GetTerms()) > len(audit.Studies[index].GetTerms()) {
-				audit.Studies[index] = study
 			}
 		}
 		audit.Revocations = append(audit.Revocations, page.GetRevocations()...)

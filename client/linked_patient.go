@@ -75,7 +75,7 @@ func (l *LinkedPatient) verifyMandates(response *fedfencev1.ListDeviceMandatesRe
 			!grant.NamesDevice(deviceKey) {
 			return PatientState{}, fmt.Errorf("mandate at position %d is not the paired patient's signed grant for this device", listed.GetPosition())
 		}
-		terms := StoredTerms{Document: listed.GetSignedTerms().GetDocument()}
+		terms := StoredTerms{Document: listed.GetSignedTerms().GetDocument(), RoundMs: listed.GetRoundDurationMs()}
 		if grant.HasTermsHash() {
 			if terms.computeHash() != grant.TermsHash {
 				return PatientState{}, fmt.Errorf("mandate at position %d is listed with terms that its grant does not sign", listed.GetPosition())

@@ -44,15 +44,9 @@ func (p *Pacer) SetAppointment(appointment protocol.Appointment, replyTime time.
 	p.appointment, p.checkInTime = appointment, replyTime.Add(convertMilliseconds(appointment.DelayMs))
 }
 
-// SpreadStart schedules the check-in of a device that starts without an appointment,
-// at a random time within roundDuration. Devices that start together then do not arrive together.
-func (p *Pacer) SpreadStart(now time.Time, roundDuration time.Duration) {
-	p.appointment.RoundMs = uint32(roundDuration.Milliseconds())
-	p.MissAppointment(now)
-}
-
-// ScheduleStart is SpreadStart with a shorter wait for a low mandate index. Few
-// devices have one, so they cause no burst, and a small study starts at once.
+// ScheduleStart gives a device that starts without an appointment a random time within
+// roundDuration, so that devices that start together do not arrive together. A low mandate
+// index waits less: few devices have one, and a small study then starts at once.
 func (p *Pacer) ScheduleStart(now time.Time, mandateIndex uint32, roundDuration time.Duration) {
 	const spreadPerMandate = 20 * time.Millisecond
 	p.appointment.RoundMs = uint32(roundDuration.Milliseconds())

@@ -81,7 +81,7 @@ func (p *Participant[F]) trainUpdate(ctx context.Context, selection *Selection, 
 	}
 	task := &TrainingTask[F]{
 		Study: p.Study, Round: selection.Round, ParentVersion: selection.ParentVersion,
-		Model: selection.Model, Parameters: slices.Clone(model.Parameters), Data: make(map[string]F), Columns: make(map[string][]string),
+		Model: selection.Model, Parameters: model.Parameters, Data: make(map[string]F), Columns: make(map[string][]string),
 		MaxWeight: selection.MaxWeight, Deadline: deadline,
 	}
 	for _, name := range selection.Scope.Fields {
@@ -104,7 +104,7 @@ func (p *Participant[F]) trainUpdate(ctx context.Context, selection *Selection, 
 		return nil, fmt.Errorf("trainer returned a delta of %d values, expected %d", len(update.Delta), selection.ParameterCount)
 	}
 	upload := selection.NewUpload(max(1, min(update.Weight, selection.MaxWeight)), nil)
-	upload.Payload, upload.ScaleExponent, err = model.EncodeUpdate(update.Delta, selection.ClipNorm, 0, terms.Privacy.IsPrivate())
+	upload.Payload, upload.ScaleExponent, err = model.EncodeUpdate(update.Delta, selection.ClipNorm, selection.MaxScaleExponent, terms.Privacy.IsPrivate())
 	if err != nil {
 		return nil, fmt.Errorf("quantize update: %w", err)
 	}

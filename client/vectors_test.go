@@ -24,26 +24,28 @@ func TestDocumentedVectors(t *testing.T) {
 	require.NoError(t, err)
 	header := protocol.Header{Cluster: repeatByte(0x11), Nonce: repeatByte(0x22), Patient: repeatByte(0x33), KeyGeneration: 1}
 
+	termsHash := protocol.Hash(bytes.Repeat([]byte{0x77}, 32))
 	grant, err := client.Sign(&protocol.Grant{
-		Header: header, Study: 7, PreviousPosition: 9, Scope: mockScope, ExpiryMs: mockTimeMs, DeviceKeys: []protocol.PublicKey{key.PublicKey()},
+		Header: header, Study: 7, PreviousPosition: 9, TermsHash: termsHash, Scope: mockScope, ExpiryMs: mockTimeMs, DeviceKeys: []protocol.PublicKey{key.PublicKey()},
 	}, key)
 	require.NoError(t, err)
 	revocation, err := client.Sign(&protocol.Revocation{Header: header, Study: 7}, key)
 	require.NoError(t, err)
 	audit, err := client.Sign(&protocol.AuditRequest{Header: header, IssuedAtMs: mockTimeMs}, key)
 	require.NoError(t, err)
-	checkIn := protocol.CheckIn{Study: 7, Mandate: 5, Key: key.PublicKey()}
+	checkIn := protocol.CheckIn{Study: 7, Mandate: 5, Key: key.PublicKey(), V2: true, TermsHash: termsHash, AppointmentProof: []byte{0x88}}
 	checkIn.Proof, err = key.Sign(checkIn.SignedBytes(header.Cluster))
 	require.NoError(t, err)
-	upload := protocol.Upload{Study: 7, Round: 3, ParentModelHash: sha256.Sum256(nil), TermsVersion: 1, Mandate: 5, Weight: 2, Key: key.PublicKey(), Ticket: repeatByte(0x55)}
+	upload := protocol.Upload{Study: 7, Round: 3, ParentModelHash: sha256.Sum256(nil), TermsVersion: 1, Mandate: 5, Weight: 2, Key: key.PublicKey(), Ticket: repeatByte(0x55), V2: true, ScaleExponent: 1}
 	upload.Payload = []byte{0x00, 0x20, 0x00, 0xf0}
 	signature, err := key.Sign(upload.SignedBytes(header.Cluster))
 	require.NoError(t, err)
 	copy(upload.Signature[:], signature)
 	assignment := protocol.Assignment{Ticket: upload.Ticket, Token: repeatByte(0x66), TimeMs: mockTimeMs - 60_000}
+	assignment.Appointment = protocol.Appointment{DelayMs: 90_000, WindowMs: 5000, RoundMs: 40_000, Aggregator: "a", Proof: []byte{0x88}}
 	task := protocol.Task{
 		Round: 3, CloseTimeMs: mockTimeMs - 30_000, TermsVersion: 1, Scope: mockScope,
-		ParentVersion: 2, ParentModelHash: upload.ParentModelHash, ParameterCount: 2, ClipNorm: 1, MaxWeight: 100,
+		ParentVersion: 2, ParentModelHash: upload.ParentModelHash, ParameterCount: 2, ClipNorm: 1, MaxWeight: 100, TermsHash: termsHash, MaxScaleExponent: 24,
 	}
 	pairingCode, err := protocol.Pairing{Patient: header.Patient, KeyFingerprint: key.PublicKey().Fingerprint()}.MarshalText()
 	require.NoError(t, err)
@@ -59,7 +61,7 @@ func TestDocumentedVectors(t *testing.T) {
 	for name, vector := range map[string][]byte{
 		"grant": grant.GetPayload(), "grant_signature": grant.GetSignature(), "revocation": revocation.GetPayload(),
 		"audit_request": audit.GetPayload(), "check_in_body": checkIn.Append(nil), "upload_body": upload.Append(nil),
-		"assignment": task.Append(assignment.AppendPrefix(nil)), "p256_public_key": p256Key.PublicKey(),
+		"assignment": task.AppendV2(assignment.AppendPrefixV2(nil)), "p256_public_key": p256Key.PublicKey(),
 		"mandate_request": protocol.EncodeMandateRequest(header.Cluster, header.Patient, key.PublicKey()),
 	} {
 		if expected := name + ":" + hex.EncodeToString(vector); !strings.Contains(compact, expected) {
