@@ -12,12 +12,14 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// state is the auditor's own copy of keys, consent and version chains. With the
+// state is the auditor's own copy of keys, terms, consent, budgets and version chains. With the
 // ledger it shares the syntax of commands and the coverage rule, but no state transition.
 type state struct {
 	cluster         protocol.ClusterID
 	timeMs          int64
+	formatVersion   uint32
 	restorePosition uint64
+	credentials     credentialState
 	patients        map[protocol.PatientID]*patientState
 	// studies is indexed by study ID minus 1.
 	studies []*studyState
@@ -37,9 +39,9 @@ type patientState struct {
 
 // studyConsent is a patient's last grant or revocation that named one study.
 type studyConsent struct {
-	study, mandateIndex uint32
-	position            uint64
-	isActive            bool
+	study, mandateIndex  uint32
+	position             uint64
+	isActive, wasGranted bool
 }
 
 // effect is what a record must state about its command.
@@ -54,7 +56,7 @@ func (k mandateKey) String() string { return fmt.Sprintf("mandate %d of study %d
 
 func newState(cluster protocol.ClusterID, statement *Statement) *state {
 	return &state{
-		cluster: cluster, statement: statement,
+		cluster: cluster, statement: statement, credentials: make(credentialState),
 		patients: make(map[protocol.PatientID]*patientState), revocations: make(map[protocol.Hash]struct{}),
 	}
 }
@@ -65,7 +67,13 @@ func (s *state) applyEntry(entry Entry) (err error) {
 	if record.GetTimeMs() < s.timeMs {
 		return fmt.Errorf("time_ms is %d, before that of the previous record, %d", record.GetTimeMs(), s.timeMs)
 	}
-	s.timeMs = record.GetTimeMs()
+	if record.GetFormatVersion() < s.formatVersion {
+		return fmt.Errorf("format_version is %d, below that of the previous record, %d", record.GetFormatVersion(), s.formatVersion)
+	}
+	s.timeMs, s.formatVersion = record.GetTimeMs(), record.GetFormatVersion()
+	if credential := record.GetCommand().GetCredential(); credential != nil {
+		s.credentials.registerCredential(credential)
+	}
 	if (entry.Payload != nil || record.GetCommand().GetRestore() != nil) && entry.cluster != s.cluster {
 		return fmt.Errorf("record names cluster %v, expected %v", entry.cluster, s.cluster)
 	}
@@ -86,6 +94,12 @@ func (s *state) applyEntry(entry Entry) (err error) {
 		s.summary.RestoreCount++
 	case *fedfencev1.Command_CreateStudy:
 		expected.studyID, err = s.createStudy(record.GetCommand().GetActor(), kind.CreateStudy)
+	case *fedfencev1.Command_RegisterCredential:
+		s.credentials.registerCredential(kind.RegisterCredential)
+	case *fedfencev1.Command_RevokeCredential:
+		s.credentials.revokeCredentials(kind.RevokeCredential)
+	case *fedfencev1.Command_MarkBenchmarkCluster:
+		s.summary.IsBenchmarkCluster, err = true, compareField("position of the benchmark mark", record.GetPosition(), 1)
 	default:
 		err = s.changeStudy(record)
 	}
@@ -108,7 +122,8 @@ func compareEffects(record *fedfencev1.Record, expected effect) error {
 		return fmt.Errorf("record grants %v, expected %v", actual.granted, expected.granted)
 	case !slices.Equal(actual.ended, expected.ended):
 		return fmt.Errorf("record ends %v, expected %v", actual.ended, expected.ended)
-	case actual.studyID != expected.studyID:
+	// A record with retired mandates names their study. They are a hint for aggregators, and the replay checks each manifest without them.
+	case actual.studyID != expected.studyID && (expected.studyID != 0 || len(record.GetRetired()) == 0):
 		return fmt.Errorf("record has study_id %d, expected %d", actual.studyID, expected.studyID)
 	case actual.keyGeneration != expected.keyGeneration:
 		return fmt.Errorf("record has key_generation %d, expected %d", actual.keyGeneration, expected.keyGeneration)
@@ -157,9 +172,16 @@ func (s *state) applyGrant(patient *patientState, grant *protocol.Grant, positio
 	if study.state == fedfencev1.StudyState_STUDY_STATE_CLOSED {
 		return expected, fmt.Errorf("study %d is closed", grant.Study)
 	}
+	if err := study.checkGrant(grant); err != nil {
+		return expected, fmt.Errorf("study %d: %w", grant.Study, err)
+	}
 	expected.ended = s.endMandates(patient, grant.Study, position)
-	last.mandateIndex, last.isActive = uint32(len(study.mandates)), true
-	study.mandates = append(study.mandates, mandateState{patient: grant.Patient})
+	mandate := mandateState{patient: grant.Patient, grantPosition: position, firstIndex: uint32(len(study.mandates))}
+	if last.wasGranted {
+		mandate.firstIndex = study.mandates[last.mandateIndex].firstIndex
+	}
+	last.mandateIndex, last.isActive, last.wasGranted = uint32(len(study.mandates)), true, true
+	study.mandates = append(study.mandates, mandate)
 	study.active.GrantMandate(last.mandateIndex, consent.Mandate{Scope: grant.Scope, GrantPosition: position, ExpiryMs: grant.ExpiryMs})
 	expected.granted = []mandateKey{{grant.Study, last.mandateIndex}}
 	return expected, nil

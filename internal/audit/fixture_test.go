@@ -53,7 +53,8 @@ type fixture struct {
 	ledger   *ledger.Ledger
 	patients []*testPatient
 	// positions names the records that tests refer to.
-	positions map[string]uint64
+	positions      map[string]uint64
+	clusterVersion uint32
 }
 
 type testPatient struct {
@@ -72,7 +73,8 @@ func newFixture(t testing.TB) *fixture { return newClusterFixture(t, protocol.Cl
 
 func newForeignFixture(t testing.TB) *fixture { return newClusterFixture(t, protocol.ClusterID{2}) }
 
-func newClusterFixture(t testing.TB, id protocol.ClusterID) *fixture {
+// newEmptyFixture returns a ledger at cluster version 1.
+func newEmptyFixture(t testing.TB, id protocol.ClusterID) *fixture {
 	random := rand.NewChaCha8([32]byte{id[0]})
 	signingKey, verifierKey, err := note.GenerateKey(random, "fedfence/"+id.String())
 	require.NoError(t, err)
@@ -81,11 +83,20 @@ func newClusterFixture(t testing.TB, id protocol.ClusterID) *fixture {
 		ledger: panicOnError(ledger.Open(ledger.Options{FS: vfs.NewMem(), Directory: "state", Cluster: id, Logger: slog.New(slog.DiscardHandler)})),
 	}
 	t.Cleanup(func() { require.NoError(t, f.ledger.Close()) })
+	return f
+}
+
+func (f *fixture) createStudy(title string, terms *fedfencev1.Terms) {
 	f.commitCommand("create", &fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
-		Name: "heart", Title: formulaTitle, Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(newScope(5, "USD"))}, ParameterCount: 1,
+		Name: "heart", Title: title, Terms: terms, ParameterCount: 1,
 		ModelHash: make([]byte, 32), ModelHolders: holders, Config: &fedfencev1.RoundConfig{DurationMs: 1, CohortSize: 9, MinContributorCount: 1, ClipNorm: 1},
 	}}})
 	f.commitCommand("acquire", &fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: fixtureStudyID}}})
+}
+
+func newClusterFixture(t testing.TB, id protocol.ClusterID) *fixture {
+	f := newEmptyFixture(t, id)
+	f.createStudy(formulaTitle, &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(newScope(5, "USD"))})
 	for i, expiryMs := range []int64{distantExpiryMs, distantExpiryMs, distantExpiryMs, distantExpiryMs, 20 * stepMs} {
 		f.enrollPatient(protocol.Algorithm(1 + i%2))
 		f.commitCommand(fmt.Sprint("grant ", i), f.signGrant(f.patients[i], 0, newScope(5, "USD"), expiryMs))
@@ -98,8 +109,7 @@ func newClusterFixture(t testing.TB, id protocol.ClusterID) *fixture {
 	f.amendTerms("amend", 2, newScope(8, "USD"))
 	f.commitCommand("registrar revoke 3", &fedfencev1.Command{Kind: &fedfencev1.Command_RegistrarRevoke{RegistrarRevoke: &fedfencev1.RegistrarRevoke{PatientId: f.patients[3].id[:]}}})
 	rotated := f.patients[2]
-	rotated.key, rotated.keyGeneration = f.generateKey(protocol.Ed25519), 2
-	f.commitCommand("rotate 2", &fedfencev1.Command{Kind: &fedfencev1.Command_RotateKey{RotateKey: &fedfencev1.RotateKey{PatientId: rotated.id[:], PublicKey: rotated.key.PublicKey()}}})
+	f.rotateKey("rotate 2", rotated)
 	f.commitCommand("regrant 2", f.signGrant(rotated, f.positions["rotate 2"], newScope(5, "USD"), distantExpiryMs))
 	f.openRound("open 3")
 	f.publishVersion("version 3", 0, 5)
@@ -129,7 +139,7 @@ func (f *fixture) commitCommand(name string, command *fedfencev1.Command) {
 	}
 	state := f.ledger.GetState()
 	results, err := f.ledger.ApplyEntry(ledger.Entry{
-		Index: state.AppliedIndex + 1, TimeMs: int64(state.Position+1) * stepMs, ClockConfirmed: true, Commands: []*fedfencev1.Command{command},
+		Index: state.AppliedIndex + 1, TimeMs: int64(state.Position+1) * stepMs, ClockConfirmed: true, ClusterVersion: f.clusterVersion, Commands: []*fedfencev1.Command{command},
 		Membership: &fedfencev1.Membership{Members: []*fedfencev1.Member{{RaftId: 1, Incarnation: 1, Voter: true}}},
 	})
 	require.NoError(f.t, err)
@@ -150,7 +160,8 @@ func (f *fixture) newHeader(p *testPatient) protocol.Header {
 
 func (f *fixture) signGrant(p *testPatient, previousPosition uint64, scope protocol.Scope, expiryMs int64) *fedfencev1.Command {
 	return &fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: panicOnError(client.Sign(&protocol.Grant{
-		Header: f.newHeader(p), Study: fixtureStudyID, PreviousPosition: previousPosition, Scope: scope, ExpiryMs: expiryMs, DeviceKeys: []protocol.PublicKey{p.key.PublicKey()},
+		Header: f.newHeader(p), Study: fixtureStudyID, PreviousPosition: previousPosition, TermsHash: client.ComputeStudyTermsHash(f.getStudy()),
+		Scope: scope, ExpiryMs: expiryMs, DeviceKeys: []protocol.PublicKey{p.key.PublicKey()},
 	}, p.key))}}
 }
 
@@ -165,16 +176,26 @@ func (f *fixture) amendTerms(name string, version uint32, scope protocol.Scope) 
 }
 
 func (f *fixture) openRound(name string) {
-	round := panicOnError(f.ledger.GetStudy(fixtureStudyID)).GetLastRound().GetNumber() + 1
+	round := f.getStudy().GetLastRound().GetNumber() + 1
 	f.commitCommand(name, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: fixtureStudyID, Epoch: 1, Round: round}}})
 }
 
 func (f *fixture) publishVersion(name string, mandates ...uint32) {
-	study := panicOnError(f.ledger.GetStudy(fixtureStudyID))
+	study := f.getStudy()
 	f.commitCommand(name, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
 		StudyId: fixtureStudyID, Epoch: 1, Round: study.GetLastRound().GetNumber(), ParentVersion: study.GetHeadVersion(), ModelHash: make([]byte, 32),
 		ModelHolders: holders, Manifest: consent.MarshalBitmap(roaring.BitmapOf(mandates...)), TotalWeight: uint64(len(mandates)),
+		Charge: study.GetTerms().GetPrivacy().GetCharge(),
 	}}})
+}
+
+func (f *fixture) rotateKey(name string, p *testPatient) {
+	p.key, p.keyGeneration = f.generateKey(protocol.Ed25519), p.keyGeneration+1
+	f.commitCommand(name, &fedfencev1.Command{Kind: &fedfencev1.Command_RotateKey{RotateKey: &fedfencev1.RotateKey{PatientId: p.id[:], PublicKey: p.key.PublicKey()}}})
+}
+
+func (f *fixture) getStudy() *fedfencev1.Study {
+	return panicOnError(f.ledger.GetStudy(fixtureStudyID))
 }
 
 func (f *fixture) getSize() uint64 { return f.ledger.GetState().Position }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -61,6 +62,8 @@ type Receipt struct {
 	Checkpoint Checkpoint
 	Entry
 	StudyName string
+	// Terms are those whose hash a grant signs. They are nil for a grant of format 1, and for other records.
+	Terms *protocol.Terms
 	// LastVersions is signed by the ledger. Only a replay can prove it.
 	LastVersions []*fedfencev1.LastVersion
 }
@@ -86,7 +89,14 @@ func (v *Verifier) OpenReceipt(data []byte) (*Receipt, error) {
 	if err != nil {
 		return nil, &PositionError{Position: index + 1, Err: err}
 	}
-	return &Receipt{Checkpoint: checkpoint, Entry: entry, StudyName: content.GetStudyName(), LastVersions: content.GetLastVersions()}, nil
+	receipt := &Receipt{Checkpoint: checkpoint, Entry: entry, StudyName: content.GetStudyName(), LastVersions: content.GetLastVersions()}
+	if grant, isGrant := entry.Payload.(*protocol.Grant); isGrant && grant.TermsHash != (protocol.Hash{}) {
+		if hash := protocol.ComputeTermsHash(content.GetTerms()); hash != grant.TermsHash {
+			return nil, fmt.Errorf("receipt holds terms with the hash %x, but its grant signs %x", hash, grant.TermsHash)
+		}
+		receipt.Terms, err = protocol.ParseTerms(content.GetTerms())
+	}
+	return receipt, err
 }
 
 func splitReceipt(data []byte) (extra []byte, index uint64, proof tlog.RecordProof, signedCheckpoint []byte, err error) {

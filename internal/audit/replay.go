@@ -39,10 +39,12 @@ type Summary struct {
 	VersionCount      uint64 `json:"version_count"`
 	ContributionCount uint64 `json:"contribution_count"`
 	RestoreCount      uint64 `json:"restore_count"`
+	// IsBenchmarkCluster means that the servers were allowed to save their noise.
+	IsBenchmarkCluster bool `json:"benchmark_cluster"`
 }
 
 // ReplayExport reads the records of an export, and verifies every signature,
-// every change of consent, every version's parent and manifest, and the
+// every change of consent or terms, every version's parent, charge and manifest, and the
 // checkpoint. An error about one record is a PositionError for the first such record.
 func (v *Verifier) ReplayExport(ctx context.Context, export *Document, options ReplayOptions) (Summary, error) {
 	if !export.IsExport() {

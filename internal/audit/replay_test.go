@@ -51,14 +51,15 @@ func TestReplayNamesEveryAlteredRemovedOrReorderedRecord(t *testing.T) {
 	require.ErrorContains(t, err, "but the signed checkpoint")
 }
 
+func setManifest(mandates ...uint32) func(*fedfencev1.Record) {
+	return func(r *fedfencev1.Record) {
+		r.Command.GetPublish().Manifest = consent.MarshalBitmap(roaring.BitmapOf(mandates...))
+	}
+}
+
 func TestReplayNamesTheViolationOfADishonestLedger(t *testing.T) {
 	f, foreign := newFixture(t), newForeignFixture(t)
 	type record = fedfencev1.Record
-	setManifest := func(mandates ...uint32) func(*record) {
-		return func(r *record) {
-			r.Command.GetPublish().Manifest = consent.MarshalBitmap(roaring.BitmapOf(mandates...))
-		}
-	}
 	setCommand := func(command *fedfencev1.Command) func(*record) { return func(r *record) { r.Command = command } }
 	earlierRevocation := panicOnError(parseEntry(f.positions["revoke 1"], f.listLeaves()[f.positions["revoke 1"]-1])).Record.Command
 	oldKey, stranger := *f.patients[2], *f.patients[0]
@@ -169,9 +170,7 @@ func TestRestoreSuspendsMandatesInReplayAndAudit(t *testing.T) {
 	summary, err := f.replayExport(f.writeExport(f.listLeaves()), ReplayOptions{Earlier: []*Document{receipt}})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, summary.RestoreCount)
-	f.requireFault(f.forgeExport(f.alterLeaves("version 5", func(r *fedfencev1.Record) {
-		r.Command.GetPublish().Manifest = consent.MarshalBitmap(roaring.BitmapOf(6, 7))
-	})), f.positions["version 5"], "mandate 6")
+	f.requireFault(f.forgeExport(f.alterLeaves("version 5", setManifest(6, 7))), f.positions["version 5"], "mandate 6")
 
 	audit := panicOnError(f.ledger.GetAudit(t.Context(), f.patients[0].id, 0, 0, nil))
 	require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_SUSPENDED, audit.GetMandates()[1].GetState())
@@ -183,8 +182,11 @@ func TestRestoreSuspendsMandatesInReplayAndAudit(t *testing.T) {
 }
 
 // FuzzReplay replaces one record under a valid checkpoint, so that every rule sees arbitrary input.
-func FuzzReplay(fuzzer *testing.F) {
-	f := newFixture(fuzzer)
+func FuzzReplay(fuzzer *testing.F) { fuzzRecords(fuzzer, newFixture(fuzzer)) }
+
+func FuzzPrivateReplay(fuzzer *testing.F) { fuzzRecords(fuzzer, newPrivateFixture(fuzzer)) }
+
+func fuzzRecords(fuzzer *testing.F, f *fixture) {
 	leaves := f.listLeaves()
 	for i, leaf := range leaves {
 		fuzzer.Add(uint8(i), leaf)

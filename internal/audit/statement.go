@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -22,7 +23,9 @@ type Statement struct {
 	FromMs, ToMs int64
 	// Position is the one through which the statement is complete.
 	Position uint64
-	lines    map[mandateKey]*StatementLine
+	// CompleteBeforeMs is the ledger time before which the statement's source has every version.
+	CompleteBeforeMs int64
+	lines            map[mandateKey]*StatementLine
 }
 
 // StatementLine is what one mandate earned. Coverage ties a mandate to one currency.
@@ -46,6 +49,12 @@ func NewStatement(fromMs, toMs int64) *Statement {
 
 // IsInPeriod reports whether a version published at timeMs counts.
 func (s *Statement) IsInPeriod(timeMs int64) bool { return timeMs >= s.FromMs && timeMs < s.ToMs }
+
+// IsComplete reports whether the source reaches the bounds of the period.
+// A ToMs of math.MaxInt64 is no bound: the period then ends where the source does.
+func (s *Statement) IsComplete() bool {
+	return s.FromMs <= s.CompleteBeforeMs && (s.ToMs <= s.CompleteBeforeMs || s.ToMs == math.MaxInt64)
+}
 
 func (s *Statement) addContribution(key mandateKey, compensation uint64, currency string) {
 	line := s.lines[key]

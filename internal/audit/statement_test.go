@@ -32,7 +32,9 @@ func TestStatementsSumToTheManifests(t *testing.T) {
 			fromAudits.AddAudit(patient.id, panicOnError(f.ledger.GetAudit(t.Context(), patient.id, 0, 0, nil)))
 		}
 		fromAudits.NameStudies(f.ledger.ListStudies()...)
+		fromAudits.CompleteBeforeMs = int64(f.getSize()) * stepMs
 		require.Equal(t, fromExport, fromAudits)
+		require.Equal(t, test.toMs != distantExpiryMs, fromExport.IsComplete())
 		var actual []string
 		for _, line := range fromExport.ListLines() {
 			actual = append(actual, fmt.Sprintf("%d/%d: %d, %d %s", patientIndexes[line.PatientID], line.MandateIndex, line.ContributionCount, line.Amount, line.Currency))

@@ -6,40 +6,43 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// defaultMinContributorCount is what a study record means by a minimum of 0.
-const defaultMinContributorCount = 20
-
 type studyState struct {
-	id                  uint32
-	name, title, owner  string
-	state               fedfencev1.StudyState
-	minContributorCount uint32
-	termsVersion        uint32
-	scope               protocol.Scope
-	epoch               uint64
-	coordinator         string
-	headVersion         uint64
-	roundNumber         uint64
+	reviewState
+	id          uint32
+	name, owner string
+	state       fedfencev1.StudyState
+	epoch       uint64
+	coordinator string
+	headVersion uint64
+	roundNumber uint64
 	// round is nil unless a round is open.
-	round *consent.Round
+	round *roundState
 	// mandates is indexed by mandate index.
 	mandates []mandateState
 	active   consent.Index
 }
 
+// roundState keeps the terms that were in effect when the round opened.
+type roundState struct {
+	terms                         *protocol.Terms
+	consentPosition, openPosition uint64
+}
+
 type mandateState struct {
-	patient protocol.PatientID
+	patient       protocol.PatientID
+	grantPosition uint64
 	// endPosition is 0 while the mandate is active.
 	endPosition uint64
 	// lastVersion is 0 if no version includes the mandate.
 	lastVersion uint64
+	// firstIndex is that of the patient's first mandate in the study, whose spent sums the charges of all of them.
+	firstIndex uint32
+	spent      uint64
 }
 
 // createStudy returns the new study's ID.
@@ -47,29 +50,31 @@ func (s *state) createStudy(owner string, create *fedfencev1.CreateStudy) (uint3
 	if slices.ContainsFunc(s.studies, func(study *studyState) bool { return study.name == create.GetName() }) {
 		return 0, fmt.Errorf("a study named %q already exists", create.GetName())
 	}
-	study := &studyState{
-		id: uint32(len(s.studies) + 1), name: create.GetName(), title: create.GetTitle(), owner: owner, state: fedfencev1.StudyState_STUDY_STATE_ACTIVE,
-		minContributorCount: cmp.Or(create.GetConfig().GetMinContributorCount(), defaultMinContributorCount),
-		termsVersion:        1, scope: consent.ConvertScopeFromProto(create.GetTerms().GetScope()),
-	}
+	study := &studyState{id: uint32(len(s.studies) + 1), name: create.GetName(), owner: owner, state: fedfencev1.StudyState_STUDY_STATE_ACTIVE}
 	if create.GetPaused() {
 		study.state = fedfencev1.StudyState_STUDY_STATE_PAUSED
 	}
 	s.studies = append(s.studies, study)
-	return study.id, nil
+	if s.formatVersion < reviewFormatVersion {
+		return study.id, study.setScopeTerms(create.GetTerms(), 1, create.GetTitle(), create.GetConfig().GetMinContributorCount())
+	}
+	return study.id, study.submitTerms(create.GetTerms().GetDocument(), 1)
 }
 
 // changeStudy applies a command that names an existing study.
 func (s *state) changeStudy(record *fedfencev1.Record) error {
 	command, actor := record.GetCommand(), record.GetCommand().GetActor()
 	switch kind := command.GetKind().(type) {
-	case *fedfencev1.Command_RevokeCredential:
-		return nil
 	case *fedfencev1.Command_AmendTerms:
 		return s.updateStudy(kind.AmendTerms.GetStudyId(), func(study *studyState) error {
-			terms := kind.AmendTerms.GetTerms()
-			study.termsVersion, study.scope = study.termsVersion+1, consent.ConvertScopeFromProto(terms.GetScope())
-			return cmp.Or(study.checkOwner(actor), compareField("terms.version", terms.GetVersion(), study.termsVersion))
+			return cmp.Or(study.checkOwner(actor), study.amendTerms(kind.AmendTerms.GetTerms(), s.formatVersion))
+		})
+	case *fedfencev1.Command_Review:
+		return s.updateStudy(kind.Review.GetStudyId(), func(study *studyState) error {
+			if kind.Review.GetDecision() == fedfencev1.ReviewDecision_REVIEW_DECISION_SUSPEND {
+				study.round = nil
+			}
+			return study.applyReview(kind.Review, record.GetPosition())
 		})
 	case *fedfencev1.Command_SetStudyState:
 		return s.updateStudy(kind.SetStudyState.GetStudyId(), func(study *studyState) error {
@@ -84,7 +89,7 @@ func (s *state) changeStudy(record *fedfencev1.Record) error {
 		})
 	case *fedfencev1.Command_OpenRound:
 		return s.updateStudy(kind.OpenRound.GetStudyId(), func(study *studyState) error {
-			return study.openRound(actor, kind.OpenRound, record.GetPosition())
+			return cmp.Or(study.openRound(actor, kind.OpenRound, record.GetPosition()), s.credentials.checkOwner(study.owner, s.timeMs))
 		})
 	case *fedfencev1.Command_AbortRound:
 		return s.updateStudy(kind.AbortRound.GetStudyId(), func(study *studyState) error {
@@ -129,58 +134,22 @@ func (study *studyState) openRound(actor string, open *fedfencev1.OpenRound, pos
 	if study.round != nil {
 		return fmt.Errorf("round %d is still open", study.roundNumber)
 	}
+	if err := study.checkApproval(); err != nil {
+		return err
+	}
 	study.roundNumber++
-	study.round = &consent.Round{Scope: study.scope, OpenPosition: position}
+	study.round = &roundState{study.terms.Terms, study.consentPosition, position}
 	return cmp.Or(study.checkRound(actor, open.GetEpoch(), open.GetRound()), compareField("state", study.state, fedfencev1.StudyState_STUDY_STATE_ACTIVE))
 }
 
 // endRound returns the round that was open.
-func (study *studyState) endRound(actor string, epoch, number uint64) (consent.Round, error) {
+func (study *studyState) endRound(actor string, epoch, number uint64) (*roundState, error) {
 	if study.round == nil {
-		return consent.Round{}, errors.New("no round is open")
+		return nil, errors.New("no round is open")
 	}
-	round := *study.round
+	round := study.round
 	study.round = nil
 	return round, study.checkRound(actor, epoch, number)
-}
-
-// publishVersion checks the chain link, and the manifest at the position that the version pins.
-func (s *state) publishVersion(study *studyState, actor string, publish *fedfencev1.Publish) error {
-	round, roundErr := study.endRound(actor, publish.GetEpoch(), publish.GetRound())
-	manifest, manifestErr := consent.ParseBitmap(publish.GetManifest())
-	if err := cmp.Or(roundErr, manifestErr, compareField("parent_version", publish.GetParentVersion(), study.headVersion)); err != nil {
-		return err
-	}
-	study.headVersion++
-	if err := study.checkManifest(manifest, round, s.timeMs); err != nil {
-		return fmt.Errorf("manifest of version %d %w", study.headVersion, err)
-	}
-	for index := range roaring.Values(manifest) {
-		study.mandates[index].lastVersion = study.headVersion
-	}
-	s.summary.VersionCount++
-	s.summary.ContributionCount += manifest.GetCardinality()
-	if s.statement != nil {
-		s.statement.AddManifest(study.id, manifest, s.timeMs, round.Scope)
-	}
-	return nil
-}
-
-func (study *studyState) checkManifest(manifest *roaring.Bitmap, round consent.Round, timeMs int64) error {
-	if count := manifest.GetCardinality(); count < uint64(study.minContributorCount) {
-		return fmt.Errorf("has %d contributors, below the study's minimum of %d", count, study.minContributorCount)
-	}
-	uncovered := study.active.FindUncovered(manifest, round, timeMs)
-	if uncovered.IsEmpty() {
-		return nil
-	}
-	index, cause := uncovered.Minimum(), "has expired, was granted after the round opened, or does not permit its terms"
-	if uint64(index) >= uint64(len(study.mandates)) {
-		cause = "was never granted"
-	} else if endPosition := study.mandates[index].endPosition; endPosition != 0 {
-		cause = fmt.Sprintf("was revoked or superseded at position %d", endPosition)
-	}
-	return fmt.Errorf("includes mandate %d, which %s (mandates without consent: %d)", index, cause, uncovered.GetCardinality())
 }
 
 // completeStatement names the patients and studies of the statement's lines.
@@ -188,9 +157,9 @@ func (s *state) completeStatement(position uint64) {
 	if s.statement == nil {
 		return
 	}
-	s.statement.Position = position
+	s.statement.Position, s.statement.CompleteBeforeMs = position, s.timeMs
 	for key, line := range s.statement.lines {
 		study := s.studies[key.study-1]
-		line.PatientID, line.StudyName, line.StudyTitle = study.mandates[key.index].patient.String(), study.name, study.title
+		line.PatientID, line.StudyName, line.StudyTitle = study.mandates[key.index].patient.String(), study.name, study.terms.Texts[0].Title
 	}
 }

@@ -2,6 +2,7 @@
 package fhir
 
 import (
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"strconv"
@@ -70,11 +71,11 @@ func BuildBundle(source Source) Object {
 
 func (s Source) buildConsent(mandate *fedfencev1.AuditMandate, owner string, endTimeMs int64) Object {
 	status, position := "inactive", mandate.GetGrantPosition()
-	if mandate.GetState() == fedfencev1.MandateState_MANDATE_STATE_ACTIVE {
+	if mandate.GetState() == fedfencev1.MandateState_MANDATE_STATE_ACTIVE && !hasLostCoverage(mandate) {
 		status = "active"
 	}
 	patient := s.newReference("Patient", "patient", s.Patient.String())
-	return Object{
+	consent := Object{
 		"resourceType": "Consent",
 		"id":           fmt.Sprintf("%v-%d", s.Cluster, position),
 		"extension":    s.buildExtensions(mandate, endTimeMs),
@@ -92,6 +93,23 @@ func (s Source) buildConsent(mandate *fedfencev1.AuditMandate, owner string, end
 		"policyRule": newConcept(terminology+"v3-ActCode", "OPTOUT"),
 		"provision":  Object{"type": "deny", "period": buildPeriod(mandate), "provision": []Object{s.buildPermission(mandate, owner)}},
 	}
+	if hash := mandate.GetTermsHash(); len(hash) > 0 {
+		// RFC 6920 names content by its hash. The receipt holds the document.
+		consent["policy"] = []Object{{"uri": "ni:///sha-256;" + base64.RawURLEncoding.EncodeToString(hash)}}
+	}
+	return consent
+}
+
+// hasLostCoverage reports whether a mandate that has not ended permits no further use.
+func hasLostCoverage(mandate *fedfencev1.AuditMandate) bool {
+	return mandate.GetCoverage() != fedfencev1.Coverage_COVERAGE_UNSPECIFIED && mandate.GetCoverage() != fedfencev1.Coverage_COVERAGE_COVERING
+}
+
+func formatState(mandate *fedfencev1.AuditMandate) string {
+	if hasLostCoverage(mandate) {
+		return strings.ToLower(strings.TrimPrefix(mandate.GetCoverage().String(), "COVERAGE_"))
+	}
+	return strings.ToLower(strings.TrimPrefix(mandate.GetState().String(), "MANDATE_STATE_"))
 }
 
 // buildPeriod converts the exclusive expiry to FHIR's inclusive end.
@@ -140,7 +158,7 @@ func (s Source) buildExtensions(mandate *fedfencev1.AuditMandate, endTimeMs int6
 	scope := mandate.GetScope()
 	extensions := []Object{
 		{"url": extensionPrefix + "study", "valueReference": s.newStudyReference(mandate)},
-		{"url": extensionPrefix + "state", "valueCode": strings.ToLower(strings.TrimPrefix(mandate.GetState().String(), "MANDATE_STATE_"))},
+		{"url": extensionPrefix + "state", "valueCode": formatState(mandate)},
 		{"url": extensionPrefix + "compensation", "extension": []Object{
 			{"url": "minorUnits", "valueUnsignedInt": scope.GetCompensation()}, {"url": "currency", "valueCode": scope.GetCurrency()},
 		}},

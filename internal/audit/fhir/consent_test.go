@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"math"
 	"os"
@@ -36,6 +37,7 @@ func newSource() Source {
 		source.Audit.Mandates, source.Receipts[mandate.GrantPosition] = append(source.Audit.Mandates, mandate), "receipt"
 	}
 	source.Audit.Mandates[4].Scope.Purpose, source.Audit.Mandates[4].Scope.Compensation = diseaseResearchCode, 0
+	source.Audit.Mandates[4].TermsHash = new(sha256.Sum256([]byte("Hello World!")))[:]
 	return source
 }
 
@@ -153,5 +155,20 @@ func TestConsentDeniesEverythingButItsStudy(t *testing.T) {
 		require.Equal(t, []any{Object{"system": baseURL + source.Cluster.String() + "/study", "code": "rare_arrhythmia"}}, selectPath(permission, "purpose"))
 		require.Equal(t, []any{"rare_arrhythmia"}, selectPath(permission, "modifierExtension.valueReference.identifier.value"))
 		require.Equal(t, selectPath(consent, "provision.period"), selectPath(permission, "period"))
+	}
+}
+
+func TestConsentNamesTheSignedTermsAndEndsWithItsCoverage(t *testing.T) {
+	source := newSource()
+	source.Audit.Mandates = source.Audit.Mandates[4:]
+	for coverage, expected := range map[fedfencev1.Coverage][]any{
+		fedfencev1.Coverage_COVERAGE_COVERING:           {"active", "active"},
+		fedfencev1.Coverage_COVERAGE_SIGNATURE_REQUIRED: {"inactive", "signature_required"},
+		fedfencev1.Coverage_COVERAGE_BUDGET_EXHAUSTED:   {"inactive", "budget_exhausted"},
+	} {
+		source.Audit.Mandates[0].Coverage = coverage
+		consent := selectPath(decodeBundle(t, source), "entry.resource")
+		require.Equal(t, expected, append(selectPath(consent, "status"), selectPath(consent, "extension.valueCode")...))
+		require.Equal(t, []any{"ni:///sha-256;f4OxZX_x_FO5LcGBSKHWXfwtSx-j1ncoSt3SABJtkGk"}, selectPath(consent, "policy.uri"))
 	}
 }
