@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -16,31 +17,26 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/internal/train"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
-	maxFileBytes               = 1 << 20
-	defaultMinContributorCount = 20
-	defaultMaxWeight           = 1
+	maxFileBytes     = 1 << 20
+	defaultMaxWeight = 1
 )
 
 type definition struct {
-	Name   string `yaml:"name"`
-	Title  string `yaml:"title"`
-	Paused bool   `yaml:"paused"`
-	Terms  struct {
-		Purpose      string      `yaml:"purpose"`
-		Fields       []string    `yaml:"fields"`
-		Compensation wholeNumber `yaml:"compensation"`
-		Currency     string      `yaml:"currency"`
-		Description  string      `yaml:"description"`
-	} `yaml:"terms"`
+	Name     string          `yaml:"name"`
+	Title    string          `yaml:"title"`
+	Paused   *bool           `yaml:"paused"`
+	Terms    termsDefinition `yaml:"terms"`
 	Schedule struct {
 		RoundDuration duration    `yaml:"round_duration"`
 		VersionLimit  wholeNumber `yaml:"version_limit"`
@@ -56,22 +52,57 @@ type definition struct {
 	} `yaml:"model"`
 }
 
-// LoadRequest returns the request that creates the study defined at path, with all
-// defaults filled in. Paths in the file are relative to its directory.
-func LoadRequest(path string) (*fedfencev1.CreateStudyRequest, error) {
+// File is a parsed study file. Paths in it are relative to its directory.
+type File struct {
+	path       string
+	definition definition
+}
+
+// LoadFile reads the study file at path, but no file that it names.
+func LoadFile(path string) (*File, error) {
 	data, err := readLimitedFile(path, maxFileBytes)
 	if err != nil {
 		return nil, err
 	}
-	d := &definition{MinContributorCount: defaultMinContributorCount, MaxWeight: defaultMaxWeight}
-	if err := d.decodeYAML(data); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	d := definition{MinContributorCount: protocol.DefaultMinContributorCount, MaxWeight: defaultMaxWeight}
+	if err = d.decodeYAML(data); err == nil {
+		err = d.validateParameters()
 	}
-	request, err := d.buildRequest(filepath.Dir(path))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	return &File{path, d}, nil
+}
+
+// GetStudyName returns the value of the key name.
+func (f *File) GetStudyName() string { return f.definition.Name }
+
+// BuildCreateRequest returns the request that creates the study, with all defaults filled in.
+func (f *File) BuildCreateRequest() (*fedfencev1.CreateStudyRequest, error) {
+	request, err := f.buildRequest(nil)
+	if weight := request.GetConfig().GetMaxWeight(); weight > 1 && request.GetTerms().GetPrivacy() != nil {
+		err = fmt.Errorf("max_weight is %d, but every update of a private study has weight 1: remove the key, or write 'privacy: none' under terms", weight)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.path, err)
+	}
 	return request, nil
+}
+
+// CheckUtility returns an error if the noise that terms promise would prevent the training of initialModel.
+func CheckUtility(terms *fedfencev1.Terms, config *fedfencev1.RoundConfig, initialModel []byte) error {
+	file, _, err := tensor.PrepareInitialModel(initialModel, proto.CloneOf(config))
+	if err != nil {
+		return err
+	}
+	model, err := tensor.ParseModel(file)
+	if err != nil {
+		return err
+	}
+	amounts := consent.GetPrivacy(terms)
+	return privacy.CheckUtility(privacy.Plan{
+		Budget: amounts.Budget, Charge: amounts.Charge, ParameterCount: model.CountTrainedValues(), CohortSize: config.GetCohortSize(),
+	})
 }
 
 // goTypeRewrites replace the Go types in the decoder's messages.
@@ -109,25 +140,30 @@ func (d *definition) decodeYAML(data []byte) error {
 	return nil
 }
 
-func (d *definition) validateParameters() error {
-	var missing []string
-	for key, isMissing := range map[string]bool{
-		"name": d.Name == "", "title": d.Title == "", "terms.purpose": d.Terms.Purpose == "",
-		"terms.currency": d.Terms.Currency == "", "terms.description": d.Terms.Description == "",
-		"schedule.round_duration": d.Schedule.RoundDuration == 0, "cohort_size": d.CohortSize == 0,
-		"clip_norm": d.ClipNorm == 0, "model": reflect.ValueOf(d.Model).IsZero(),
-	} {
-		if isMissing {
-			missing = append(missing, key)
-		}
-	}
-	slices.Sort(missing)
-	switch {
-	case len(missing) > 0:
+// selectKeys returns the keys whose value is true, sorted.
+func selectKeys(isSelected map[string]bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(isSelected)), func(key string) bool { return !isSelected[key] })
+}
+
+func checkRequiredKeys(isMissing map[string]bool) error {
+	if missing := selectKeys(isMissing); len(missing) > 0 {
 		return fmt.Errorf("required keys are missing, empty or 0: %s", strings.Join(missing, ", "))
+	}
+	return nil
+}
+
+func (d *definition) validateParameters() error {
+	if err := checkRequiredKeys(map[string]bool{
+		"name": d.Name == "", "title": strings.TrimSpace(d.Title) == "", "terms.purpose": d.Terms.Purpose == "",
+		"terms.currency": d.Terms.Currency == "", "terms.description": strings.TrimSpace(d.Terms.Text.Description) == "",
+		"schedule.round_duration": d.Schedule.RoundDuration == 0, "cohort_size": d.CohortSize == 0, "clip_norm": d.ClipNorm == 0,
+	}); err != nil {
+		return err
+	}
+	switch {
 	case d.MinContributorCount == 0 || d.MinContributorCount > d.CohortSize:
 		return fmt.Errorf("min_contributors is %d (the default is %d), expected 1 to cohort_size, which is %d",
-			d.MinContributorCount, defaultMinContributorCount, d.CohortSize)
+			d.MinContributorCount, protocol.DefaultMinContributorCount, d.CohortSize)
 	case !(d.ClipNorm > 0) || math.IsInf(d.ClipNorm, 0):
 		return fmt.Errorf("clip_norm is %v, expected a positive finite number", d.ClipNorm)
 	case d.MaxWeight == 0 || d.MaxWeight > math.MaxUint16:
@@ -136,25 +172,27 @@ func (d *definition) validateParameters() error {
 	return nil
 }
 
-func (d *definition) buildRequest(directory string) (*fedfencev1.CreateStudyRequest, error) {
-	if err := d.validateParameters(); err != nil {
-		return nil, err
-	}
+// buildRequest uses defaultModel, unless that is nil, if the file lacks the key model.
+func (f *File) buildRequest(defaultModel []byte) (*fedfencev1.CreateStudyRequest, error) {
+	d := &f.definition
 	fedAdam, err := d.Optimizer.buildFedAdam()
 	if err != nil {
 		return nil, err
 	}
-	model, modelFields, err := d.buildModel(directory)
+	model, err := d.buildModel(filepath.Dir(f.path), defaultModel)
 	if err != nil {
 		return nil, fmt.Errorf("model: %w", err)
 	}
-	scope, err := d.buildScope(modelFields)
+	_, spec, err := parseModel(model)
+	if err != nil {
+		return nil, fmt.Errorf("model.file: %w", err)
+	}
+	terms, err := d.Terms.buildTerms(d.Title, uint32(d.MinContributorCount), spec)
 	if err != nil {
 		return nil, fmt.Errorf("terms: %w", err)
 	}
 	return &fedfencev1.CreateStudyRequest{
-		Name: d.Name, Title: d.Title, Paused: d.Paused, InitialModel: model,
-		Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope), Description: strings.TrimSpace(d.Terms.Description)},
+		Name: d.Name, Paused: d.Paused != nil && *d.Paused, InitialModel: model, Terms: terms,
 		Config: &fedfencev1.RoundConfig{
 			DurationMs: uint32(time.Duration(d.Schedule.RoundDuration).Milliseconds()), VersionLimit: uint64(d.Schedule.VersionLimit),
 			CohortSize: uint32(d.CohortSize), MinContributorCount: uint32(d.MinContributorCount),
@@ -163,38 +201,33 @@ func (d *definition) buildRequest(directory string) (*fedfencev1.CreateStudyRequ
 	}, nil
 }
 
-// buildModel returns the initial model and, for a built-in architecture, the data fields that it reads.
-func (d *definition) buildModel(directory string) (model []byte, fields []string, err error) {
-	path := d.Model.File
-	if path == "" {
-		return d.Model.BuildInitialModel(directory)
+func (d *definition) buildModel(directory string, defaultModel []byte) ([]byte, error) {
+	switch path, isBuiltIn := d.Model.File, !reflect.ValueOf(d.Model.Definition).IsZero(); {
+	case path == "" && !isBuiltIn:
+		return defaultModel, checkRequiredKeys(map[string]bool{"file or architecture": defaultModel == nil})
+	case path == "":
+		model, _, err := d.Model.BuildInitialModel(directory)
+		return model, err
+	case isBuiltIn:
+		return nil, errors.New("file excludes the keys of a built-in architecture")
+	case filepath.IsAbs(path):
+		return readLimitedFile(path, tensor.MaxModelSize)
+	default:
+		return readLimitedFile(filepath.Join(directory, path), tensor.MaxModelSize)
 	}
-	if !reflect.ValueOf(d.Model.Definition).IsZero() {
-		return nil, nil, errors.New("file excludes the keys of a built-in architecture")
-	}
-	if !filepath.IsAbs(path) {
-		path = filepath.Join(directory, path)
-	}
-	if model, err = readLimitedFile(path, tensor.MaxModelSize); err != nil {
-		return nil, nil, err
-	}
-	if _, err := tensor.ParseModel(model); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return model, nil, nil
 }
 
-func (d *definition) buildScope(modelFields []string) (protocol.Scope, error) {
-	scope := protocol.Scope{Purpose: d.Terms.Purpose, Fields: modelFields, Compensation: uint64(d.Terms.Compensation), Currency: d.Terms.Currency}
-	if len(d.Terms.Fields) > 0 {
-		scope.Fields = slices.Compact(slices.Sorted(slices.Values(d.Terms.Fields)))
+// parseModel returns a nil Spec unless the model has a built-in architecture.
+func parseModel(file []byte) (*tensor.Model, *train.Spec, error) {
+	model, err := tensor.ParseModel(file)
+	if err != nil {
+		return nil, nil, err
 	}
-	for _, field := range modelFields {
-		if !slices.Contains(scope.Fields, field) {
-			return scope, fmt.Errorf("fields lack %q, which the model reads", field)
-		}
+	spec, err := train.ParseSpec(model)
+	if errors.Is(err, train.ErrNoSpec) {
+		return model, nil, nil
 	}
-	return scope, scope.Validate()
+	return model, spec, err
 }
 
 func readLimitedFile(path string, maxBytes int64) ([]byte, error) {

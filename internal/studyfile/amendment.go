@@ -1,0 +1,83 @@
+package studyfile
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+)
+
+// BuildAmendment returns the next version of the terms of study, whose version 0 is initialModel. It refuses
+// a file that differs from the study in anything but its terms. The file may omit the key model.
+func (f *File) BuildAmendment(study *fedfencev1.Study, initialModel []byte) (*fedfencev1.Terms, error) {
+	request, err := f.buildRequest(initialModel)
+	if err == nil {
+		err = f.checkUnchangedKeys(request, study, initialModel)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.path, err)
+	}
+	request.Terms.Version = study.GetTerms().GetVersion() + 1
+	return request.Terms, nil
+}
+
+func (f *File) checkUnchangedKeys(request *fedfencev1.CreateStudyRequest, study *fedfencev1.Study, initialModel []byte) error {
+	if err := compareModels(request, initialModel); err != nil {
+		return fmt.Errorf("model cannot be amended, but %w: create a new study, or omit the key model to keep the study's", err)
+	}
+	actual, expected, isPaused := request.GetConfig(), study.GetConfig(), f.definition.Paused
+	if changed := selectKeys(map[string]bool{
+		"schedule.round_duration": actual.GetDurationMs() != expected.GetDurationMs(),
+		"schedule.version_limit":  actual.GetVersionLimit() != expected.GetVersionLimit(),
+		"cohort_size":             actual.GetCohortSize() != expected.GetCohortSize(),
+		"clip_norm":               actual.GetClipNorm() != expected.GetClipNorm(),
+		"max_weight":              actual.GetMaxWeight() != expected.GetMaxWeight(),
+		"server_optimizer":        !proto.Equal(actual.GetFedAdam(), expected.GetFedAdam()),
+		"paused":                  isPaused != nil && *isPaused != (study.GetState() == fedfencev1.StudyState_STUDY_STATE_PAUSED),
+	}); len(changed) > 0 {
+		return fmt.Errorf("only terms, title and min_contributors can be amended, but these keys differ from 'fedfence study show %s': %s",
+			study.GetName(), strings.Join(changed, ", "))
+	}
+	switch isPrivate := study.GetTerms().GetPrivacy() != nil; {
+	case isPrivate && f.definition.Terms.Privacy.isNone:
+		return errors.New("terms.privacy is none, but a private study stays private: create a new study")
+	case !isPrivate && !f.definition.Terms.Privacy.isNone:
+		return errors.New("the study's versions have no noise, so it cannot become private: write 'privacy: none' under terms, or create a new study")
+	}
+	return nil
+}
+
+// compareModels compares content, because the release that created the study may have encoded it otherwise.
+func compareModels(request *fedfencev1.CreateStudyRequest, initialModel []byte) error {
+	actual, actualSpec, actualErr := parseModel(request.GetInitialModel())
+	expected, expectedSpec, expectedErr := parseModel(initialModel)
+	if err := errors.Join(actualErr, expectedErr); err != nil {
+		return err
+	}
+	if actualSpec != nil && expectedSpec != nil {
+		actualSpec.Version = expectedSpec.Version
+	}
+	if !reflect.DeepEqual(actualSpec, expectedSpec) {
+		return errors.New("its columns, their statistics or its hyperparameters differ from those of version 0")
+	}
+	if !maps.EqualFunc(splitTensors(actual), splitTensors(expected), slices.Equal) {
+		return errors.New("its tensors differ from those of version 0")
+	}
+	return nil
+}
+
+// splitTensors maps the name and shape of each tensor to its values.
+func splitTensors(model *tensor.Model) map[string][]float32 {
+	tensors, values := make(map[string][]float32), model.Parameters
+	for _, entry := range model.Tensors {
+		tensors[fmt.Sprint(entry.Name, entry.Shape)], values = values[:entry.CountValues()], values[entry.CountValues():]
+	}
+	return tensors
+}
