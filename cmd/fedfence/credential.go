@@ -1,12 +1,17 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/provision"
 )
@@ -15,7 +20,7 @@ const expiresFlag = "expires"
 
 func newCredentialCommand() *cobra.Command {
 	return newGroupCommand("credential", "Issue, list, renew and revoke the credentials of roles and nodes",
-		newCredentialIssueCommand(), newCredentialListCommand(), newCredentialRenewCommand(), newCredentialRevokeCommand())
+		newCredentialIssueCommand(), newCredentialListCommand(), newCredentialRenewCommand(), newCredentialRegisterCommand(), newCredentialRevokeCommand())
 }
 
 type credentialRecord struct {
@@ -27,11 +32,11 @@ type credentialRecord struct {
 	File         userText `json:"file,omitempty"`
 }
 
-func newCredentialRecord(certificate provision.Certificate, isRevoked bool) credentialRecord {
+func newCredentialRecord(certificate provision.Certificate, isRevoked bool, now time.Time) credentialRecord {
 	state := "valid"
 	if isRevoked {
 		state = "revoked"
-	} else if time.Now().After(certificate.NotAfter) {
+	} else if now.After(certificate.NotAfter) {
 		state = "expired"
 	}
 	return credentialRecord{
@@ -39,7 +44,26 @@ func newCredentialRecord(certificate provision.Certificate, isRevoked bool) cred
 	}
 }
 
-func printCredentials(cmd *cobra.Command, records []credentialRecord) error {
+func isRevoked(certificate provision.Certificate, list *fedfencev1.ListRevokedCredentialsResponse) bool {
+	isOwnSerialNumber := func(other []byte) bool { return bytes.Equal(other, certificate.SerialNumber.Bytes()) }
+	return slices.ContainsFunc(list.GetSerialNumbers(), isOwnSerialNumber) || slices.ContainsFunc(list.GetHolders(), func(revoked *fedfencev1.RevokedHolder) bool {
+		return revoked.GetHolder() == certificate.String() && !slices.ContainsFunc(revoked.GetValidSerialNumbers(), isOwnSerialNumber)
+	})
+}
+
+// printCredentials prints certificates with their states in the ledger.
+func printCredentials(ctx context.Context, cmd *cobra.Command, operator *client.Client, certificates []provision.Certificate) error {
+	list, err := operator.GetRevocationList(ctx)
+	if err != nil {
+		return err
+	}
+	now, err := fetchLedgerTime(ctx, operator)
+	if err != nil {
+		return err
+	}
+	records := convertValues(certificates, func(certificate provision.Certificate) credentialRecord {
+		return newCredentialRecord(certificate, isRevoked(certificate, list), now)
+	})
 	return printResult(cmd, records, func(writer io.Writer) {
 		fmt.Fprintln(writer, "ROLE\tNAME\tSTATE\tEXPIRES\tSERIAL NUMBER")
 		for _, record := range records {
@@ -48,7 +72,9 @@ func printCredentials(cmd *cobra.Command, records []credentialRecord) error {
 	})
 }
 
-func addExpiresFlag(cmd *cobra.Command) {
+// addIssuanceFlags defines the flags that writeCredential reads.
+func addIssuanceFlags(cmd *cobra.Command) {
+	addCredentialFlag(addRemoteFlags(cmd), pki.RoleOperator)
 	cmd.Flags().String(expiresFlag, "365d", "`time` at which the credential expires: a date, an RFC 3339 time, or a duration such as 90d")
 }
 
@@ -65,7 +91,10 @@ func writeCredential(cmd *cobra.Command, path string, write func(expiry time.Tim
 	if err != nil {
 		return err
 	}
-	record := newCredentialRecord(certificate, false)
+	if slices.Contains(pki.ClientRoles, certificate.Role) {
+		registerIfReachable(cmd, path, certificate)
+	}
+	record := newCredentialRecord(certificate, false, time.Now())
 	record.File = userText(path)
 	return printResult(cmd, record, func(writer io.Writer) {
 		fmt.Fprintf(writer, "File:\t%s\nHolder:\t%v\nExpires:\t%s\nSerial number:\t%s\n", record.File, certificate.Identity, formatTime(record.ExpiryMs), record.SerialNumber)

@@ -14,10 +14,10 @@ func newCredentialIssueCommand() *cobra.Command {
 	var outputPath string
 	cmd := &cobra.Command{
 		Use:   "issue ROLE NAME",
-		Short: "Create a credential for an operator, registrar, researcher or auditor",
-		Long: `Create a key and a certificate in one file. It needs the cluster directory's ca.pem,
-and no running cluster. A researcher's NAME owns their studies, so a later
-credential with the same NAME has the same access.`,
+		Short: "Create a credential for an operator, registrar, researcher, reviewer or auditor",
+		Long: `Create a key and a certificate in one file. It needs the cluster directory's ca.pem.
+If the cluster answers, the ledger records the credential. A researcher's NAME owns
+their studies, so a later credential with the same NAME has the same access.`,
 		Example:           "  fedfence credential issue researcher vu-lan",
 		Args:              requireArguments(2, 2),
 		ValidArgsFunction: completeClientRole,
@@ -30,7 +30,6 @@ credential with the same NAME has the same access.`,
 		},
 	}
 	cmd.Flags().StringVarP(&outputPath, "output", "o", "", "output `file` (default: NAME.pem)")
-	addExpiresFlag(cmd)
-	addJSONFlag(cmd)
+	addIssuanceFlags(cmd)
 	return cmd
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -22,14 +21,7 @@ func newCredentialListCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				revoked, err := exchange.ListRevokedCredentials(ctx)
-				if err != nil {
-					return err
-				}
-				return printCredentials(cmd, convertValues(certificates, func(certificate provision.Certificate) credentialRecord {
-					serialNumber := certificate.SerialNumber.Bytes()
-					return newCredentialRecord(certificate, slices.ContainsFunc(revoked, func(other []byte) bool { return slices.Equal(other, serialNumber) }))
-				}))
+				return printCredentials(ctx, cmd, exchange, certificates)
 			})
 		},
 	}

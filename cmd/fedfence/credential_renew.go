@@ -23,7 +23,6 @@ Copies of the previous credential stay valid until they expire or are revoked.`,
 			})
 		},
 	}
-	addExpiresFlag(cmd)
-	addJSONFlag(cmd)
+	addIssuanceFlags(cmd)
 	return cmd
 }

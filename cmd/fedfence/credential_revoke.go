@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -13,64 +16,74 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/provision"
 )
 
+const serialFlag = "serial"
+
 func newCredentialRevokeCommand() *cobra.Command {
-	var serialNumber string
+	var isUnlisted bool
 	cmd := &cobra.Command{
 		Use:   "revoke ROLE NAME",
-		Short: "Revoke the credentials of an operator, registrar, researcher or auditor",
-		Long: `Revoke every credential issued so far to NAME in ROLE, or only the one that --serial
-names. The ledger records it, and all replicas refuse the credential, also on open
-connections. It cannot be undone, but NAME can be issued a new credential.`,
+		Short: "Revoke the credentials of an operator, registrar, researcher, reviewer or auditor",
+		Long: `Revoke every credential issued so far to NAME in ROLE, also by other copies of the
+cluster directory, or only the one that --serial names. The ledger records it, and all
+replicas refuse the credential, also on open connections. A researcher's studies open
+no more rounds. It cannot be undone, but NAME can be issued a new credential.`,
 		Args:              requireArguments(2, 2),
 		ValidArgsFunction: completeClientRole,
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			holder := pki.Identity{Role: pki.Role(arguments[0]), Name: arguments[1]}
-			certificates, err := selectCertificates(cmd, holder, serialNumber)
+			certificates, err := selectCertificates(cmd, holder, isUnlisted)
 			if err != nil {
 				return err
 			}
-			if err := confirmAction(cmd, fmt.Sprintf("Revoke %d credential(s) of %v permanently?", len(certificates), holder)); err != nil {
+			var serialNumber []byte
+			subject := "every credential"
+			if cmd.Flags().Changed(serialFlag) {
+				serialNumber, subject = certificates[0].SerialNumber.Bytes(), "one credential"
+			}
+			if err := confirmAction(cmd, fmt.Sprintf("Revoke %s of %v permanently?", subject, holder)); err != nil {
 				return err
 			}
 			return runWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
-				for _, certificate := range certificates {
-					if err := exchange.RevokeCredential(ctx, certificate.SerialNumber.Bytes(), holder.String()); err != nil {
-						return fmt.Errorf("revoke serial number %s: %w", certificate.FormatSerialNumber(), err)
-					}
+				if err := exchange.RevokeCredential(ctx, serialNumber, holder.String()); err != nil {
+					return err
 				}
-				return printCredentials(cmd, convertValues(certificates, func(certificate provision.Certificate) credentialRecord {
-					return newCredentialRecord(certificate, true)
-				}))
+				fmt.Fprintf(cmd.ErrOrStderr(), "Revoked %s of %v.\n", subject, holder)
+				return printCredentials(ctx, cmd, exchange, certificates)
 			})
 		},
 	}
-	cmd.Flags().StringVar(&serialNumber, "serial", "", "revoke only the credential with this serial `number`")
+	cmd.Flags().String(serialFlag, "", "revoke only the credential with this serial `number`")
+	cmd.Flags().BoolVar(&isUnlisted, "unlisted", false, "revoke NAME although this cluster directory has issued it no credential")
+	cmd.MarkFlagsMutuallyExclusive(serialFlag, "unlisted")
 	addYesFlag(cmd)
 	addCredentialFlag(cmd, pki.RoleOperator)
 	return addRemoteFlags(cmd)
 }
 
-// selectCertificates never selects the caller's own credential, which could not finish the command.
-func selectCertificates(cmd *cobra.Command, holder pki.Identity, serialNumber string) ([]provision.Certificate, error) {
+// selectCertificates returns the revoked certificates that the cluster directory knows. It refuses an unknown
+// holder, which is probably misspelled, and the caller's own credential, which could not finish the command.
+func selectCertificates(cmd *cobra.Command, holder pki.Identity, isUnlisted bool) ([]provision.Certificate, error) {
 	if !slices.Contains(pki.ClientRoles, holder.Role) {
 		return nil, fmt.Errorf("role is %q, expected one of %v", holder.Role, pki.ClientRoles)
 	}
 	own, err := loadCredential(cmd, pki.RoleOperator)
-	if err != nil {
+	if err = cmp.Or(holder.ValidateFields(), err); err != nil {
 		return nil, err
+	}
+	isSelected := func(certificate provision.Certificate) bool {
+		return certificate.Identity == holder && (!cmd.Flags().Changed(serialFlag) || strings.EqualFold(certificate.FormatSerialNumber(), getFlag(cmd, serialFlag)))
+	}
+	if caller, _ := pki.ParseIdentity(own.Leaf); isSelected(provision.Certificate{Identity: caller, Certificate: own.Leaf}) {
+		return nil, fmt.Errorf("this command uses a credential of %v itself: select another with --credential, or narrow the revocation with --serial", holder)
 	}
 	certificates, err := provision.ListCertificates(getClusterDirectory(cmd))
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	certificates = slices.DeleteFunc(certificates, func(certificate provision.Certificate) bool {
-		return certificate.Identity != holder || cmd.Flags().Changed("serial") && !strings.EqualFold(certificate.FormatSerialNumber(), serialNumber)
-	})
-	if len(certificates) == 0 {
-		return nil, fmt.Errorf("no issued credential of %q matches: 'fedfence credential list' shows the names and serial numbers", holder)
-	}
-	if slices.ContainsFunc(certificates, func(certificate provision.Certificate) bool { return certificate.Equal(own.Leaf) }) {
-		return nil, fmt.Errorf("this command uses a credential of %v itself: select another with --credential, or narrow the revocation with --serial", holder)
+	certificates = slices.DeleteFunc(certificates, func(certificate provision.Certificate) bool { return !isSelected(certificate) })
+	if len(certificates) == 0 && !isUnlisted {
+		return nil, fmt.Errorf("no issued credential of %q matches: 'fedfence credential list' shows the names and serial numbers. "+
+			"If another copy of the cluster directory issued it, pass --unlisted", holder)
 	}
 	return certificates, nil
 }

@@ -39,6 +39,8 @@ type provenGrant struct {
 	mandateReference
 	protocol.Scope
 	ExpiryMs int64 `json:"expiry_ms"`
+	// Terms is nil for a grant of format 1, which signed only the scope.
+	Terms *termsRecord `json:"terms"`
 }
 
 type lastVersionRecord struct {
@@ -78,7 +80,10 @@ func newProvenRecord(receipt *audit.Receipt) *provenRecord {
 		proven.PatientID = receipt.Patient.String()
 	}
 	if grant, ok := receipt.Payload.(*protocol.Grant); ok {
-		proven.Granted = &provenGrant{newMandateReference(record.GetGranted()), grant.Scope, grant.ExpiryMs}
+		proven.Granted = &provenGrant{newMandateReference(record.GetGranted()), grant.Scope, grant.ExpiryMs, nil}
+		if receipt.Terms != nil {
+			proven.Granted.Terms = new(newTermsRecord(receipt.Terms, 0, grant.TermsHash))
+		}
 	} else if publish := command.GetPublish(); publish != nil {
 		proven.Published = &provenVersion{publish.GetStudyId(), publish.GetParentVersion() + 1, hex.EncodeToString(publish.GetModelHash())}
 	} else if create := command.GetCreateStudy(); create != nil {
@@ -95,6 +100,7 @@ func printDocument(cmd *cobra.Command, record documentRecord) error {
 			if replay.RestoreCount > 0 {
 				fmt.Fprintf(writer, "Restores:\t%d, each of which may have lost later records\n", replay.RestoreCount)
 			}
+			printBenchmarkNotice(writer, replay.IsBenchmarkCluster)
 		}
 		if record.Receipt != nil {
 			record.Receipt.printText(writer)
@@ -108,9 +114,12 @@ func (p *provenRecord) printText(writer io.Writer) {
 		fmt.Fprintf(writer, "Patient:\t%s\nMandates ended:\t%d\n", p.PatientID, len(p.Ended))
 	}
 	switch grant, version := p.Granted, p.Published; {
+	case grant != nil && grant.Terms != nil:
+		fmt.Fprintf(writer, "Mandate:\t%d, until %s\n", grant.MandateIndex, formatTime(grant.ExpiryMs))
+		grant.Terms.printAllLanguages(writer)
 	case grant != nil:
 		fmt.Fprintf(writer, "Mandate:\t%d, until %s\nPurpose:\t%s\nData fields:\t%s\nCompensation:\t%s per included update\n",
-			grant.MandateIndex, formatTime(grant.ExpiryMs), grant.Purpose, formatFields(grant.Scope), formatMoney(grant.Compensation, grant.Currency))
+			grant.MandateIndex, formatTime(grant.ExpiryMs), grant.Purpose, joinValues(grant.Fields), formatMoney(grant.Compensation, grant.Currency))
 	case version != nil:
 		fmt.Fprintf(writer, "Version:\t%d, SHA-256 %s\n", version.Version, version.ModelHash)
 	default:

@@ -56,14 +56,22 @@ func addCredentialFlag(cmd *cobra.Command, role pki.Role) {
 		fmt.Sprintf("credential `file` (default: %s in the cluster directory)", provision.GetCredentialPath("", role)))
 }
 
-// loadCredential reads the file named by --credential, or else the cluster
-// directory's credential for role. The server decides whether its role suffices.
+// getCredentialPath returns --credential, or else the cluster directory's credential for role.
+// The server decides whether its role suffices.
+func getCredentialPath(cmd *cobra.Command, role pki.Role) string {
+	return cmp.Or(getFlag(cmd, credentialFlag), provision.GetCredentialPath(getClusterDirectory(cmd), role))
+}
+
 func loadCredential(cmd *cobra.Command, role pki.Role) (tls.Certificate, error) {
+	return loadCredentialFile(cmd, getCredentialPath(cmd, role))
+}
+
+func loadCredentialFile(cmd *cobra.Command, path string) (tls.Certificate, error) {
 	description, err := loadCluster(cmd)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	credential, _, err := pki.LoadCredential(cmp.Or(getFlag(cmd, credentialFlag), provision.GetCredentialPath(getClusterDirectory(cmd), role)))
+	credential, _, err := pki.LoadCredential(path)
 	if err != nil {
 		return tls.Certificate{}, err
 	}

@@ -12,7 +12,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/client/identity"
-	"github.com/vuong-health-commons/fedfence/protocol"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 )
 
 type grantRecord struct {
@@ -23,70 +23,94 @@ type grantRecord struct {
 	Notice   string      `json:"notice"`
 }
 
+const defaultMandateDuration = 365 * 24 * time.Hour
+
+// grantProposal is what the patient confirms.
+type grantProposal struct {
+	study    *fedfencev1.Study
+	terms    termsRecord
+	expiryMs int64
+}
+
 func newPatientGrantCommand() *cobra.Command {
-	var expires string
 	var conflictPosition uint64
 	cmd := &cobra.Command{
 		Use:   "grant IDENTITY_FILE STUDY",
 		Short: "Consent to a study's current terms",
-		Long: `Show a study's terms and, once confirmed, sign a mandate for exactly those terms.
-The mandate supersedes the patient's previous one for the study.`,
+		Long: `Show a study's terms and, once confirmed, sign a mandate with the hash of exactly
+those terms. The mandate supersedes the patient's previous one for the study.`,
 		Args: requireArguments(2, 2),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			now := time.Now()
-			expiry, err := parseTime("expires", expires, now)
+			proposal, err := fetchProposal(cmd, arguments[0], arguments[1])
 			if err != nil {
 				return err
 			}
-			if !expiry.After(now) {
-				return fmt.Errorf("--expires is %s, expected a time in the future", formatTime(expiry.UnixMilli()))
-			}
-			study, err := confirmTerms(cmd, arguments[0], arguments[1], expiry.UnixMilli())
-			if err != nil {
+			printPreview(cmd, func(writer io.Writer) { proposal.printText(writer, getLanguage(cmd)) })
+			if err := confirmAction(cmd, "Grant consent on these terms?"); err != nil {
 				return err
 			}
-			return grantMandate(cmd, arguments[0], study, expiry.UnixMilli(), conflictPosition)
+			return grantMandate(cmd, arguments[0], proposal, conflictPosition)
 		},
 	}
-	cmd.Flags().StringVar(&expires, "expires", "365d", "`time` at which the mandate ends: a date, an RFC 3339 time, or a duration such as 90d")
+	cmd.Flags().String(expiresFlag, "", "`time` at which the mandate ends: a date, an RFC 3339 time, or a duration such as 90d (default: that of the active mandate, or else 365d)")
 	cmd.Flags().Uint64Var(&conflictPosition, "override", 0, "override the grant or revocation at this `position`, which a conflict error names")
+	addLanguageFlag(cmd)
 	addYesFlag(cmd)
 	return cmd
 }
 
-// confirmTerms returns the study as it was shown to the patient.
-func confirmTerms(cmd *cobra.Command, path, nameOrID string, expiryMs int64) (study *fedfencev1.Study, err error) {
-	if _, err := loadIdentity(cmd, path); err != nil {
-		return nil, err
-	}
-	if err := runWithClient(cmd, noRole, func(ctx context.Context, exchange *client.Client) (err error) {
-		study, err = exchange.FindStudy(ctx, nameOrID)
+func fetchProposal(cmd *cobra.Command, path, nameOrID string) (proposal grantProposal, err error) {
+	err = runWithSubject(cmd, []string{path}, func(ctx context.Context, subject auditSubject) error {
+		now, err := fetchLedgerTime(ctx, subject.exchange)
+		if err != nil {
+			return err
+		}
+		if proposal.study, err = subject.exchange.FindStudy(ctx, nameOrID); err != nil {
+			return err
+		}
+		if err := consent.CheckAcceptsGrants(proposal.study); err != nil {
+			return fmt.Errorf("study %s takes no grants: %w", proposal.study.GetName(), err)
+		}
+		if proposal.terms, err = parseStudyTermsRecord(proposal.study); err != nil {
+			return err
+		}
+		proposal.expiryMs, err = selectExpiry(cmd, subject.patient, proposal.study.GetId(), now)
 		return err
-	}); err != nil {
-		return nil, err
-	}
-	record := newStudyRecord(study)
-	if study.GetState() == fedfencev1.StudyState_STUDY_STATE_CLOSED {
-		return nil, fmt.Errorf("study %s is closed, and takes no grants", record.Name)
-	}
-	printPreview(cmd, func(writer io.Writer) {
-		fmt.Fprintf(writer, "Study:\t%s (%s)\nResearcher:\t%s\nConsent ends:\t%s\n", record.Title, record.Name, record.Owner, formatTime(expiryMs))
-		record.Terms.printText(writer)
-		fmt.Fprintf(writer, "\nYou can revoke at any time. %s\n", revocationNotice)
 	})
-	return study, confirmAction(cmd, "Grant consent on these terms?")
+	return proposal, err
 }
 
-func grantMandate(cmd *cobra.Command, path string, study *fedfencev1.Study, expiryMs int64, conflictPosition uint64) error {
+// selectExpiry does not let a signature of amended terms extend consent, unless the patient asks for that.
+func selectExpiry(cmd *cobra.Command, patient *client.Patient, studyID uint32, now time.Time) (expiryMs int64, err error) {
+	if cmd.Flags().Changed(expiresFlag) {
+		expiry, err := parseTime(expiresFlag, getFlag(cmd, expiresFlag), now)
+		if err == nil && !expiry.After(now) {
+			err = fmt.Errorf("--expires is %s, expected a time in the future (ledger time is %s)", formatTime(expiry.UnixMilli()), formatTime(now.UnixMilli()))
+		}
+		return expiry.UnixMilli(), err
+	}
+	if active, isActive := patient.GetMandate(studyID); isActive && !consent.IsExpired(active.Grant.ExpiryMs, now.UnixMilli()) {
+		return active.Grant.ExpiryMs, nil
+	}
+	return now.Add(defaultMandateDuration).UnixMilli(), nil
+}
+
+func (p grantProposal) printText(writer io.Writer, language string) {
+	fmt.Fprintf(writer, "Study:\t%s\nResearcher:\t%s\nReview:\t%s\nConsent ends:\t%s\n",
+		userText(p.study.GetName()), userText(p.study.GetOwner()), formatReviewState(p.study.GetReviewState()), formatTime(p.expiryMs))
+	p.terms.printText(writer, language)
+	printBenchmarkNotice(writer, p.study.GetBenchmarkCluster())
+	fmt.Fprintf(writer, "\nYou can revoke at any time. %s\n", revocationNotice)
+}
+
+func grantMandate(cmd *cobra.Command, path string, proposal grantProposal, conflictPosition uint64) error {
+	study, expiryMs := proposal.study, proposal.expiryMs
 	return runWithPatient(cmd, path, func(ctx context.Context, opened *identity.Identity, patient *client.Patient) error {
 		if opened.StudyIDs == nil {
 			opened.StudyIDs = map[string]uint32{}
 		}
 		opened.StudyIDs[study.GetName()] = study.GetId()
-		request := client.GrantRequest{
-			Study: study.GetId(), Scope: client.GetStudyScope(study), ExpiryMs: expiryMs,
-			DeviceKeys: []protocol.PublicKey{opened.DeviceKey.PublicKey()},
-		}
+		request := client.NewGrantRequest(study, expiryMs, opened.DeviceKey.PublicKey())
 		receipt, err := patient.Grant(ctx, request)
 		// Only the ledger's own position enters the identity file, never a mistyped one.
 		if conflictPosition > 0 && client.GetRejection(err).GetCurrentPosition() == conflictPosition {
@@ -98,10 +122,10 @@ func grantMandate(cmd *cobra.Command, path string, study *fedfencev1.Study, expi
 		}
 		record := grantRecord{
 			receiptRecord: newReceiptRecord(opened.PatientID, receipt), mandateReference: newMandateReference(receipt.GetGranted()),
-			Terms: newTermsRecord(study.GetTerms()), ExpiryMs: expiryMs, Notice: revocationNotice,
+			Terms: proposal.terms, ExpiryMs: expiryMs, Notice: revocationNotice,
 		}
 		if expiryMs <= record.TimeMs {
-			err = errors.Join(err, fmt.Errorf("the mandate has already expired, because ledger time is %s: correct this machine's clock", formatTime(record.TimeMs)))
+			err = errors.Join(err, fmt.Errorf("the mandate has already expired, because ledger time is %s: grant again with a later --expires", formatTime(record.TimeMs)))
 		}
 		return errors.Join(err, printResult(cmd, record, func(writer io.Writer) {
 			fmt.Fprintf(writer, "Granted mandate %d for study %s at position %d, until %s.\n",
@@ -115,6 +139,9 @@ func explainGrantFailure(err error) error {
 		position := client.GetRejection(err).GetCurrentPosition()
 		return fmt.Errorf("nothing was granted: the ledger has a grant or revocation at position %d that did not come from this identity file\n"+
 			"'fedfence patient audit' shows it. To grant anyway, add --override %d", position, position)
+	}
+	if client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_TERMS_CHANGED) {
+		return errors.New("nothing was granted: the study's terms changed after they were shown. Repeat the command to read the new ones")
 	}
 	if _, ok := errors.AsType[*client.UnavailableError](err); ok {
 		return fmt.Errorf("%w\nThe grant may or may not be saved. Repeat the command, or revoke", err)

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -48,11 +47,6 @@ phone. Whoever uses the code first becomes that patient, so give it only to them
 }
 
 func issueInvitation(cmd *cobra.Command, patientID, expires, portalURL string) (record invitationRecord, err error) {
-	now := time.Now()
-	expiry, err := parseTime("expires", expires, now)
-	if err != nil {
-		return record, err
-	}
 	var rotatedPatient *protocol.PatientID
 	if cmd.Flags().Changed(patientFlag) {
 		id, err := parsePatientID(patientID)
@@ -68,7 +62,15 @@ func issueInvitation(cmd *cobra.Command, patientID, expires, portalURL string) (
 		return record, fmt.Errorf("--portal-url is %q, expected a URL such as https://consent.example.org", portalURL)
 	}
 	var issued *fedfencev1.IssueEnrollmentCodeResponse
-	if err := runWithClient(cmd, pki.RoleRegistrar, func(ctx context.Context, exchange *client.Client) (err error) {
+	if err := runWithClient(cmd, pki.RoleRegistrar, func(ctx context.Context, exchange *client.Client) error {
+		now, err := fetchLedgerTime(ctx, exchange)
+		if err != nil {
+			return err
+		}
+		expiry, err := parseTime(expiresFlag, expires, now)
+		if err != nil {
+			return err
+		}
 		issued, err = exchange.IssueEnrollmentCode(ctx, rotatedPatient, expiry.Sub(now))
 		return err
 	}); err != nil {

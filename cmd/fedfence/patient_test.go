@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/client/identity"
+	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
 )
 
 func TestPatientCommands(t *testing.T) {
@@ -81,4 +84,20 @@ func TestPatientCommandsResumeAfterAnOutage(t *testing.T) {
 	cli.requireSuccess("patient", "grant", pending, "dose-response", "--yes")
 	require.Len(t, decodeRemoteJSON[revocationRecord](cli, "patient", "revoke", enrolled, "dose-response").Ended, 1)
 	cli.requireSuccess("patient", "grant", enrolled, "dose-response", "--yes")
+}
+
+// The servers' clocks are set back, so this machine's clock is 400 days ahead of ledger time.
+func TestTimesDoNotDependOnTheLocalClock(t *testing.T) {
+	t.Parallel()
+	const day, toleranceMs = 24 * time.Hour, 600_000
+	offset := []string{"--clock-offset", (-400 * day).String()}
+	started := clustertest.StartCluster(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1, LedgerArguments: offset, AggregatorArguments: offset})
+	cli, expected := &remoteCLI{t, started.Directory, t.TempDir()}, time.Now().Add(-390*day)
+	cli.requireSuccess("study", "create", cli.writeStudy())
+	cli.requireSuccess("patient", "enroll", cli.getPath("patient.json"))
+	for _, value := range []string{"10d", expected.Format(time.RFC3339)} {
+		require.InDelta(t, expected.UnixMilli(), decodeRemoteJSON[grantRecord](cli, "patient", "grant", cli.getPath("patient.json"), "1", "--yes", "--expires", value).ExpiryMs, toleranceMs)
+		require.InDelta(t, expected.UnixMilli(), decodeRemoteJSON[invitationRecord](cli, "patient", "invite", "--expires", value).ExpiryMs, toleranceMs)
+		require.InDelta(t, expected.UnixMilli(), decodeRemoteJSON[studyRecord](cli, "study", "resume", "1", "--at", value).StartTimeMs, toleranceMs)
+	}
 }

@@ -27,6 +27,23 @@ func addRemoteFlags(cmd *cobra.Command) *cobra.Command {
 // runWithClient calls run with a client of the given role, and a context from limitRetries.
 // A command that prompts calls it before and after the prompt.
 func runWithClient(cmd *cobra.Command, role pki.Role, run func(context.Context, *client.Client) error) error {
+	if role == noRole {
+		return runWithCredential(cmd, "", run)
+	}
+	return runWithCredential(cmd, getCredentialPath(cmd, role), run)
+}
+
+// fetchWithClient is runWithClient for a function with a result.
+func fetchWithClient[Result any](cmd *cobra.Command, role pki.Role, fetch func(context.Context, *client.Client) (Result, error)) (result Result, err error) {
+	err = runWithClient(cmd, role, func(ctx context.Context, exchange *client.Client) error {
+		result, err = fetch(ctx, exchange)
+		return err
+	})
+	return result, err
+}
+
+// runWithCredential is runWithClient with the credential at credentialPath, or with none if that is empty.
+func runWithCredential(cmd *cobra.Command, credentialPath string, run func(context.Context, *client.Client) error) error {
 	timeout, err := getRetryTimeout(cmd)
 	if err != nil {
 		return err
@@ -38,8 +55,8 @@ func runWithClient(cmd *cobra.Command, role pki.Role, run func(context.Context, 
 		return err
 	}
 	options := client.Options{Connections: client.Pooled, Observer: observeAttempt}
-	if role != noRole {
-		credential, err := loadCredential(cmd, role)
+	if credentialPath != "" {
+		credential, err := loadCredentialFile(cmd, credentialPath)
 		if err != nil {
 			return err
 		}
@@ -52,7 +69,7 @@ func runWithClient(cmd *cobra.Command, role pki.Role, run func(context.Context, 
 	defer exchange.Close()
 	err = run(ctx, exchange)
 	// Only the servers' clocks decide, so the local one just explains a failure.
-	if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable && role != noRole && time.Now().After(options.Credential.Leaf.NotAfter) {
+	if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable && credentialPath != "" && time.Now().After(options.Credential.Leaf.NotAfter) {
 		return fmt.Errorf("%w\nThe credential expired at %s. The operator can renew it", err, formatTime(options.Credential.Leaf.NotAfter.UnixMilli()))
 	}
 	return explainUnavailability(err)
@@ -73,4 +90,25 @@ func explainUnavailability(err error) error {
 		}
 	}
 	return fmt.Errorf("%w\nThe cluster is not running. 'fedfence up' starts a local one", err)
+}
+
+// fetchLedgerTime returns the time against which the ledger compares expiries and start times. The local clock may be wrong.
+func fetchLedgerTime(ctx context.Context, exchange *client.Client) (time.Time, error) {
+	info, err := exchange.GetClusterInfo(ctx)
+	return time.UnixMilli(info.GetTimeMs()).UTC(), err
+}
+
+// parseLedgerTime returns the value of a flag of the form that parseTime accepts. A duration starts at ledger time.
+func parseLedgerTime(cmd *cobra.Command, flagName string) (time.Time, error) {
+	if parsed, isAbsolute := parseAbsoluteTime(getFlag(cmd, flagName)); isAbsolute {
+		return parsed, nil
+	}
+	if _, err := parseTime(flagName, getFlag(cmd, flagName), time.Time{}); err != nil {
+		return time.Time{}, err
+	}
+	now, err := fetchWithClient(cmd, noRole, fetchLedgerTime)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("--%s is a duration from ledger time: %w", flagName, err)
+	}
+	return parseTime(flagName, getFlag(cmd, flagName), now)
 }

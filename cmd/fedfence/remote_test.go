@@ -3,9 +3,11 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,10 +34,14 @@ func startRemoteCLI(t *testing.T, ledgerCount int) (*remoteCLI, *cluster.Cluster
 func (c *remoteCLI) getPath(name string) string { return filepath.Join(c.fileDirectory, name) }
 
 func (c *remoteCLI) executeCommand(input string, arguments ...string) (stdout, stderr string, err error) {
+	return c.executeWithInput(strings.NewReader(input), arguments...)
+}
+
+func (c *remoteCLI) executeWithInput(input io.Reader, arguments ...string) (stdout, stderr string, err error) {
 	var output, errorOutput bytes.Buffer
 	root := newRootCommand()
 	root.SetArgs(append([]string{"--cluster", c.clusterDirectory, "--timeout=1m"}, arguments...))
-	root.SetIn(strings.NewReader(input))
+	root.SetIn(input)
 	root.SetOut(&output)
 	root.SetErr(&errorOutput)
 	err = root.ExecuteContext(c.t.Context())
@@ -60,14 +66,15 @@ func decodeRemoteJSON[Record any](c *remoteCLI, arguments ...string) (record Rec
 	c.t.Helper()
 	stdout := c.requireSuccess(append(arguments, "--json")...)
 	require.NoError(c.t, json.Unmarshal([]byte(stdout), &record))
-	requireDocumentedKeys(c.t, "cli.md", stdout)
+	requireDocumentedKeys(c.t, stdout, "cli.md")
 	return record
 }
 
-func requireDocumentedKeys(t *testing.T, pageName, stdout string) {
+func requireDocumentedKeys(t *testing.T, stdout string, pageNames ...string) {
 	t.Helper()
-	document, err := os.ReadFile("../../docs/" + pageName)
+	pages, err := parseValues(pageNames, func(name string) ([]byte, error) { return os.ReadFile("../../docs/" + name) })
 	require.NoError(t, err)
+	document := slices.Concat(pages...)
 	for _, match := range regexp.MustCompile(`(?m)^ *"(\w+)":`).FindAllStringSubmatch(stdout, -1) {
 		require.True(t, bytes.Contains(document, []byte("`"+match[1]+"`")), "key %s is undocumented", match[1])
 	}
@@ -80,6 +87,7 @@ terms:
   fields: [dose, response]
   compensation: 10
   currency: USD
+  privacy: none
   description: Your device fits a line to your doses and responses.
 schedule:
   round_duration: 1s

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,10 +16,11 @@ import (
 )
 
 type statementRecord struct {
-	FromMs   int64                 `json:"from_ms"`
-	ToMs     *int64                `json:"to_ms"`
-	Position uint64                `json:"position"`
-	Lines    []statementLineRecord `json:"lines"`
+	FromMs           int64                 `json:"from_ms"`
+	ToMs             *int64                `json:"to_ms"`
+	Position         uint64                `json:"position"`
+	CompleteBeforeMs int64                 `json:"complete_before_ms"`
+	Lines            []statementLineRecord `json:"lines"`
 	// Totals is in minor units, by currency.
 	Totals map[string]uint64 `json:"totals"`
 }
@@ -37,6 +37,7 @@ func newStatementCommand() *cobra.Command {
 		Short: "Print the compensation earned in a period, as CSV or JSON",
 		Long: `Print one line per mandate with the compensation that it earned, in minor units
 such as cents. A version counts in the period in which it was published.
+A period that extends beyond the export, or beyond ledger time, is an error.
 
 A study's statement has mandate indexes, but no patient IDs. The statement of a
 ledger export has both, is computed offline, and is printed only if the export verifies.`,
@@ -74,7 +75,7 @@ func newStatement(cmd *cobra.Command) (*audit.Statement, error) {
 	statement := audit.NewStatement(0, math.MaxInt64)
 	for name, boundMs := range map[string]*int64{"from": &statement.FromMs, "to": &statement.ToMs} {
 		if cmd.Flags().Changed(name) {
-			bound, err := parseTime(name, getFlag(cmd, name), time.Now())
+			bound, err := parseLedgerTime(cmd, name)
 			if err != nil {
 				return nil, err
 			}
@@ -87,8 +88,18 @@ func newStatement(cmd *cobra.Command) (*audit.Statement, error) {
 	return statement, nil
 }
 
+// markStatementEnd must precede the reads, which then show every version from before that time.
+func markStatementEnd(ctx context.Context, exchange *client.Client, statement *audit.Statement) error {
+	now, err := fetchLedgerTime(ctx, exchange)
+	statement.CompleteBeforeMs = now.UnixMilli()
+	return err
+}
+
 func addPatientContributions(cmd *cobra.Command, statement *audit.Statement, arguments []string) error {
 	return runWithSubject(cmd, arguments, func(ctx context.Context, subject auditSubject) error {
+		if err := markStatementEnd(ctx, subject.exchange, statement); err != nil {
+			return err
+		}
 		patientAudit, err := subject.getAudit(ctx)
 		if err != nil {
 			return err
@@ -102,6 +113,9 @@ func addPatientContributions(cmd *cobra.Command, statement *audit.Statement, arg
 
 func addStudyContributions(cmd *cobra.Command, statement *audit.Statement, nameOrID string) error {
 	return runWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) error {
+		if err := markStatementEnd(ctx, exchange, statement); err != nil {
+			return err
+		}
 		study, err := exchange.FindStudy(ctx, nameOrID)
 		if err != nil {
 			return err
@@ -146,11 +160,18 @@ func addExportContributions(cmd *cobra.Command, statement *audit.Statement, path
 }
 
 func printStatement(cmd *cobra.Command, statement *audit.Statement) error {
+	end := formatExactTime(statement.CompleteBeforeMs)
+	if !statement.IsComplete() {
+		return fmt.Errorf("the period is not covered: the source is complete only before %s, at position %d\nUse a later source, or end the period with --to %[1]s", end, statement.Position)
+	}
+	if statement.ToMs == math.MaxInt64 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The statement ends where its source does: at %s, position %d.\n", end, statement.Position)
+	}
 	lines := statement.ListLines()
 	if !isJSONRequested(cmd) {
 		return audit.WriteCSV(cmd.OutOrStdout(), lines)
 	}
-	record := statementRecord{FromMs: statement.FromMs, Position: statement.Position, Totals: make(map[string]uint64)}
+	record := statementRecord{FromMs: statement.FromMs, Position: statement.Position, CompleteBeforeMs: statement.CompleteBeforeMs, Totals: make(map[string]uint64)}
 	if statement.ToMs != math.MaxInt64 {
 		record.ToMs = &statement.ToMs
 	}

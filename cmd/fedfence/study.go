@@ -12,31 +12,15 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func newStudyCommand() *cobra.Command {
-	cmd := newGroupCommand("study", "Create, inspect and manage studies",
+	cmd := newGroupCommand("study", "Create, review, inspect and manage studies",
 		newStudyCreateCommand(), newStudyListCommand(), newStudyShowCommand(), newStudyAmendCommand(),
+		newStudyApproveCommand(), newStudyRejectCommand(), newStudySuspendCommand(), newStudyReinstateCommand(),
 		newStudyPauseCommand(), newStudyResumeCommand(), newStudyCloseCommand(), newStudyDashboardCommand())
 	addCredentialFlag(cmd, pki.RoleResearcher)
 	return addRemoteFlags(cmd)
-}
-
-type termsRecord struct {
-	Version uint32 `json:"version"`
-	protocol.Scope
-	Description userText `json:"description"`
-}
-
-func newTermsRecord(terms *fedfencev1.Terms) termsRecord {
-	return termsRecord{Version: terms.GetVersion(), Scope: consent.ConvertScopeFromProto(terms.GetScope()), Description: userText(terms.GetDescription())}
-}
-
-func (t termsRecord) printText(writer io.Writer) {
-	fmt.Fprintf(writer, "Terms version:\t%d\nPurpose:\t%s\nData fields:\t%s\nCompensation:\t%s per included update\nDescription:\n",
-		t.Version, userText(t.Purpose), formatFields(t.Scope), formatMoney(t.Compensation, t.Currency))
-	t.Description.printQuoted(writer)
 }
 
 type studyRecord struct {
@@ -59,6 +43,21 @@ type studyRecord struct {
 	HeadVersion     uint64         `json:"head_version"`
 	HeadModelHash   string         `json:"head_model_hash"`
 	LastRound       *roundRecord   `json:"last_round"`
+	ReviewState     string         `json:"review_state"`
+	// PendingTerms and LastReview are nil for a caller who is not one of the study's readers.
+	PendingTerms     *termsRecord  `json:"pending_terms"`
+	LastReview       *reviewRecord `json:"last_review"`
+	OwnerRevoked     bool          `json:"owner_revoked"`
+	OwnerExpiryMs    int64         `json:"owner_expiry_ms"`
+	BenchmarkCluster bool          `json:"benchmark_cluster"`
+
+	// isPublic tells whether Terms are in effect.
+	isPublic bool
+}
+
+type reviewRecord struct {
+	Decision string   `json:"decision"`
+	Comment  userText `json:"comment"`
 }
 
 type fedAdamRecord struct {
@@ -68,11 +67,24 @@ type fedAdamRecord struct {
 	Tau          float64 `json:"tau"`
 }
 
-func newStudyRecord(study *fedfencev1.Study) studyRecord {
+func formatReviewState(state fedfencev1.ReviewState) string {
+	if state == fedfencev1.ReviewState_REVIEW_STATE_UNSPECIFIED {
+		return "unreviewed"
+	}
+	return formatEnum(state, "REVIEW_STATE_")
+}
+
+func parseStudyRecord(study *fedfencev1.Study) (studyRecord, error) {
+	terms, err := parseStudyTermsRecord(study)
+	if err != nil {
+		return studyRecord{}, err
+	}
 	config := study.GetConfig()
 	record := studyRecord{
 		ID: study.GetId(), Name: userText(study.GetName()), Title: userText(study.GetTitle()), Owner: userText(study.GetOwner()),
-		State: formatEnum(study.GetState(), "STUDY_STATE_"), StartTimeMs: study.GetStartTimeMs(), Terms: newTermsRecord(study.GetTerms()),
+		State: formatEnum(study.GetState(), "STUDY_STATE_"), StartTimeMs: study.GetStartTimeMs(), Terms: terms,
+		ReviewState: formatReviewState(study.GetReviewState()), isPublic: consent.IsPublic(study),
+		OwnerRevoked: study.GetOwnerRevoked(), OwnerExpiryMs: study.GetOwnerExpiryMs(), BenchmarkCluster: study.GetBenchmarkCluster(),
 		RoundDurationMs: config.GetDurationMs(), VersionLimit: config.GetVersionLimit(), CohortSize: config.GetCohortSize(),
 		MinContributors: config.GetMinContributorCount(), ClipNorm: config.GetClipNorm(), MaxWeight: config.GetMaxWeight(),
 		ParameterCount: study.GetParameterCount(), HeadVersion: study.GetHeadVersion(), HeadModelHash: hex.EncodeToString(study.GetHeadModelHash()),
@@ -85,11 +97,57 @@ func newStudyRecord(study *fedfencev1.Study) studyRecord {
 	if study.GetLastRound() != nil {
 		record.LastRound = new(newRoundRecord(study.GetLastRound()))
 	}
-	return record
+	if review := study.GetLastReview(); review != nil {
+		record.LastReview = &reviewRecord{formatEnum(review.GetDecision(), "REVIEW_DECISION_"), userText(review.GetComment())}
+	}
+	if study.GetPendingTerms() != nil {
+		record.PendingTerms = new(termsRecord)
+		*record.PendingTerms, err = parseTermsRecord(study.GetPendingTerms())
+	}
+	return record, err
 }
 
-func (s studyRecord) printText(writer io.Writer) {
-	fmt.Fprintf(writer, "Study:\t%s (ID %d)\nTitle:\t%s\nOwner:\t%s\nState:\t%s\n", s.Name, s.ID, s.Title, s.Owner, s.State)
+// printStudy prints the record of study as JSON, or with printText.
+func printStudy(cmd *cobra.Command, study *fedfencev1.Study, printText func(io.Writer, studyRecord)) error {
+	record, err := parseStudyRecord(study)
+	if err != nil {
+		return err
+	}
+	return printResult(cmd, record, func(writer io.Writer) { printText(writer, record) })
+}
+
+func (s studyRecord) printText(writer io.Writer, language string) {
+	s.printSettings(writer)
+	if s.isPublic {
+		s.Terms.printText(writer, language)
+	}
+	s.printPendingTerms(writer)
+	printBenchmarkNotice(writer, s.BenchmarkCluster)
+}
+
+func (s studyRecord) printPendingTerms(writer io.Writer) {
+	if s.PendingTerms == nil {
+		return
+	}
+	fmt.Fprintln(writer, "\nTerms that await review:")
+	s.PendingTerms.printAllLanguages(writer)
+	if s.isPublic {
+		fmt.Fprintf(writer, "\nChanges from version %d:\n", s.Terms.Version)
+		printChanges(writer, listChanges(s.Terms, *s.PendingTerms))
+	}
+}
+
+func (s studyRecord) printSettings(writer io.Writer) {
+	fmt.Fprintf(writer, "Study:\t%s (ID %d)\nOwner:\t%s", s.Name, s.ID, s.Owner)
+	if s.OwnerRevoked {
+		fmt.Fprint(writer, " (no round opens, because the credential is revoked)")
+	} else if s.OwnerExpiryMs > 0 {
+		fmt.Fprintf(writer, " (no round opens after the credential expires, at %s)", formatTime(s.OwnerExpiryMs))
+	}
+	fmt.Fprintf(writer, "\nState:\t%s, %s\n", s.State, s.ReviewState)
+	if review := s.LastReview; review != nil {
+		fmt.Fprintf(writer, "Last review:\t%s %s\n", review.Decision, review.Comment)
+	}
 	if s.StartTimeMs > 0 {
 		fmt.Fprintf(writer, "Start time:\t%s\n", formatTime(s.StartTimeMs))
 	}
@@ -106,7 +164,6 @@ func (s studyRecord) printText(writer io.Writer) {
 	if round := s.LastRound; round != nil {
 		fmt.Fprintf(writer, "Last round:\t%d, %s, deadline %s\n", round.Number, round.formatState(), formatTime(round.CloseTimeMs))
 	}
-	s.Terms.printText(writer)
 }
 
 type roundRecord struct {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -10,97 +11,129 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/studyfile"
 )
 
 type amendmentRecord struct {
-	StudyID        uint32      `json:"study_id"`
-	Terms          termsRecord `json:"terms"`
-	CoveringCount  uint32      `json:"covering_count"`
-	UncoveredCount uint32      `json:"uncovered_count"`
-	Applied        bool        `json:"applied"`
+	StudyID                 uint32         `json:"study_id"`
+	Terms                   termsRecord    `json:"terms"`
+	Changes                 []changeRecord `json:"changes"`
+	CoveringCount           uint32         `json:"covering_count"`
+	UncoveredCount          uint32         `json:"uncovered_count"`
+	EditorialUncoveredCount uint32         `json:"editorial_uncovered_count"`
+	Submitted               bool           `json:"submitted"`
+	// Applied is set once the terms are approved.
+	Applied bool `json:"applied"`
 }
 
 func newStudyAmendCommand() *cobra.Command {
-	var dryRun bool
+	var isDryRun, isEditorial bool
 	cmd := &cobra.Command{
 		Use:   "amend STUDY.yaml",
-		Short: "Replace a study's terms",
-		Long: `Replace the terms of the study that STUDY.yaml names with the file's terms.
-The command first shows how many mandates would stop covering the study. Those
-patients contribute again only after a new grant. An open round keeps its terms.`,
+		Short: "Submit new terms for a study",
+		Long: `Submit the terms, title and min_contributors in STUDY.yaml for review. Any other
+change in the file is an error. The command first shows each change, and how many
+mandates would stop covering the study. Those patients contribute again only after
+a new grant. An open round keeps its terms.`,
 		Args: requireArguments(1, 1),
-		RunE: func(cmd *cobra.Command, arguments []string) error { return amendStudy(cmd, arguments[0], dryRun) },
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return amendStudy(cmd, arguments[0], isDryRun, isEditorial)
+		},
 	}
-	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show the effect and change nothing")
+	cmd.Flags().BoolVar(&isDryRun, "dry-run", false, "show the effect and change nothing")
+	addEditorialFlag(cmd, &isEditorial)
 	addYesFlag(cmd)
 	return cmd
 }
 
-func amendStudy(cmd *cobra.Command, path string, dryRun bool) error {
-	definition, err := studyfile.LoadRequest(path)
+func amendStudy(cmd *cobra.Command, path string, isDryRun, isEditorial bool) error {
+	if isEditorial && findLocalReviewer(cmd) == "" {
+		return errors.New("--editorial needs the reviewer's credential in the cluster directory: omit it, and ask the reviewer for 'fedfence study approve --editorial'")
+	}
+	file, err := studyfile.LoadFile(path)
 	if err != nil {
 		return err
 	}
-	var request *fedfencev1.AmendTermsRequest
-	var record amendmentRecord
-	if err := runWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) error {
-		study, err := exchange.FindStudy(ctx, definition.GetName())
-		if err != nil {
-			return err
-		}
-		if request, err = buildAmendment(study, definition); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		record, err = sendAmendment(ctx, exchange, request)
-		return err
-	}); err != nil {
+	request := &fedfencev1.AmendTermsRequest{DryRun: true}
+	record, err := fetchWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) (amendmentRecord, error) {
+		return previewAmendment(ctx, exchange, file, request)
+	})
+	if err != nil {
 		return err
 	}
-	if dryRun {
+	if isDryRun {
 		return printResult(cmd, record, record.printText)
 	}
 	printPreview(cmd, record.printText)
 	if err := confirmAction(cmd, "Amend the terms?"); err != nil {
 		return err
 	}
-	// The terms version in the request makes it fail if someone else amended the study meanwhile.
+	// The terms version in the request makes it fail if other terms were approved meanwhile.
 	request.DryRun = false
-	return runWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) error {
-		record, err := sendAmendment(ctx, exchange, request)
-		if err != nil {
-			return err
-		}
-		return printResult(cmd, record, func(writer io.Writer) {
+	study, err := fetchWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) (*fedfencev1.Study, error) {
+		return record.sendRequest(ctx, exchange, request)
+	})
+	if err == nil {
+		study, err = approveLocally(cmd, study, request.GetTerms(), isEditorial)
+	}
+	if err != nil {
+		return err
+	}
+	record.Submitted, record.Applied = true, study.GetTerms().GetVersion() == record.Terms.Version
+	return printResult(cmd, record, func(writer io.Writer) {
+		if record.Applied {
 			fmt.Fprintf(writer, "Terms version %d applies from the next round.\n", record.Terms.Version)
-		})
+		} else {
+			fmt.Fprintf(writer, "Terms version %d awaits review.\n", record.Terms.Version)
+		}
 	})
 }
 
-// buildAmendment returns the dry run of the change from study to definition.
-func buildAmendment(study *fedfencev1.Study, definition *fedfencev1.CreateStudyRequest) (*fedfencev1.AmendTermsRequest, error) {
-	if study.GetTitle() != definition.GetTitle() || !proto.Equal(study.GetConfig(), definition.GetConfig()) {
-		return nil, fmt.Errorf("only terms can be amended, but title, schedule, cohort_size, min_contributors, clip_norm, max_weight or the server optimizer differs from 'fedfence study show %s'", study.GetName())
+// previewAmendment completes request, which is a dry run, from file and sends it.
+func previewAmendment(ctx context.Context, exchange *client.Client, file *studyfile.File, request *fedfencev1.AmendTermsRequest) (record amendmentRecord, err error) {
+	study, err := exchange.FindStudy(ctx, file.GetStudyName())
+	if err != nil {
+		return record, err
 	}
-	terms := proto.CloneOf(definition.GetTerms())
-	terms.Version = study.GetTerms().GetVersion()
-	if proto.Equal(terms, study.GetTerms()) {
-		return nil, fmt.Errorf("terms equal the study's current terms, version %d", terms.GetVersion())
+	initial, err := exchange.GetModel(ctx, study.GetId(), 0)
+	if err != nil {
+		return record, err
 	}
-	terms.Version++
-	return &fedfencev1.AmendTermsRequest{StudyId: study.GetId(), Terms: terms, DryRun: true}, nil
+	if request.Terms, err = file.BuildAmendment(study, initial.GetModel()); err != nil {
+		return record, err
+	}
+	if !proto.Equal(request.Terms.GetPrivacy(), study.GetTerms().GetPrivacy()) {
+		if err := checkUtility(ctx, exchange, request.Terms, study.GetConfig(), initial.GetModel()); err != nil {
+			return record, err
+		}
+	}
+	current, currentErr := parseStudyTermsRecord(study)
+	next, nextErr := parseTermsRecord(request.Terms)
+	if err := errors.Join(currentErr, nextErr); err != nil {
+		return record, err
+	}
+	request.StudyId, record = study.GetId(), amendmentRecord{StudyID: study.GetId(), Terms: next, Changes: listChanges(current, next)}
+	if len(record.Changes) == 0 && consent.IsPublic(study) {
+		return record, fmt.Errorf("the file's terms equal the study's current terms, version %d", current.Version)
+	}
+	_, err = record.sendRequest(ctx, exchange, request)
+	return record, err
 }
 
-func sendAmendment(ctx context.Context, exchange *client.Client, request *fedfencev1.AmendTermsRequest) (amendmentRecord, error) {
+// sendRequest takes the counts of mandates from the response.
+func (a *amendmentRecord) sendRequest(ctx context.Context, exchange *client.Client, request *fedfencev1.AmendTermsRequest) (*fedfencev1.Study, error) {
 	response, err := exchange.AmendTerms(ctx, request)
-	return amendmentRecord{
-		StudyID: request.GetStudyId(), Terms: newTermsRecord(request.GetTerms()), Applied: !request.GetDryRun(),
-		CoveringCount: response.GetCoveringCount(), UncoveredCount: response.GetUncoveredCount(),
-	}, err
+	a.CoveringCount, a.UncoveredCount, a.EditorialUncoveredCount = response.GetCoveringCount(), response.GetUncoveredCount(), response.GetEditorialUncoveredCount()
+	return response.GetStudy(), err
 }
 
-func (a amendmentRecord) printText(writer io.Writer) {
-	a.Terms.printText(writer)
+func (a *amendmentRecord) printText(writer io.Writer) {
+	fmt.Fprintf(writer, "Changes in terms version %d:\n", a.Terms.Version)
+	printChanges(writer, a.Changes)
 	fmt.Fprintf(writer, "\nMandates that would stop covering the study: %d of %d.\n", a.UncoveredCount, a.CoveringCount)
+	if a.EditorialUncoveredCount != a.UncoveredCount {
+		fmt.Fprintf(writer, "If the reviewer marks the changes of text as editorial: %d.\n", a.EditorialUncoveredCount)
+	}
 }

@@ -4,31 +4,48 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
 
 func newStudyListCommand() *cobra.Command {
-	return &cobra.Command{
+	var isPendingOnly bool
+	cmd := &cobra.Command{
 		Use:   "list",
-		Short: "List all studies",
+		Short: "List the studies",
+		Long:  "List the studies that patients see. With --credential, also list those of the holder that await approval.",
 		Args:  requireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return runWithClient(cmd, noRole, func(ctx context.Context, exchange *client.Client) error {
+			role := noRole
+			if isPendingOnly || cmd.Flags().Changed(credentialFlag) {
+				role = pki.RoleReviewer
+			}
+			return runWithClient(cmd, role, func(ctx context.Context, exchange *client.Client) error {
 				studies, err := exchange.ListStudies(ctx)
 				if err != nil {
 					return err
 				}
-				records := convertValues(studies, newStudyRecord)
+				studies = slices.DeleteFunc(studies, func(study *fedfencev1.Study) bool { return isPendingOnly && study.GetPendingTerms() == nil })
+				records, err := parseValues(studies, parseStudyRecord)
+				if err != nil {
+					return err
+				}
 				return printResult(cmd, records, func(writer io.Writer) {
-					fmt.Fprintln(writer, "ID\tNAME\tSTATE\tVERSION\tOWNER\tTITLE")
+					fmt.Fprintln(writer, "ID\tNAME\tSTATE\tREVIEW\tEPSILON\tVERSION\tOWNER\tTITLE")
 					for _, study := range records {
-						fmt.Fprintf(writer, "%d\t%s\t%s\t%d\t%s\t%s\n", study.ID, study.Name, study.State, study.HeadVersion, study.Owner, study.Title)
+						fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%s\t%d\t%s\t%s\n",
+							study.ID, study.Name, study.State, study.ReviewState, study.Terms.Privacy.formatBudget(), study.HeadVersion, study.Owner, study.Title)
 					}
+					printBenchmarkNotice(writer, len(records) > 0 && records[0].BenchmarkCluster)
 				})
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&isPendingOnly, "pending", false, "list only studies with terms that await review (reviewer)")
+	return cmd
 }

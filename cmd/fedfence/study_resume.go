@@ -1,8 +1,6 @@
 package main
 
 import (
-	"time"
-
 	"github.com/spf13/cobra"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -17,7 +15,7 @@ func newStudyResumeCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			var startTimeMs int64
 			if startTime != "" {
-				parsed, err := parseTime("at", startTime, time.Now())
+				parsed, err := parseLedgerTime(cmd, "at")
 				if err != nil {
 					return err
 				}

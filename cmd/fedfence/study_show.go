@@ -22,11 +22,11 @@ func newStudyShowCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "show STUDY",
 		Short: "Show a study's terms and progress",
-		Long:  "Show a study's terms and progress. STUDY is a name or an ID.",
+		Long:  "Show a study's terms and progress. STUDY is a name or an ID.\nWith --credential, its readers also see pending terms and the last review.",
 		Args:  requireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			role := noRole
-			if roundCount > 0 {
+			if roundCount > 0 || cmd.Flags().Changed(credentialFlag) {
 				role = pki.RoleResearcher
 			}
 			return runWithClient(cmd, role, func(ctx context.Context, exchange *client.Client) error {
@@ -34,28 +34,33 @@ func newStudyShowCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return printResult(cmd, record, record.printText)
+				return printResult(cmd, record, func(writer io.Writer) { record.printText(writer, getLanguage(cmd)) })
 			})
 		},
 	}
-	cmd.Flags().Uint64Var(&roundCount, "rounds", 0, "also list the last `N` rounds (needs the owner's, an auditor's or an operator's credential)")
+	cmd.Flags().Uint64Var(&roundCount, "rounds", 0, "also list the last `N` rounds (needs the owner's, a reviewer's, an auditor's or an operator's credential)")
+	addLanguageFlag(cmd)
 	return cmd
 }
 
 func getStudyHistory(ctx context.Context, exchange *client.Client, nameOrID string, roundCount uint64) (studyHistoryRecord, error) {
 	study, err := exchange.FindStudy(ctx, nameOrID)
+	if err != nil {
+		return studyHistoryRecord{}, err
+	}
+	record, err := parseStudyRecord(study)
 	if err != nil || roundCount == 0 {
-		return studyHistoryRecord{studyRecord: newStudyRecord(study)}, err
+		return studyHistoryRecord{studyRecord: record}, err
 	}
 	lastNumber := study.GetLastRound().GetNumber()
 	rounds, err := exchange.ListRounds(ctx, study.GetId(), lastNumber-min(roundCount, lastNumber)+1)
 	// A round may have opened between the two reads.
 	rounds = rounds[:min(uint64(len(rounds)), roundCount)]
-	return studyHistoryRecord{studyRecord: newStudyRecord(study), Rounds: convertValues(rounds, newRoundRecord)}, err
+	return studyHistoryRecord{studyRecord: record, Rounds: convertValues(rounds, newRoundRecord)}, err
 }
 
-func (s studyHistoryRecord) printText(writer io.Writer) {
-	s.studyRecord.printText(writer)
+func (s studyHistoryRecord) printText(writer io.Writer, language string) {
+	s.studyRecord.printText(writer, language)
 	if s.Rounds == nil {
 		return
 	}

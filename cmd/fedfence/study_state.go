@@ -9,6 +9,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
 
@@ -21,10 +22,11 @@ func setStudyState(cmd *cobra.Command, nameOrID string, state fedfencev1.StudySt
 		if study, err = exchange.SetStudyState(ctx, study.GetId(), state, startTimeMs); err != nil {
 			return err
 		}
-		record := newStudyRecord(study)
-		return printResult(cmd, record, func(writer io.Writer) {
+		return printStudy(cmd, study, func(writer io.Writer, record studyRecord) {
 			fmt.Fprintf(writer, "Study %s is %s.\n", record.Name, record.State)
-			if startTimeMs > 0 {
+			if err := consent.CheckOpensRounds(study, 0); err != nil && state == fedfencev1.StudyState_STUDY_STATE_ACTIVE {
+				fmt.Fprintf(writer, "No round opens: %v.\n", err)
+			} else if startTimeMs > 0 {
 				fmt.Fprintf(writer, "No round opens before %s.\n", formatTime(startTimeMs))
 			}
 		})

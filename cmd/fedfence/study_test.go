@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func TestStudyAndModelCommands(t *testing.T) {
@@ -23,9 +25,9 @@ func TestStudyAndModelCommands(t *testing.T) {
 	cli.requireSuccess("patient", "enroll", cli.getPath("patient.json"))
 	cli.requireSuccess("patient", "grant", cli.getPath("patient.json"), "dose-response", "--yes")
 	cli.requireFailure("equal the study's current terms", "study", "amend", cli.writeStudy())
-	cli.requireFailure("only terms can be amended", "study", "amend", cli.writeStudy("cohort_size: 10", "cohort_size: 11"))
+	cli.requireFailure("dose-response': cohort_size", "study", "amend", cli.writeStudy("cohort_size: 10", "cohort_size: 11"))
 	raised := decodeRemoteJSON[amendmentRecord](cli, "study", "amend", cli.writeStudy("compensation: 10", "compensation: 11"), "--dry-run")
-	require.Equal(t, amendmentRecord{StudyID: 1, Terms: raised.Terms, CoveringCount: 1}, raised)
+	require.Equal(t, amendmentRecord{StudyID: 1, Terms: raised.Terms, Changes: []changeRecord{{"compensation", "0.10 USD", "0.11 USD", protocol.DifferenceNarrowing}}, CoveringCount: 1}, raised)
 	widened := cli.writeStudy("[dose, response]", "[dose, response, weight]")
 	for _, step := range []struct {
 		answer          string

@@ -64,12 +64,25 @@ func escapeText(text, allowed string) string {
 
 func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }
 
-// parseTime accepts a date, an RFC 3339 time, or a duration from now such as 90d or 12h.
-func parseTime(flagName, value string, now time.Time) (time.Time, error) {
+// formatExactTime keeps the milliseconds.
+func formatExactTime(timeMs int64) string {
+	return time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano)
+}
+
+// parseAbsoluteTime accepts a date or an RFC 3339 time.
+func parseAbsoluteTime(value string) (time.Time, bool) {
 	for _, layout := range []string{time.DateOnly, time.RFC3339} {
 		if parsed, err := time.Parse(layout, value); err == nil {
-			return parsed, nil
+			return parsed, true
 		}
+	}
+	return time.Time{}, false
+}
+
+// parseTime accepts an absolute time, or a duration from now such as 90d or 12h.
+func parseTime(flagName, value string, now time.Time) (time.Time, error) {
+	if parsed, isAbsolute := parseAbsoluteTime(value); isAbsolute {
+		return parsed, nil
 	}
 	if digits, hasUnit := strings.CutSuffix(value, "d"); hasUnit {
 		if dayCount, err := strconv.ParseUint(digits, 10, 16); err == nil {
@@ -101,7 +114,9 @@ func formatEnum(value fmt.Stringer, prefix string) string {
 	return strings.ToLower(strings.TrimPrefix(value.String(), prefix))
 }
 
-func formatFields(scope protocol.Scope) userText { return userText(strings.Join(scope.Fields, ", ")) }
+func joinValues[Text ~string](values []Text) userText {
+	return userText(strings.Join(convertValues(values, func(value Text) string { return string(value) }), ", "))
+}
 
 // convertValues never returns nil, so that an empty list is [] in JSON.
 func convertValues[From, To any](values []From, convert func(From) To) []To {
@@ -110,6 +125,15 @@ func convertValues[From, To any](values []From, convert func(From) To) []To {
 		converted[i] = convert(value)
 	}
 	return converted
+}
+
+// parseValues is convertValues for a conversion that can fail.
+func parseValues[From, To any](values []From, parse func(From) (To, error)) (parsed []To, err error) {
+	parsed = make([]To, len(values))
+	for i := 0; i < len(values) && err == nil; i++ {
+		parsed[i], err = parse(values[i])
+	}
+	return parsed, err
 }
 
 // printSection prints a titled table with tab-separated columns.

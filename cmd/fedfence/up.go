@@ -13,6 +13,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
 	"github.com/vuong-health-commons/fedfence/internal/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/provision"
 )
 
 func newUpCommand() *cobra.Command {
@@ -35,6 +36,9 @@ patient portal. Ctrl-C stops the nodes and keeps their data.`,
 func runUp(cmd *cobra.Command, options cluster.Options, startTimeout time.Duration) error {
 	options.Directory = getClusterDirectory(cmd)
 	if err := checkNodeCounts(cmd, options); err != nil {
+		return err
+	}
+	if err := provision.IssueMissingRoles(options.Directory); err != nil {
 		return err
 	}
 	logArguments := []string{"--log-level", getFlag(cmd, "log-level"), "--log-format", getFlag(cmd, "log-format")}

@@ -1,13 +1,14 @@
 package main
 
 import (
+	"context"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,41 +20,45 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // decodeAuditingJSON runs a command without --timeout, which offline commands
-// lack, and checks that docs/auditing.md names every key of the output.
+// lack, and checks that the manual names every key of the output.
 func decodeAuditingJSON[Record any](c *remoteCLI, arguments ...string) (record Record) {
 	c.t.Helper()
 	stdout, err := executeRootCommand(c.t, append(arguments, "--cluster", c.clusterDirectory, "--json")...)
 	require.NoError(c.t, err)
 	require.NoError(c.t, json.Unmarshal([]byte(stdout), &record))
-	requireDocumentedKeys(c.t, "auditing.md", strings.ReplaceAll(stdout, `"USD":`, ""))
+	requireDocumentedKeys(c.t, strings.ReplaceAll(stdout, `"USD":`, ""), "auditing.md", "cli.md")
 	return record
 }
 
-// contributeUntil uploads an update of each identity to every round, until each has minCount contributions.
+// contributeUntil trains study 1 on the device of each identity, until each has minCount contributions.
 func contributeUntil(cli *remoteCLI, started *cluster.Cluster, minCount int, paths ...string) {
 	exchange := clustertest.NewClient(cli.t, started.Description, client.Options{})
-	for deadline := time.Now().Add(2 * time.Minute); len(paths) > 0; time.Sleep(50 * time.Millisecond) {
-		require.True(cli.t, time.Now().Before(deadline), "no version includes %v", paths)
-		paths = slices.DeleteFunc(paths, func(path string) bool {
-			patientAudit := decodeRemoteJSON[auditRecord](cli, "patient", "audit", path)
-			if len(patientAudit.Contributions) >= minCount {
-				return true
-			}
-			loaded, err := identity.Load(path)
-			require.NoError(cli.t, err)
-			device := exchange.NewDevice(loaded.DeviceKey)
-			// After a refusal, the next iteration tries again.
-			if selection, err := device.CheckIn(cli.t.Context(), 1, patientAudit.Mandates[0].MandateIndex, client.MaxAttempts(1)); err == nil {
-				upload := selection.NewUpload(1, []byte{1, 0, 1, 0})
-				require.NoError(cli.t, device.SignUpload(upload))
-				_ = selection.Upload(cli.t.Context(), upload, client.MaxAttempts(1))
-			}
-			return false
-		})
+	var participants sync.WaitGroup
+	defer participants.Wait()
+	ctx, cancel := context.WithTimeout(cli.t.Context(), 2*time.Minute)
+	defer cancel()
+	for _, path := range paths {
+		loaded, err := identity.Load(path)
+		require.NoError(cli.t, err)
+		patient, err := loaded.NewPatient(exchange)
+		require.NoError(cli.t, err)
+		participant := client.Participant[int]{
+			Patient: patient, Device: exchange.NewDevice(loaded.DeviceKey), Study: 1, ReadField: func(string) (int, error) { return 0, nil },
+			Trainer: client.TrainerFunc[int](func(context.Context, *client.TrainingTask[int]) (client.Update, error) {
+				return client.Update{Delta: []float32{0.1, 0.1}, Weight: 1}, nil
+			}),
+		}
+		participants.Go(func() { cli.t.Log(participant.Run(ctx)) })
+	}
+	for _, path := range paths {
+		for len(decodeRemoteJSON[auditRecord](cli, "patient", "audit", path).Contributions) < minCount {
+			require.NoError(cli.t, timeutil.Sleep(ctx, 50*time.Millisecond), "too few versions include %s", path)
+		}
 	}
 }
 
@@ -135,6 +140,14 @@ func TestAuditingCommands(t *testing.T) {
 	require.Equal(t, earned, byStudy.Totals["USD"])
 	require.Empty(t, byStudy.Lines[0].PatientID)
 	require.Empty(t, decodeAuditingJSON[statementRecord](cli, "statement", "--study=1", "--to=2001-01-01").Lines)
+
+	for _, source := range [][]string{{"--export", exportPath}, {"--study=1"}, {leaving}} {
+		for _, bound := range []string{"--to=2999-02-01", "--from=2999-01-01"} {
+			cli.requireFailure("is complete only before", append([]string{"statement", bound}, source...)...)
+		}
+	}
+	completeBeforeMs := decodeAuditingJSON[statementRecord](cli, "statement", "--export", exportPath).CompleteBeforeMs
+	require.Equal(t, byStudy.Totals, decodeAuditingJSON[statementRecord](cli, "statement", "--export", exportPath, "--to", formatExactTime(completeBeforeMs)).Totals)
 
 	// The rest needs no server, and no file of the cluster but its description.
 	require.NoError(t, started.StopNodes())

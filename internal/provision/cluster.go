@@ -126,7 +126,7 @@ func writeCredentials(directory string, clusterID protocol.ClusterID) (issuer, e
 	}
 	signer := issuer{authority, directory}
 	for _, role := range pki.ClientRoles {
-		if _, err := signer.writeCredential(GetCredentialPath(directory, role), pki.Identity{Role: role, Name: string(role)}, pki.GetDefaultExpiry()); err != nil {
+		if err := signer.writeDefaultCredential(role); err != nil {
 			return issuer{}, err
 		}
 	}

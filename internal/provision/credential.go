@@ -145,3 +145,27 @@ func ListCertificates(directory string) ([]Certificate, error) {
 	})
 	return certificates, nil
 }
+
+// IssueMissingRoles writes the default credential of each client role that a cluster directory has never issued,
+// because an earlier release created it. It does nothing in a directory without a certificate authority.
+func IssueMissingRoles(directory string) error {
+	signer, _, err := loadIssuer(directory)
+	var certificates []Certificate
+	if err == nil {
+		certificates, err = ListCertificates(directory)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, role := range pki.ClientRoles {
+		if err == nil && !slices.ContainsFunc(certificates, func(certificate Certificate) bool { return certificate.Role == role }) {
+			err = signer.writeDefaultCredential(role)
+		}
+	}
+	return err
+}
+
+func (i issuer) writeDefaultCredential(role pki.Role) error {
+	_, err := i.writeCredential(GetCredentialPath(i.directory, role), pki.Identity{Role: role, Name: string(role)}, pki.GetDefaultExpiry())
+	return err
+}

@@ -94,6 +94,41 @@ func TestRevokedCredentialIsRefusedOnOpenConnectionsAndAfterARestart(t *testing.
 	require.ElementsMatch(t, []string{"revoked", "valid"}, states)
 }
 
+func TestRevocationByNameReachesCredentialsThatTheDirectoryLacks(t *testing.T) {
+	t.Parallel()
+	e := startExchange(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	e.createStudy(e.newClient(e.issueCredential(pki.RoleResearcher, "vu-lan")), "study")
+	// The other copy of the directory has no operator's credential, so the ledger does not hear of what it issues.
+	otherCopy := t.TempDir()
+	for _, getPath := range []func(string) string{provision.GetClusterPath, provision.GetAuthorityPath} {
+		require.NoError(t, os.Link(getPath(e.Directory), getPath(otherCopy)))
+	}
+	issueElsewhere := func(name string) string {
+		path := filepath.Join(t.TempDir(), "credential.pem")
+		_, stderr, err := runCommand(t, otherCopy, "credential", "issue", "researcher", name, "--output", path)
+		require.NoError(t, err)
+		require.Contains(t, stderr, "fedfence credential register")
+		return path
+	}
+	listVersions := func(path string) error {
+		_, err := e.newClient(path).ListVersions(e.ctx, studyID, 0)
+		return err
+	}
+	newer, unlisted := issueElsewhere("vu-lan"), issueElsewhere("tran")
+	require.NoError(t, listVersions(newer))
+	requireSuccess[any](t, e.Directory, "credential", "revoke", "researcher", "vu-lan", "--yes")
+	requireSuccess[any](t, e.Directory, "credential", "revoke", "researcher", "tran", "--yes", "--unlisted")
+	requireRevoked(t, listVersions(newer))
+	requireRevoked(t, listVersions(unlisted))
+	require.True(t, e.getStudy().GetOwnerRevoked())
+
+	replacement := issueElsewhere("vu-lan")
+	require.Equal(t, "valid", requireSuccess[[]credentialRecord](t, e.Directory, "credential", "register", replacement)[0].State)
+	require.NoError(t, listVersions(replacement))
+	requireRevoked(t, listVersions(newer))
+	require.False(t, e.getStudy().GetOwnerRevoked())
+}
+
 func TestCredentialCommandsRefuseMistakes(t *testing.T) {
 	e := startExchange(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	existing, missing := e.issueCredential(pki.RoleAuditor, "board"), filepath.Join(t.TempDir(), "new.pem")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"os/exec"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,7 +15,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -29,7 +29,13 @@ const (
 	studyID = 1
 )
 
-var scope = protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Compensation: 5, Currency: "USD"}
+// encodeTerms returns terms without noise, so that the checker can recompute each model.
+var encodeTerms = sync.OnceValues(func() (*fedfencev1.Terms, error) {
+	return client.EncodeTerms(1, &protocol.Terms{
+		Purpose: "research", Fields: []protocol.Field{{Name: "ecg", Columns: []string{"ecg"}}}, Compensation: 5, Currency: "USD",
+		MinContributorCount: 1, Texts: []protocol.Text{{Language: "en", Title: "Heart"}},
+	})
+})
 
 // exchange is a running cluster with a client for each role.
 type exchange struct {
@@ -64,10 +70,14 @@ func (e *exchange) newClient(credentialPath string) *client.Client {
 func (e *exchange) createStudy(owner *client.Client, name string) {
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{parameterCount}}}, make([]float32, parameterCount), map[string]string{"name": name})
 	require.NoError(e.t, err)
-	_, err = owner.CreateStudy(e.ctx, &fedfencev1.CreateStudyRequest{
-		Name: name, Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope)}, InitialModel: model,
+	terms, err := encodeTerms()
+	require.NoError(e.t, err)
+	study, err := owner.CreateStudy(e.ctx, &fedfencev1.CreateStudyRequest{
+		Name: name, Terms: terms, InitialModel: model,
 		Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10_000, MinContributorCount: 1, ClipNorm: 1},
 	})
+	require.NoError(e.t, err)
+	_, err = clustertest.NewRoleClient(e.t, e.Cluster, pki.RoleReviewer).ApproveStudy(e.ctx, study)
 	require.NoError(e.t, err)
 }
 

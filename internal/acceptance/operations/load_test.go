@@ -55,9 +55,11 @@ func (e *exchange) enrollPatients(count int) (patients []*patient) {
 }
 
 func (p *patient) signGrant() (*fedfencev1.SignedPayload, error) {
-	return p.SignGrant(client.GrantRequest{
-		Study: studyID, Scope: scope, ExpiryMs: time.Now().Add(time.Hour).UnixMilli(), DeviceKeys: []protocol.PublicKey{p.key.PublicKey()},
-	})
+	terms, err := encodeTerms()
+	if err != nil {
+		return nil, err
+	}
+	return p.SignGrant(client.NewGrantRequest(&fedfencev1.Study{Id: studyID, Terms: terms}, time.Now().Add(time.Hour).UnixMilli(), p.key.PublicKey()))
 }
 
 // changeConsent grants or revokes, and returns the write. It may run on any goroutine.
