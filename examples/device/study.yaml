@@ -7,6 +7,8 @@ terms:
   fields: [dose, response]
   compensation: 10
   currency: USD
+  # With one device, noise would be larger than the signal. Real studies omit this line, and are private.
+  privacy: none
   description: Your device fits a line to your doses and responses.
 
 schedule:

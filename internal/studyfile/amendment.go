@@ -17,7 +17,10 @@ import (
 // BuildAmendment returns the next version of the terms of study, whose version 0 is initialModel. It refuses
 // a file that differs from the study in anything but its terms. The file may omit the key model.
 func (f *File) BuildAmendment(study *fedfencev1.Study, initialModel []byte) (*fedfencev1.Terms, error) {
-	request, err := f.buildRequest(initialModel)
+	if err := f.checkPrivacyKind(study); err != nil {
+		return nil, fmt.Errorf("%s: %w", f.path, err)
+	}
+	request, err := f.buildRequest(initialModel, study.GetConfig().GetFedAdam())
 	if err == nil {
 		err = f.checkUnchangedKeys(request, study, initialModel)
 	}
@@ -26,6 +29,16 @@ func (f *File) BuildAmendment(study *fedfencev1.Study, initialModel []byte) (*fe
 	}
 	request.Terms.Version = study.GetTerms().GetVersion() + 1
 	return request.Terms, nil
+}
+
+func (f *File) checkPrivacyKind(study *fedfencev1.Study) error {
+	switch isPrivate := study.GetTerms().GetPrivacy() != nil; {
+	case isPrivate && f.definition.Terms.Privacy.isNone:
+		return errors.New("terms.privacy is none, but a private study stays private: create a new study")
+	case !isPrivate && !f.definition.Terms.Privacy.isNone:
+		return errors.New("the study's versions have no noise, so it cannot become private: write 'privacy: none' under terms, or create a new study")
+	}
+	return nil
 }
 
 func (f *File) checkUnchangedKeys(request *fedfencev1.CreateStudyRequest, study *fedfencev1.Study, initialModel []byte) error {
@@ -44,12 +57,6 @@ func (f *File) checkUnchangedKeys(request *fedfencev1.CreateStudyRequest, study 
 	}); len(changed) > 0 {
 		return fmt.Errorf("only terms, title and min_contributors can be amended, but these keys differ from 'fedfence study show %s': %s",
 			study.GetName(), strings.Join(changed, ", "))
-	}
-	switch isPrivate := study.GetTerms().GetPrivacy() != nil; {
-	case isPrivate && f.definition.Terms.Privacy.isNone:
-		return errors.New("terms.privacy is none, but a private study stays private: create a new study")
-	case !isPrivate && !f.definition.Terms.Privacy.isNone:
-		return errors.New("the study's versions have no noise, so it cannot become private: write 'privacy: none' under terms, or create a new study")
 	}
 	return nil
 }

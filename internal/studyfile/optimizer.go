@@ -18,9 +18,12 @@ type optimizer struct {
 	} `yaml:"fedadam"`
 }
 
-// buildFedAdam returns nil for FedAvg.
-func (o optimizer) buildFedAdam() (*fedfencev1.FedAdam, error) {
+// buildFedAdam returns nil for FedAvg. defaults, unless nil, make FedAdam the default and supply its hyperparameters.
+func (o optimizer) buildFedAdam(defaults *fedfencev1.FedAdam) (*fedfencev1.FedAdam, error) {
 	adam, err := tensor.ParseServerOptimizer(o.Name)
+	if defaults != nil && (o.Name == "" || adam != nil) {
+		adam = defaults
+	}
 	if err != nil || o.FedAdam == nil {
 		return adam, err
 	}

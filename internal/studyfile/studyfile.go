@@ -3,6 +3,7 @@ package studyfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -43,7 +44,7 @@ type definition struct {
 	} `yaml:"schedule"`
 	CohortSize          wholeNumber `yaml:"cohort_size"`
 	MinContributorCount wholeNumber `yaml:"min_contributors"`
-	ClipNorm            float64     `yaml:"clip_norm"`
+	ClipNorm            *float64    `yaml:"clip_norm"`
 	MaxWeight           wholeNumber `yaml:"max_weight"`
 	Optimizer           optimizer   `yaml:",inline"`
 	Model               struct {
@@ -79,7 +80,7 @@ func (f *File) GetStudyName() string { return f.definition.Name }
 
 // BuildCreateRequest returns the request that creates the study, with all defaults filled in.
 func (f *File) BuildCreateRequest() (*fedfencev1.CreateStudyRequest, error) {
-	request, err := f.buildRequest(nil)
+	request, err := f.buildRequest(nil, nil)
 	if weight := request.GetConfig().GetMaxWeight(); weight > 1 && request.GetTerms().GetPrivacy() != nil {
 		err = fmt.Errorf("max_weight is %d, but every update of a private study has weight 1: remove the key, or write 'privacy: none' under terms", weight)
 	}
@@ -156,7 +157,7 @@ func (d *definition) validateParameters() error {
 	if err := checkRequiredKeys(map[string]bool{
 		"name": d.Name == "", "title": strings.TrimSpace(d.Title) == "", "terms.purpose": d.Terms.Purpose == "",
 		"terms.currency": d.Terms.Currency == "", "terms.description": strings.TrimSpace(d.Terms.Text.Description) == "",
-		"schedule.round_duration": d.Schedule.RoundDuration == 0, "cohort_size": d.CohortSize == 0, "clip_norm": d.ClipNorm == 0,
+		"schedule.round_duration": d.Schedule.RoundDuration == 0, "cohort_size": d.CohortSize == 0,
 	}); err != nil {
 		return err
 	}
@@ -164,22 +165,22 @@ func (d *definition) validateParameters() error {
 	case d.MinContributorCount == 0 || d.MinContributorCount > d.CohortSize:
 		return fmt.Errorf("min_contributors is %d (the default is %d), expected 1 to cohort_size, which is %d",
 			d.MinContributorCount, protocol.DefaultMinContributorCount, d.CohortSize)
-	case !(d.ClipNorm > 0) || math.IsInf(d.ClipNorm, 0):
-		return fmt.Errorf("clip_norm is %v, expected a positive finite number", d.ClipNorm)
+	case !(d.getClipNorm() > 0) || math.IsInf(d.getClipNorm(), 0):
+		return fmt.Errorf("clip_norm is %v, expected a positive finite number", d.getClipNorm())
 	case d.MaxWeight == 0 || d.MaxWeight > math.MaxUint16:
 		return fmt.Errorf("max_weight is %d, expected 1 to %d", d.MaxWeight, math.MaxUint16)
 	}
 	return nil
 }
 
-// buildRequest uses defaultModel, unless that is nil, if the file lacks the key model.
-func (f *File) buildRequest(defaultModel []byte) (*fedfencev1.CreateStudyRequest, error) {
+func (d *definition) getClipNorm() float64 {
+	return *cmp.Or(d.ClipNorm, new(float64(train.PrivateClipNorm)))
+}
+
+// buildRequest takes the initial model and the optimizer of an amended study as defaults. Both are nil for a new study.
+func (f *File) buildRequest(studyModel []byte, studyAdam *fedfencev1.FedAdam) (*fedfencev1.CreateStudyRequest, error) {
 	d := &f.definition
-	fedAdam, err := d.Optimizer.buildFedAdam()
-	if err != nil {
-		return nil, err
-	}
-	model, err := d.buildModel(filepath.Dir(f.path), defaultModel)
+	model, err := d.buildModel(filepath.Dir(f.path), studyModel)
 	if err != nil {
 		return nil, fmt.Errorf("model: %w", err)
 	}
@@ -191,12 +192,22 @@ func (f *File) buildRequest(defaultModel []byte) (*fedfencev1.CreateStudyRequest
 	if err != nil {
 		return nil, fmt.Errorf("terms: %w", err)
 	}
+	var privateAdam *fedfencev1.FedAdam
+	if charge := terms.GetPrivacy().GetCharge(); charge > 0 && spec != nil {
+		privateAdam = cmp.Or(proto.CloneOf(studyAdam), spec.NewPrivateFedAdam(d.getClipNorm(), charge, uint32(d.CohortSize)))
+	} else if d.ClipNorm == nil {
+		return nil, errors.New("clip_norm is missing: only a private study of a built-in model has a default")
+	}
+	fedAdam, err := d.Optimizer.buildFedAdam(privateAdam)
+	if err != nil {
+		return nil, err
+	}
 	return &fedfencev1.CreateStudyRequest{
 		Name: d.Name, Paused: d.Paused != nil && *d.Paused, InitialModel: model, Terms: terms,
 		Config: &fedfencev1.RoundConfig{
 			DurationMs: uint32(time.Duration(d.Schedule.RoundDuration).Milliseconds()), VersionLimit: uint64(d.Schedule.VersionLimit),
 			CohortSize: uint32(d.CohortSize), MinContributorCount: uint32(d.MinContributorCount),
-			ClipNorm: d.ClipNorm, MaxWeight: uint32(d.MaxWeight), FedAdam: fedAdam,
+			ClipNorm: d.getClipNorm(), MaxWeight: uint32(d.MaxWeight), FedAdam: fedAdam,
 		},
 	}, nil
 }
@@ -206,7 +217,11 @@ func (d *definition) buildModel(directory string, defaultModel []byte) ([]byte, 
 	case path == "" && !isBuiltIn:
 		return defaultModel, checkRequiredKeys(map[string]bool{"file or architecture": defaultModel == nil})
 	case path == "":
-		model, _, err := d.Model.BuildInitialModel(directory)
+		builtIn := d.Model.Definition
+		if !d.Terms.Privacy.isNone {
+			builtIn = builtIn.AddPrivateDefaults(d.getClipNorm())
+		}
+		model, _, err := builtIn.BuildInitialModel(directory)
 		return model, err
 	case isBuiltIn:
 		return nil, errors.New("file excludes the keys of a built-in architecture")

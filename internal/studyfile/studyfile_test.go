@@ -118,6 +118,7 @@ func TestLoadNamesTheDefect(t *testing.T) {
 		{"1_000", "-5", `line 12: value is "-5"`},
 		{"1_000", "5", "min_contributors is 20"},
 		{"1m30s", "90", `line 11: value is "90", expected a duration`},
+		{"clip_norm: 0.5\n", "", "clip_norm is missing"},
 		{"0.5", ".nan", "clip_norm is NaN"},
 		{"0.5", "large", "line 13: expected a number"},
 		{"0.5", "0.5\nmax_weight: 70000", "max_weight is 70000"},

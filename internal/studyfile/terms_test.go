@@ -8,11 +8,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/studyfile"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/internal/train"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -60,6 +62,22 @@ func TestPrivacyIsTheDefaultUnlessNoneIsWrittenOut(t *testing.T) {
 	require.InDelta(t, 1.5, privacy.ComputeEpsilon(custom.Budget), 1e-5)
 }
 
+func TestPrivateBuiltInModelGetsSettingsThatSuitNoise(t *testing.T) {
+	loadConfig := func(clipNormLine string) *fedfencev1.RoundConfig {
+		path, _ := writeStudy(t, strings.NewReplacer("file: initial.safetensors", tableModel, "clip_norm: 0.5", clipNormLine).Replace(validDefinition))
+		request, err := loadRequest(path)
+		require.NoError(t, err)
+		return request.GetConfig()
+	}
+	defaults := loadConfig("")
+	require.EqualValues(t, train.PrivateClipNorm, defaults.GetClipNorm())
+	require.NotNil(t, defaults.GetFedAdam())
+	require.NotEqual(t, tensor.NewFedAdam().GetTau(), defaults.GetFedAdam().GetTau())
+	defaults.FedAdam.LearningRate = 0.5
+	require.True(t, proto.Equal(defaults, loadConfig("fedadam: {learning_rate: 0.5}")))
+	require.Nil(t, loadConfig("server_optimizer: fedavg").GetFedAdam())
+}
+
 func TestTranslationsAreInTheTerms(t *testing.T) {
 	require.Equal(t, []protocol.Text{
 		{Language: "en", Title: "Sleep stages", Description: "Trains on your nights.", PurposeLabel: "Sleep research", FieldLabels: map[string]string{"pulse": "Pulse"}},
@@ -72,6 +90,7 @@ func TestAmendmentAppliesOrRefusesEveryChange(t *testing.T) {
 	for _, test := range []struct{ definition, original, replacement, expectedKey, expectedError string }{
 		{validDefinition, "Sleep stages", "Sleep", "texts.und.title", ""},
 		{validDefinition, "clip_norm", "min_contributors: 30\nclip_norm", "min_contributor_count", ""},
+		{builtIn, "schedule:", "  privacy: {max_contributions: 70}\nschedule:", "privacy.charge", ""},
 		{builtIn, "010", "11", "compensation", ""},
 		{builtIn, "model:\n  " + tableModel, "min_contributors: 30", "min_contributor_count", ""},
 		{builtIn, `"pulse_*"`, "pulse_min", "", "model cannot be amended, but its columns"},
