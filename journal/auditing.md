@@ -47,3 +47,20 @@ pages subtract newer contributions, so the merged audit is one state.
 
 With 100,000 grants of one patient, a page took 37 ms, and a revocation's receipt 1.2 s, because it reads every window.
 A receipt will time out at some hundreds of thousands. The revocation itself is not affected.
+
+## Terms and budgets in the replay
+
+The ledger derives a scope, a budget and a consent position from each terms document, and lists retired mandates in its records. The verifier could have read those fields,
+but would then accept a ledger that derived them wrongly. It parses the document that patients sign, and keeps its own sum of charges on each patient's first mandate in a study.
+
+## A statement beyond its source
+
+A statement for January, from an export of the 8th, had a header, lines and exit status 0. A warning would be lost in a script that pays from the CSV, so it is an error.
+An export proves completeness only up to its last record's time. A signed time in the checkpoint would also cover an idle ledger, but would change a format that stored receipts and
+other verifiers use. The error names the exact `--to` that works instead, and periods still add up.
+
+## FHIR
+
+The first mapping was `OPTIN` with one permit, whose purposes included `HRESCH`. Repeated values in a provision are alternatives, so that permitted all health research by the
+study's owner, and the study was only in an extension that a consumer may ignore. The permit now has one purpose, a code for the study, and a modifier extension.
+R4's prose reserves `provision.type` for nested rules, and no invariant enforces that. The root has `deny` anyway, beside `OPTOUT`: a consumer that ignores either still denies. No FHIR server was tried.

@@ -52,3 +52,22 @@ One run on 12 cores of a machine with a load average near 90. The ledger had 300
 | `restore` to three replicas, with 132 MB of memory | 7.1 s |
 
 Each model costs two fsyncs in the backup, and more in the restore. A history of millions of models was not measured.
+
+## A surviving replica
+
+With two of three disks lost, a restore dropped the revocations and earnings since the last backup, although the third disk held them.
+
+| Option | Verdict |
+| --- | --- |
+| Force the survivor to lead alone | It may lack acknowledged revocations, and would keep the cluster ID. That has all six problems above. |
+| Restore straight from the survivor's state | A second path into a new cluster, without the replay that checks every record. |
+| **Append the survivor's records to the backup** | Chosen. `restore` is unchanged, and several survivors can be added in turn. |
+
+How much of the log to take was decided by a test, which kills both running replicas after a revocation is acknowledged. With the entries through the
+stored commit index, the backup ended at position 15, and the revocation was at 16: a commit index is stored only with a later write.
+So the whole log is applied. The cost is that an entry that was never committed can take effect. It still passes the state machine's checks against the survivor's log.
+
+Opening a data directory rewrites it, and can set damaged files aside. The command therefore opens a copy.
+
+Spent privacy budget derives from manifests, so a restore keeps what the backup holds. Versions after the backup are lost from the ledger, but a researcher may
+have read them. Only the device's own count covers those.

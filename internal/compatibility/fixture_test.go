@@ -7,14 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/cluster"
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
-	"github.com/vuong-health-commons/fedfence/internal/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/compatibility/releasetest"
 )
 
 // fixture is an extracted archive, in whose directory this build's commands run.
@@ -27,15 +25,7 @@ type fixture struct {
 
 func extractFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, directory: t.TempDir(), clusterDirectory: "cluster"}
-	archive, err := os.Open("testdata/116244a.tar.gz")
-	require.NoError(t, err)
-	defer archive.Close()
-	command := exec.Command("tar", "-xzf", "-", "-C", f.directory)
-	command.Stdin = archive
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return f
+	return &fixture{t: t, directory: releasetest.ExtractArchive(t, "testdata/116244a.tar.gz"), clusterDirectory: "cluster"}
 }
 
 func (f *fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
@@ -68,34 +58,6 @@ func (f *fixture) runCommand(arguments ...string) (object map[string]any) {
 	require.NoError(f.t, err, "%v: %s", arguments, &stderr)
 	require.NoError(f.t, json.Unmarshal(output, &object))
 	return object
-}
-
-func findFreeAddresses(t *testing.T, count int) (addresses []string) {
-	var ports freeport.Pool
-	defer ports.ReleaseAddresses()
-	for range count {
-		address, err := ports.ReserveAddress()
-		require.NoError(t, err)
-		addresses = append(addresses, address)
-	}
-	return addresses
-}
-
-// startStoredCluster moves the stored nodes to free ports. The Raft membership keeps the stored addresses, so nodes get routes.
-func (f *fixture) startStoredCluster() {
-	const firstStoredPort, storedPortCount = 17400, 5
-	executable := clustertest.BuildBinary(f.t)
-	var replacements, routeArguments []string
-	for index, address := range findFreeAddresses(f.t, storedPortCount) {
-		stored := fmt.Sprintf("127.0.0.1:%d", firstStoredPort+index)
-		replacements, routeArguments = append(replacements, stored, address), append(routeArguments, "--route", stored+"="+address)
-	}
-	for _, path := range append(f.listPaths("cluster/nodes/*/*.json"), f.getPath("cluster/cluster.json")) {
-		require.NoError(f.t, os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(string(f.readFile(path)))), 0o600))
-	}
-	clustertest.StartCluster(f.t, cluster.Options{
-		Executable: executable, Directory: f.getPath("cluster"), LedgerArguments: routeArguments, AggregatorArguments: routeArguments,
-	})
 }
 
 // requireRecordedOutputs repeats the expectedCount commands whose output the release recorded in the files that

@@ -1,8 +1,10 @@
 package compatibility
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
+	"os"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/compatibility/releasetest"
 )
 
 // The contents of the archive.
@@ -40,7 +43,7 @@ func (f *fixture) verifyExport(path string) {
 
 func TestReleasedNodeDirectoriesServeAndTrain(t *testing.T) {
 	f := extractFixture(t)
-	f.startStoredCluster()
+	releasetest.StartStoredCluster(t, f.getPath(f.clusterDirectory))
 	require.Empty(t, f.listPaths("cluster/nodes/*/data/quarantine"))
 	f.requireRecordedOutputs("online/model-*", modelCount)
 	f.requireRecordedOutputs("online/study-*", 2)
@@ -53,6 +56,7 @@ func TestReleasedNodeDirectoriesServeAndTrain(t *testing.T) {
 	require.Len(t, f.runCommand("patient", "revoke", "pending.json", fedAdamStudy)["ended"], 1)
 	f.trainNextVersion()
 	require.EqualValues(t, 6, f.runCommand("patient", "grant", "rotated.json", fedAdamStudy, "--yes")["mandate_index"])
+	f.amendStoredStudy()
 
 	f.runCommand("ledger", "export", "-o", "later.export")
 	f.verifyExport("later.export")
@@ -86,6 +90,21 @@ func (f *fixture) trainNextVersion() {
 	}
 }
 
+// amendStoredStudy follows the upgrade steps: it issues a reviewer's credential, and adds one line to the stored study file.
+func (f *fixture) amendStoredStudy() {
+	f.runCommand("credential", "issue", "reviewer", "board", "--output", "cluster/credentials/reviewer.pem")
+	path := f.getPath(fedAdamStudy + ".yaml")
+	for _, step := range []struct{ original, replacement, expectedCoverage string }{
+		{"terms:\n", "terms:\n  privacy: none\n", "covering"},
+		{"and sleep.", "and sleep, for insurers.", "signature_required"},
+	} {
+		require.NoError(f.t, os.WriteFile(path, bytes.Replace(f.readFile(path), []byte(step.original), []byte(step.replacement), 1), 0o600))
+		require.Equal(f.t, true, f.runCommand("study", "amend", path, "--yes")["applied"])
+		expected := []any{map[string]any{"terms_hash": "", "coverage": step.expectedCoverage}}
+		requireSameValues(f.t, expected, f.runCommand("patient", "audit", "p256.json")["mandates"], "mandates")
+	}
+}
+
 // readMoments decodes the FedAdam state, which is the last tensor of a model file.
 func (f *fixture) readMoments(name string) (first, second []float64) {
 	file := f.readFile(f.getPath(name))
@@ -99,7 +118,7 @@ func (f *fixture) readMoments(name string) (first, second []float64) {
 func TestReleasedBackupRestores(t *testing.T) {
 	f := extractFixture(t)
 	f.clusterDirectory = "restored"
-	executable, addresses := clustertest.BuildBinary(t), findFreeAddresses(t, 3)
+	executable, addresses := clustertest.BuildBinary(t), releasetest.FindFreeAddresses(t, 3)
 	f.runCommand("restore", "backup", "--ledger-address", addresses[0], "--aggregator-address", addresses[1]+","+addresses[2])
 	clustertest.StartCluster(t, cluster.Options{Executable: executable, Directory: f.getPath(f.clusterDirectory)})
 

@@ -158,3 +158,18 @@ func TestRefusedAddNodeChangesNothing(t *testing.T) {
 	require.NoError(t, os.Rename(GetAuthorityPath(createCluster(t)), GetAuthorityPath(directory)))
 	requireRefusal(aggregator, "is not the certificate authority of cluster")
 }
+
+func TestMissingRoleIsIssuedOnlyIfItNeverWas(t *testing.T) {
+	require.NoError(t, IssueMissingRoles(filepath.Join(t.TempDir(), "absent")))
+	directory := createCluster(t)
+	path := GetCredentialPath(directory, pki.RoleReviewer)
+	moved, _, err := pki.LoadCredential(path)
+	require.NoError(t, errors.Join(err, os.Remove(path), IssueMissingRoles(directory)))
+	require.NoFileExists(t, path)
+
+	certificatePath := filepath.Join(getCertificateDirectory(directory), Certificate{Certificate: moved.Leaf}.FormatSerialNumber()+".pem")
+	require.NoError(t, errors.Join(os.Remove(certificatePath), IssueMissingRoles(directory)))
+	_, holder, err := pki.LoadCredential(path)
+	require.NoError(t, err)
+	require.Equal(t, "reviewer/reviewer", holder.String())
+}

@@ -1,0 +1,16 @@
+# The command line's timeout
+
+## Problem
+
+`--timeout` was a deadline of 10 s on a command's calls. On a link with a round trip of 3 s, the first call alone needs 9 s: TCP, TLS and the request.
+A 24 KB model at 64 kbit/s failed under any timeout below its 3 s of transfer, although bytes arrived all the time.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A longer deadline | A 64 MiB model needs 2.3 hours at 64 kbit/s. Nobody waits that long to learn that the cluster is down. |
+| Restart the timer at each byte | A replica without a majority answers every attempt, so the command would never end. |
+| **End at a failed attempt, once none has succeeded for the timeout** | Chosen. The client library already fails an attempt that stalls, so the command needs no second measure of progress. |
+
+Only the chosen option was built. Its cost is that a command can outlast `--timeout` by one attempt's timeout.
