@@ -43,7 +43,7 @@ func (f *fixture) verifyExport(path string) {
 
 func TestReleasedNodeDirectoriesServeAndTrain(t *testing.T) {
 	f := extractFixture(t)
-	releasetest.StartStoredCluster(t, f.getPath(f.clusterDirectory))
+	releasetest.StartStoredCluster(t, f.directory)
 	require.Empty(t, f.listPaths("cluster/nodes/*/data/quarantine"))
 	f.requireRecordedOutputs("online/model-*", modelCount)
 	f.requireRecordedOutputs("online/study-*", 2)

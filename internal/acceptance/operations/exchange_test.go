@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"os/exec"
-	"sync"
 	"testing"
 	"time"
 
@@ -29,13 +28,10 @@ const (
 	studyID = 1
 )
 
-// encodeTerms returns terms without noise, so that the checker can recompute each model.
-var encodeTerms = sync.OnceValues(func() (*fedfencev1.Terms, error) {
-	return client.EncodeTerms(1, &protocol.Terms{
-		Purpose: "research", Fields: []protocol.Field{{Name: "ecg", Columns: []string{"ecg"}}}, Compensation: 5, Currency: "USD",
-		MinContributorCount: 1, Texts: []protocol.Text{{Language: "en", Title: "Heart"}},
-	})
-})
+// newTerms returns terms without noise, so that the checker can recompute each model.
+func newTerms(t *testing.T) *fedfencev1.Terms {
+	return clustertest.NewTerms(t, protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Compensation: 5, Currency: "USD"}, 1)
+}
 
 // exchange is a running cluster with a client for each role.
 type exchange struct {
@@ -70,15 +66,9 @@ func (e *exchange) newClient(credentialPath string) *client.Client {
 func (e *exchange) createStudy(owner *client.Client, name string) {
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{parameterCount}}}, make([]float32, parameterCount), map[string]string{"name": name})
 	require.NoError(e.t, err)
-	terms, err := encodeTerms()
-	require.NoError(e.t, err)
-	study, err := owner.CreateStudy(e.ctx, &fedfencev1.CreateStudyRequest{
-		Name: name, Terms: terms, InitialModel: model,
-		Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10_000, MinContributorCount: 1, ClipNorm: 1},
+	clustertest.CreateApprovedStudy(e.t, e.Cluster, owner, &fedfencev1.CreateStudyRequest{
+		Name: name, Terms: newTerms(e.t), InitialModel: model, Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10_000, ClipNorm: 1},
 	})
-	require.NoError(e.t, err)
-	_, err = clustertest.NewRoleClient(e.t, e.Cluster, pki.RoleReviewer).ApproveStudy(e.ctx, study)
-	require.NoError(e.t, err)
 }
 
 func (e *exchange) getStudy() *fedfencev1.Study {

@@ -25,8 +25,9 @@ const (
 
 type patient struct {
 	*client.Patient
-	id  protocol.PatientID
-	key *protocol.PrivateKey
+	id    protocol.PatientID
+	key   *protocol.PrivateKey
+	terms *fedfencev1.Terms
 }
 
 // eventLog holds what clients sent and received, for the checker.
@@ -45,7 +46,7 @@ func (e *exchange) enrollPatients(count int) (patients []*patient) {
 	for range count {
 		key, err := protocol.GenerateKey(protocol.Ed25519)
 		require.NoError(e.t, err)
-		p := &patient{id: protocol.NewID(), key: key}
+		p := &patient{id: protocol.NewID(), key: key, terms: newTerms(e.t)}
 		p.Patient = e.public.NewPatient(p.id, key)
 		_, err = e.registrar.EnrollPatient(e.ctx, p.id, key.PublicKey())
 		require.NoError(e.t, err)
@@ -55,11 +56,7 @@ func (e *exchange) enrollPatients(count int) (patients []*patient) {
 }
 
 func (p *patient) signGrant() (*fedfencev1.SignedPayload, error) {
-	terms, err := encodeTerms()
-	if err != nil {
-		return nil, err
-	}
-	return p.SignGrant(client.NewGrantRequest(&fedfencev1.Study{Id: studyID, Terms: terms}, time.Now().Add(time.Hour).UnixMilli(), p.key.PublicKey()))
+	return p.SignGrant(client.NewGrantRequest(&fedfencev1.Study{Id: studyID, Terms: p.terms}, time.Now().Add(time.Hour).UnixMilli(), p.key.PublicKey()))
 }
 
 // changeConsent grants or revokes, and returns the write. It may run on any goroutine.
