@@ -93,6 +93,7 @@ func (f *fixture) trainNextVersion() {
 // amendStoredStudy follows the upgrade steps: it issues a reviewer's credential, and adds one line to the stored study file.
 func (f *fixture) amendStoredStudy() {
 	f.runCommand("credential", "issue", "reviewer", "board", "--output", "cluster/credentials/reviewer.pem")
+	f.runCommand("study", "pause", fedAdamStudy)
 	path := f.getPath(fedAdamStudy + ".yaml")
 	for _, step := range []struct{ original, replacement, expectedCoverage string }{
 		{"terms:\n", "terms:\n  privacy: none\n", "covering"},

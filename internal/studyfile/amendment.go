@@ -45,7 +45,10 @@ func (f *File) checkUnchangedKeys(request *fedfencev1.CreateStudyRequest, study 
 	if err := compareModels(request, initialModel); err != nil {
 		return fmt.Errorf("model cannot be amended, but %w: create a new study, or omit the key model to keep the study's", err)
 	}
-	actual, expected, isPaused := request.GetConfig(), study.GetConfig(), f.definition.Paused
+	if isPaused := f.definition.Paused; isPaused != nil && *isPaused != (study.GetState() == fedfencev1.StudyState_STUDY_STATE_PAUSED) {
+		return fmt.Errorf("paused is %t, which is not the study's state: remove the key, or run 'fedfence study pause' or 'resume'", *isPaused)
+	}
+	actual, expected := request.GetConfig(), study.GetConfig()
 	if changed := selectKeys(map[string]bool{
 		"schedule.round_duration": actual.GetDurationMs() != expected.GetDurationMs(),
 		"schedule.version_limit":  actual.GetVersionLimit() != expected.GetVersionLimit(),
@@ -53,7 +56,6 @@ func (f *File) checkUnchangedKeys(request *fedfencev1.CreateStudyRequest, study 
 		"clip_norm":               actual.GetClipNorm() != expected.GetClipNorm(),
 		"max_weight":              actual.GetMaxWeight() != expected.GetMaxWeight(),
 		"server_optimizer":        !proto.Equal(actual.GetFedAdam(), expected.GetFedAdam()),
-		"paused":                  isPaused != nil && *isPaused != (study.GetState() == fedfencev1.StudyState_STUDY_STATE_PAUSED),
 	}); len(changed) > 0 {
 		return fmt.Errorf("only terms, title and min_contributors can be amended, but these keys differ from 'fedfence study show %s': %s",
 			study.GetName(), strings.Join(changed, ", "))

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -42,7 +41,7 @@ func (e *exchange) newTLSConfig() *tls.Config {
 
 func requireRevoked(t *testing.T, err error) {
 	t.Helper()
-	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), err)
+	require.True(t, client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED), err)
 	require.ErrorContains(t, err, "is revoked")
 }
 
