@@ -2,11 +2,8 @@ package protocol
 
 import (
 	"crypto/rand"
-	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
-	"github.com/vuong-health-commons/fedfence/internal/ed25519x8"
 )
 
 // SignedMessage is one input of VerifyBatch.
@@ -21,24 +18,10 @@ type SignedMessage struct {
 const minBatchSize = 3
 
 // GetFullBatchSize returns the size at which a larger batch stops lowering the cost per signature.
-func GetFullBatchSize() int {
-	if ed25519x8.IsSupported() {
-		return ed25519x8.LaneCount
-	}
-	return 64
-}
+func GetFullBatchSize() int { return 64 }
 
-// VerifyBatch returns, for each message, the result of PublicKey.Verify.
-// For Ed25519 it takes about half the time, or a fifth with AVX-512 IFMA.
+// VerifyBatch returns, for each message, the result of PublicKey.Verify. For Ed25519 it takes about half the time.
 func VerifyBatch(messages []SignedMessage) []bool {
-	if ed25519x8.IsSupported() {
-		return verifyBatchWith(verifyInLanes, messages)
-	}
-	return verifyBatchWith(verifyCombined, messages)
-}
-
-// verifyBatchWith gives verify the indexes of the well-formed Ed25519 messages, to set valid for them.
-func verifyBatchWith(verify func(messages []SignedMessage, indexes []int, valid []bool), messages []SignedMessage) []bool {
 	valid, indexes := make([]bool, len(messages)), make([]int, 0, len(messages))
 	for i, m := range messages {
 		if m.Key.Algorithm() == Ed25519 && len(m.Signature) == SignatureSize {
@@ -47,27 +30,11 @@ func verifyBatchWith(verify func(messages []SignedMessage, indexes []int, valid 
 			valid[i] = m.verifyAlone()
 		}
 	}
-	verify(messages, indexes, valid)
+	verifyCombined(messages, indexes, valid)
 	return valid
 }
 
 func (m SignedMessage) verifyAlone() bool { return m.Key.Verify(m.Message, m.Signature) }
-
-func verifyInLanes(messages []SignedMessage, indexes []int, valid []bool) {
-	for group := range slices.Chunk(indexes, ed25519x8.LaneCount) {
-		var inputs [ed25519x8.LaneCount]ed25519x8.Input
-		for lane, i := range group {
-			inputs[lane] = ed25519x8.Input{Key: [32]byte(messages[i].Key[1:]), Signature: [64]byte(messages[i].Signature), Message: messages[i].Message}
-		}
-		var accepted [ed25519x8.LaneCount]bool
-		if len(group) >= minBatchSize {
-			accepted = ed25519x8.VerifyBatch(inputs[:len(group)])
-		}
-		for lane, i := range group {
-			valid[i] = accepted[lane] || messages[i].verifyAlone()
-		}
-	}
-}
 
 // verifyCombined checks one random linear combination of the signatures' equations.
 func verifyCombined(messages []SignedMessage, indexes []int, valid []bool) {

@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var batchMethods = map[string]func([]SignedMessage, []int, []bool){"lanes": verifyInLanes, "combined": verifyCombined}
-
 func newSignedMessage(t testing.TB, algorithm Algorithm) SignedMessage {
 	key, err := GenerateKey(algorithm)
 	require.NoError(t, err)
@@ -18,13 +16,11 @@ func newSignedMessage(t testing.TB, algorithm Algorithm) SignedMessage {
 	return SignedMessage{Key: key.PublicKey(), Message: message, Signature: signature}
 }
 
-func TestBatchMethodsFindEachInvalidSignature(t *testing.T) {
+func TestBatchFindsEachInvalidSignature(t *testing.T) {
 	var messages []SignedMessage
 	expected := []bool{}
 	for i := range 30 {
-		for name, method := range batchMethods {
-			require.Equal(t, expected, verifyBatchWith(method, messages), "%s with %d messages", name, i)
-		}
+		require.Equal(t, expected, VerifyBatch(messages), "%d messages", i)
 		message := newSignedMessage(t, Ed25519)
 		switch i % 7 {
 		case 2:
@@ -38,19 +34,17 @@ func TestBatchMethodsFindEachInvalidSignature(t *testing.T) {
 	}
 }
 
-func BenchmarkBatchMethods(b *testing.B) {
+func BenchmarkVerifyBatch(b *testing.B) {
 	var messages []SignedMessage
 	for range 64 {
 		messages = append(messages, newSignedMessage(b, Ed25519))
 	}
 	for _, size := range []int{1, 2, 8, 64} {
-		for name, method := range batchMethods {
-			b.Run(fmt.Sprintf("%s/%d", name, size), func(b *testing.B) {
-				for b.Loop() {
-					verifyBatchWith(method, messages[:size])
-				}
-				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size)/1000, "µs/signature")
-			})
-		}
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			for b.Loop() {
+				VerifyBatch(messages[:size])
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size)/1000, "µs/signature")
+		})
 	}
 }

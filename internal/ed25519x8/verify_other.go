@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package ed25519x8
-
-const isSupported = false
-
-func verifyLanes([]Input, *[LaneCount]bool) {}
