@@ -34,12 +34,12 @@ func TestBatchFindsEachInvalidSignature(t *testing.T) {
 	}
 }
 
-func BenchmarkVerifyBatch(b *testing.B) {
+func BenchmarkBatchSizes(b *testing.B) {
 	var messages []SignedMessage
 	for range 64 {
 		messages = append(messages, newSignedMessage(b, Ed25519))
 	}
-	for _, size := range []int{1, 2, 8, 64} {
+	for _, size := range []int{1, 4, 8, 16, 64} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			for b.Loop() {
 				VerifyBatch(messages[:size])

@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/admission"
 	"github.com/vuong-health-commons/fedfence/internal/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/poller"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -27,6 +29,11 @@ const (
 	maxConnectionCount = 100_000
 	// idleTimeout is how long a connection waits for the upload that follows a check-in.
 	idleTimeout = 3 * time.Minute
+	// uploadBudgetDivisor gives uploads in transit an eighth of the memory budget.
+	uploadBudgetDivisor = 8
+	// ballastDivisor leaves a sixteenth, up to maxBallastBytes, for garbage.
+	ballastDivisor  = 16
+	maxBallastBytes = 128 << 20
 )
 
 // Config holds the parameters of ServeListener.
@@ -36,6 +43,9 @@ type Config struct {
 	TLS *tls.Config
 	// UploadBudgetBytes bounds the memory of the uploads that are being received.
 	UploadBudgetBytes int64
+	// BallastBytes are allocated and never touched, which delays each garbage collection by as many.
+	// A TLS handshake leaves much garbage, and a higher GOGC would have no bound.
+	BallastBytes int64
 	// StallTimeout replaces netconn.StallTimeout if it is not 0.
 	StallTimeout time.Duration
 	// AdjustsCoreCount, HasUrgentWork, ReportLoad and GetAcceptRate are those of poller.Config.
@@ -44,6 +54,16 @@ type Config struct {
 	ReportLoad       func(poller.Load)
 	GetAcceptRate    func() int
 	Metrics          prometheus.Registerer
+}
+
+// NewConfig returns the settings that aggregators and the benchmark's floor share. It lacks the Handler.
+func NewConfig(aggregator *node.Config, memoryBudgetBytes int64) Config {
+	config := Config{
+		TLS: aggregator.NewServerTLSConfig(), AdjustsCoreCount: true, Metrics: aggregator.Metrics,
+		UploadBudgetBytes: memoryBudgetBytes / uploadBudgetDivisor, BallastBytes: min(memoryBudgetBytes/ballastDivisor, maxBallastBytes),
+	}
+	config.TLS.ClientAuth = tls.NoClientCert
+	return config
 }
 
 type server struct {
@@ -67,6 +87,7 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 	if err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(make([]byte, config.BallastBytes))
 	fileCount := min(fileLimit, maxConnectionCount+reservedFileCount)
 	connectionLimit := max(fileCount-reservedFileCount, fileCount/2)
 	s := &server{

@@ -23,6 +23,7 @@ type Report struct {
 	IncludedUpdateFraction    float64 `json:"included_update_fraction"`
 	ServerCPUSeconds          float64 `json:"server_cpu_seconds"`
 	UpdatesPerServerCPUSecond float64 `json:"updates_per_server_cpu_second"`
+	ConnectionsPerUpdate      float64 `json:"connections_per_update"`
 	PeakServerRSSBytes        uint64  `json:"peak_server_rss_bytes"`
 	GeneratorLagP99Ms         float64 `json:"generator_lag_p99_ms"`
 	ExpectationsMet           bool    `json:"expectations_met"`
@@ -33,7 +34,11 @@ const eligibilityMargin = 100 * time.Millisecond
 // BuildReport computes the report of a floor run from its history.
 func BuildReport(run *config.Run, h *history.History) (*Report, error) {
 	r := &Report{Floor: true, ConnectionMode: h.ConnectionMode, Scale: h.Scale}
+	var connectionCount uint64
 	err := h.ScanEvents(history.RunSection, func(_ *history.Shard, event history.Event) {
+		if counts, ok := event.(*history.GeneratorCounts); ok {
+			connectionCount += counts.DeviceConnectionCount
+		}
 		if usage, ok := event.(*history.ServerUsage); ok {
 			r.ServerCPUSeconds += usage.CPUTime.Seconds()
 			r.PeakServerRSSBytes = max(r.PeakServerRSSBytes, usage.PeakRSSBytes)
@@ -48,6 +53,7 @@ func BuildReport(run *config.Run, h *history.History) (*Report, error) {
 	if r.ServerCPUSeconds > 0 {
 		r.UpdatesPerServerCPUSecond = float64(r.PublishedUpdateCount) / r.ServerCPUSeconds
 	}
+	r.ConnectionsPerUpdate = float64(connectionCount) / float64(max(1, r.PublishedUpdateCount))
 	r.ExpectationsMet = r.PublishedUpdateCount > 0 && r.IncludedUpdateFraction >= run.Workload.Expectations.MinIncludedUpdateFraction
 	return r, nil
 }

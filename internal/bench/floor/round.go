@@ -1,8 +1,8 @@
-// Package floor measures the cost of training without consent. Its server is
-// net/http with Go's default TLS settings, and does only what any federated
-// aggregator must: it serves the model, and hashes, batch-verifies and
-// accumulates updates. It has no ledger, tickets, retention or peers. Rounds
-// follow a fixed schedule, and the model never changes.
+// Package floor measures the cost of training without consent. Its server has the
+// aggregator's device port, with the same TLS and runtime settings, and does only what
+// any federated aggregator must: it serves the model, and hashes, batch-verifies and
+// accumulates updates. It has no ledger, tickets, appointments, retention or peers.
+// Rounds follow a fixed schedule, and the model never changes.
 package floor
 
 import (

@@ -1,4 +1,4 @@
-package aggregatornode
+package deviceapi
 
 import (
 	"sync"
@@ -15,11 +15,11 @@ func TestBatchVerifierAnswersEachCallerInFullAndPartialBatches(t *testing.T) {
 	require.NoError(t, err)
 	signature, err := key.Sign([]byte{0})
 	require.NoError(t, err)
-	var verifier batchVerifier
+	var verifier BatchVerifier
 	var callers sync.WaitGroup
 	for i := range 3*protocol.GetFullBatchSize() + 1 {
 		callers.Go(func() {
-			assert.Equal(t, i%3 == 0, verifier.verifyMessage(protocol.SignedMessage{Key: key.PublicKey(), Message: []byte{byte(i % 3)}, Signature: signature}))
+			assert.Equal(t, i%3 == 0, verifier.VerifySignature(protocol.SignedMessage{Key: key.PublicKey(), Message: []byte{byte(i % 3)}, Signature: signature}))
 		})
 	}
 	callers.Wait()
