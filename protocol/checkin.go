@@ -129,9 +129,11 @@ func (a *Assignment) AppendPrefixV2(out []byte) []byte {
 	return append(bigEndian.AppendUint32(out, uint32(len(a.Terms))), a.Terms...)
 }
 
-// AppendV2 is Append for version 2.
+// AppendV2 is Append for version 2. It hashes Model.
 func (t *Task) AppendV2(out []byte) []byte {
-	return t.Append(append(bigEndian.AppendUint64(append(out, t.TermsHash[:]...), t.Charge), t.MaxScaleExponent))
+	out = append(bigEndian.AppendUint64(append(out, t.TermsHash[:]...), t.Charge), t.MaxScaleExponent)
+	modelHash := sha256.Sum256(t.Model)
+	return t.Append(append(out, modelHash[:]...))
 }
 
 // Append appends the rest of the response body.
@@ -155,24 +157,28 @@ func ParseAssignment(body []byte) (*Assignment, error) { return parseAssignment(
 // ParseAssignmentV2 parses a response body of version 2. Model and Terms alias body.
 func ParseAssignmentV2(body []byte) (*Assignment, error) { return parseAssignment(body, true) }
 
-func (a *Assignment) readV2Fields(in *cryptobyte.String) bool {
+func (a *Assignment) readV2Fields(in *cryptobyte.String, modelHash *Hash) bool {
 	var termsSize uint32
 	return readAppointment(in, &a.Appointment) && in.ReadUint32(&termsSize) && in.ReadBytes(&a.Terms, int(termsSize)) &&
-		in.CopyBytes(a.TermsHash[:]) && in.ReadUint64(&a.Charge) && in.ReadUint8(&a.MaxScaleExponent)
+		in.CopyBytes(a.TermsHash[:]) && in.ReadUint64(&a.Charge) && in.ReadUint8(&a.MaxScaleExponent) && in.CopyBytes(modelHash[:])
 }
 
 func parseAssignment(body []byte, v2 bool) (*Assignment, error) {
 	a := new(Assignment)
 	in := cryptobyte.String(body)
 	var clipNormBits uint64
-	if !in.CopyBytes(a.Ticket[:]) || !in.CopyBytes(a.Token[:]) || !readInt64(&in, &a.TimeMs) || (v2 && !a.readV2Fields(&in)) ||
+	var modelHash Hash
+	if !in.CopyBytes(a.Ticket[:]) || !in.CopyBytes(a.Token[:]) || !readInt64(&in, &a.TimeMs) || (v2 && !a.readV2Fields(&in, &modelHash)) ||
 		!in.ReadUint64(&a.Round) || !readInt64(&in, &a.CloseTimeMs) || !in.ReadUint32(&a.TermsVersion) ||
 		!readScope(&in, &a.Scope) || !in.ReadUint64(&a.ParentVersion) || !in.CopyBytes(a.ParentModelHash[:]) ||
 		!in.ReadUint32(&a.ParameterCount) || !in.ReadUint64(&clipNormBits) || !in.ReadUint32(&a.MaxWeight) {
 		return nil, fmt.Errorf("assignment of %d bytes is truncated", len(body))
 	}
 	a.ClipNorm, a.Model = math.Float64frombits(clipNormBits), in
-	if !v2 && sha256.Sum256(a.Model) != a.ParentModelHash {
+	if !v2 {
+		modelHash = a.ParentModelHash
+	}
+	if sha256.Sum256(a.Model) != modelHash {
 		return nil, errors.New("model in the assignment does not match its hash")
 	}
 	return a, a.Scope.Validate()

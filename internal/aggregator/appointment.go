@@ -3,6 +3,7 @@ package aggregator
 import (
 	"crypto/hmac"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -22,9 +23,8 @@ type visit struct {
 // bookNext books the patient's next appointment.
 func (v *visit) bookNext(isSelected bool, timeMs int64) schedule.Booking {
 	request := schedule.Visit{Patient: v.patient.Index, IsSelected: isSelected, CoverageEndMs: v.patient.CoverageEndMs, Draw: v.draw}
-	// Only the ledger knows whose budget this contribution exhausts, but the counts need no more than how many.
-	if privacy := consent.GetPrivacy(v.study.GetTerms()); isSelected && v.draw.Server*float64(privacy.Budget) < float64(privacy.Charge) {
-		request.CoverageEndMs = timeMs
+	if privacy := consent.GetPrivacy(v.study.GetTerms()); privacy.IsPrivate() {
+		request.ContributionLimit = int(min(privacy.Budget/privacy.Charge, math.MaxInt32))
 	}
 	return v.schedule.BookNext(request, timeMs)
 }

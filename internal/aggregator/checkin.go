@@ -63,7 +63,7 @@ func (a *Aggregator) handleCheckIn(ctx context.Context, body []byte, parse check
 		return Selection{}, attachAppointment(refusal, &request, v.newUnbookedAppointment(timeMs))
 	}
 	v.patient, v.draw = patient, a.scheduleKey.ComputeDraw(device, v.Round)
-	verdict, booking := v.schedule.CheckAppointment(patient.Index, a.parseProof(v, request.AppointmentProof), timeMs)
+	verdict, booking := v.schedule.CheckAppointment(patient.Index, a.parseProof(v, request.AppointmentProof), v.draw, timeMs)
 	var task *encodedTask
 	if refusal == nil {
 		if task, refusal = a.admitDevice(ctx, r, &request, v, verdict, timeMs); refusal != nil && refusal.IsRetryable() {

@@ -13,8 +13,9 @@ const (
 	flagSelected Flags = 1 << iota
 	// flagAttended marks a check-in that kept its appointment in the round's first half.
 	flagAttended
-	// flagLate marks a check-in that missed its appointment.
-	flagLate
+	// flagLateInFirstHalf and flagLateInSecondHalf mark a check-in that missed its appointment.
+	flagLateInFirstHalf
+	flagLateInSecondHalf
 	// flagUnreliable marks a mandate whose coverage may end before Booking.TimeMs.
 	flagUnreliable
 )

@@ -19,7 +19,8 @@ type counts struct {
 	// bins divides booked[0] by time.
 	bins [binCount]int
 	// selected, attended and late count the check-ins of the latest round by their flags.
-	selected, attended, late int
+	selected, attended int
+	late               [2]int
 }
 
 // addEntry adds an entry with sign 1, and removes it with sign -1.
@@ -28,15 +29,11 @@ func (c *counts) addEntry(e entry, sign int) {
 		c.covered += sign
 	}
 	if e.Round == c.Round {
-		if e.Flags&flagSelected != 0 {
-			c.selected += sign
-		}
-		if e.Flags&flagAttended != 0 {
-			c.attended += sign
-		}
-		if e.Flags&flagLate != 0 {
-			c.late += sign
-		}
+		countFlag := func(flag Flags) int { return sign * int(min(e.Flags&flag, 1)) }
+		c.selected += countFlag(flagSelected)
+		c.attended += countFlag(flagAttended)
+		c.late[0] += countFlag(flagLateInFirstHalf)
+		c.late[1] += countFlag(flagLateInSecondHalf)
 	}
 	if e.TimeMs == 0 || !e.isCovered || e.expiresFirst || e.Flags&flagUnreliable != 0 {
 		return

@@ -5,12 +5,13 @@ import "math"
 const (
 	// overbookingFactor times the cohort size is the expected number of devices that keep their
 	// appointment. The excess covers chance, and revocations that begin after the last booking.
-	overbookingFactor = 1.25
+	// With the errors of the forecast, the factor stays within 1.25.
+	overbookingFactor = 1.22
 	// topUpFraction of the next round's appointments are filled with whoever checks in. The rest are
 	// left for devices that waited, so that an error in the forecast of their number delays none.
-	topUpFraction = 0.95
+	topUpFraction = 0.96
 	// shortRoundFactor times the cohort size is the forecast below which a round admits late and new devices.
-	shortRoundFactor = 1.1
+	shortRoundFactor = 1.05
 	// headFraction is the part of a window for devices that waited. A cohort fills after it.
 	headFraction = 0.7
 
@@ -27,32 +28,45 @@ const (
 type history struct {
 	// attendance counts as weight appointments in the estimate for the latest round.
 	attendance, weight float64
+	// latencyMs is the smoothed time from an appointment to its check-in at this aggregator.
+	latencyMs float64
 	// missedCount is the number of missed appointments when the latest round opened.
 	missedCount int
-	// lateForecast is the number of late devices expected during the latest round.
-	lateForecast float64
+	// lateForecasts has the number of late devices expected in each half of the latest round.
+	lateForecasts [2]float64
+}
+
+func (h *history) recordLatency(latencyMs int64) {
+	const gain = 1.0 / 64
+	h.latencyMs += gain * (float64(latencyMs) - h.latencyMs)
 }
 
 // recordRound takes the counts of a round that has ended, and the number of missed appointments after it.
 func (h *history) recordRound(ended *counts, missedCount int) {
 	if sampleCount := ended.attended + ended.countBooked(0); sampleCount > 0 {
-		h.attendance = h.estimateAttendance(ended.attended, float64(ended.countBooked(0)))
-		h.weight = max(float64(ended.attended)/4, initialWeight)
+		h.attendance = h.estimateAttendance(float64(ended.attended), float64(ended.countBooked(0)))
+		h.weight = max(float64(ended.attended)/2, initialWeight)
 	}
-	h.lateForecast = lateForecastFraction * float64(ended.late) * min(float64(missedCount)/float64(max(h.missedCount, 1)), 1)
+	for half, lateCount := range ended.late {
+		h.lateForecasts[half] = lateForecastFraction * float64(lateCount) * min(float64(missedCount)/float64(max(h.missedCount, 1)), 1)
+	}
 	h.missedCount = missedCount
 }
 
-func (h *history) estimateAttendance(attendedCount int, absentCount float64) float64 {
-	attended := float64(attendedCount)
-	return max((attended+h.attendance*h.weight)/(attended+absentCount+h.weight), minAttendance)
+func (h *history) estimateAttendance(attendedCount, absentCount float64) float64 {
+	return max((attendedCount+h.attendance*h.weight)/(attendedCount+absentCount+h.weight), minAttendance)
 }
 
 // forecastArrivals returns the attendance, and the number of devices that will still keep an appointment in the latest round.
 func (s *Schedule) forecastArrivals(nowMs int64) (attendance, remainingCount float64) {
 	absentCount := s.counts.countAbsent(nowMs)
-	attendance = s.history.estimateAttendance(s.counts.attended, absentCount)
-	return attendance, attendance * (float64(s.counts.countBooked(0)) - absentCount)
+	// By Little's law, this many of the devices that seem absent are still connecting.
+	connectingCount := 0.0
+	if elapsedMs := nowMs - s.counts.OpenMs - s.counts.scaleDuration(windowStart); elapsedMs > 0 && elapsedMs < s.counts.scaleDuration(windowLength) {
+		connectingCount = min(s.history.latencyMs*float64(s.counts.attended)/float64(elapsedMs), absentCount)
+	}
+	attendance = s.history.estimateAttendance(float64(s.counts.attended)+connectingCount, absentCount-connectingCount)
+	return attendance, connectingCount + attendance*(float64(s.counts.countBooked(0))-absentCount)
 }
 
 // getTurnCount returns the number of patients that a round can select.
@@ -60,9 +74,19 @@ func (s *Schedule) getTurnCount() int { return max(min(s.plan.CohortSize, s.plan
 
 func (s *Schedule) fitsAllPatients() bool { return s.counts.covered <= s.getTurnCount() }
 
-func (s *Schedule) isRoundShort(nowMs int64) bool {
+// getLateAdmissionFraction returns the part of late and new devices that the latest round needs.
+// Admitting the first to come instead would favor those that poll.
+func (s *Schedule) getLateAdmissionFraction(nowMs int64) float64 {
+	c := &s.counts
 	_, remainingCount := s.forecastArrivals(nowMs)
-	return float64(s.counts.selected)+remainingCount < shortRoundFactor*float64(s.plan.CohortSize)
+	shortage := shortRoundFactor*float64(s.plan.CohortSize) - float64(c.selected) - remainingCount
+	return shortage / max(s.forecastLate(0, c.OpenMs, c.OpenMs+c.scaleDuration(windowStart+windowLength), nowMs), 1)
+}
+
+// forecastLate returns the number of late devices still to come in one half of the latest round, between startMs and endMs.
+func (s *Schedule) forecastLate(half int, startMs, endMs, nowMs int64) float64 {
+	total, remainingFraction := s.history.lateForecasts[half], float64(endMs-nowMs)/float64(max(endMs-startMs, 1))
+	return max(min(total-float64(s.counts.late[half]), total*remainingFraction), 0)
 }
 
 func getBookingLimit(arrivalCount, attendance float64) int {
@@ -95,11 +119,10 @@ func (s *Schedule) forecastDemand(nowMs int64) (nextLimit, reservedCount int) {
 		return s.getTurnCount(), c.missed
 	}
 	attendance, remainingCount := s.forecastArrivals(nowMs)
-	surplusCount := max(remainingCount-float64(max(s.plan.CohortSize-c.selected, 0)), 0)
-	remainingFraction := float64(c.NextOpenMs-nowMs) / float64(c.PeriodMs)
-	lateCount := max(min(s.history.lateForecast-float64(c.late), s.history.lateForecast*remainingFraction), 0)
+	middleMs := c.OpenMs + c.scaleDuration(attendanceEnd)
+	lateCount := s.forecastLate(0, c.OpenMs, middleMs, nowMs) + s.forecastLate(1, middleMs, c.NextOpenMs, nowMs)
 	arrivalCount := min(overbookingFactor*float64(s.plan.CohortSize), float64(s.plan.Capacity))
-	return getBookingLimit(arrivalCount, attendance), int(surplusCount + lateCount)
+	return getBookingLimit(arrivalCount, attendance), max(int(remainingCount+lateCount)-max(s.plan.CohortSize-c.selected, 0), 0)
 }
 
 // findVacancy returns the slot of the vacancy that follows the first reservedCount vacancies. Slots after

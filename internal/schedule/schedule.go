@@ -170,7 +170,7 @@ const (
 
 // CheckAppointment judges a check-in, and returns the patient's booking. presented is
 // the booking of the device's verified proof, or zero. It replaces an older entry.
-func (s *Schedule) CheckAppointment(patient uint32, presented Booking, nowMs int64) (Verdict, Booking) {
+func (s *Schedule) CheckAppointment(patient uint32, presented Booking, draw Draw, nowMs int64) (Verdict, Booking) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.mergeBooking(patient, presented) {
@@ -185,7 +185,7 @@ func (s *Schedule) CheckAppointment(patient uint32, presented Booking, nowMs int
 		return Admit, b
 	case b.TimeMs > nowMs:
 		return NotDue, b
-	case nowMs < c.OpenMs+c.scaleDuration(selectionEnd) && (c.findSlot(b.TimeMs) == 0 || s.isRoundShort(nowMs)):
+	case nowMs < c.OpenMs+c.scaleDuration(selectionEnd) && (c.findSlot(b.TimeMs) == 0 || draw.Admission < s.getLateAdmissionFraction(nowMs)):
 		return Admit, b
 	default:
 		return Rebook, b
@@ -196,9 +196,11 @@ func (s *Schedule) CheckAppointment(patient uint32, presented Booking, nowMs int
 type Visit struct {
 	Patient    uint32
 	IsSelected bool
-	// CoverageEndMs is the earliest time at which expiry or the privacy budget may end the mandate's coverage.
+	// CoverageEndMs is the time at which the mandate stops covering rounds.
 	CoverageEndMs int64
-	Draw          Draw
+	// ContributionLimit is the number of contributions that the study's privacy budget allows, or 0 for any number.
+	ContributionLimit int
+	Draw              Draw
 }
 
 // BookNext returns the patient's next appointment.
@@ -215,10 +217,14 @@ func (s *Schedule) BookNext(visit Visit, nowMs int64) Booking {
 		return previous
 	}
 	switch slot := c.findSlot(previous.TimeMs); {
-	case slot == 0 && nowMs <= c.OpenMs+c.scaleDuration(attendanceEnd):
+	case slot > 0 || previous.TimeMs == 0:
+	case nowMs > c.OpenMs+c.scaleDuration(attendanceEnd):
+		next.Flags |= flagLateInSecondHalf
+	case slot == missedSlot:
+		next.Flags |= flagLateInFirstHalf
+	default:
 		next.Flags |= flagAttended
-	case slot <= 0 && previous.TimeMs != 0:
-		next.Flags |= flagLate
+		s.history.recordLatency(max(nowMs-previous.TimeMs, 0))
 	}
 	if visit.IsSelected {
 		next.Flags |= flagSelected
@@ -226,7 +232,9 @@ func (s *Schedule) BookNext(visit Visit, nowMs int64) Booking {
 	// The forecast must see this check-in, and not the appointment that it ends.
 	s.replaceEntry(e, entry{Booking: next, isCovered: e.isCovered})
 	next.TimeMs = s.chooseTime(!visit.IsSelected && previous.TimeMs != 0, visit.Draw, nowMs)
-	if visit.CoverageEndMs <= next.TimeMs {
+	// Only the ledger knows whose budget this contribution exhausts, but the counts need only how many.
+	mayBeLast := visit.IsSelected && visit.ContributionLimit > 0 && visit.Draw.Budget*float64(visit.ContributionLimit) < 1
+	if mayBeLast || visit.CoverageEndMs <= next.TimeMs {
 		next.Flags |= flagUnreliable
 	}
 	s.replaceEntry(e, entry{Booking: next, isCovered: e.isCovered})

@@ -91,15 +91,18 @@ func NewKey(secret [32]byte) Key {
 	return Key{block}
 }
 
-// Draw holds two independent numbers that are uniform in [0, 1).
+// Draw holds independent numbers that are uniform in [0, 1).
 type Draw struct {
 	// Time selects the time within a window, and Server the aggregator.
 	Time, Server float64
+	// Admission selects the late devices that a short round takes, and Budget those whose budget is assumed to end.
+	Admission, Budget float64
 }
 
 // ComputeDraw returns the draw of a device during a round. Repeating a check-in repeats the draw.
 func (k Key) ComputeDraw(device protocol.ID, round uint32) Draw {
 	binary.BigEndian.PutUint32(device[:], binary.BigEndian.Uint32(device[:])^round)
 	k.block.Encrypt(device[:], device[:])
-	return Draw{float64(binary.BigEndian.Uint32(device[:])) / (1 << 32), float64(binary.BigEndian.Uint32(device[4:])) / (1 << 32)}
+	readNumber := func(index int) float64 { return float64(binary.BigEndian.Uint32(device[4*index:])) / (1 << 32) }
+	return Draw{readNumber(0), readNumber(1), readNumber(2), readNumber(3)}
 }

@@ -2,7 +2,6 @@ package view
 
 import (
 	"iter"
-	"math"
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -20,7 +19,7 @@ type Patient struct {
 
 func (s *study) setInfo(info *fedfencev1.Study) {
 	s.info = info
-	s.nextRound = consent.ConvertRoundFromProto(&fedfencev1.Round{Terms: info.GetTerms(), OpenPosition: math.MaxUint64})
+	s.nextRound = consent.NewFutureRound(info.GetTerms())
 }
 
 func (s *study) getPatient(mandate uint32) Patient {
