@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/internal/demo"
+	"github.com/vuong-health-commons/fedfence/internal/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/report"
 )
 
@@ -25,7 +26,7 @@ It ends with a revoked patient's audit and the verdict of the history checker.`,
 	set := command.Flags()
 	set.StringVar(&options.TrainDataPath, "train-data", "", "beat table `file` to divide among the devices (default: synthetic beats)")
 	set.StringVar(&options.TestDataPath, "test-data", "", "beat table `file` on which each version is scored")
-	set.IntVar(&options.RoundCount, "rounds", 24, "number of versions of the arrhythmia study")
+	set.IntVar(&options.RoundCount, "rounds", privacy.DefaultMaxContributions, "number of versions of the arrhythmia study")
 	set.DurationVar(&options.RoundDuration, "round-duration", 0, "time from the opening of a round to its upload deadline (default: 2s, or longer on few cores)")
 	set.Uint64Var(&options.Seed, "seed", 1, "seed of the data, the initial models, the dropouts and the storm")
 	set.StringVar(&options.ServerOptimizer, "server-optimizer", "fedadam", "`optimizer` of the arrhythmia study: fedavg or fedadam")

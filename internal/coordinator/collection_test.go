@@ -1,0 +1,66 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/internal/view"
+)
+
+// mockAggregator has accepted an update of one step from each of its mandates.
+type mockAggregator struct {
+	start, end    uint64
+	scaleExponent uint32
+}
+
+type mockEnvironment struct {
+	Environment
+	aggregators map[string]mockAggregator
+}
+
+func (e mockEnvironment) CollectShares(_ context.Context, calls []CollectCall) (responses []*fedfencev1.CollectResponse) {
+	for _, call := range calls {
+		aggregator, accepted := e.aggregators[call.Peer.Name], roaring.New()
+		accepted.AddRange(aggregator.start, aggregator.end)
+		omitted, _ := consent.ParseBitmap(call.Request.GetOmitted())
+		contributors := roaring.AndNot(accepted, omitted)
+		count := contributors.GetCardinality()
+		responses = append(responses, &fedfencev1.CollectResponse{
+			Accepted: consent.MarshalBitmap(accepted), Contributors: consent.MarshalBitmap(contributors), TotalWeight: count,
+			Sum: tensor.Sum{int64(count) << aggregator.scaleExponent}.AppendEncoding(nil), ScaleExponent: aggregator.scaleExponent,
+		})
+	}
+	return responses
+}
+
+func collectAggregate(t *testing.T, aggregators map[string]mockAggregator) *aggregate {
+	var presence view.Presence
+	for name := range aggregators {
+		presence.Aggregators = append(presence.Aggregators, view.Peer{Name: name})
+	}
+	study := &fedfencev1.Study{ParameterCount: 1, Config: &fedfencev1.RoundConfig{CohortSize: 100, MaxScaleExponent: 4}}
+	c := newCollection(mockEnvironment{aggregators: aggregators}, study, presence)
+	require.NoError(t, c.collectShares(t.Context()))
+	result, err := c.mergeShares()
+	require.NoError(t, err)
+	return result
+}
+
+func TestShareWithoutScaleExponentIsScaled(t *testing.T) {
+	result := collectAggregate(t, map[string]mockAggregator{"released": {0, 10, 0}, "current": {10, 30, 4}})
+	require.Equal(t, tensor.Sum{30 << 4}, result.sum)
+}
+
+func TestManifestNeverExceedsTheCohortByMoreThanOnePercent(t *testing.T) {
+	for _, aggregators := range []map[string]mockAggregator{{"only": {0, 125, 4}}, {"first": {0, 70, 4}, "second": {60, 125, 4}}} {
+		result := collectAggregate(t, aggregators)
+		require.EqualValues(t, 101, result.manifest.GetCardinality())
+		require.Equal(t, tensor.Sum{101 << 4}, result.sum)
+	}
+}
