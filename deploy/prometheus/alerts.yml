@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is recovering or cut off, so one failure fewer is tolerated."
 
+      - alert: FedfenceReplicasDiverged
+        expr: fedfence_replica_diverged_members > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Replicas hold different records. See "Diverged replicas" in docs/recovery.md.
+
       - alert: FedfenceClockUnconfirmed
         expr: fedfence_replica_clock_confirmed == 0 and fedfence_replica_leader == 1
         for: 1m
@@ -44,6 +51,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A round is unpublished {{ $value | humanizeDuration }} after its deadline."
+
+      - alert: FedfenceCohortsReduced
+        # The ratio rises for a moment whenever the aggregators test for more capacity.
+        expr: min(avg_over_time(fedfence_aggregator_cohort_capacity_ratio[10m])) < 0.95
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The aggregators have capacity for only {{ $value | humanizePercentage }} of a study's cohort."
 
       - alert: FedfenceDiskFilling
         expr: predict_linear(fedfence_ledger_disk_free_bytes[6h], 7 * 86400) < 0

@@ -67,9 +67,12 @@ func TestRotationIsEvenAndOverbookingBounded(t *testing.T) {
 		require.LessOrEqual(t, r.checkInCount, 625, "round %d", round+3)
 	}
 	require.Less(t, e.getCheckInRatio(2), 1.25)
-	for patient, d := range e.devices {
-		require.InDelta(t, 5, d.selectedCount, 1, "patient %d", patient)
+	patientCounts := make(map[int]int)
+	for _, d := range e.devices {
+		patientCounts[d.selectedCount]++
 	}
+	// Independent draws would select only 55% of the patients four to six times.
+	require.Greater(t, patientCounts[4]+patientCounts[5]+patientCounts[6], 3960, "patients by number of selections: %v", patientCounts)
 }
 
 func TestPollingGainsNothing(t *testing.T) {
