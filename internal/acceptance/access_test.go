@@ -24,11 +24,11 @@ import (
 )
 
 var (
-	allRoles = []pki.Role{noRole, pki.RoleLedger, pki.RoleAggregator, pki.RoleOperator, pki.RoleRegistrar, pki.RoleResearcher, pki.RoleAuditor}
-	readers  = []pki.Role{pki.RoleResearcher, pki.RoleAuditor, pki.RoleOperator}
+	allRoles = []pki.Role{noRole, pki.RoleLedger, pki.RoleAggregator, pki.RoleOperator, pki.RoleRegistrar, pki.RoleResearcher, pki.RoleAuditor, pki.RoleReviewer}
+	readers  = []pki.Role{pki.RoleResearcher, pki.RoleAuditor, pki.RoleOperator, pki.RoleReviewer}
 	// allowedRoles is by method name, or else by service name.
 	allowedRoles = map[protoreflect.Name][]pki.Role{
-		"PatientService": allRoles, "ListStudies": allRoles, "GetStudy": allRoles,
+		"PatientService": allRoles, "ListStudies": allRoles, "GetStudy": allRoles, "ListTerms": allRoles, "GetClusterInfo": allRoles, "ReviewStudy": {pki.RoleReviewer},
 		"StudyService": {pki.RoleResearcher}, "GetModel": append([]pki.Role{pki.RoleAggregator}, readers...),
 		"GetVersion": readers, "ListVersions": readers, "ListRounds": readers, "WatchRounds": readers,
 		"RegistrarService": {pki.RoleRegistrar}, "OperatorService": {pki.RoleOperator}, "AuditorService": {pki.RoleAuditor},
@@ -154,6 +154,7 @@ func TestBadWriteIsRejectedAndChangesNothing(t *testing.T) {
 		require.True(t, proto.Equal(receipt, replayed.GetReceipt()))
 		after, err := p.GetAudit(e.ctx)
 		require.NoError(t, err)
+		after.Cluster.TimeMs = before.GetCluster().GetTimeMs()
 		require.True(t, proto.Equal(before, after), "before: %v\nafter: %v", before, after)
 	}
 }

@@ -45,7 +45,7 @@ func TestDocumentedStudyTrainsOnANewTable(t *testing.T) {
 		require.NoError(t, err, "%s: %s", line, commandOutput)
 		output = append(output, commandOutput...)
 	}
-	require.Contains(t, string(output), `classification of "diagnosis" by 2 features, into 2 classes: ["ill" "well"]`)
+	require.Contains(t, string(output), `classification of "Diagnosis" by 2 features, into 2 classes: ["ill" "well"]`)
 	require.Contains(t, string(output), "201 rows, with 1 missing values")
 	require.Regexp(t, `Version: +[1-9]`, string(output))
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/history"
 	"github.com/vuong-health-commons/fedfence/internal/provision"
 	"github.com/vuong-health-commons/fedfence/internal/workload"
 )
@@ -64,6 +65,25 @@ func requireCorrectRun(t *testing.T, result map[string]any) {
 
 func TestLocalRunHasNoViolation(t *testing.T) {
 	requireCorrectRun(t, runForReport(t, tinyWorkload, "--shard-count=2", "--train", "--key-algorithm=p256", "--connections=pooled"))
+}
+
+func TestSlowLinksOfflineDevicesAndContributionLimitsApply(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history")
+	result := runForReport(t, "testdata/mobile.json", "--history", path)
+	require.LessOrEqual(t, result["published_update_count"], 60.0, "each of 60 patients may contribute once")
+	require.GreaterOrEqual(t, result["connections_per_update"], 1.0)
+	h, err := history.OpenShards(path)
+	require.NoError(t, err)
+	onlineMandates := make(map[uint32]bool)
+	require.NoError(t, h.ScanEvents(history.DeviceSection, func(_ *history.Shard, event history.Event) {
+		if checkIn, ok := event.(*history.CheckIn); ok && checkIn.Round == 1 && !onlineMandates[checkIn.Mandate] {
+			onlineMandates[checkIn.Mandate] = true
+			first := checkIn.Attempts[0]
+			require.GreaterOrEqual(t, first.Received.Sub(first.Sent), 150*time.Millisecond, "TCP, TLS and the request take a round trip each")
+			require.Equal(t, 202_048*time.Microsecond, checkIn.LinkAllowance)
+		}
+	}))
+	require.Less(t, len(onlineMandates), 50)
 }
 
 func TestFloorAccumulatesUpdates(t *testing.T) {

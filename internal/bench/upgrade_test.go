@@ -46,8 +46,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if *releasedBinary == "" {
 		t.Skip("requires -released-binary")
 	}
+	currentBinary := clustertest.BuildBinary(t)
 	t.Run("released_clients", func(t *testing.T) { runRollingUpgrade(t, *releasedBinary) })
-	t.Run("current_clients", func(t *testing.T) { runRollingUpgrade(t, clustertest.BuildBinary(t)) })
+	t.Run("current_clients", func(t *testing.T) { runRollingUpgrade(t, currentBinary) })
 }
 
 func runRollingUpgrade(t *testing.T, clientBinary string) {
