@@ -205,8 +205,9 @@ func (s *server) drainRounds(ctx context.Context) {
 
 // awaitsSuccessor reports whether this aggregator coordinates a running study that another would take over.
 func (s *server) awaitsSuccessor() bool {
+	timeMs, _ := s.view.GetTime(time.Now())
 	return s.coordinator.HasSuccessor() && slices.ContainsFunc(s.view.ListStudyIDs(), func(studyID uint32) bool {
 		study := s.view.GetStudy(studyID)
-		return study.GetCoordinator() == s.config.Name && coordinator.NeedsCoordinator(study)
+		return study.GetCoordinator() == s.config.Name && coordinator.NeedsCoordinator(study, timeMs)
 	})
 }

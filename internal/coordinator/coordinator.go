@@ -19,6 +19,7 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/view"
 )
@@ -109,7 +110,7 @@ func (d *Driver) RunStep(ctx context.Context) time.Duration {
 	roundIsOpen := round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN
 	var err error
 	switch {
-	case !NeedsCoordinator(study):
+	case !NeedsCoordinator(study, timeMs):
 	case study.GetCoordinator() != d.config.Name:
 		if d.shouldAcquire(study, roundIsOpen) {
 			err = d.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{
@@ -142,9 +143,9 @@ func convertWait(waitMs int64) time.Duration {
 	return time.Duration(min(waitMs, UntilViewChanges.Milliseconds())) * time.Millisecond
 }
 
-// NeedsCoordinator reports whether the study has an open round or will open one.
-func NeedsCoordinator(study *fedfencev1.Study) bool {
-	return study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN || view.OpensRounds(study)
+// NeedsCoordinator reports whether the study has an open round or will open one, as of ledger time timeMs.
+func NeedsCoordinator(study *fedfencev1.Study, timeMs int64) bool {
+	return study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN || consent.CheckOpensRounds(study, timeMs) == nil
 }
 
 // rejectionError is a command or hold that the ledger rejected.

@@ -192,8 +192,3 @@ func (v *View) FindUncovered(studyID uint32, mandates *roaring.Bitmap, round con
 	}
 	return study.mandates.FindUncovered(mandates, round, timeMs)
 }
-
-// OpensRounds reports whether the study will open another round without a change by its researcher.
-func OpensRounds(study *fedfencev1.Study) bool {
-	return consent.CheckOpensRounds(study, 0) == nil
-}
