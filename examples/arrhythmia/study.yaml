@@ -10,15 +10,25 @@ terms:
   description: |
     Your device trains a heartbeat classifier on your ECG recordings.
     The recordings stay on your device. Only changes to the model leave it.
+  privacy: {epsilon: 4, max_contributions: 35} # the default
+  language: en
+  purpose_label: Research on arrhythmias
+  field_labels: {beat_labels: Beat types, ecg_waveform: ECG waveform, rr_intervals: Time between beats}
+  translations:
+    vi:
+      title: Phát hiện rối loạn nhịp tim hiếm gặp từ từng nhịp tim
+      description: |
+        Thiết bị của bạn huấn luyện mô hình phân loại nhịp tim trên các bản ghi điện tâm đồ của bạn.
+        Các bản ghi ở lại trên thiết bị của bạn. Chỉ những thay đổi của mô hình được gửi đi.
+      purpose_label: Nghiên cứu rối loạn nhịp tim
+      field_labels: {beat_labels: Loại nhịp tim, ecg_waveform: Sóng điện tâm đồ, rr_intervals: Thời gian giữa các nhịp}
 
 schedule:
   round_duration: 5s
 
 cohort_size: 400
 min_contributors: 20
-clip_norm: 1.0
 
 model:
   architecture: mlp
-  hidden_size: 16
   preset: ecg_beats

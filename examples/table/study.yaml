@@ -7,12 +7,13 @@ terms:
   compensation: 2
   currency: EUR
   description: Your device trains a risk model on your age, blood pressure and sleep.
+  purpose_label: Research on cardiovascular disease
+  field_labels: {demographics: Age, blood_pressure: Blood pressure, sleep: Hours of sleep, diagnosis: Risk category}
 
 schedule:
   round_duration: 5s
 
 cohort_size: 100
-clip_norm: 1.0
 
 model:
   architecture: logistic
