@@ -117,13 +117,11 @@ func (t *transaction) approveTerms(study *fedfencev1.Study, isEditorial bool, re
 // next, but have no budget left under them, or did not cover the current terms.
 // Those patients were told that they contribute nothing until they sign again.
 func (r rules) findRetiredByNarrowing(study *fedfencev1.Study, next *fedfencev1.Terms) *roaring.Bitmap {
-	mandates, privacy, retired := r.getMandates(study.Id), consent.GetPrivacy(next), roaring.New()
-	currentRound, nextRound := consent.NewFutureRound(study.Terms), consent.NewFutureRound(next)
-	for index, mandate := range mandates.active.IterateActiveMandates() {
-		if mandate.CoversRound(nextRound, r.TimeMs) && (!mandate.CoversRound(currentRound, r.TimeMs) || !privacy.AllowsContribution(mandates.getSpent(index))) {
-			retired.Add(index)
-		}
-	}
+	mandates, covering := r.getMandates(study.Id), roaring.New()
+	covering.AddRange(0, uint64(len(mandates.firstIndexes)))
+	covering.AndNot(mandates.active.FindUncovered(covering, consent.NewFutureRound(next), r.TimeMs))
+	retired := mandates.active.FindUncovered(covering, consent.NewFutureRound(study.Terms), r.TimeMs)
+	retired.Or(mandates.findExhausted(covering, consent.GetPrivacy(next)))
 	return retired
 }
 

@@ -32,7 +32,7 @@ const (
 )
 
 // allRoles begins with the caller that has no certificate.
-var allRoles = []pki.Role{"", pki.RoleLedger, pki.RoleAggregator, pki.RoleOperator, pki.RoleRegistrar, pki.RoleResearcher, pki.RoleAuditor}
+var allRoles = []pki.Role{"", pki.RoleLedger, pki.RoleAggregator, pki.RoleOperator, pki.RoleRegistrar, pki.RoleResearcher, pki.RoleReviewer, pki.RoleAuditor}
 
 var testScope = protocol.Scope{Purpose: "arrhythmia", Fields: []string{"ecg"}, Compensation: 5, Currency: "USD"}
 
@@ -43,6 +43,8 @@ type testCluster struct {
 	ctx         context.Context
 	httpClients map[pki.Role]*http.Client
 	stopFuncs   [replicaCount]func()
+	// config is that of study 1.
+	config *fedfencev1.RoundConfig
 }
 
 func startCluster(t testing.TB) *testCluster {
@@ -138,17 +140,38 @@ func (c *testCluster) buildModel(value float32) []byte {
 	return model
 }
 
+func newTestTerms() *protocol.Terms {
+	terms := protocol.NewScopeTerms(testScope, "Arrhythmia", "Detect rare arrhythmias.", 1)
+	terms.Fields[0].Columns, terms.Privacy = []string{"ecg"}, protocol.Privacy{Budget: protocol.DefaultPrivacyBudget, Charge: protocol.DefaultPrivacyCharge}
+	return terms
+}
+
+func (c *testCluster) encodeTerms(version uint32, terms *protocol.Terms) *fedfencev1.Terms {
+	message, err := consent.EncodeTerms(version, terms)
+	require.NoError(c.t, err)
+	return message
+}
+
 func (c *testCluster) newStudyRequest() *fedfencev1.CreateStudyRequest {
 	return &fedfencev1.CreateStudyRequest{
 		RequestId: newRequestID(), Name: "arrhythmia", Title: "Arrhythmia", InitialModel: c.buildModel(0),
-		Terms:  &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(testScope), Description: "Detect rare arrhythmias."},
+		Terms:  c.encodeTerms(1, newTestTerms()),
 		Config: &fedfencev1.RoundConfig{DurationMs: 60_000, CohortSize: 10, MinContributorCount: 1, ClipNorm: 1},
 	}
 }
 
-// createStudy creates study 1.
+// createStudy creates and approves study 1.
 func (c *testCluster) createStudy() {
-	_, err := c.connectAs(pki.RoleResearcher, 0).CreateStudy(c.ctx, c.newStudyRequest())
+	response, err := c.connectAs(pki.RoleResearcher, 0).CreateStudy(c.ctx, c.newStudyRequest())
+	require.NoError(c.t, err)
+	c.config = response.GetStudy().GetConfig()
+	c.reviewStudy(fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, response.GetStudy().GetPendingTerms().GetHash())
+}
+
+func (c *testCluster) reviewStudy(decision fedfencev1.ReviewDecision, termsHash []byte) {
+	_, err := c.connectAs(pki.RoleReviewer, 0).ReviewStudy(c.ctx, &fedfencev1.ReviewStudyRequest{
+		RequestId: newRequestID(), Review: &fedfencev1.Review{StudyId: 1, Decision: decision, TermsHash: termsHash},
+	})
 	require.NoError(c.t, err)
 }
 
@@ -209,7 +232,8 @@ func (p testPatient) signPayload(payload protocol.Payload) *fedfencev1.SignedPay
 func (p testPatient) signGrant(previousPosition uint64) *fedfencev1.SignedPayload {
 	return p.signPayload(&protocol.Grant{
 		Header: p.newHeader(), Study: 1, PreviousPosition: previousPosition, Scope: testScope,
-		ExpiryMs: time.Now().Add(time.Hour).UnixMilli(), DeviceKeys: []protocol.PublicKey{p.key.PublicKey()},
+		TermsHash: protocol.Hash(p.c.encodeTerms(1, newTestTerms()).GetHash()),
+		ExpiryMs:  time.Now().Add(time.Hour).UnixMilli(), DeviceKeys: []protocol.PublicKey{p.key.PublicKey()},
 	})
 }
 
@@ -249,6 +273,7 @@ func (c *testCluster) stagePublication(model []byte, manifest *roaring.Bitmap, i
 	publish := &fedfencev1.Publish{
 		StudyId: 1, Epoch: 1, Round: 1, ModelHash: hash[:], Counts: &fedfencev1.RoundCounts{},
 		Manifest: consent.MarshalBitmap(manifest), TotalWeight: manifest.GetCardinality(),
+		Charge: protocol.DefaultPrivacyCharge, MaxScaleExponent: c.config.GetMaxScaleExponent(),
 	}
 	for _, index := range indexes {
 		response, err := c.connectAs(pki.RoleAggregator, index).StageModel(c.ctx, &fedfencev1.StageModelRequest{StudyId: 1, Round: 1, Model: model})

@@ -51,7 +51,8 @@ func (s *server) setCaller(ctx context.Context, command *fedfencev1.Command) {
 // admitCredential spares a read a second barrier: its response is checked after its
 // own. Every procedure that changes state admits one role, and gets a barrier here.
 func (s *server) admitCredential(ctx context.Context, p policy, credential *fedfencev1.Credential) error {
-	if len(p.roles) == 1 && !p.servedWhileRecovering {
+	// A certificate that looks revoked by name may have a registration that this replica has not applied.
+	if (len(p.roles) == 1 || s.ledger.IsCredentialRevoked(credential)) && !p.servedWhileRecovering {
 		if err := s.awaitBarrier(ctx); err != nil {
 			return err
 		}

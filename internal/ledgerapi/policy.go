@@ -72,7 +72,7 @@ var policies = map[string]policy{
 	rpc.ProgressServiceGetRoundProgressProcedure: {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 8},
 
 	rpc.StudyServiceCreateStudyProcedure:    {roles: researchers, maxRequestBytes: modelRequestBytes, timeout: transferTimeout, maxConcurrentPerRole: 4},
-	rpc.StudyServiceAmendTermsProcedure:     {roles: researchers, maxRequestBytes: termsRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceAmendTermsProcedure:     {roles: researchers, maxRequestBytes: termsRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 2},
 	rpc.StudyServiceSetStudyStateProcedure:  {roles: researchers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.StudyServiceReviewStudyProcedure:    {roles: reviewers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.StudyServiceGetClusterInfoProcedure: {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},

@@ -54,11 +54,19 @@ func TestCreateStudyValidatesAndIsIdempotent(t *testing.T) {
 	_, err := researcher.CreateStudy(c.ctx, c.newStudyRequest())
 	requireRejection(t, err, connect.CodeAlreadyExists, "ALREADY_EXISTS")
 
+	c.reviewStudy(fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, request.GetTerms().GetHash())
 	c.addParticipant()
+	terms := newTestTerms()
+	terms.Purpose = "marketing"
 	amendment := &fedfencev1.AmendTermsRequest{RequestId: newRequestID(), StudyId: 1, Terms: request.GetTerms()}
-	amendment.Terms.Version, amendment.Terms.Scope.Purpose = 2, "marketing"
-	for attempt, expectedVersion := range []uint32{1, 2, 2} {
-		amendment.DryRun = attempt == 0
+	amendment.Terms.Version, amendment.Terms.Scope.Purpose = 2, terms.Purpose
+	_, err = researcher.AmendTerms(c.ctx, amendment)
+	require.ErrorContains(t, err, "differs from terms.document")
+	amendment.Terms = c.encodeTerms(2, terms)
+	for attempt, expectedVersion := range []uint32{1, 1, 2} {
+		if amendment.DryRun = attempt == 0; expectedVersion == 2 {
+			c.reviewStudy(fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, amendment.GetTerms().GetHash())
+		}
 		response, err := researcher.AmendTerms(c.ctx, amendment)
 		require.NoError(t, err)
 		require.Equal(t, []uint32{expectedVersion, 1, 1}, []uint32{response.GetStudy().GetTerms().GetVersion(), response.GetCoveringCount(), response.GetUncoveredCount()})

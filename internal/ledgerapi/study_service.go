@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -95,8 +94,6 @@ func parseRequestedTerms(requested *fedfencev1.Terms) (*protocol.Terms, error) {
 	}
 	scope, description, count := requested.GetScope(), requested.GetDescription(), requested.GetMinContributorCount()
 	switch {
-	case len(terms.Criteria) > 0:
-		return nil, fmt.Errorf("terms have %d eligibility criteria, which devices do not evaluate yet", len(terms.Criteria))
 	case scope != nil && !proto.Equal(scope, consent.ConvertScopeToProto(terms.GetScope())),
 		description != "" && description != terms.Texts[0].Description,
 		count != 0 && count != terms.MinContributorCount,
