@@ -26,7 +26,7 @@ func TestPatientCommands(t *testing.T) {
 
 	_, stderr, err := cli.executeCommand("no\n", "patient", "grant", phone, "dose-response")
 	require.ErrorContains(t, err, "not confirmed")
-	for _, expected := range []string{"dose_research", "dose, response", `Trains\u202e locally.`, "does not erase"} {
+	for _, expected := range []string{"dose_research", " dose\n", " response\n", `Trains\u202e locally.`, "does not erase"} {
 		require.Contains(t, stderr, expected)
 	}
 	require.Empty(t, decodeRemoteJSON[auditRecord](cli, "patient", "audit", phone).Mandates)

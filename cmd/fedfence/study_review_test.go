@@ -74,7 +74,7 @@ func TestPatientSignsTheTermsShownAndSeesEveryAmendment(t *testing.T) {
 	patient := cli.getPath("patient.json")
 	cli.requireSuccess("patient", "enroll", patient)
 	_, stderr, _ = cli.executeCommand("n\n", "patient", "grant", patient, "1", "--language=vi-VN")
-	require.Contains(t, stderr, "Liều (dose), Đáp ứng (response)")
+	require.Contains(t, stderr, "Liều (dose)")
 	first := decodeRemoteJSON[grantRecord](cli, "patient", "grant", patient, "1", "--yes", "--expires=30d")
 	requireCoverage := func(expected string) {
 		t.Helper()

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -132,13 +134,31 @@ func (t termsRecord) printConditions(writer io.Writer) {
 
 // printWording adds the enforced identifier or columns to each label, which is only the researcher's description of them.
 func (t termsRecord) printWording(writer io.Writer, text textRecord) {
-	fields := make([]userText, len(t.Fields))
+	fmt.Fprintf(writer, "Title:\t%s\nPurpose:\t%s\n", text.Title, formatLabel(text.PurposeLabel, userText(t.Purpose)))
 	for i, name := range t.Fields {
 		field, _ := t.decoded.FindField(name)
-		fields[i] = formatLabel(text.FieldLabels[i], cmp.Or(joinValues(field.Columns), "any columns that the model assigns to "+userText(name)))
+		fmt.Fprintf(writer, "Data field:\t%s\n", formatLabel(text.FieldLabels[i], cmp.Or(formatColumns(field.Columns), "any columns that the model assigns to "+userText(name))))
 	}
-	fmt.Fprintf(writer, "Title:\t%s\nPurpose:\t%s\nData fields:\t%s\nDescription:\n", text.Title, formatLabel(text.PurposeLabel, userText(t.Purpose)), joinValues(fields))
+	fmt.Fprintln(writer, "Description:")
 	text.Description.printQuoted(writer)
+}
+
+// formatColumns abbreviates sorted columns that differ only in a number from 0 or from 1, such as the samples of a signal.
+func formatColumns(columns []string) userText {
+	const minRangeLength = 5
+	if len(columns) < minRangeLength {
+		return joinValues(columns)
+	}
+	prefix, firstNumber := strings.TrimSuffix(columns[0], "0"), 0
+	if prefix == columns[0] {
+		prefix, firstNumber = strings.TrimSuffix(prefix, "1"), 1
+	}
+	for i := range columns {
+		if _, found := slices.BinarySearch(columns, prefix+strconv.Itoa(firstNumber+i)); !found {
+			return joinValues(columns)
+		}
+	}
+	return userText(fmt.Sprintf("%s to %s%d", columns[0], prefix, firstNumber+len(columns)-1))
 }
 
 func formatLabel(label, identifier userText) userText {

@@ -63,3 +63,14 @@ func TestParseTimeAcceptsDatesAndDurations(t *testing.T) {
 		require.ErrorContains(t, err, "--expires is")
 	}
 }
+
+func TestOnlyACompleteRangeOfColumnsIsAbbreviated(t *testing.T) {
+	for columns, expected := range map[string]userText{
+		"e0, e1, e2, e3, e4":      "e0 to e4",
+		"e1, e2, e3, e4, e5":      "e1 to e5",
+		"e0, e1, e2, e3, e5":      "e0, e1, e2, e3, e5",
+		"e0, e1, e2, e3, e4, hiv": "e0, e1, e2, e3, e4, hiv",
+	} {
+		require.Equal(t, expected, formatColumns(strings.Split(columns, ", ")))
+	}
+}

@@ -98,7 +98,8 @@ func TestAmendmentAppliesOrRefusesEveryChange(t *testing.T) {
 		{builtIn, "[pulse, motion]", "{pulse: [pulse_min], motion: [stage]}", "", `model reads column "pulse_max"`},
 		{validDefinition, "initial.safetensors", "other.safetensors", "", "its tensors differ"},
 		{builtIn, "fedadam", "fedavg", "", ": server_optimizer"},
-		{validDefinition, "1_000\nclip_norm: 0.5", "900\nclip_norm: 1\npaused: true", "", ": clip_norm, cohort_size, paused"},
+		{validDefinition, "1_000\nclip_norm: 0.5", "900\nclip_norm: 1", "", ": clip_norm, cohort_size"},
+		{validDefinition, "model:", "paused: true\nmodel:", "", "paused is true"},
 		{validDefinition, "schedule:", "  privacy: none\nschedule:", "", "a private study stays private"},
 	} {
 		path, _ := writeStudy(t, test.definition)
