@@ -41,9 +41,7 @@ func addStudyMember(ctx context.Context, t *testing.T, registrar *client.Client,
 	require.NoError(t, err)
 	member := studyMember{id: protocol.ID(enrolled.GetPatientId()), device: registrar.NewDevice(key)}
 	member.patient = registrar.NewPatient(member.id, key)
-	receipt, err := member.patient.Grant(ctx, client.GrantRequest{
-		Study: study.GetId(), Scope: client.GetStudyScope(study), ExpiryMs: expiry.UnixMilli(), DeviceKeys: []protocol.PublicKey{key.PublicKey()},
-	})
+	receipt, err := member.patient.Grant(ctx, client.NewGrantRequest(study, expiry.UnixMilli(), key.PublicKey()))
 	require.NoError(t, err)
 	member.mandateIndex = receipt.GetGranted().GetIndex()
 	return member
@@ -121,7 +119,7 @@ func TestDashboardPlotsAndDownloadsVersions(t *testing.T) {
 	workingDirectory, err := os.Getwd()
 	require.NoError(t, err)
 	_, model, _ := strings.Cut(string(example), "\nmodel:")
-	e.createStudy("blood-pressure", "Predicting high blood pressure", `terms: {purpose: research, currency: USD, description: Test.}
+	e.createStudy("blood-pressure", "Predicting high blood pressure", `terms: {purpose: research, currency: USD, description: Test., privacy: none}
 schedule: {round_duration: 2s, version_limit: 4}
 model:`+strings.Replace(model, "sample.csv", workingDirectory+"/"+dataPath, 1))
 	fleet := e.startProcess("fleet", "--study", "blood-pressure", "--data", dataPath, "--test-data", dataPath, "--dropout", "0.3")
@@ -133,6 +131,7 @@ model:`+strings.Replace(model, "sample.csv", workingDirectory+"/"+dataPath, 1))
 	p.pressButtons("#metric-1")
 	p.waitUntil("[0, 1, 2, 3, 4].every((version) => document.querySelector('#evaluation svg')?.textContent.includes(`at version ${version}`))")
 	p.checkLayout("dashboard")
+	require.Contains(t, p.getText("#terms-summary"), "Privacy: none")
 	p.waitForText("#live-round", "reached its version limit")
 	require.Contains(t, p.getText("#evaluation h2"), "macro F1")
 	difference := evaluateScript[float64](p, "parseFloat([...document.querySelectorAll('circle')].find((circle) => circle.textContent.endsWith('version 4')).textContent) - "+line[3])

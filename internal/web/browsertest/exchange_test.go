@@ -34,11 +34,15 @@ type exchange struct {
 
 func startExchange(t *testing.T, ledgerCount int) *exchange {
 	findChromium(t)
+	return newExchange(t, clustertest.StartCluster(t, cluster.Options{LedgerCount: ledgerCount}))
+}
+
+func newExchange(t *testing.T, running *cluster.Cluster) *exchange {
 	var ports freeport.Pool
 	t.Cleanup(ports.ReleaseAddresses)
 	address, err := ports.ReserveAddress()
 	require.NoError(t, err)
-	return &exchange{Cluster: clustertest.StartCluster(t, cluster.Options{LedgerCount: ledgerCount}), t: t, portalAddress: address, portalURL: "http://" + address}
+	return &exchange{Cluster: running, t: t, portalAddress: address, portalURL: "http://" + address}
 }
 
 func (e *exchange) newCommand(arguments ...string) *exec.Cmd {
@@ -115,7 +119,7 @@ func (e *exchange) startPortal() *process {
 // createStudy creates a study from YAML that lacks the keys which no test varies, and returns the study file.
 func (e *exchange) createStudy(name, title, rest string) string {
 	path := filepath.Join(e.t.TempDir(), "study.yaml")
-	require.NoError(e.t, os.WriteFile(path, fmt.Appendf(nil, "name: %s\ntitle: %q\ncohort_size: 40\nmin_contributors: 1\nclip_norm: 1\n%s", name, title, rest), 0o600))
+	require.NoError(e.t, os.WriteFile(path, fmt.Appendf(nil, "name: %s\ntitle: %q\ncohort_size: 1000\nmin_contributors: 1\nclip_norm: 1\n%s", name, title, rest), 0o600))
 	callLedger[any](e, "study", "create", path)
 	return path
 }

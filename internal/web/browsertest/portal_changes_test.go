@@ -1,8 +1,6 @@
 package browsertest
 
 import (
-	"bytes"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -38,20 +36,13 @@ func TestPatientSignsAgainAfterAmendmentAndRestore(t *testing.T) {
 	invited := e.invitePatient()
 	p, _ := e.enrollAndGrant(invited)
 
-	// The banner of the first grant would satisfy the wait for the second.
-	p.pressButtons("#dismiss-0")
-	p.waitUntil("!document.querySelector('#status').innerText.includes('Saved.')")
-
 	// Terms that change while the patient reads are not the ones that get signed.
 	p.pressButtons("#review-1")
-	content, err := os.ReadFile(studyPath)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(studyPath, bytes.Replace(content, []byte("arrhythmia_research"), []byte("insurance_pricing"), 1), 0o600))
-	callLedger[any](e, "study", "amend", studyPath, "--yes")
+	e.amendStudy(studyPath, "arrhythmia_research", "insurance_pricing")
 	p.refreshUntil("#study-1", "Terms changed")
 	p.pressButtons("#dialog-submit")
-	p.waitForText("#status", "Saved.")
-	require.Equal(t, "arrhythmia_research", e.getAudit(invited.PatientID).Mandates[1].Purpose)
+	p.waitForText("#status", "changed before your signature arrived")
+	require.Len(t, e.getAudit(invited.PatientID).Mandates, 1)
 	require.Contains(t, p.getText("#study-1"), "Terms changed")
 	p.pressButtons("#review-1")
 	p.waitForText("dialog", "Insurance pricing")
@@ -75,7 +66,7 @@ func TestPatientSignsAgainAfterAmendmentAndRestore(t *testing.T) {
 	require.Contains(t, p.getText("#history"), "restored from a backup")
 	p.pressButtons("#review-1", "#dialog-submit")
 	p.waitForText("#study-1", "Taking part until")
-	require.Equal(t, "active", e.getAudit(invited.PatientID).Mandates[3].State)
+	require.Equal(t, "active", e.getAudit(invited.PatientID).Mandates[2].State)
 
 	p.pressButtons("#remove-key", "#dialog-submit")
 	p.waitForText("#enrollment", "Enroll in this browser")

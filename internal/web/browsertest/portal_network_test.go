@@ -107,7 +107,7 @@ func TestExpiryIgnoresDeviceClock(t *testing.T) {
 	s.addStartupScript("{ const readClock = Date.now; Date.now = () => readClock() + 365 * 86_400_000; }")
 	s.runActions(chromedp.Reload())
 	s.pressButtons("#review-1")
-	evaluateScript[bool](s.page, "[...document.querySelectorAll('option')].find(({ text }) => text.includes('30 days')).selected = true")
+	s.selectDuration("30 days")
 	s.pressButtons("#dialog-submit")
 	s.waitForText("#status", "You asked to join")
 	s.exchange.startPortal()

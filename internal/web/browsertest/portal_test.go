@@ -29,7 +29,8 @@ type audit struct {
 		State, Purpose    string
 		ExpiryMs          int64 `json:"expiry_ms"`
 		Earned            int
-		ContributionCount int `json:"contribution_count"`
+		TermsHash         string `json:"terms_hash"`
+		ContributionCount int    `json:"contribution_count"`
 	}
 	Revocations []struct {
 		Kind     string
