@@ -90,11 +90,12 @@ func (d Definition) describeValues(spec *Spec, source *csvfile.Table) (err error
 
 // resolveValues replaces the patterns under a key of the study file with those of columns that they match.
 func resolveValues(key string, valuesByPattern map[string][]string, source *csvfile.Table, columns []Column) (map[string][]string, error) {
-	valuesByColumn := map[string][]string{}
+	valuesByColumn, isColumn := map[string][]string{}, map[string]bool{}
+	for _, column := range columns {
+		isColumn[column.Name] = true
+	}
 	for _, pattern := range slices.Sorted(maps.Keys(valuesByPattern)) {
-		names := slices.DeleteFunc(source.MatchColumns(pattern), func(name string) bool {
-			return !slices.ContainsFunc(columns, func(column Column) bool { return column.Name == name })
-		})
+		names := slices.DeleteFunc(source.MatchColumns(pattern), func(name string) bool { return !isColumn[name] })
 		if len(names) == 0 {
 			return nil, fmt.Errorf("%s lists %q, which matches none of the model's columns to which it applies", key, pattern)
 		}

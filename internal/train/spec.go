@@ -180,8 +180,14 @@ func (s *Spec) ListFieldColumns() map[string][]string {
 
 // CheckSignedColumns returns an error unless signedColumns lists every column of the model under its field.
 func (s *Spec) CheckSignedColumns(signedColumns map[string][]string) error {
+	isSigned := map[Column]bool{}
+	for field, names := range signedColumns {
+		for _, name := range names {
+			isSigned[Column{Name: name, Field: field}] = true
+		}
+	}
 	for _, column := range s.listColumns() {
-		if !slices.Contains(signedColumns[column.Field], column.Name) {
+		if !isSigned[Column{Name: column.Name, Field: column.Field}] {
 			return fmt.Errorf("model reads column %q as field %q, for which the terms list the columns %.40q", column.Name, column.Field, signedColumns[column.Field])
 		}
 	}

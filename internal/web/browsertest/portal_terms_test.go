@@ -68,7 +68,7 @@ func TestPatientSignsTermsOnScreenAndSeesAmendments(t *testing.T) {
 	e.linkDevice(p)
 	p.checkLayoutInBothLanguages("translated-terms", "#review-1")
 	p.pressButtons("#language")
-	p.requireDialog("#review-1", "Phát hiện rối loạn.*không bao giờ được bán.*Nghiên cứu bệnh tim.*Bản ghi điện tim.*64 cột.*rr_local_mean rr_next rr_previous.*sau 2 lần.*ε = 4\\.")
+	p.requireDialog("#review-1", "Phát hiện rối loạn.*không bao giờ được bán.*Nghiên cứu bệnh tim.*Bản ghi điện tim.*ecg_0 đến ecg_63 .64 cột.*rr_local_mean rr_next rr_previous.*sau 2 lần.*ε = 4\\.")
 	p.pressButtons("#language", "#review-1")
 	p.selectDuration("30 days")
 	p.pressButtons("#dialog-submit")

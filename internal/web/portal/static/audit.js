@@ -37,7 +37,7 @@ export function parseAudit(pages) {
     position: Number(pages[0].position),
     hasMoreContributions: Boolean(pages.at(-1).nextPageToken),
     amendments: listAmendments(termsByKey),
-    spentByStudy: Object.fromEntries(concatenate('studies').map(({ studyId, spent = '0' }) => [studyId, spent])),
+    spentByStudy: Object.fromEntries(concatenate('studies').reverse().map(({ studyId, spent = '0' }) => [studyId, spent])),
     mandates: concatenate('mandates').map((mandate) => ({
       studyId: mandate.mandate.studyId, state: mandate.state.replace('MANDATE_STATE_', ''), scope: parseScope(mandate.scope),
       position: Number(mandate.grantPosition), timeMs: Number(mandate.grantTimeMs ?? 0), expiryMs: Number(mandate.expiryMs),

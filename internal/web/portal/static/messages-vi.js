@@ -71,7 +71,7 @@ export default {
   owner: 'Người thực hiện',
   purpose: 'Dữ liệu của bạn chỉ được dùng cho',
   fields: 'Thiết bị của bạn chỉ đọc',
-  showColumns: 'Xem tất cả {count} cột',
+  columnRange: '{first} đến {last} ({count} cột)',
   columnsUnlisted: 'Không nêu cột cụ thể: mô hình của nhà nghiên cứu tự chọn.',
   criteria: 'Bạn chỉ tham gia nếu hồ sơ của bạn có',
   'criterion.=': '{column} bằng {value}',

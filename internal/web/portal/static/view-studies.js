@@ -34,6 +34,7 @@ function getConsentState(study, mandate, pendingWrite) {
   if (mandate?.state !== 'ACTIVE') return mandate?.state;
   if (study.state === 'CLOSED') return 'CLOSED';
   const coverage = mandate.coverage ?? (permitsTerms(mandate.scope, study.scope) ? 'COVERING' : 'SIGNATURE_REQUIRED');
+  if (coverage === 'BUDGET_EXHAUSTED') return coverage;
   if (study.isSuspended) return 'STUDY_SUSPENDED';
   if (study.lacksOwner) return 'OWNER_INVALID';
   return coverage === 'COVERING' ? 'ACTIVE' : coverage;

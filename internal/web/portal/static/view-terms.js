@@ -5,8 +5,7 @@ import { createElement, createUserText } from './shared/dom.js';
 import { formatEpsilon, UNITS_PER_RHO } from './shared/privacy.js';
 import { getStudyTerms, selectText } from './terms.js';
 
-// A longer list of columns is collapsed, so that it does not hide the other terms.
-const MAX_EXPANDED_COLUMN_COUNT = 12;
+const MIN_RANGE_LENGTH = 4;
 
 export function getStudyTitle(study) {
   const terms = getStudyTerms(study);
@@ -19,10 +18,21 @@ export function formatPayment({ compensation, currency }) {
 
 const createLiteral = (text) => createElement('code', { class: 'literal' }, createUserText(text));
 
+/** Groups names with consecutive numbers, such as ecg_0 to ecg_63, so that they do not hide the other columns. */
+function groupColumns(columns) {
+  const getSuccessor = (name) => name.replace(/\d+$/, (digits) => String(BigInt(digits) + 1n).padStart(digits.length, '0'));
+  const groups = [];
+  for (const name of [...columns].sort(new Intl.Collator('en', { numeric: true }).compare)) {
+    if (groups.length > 0 && getSuccessor(groups.at(-1).at(-1)) === name) groups.at(-1).push(name);
+    else groups.push([name]);
+  }
+  return groups;
+}
+
 function createColumnList(columns) {
-  const list = createElement('p', { class: 'muted' }, columns.length === 0 ? translateKey('columnsUnlisted') : columns.map((name) => [createLiteral(name), ' ']));
-  if (columns.length <= MAX_EXPANDED_COLUMN_COUNT) return list;
-  return createElement('details', {}, createElement('summary', {}, translateKey('showColumns', { count: formatCount(columns.length) })), list);
+  const describeGroup = (names) => (names.length < MIN_RANGE_LENGTH ? names.map((name) => [createLiteral(name), ' ']) :
+    [translateKey('columnRange', { first: createLiteral(names[0]), last: createLiteral(names.at(-1)), count: formatCount(names.length) }), ' ']);
+  return createElement('p', { class: 'muted' }, columns.length === 0 ? translateKey('columnsUnlisted') : groupColumns(columns).map(describeGroup));
 }
 
 function describeCriteria({ criteria }) {
@@ -49,7 +59,7 @@ function describeTerms(terms, text) {
   return {
     studyTitle: createText(text.title),
     description: text.description && createElement('blockquote', {}, createText(text.description.trim())),
-    purpose: [createLabel(text.purposeLabel, terms.purpose), ' ', createLiteral(terms.purpose)],
+    purpose: [createLabel(text.purposeLabel, terms.purpose), text.purposeLabel && [' ', createLiteral(terms.purpose)]],
     fields: createElement('ul', {}, terms.fields.map(({ name, columns }, index) =>
       createElement('li', { 'data-field': name }, createLabel(text.fieldLabels[index], name), createColumnList(columns)))),
     criteria: describeCriteria(terms),
