@@ -59,9 +59,10 @@ func countCells(cells []string) int {
 // such as `"Mild" pain`, ends at the next separator. encoding/csv cannot do that:
 // it rejects the file, or with LazyQuotes appends the following rows to the cell.
 type scanner struct {
-	text      string
-	line      int
-	separator byte
+	text          string
+	line          int
+	separator     byte
+	previousWidth int
 	// terminators end a cell, and padding may surround a quoted one.
 	terminators, padding string
 }
@@ -76,14 +77,14 @@ func newScanner(text string, separator byte) *scanner {
 // scanRow returns the next non-empty row, or false at the end of the text.
 func (s *scanner) scanRow() (Row, bool) {
 	for s.text != "" {
-		row := Row{Line: s.line}
+		row := Row{Line: s.line, cells: make([]string, 0, s.previousWidth)}
 		for hasNextCell := true; hasNextCell; {
 			s.scanCell(&row)
 			hasNextCell = s.text != "" && s.text[0] == s.separator
 			s.text = s.text[min(1, len(s.text)):]
 		}
 		row.isMultiline = s.line > row.Line
-		s.line++
+		s.line, s.previousWidth = s.line+1, len(row.cells)
 		if countCells(row.cells) > 0 {
 			return row, true
 		}
