@@ -15,3 +15,6 @@ Of 62 generated variants of `examples/table/sample.csv`, 116244a read 33 as the 
 reader read 36 and refused 14, each with its cause. The other 12 change a value on purpose. Five of those showed a silent
 fault in the new reader: a label with left-over markup or a control character became a class of its own. They are now refused.
 Fullwidth digits, accounting negatives and Markdown fences stay refused, because medical exports rarely have them.
+
+Finding the decimal separator costs another pass. The 51,021 training beats load to the same values in 2.0 to 2.2 s,
+against 1.2 to 1.5 s at 116244a, in three alternating runs on a busy machine.

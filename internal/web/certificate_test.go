@@ -32,7 +32,9 @@ func TestServeUsesTLSAndFollowsARenewal(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	serveErr := make(chan error, 1)
-	go func() { serveErr <- ServeListener(ctx, listener, NewHandler(http.NewServeMux()), config) }()
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(SharedFiles))
+	go func() { serveErr <- ServeListener(ctx, listener, NewHandler(mux), config) }()
 	roots, err := nodes.Description.NewCertPool()
 	require.NoError(t, err)
 	browser := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
