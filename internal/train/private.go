@@ -2,6 +2,7 @@ package train
 
 import (
 	"cmp"
+	"strconv"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/privacy"
@@ -39,6 +40,12 @@ func (s *Spec) NewPrivateFedAdam(clipNorm float64, charge uint64, cohortSize uin
 	}
 	noiseRatio := privacy.Plan{Charge: charge, ParameterCount: s.countParameters(), CohortSize: cohortSize}.ComputeNoiseRatio()
 	adam := tensor.NewFedAdam()
-	adam.LearningRate, adam.Tau = min(maxLearningRate, 0.015/noiseRatio), clipNorm/300
+	adam.LearningRate, adam.Tau = roundSetting(min(maxLearningRate, 0.015/noiseRatio)), roundSetting(clipNorm/300)
 	return adam
+}
+
+// roundSetting keeps two significant digits, because researchers read and copy the value.
+func roundSetting(value float64) float64 {
+	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(value, 'g', 2, 64), 64)
+	return rounded
 }

@@ -14,7 +14,6 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/privacy"
-	"github.com/vuong-health-commons/fedfence/internal/tensor"
 )
 
 // These tests estimate synthetic rows from what a researcher may read: a study's versions and manifests.
@@ -63,11 +62,10 @@ func newLogisticSpec() *Spec {
 	return spec
 }
 
-// publishVersions runs a study with one row per device, with the arithmetic of devices and servers.
+// publishVersions runs a study with one row per device.
 // It returns each version's difference from its parent, multiplied by the number of contributors.
-func publishVersions(t *testing.T, rows []patientRow, manifests *mat.Dense, charge uint64, seed privacy.Seed) *mat.Dense {
+func publishVersions(t *testing.T, rows []patientRow, manifests *mat.Dense, charge uint64, seed byte) *mat.Dense {
 	spec, versionCount := newLogisticSpec(), manifests.RawMatrix().Rows
-	count, random := spec.countParameters(), rand.New(rand.NewPCG(0, 0))
 	data := make([]map[string]FieldValues, len(rows))
 	for i, row := range rows {
 		values := FieldValues{spec.Label.Name: {float32(row.label)}}
@@ -76,37 +74,20 @@ func publishVersions(t *testing.T, rows []patientRow, manifests *mat.Dense, char
 		}
 		data[i] = map[string]FieldValues{"": values}
 	}
-	file, err := spec.BuildModel(0)
-	require.NoError(t, err)
-	initial, err := tensor.PrepareStudy(file, &fedfencev1.RoundConfig{ClipNorm: 0.0001})
-	require.NoError(t, err)
-	parent, err := tensor.ParseModel(initial.File)
-	require.NoError(t, err)
-	format, differences := tensor.NewUpdateFormat(initial.Config, count, charge), mat.NewDense(versionCount, count, nil)
-	sums := make(tensor.Sum, versionCount*count)
-	if charge > 0 {
-		sums = privacy.SampleNoise(seed, charge, len(sums))
-	}
+	study := newOfflineStudy(t, spec, &fedfencev1.RoundConfig{ClipNorm: 0.0001}, charge, seed)
+	differences := mat.NewDense(versionCount, spec.countParameters(), nil)
 	for version := range versionCount {
-		sum, manifest := sums[version*count:][:count], manifests.RawRowView(version)
-		for patient, isContributor := range manifest {
-			if isContributor == 0 {
-				continue
+		var cohort []map[string]FieldValues
+		for patient, isContributor := range manifests.RawRowView(version) {
+			if isContributor == 1 {
+				cohort = append(cohort, data[patient])
 			}
-			delta, _, err := spec.ComputeDelta(parent.Parameters, data[patient], random)
-			require.NoError(t, err)
-			payload, exponent, err := parent.EncodeUpdate(delta, format.ClipNorm, format.MaxScaleExponent, charge > 0)
-			require.NoError(t, err)
-			format.AddUpdate(sum, payload, exponent, 1)
 		}
-		file, err := parent.ApplyAggregate(sum, uint64(floats.Sum(manifest)), format, nil)
-		require.NoError(t, err)
-		next, err := tensor.ParseModel(file)
-		require.NoError(t, err)
-		for i, value := range next.Parameters {
-			differences.Set(version, i, floats.Sum(manifest)*float64(value-parent.Parameters[i]))
+		parent := study.head.Parameters
+		study.publishVersion(cohort)
+		for i, value := range study.head.Parameters {
+			differences.Set(version, i, float64(len(cohort))*float64(value-parent[i]))
 		}
-		parent = next
 	}
 	return differences
 }
@@ -154,7 +135,7 @@ func TestVersionsWithoutPrivacyRevealEveryRow(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	rows, manifests := generateRows(random), drawManifests(random, 100, 125)
 	var score estimateScore
-	score.addRows(rows, estimateRows(newLeastSquaresEstimator(t, manifests), publishVersions(t, rows, manifests, 0, privacy.Seed{})))
+	score.addRows(rows, estimateRows(newLeastSquaresEstimator(t, manifests), publishVersions(t, rows, manifests, 0, 0)))
 	require.Equal(t, participantCount, score.recoveredCount)
 }
 
@@ -170,7 +151,7 @@ func TestPrivateVersionsRevealNoRow(t *testing.T) {
 	var participants, others, summed estimateScore
 	for trial := range byte(trialCount) {
 		rows := generateRows(random)
-		differences := publishVersions(t, rows, manifests, charge, privacy.Seed{trial})
+		differences := publishVersions(t, rows, manifests, charge, trial)
 		estimated := estimateRows(leastSquares, differences)
 		participants.addRows(rows, estimated)
 		others.addRows(generateRows(random), estimated)
