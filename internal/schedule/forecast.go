@@ -6,10 +6,13 @@ const (
 	// overbookingFactor times the cohort size is the expected number of devices that keep their
 	// appointment. The excess covers chance, and revocations that begin after the last booking.
 	// With the errors of the forecast, the factor stays within 1.25.
-	overbookingFactor = 1.22
+	overbookingFactor = 1.23
 	// topUpFraction of the next round's appointments are filled with whoever checks in. The rest are
 	// left for devices that waited, so that an error in the forecast of their number delays none.
-	topUpFraction = 0.96
+	topUpFraction = 0.95
+	// lateTopUpFraction of the devices that a round will still select are counted on for that.
+	// Top-ups then happen late in the window, when the forecast is most accurate.
+	lateTopUpFraction = 0.3
 	// shortRoundFactor times the cohort size is the forecast below which a round admits late and new devices.
 	shortRoundFactor = 1.05
 	// headFraction is the part of a window for devices that waited. A cohort fills after it.
@@ -69,6 +72,11 @@ func (s *Schedule) forecastArrivals(nowMs int64) (attendance, remainingCount flo
 	return attendance, connectingCount + attendance*(float64(s.counts.countBooked(0))-absentCount)
 }
 
+func (s *Schedule) forecastRemaining(nowMs int64) float64 {
+	_, remainingCount := s.forecastArrivals(nowMs)
+	return remainingCount
+}
+
 // getTurnCount returns the number of patients that a round can select.
 func (s *Schedule) getTurnCount() int { return max(min(s.plan.CohortSize, s.plan.Capacity), 1) }
 
@@ -78,8 +86,7 @@ func (s *Schedule) fitsAllPatients() bool { return s.counts.covered <= s.getTurn
 // Admitting the first to come instead would favor those that poll.
 func (s *Schedule) getLateAdmissionFraction(nowMs int64) float64 {
 	c := &s.counts
-	_, remainingCount := s.forecastArrivals(nowMs)
-	shortage := shortRoundFactor*float64(s.plan.CohortSize) - float64(c.selected) - remainingCount
+	shortage := shortRoundFactor*float64(s.plan.CohortSize) - float64(c.selected) - s.forecastRemaining(nowMs)
 	return shortage / max(s.forecastLate(0, c.OpenMs, c.OpenMs+c.scaleDuration(windowStart+windowLength), nowMs), 1)
 }
 
@@ -105,6 +112,7 @@ func (s *Schedule) chooseTime(hasWaited bool, draw Draw, nowMs int64) int64 {
 	case hasWaited || s.counts.covered <= nextLimit || s.counts.Round == 0:
 		return s.plan.getWindowTime(s.findVacancy(nextLimit, 0), draw.Time)
 	default:
+		reservedCount += int(lateTopUpFraction * min(float64(max(s.plan.CohortSize-s.counts.selected, 0)), s.forecastRemaining(nowMs)))
 		return s.plan.getWindowTime(s.findVacancy(max(int(topUpFraction*float64(nextLimit)), s.getTurnCount()), reservedCount), draw.Time)
 	}
 }

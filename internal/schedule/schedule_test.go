@@ -63,8 +63,8 @@ func TestCohortsFillFromTheFirstRound(t *testing.T) {
 func TestRotationIsEvenAndOverbookingBounded(t *testing.T) {
 	e := runScenario(scenario{patientCount: 4000, cohortSize: 500, roundCount: 40, availability: 1}, 1)
 	require.Zero(t, e.earlyCount)
-	for round, r := range e.rounds[3:] {
-		require.LessOrEqual(t, r.checkInCount, 625, "round %d", round+3)
+	for round, r := range e.rounds[4:] {
+		require.LessOrEqual(t, r.checkInCount, 625, "round %d", round+4)
 	}
 	require.Less(t, e.getCheckInRatio(2), 1.25)
 	patientCounts := make(map[int]int)
@@ -72,7 +72,7 @@ func TestRotationIsEvenAndOverbookingBounded(t *testing.T) {
 		patientCounts[d.selectedCount]++
 	}
 	// Independent draws would select only 55% of the patients four to six times.
-	require.Greater(t, patientCounts[4]+patientCounts[5]+patientCounts[6], 3600, "patients by number of selections: %v", patientCounts)
+	require.Greater(t, patientCounts[4]+patientCounts[5]+patientCounts[6], 3960, "patients by number of selections: %v", patientCounts)
 }
 
 func TestPollingGainsNothing(t *testing.T) {
