@@ -12,6 +12,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/coordinator"
+	"github.com/vuong-health-commons/fedfence/internal/deviceapi"
 	"github.com/vuong-health-commons/fedfence/internal/view"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -26,7 +27,7 @@ const (
 // environment implements aggregator.Environment and coordinator.Environment over the network.
 type environment struct {
 	*server
-	verifier batchVerifier
+	verifier deviceapi.BatchVerifier
 	// flights merges concurrent model fetches and quota requests for one round.
 	flights singleflight.Group
 	// models maps a study ID to its latest *cachedModel.
@@ -41,7 +42,7 @@ type cachedModel struct {
 func (*environment) ReadClock() time.Time { return time.Now() }
 
 func (e *environment) VerifySignature(message protocol.SignedMessage) bool {
-	return e.verifier.verifyMessage(message)
+	return e.verifier.VerifySignature(message)
 }
 
 func (e *environment) FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error) {

@@ -3,7 +3,6 @@ package aggregatornode
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net/http"
 	"sync"
 	"time"
@@ -13,6 +12,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/coordinator"
+	"github.com/vuong-health-commons/fedfence/internal/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/view"
 )
@@ -23,8 +23,8 @@ const (
 	viewLagTimeout = 200 * time.Millisecond
 	// maxPeerRequestBytes admits the largest bitmap.
 	maxPeerRequestBytes = 64 << 20
-	peerRequestTimeout  = 30 * time.Second
-	peerIdleTimeout     = 2 * time.Minute
+	// maxPeerConnectionCount bounds the connections that have not yet shown the certificate of a node.
+	maxPeerConnectionCount = 400
 )
 
 // peerService implements AggregatorService.
@@ -77,11 +77,11 @@ func isCallPermitted(role pki.Role, procedure string) bool {
 
 // newPeerServer returns the server of the peer port. Only aggregators may
 // collect, because the difference between two collections is one patient's update.
-func (s *server) newPeerServer() *http.Server {
+func (s *server) newPeerServer() *httpserver.Server {
 	_, handler := fedfencev1connect.NewAggregatorServiceHandler(peerService{s},
 		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxPeerRequestBytes))
 	errorWriter := connect.NewErrorWriter()
-	return &http.Server{
+	return httpserver.New(httpserver.Config{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if identity, _ := pki.GetPeerIdentity(request.TLS); !isCallPermitted(identity.Role, request.URL.Path) {
 				_ = errorWriter.Write(writer, request, connect.NewError(connect.CodePermissionDenied, errors.New("this call requires the aggregator role")))
@@ -89,10 +89,8 @@ func (s *server) newPeerServer() *http.Server {
 			}
 			handler.ServeHTTP(writer, request)
 		}),
-		TLSConfig:   s.config.NewServerTLSConfig(),
-		ReadTimeout: peerRequestTimeout, WriteTimeout: peerRequestTimeout, IdleTimeout: peerIdleTimeout,
-		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
-	}
+		TLS: s.config.NewServerTLSConfig(), MaxConnectionCount: maxPeerConnectionCount, Logger: s.config.Logger,
+	})
 }
 
 // peerClients reaches each aggregator by its address, and this one directly.

@@ -5,14 +5,11 @@ package aggregatornode
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"os"
-	"runtime"
 	"slices"
 	"time"
 
@@ -32,14 +29,9 @@ import (
 const DefaultMemoryBudgetBytes = 2 << 30
 
 const (
-	// uploadBudgetDivisor gives uploads in transit an eighth of the memory budget.
-	uploadBudgetDivisor = 8
 	// heapReserveBytes is the part of the budget that is left for sums, models and
 	// garbage. It suffices for one model of a million parameters: see journal/large-models.md.
 	heapReserveBytes = 224 << 20
-	// ballastDivisor leaves a sixteenth, up to maxBallastBytes, for more garbage.
-	ballastDivisor  = 16
-	maxBallastBytes = 128 << 20
 	// drainStaleTimeout ends a drain during which no ledger majority is reachable.
 	drainStaleTimeout = 5 * time.Second
 	drainPollInterval = 50 * time.Millisecond
@@ -84,12 +76,8 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
-	uploadBudgetBytes := options.MemoryBudgetBytes / uploadBudgetDivisor
-	// The ballast is never touched, and delays each garbage collection by its size.
-	// A TLS handshake leaves much garbage, and a higher GOGC would have no bound.
-	ballast := make([]byte, min(options.MemoryBudgetBytes/ballastDivisor, maxBallastBytes))
-	defer runtime.KeepAlive(ballast)
-	store, err := retention.NewStore(options.MemoryBudgetBytes-uploadBudgetBytes-heapReserveBytes-int64(len(ballast)), config.DataDirectory)
+	devicePort := deviceapi.NewConfig(config, options.MemoryBudgetBytes)
+	store, err := retention.NewStore(options.MemoryBudgetBytes-devicePort.UploadBudgetBytes-devicePort.BallastBytes-heapReserveBytes, config.DataDirectory)
 	if err != nil {
 		return err
 	}
@@ -110,8 +98,9 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	}
 	defer stopMetrics()
 
-	deviceTLS := config.NewServerTLSConfig()
-	deviceTLS.ClientAuth = tls.NoClientCert
+	devicePort.Handler, devicePort.ReportLoad, devicePort.GetAcceptRate = s.aggregator, s.reportLoad, s.aggregator.GetMeter().GetAcceptRate
+	// Each call of a publication would otherwise wait for a core behind a batch of device requests.
+	devicePort.HasUrgentWork = func() bool { return s.view.IsPublicationDue(time.Now()) }
 	peerServer := s.newPeerServer()
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
@@ -122,16 +111,9 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	tasks.Go(func() error { s.runBookingSaves(serving); return nil })
 	tasks.Go(func() error { s.runKeepalives(serving); return nil })
 	tasks.Go(func() error { s.runDrivers(serving, tasks); return nil })
+	tasks.Go(func() error { return deviceapi.ServeListener(serving, deviceListener, devicePort) })
 	tasks.Go(func() error {
-		return deviceapi.ServeListener(serving, deviceListener, deviceapi.Config{
-			Handler: s.aggregator, TLS: deviceTLS, UploadBudgetBytes: uploadBudgetBytes, AdjustsCoreCount: true, Metrics: config.Metrics,
-			// Each call of a publication would otherwise wait for a core behind a batch of device requests.
-			HasUrgentWork: func() bool { return s.view.IsPublicationDue(time.Now()) },
-			ReportLoad:    s.reportLoad, GetAcceptRate: s.aggregator.GetMeter().GetAcceptRate,
-		})
-	})
-	tasks.Go(func() error {
-		if err := peerServer.ServeTLS(peerListener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		if err := peerServer.ServeListener(peerListener); err != nil {
 			return fmt.Errorf("serve peer port: %w", err)
 		}
 		return nil

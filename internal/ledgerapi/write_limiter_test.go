@@ -45,7 +45,7 @@ func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
 	defer state.Close()
 	export, err := c.connectAs(pki.RoleAuditor, 1).ExportRecords(c.ctx, &fedfencev1.ExportRecordsRequest{})
 	require.NoError(t, err)
-	entry := ledger.Entry{Index: 1, Term: 1, Membership: &fedfencev1.Membership{}}
+	entry := ledger.Entry{Index: 1, Term: 1, ClusterVersion: ledger.MaxClusterVersion, Membership: &fedfencev1.Membership{}}
 	for export.Receive() {
 		for _, leaf := range export.Msg().GetRecords() {
 			record := new(fedfencev1.Record)
