@@ -24,7 +24,7 @@ func TestReleasedBuiltInModelsKeepTheirPredictions(t *testing.T) {
 	require.Len(t, model.Parameters, parameterCount)
 	table, err := spec.LoadFile(f.getPath("sample.csv"))
 	require.NoError(t, err)
-	require.InDeltaMapValues(t, map[string]float64{"high":0.8699186991869918, "low":0.9096045197740112}, spec.NewEvaluator(table).EvaluateParameters(model.Parameters).F1ByClass, 1e-9)
+	require.InDeltaMapValues(t, map[string]float64{"high": 0.8699186991869918, "low": 0.9096045197740112}, spec.NewEvaluator(table).EvaluateParameters(model.Parameters).F1ByClass, 1e-9)
 
 	model, spec = f.loadBuiltInModel("models/rare-arrhythmia-1.safetensors")
 	require.Len(t, model.Parameters, 151)

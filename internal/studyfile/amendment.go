@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/tensor"
 )
 
 // BuildAmendment returns the next version of the terms of study, whose version 0 is initialModel. It refuses
@@ -42,7 +41,7 @@ func (f *File) checkPrivacyKind(study *fedfencev1.Study) error {
 }
 
 func (f *File) checkUnchangedKeys(request *fedfencev1.CreateStudyRequest, study *fedfencev1.Study, initialModel []byte) error {
-	if err := compareModels(request, initialModel); err != nil {
+	if err := compareModels(request.GetInitialModel(), initialModel); err != nil {
 		return fmt.Errorf("model cannot be amended, but %w: create a new study, or omit the key model to keep the study's", err)
 	}
 	if isPaused := f.definition.Paused; isPaused != nil && *isPaused != (study.GetState() == fedfencev1.StudyState_STUDY_STATE_PAUSED) {
@@ -64,29 +63,22 @@ func (f *File) checkUnchangedKeys(request *fedfencev1.CreateStudyRequest, study 
 }
 
 // compareModels compares content, because the release that created the study may have encoded it otherwise.
-func compareModels(request *fedfencev1.CreateStudyRequest, initialModel []byte) error {
-	actual, actualSpec, actualErr := parseModel(request.GetInitialModel())
-	expected, expectedSpec, expectedErr := parseModel(initialModel)
+func compareModels(actualFile, expectedFile []byte) error {
+	actual, actualSpec, actualErr := parseModel(actualFile)
+	expected, expectedSpec, expectedErr := parseModel(expectedFile)
 	if err := errors.Join(actualErr, expectedErr); err != nil {
 		return err
 	}
 	if actualSpec != nil && expectedSpec != nil {
 		actualSpec.Version = expectedSpec.Version
 	}
-	if !reflect.DeepEqual(actualSpec, expectedSpec) {
+	switch {
+	case !reflect.DeepEqual(actualSpec, expectedSpec):
 		return errors.New("its columns, their statistics or its hyperparameters differ from those of version 0")
-	}
-	if !maps.EqualFunc(splitTensors(actual), splitTensors(expected), slices.Equal) {
+	case !reflect.DeepEqual(actual.Tensors, expected.Tensors) || !slices.Equal(actual.Parameters, expected.Parameters):
 		return errors.New("its tensors differ from those of version 0")
+	case actualSpec == nil && !maps.Equal(actual.Metadata, expected.Metadata):
+		return errors.New("its metadata differs from that of version 0")
 	}
 	return nil
-}
-
-// splitTensors maps the name and shape of each tensor to its values.
-func splitTensors(model *tensor.Model) map[string][]float32 {
-	tensors, values := make(map[string][]float32), model.Parameters
-	for _, entry := range model.Tensors {
-		tensors[fmt.Sprint(entry.Name, entry.Shape)], values = values[:entry.CountValues()], values[entry.CountValues():]
-	}
-	return tensors
 }

@@ -92,11 +92,7 @@ func (f *File) BuildCreateRequest() (*fedfencev1.CreateStudyRequest, error) {
 
 // CheckUtility returns an error if the noise that terms promise would prevent the training of initialModel.
 func CheckUtility(terms *fedfencev1.Terms, config *fedfencev1.RoundConfig, initialModel []byte) error {
-	file, _, err := tensor.PrepareInitialModel(initialModel, proto.CloneOf(config))
-	if err != nil {
-		return err
-	}
-	model, err := tensor.ParseModel(file)
+	model, _, err := parseModel(initialModel)
 	if err != nil {
 		return err
 	}
@@ -232,9 +228,13 @@ func (d *definition) buildModel(directory string, defaultModel []byte) ([]byte, 
 	}
 }
 
-// parseModel returns a nil Spec unless the model has a built-in architecture.
+// parseModel returns a model as the ledger stores it, without optimizer state. The Spec is nil unless the model has a built-in architecture.
 func parseModel(file []byte) (*tensor.Model, *train.Spec, error) {
-	model, err := tensor.ParseModel(file)
+	prepared, err := tensor.PrepareStudy(file, new(fedfencev1.RoundConfig))
+	if err != nil {
+		return nil, nil, err
+	}
+	model, err := tensor.ParseModel(prepared.File)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -41,8 +41,8 @@ func loadRequest(path string) (*fedfencev1.CreateStudyRequest, error) {
 	return file.BuildCreateRequest()
 }
 
-func writeModel(t testing.TB, path string, values ...float32) []byte {
-	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{uint64(len(values))}}}, values, nil)
+func writeModel(t testing.TB, path string, metadata map[string]string, values ...float32) []byte {
+	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{uint64(len(values))}}}, values, metadata)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, model, 0o600))
 	return model
@@ -51,7 +51,7 @@ func writeModel(t testing.TB, path string, values ...float32) []byte {
 // writeStudy writes definition beside a model file and a sample table, and returns its path and the model.
 func writeStudy(t testing.TB, definition string) (string, []byte) {
 	directory := t.TempDir()
-	model := writeModel(t, filepath.Join(directory, "initial.safetensors"), 1, 2)
+	model := writeModel(t, filepath.Join(directory, "initial.safetensors"), nil, 1, 2)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "sample.csv"), []byte("pulse_min,pulse_max,zip,stage\n50,70,1,deep\n60,95,2,light\n"), 0o600))
 	path := filepath.Join(directory, "study.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(definition), 0o600))

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/unicode/norm"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -156,9 +157,14 @@ func (d termsDefinition) buildTexts(title string, fields []protocol.Field) ([]pr
 	return texts, nil
 }
 
+// buildText normalizes the text, so that an editor that stores accents differently does not cause an amendment.
 func (d textDefinition) buildText(language, title string) protocol.Text {
+	normalizeText := func(text string) string { return norm.NFC.String(strings.TrimSpace(text)) }
+	labels := make(map[string]string)
+	for field, label := range d.FieldLabels {
+		labels[field] = normalizeText(label)
+	}
 	return protocol.Text{
-		Language: language, Title: strings.TrimSpace(title), Description: strings.TrimSpace(d.Description),
-		PurposeLabel: strings.TrimSpace(d.PurposeLabel), FieldLabels: d.FieldLabels,
+		Language: language, Title: normalizeText(title), Description: normalizeText(d.Description), PurposeLabel: normalizeText(d.PurposeLabel), FieldLabels: labels,
 	}
 }

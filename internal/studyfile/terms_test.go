@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/unicode/norm"
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -78,11 +79,11 @@ func TestPrivateBuiltInModelGetsSettingsThatSuitNoise(t *testing.T) {
 	require.Nil(t, loadConfig("server_optimizer: fedavg").GetFedAdam())
 }
 
-func TestTranslationsAreInTheTerms(t *testing.T) {
+func TestTranslationsAreInTheTermsWithComposedAccents(t *testing.T) {
 	require.Equal(t, []protocol.Text{
 		{Language: "en", Title: "Sleep stages", Description: "Trains on your nights.", PurposeLabel: "Sleep research", FieldLabels: map[string]string{"pulse": "Pulse"}},
 		{Language: "vi", Title: "Giấc ngủ", Description: "Huấn luyện.", PurposeLabel: "Nghiên cứu", FieldLabels: map[string]string{"motion": "Cử động", "pulse": "Mạch"}},
-	}, loadTerms(t, "schedule:", translatedTerms).Texts)
+	}, loadTerms(t, "schedule:", norm.NFD.String(translatedTerms)).Texts)
 }
 
 func TestAmendmentAppliesOrRefusesEveryChange(t *testing.T) {
@@ -97,6 +98,7 @@ func TestAmendmentAppliesOrRefusesEveryChange(t *testing.T) {
 		{builtIn, "label:", "learning_rate: 0.7, label:", "", "model cannot be amended"},
 		{builtIn, "[pulse, motion]", "{pulse: [pulse_min], motion: [stage]}", "", `model reads column "pulse_max"`},
 		{validDefinition, "initial.safetensors", "other.safetensors", "", "its tensors differ"},
+		{validDefinition, "initial.safetensors", "frozen.safetensors", "", "its metadata differs"},
 		{builtIn, "fedadam", "fedavg", "", ": server_optimizer"},
 		{validDefinition, "1_000\nclip_norm: 0.5", "900\nclip_norm: 1", "", ": clip_norm, cohort_size"},
 		{validDefinition, "model:", "paused: true\nmodel:", "", "paused is true"},
@@ -105,14 +107,15 @@ func TestAmendmentAppliesOrRefusesEveryChange(t *testing.T) {
 		path, _ := writeStudy(t, test.definition)
 		request, err := loadRequest(path)
 		require.NoError(t, err)
-		initialModel, _, err := tensor.PrepareInitialModel(request.GetInitialModel(), request.GetConfig())
+		initial, err := tensor.PrepareStudy(request.GetInitialModel(), request.GetConfig())
 		require.NoError(t, err)
-		writeModel(t, filepath.Join(filepath.Dir(path), "other.safetensors"), 1, 3)
+		writeModel(t, filepath.Join(filepath.Dir(path), "other.safetensors"), nil, 1, 3)
+		writeModel(t, filepath.Join(filepath.Dir(path), "frozen.safetensors"), map[string]string{"frozen": "weight"}, 1, 2)
 		require.NoError(t, os.WriteFile(path, []byte(strings.Replace(test.definition, test.original, test.replacement, 1)), 0o600))
 		file, err := studyfile.LoadFile(path)
 		require.NoError(t, err)
 
-		amended, err := file.BuildAmendment(&fedfencev1.Study{Terms: request.GetTerms(), Config: request.GetConfig()}, initialModel)
+		amended, err := file.BuildAmendment(&fedfencev1.Study{Terms: request.GetTerms(), Config: request.GetConfig()}, initial.File)
 		if test.expectedError != "" {
 			require.ErrorContains(t, err, test.expectedError)
 			continue
