@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/client"
@@ -71,6 +72,9 @@ func runWithCredential(cmd *cobra.Command, credentialPath string, run func(conte
 	// Only the servers' clocks decide, so the local one just explains a failure.
 	if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable && credentialPath != "" && time.Now().After(options.Credential.Leaf.NotAfter) {
 		return fmt.Errorf("%w\nThe credential expired at %s. The operator can renew it", err, formatTime(options.Credential.Leaf.NotAfter.UnixMilli()))
+	}
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return fmt.Errorf("%w\nA replica runs an earlier release. Use that release's command line until all replicas are upgraded", err)
 	}
 	return explainUnavailability(err)
 }

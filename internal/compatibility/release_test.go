@@ -61,7 +61,8 @@ func TestReleasedNodeDirectoriesServeAndTrain(t *testing.T) {
 	f.runCommand("ledger", "export", "-o", "later.export")
 	f.verifyExport("later.export")
 	require.Greater(t, f.runCommand("backup", "backup")["position"], float64(recordCount))
-	f.runCommand("backup", "verify", "backup")
+	f.clusterDirectory = "restored"
+	f.runCommand("restore", "backup", "--ledgers", "1")
 }
 
 // trainNextVersion runs the stored device files under their stored mandates, from the stored FedAdam state.
