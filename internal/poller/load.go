@@ -21,7 +21,7 @@ type Load struct {
 	SentBytes, ReceivedBytes int64
 
 	// SampleCount is the number of connections whose TCP_INFO gave the remaining fields. They are 0 without one.
-	// Connections are sampled at their first request and at their end.
+	// Connections are sampled at their first request.
 	SampleCount int
 	// RoundTrip is the median of the smoothed round trip times. MinRoundTrip is their
 	// minimum, which rises only with a queue that all clients share.

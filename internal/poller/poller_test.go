@@ -29,6 +29,7 @@ func startEchoServer(t *testing.T, config Config, idleTimeout time.Duration) (ad
 			if errors.Is(err, ErrIdle) {
 				return nil
 			} else if err == nil {
+				conn.MarkBusy() // The end of the input counts as the first request.
 				err = io.EOF
 			}
 			errs <- err

@@ -79,7 +79,7 @@ func TestLoadCountsTrafficAndTheAcceptRateLimitsIt(t *testing.T) {
 	for range minBacklog + connectionsPerSecond {
 		conn := dialAndSendByte(t, address)
 		require.NoError(t, readByte(conn, time.Minute))
-		require.NoError(t, conn.Close())
+		require.NoError(t, conn.(*net.TCPConn).CloseWrite())
 	}
 	require.GreaterOrEqual(t, time.Since(startTime), time.Second)
 	var total Load

@@ -168,7 +168,6 @@ func (s *socket) closeSocket(hadRequest bool) {
 	if !hadRequest {
 		s.loop.handshakeCount.Add(-1)
 	}
-	s.loop.meter.offerSample(s.descriptor)
 	closeDescriptor(s.descriptor)
 	s.loop.openCount.Add(-1)
 }
