@@ -52,6 +52,5 @@ func (s *server) reportLoad(load poller.Load) {
 	s.aggregator.GetMeter().AddSample(schedule.Sample{
 		Interval: load.Interval, InputDelay: load.InputDelay, AcceptedCount: load.AcceptedCount, AcceptQueueLength: load.AcceptQueueLength,
 		RoundTripCount: load.SampleCount, MinRoundTrip: load.MinRoundTrip, MedianRoundTrip: load.RoundTrip,
-		SegmentCount: load.SegmentCount, RetransmissionCount: load.RetransmissionCount,
 	})
 }

@@ -10,25 +10,23 @@ const (
 	// usual median. The devices' own links differ widely, but only a queue that they share delays all of them.
 	minRoundTripCount = 20
 	maxQueueingDelay  = 10 * time.Millisecond
-	// A link is also congested if more than maxLossFraction of at least minSegmentCount segments are resent.
-	minSegmentCount = 100
-	maxLossFraction = 0.08
 	// The usual median follows a lower sample quickly, and a higher one slowly.
 	baseFallGain, baseRiseGain = 0.5, 0.005
 
 	// engageTime of uninterrupted congestion starts the limit, so that a burst reduces no cohort.
 	engageTime = 750 * time.Millisecond
-	// The limit is multiplied by these factors per second: during congestion, for cautiousTime after it, and later.
-	decreaseFactor, cautiousIncreaseFactor, increaseFactor = 0.55, 1.08, 1.5
-	cautiousTime                                           = 2 * time.Second
-	minBytesPerSecond                                      = 100_000
+	// During congestion the limit is multiplied by decreaseFactor per second. Afterwards its relative
+	// increase per second grows by increaseGain per second: it regains a decrease in 3 s, and triples in 8 s.
+	decreaseFactor, increaseGain = 0.65, 0.035
+	minBytesPerSecond            = 100_000
 	// burstTime of unused limit may be spent at once.
 	burstTime = 100 * time.Millisecond
-	// maxConnectionFraction of the limit may go to handshakes, so that refusals cannot displace all transfers.
-	maxConnectionFraction = 0.6
+	// Connections are dropped once refusals alone exceed the limit by connectionLimitFactor. That is the last
+	// resort: a refused device stays away until its appointment, but a dropped one retries.
+	connectionLimitFactor = 1.5
 )
 
-// congestionDetector decides from connections' round trips and losses whether their shared link has a queue.
+// congestionDetector decides from connections' round trips whether their shared link has a queue.
 type congestionDetector struct {
 	isCongested bool
 	baseMedian  time.Duration
@@ -47,13 +45,7 @@ func (d *congestionDetector) addSample(sample Sample) {
 	}
 	p.RoundTripCount += sample.RoundTripCount
 	p.MedianRoundTrip += (sample.MedianRoundTrip - p.MedianRoundTrip) * time.Duration(sample.RoundTripCount) / time.Duration(p.RoundTripCount)
-	p.SegmentCount += sample.SegmentCount
-	p.RetransmissionCount += sample.RetransmissionCount
-	d.isCongested = p.SegmentCount >= minSegmentCount && float64(p.RetransmissionCount) > maxLossFraction*float64(p.SegmentCount)
 	if p.RoundTripCount < minRoundTripCount {
-		if p.SegmentCount >= minSegmentCount {
-			p.SegmentCount, p.RetransmissionCount = 0, 0
-		}
 		return
 	}
 	gain := baseRiseGain
@@ -63,7 +55,7 @@ func (d *congestionDetector) addSample(sample Sample) {
 		gain = baseFallGain
 	}
 	d.baseMedian += time.Duration(gain * float64(p.MedianRoundTrip-d.baseMedian))
-	d.isCongested = d.isCongested || p.MinRoundTrip > d.baseMedian+maxQueueingDelay
+	d.isCongested = p.MinRoundTrip > d.baseMedian+maxQueueingDelay
 	*p = Sample{}
 }
 
@@ -97,12 +89,10 @@ func (l *linkControl) addSample(sample Sample, bytesPerSecond float64) {
 	switch l.limit.Unsaturated += sample.Interval; {
 	case l.limit.Unsaturated > episodeGap:
 		l.rate = 0
-	case l.usedRate < l.rate*3/4:
+	case l.usedRate < l.rate*0.85:
 		// A limit that is not reached shows nothing about a higher one.
-	case l.limit.Unsaturated < cautiousTime:
-		l.rate *= math.Pow(cautiousIncreaseFactor, seconds)
 	default:
-		l.rate *= math.Pow(increaseFactor, seconds)
+		l.rate *= math.Exp(increaseGain * l.limit.Unsaturated.Seconds() * seconds)
 	}
 	if l.limit.Rate > 0 {
 		l.limit.Rate = max(l.limit.Rate, min(l.usedRate, l.rate))

@@ -31,10 +31,9 @@ type Sample struct {
 	// InputDelay is the longest period in which input waited for a core.
 	InputDelay                       time.Duration
 	AcceptedCount, AcceptQueueLength int
-	// RoundTripCount connections gave the remaining fields.
-	RoundTripCount                    int
-	MinRoundTrip, MedianRoundTrip     time.Duration
-	SegmentCount, RetransmissionCount int
+	// RoundTripCount new connections gave the remaining fields, each with the shortest round trip of its handshake.
+	RoundTripCount                int
+	MinRoundTrip, MedianRoundTrip time.Duration
 }
 
 // Limit is the throughput of a resource when it was last saturated. The zero Limit was never saturated.
@@ -121,7 +120,7 @@ func (m *Meter) AddSample(sample Sample) {
 func (m *Meter) GetAcceptRate() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return int(maxConnectionFraction * m.link.rate / connectionBytes)
+	return int(connectionLimitFactor * m.link.rate / connectionBytes)
 }
 
 func getCPUCost(selectedCount, transferBytes int) float64 {

@@ -1,0 +1,123 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	sampleInterval    = 250 * time.Millisecond
+	testTransferBytes = 24_000
+)
+
+func newDemand(deviceCount int, nextOpenMs int64) Demand {
+	return Demand{Timing: Timing{NextOpenMs: nextOpenMs, DurationMs: 10_000, PeriodMs: 10_000}, DeviceCount: deviceCount}
+}
+
+func newSaturatedServer(name string, rate float64) Server {
+	return Server{Name: name, CPU: Limit{Rate: rate / probeFactor, Saturated: time.Minute}}
+}
+
+func TestShortageShrinksOverlappingCohortsEqually(t *testing.T) {
+	// The first three studies ask for 2,025 devices per second together. The last has its window to itself.
+	demands := []Demand{newDemand(6000, 0), newDemand(2000, 0), newDemand(100, 0), newDemand(1000, 5000)}
+	servers := []Server{newSaturatedServer("a", 300), newSaturatedServer("b", 105)}
+	for i, expected := range []int{1200, 400, 60, Unlimited} {
+		require.InDelta(t, expected, AllocateCapacity(demands[i], 60, demands, servers).Capacity, 1)
+	}
+}
+
+func TestBriefOrPastSaturationReducesNoCohort(t *testing.T) {
+	demands := []Demand{newDemand(4000, 0)}
+	for _, limit := range []Limit{{Rate: 100, Saturated: 500 * time.Millisecond}, {Rate: 100, Saturated: time.Minute, Unsaturated: 20 * time.Second}} {
+		require.Equal(t, Unlimited, AllocateCapacity(demands[0], 1, demands, []Server{{Name: "a", CPU: limit}}).Capacity)
+	}
+}
+
+func TestSlowAggregatorGetsFewerDevices(t *testing.T) {
+	demands := []Demand{newDemand(4000, 0)}
+	allocation := AllocateCapacity(demands[0], 1, demands, []Server{{Name: "a"}, newSaturatedServer("slow", 123), {Name: "c"}})
+	require.Equal(t, Unlimited, allocation.Capacity)
+	counts := make(map[string]int)
+	for i := range 1000 {
+		counts[allocation.ChooseServer(Draw{Server: (float64(i) + 0.5) / 1000})]++
+	}
+	require.Equal(t, map[string]int{"a": 450, "slow": 100, "c": 450}, counts)
+	require.NotEmpty(t, AllocateCapacity(newDemand(0, 0), 1, nil, []Server{newSaturatedServer("a", 1)}).ChooseServer(Draw{Server: 0.5}))
+}
+
+func TestStallDoesNotLowerTheCPUCapacity(t *testing.T) {
+	var m Meter
+	for i := range 16 {
+		sample, count := Sample{Interval: sampleInterval}, 250
+		if i >= 8 {
+			sample.InputDelay, count = time.Second, 10
+		}
+		for range count {
+			m.RecordSelection(0)
+		}
+		m.AddSample(sample)
+	}
+	cpu, link := m.GetLimits()
+	require.Equal(t, Limit{Rate: 1000, Saturated: 2 * time.Second}, cpu)
+	require.Zero(t, link.Rate)
+}
+
+// simulatedLink is a shared link with a queue, behind which devices have round trips of their own.
+type simulatedLink struct {
+	Meter
+	random                     *rand.Rand
+	nowMs                      int64
+	bytesPerSecond, queueBytes float64
+}
+
+// offerLoad sends one check-in per millisecond, and returns the link's utilization and mean queueing delay.
+func (l *simulatedLink) offerLoad(duration time.Duration) (utilization float64, meanDelay time.Duration) {
+	sampleCount := duration / sampleInterval
+	for range sampleCount {
+		var roundTrips []time.Duration
+		for i := range sampleInterval.Milliseconds() {
+			l.nowMs++
+			l.RecordCheckIn()
+			if l.queueBytes += connectionBytes; l.HasLinkCapacity(l.nowMs) {
+				l.RecordSelection(testTransferBytes)
+				l.queueBytes += testTransferBytes
+			}
+			sentBytes := min(l.queueBytes, l.bytesPerSecond/1000)
+			l.queueBytes, utilization = l.queueBytes-sentBytes, utilization+sentBytes/l.bytesPerSecond/duration.Seconds()
+			delay := time.Duration(l.queueBytes / l.bytesPerSecond * float64(time.Second))
+			meanDelay += delay / time.Duration(duration.Milliseconds())
+			if i%4 == 0 {
+				roundTrips = append(roundTrips, delay+time.Duration((10+60*l.random.ExpFloat64())*float64(time.Millisecond)))
+			}
+		}
+		slices.Sort(roundTrips)
+		l.AddSample(Sample{Interval: sampleInterval, RoundTripCount: len(roundTrips), MinRoundTrip: roundTrips[0], MedianRoundTrip: roundTrips[len(roundTrips)/2]})
+	}
+	return utilization, meanDelay
+}
+
+func TestLinkLimitFollowsTheLinksCapacity(t *testing.T) {
+	const demand = 1000 * (connectionBytes + testTransferBytes)
+	l := &simulatedLink{random: rand.New(rand.NewPCG(1, 1)), bytesPerSecond: 2 * demand}
+	utilization, _ := l.offerLoad(10 * time.Minute)
+	require.InDelta(t, 0.5, utilization, 1e-6, "the devices' own delays must not limit anything")
+
+	l.bytesPerSecond = demand / 3
+	l.offerLoad(30 * time.Second)
+	utilization, delay := l.offerLoad(time.Minute)
+	require.Greater(t, utilization, 0.85)
+	require.Less(t, delay, 60*time.Millisecond)
+	_, link := l.GetLimits()
+	require.InEpsilon(t, l.bytesPerSecond, link.Rate, 0.25)
+
+	l.bytesPerSecond = 2 * demand
+	l.offerLoad(15 * time.Second)
+	utilization, _ = l.offerLoad(30 * time.Second)
+	require.InDelta(t, 0.5, utilization, 1e-3)
+	require.Zero(t, l.GetAcceptRate())
+}
