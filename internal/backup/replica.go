@@ -46,14 +46,21 @@ func ExtendFromReplica(ctx context.Context, directory string, config *node.Confi
 			return fmt.Errorf("read the data of %s: %w", config.Name, err)
 		}
 		defer copied.Close()
-		if position := copied.GetLedger().GetState().Position; position < manifest.Position {
-			return fmt.Errorf("%s ends at position %d, before the backup's position %d: restore the backup as it is", config.Name, position, manifest.Position)
-		}
-		modelPaths, err := indexModelFiles(filepath.Join(config.DataDirectory, node.ModelDirectoryName))
-		if err != nil {
+		origin := replicaSource{state: copied.GetLedger()}
+		if origin.modelPaths, err = indexModelFiles(filepath.Join(config.DataDirectory, node.ModelDirectoryName)); err != nil {
 			return err
 		}
-		return manifest.addContent(ctx, directory, replicaSource{copied.GetLedger(), modelPaths}, startStage)
+		lostCount := len(manifest.LostModels)
+		if manifest.LostModels, err = origin.recoverModels(ctx, directory, manifest.LostModels); err != nil {
+			return err
+		}
+		switch position := origin.state.GetState().Position; {
+		case position >= manifest.Position:
+			return manifest.addContent(ctx, directory, origin, startStage)
+		case len(manifest.LostModels) == lostCount:
+			return fmt.Errorf("%s ends at position %d, before the backup's position %d: restore the backup as it is", config.Name, position, manifest.Position)
+		}
+		return nil
 	})
 }
 
@@ -123,4 +130,19 @@ func (s replicaSource) fetchModel(_ context.Context, model modelReference) ([]by
 		}
 	}
 	return nil, modelstore.ErrMissing
+}
+
+// recoverModels copies the models that an earlier source lacked to the backup in directory, and returns the hashes that remain lost.
+func (s replicaSource) recoverModels(ctx context.Context, directory string, lostHashes []string) (remaining []string, err error) {
+	for _, text := range lostHashes {
+		var model modelReference
+		hash, _ := hex.DecodeString(text) // A malformed hash matches no file.
+		copy(model.hash[:], hash)
+		if err := copyModel(ctx, directory, s, model); errors.Is(err, modelstore.ErrMissing) {
+			remaining = append(remaining, text)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return remaining, nil
 }

@@ -95,10 +95,16 @@ func TestModelThatEveryReplicaLostDoesNotPreventABackup(t *testing.T) {
 	t.Parallel()
 	e := startExchange(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	e.createStudy(e.researcher, "study")
-	require.NoError(t, os.Remove(findFile(t, e.GetDataDirectory("ledger-0"), "models", "initial", "*")))
+	modelPath, movedPath := findFile(t, e.GetDataDirectory("ledger-0"), "models", "initial", "*"), filepath.Join(t.TempDir(), "model")
+	require.NoError(t, os.Rename(modelPath, movedPath))
 	directory := t.TempDir()
 	require.EqualValues(t, 1, requireSuccess[map[string]any](t, e.Directory, "backup", directory)["lost_model_count"])
 	requireSuccess[any](t, t.TempDir(), "restore", directory)
+
+	// A replica that turns out to have the model supplies it.
+	require.NoError(t, errors.Join(e.StopNodes(), os.Rename(movedPath, modelPath)))
+	requireSuccess[any](t, e.Directory, "backup", "extend", directory, provision.GetNodePath(e.Directory, "ledger-0"))
+	require.EqualValues(t, 0, requireSuccess[map[string]any](t, e.Directory, "backup", "verify", directory)["lost_model_count"])
 }
 
 func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
