@@ -24,15 +24,14 @@ func Example() {
 	directory, stopCluster := startExampleCluster(ctx) // As "fedfence up" does.
 	defer stopCluster()
 	researcher, registrar, phone := newExampleClient(directory, "researcher"), newExampleClient(directory, "registrar"), newExampleClient(directory, "")
-	study := createExampleStudy(ctx, researcher)
+	study := createExampleStudy(ctx, directory)
 
 	id, patientKey, deviceKey := protocol.NewID(), mustSucceed(protocol.GenerateKey(protocol.P256)), mustSucceed(protocol.GenerateKey(protocol.P256))
 	mustSucceed(registrar.EnrollPatient(ctx, id, patientKey.PublicKey()))
 	patient := phone.NewPatient(id, patientKey)
-	mustSucceed(patient.Grant(ctx, client.GrantRequest{
-		Study: study.GetId(), Scope: client.GetStudyScope(study), ExpiryMs: time.Now().AddDate(1, 0, 0).UnixMilli(),
-		DeviceKeys: []protocol.PublicKey{deviceKey.PublicKey()},
-	}))
+	// The app shows client.ParseStudyTerms(study). The expiry counts from ledger time, because the phone's clock may be wrong.
+	expiry := time.UnixMilli(mustSucceed(phone.GetClusterInfo(ctx)).GetTimeMs()).AddDate(1, 0, 0)
+	mustSucceed(patient.Grant(ctx, client.NewGrantRequest(study, expiry.UnixMilli(), deviceKey.PublicKey())))
 
 	data := map[string]float32{"pulse": 0.25, "location": 0.5}
 	participant := client.Participant[float32]{
@@ -73,16 +72,13 @@ func ExamplePatient_AcceptConflict() {
 	defer cancel()
 	directory, stopCluster := startExampleCluster(ctx)
 	defer stopCluster()
-	registrar, study := newExampleClient(directory, "registrar"), createExampleStudy(ctx, newExampleClient(directory, "researcher"))
+	registrar, study := newExampleClient(directory, "registrar"), createExampleStudy(ctx, directory)
 	id, key := protocol.NewID(), mustSucceed(protocol.GenerateKey(protocol.Ed25519))
 	mustSucceed(registrar.EnrollPatient(ctx, id, key.PublicKey()))
 	mustSucceed(registrar.RevokePatient(ctx, id))
 
 	patient := newExampleClient(directory, "").NewPatient(id, key)
-	request := client.GrantRequest{
-		Study: study.GetId(), Scope: client.GetStudyScope(study), ExpiryMs: time.Now().AddDate(1, 0, 0).UnixMilli(),
-		DeviceKeys: []protocol.PublicKey{key.PublicKey()},
-	}
+	request := client.NewGrantRequest(study, time.Now().AddDate(1, 0, 0).UnixMilli(), key.PublicKey())
 	_, err := patient.Grant(ctx, request)
 	rejection := client.GetRejection(err)
 	fmt.Println(rejection.GetReason())
@@ -104,16 +100,19 @@ func newExampleClient(directory, role string) *client.Client {
 	return mustSucceed(client.New(mustSucceed(protocol.LoadCluster(filepath.Join(directory, "cluster.json"))), options))
 }
 
-func createExampleStudy(ctx context.Context, researcher *client.Client) *fedfencev1.Study {
-	return mustSucceed(researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
-		Name: "resting-pulse", Title: "Mean resting pulse",
-		Terms: &fedfencev1.Terms{
-			Scope:       &fedfencev1.Scope{Purpose: "pulse_research", Fields: []string{"pulse"}, Compensation: 5, Currency: "USD"},
-			Description: "Your device contributes to an average of resting pulses.",
-		},
+// createExampleStudy returns an approved study. With one contributor, it has no noise.
+func createExampleStudy(ctx context.Context, directory string) *fedfencev1.Study {
+	study := mustSucceed(newExampleClient(directory, "researcher").CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
+		Name: "resting-pulse",
+		Terms: mustSucceed(client.EncodeTerms(1, &protocol.Terms{
+			Purpose: "pulse_research", Fields: []protocol.Field{{Name: "pulse", Columns: []string{"pulse"}}},
+			Compensation: 5, Currency: "USD", MinContributorCount: 1,
+			Texts: []protocol.Text{{Language: "en", Title: "Mean resting pulse", Description: "Your device contributes to an average of resting pulses."}},
+		})),
 		Config:       &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10, MinContributorCount: 1, ClipNorm: 1, VersionLimit: 1},
 		InitialModel: mustSucceed(os.ReadFile("../examples/device/initial.safetensors")),
 	}))
+	return mustSucceed(newExampleClient(directory, "reviewer").ApproveStudy(ctx, study))
 }
 
 // buildExampleBinary builds beside the test binary, whose directory go test deletes.

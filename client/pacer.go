@@ -25,8 +25,8 @@ type Pacer struct {
 	// TermsHash, if set, names terms that the device holds, so that assignments omit them.
 	TermsHash *protocol.Hash
 
-	appointment protocol.Appointment
-	checkInTime time.Time
+	appointment                  protocol.Appointment
+	appointmentTime, checkInTime time.Time
 	// connectedDevice keeps its connection for the next check-in.
 	connectedDevice *Device
 }
@@ -41,7 +41,8 @@ func (p *Pacer) Disconnect() {
 
 // SetAppointment adopts an appointment whose delay counts from replyTime.
 func (p *Pacer) SetAppointment(appointment protocol.Appointment, replyTime time.Time) {
-	p.appointment, p.checkInTime = appointment, replyTime.Add(convertMilliseconds(appointment.DelayMs))
+	p.appointment, p.appointmentTime = appointment, replyTime.Add(convertMilliseconds(appointment.DelayMs))
+	p.checkInTime = p.appointmentTime
 }
 
 // ScheduleStart gives a device that starts without an appointment a random time within
@@ -57,9 +58,15 @@ func (p *Pacer) getRoundDuration() time.Duration {
 	return cmp.Or(convertMilliseconds(p.appointment.RoundMs), defaultRoundDuration)
 }
 
-// MissAppointment moves the check-in to a random time within one round after now.
+// MissAppointment moves the check-in to a random time within one round after now. It
+// keeps an appointment's offset, which is random too, but in the part of a round that selects.
 func (p *Pacer) MissAppointment(now time.Time) {
-	p.postponeCheckIn(now.Add(rand.N(p.getRoundDuration())))
+	round := p.getRoundDuration()
+	elapsed := rand.N(round)
+	if !p.appointmentTime.IsZero() && !now.Before(p.appointmentTime) {
+		elapsed = now.Sub(p.appointmentTime) % round
+	}
+	p.postponeCheckIn(now.Add(round - elapsed))
 }
 
 // postponeCheckIn keeps the proof, from which the server learns that the appointment was missed.

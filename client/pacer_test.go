@@ -3,6 +3,7 @@ package client_test
 import (
 	"encoding/json"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"testing"
 	"time"
@@ -46,7 +47,7 @@ func TestPacersSpreadOverOneRound(t *testing.T) {
 	for name, schedule := range map[string]func(*client.Pacer){
 		"start": func(pacer *client.Pacer) { pacer.ScheduleStart(now, 100_000, round) },
 		"missed appointment": func(pacer *client.Pacer) {
-			pacer.SetAppointment(protocol.Appointment{WindowMs: 1000, RoundMs: 40_000}, now.Add(-2*time.Second))
+			pacer.SetAppointment(protocol.Appointment{WindowMs: 1000, RoundMs: 40_000}, now.Add(-2*time.Second-rand.N(round)))
 		},
 	} {
 		var quarterCounts [4]int
@@ -57,6 +58,9 @@ func TestPacersSpreadOverOneRound(t *testing.T) {
 		}
 		require.InDeltaSlice(t, []int{1000, 1000, 1000, 1000}, quarterCounts[:], 200, name)
 	}
+	var missed client.Pacer
+	missed.SetAppointment(protocol.Appointment{WindowMs: 1000, RoundMs: 40_000}, now.Add(-83*time.Second))
+	require.Equal(t, 37*time.Second, missed.GetCheckInTime(now).Sub(now))
 	var first client.Pacer
 	first.ScheduleStart(now, 0, round)
 	require.WithinDuration(t, now, first.GetCheckInTime(now), 20*time.Millisecond)
