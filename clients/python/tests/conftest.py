@@ -12,6 +12,14 @@ from fedfence.encoding import encode_base64
 ROOT = Path(__file__).parents[3]
 # It only ends a test that hangs.
 TIMEOUT_SECONDS = 120
+TERMS = {
+    "purpose": "test",
+    "fields": ["x", "y"],
+    "compensation": 3,
+    "currency": "USD",
+    "description": ".",
+    "privacy": "none",
+}
 
 
 def wait_until(get_value):
@@ -43,19 +51,13 @@ class Cluster:
         flags = ["--cluster", self.cluster_file.parent, "--json", f"--timeout={TIMEOUT_SECONDS}s"]
         return json.loads(subprocess.check_output([self.binary, *map(str, arguments), *flags]))
 
-    def create_study(self, tensors, **overrides):
+    def create_study(self, tensors, save_model=fedfence.save_model, **overrides):
         name = f"study-{next(self.numbers)}"
-        fedfence.save_model(self.directory / f"{name}.safetensors", tensors)
+        save_model(self.directory / f"{name}.safetensors", tensors)
         definition = {
             "name": name,
             "title": "Test",
-            "terms": {
-                "purpose": "test",
-                "fields": ["x", "y"],
-                "compensation": 3,
-                "currency": "USD",
-                "description": ".",
-            },
+            "terms": TERMS,
             "schedule": {"round_duration": "1500ms"},
             "cohort_size": 10,
             "min_contributors": 1,
@@ -87,7 +89,7 @@ class Cluster:
 
     def download_version(self, study, number):
         path = self.directory / f"{study.name}-{number}.safetensors"
-        return self.run_command("model", "get", study.id, "--version", number, "--output", path)
+        return self.run_command("model", "get", study.id, "--version", number, "--output", path, "--optimizer-state")
 
 
 @pytest.fixture(scope="session")

@@ -16,7 +16,13 @@ EXAMPLE = ROOT / "examples/device"
 
 def test_python_and_go_devices_train_one_study_and_a_revoked_update_is_excluded(cluster, tmp_path):
     initial = load_model(EXAMPLE / "initial.safetensors")
-    terms = {"purpose": "dose_research", "fields": ["dose", "response"], "currency": "USD", "description": "."}
+    terms = {
+        "purpose": "dose_research",
+        "fields": ["dose", "response"],
+        "currency": "USD",
+        "description": ".",
+        "privacy": "none",
+    }
     study = cluster.create_study(
         initial, name="dose-response", terms=terms, schedule={"round_duration": "3s"}, clip_norm=4, max_weight=100
     )

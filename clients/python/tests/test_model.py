@@ -1,9 +1,13 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import safetensors.numpy
 
 from fedfence import InvalidDataError, load_model, save_model
-from fedfence.model import compute_delta, parse_model, quantize_delta
+from fedfence.model import Model, parse_model
+from fedfence.tensor_order import find_tensor_order
+from fedfence.update import compute_delta, quantize_delta
 
 
 def test_saved_model_keeps_its_order_and_is_standard_safetensors(tmp_path):
@@ -20,12 +24,21 @@ def test_saved_model_keeps_its_order_and_is_standard_safetensors(tmp_path):
 
 def test_invalid_models_are_rejected():
     file = safetensors.numpy.save({"weight": np.ones(2, np.float32)}, {"key": "value"})
-    assert list(parse_model(file)) == ["weight"]
+    assert list(parse_model(file).tensors) == ["weight"]
     for invalid in [file + b"\x00", *(file[:size] for size in range(len(file)))]:
         with pytest.raises(InvalidDataError):
             parse_model(invalid)
-    with pytest.raises(InvalidDataError, match="dtype F64"):
-        parse_model(safetensors.numpy.save({"weight": np.ones(2)}))
+    with pytest.raises(InvalidDataError, match="dtype C64"):
+        parse_model(file.replace(b"F32", b"C64"))
+
+
+def test_ordinary_dtypes_are_read():
+    tensors = {dtype: np.array([1, 0], dtype) for dtype in ["float16", "float64", "int64", "uint8", "bool"]}
+    parsed = parse_model(safetensors.numpy.save(tensors)).tensors
+    np.testing.assert_equal(parsed, tensors)
+    assert all(array.dtype == name for name, array in parsed.items())
+    header = b'{"w":{"dtype":"BF16","shape":[1],"data_offsets":[0,2]}}'
+    assert parse_model(len(header).to_bytes(8, "little") + header + b"\xc0\x3f").tensors["w"] == 1.5
 
 
 @pytest.mark.parametrize("size", [1, 2, 1000, 100_000])
@@ -33,20 +46,42 @@ def test_invalid_models_are_rejected():
 def test_quantized_update_is_within_the_bound_and_near_the_clipped_delta(size, norm):
     direction = np.random.default_rng(size).normal(size=size)
     direction /= np.linalg.norm(direction)
-    values = np.frombuffer(quantize_delta(norm * direction, 2), "<i2").astype(np.int64)
+    values = np.frombuffer(quantize_delta(norm * direction, 2, 0)[0], "<i2").astype(np.int64)
     assert values @ values <= 32767**2
-    np.testing.assert_allclose(values, 32767 / 2 * min(norm, 2) * direction, atol=2)
+    np.testing.assert_allclose(values, 32767 / 2 * min(norm, 2) * direction, atol=2, rtol=2**-11)
 
 
 @pytest.mark.parametrize(
     ("trained", "message"),
-    [([], "0 arrays, expected 1"), ([[[1], [2]]], "shape"), ([[1, np.nan]], "NaN"), ([[np.inf, 1]], "infinity")],
+    [
+        ({}, "in only one"),
+        ({"weight": [[1], [2]]}, "shape"),
+        ({"weight": [1, np.nan]}, "NaN"),
+        ({"weight": [np.inf, 1]}, "infinity"),
+    ],
 )
 def test_invalid_updates_are_rejected(trained, message):
     with pytest.raises(InvalidDataError, match=message):
-        quantize_delta(compute_delta({"weight": np.zeros(2, np.float32)}, trained), 1)
+        quantize_delta(compute_delta({"weight": np.zeros(2, np.float32)}, trained), 1, 0)
 
 
-def test_integer_counter_is_not_trained():
-    parent = {"weight": np.ones(2, np.float32), "batch_count": np.zeros((), np.float32)}
-    assert compute_delta(parent, [[2, 1], np.array(50)]).tolist() == [1, 0, 0]
+@pytest.mark.parametrize(("max_scale_exponent", "tolerance"), [(0, 3.1e-5), (20, 1e-9)])
+def test_small_update_is_unbiased(max_scale_exponent, tolerance):
+    payload, exponent = quantize_delta(np.full(10**6, 1e-5), 1, max_scale_exponent)
+    values = np.frombuffer(payload, "<i2") / 32767 / 2**exponent
+    assert values.mean() == pytest.approx(1e-5, rel=0.01)
+    np.testing.assert_allclose(values, 1e-5, atol=tolerance)
+
+
+def test_sorted_file_is_given_to_fit_in_the_clients_order():
+    def find_order(names, **attributes):
+        tensors = {name: np.zeros(2) for name in names}
+        module = SimpleNamespace(named_parameters=None, state_dict=lambda: tensors)
+        client = SimpleNamespace(get_parameters=lambda _: list(tensors.values()), **dict.fromkeys(attributes, module))
+        return find_tensor_order(Model(dict(sorted(tensors.items())), {}), client)
+
+    numbered = ["layers.2.weight", "layers.2.bias", "layers.10.weight", "layers.10.bias"]
+    assert find_order(numbered) == numbered
+    assert find_order(["encoder.weight", "decoder.weight"], net=True) == ["encoder.weight", "decoder.weight"]
+    with pytest.raises(InvalidDataError, match="pass tensor_names"):
+        find_order(["encoder.weight", "decoder.weight"])

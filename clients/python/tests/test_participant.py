@@ -1,4 +1,5 @@
 import dataclasses
+import json
 import socket
 import threading
 import time
@@ -8,13 +9,16 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import safetensors.numpy
-from conftest import TIMEOUT_SECONDS, wait_until
+from conftest import TERMS, TIMEOUT_SECONDS, wait_until
 
 import fedfence.device
 from fedfence import (
+    BudgetExhaustedError,
     InvalidDataError,
     MandateExpiredError,
+    NoExamplesError,
     NoMandateError,
+    NotEligibleError,
     NotPermittedError,
     Participant,
     RefusalError,
@@ -22,7 +26,7 @@ from fedfence import (
     UnavailableError,
     load_model,
 )
-from fedfence.transport import Connection
+from fedfence.connection import Connection
 
 
 def run_round(participant, *, repeats_late_round=True):
@@ -53,7 +57,7 @@ def request_log(monkeypatch):
     def log_request(connection, path, body, headers):
         entry = SimpleNamespace(path=path, body=body, socket=connection.sock, is_resumed=connection.sock.session_reused)
         status, response = exchange_messages(connection, path, body, headers)
-        if path.startswith("/v1/") and status == 200:
+        if path.startswith("/v2/") and status == 200:
             requests.append(entry)
         return status, response
 
@@ -85,7 +89,7 @@ def test_flower_client_trains_a_fedadam_study_on_the_rounds_fields_only(cluster,
     check_in, upload = request_log[-2:]
     assert check_in.is_resumed
     assert check_in.socket is upload.socket
-    assert check_in.body[-17] == 16, "the proof is a token"
+    assert check_in.body[9 + len(patient.device_key.public_key)] == 16, "the proof is a token"
 
     wait_until(lambda: run_round(participant) and len(patient.get_audit().contributions) >= 2)
     assert [item.version for item in patient.get_audit(page_size=1).contributions][-2:] == [2, 1]
@@ -108,7 +112,9 @@ def test_flower_client_trains_a_fedadam_study_on_the_rounds_fields_only(cluster,
 def test_no_data_is_read_for_an_assignment_outside_the_mandate(study, patient, monkeypatch, changes, expected):
     parse_assignment = fedfence.device.parse_assignment
     monkeypatch.setattr(
-        fedfence.device, "parse_assignment", lambda body: dataclasses.replace(parse_assignment(body), **changes)
+        fedfence.device,
+        "parse_assignment",
+        lambda *arguments: dataclasses.replace(parse_assignment(*arguments), **changes),
     )
     patient.grant_consent(study)
     with pytest.raises(expected):
@@ -128,7 +134,7 @@ def test_invalid_update_is_not_uploaded(study, patient, request_log):
     patient.grant_consent(study)
     with pytest.raises(InvalidDataError, match="NaN"):
         run_round(build_participant(patient, study, lambda *_: ([[0, np.nan]], 1, {})))
-    assert [request.path for request in request_log] == ["/v1/check-in"]
+    assert [request.path for request in request_log] == ["/v2/check-in"]
 
 
 def test_late_update_is_not_uploaded(study, patient):
@@ -149,7 +155,7 @@ def test_revocation_by_another_process_during_fit_stops_the_device(cluster, stud
     patient.grant_consent(study)
     with pytest.raises(NoMandateError):
         build_participant(patient, study, fit).run_rounds()
-    assert [request.path for request in request_log] == ["/v1/check-in"]
+    assert [request.path for request in request_log] == ["/v2/check-in"]
 
 
 def test_device_recovers_from_an_invalid_token_and_a_closed_connection(study, patient, request_log):
@@ -180,3 +186,90 @@ def test_run_rounds_continues_under_a_new_mandate_until_it_is_stopped(study, pat
     patient.grant_consent(study)
     build_participant(patient, study, fit).run_rounds(stop_event=stop_event)
     assert mandate_indexes == [0, 1]
+
+
+def publish_update(cluster, study, patient, participant):
+    wait_until(lambda: run_round(participant) and patient.get_audit().contributions)
+    return load_model(cluster.download_version(study, 1)["file"])
+
+
+class ArrayWrapper:
+    """Like a PyTorch tensor, it converts to an array without being one."""
+
+    def __init__(self, values):
+        self.values = values
+
+    def __array__(self, dtype=None, copy=None):
+        return np.asarray(self.values, dtype)
+
+
+def test_model_decides_which_tensors_are_counters_and_statistics(cluster, patient):
+    initial = {
+        "weight": np.zeros(1, np.float16),
+        "counts": np.zeros(2, np.float32),
+        "bn.running_var": np.ones(1, np.float64),
+        "bn.num_batches_tracked": np.array(0),
+    }
+    study = cluster.create_study(
+        initial, lambda path, tensors: safetensors.numpy.save_file(tensors, path), clip_norm=10
+    )
+    trained = [ArrayWrapper([0.5]), np.array([3, 4]), [2500.0], ArrayWrapper(500)]
+    patient.grant_consent(study)
+    client = SimpleNamespace(fit=lambda *_: (trained, 1, {}))
+    participant = Participant.wrap_client(patient, study, client, fields=["x"], tensor_names=list(initial))
+    published = publish_update(cluster, study, patient, participant)
+    for name, expected in zip(initial, trained, strict=True):
+        np.testing.assert_allclose(published[name], expected, atol=1e-3)
+
+
+def test_device_without_examples_uploads_nothing(study, patient, request_log):
+    patient.grant_consent(study)
+    with pytest.raises(NotEligibleError):
+        Participant(patient, study, pytest.fail, pytest.fail, is_eligible=lambda _: False).run_rounds()
+    with pytest.raises(NoExamplesError):
+        run_round(build_participant(patient, study, lambda parameters, _: (parameters, 0, {})))
+    assert [request.path for request in request_log] == ["/v2/check-in"]
+
+
+@pytest.fixture
+def private_study(cluster):
+    terms = TERMS | {"privacy": {"epsilon": 4, "max_contributions": 2}}
+    return cluster.create_study({"weights": [0.0, 0.0]}, terms=terms, max_weight=1, cohort_size=1000)
+
+
+def test_private_study_gets_zeros_from_failed_training_until_the_budget_is_spent(private_study, patient, request_log):
+    assert private_study.terms.privacy.epsilon == pytest.approx(4)
+    patient.grant_consent(private_study)
+    with pytest.raises(BudgetExhaustedError):
+        build_participant(patient, private_study, lambda *_: 1 / 0).run_rounds()
+    assert {request.body[-4:] for request in request_log if request.path == "/v2/upload"} == {bytes(4)}
+    audit = patient.get_audit()
+    assert (len(audit.contributions), audit.mandates[0].coverage) == (2, "budget_exhausted")
+    assert audit.spent_epsilon == pytest.approx(4)
+    assert audit.studies[private_study.id].terms == {1: private_study.terms}
+
+
+def test_device_counts_the_budget_that_a_restored_ledger_lost(private_study, patient, identity_file):
+    spending = {"spent": private_study.terms.privacy.budget, "cluster_id": bytes(16).hex()}
+    content = {"format_version": 1, "studies": {f"{patient.id.hex()}/{private_study.id}": spending}}
+    identity_file.with_name(identity_file.name + ".spent").write_text(json.dumps(content))
+    patient.grant_consent(private_study)
+    with pytest.raises(BudgetExhaustedError):
+        run_round(Participant(patient, private_study, pytest.fail, pytest.fail))
+
+
+@pytest.mark.parametrize("changes_terms", [False, True])
+def test_no_data_is_read_for_less_noise_than_was_signed(private_study, patient, monkeypatch, changes_terms):
+    charge, parse_assignment = private_study.terms.privacy.charge, fedfence.device.parse_assignment
+    changes = {"charge": charge + 1}
+    if changes_terms:
+        document = private_study.terms.document.replace(charge.to_bytes(8, "big"), (charge + 1).to_bytes(8, "big"))
+        changes |= {"terms_document": document, "terms_hash": fedfence.Terms.parse_document(document).compute_hash()}
+    monkeypatch.setattr(
+        fedfence.device,
+        "parse_assignment",
+        lambda *arguments: dataclasses.replace(parse_assignment(*arguments), **changes),
+    )
+    patient.grant_consent(private_study)
+    with pytest.raises(NotPermittedError):
+        run_round(Participant(patient, private_study, pytest.fail, pytest.fail))

@@ -3,7 +3,7 @@ import shutil
 import socket
 import time
 from contextlib import contextmanager
-from datetime import timedelta
+from datetime import datetime, timedelta
 
 import pytest
 
@@ -22,10 +22,12 @@ from fedfence.keys import compute_fingerprint
 
 @contextmanager
 def expect_lost_message(client, *, is_delivered):
-    """Lose the next request of `client`, or only its response."""
+    """Lose the next write of `client`, or only its response."""
     call_ledger = client.call_ledger
 
     def lose_message(procedure, request):
+        if procedure == "PatientService/GetAudit":
+            return call_ledger(procedure, request)
         if is_delivered:
             call_ledger(procedure, request)
         raise UnavailableError("lost")
@@ -181,3 +183,19 @@ def test_linked_device_follows_the_patients_mandates(cluster, study, patient, tm
     assert linked.get_mandate(study.id) == patient.get_mandate(study.id) is not None
     patient.revoke_consent(study)
     assert linked.get_mandate(study.id) is None
+
+
+def test_expiry_counts_from_ledger_time_and_survives_signing_again(study, patient, monkeypatch):
+    class WrongDatetime(datetime):
+        @classmethod
+        def now(cls, tz=None):
+            return datetime.fromtimestamp(time.time(), tz)
+
+    wrong_time = time.time() + timedelta(days=365).total_seconds()
+    monkeypatch.setattr(time, "time", lambda: wrong_time)
+    monkeypatch.setattr("fedfence.patient.datetime", WrongDatetime)
+    receipt = patient.grant_consent(study, expiry=timedelta(days=30))
+    expiry_ms = patient.get_mandate(study.id).grant.expiry_ms
+    assert (expiry_ms - receipt.time_ms) / 86_400_000 == pytest.approx(30, abs=0.01)
+    patient.grant_consent(study)
+    assert patient.get_mandate(study.id).grant.expiry_ms == expiry_ms

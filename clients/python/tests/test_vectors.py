@@ -13,7 +13,7 @@ from fedfence.consent import Header, Revocation, SignedPayload, encode_audit_req
 from fedfence.device_messages import MandateSigner, encode_mandate_request, parse_assignment
 from fedfence.keys import compute_fingerprint, verify_signature
 from fedfence.linked_patient import parse_pairing_code
-from fedfence.model import quantize_delta
+from fedfence.pacer import Appointment
 
 DOCUMENT = (ROOT / "docs/device-protocol.md").read_text(encoding="utf-8")
 VECTORS = {name: bytes.fromhex(digits) for name, digits in re.findall(r"(?m)^(\w+):\n((?:  [0-9a-f]+\n)+)", DOCUMENT)}
@@ -22,20 +22,20 @@ KEY = PrivateKey("ed25519", b"\x44" * 32)
 HEADER = Header(cluster_id=b"\x11" * 16, nonce=b"\x22" * 16, patient_id=b"\x33" * 16, key_generation=1)
 SCOPE = Scope("research", ["labels", "ecg"], 5, "USD")
 TIME_MS = 1_800_000_000_000
-GRANT = Grant(HEADER, 7, 9, SCOPE, TIME_MS, (KEY.public_key,))
+TERMS_HASH = b"\x77" * 32
+GRANT = Grant(HEADER, 7, 9, SCOPE, TIME_MS, (KEY.public_key,), TERMS_HASH)
 
 
 def test_encoded_bytes_equal_the_vectors():
     signer = MandateSigner(HEADER.cluster_id, KEY, study_id=7, mandate_index=5)
-    payload = quantize_delta(np.array([0.25, -0.125]), 1)
+    payload = np.array([8192, -4096], "<i2").tobytes()
     actual = {
         "grant": GRANT.encode_bytes(),
         "grant_signature": KEY.sign_message(GRANT.encode_bytes()),
         "revocation": Revocation(HEADER, 7).encode_bytes(),
         "audit_request": encode_audit_request(HEADER, TIME_MS),
-        "check_in_body": signer.encode_check_in(None),
-        "upload_body": signer.encode_upload(parse_assignment(VECTORS["assignment"]), 2, payload),
-        "clipped_payload": quantize_delta(np.array([3.0, -3.0]), 1),
+        "check_in_body": signer.encode_check_in_v2(None, TERMS_HASH, b"\x88"),
+        "upload_body": signer.encode_upload(parse_assignment(VECTORS["assignment"]), 2, payload, 1),
         "mandate_request": encode_mandate_request(HEADER.cluster_id, HEADER.patient_id, KEY.public_key),
         "p256_public_key": PrivateKey("p256", b"\x44" * 32).public_key,
     }
@@ -63,6 +63,11 @@ def test_vectors_parse():
         "clip_norm": 1,
         "max_weight": 100,
         "model": b"",
+        "appointment": Appointment(90_000, 5000, 40_000, "a", b"\x88"),
+        "terms_document": b"",
+        "terms_hash": TERMS_HASH,
+        "charge": 0,
+        "max_scale_exponent": 24,
     }
 
 

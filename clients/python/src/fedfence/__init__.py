@@ -1,13 +1,16 @@
 """Device library for fedfence. docs/python.md in the repository is its manual."""
 
-from fedfence.audit import Audit, AuditMandate, AuditRevocation, Contribution
+from fedfence.audit import Audit, AuditMandate, AuditRevocation, AuditStudy, Contribution
 from fedfence.client import Client, Study
-from fedfence.consent import Grant, Mandate, Scope
+from fedfence.consent import Grant, Mandate
 from fedfence.errors import (
+    BudgetExhaustedError,
     FedfenceError,
     InvalidDataError,
     MandateExpiredError,
+    NoExamplesError,
     NoMandateError,
+    NotEligibleError,
     NotPermittedError,
     RefusalError,
     RejectionError,
@@ -16,13 +19,19 @@ from fedfence.errors import (
 from fedfence.keys import PrivateKey
 from fedfence.linked_patient import LinkedPatient, prepare_device_file
 from fedfence.model import load_model, save_model
-from fedfence.participant import FitClient, Outcome, Participant
+from fedfence.participant import Outcome, Participant
 from fedfence.patient import Patient, Receipt
+from fedfence.privacy import Privacy
+from fedfence.scope import Scope
+from fedfence.terms import Terms, Text
+from fedfence.training import FitClient
 
 __all__ = [
     "Audit",
     "AuditMandate",
     "AuditRevocation",
+    "AuditStudy",
+    "BudgetExhaustedError",
     "Client",
     "Contribution",
     "FedfenceError",
@@ -32,17 +41,22 @@ __all__ = [
     "LinkedPatient",
     "Mandate",
     "MandateExpiredError",
+    "NoExamplesError",
     "NoMandateError",
+    "NotEligibleError",
     "NotPermittedError",
     "Outcome",
     "Participant",
     "Patient",
+    "Privacy",
     "PrivateKey",
     "Receipt",
     "RefusalError",
     "RejectionError",
     "Scope",
     "Study",
+    "Terms",
+    "Text",
     "UnavailableError",
     "load_model",
     "prepare_device_file",

@@ -4,10 +4,13 @@ import time
 from dataclasses import dataclass
 
 from fedfence.client import Client
-from fedfence.consent import Scope, SignedPayload, encode_audit_request
+from fedfence.consent import SignedPayload, encode_audit_request
 from fedfence.encoding import JsonObject, decode_base64, get_integer
-from fedfence.errors import RejectionError
+from fedfence.errors import InvalidDataError, RejectionError
 from fedfence.identity import Identity
+from fedfence.privacy import compute_epsilon
+from fedfence.scope import Scope
+from fedfence.terms import Terms
 
 
 @dataclass(frozen=True)
@@ -26,6 +29,22 @@ class AuditMandate:
     contribution_count: int
     earned: int
     """Minor units of the scope's currency."""
+    terms_version: int
+    """The signed terms, as a key of the AuditStudy's `terms`."""
+    coverage: str
+    """"covering", "signature_required" or "budget_exhausted". Empty unless the mandate is active."""
+
+
+@dataclass(frozen=True)
+class AuditStudy:
+    terms: dict[int, Terms]
+    """By version, from the first that the patient signed through every amendment."""
+    spent: int
+    """The sum of the patient's privacy charges. Contributions without noise are not counted."""
+
+    @property
+    def spent_epsilon(self) -> float:
+        return compute_epsilon(self.spent)
 
 
 @dataclass(frozen=True)
@@ -58,23 +77,39 @@ class Audit:
     contributions: list[Contribution]
     """Newest first."""
     notice: str
+    studies: dict[int, AuditStudy]
+    """By study ID."""
+
+    @property
+    def spent_epsilon(self) -> float:
+        """The total over all studies."""
+        return compute_epsilon(sum(study.spent for study in self.studies.values()))
+
+
+def _call_at_time(client: Client, identity: Identity, procedure: str, request: JsonObject, time_ms: int) -> JsonObject:
+    signed = SignedPayload.sign_payload(encode_audit_request(identity.build_header(), time_ms), identity.patient_key)
+    return client.call_ledger(procedure, request | {"signedRequest": signed.format_json()})
 
 
 def call_as_patient(client: Client, identity: Identity, procedure: str, request: JsonObject) -> JsonObject:
     """Add a signed audit request. If the local clock is wrong, sign it again with the ledger's time."""
-
-    def send_request(time_ms: int) -> JsonObject:
-        signed = SignedPayload.sign_payload(
-            encode_audit_request(identity.build_header(), time_ms), identity.patient_key
-        )
-        return client.call_ledger(procedure, request | {"signedRequest": signed.format_json()})
-
     try:
-        return send_request(int(1000 * time.time()))
+        return _call_at_time(client, identity, procedure, request, int(1000 * time.time()))
     except RejectionError as error:
         if error.reason != "request_expired":
             raise
-        return send_request(error.time_ms)
+        return _call_at_time(client, identity, procedure, request, error.time_ms)
+
+
+def fetch_ledger_time(client: Client, identity: Identity) -> int:
+    """Return Unix milliseconds. A ledger of any version names them when it rejects an expired request."""
+    try:
+        _call_at_time(client, identity, "PatientService/GetAudit", {}, 1)
+    except RejectionError as error:
+        if error.reason != "request_expired":
+            raise
+        return error.time_ms
+    raise InvalidDataError("ledger accepted an expired audit request")
 
 
 def fetch_audit(client: Client, identity: Identity, page_size: int = 0) -> Audit:
@@ -91,7 +126,13 @@ def fetch_audit(client: Client, identity: Identity, page_size: int = 0) -> Audit
         revocations=[_parse_revocation(item) for page in pages for item in page.get("revocations", [])],
         contributions=sorted(contributions, key=lambda contribution: -contribution.pinned_position),
         notice=pages[0]["notice"],
+        studies={item["studyId"]: _parse_study(item) for page in pages[::-1] for item in page.get("studies", [])},
     )
+
+
+def _parse_study(message: JsonObject) -> AuditStudy:
+    versions = {item["version"]: terms for item in message.get("terms", []) if (terms := Terms.parse_json(item))}
+    return AuditStudy(versions, get_integer(message, "spent"))
 
 
 def _parse_mandate(message: JsonObject) -> AuditMandate:
@@ -108,6 +149,8 @@ def _parse_mandate(message: JsonObject) -> AuditMandate:
         end_position=get_integer(message, "endPosition"),
         contribution_count=get_integer(message, "contributionCount"),
         earned=get_integer(message, "earned"),
+        terms_version=get_integer(message, "termsVersion"),
+        coverage=message.get("coverage", "").removeprefix("COVERAGE_").lower(),
     )
 
 

@@ -7,11 +7,13 @@ from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
 
-from fedfence.consent import Scope
+from fedfence.connection import Connection, Link, Server
 from fedfence.encoding import JsonObject, Reader, decode_base64, decode_id, get_integer
 from fedfence.errors import InvalidDataError, RejectionError, report_malformed
 from fedfence.files import FilePath, read_json_file
-from fedfence.transport import Connection, RetryableError, Server, ServerGroup
+from fedfence.scope import Scope
+from fedfence.terms import Terms
+from fedfence.transport import RetryableError, ServerGroup
 
 # Values of fedfence.v1.RejectionReason that a patient's requests can get.
 _REJECTION_REASONS = {
@@ -23,14 +25,16 @@ _REJECTION_REASONS = {
     6: "already_exists",
     8: "study_not_active",
     16: "request_expired",
+    17: "terms_changed",
 }
+_CONSENT_WRITES = {"PatientService/Write", "RegistrarService/RevokePatient", "RegistrarService/RotatePatientKey"}
 # These Connect codes describe one replica or one connection, not the request.
 _RETRYABLE_CODES = {"unavailable", "deadline_exceeded", "canceled", "internal", "data_loss", "unknown"}
 
 
 @dataclass(frozen=True)
 class Study:
-    """A study with its current terms. Show `description` and `scope` to the patient before a grant."""
+    """A study with its current terms. Show `terms` to the patient before a grant."""
 
     id: int
     name: str
@@ -42,6 +46,12 @@ class Study:
     scope: Scope
     description: str
     head_version: int
+    terms: Terms | None = None
+    """None at cluster version 1, where a grant signs only `scope`."""
+    round_ms: int = 0
+    is_suspended: bool = False
+    is_benchmark: bool = False
+    """The cluster records its noise for a checker, so no study is private. Tell the patient."""
 
 
 class Client:
@@ -63,7 +73,7 @@ class Client:
             if not servers:
                 raise InvalidDataError(f"{key} is empty")
             context = _build_tls_context(cluster["ca_certificate"], credential)
-            return ServerGroup(servers, server_name, context, attempt_timeout_seconds)
+            return ServerGroup(servers, Link(server_name, context), attempt_timeout_seconds)
 
         with report_malformed(f"cluster file {cluster_file}"):
             cluster = read_json_file(Path(cluster_file))
@@ -88,7 +98,10 @@ class Client:
                 raise RetryableError(f"response has HTTP status {status} and is not Connect JSON") from None
             raise error
 
-        return self.ledgers.retry_request(send_request, time.monotonic() + self.timeout_seconds)
+        deadline = time.monotonic() + self.timeout_seconds
+        if procedure in _CONSENT_WRITES:
+            return self.ledgers.retry_write(send_request, deadline)
+        return self.ledgers.retry_request(send_request, deadline)
 
     def list_studies(self) -> list[Study]:
         return [_parse_study(study) for study in self.call_ledger("StudyService/ListStudies", {}).get("studies", [])]
@@ -126,6 +139,10 @@ def _parse_study(study: JsonObject) -> Study:
         scope=Scope.parse_json(terms["scope"]),
         description=terms.get("description", ""),
         head_version=get_integer(study, "headVersion"),
+        terms=Terms.parse_json(terms),
+        round_ms=get_integer(study.get("config", {}), "durationMs"),
+        is_suspended=study.get("reviewState") == "REVIEW_STATE_SUSPENDED",
+        is_benchmark=study.get("benchmarkCluster", False),
     )
 
 

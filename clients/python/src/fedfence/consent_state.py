@@ -3,7 +3,9 @@
 from dataclasses import dataclass, field
 
 from fedfence.consent import ALL_STUDIES, Grant, Mandate, Revocation, SignedPayload
-from fedfence.encoding import JsonObject
+from fedfence.encoding import JsonObject, decode_base64, encode_base64
+from fedfence.errors import InvalidDataError
+from fedfence.terms import Terms
 
 
 @dataclass(frozen=True)
@@ -24,6 +26,8 @@ class ConsentState:
     studies: dict[int, StudyConsent] = field(default_factory=dict)
     # Signed writes that have no receipt, oldest first.
     unacknowledged: list[SignedPayload] = field(default_factory=list)
+    # The terms that the grants sign, with their study's round duration in milliseconds.
+    round_ms_by_terms: dict[Terms, int] = field(default_factory=dict)
 
     @classmethod
     def parse_json(cls, message: JsonObject) -> "ConsentState":
@@ -36,9 +40,14 @@ class ConsentState:
             for study in message.get("studies", [])
         }
         unacknowledged = [SignedPayload.parse_json(write) for write in message.get("unacknowledged", [])]
-        return cls(int(message["key_generation"]), int(message["all_studies_position"]), studies, unacknowledged)
+        terms = {
+            Terms.parse_document(decode_base64(item["document"])): int(item["round_ms"])
+            for item in message.get("terms", [])
+        }
+        return cls(int(message["key_generation"]), int(message["all_studies_position"]), studies, unacknowledged, terms)
 
     def format_json(self) -> JsonObject:
+        hashes = {write.terms_hash for signed in self.list_writes() if isinstance(write := signed.parse_write(), Grant)}
         return {
             "key_generation": self.key_generation,
             "all_studies_position": self.all_studies_position,
@@ -48,6 +57,11 @@ class ConsentState:
                 for study_id, consent in self.studies.items()
             ],
             "unacknowledged": [write.format_json() for write in self.unacknowledged],
+            "terms": [
+                {"document": encode_base64(terms.document), "round_ms": round_ms}
+                for terms, round_ms in self.round_ms_by_terms.items()
+                if terms.compute_hash() in hashes
+            ],
         }
 
     def list_writes(self) -> list[SignedPayload]:
@@ -64,6 +78,11 @@ class ConsentState:
         grant = consent.grant.parse_write() if consent.grant else None
         if not isinstance(grant, Grant) or grant.study_id != study_id:
             return None
+        for terms, round_ms in self.round_ms_by_terms.items():
+            if terms.compute_hash() == grant.terms_hash:
+                return Mandate(consent.mandate_index, consent.position, grant, terms, round_ms)
+        if grant.terms_hash:
+            raise InvalidDataError(f"state lacks the signed terms of study {study_id}")
         return Mandate(consent.mandate_index, consent.position, grant)
 
     def list_unacknowledged_revocations(self, study_id: int | None = None) -> list[SignedPayload]:

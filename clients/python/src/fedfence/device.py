@@ -1,16 +1,22 @@
 """Check-ins and uploads. This module does not check consent: Participant does."""
 
 import json
+import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from http import HTTPStatus
 
+from fedfence.connection import Connection
 from fedfence.device_messages import Assignment, MandateSigner, parse_assignment
+from fedfence.encoding import decode_base64
 from fedfence.errors import InvalidDataError, RefusalError, UnavailableError
-from fedfence.transport import Connection, RetryableError, ServerGroup
+from fedfence.pacer import Appointment, Pacer
+from fedfence.transport import RetryableError, ServerGroup
 
 _CONTENT_TYPE = {"Content-Type": "application/octet-stream"}
+_CHECK_IN_RETRY_BUDGET = 5
+_UPLOAD_RETRY_BUDGET = 8
 
 
 @dataclass(frozen=True)
@@ -28,57 +34,102 @@ class Selection:
 
 class Device:
     def __init__(self, aggregators: ServerGroup) -> None:
+        self.pacer = Pacer()
         self._aggregators = aggregators
         self._token: bytes | None = None
 
     def request_assignment(
-        self, signer: MandateSigner, deadline: float, check_cancellation: Callable[[], None]
+        self, signer: MandateSigner, terms_hash: bytes, deadline: float, check_cancellation: Callable[[], None]
     ) -> Selection:
-        """Check in, and retry while the study has no open round. A device that is not selected gets a RefusalError."""
+        """Check in, and schedule the next check-in. A device that is not selected gets a RefusalError."""
+        pacer, appointment = self.pacer, self.pacer.appointment
 
-        def send_check_in(connection: Connection) -> Selection:
-            status, body = connection.post_request("/v1/check-in", signer.encode_check_in(self._token), _CONTENT_TYPE)
-            receive_time = time.monotonic()
-            if status != HTTPStatus.OK:
-                error = _parse_refusal(status, body, honor_retry_after=True)
-                if self._token and isinstance(error, RefusalError) and error.code == "bad_signature":
-                    self._token = None
-                    return send_check_in(connection)
-                raise error
-            try:
-                assignment = parse_assignment(body)
-            except InvalidDataError as invalid:
-                raise RetryableError(str(invalid)) from invalid
-            self._token = assignment.token
-            return Selection(assignment, connection, receive_time)
+        def send_check_in(connection: Connection, api_version: int = 2) -> Selection:
+            if api_version == 1:
+                request = signer.encode_check_in(self._token)
+            else:
+                request = signer.encode_check_in_v2(self._token, terms_hash, appointment.proof)
+            status, body = connection.post_request(f"/v{api_version}/check-in", request, _CONTENT_TYPE)
+            if status == HTTPStatus.OK:
+                return self._accept_assignment(body, api_version, connection)
+            refusal, next_appointment = _parse_refusal(status, body)
+            if refusal.code == "malformed" and api_version > 1:
+                # During a rolling upgrade, an aggregator may not know the path yet.
+                return send_check_in(connection, 1)
+            if refusal.code == "bad_signature" and self._token:
+                self._token = None
+                return send_check_in(connection, api_version)
+            if next_appointment:
+                pacer.set_appointment(next_appointment, connection.response_time)
+            elif status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                raise RetryableError(
+                    str(refusal), refusal.retry_after_ms / 1000, is_failure=refusal.code != "no_open_round"
+                )
+            else:
+                pacer.postpone_check_in(refusal.retry_after_ms)
+            raise refusal
 
-        return self._aggregators.retry_request(
-            send_check_in, deadline, keep_connection=True, check_cancellation=check_cancellation
-        )
+        try:
+            return self._aggregators.retry_request(
+                send_check_in,
+                deadline,
+                retry_budget=_CHECK_IN_RETRY_BUDGET,
+                first_server_name=appointment.aggregator,
+                keep_connection=True,
+                check_cancellation=check_cancellation,
+            )
+        except UnavailableError:
+            pacer.postpone_check_in()
+            raise
+
+    def _accept_assignment(self, body: bytes, api_version: int, connection: Connection) -> Selection:
+        try:
+            assignment = parse_assignment(body, api_version)
+        except InvalidDataError as invalid:
+            raise RetryableError(str(invalid)) from invalid
+        self._token = assignment.token
+        if assignment.appointment and assignment.appointment.round_ms:
+            self.pacer.set_appointment(assignment.appointment, connection.response_time)
+        else:
+            # An aggregator that gives no appointments selects at the start of the next round.
+            self.pacer.postpone_check_in(
+                100 + (assignment.close_time_ms - assignment.time_ms) * random.uniform(1, 1.25)
+            )
+        return Selection(assignment, connection, connection.response_time)
 
     def upload_update(self, selection: Selection, body: bytes, check_cancellation: Callable[[], None]) -> None:
         """Send `body` first to the aggregator that selected the device, and retry until the round closes."""
 
         def send_upload(connection: Connection) -> None:
-            status, response = connection.post_request("/v1/upload", body, _CONTENT_TYPE | {"Connection": "close"})
+            status, response = connection.post_request(
+                f"/v{selection.assignment.api_version}/upload", body, _CONTENT_TYPE | {"Connection": "close"}
+            )
             if status != HTTPStatus.OK:
-                raise _parse_refusal(status, response, honor_retry_after=False)
+                refusal, _ = _parse_refusal(status, response)
+                raise refusal if status < HTTPStatus.INTERNAL_SERVER_ERROR else RetryableError(str(refusal))
 
         deadline = selection.convert_ledger_time(selection.assignment.close_time_ms)
         check_cancellation()
         if (overrun_seconds := time.monotonic() - deadline) >= 0:
             raise UnavailableError(f"training ended {overrun_seconds:.1f} s after the round's upload deadline")
         self._aggregators.retry_request(
-            send_upload, deadline, kept_connection=selection.connection, check_cancellation=check_cancellation
+            send_upload,
+            deadline,
+            retry_budget=_UPLOAD_RETRY_BUDGET,
+            kept_connection=selection.connection,
+            check_cancellation=check_cancellation,
         )
 
 
-def _parse_refusal(status: int, body: bytes, *, honor_retry_after: bool) -> RefusalError | RetryableError:
+def _parse_refusal(status: int, body: bytes) -> tuple[RefusalError, Appointment | None]:
     try:
         content = json.loads(body)
         refusal = RefusalError(content["code"], content["message"], int(content.get("retry_after_ms", 0)))
+        if (item := content.get("appointment")) is None:
+            return refusal, None
+        proof = decode_base64(item.get("proof", ""))
+        return refusal, Appointment(
+            item["delay_ms"], item["window_ms"], item["round_ms"], item.get("aggregator", ""), proof
+        )
     except (KeyError, TypeError, ValueError):
-        return RetryableError(f"response has HTTP status {status} and a body that is not a refusal")
-    if status < HTTPStatus.INTERNAL_SERVER_ERROR:
-        return refusal
-    return RetryableError(str(refusal), refusal.retry_after_ms / 1000 if honor_retry_after else 0)
+        raise RetryableError(f"response has HTTP status {status} and a body that is not a refusal") from None

@@ -4,10 +4,11 @@ import hashlib
 import struct
 from dataclasses import dataclass, field
 
-from fedfence.consent import Scope
 from fedfence.encoding import Reader, encode_prefixed
 from fedfence.errors import InvalidDataError
 from fedfence.keys import PrivateKey
+from fedfence.pacer import Appointment
+from fedfence.scope import Scope
 
 
 @dataclass(frozen=True)
@@ -25,16 +26,33 @@ class Assignment:
     clip_norm: float
     max_weight: int
     model: bytes = field(repr=False)
+    # The rest is empty in version 1 of the device API.
+    appointment: Appointment | None
+    terms_document: bytes = field(repr=False)
+    terms_hash: bytes
+    charge: int
+    max_scale_exponent: int
+
+    @property
+    def api_version(self) -> int:
+        return 2 if self.appointment else 1
 
 
-def parse_assignment(body: bytes) -> Assignment:
+def parse_assignment(body: bytes, api_version: int = 2) -> Assignment:
     reader = Reader(body)
-    ticket, token, time_ms, round_number, close_time_ms, terms_version = reader.read_struct("16s16sqQqI")
+    ticket, token, time_ms = reader.read_struct("16s16sq")
+    appointment, terms_document, terms_hash, charge, max_scale_exponent = None, b"", b"", 0, 0
+    if api_version > 1:
+        delay_ms, window_ms, round_ms = reader.read_struct("III")
+        appointment = Appointment(delay_ms, window_ms, round_ms, reader.read_text(), reader.read_prefixed())
+        terms_document = reader.read_bytes(reader.read_struct("I")[0])
+        terms_hash, charge, max_scale_exponent, model_hash = reader.read_struct("32sQB32s")
+    round_number, close_time_ms, terms_version = reader.read_struct("QqI")
     scope = Scope.read_bytes(reader)
     parent_version, parent_model_hash, parameter_count, clip_norm, max_weight = reader.read_struct("Q32sIdI")
     model = reader.read_bytes(reader.count_remaining())
-    if hashlib.sha256(model).digest() != parent_model_hash:
-        raise InvalidDataError("assigned model does not match the parent model hash")
+    if hashlib.sha256(model).digest() != (model_hash if api_version > 1 else parent_model_hash):
+        raise InvalidDataError("assigned model does not match its hash")
     return Assignment(
         ticket=ticket,
         token=token,
@@ -49,6 +67,11 @@ def parse_assignment(body: bytes) -> Assignment:
         clip_norm=clip_norm,
         max_weight=max_weight,
         model=model,
+        appointment=appointment,
+        terms_document=terms_document,
+        terms_hash=terms_hash,
+        charge=charge,
+        max_scale_exponent=max_scale_exponent,
     )
 
 
@@ -62,14 +85,21 @@ class MandateSigner:
     mandate_index: int
 
     def encode_check_in(self, token: bytes | None) -> bytes:
-        """Prove the key with `token`, or with a signature if `token` is None."""
+        """Return the body of version 1. It proves the key with `token`, or with a signature if `token` is None."""
         fields = struct.pack(">II", self.study_id, self.mandate_index) + encode_prefixed(self.key.public_key)
         return fields + encode_prefixed(token or self._sign_fields("fedfence/check-in/1", fields))
 
-    def encode_upload(self, assignment: Assignment, weight: int, payload: bytes) -> bytes:
+    def encode_check_in_v2(self, token: bytes | None, terms_hash: bytes, appointment_proof: bytes) -> bytes:
+        return self.encode_check_in(token) + struct.pack("32s", terms_hash) + encode_prefixed(appointment_proof)
+
+    def encode_upload(self, assignment: Assignment, weight: int, payload: bytes, scale_exponent: int) -> bytes:
         fields = struct.pack(">IQ32s", self.study_id, assignment.round, assignment.parent_model_hash)
         fields += struct.pack(">III", assignment.terms_version, self.mandate_index, weight)
-        signature = self._sign_fields("fedfence/update/1", fields + hashlib.sha256(payload).digest())
+        if assignment.api_version > 1:
+            fields += bytes([scale_exponent])
+        signature = self._sign_fields(
+            f"fedfence/update/{assignment.api_version}", fields + hashlib.sha256(payload).digest()
+        )
         return fields + encode_prefixed(self.key.public_key) + assignment.ticket + signature + payload
 
     def _sign_fields(self, tag: str, fields: bytes) -> bytes:

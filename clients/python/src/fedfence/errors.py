@@ -47,6 +47,18 @@ class MandateExpiredError(NoMandateError):
     """The patient's mandate for the study has expired."""
 
 
+class BudgetExhaustedError(NoMandateError):
+    """Another contribution would exceed the privacy budget that the patient signed."""
+
+
+class NotEligibleError(NoMandateError):
+    """The device has no eligible records for the study."""
+
+
+class NoExamplesError(FedfenceError):
+    """`fit` reported 0 examples."""
+
+
 class NotPermittedError(FedfenceError):
     """The round exceeds the patient's mandate, or the training code reads a field outside the round."""
 
@@ -60,3 +72,8 @@ def report_malformed(source: str) -> Iterator[None]:
         raise InvalidDataError(f"{source} lacks the key {error}") from error
     except (AttributeError, IndexError, RecursionError, TypeError, ValueError) as error:
         raise InvalidDataError(f"{source} is invalid: {error}") from error
+
+
+def check_range(name: str, value: int, minimum: int, maximum: int) -> None:
+    if isinstance(value, bool) or not isinstance(value, int) or not minimum <= value <= maximum:
+        raise InvalidDataError(f"{name} is {value!r}, expected an integer from {minimum} to {maximum}")

@@ -19,10 +19,10 @@ FORMAT_VERSION = 1
 _LOCK_RETRY_SECONDS = 0.02
 
 
-def read_json_file(path: Path, version_key: str = "format_version") -> JsonObject:
+def read_json_file(path: Path, version_key: str = "format_version", max_version: int = FORMAT_VERSION) -> JsonObject:
     content: JsonObject = json.loads(path.read_bytes())
-    if content[version_key] != FORMAT_VERSION:
-        raise InvalidDataError(f"{version_key} is {content[version_key]!r}, expected {FORMAT_VERSION}")
+    if content[version_key] not in range(1, max_version + 1):
+        raise InvalidDataError(f"{version_key} is {content[version_key]!r}, expected 1 to {max_version}")
     return content
 
 

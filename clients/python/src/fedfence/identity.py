@@ -9,8 +9,11 @@ from fedfence.consent import Header
 from fedfence.consent_state import ConsentState
 from fedfence.encoding import ID_SIZE, JsonObject, decode_id
 from fedfence.errors import InvalidDataError, report_malformed
-from fedfence.files import FORMAT_VERSION, read_json_file, write_json_file
+from fedfence.files import read_json_file, write_json_file
 from fedfence.keys import PrivateKey
+
+# Version 1 lacks the signed terms.
+_FORMAT_VERSION = 2
 
 
 @dataclass
@@ -33,7 +36,7 @@ class Identity:
     @classmethod
     def load_file(cls, path: Path, client: Client) -> "Identity":
         with report_malformed(f"identity file {path}"):
-            content = read_json_file(path)
+            content = read_json_file(path, max_version=_FORMAT_VERSION)
             identity = cls(
                 decode_id(content["cluster_id"]),
                 decode_id(content["patient_id"]),
@@ -56,7 +59,7 @@ class Identity:
     def save_file(self, path: Path) -> None:
         """The caller must hold the lock from before it loads the identity."""
         content = {
-            "format_version": FORMAT_VERSION,
+            "format_version": _FORMAT_VERSION,
             "cluster_id": self.cluster_id.hex(),
             "patient_id": self.patient_id.hex(),
             "patient_key": self.patient_key.format_text(),

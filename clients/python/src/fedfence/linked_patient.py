@@ -9,11 +9,12 @@ from pathlib import Path
 
 from fedfence.client import Client, Study
 from fedfence.consent import Grant, Mandate, SignedPayload
-from fedfence.device_messages import encode_mandate_request
-from fedfence.encoding import ID_SIZE, JsonObject, decode_base64, encode_base64, get_integer
+from fedfence.encoding import ID_SIZE, JsonObject, decode_base64, get_integer
 from fedfence.errors import InvalidDataError, UnavailableError, report_malformed
 from fedfence.files import FORMAT_VERSION, FilePath, lock_file, read_json_file, write_json_file
 from fedfence.keys import PrivateKey, compute_fingerprint
+from fedfence.spending import SpendingFile, list_device_mandates
+from fedfence.terms import Terms
 
 _VERSION_KEY = "device_format_version"
 _LOCK_TIMEOUT_SECONDS = 10.0
@@ -51,6 +52,7 @@ class LinkedPatient:
             content = read_json_file(Path(device_file), _VERSION_KEY)
             self.device_key = PrivateKey.parse_text(content["device_key"])
             self.id, self._key_fingerprint = parse_pairing_code(content["pairing_code"])
+        self.spending_file = SpendingFile(Path(device_file), client, self.id, self.device_key)
         self._sync_interval_seconds = sync_interval_seconds
         self._sync_time = -math.inf
         self._mandates: dict[int, Mandate] = {}
@@ -73,14 +75,9 @@ class LinkedPatient:
 
     def sync_mandates(self) -> list[Mandate]:
         """Fetch the active mandates that name this device, and check each against the paired key."""
-        public_key = self.device_key.public_key
-        signature = self.device_key.sign_message(encode_mandate_request(self.client.cluster_id, self.id, public_key))
-        request = {"patientId": self.id, "deviceKey": public_key, "signature": signature}
         with self._mutex:
             try:
-                response = self.client.call_ledger(
-                    "DeviceService/ListDeviceMandates", {key: encode_base64(value) for key, value in request.items()}
-                )
+                response = list_device_mandates(self.client, self.id, self.device_key)
             finally:
                 self._sync_time = time.monotonic()
             try:
@@ -98,4 +95,13 @@ class LinkedPatient:
         grant = SignedPayload.parse_json(listed["grant"]).verify_write(self.client.cluster_id, self.id, patient_key)
         if not isinstance(grant, Grant) or self.device_key.public_key not in grant.device_keys:
             raise InvalidDataError("listed mandate is not a grant for this device")
-        return Mandate(get_integer(listed, "index"), get_integer(listed, "position"), grant)
+        terms = Terms.parse_json(listed.get("signedTerms", {})) if grant.terms_hash else None
+        if (terms.compute_hash() if terms else b"") != grant.terms_hash:
+            raise InvalidDataError("mandate is listed with terms that its grant does not sign")
+        return Mandate(
+            get_integer(listed, "index"),
+            get_integer(listed, "position"),
+            grant,
+            terms,
+            get_integer(listed, "roundDurationMs"),
+        )

@@ -1,8 +1,8 @@
-"""Safetensors models, and the quantization of updates."""
+"""Safetensors models."""
 
 import json
-import math
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -12,97 +12,88 @@ from numpy.typing import ArrayLike, NDArray
 from fedfence.errors import InvalidDataError, report_malformed
 from fedfence.files import FilePath, write_file
 
-Tensors = dict[str, NDArray[np.float32]]
+Tensors = dict[str, NDArray[Any]]
+
+# This metadata key says that the tensors are in the order of the researcher's model.
+ORDER_KEY = "fedfence.ordered"
 
 _OPTIMIZER_STATE_TENSOR = "fedfence.optimizer_state"
 _METADATA_KEY = "__metadata__"
 _LENGTH_SIZE = 8
-_MAX_QUANTIZED = 32767
+_DTYPES: dict[str, np.dtype[Any]] = {"BOOL": np.dtype(bool)} | {
+    f"{kind.upper()}{8 * size}": np.dtype(f"<{kind}{size}")
+    for kind, sizes in {"f": (2, 4, 8), "i": (1, 2, 4, 8), "u": (1, 2, 4, 8)}.items()
+    for size in sizes
+}
 
 
-def parse_model(file: bytes) -> Tensors:
-    """Return the tensors in file order, without the server optimizer's state."""
+@dataclass(frozen=True)
+class Model:
+    # In file order, without the server optimizer's state.
+    tensors: Tensors
+    metadata: dict[str, str]
+
+
+def parse_model(file: bytes) -> Model:
     with report_malformed("safetensors model"):
         data_start = _LENGTH_SIZE + int.from_bytes(file[:_LENGTH_SIZE], "little")
         if data_start > len(file):
             raise InvalidDataError(f"header ends at byte {data_start}, but the file has {len(file)} bytes")
         header = json.loads(file[_LENGTH_SIZE:data_start])
-        header.pop(_METADATA_KEY, None)
+        metadata = dict(header.pop(_METADATA_KEY, None) or {})
         tensors, offset = {}, 0
         for name, entry in sorted(header.items(), key=lambda item: (item[1]["data_offsets"], item[0])):
             start, end = entry["data_offsets"]
-            if entry["dtype"] != "F32":
-                raise InvalidDataError(f"tensor {name!r} has dtype {entry['dtype']}, expected F32")
             if start != offset or end < start:
                 raise InvalidDataError(f"tensor {name!r} has data_offsets {[start, end]}, expected a start at {offset}")
-            values = np.frombuffer(file[data_start + start : data_start + end], "<f4")
-            tensors[name], offset = _convert_tensor(name, values.reshape(entry["shape"])), end
+            values = _decode_values(name, entry["dtype"], file[data_start + start : data_start + end])
+            tensors[name], offset = convert_tensor(name, values.reshape(entry["shape"])), end
         if data_start + offset != len(file):
             raise InvalidDataError(f"tensors end at byte {data_start + offset}, but the file has {len(file)} bytes")
     tensors.pop(_OPTIMIZER_STATE_TENSOR, None)
-    return tensors
+    return Model(tensors, metadata)
+
+
+def _decode_values(name: str, dtype: str, data: bytes) -> NDArray[Any]:
+    if dtype == "BF16":
+        # NumPy lacks this type, which is the upper half of a float32.
+        return (np.frombuffer(data, "<u2").astype(np.uint32) << 16).view(np.float32)
+    if dtype not in _DTYPES:
+        raise InvalidDataError(f"tensor {name!r} has dtype {dtype}, expected BF16 or one of {', '.join(_DTYPES)}")
+    return np.frombuffer(data, _DTYPES[dtype])
 
 
 def load_model(path: FilePath) -> Tensors:
-    """Read a file from `fedfence model get`. The tensors are in the order in which `fit` receives them."""
-    return parse_model(Path(path).read_bytes())
+    """Read a file from `fedfence model get`. The tensors are in file order."""
+    return parse_model(Path(path).read_bytes()).tensors
 
 
 def save_model(path: FilePath, tensors: Mapping[str, ArrayLike] | Sequence[ArrayLike]) -> None:
-    """Write a study's initial model as float32, in the given order. Other safetensors writers sort by name."""
+    """Write a study's initial model in the given order, with floating-point tensors as float32."""
     if not isinstance(tensors, Mapping):
         tensors = {f"parameter_{index:06}": values for index, values in enumerate(tensors)}
-    header: dict[str, Any] = {}
+    dtype_names = {dtype: name for name, dtype in _DTYPES.items()}
+    header: dict[str, Any] = {_METADATA_KEY: {ORDER_KEY: "true"}}
     data = bytearray()
     for name, values in tensors.items():
-        array = _convert_tensor(name, values)
+        array = convert_tensor(name, values)
+        # Python literals have no dtype: [0, 0] are initial weights, not counters.
+        is_float = array.dtype.kind == "f" or not hasattr(values, "dtype")
+        array = array.astype("<f4" if is_float else array.dtype.newbyteorder("<"))
         offsets = [len(data), len(data) + array.nbytes]
-        header[name] = {"dtype": "F32", "shape": array.shape, "data_offsets": offsets}
-        data += array.astype("<f4").tobytes()
+        header[name] = {"dtype": dtype_names[array.dtype], "shape": array.shape, "data_offsets": offsets}
+        data += array.tobytes()
     encoded = json.dumps(header).encode()
     encoded += b" " * (-len(encoded) % _LENGTH_SIZE)
     write_file(Path(path), len(encoded).to_bytes(_LENGTH_SIZE, "little") + encoded + data)
 
 
-def _convert_tensor(name: str, values: ArrayLike) -> NDArray[np.float32]:
-    array = np.asarray(values).astype(np.float32)
-    if not np.isfinite(array).all():
-        raise InvalidDataError(f"tensor {name!r} has a NaN or an infinity")
+def convert_tensor(name: str, values: Any) -> NDArray[Any]:
+    """Return a copy of an array, a nested list or a PyTorch tensor."""
+    if hasattr(values, "detach"):
+        values = values.detach().cpu()
+        values = (values.double() if values.is_floating_point() else values).numpy()
+    array = np.array(values)
+    if array.dtype.kind not in "biuf" or not np.isfinite(array).all():
+        raise InvalidDataError(f"tensor {name!r} has a NaN, an infinity or a value that is not a real number")
     return array
-
-
-def compute_delta(parent: Tensors, trained: Sequence[ArrayLike]) -> NDArray[np.float64]:
-    """Return `trained` minus `parent` as one vector.
-
-    An integer array is a counter, such as the batch count of batch normalization. Its delta is 0, because
-    it would otherwise dominate the norm, and clipping would shrink the change of the real parameters.
-    """
-    if len(trained) != len(parent):
-        raise InvalidDataError(f"fit returned {len(trained)} arrays, expected {len(parent)}")
-    deltas = []
-    for (name, tensor), values in zip(parent.items(), trained, strict=True):
-        array = np.asarray(values, np.float64)
-        if array.shape != tensor.shape:
-            raise InvalidDataError(f"fit returned the shape {array.shape} for {name!r}, expected {tensor.shape}")
-        is_counter = isinstance(values, np.ndarray | np.generic) and values.dtype.kind in "iu"
-        deltas.append(np.zeros(tensor.size) if is_counter else np.ravel(array - tensor))
-    return np.concatenate(deltas)
-
-
-def quantize_delta(delta: NDArray[np.float64], clip_norm: float) -> bytes:
-    """Clip `delta` to the L2 norm `clip_norm`, and return it as int16 multiples of clip_norm / 32767."""
-    if not 0 < clip_norm < math.inf:
-        raise InvalidDataError(f"clip_norm is {clip_norm}, expected a positive finite number")
-    with np.errstate(over="ignore"):
-        norm = math.sqrt(np.square(delta).sum())
-    if not math.isfinite(norm):
-        raise InvalidDataError("update has a NaN or an infinity")
-    scale, margin = _MAX_QUANTIZED / max(norm, clip_norm) if norm else 0.0, 2.0**-15
-    while True:
-        quantized = np.rint(delta * scale).astype(np.int64)
-        squared_norm = int(quantized @ quantized)
-        if squared_norm <= _MAX_QUANTIZED**2:
-            return quantized.astype("<i2").tobytes()
-        # Rounding has lifted a clipped update above the bound.
-        scale *= math.sqrt(_MAX_QUANTIZED**2 / squared_norm) * (1 - margin)
-        margin *= 2

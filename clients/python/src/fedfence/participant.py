@@ -2,7 +2,6 @@
 
 import logging
 import math
-import random
 import threading
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -10,39 +9,30 @@ from contextlib import closing, suppress
 from dataclasses import dataclass
 from typing import Any, Protocol
 
-import numpy as np
-from numpy.typing import ArrayLike
-
 from fedfence.client import Client, Study
 from fedfence.consent import MAX_CLOCK_OFFSET_MS, Mandate
 from fedfence.device import Device, Selection
-from fedfence.device_messages import MandateSigner
+from fedfence.device_messages import Assignment, MandateSigner
 from fedfence.errors import (
+    BudgetExhaustedError,
     FedfenceError,
     InvalidDataError,
     MandateExpiredError,
     NoMandateError,
+    NotEligibleError,
     NotPermittedError,
     RefusalError,
+    UnavailableError,
 )
 from fedfence.keys import PrivateKey
-from fedfence.model import compute_delta, parse_model, quantize_delta
+from fedfence.spending import SpendingFile
+from fedfence.terms import Terms
+from fedfence.training import FitClient, Scalar, Update, train_update
 from fedfence.transport import sleep_until
 
-Scalar = bool | bytes | float | int | str
-
-# The delay after a failed check-in for which no server named a retry time.
-_CHECK_IN_DELAY_SECONDS = (2.5, 7.5)
-_MIN_JITTER_SECONDS = 0.1
+_ROUTINE_REFUSALS = ("cohort_full", "not_due", "round_closed")
 
 _logger = logging.getLogger("fedfence")
-
-
-class FitClient(Protocol):
-    """Any object with the method `fit` of Flower's NumPyClient."""
-
-    def fit(self, parameters: list[Any], config: dict[str, Scalar], /) -> tuple[Sequence[ArrayLike], int, Any]:
-        """Return the trained parameters, the number of examples, and metrics, which stay on the device."""
 
 
 class MandateSource(Protocol):
@@ -50,6 +40,7 @@ class MandateSource(Protocol):
 
     client: Client
     device_key: PrivateKey
+    spending_file: SpendingFile
 
     def find_study_id(self, study: Study | str | int) -> int: ...
 
@@ -66,6 +57,8 @@ class Outcome:
     norm_ratio: float
     """L2 norm of the update, divided by the study's clip_norm. An update above 1 was scaled down by this factor."""
     metrics: Any
+    training_error: Exception | None = None
+    """Set if training failed in a private study. The update is then zeros."""
 
 
 class _StopError(Exception):
@@ -83,21 +76,34 @@ class Participant:
         patient: MandateSource,
         study: Study | str | int,
         build_client: Callable[[dict[str, Any]], FitClient],
-        read_field: Callable[[str], Any],
+        read_field: Callable[[str], Any] | None = None,
         *,
+        read_columns: Callable[[str, tuple[str, ...]], Any] | None = None,
         config: Mapping[str, Scalar] | None = None,
+        tensor_names: Sequence[str] | None = None,
+        is_eligible: Callable[[Terms], bool] | None = None,
     ) -> None:
         """In each round, `build_client` receives the results of `read_field` for exactly the round's data fields.
 
         `fit` receives `config`, with the keys "server_round", "parent_version" and "remaining_seconds" added.
+        `read_columns` replaces `read_field`, and also receives the field's columns. `tensor_names` is the order of the
+        arrays of `fit`. `is_eligible` reports, once per grant, whether the device has records that meet the terms.
         """
+        if (read_field is None) == (read_columns is None):
+            raise InvalidDataError("expected exactly one of read_field and read_columns")
         self._patient = patient
         self._study_id = patient.find_study_id(study)
         self._build_client = build_client
-        self._read_field = read_field
+        self._read_field = read_field or (lambda _: None)
+        self._read_columns = read_columns
+        self._tensor_names = tensor_names
+        self._is_eligible = is_eligible
+        self._required_fields: frozenset[str] = frozenset()
         self._config = dict(config or {})
         self._device = Device(patient.client.aggregators)
-        self._next_check_in_time = 0.0
+        # The terms of the mandate at the adopted position, or of its latest assignment.
+        self._adopted_position = 0
+        self._terms: Terms | None = None
         # Expiry on the monotonic clock, by mandate position. The wall clock may be wrong.
         self._expiry_times: dict[int, float] = {}
 
@@ -110,6 +116,8 @@ class Participant:
         *,
         fields: Collection[str],
         config: Mapping[str, Scalar] | None = None,
+        tensor_names: Sequence[str] | None = None,
+        is_eligible: Callable[[Terms], bool] | None = None,
     ) -> "Participant":
         """Train with a client that already holds its data. `fields` names every data field that it reads.
 
@@ -118,12 +126,17 @@ class Participant:
         if isinstance(fields, str) or not fields:
             raise InvalidDataError(f"fields is {fields!r}, expected the names of the data fields that the client reads")
 
-        def get_client(data: dict[str, Any]) -> FitClient:
-            if excess := sorted(set(fields) - data.keys()):
-                raise NotPermittedError(f"client reads the fields {excess}, which the round does not ask for")
-            return client
-
-        return cls(patient, study, get_client, lambda _: None, config=config)
+        participant = cls(
+            patient,
+            study,
+            lambda _: client,
+            lambda _: None,
+            config=config,
+            tensor_names=tensor_names,
+            is_eligible=is_eligible,
+        )
+        participant._required_fields = frozenset(fields)
+        return participant
 
     def run_round(self, *, timeout_seconds: float = math.inf) -> Outcome:
         """Wait up to `timeout_seconds` for a round in which this device has not taken part, then train and upload."""
@@ -133,7 +146,8 @@ class Participant:
         """Take part in round after round, and log each to the logger "fedfence".
 
         It returns once `stop_event` is set, and raises a NoMandateError when the mandate ends. Any other
-        FedfenceError only skips a round. An exception of `fit`, `build_client` or `read_field` propagates.
+        FedfenceError only skips a round. An exception of `fit`, `build_client` or `read_field` propagates,
+        except in a private study, which gets an update of zeros.
         """
         stop_event = stop_event or threading.Event()
         with suppress(_StopError):
@@ -143,11 +157,13 @@ class Participant:
                     _logger.info(
                         "round %d: update accepted, at %.3g times clip_norm", outcome.round, outcome.norm_ratio
                     )
+                except (BudgetExhaustedError, NotEligibleError):
+                    raise
                 except NoMandateError:
                     # This raises unless a new grant has replaced the mandate.
                     self._get_mandate()
                 except FedfenceError as error:
-                    is_routine = isinstance(error, RefusalError) and error.code in ("cohort_full", "round_closed")
+                    is_routine = isinstance(error, RefusalError) and error.code in _ROUTINE_REFUSALS
                     _logger.log(logging.INFO if is_routine else logging.WARNING, "no update: %s", error)
 
     def _get_mandate(self) -> Mandate:
@@ -170,49 +186,100 @@ class Participant:
             if self._get_mandate().position != mandate.position:
                 raise NoMandateError("a new grant has superseded the mandate")
 
-        sleep_until(min(self._next_check_in_time, deadline), check_cancellation)
+        self._adopt_mandate(mandate)
         signer = MandateSigner(self._patient.client.cluster_id, self._patient.device_key, self._study_id, mandate.index)
-        try:
-            selection = self._device.request_assignment(signer, deadline, check_cancellation)
-        except RefusalError as refusal:
-            delay_seconds = refusal.retry_after_ms / 1000 or random.uniform(*_CHECK_IN_DELAY_SECONDS)
-            self._next_check_in_time = time.monotonic() + delay_seconds
-            raise
+        selection = self._request_selection(mandate, signer, deadline, check_cancellation)
         with closing(selection.connection):
-            close_time = selection.convert_ledger_time(selection.assignment.close_time_ms)
-            # The jitter spreads a cohort's next check-ins over the start of the next round.
-            jitter_seconds = random.uniform(0, max((close_time - selection.receive_time) / 4, _MIN_JITTER_SECONDS))
-            self._next_check_in_time = close_time + _MIN_JITTER_SECONDS + jitter_seconds
+            assignment, training_error = selection.assignment, None
             expiry_time = selection.convert_ledger_time(mandate.grant.expiry_ms - MAX_CLOCK_OFFSET_MS)
             self._expiry_times = {mandate.position: expiry_time}
-            if not mandate.grant.scope.permits_use(selection.assignment.scope):
-                raise NotPermittedError("round asks for a purpose, field or compensation outside the patient's mandate")
-            return self._train_and_upload(signer, selection, check_cancellation)
-
-    def _train_and_upload(
-        self, signer: MandateSigner, selection: Selection, check_cancellation: Callable[[], None]
-    ) -> Outcome:
-        assignment = selection.assignment
-        parent = parse_model(assignment.model)
-        if (parameter_count := sum(tensor.size for tensor in parent.values())) != assignment.parameter_count:
-            raise InvalidDataError(f"model has {parameter_count} parameters, expected {assignment.parameter_count}")
-        data = {}
-        for name in sorted(assignment.scope.fields):
+            self._check_assignment(mandate, assignment)
             check_cancellation()
-            data[name] = self._read_field(name)
+            if self._terms and self._terms.privacy:
+                self._patient.spending_file.charge_budget(mandate, self._terms.privacy)
+            try:
+                update = self._train_update(selection, check_cancellation)
+            except Exception as error:
+                if not assignment.charge or isinstance(error, _StopError | NoMandateError):
+                    raise
+                # Otherwise a model that fails only on certain records would reveal them through the manifest.
+                _logger.warning("training failed, so the update is zeros", exc_info=True)
+                update, training_error = Update(bytes(2 * assignment.parameter_count)), error
+            body = signer.encode_upload(assignment, update.weight, update.payload, update.scale_exponent)
+            self._device.upload_update(selection, body, check_cancellation)
+            return Outcome(
+                assignment.round,
+                assignment.parent_version,
+                update.weight,
+                update.norm_ratio,
+                update.metrics,
+                training_error,
+            )
+
+    def _adopt_mandate(self, mandate: Mandate) -> None:
+        """Evaluate eligibility, once per grant."""
+        if mandate.position == self._adopted_position:
+            return
+        if mandate.terms and self._is_eligible:
+            if not (self._patient.spending_file.has_contributed(mandate) or self._is_eligible(mandate.terms)):
+                raise NotEligibleError("device has no eligible records for the study")
+        elif mandate.terms and mandate.terms.criteria:
+            raise NotEligibleError("terms have eligibility criteria, so the participant needs is_eligible")
+        self._adopted_position, self._terms = mandate.position, mandate.terms
+
+    def _request_selection(
+        self, mandate: Mandate, signer: MandateSigner, deadline: float, check_cancellation: Callable[[], None]
+    ) -> Selection:
+        """Check in at the appointment, and again while the study has no open round."""
+        terms_hash = self._terms.compute_hash() if self._terms else b""
+        while time.monotonic() < deadline:
+            if (
+                check_in_time := self._device.pacer.get_check_in_time(mandate.index, mandate.round_ms)
+            ) > time.monotonic():
+                sleep_until(min(check_in_time, deadline), check_cancellation)
+                continue
+            try:
+                return self._device.request_assignment(signer, terms_hash, deadline, check_cancellation)
+            except RefusalError as refusal:
+                if refusal.code == "not_covered" and self._terms and self._terms.privacy:
+                    self._patient.spending_file.check_remaining_budget(mandate, self._terms.privacy)
+                if refusal.code not in ("no_open_round", "not_due"):
+                    raise
+        raise UnavailableError("the device's next appointment is after the timeout")
+
+    def _check_assignment(self, mandate: Mandate, assignment: Assignment) -> None:
+        """Adopt the round's terms, if they are the signed ones or narrower."""
+        terms = Terms.parse_document(assignment.terms_document) if assignment.terms_document else self._terms
+        if not (
+            mandate.grant.scope.permits_use(assignment.scope)
+            and assignment.terms_hash in (b"", terms.compute_hash() if terms else bytes(32))
+            and assignment.charge == (terms.privacy.charge if terms and terms.privacy else 0)
+            and (terms is None or terms.scope.permits_use(assignment.scope))
+            and (terms is None or mandate.terms is None or mandate.terms.permits_terms(terms))
+        ):
+            raise NotPermittedError("round has terms that the patient's mandate does not permit")
+        self._terms = terms
+        if excess := sorted(self._required_fields - assignment.scope.fields):
+            raise NotPermittedError(f"client reads the fields {excess}, which the round does not ask for")
+        if (
+            terms
+            and mandate.terms
+            and not self._read_columns
+            and not terms.columns.items() <= mandate.terms.columns.items()
+        ):
+            raise NotPermittedError("an amendment has removed columns, so the participant needs read_columns")
+
+    def _train_update(self, selection: Selection, check_cancellation: Callable[[], None]) -> Update:
+        data, columns = {}, self._terms.columns if self._terms else {}
+        for name in sorted(selection.assignment.scope.fields):
+            check_cancellation()
+            data[name] = (
+                self._read_columns(name, columns.get(name, ())) if self._read_columns else self._read_field(name)
+            )
         check_cancellation()
         client = self._build_client(data)
         check_cancellation()
-        config = self._config | {
-            "server_round": assignment.round,
-            "parent_version": assignment.parent_version,
-            "remaining_seconds": selection.convert_ledger_time(assignment.close_time_ms) - time.monotonic(),
-        }
-        # The copies allow fit to train in place.
-        trained, example_count, metrics = client.fit([tensor.copy() for tensor in parent.values()], config)
-        delta = compute_delta(parent, trained)
-        payload = quantize_delta(delta, assignment.clip_norm)
-        weight = max(1, min(int(example_count), assignment.max_weight))
-        self._device.upload_update(selection, signer.encode_upload(assignment, weight, payload), check_cancellation)
-        norm_ratio = float(np.linalg.norm(delta)) / assignment.clip_norm
-        return Outcome(assignment.round, assignment.parent_version, weight, norm_ratio, metrics)
+        # The models of cluster version 1, whose terms list no columns, are all in their clients' order.
+        return train_update(
+            client, selection, self._config, self._tensor_names, keeps_file_order=not any(columns.values())
+        )

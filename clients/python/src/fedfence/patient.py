@@ -5,10 +5,10 @@ import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from datetime import datetime, timedelta, timezone
+from datetime import datetime, timedelta
 from pathlib import Path
 
-from fedfence.audit import Audit, call_as_patient, fetch_audit
+from fedfence.audit import Audit, call_as_patient, fetch_audit, fetch_ledger_time
 from fedfence.client import Client, Study
 from fedfence.consent import ALL_STUDIES, Grant, Mandate, Revocation, SignedPayload
 from fedfence.encoding import get_integer
@@ -16,9 +16,11 @@ from fedfence.enrollment import enroll_identity
 from fedfence.errors import InvalidDataError, RejectionError
 from fedfence.files import FilePath, lock_file
 from fedfence.identity import Identity
+from fedfence.spending import SpendingFile
 
 # A stuck process that holds the identity file's lock delays a revocation by this much.
 _REVOCATION_LOCK_TIMEOUT_SECONDS = 1.0
+_DEFAULT_LIFETIME_MS = 365 * 24 * 3600 * 1000
 
 _logger = logging.getLogger("fedfence")
 
@@ -49,6 +51,7 @@ class Patient:
             raise InvalidDataError(f"the ledger has not acknowledged the key in {self._path}: repeat the enrollment")
         self.id = self._identity.patient_id
         self.device_key = self._identity.device_key
+        self.spending_file = SpendingFile(self._path, client, self.id, self.device_key)
         # Revocations that are not in the file yet. They stop training even if the file cannot be written.
         self._pending_revocations: list[SignedPayload] = []
         self._mutex = threading.Lock()
@@ -78,29 +81,45 @@ class Patient:
         self,
         study: Study,
         *,
-        expiry: datetime | timedelta = timedelta(days=365),
+        expiry: datetime | timedelta | None = None,
         device_keys: Sequence[bytes] = (),
         override_position: int | None = None,
     ) -> Receipt:
-        """Grant a mandate for exactly `study.scope`, to this device and to those of `device_keys`.
+        """Grant a mandate for exactly `study.terms`, to this device and to those of `device_keys`.
+
+        By default it keeps the expiry of an active mandate, and otherwise lasts 365 days.
 
         If a write that is not in the identity file has affected the study, such as a revocation from another device,
         this raises a RejectionError with the reason "grant_conflict". Only if the patient still consents, repeat the
         call with the error's `current_position` as `override_position`.
         """
-        expiry_time = datetime.now(timezone.utc) + expiry if isinstance(expiry, timedelta) else expiry
-        if expiry_time.timestamp() <= datetime.now(timezone.utc).timestamp():
-            raise InvalidDataError(f"expiry is {expiry_time.isoformat()}, expected a time in the future")
+        # The device's clock may be wrong.
+        now_ms = fetch_ledger_time(self.client, self._identity)
+        if isinstance(expiry, timedelta):
+            expiry_ms = now_ms + int(1000 * expiry.total_seconds())
+        elif isinstance(expiry, datetime):
+            expiry_ms = int(1000 * expiry.timestamp())
+        else:
+            earlier = self.get_mandate(study.id)
+            expiry_ms = (
+                earlier.grant.expiry_ms
+                if earlier and earlier.grant.expiry_ms > now_ms
+                else now_ms + _DEFAULT_LIFETIME_MS
+            )
+        if expiry_ms <= now_ms:
+            raise InvalidDataError(f"expiry is {expiry}, expected a time in the future")
+        terms_hash = study.terms.compute_hash() if study.terms else b""
         keys = tuple(dict.fromkeys([self.device_key.public_key, *device_keys]))
 
         def sign_and_send(minimum_position: int) -> Receipt:
             with self._update_identity(self.client.timeout_seconds) as identity:
                 position = max(identity.state.get_position(study.id), minimum_position)
-                expiry_ms = int(1000 * expiry_time.timestamp())
-                grant = Grant(identity.build_header(), study.id, position, study.scope, expiry_ms, keys)
+                grant = Grant(identity.build_header(), study.id, position, study.scope, expiry_ms, keys, terms_hash)
                 signed = SignedPayload.sign_payload(grant.encode_bytes(), identity.patient_key)
                 identity.state.unacknowledged.append(signed)
                 identity.study_ids[study.name] = study.id
+                if study.terms:
+                    identity.state.round_ms_by_terms[study.terms] = study.round_ms
             return self._send_grant(signed)
 
         # A delayed revocation would end the new mandate.

@@ -1,32 +1,42 @@
-"""HTTP over TLS to the servers of one role, with retries and failover."""
+"""Retries and failover across the servers of one role."""
 
 import http.client
 import itertools
+import math
+import queue
 import random
-import ssl
+import threading
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
-from typing import TypeVar, cast
+from contextlib import closing
+from typing import TypeVar
 
+from fedfence.connection import Connection, Link, Server
 from fedfence.errors import UnavailableError
 
-_MAX_RESPONSE_SIZE = 65 << 20
-_BYTES_PER_EXTRA_SECOND = 1e6
-_RETRY_DELAY_SECONDS = (0.1, 0.5)
+_MIN_RETRY_DELAY_SECONDS = 0.1
+_FIRST_RETRY_BOUND_SECONDS = 0.5
+_MAX_DOUBLING_COUNT = 5
+# Multiples of the attempt timeout after which a consent write tries another replica, and replaces an attempt.
+_SLOW_WRITE_FACTOR = 0.75
+_WRITE_TIMEOUT_FACTOR = 3.5
 # How long calls avoid starting at a server that gave no answer.
-_FAILURE_MEMORY_SECONDS = 2.0
+_SERVER_COOLDOWN_SECONDS = 2.0
 _POLL_SECONDS = 0.5
 
 _Result = TypeVar("_Result")
 
 
 class RetryableError(Exception):
-    """A server's answer after which the same request may succeed."""
+    """A server's answer after which the same request may succeed. A wait for an open round is not a failure."""
 
-    def __init__(self, message: str, delay_seconds: float = 0.0) -> None:
+    def __init__(self, message: str, delay_seconds: float = 0.0, *, is_failure: bool = True) -> None:
         super().__init__(message)
         self.delay_seconds = delay_seconds
+        self.is_failure = is_failure
+
+
+_RETRYABLE_ERRORS = (RetryableError, OSError, http.client.HTTPException)
 
 
 def sleep_until(deadline: float, check_cancellation: Callable[[], None]) -> None:
@@ -36,113 +46,124 @@ def sleep_until(deadline: float, check_cancellation: Callable[[], None]) -> None
         time.sleep(min(remaining, _POLL_SECONDS))
 
 
-@dataclass(frozen=True)
-class Server:
-    name: str
-    address: str
+def _double_duration(seconds: float, doubling_count: int) -> float:
+    return math.ldexp(seconds, min(doubling_count, _MAX_DOUBLING_COUNT))
 
 
 class ServerGroup:
-    """The ledgers or the aggregators. They share a TLS server name, so one session resumes at all of them."""
+    """The ledgers or the aggregators."""
 
-    def __init__(
-        self, servers: list[Server], server_name: str, tls_context: ssl.SSLContext, attempt_timeout_seconds: float
-    ) -> None:
-        self.server_name = server_name
-        self.tls_context = tls_context
-        self.tls_session: ssl.SSLSession | None = None
-        self.attempt_timeout_seconds = attempt_timeout_seconds
+    def __init__(self, servers: list[Server], link: Link, attempt_timeout_seconds: float) -> None:
         self._servers = servers
+        self._link = link
+        self._attempt_timeout_seconds = attempt_timeout_seconds
         self._avoid_until = dict.fromkeys(servers, 0.0)
 
     def retry_request(
         self,
-        send_request: Callable[["Connection"], _Result],
+        send_request: Callable[[Connection], _Result],
         deadline: float,
         *,
-        kept_connection: "Connection | None" = None,
+        retry_budget: float = math.inf,
+        first_server_name: str = "",
+        kept_connection: Connection | None = None,
         keep_connection: bool = False,
         check_cancellation: Callable[[], None] = lambda: None,
     ) -> _Result:
-        """Call `send_request` on one server after another, until a final answer or `deadline` on the monotonic clock.
+        """Call `send_request` on one server after another, until a final answer or `retry_budget` failures.
 
-        The first attempt uses `kept_connection`, if set. With `keep_connection`, a success leaves its connection open.
+        No attempt starts after `deadline` on the monotonic clock. The first uses `kept_connection`, if set.
+        With `keep_connection`, a success leaves its connection open.
         """
-        first_server, now = kept_connection and kept_connection.server, time.monotonic()
-        servers = random.sample(self._servers, len(self._servers))
-        servers.sort(key=lambda server: (server != first_server, self._avoid_until[server] > now))
         errors: dict[Server, str] = {}
-        for server in itertools.cycle(servers):
+        failure_count = timeout_count = 0
+        for server in itertools.cycle(
+            self._order_servers(kept_connection.server.name if kept_connection else first_server_name)
+        ):
             check_cancellation()
             if time.monotonic() >= deadline:
                 break
-            connection, kept_connection = kept_connection or Connection(self, server), None
-            delay_seconds, is_kept = random.uniform(*_RETRY_DELAY_SECONDS), False
+            connection, kept_connection = kept_connection or Connection(self._link, server), None
+            connection.timeout_seconds, is_kept = _double_duration(self._attempt_timeout_seconds, timeout_count), False
             try:
                 result = send_request(connection)
                 is_kept = keep_connection
                 return result
-            except RetryableError as error:
-                errors[server] = str(error)
-                delay_seconds = max(delay_seconds, error.delay_seconds)
-            except (OSError, http.client.HTTPException) as error:
-                if not errors and len(servers) > 1 and isinstance(error, ConnectionRefusedError):
-                    delay_seconds = 0
-                errors[server] = f"{type(error).__name__}: {error}"
-                self._avoid_until[server] = time.monotonic() + _FAILURE_MEMORY_SECONDS
+            except _RETRYABLE_ERRORS as error:
+                retry_time = self._record_failure(server, error, errors, failure_count)
+                timeout_count += isinstance(error, TimeoutError)
+                failure_count += not isinstance(error, RetryableError) or error.is_failure
             finally:
                 if not is_kept:
                     connection.close()
-            sleep_until(min(deadline, time.monotonic() + delay_seconds), check_cancellation)
-        causes = "".join(f"; {server.name} ({server.address}): {error}" for server, error in errors.items())
-        raise UnavailableError(f"no server completed the request before its deadline{causes}")
+            if failure_count >= retry_budget:
+                break
+            sleep_until(min(deadline, retry_time), check_cancellation)
+        raise _build_unavailable_error(errors)
 
+    def retry_write(self, send_request: Callable[[Connection], _Result], deadline: float) -> _Result:
+        """Like retry_request, but a slow attempt stays open while other servers are tried, at most one per server."""
+        results: queue.SimpleQueue[tuple[Connection, _Result | Exception]] = queue.SimpleQueue()
 
-class Connection(http.client.HTTPConnection):
-    """An HTTP connection that verifies the server's role. It connects on first use."""
+        def run_attempt(connection: Connection) -> None:
+            with closing(connection):
+                try:
+                    results.put((connection, send_request(connection)))
+                except Exception as error:
+                    results.put((connection, error))
 
-    def __init__(self, group: ServerGroup, server: Server) -> None:
-        super().__init__(server.address, timeout=group.attempt_timeout_seconds)
-        self.server = server
-        self._group = group
-
-    def connect(self) -> None:
-        super().connect()
-        group = self._group
-        self.sock = group.tls_context.wrap_socket(
-            self.sock, server_hostname=group.server_name, session=group.tls_session
-        )
-
-    def post_request(self, path: str, body: bytes, headers: dict[str, str]) -> tuple[int, bytes]:
-        """Return the status and the body of the response."""
-        if self.sock is not None:
-            try:
-                return self._exchange_messages(path, body, headers)
-            except (ConnectionError, ssl.SSLError):
-                # A server may close a connection at any time between requests.
-                self.close()
-        self.connect()
-        return self._exchange_messages(path, body, headers)
-
-    def _exchange_messages(self, path: str, body: bytes, headers: dict[str, str]) -> tuple[int, bytes]:
-        tls_socket = cast(ssl.SSLSocket, self.sock)
-        # The timeout applies to each read and write, so a large response needs no allowance.
-        tls_socket.settimeout(self._group.attempt_timeout_seconds + len(body) / _BYTES_PER_EXTRA_SECOND)
+        idle_servers, retry_time = self._order_servers(""), 0.0
+        errors: dict[Server, str] = {}
+        attempts: list[Connection] = []
+        timeout_count, timeout_seconds = 0, _WRITE_TIMEOUT_FACTOR * self._attempt_timeout_seconds
+        slow_seconds = _SLOW_WRITE_FACTOR * self._attempt_timeout_seconds
         try:
-            self.request("POST", path, body, headers)
-        except (ConnectionError, ssl.SSLError) as write_error:
-            # A server may refuse a request, and close the connection before it has read the body.
-            try:
-                return self._read_response(tls_socket)
-            except http.client.ResponseNotReady:
-                raise write_error from None
-        return self._read_response(tls_socket)
+            while (now := time.monotonic()) < deadline:
+                start_time = min(retry_time, attempts[-1].progress_time + slow_seconds) if attempts else retry_time
+                if idle_servers and now >= start_time:
+                    connection, retry_time = Connection(self._link, idle_servers.pop(0)), math.inf
+                    # Only one attempt has a longer timeout, so that the write resumes soon after an outage.
+                    is_extended = all(other.timeout_seconds == timeout_seconds for other in attempts)
+                    connection.timeout_seconds = _double_duration(timeout_seconds, timeout_count * is_extended)
+                    attempts.append(connection)
+                    errors.setdefault(connection.server, "no answer")
+                    threading.Thread(target=run_attempt, args=[connection], daemon=True).start()
+                    continue
+                try:
+                    wake_time = min(deadline, start_time if idle_servers else now + timeout_seconds)
+                    connection, result = results.get(timeout=wake_time - now)
+                except queue.Empty:
+                    continue
+                attempts.remove(connection)
+                if not isinstance(result, Exception):
+                    return result
+                if not isinstance(result, _RETRYABLE_ERRORS):
+                    raise result
+                idle_servers.append(connection.server)
+                timeout_count += isinstance(result, TimeoutError)
+                retry_time = min(retry_time, self._record_failure(connection.server, result, errors, 0))
+        finally:
+            for connection in attempts:
+                connection.abort_request()
+        raise _build_unavailable_error(errors)
 
-    def _read_response(self, tls_socket: ssl.SSLSocket) -> tuple[int, bytes]:
-        with self.getresponse() as response:
-            if (session := tls_socket.session) is not None and session.has_ticket:
-                self._group.tls_session = session
-            body = response.read(_MAX_RESPONSE_SIZE)
-            if response.length or len(body) == _MAX_RESPONSE_SIZE:
-                raise http.client.HTTPException(f"response is truncated or too large after {len(body)} bytes")
-            return response.status, body
+    def _order_servers(self, first_server_name: str) -> list[Server]:
+        servers, now = random.sample(self._servers, len(self._servers)), time.monotonic()
+        return sorted(servers, key=lambda server: (server.name != first_server_name, self._avoid_until[server] > now))
+
+    def _record_failure(self, server: Server, error: Exception, errors: dict[Server, str], failure_count: int) -> float:
+        """Add `error` to `errors`, and return the time of the next attempt."""
+        bound_seconds = _double_duration(_FIRST_RETRY_BOUND_SECONDS, failure_count)
+        delay_seconds, now = random.uniform(_MIN_RETRY_DELAY_SECONDS, bound_seconds), time.monotonic()
+        if isinstance(error, RetryableError):
+            errors[server] = str(error)
+            return now + max(delay_seconds, error.delay_seconds)
+        if self._avoid_until[server] < now and len(self._servers) > 1 and isinstance(error, ConnectionRefusedError):
+            delay_seconds = 0
+        errors[server], self._avoid_until[server] = f"{type(error).__name__}: {error}", now + _SERVER_COOLDOWN_SECONDS
+        return now + delay_seconds
+
+
+def _build_unavailable_error(errors: dict[Server, str]) -> UnavailableError:
+    causes = "".join(f"; {server.name} ({server.address}): {error}" for server, error in errors.items())
+    return UnavailableError(f"no server completed the request within its deadline and retry budget{causes}")

@@ -1,0 +1,105 @@
+"""One HTTP connection over TLS, with timeouts that measure lack of progress."""
+
+import http.client
+import socket
+import ssl
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import cast
+
+_MAX_RESPONSE_SIZE = 65 << 20
+_ROUND_TRIPS_PER_TIMEOUT = 3
+# 64 kbit/s, less a fifth for packet headers.
+_MIN_BYTES_PER_SECOND = 6400
+_MAX_RECORD_SIZE = 16 << 10
+
+
+@dataclass(frozen=True)
+class Server:
+    name: str
+    address: str
+
+
+@dataclass
+class Link:
+    """The path to the servers of one role. They share a TLS server name, so one session resumes at all of them."""
+
+    server_name: str
+    tls_context: ssl.SSLContext
+    tls_session: ssl.SSLSession | None = None
+    # The longest step of the latest connection set-up.
+    round_trip_seconds: float = 0.0
+
+
+class Connection(http.client.HTTPConnection):
+    """An HTTP connection that verifies the server's role. It connects on first use."""
+
+    def __init__(self, link: Link, server: Server) -> None:
+        super().__init__(server.address)
+        self.server = server
+        # How long a step may make no progress, before the allowances for the link.
+        self.timeout_seconds = 0.0
+        # On the monotonic clock: the end of the latest step, and the start of the latest response.
+        self.progress_time = self.response_time = time.monotonic()
+        self._link = link
+        self._is_aborted = False
+
+    def connect(self) -> None:
+        link, start_time = self._link, time.monotonic()
+        self.timeout = self._compute_timeout(0)
+        super().connect()
+        dial_time = self.progress_time = time.monotonic()
+        link.round_trip_seconds = max(link.round_trip_seconds, dial_time - start_time)
+        self.sock.settimeout(self._compute_timeout(0))
+        self.sock = link.tls_context.wrap_socket(self.sock, server_hostname=link.server_name, session=link.tls_session)
+        self.progress_time = time.monotonic()
+        link.round_trip_seconds = max(dial_time - start_time, self.progress_time - dial_time)
+
+    def abort_request(self) -> None:
+        """End the request of another thread, at the latest after its current step."""
+        self._is_aborted = True
+        if (current_socket := self.sock) is not None:
+            with suppress(OSError):
+                socket.socket.shutdown(current_socket, socket.SHUT_RDWR)
+
+    def post_request(self, path: str, body: bytes, headers: dict[str, str]) -> tuple[int, bytes]:
+        """Return the status and the body of the response."""
+        if self.sock is not None:
+            try:
+                return self._exchange_messages(path, body, headers)
+            except (ConnectionError, ssl.SSLError):
+                # A server may close a connection at any time between requests.
+                self.close()
+        self.connect()
+        return self._exchange_messages(path, body, headers)
+
+    def _compute_timeout(self, byte_count: int) -> float:
+        if self._is_aborted:
+            raise ConnectionAbortedError("the call has ended")
+        allowance = _ROUND_TRIPS_PER_TIMEOUT * self._link.round_trip_seconds + byte_count / _MIN_BYTES_PER_SECOND
+        return self.timeout_seconds + allowance
+
+    def _exchange_messages(self, path: str, body: bytes, headers: dict[str, str]) -> tuple[int, bytes]:
+        tls_socket = cast(ssl.SSLSocket, self.sock)
+        # Neither buffered bytes of the request nor a part of a TLS record show as progress.
+        tls_socket.settimeout(self._compute_timeout(len(body) + _MAX_RECORD_SIZE))
+        try:
+            self.request("POST", path, body, headers)
+        except (ConnectionError, ssl.SSLError) as write_error:
+            # A server may refuse a request, and close the connection before it has read the body.
+            try:
+                return self._read_response(tls_socket)
+            except http.client.ResponseNotReady:
+                raise write_error from None
+        return self._read_response(tls_socket)
+
+    def _read_response(self, tls_socket: ssl.SSLSocket) -> tuple[int, bytes]:
+        with self.getresponse() as response:
+            self.response_time = time.monotonic()
+            if (session := tls_socket.session) is not None and session.has_ticket:
+                self._link.tls_session = session
+            body = response.read(_MAX_RESPONSE_SIZE)
+            if response.length or len(body) == _MAX_RESPONSE_SIZE:
+                raise http.client.HTTPException(f"response is truncated or too large after {len(body)} bytes")
+            return response.status, body

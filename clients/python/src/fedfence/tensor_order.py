@@ -1,0 +1,49 @@
+"""The order in which a Flower client expects a model's tensors.
+
+Most safetensors writers sort tensors by dtype and name, so the file does not hold the order of a state_dict.
+"""
+
+import re
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from fedfence.errors import InvalidDataError
+from fedfence.model import ORDER_KEY, Model
+
+_SUFFIX_RANKS = {"weight": -5, "bias": -4, "running_mean": -3, "running_var": -2, "num_batches_tracked": -1}
+
+
+def find_tensor_order(model: Model, client: Any) -> list[str]:
+    """Use the order of save_model, else that of the client's PyTorch module, else the shapes of get_parameters."""
+    if ORDER_KEY not in model.metadata:
+        for module in [client, *getattr(client, "__dict__", {}).values()]:
+            if hasattr(module, "named_parameters") and module.state_dict().keys() == model.tensors.keys():
+                return list(module.state_dict())
+        # Flower's base class returns an empty list.
+        if hasattr(client, "get_parameters") and (parameters := client.get_parameters({})):
+            return _match_shapes(model, [tuple(np.shape(array)) for array in parameters])
+    return list(model.tensors)
+
+
+def _match_shapes(model: Model, shapes: Sequence[tuple[int, ...]]) -> list[str]:
+    """Layers of equal shapes are ordered by the numbers in their names. Any other choice is ambiguous."""
+    layers: dict[str, list[str]] = {}
+    for name in sorted(model.tensors, key=lambda name: _SUFFIX_RANKS.get(name.rpartition(".")[2], 0)):
+        prefix, _, suffix = name.rpartition(".")
+        layers.setdefault(prefix if suffix in _SUFFIX_RANKS else name, []).append(name)
+    order: list[str] = []
+    while layers:
+        candidates = [
+            layer
+            for layer, names in layers.items()
+            if [model.tensors[name].shape for name in names] == shapes[len(order) : len(order) + len(names)]
+        ]
+        if len({re.sub(r"\d+", "0", layer) for layer in candidates}) != 1:
+            raise InvalidDataError(
+                f"array {len(order)} of get_parameters matches the layers {candidates} of the model, expected one: "
+                "pass tensor_names=list(model.state_dict()) to the Participant"
+            )
+        order += layers.pop(min(candidates, key=lambda layer: [int(digits) for digits in re.findall(r"\d+", layer)]))
+    return order

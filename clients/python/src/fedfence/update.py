@@ -1,0 +1,100 @@
+"""The difference between two models, and its quantization."""
+
+import json
+import math
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from fedfence.errors import InvalidDataError
+from fedfence.model import Model, Tensors, convert_tensor
+
+_Vector = NDArray[np.float64]
+
+_MAX_QUANTIZED = 32767
+# Without privacy, the change of a statistic is a fixed-point number of signed digits.
+_DIGIT_COUNT, _DIGIT_BASE, _FIRST_DIGIT_UNIT = 6, 2**15, 2**30
+_MIN_PRIVATE_VARIANCE = 2.0**-20
+
+
+def compute_delta(parent: Tensors, trained: Mapping[str, ArrayLike]) -> _Vector:
+    """Return `trained` minus `parent` as one vector, in the order of `parent`."""
+    if different_names := sorted(parent.keys() ^ trained.keys()):
+        raise InvalidDataError(f"the tensors {different_names} are in only one of the model and the result of fit")
+    deltas = []
+    for name, tensor in parent.items():
+        array = convert_tensor(name, trained[name])
+        if array.shape != tensor.shape:
+            raise InvalidDataError(f"fit returned the shape {array.shape} for {name!r}, expected {tensor.shape}")
+        deltas.append(np.ravel(np.subtract(array, tensor, dtype=np.float64)))
+    return np.concatenate(deltas)
+
+
+def separate_statistics(
+    model: Model, delta: _Vector, clip_norm: float, *, is_private: bool
+) -> tuple[_Vector, bytes, float]:
+    """Return the vector to quantize, the bytes that follow it in the payload, and the norm of the weights' change."""
+    kinds = json.loads(model.metadata.get("fedfence.kinds", "{}"))
+    vector, is_statistic, units, offset = np.zeros_like(delta), np.zeros(delta.size, bool), [], 0
+    for name, tensor in model.tensors.items():
+        kind, span = kinds.get(name, "weight"), slice(offset, offset := offset + tensor.size)
+        if kind == "weight":
+            vector[span] = delta[span]
+        elif kind != "constant":
+            is_statistic[span] = True
+            parent = np.ravel(tensor).astype(np.float64) * (kind != "counter")
+            units.append(
+                np.maximum(parent, _MIN_PRIVATE_VARIANCE) if kind == "variance" else np.maximum(abs(parent), 1)
+            )
+    statistics, weight_norm = delta[is_statistic], _compute_norm(vector)
+    if not is_private or statistics.size == 0:
+        return vector, _encode_digits(statistics), weight_norm
+    # Weights and statistics have separate shares of the norm, so that neither displaces the other.
+    statistics = 2 * clip_norm / math.sqrt(statistics.size) * np.clip(statistics / np.concatenate(units), -1, 1)
+    vector = _clip_vector(vector, clip_norm * math.sqrt(3) / 2)
+    vector[is_statistic] = _clip_vector(statistics, clip_norm / 2)
+    return vector, b"", weight_norm
+
+
+def _encode_digits(statistics: _Vector) -> bytes:
+    rest = statistics / _FIRST_DIGIT_UNIT
+    if not (abs(rest) < _DIGIT_BASE).all():
+        raise InvalidDataError(f"update changes a statistic by at least {_DIGIT_BASE * _FIRST_DIGIT_UNIT:.1e}")
+    digits = np.zeros((rest.size, _DIGIT_COUNT), "<i2")
+    for index in range(_DIGIT_COUNT):
+        fraction, digits[:, index] = np.modf(rest)
+        rest = fraction * _DIGIT_BASE
+    return digits.tobytes()
+
+
+def _compute_norm(vector: _Vector) -> float:
+    with np.errstate(over="ignore"):
+        norm = math.sqrt(np.square(vector).sum())
+    if not math.isfinite(norm):
+        raise InvalidDataError("update has a NaN or an infinity")
+    return norm
+
+
+def _clip_vector(vector: _Vector, bound: float) -> _Vector:
+    return vector * (bound / max(_compute_norm(vector), bound))
+
+
+def quantize_delta(delta: _Vector, clip_norm: float, max_scale_exponent: int) -> tuple[bytes, int]:
+    """Return `delta`, clipped to `clip_norm`, as int16 multiples of clip_norm / 32767 / 2**exponent, and exponent."""
+    if not 0 < clip_norm < math.inf:
+        raise InvalidDataError(f"clip_norm is {clip_norm}, expected a positive finite number")
+    scale, exponent, largest = _MAX_QUANTIZED / max(_compute_norm(delta), clip_norm), 0, abs(delta).max()
+    while exponent < max_scale_exponent and 2 * scale * largest <= _MAX_QUANTIZED:
+        scale, exponent = 2 * scale, exponent + 1
+    squared_bound, margin, generator = _MAX_QUANTIZED**2 * 4**exponent, 2.0**-15, np.random.default_rng()
+    while True:
+        # Stochastic rounding is unbiased, so changes below one step survive in the mean.
+        rounded = np.floor(delta * scale + generator.random(delta.size))
+        quantized = np.clip(rounded, -_MAX_QUANTIZED, _MAX_QUANTIZED).astype(np.int64)
+        squared_norm = int(quantized @ quantized)
+        if squared_norm <= squared_bound:
+            return quantized.astype("<i2").tobytes(), exponent
+        # Rounding has lifted a clipped update above the bound.
+        scale *= math.sqrt(squared_bound / squared_norm) * (1 - margin)
+        margin *= 2
