@@ -20,15 +20,8 @@ type Load struct {
 	// SentBytes and ReceivedBytes count TCP payload. Sent bytes may still be in the kernel's buffers.
 	SentBytes, ReceivedBytes int64
 
-	// SampleCount is the number of connections whose TCP_INFO gave the remaining fields. They are 0 without one.
-	// Connections are sampled at their first request.
+	// SampleCount new connections each gave the shortest round trip of their handshake.
 	SampleCount int
-	// RoundTrip is the median of the smoothed round trip times. MinRoundTrip is their
-	// minimum, which rises only with a queue that all clients share.
+	// RoundTrip and MinRoundTrip are the median and the minimum of those, or 0 without a sample.
 	RoundTrip, MinRoundTrip time.Duration
-	// QueueingDelay is the median of each connection's round trip time above its own minimum. It misses
-	// a queue that is older than the connections, which only a rise of RoundTrip shows.
-	QueueingDelay time.Duration
-	// SegmentCount data segments were sent, and RetransmissionCount of them were retransmissions.
-	SegmentCount, RetransmissionCount int
 }

@@ -26,18 +26,19 @@ type meter struct {
 	sampleOfferCount, sampleStride atomic.Int64
 
 	mutex   sync.Mutex
-	samples []netconn.TCPState
+	samples []time.Duration
 }
 
+// offerSample takes a connection that has just finished its handshake.
 func (m *meter) offerSample(descriptor int) {
 	m.sampleOfferCount.Add(1)
 	if rand.Int64N(m.sampleStride.Load()+1) != 0 {
 		return
 	}
-	if state := netconn.ReadTCPState(descriptor); state.SegmentCount > 0 && state.RoundTrip > 0 {
+	if state := netconn.ReadTCPState(descriptor); state.RoundTrip > 0 {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		m.samples = append(m.samples, state)
+		m.samples = append(m.samples, state.MinRoundTrip)
 	}
 }
 
@@ -53,16 +54,8 @@ func (m *meter) finishInterval() Load {
 	if load.SampleCount = len(m.samples); load.SampleCount == 0 {
 		return load
 	}
-	var roundTrips, queueingDelays []time.Duration
-	for _, sample := range m.samples {
-		roundTrips = append(roundTrips, sample.RoundTrip)
-		queueingDelays = append(queueingDelays, max(0, sample.RoundTrip-sample.MinRoundTrip))
-		load.SegmentCount += sample.SegmentCount
-		load.RetransmissionCount += sample.RetransmissionCount
-	}
-	slices.Sort(roundTrips)
-	slices.Sort(queueingDelays)
-	load.MinRoundTrip, load.RoundTrip, load.QueueingDelay = roundTrips[0], roundTrips[len(roundTrips)/2], queueingDelays[len(queueingDelays)/2]
+	slices.Sort(m.samples)
+	load.MinRoundTrip, load.RoundTrip = m.samples[0], m.samples[len(m.samples)/2]
 	m.samples = m.samples[:0]
 	return load
 }
