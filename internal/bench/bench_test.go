@@ -133,9 +133,9 @@ func TestShardCountKeepsConnectionsBelowTheLimit(t *testing.T) {
 		AggregatorCount: 3,
 		Population:      workload.Population{PatientCount: 100_000},
 		StudyGroups:     []workload.StudyGroup{{StudyCount: 4, CohortSize: 10_000}},
-		DeviceBehavior:  workload.DeviceBehavior{DropoutFraction: 0.25},
+		DeviceBehavior:  workload.DeviceBehavior{AvailabilityFraction: 0.5},
 	}
-	require.Equal(t, 1, chooseShardCount(w, 30_000))
-	require.Equal(t, 2, chooseShardCount(w, 29_999))
+	require.Equal(t, 1, chooseShardCount(w, 120_000))
+	require.Equal(t, 2, chooseShardCount(w, 119_999))
 	require.Equal(t, 6, chooseShardCount(w, 100), "the aggregators keep no more connections")
 }

@@ -21,19 +21,18 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/workload"
 )
 
-// chooseShardCount allows for the worst case, in which every selected device of
-// every study that does not drop out holds its connection at the same time, as
+// chooseShardCount allows for the worst case, in which each study's cohort, and the devices
+// that were rebooked for its next round, hold their connections at the same time, as
 // far as the aggregators keep connections: they have the same limit as a shard.
 // More shards than needed would waste the machine on wakeups.
 // Pooled runs get the same count, so that the modes differ only in connections.
 func chooseShardCount(w *workload.Workload, connectionLimit int) int {
-	selectedCount := 0
+	connectionCount := 0.0
 	for _, study := range w.ListStudies() {
-		selectedCount += min(study.CohortSize, w.Population.PatientCount)
+		connectionCount += min(float64(study.CohortSize)*(1+1/w.DeviceBehavior.AvailabilityFraction), float64(w.Population.PatientCount))
 	}
-	connectionCount := float64(selectedCount) * (1 - w.DeviceBehavior.DropoutFraction)
-	// The factor leaves room for connections that wait in a listen queue or go to the ledger.
-	maxShardCount := 2 * w.AggregatorCount
+	// The excess leaves room for connections that wait in a listen queue or go to the ledger.
+	maxShardCount := w.AggregatorCount + max(w.AggregatorCount, 3)
 	return min(max(1, int(math.Ceil(connectionCount/float64(connectionLimit)))), maxShardCount)
 }
 

@@ -2,7 +2,9 @@ package bench
 
 import (
 	"flag"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"testing"
@@ -21,6 +23,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/report"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
+
+const upgradeWorkload = "testdata/upgrade.json"
 
 var releasedBinary = flag.String("released-binary", "", "absolute path of the fedfence binary from which TestRollingUpgradeUnderLoad upgrades")
 
@@ -47,16 +51,25 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		t.Skip("requires -released-binary")
 	}
 	currentBinary := clustertest.BuildBinary(t)
-	t.Run("released_clients", func(t *testing.T) { runRollingUpgrade(t, *releasedBinary) })
-	t.Run("current_clients", func(t *testing.T) { runRollingUpgrade(t, currentBinary) })
+	// The released generator ignores retry_after_ms, so it follows the protocol only if every round selects every device.
+	t.Run("released_clients", func(t *testing.T) {
+		document, err := os.ReadFile(upgradeWorkload)
+		require.NoError(t, err)
+		path := filepath.Join(t.TempDir(), "workload.json")
+		document = regexp.MustCompile(`"cohort_size": \d+`).ReplaceAll(document, []byte(`"cohort_size": 40000`))
+		require.NoError(t, os.WriteFile(path, document, 0o600))
+		runRollingUpgrade(t, *releasedBinary, path, "--scale=0.15")
+	})
+	t.Run("current_clients", func(t *testing.T) { runRollingUpgrade(t, currentBinary, upgradeWorkload) })
 }
 
-func runRollingUpgrade(t *testing.T, clientBinary string) {
+func runRollingUpgrade(t *testing.T, clientBinary string, workloadArguments ...string) {
 	servers := clustertest.StartCluster(t, cluster.Options{Executable: *releasedBinary, AggregatorCount: 3})
 	getPath := func(name string) string { return filepath.Join(servers.Directory, name) }
 	runStep := func(binary, name string, arguments ...string) error {
-		return runCommand(t.Context(), binary, slices.Concat([]string{"bench", name, "testdata/upgrade.json", "--cluster", servers.Directory}, arguments)...)
+		return runCommand(t.Context(), binary, slices.Concat([]string{"bench", name, "--cluster", servers.Directory}, workloadArguments, arguments)...)
 	}
+	patients := startReleasedDevices(t, servers)
 	require.NoError(t, runStep(*releasedBinary, "setup", "--state", getPath("state")))
 	start := "--start-time-ms=" + strconv.FormatInt(time.Now().Add(2*time.Second).UnixMilli(), 10)
 	var load errgroup.Group
@@ -64,6 +77,8 @@ func runRollingUpgrade(t *testing.T, clientBinary string) {
 		return runStep(clientBinary, "shard", start, "--state", getPath("state"), "--history", getPath("0"))
 	})
 	require.NoError(t, jsonfile.WriteValue(getPath("faults"), upgradeNodes(t, servers), 0o600))
+	// A version that is published after this time is from a round that opened after the upgrade.
+	upgradedTime := time.Now().Add(3 * time.Second)
 	require.NoError(t, load.Wait())
 	require.NoError(t, runStep(clientBinary, "collect", start, "--faults", getPath("faults"), "--history", getPath("1")))
 
@@ -81,6 +96,7 @@ func runRollingUpgrade(t *testing.T, clientBinary string) {
 	require.NoError(t, result.WriteSummary(t.Output()))
 	require.True(t, result.IsPassing())
 	require.Len(t, versionCounts, 2)
+	requireContributionsAfter(t, patients, upgradedTime)
 }
 
 // upgradeNodes upgrades the replicas and then the aggregators, and returns the list for "bench collect --faults".

@@ -121,8 +121,8 @@ func (r *Report) measureGenerators(counts history.GeneratorCounts) {
 	}
 	r.GeneratorWarnings = []string{}
 	if r.GeneratorLagP99Ms > maxLagP99Ms || counts.MaxSchedulerLag > maxSchedulerLag {
-		r.GeneratorWarnings = append(r.GeneratorWarnings, fmt.Sprintf("generators lagged by %.0f ms at p99 and by up to %v: give them more cores, or lower --scale",
-			r.GeneratorLagP99Ms, counts.MaxSchedulerLag.Round(time.Millisecond)))
+		r.GeneratorWarnings = append(r.GeneratorWarnings, fmt.Sprintf("generators lagged by %.0f ms or more: give them more cores, or lower --scale",
+			max(r.GeneratorLagP99Ms, 1000*counts.MaxSchedulerLag.Seconds())))
 	}
 	if counts.ExhaustedDialCount > 0 {
 		r.GeneratorWarnings = append(r.GeneratorWarnings, fmt.Sprintf("generators had no free port or file descriptor for %d dials: raise --shard-count", counts.ExhaustedDialCount))

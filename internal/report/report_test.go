@@ -100,7 +100,7 @@ func TestOverloadedGeneratorIsReported(t *testing.T) {
 	require.Empty(t, r.GeneratorWarnings)
 	r.measureGenerators(history.GeneratorCounts{MaxSchedulerLag: 3 * time.Second, ExhaustedDialCount: 5})
 	require.Len(t, r.GeneratorWarnings, 2)
-	require.Contains(t, r.GeneratorWarnings[0], "by up to 3s")
+	require.Contains(t, r.GeneratorWarnings[0], "by 3000 ms")
 	require.Contains(t, r.GeneratorWarnings[1], "for 5 dials")
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -25,10 +24,8 @@ type dialTarget struct {
 
 // dialer opens and counts the connections of all phones.
 type dialer struct {
-	targets map[string]dialTarget
-	// maxOpenDeviceCount reserves file descriptors for consent writes, which real phones do not share.
-	maxOpenDeviceCount                    int64
-	openDeviceCount                       atomic.Int64
+	targets                               map[string]dialTarget
+	deviceConnections                     *connectionSet
 	deviceConnectionCount, exhaustedCount atomic.Uint64
 }
 
@@ -40,7 +37,7 @@ func newDialer(cluster *protocol.Cluster) (*dialer, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &dialer{targets: make(map[string]dialTarget), maxOpenDeviceCount: int64(fileLimit) * 9 / 10}
+	d := &dialer{targets: make(map[string]dialTarget), deviceConnections: newConnectionSet(fileLimit * 9 / 10)}
 	for i, server := range slices.Concat(cluster.Ledgers, cluster.Aggregators) {
 		address, err := net.ResolveTCPAddr("tcp", server.Address)
 		if err != nil {
@@ -61,39 +58,15 @@ func (d *dialer) dialThroughLink(ctx context.Context, network, address string) (
 func (d *dialer) dialDirectly(ctx context.Context, network, address string) (net.Conn, error) {
 	target, dial := d.targets[address], dialServer
 	if target.isAggregator {
-		dial = d.dialAggregator
+		dial = d.deviceConnections.dialConnection
 	}
 	conn, err := dial(ctx, network, target.resolvedAddress)
 	if errno, _ := errors.AsType[syscall.Errno](err); slices.Contains(exhaustionErrors, errno) {
 		d.exhaustedCount.Add(1)
+	} else if err == nil && target.isAggregator {
+		d.deviceConnectionCount.Add(1)
 	}
 	return conn, err
 }
 
 var exhaustionErrors = []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.EADDRNOTAVAIL, syscall.EADDRINUSE}
-
-func (d *dialer) dialAggregator(ctx context.Context, network, address string) (net.Conn, error) {
-	if d.openDeviceCount.Add(1) > d.maxOpenDeviceCount {
-		d.openDeviceCount.Add(-1)
-		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.EMFILE}
-	}
-	conn, err := dialServer(ctx, network, address)
-	if err != nil {
-		d.openDeviceCount.Add(-1)
-		return nil, err
-	}
-	d.deviceConnectionCount.Add(1)
-	return &deviceConn{TCPConn: conn.(*net.TCPConn), dialer: d}, nil
-}
-
-// deviceConn counts in dialer.openDeviceCount until it is closed.
-type deviceConn struct {
-	*net.TCPConn
-	dialer    *dialer
-	closeOnce sync.Once
-}
-
-func (c *deviceConn) Close() error {
-	c.closeOnce.Do(func() { c.dialer.openDeviceCount.Add(-1) })
-	return c.TCPConn.Close()
-}

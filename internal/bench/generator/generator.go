@@ -100,6 +100,7 @@ func RunShard(ctx context.Context, run *config.Run, options Options) (err error)
 			g.failRun(err)
 		}
 	}()
+	go g.dialer.deviceConnections.runSweeps(g.phaseContext)
 	if options.Progress != nil {
 		go g.progress.writeProgress(g.phaseContext, options.Progress)
 	}
