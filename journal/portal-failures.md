@@ -26,6 +26,10 @@ The service worker fetched each file by a path that both releases served, and ca
 | One bundled document | Atomic, but needs a bundler in the build or in the server's binary. |
 | **The release's hash in every path, immutable caching, and a reload after a failed file** | Chosen. The other release answers 404, and each reload needs only the files that are still missing. |
 
+One trial put 116244a's server and the new one behind a proxy that chose at random for each request. An enrolled browser
+loaded at all nine reloads, changed release, and then signed a grant at 116244a's ledger. A first visit that received the new
+page loaded in 6.4 s. A first visit that received 116244a's page stayed blank, because that page does not reload itself.
+
 ## Timeouts
 
 The guess that the released page fails at a 3 s round trip and 64 kbit/s was wrong for one study: enrolling, granting and
