@@ -14,7 +14,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/bench/setup"
 	"github.com/vuong-health-commons/fedfence/internal/cluster"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/provision"
 	"github.com/vuong-health-commons/fedfence/internal/workload"
@@ -88,11 +87,27 @@ func createStudy(ctx context.Context, servers *cluster.Cluster) (*fedfencev1.Stu
 	if err != nil {
 		return nil, err
 	}
-	return researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
-		Name: "writes", Title: "Consent write benchmark", Paused: true, InitialModel: model,
-		Terms:  &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(setup.GetScope())},
+	document := protocol.NewScopeTerms(setup.GetScope(), "Consent write benchmark", "The study runs no round.", 20)
+	for i, field := range document.Fields {
+		document.Fields[i].Columns = []string{field.Name}
+	}
+	terms, err := client.EncodeTerms(1, document)
+	if err != nil {
+		return nil, err
+	}
+	study, err := researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
+		Name: "writes", Terms: terms, Paused: true, InitialModel: model,
 		Config: &fedfencev1.RoundConfig{DurationMs: 10_000, CohortSize: 100, ClipNorm: setup.ClipNorm},
 	})
+	if err != nil {
+		return nil, err
+	}
+	reviewer, err := newRoleClient(servers, pki.RoleReviewer)
+	if err != nil {
+		return nil, err
+	}
+	defer reviewer.Close()
+	return reviewer.ApproveStudy(ctx, study)
 }
 
 // prepareRevocations enrolls patientCount patients with one mandate each, and returns their signed revocations.
@@ -111,13 +126,15 @@ func prepareRevocations(ctx context.Context, servers *cluster.Cluster, patientCo
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentBatchCount)
 	for batch := range slices.Chunk(revocations, batchSize) {
-		group.Go(func() error { return prepareBatch(ctx, registrar, study.GetId(), batch) })
+		group.Go(func() error {
+			return prepareBatch(ctx, registrar, setup.Study{ID: study.GetId(), TermsHash: client.ComputeStudyTermsHash(study)}, batch)
+		})
 	}
 	return revocations, group.Wait()
 }
 
 // prepareBatch fills revocations. A rejected enrollment or grant fails the later revocation.
-func prepareBatch(ctx context.Context, registrar *client.Client, studyID uint32, revocations []*fedfencev1.SignedPayload) error {
+func prepareBatch(ctx context.Context, registrar *client.Client, study setup.Study, revocations []*fedfencev1.SignedPayload) error {
 	clusterID := registrar.Cluster().ID
 	enrollments := make([]*fedfencev1.Enroll, len(revocations))
 	grants := make([]*fedfencev1.SignedPayload, len(revocations))
@@ -128,10 +145,10 @@ func prepareBatch(ctx context.Context, registrar *client.Client, studyID uint32,
 		}
 		patient := setup.Identity{ID: protocol.NewID(), Key: key}
 		enrollments[i] = &fedfencev1.Enroll{PatientId: patient.ID[:], PublicKey: key.PublicKey()}
-		if grants[i], err = client.Sign(patient.NewGrant(clusterID, studyID), key); err != nil {
+		if grants[i], err = client.Sign(patient.NewGrant(clusterID, study), key); err != nil {
 			return err
 		}
-		if revocations[i], err = client.Sign(&protocol.Revocation{Header: patient.NewHeader(clusterID), Study: studyID}, key); err != nil {
+		if revocations[i], err = client.Sign(&protocol.Revocation{Header: patient.NewHeader(clusterID), Study: study.ID}, key); err != nil {
 			return err
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/replica/replicasim"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
@@ -45,11 +45,12 @@ type exchange struct {
 	*replicasim.Cluster
 	options
 	observations
-	t         *testing.T
-	stores    map[*replicasim.Replica]*modelstore.Store
-	processes [aggregatorCount]*process
-	patients  []*patient
-	idCount   uint64
+	t           *testing.T
+	stores      map[*replicasim.Replica]*modelstore.Store
+	processes   [aggregatorCount]*process
+	patients    []*patient
+	idCount     uint64
+	termsHashes map[uint32]protocol.Hash
 
 	// onStep, unless nil, runs before each call of a coordinator, and returns a delay for that call.
 	onStep func(p *process, studyID uint32, s step) time.Duration
@@ -91,6 +92,7 @@ func newExchange(t *testing.T, o options) *exchange {
 		o.cohortSize = o.patientCount
 	}
 	e := &exchange{options: o, observations: newObservations(), t: t, stores: make(map[*replicasim.Replica]*modelstore.Store)}
+	e.termsHashes = make(map[uint32]protocol.Hash)
 	e.chooseAggregator = func() int { return e.Random.IntN(aggregatorCount) }
 	e.Cluster = replicasim.New(replicasim.Options{Seed: o.seed, ReplicaCount: o.replicaCount, OnStart: e.openModelStore})
 	t.Cleanup(func() {
@@ -165,7 +167,7 @@ func (e *exchange) createStudy() {
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{parameterCount}}}, make([]float32, parameterCount), nil)
 	require.NoError(e.t, err)
 	create := &fedfencev1.CreateStudy{
-		Name: name, Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope)}, ParameterCount: parameterCount, ModelHash: new(sha256.Sum256(model))[:],
+		Name: name, Title: "Test study", Terms: e.newTerms(1, scope), ParameterCount: parameterCount, ModelHash: new(sha256.Sum256(model))[:],
 		Config: &fedfencev1.RoundConfig{
 			DurationMs: uint32(roundDuration.Milliseconds()), CohortSize: uint32(e.cohortSize),
 			MinContributorCount: minContributorCount, ClipNorm: 1, MaxWeight: maxWeight,
@@ -176,6 +178,20 @@ func (e *exchange) createStudy() {
 		create.ModelHolders = append(create.ModelHolders, getHolder(replica))
 	}
 	e.requireCommit(&fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: create}})
+	e.approveTerms(uint32(len(e.termsHashes)+1), create.Terms)
+}
+
+func (e *exchange) newTerms(version uint32, scope protocol.Scope) *fedfencev1.Terms {
+	terms := clustertest.NewTerms(e.t, scope, minContributorCount)
+	terms.Version = version
+	return terms
+}
+
+func (e *exchange) approveTerms(study uint32, terms *fedfencev1.Terms) {
+	e.requireCommit(&fedfencev1.Command{Kind: &fedfencev1.Command_Review{Review: &fedfencev1.Review{
+		StudyId: study, Decision: fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, TermsHash: terms.Hash,
+	}}})
+	e.termsHashes[study] = protocol.Hash(terms.Hash)
 }
 
 // getStudy returns the study on the running replica that has applied the most.

@@ -62,7 +62,7 @@ func (p *patient) signPayload(payload protocol.Payload) *fedfencev1.SignedPayloa
 // grantMandate retries after a conflict, so that it always ends in a new mandate.
 func (p *patient) grantMandate(study uint32, scope protocol.Scope, lifetime time.Duration) {
 	signed := p.signPayload(&protocol.Grant{
-		Header: p.newHeader(), Study: study, PreviousPosition: p.previousPositions[study], Scope: scope,
+		Header: p.newHeader(), Study: study, PreviousPosition: p.previousPositions[study], Scope: scope, TermsHash: p.termsHashes[study],
 		ExpiryMs: p.GetTrueTimeMs() + lifetime.Milliseconds(), DeviceKeys: []protocol.PublicKey{p.key},
 	})
 	p.commitCommand(&fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: signed}}, func(result *fedfencev1.Result) {

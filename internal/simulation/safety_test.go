@@ -146,7 +146,7 @@ func (e *exchange) replayStudy(id uint32, records []*fedfencev1.Record) {
 	var mandates []replayedMandate
 	lastPositions := make(map[protocol.PatientID]uint64)
 	var epoch, head, openPosition uint64
-	terms, roundTerms := scope.Fields, scope.Fields
+	pendingTerms, terms, roundTerms := scope.Fields, scope.Fields, scope.Fields
 	for _, record := range records {
 		switch command := record.GetCommand(); {
 		case command.GetGrant() != nil || command.GetRevocation() != nil:
@@ -158,7 +158,9 @@ func (e *exchange) replayStudy(id uint32, records []*fedfencev1.Record) {
 				lastPositions[revocation.Patient] = record.GetPosition()
 			}
 		case command.GetAmendTerms().GetStudyId() == id:
-			terms = command.GetAmendTerms().GetTerms().GetScope().GetFields()
+			pendingTerms = command.GetAmendTerms().GetTerms().GetScope().GetFields()
+		case command.GetReview().GetStudyId() == id:
+			terms = pendingTerms
 		case command.GetAcquireEpoch().GetStudyId() == id:
 			epoch++
 		case command.GetOpenRound().GetStudyId() == id:

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -236,9 +235,9 @@ func TestAmendedTermsApplyFromTheNextRound(t *testing.T) {
 	e := newRunningExchange(t, options{})
 	number := e.waitForUploads()
 	wider := protocol.Scope{Purpose: scope.Purpose, Fields: []string{"ecg", "sleep"}, Currency: scope.Currency}
-	e.requireCommit(&fedfencev1.Command{Kind: &fedfencev1.Command_AmendTerms{AmendTerms: &fedfencev1.AmendTerms{
-		StudyId: 1, Terms: &fedfencev1.Terms{Version: 2, Scope: consent.ConvertScopeToProto(wider)},
-	}}})
+	terms := e.newTerms(2, wider)
+	e.requireCommit(&fedfencev1.Command{Kind: &fedfencev1.Command_AmendTerms{AmendTerms: &fedfencev1.AmendTerms{StudyId: 1, Terms: terms}}})
+	e.approveTerms(1, terms)
 	round := e.waitForRoundEnd(number)
 	requirePublished(t, round)
 	require.EqualValues(t, 1, round.GetTerms().GetVersion())

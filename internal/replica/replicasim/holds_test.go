@@ -38,16 +38,24 @@ func newHoldFixture(t *testing.T) *holdFixture {
 		f.commitCommand(f.follower, f.newEnrollment(f.patients[len(f.patients)-1]))
 	}
 	scope := &v1.Scope{Purpose: "research", Fields: []string{"ecg"}, Currency: "USD"}
+	terms, err := consent.EncodeTerms(1, &protocol.Terms{
+		Purpose: scope.Purpose, Currency: scope.Currency, MinContributorCount: 1,
+		Fields: []protocol.Field{{Name: "ecg", Columns: []string{"ecg"}}}, Texts: []protocol.Text{{Language: "en", Title: "Study", Description: "A test."}},
+	})
+	require.NoError(t, err)
 	for study := uint32(1); study <= 2; study++ {
 		f.commitCommand(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_CreateStudy{CreateStudy: &v1.CreateStudy{
-			Name: fmt.Sprint("study-", study), Title: "Study", Terms: &v1.Terms{Scope: scope}, ParameterCount: 1,
+			Name: fmt.Sprint("study-", study), Title: "Study", Terms: terms, ParameterCount: 1,
 			Config:    &v1.RoundConfig{DurationMs: 1000, CohortSize: 4, MinContributorCount: 1, ClipNorm: 1},
 			ModelHash: make([]byte, 32), ModelHolders: f.listHolders(),
+		}}}))
+		f.commitCommand(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_Review{Review: &v1.Review{
+			StudyId: study, Decision: v1.ReviewDecision_REVIEW_DECISION_APPROVE, TermsHash: terms.Hash,
 		}}}))
 		for i, expiryMs := range []int64{2 * f.expiryMs, 2 * f.expiryMs, 2 * f.expiryMs, f.expiryMs} {
 			f.commitCommand(f.follower, &v1.Command{Kind: &v1.Command_Grant{Grant: f.signPayload(&protocol.Grant{
 				Header: f.newHeader(i), Study: study, Scope: consent.ConvertScopeFromProto(scope), ExpiryMs: expiryMs,
-				DeviceKeys: []protocol.PublicKey{f.key.PublicKey()},
+				DeviceKeys: []protocol.PublicKey{f.key.PublicKey()}, TermsHash: protocol.Hash(terms.Hash),
 			})}})
 		}
 		f.commitCommand(f.follower, f.addRequestID(&v1.Command{Kind: &v1.Command_AcquireEpoch{AcquireEpoch: &v1.AcquireEpoch{StudyId: study}}}))
