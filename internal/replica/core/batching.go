@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -34,7 +35,7 @@ type batching struct {
 	unappliedCost int
 	// The counts tell a hold when all earlier proposals are applied.
 	proposedCount, appliedCount uint64
-	// isBusy is set if the last two batches were less than busyInterval apart.
+	// isBusy is set if the last two batches were less than busyInterval apart, and no round waits for the last.
 	isBusy     bool
 	proposedAt time.Duration
 	// Batches are paced until concurrentUntil.
@@ -59,6 +60,12 @@ func (c *Core) queueProposal(request leaderRequest) {
 	b.queue.pushRequest(request)
 }
 
+// isPacing reports whether proposals wait only for batchInterval to pass.
+func (b *batching) isPacing(now time.Duration) bool {
+	return b.hasProposals() && now < min(b.proposedAt+batchInterval, b.concurrentUntil) &&
+		b.queue.sizeBytes < minUnpacedBytes && len(b.queue.classes[priorityRound].requests) == 0
+}
+
 // isBatchDue lets proposals collect while the leader's previous write is in flight.
 //
 // No batch follows an uncommitted membership change. A promoted learner therefore
@@ -69,8 +76,8 @@ func (c *Core) isBatchDue() bool {
 	if !b.hasProposals() || c.writes.inFlight != nil || isFull || c.isMembershipChanging() {
 		return false
 	}
-	if dueAt := b.proposedAt + batchInterval; c.now < min(dueAt, b.concurrentUntil) && b.queue.sizeBytes < minUnpacedBytes {
-		c.requestDeadline(dueAt)
+	if b.isPacing(c.now) {
+		c.requestDeadline(b.proposedAt + batchInterval)
 		return false
 	}
 	// Raft refuses proposals during a leadership transfer.
@@ -103,7 +110,8 @@ func (c *Core) proposeBatch() {
 	requireNoError(c.node.Propose(mustMarshalMessage(batch)))
 	b.batches, b.unappliedCost = append(b.batches, proposed), b.unappliedCost+proposed.cost
 	b.proposedCount += uint64(len(proposed.requests))
-	b.isBusy, b.proposedAt = c.now-b.proposedAt < busyInterval, c.now
+	hasRoundCommand := slices.ContainsFunc(proposed.requests, func(request leaderRequest) bool { return getPriority(request.Request) == priorityRound })
+	b.isBusy, b.proposedAt = c.now-b.proposedAt < busyInterval && !hasRoundCommand, c.now
 }
 
 // answerBatch responds to the proposals of the applied entry at index, if it has any.

@@ -37,11 +37,13 @@ type leadership struct {
 	membershipRequests []leaderRequest
 	// Index of the membership for which a successor has been proposed.
 	replacedMembershipIndex uint64
-	acknowledged            map[uint64]*peerv1.EntryID
+	acknowledged            map[uint64]acknowledgement
 	commitAtLastTick        uint64
 	proposedVersion         uint32
 
 	writeLagTicks, applyLagTicks int
+	// isTicking is set while Raft produces its periodic heartbeats.
+	isTicking bool
 }
 
 type leaderRequest struct {
@@ -49,11 +51,17 @@ type leaderRequest struct {
 	origin string
 }
 
+// acknowledgement is the last entry that a follower has made durable, and when it said so.
+type acknowledgement struct {
+	*peerv1.EntryID
+	receivedAt time.Duration
+}
+
 type requestKey struct{ bootID, id uint64 }
 
-func (l *leadership) recordAcknowledgement(raftID uint64, entry *peerv1.EntryID) {
+func (l *leadership) recordAcknowledgement(raftID uint64, entry *peerv1.EntryID, now time.Duration) {
 	if entry.Index > l.acknowledged[raftID].GetIndex() {
-		l.acknowledged[raftID] = entry
+		l.acknowledged[raftID] = acknowledgement{entry, now}
 	}
 }
 
@@ -67,7 +75,7 @@ func (c *Core) updateLeadership() {
 			term:         status.GetTerm(),
 			startedAt:    c.now,
 			active:       map[requestKey]bool{},
-			acknowledged: map[uint64]*peerv1.EntryID{},
+			acknowledged: map[uint64]acknowledgement{},
 		}
 		c.sendProbes()
 	}
@@ -138,6 +146,9 @@ func (c *Core) deliverResponse(request leaderRequest, response *peerv1.Response,
 	if request.origin == c.name {
 		c.receiveResponse(response)
 	} else if recipient := c.findPeer(request.origin); recipient != nil {
+		if response.ReadIndex != 0 {
+			c.sendDeferredMessages(recipient)
+		}
 		envelope := c.getEnvelope(recipient)
 		envelope.Responses = append(envelope.Responses, response)
 		c.addEnvelopeBytes(recipient, sizeBytes)

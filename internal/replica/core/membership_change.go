@@ -81,7 +81,7 @@ func (c *Core) planJoin(join *peerv1.Join) membershipPlan {
 		return membershipPlan{response: &peerv1.Response{Admission: &peerv1.Admission{
 			RaftId:       member.RaftId,
 			Committed:    &peerv1.EntryID{Term: c.leadership.term, Index: c.applies.appliedIndex},
-			Acknowledged: c.leadership.acknowledged[member.RaftId],
+			Acknowledged: c.leadership.acknowledged[member.RaftId].EntryID,
 		}}}
 	}
 	next := &v1.Member{Name: member.Name, Address: joining.Address, RaftId: member.RaftId, Incarnation: joining.Incarnation, Voter: member.Voter}

@@ -40,16 +40,11 @@ type peer struct {
 	echoRoot    *peerv1.TreeRoot
 	hasDiverged bool
 
-	envelope      *peerv1.Envelope
-	envelopeBytes int
-	// Raft messages that wait for the next envelope.
-	deferredMessages   [][]byte
+	envelope           *peerv1.Envelope
+	envelopeBytes      int
+	deferred           deferredMessages
+	probeSentAt        time.Duration
 	lastAppendResponse appendResponse
-}
-
-type appendResponse struct {
-	term, index uint64
-	isRejection bool
 }
 
 // observeIncarnation reports whether incarnation is the peer's latest.
@@ -89,15 +84,23 @@ func (c *Core) getFreshStatus(p *peer) *peerv1.Probe {
 }
 
 func (c *Core) tickPeers() {
-	if c.IsServing() {
-		c.peers = slices.DeleteFunc(c.peers, func(p *peer) bool {
-			return c.now-p.receivedAt > nonMemberTimeout && c.latestMembership.findByName(p.name) == nil
-		})
-		if c.tickCount%probeIntervalTicks != 0 {
-			return
+	if !c.IsServing() {
+		c.sendProbes()
+		return
+	}
+	c.peers = slices.DeleteFunc(c.peers, func(p *peer) bool {
+		return c.now-p.receivedAt > nonMemberTimeout && c.latestMembership.findByName(p.name) == nil
+	})
+	for _, p := range c.peers {
+		isDue := c.tickCount%probeIntervalTicks == 0
+		if p.lastProbe.GetLeader() && c.leadership == nil {
+			// receiveProbe answers a leader, unless its probes are late.
+			isDue = c.now-p.probeSentAt > probeIntervalTicks*TickInterval+TickInterval/4
+		}
+		if isDue {
+			c.sendProbe(p)
 		}
 	}
-	c.sendProbes()
 }
 
 func (c *Core) sendProbes() {
@@ -116,7 +119,8 @@ func (c *Core) sendProbe(recipient *peer) {
 	if recipient.lastProbe.GetMembershipEntry().GetIndex() < c.latestMembership.entry.GetIndex() {
 		probe.Membership = c.latestMembership.convertToProto()
 	}
-	c.getEnvelope(recipient).Probe = probe
+	c.sendDeferredMessages(recipient)
+	c.getEnvelope(recipient).Probe, recipient.probeSentAt = probe, c.now
 }
 
 func (c *Core) newProbe() *peerv1.Probe {
@@ -169,7 +173,8 @@ func (c *Core) receiveProbe(origin *peer, probe *peerv1.Probe, isCurrent bool) {
 		origin.status = probe
 		c.sampleClock(origin, probe)
 	}
-	if isNewBoot {
+	// The answer to a leader shares an envelope with the response to its heartbeat.
+	if isNewBoot || probe.Leader && c.leadership == nil && c.now-origin.probeSentAt >= TickInterval {
 		c.sendProbe(origin)
 	}
 }
@@ -177,8 +182,7 @@ func (c *Core) receiveProbe(origin *peer, probe *peerv1.Probe, isCurrent bool) {
 // getEnvelope returns the envelope that is being filled for recipient.
 func (c *Core) getEnvelope(recipient *peer) *peerv1.Envelope {
 	if recipient.envelope == nil {
-		recipient.envelope = &peerv1.Envelope{From: c.name, To: recipient.name, Incarnation: c.incarnation, RaftMessages: recipient.deferredMessages}
-		recipient.deferredMessages = nil
+		recipient.envelope = &peerv1.Envelope{From: c.name, To: recipient.name, Incarnation: c.incarnation}
 	}
 	return recipient.envelope
 }

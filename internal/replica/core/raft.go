@@ -11,7 +11,7 @@ import (
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 )
 
-// Timeouts in ticks. The leader sends a heartbeat on every tick.
+// Timeouts in ticks. The leader sends a heartbeat at least every probeIntervalTicks.
 const (
 	// A follower refuses to vote until its leader has been silent this long.
 	leaderLeaseTicks = 6
@@ -78,7 +78,7 @@ func (c *Core) tickRaft() {
 	if c.leadership != nil {
 		c.observeLeader()
 		c.tickLeadership()
-		c.node.Tick()
+		c.tickHeartbeats()
 		return
 	}
 	c.election.silentTicks++
@@ -120,7 +120,7 @@ func (c *Core) stepRemoteMessage(message *raftpb.Message) {
 		c.observeLeader()
 	}
 	if c.leadership != nil && message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() == c.leadership.term {
-		c.leadership.recordAcknowledgement(message.GetFrom(), c.log.getEntryID(message.GetIndex()))
+		c.leadership.recordAcknowledgement(message.GetFrom(), c.log.getEntryID(message.GetIndex()), c.now)
 	}
 }
 
@@ -160,31 +160,7 @@ func (c *Core) deliverRaftMessage(message *raftpb.Message) {
 	if message.GetTo() == c.identity.RaftId {
 		c.stepLocalMessage(message)
 	} else if recipient := c.findPeer(c.latestMembership.findByID(message.GetTo()).GetName()); recipient != nil {
-		data := mustMarshalMessage(message)
-		if c.canDefer(recipient, message) {
-			recipient.deferredMessages = append(recipient.deferredMessages, data)
-			return
-		}
-		envelope := c.getEnvelope(recipient)
-		envelope.RaftMessages = append(envelope.RaftMessages, data)
-		c.addEnvelopeBytes(recipient, len(data))
-	}
-}
-
-// canDefer reports whether message may wait for the next envelope, which the
-// heartbeats bound to one tick. Raft follows every commit with an empty append and
-// its acknowledgement, and a message costs far more CPU time than its content.
-func (c *Core) canDefer(recipient *peer, message *raftpb.Message) bool {
-	switch message.GetType() {
-	case raftpb.MsgApp:
-		return len(message.GetEntries()) == 0 && c.leadership != nil && c.leadership.batching.isBusy
-	case raftpb.MsgAppResp:
-		response := appendResponse{term: message.GetTerm(), index: message.GetIndex(), isRejection: message.GetReject()}
-		isRepeated := response == recipient.lastAppendResponse && !response.isRejection
-		recipient.lastAppendResponse = response
-		return isRepeated
-	default:
-		return false
+		c.sendRaftMessage(recipient, message)
 	}
 }
 

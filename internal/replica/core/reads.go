@@ -79,12 +79,18 @@ func (c *Core) advanceReads() {
 		}
 		r.confirmed = r.confirmed[1:]
 	}
-	// Raft repeats the round with every heartbeat until it succeeds or the term ends.
-	if len(r.confirming) == 0 && len(r.waiting) > 0 {
-		r.confirming, r.waiting = r.waiting, nil
-		r.batchNumber++
-		c.node.ReadIndex([]byte(c.leadership.getReadContext()))
+	if len(r.confirming) > 0 || len(r.waiting) == 0 {
+		return
 	}
+	if b := &c.leadership.batching; b.isPacing(c.now) {
+		// The round shares the envelopes of the next entry.
+		c.requestDeadline(b.proposedAt + batchInterval)
+		return
+	}
+	// Raft repeats the round with every heartbeat until it succeeds or the term ends.
+	r.confirming, r.waiting = r.waiting, nil
+	r.batchNumber++
+	c.node.ReadIndex([]byte(c.leadership.getReadContext()))
 }
 
 func (c *Core) newHeartbeatResponse() *v1.HeartbeatResponse {

@@ -57,7 +57,7 @@ func (c *Core) startProbing(reason string) {
 	c.node, c.leadership, c.modelsRepaired = nil, nil, false
 	for _, p := range c.peers {
 		// They must not leave under the next incarnation.
-		p.deferredMessages = nil
+		p.deferred = deferredMessages{}
 	}
 	r := &c.recovery
 	c.CancelRequest(r.joinRequestID)
