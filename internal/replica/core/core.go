@@ -171,6 +171,8 @@ func New(config Config, content *raftlog.Content, now time.Duration) (*Core, err
 		}
 	}
 	c.setMembership(committedMembership{entry: membershipEntry, members: state.Membership.GetMembers()})
+	admission := c.identity.GetAdmission()
+	c.observeMembership(committedMembership{entry: admission.GetMembershipEntry(), members: admission.GetMembership().GetMembers()})
 	c.recovery.timeout = initialRecoveryTimeout
 	c.startProbing("start")
 	return c, nil

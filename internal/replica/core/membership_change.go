@@ -79,9 +79,11 @@ func (c *Core) planJoin(join *peerv1.Join) membershipPlan {
 		return planRefusal("incarnation %d has been superseded", joining.Incarnation)
 	case joining.Incarnation == member.Incarnation:
 		return membershipPlan{response: &peerv1.Response{Admission: &peerv1.Admission{
-			RaftId:       member.RaftId,
-			Committed:    &peerv1.EntryID{Term: c.leadership.term, Index: c.applies.appliedIndex},
-			Acknowledged: c.leadership.acknowledged[member.RaftId].EntryID,
+			RaftId:          member.RaftId,
+			Committed:       &peerv1.EntryID{Term: c.leadership.term, Index: c.applies.appliedIndex},
+			Acknowledged:    c.leadership.acknowledged[member.RaftId].EntryID,
+			MembershipEntry: c.membership.entry,
+			Membership:      c.membership.convertToProto(),
 		}}}
 	}
 	next := &v1.Member{Name: member.Name, Address: joining.Address, RaftId: member.RaftId, Incarnation: joining.Incarnation, Voter: member.Voter}

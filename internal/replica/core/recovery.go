@@ -185,7 +185,7 @@ func (c *Core) receiveAdmission(response *peerv1.Response) bool {
 		// The new ID has promised nothing. The log stays: it is a valid, if old, Raft log.
 		c.config.Logger.Info("rejoining as a learner", "previous_raft_id", c.identity.RaftId, "raft_id", admission.RaftId)
 		c.updateIdentity(func(identity *peerv1.Identity) {
-			identity.RaftId, identity.RollbackSuspected, identity.LogLost = admission.RaftId, false, false
+			identity.RaftId, identity.Admission, identity.RollbackSuspected, identity.LogLost = admission.RaftId, admission, false, false
 		})
 		c.recovery.admission = admission
 	case !c.log.containsEntry(admission.Acknowledged):

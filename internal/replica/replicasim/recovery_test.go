@@ -314,9 +314,7 @@ func TestLearnerSuppliesEntriesThatTheRemainingVoterLacks(t *testing.T) {
 		behind.MinDiskLatency = time.Hour
 		image := behind.CopyDisk()
 		s.Network.UnblockLinks()
-		s.waitUntil(requestTimeout, func() bool {
-			return slices.ContainsFunc(leader.GetLedger().GetState().Membership.Members, func(member *v1.Member) bool { return !member.Voter })
-		})
+		s.waitUntilLearnerIsAdmitted(leader)
 		s.RunFor(100 * time.Millisecond)
 		leader.WipeDisk()
 		leader.StartProcess()
@@ -325,5 +323,35 @@ func TestLearnerSuppliesEntriesThatTheRemainingVoterLacks(t *testing.T) {
 		behind.StartProcess()
 		s.waitUntilHealthy()
 		s.checkHistory(s.Replicas...)
+	})
+}
+
+// The leader admits a learner, and loses its disk before the other voter stores that the change is committed.
+func TestLearnerRemembersTheMembershipThatAdmittedIt(t *testing.T) {
+	forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
+		replicas := s.listByRole()
+		leader, copied, other := replicas[0], replicas[1], replicas[2]
+		s.enrollPatients(leader, 3)
+		s.RunFor(time.Second)
+		previousID := copied.GetStatus().Member.RaftId
+		copied.RestoreFiles(copied.CopyDisk())
+		copied.StartProcess()
+		s.waitUntilLearnerIsAdmitted(leader)
+		other.CrashProcess()
+		s.waitUntil(requestTimeout, func() bool { return copied.GetStatus().Member.RaftId != previousID })
+		leader.WipeDisk()
+		s.RunFor(100 * time.Millisecond)
+		copied.CrashProcess()
+		for _, replica := range replicas {
+			replica.StartProcess()
+		}
+		s.waitUntilHealthy()
+		s.checkHistory(s.Replicas...)
+	})
+}
+
+func (s *simulation) waitUntilLearnerIsAdmitted(leader *replicasim.Replica) {
+	s.waitUntil(requestTimeout, func() bool {
+		return slices.ContainsFunc(leader.GetLedger().GetState().Membership.Members, func(member *v1.Member) bool { return !member.Voter })
 	})
 }

@@ -32,7 +32,10 @@ type Identity struct {
 	// Set from the first evidence that the disk is an older copy until recovery completes.
 	RollbackSuspected bool `protobuf:"varint,4,opt,name=rollback_suspected,json=rollbackSuspected,proto3" json:"rollback_suspected,omitempty"`
 	// Set from when the replica takes raft_id back without its log until recovery completes.
-	LogLost       bool `protobuf:"varint,5,opt,name=log_lost,json=logLost,proto3" json:"log_lost,omitempty"`
+	LogLost bool `protobuf:"varint,5,opt,name=log_lost,json=logLost,proto3" json:"log_lost,omitempty"`
+	// The admission that assigned raft_id, unless the bootstrap did. If the leader then loses
+	// its disk, this may be the only proof that the membership with raft_id is committed.
+	Admission     *Admission `protobuf:"bytes,6,opt,name=admission,proto3" json:"admission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +103,13 @@ func (x *Identity) GetLogLost() bool {
 		return x.LogLost
 	}
 	return false
+}
+
+func (x *Identity) GetAdmission() *Admission {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
 }
 
 type HardState struct {
@@ -403,13 +413,14 @@ var File_fedfence_peer_v1_log_proto protoreflect.FileDescriptor
 
 const file_fedfence_peer_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1afedfence/peer/v1/log.proto\x12\x10fedfence.peer.v1\x1a\x1bfedfence/peer/v1/peer.proto\"\xa3\x01\n" +
+	"\x1afedfence/peer/v1/log.proto\x12\x10fedfence.peer.v1\x1a\x1bfedfence/peer/v1/peer.proto\"\xde\x01\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12rollback_suspected\x18\x04 \x01(\bR\x11rollbackSuspected\x12\x19\n" +
-	"\blog_lost\x18\x05 \x01(\bR\alogLost\"K\n" +
+	"\blog_lost\x18\x05 \x01(\bR\alogLost\x129\n" +
+	"\tadmission\x18\x06 \x01(\v2\x1b.fedfence.peer.v1.AdmissionR\tadmission\"K\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -454,20 +465,22 @@ var file_fedfence_peer_v1_log_proto_goTypes = []any{
 	(*LogEntry)(nil),      // 2: fedfence.peer.v1.LogEntry
 	(*LogRecord)(nil),     // 3: fedfence.peer.v1.LogRecord
 	(*SegmentHeader)(nil), // 4: fedfence.peer.v1.SegmentHeader
-	(*EntryID)(nil),       // 5: fedfence.peer.v1.EntryID
+	(*Admission)(nil),     // 5: fedfence.peer.v1.Admission
+	(*EntryID)(nil),       // 6: fedfence.peer.v1.EntryID
 }
 var file_fedfence_peer_v1_log_proto_depIdxs = []int32{
-	4, // 0: fedfence.peer.v1.LogRecord.header:type_name -> fedfence.peer.v1.SegmentHeader
-	0, // 1: fedfence.peer.v1.LogRecord.identity:type_name -> fedfence.peer.v1.Identity
-	5, // 2: fedfence.peer.v1.LogRecord.snapshot:type_name -> fedfence.peer.v1.EntryID
-	2, // 3: fedfence.peer.v1.LogRecord.entries:type_name -> fedfence.peer.v1.LogEntry
-	1, // 4: fedfence.peer.v1.LogRecord.hard_state:type_name -> fedfence.peer.v1.HardState
-	5, // 5: fedfence.peer.v1.SegmentHeader.previous_entry:type_name -> fedfence.peer.v1.EntryID
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 0: fedfence.peer.v1.Identity.admission:type_name -> fedfence.peer.v1.Admission
+	4, // 1: fedfence.peer.v1.LogRecord.header:type_name -> fedfence.peer.v1.SegmentHeader
+	0, // 2: fedfence.peer.v1.LogRecord.identity:type_name -> fedfence.peer.v1.Identity
+	6, // 3: fedfence.peer.v1.LogRecord.snapshot:type_name -> fedfence.peer.v1.EntryID
+	2, // 4: fedfence.peer.v1.LogRecord.entries:type_name -> fedfence.peer.v1.LogEntry
+	1, // 5: fedfence.peer.v1.LogRecord.hard_state:type_name -> fedfence.peer.v1.HardState
+	6, // 6: fedfence.peer.v1.SegmentHeader.previous_entry:type_name -> fedfence.peer.v1.EntryID
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_peer_v1_log_proto_init() }

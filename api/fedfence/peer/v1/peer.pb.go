@@ -1018,9 +1018,12 @@ type Admission struct {
 	// An entry of the leader's term, at or after the one that committed the incarnation.
 	Committed *EntryID `protobuf:"bytes,2,opt,name=committed,proto3" json:"committed,omitempty"`
 	// The last entry that raft_id acknowledged to this leader.
-	Acknowledged  *EntryID `protobuf:"bytes,3,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Acknowledged *EntryID `protobuf:"bytes,3,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	// The leader's committed membership.
+	MembershipEntry *EntryID       `protobuf:"bytes,4,opt,name=membership_entry,json=membershipEntry,proto3" json:"membership_entry,omitempty"`
+	Membership      *v1.Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Admission) Reset() {
@@ -1070,6 +1073,20 @@ func (x *Admission) GetCommitted() *EntryID {
 func (x *Admission) GetAcknowledged() *EntryID {
 	if x != nil {
 		return x.Acknowledged
+	}
+	return nil
+}
+
+func (x *Admission) GetMembershipEntry() *EntryID {
+	if x != nil {
+		return x.MembershipEntry
+	}
+	return nil
+}
+
+func (x *Admission) GetMembership() *v1.Membership {
+	if x != nil {
+		return x.Membership
 	}
 	return nil
 }
@@ -1387,11 +1404,15 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\theartbeat\x18\x06 \x01(\v2\x1e.fedfence.v1.HeartbeatResponseR\theartbeat\x12-\n" +
 	"\x04hold\x18\a \x01(\v2\x19.fedfence.v1.HoldResponseR\x04hold\x129\n" +
 	"\tadmission\x18\b \x01(\v2\x1b.fedfence.peer.v1.AdmissionR\tadmission\x12\x12\n" +
-	"\x04held\x18\t \x01(\bR\x04held\"\x9c\x01\n" +
+	"\x04held\x18\t \x01(\bR\x04held\"\x9b\x02\n" +
 	"\tAdmission\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x127\n" +
 	"\tcommitted\x18\x02 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\tcommitted\x12=\n" +
-	"\facknowledged\x18\x03 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\facknowledged\"e\n" +
+	"\facknowledged\x18\x03 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\facknowledged\x12D\n" +
+	"\x10membership_entry\x18\x04 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\x0fmembershipEntry\x127\n" +
+	"\n" +
+	"membership\x18\x05 \x01(\v2\x17.fedfence.v1.MembershipR\n" +
+	"membership\"e\n" +
 	"\x05Batch\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\fR\bcommands\x12'\n" +
@@ -1484,15 +1505,17 @@ var file_fedfence_peer_v1_peer_proto_depIdxs = []int32{
 	10, // 20: fedfence.peer.v1.Response.admission:type_name -> fedfence.peer.v1.Admission
 	2,  // 21: fedfence.peer.v1.Admission.committed:type_name -> fedfence.peer.v1.EntryID
 	2,  // 22: fedfence.peer.v1.Admission.acknowledged:type_name -> fedfence.peer.v1.EntryID
-	2,  // 23: fedfence.peer.v1.SnapshotHeader.last_entry:type_name -> fedfence.peer.v1.EntryID
-	14, // 24: fedfence.peer.v1.SnapshotHeader.membership:type_name -> fedfence.v1.Membership
-	2,  // 25: fedfence.peer.v1.SnapshotHeader.membership_entry:type_name -> fedfence.peer.v1.EntryID
-	13, // 26: fedfence.peer.v1.SnapshotHeader.files:type_name -> fedfence.peer.v1.SnapshotFile
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	2,  // 23: fedfence.peer.v1.Admission.membership_entry:type_name -> fedfence.peer.v1.EntryID
+	14, // 24: fedfence.peer.v1.Admission.membership:type_name -> fedfence.v1.Membership
+	2,  // 25: fedfence.peer.v1.SnapshotHeader.last_entry:type_name -> fedfence.peer.v1.EntryID
+	14, // 26: fedfence.peer.v1.SnapshotHeader.membership:type_name -> fedfence.v1.Membership
+	2,  // 27: fedfence.peer.v1.SnapshotHeader.membership_entry:type_name -> fedfence.peer.v1.EntryID
+	13, // 28: fedfence.peer.v1.SnapshotHeader.files:type_name -> fedfence.peer.v1.SnapshotFile
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_peer_v1_peer_proto_init() }
