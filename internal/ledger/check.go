@@ -80,7 +80,7 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 		if r.findStudyByName(kind.CreateStudy.Name) != nil {
 			return newRejection(reasonAlreadyExists, "a study named %q already exists", kind.CreateStudy.Name)
 		}
-		return r.checkModelHolders(kind.CreateStudy.ModelHolders)
+		return cmp.Or(r.checkDocument(c), r.checkModelHolders(kind.CreateStudy.ModelHolders))
 	case *fedfencev1.Command_AmendTerms:
 		return r.checkAmendTerms(c, kind.AmendTerms)
 	case *fedfencev1.Command_SetStudyState:

@@ -117,7 +117,7 @@ func (t *transaction) createStudy(owner string, create *fedfencev1.CreateStudy) 
 		study.State = studyPaused
 	}
 	if len(study.Terms.Document) == 0 {
-		t.amendTerms(study, study.Terms)
+		t.setTerms(study, study.Terms)
 	} else {
 		study.ReviewState, study.PendingTerms = reviewPending, study.Terms
 		study.OwnerRevoked, study.OwnerExpiryMs = t.credentials.describeOwner(owner)

@@ -65,6 +65,14 @@ func validateStudyTerms(terms, current *protocol.Terms, config *fedfencev1.Round
 	return nil
 }
 
+// checkDocument allows terms without a document only at the initial cluster version.
+func (r rules) checkDocument(c *command) *fedfencev1.Rejection {
+	if c.terms == nil && r.ClusterVersion >= signedTermsVersion {
+		return newRejection(reasonInvalidArgument, "terms.document is empty, but cluster version %d requires it", r.ClusterVersion)
+	}
+	return nil
+}
+
 func (r rules) checkAmendTerms(c *command, amend *fedfencev1.AmendTerms) *fedfencev1.Rejection {
 	if rejection := r.checkOwner(c.Actor, amend.StudyId); rejection != nil {
 		return rejection
@@ -74,10 +82,7 @@ func (r rules) checkAmendTerms(c *command, amend *fedfencev1.AmendTerms) *fedfen
 		return newRejection(reasonInvalidArgument, "terms.version is %d, expected %d: read the current terms and amend those", amend.Terms.Version, expected)
 	}
 	if c.terms == nil {
-		if study.ReviewState != reviewUnspecified {
-			return newRejection(reasonInvalidArgument, "terms.document is empty")
-		}
-		return nil
+		return r.checkDocument(c)
 	}
 	if err := validateStudyTerms(c.terms, parseStoredTerms(study.Terms), study.Config); err != nil {
 		return newRejection(reasonInvalidArgument, "%v", err)
@@ -101,9 +106,6 @@ func checkSignedTerms(grant *protocol.Grant, terms *fedfencev1.Terms) *fedfencev
 // amendTerms makes terms without a document current at once, as the initial cluster version does.
 func (t *transaction) amendTerms(study *fedfencev1.Study, terms *fedfencev1.Terms) {
 	if len(terms.Document) == 0 {
-		if t.ClusterVersion > 1 {
-			terms, _ = addDocument(study, terms)
-		}
 		t.setTerms(study, terms)
 		return
 	}
@@ -167,11 +169,7 @@ func (l *Ledger) CountAmendmentImpact(studyID uint32, next *fedfencev1.Terms, ti
 		exhaustedCount := s.mandates[studyID-1].findExhausted(covering, consent.GetPrivacy(next)).GetCardinality()
 		s.tableMutex.RUnlock()
 		countUncovered := func(isEditorial bool) uint32 {
-			if len(next.Document) == 0 {
-				if consent.PermitsTerms(round.Scope, consent.ConvertScopeFromProto(next.Scope)) {
-					return 0
-				}
-			} else if protocol.KeepsConsent(parseStoredTerms(previous), parseStoredTerms(next), isEditorial) {
+			if protocol.KeepsConsent(parseStoredTerms(previous), parseStoredTerms(next), isEditorial) {
 				return uint32(exhaustedCount)
 			}
 			return uint32(covering.GetCardinality())

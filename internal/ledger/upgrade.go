@@ -33,7 +33,8 @@ func (t *transaction) addDocuments(study *fedfencev1.Study) error {
 		if err := readMessage(t.store.db, getTermsKey(study.Id, i+1), stored); err != nil {
 			return err
 		}
-		terms, err := addDocument(study, stored)
+		scope := consent.ConvertScopeFromProto(stored.Scope)
+		terms, err := consent.EncodeTerms(stored.Version, protocol.NewScopeTerms(scope, study.Title, stored.Description, study.Config.MinContributorCount))
 		if err != nil {
 			return newMalformedRowError(termsTable)
 		}
@@ -42,11 +43,6 @@ func (t *transaction) addDocuments(study *fedfencev1.Study) error {
 		}
 	}
 	return nil
-}
-
-func addDocument(study *fedfencev1.Study, stored *fedfencev1.Terms) (*fedfencev1.Terms, error) {
-	scope := consent.ConvertScopeFromProto(stored.Scope)
-	return consent.EncodeTerms(stored.Version, protocol.NewScopeTerms(scope, study.Title, stored.Description, study.Config.MinContributorCount))
 }
 
 // clearLaterFields removes the fields that the initial cluster version lacks. Its replicas

@@ -59,6 +59,30 @@ func TestPatientsSeeOnlyApprovedTerms(t *testing.T) {
 	require.WithinDuration(t, time.Now(), time.UnixMilli(audit.GetCluster().GetTimeMs()), time.Minute)
 }
 
+func TestStudyWithoutADocumentIsPrivateAndAwaitsReview(t *testing.T) {
+	c := startCluster(t)
+	researcher, request := c.connectAs(pki.RoleResearcher, 0), c.newStudyRequest()
+	expected := request.GetTerms()
+	request.Terms = &fedfencev1.Terms{Scope: expected.GetScope(), Description: expected.GetDescription(), Privacy: new(fedfencev1.Privacy), ApprovalPosition: 1}
+	for message, config := range map[string]*fedfencev1.RoundConfig{
+		"privacy noise would be": {DurationMs: 1000, CohortSize: 1, MinContributorCount: 1, ClipNorm: 1},
+		"max_weight is 100":      {DurationMs: 1000, CohortSize: 100, MaxWeight: 100, ClipNorm: 1},
+	} {
+		request.Config = config
+		_, err := researcher.CreateStudy(c.ctx, request)
+		require.ErrorContains(t, err, message)
+	}
+	request.Config = &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 100, MinContributorCount: 1, ClipNorm: 1}
+	created, err := researcher.CreateStudy(c.ctx, request)
+	require.NoError(t, err)
+	require.Equal(t, fedfencev1.ReviewState_REVIEW_STATE_PENDING, created.GetStudy().GetReviewState())
+	require.Equal(t, expected.String(), created.GetStudy().GetTerms().String())
+
+	request.Terms.Version = 2
+	_, err = researcher.AmendTerms(c.ctx, &fedfencev1.AmendTermsRequest{RequestId: newRequestID(), StudyId: 1, Terms: request.GetTerms()})
+	require.ErrorContains(t, err, "terms.document is empty")
+}
+
 func TestSuspensionDiscardsTheCandidatesOfTheOpenRound(t *testing.T) {
 	c := startCluster(t)
 	c.createStudy()

@@ -3,15 +3,10 @@ package ledgerapi
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"errors"
-
-	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
-	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -19,21 +14,8 @@ import (
 type studyService struct{ *server }
 
 func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.CreateStudyRequest) (*fedfencev1.CreateStudyResponse, error) {
-	file, parameterCount, err := tensor.PrepareInitialModel(request.GetInitialModel(), request.GetConfig())
-	if initial, prepareErr := tensor.PrepareStudy(request.GetInitialModel(), request.GetConfig()); len(request.GetTerms().GetDocument()) > 0 {
-		if err = prepareErr; err == nil {
-			file, parameterCount, request.Config = initial.File, int(initial.ParameterCount), initial.Config
-		}
-	}
+	create, file, err := buildCreation(request)
 	if err != nil {
-		return nil, rejectRequest(reasonInvalidArgument, "initial_model: %v", err)
-	}
-	hash := sha256.Sum256(file)
-	create := &fedfencev1.CreateStudy{
-		Name: request.GetName(), Title: request.GetTitle(), Terms: request.GetTerms(), Config: request.GetConfig(),
-		Paused: request.GetPaused(), ParameterCount: uint32(parameterCount), ModelHash: hash[:],
-	}
-	if err := completeCreation(create); err != nil {
 		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
 	}
 	command := &fedfencev1.Command{RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_CreateStudy{CreateStudy: create}}
@@ -68,49 +50,11 @@ func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.Creat
 	return &fedfencev1.CreateStudyResponse{Study: study}, nil
 }
 
-// completeCreation replaces the requested terms with complete ones, and sets the fields that repeat them.
-func completeCreation(create *fedfencev1.CreateStudy) error {
-	if len(create.GetTerms().GetDocument()) == 0 {
-		return nil
-	}
-	terms, err := parseRequestedTerms(create.GetTerms())
-	if err != nil {
-		return err
-	}
-	create.Title, create.Config = cmp.Or(create.GetTitle(), terms.Texts[0].Title), cmp.Or(create.GetConfig(), new(fedfencev1.RoundConfig))
-	create.Config.MinContributorCount = cmp.Or(create.GetConfig().GetMinContributorCount(), terms.MinContributorCount)
-	create.Terms, err = consent.EncodeTerms(cmp.Or(create.GetTerms().GetVersion(), 1), terms)
-	return err
-}
-
-// parseRequestedTerms refuses a derived field that differs from the document, because it would have no effect.
-func parseRequestedTerms(requested *fedfencev1.Terms) (*protocol.Terms, error) {
-	if len(requested.GetDocument()) == 0 {
-		return nil, errors.New("terms.document is empty, expected the canonical encoding of the terms")
-	}
-	terms, err := protocol.ParseTerms(requested.GetDocument())
-	if err != nil {
-		return nil, err
-	}
-	scope, description, count := requested.GetScope(), requested.GetDescription(), requested.GetMinContributorCount()
-	switch {
-	case scope != nil && !proto.Equal(scope, consent.ConvertScopeToProto(terms.GetScope())),
-		description != "" && description != terms.Texts[0].Description,
-		count != 0 && count != terms.MinContributorCount,
-		requested.GetPrivacy() != nil && consent.GetPrivacy(requested) != terms.Privacy:
-		return nil, errors.New("scope, description, privacy or min_contributor_count of terms differs from terms.document: change the document")
-	}
-	return terms, nil
-}
-
 func (s studyService) AmendTerms(ctx context.Context, request *fedfencev1.AmendTermsRequest) (response *fedfencev1.AmendTermsResponse, err error) {
 	amend := &fedfencev1.AmendTerms{StudyId: request.GetStudyId()}
 	terms, err := parseRequestedTerms(request.GetTerms())
 	if err == nil {
 		amend.Terms, err = consent.EncodeTerms(request.GetTerms().GetVersion(), terms)
-	}
-	if len(request.GetTerms().GetDocument()) == 0 {
-		amend.Terms, err = request.GetTerms(), nil
 	}
 	if err != nil {
 		return nil, rejectRequest(reasonInvalidArgument, "%v", err)

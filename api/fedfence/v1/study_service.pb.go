@@ -28,7 +28,8 @@ type CreateStudyRequest struct {
 	// Empty, or the title in terms.document.
 	Title string `protobuf:"bytes,3,opt,name=title,proto3" json:"title,omitempty"`
 	// Without a document, the ledger makes one from title, scope, description and
-	// config.min_contributor_count, with the default privacy and one column per field.
+	// config.min_contributor_count, with one column per field, and with the default
+	// privacy unless terms.privacy has a charge.
 	Terms  *Terms       `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
 	Config *RoundConfig `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
 	Paused bool         `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
