@@ -67,3 +67,21 @@ func BenchmarkPublish(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRetirement applies an approval that lowers the budget below what every patient of the largest study has spent.
+func BenchmarkRetirement(b *testing.B) {
+	commons := loadCommons(b)
+	for b.Loop() {
+		b.StopTimer()
+		g := newGeneratedStudy(b, commons, commons.StudyGroups[0], initialPrivacy)
+		for range g.group.EnrolledCount {
+			g.addPatient()
+		}
+		g.contributorFraction = 0.996
+		g.publishVersion()
+		terms := encodeTerms(2, newTerms(scopes[0], protocol.Privacy{Budget: initialPrivacy.Charge, Charge: initialPrivacy.Charge}, ""))
+		g.applyCommands(g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_AmendTerms{AmendTerms: &fedfencev1.AmendTerms{StudyId: 1, Terms: terms}}}))
+		b.StartTimer()
+		g.approveTerms(terms)
+	}
+}
