@@ -61,6 +61,9 @@ func redactStudy(caller pki.Identity, study *fedfencev1.Study) *fedfencev1.Study
 	}
 	study = proto.CloneOf(study)
 	study.PendingTerms, study.LastReview = nil, nil
+	if terms := study.GetLastRound().GetTerms(); terms != nil {
+		terms.Document = nil // It would double the reply to a phone.
+	}
 	return study
 }
 

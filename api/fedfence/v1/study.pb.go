@@ -382,7 +382,7 @@ type Terms struct {
 	// From 1.
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The canonical encoding, which clients decode, display and hash. Empty at
-	// cluster version 1, and in the rounds of ListRounds and WatchRounds.
+	// cluster version 1, and in a Round, unless a reader gets that as Study.last_round.
 	Document []byte `protobuf:"bytes,4,opt,name=document,proto3" json:"document,omitempty"`
 	// The next five fields are derived from document.
 	Hash  []byte `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`
