@@ -87,7 +87,7 @@ func (l *differenceList) comparePrivacyAmounts(key string, previous, next uint64
 }
 
 func (l *differenceList) compareFields(previous, next *Terms) {
-	names := append(previous.GetScope().Fields, next.GetScope().Fields...)
+	names := slices.Concat(previous.GetScope().Fields, next.GetScope().Fields)
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		previousField, wasPresent := previous.FindField(name)

@@ -55,8 +55,8 @@ func validateCredential(credential *fedfencev1.Credential) error {
 }
 
 func (r *credentialRegistry) isRevoked(credential *fedfencev1.Credential) bool {
-	serial := string(credential.SerialNumber)
-	return r.revoked[serial] != "" || r.nameRevocationCounts[credential.Holder] > 0 && r.registered[serial].GetHolder() != credential.Holder
+	serial := credential.SerialNumber
+	return r.revoked[string(serial)] != "" || r.nameRevocationCounts[credential.Holder] > 0 && r.registered[string(serial)].GetHolder() != credential.Holder
 }
 
 func (r *credentialRegistry) countRevocations(holder string) int {

@@ -26,7 +26,7 @@ func newScript(t *testing.T) script {
 	t.Cleanup(func() { require.NoError(t, s.ledger.Close()) })
 	s.upgradeLedger(t)
 	s.requireAccepted(s.newReview(privateStudy, decisionApprove, false))
-	s.grantMandate(0)
+	s.grantMandate()
 	return s
 }
 
@@ -45,10 +45,10 @@ func (s script) requireRejected(o operation, reason fedfencev1.RejectionReason, 
 	require.Contains(s.t, rejection.GetMessage(), message)
 }
 
-func (s script) grantMandate(patient int) uint32 {
+func (s script) grantMandate() uint32 {
 	s.t.Helper()
 	scope := consent.ConvertScopeFromProto(s.log.getTerms(privateStudy).Scope)
-	return s.requireAccepted(s.newWrite(s.t, patient, privateStudy, &scope, 1<<40)).Granted.Index
+	return s.requireAccepted(s.newWrite(s.t, 0, privateStudy, &scope, 1<<40)).Granted.Index
 }
 
 func (s script) approveAmendment(terms *protocol.Terms, isEditorial bool) {
@@ -100,28 +100,28 @@ func TestOnlyASignatureRaisesTheBudget(t *testing.T) {
 	larger := newTerms(scopes[0], protocol.Privacy{Budget: 30, Charge: 10}, "")
 	for name, disturb := range map[string]func(script) (mandate uint32){
 		"nothing": func(script) uint32 { return 0 },
-		"regrant": func(s script) uint32 { return s.grantMandate(0) },
+		"regrant": func(s script) uint32 { return s.grantMandate() },
 		"revocation and regrant": func(s script) uint32 {
 			s.requireAccepted(s.newWrite(s.t, 0, privateStudy, nil, 0))
-			return s.grantMandate(0)
+			return s.grantMandate()
 		},
 		"key rotation": func(s script) uint32 {
 			s.requireAccepted(s.newRotation(0))
-			return s.grantMandate(0)
+			return s.grantMandate()
 		},
 		"new coordinator": func(s script) uint32 {
 			s.requireAccepted(s.newAcquisition(privateStudy))
 			return 0
 		},
 		"regrant and restart": func(s script) uint32 {
-			s.grantMandate(0)
+			s.grantMandate()
 			require.NoError(s.t, s.ledger.Close())
 			s.openLedger(s.t)
-			return s.grantMandate(0)
+			return s.grantMandate()
 		},
 		"amendment and regrant": func(s script) uint32 {
 			s.approveAmendment(newTerms(scopes[5], initialPrivacy, ""), false)
-			return s.grantMandate(0)
+			return s.grantMandate()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -135,7 +135,7 @@ func TestOnlyASignatureRaisesTheBudget(t *testing.T) {
 
 			s.approveAmendment(larger, false)
 			s.requireFenced(mandate)
-			mandate = s.grantMandate(0)
+			mandate = s.grantMandate()
 			s.requireAccepted(s.newPublication(mandate))
 			s.requireFenced(mandate)
 			listed, err := s.ledger.ListDeviceMandates(t.Context(), protocol.PatientID{}, s.key, 0)
@@ -197,9 +197,30 @@ func TestAmendmentKeepsCoverageOnlyIfItNarrowsOrIsEditorial(t *testing.T) {
 			s.approveAmendment(newTerms(scopes[0], initialPrivacy, ""), true)
 			s.requireFenced(0)
 			require.Equal(t, fedfencev1.Coverage_COVERAGE_SIGNATURE_REQUIRED, s.readAudit(t, 0, 0, func() {}).Mandates[0].Coverage)
-			s.requireAccepted(s.newPublication(s.grantMandate(0)))
+			s.requireAccepted(s.newPublication(s.grantMandate()))
 		})
 	}
+}
+
+func TestStoredGrantCoversOnlyTheTermsOfTheUpgradeOrNarrowerOnes(t *testing.T) {
+	s := script{newMachine(t), t}
+	defer func() { require.NoError(t, s.ledger.Close()) }()
+	// Mandate 1 lacks a field of the terms.
+	s.applyOperations(t, true, s.newWrite(t, 0, 1, &scopes[1], 1<<40), s.newWrite(t, 1, 1, &scopes[3], 1<<40), s.newRoundStep(1))
+	delayedGrant := s.newWrite(t, 2, 1, &scopes[1], 1<<40)
+	s.upgradeLedger(t)
+	s.requireAccepted(s.newRoundStep(1, 0))
+	amendScope := func(scope protocol.Scope) {
+		s.requireAccepted(s.newAmendment(1, encodeTerms(0, newTerms(scope, protocol.Privacy{}, ""))))
+		s.requireAccepted(s.newReview(1, decisionApprove, false))
+		s.requireAccepted(s.newRoundStep(1))
+	}
+	amendScope(scopes[3])
+	s.requireRejected(s.newRoundStep(1, 0, 1), reasonMandateNotCovering, "1 of 2 mandates")
+	s.requireAccepted(s.newRoundStep(1, 0))
+	amendScope(scopes[1])
+	s.requireRejected(s.newRoundStep(1, 0), reasonMandateNotCovering, "1 of 1 mandates")
+	s.requireRejected(delayedGrant, reasonTermsChanged, "requires format 2")
 }
 
 func TestOpenRoundKeepsItsMinimumContributorCount(t *testing.T) {
@@ -211,7 +232,7 @@ func TestOpenRoundKeepsItsMinimumContributorCount(t *testing.T) {
 	s.approveAmendment(laxer, false)
 	s.requireRejected(publication, reasonTooFewContributors, "below min_contributor_count 2")
 	s.requireAccepted(s.newAbort(privateStudy))
-	s.requireAccepted(s.newPublication(s.grantMandate(0)))
+	s.requireAccepted(s.newPublication(s.grantMandate()))
 }
 
 func TestSuspensionFencesTheOpenRound(t *testing.T) {
