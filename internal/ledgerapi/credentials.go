@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
 
@@ -19,8 +18,7 @@ func (s *server) refuseRevokedCredentials(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		procedure := r.URL.Path
 		// A patient's signature alone authorizes a consent write, whoever relays it.
-		isConsentWrite := procedure == rpc.PatientServiceWriteProcedure || procedure == rpc.PatientServiceWriteBatchProcedure
-		if isConsentWrite || !slices.Contains(pki.ClientRoles, getCaller(r.Context()).Role) {
+		if isConsentWrite(procedure) || !slices.Contains(pki.ClientRoles, getCaller(r.Context()).Role) {
 			next.ServeHTTP(w, r)
 			return
 		}
