@@ -27,7 +27,7 @@ func (s *studyReview) adoptTerms(next *terms) {
 
 // submitTerms applies the terms of a CreateStudy or AmendTerms. In a record of format version 1 they need no review.
 func (l *ledger) submitTerms(s *study, record *fedfencev1.Record, message *fedfencev1.Terms) {
-	if record.GetFormatVersion() <= 1 || len(message.GetDocument()) == 0 {
+	if record.GetFormatVersion() <= 1 {
 		s.signableHashes = []protocol.Hash{{}}
 		s.adoptTerms(newScopeTerms(message, s.title, s.config.GetMinContributorCount()))
 		return

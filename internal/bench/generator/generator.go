@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,9 @@ const maxRunningTaskCount = 50_000
 // maxStartDelay is how long after the start time a generator may be launched. A
 // later one would send its backlog at once, and a cluster can run a seed only once.
 const maxStartDelay = 30 * time.Second
+
+// garbageCollectionPercent makes collections rare, because each one delays the calls that are due.
+const garbageCollectionPercent = 300
 
 var errGeneratorFailed = errors.New("generator has failed")
 
@@ -75,6 +79,7 @@ func RunShard(ctx context.Context, run *config.Run, options Options) (err error)
 	if delay := time.Since(time.UnixMilli(run.StartTimeMs)); delay > maxStartDelay {
 		return fmt.Errorf("--start-time-ms %d was %v ago, expected a time in the future", run.StartTimeMs, delay.Round(time.Second))
 	}
+	debug.SetGCPercent(garbageCollectionPercent)
 	g := &generator{
 		run: run, plan: plan.New(run.Workload, options.Shard),
 		controlTasks: newScheduler(maxRunningTaskCount), deviceTasks: newScheduler(maxRunningTaskCount),

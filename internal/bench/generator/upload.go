@@ -44,7 +44,8 @@ func (p *participation) scheduleUpload() {
 			p.failRun(err)
 		}
 	}
-	p.selection.Model = nil
+	// Both alias the response, which must not stay in memory until the upload.
+	p.selection.Model, p.selection.Terms = nil, nil
 	scheduled := p.selection.ReceiveTime.Add(p.behavior.UploadDelay)
 	if p.behavior.IsStraggler {
 		scheduled = p.getCloseTime().Add(p.behavior.UploadDelay - s.RoundSeconds.ConvertToDuration())
