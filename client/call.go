@@ -71,6 +71,8 @@ type call struct {
 	retryBudget int
 	// isPaced makes a refusal final if it names an appointment.
 	isPaced bool
+	// standbyToken is that of a standby appointment.
+	standbyToken []byte
 	// isAudit makes a pooled call wait in the server's audit queue first.
 	isAudit bool
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/netconn"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func newTLSConfig(roots *x509.CertPool, serverName string) *tls.Config {
@@ -84,12 +86,18 @@ func (c *Client) dialTLS(attempt *attemptContext) (*connection, error) {
 	attempt.link.roundTrip.Store(int64(max(dialDuration, attempt.link.getRoundTrip())))
 	config := attempt.server.tls.Clone()
 	config.ClientSessionCache = attempt.link
+	if len(attempt.standbyToken) > 0 {
+		config.NextProtos = append(slices.Clip(config.NextProtos), protocol.FormatStandbyProtocol(attempt.standbyToken))
+	}
 	conn := &connection{progress: progressSocket{socket, attempt}, server: attempt.server}
 	conn.socket.Conn = &conn.progress
 	conn.Conn = tls.Client(&conn.socket, config)
 	defer context.AfterFunc(attempt, conn.closeSocket)()
 	if err := conn.Handshake(); err != nil {
 		conn.closeSocket()
+		if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" && len(attempt.standbyToken) > 0 {
+			return nil, &protocol.Refusal{Code: protocol.CodeNotDue, Message: "the round needs no standby device"}
+		}
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
 	attempt.link.roundTrip.Store(int64(max(dialDuration, time.Since(startTime)-dialDuration)))

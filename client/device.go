@@ -67,7 +67,7 @@ func (d *Device) retryCheckIn(ctx context.Context, call call, checkIn protocol.C
 	checkIn.Key = d.key.PublicKey()
 	err := d.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
 		token := d.token.Load()
-		checkIn.V2 = true
+		checkIn.V2, attempt.standbyToken = true, call.standbyToken
 		err := selection.sendCheckIn(attempt, checkIn, token)
 		// During a rolling upgrade, an aggregator may not know the path yet.
 		if isRefusal(err, protocol.CodeMalformed) {

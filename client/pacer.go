@@ -60,7 +60,14 @@ func (p *Pacer) getRoundDuration() time.Duration {
 
 // MissAppointment moves the check-in to a random time within one round after now. It
 // keeps an appointment's offset, which is random too, but in the part of a round that selects.
+// A standby appointment is replaced by its fallback instead.
 func (p *Pacer) MissAppointment(now time.Time) {
+	if fallback := p.appointment; fallback.FallbackMs > 0 {
+		fallback.DelayMs, fallback.FallbackMs, fallback.StandbyToken = fallback.FallbackMs, 0, nil
+		if p.SetAppointment(fallback, p.appointmentTime); now.Before(p.appointmentTime) {
+			return
+		}
+	}
 	round := p.getRoundDuration()
 	elapsed := rand.N(round)
 	if !p.appointmentTime.IsZero() && !now.Before(p.appointmentTime) {
@@ -86,6 +93,10 @@ func (p *Pacer) GetCheckInTime(now time.Time) time.Time {
 func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex uint32, options ...CallOption) (*Selection, error) {
 	call := device.newCall(checkInOperation, checkInRetryBudget)
 	call.isPaced = true
+	if p.appointment.FallbackMs > 0 {
+		// The device's turn is later anyway, so a retry would only add to an overload.
+		call.standbyToken, call.retryBudget = p.appointment.StandbyToken, 1
+	}
 	if slices.ContainsFunc(call.servers, func(s *server) bool { return s.Name == p.appointment.Aggregator }) {
 		call.firstServer = p.appointment.Aggregator
 	}

@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"bytes"
+	"encoding/hex"
+	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -18,6 +20,30 @@ type Appointment struct {
 	Aggregator string `json:"aggregator,omitempty"`
 	// Proof is opaque. The device sends it back in the check-in.
 	Proof []byte `json:"proof,omitempty"`
+	// FallbackMs is positive in a standby appointment, which selects the device only if
+	// its round is short. A device that is not selected has its turn this much later.
+	FallbackMs uint32 `json:"fallback_ms,omitempty"`
+	// StandbyToken is opaque, and reveals neither the study nor the patient.
+	StandbyToken []byte `json:"standby_token,omitempty"`
+}
+
+// standbyPrefix begins the ALPN name of a standby token.
+const standbyPrefix = "standby/"
+
+// FormatStandbyProtocol returns the ALPN name that a device may offer last at a standby appointment.
+// An aggregator that does not need the device then answers with a TLS alert, before the key exchange.
+func FormatStandbyProtocol(token []byte) string { return standbyPrefix + hex.EncodeToString(token) }
+
+// ParseStandbyProtocol returns the token among the ALPN names, or nil.
+func ParseStandbyProtocol(names []string) []byte {
+	for _, name := range names {
+		if text, ok := strings.CutPrefix(name, standbyPrefix); ok {
+			if token, err := hex.DecodeString(text); err == nil {
+				return token
+			}
+		}
+	}
+	return nil
 }
 
 // Append appends the binary encoding.
@@ -25,13 +51,14 @@ func (a *Appointment) Append(out []byte) []byte {
 	out = bigEndian.AppendUint32(out, a.DelayMs)
 	out = bigEndian.AppendUint32(out, a.WindowMs)
 	out = bigEndian.AppendUint32(out, a.RoundMs)
-	return appendPrefixed(appendPrefixed(out, a.Aggregator), a.Proof)
+	out = appendPrefixed(appendPrefixed(out, a.Aggregator), a.Proof)
+	return appendPrefixed(bigEndian.AppendUint32(out, a.FallbackMs), a.StandbyToken)
 }
 
-// readAppointment copies Proof, so that a kept appointment does not retain the input.
+// readAppointment copies its bytes, so that a kept appointment does not retain the input.
 func readAppointment(in *cryptobyte.String, a *Appointment) bool {
 	ok := in.ReadUint32(&a.DelayMs) && in.ReadUint32(&a.WindowMs) && in.ReadUint32(&a.RoundMs) &&
-		readString(in, &a.Aggregator) && readPrefixed(in, &a.Proof)
-	a.Proof = bytes.Clone(a.Proof)
+		readString(in, &a.Aggregator) && readPrefixed(in, &a.Proof) && in.ReadUint32(&a.FallbackMs) && readPrefixed(in, &a.StandbyToken)
+	a.Proof, a.StandbyToken = bytes.Clone(a.Proof), append([]byte(nil), a.StandbyToken...)
 	return ok
 }

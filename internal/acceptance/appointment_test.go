@@ -31,6 +31,15 @@ func (e *exchange) startContendedStudy(patientCount int, cohortSize uint32, dura
 		patients = append(patients, e.addMember(protocol.Ed25519))
 	}
 	e.resumeStudy()
+	// A check-in before the round opens would get an appointment within it.
+	stranger := e.public.NewDevice(e.enrollPatient(protocol.Ed25519).key)
+	for _, name := range e.ListNodes(pki.RoleAggregator) {
+		e.waitUntil("the aggregator has seen the round open", func() bool {
+			_, err := stranger.CheckIn(e.ctx, e.study.GetId(), 0, client.OnlyAt(name), client.MaxAttempts(1))
+			refusal, ok := errors.AsType[*protocol.Refusal](err)
+			return ok && refusal.Code == protocol.CodeNotCovered
+		})
+	}
 	return patients
 }
 
@@ -136,4 +145,29 @@ func TestPollingAndRegrantsDoNotRaiseAShare(t *testing.T) {
 	t.Log("selections by group:", counts)
 	require.Greater(t, counts["regranting"], float64(groupSize))
 	require.LessOrEqual(t, max(counts["polling"], counts["regranting"]), 1.2*counts["honest"])
+}
+
+func TestFullRoundDeclinesAStandbyDeviceBeforeTheHandshake(t *testing.T) {
+	e := startExchange(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	patients := e.startContendedStudy(6, 2, 10*time.Minute)
+	require.Equal(t, 2, e.countSelected(patients))
+	standbyCount := 0
+	for _, p := range patients[2:] {
+		device := e.public.NewDevice(p.key)
+		_, err := device.CheckIn(e.ctx, e.study.GetId(), p.mandate)
+		var refusal *protocol.Refusal
+		require.ErrorAs(t, err, &refusal)
+		appointment, now := *refusal.Appointment, time.Now()
+		if appointment.FallbackMs == 0 {
+			continue
+		}
+		standbyCount++
+		var pacer client.Pacer
+		appointment.DelayMs = 0
+		pacer.SetAppointment(appointment, now)
+		_, err = pacer.CheckIn(e.ctx, device, e.study.GetId(), p.mandate)
+		require.ErrorContains(t, err, "the round needs no standby device")
+		require.Equal(t, now.Add(time.Duration(appointment.FallbackMs)*time.Millisecond), pacer.GetCheckInTime(now))
+	}
+	require.Positive(t, standbyCount)
 }

@@ -57,9 +57,9 @@ type Aggregator struct {
 	macs     *authenticator
 	draining atomic.Bool
 
-	scheduleKey      schedule.Key
-	meter            schedule.Meter
-	overloadRefusals refusalCounter
+	scheduleKey, benchmarkKey schedule.Key
+	meter                     schedule.Meter
+	overloadRefusals          refusalCounter
 	// isInSnapshot belongs to ApplyChanges.
 	isInSnapshot bool
 
@@ -76,7 +76,8 @@ type Aggregator struct {
 func New(config Config) *Aggregator {
 	return &Aggregator{
 		config: config, macs: newAuthenticator(config.MACKey, config.Cluster), scheduleKey: schedule.NewKey(config.ScheduleKey),
-		rounds: make(map[uint32]*round), schedules: make(map[uint32]*studySchedule), knownQuotas: make(map[uint32]*fedfencev1.SavedQuota),
+		benchmarkKey: schedule.NewBenchmarkKey(config.Cluster),
+		rounds:       make(map[uint32]*round), schedules: make(map[uint32]*studySchedule), knownQuotas: make(map[uint32]*fedfencev1.SavedQuota),
 	}
 }
 

@@ -31,11 +31,33 @@ func (v *visit) bookNext(isSelected bool, timeMs int64) schedule.Booking {
 
 // newAppointment returns the appointment that tells the device of booking.
 func (a *Aggregator) newAppointment(v *visit, booking schedule.Booking, timeMs int64) protocol.Appointment {
-	appointment := v.NewAppointment(booking.TimeMs, timeMs, v.allocation.ChooseServer(v.draw))
+	appointment := v.NewAppointment(booking, timeMs, v.allocation.ChooseServer(v.draw))
+	a.scheduleKey.AddStandbyToken(&appointment, v.study.GetId(), v.patient.Index, booking)
 	record := schedule.AppendRecord(make([]byte, 0, schedule.RecordSize+protocol.MACSize), v.patient.Index, booking)
 	mac := a.macs.computeProofMAC(v.study.GetId(), record)
 	appointment.Proof = append(record, mac[:]...)
 	return appointment
+}
+
+// DeclinesStandby reports whether token is that of a study whose round needs no standby device now.
+func (a *Aggregator) DeclinesStandby(token []byte) bool {
+	studyID, ok := a.scheduleKey.ParseStandbyToken(token)
+	if !ok {
+		studyID, ok = a.benchmarkKey.ParseStandbyToken(token)
+		ok = ok && a.config.View.GetStudy(studyID).GetBenchmarkCluster()
+	}
+	if !ok {
+		return false
+	}
+	a.meter.RecordStandby()
+	timeMs, refusal := a.CheckAdmission()
+	study, r := a.getOpenRound(studyID)
+	if refusal != nil || r == nil {
+		return true
+	}
+	s, _ := a.getPlan(study, timeMs)
+	_, isFull := r.getQuotaStatus(math.MaxUint32)
+	return isFull || !s.NeedsStandby(timeMs) || !a.meter.HasLinkCapacity(timeMs)
 }
 
 // parseProof returns the booking that an aggregator gave to this patient in proof, or else the zero Booking.
@@ -67,10 +89,10 @@ func (p *studyPlan) newUnbookedAppointment(timeMs int64) protocol.Appointment {
 	const returnGapMs, maxIdleMs = 2, 60_000
 	spreadMs := max(2*returnGapMs*int64(p.coveredCount), retryJitterMs)
 	if !p.isRunning {
-		return p.NewAppointment(timeMs+minRetryMs+rand.Int64N(max(min(p.DurationMs, maxIdleMs), spreadMs)), timeMs, "")
+		return p.NewAppointment(schedule.Booking{TimeMs: timeMs + minRetryMs + rand.Int64N(max(min(p.DurationMs, maxIdleMs), spreadMs))}, timeMs, "")
 	}
 	laterRoundCount := max(p.coveredCount/max(p.CohortSize, 1)-1, 0)
-	return p.NewAppointment(p.NextOpenMs+int64(laterRoundCount)*p.PeriodMs+rand.Int64N(min(p.DurationMs/4, spreadMs)+1), timeMs, "")
+	return p.NewAppointment(schedule.Booking{TimeMs: p.NextOpenMs + int64(laterRoundCount)*p.PeriodMs + rand.Int64N(min(p.DurationMs/4, spreadMs)+1)}, timeMs, "")
 }
 
 // attachAppointment also sets the retry time, which is all that a device of version 1 reads.

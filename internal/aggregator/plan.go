@@ -200,7 +200,7 @@ func (a *Aggregator) allocateCapacity(p *studyPlan) {
 // addFirstBookings adds the appointments that a benchmark's devices have without a check-in.
 func (a *Aggregator) addFirstBookings(s *studySchedule, study *fedfencev1.Study) {
 	devices, config := a.config.View.ListFirstDevices(study.GetId()), study.GetConfig()
-	first := schedule.NewFirstAppointments(&protocol.Cluster{ID: a.config.Cluster}, config.GetCohortSize(), config.GetDurationMs(), len(devices))
+	first := schedule.NewFirstAppointments(&protocol.Cluster{ID: a.config.Cluster}, study.GetId(), config.GetCohortSize(), config.GetDurationMs(), len(devices))
 	first.AddBookings(s.Schedule, devices, study.GetStartTimeMs())
 }
 

@@ -2,6 +2,8 @@ package aggregatornode
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +13,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/poller"
 	"github.com/vuong-health-commons/fedfence/internal/schedule"
 	"github.com/vuong-health-commons/fedfence/internal/timeutil"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -46,6 +49,16 @@ func (s *server) sendSyncCall(ctx context.Context, call aggregator.SyncCall) *fe
 		s.config.Logger.Debug("bookings not synchronized", "aggregator", peer.Name, "error", err)
 	}
 	return response
+}
+
+var errStandbyDeclined = errors.New("the round needs no standby device")
+
+// screenStandby is a tls.Config.GetConfigForClient that ends the handshake of a standby device that is not needed.
+func (s *server) screenStandby(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
+	if s.aggregator.DeclinesStandby(protocol.ParseStandbyProtocol(hello.SupportedProtos)) {
+		err = errStandbyDeclined
+	}
+	return nil, err
 }
 
 func (s *server) reportLoad(load poller.Load) {

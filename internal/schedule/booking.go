@@ -28,8 +28,10 @@ type Booking struct {
 	// Round is the number of the study's latest round when the booking was made.
 	Round uint32
 	// Revision counts the patient's bookings during Round.
-	Revision uint16
+	Revision uint8
 	Flags    Flags
+	// StandbyLead, if not 0, is how long before TimeMs the patient is on standby, in leadUnitCount-ths of a round.
+	StandbyLead uint16
 }
 
 // supersedes orders concurrent bookings so that a patient who checks in at several
@@ -42,20 +44,20 @@ func (b Booking) supersedes(other Booking) bool {
 }
 
 // RecordSize is the size of an encoded patient index and Booking.
-const RecordSize = 19
+const RecordSize = 20
 
 // AppendRecord appends the encoding of a patient's booking.
 func AppendRecord(out []byte, patient uint32, b Booking) []byte {
 	out = binary.BigEndian.AppendUint32(out, patient)
 	out = binary.BigEndian.AppendUint64(out, uint64(b.TimeMs))
 	out = binary.BigEndian.AppendUint32(out, b.Round)
-	return append(binary.BigEndian.AppendUint16(out, b.Revision), byte(b.Flags))
+	return binary.BigEndian.AppendUint16(append(out, b.Revision, byte(b.Flags)), b.StandbyLead)
 }
 
 // ParseRecord is the inverse of AppendRecord.
 func ParseRecord(record [RecordSize]byte) (patient uint32, b Booking) {
 	return binary.BigEndian.Uint32(record[:]), Booking{
 		TimeMs: int64(binary.BigEndian.Uint64(record[4:])), Round: binary.BigEndian.Uint32(record[12:]),
-		Revision: binary.BigEndian.Uint16(record[16:]), Flags: Flags(record[18]),
+		Revision: record[16], Flags: Flags(record[17]), StandbyLead: binary.BigEndian.Uint16(record[18:]),
 	}
 }

@@ -40,7 +40,7 @@ func TestBriefOrPastSaturationReducesNoCohort(t *testing.T) {
 
 func TestSlowAggregatorGetsFewerDevices(t *testing.T) {
 	demands := []Demand{newDemand(4000, 0)}
-	allocation := AllocateCapacity(demands[0], 1, demands, []Server{{Name: "a"}, newSaturatedServer("slow", 123), {Name: "c"}})
+	allocation := AllocateCapacity(demands[0], 1, demands, []Server{{Name: "a"}, newSaturatedServer("slow", 118), {Name: "c"}})
 	require.Equal(t, Unlimited, allocation.Capacity)
 	counts := make(map[string]int)
 	for i := range 1000 {

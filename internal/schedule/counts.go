@@ -14,8 +14,10 @@ type counts struct {
 	covered int
 	// booked has the appointments by slot, and missed those before slot 0. Both
 	// leave out patients whose coverage has ended or may end first.
-	booked []int
+	booked slotCounts
 	missed int
+	// standby has the standby appointments of the same patients by slot.
+	standby slotCounts
 	// bins divides booked[0] by time.
 	bins [binCount]int
 	// selected, attended and late count the check-ins of the latest round by their flags.
@@ -38,7 +40,10 @@ func (c *counts) addEntry(e entry, sign int) {
 	if e.TimeMs == 0 || !e.isCovered || e.expiresFirst || e.Flags&flagUnreliable != 0 {
 		return
 	}
-	slot := min(c.findSlot(e.TimeMs), maxSlotCount-1)
+	if e.StandbyLead != 0 {
+		c.standby.addCount(max(c.findSlot(c.getStandbyTime(e.Booking)), 0), sign)
+	}
+	slot := c.findSlot(e.TimeMs)
 	switch slot {
 	case missedSlot:
 		c.missed += sign
@@ -46,15 +51,23 @@ func (c *counts) addEntry(e entry, sign int) {
 	case 0:
 		c.bins[min((e.TimeMs-c.OpenMs)*binCount/c.DurationMs, binCount-1)] += sign
 	}
-	if missing := slot + 1 - len(c.booked); missing > 0 {
-		c.booked = append(c.booked, make([]int, missing)...)
-	}
-	c.booked[slot] += sign
+	c.booked.addCount(slot, sign)
 }
 
-func (c *counts) countBooked(slot int) int {
-	if slot < len(c.booked) {
-		return c.booked[slot]
+// slotCounts holds a number for each slot from 0.
+type slotCounts []int
+
+func (c *slotCounts) addCount(slot, count int) {
+	slot = min(slot, maxSlotCount-1)
+	if missing := slot + 1 - len(*c); missing > 0 {
+		*c = append(*c, make([]int, missing)...)
+	}
+	(*c)[slot] += count
+}
+
+func (c *slotCounts) getCount(slot int) int {
+	if slot < len(*c) {
+		return (*c)[slot]
 	}
 	return 0
 }

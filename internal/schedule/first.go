@@ -11,25 +11,32 @@ import (
 // aggregators and the load generators both compute them, which spares the setup
 // millions of check-ins. Their key is therefore public.
 type FirstAppointments struct {
-	key                                   Key
-	aggregators                           []protocol.Server
-	timing                                Timing
-	cohortSize, firstLimit, enrolledCount int
+	key                       Key
+	studyID                   uint32
+	aggregators               []protocol.Server
+	timing                    Timing
+	cohortSize, enrolledCount int
 }
 
+// NewBenchmarkKey returns the key of FirstAppointments.
+func NewBenchmarkKey(cluster protocol.ClusterID) Key { return NewKey(sha256.Sum256(cluster[:])) }
+
 // NewFirstAppointments returns the first appointments of a study with enrolledCount patients.
-func NewFirstAppointments(cluster *protocol.Cluster, cohortSize, durationMs uint32, enrolledCount int) *FirstAppointments {
+func NewFirstAppointments(cluster *protocol.Cluster, studyID, cohortSize, durationMs uint32, enrolledCount int) *FirstAppointments {
 	return &FirstAppointments{
-		key: NewKey(sha256.Sum256(cluster.ID[:])), aggregators: cluster.Aggregators,
+		key: NewBenchmarkKey(cluster.ID), studyID: studyID, aggregators: cluster.Aggregators,
 		timing:     Timing{DurationMs: int64(durationMs), PeriodMs: int64(durationMs)},
-		cohortSize: int(cohortSize), firstLimit: getBookingLimit(overbookingFactor*float64(cohortSize), initialAttendance), enrolledCount: enrolledCount,
+		cohortSize: int(cohortSize), enrolledCount: enrolledCount,
 	}
 }
 
 // Get returns the appointment of a mandate's device. Its delay counts from the study's start time.
 func (f *FirstAppointments) Get(mandateIndex uint32, device protocol.ID) protocol.Appointment {
 	draw := f.key.ComputeDraw(device, 0)
-	return f.timing.NewAppointment(f.getOffsetMs(mandateIndex, draw), 0, f.aggregators[int(draw.Server*float64(len(f.aggregators)))].Name)
+	booking := f.getBooking(mandateIndex, draw)
+	appointment := f.timing.NewAppointment(booking, 0, f.aggregators[int(draw.Server*float64(len(f.aggregators)))].Name)
+	f.key.AddStandbyToken(&appointment, f.studyID, mandateIndex, booking)
+	return appointment
 }
 
 // AddBookings adds to s the bookings that correspond to the results of Get. devices is indexed by mandate.
@@ -37,17 +44,26 @@ func (f *FirstAppointments) AddBookings(s *Schedule, devices []protocol.ID, star
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for index, device := range devices {
-		s.mergeBooking(uint32(index), Booking{TimeMs: startTimeMs + f.getOffsetMs(uint32(index), f.key.ComputeDraw(device, 0))})
+		booking := f.getBooking(uint32(index), f.key.ComputeDraw(device, 0))
+		booking.TimeMs += startTimeMs
+		s.mergeBooking(uint32(index), booking)
 	}
 }
 
-func (f *FirstAppointments) getOffsetMs(mandateIndex uint32, draw Draw) int64 {
+// getBooking returns a booking whose time counts from the study's start.
+func (f *FirstAppointments) getBooking(mandateIndex uint32, draw Draw) Booking {
 	if f.enrolledCount <= f.cohortSize {
-		return f.timing.getUncontendedTime(f.enrolledCount, draw.Time)
+		return Booking{TimeMs: f.timing.getUncontendedTime(f.enrolledCount, draw.Time)}
 	}
-	slot := 1
-	if rank := int(mandateIndex) - f.firstLimit; rank >= 0 {
-		slot = 2 + rank/f.cohortSize
+	index, plan := int(mandateIndex), Plan{Timing: f.timing, CohortSize: f.cohortSize}
+	slot, firstStandbyEnd := 1+index/f.cohortSize, f.cohortSize+plan.getStandbyLimit(1, initialAttendance)
+	b := Booking{TimeMs: f.timing.getWindowTime(slot, draw.Time)}
+	switch {
+	case slot == 1:
+	case index < firstStandbyEnd:
+		f.timing.setStandbyTime(&b, 1, draw)
+	case index < max((slot-1)*f.cohortSize, firstStandbyEnd)+plan.getStandbyLimit(slot-1, initialAttendance):
+		f.timing.setStandbyTime(&b, slot-1, draw)
 	}
-	return f.timing.getWindowTime(slot, draw.Time)
+	return b
 }

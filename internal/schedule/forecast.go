@@ -3,26 +3,27 @@ package schedule
 import "math"
 
 const (
-	// overbookingFactor times the cohort size is the expected number of devices that keep their
-	// appointment. The excess covers chance, and revocations that begin after the last booking.
-	// With the errors of the forecast, the factor stays within 1.25.
-	overbookingFactor = 1.23
-	// topUpFraction of the next round's appointments are filled with whoever checks in. The rest are
-	// left for devices that waited, so that an error in the forecast of their number delays none.
-	topUpFraction = 0.95
-	// lateTopUpFraction of the devices that a round will still select are counted on for that.
+	// overbookingFactor times the cohort size is the expected number of devices that come, those on standby
+	// included. The excess covers chance, and revocations that begin after the last booking.
+	overbookingFactor = 1.18
+	// rebookingFactor times the cohort size may have their turn in the next round if the excess has waited.
+	// An error in the forecast of such devices then delays none of them.
+	rebookingFactor = 1.05
+	// lateTopUpFraction of the devices that a round will still select are counted on to top up the next.
 	// Top-ups then happen late in the window, when the forecast is most accurate.
 	lateTopUpFraction = 0.3
 	// shortRoundFactor times the cohort size is the forecast below which a round admits late and new devices.
-	shortRoundFactor = 1.05
+	shortRoundFactor = 1.02
 	// headFraction is the part of a window for devices that waited. A cohort fills after it.
 	headFraction = 0.7
 
-	// initialAttendance is assumed before a study's first round. That round fills if half of the devices are online.
-	initialAttendance = 0.55
+	// initialAttendance is assumed before a study's first round.
+	initialAttendance = 1
 	// initialWeight is the number of appointments as which initialAttendance counts.
 	initialWeight = 10
 	minAttendance = 0.05
+	// replicationDelayMs is the mean age of an aggregator's knowledge of all check-ins.
+	replicationDelayMs = 100
 	// lateForecastFraction discounts the forecast of late devices, because too high a forecast leaves a round short.
 	lateForecastFraction = 0.8
 )
@@ -46,8 +47,8 @@ func (h *history) recordLatency(latencyMs int64) {
 
 // recordRound takes the counts of a round that has ended, and the number of missed appointments after it.
 func (h *history) recordRound(ended *counts, missedCount int) {
-	if sampleCount := ended.attended + ended.countBooked(0); sampleCount > 0 {
-		h.attendance = h.estimateAttendance(float64(ended.attended), float64(ended.countBooked(0)))
+	if sampleCount := ended.attended + ended.booked.getCount(0); sampleCount > 0 {
+		h.attendance = h.estimateAttendance(float64(ended.attended), float64(ended.booked.getCount(0)))
 		h.weight = max(float64(ended.attended)/2, initialWeight)
 	}
 	for half, lateCount := range ended.late {
@@ -63,13 +64,13 @@ func (h *history) estimateAttendance(attendedCount, absentCount float64) float64
 // forecastArrivals returns the attendance, and the number of devices that will still keep an appointment in the latest round.
 func (s *Schedule) forecastArrivals(nowMs int64) (attendance, remainingCount float64) {
 	absentCount := s.counts.countAbsent(nowMs)
-	// By Little's law, this many of the devices that seem absent are still connecting.
+	// By Little's law, this many of the devices that seem absent are still connecting, or have checked in at another aggregator.
 	connectingCount := 0.0
 	if elapsedMs := nowMs - s.counts.OpenMs - s.counts.scaleDuration(windowStart); elapsedMs > 0 && elapsedMs < s.counts.scaleDuration(windowLength) {
-		connectingCount = min(s.history.latencyMs*float64(s.counts.attended)/float64(elapsedMs), absentCount)
+		connectingCount = min((s.history.latencyMs+replicationDelayMs)*float64(s.counts.attended)/float64(elapsedMs), absentCount)
 	}
 	attendance = s.history.estimateAttendance(float64(s.counts.attended)+connectingCount, absentCount-connectingCount)
-	return attendance, connectingCount + attendance*(float64(s.counts.countBooked(0))-absentCount)
+	return attendance, connectingCount + attendance*(float64(s.counts.booked.getCount(0))-absentCount)
 }
 
 func (s *Schedule) forecastRemaining(nowMs int64) float64 {
@@ -96,52 +97,54 @@ func (s *Schedule) forecastLate(half int, startMs, endMs, nowMs int64) float64 {
 	return max(min(total-float64(s.counts.late[half]), total*remainingFraction), 0)
 }
 
-func getBookingLimit(arrivalCount, attendance float64) int {
-	return int(math.Ceil(arrivalCount / attendance))
-}
-
-// chooseTime returns the time of a new appointment. hasWaited is set for a device that was due and not selected.
-func (s *Schedule) chooseTime(hasWaited bool, draw Draw, nowMs int64) int64 {
-	if s.fitsAllPatients() {
-		return s.plan.getUncontendedTime(s.counts.covered, draw.Time)
-	}
-	nextLimit, reservedCount := s.forecastDemand(nowMs)
-	switch {
-	case hasWaited && s.plan.Capacity >= s.plan.CohortSize:
-		return s.plan.getWindowTime(s.findVacancy(nextLimit, 0), draw.Time*headFraction)
-	case hasWaited || s.counts.covered <= nextLimit || s.counts.Round == 0:
-		return s.plan.getWindowTime(s.findVacancy(nextLimit, 0), draw.Time)
-	default:
-		reservedCount += int(lateTopUpFraction * min(float64(max(s.plan.CohortSize-s.counts.selected, 0)), s.forecastRemaining(nowMs)))
-		return s.plan.getWindowTime(s.findVacancy(max(int(topUpFraction*float64(nextLimit)), s.getTurnCount()), reservedCount), draw.Time)
-	}
-}
-
-// forecastDemand returns the number of appointments that the next round should have, and the number
-// of devices that will still come during the latest round, be due and not be selected.
-func (s *Schedule) forecastDemand(nowMs int64) (nextLimit, reservedCount int) {
+// chooseTime sets the times of a new booking. hasWaited is set for a device that was due and not selected.
+func (s *Schedule) chooseTime(b *Booking, hasWaited bool, draw Draw, nowMs int64) {
 	c := &s.counts
+	if s.fitsAllPatients() {
+		b.TimeMs = s.plan.getUncontendedTime(c.covered, draw.Time)
+		return
+	}
 	if s.plan.Capacity < s.plan.CohortSize {
 		// Absence may now be the aggregators' own shedding, which overbooking would increase.
 		// Late devices replace the absent, because a reduced round admits them at once.
-		return s.getTurnCount(), c.missed
+		reservedCount := c.missed
+		if hasWaited {
+			reservedCount = 0
+		}
+		b.TimeMs = s.plan.getWindowTime(s.findVacancy(s.getTurnCount(), reservedCount), draw.Time)
+		return
 	}
 	attendance, remainingCount := s.forecastArrivals(nowMs)
-	middleMs := c.OpenMs + c.scaleDuration(attendanceEnd)
+	nextLimit := float64(s.plan.CohortSize) / attendance
+	var slot int
+	if hasWaited {
+		slot = s.findVacancy(int(math.Ceil(rebookingFactor*nextLimit)), 0)
+	} else {
+		slot = s.findVacancy(int(math.Round(nextLimit)), s.forecastReserve(remainingCount, nowMs))
+	}
+	if b.TimeMs = s.plan.getWindowTime(slot, draw.Time); hasWaited && slot == 1 {
+		b.TimeMs = s.plan.getWindowTime(slot, draw.Time*headFraction)
+	}
+	s.addStandby(b, slot, attendance, draw)
+}
+
+// forecastReserve returns the number of vacancies to leave for the devices that will still come during the latest round.
+func (s *Schedule) forecastReserve(remainingCount float64, nowMs int64) int {
+	c := &s.counts
+	middleMs, vacantCount := c.OpenMs+c.scaleDuration(attendanceEnd), float64(max(s.plan.CohortSize-c.selected, 0))
 	lateCount := s.forecastLate(0, c.OpenMs, middleMs, nowMs) + s.forecastLate(1, middleMs, c.NextOpenMs, nowMs)
-	arrivalCount := min(overbookingFactor*float64(s.plan.CohortSize), float64(s.plan.Capacity))
-	return getBookingLimit(arrivalCount, attendance), max(int(remainingCount+lateCount)-max(s.plan.CohortSize-c.selected, 0), 0)
+	return int(max(remainingCount+lateCount-vacantCount, 0) + lateTopUpFraction*min(vacantCount, remainingCount))
 }
 
 // findVacancy returns the slot of the vacancy that follows the first reservedCount vacancies. Slots after
 // the next hold one appointment per turn: a patient who is absent comes later, and still takes a turn.
 func (s *Schedule) findVacancy(nextLimit, reservedCount int) int {
-	if reservedCount -= max(nextLimit-s.counts.countBooked(1), 0); reservedCount < 0 {
+	if reservedCount -= max(nextLimit-s.counts.booked.getCount(1), 0); reservedCount < 0 {
 		return 1
 	}
 	limit := s.getTurnCount()
 	s.fullThroughSlot = max(s.fullThroughSlot, 1)
-	for s.counts.countBooked(s.fullThroughSlot+1) >= limit {
+	for s.counts.booked.getCount(s.fullThroughSlot+1) >= limit {
 		s.fullThroughSlot++
 	}
 	slot := s.fullThroughSlot + 1

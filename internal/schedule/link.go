@@ -100,9 +100,9 @@ func (l *linkControl) addSample(sample Sample, bytesPerSecond float64) {
 }
 
 // chargeConnection adds no debt beyond one burst, or a flood of refusals would stop all later transfers.
-func (l *linkControl) chargeConnection() {
+func (l *linkControl) chargeConnection(byteCount float64) {
 	if l.tokens > -l.rate*burstTime.Seconds() {
-		l.tokens -= connectionBytes
+		l.tokens -= byteCount
 	}
 }
 

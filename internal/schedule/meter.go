@@ -12,6 +12,8 @@ const (
 	bytesPerCPUCost = 400_000
 	// connectionBytes is the traffic of a TLS connection with one short request.
 	connectionBytes = 3000
+	// standbyBytes is the traffic of a connection that is declined before the key exchange.
+	standbyBytes = 1000
 )
 
 const (
@@ -61,7 +63,7 @@ func (l *Limit) recordSaturation(rate float64, interval time.Duration) {
 type Meter struct {
 	mu sync.Mutex
 	// The counts are those since the last sample.
-	checkInCount, selectedCount, transferBytes int
+	checkInCount, standbyCount, selectedCount, transferBytes int
 
 	cpu        Limit
 	cpuCost    float64
@@ -76,7 +78,15 @@ func (m *Meter) RecordCheckIn() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.checkInCount++
-	m.link.chargeConnection()
+	m.link.chargeConnection(connectionBytes)
+}
+
+// RecordStandby counts a connection with a standby token.
+func (m *Meter) RecordStandby() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.standbyCount++
+	m.link.chargeConnection(standbyBytes)
 }
 
 // HasLinkCapacity reports whether the link can carry another selection at nowMs.
@@ -112,8 +122,8 @@ func (m *Meter) AddSample(sample Sample) {
 	} else {
 		m.cpu.Unsaturated += sample.Interval
 	}
-	m.link.addSample(sample, float64(m.checkInCount*connectionBytes+m.transferBytes)/sample.Interval.Seconds())
-	m.checkInCount, m.selectedCount, m.transferBytes = 0, 0, 0
+	m.link.addSample(sample, float64(m.checkInCount*connectionBytes+m.standbyCount*standbyBytes+m.transferBytes)/sample.Interval.Seconds())
+	m.checkInCount, m.standbyCount, m.selectedCount, m.transferBytes = 0, 0, 0, 0
 }
 
 // GetAcceptRate returns the number of connections per second that the aggregator may accept, or 0 for any number.

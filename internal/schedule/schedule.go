@@ -184,6 +184,9 @@ func (s *Schedule) CheckAppointment(patient uint32, presented Booking, draw Draw
 		// Nobody competes, so an early device takes nothing from another.
 		return Admit, b
 	case b.TimeMs > nowMs:
+		if standbyMs := c.getStandbyTime(b); standbyMs <= nowMs && c.findSlot(standbyMs) == 0 && s.needsStandby(nowMs) {
+			return Admit, b
+		}
 		return NotDue, b
 	case nowMs < c.OpenMs+c.scaleDuration(selectionEnd) && (c.findSlot(b.TimeMs) == 0 || draw.Admission < s.getLateAdmissionFraction(nowMs)):
 		return Admit, b
@@ -231,7 +234,7 @@ func (s *Schedule) BookNext(visit Visit, nowMs int64) Booking {
 	}
 	// The forecast must see this check-in, and not the appointment that it ends.
 	s.replaceEntry(e, entry{Booking: next, isCovered: e.isCovered})
-	next.TimeMs = s.chooseTime(!visit.IsSelected && previous.TimeMs != 0, visit.Draw, nowMs)
+	s.chooseTime(&next, !visit.IsSelected && previous.TimeMs != 0, visit.Draw, nowMs)
 	// Only the ledger knows whose budget this contribution exhausts, but the counts need only how many.
 	mayBeLast := visit.IsSelected && visit.ContributionLimit > 0 && visit.Draw.Budget*float64(visit.ContributionLimit) < 1
 	if mayBeLast || visit.CoverageEndMs <= next.TimeMs {

@@ -63,10 +63,12 @@ func TestCohortsFillFromTheFirstRound(t *testing.T) {
 func TestRotationIsEvenAndOverbookingBounded(t *testing.T) {
 	e := runScenario(scenario{patientCount: 4000, cohortSize: 500, roundCount: 40, availability: 1}, 1)
 	require.Zero(t, e.earlyCount)
-	for round, r := range e.rounds[4:] {
-		require.LessOrEqual(t, r.checkInCount, 625, "round %d", round+4)
+	arrivalCount := 0
+	for _, r := range e.rounds[2:] {
+		arrivalCount += r.checkInCount + r.declinedCount
 	}
-	require.Less(t, e.getCheckInRatio(2), 1.25)
+	require.LessOrEqual(t, arrivalCount, 39*625)
+	require.Less(t, e.getCheckInRatio(1), 1.1)
 	patientCounts := make(map[int]int)
 	for _, d := range e.devices {
 		patientCounts[d.selectedCount]++
@@ -91,7 +93,7 @@ func TestAppointmentsSurviveTheLossOfEverySchedule(t *testing.T) {
 	}}, 1)
 	requireFullCohorts(t, e, 1)
 	require.Zero(t, e.earlyCount)
-	require.Less(t, e.getCheckInRatio(16), 1.3)
+	require.Less(t, e.getCheckInRatio(16), 1.15)
 }
 
 func TestCohortsFillAfterAnOutage(t *testing.T) {
@@ -100,7 +102,7 @@ func TestCohortsFillAfterAnOutage(t *testing.T) {
 			e.isDown = round >= 4 && round < 7
 		}}, 1)
 		requireFullCohorts(t, e, 7)
-		require.Less(t, e.getCheckInRatio(10), 1.3)
+		require.Less(t, e.getCheckInRatio(10), 1.15)
 	}
 }
 
@@ -119,7 +121,7 @@ func TestCohortsFollowCapacity(t *testing.T) {
 func TestFirstAppointmentsEqualThoseOfCheckIns(t *testing.T) {
 	cluster := &protocol.Cluster{Aggregators: []protocol.Server{{Name: "a"}, {Name: "b"}}}
 	for _, patientCount := range []int{80, 1000} {
-		first := NewFirstAppointments(cluster, 100, testDurationMs, patientCount)
+		first := NewFirstAppointments(cluster, 1, 100, testDurationMs, patientCount)
 		e := &exchange{devices: make([]device, patientCount), plan: Plan{first.timing, 100, Unlimited}}
 		e.plan.NextOpenMs = testStartMs
 		e.restartSchedules()
@@ -127,10 +129,10 @@ func TestFirstAppointmentsEqualThoseOfCheckIns(t *testing.T) {
 		for patient := range uint32(patientCount) {
 			devices = append(devices, getDeviceID(patient))
 			booking := e.schedules[0].BookNext(Visit{patient, false, neverMs, 0, first.key.ComputeDraw(devices[patient], 0)}, 1)
-			require.Equal(t, e.plan.NewAppointment(booking.TimeMs, testStartMs, "").DelayMs, first.Get(patient, devices[patient]).DelayMs)
+			require.Equal(t, e.plan.NewAppointment(booking, testStartMs, "").DelayMs, first.Get(patient, devices[patient]).DelayMs)
 		}
 		first.AddBookings(e.schedules[1], devices, testStartMs)
-		require.True(t, slices.EqualFunc(e.schedules[0].entries, e.schedules[1].entries, func(a, b entry) bool { return a.TimeMs == b.TimeMs }))
+		require.True(t, slices.EqualFunc(e.schedules[0].entries, e.schedules[1].entries, func(a, b entry) bool { return a.TimeMs == b.TimeMs && a.StandbyLead == b.StandbyLead }))
 	}
 }
 
@@ -150,5 +152,5 @@ func TestReaderBehindTheChangeLogConverges(t *testing.T) {
 	require.True(t, slices.Equal(source.entries, reader.entries))
 	require.Equal(t, source.counts, reader.counts)
 	all, _ := source.ReadChanges(Cursor{}, math.MaxInt)
-	require.ErrorContains(t, reader.MergeRecords(slices.Delete(all, 0, 1), false), "expected a multiple of 19")
+	require.ErrorContains(t, reader.MergeRecords(slices.Delete(all, 0, 1), false), "expected a multiple of 20")
 }

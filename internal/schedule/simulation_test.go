@@ -34,6 +34,7 @@ type scenario struct {
 type device struct {
 	proof             Booking
 	checkInMs         int64
+	fallbackMs        int64
 	hasEnded          bool
 	selectedRound     int
 	selectedCount     int
@@ -58,7 +59,7 @@ func (q *eventQueue) Pop() any {
 }
 
 // roundResult has the terms of the benchmark's cohort invariant.
-type roundResult struct{ supply, firstHalfCount, selectedCount, checkInCount int }
+type roundResult struct{ supply, firstHalfCount, selectedCount, checkInCount, declinedCount int }
 
 // exchange simulates one study on three aggregators that exchange bookings four times a second.
 type exchange struct {
@@ -204,12 +205,18 @@ func (e *exchange) planCheckIn(patient uint32, timeMs int64) {
 	}
 	d.checkInMs = timeMs
 	e.addEvent(timeMs+latencyMs, func() {
-		switch {
+		s := e.schedules[e.random.IntN(len(e.schedules))]
+		switch isOffline := e.isDown || !e.isOnline(patient); {
 		case d.checkInMs != timeMs || d.hasEnded:
-		case e.isDown || !e.isOnline(patient):
+		case d.fallbackMs > timeMs && (isOffline || !s.NeedsStandby(e.nowMs)):
+			if !isOffline {
+				e.rounds[e.plan.Round].declinedCount++
+			}
+			e.planCheckIn(patient, d.fallbackMs)
+		case isOffline:
 			e.planCheckIn(patient, timeMs+testDurationMs)
 		default:
-			e.sendCheckIn(patient, e.schedules[e.random.IntN(len(e.schedules))])
+			e.sendCheckIn(patient, s)
 		}
 	})
 }
@@ -246,5 +253,6 @@ func (e *exchange) sendCheckIn(patient uint32, s *Schedule) {
 	if int(patient) >= e.pollerCount {
 		d.proof = booking
 	}
-	e.planCheckIn(patient, booking.TimeMs)
+	d.fallbackMs = booking.TimeMs
+	e.planCheckIn(patient, booking.TimeMs-int64(e.plan.NewAppointment(booking, e.nowMs, "").FallbackMs))
 }

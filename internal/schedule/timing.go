@@ -71,11 +71,15 @@ func (t Timing) getUncontendedTime(patientCount int, fraction float64) int64 {
 // maxDelayMs keeps a delay within its 32 bits. A device that comes early only gets its appointment again.
 const maxDelayMs = 7 * 24 * 60 * 60 * 1000
 
-// NewAppointment returns the appointment at timeMs for a reply at nowMs, without a proof.
-func (t Timing) NewAppointment(timeMs, nowMs int64, aggregator string) protocol.Appointment {
+// NewAppointment returns the next appointment of b for a reply at nowMs, without a proof or a token.
+func (t Timing) NewAppointment(b Booking, nowMs int64, aggregator string) protocol.Appointment {
+	timeMs := t.getStandbyTime(b)
+	if timeMs <= nowMs || timeMs-nowMs >= maxDelayMs {
+		timeMs = b.TimeMs
+	}
 	return protocol.Appointment{
 		DelayMs: uint32(min(max(timeMs-nowMs, 0)+1, maxDelayMs)), WindowMs: uint32(max(t.scaleDuration(selectionEnd-attendanceEnd), 1)),
-		RoundMs: uint32(t.DurationMs), Aggregator: aggregator,
+		RoundMs: uint32(t.DurationMs), Aggregator: aggregator, FallbackMs: uint32(b.TimeMs - timeMs),
 	}
 }
 

@@ -20,7 +20,7 @@ func (g *generator) startInitialDevices() {
 }
 
 func (g *generator) startStudyDevices(s *study) {
-	appointments := schedule.NewFirstAppointments(g.run.Cluster, uint32(s.CohortSize), uint32(s.RoundSeconds.ConvertToDuration().Milliseconds()), s.EnrolledCount)
+	appointments := schedule.NewFirstAppointments(g.run.Cluster, s.created.ID, uint32(s.CohortSize), uint32(s.RoundSeconds.ConvertToDuration().Milliseconds()), s.EnrolledCount)
 	firstOpenTime := g.startTime.Add(s.FirstOpenSeconds.ConvertToDuration())
 	for i := range s.InitialCount {
 		m := &s.memberships[i]
