@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,7 +48,9 @@ func (s peerService) RequestQuota(ctx context.Context, request *fedfencev1.Reque
 }
 
 func (s peerService) ReturnQuota(_ context.Context, request *fedfencev1.ReturnQuotaRequest) (*fedfencev1.ReturnQuotaResponse, error) {
-	return s.aggregator.ReturnQuota(request), nil
+	response := s.aggregator.ReturnQuota(request)
+	response.Usage.KnownLimits = slices.Concat(response.GetUsage().GetKnownLimits(), s.coordinator.ListGrantedLimits(request))
+	return response, nil
 }
 
 func (s peerService) SyncBookings(_ context.Context, request *fedfencev1.SyncBookingsRequest) (*fedfencev1.SyncBookingsResponse, error) {

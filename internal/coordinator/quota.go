@@ -89,6 +89,18 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 	return q.grantBlock(usage.GetProcessId(), len(ready)), nil
 }
 
+// ListGrantedLimits returns the limits of a round that this aggregator coordinates or did. The list
+// is never empty for such a round, so a successor can tell that no limit is missing.
+func (c *Coordinator) ListGrantedLimits(request *fedfencev1.ReturnQuotaRequest) []*fedfencev1.QuotaLimit {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	q := c.quotas[request.GetStudyId()]
+	if q == nil || q.round != request.GetRound() || q.inherited {
+		return nil
+	}
+	return append(q.newResponse(lostProcess, false).GetLimits(), &fedfencev1.QuotaLimit{ProcessId: lostProcess})
+}
+
 // recordUsage notes that a process has used up, or given back, its quota.
 func (q *quota) recordUsage(usage *fedfencev1.QuotaUsage) {
 	q.shares[usage.GetProcessId()] = share{limit: usage.GetSelectedCount()}

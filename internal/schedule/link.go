@@ -15,9 +15,10 @@ const (
 
 	// engageTime of uninterrupted congestion starts the limit, so that a burst reduces no cohort.
 	engageTime = 750 * time.Millisecond
-	// During congestion the limit is multiplied by decreaseFactor per second. Afterwards its relative
-	// increase per second grows by increaseGain per second: it regains a decrease in 3 s, and triples in 8 s.
-	decreaseFactor, increaseGain = 0.65, 0.035
+	// The limit's relative change per second is -(decreaseRate + decreaseGain*t) after t seconds of congestion,
+	// and increaseRate + increaseGain*t*t after t seconds without. It stays near a constant capacity, and triples in 12 s.
+	decreaseRate, decreaseGain = 0.12, 0.15
+	increaseRate, increaseGain = 0.01, 0.002
 	minBytesPerSecond            = 100_000
 	// burstTime of unused limit may be spent at once.
 	burstTime = 100 * time.Millisecond
@@ -83,7 +84,7 @@ func (l *linkControl) addSample(sample Sample, bytesPerSecond float64) {
 	}
 	if l.rate > 0 && l.isCongested {
 		l.limit.recordSaturation(l.rate, sample.Interval)
-		l.rate = max(l.rate*math.Pow(decreaseFactor, seconds), minBytesPerSecond)
+		l.rate = max(l.rate*math.Exp(-(decreaseRate+decreaseGain*min(l.congestedTime.Seconds(), 3))*seconds), minBytesPerSecond)
 		return
 	}
 	switch l.limit.Unsaturated += sample.Interval; {
@@ -92,7 +93,7 @@ func (l *linkControl) addSample(sample Sample, bytesPerSecond float64) {
 	case l.usedRate < l.rate*0.85:
 		// A limit that is not reached shows nothing about a higher one.
 	default:
-		l.rate *= math.Exp(increaseGain * l.limit.Unsaturated.Seconds() * seconds)
+		l.rate *= math.Exp((increaseRate + increaseGain*math.Pow(l.limit.Unsaturated.Seconds(), 2)) * seconds)
 	}
 	if l.limit.Rate > 0 {
 		l.limit.Rate = max(l.limit.Rate, min(l.usedRate, l.rate))
