@@ -64,6 +64,6 @@ func (s *server) screenStandby(hello *tls.ClientHelloInfo) (unchanged *tls.Confi
 func (s *server) reportLoad(load poller.Load) {
 	s.aggregator.GetMeter().AddSample(schedule.Sample{
 		Interval: load.Interval, InputDelay: load.InputDelay, AcceptedCount: load.AcceptedCount, AcceptQueueLength: load.AcceptQueueLength,
-		RoundTripCount: load.SampleCount, MinRoundTrip: load.MinRoundTrip, MedianRoundTrip: load.RoundTrip,
+		ReceivedBytes: load.ReceivedBytes, RoundTripCount: load.SampleCount, MinRoundTrip: load.MinRoundTrip, MedianRoundTrip: load.RoundTrip,
 	})
 }

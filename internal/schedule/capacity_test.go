@@ -12,6 +12,7 @@ import (
 const (
 	sampleInterval    = 250 * time.Millisecond
 	testTransferBytes = 24_000
+	uploadBytes       = testTransferBytes / 3
 )
 
 func newDemand(deviceCount int, nextOpenMs int64) Demand {
@@ -73,6 +74,8 @@ type simulatedLink struct {
 	random                     *rand.Rand
 	nowMs                      int64
 	bytesPerSecond, queueBytes float64
+	// uploadCounts is keyed by arrival time.
+	uploadCounts map[int64]int64
 }
 
 // offerLoad sends one check-in per millisecond, and returns the link's utilization and mean queueing delay.
@@ -80,13 +83,18 @@ func (l *simulatedLink) offerLoad(duration time.Duration) (utilization float64, 
 	sampleCount := duration / sampleInterval
 	for range sampleCount {
 		var roundTrips []time.Duration
+		var receivedBytes int64
 		for i := range sampleInterval.Milliseconds() {
 			l.nowMs++
 			l.RecordCheckIn()
 			if l.queueBytes += connectionBytes; l.HasLinkCapacity(l.nowMs) {
 				l.RecordSelection(testTransferBytes)
-				l.queueBytes += testTransferBytes
+				l.queueBytes += testTransferBytes - uploadBytes
+				l.uploadCounts[l.nowMs+1000+l.random.Int64N(8000)]++
 			}
+			receivedBytes += uploadBytes * l.uploadCounts[l.nowMs]
+			l.queueBytes += uploadBytes * float64(l.uploadCounts[l.nowMs])
+			delete(l.uploadCounts, l.nowMs)
 			sentBytes := min(l.queueBytes, l.bytesPerSecond/1000)
 			l.queueBytes, utilization = l.queueBytes-sentBytes, utilization+sentBytes/l.bytesPerSecond/duration.Seconds()
 			delay := time.Duration(l.queueBytes / l.bytesPerSecond * float64(time.Second))
@@ -96,16 +104,20 @@ func (l *simulatedLink) offerLoad(duration time.Duration) (utilization float64, 
 			}
 		}
 		slices.Sort(roundTrips)
-		l.AddSample(Sample{Interval: sampleInterval, RoundTripCount: len(roundTrips), MinRoundTrip: roundTrips[0], MedianRoundTrip: roundTrips[len(roundTrips)/2]})
+		l.AddSample(Sample{
+			Interval: sampleInterval, ReceivedBytes: receivedBytes,
+			RoundTripCount: len(roundTrips), MinRoundTrip: roundTrips[0], MedianRoundTrip: roundTrips[len(roundTrips)/2],
+		})
 	}
 	return utilization, meanDelay
 }
 
 func TestLinkLimitFollowsTheLinksCapacity(t *testing.T) {
 	const demand = 1000 * (connectionBytes + testTransferBytes)
-	l := &simulatedLink{random: rand.New(rand.NewPCG(1, 1)), bytesPerSecond: 2 * demand}
+	l := &simulatedLink{random: rand.New(rand.NewPCG(1, 1)), bytesPerSecond: 2 * demand, uploadCounts: make(map[int64]int64)}
+	l.offerLoad(10 * time.Second)
 	utilization, _ := l.offerLoad(10 * time.Minute)
-	require.InDelta(t, 0.5, utilization, 1e-6, "the devices' own delays must not limit anything")
+	require.InDelta(t, 0.5, utilization, 1e-4, "the devices' own delays must not limit anything")
 
 	l.bytesPerSecond = demand / 3
 	l.offerLoad(30 * time.Second)

@@ -19,7 +19,8 @@ const (
 	// and increaseRate + increaseGain*t*t after t seconds without. It stays near a constant capacity, and triples in 12 s.
 	decreaseRate, decreaseGain = 0.12, 0.15
 	increaseRate, increaseGain = 0.01, 0.002
-	minBytesPerSecond            = 100_000
+	minBytesPerSecond          = 100_000
+	meanTime                   = 4 * time.Second
 	// burstTime of unused limit may be spent at once.
 	burstTime = 100 * time.Millisecond
 	// Connections are dropped once refusals alone exceed the limit by connectionLimitFactor. That is the last
@@ -67,36 +68,41 @@ type linkControl struct {
 	// rate is in bytes per second, or 0 for no limit.
 	rate, tokens float64
 	refillTimeMs int64
-	// usedRate is the smoothed traffic, and congestedTime the length of the current congestion.
-	usedRate      float64
+	// usedRate is the recent traffic, meanRate that of the last seconds, and uploadRate the part of usedRate that cannot be refused.
+	usedRate, meanRate, uploadRate float64
+	// congestedTime is the length of the current congestion.
 	congestedTime time.Duration
 }
 
-func (l *linkControl) addSample(sample Sample, bytesPerSecond float64) {
+// addSample counts uploads when they arrive. Charging them at selection, seconds earlier, makes the limit oscillate.
+func (l *linkControl) addSample(sample Sample, chargedBytes int) {
 	l.congestionDetector.addSample(sample)
-	l.usedRate += (bytesPerSecond - l.usedRate) / 2
 	seconds := sample.Interval.Seconds()
+	uploadRate := float64(max(sample.ReceivedBytes-int64(sample.AcceptedCount)*requestBytes, 0)) / seconds
+	l.uploadRate += (uploadRate - l.uploadRate) / 2
+	l.usedRate += (float64(chargedBytes)/seconds + uploadRate - l.usedRate) / 2
+	l.meanRate += (l.usedRate - l.meanRate) * min(seconds/meanTime.Seconds(), 1)
 	if l.congestedTime += sample.Interval; !l.isCongested {
 		l.congestedTime = 0
 	}
 	if l.rate == 0 && l.congestedTime >= engageTime {
-		l.rate, l.tokens = max(l.usedRate, minBytesPerSecond), 0
+		l.rate, l.meanRate, l.tokens = max(l.usedRate, minBytesPerSecond), l.usedRate, 0
 	}
 	if l.rate > 0 && l.isCongested {
-		l.limit.recordSaturation(l.rate, sample.Interval)
+		l.limit.recordSaturation(max(min(l.meanRate, l.rate), minBytesPerSecond), sample.Interval)
 		l.rate = max(l.rate*math.Exp(-(decreaseRate+decreaseGain*min(l.congestedTime.Seconds(), 3))*seconds), minBytesPerSecond)
 		return
 	}
 	switch l.limit.Unsaturated += sample.Interval; {
 	case l.limit.Unsaturated > episodeGap:
 		l.rate = 0
-	case l.usedRate < l.rate*0.85:
+	case l.usedRate < l.rate*0.9:
 		// A limit that is not reached shows nothing about a higher one.
 	default:
 		l.rate *= math.Exp((increaseRate + increaseGain*math.Pow(l.limit.Unsaturated.Seconds(), 2)) * seconds)
 	}
 	if l.limit.Rate > 0 {
-		l.limit.Rate = max(l.limit.Rate, min(l.usedRate, l.rate))
+		l.limit.Rate = max(l.limit.Rate, l.meanRate)
 	}
 }
 
@@ -110,7 +116,7 @@ func (l *linkControl) chargeConnection(byteCount float64) {
 // hasTokens is true for any positive balance, so that a model of any size passes at the limit's average rate.
 func (l *linkControl) hasTokens(nowMs int64) bool {
 	if nowMs > l.refillTimeMs {
-		l.tokens = min(l.tokens+l.rate*float64(nowMs-l.refillTimeMs)/1000, l.rate*burstTime.Seconds())
+		l.tokens = min(l.tokens+max(l.rate-l.uploadRate, 0)*float64(nowMs-l.refillTimeMs)/1000, l.rate*burstTime.Seconds())
 		l.refillTimeMs = nowMs
 	}
 	return l.rate == 0 || l.tokens > 0

@@ -12,6 +12,8 @@ const (
 	bytesPerCPUCost = 400_000
 	// connectionBytes is the traffic of a TLS connection with one short request.
 	connectionBytes = 3000
+	// requestBytes is the part of that which the aggregator receives as TCP payload.
+	requestBytes = 600
 	// standbyBytes is the traffic of a connection that is declined before the key exchange.
 	standbyBytes = 1000
 )
@@ -33,6 +35,7 @@ type Sample struct {
 	// InputDelay is the longest period in which input waited for a core.
 	InputDelay                       time.Duration
 	AcceptedCount, AcceptQueueLength int
+	ReceivedBytes                    int64
 	// RoundTripCount new connections gave the remaining fields, each with the shortest round trip of its handshake.
 	RoundTripCount                int
 	MinRoundTrip, MedianRoundTrip time.Duration
@@ -102,8 +105,11 @@ func (m *Meter) RecordSelection(transferBytes int) {
 	defer m.mu.Unlock()
 	m.selectedCount++
 	m.transferBytes += transferBytes
-	m.link.tokens -= float64(transferBytes)
+	m.link.tokens -= float64(getDownloadBytes(transferBytes))
 }
+
+// getDownloadBytes relies on a model's parameters having twice the size of an update's.
+func getDownloadBytes(transferBytes int) int { return transferBytes * 2 / 3 }
 
 // AddSample ends an interval.
 func (m *Meter) AddSample(sample Sample) {
@@ -122,7 +128,7 @@ func (m *Meter) AddSample(sample Sample) {
 	} else {
 		m.cpu.Unsaturated += sample.Interval
 	}
-	m.link.addSample(sample, float64(m.checkInCount*connectionBytes+m.standbyCount*standbyBytes+m.transferBytes)/sample.Interval.Seconds())
+	m.link.addSample(sample, m.checkInCount*connectionBytes+m.standbyCount*standbyBytes+getDownloadBytes(m.transferBytes))
 	m.checkInCount, m.standbyCount, m.selectedCount, m.transferBytes = 0, 0, 0, 0
 }
 
