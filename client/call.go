@@ -69,6 +69,8 @@ type call struct {
 	isConsentWrite bool
 	// retryBudget, unless 0, ends the call after that many failures. A wait for an open round is not one.
 	retryBudget int
+	// timeoutDeadline, unless zero, is the time after which a timeout ends the call.
+	timeoutDeadline time.Time
 	// isPaced makes a refusal final if it names an appointment.
 	isPaced bool
 	// standbyToken is that of a standby appointment.

@@ -27,9 +27,11 @@ type Device struct {
 	key    protocol.Signer
 	token  atomic.Pointer[protocol.MAC]
 	link   link
-	// pool is emptied when userCount, the number of calls and connected Selections, reaches 0.
+	// pool is emptied when userCount, the number of calls and connected Selections, reaches 0,
+	// unless one of plans is near.
 	pool      connectionPool
 	userCount atomic.Int32
+	plans     checkInPlans
 }
 
 // NewDevice returns the device that signs with key.
@@ -153,7 +155,7 @@ func (d *Device) SignUpload(upload *protocol.Upload) error {
 func (s *Selection) Upload(ctx context.Context, upload *protocol.Upload, options ...CallOption) error {
 	device := s.device
 	device.userCount.Add(1)
-	defer device.releaseConnections()
+	defer device.releaseConnections(connectedRoundFraction)
 	s.Disconnect()
 	call := device.newCall("Upload", uploadRetryBudget)
 	call.firstServer = s.Server
@@ -162,7 +164,7 @@ func (s *Selection) Upload(ctx context.Context, upload *protocol.Upload, options
 		path = protocol.UploadPathV2
 	}
 	// A server that closes first needs no further wakeup, and frees the device's port at once.
-	closeConnection := call.link != nil && device.userCount.Load() == 1
+	closeConnection := call.link != nil && device.userCount.Load() == 1 && device.plans.getConnectedWait(connectedRoundFraction) == 0
 	request := buildDeviceRequest(path, closeConnection, header.Append(make([]byte, 0, protocol.MaxUploadHeaderSize)), upload.Payload)
 	defer requestBuffers.Put(request)
 	return device.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
@@ -175,13 +177,7 @@ func (s *Selection) Upload(ctx context.Context, upload *protocol.Upload, options
 // of the device needs it. A later Upload opens another.
 func (s *Selection) Disconnect() {
 	if !s.isDisconnected.Swap(true) {
-		s.device.releaseConnections()
-	}
-}
-
-func (d *Device) releaseConnections() {
-	if d.userCount.Add(-1) == 0 {
-		d.pool.closeIdleConnections()
+		s.device.releaseConnections(connectedRoundFraction)
 	}
 }
 

@@ -11,12 +11,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const (
-	// defaultRoundDuration replaces a round duration that no server has named yet.
-	defaultRoundDuration = 10 * time.Second
-	// maxConnectedWaitMs is below the aggregators' idle timeout.
-	maxConnectedWaitMs = 150_000
-)
+// defaultRoundDuration replaces a round duration that no server has named yet.
+const defaultRoundDuration = 10 * time.Second
 
 // Pacer decides when one device checks in for one study. It starts no goroutine
 // or timer: wait until GetCheckInTime, and then call CheckIn. The zero value is
@@ -27,22 +23,42 @@ type Pacer struct {
 
 	appointment                  protocol.Appointment
 	appointmentTime, checkInTime time.Time
-	// connectedDevice keeps its connection for the next check-in.
-	connectedDevice *Device
+	// device, if not nil, knows of checkInTime.
+	device *Device
+	// timeoutCount is the number of check-ins since the appointment that ended in a timeout.
+	timeoutCount int
 }
 
-// Disconnect releases the connection that a refusal with a near appointment leaves open.
+// AttachDevice lets device keep an open connection, from any of its studies, for this pacer's
+// next check-in if that is near. CheckIn attaches its device too.
+func (p *Pacer) AttachDevice(device *Device) {
+	if p.device != device {
+		p.Disconnect()
+		p.device = device
+		p.setCheckInTime(p.checkInTime)
+	}
+}
+
+// Disconnect detaches the device, which closes a connection that it kept only for this pacer.
 func (p *Pacer) Disconnect() {
-	if p.connectedDevice != nil {
-		p.connectedDevice.releaseConnections()
-		p.connectedDevice = nil
+	if p.device != nil {
+		p.device.plans.replacePlan(plannedCheckIn{pacer: p})
+		p.device.closeUnneededConnections(connectedRoundFractionRefused)
+		p.device = nil
+	}
+}
+
+func (p *Pacer) setCheckInTime(checkInTime time.Time) {
+	if p.checkInTime = checkInTime; p.device != nil {
+		p.device.plans.replacePlan(plannedCheckIn{p, checkInTime, p.getRoundDuration()})
 	}
 }
 
 // SetAppointment adopts an appointment whose delay counts from replyTime.
 func (p *Pacer) SetAppointment(appointment protocol.Appointment, replyTime time.Time) {
 	p.appointment, p.appointmentTime = appointment, replyTime.Add(convertMilliseconds(appointment.DelayMs))
-	p.checkInTime = p.appointmentTime
+	p.timeoutCount = 0
+	p.setCheckInTime(p.appointmentTime)
 }
 
 // ScheduleStart gives a device that starts without an appointment a random time within
@@ -78,7 +94,8 @@ func (p *Pacer) MissAppointment(now time.Time) {
 
 // postponeCheckIn keeps the proof, from which the server learns that the appointment was missed.
 func (p *Pacer) postponeCheckIn(checkInTime time.Time) {
-	p.checkInTime, p.appointment.WindowMs, p.appointment.Aggregator = checkInTime, 0, ""
+	p.appointment.WindowMs, p.appointment.Aggregator = 0, ""
+	p.setCheckInTime(checkInTime)
 }
 
 // GetCheckInTime returns the time of the next check-in. It first moves an appointment that is missed at now.
@@ -93,6 +110,10 @@ func (p *Pacer) GetCheckInTime(now time.Time) time.Time {
 func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex uint32, options ...CallOption) (*Selection, error) {
 	call := device.newCall(checkInOperation, checkInRetryBudget)
 	call.isPaced = true
+	if p.appointment.RoundMs > 0 {
+		// A later attempt would find the round's selection over.
+		call.timeoutDeadline = time.Now().Add(p.getRoundDuration() / 4)
+	}
 	if p.appointment.FallbackMs > 0 {
 		// The device's turn is later anyway, so a retry would only add to an overload.
 		call.standbyToken, call.retryBudget = p.appointment.StandbyToken, 1
@@ -105,13 +126,10 @@ func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex
 		checkIn.TermsHash = *p.TermsHash
 	}
 	device.userCount.Add(1)
-	p.Disconnect()
-	p.connectedDevice = device
+	p.AttachDevice(device)
 	selection, err := device.retryCheckIn(ctx, call, checkIn, options)
 	refusal, isRefused := errors.AsType[*protocol.Refusal](err)
-	if !isRefused || refusal.Appointment == nil || refusal.Appointment.DelayMs > min(refusal.Appointment.RoundMs, maxConnectedWaitMs) {
-		p.Disconnect()
-	}
+	defer device.releaseConnections(connectedRoundFractionRefused)
 	switch now := time.Now(); {
 	case err == nil && selection.Appointment.RoundMs > 0:
 		p.SetAppointment(selection.Appointment, selection.responseTime)
@@ -123,10 +141,23 @@ func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex
 		p.SetAppointment(*refusal.Appointment, now)
 	case isRefused && !refusal.IsRetryable() && refusal.RetryAfterMs > 0:
 		p.postponeCheckIn(now.Add(convertMilliseconds(refusal.RetryAfterMs)))
+	case p.appointment.FallbackMs == 0 && errors.Is(err, errAttemptTimeout):
+		p.backOffAfterTimeout(now)
 	default:
 		p.MissAppointment(now)
 	}
 	return selection, err
+}
+
+// backOffAfterTimeout continues a call's exponential backoff over rounds. An overloaded aggregator
+// drops connections, and every dropped device would otherwise return in every round. The
+// wait stays below the appointment's own delay, so a small study loses no round.
+func (p *Pacer) backOffAfterTimeout(now time.Time) {
+	p.MissAppointment(now)
+	round := p.getRoundDuration()
+	bound := min(growTimeout(round, 2*p.timeoutCount), max(convertMilliseconds(p.appointment.DelayMs), round))
+	p.timeoutCount++
+	p.setCheckInTime(p.checkInTime.Add(rand.N(bound).Truncate(round)))
 }
 
 func convertMilliseconds[T uint32 | int64](milliseconds T) time.Duration {

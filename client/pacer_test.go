@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -83,4 +85,50 @@ func TestStudiesOfOneDeviceShareAConnection(t *testing.T) {
 	}
 	require.EqualValues(t, 1, mock.dialCount.Load())
 	require.Zero(t, mock.openSocketCount.Load())
+}
+
+func TestDeviceKeepsItsConnectionForAnotherStudysNearAppointment(t *testing.T) {
+	for delayMs, expectedDialCount := range map[uint32]int{50_000: 1, 110_000: 2} {
+		mock := startMockExchange(t)
+		device := mock.newClient(t, client.Options{}).NewDevice(generateKey(t))
+		var other client.Pacer
+		other.SetAppointment(protocol.Appointment{DelayMs: delayMs, RoundMs: 120_000}, time.Now())
+		other.AttachDevice(device)
+		selection, err := device.CheckIn(t.Context(), mockStudy, 0)
+		require.NoError(t, err)
+		upload := selection.NewUpload(1, make([]byte, 4))
+		require.NoError(t, device.SignUpload(upload))
+		require.NoError(t, selection.Upload(t.Context(), upload))
+		selection, err = other.CheckIn(t.Context(), device, mockStudy+1, 0)
+		require.NoError(t, err)
+		require.EqualValues(t, expectedDialCount, mock.dialCount.Load())
+		selection.Disconnect()
+		other.Disconnect()
+		require.Zero(t, mock.openSocketCount.Load())
+	}
+}
+
+func TestRepeatedTimeoutsBackOffOverRounds(t *testing.T) {
+	const round = time.Minute
+	silentDial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	c, err := client.New(startMockExchange(t).cluster, client.Options{AttemptTimeout: time.Microsecond, Dial: silentDial})
+	require.NoError(t, err)
+	defer c.Close()
+	device := c.NewDevice(generateKey(t))
+	// The appointment was six rounds ahead, which bounds the wait.
+	var maxRoundCounts [3]time.Duration
+	for range 100 {
+		var pacer client.Pacer
+		now := time.Now()
+		pacer.SetAppointment(protocol.Appointment{DelayMs: 6 * 60_000, RoundMs: 60_000}, now.Add(-6*round))
+		for i := range maxRoundCounts {
+			_, err := pacer.CheckIn(t.Context(), device, mockStudy, 0, client.MaxAttempts(1))
+			require.Error(t, err)
+			maxRoundCounts[i] = max(maxRoundCounts[i], pacer.GetCheckInTime(now).Sub(now)/round)
+		}
+	}
+	require.Equal(t, [3]time.Duration{1, 4, 6}, maxRoundCounts)
 }

@@ -64,7 +64,8 @@ func (c *Client) retryCall(ctx context.Context, call call, options []CallOption,
 		if !result.isRetryable {
 			return result.Err
 		}
-		if r.attemptCount == r.maxAttempts || (r.retryBudget > 0 && r.failureCount == r.retryBudget) {
+		isOverdue := !r.timeoutDeadline.IsZero() && result.ReplyTime.After(r.timeoutDeadline) && errors.Is(result.Err, errAttemptTimeout)
+		if isOverdue || r.attemptCount == r.maxAttempts || (r.retryBudget > 0 && r.failureCount == r.retryBudget) {
 			return r.newUnavailableError(ctx)
 		}
 		_ = timeutil.Sleep(ctx, r.computeDelay(result.Attempt))

@@ -29,6 +29,7 @@ func (g *generator) startStudyDevices(s *study) {
 		} else if phone := g.getPhone(m.patient); phone != nil {
 			m.isDeviceStarted.Store(true)
 			m.pacer.SetAppointment(appointments.Get(m.latest.index, phone.Key.PublicKey().Fingerprint()), firstOpenTime)
+			m.pacer.AttachDevice(phone.device)
 			g.scheduleCheckIn(m)
 		}
 	}
