@@ -35,7 +35,7 @@ func main() {
 	var o options
 	root := &cobra.Command{Use: "promisecheck", Short: "Check fedfence's promises under faults", SilenceUsage: true}
 	root.PersistentFlags().StringVar(&o.outputDirectory, "output", os.TempDir(), "existing `directory` for the evidence of failed runs")
-	root.PersistentFlags().IntVar(&o.patientCount, "patients", 200, "`count` of patients, each with a device in three studies (at least 100)")
+	root.PersistentFlags().IntVar(&o.patientCount, "patients", 200, "`count` of patients, each with a device in five studies (at least 100)")
 	root.PersistentFlags().BoolVar(&o.printJSON, "json", false, "print each report as one line of JSON")
 	root.PersistentPreRunE = func(*cobra.Command, []string) error {
 		if o.patientCount < 100 {

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
 	"path/filepath"
 	"slices"
@@ -9,7 +11,9 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
@@ -17,7 +21,10 @@ import (
 	"github.com/vuong-health-commons/fedfence/promisecheck/rules"
 	"github.com/vuong-health-commons/fedfence/promisecheck/trace"
 	"github.com/vuong-health-commons/fedfence/promisecheck/workload"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
+
+const privateStudyID = 4
 
 // recordTrace saves a short run of a real cluster without faults.
 func recordTrace(t *testing.T) (path string) {
@@ -50,8 +57,9 @@ type alteration struct {
 	t *testing.T
 }
 
+// findPublish returns the last Publish of the first study, which has no noise.
 func (a alteration) findPublish() *v1.Publish {
-	return findLastElement(a.t, a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetPublish() != nil }).GetCommand().GetPublish()
+	return findLastElement(a.t, a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetPublish().GetStudyId() == 1 }).GetCommand().GetPublish()
 }
 
 func (a alteration) findGrant() *trace.Write {
@@ -82,6 +90,59 @@ func (a alteration) alterManifest(alter func(*roaring.Bitmap)) {
 	require.NoError(a.t, manifest.UnmarshalBinary(publish.GetManifest()))
 	alter(manifest)
 	publish.Manifest, _ = manifest.ToBytes()
+}
+
+// findReview returns the last review of the private study with decision.
+func (a alteration) findReview(decision v1.ReviewDecision) *v1.Review {
+	return findLastElement(a.t, a.Log, func(r trace.LogRecord) bool {
+		return r.GetCommand().GetReview().GetStudyId() == privateStudyID && r.GetCommand().GetReview().GetDecision() == decision
+	}).GetCommand().GetReview()
+}
+
+// suspendPrivateStudy turns the rejection of an amendment and every reinstatement into a suspension.
+func (a alteration) suspendPrivateStudy() {
+	for _, record := range a.Log {
+		if review := record.GetCommand().GetReview(); review != nil && review.GetDecision() != v1.ReviewDecision_REVIEW_DECISION_APPROVE {
+			review.Decision = v1.ReviewDecision_REVIEW_DECISION_SUSPEND
+		}
+	}
+}
+
+// repeatPrivateRound appends copies of the private study's first published round to the log. They follow
+// an amendment that needed new signatures, and together cost more than any budget.
+func (a alteration) repeatPrivateRound() {
+	var first *v1.Publish
+	var open *v1.OpenRound
+	for _, record := range a.Log {
+		if command := record.GetCommand(); command.GetOpenRound().GetStudyId() == privateStudyID {
+			open = command.GetOpenRound()
+		} else if command.GetPublish().GetStudyId() == privateStudyID {
+			first = cmp.Or(first, command.GetPublish())
+		}
+	}
+	for range 3 {
+		publish := proto.CloneOf(first)
+		open = proto.CloneOf(open)
+		open.Round++
+		publish.Round = open.GetRound()
+		for _, command := range []*v1.Command{{Kind: &v1.Command_OpenRound{OpenRound: open}}, {Kind: &v1.Command_Publish{Publish: publish}}} {
+			a.Log = append(a.Log, trace.LogRecord{Record: &v1.Record{Position: a.Log[len(a.Log)-1].GetPosition() + 1, Command: command}})
+		}
+	}
+}
+
+// replacePrivateModels makes every value of the private study grow by change in each version.
+func (a alteration) replacePrivateModels(change float32) {
+	var value float32
+	for _, record := range a.Log {
+		if publish := record.GetCommand().GetPublish(); publish.GetStudyId() == privateStudyID {
+			value += change
+			model := a.Models[protocol.Hash(publish.GetModelHash())]
+			for offset := 0; offset < len(model); offset += 4 {
+				binary.LittleEndian.PutUint32(model[offset:], math.Float32bits(value))
+			}
+		}
+	}
 }
 
 func (a alteration) isolateServer(server string) {
@@ -157,6 +218,31 @@ var alterations = map[string]func(a alteration){
 	"receipt/verifies":                      func(a alteration) { a.findProof().Position-- },
 	"receipt/last-versions":                 func(a alteration) { a.Studies[0].Name, a.Studies[1].Name, a.Studies[2].Name = "", "", "" },
 	"recovery/incidents":                    func(a alteration) { a.AddIncident("ledger-0 exited") },
+
+	"P6/noise-scale":              func(a alteration) { a.Studies[privateStudyID-1].Config.ClipNorm *= 1.5 },
+	"P6/noise-is-independent":     func(a alteration) { a.replacePrivateModels(1000) },
+	"P7/budget":                   alteration.repeatPrivateRound,
+	"P7/signed-or-narrower-terms": alteration.repeatPrivateRound,
+	"P7/no-revival":               alteration.repeatPrivateRound,
+	"P7/assignment-names-terms":   func(a alteration) { a.findCheckIn().Task.Charge++ },
+	"P7/grant-signs-current-terms": func(a alteration) {
+		pending := a.Studies[0].GetPendingTerms()
+		pending.Document = bytes.Replace(pending.GetDocument(), []byte("Synthetic"), []byte("synthetic"), 1)
+	},
+	"review/approves-pending-terms": func(a alteration) { a.findReview(v1.ReviewDecision_REVIEW_DECISION_APPROVE).TermsHash[0]++ },
+	"review/no-grant":               alteration.suspendPrivateStudy,
+	"review/no-round":               alteration.suspendPrivateStudy,
+	"audit/spent":                   func(a alteration) { a.findAudit().Response.Studies[0].Spent++ },
+	"audit/amendments":              func(a alteration) { a.findAudit().Response.Studies[0].Terms = nil },
+	"appointments/cohort-limit":     func(a alteration) { a.Studies[0].Config.CohortSize = 3 },
+	"appointments/in-every-reply":   func(a alteration) { a.findCheckIn().Appointment = protocol.Appointment{} },
+	"operations/safe-to-stop": func(a alteration) {
+		a.StopChecks = []trace.StopCheck{{ReplicaCount: 3, RemainingCount: 1, IsSafe: true}}
+	},
+	"credentials/revoked-is-refused": func(a alteration) { a.RevokedCalls[0].Outcome = trace.Succeeded },
+	"credentials/no-round-without-owner": func(a alteration) {
+		a.Log = slices.DeleteFunc(a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetRegisterCredential() != nil })
+	},
 }
 
 func TestCheckAcceptsRealTraceAndDetectsAlterations(t *testing.T) {
@@ -170,7 +256,7 @@ func TestCheckAcceptsRealTraceAndDetectsAlterations(t *testing.T) {
 	original, err := trace.LoadFile(path)
 	require.NoError(t, err)
 	for name, rule := range rules.CheckTrace(original).Rules {
-		require.Empty(t, rule.Examples, name)
+		assert.Empty(t, rule.Examples, name)
 	}
 	for rule, alter := range alterations {
 		t.Run(rule, func(t *testing.T) {

@@ -114,7 +114,7 @@ var scenarios = []scenario{
 // seed determines, passCount times. It waits for recovery after each.
 func (c *Cluster) InjectFaults(ctx context.Context, seed uint64, passCount int, filter string) error {
 	random := rand.New(rand.NewPCG(seed, 0))
-	selected := slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool { return !strings.Contains(s.name, filter) })
+	selected := slices.DeleteFunc(slices.Concat(scenarios, recoveryScenarios), func(s scenario) bool { return !strings.Contains(s.name, filter) })
 	if len(selected) == 0 {
 		return fmt.Errorf("no fault name contains %q", filter)
 	}

@@ -49,6 +49,15 @@ func (c *checker) checkAggregates() {
 			}
 			// A version that was published after the last read has no child, so its hash suffices.
 			parent := c.Models[protocol.Hash(version.GetParentModelHash())]
+			if version.GetCharge() > 0 {
+				// Which of two conflicting updates was kept changes the variance by less than 0.1%.
+				var uploads []trace.Upload
+				for _, choice := range choices {
+					uploads = append(uploads, getElement(choice, 0))
+				}
+				c.checkNoise(s, version, parent, uploads)
+				continue
+			}
 			c.expectCondition("P6/bit-exact", parent != nil && 0 < combinationCount && combinationCount < maxCombinationCount && matchesAnyChoice(s, version, parent, choices, nil),
 				"study %d version %d is not the aggregate of its manifest's updates (parent model of %d bytes, %d combinations)",
 				s.GetId(), version.GetNumber(), len(parent), combinationCount)
@@ -82,11 +91,14 @@ func matchesAnyChoice(s *study, version *v1.Version, parent []byte, choices [][]
 // computeModel implements "The aggregate" of docs/architecture.md and "Server
 // optimizers" of docs/training.md. The float64 conversions prevent fused multiply-add instructions.
 func computeModel(s *study, parent []byte, uploads []trace.Upload) (model []byte, totalWeight uint64) {
-	sums := make([]int64, s.GetParameterCount())
+	sums, maxExponent := make([]int64, s.GetParameterCount()), uint8(s.GetConfig().GetMaxScaleExponent())
+	if s.GetTerms().GetPrivacy() != nil {
+		maxExponent = 0
+	}
 	for _, upload := range uploads {
 		totalWeight += uint64(upload.Weight)
 		for i, value := range trace.GenerateUpdate(upload.Seed, len(sums)) {
-			sums[i] += int64(upload.Weight) * int64(value)
+			sums[i] += int64(upload.Weight) * int64(value) << (maxExponent - upload.ScaleExponent)
 		}
 	}
 	// FedAdam appends its two moments to the parameters.
@@ -95,7 +107,7 @@ func computeModel(s *study, parent []byte, uploads []trace.Upload) (model []byte
 		rowCount = 3
 	}
 	model = slices.Clone(parent)
-	data, step := model[len(model)-4*rowCount*count:], s.GetConfig().GetClipNorm()/math.MaxInt16
+	data, step := model[len(model)-4*rowCount*count:], math.Ldexp(s.GetConfig().GetClipNorm()/math.MaxInt16, -int(maxExponent))
 	// update stores the float32 nearest to decay * value + change, and returns it.
 	update := func(index int, decay, change float64) float64 {
 		previous := float64(math.Float32frombits(binary.LittleEndian.Uint32(data[4*index:])))

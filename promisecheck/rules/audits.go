@@ -39,6 +39,7 @@ func (c *checker) checkAudits() {
 		c.expectCondition("audit/revocations", areMessagesEqual(actualRevocations, revocations) && response.GetKeyGeneration() == p.getKeyGeneration(position),
 			"%+v at position %d has key generation %d and revocations %v, expected %v", audit.Call, position, response.GetKeyGeneration(), actualRevocations, revocations)
 
+		c.checkAuditStudies(audit, p, windowEnd)
 		contributions := c.checkAuditMandates(audit, p, windowEnd)
 		slices.SortFunc(contributions, func(a, b *v1.Contribution) int { return cmp.Compare(b.GetPinnedPosition(), a.GetPinnedPosition()) })
 		if len(response.GetNextPageToken()) > 0 {
@@ -65,7 +66,7 @@ func (c *checker) checkAuditMandates(audit trace.Audit, p *patient, windowEnd ui
 		actual := listed[m.record.GetPosition()]
 		expected := &v1.AuditMandate{
 			Mandate: m.reference, StudyName: c.studies[m.Study].GetName(), ExpiryMs: m.ExpiryMs, State: v1.MandateState_MANDATE_STATE_ACTIVE,
-			Scope:         &v1.Scope{Purpose: m.Scope.Purpose, Fields: m.Scope.Fields, Compensation: m.Scope.Compensation, Currency: m.Scope.Currency},
+			Scope: convertScope(m.Scope), TermsHash: m.TermsHash[:], TermsVersion: c.studies[m.Study].getReviewState(m.record.GetPosition()).message.GetVersion(),
 			GrantPosition: m.record.GetPosition(), GrantTimeMs: m.record.GetTimeMs(),
 		}
 		for _, key := range m.DeviceKeys {
@@ -77,6 +78,8 @@ func (c *checker) checkAuditMandates(audit trace.Audit, p *patient, windowEnd ui
 			expected.State, expected.EndPosition = m.endState, m.endPosition
 		} else if m.isExpired(c.getRecord(position).GetTimeMs()) || m.isExpired(latestTimeMs) && actual.GetState() == v1.MandateState_MANDATE_STATE_EXPIRED {
 			expected.State = v1.MandateState_MANDATE_STATE_EXPIRED
+		} else {
+			expected.Coverage = m.getCoverage(c.studies[m.Study], position)
 		}
 		for _, contribution := range m.contributions {
 			if contribution.GetPinnedPosition() <= position {

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/promisecheck/trace"
@@ -11,6 +12,10 @@ import (
 func (c *checker) checkDevices() {
 	for _, checkIn := range c.CheckIns {
 		c.countCall("CheckIn", checkIn.Call)
+		if checkIn.Outcome == trace.Succeeded || slices.Contains([]protocol.RefusalCode{protocol.CodeNotDue, protocol.CodeCohortFull, protocol.CodeNotCovered, protocol.CodeRoundClosed}, checkIn.RefusalCode) {
+			c.report.Counts["check-ins/"+cmp.Or(string(checkIn.RefusalCode), "selected")]++
+			c.expectCondition("appointments/in-every-reply", checkIn.Appointment.RoundMs > 0, "%+v names no appointment", checkIn.Call)
+		}
 		if checkIn.Outcome != trace.Succeeded {
 			continue
 		}
@@ -22,6 +27,8 @@ func (c *checker) checkDevices() {
 			task.Scope.Purpose == scope.GetPurpose() && slices.Equal(task.Scope.Fields, scope.GetFields()) &&
 			task.Scope.Compensation == scope.GetCompensation() && task.Scope.Currency == scope.GetCurrency(),
 			"%+v assigned %+v, but the log has round %v", checkIn.Call, task, round)
+		c.expectCondition("P7/assignment-names-terms", bytes.Equal(task.TermsHash[:], round.GetTerms().GetHash()) && task.Charge == round.GetTerms().GetPrivacy().GetCharge() &&
+			(task.Charge == 0 || task.MaxWeight == 1 && task.MaxScaleExponent == 0), "%+v assigned %+v, but the round has the terms %v", checkIn.Call, task, round.GetTerms())
 		c.checkAdmission(checkIn.Call, s, task.Round, checkIn.Mandate, checkIn.Key)
 	}
 	for _, upload := range c.Uploads {
@@ -41,7 +48,7 @@ func (c *checker) checkDevices() {
 // the open position, and all that was committed freshnessTimeout before the call.
 func (c *checker) checkAdmission(call trace.Call, s *study, roundNumber uint64, index uint32, key protocol.PublicKey) {
 	round, m := getElement(s.rounds, roundNumber-1), getElement(s.mandates, uint64(index))
-	if c.expectCondition("device/admission", m != nil && m.coversRound(round, round.GetOpenPosition(), round.GetOpenTimeMs()) &&
+	if c.expectCondition("device/admission", m != nil && m.coversRound(round, round.GetOpenPosition(), round.GetOpenTimeMs()) && round.GetOpenPosition() < m.uncoveredPosition &&
 		slices.ContainsFunc(m.DeviceKeys, func(named protocol.PublicKey) bool { return bytes.Equal(named, key) }),
 		"%+v admitted mandate %d to round %v, which it does not cover with this key: %+v", call, index, round, m) {
 		known := c.getKnownPosition(call.LastSend - freshnessTimeout)

@@ -28,6 +28,8 @@ type patient struct {
 	changes []change
 	// keyPositions has the position at which each key generation began.
 	keyPositions []uint64
+	// chargedVersions are the private versions that include the patient.
+	chargedVersions []*v1.Version
 }
 
 type change struct {
@@ -37,10 +39,13 @@ type change struct {
 
 type mandate struct {
 	*protocol.Grant
+	patient     *patient
 	reference   *v1.MandateRef
 	record      *v1.Record
 	endPosition uint64
 	endState    v1.MandateState
+	// uncoveredPosition is where the mandate stopped covering the current terms, or notEnded.
+	uncoveredPosition uint64
 	// contributions are oldest first.
 	contributions []*v1.Contribution
 }
@@ -49,21 +54,29 @@ type study struct {
 	*v1.Study
 	mandates []*mandate
 	// rounds[0] is round 1.
-	rounds   []*v1.Round
-	versions []*v1.Version
+	rounds          []*v1.Round
+	versions        []*v1.Version
+	reviews         []reviewState
+	pendingDocument []byte
+	// The noise of private versions is in units of its expected standard deviation.
+	lastNoise       []float64
+	noiseSquareSum  float64
+	noiseValueCount int
 }
 
-// coversRound is the coverage rule at a position whose ledger time is timeMs.
+// coversRound is the coverage rule at a position whose ledger time is timeMs, without the conditions of P7.
 func (m *mandate) coversRound(round *v1.Round, position uint64, timeMs int64) bool {
-	requested := round.GetTerms().GetScope()
+	return m.permitsScope(round.GetTerms().GetScope()) && m.record.GetPosition() < round.GetOpenPosition() && position < m.endPosition && !m.isExpired(timeMs)
+}
+
+func (m *mandate) permitsScope(requested *v1.Scope) bool {
 	for _, field := range requested.GetFields() {
 		if !slices.Contains(m.Scope.Fields, field) {
 			return false
 		}
 	}
 	return m.Scope.Purpose == requested.GetPurpose() &&
-		m.Scope.Currency == requested.GetCurrency() && m.Scope.Compensation <= requested.GetCompensation() &&
-		m.record.GetPosition() < round.GetOpenPosition() && position < m.endPosition && !m.isExpired(timeMs)
+		m.Scope.Currency == requested.GetCurrency() && m.Scope.Compensation <= requested.GetCompensation()
 }
 
 func (m *mandate) isExpired(timeMs int64) bool {

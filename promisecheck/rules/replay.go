@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"maps"
@@ -22,7 +23,7 @@ func (c *checker) replayLog() {
 	}
 	for _, created := range c.Studies {
 		initial := &v1.Version{StudyId: created.GetId(), ModelHash: created.GetHeadModelHash()}
-		c.studies[created.GetId()] = &study{Study: proto.CloneOf(created), versions: []*v1.Version{initial}}
+		c.studies[created.GetId()] = &study{Study: proto.CloneOf(created), versions: []*v1.Version{initial}, pendingDocument: created.GetPendingTerms().GetDocument()}
 		c.studies[created.GetId()].Epoch = 0
 	}
 	for i, record := range c.Log {
@@ -75,7 +76,14 @@ func (c *checker) applyGrant(record *v1.Record, p *patient, grant *protocol.Gran
 	s, previous := c.studies[grant.Study], p.getPreviousPosition(grant.Study, record.GetPosition())
 	c.expectCondition("consent/grant-precondition", grant.PreviousPosition == previous,
 		"grant at position %d names position %d, expected %d", record.GetPosition(), grant.PreviousPosition, previous)
-	m := &mandate{Grant: grant, record: record, endPosition: notEnded, reference: &v1.MandateRef{StudyId: grant.Study, Index: uint32(len(s.mandates))}}
+	state := s.getReviewState(notEnded)
+	c.expectCondition("review/no-grant", state.isRunning(), "position %d is a grant for a study that is suspended or not approved", record.GetPosition())
+	c.expectCondition("P7/grant-signs-current-terms", bytes.Equal(grant.TermsHash[:], state.message.GetHash()), "grant at position %d signs other terms than the current ones", record.GetPosition())
+	m := &mandate{
+		Grant: grant, patient: p, record: record, endPosition: notEnded, uncoveredPosition: notEnded,
+		reference: &v1.MandateRef{StudyId: grant.Study, Index: uint32(len(s.mandates))},
+	}
+	c.updateCoverage(s, m, record.GetPosition())
 	c.expectCondition("consent/dense-indexes", proto.Equal(record.GetGranted(), m.reference), "position %d granted %v, expected %v", record.GetPosition(), record.GetGranted(), m.reference)
 	c.endMandates(record, p, grant.Study, v1.MandateState_MANDATE_STATE_SUPERSEDED)
 	s.mandates, p.mandates, p.active[grant.Study] = append(s.mandates, m), append(p.mandates, m), m
@@ -107,7 +115,20 @@ func (c *checker) endMandates(record *v1.Record, p *patient, study uint32, state
 func (c *checker) applyStudyRecord(record *v1.Record) {
 	command := record.GetCommand()
 	if s := c.studies[command.GetAmendTerms().GetStudyId()]; s != nil {
-		s.Terms = command.GetAmendTerms().GetTerms()
+		s.pendingDocument = command.GetAmendTerms().GetTerms().GetDocument()
+	}
+	if s := c.studies[command.GetReview().GetStudyId()]; s != nil {
+		c.applyReview(record, s)
+	}
+	for _, s := range c.studies {
+		// The workload revokes only by name, and registers only new credentials.
+		switch "researcher/" + s.GetOwner() {
+		case command.GetRevokeCredential().GetHolder():
+			s.OwnerRevoked = true
+			c.report.Counts["log/owner-revocations"]++
+		case command.GetRegisterCredential().GetHolder():
+			s.OwnerRevoked = false
+		}
 	}
 	if s := c.studies[command.GetSetStudyState().GetStudyId()]; s != nil {
 		s.State, s.StartTimeMs = command.GetSetStudyState().GetState(), command.GetSetStudyState().GetStartTimeMs()
@@ -134,8 +155,11 @@ func (c *checker) openRound(record *v1.Record, s *study) {
 		getElement(s.rounds, uint64(len(s.rounds))-1).GetState() != v1.RoundState_ROUND_STATE_OPEN &&
 		s.GetState() == v1.StudyState_STUDY_STATE_ACTIVE && record.GetTimeMs() >= s.GetStartTimeMs(),
 		"%v is not permitted in epoch %d, state %v, after %d rounds", record, s.GetEpoch(), s.GetState(), len(s.rounds))
+	state := s.getReviewState(notEnded)
+	c.expectCondition("review/no-round", state.isRunning(), "position %d opens a round of a study that is suspended or not approved", record.GetPosition())
+	c.expectCondition("credentials/no-round-without-owner", !s.GetOwnerRevoked(), "position %d opens a round of a study whose owner is revoked", record.GetPosition())
 	s.rounds = append(s.rounds, &v1.Round{
-		StudyId: s.GetId(), Number: open.GetRound(), State: v1.RoundState_ROUND_STATE_OPEN, Terms: s.GetTerms(),
+		StudyId: s.GetId(), Number: open.GetRound(), State: v1.RoundState_ROUND_STATE_OPEN, Terms: state.message,
 		ParentVersion: head.GetNumber(), ParentModelHash: head.GetModelHash(), OpenPosition: record.GetPosition(),
 		OpenTimeMs: record.GetTimeMs(), CloseTimeMs: record.GetTimeMs() + int64(s.GetConfig().GetDurationMs()),
 	})
@@ -155,11 +179,13 @@ func (c *checker) publishVersion(record *v1.Record, s *study) {
 	round := c.endRound(record, s, publish.GetEpoch(), publish.GetRound(), v1.RoundState_ROUND_STATE_PUBLISHED)
 	c.expectCondition("P3/linear-chain", publish.GetParentVersion() == head.GetNumber(), "position %d has parent_version %d, expected %d", position, publish.GetParentVersion(), head.GetNumber())
 	indexes := parseManifest(publish.GetManifest())
-	c.expectCondition("rounds/min-contributors", len(indexes) >= int(cmp.Or(s.GetConfig().GetMinContributorCount(), 20)), "position %d has %d contributors", position, len(indexes))
+	c.expectCondition("rounds/min-contributors", len(indexes) >= int(round.GetTerms().GetMinContributorCount()), "position %d has %d contributors", position, len(indexes))
+	c.expectCondition("appointments/cohort-limit", len(indexes) <= int(101*s.GetConfig().GetCohortSize()+99)/100, "position %d has %d contributors, with cohort_size %d", position, len(indexes), s.GetConfig().GetCohortSize())
 	version := &v1.Version{
 		StudyId: s.GetId(), Number: head.GetNumber() + 1, Round: publish.GetRound(), TermsVersion: round.GetTerms().GetVersion(),
 		ModelHash: publish.GetModelHash(), ParentModelHash: head.GetModelHash(), OpenPosition: round.GetOpenPosition(), PinnedPosition: position,
 		PublishTimeMs: record.GetTimeMs(), ContributorCount: uint32(len(indexes)), TotalWeight: publish.GetTotalWeight(), Manifest: publish.GetManifest(),
+		Charge: round.GetTerms().GetPrivacy().GetCharge(),
 	}
 	s.versions = append(s.versions, version)
 	for _, index := range indexes {
@@ -168,8 +194,9 @@ func (c *checker) publishVersion(record *v1.Record, s *study) {
 			"study %d version %d at position %d includes mandate %d, which does not cover the round: %+v", s.GetId(), version.GetNumber(), position, index, m) {
 			m.contributions = append(m.contributions, &v1.Contribution{
 				Mandate: m.reference, Version: version.GetNumber(), PinnedPosition: position, PublishTimeMs: record.GetTimeMs(),
-				Compensation: round.GetTerms().GetScope().GetCompensation(), Currency: round.GetTerms().GetScope().GetCurrency(),
+				Compensation: round.GetTerms().GetScope().GetCompensation(), Currency: round.GetTerms().GetScope().GetCurrency(), Charge: version.GetCharge(),
 			})
+			c.checkContribution(s, m, round, version)
 		}
 	}
 	c.report.Counts["log/versions"]++

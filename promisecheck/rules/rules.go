@@ -59,6 +59,13 @@ func CheckTrace(t *trace.Trace) *Report {
 		c.countCall("forbidden", call)
 		c.expectCondition("access/role", call.Outcome != trace.Succeeded, "forbidden call succeeded: %+v", call)
 	}
+	for _, call := range t.RevokedCalls {
+		c.countCall("revoked", call)
+		c.expectCondition("credentials/revoked-is-refused", call.Outcome != trace.Succeeded, "call with a revoked credential succeeded: %+v", call)
+	}
+	for _, check := range t.StopChecks {
+		c.expectCondition("operations/safe-to-stop", !check.IsSafe || 2*check.RemainingCount > check.ReplicaCount, "a stop that leaves no majority was called safe: %+v", check)
+	}
 	c.report.Counts["max-recorder-stall-ms"] = int(t.MaxStall.Milliseconds())
 	return c.report
 }

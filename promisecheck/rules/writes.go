@@ -34,6 +34,13 @@ func (c *checker) checkWrites() {
 			c.checkWriteOrder(record.GetPosition(), firstSend)
 		}
 	}
+	// A grant that was rejected for the study's state can be accepted when another call sends it.
+	mayBeAccepted := map[protocol.Hash]bool{}
+	for _, write := range c.Writes {
+		if write.Outcome != trace.Refused {
+			mayBeAccepted[sha256.Sum256(write.Payload)] = true
+		}
+	}
 	// unloggedCounts is a patient's registrar calls minus the records of such calls.
 	unloggedCounts := map[protocol.PatientID]int{}
 	for _, write := range c.Writes {
@@ -45,7 +52,7 @@ func (c *checker) checkWrites() {
 		case trace.Succeeded:
 			c.checkReceipt(write)
 		case trace.Refused:
-			c.checkRejection(write)
+			c.checkRejection(write, mayBeAccepted[sha256.Sum256(write.Payload)])
 		}
 	}
 	for id, p := range c.patients {
@@ -81,20 +88,28 @@ func (c *checker) checkReceipt(write trace.Write) {
 }
 
 // checkRejection requires that the write is absent from the log, and that the stated reason held during the call.
-func (c *checker) checkRejection(write trace.Write) {
+func (c *checker) checkRejection(write trace.Write, hasOtherCall bool) {
 	record := c.writeRecords[sha256.Sum256(write.Payload)]
-	c.expectCondition("P1/rejected-is-absent", record == nil, "%+v was rejected, but is at position %d", write.Call, record.GetPosition())
+	reason := write.Rejection.GetReason()
+	isTemporary := reason == v1.RejectionReason_REJECTION_REASON_TERMS_CHANGED || reason == v1.RejectionReason_REJECTION_REASON_STUDY_NOT_ACTIVE
+	c.expectCondition("P1/rejected-is-absent", record == nil || isTemporary && hasOtherCall && record.GetPosition() > c.getKnownPosition(write.LastSend), "%+v was rejected, but is at position %d", write.Call, record.GetPosition())
 	if write.Forged {
 		return
 	}
 	p, isJustified := c.patients[write.Patient], false
 	payload, err := protocol.ParsePayload(write.Payload)
-	switch reason := write.Rejection.GetReason(); {
+	switch grant, isGrant := payload.(*protocol.Grant); {
 	case err != nil:
+	case isGrant && isTemporary:
+		isJustified = c.mayHaveHeld(c.studies[grant.Study], write.Call, func(state reviewState) bool {
+			if reason == v1.RejectionReason_REJECTION_REASON_STUDY_NOT_ACTIVE {
+				return state.isSuspended
+			}
+			return !bytes.Equal(grant.TermsHash[:], state.message.GetHash())
+		})
 	case reason == v1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION:
 		isJustified = payload.GetHeader().KeyGeneration < p.getKeyGeneration(notEnded)
 	case reason == v1.RejectionReason_REJECTION_REASON_GRANT_CONFLICT:
-		grant, isGrant := payload.(*protocol.Grant)
 		current := write.Rejection.GetCurrentPosition()
 		isJustified = isGrant && current != grant.PreviousPosition &&
 			current == p.getPreviousPosition(grant.Study, max(current, c.getKnownPosition(write.LastSend)))

@@ -17,7 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const formatVersion = 2
+const formatVersion = 3
 
 // Trace is the record of one run. Every time.Duration in it is monotonic time since Start.
 type Trace struct {
@@ -44,7 +44,10 @@ type Trace struct {
 	Uploads  []Upload
 	// ForbiddenCalls lack the role or the key that they require.
 	ForbiddenCalls []Call
-	Faults         []Fault
+	// RevokedCalls began after the revocation of their credential was acknowledged.
+	RevokedCalls []Call
+	StopChecks   []StopCheck
+	Faults       []Fault
 	// Incidents are node crashes, recovery timeouts and patient IDs in server logs.
 	Incidents []string
 
@@ -123,18 +126,30 @@ type CheckIn struct {
 	Call
 	Study, Mandate uint32
 	Key            protocol.PublicKey
-	// Task has no model: the client library checks the model against ParentModelHash.
+	// Task has no model: the client library checks the model against its hash.
 	Task protocol.Task
+	// RefusalCode is set for a final refusal.
+	RefusalCode protocol.RefusalCode
+	Appointment protocol.Appointment
 }
 
 // Upload is one update. GenerateUpdate restores its values from Seed.
 type Upload struct {
 	Call
 	Study, Mandate, Weight uint32
+	ScaleExponent          uint8
 	Round, Seed            uint64
 	Key                    protocol.PublicKey
 	// Defect names how the upload violates the device protocol, or is empty.
 	Defect string
+}
+
+// StopCheck is a verdict of `fedfence member safe-to-stop`.
+type StopCheck struct {
+	Reply time.Duration
+	// RemainingCount is the number of running replicas that the command did not name.
+	ReplicaCount, RemainingCount int
+	IsSafe                       bool
 }
 
 // Fault is one stage of an injected fault. It held throughout Begin to End.

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -40,6 +41,7 @@ var defects = []defect{
 	{"terms", false, func(u *protocol.Upload, _ uint32) { u.TermsVersion++ }},
 	{"zero weight", false, func(u *protocol.Upload, _ uint32) { u.Weight = 0 }},
 	{"excess weight", false, func(u *protocol.Upload, maxWeight uint32) { u.Weight = maxWeight + 1 }},
+	{"excess scale exponent", false, func(u *protocol.Upload, _ uint32) { u.ScaleExponent = 32 }},
 	{"short payload", false, func(u *protocol.Upload, _ uint32) { u.Payload = u.Payload[2:] }},
 	{"long payload", false, func(u *protocol.Upload, _ uint32) { u.Payload = append(u.Payload, 0, 0) }},
 	{"squared norm exceeded by 1", false, func(u *protocol.Upload, _ uint32) {
@@ -78,10 +80,15 @@ func (d *device) runStep(ctx context.Context, random *rand.Rand) {
 	var selection *client.Selection
 	event.Call = d.recordCall(func(observe client.CallOption) (err error) {
 		selection, err = d.devices[keyIndex].CheckIn(ctx, d.study, mandate, observe, client.MaxAttempts(1))
+		if refusal, ok := errors.AsType[*protocol.Refusal](err); ok && !refusal.IsRetryable() {
+			if event.RefusalCode = refusal.Code; refusal.Appointment != nil {
+				event.Appointment = *refusal.Appointment
+			}
+		}
 		return err
 	})
 	if selection != nil {
-		event.Task = selection.Task
+		event.Task, event.Appointment = selection.Task, selection.Appointment
 		event.Task.Model = nil
 		defer selection.Disconnect()
 	}
@@ -121,7 +128,9 @@ func (d *device) hasConflictingUpdates() bool {
 func (d *device) sendUpload(ctx context.Context, signer *client.Device, selection *client.Selection, seed uint64, invalid *defect, options []client.CallOption) {
 	payload := requireNoError(binary.Append(nil, binary.LittleEndian, trace.GenerateUpdate(seed, int(selection.ParameterCount))))
 	upload := selection.NewUpload(1+uint32(seed%uint64(selection.MaxWeight)), payload)
-	if invalid != nil && !invalid.afterSigning {
+	if invalid == nil {
+		upload.ScaleExponent = uint8(seed>>32) % (selection.MaxScaleExponent + 1)
+	} else if !invalid.afterSigning {
 		invalid.apply(upload, selection.MaxWeight)
 	}
 	if err := signer.SignUpload(upload); err != nil {
@@ -130,7 +139,7 @@ func (d *device) sendUpload(ctx context.Context, signer *client.Device, selectio
 	if invalid != nil && invalid.afterSigning {
 		invalid.apply(upload, selection.MaxWeight)
 	}
-	event := trace.Upload{Study: d.study, Round: upload.Round, Mandate: upload.Mandate, Weight: upload.Weight, Seed: seed, Key: upload.Key}
+	event := trace.Upload{Study: d.study, Round: upload.Round, Mandate: upload.Mandate, Weight: upload.Weight, ScaleExponent: upload.ScaleExponent, Seed: seed, Key: upload.Key}
 	if invalid != nil {
 		event.Defect = invalid.name
 	}

@@ -24,6 +24,8 @@ type patient struct {
 	deviceKeys [2]*protocol.PrivateKey
 	// signed holds earlier writes, sent or not, for replay.
 	signed []*v1.SignedPayload
+	// signedVersions has the terms version of the latest grant for each study.
+	signedVersions map[uint32]uint32
 
 	mutex         sync.Mutex
 	key           *protocol.PrivateKey
@@ -42,13 +44,18 @@ func (r *run) newPatient(index int) *patient {
 	p := &patient{
 		run: r, id: protocol.NewID(), client: r.anonymous[index/2%2], key: generateKey(index), keyGeneration: 1,
 		deviceKeys: [2]*protocol.PrivateKey{generateKey(0), generateKey(1)},
-		positions:  map[uint32]uint64{}, mandateIndexes: map[uint32][]uint32{},
+		positions:  map[uint32]uint64{}, mandateIndexes: map[uint32][]uint32{}, signedVersions: map[uint32]uint32{},
 	}
 	p.sender = p.client.NewPatient(p.id, p.key)
 	return p
 }
 
 func (p *patient) runStep(ctx context.Context, random *rand.Rand) {
+	for _, study := range p.trace.Studies {
+		if id := study.GetId(); p.signedVersions[id] != p.currentTerms[id].Load().GetVersion() && random.IntN(2) == 0 {
+			p.sendWrite(ctx, p.signGrant(id, baseScope, 24*time.Hour))
+		}
+	}
 	study := selectRandomElement(random, p.trace.Studies).GetId()
 	switch percent := random.IntN(100); {
 	case percent < 35:
@@ -110,9 +117,11 @@ func (p *patient) signGrant(study uint32, scope protocol.Scope, lifetime time.Du
 	if len(p.signed)%8 == 7 {
 		keys = keys[:1]
 	}
+	terms := p.currentTerms[study].Load()
+	p.signedVersions[study] = terms.GetVersion()
 	return p.signPayload(&protocol.Grant{
 		Header: p.newHeader(), Study: study, PreviousPosition: max(p.positions[study], p.positions[protocol.AllStudies]),
-		Scope: scope, ExpiryMs: time.Now().Add(lifetime).UnixMilli(), DeviceKeys: keys,
+		TermsHash: protocol.ComputeTermsHash(terms.GetDocument()), Scope: scope, ExpiryMs: time.Now().Add(lifetime).UnixMilli(), DeviceKeys: keys,
 	})
 }
 

@@ -126,8 +126,12 @@ func (r *reader) readAudit(ctx context.Context, patient protocol.PatientID) {
 func (r *run) readFinalState(ctx context.Context) error {
 	readCtx, cancel := context.WithTimeout(ctx, 2*recoveryTimeout)
 	defer cancel()
-	for _, study := range r.trace.Studies {
-		if _, err := r.researcher.SetStudyState(readCtx, study.GetId(), v1.StudyState_STUDY_STATE_CLOSED, 0); err != nil {
+	for index, study := range r.trace.Studies {
+		researcher := r.researcher
+		if index == privateStudyIndex {
+			researcher = r.owner.client
+		}
+		if _, err := researcher.SetStudyState(readCtx, study.GetId(), v1.StudyState_STUDY_STATE_CLOSED, 0); err != nil {
 			r.trace.AddIncident("close study %d: %v", study.GetId(), err)
 		}
 	}
@@ -171,7 +175,7 @@ func (r *run) sendForbiddenCall(ctx context.Context, random *rand.Rand) {
 	patient, study := selectRandomElement(random, r.patients).id, selectRandomElement(random, r.trace.Studies).GetId()
 	caller := selectRandomElement(random, []*client.Client{r.anonymous[0], r.researcher})
 	call := r.recordCall(func(observe client.CallOption) (err error) {
-		switch random.IntN(6) {
+		switch random.IntN(8) {
 		case 0:
 			_, err = caller.GetPatientAudit(ctx, patient, observe)
 		case 1:
@@ -181,6 +185,10 @@ func (r *run) sendForbiddenCall(ctx context.Context, random *rand.Rand) {
 		case 3:
 			_, err = caller.RevokePatient(ctx, patient, observe)
 		case 4:
+			_, err = caller.ReviewStudy(ctx, &v1.Review{StudyId: study, Decision: v1.ReviewDecision_REVIEW_DECISION_SUSPEND}, observe)
+		case 5:
+			_, err = r.anonymous[0].GetStudy(ctx, r.unapprovedStudy, observe)
+		case 6:
 			_, err = r.anonymous[0].GetModel(ctx, study, client.HeadVersion, observe)
 		default:
 			_, err = r.anonymous[0].GetVersion(ctx, study, client.HeadVersion, observe)

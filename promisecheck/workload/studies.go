@@ -1,15 +1,17 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -26,34 +28,62 @@ var variedScopes = []protocol.Scope{
 	{Purpose: "marketing", Fields: []string{"ecg", "labels"}, Compensation: 5, Currency: "USD"},
 }
 
-func newTerms(version uint32, scope protocol.Scope) *v1.Terms {
-	return &v1.Terms{Version: version, Description: "Synthetic updates for the promise check.", Scope: &v1.Scope{
-		Purpose: scope.Purpose, Fields: scope.Fields, Compensation: scope.Compensation, Currency: scope.Currency,
-	}}
+// Indexes in Trace.Studies.
+const (
+	amendedStudyIndex = 2
+	privateStudyIndex = 3
+)
+
+func newTerms(scope protocol.Scope) *protocol.Terms {
+	terms := &protocol.Terms{
+		Purpose: scope.Purpose, Compensation: scope.Compensation, Currency: scope.Currency,
+		Texts: []protocol.Text{{Language: "en", Title: "Promise check", Description: "Synthetic updates for the promise check."}},
+	}
+	for _, name := range scope.Fields {
+		terms.Fields = append(terms.Fields, protocol.Field{Name: name, Columns: []string{name}})
+	}
+	return terms
 }
 
 // createStudies uses parameter counts that are not multiples of a vector width.
 func (r *run) createStudies(ctx context.Context) error {
 	cohortSize := uint32(4 * len(r.patients))
 	fedAdam := &v1.FedAdam{LearningRate: 0.01, Beta1: 0.9, Beta2: 0.99, Tau: 0.001}
-	for _, study := range []struct {
+	if err := r.issueOwnerCredential(ctx); err != nil {
+		return err
+	}
+	var request *v1.CreateStudyRequest
+	for index, study := range []struct {
 		parameterCount int
 		config         *v1.RoundConfig
 	}{
 		{37, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 5, ClipNorm: 0.3, MaxWeight: 65535, FedAdam: fedAdam}},
 		{4099, &v1.RoundConfig{DurationMs: 4000, CohortSize: cohortSize, ClipNorm: 1, MaxWeight: 1}},
 		{515, &v1.RoundConfig{DurationMs: 1500, CohortSize: cohortSize / 10, MinContributorCount: 3, ClipNorm: 7.7, MaxWeight: 100}},
+		{1031, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 3, ClipNorm: 1}},
+		// Most patients of this study must wait for their appointments.
+		{13, &v1.RoundConfig{DurationMs: 2000, CohortSize: cohortSize / 40, MinContributorCount: 2, ClipNorm: 1}},
 	} {
-		created, err := r.researcher.CreateStudy(ctx, &v1.CreateStudyRequest{
-			Name: "promise-check-" + protocol.NewID().String(), Title: "Promise check", Terms: newTerms(0, baseScope),
+		terms, researcher := newTerms(baseScope), r.researcher
+		terms.MinContributorCount = cmp.Or(study.config.GetMinContributorCount(), protocol.DefaultMinContributorCount)
+		if index == privateStudyIndex {
+			terms.Privacy, researcher = protocol.Privacy{Budget: privateCharge * 5 / 2, Charge: privateCharge}, r.owner.client
+		}
+		request = &v1.CreateStudyRequest{
+			Name: "promise-check-" + protocol.NewID().String(), Terms: requireNoError(client.EncodeTerms(1, terms)),
 			Config: study.config, InitialModel: newModel(study.parameterCount),
-		})
+		}
+		created, err := researcher.CreateStudy(ctx, request)
 		if err != nil {
 			return err
 		}
-		r.trace.Studies = append(r.trace.Studies, created)
+		r.trace.Studies, r.currentTerms[created.GetId()] = append(r.trace.Studies, created), new(atomic.Pointer[v1.Terms])
+		r.sendReview(ctx, &v1.Review{StudyId: created.GetId(), Decision: v1.ReviewDecision_REVIEW_DECISION_APPROVE, TermsHash: created.GetPendingTerms().GetHash()})
 	}
-	return nil
+	request.Name += "-pending"
+	unapproved, err := r.researcher.CreateStudy(ctx, request)
+	r.unapprovedStudy = unapproved.GetId()
+	return err
 }
 
 // newModel returns a safetensors file whose values span twelve orders of magnitude.
@@ -67,26 +97,8 @@ func newModel(parameterCount int) []byte {
 	return model
 }
 
-// changeStudy amends the last study's terms or pauses it, and restores it
-// later. The checker reads the effects from the log, so errors are irrelevant.
-func (r *run) changeStudy(ctx context.Context, random *rand.Rand) {
-	id := r.trace.Studies[len(r.trace.Studies)-1].GetId()
-	if random.IntN(4) == 0 {
-		_, _ = r.researcher.SetStudyState(ctx, id, v1.StudyState_STUDY_STATE_PAUSED, 0)
-		sleepUnlessCanceled(ctx, 2*time.Second)
-		_, _ = r.researcher.SetStudyState(ctx, id, v1.StudyState_STUDY_STATE_ACTIVE, time.Now().Add(time.Second).UnixMilli())
-		return
-	}
-	for _, scope := range []protocol.Scope{selectRandomElement(random, variedScopes), baseScope} {
-		if study, err := r.researcher.GetStudy(ctx, id); err == nil {
-			_, _ = r.researcher.AmendTerms(ctx, &v1.AmendTermsRequest{StudyId: id, Terms: newTerms(study.GetTerms().GetVersion()+1, scope)})
-		}
-		sleepUnlessCanceled(ctx, 1500*time.Millisecond)
-	}
-}
-
 // waitForVersions waits until every study has published two more versions. The
-// round of the second one opened after the faults had ended.
+// round of the second one opened after the faults had ended. It also waits for one cycle of reviews.
 func (r *run) waitForVersions(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
@@ -103,7 +115,7 @@ func (r *run) waitForVersions(ctx context.Context) {
 				waitingIDs = append(waitingIDs, id)
 			}
 		}
-		if waitingIDs == nil {
+		if waitingIDs == nil && r.reviewCount.Load() > reviewStepCount {
 			return
 		}
 		if !sleepUnlessCanceled(ctx, 200*time.Millisecond) {

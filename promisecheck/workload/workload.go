@@ -1,14 +1,16 @@
-// Package workload drives a cluster with patients, devices, a researcher and
+// Package workload drives a cluster with patients, devices, researchers, a reviewer and
 // readers through the public client library, and records every call.
 package workload
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -22,7 +24,7 @@ const recoveryTimeout = 2 * time.Minute
 
 // Options configure a run.
 type Options struct {
-	// ClusterDirectory holds cluster.json and credentials/.
+	// ClusterDirectory holds cluster.json, ca.pem and credentials/.
 	ClusterDirectory string
 	PatientCount     int
 	Seed             uint64
@@ -34,14 +36,20 @@ type run struct {
 	// anonymous has a client for each connection mode.
 	anonymous                      [2]*client.Client
 	registrar, researcher, auditor *client.Client
-	startPosition                  uint64
-	patients, batchPatients        []*patient
+	reviewer, operator             *client.Client
+	owner                          owner
+	// currentTerms has each study's latest terms whose approval was acknowledged.
+	currentTerms            map[uint32]*atomic.Pointer[v1.Terms]
+	reviewCount             atomic.Int64
+	unapprovedStudy         uint32
+	startPosition           uint64
+	patients, batchPatients []*patient
 }
 
 // ApplyLoad applies load until injectFaults returns and every study has published
 // again. It then reads the final state from every replica.
 func ApplyLoad(ctx context.Context, t *trace.Trace, options Options, injectFaults func() error) error {
-	r := &run{trace: t}
+	r := &run{trace: t, currentTerms: map[uint32]*atomic.Pointer[v1.Terms]{}}
 	if err := r.connectClients(options.ClusterDirectory); err != nil {
 		return err
 	}
@@ -90,6 +98,8 @@ func ApplyLoad(ctx context.Context, t *trace.Trace, options Options, injectFault
 	})
 	startActor(500*time.Millisecond, r.writeBatch)
 	startActor(3*time.Second, r.changeStudy)
+	startActor(500*time.Millisecond, r.reviewPrivateStudy)
+	startActor(50*time.Millisecond, r.sendRevokedCall)
 	startActor(300*time.Millisecond, r.sendForbiddenCall)
 
 	err := injectFaults()
@@ -118,6 +128,13 @@ func (r *run) connectClients(directory string) (err error) {
 	}
 	r.anonymous = [2]*client.Client{newClient(client.Options{}), newClient(client.Options{Connections: client.Pooled})}
 	r.registrar, r.researcher, r.auditor = newRoleClient("registrar"), newRoleClient("researcher"), newRoleClient("auditor")
+	r.reviewer, r.operator = newRoleClient("reviewer"), newRoleClient("operator")
+	loadKeyPair := func(name string) tls.Certificate {
+		pair, loadErr := tls.LoadX509KeyPair(filepath.Join(directory, name), filepath.Join(directory, name))
+		err = errors.Join(err, loadErr)
+		return pair
+	}
+	r.owner.name, r.owner.authority, r.owner.template = "owner-"+protocol.NewID().String(), loadKeyPair("ca.pem"), loadKeyPair("credentials/researcher.pem")
 	return err
 }
 
@@ -166,9 +183,12 @@ func (r *run) recordCall(send func(observe client.CallOption) error) trace.Call 
 	err := send(client.Observe(func(attempt client.Attempt) {
 		call.Operation, call.Server = attempt.Operation, attempt.Server
 		call.LastSend, call.Reply = attempt.SendTime.Sub(r.trace.Start), attempt.ReplyTime.Sub(r.trace.Start)
+		start := attempt.StartTime.Sub(r.trace.Start)
 		if call.AttemptCount++; call.AttemptCount == 1 {
-			call.Start, call.FirstSend = attempt.StartTime.Sub(r.trace.Start), call.LastSend
+			call.Start, call.FirstSend = start, call.LastSend
 		}
+		// The attempts of a consent write overlap, and are reported as they end.
+		call.Start, call.FirstSend = min(call.Start, start), min(call.FirstSend, call.LastSend)
 	}))
 	if err == nil {
 		call.Outcome = trace.Succeeded
