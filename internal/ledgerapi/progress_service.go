@@ -7,6 +7,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/roundcount"
 )
 
@@ -26,8 +27,12 @@ func (s progressService) GetRoundProgress(ctx context.Context, request *fedfence
 		if err != nil {
 			return nil, err
 		}
+		response.UploadsWithheld = getCaller(ctx).Role == pki.RoleResearcher && study.GetLastRound().GetTerms().GetPrivacy().GetCharge() > 0
 		tally := roundcount.NewTally()
 		for _, share := range s.fetchShares(ctx, heartbeat.GetAggregators(), study.GetLastRound()) {
+			if share != nil && response.UploadsWithheld {
+				share = &fedfencev1.GetProgressResponse{Selected: share.GetSelected()}
+			}
 			if share == nil || tally.AddShare(share) != nil {
 				response.UnreachableAggregatorCount++
 			}

@@ -73,8 +73,11 @@ type GetRoundProgressResponse struct {
 	Counts *RoundCounts `protobuf:"bytes,3,opt,name=counts,proto3" json:"counts,omitempty"`
 	// The counts lack the devices of the aggregators that did not answer.
 	UnreachableAggregatorCount uint32 `protobuf:"varint,4,opt,name=unreachable_aggregator_count,json=unreachableAggregatorCount,proto3" json:"unreachable_aggregator_count,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// Set for the researcher of a private round, whose counts have only `selected`.
+	// The time of an upload would reveal how long its device trained.
+	UploadsWithheld bool `protobuf:"varint,5,opt,name=uploads_withheld,json=uploadsWithheld,proto3" json:"uploads_withheld,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetRoundProgressResponse) Reset() {
@@ -135,18 +138,26 @@ func (x *GetRoundProgressResponse) GetUnreachableAggregatorCount() uint32 {
 	return 0
 }
 
+func (x *GetRoundProgressResponse) GetUploadsWithheld() bool {
+	if x != nil {
+		return x.UploadsWithheld
+	}
+	return false
+}
+
 var File_fedfence_v1_progress_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_progress_service_proto_rawDesc = "" +
 	"\n" +
 	"\"fedfence/v1/progress_service.proto\x12\vfedfence.v1\x1a\x17fedfence/v1/study.proto\"4\n" +
 	"\x17GetRoundProgressRequest\x12\x19\n" +
-	"\bstudy_id\x18\x01 \x01(\rR\astudyId\"\xd1\x01\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\"\xfc\x01\n" +
 	"\x18GetRoundProgressResponse\x12(\n" +
 	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x120\n" +
 	"\x06counts\x18\x03 \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\x12@\n" +
-	"\x1cunreachable_aggregator_count\x18\x04 \x01(\rR\x1aunreachableAggregatorCount2r\n" +
+	"\x1cunreachable_aggregator_count\x18\x04 \x01(\rR\x1aunreachableAggregatorCount\x12)\n" +
+	"\x10uploads_withheld\x18\x05 \x01(\bR\x0fuploadsWithheld2r\n" +
 	"\x0fProgressService\x12_\n" +
 	"\x10GetRoundProgress\x12$.fedfence.v1.GetRoundProgressRequest\x1a%.fedfence.v1.GetRoundProgressResponseB\xb9\x01\n" +
 	"\x0fcom.fedfence.v1B\x14ProgressServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"

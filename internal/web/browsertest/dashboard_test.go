@@ -12,11 +12,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -64,7 +66,8 @@ model: {architecture: logistic, preset: ecg_beats}`)
 	for index := range members {
 		members[index] = addStudyMember(ctx, t, registrar, study, time.Now().Add(time.Hour))
 	}
-	url := e.startProcess("study", "dashboard", "heart", "--evaluation-command", "echo not-json #").waitForOutput("Dashboard: ")
+	auditor := provision.GetCredentialPath(e.Directory, pki.RoleAuditor)
+	url := e.startProcess("study", "dashboard", "heart", "--credential", auditor, "--evaluation-command", "echo not-json #").waitForOutput("Dashboard: ")
 	p := openPage(t, url)
 	p.waitForText("#live-round", "The study is paused.")
 	p.waitForText("#evaluation", `last line is "not-json"`)
@@ -92,6 +95,11 @@ model: {architecture: logistic, preset: ecg_beats}`)
 	p.waitForText("#live-round", "Selected\n7\nAccepted\n4\nDropped\n1\nExcluded\n1\n"+
 		"2 training: no upload yet\n1 dropped: update had the wrong length\n1 excluded: consent revoked or replaced")
 	p.checkLayout("dashboard-live")
+	progress, err := clustertest.NewRoleClient(e.t, e.Cluster, pki.RoleResearcher).GetRoundProgress(ctx, 1)
+	require.NoError(t, err)
+	require.True(t, proto.Equal(&fedfencev1.RoundCounts{Selected: 7}, progress.GetCounts()), progress.GetCounts())
+	researcherPage := openPage(t, e.startProcess("study", "dashboard", "heart").waitForOutput("Dashboard: "))
+	researcherPage.waitForText("#live-round", "A private study shows its uploads once the round has ended.")
 	require.Equal(t, markup, p.getText("h1"))
 	require.Zero(t, p.countElements("h1 img, body script"))
 

@@ -47,7 +47,7 @@ function describeIdleStudy(study, timeMs) {
   return Number(study.startTimeMs) > timeMs ? `The next round opens at ${new Date(Number(study.startTimeMs)).toLocaleString()}.` : 'The next round is about to open.';
 }
 
-export function renderLiveRound({ study, counts, timeMs, unreachableAggregatorCount }) {
+export function renderLiveRound({ study, counts, timeMs, unreachableAggregatorCount, uploadsWithheld }) {
   if (!counts) {
     renderInto('live-round', createElement('h2', {}, 'No open round'), createElement('p', { class: 'muted' }, describeIdleStudy(study, Number(timeMs))));
     return;
@@ -60,9 +60,9 @@ export function renderLiveRound({ study, counts, timeMs, unreachableAggregatorCo
       createElement('h2', {}, `Round ${round.number}`),
       createElement('span', { class: 'badge success' }, remainingMs > 0 ? `Closes in ${formatSeconds(Math.ceil(remainingMs / 1000))}` : 'Publishing')),
     createElement('progress', { max: round.closeTimeMs - round.openTimeMs, value: timeMs - round.openTimeMs, 'aria-label': 'Elapsed part of the round' }),
-    createElement('dl', { class: 'counts' }, ['Selected', 'Accepted', 'Dropped', 'Excluded'].map((label) =>
+    createElement('dl', { class: 'counts' }, (uploadsWithheld ? ['Selected'] : ['Selected', 'Accepted', 'Dropped', 'Excluded']).map((label) =>
       createElement('div', {}, createElement('dt', {}, label), createElement('dd', { id: `live-${label.toLowerCase()}` }, formatCount(devices[label.toLowerCase()]))))),
-    createReasonList(devices),
+    uploadsWithheld ? createElement('p', { class: 'muted' }, 'A private study shows its uploads once the round has ended.') : createReasonList(devices),
     unreachableAggregatorCount > 0 && createElement('p', { class: 'banner warning' }, `Aggregators that did not answer: ${unreachableAggregatorCount}. Their devices are not counted.`),
     createElement('p', { class: 'muted' },
       `Parent version ${round.parentVersion} · Terms version ${round.terms.version} · Open position ${round.openPosition}`, createElement('br'),
