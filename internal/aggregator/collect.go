@@ -22,6 +22,14 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 	if err != nil {
 		return nil, fmt.Errorf("omitted: %w", err)
 	}
+	base, err := consent.ParseBitmap(request.GetBaseContributors())
+	if err != nil {
+		return nil, fmt.Errorf("base_contributors: %w", err)
+	}
+	// Another process may have accepted other updates for the same mandates.
+	if request.GetBaseProcessId() != a.config.ProcessID {
+		base.Clear()
+	}
 	study, r := a.getOpenRound(request.GetStudyId())
 	if request.GetRound() > study.GetLastRound().GetNumber() {
 		// The view has not reached the round, so nothing was accepted for it.
@@ -42,10 +50,10 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 		Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),
 		Excluded: consent.MarshalBitmap(r.excluded),
 		Selected: consent.MarshalBitmap(r.selected),
-		Refused:  r.listRefusedLocked(),
+		Refused:  r.listRefusedLocked(), ProcessId: a.config.ProcessID,
 	}
 	if !request.GetBitmapsOnly() {
-		r.fillSum(response, omitted)
+		r.fillSum(response, roaring.AndNot(r.contributors, omitted), base, request.GetAcceptsPackedSum())
 	}
 	if r.failure != nil {
 		return nil, r.failure
@@ -53,21 +61,33 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 	return response, nil
 }
 
-// fillSum sets the contributors, sum and total weight of response. It subtracts
-// the omitted updates from a copy, because a later request may need them again.
-func (r *round) fillSum(response *fedfencev1.CollectResponse, omitted *roaring.Bitmap) {
-	omitted.And(r.contributors)
-	contributors := roaring.AndNot(r.contributors, omitted)
+// fillSum sets the contributors, sum and total weight of response. It leaves the round's
+// sum as it is, because a later request may need the omitted updates again.
+func (r *round) fillSum(response *fedfencev1.CollectResponse, contributors, base *roaring.Bitmap, isPacked bool) {
 	if contributors.IsEmpty() {
 		return
 	}
-	sum, totalWeight := r.sum, r.totalWeight
-	if !omitted.IsEmpty() {
-		sum = slices.Clone(sum)
-		for mandate := range roaring.Values(omitted) {
-			totalWeight -= r.subtractUpdate(sum, mandate)
-		}
+	response.Contributors, response.ScaleExponent = consent.MarshalBitmap(contributors), uint32(r.format.MaxScaleExponent)
+	sum, removed := r.sum, roaring.AndNot(r.contributors, contributors)
+	response.TotalWeight = r.totalWeight
+	for mandate := range roaring.Values(removed) {
+		response.TotalWeight -= uint64(r.updates[mandate].weight)
 	}
-	response.Contributors, response.Sum, response.TotalWeight = consent.MarshalBitmap(contributors), sum.AppendEncoding(nil), totalWeight
-	response.ScaleExponent = uint32(r.format.MaxScaleExponent)
+	response.IsDifference = isPacked && roaring.AndNot(contributors, base).IsEmpty() && roaring.AndNot(base, roaring.Or(r.contributors, r.excluded)).IsEmpty()
+	if response.GetIsDifference() {
+		if removed = roaring.AndNot(base, contributors); removed.IsEmpty() {
+			return
+		}
+		sum = r.format.NewSum()
+	} else if !removed.IsEmpty() {
+		sum = slices.Clone(sum)
+	}
+	for mandate := range roaring.Values(removed) {
+		r.subtractUpdate(sum, mandate)
+	}
+	if isPacked {
+		response.PackedSum = sum.PackValues()
+	} else {
+		response.Sum = sum.AppendEncoding(nil)
+	}
 }

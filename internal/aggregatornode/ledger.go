@@ -129,6 +129,7 @@ func (l *ledgerLink) sendHeartbeat(ctx context.Context, request *fedfencev1.Hear
 
 // stageModel sends the request to every voter and returns once a majority has
 // fsynced the model. The other transfers continue, which spares their repair.
+// Of a request with a derivation it sends only that, to the voters that have the earlier terms.
 func (l *ledgerLink) stageModel(ctx context.Context, members []*fedfencev1.Member, request *fedfencev1.StageModelRequest) ([]*fedfencev1.ModelHolder, error) {
 	type outcome struct {
 		holder *fedfencev1.ModelHolder
@@ -136,9 +137,19 @@ func (l *ledgerLink) stageModel(ctx context.Context, members []*fedfencev1.Membe
 	}
 	voters := slices.DeleteFunc(slices.Clone(members), func(member *fedfencev1.Member) bool { return !member.GetVoter() })
 	outcomes := make(chan outcome, len(voters))
+	derivation := request.GetDerivation()
+	timeout := getTransferTimeout(len(request.GetModel()) + len(derivation.GetLastTerm()))
+	if derivation != nil {
+		request = &fedfencev1.StageModelRequest{StudyId: request.GetStudyId(), Round: request.GetRound(), Derivation: derivation}
+	}
 	for _, voter := range voters {
+		isVoter := func(holder *fedfencev1.ModelHolder) bool { return holder.GetRaftId() == voter.GetRaftId() }
+		if len(derivation.GetTermHashes()) > 1 && !slices.ContainsFunc(derivation.GetTermHolders(), isVoter) {
+			outcomes <- outcome{err: fmt.Errorf("%s lacks the earlier terms", voter.GetName())}
+			continue
+		}
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, getTransferTimeout(len(request.GetModel())))
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			response, err := l.getReplica(voter.GetAddress()).rounds.StageModel(ctx, request)
 			outcomes <- outcome{response.GetHolder(), err}

@@ -12,7 +12,6 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/roundcount"
-	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/internal/view"
 )
 
@@ -28,15 +27,17 @@ const (
 	maxPassCount = 4
 )
 
-// part is the latest whole reply of one aggregator. The coordinator replaces
-// parts and never edits one, so each sum stays tied to its contributors.
+// part is the latest reply of one aggregator. Only the aggregator computes
+// its sum and the changes of that sum, so each sum stays tied to its contributors.
 type part struct {
 	peer                             view.Peer
 	response                         *fedfencev1.CollectResponse
 	contributors, accepted, excluded *roaring.Bitmap
+	// terms are the replies whose sums add up to that of contributors: a whole one, and then differences.
+	terms []*fedfencev1.CollectResponse
 }
 
-func parsePart(peer view.Peer, response *fedfencev1.CollectResponse) (part, error) {
+func parsePart(previous part, response *fedfencev1.CollectResponse) (part, error) {
 	var errs []error
 	parse := func(data []byte) *roaring.Bitmap {
 		bitmap, err := consent.ParseBitmap(data)
@@ -44,8 +45,14 @@ func parsePart(peer view.Peer, response *fedfencev1.CollectResponse) (part, erro
 		return bitmap
 	}
 	p := part{
-		peer: peer, response: response, contributors: parse(response.GetContributors()),
+		peer: previous.peer, response: response, contributors: parse(response.GetContributors()),
 		accepted: parse(response.GetAccepted()), excluded: parse(response.GetExcluded()),
+	}
+	if response.GetIsDifference() {
+		p.terms = previous.terms
+	}
+	if len(response.GetSum())+len(response.GetPackedSum()) > 0 {
+		p.terms = append(p.terms, response)
 	}
 	return p, errors.Join(errs...)
 }
@@ -129,8 +136,11 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 	for i, p := range c.parts {
 		calls[i] = CollectCall{Peer: p.peer, Timeout: c.getTimeout(p, bitmapsOnly), Request: &fedfencev1.CollectRequest{
 			StudyId: c.study.GetId(), Round: c.study.GetLastRound().GetNumber(),
-			Omitted: consent.MarshalBitmap(roaring.And(taken, p.accepted)), BitmapsOnly: bitmapsOnly,
+			Omitted: consent.MarshalBitmap(roaring.And(taken, p.accepted)), BitmapsOnly: bitmapsOnly, AcceptsPackedSum: true,
 		}}
+		if len(p.terms) > 0 {
+			calls[i].Request.BaseContributors, calls[i].Request.BaseProcessId = p.response.GetContributors(), p.response.GetProcessId()
+		}
 		taken.Or(p.accepted)
 	}
 	responses := c.environment.CollectShares(ctx, calls)
@@ -144,7 +154,7 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 			stable = stable && c.parts[i].accepted.IsEmpty()
 			continue
 		}
-		p, err := parsePart(calls[i].Peer, response)
+		p, err := parsePart(c.parts[i], response)
 		if err != nil {
 			return false, fmt.Errorf("reply of %s: %w", p.peer.Name, err)
 		}
@@ -165,33 +175,6 @@ func (c *collection) getTimeout(p part, bitmapsOnly bool) time.Duration {
 		timeout += time.Duration(c.study.GetParameterCount()) * timeoutPerParameter
 	}
 	return timeout
-}
-
-// aggregate is the disjoint union of a collection's parts.
-type aggregate struct {
-	manifest    *roaring.Bitmap
-	sum         tensor.Sum
-	totalWeight uint64
-}
-
-func (c *collection) mergeShares() (*aggregate, error) {
-	format := tensor.NewRoundFormat(c.study)
-	a := &aggregate{manifest: roaring.New(), sum: format.NewSum()}
-	for _, p := range c.parts {
-		if p.contributors.IsEmpty() {
-			continue
-		}
-		if a.manifest.Intersects(p.contributors) {
-			return nil, fmt.Errorf("contributors of %s overlap with those of another aggregator", p.peer.Name)
-		}
-		if err := format.MergeShare(a.sum, p.response.GetSum(), p.response.GetScaleExponent()); err != nil {
-			return nil, fmt.Errorf("sum of %s: %w", p.peer.Name, err)
-		}
-		a.manifest.Or(p.contributors)
-		a.totalWeight += p.response.GetTotalWeight()
-	}
-	a.manifest.RunOptimize()
-	return a, nil
 }
 
 // countMandates returns the round's statistics for a manifest, and the accepted mandates that it lacks for consent.

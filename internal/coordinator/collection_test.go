@@ -47,8 +47,8 @@ func collectAggregate(t *testing.T, aggregators map[string]mockAggregator) *aggr
 	study := &fedfencev1.Study{ParameterCount: 1, Config: &fedfencev1.RoundConfig{CohortSize: 100, MaxScaleExponent: 4}}
 	c := newCollection(mockEnvironment{aggregators: aggregators}, study, presence)
 	require.NoError(t, c.collectShares(t.Context()))
-	result, err := c.mergeShares()
-	require.NoError(t, err)
+	result := newAggregate(tensor.NewRoundFormat(study), nil)
+	require.NoError(t, result.replaceParts(c.parts))
 	return result
 }
 
@@ -63,4 +63,24 @@ func TestManifestNeverExceedsTheCohortByMoreThanOnePercent(t *testing.T) {
 		require.EqualValues(t, 101, result.manifest.GetCardinality())
 		require.Equal(t, tensor.Sum{101 << 4}, result.sum)
 	}
+}
+
+func TestAggregateDropsEveryTermOfAReplacedPart(t *testing.T) {
+	newPart := func(previous part, isDifference bool, sum int64, mandates ...uint32) part {
+		p, err := parsePart(previous, &fedfencev1.CollectResponse{
+			Contributors: consent.MarshalBitmap(roaring.BitmapOf(mandates...)), PackedSum: tensor.Sum{sum}.PackValues(), IsDifference: isDifference,
+		})
+		require.NoError(t, err)
+		return p
+	}
+	// The update of each mandate equals its index, and the noise is 1000.
+	a := newAggregate(tensor.UpdateFormat{ParameterCount: 1}, []int64{1000})
+	first, second := newPart(part{}, false, 3, 1, 2), newPart(part{}, false, 30, 10, 20)
+	require.NoError(t, a.replaceParts([]part{first, second}))
+	a.difference = tensor.Sum{0}
+	require.NoError(t, a.replaceParts([]part{newPart(first, true, -2, 1), second}))
+	require.Equal(t, tensor.Sum{1031}, a.sum)
+	require.NoError(t, a.replaceParts([]part{newPart(second, false, 11, 1, 10)}))
+	require.Equal(t, tensor.Sum{1011}, a.sum)
+	require.Equal(t, tensor.Sum{1011 - 1033}, a.difference)
 }

@@ -27,9 +27,12 @@ const (
 	maxHoldTimeout  = time.Second
 )
 
+// errCandidateObsolete ends an attempt whose Publish the ledger would reject.
+var errCandidateObsolete = errors.New("a contributor's mandate ended while the model was computed")
+
 // publication is one run at ending a closed round.
 //
-// Two facts make its result safe. The model is computed from whole replies with
+// Two facts make its result safe. The model is computed from the replies of aggregators with
 // disjoint contributors, which ties the sum to the manifest. The ledger accepts
 // Publish only if every mandate in the manifest covers the round at that entry,
 // which ties the manifest to consent. The hold adds only progress: without it,
@@ -44,7 +47,13 @@ type publication struct {
 	round        *fedfencev1.Round
 	collection   *collection
 	parent       *tensor.Model
+	aggregate    *aggregate
 	attemptCount uint32
+	// holdsLate is set once a retry has outlasted the longest hold. The hold then begins just before staging.
+	holdsLate bool
+	// holders have staged the last candidate, and the terms of its derivation.
+	holders    []*fedfencev1.ModelHolder
+	termHashes [][]byte
 }
 
 // finishRound publishes or aborts the study's closed round.
@@ -58,7 +67,7 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 		Driver: d, study: study, round: study.GetLastRound(),
 		collection: newCollection(d.config.Environment, study, d.config.View.GetPresence()),
 	}
-	if p.getDelayMs() > max(int64(study.GetConfig().GetDurationMs()), minPublicationWindowMs) {
+	if p.isOverdue() {
 		return p.abortRound(ctx, "publication deadline missed", nil)
 	}
 	file, err := d.config.Environment.FetchParentModel(ctx, p.round)
@@ -71,9 +80,19 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 	if err := d.prepareNoise(study); err != nil {
 		return err
 	}
+	p.aggregate = newAggregate(tensor.NewRoundFormat(study), d.noise.values)
+	return p.repeatAttempts(ctx)
+}
+
+func (p *publication) repeatAttempts(ctx context.Context) error {
 	for {
-		startedAt := d.config.Environment.ReadClock()
+		startedAt := p.config.Environment.ReadClock()
 		manifest, err := p.attemptPublish(ctx)
+		attemptTime := p.config.Environment.ReadClock().Sub(startedAt)
+		p.config.Logger.Debug("publication attempt ended", "study_id", p.studyID, "round", p.round.GetNumber(), "duration", attemptTime, "error", err)
+		if errors.Is(err, errCandidateObsolete) && !p.isOverdue() {
+			continue
+		}
 		var rejection rejectionError
 		if !errors.As(err, &rejection) || rejection.GetReason() != fedfencev1.RejectionReason_REJECTION_REASON_MANDATE_NOT_COVERING ||
 			p.attemptCount == maxAttemptCount {
@@ -82,10 +101,17 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 		if err := p.addUncoveredMandates(rejection.GetUncovered()); err != nil {
 			return err
 		}
-		if err := p.requestHold(ctx, manifest, d.config.Environment.ReadClock().Sub(startedAt)); err != nil {
+		if p.holdsLate = p.attemptCount > 1 && attemptTime > maxHoldTimeout; p.holdsLate {
+			continue
+		}
+		if err := p.requestHold(ctx, manifest, attemptTime); err != nil {
 			return err
 		}
 	}
+}
+
+func (p *publication) isOverdue() bool {
+	return p.getDelayMs() > max(int64(p.study.GetConfig().GetDurationMs()), minPublicationWindowMs)
 }
 
 // getDelayMs returns the time since the round closed.
@@ -105,8 +131,8 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 			return nil, fmt.Errorf("resigned: %d of %d ready aggregators did not answer", unreachableCount, p.collection.readyCount)
 		}
 	}
-	result, err := p.collection.mergeShares()
-	if err != nil {
+	result := p.aggregate
+	if err := result.replaceParts(p.collection.parts); err != nil {
 		return nil, err
 	}
 	counts, excluded := p.collection.countMandates(result.manifest)
@@ -118,19 +144,23 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		}
 		return nil, p.abortRound(ctx, reason, counts)
 	}
-	format := tensor.NewRoundFormat(p.study)
-	for i, value := range p.noise.values {
-		result.sum[i] += value
-	}
-	model, err := p.parent.ApplyAggregate(result.sum, result.totalWeight, format, p.study.GetConfig().GetFedAdam())
+	model, err := p.parent.ApplyAggregate(result.sum, result.totalWeight, result.format, p.study.GetConfig().GetFedAdam())
 	if err != nil {
 		return nil, p.abortRound(ctx, err.Error(), counts)
 	}
-	holders, err := p.config.Environment.StageModel(ctx, &fedfencev1.StageModelRequest{StudyId: p.studyID, Round: p.round.GetNumber(), Model: model})
-	if err != nil {
-		return nil, fmt.Errorf("stage model: %w", err)
-	}
 	modelHash := sha256.Sum256(model)
+	if p.holdsLate {
+		if err := p.requestHold(ctx, result.manifest, maxHoldTimeout); err != nil {
+			return nil, err
+		}
+		if result.manifest.Intersects(p.collection.uncovered) {
+			return nil, errCandidateObsolete
+		}
+	}
+	holders, err := p.stageModel(ctx, model, modelHash[:])
+	if err != nil {
+		return nil, err
+	}
 	p.attemptCount++
 	counts.PublishAttempts = p.attemptCount
 	return result.manifest, p.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{

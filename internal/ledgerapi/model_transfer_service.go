@@ -10,7 +10,7 @@ import (
 type modelTransferService struct{ *server }
 
 func (s modelTransferService) StageInitialModel(ctx context.Context, request *fedfencev1.StageInitialModelRequest) (*fedfencev1.StageInitialModelResponse, error) {
-	holder, err := s.stageModel(ctx, request.GetModel(), func() error {
+	holder, err := s.stageModel(ctx, len(request.GetModel()), func() error {
 		return s.models.StageInitialModel(request.GetStudyName(), request.GetModel())
 	})
 	if err != nil {
@@ -28,16 +28,16 @@ func (s modelTransferService) FetchModel(_ context.Context, request *fedfencev1.
 }
 
 // stageModel calls stage, and returns the incarnation that vouches for the file.
-func (s *server) stageModel(ctx context.Context, model []byte, stage func() error) (*fedfencev1.ModelHolder, error) {
-	if len(model) == 0 || len(model) > tensor.MaxModelSize {
-		return nil, rejectRequest(reasonInvalidArgument, "model has %d bytes, expected 1 to %d", len(model), tensor.MaxModelSize)
+func (s *server) stageModel(ctx context.Context, sizeBytes int, stage func() error) (*fedfencev1.ModelHolder, error) {
+	if sizeBytes == 0 || sizeBytes > tensor.MaxModelSize {
+		return nil, rejectRequest(reasonInvalidArgument, "model has %d bytes, expected 1 to %d", sizeBytes, tensor.MaxModelSize)
 	}
 	// Read first: an incarnation that begins during the write has not seen all of it.
 	holder, serving := s.replica.GetModelHolder()
 	if !serving {
 		return nil, errRecovering
 	}
-	if len(model) <= maxSmallModelBytes {
+	if sizeBytes <= maxSmallModelBytes {
 		return holder, runInSlot(ctx, s.smallStagingSlots, stage)
 	}
 	return holder, runInSlot(ctx, s.stagingSlots, stage)

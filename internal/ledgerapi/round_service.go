@@ -9,6 +9,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/modelstore"
+	"github.com/vuong-health-commons/fedfence/internal/tensor"
 )
 
 const (
@@ -86,13 +87,20 @@ func (s roundService) Hold(ctx context.Context, request *fedfencev1.HoldRequest)
 
 func (s roundService) StageModel(ctx context.Context, request *fedfencev1.StageModelRequest) (*fedfencev1.StageModelResponse, error) {
 	stage := func() error { return s.models.StageModel(request.GetStudyId(), request.GetRound(), request.GetModel()) }
-	holder, err := s.stageModel(ctx, request.GetModel(), stage)
+	sizeBytes := len(request.GetModel())
+	if derivation := request.GetDerivation(); derivation != nil {
+		sizeBytes = tensor.MaxModelSize
+		stage = func() error {
+			return s.models.StageDerivation(ctx, request.GetStudyId(), request.GetRound(), derivation)
+		}
+	}
+	holder, err := s.stageModel(ctx, sizeBytes, stage)
 	if errors.Is(err, modelstore.ErrRoundNotOpened) {
 		// The coordinator saw the round open, so this replica only lags.
 		if err := s.awaitBarrier(ctx); err != nil {
 			return nil, err
 		}
-		holder, err = s.stageModel(ctx, request.GetModel(), stage)
+		holder, err = s.stageModel(ctx, sizeBytes, stage)
 	}
 	if errors.Is(err, modelstore.ErrRoundNotOpened) {
 		return nil, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_WRONG_ROUND,

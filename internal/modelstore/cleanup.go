@@ -62,8 +62,11 @@ func (s *Store) cleanRounds(studyID uint32, first, last uint64) error {
 		if !ok || round < first || round > last {
 			return false, nil
 		}
-		publishedPath, err := s.getPublishedPath(studyID, round)
-		return name != s.config.FS.PathBase(publishedPath), err
+		published, err := s.getPublishedModel(studyID, round)
+		if published.version != nil && strings.HasSuffix(name, derivationSuffix) {
+			_, err = s.ensureStored(published)
+		}
+		return name != s.config.FS.PathBase(published.path), err
 	})
 }
 

@@ -90,22 +90,20 @@ func (s *Store) getCommittedModel(studyID uint32, number uint64) (committedModel
 	return committedModel{}, fmt.Errorf("study %d, version %d: %w", studyID, number, ErrNotCommitted)
 }
 
-// getPublishedPath returns the path of the model that an ended round published,
-// or "" if the round was aborted.
-func (s *Store) getPublishedPath(studyID uint32, number uint64) (string, error) {
+// getPublishedModel returns the model that an ended round published, or the zero value if the round was aborted.
+func (s *Store) getPublishedModel(studyID uint32, number uint64) (committedModel, error) {
 	rounds, err := s.config.Ledger.ListRounds(studyID, number, 1)
 	if err != nil {
-		return "", fmt.Errorf("read round %d of study %d: %w", number, studyID, err)
+		return committedModel{}, fmt.Errorf("read round %d of study %d: %w", number, studyID, err)
 	}
 	if len(rounds) == 0 || rounds[0].GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
-		return "", fmt.Errorf("round %d of study %d has not ended on this replica", number, studyID)
+		return committedModel{}, fmt.Errorf("round %d of study %d has not ended on this replica", number, studyID)
 	}
 	round := rounds[0]
 	if round.GetState() == fedfencev1.RoundState_ROUND_STATE_ABORTED {
-		return "", nil
+		return committedModel{}, nil
 	}
-	model, err := s.getCommittedModel(studyID, round.GetParentVersion()+1)
-	return model.path, err
+	return s.getCommittedModel(studyID, round.GetParentVersion()+1)
 }
 
 // getLastEndedRound returns the highest number of an ended round, or 0.

@@ -32,6 +32,17 @@ func (m committedModel) String() string {
 }
 
 func (s *Store) readVerifiedModel(model committedModel) ([]byte, error) {
+	if _, err := s.config.FS.Stat(model.path); err == nil {
+		return s.readStoredModel(model)
+	}
+	data, err := s.materializeModel(model)
+	if data != nil {
+		return data, nil // DeleteEndedCandidates reports that it cannot be stored.
+	}
+	return nil, err
+}
+
+func (s *Store) readStoredModel(model committedModel) ([]byte, error) {
 	data, err := readFile(s.config.FS, model.path, tensor.MaxModelSize)
 	if err == nil && !model.matchesHash(data) {
 		err = errors.New("content does not match the hash")
@@ -148,7 +159,7 @@ func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error 
 		modelSizeBytes := 4*int(study.GetParameterCount()) + 1
 		group.SetLimit(min(1+maxParallelFetchBytes/modelSizeBytes, maxParallelFetches))
 		for _, model := range models {
-			if _, err := s.config.FS.Stat(model.path); err != nil {
+			if isStored, _ := s.ensureStored(model); !isStored {
 				group.Go(func() error { return s.repairModel(groupCtx, model) })
 			}
 		}

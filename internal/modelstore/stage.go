@@ -2,7 +2,10 @@ package modelstore
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
 
 // StageModel makes a candidate of an open round durable. For an ended round it
@@ -12,22 +15,11 @@ func (s *Store) StageModel(studyID uint32, round uint64, model []byte) error {
 	hash := sha256.Sum256(model)
 	path := s.getRoundPath(studyID, round, hash[:])
 	err := s.storeModel(path, model, func() error {
-		study := s.findStudy(studyID)
-		if round > study.GetLastRound().GetNumber() {
-			return ErrRoundNotOpened
+		if err := s.admitCandidate(studyID, round); !errors.Is(err, ErrRoundEnded) || round == 0 || round > getLastEndedRound(s.findStudy(studyID)) {
+			return err
 		}
-		if round > getLastEndedRound(study) {
-			// After a crash the ledger may replay rounds that were already cleaned.
-			if round <= s.progress.Studies[studyID].CleanedRound {
-				return ErrRoundEnded
-			}
-			return nil
-		}
-		if round == 0 {
-			return ErrRoundEnded
-		}
-		publishedPath, err := s.getPublishedPath(studyID, round)
-		if err == nil && publishedPath != path {
+		published, err := s.getPublishedModel(studyID, round)
+		if err == nil && published.path != path {
 			return ErrRoundEnded
 		}
 		return err
@@ -36,6 +28,26 @@ func (s *Store) StageModel(studyID uint32, round uint64, model []byte) error {
 		return fmt.Errorf("stage model for study %d, round %d: %w", studyID, round, err)
 	}
 	return nil
+}
+
+func checkRoundIsOpen(study *fedfencev1.Study, round uint64) error {
+	switch {
+	case round > study.GetLastRound().GetNumber():
+		return ErrRoundNotOpened
+	case round <= getLastEndedRound(study):
+		return ErrRoundEnded
+	}
+	return nil
+}
+
+// admitCandidate requires s.mutex.
+func (s *Store) admitCandidate(studyID uint32, round uint64) error {
+	err := checkRoundIsOpen(s.findStudy(studyID), round)
+	// After a crash the ledger may replay rounds that were already cleaned.
+	if err == nil && round <= s.progress.Studies[studyID].CleanedRound {
+		return ErrRoundEnded
+	}
+	return err
 }
 
 // PrepareDirectories creates the directories of open rounds. StageModel would

@@ -5,6 +5,7 @@
 // that round and hash, and is deleted when the round ends in any other way:
 //
 //	studies/STUDY/ROUND>>16/ROUND>>8&255/ROUND-HASH   candidates and models of rounds
+//	studies/.../ROUND-HASH-TERMHASH.derivation1       large candidates, as sums to apply to the parent
 //	initial/NAMEHASH-HASH                             candidates and models of version 0
 //	temporary/                                        incomplete writes, removed by Open
 //	progress.json                                     where cleanup, repair and scrub resume
@@ -14,6 +15,7 @@
 //   - A model is returned only for a version that the local ledger has applied,
 //     and only if it matches that version's hash. The difference between two
 //     candidates of a round is a revoked patient's update.
+//   - A derivation is deleted only after the model that it defines is stored, if that was published.
 //   - Staging checks the ledger and renames under Store.mutex, and cleanup takes
 //     that mutex after it has seen the round end. Every candidate is therefore
 //     either refused or visible to the cleanup of its round.
@@ -31,6 +33,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
@@ -79,8 +82,9 @@ type Store struct {
 	config Config
 	files  *fileWriter
 	// preferredPeer is the index of the peer that last supplied a model.
-	preferredPeer atomic.Int32
-	repairCount   atomic.Uint64
+	preferredPeer    atomic.Int32
+	repairCount      atomic.Uint64
+	materializations singleflight.Group
 
 	// mutex orders staging and cleanup. It is never held across an fsync or a fetch.
 	mutex    sync.Mutex

@@ -36,14 +36,14 @@ func (s Sum) AppendEncoding(out []byte) []byte {
 }
 
 // MergeEncoding adds a Sum that AppendEncoding encoded. After an error, s is unchanged.
-func (s Sum) MergeEncoding(encoded []byte) error { return s.mergeShifted(encoded, 0) }
+func (s Sum) MergeEncoding(encoded []byte) error { return s.addEncoding(encoded, 1) }
 
-func (s Sum) mergeShifted(encoded []byte, shift uint8) error {
+func (s Sum) addEncoding(encoded []byte, factor int64) error {
 	if len(encoded) != sumValueSize*len(s) {
 		return fmt.Errorf("encoded sum has %d bytes, expected %d", len(encoded), sumValueSize*len(s))
 	}
 	for i := range s {
-		s[i] += int64(binary.LittleEndian.Uint64(encoded[sumValueSize*i:])) << shift
+		s[i] += int64(binary.LittleEndian.Uint64(encoded[sumValueSize*i:])) * factor
 	}
 	return nil
 }

@@ -59,11 +59,15 @@ func (f UpdateFormat) AddUpdate(sum Sum, payload []byte, scaleExponent uint8, we
 	sum[count:].AddUpdate(payload[quantizedSize*count:], weight)
 }
 
-// MergeShare adds an aggregator's encoded Sum to sum. An aggregator of cluster
-// version 1 has the scaleExponent 0 in every round.
-func (f UpdateFormat) MergeShare(sum Sum, encoded []byte, scaleExponent uint32) error {
-	if scaleExponent > uint32(f.MaxScaleExponent) || f.StatisticCount > 0 && scaleExponent != uint32(f.MaxScaleExponent) {
-		return fmt.Errorf("sum has the scale exponent %d, expected %d", scaleExponent, f.MaxScaleExponent)
+// MergeShare adds sign times the sum in an aggregator's reply to sum. An aggregator of cluster
+// version 1 does not pack its sum, and has the scale exponent 0 in every round.
+func (f UpdateFormat) MergeShare(sum Sum, share *fedfencev1.CollectResponse, sign int64) error {
+	if share.GetScaleExponent() > uint32(f.MaxScaleExponent) {
+		return fmt.Errorf("sum has the scale exponent %d, expected at most %d", share.GetScaleExponent(), f.MaxScaleExponent)
 	}
-	return sum.mergeShifted(encoded, f.MaxScaleExponent-uint8(scaleExponent))
+	factor := sign << (uint32(f.MaxScaleExponent) - share.GetScaleExponent())
+	if len(share.GetPackedSum()) > 0 {
+		return sum.AddPacked(share.GetPackedSum(), factor)
+	}
+	return sum.addEncoding(share.GetSum(), factor)
 }

@@ -64,7 +64,8 @@ type versionWriter struct {
 	// limit is the magnitude at which values saturate.
 	limit float64
 	state []float32
-	file  []byte
+	// file has the capacity for the whole version.
+	file []byte
 }
 
 func (w *versionWriter) writeTensor(s *segment) error {
@@ -81,19 +82,26 @@ func (w *versionWriter) writeTensor(s *segment) error {
 
 func (w *versionWriter) writeWeights(s *segment) error {
 	step := math.Ldexp(w.format.ClipNorm/MaxQuantized, -int(w.format.MaxScaleExponent))
-	for i, total := range w.sum[s.start:s.end] {
-		change := float64(float64(float64(total)*step) / w.totalWeight)
-		if w.adam != nil {
-			first, second := &w.state[s.start+i], &w.state[w.format.ParameterCount+s.start+i]
-			if change = applyAdam(w.adam, first, second, change, w.limit); !isFinite(*first) || !isFinite(*second) {
-				return fmt.Errorf("optimizer state is not finite for tensor %q at index %d", s.Name, i)
+	data := w.file[len(w.file):][:len(s.data)]
+	w.file = w.file[:len(w.file)+len(data)]
+	return processChunks(s.end-s.start, func(start, end int) error {
+		out := data[:start*int(s.dataType.Size())]
+		for i := start; i < end; i++ {
+			change := float64(float64(float64(w.sum[s.start+i])*step) / w.totalWeight)
+			if w.adam != nil {
+				first, second := &w.state[s.start+i], &w.state[w.format.ParameterCount+s.start+i]
+				if change = applyAdam(w.adam, first, second, change, w.limit); !isFinite(*first) || !isFinite(*second) {
+					return fmt.Errorf("optimizer state is not finite for tensor %q at index %d", s.Name, i)
+				}
 			}
+			value := saturateValue(s.readValue(i)+change, w.limit)
+			if !isFinite(float32(value)) {
+				return newOverflowError(s, i)
+			}
+			out = s.appendFloat(out, value)
 		}
-		if err := w.writeFloat(s, i, s.readValue(i)+change); err != nil {
-			return err
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (w *versionWriter) writeStatistics(s *segment) error {
@@ -115,19 +123,18 @@ func (w *versionWriter) writeStatistics(s *segment) error {
 		if s.kind == kindVariance {
 			value = max(value, minVariance)
 		}
-		if !isFloat(s.dataType) {
+		switch value = saturateValue(value, w.limit); {
+		case !isFloat(s.dataType):
 			w.file = s.appendIntegerSum(w.file, i, change)
-		} else if err := w.writeFloat(s, i, value); err != nil {
-			return err
+		case isFinite(float32(value)):
+			w.file = s.appendFloat(w.file, value)
+		default:
+			return newOverflowError(s, i)
 		}
 	}
 	return nil
 }
 
-func (w *versionWriter) writeFloat(s *segment, index int, value float64) error {
-	if value = saturateValue(value, w.limit); !isFinite(float32(value)) {
-		return fmt.Errorf("aggregate is not finite in tensor %q at index %d", s.Name, index)
-	}
-	w.file = s.appendFloat(w.file, value)
-	return nil
+func newOverflowError(s *segment, index int) error {
+	return fmt.Errorf("aggregate is not finite in tensor %q at index %d", s.Name, index)
 }

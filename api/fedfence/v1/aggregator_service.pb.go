@@ -658,9 +658,13 @@ type CollectRequest struct {
 	// Bitmap of mandates to leave out of this reply only.
 	Omitted []byte `protobuf:"bytes,3,opt,name=omitted,proto3" json:"omitted,omitempty"`
 	// Return only accepted, excluded and selected.
-	BitmapsOnly   bool `protobuf:"varint,4,opt,name=bitmaps_only,json=bitmapsOnly,proto3" json:"bitmaps_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BitmapsOnly      bool `protobuf:"varint,4,opt,name=bitmaps_only,json=bitmapsOnly,proto3" json:"bitmaps_only,omitempty"`
+	AcceptsPackedSum bool `protobuf:"varint,5,opt,name=accepts_packed_sum,json=acceptsPackedSum,proto3" json:"accepts_packed_sum,omitempty"`
+	// The contributors and process_id of an earlier reply, whose sum the caller holds.
+	BaseContributors []byte `protobuf:"bytes,6,opt,name=base_contributors,json=baseContributors,proto3" json:"base_contributors,omitempty"`
+	BaseProcessId    uint64 `protobuf:"varint,7,opt,name=base_process_id,json=baseProcessId,proto3" json:"base_process_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CollectRequest) Reset() {
@@ -721,6 +725,27 @@ func (x *CollectRequest) GetBitmapsOnly() bool {
 	return false
 }
 
+func (x *CollectRequest) GetAcceptsPackedSum() bool {
+	if x != nil {
+		return x.AcceptsPackedSum
+	}
+	return false
+}
+
+func (x *CollectRequest) GetBaseContributors() []byte {
+	if x != nil {
+		return x.BaseContributors
+	}
+	return nil
+}
+
+func (x *CollectRequest) GetBaseProcessId() uint64 {
+	if x != nil {
+		return x.BaseProcessId
+	}
+	return 0
+}
+
 // CollectResponse is atomic: sum and total_weight are those of exactly the contributors.
 type CollectResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -736,6 +761,11 @@ type CollectResponse struct {
 	Refused  []*RefusedUploads `protobuf:"bytes,7,rep,name=refused,proto3" json:"refused,omitempty"`
 	// The sum is in steps of clip_norm / 32767 / 2^scale_exponent.
 	ScaleExponent uint32 `protobuf:"varint,8,opt,name=scale_exponent,json=scaleExponent,proto3" json:"scale_exponent,omitempty"`
+	// Replaces sum if the request accepts it.
+	PackedSum []byte `protobuf:"bytes,9,opt,name=packed_sum,json=packedSum,proto3" json:"packed_sum,omitempty"`
+	// packed_sum is the sum of contributors minus that of base_contributors, and empty if they are equal.
+	IsDifference  bool   `protobuf:"varint,10,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
+	ProcessId     uint64 `protobuf:"varint,11,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +852,27 @@ func (x *CollectResponse) GetRefused() []*RefusedUploads {
 func (x *CollectResponse) GetScaleExponent() uint32 {
 	if x != nil {
 		return x.ScaleExponent
+	}
+	return 0
+}
+
+func (x *CollectResponse) GetPackedSum() []byte {
+	if x != nil {
+		return x.PackedSum
+	}
+	return nil
+}
+
+func (x *CollectResponse) GetIsDifference() bool {
+	if x != nil {
+		return x.IsDifference
+	}
+	return false
+}
+
+func (x *CollectResponse) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
 	}
 	return 0
 }
@@ -1050,12 +1101,15 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"D\n" +
 	"\x13ReturnQuotaResponse\x12-\n" +
-	"\x05usage\x18\x01 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"~\n" +
+	"\x05usage\x18\x01 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"\x81\x02\n" +
 	"\x0eCollectRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x18\n" +
 	"\aomitted\x18\x03 \x01(\fR\aomitted\x12!\n" +
-	"\fbitmaps_only\x18\x04 \x01(\bR\vbitmapsOnly\"\x9c\x02\n" +
+	"\fbitmaps_only\x18\x04 \x01(\bR\vbitmapsOnly\x12,\n" +
+	"\x12accepts_packed_sum\x18\x05 \x01(\bR\x10acceptsPackedSum\x12+\n" +
+	"\x11base_contributors\x18\x06 \x01(\fR\x10baseContributors\x12&\n" +
+	"\x0fbase_process_id\x18\a \x01(\x04R\rbaseProcessId\"\xff\x02\n" +
 	"\x0fCollectResponse\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x04R\vtotalWeight\x12\"\n" +
@@ -1064,7 +1118,13 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\bexcluded\x18\x05 \x01(\fR\bexcluded\x12\x1a\n" +
 	"\bselected\x18\x06 \x01(\fR\bselected\x125\n" +
 	"\arefused\x18\a \x03(\v2\x1b.fedfence.v1.RefusedUploadsR\arefused\x12%\n" +
-	"\x0escale_exponent\x18\b \x01(\rR\rscaleExponent\"@\n" +
+	"\x0escale_exponent\x18\b \x01(\rR\rscaleExponent\x12\x1d\n" +
+	"\n" +
+	"packed_sum\x18\t \x01(\fR\tpackedSum\x12#\n" +
+	"\ris_difference\x18\n" +
+	" \x01(\bR\fisDifference\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\v \x01(\x04R\tprocessId\"@\n" +
 	"\x0eRefusedUploads\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
 	"\bmandates\x18\x02 \x01(\fR\bmandates\"E\n" +

@@ -633,10 +633,13 @@ func (x *HoldResponse) GetUncovered() []byte {
 }
 
 type StageModelRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	Model         []byte                 `protobuf:"bytes,3,opt,name=model,proto3" json:"model,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Round   uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// Empty with a derivation.
+	Model []byte `protobuf:"bytes,3,opt,name=model,proto3" json:"model,omitempty"`
+	// Requires cluster version 2.
+	Derivation    *ModelDerivation `protobuf:"bytes,4,opt,name=derivation,proto3" json:"derivation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +695,93 @@ func (x *StageModelRequest) GetModel() []byte {
 	return nil
 }
 
+func (x *StageModelRequest) GetDerivation() *ModelDerivation {
+	if x != nil {
+		return x.Derivation
+	}
+	return nil
+}
+
+// ModelDerivation defines a candidate as the round's parent model with an aggregate
+// applied. The aggregate's sum is the total of several terms, each a packed sum.
+type ModelDerivation struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ModelHash   []byte                 `protobuf:"bytes,1,opt,name=model_hash,json=modelHash,proto3" json:"model_hash,omitempty"`
+	TotalWeight uint64                 `protobuf:"varint,2,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"`
+	// Earlier requests of the round have staged all terms but the last.
+	TermHashes [][]byte `protobuf:"bytes,3,rep,name=term_hashes,json=termHashes,proto3" json:"term_hashes,omitempty"`
+	LastTerm   []byte   `protobuf:"bytes,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// The replicas that have those earlier terms.
+	TermHolders   []*ModelHolder `protobuf:"bytes,5,rep,name=term_holders,json=termHolders,proto3" json:"term_holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModelDerivation) Reset() {
+	*x = ModelDerivation{}
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModelDerivation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModelDerivation) ProtoMessage() {}
+
+func (x *ModelDerivation) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModelDerivation.ProtoReflect.Descriptor instead.
+func (*ModelDerivation) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ModelDerivation) GetModelHash() []byte {
+	if x != nil {
+		return x.ModelHash
+	}
+	return nil
+}
+
+func (x *ModelDerivation) GetTotalWeight() uint64 {
+	if x != nil {
+		return x.TotalWeight
+	}
+	return 0
+}
+
+func (x *ModelDerivation) GetTermHashes() [][]byte {
+	if x != nil {
+		return x.TermHashes
+	}
+	return nil
+}
+
+func (x *ModelDerivation) GetLastTerm() []byte {
+	if x != nil {
+		return x.LastTerm
+	}
+	return nil
+}
+
+func (x *ModelDerivation) GetTermHolders() []*ModelHolder {
+	if x != nil {
+		return x.TermHolders
+	}
+	return nil
+}
+
 type StageModelResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        *ModelHolder           `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -701,7 +791,7 @@ type StageModelResponse struct {
 
 func (x *StageModelResponse) Reset() {
 	*x = StageModelResponse{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +803,7 @@ func (x *StageModelResponse) String() string {
 func (*StageModelResponse) ProtoMessage() {}
 
 func (x *StageModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +816,7 @@ func (x *StageModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageModelResponse.ProtoReflect.Descriptor instead.
 func (*StageModelResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageModelResponse) GetHolder() *ModelHolder {
@@ -785,11 +875,22 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\"b\n" +
 	"\fHoldResponse\x124\n" +
 	"\trejection\x18\x01 \x01(\v2\x16.fedfence.v1.RejectionR\trejection\x12\x1c\n" +
-	"\tuncovered\x18\x02 \x01(\fR\tuncovered\"Z\n" +
+	"\tuncovered\x18\x02 \x01(\fR\tuncovered\"\x98\x01\n" +
 	"\x11StageModelRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
-	"\x05model\x18\x03 \x01(\fR\x05model\"F\n" +
+	"\x05model\x18\x03 \x01(\fR\x05model\x12<\n" +
+	"\n" +
+	"derivation\x18\x04 \x01(\v2\x1c.fedfence.v1.ModelDerivationR\n" +
+	"derivation\"\xce\x01\n" +
+	"\x0fModelDerivation\x12\x1d\n" +
+	"\n" +
+	"model_hash\x18\x01 \x01(\fR\tmodelHash\x12!\n" +
+	"\ftotal_weight\x18\x02 \x01(\x04R\vtotalWeight\x12\x1f\n" +
+	"\vterm_hashes\x18\x03 \x03(\fR\n" +
+	"termHashes\x12\x1b\n" +
+	"\tlast_term\x18\x04 \x01(\fR\blastTerm\x12;\n" +
+	"\fterm_holders\x18\x05 \x03(\v2\x18.fedfence.v1.ModelHolderR\vtermHolders\"F\n" +
 	"\x12StageModelResponse\x120\n" +
 	"\x06holder\x18\x01 \x01(\v2\x18.fedfence.v1.ModelHolderR\x06holder2\xee\x02\n" +
 	"\fRoundService\x12C\n" +
@@ -813,7 +914,7 @@ func file_fedfence_v1_round_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_round_service_proto_rawDescData
 }
 
-var file_fedfence_v1_round_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fedfence_v1_round_service_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fedfence_v1_round_service_proto_goTypes = []any{
 	(*FollowRequest)(nil),      // 0: fedfence.v1.FollowRequest
 	(*ViewMandate)(nil),        // 1: fedfence.v1.ViewMandate
@@ -825,43 +926,46 @@ var file_fedfence_v1_round_service_proto_goTypes = []any{
 	(*HoldRequest)(nil),        // 7: fedfence.v1.HoldRequest
 	(*HoldResponse)(nil),       // 8: fedfence.v1.HoldResponse
 	(*StageModelRequest)(nil),  // 9: fedfence.v1.StageModelRequest
-	(*StageModelResponse)(nil), // 10: fedfence.v1.StageModelResponse
-	(*Study)(nil),              // 11: fedfence.v1.Study
-	(*Scope)(nil),              // 12: fedfence.v1.Scope
-	(*MandateRef)(nil),         // 13: fedfence.v1.MandateRef
-	(*AggregatorPresence)(nil), // 14: fedfence.v1.AggregatorPresence
-	(*Member)(nil),             // 15: fedfence.v1.Member
-	(*Command)(nil),            // 16: fedfence.v1.Command
-	(*Rejection)(nil),          // 17: fedfence.v1.Rejection
-	(*ModelHolder)(nil),        // 18: fedfence.v1.ModelHolder
+	(*ModelDerivation)(nil),    // 10: fedfence.v1.ModelDerivation
+	(*StageModelResponse)(nil), // 11: fedfence.v1.StageModelResponse
+	(*Study)(nil),              // 12: fedfence.v1.Study
+	(*Scope)(nil),              // 13: fedfence.v1.Scope
+	(*MandateRef)(nil),         // 14: fedfence.v1.MandateRef
+	(*AggregatorPresence)(nil), // 15: fedfence.v1.AggregatorPresence
+	(*Member)(nil),             // 16: fedfence.v1.Member
+	(*Command)(nil),            // 17: fedfence.v1.Command
+	(*Rejection)(nil),          // 18: fedfence.v1.Rejection
+	(*ModelHolder)(nil),        // 19: fedfence.v1.ModelHolder
 }
 var file_fedfence_v1_round_service_proto_depIdxs = []int32{
-	11, // 0: fedfence.v1.FollowResponse.studies:type_name -> fedfence.v1.Study
-	12, // 1: fedfence.v1.FollowResponse.scopes:type_name -> fedfence.v1.Scope
+	12, // 0: fedfence.v1.FollowResponse.studies:type_name -> fedfence.v1.Study
+	13, // 1: fedfence.v1.FollowResponse.scopes:type_name -> fedfence.v1.Scope
 	1,  // 2: fedfence.v1.FollowResponse.granted:type_name -> fedfence.v1.ViewMandate
-	13, // 3: fedfence.v1.FollowResponse.ended:type_name -> fedfence.v1.MandateRef
-	14, // 4: fedfence.v1.HeartbeatRequest.presence:type_name -> fedfence.v1.AggregatorPresence
-	14, // 5: fedfence.v1.HeartbeatResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
-	15, // 6: fedfence.v1.HeartbeatResponse.members:type_name -> fedfence.v1.Member
-	16, // 7: fedfence.v1.CommitRequest.command:type_name -> fedfence.v1.Command
-	17, // 8: fedfence.v1.CommitResponse.rejection:type_name -> fedfence.v1.Rejection
-	17, // 9: fedfence.v1.HoldResponse.rejection:type_name -> fedfence.v1.Rejection
-	18, // 10: fedfence.v1.StageModelResponse.holder:type_name -> fedfence.v1.ModelHolder
-	0,  // 11: fedfence.v1.RoundService.Follow:input_type -> fedfence.v1.FollowRequest
-	3,  // 12: fedfence.v1.RoundService.Heartbeat:input_type -> fedfence.v1.HeartbeatRequest
-	5,  // 13: fedfence.v1.RoundService.Commit:input_type -> fedfence.v1.CommitRequest
-	7,  // 14: fedfence.v1.RoundService.Hold:input_type -> fedfence.v1.HoldRequest
-	9,  // 15: fedfence.v1.RoundService.StageModel:input_type -> fedfence.v1.StageModelRequest
-	2,  // 16: fedfence.v1.RoundService.Follow:output_type -> fedfence.v1.FollowResponse
-	4,  // 17: fedfence.v1.RoundService.Heartbeat:output_type -> fedfence.v1.HeartbeatResponse
-	6,  // 18: fedfence.v1.RoundService.Commit:output_type -> fedfence.v1.CommitResponse
-	8,  // 19: fedfence.v1.RoundService.Hold:output_type -> fedfence.v1.HoldResponse
-	10, // 20: fedfence.v1.RoundService.StageModel:output_type -> fedfence.v1.StageModelResponse
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 3: fedfence.v1.FollowResponse.ended:type_name -> fedfence.v1.MandateRef
+	15, // 4: fedfence.v1.HeartbeatRequest.presence:type_name -> fedfence.v1.AggregatorPresence
+	15, // 5: fedfence.v1.HeartbeatResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
+	16, // 6: fedfence.v1.HeartbeatResponse.members:type_name -> fedfence.v1.Member
+	17, // 7: fedfence.v1.CommitRequest.command:type_name -> fedfence.v1.Command
+	18, // 8: fedfence.v1.CommitResponse.rejection:type_name -> fedfence.v1.Rejection
+	18, // 9: fedfence.v1.HoldResponse.rejection:type_name -> fedfence.v1.Rejection
+	10, // 10: fedfence.v1.StageModelRequest.derivation:type_name -> fedfence.v1.ModelDerivation
+	19, // 11: fedfence.v1.ModelDerivation.term_holders:type_name -> fedfence.v1.ModelHolder
+	19, // 12: fedfence.v1.StageModelResponse.holder:type_name -> fedfence.v1.ModelHolder
+	0,  // 13: fedfence.v1.RoundService.Follow:input_type -> fedfence.v1.FollowRequest
+	3,  // 14: fedfence.v1.RoundService.Heartbeat:input_type -> fedfence.v1.HeartbeatRequest
+	5,  // 15: fedfence.v1.RoundService.Commit:input_type -> fedfence.v1.CommitRequest
+	7,  // 16: fedfence.v1.RoundService.Hold:input_type -> fedfence.v1.HoldRequest
+	9,  // 17: fedfence.v1.RoundService.StageModel:input_type -> fedfence.v1.StageModelRequest
+	2,  // 18: fedfence.v1.RoundService.Follow:output_type -> fedfence.v1.FollowResponse
+	4,  // 19: fedfence.v1.RoundService.Heartbeat:output_type -> fedfence.v1.HeartbeatResponse
+	6,  // 20: fedfence.v1.RoundService.Commit:output_type -> fedfence.v1.CommitResponse
+	8,  // 21: fedfence.v1.RoundService.Hold:output_type -> fedfence.v1.HoldResponse
+	11, // 22: fedfence.v1.RoundService.StageModel:output_type -> fedfence.v1.StageModelResponse
+	18, // [18:23] is the sub-list for method output_type
+	13, // [13:18] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_round_service_proto_init() }
@@ -879,7 +983,7 @@ func file_fedfence_v1_round_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_round_service_proto_rawDesc), len(file_fedfence_v1_round_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
