@@ -69,12 +69,3 @@ func PrepareStudy(file []byte, config *fedfencev1.RoundConfig) (*InitialVersion,
 func chooseMaxScaleExponent(config *fedfencev1.RoundConfig) uint32 {
 	return uint32(max(1, 31-bits.Len32(max(config.GetMaxWeight(), 1))-max(0, bits.Len32(config.GetCohortSize())-15)))
 }
-
-// PrepareInitialModel is PrepareStudy without the configuration.
-func PrepareInitialModel(file []byte, config *fedfencev1.RoundConfig) (_ []byte, parameterCount int, err error) {
-	initial, err := PrepareStudy(file, config)
-	if err != nil {
-		return nil, 0, err
-	}
-	return initial.File, initial.ParameterCount, nil
-}

@@ -67,15 +67,6 @@ func quantizeValues(values []float32, clipNorm float64, maxScaleExponent uint8) 
 	}
 }
 
-// QuantizeDelta is Model.EncodeUpdate for a model that has only weights, at the scale exponent 0.
-func QuantizeDelta(delta []float32, clipNorm float64) ([]byte, error) {
-	if err := checkClipNorm(clipNorm); err != nil {
-		return nil, err
-	}
-	payload, _, err := quantizeValues(delta, clipNorm, 0)
-	return payload, err
-}
-
 func checkClipNorm(clipNorm float64) error {
 	if !(clipNorm > 0) || math.IsInf(clipNorm, 0) {
 		return fmt.Errorf("clip norm is %v, expected a positive finite number", clipNorm)

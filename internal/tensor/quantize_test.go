@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/nlpodyssey/safetensors"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
@@ -18,13 +19,20 @@ func computeMeanStep(payload []byte) float64 {
 	return float64(total[0]) / float64(len(payload)/quantizedSize)
 }
 
+// encodeWeights returns the payload for a model that has only weights, at the scale exponent 0.
+func encodeWeights(t *testing.T, delta []float32, clipNorm float64) ([]byte, error) {
+	model := parseValidModel(t, buildFile("", newStoredTensor("w", safetensors.F32, make([]float32, len(delta))...)))
+	payload, _, err := model.EncodeUpdate(delta, clipNorm, 0, false)
+	return payload, err
+}
+
 func checkNorm(payload []byte, scaleExponent uint8) bool {
 	return UpdateFormat{ParameterCount: len(payload) / quantizedSize}.CheckNorm(payload, scaleExponent)
 }
 
 func TestQuantizeHasNoBias(t *testing.T) {
 	for _, value := range []float32{0.33, -0.6, 10.2, 0, -7} {
-		payload, err := QuantizeDelta(slices.Repeat([]float32{value}, 1_000_000), MaxQuantized)
+		payload, err := encodeWeights(t, slices.Repeat([]float32{value}, 1_000_000), MaxQuantized)
 		require.NoError(t, err)
 		// The standard error is at most 0.0005.
 		require.InDelta(t, value, computeMeanStep(payload), 0.004)
@@ -54,7 +62,7 @@ func TestQuantizePassesNormBoundAndKeepsDirection(t *testing.T) {
 
 func TestQuantizePassesNormBoundDespiteRoundingVariance(t *testing.T) {
 	// At the clip norm each value is 32.767 steps.
-	payload, err := QuantizeDelta(slices.Repeat([]float32{1}, 1_000_000), 1)
+	payload, err := encodeWeights(t, slices.Repeat([]float32{1}, 1_000_000), 1)
 	require.NoError(t, err)
 	require.True(t, checkNorm(payload, 0))
 	require.InEpsilon(t, 32.767, computeMeanStep(payload), 0.001)
@@ -62,11 +70,11 @@ func TestQuantizePassesNormBoundDespiteRoundingVariance(t *testing.T) {
 
 func TestQuantizeRejectsInvalidInput(t *testing.T) {
 	for _, value := range []float64{math.NaN(), math.Inf(1), math.Inf(-1)} {
-		_, err := QuantizeDelta([]float32{1, float32(value)}, 1)
+		_, err := encodeWeights(t, []float32{1, float32(value)}, 1)
 		require.ErrorContains(t, err, "NaN or an infinity")
 	}
 	for _, clipNorm := range []float64{0, -1, math.NaN(), math.Inf(1)} {
-		_, err := QuantizeDelta([]float32{1}, clipNorm)
+		_, err := encodeWeights(t, []float32{1}, clipNorm)
 		require.ErrorContains(t, err, "clip norm")
 	}
 }
