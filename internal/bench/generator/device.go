@@ -2,12 +2,14 @@ package generator
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/history"
 	"github.com/vuong-health-commons/fedfence/internal/schedule"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // startInitialDevices gives every device with an initial mandate its first appointment.
@@ -56,22 +58,37 @@ func (g *generator) scheduleCheckIn(m *membership) {
 		now := time.Now()
 		round := m.study.getRoundAt(now)
 		draws := history.NewRoundDraws(uint64(g.run.Workload.Seed), m.study.created.ID, round)
-		if draws.IsOnline(history.GetPatientKey(phone.ID), g.run.Workload.DeviceBehavior.AvailabilityFraction) {
-			g.checkInDevice(m, &m.pacer, round, scheduled)
-		} else {
+		if !draws.IsOnline(history.GetPatientKey(phone.ID), g.run.Workload.DeviceBehavior.AvailabilityFraction) {
 			m.pacer.Disconnect()
 			m.pacer.MissAppointment(now)
+		} else if err := g.checkInDevice(m, &m.pacer, round, scheduled); g.confirmExhaustedBudget(m, phone, err) {
+			m.pacer.Disconnect()
+			m.isDeviceStarted.Store(false)
+			return
 		}
 		g.scheduleCheckIn(m)
 	}})
 }
 
+// confirmExhaustedBudget reads the ledger when a client.Participant would: at a selection or
+// a lack of coverage, if its own count has reached the budget. It reports whether the device stops.
+func (g *generator) confirmExhaustedBudget(m *membership, phone *phone, checkInError error) bool {
+	refusal, isRefused := errors.AsType[*protocol.Refusal](checkInError)
+	isUncovered := isRefused && refusal.Code == protocol.CodeNotCovered
+	if int(m.chargedCount.Load()) < m.study.MaxContributions || (checkInError != nil && !isUncovered) {
+		return false
+	}
+	pairing := protocol.Pairing{Patient: phone.ID, KeyFingerprint: phone.Key.PublicKey().Fingerprint()}
+	_, err := phone.client.NewLinkedPatient(pairing, phone.Key).SyncMandates(phone.attachLink(g.phaseContext))
+	return err == nil && isUncovered
+}
+
 // checkInDevice presents the latest mandate, valid or not: devices do not enforce consent.
-func (g *generator) checkInDevice(m *membership, pacer *client.Pacer, round uint64, scheduled time.Time) {
+func (g *generator) checkInDevice(m *membership, pacer *client.Pacer, round uint64, scheduled time.Time) error {
 	latest, _ := g.population.getMandate(m)
 	phone := g.getPhone(m.patient)
 	if phone == nil {
-		return
+		return errGeneratorFailed
 	}
 	event := history.CheckIn{Request: g.newRequest(scheduled), Study: m.study.created.ID, Round: round, Mandate: latest.index}
 	const float32Size = 4
@@ -87,4 +104,5 @@ func (g *generator) checkInDevice(m *membership, pacer *client.Pacer, round uint
 		p.scheduleUpload()
 	}
 	g.recorder.RecordEvent(&event)
+	return err
 }

@@ -70,6 +70,8 @@ type membership struct {
 	// pacer belongs to the device's scheduled or running check-in, once isDeviceStarted is set.
 	pacer           client.Pacer
 	isDeviceStarted atomic.Bool
+	// chargedCount is the device's own count of its contributions, which includes every upload that it sent.
+	chargedCount atomic.Int32
 
 	// The fields below are guarded by population.mutex.
 	// latest has position 0 until the first grant is acknowledged.

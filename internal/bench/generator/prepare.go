@@ -98,7 +98,8 @@ func (g *generator) scheduleFloorRound(s *study, number uint64) {
 		for _, checkIn := range g.plan.DrawCheckIns(s.Study, number, openOffset) {
 			scheduled := openTime.Add(checkIn.Offset)
 			g.deviceTasks.addTask(task{time: scheduled, run: func() {
-				g.checkInDevice(&s.memberships[checkIn.Member], new(client.Pacer), number, scheduled)
+				// The history has the outcome.
+				_ = g.checkInDevice(&s.memberships[checkIn.Member], new(client.Pacer), number, scheduled)
 			}})
 		}
 		g.scheduleFloorRound(s, number+1)

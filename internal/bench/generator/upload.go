@@ -97,6 +97,7 @@ func (p *participation) uploadUpdate(scheduled time.Time) {
 		p.failRun(err)
 		return
 	}
+	p.membership.chargedCount.Add(1)
 	if duplicate := p.behavior.Duplicate; duplicate.IsSent {
 		resendTime := scheduled.Add(duplicate.Delay)
 		p.deviceTasks.addTask(task{time: resendTime, run: func() {
