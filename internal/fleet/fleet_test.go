@@ -79,8 +79,7 @@ func TestFleetTrainsWithConsentingDevicesWithinBudgetAndConnectionLimit(t *testi
 	model, err := spec.BuildModel(1)
 	require.NoError(t, err)
 	createStudy := func(name string, columnsByField map[string][]string) Study {
-		// At this charge the noise is negligible.
-		const charge = 5e11
+		const charge = protocol.MaxPrivacyBudget / 2
 		terms := &protocol.Terms{
 			Purpose: "test", Currency: "USD", MinContributorCount: 2, Privacy: protocol.Privacy{Budget: 2 * charge, Charge: charge},
 			Texts: []protocol.Text{{Language: "en", Title: name, Description: name}},
@@ -133,11 +132,12 @@ func TestFleetTrainsWithConsentingDevicesWithinBudgetAndConnectionLimit(t *testi
 		require.NoError(t, err)
 		require.False(t, slices.ContainsFunc(revoked, manifest.Contains))
 		require.NotEqual(t, result.Version.GetParentModelHash(), result.Version.GetModelHash())
-		require.Greater(t, result.Metrics.Accuracy, 0.5)
 		for _, mandate := range manifest.ToArray() {
 			contributionCounts[mandate]++
 		}
 	}
+	// The last versions have few contributors, and so much noise.
+	require.Greater(t, min(published[0].Metrics.Accuracy, published[1].Metrics.Accuracy), 0.5)
 	slices.Sort(contributionCounts)
 	// The last device may be left without a second contributor.
 	require.Equal(t, slices.Repeat([]int{2}, deviceCount-revokedCount-1), contributionCounts[revokedCount+1:])
