@@ -49,7 +49,6 @@ func (a *Aggregator) DeclinesStandby(token []byte) bool {
 	if !ok {
 		return false
 	}
-	a.meter.RecordStandby()
 	timeMs, refusal := a.CheckAdmission()
 	study, r := a.getOpenRound(studyID)
 	if refusal != nil || r == nil {

@@ -15,12 +15,18 @@ const (
 
 	// engageTime of uninterrupted congestion starts the limit, so that a burst reduces no cohort.
 	engageTime = 750 * time.Millisecond
-	// The limit's relative change per second is -(decreaseRate + decreaseGain*t) after t seconds of congestion,
-	// and increaseRate + increaseGain*t*t after t seconds without. It stays near a constant capacity, and triples in 12 s.
-	decreaseRate, decreaseGain = 0.12, 0.15
-	increaseRate, increaseGain = 0.01, 0.002
-	minBytesPerSecond          = 100_000
-	meanTime                   = 4 * time.Second
+	// The limit's relative change per second is -(decreaseRate + decreaseGain*t) after t seconds of congestion.
+	// Without congestion it is increaseRate, plus increaseGain*t at t seconds after probeDelay.
+	// The limit then stays within a tenth of a constant capacity, and triples within 15 s.
+	decreaseRate, decreaseGain = 0.06, 0.15
+	increaseRate, increaseGain = 0.025, 0.025
+	probeDelay                 = 6 * time.Second
+	// drainFraction of the limit applies during congestion, which empties the queue without lowering the limit as much.
+	drainFraction = 0.8
+	// minDownloadFraction of the limit is left for models, so that refusals cannot displace all selections.
+	minDownloadFraction = 0.2
+	minBytesPerSecond   = 100_000
+	meanTime            = 4 * time.Second
 	// burstTime of unused limit may be spent at once.
 	burstTime = 100 * time.Millisecond
 	// Connections are dropped once refusals alone exceed the limit by connectionLimitFactor. That is the last
@@ -61,26 +67,26 @@ func (d *congestionDetector) addSample(sample Sample) {
 	*p = Sample{}
 }
 
-// linkControl limits an aggregator's traffic with a token bucket, whose rate follows congestion.
+// linkControl limits an aggregator's downloads with a token bucket, whose rate follows congestion.
 type linkControl struct {
 	congestionDetector
 	limit Limit
-	// rate is in bytes per second, or 0 for no limit.
+	// rate bounds all traffic in bytes per second, or is 0 for no limit.
 	rate, tokens float64
 	refillTimeMs int64
-	// usedRate is the recent traffic, meanRate that of the last seconds, and uploadRate the part of usedRate that cannot be refused.
-	usedRate, meanRate, uploadRate float64
+	// usedRate is the recent traffic, meanRate that of the last seconds, and otherRate the part of usedRate that is not models.
+	usedRate, meanRate, otherRate float64
 	// congestedTime is the length of the current congestion.
 	congestedTime time.Duration
 }
 
 // addSample counts uploads when they arrive. Charging them at selection, seconds earlier, makes the limit oscillate.
-func (l *linkControl) addSample(sample Sample, chargedBytes int) {
+func (l *linkControl) addSample(sample Sample, checkInCount, downloadBytes int) {
 	l.congestionDetector.addSample(sample)
 	seconds := sample.Interval.Seconds()
-	uploadRate := float64(max(sample.ReceivedBytes-int64(sample.AcceptedCount)*requestBytes, 0)) / seconds
-	l.uploadRate += (uploadRate - l.uploadRate) / 2
-	l.usedRate += (float64(chargedBytes)/seconds + uploadRate - l.usedRate) / 2
+	otherRate := float64(sample.ReceivedBytes+int64(sample.AcceptedCount*handshakeBytes+checkInCount*replyBytes)) / seconds
+	l.otherRate += (otherRate - l.otherRate) / 2
+	l.usedRate += (float64(downloadBytes)/seconds + otherRate - l.usedRate) / 2
 	l.meanRate += (l.usedRate - l.meanRate) * min(seconds/meanTime.Seconds(), 1)
 	if l.congestedTime += sample.Interval; !l.isCongested {
 		l.congestedTime = 0
@@ -90,34 +96,31 @@ func (l *linkControl) addSample(sample Sample, chargedBytes int) {
 	}
 	if l.rate > 0 && l.isCongested {
 		l.limit.recordSaturation(max(min(l.meanRate, l.rate), minBytesPerSecond), sample.Interval)
-		l.rate = max(l.rate*math.Exp(-(decreaseRate+decreaseGain*min(l.congestedTime.Seconds(), 3))*seconds), minBytesPerSecond)
+		l.rate = max(l.rate*math.Exp(-(decreaseRate+decreaseGain*min(l.congestedTime, meanTime).Seconds())*seconds), minBytesPerSecond)
 		return
 	}
 	switch l.limit.Unsaturated += sample.Interval; {
 	case l.limit.Unsaturated > episodeGap:
 		l.rate = 0
-	case l.usedRate < l.rate*0.9:
-		// A limit that is not reached shows nothing about a higher one.
-	default:
-		l.rate *= math.Exp((increaseRate + increaseGain*math.Pow(l.limit.Unsaturated.Seconds(), 2)) * seconds)
+	case l.rate > 0 && l.usedRate > 0.9*l.rate:
+		// The limit itself prevents congestion, so the time at the limit counts as saturated.
+		l.limit.Saturated += sample.Interval
+		l.rate *= math.Exp((increaseRate + increaseGain*max(l.limit.Unsaturated-probeDelay, 0).Seconds()) * seconds)
 	}
 	if l.limit.Rate > 0 {
 		l.limit.Rate = max(l.limit.Rate, l.meanRate)
 	}
 }
 
-// chargeConnection adds no debt beyond one burst, or a flood of refusals would stop all later transfers.
-func (l *linkControl) chargeConnection(byteCount float64) {
-	if l.tokens > -l.rate*burstTime.Seconds() {
-		l.tokens -= byteCount
-	}
-}
-
 // hasTokens is true for any positive balance, so that a model of any size passes at the limit's average rate.
 func (l *linkControl) hasTokens(nowMs int64) bool {
+	rate := l.rate
+	if l.isCongested {
+		rate *= drainFraction
+	}
 	if nowMs > l.refillTimeMs {
-		l.tokens = min(l.tokens+max(l.rate-l.uploadRate, 0)*float64(nowMs-l.refillTimeMs)/1000, l.rate*burstTime.Seconds())
-		l.refillTimeMs = nowMs
+		downloadRate := max(rate-l.otherRate, minDownloadFraction*rate)
+		l.tokens, l.refillTimeMs = min(l.tokens+downloadRate*float64(nowMs-l.refillTimeMs)/1000, downloadRate*burstTime.Seconds()), nowMs
 	}
 	return l.rate == 0 || l.tokens > 0
 }

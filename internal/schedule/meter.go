@@ -12,10 +12,8 @@ const (
 	bytesPerCPUCost = 400_000
 	// connectionBytes is the traffic of a TLS connection with one short request.
 	connectionBytes = 3000
-	// requestBytes is the part of that which the aggregator receives as TCP payload.
-	requestBytes = 600
-	// standbyBytes is the traffic of a connection that is declined before the key exchange.
-	standbyBytes = 1000
+	// handshakeBytes and replyBytes are the parts of that which an aggregator sends, and all packet headers.
+	handshakeBytes, replyBytes = 1400, 700
 )
 
 const (
@@ -66,7 +64,7 @@ func (l *Limit) recordSaturation(rate float64, interval time.Duration) {
 type Meter struct {
 	mu sync.Mutex
 	// The counts are those since the last sample.
-	checkInCount, standbyCount, selectedCount, transferBytes int
+	checkInCount, selectedCount, transferBytes int
 
 	cpu        Limit
 	cpuCost    float64
@@ -81,15 +79,6 @@ func (m *Meter) RecordCheckIn() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.checkInCount++
-	m.link.chargeConnection(connectionBytes)
-}
-
-// RecordStandby counts a connection with a standby token.
-func (m *Meter) RecordStandby() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.standbyCount++
-	m.link.chargeConnection(standbyBytes)
 }
 
 // HasLinkCapacity reports whether the link can carry another selection at nowMs.
@@ -128,8 +117,8 @@ func (m *Meter) AddSample(sample Sample) {
 	} else {
 		m.cpu.Unsaturated += sample.Interval
 	}
-	m.link.addSample(sample, m.checkInCount*connectionBytes+m.standbyCount*standbyBytes+getDownloadBytes(m.transferBytes))
-	m.checkInCount, m.standbyCount, m.selectedCount, m.transferBytes = 0, 0, 0, 0
+	m.link.addSample(sample, m.checkInCount, getDownloadBytes(m.transferBytes))
+	m.checkInCount, m.selectedCount, m.transferBytes = 0, 0, 0
 }
 
 // GetAcceptRate returns the number of connections per second that the aggregator may accept, or 0 for any number.
