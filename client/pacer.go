@@ -25,8 +25,8 @@ type Pacer struct {
 	appointmentTime, checkInTime time.Time
 	// device, if not nil, knows of checkInTime.
 	device *Device
-	// timeoutCount is the number of check-ins since the appointment that ended in a timeout.
-	timeoutCount int
+	// failureCount is the number of check-ins since the appointment that no aggregator could serve.
+	failureCount int
 }
 
 // AttachDevice lets device keep an open connection, from any of its studies, for this pacer's
@@ -57,7 +57,7 @@ func (p *Pacer) setCheckInTime(checkInTime time.Time) {
 // SetAppointment adopts an appointment whose delay counts from replyTime.
 func (p *Pacer) SetAppointment(appointment protocol.Appointment, replyTime time.Time) {
 	p.appointment, p.appointmentTime = appointment, replyTime.Add(convertMilliseconds(appointment.DelayMs))
-	p.timeoutCount = 0
+	p.failureCount = 0
 	p.setCheckInTime(p.appointmentTime)
 }
 
@@ -141,22 +141,22 @@ func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex
 		p.SetAppointment(*refusal.Appointment, now)
 	case isRefused && !refusal.IsRetryable() && refusal.RetryAfterMs > 0:
 		p.postponeCheckIn(now.Add(convertMilliseconds(refusal.RetryAfterMs)))
-	case p.appointment.FallbackMs == 0 && errors.Is(err, errAttemptTimeout):
-		p.backOffAfterTimeout(now)
+	case p.appointment.FallbackMs == 0 && errors.As(err, new(*UnavailableError)) && ctx.Err() == nil:
+		p.backOffAfterFailure(now)
 	default:
 		p.MissAppointment(now)
 	}
 	return selection, err
 }
 
-// backOffAfterTimeout continues a call's exponential backoff over rounds. An overloaded aggregator
-// drops connections, and every dropped device would otherwise return in every round. The
+// backOffAfterFailure continues a call's exponential backoff over rounds. In an overload or
+// an outage, every device that missed its turn would otherwise return in every round. The
 // wait stays below the appointment's own delay, so a small study loses no round.
-func (p *Pacer) backOffAfterTimeout(now time.Time) {
+func (p *Pacer) backOffAfterFailure(now time.Time) {
 	p.MissAppointment(now)
 	round := p.getRoundDuration()
-	bound := min(growTimeout(round, 2*p.timeoutCount), max(convertMilliseconds(p.appointment.DelayMs), round))
-	p.timeoutCount++
+	bound := min(growTimeout(round, 2*p.failureCount), max(convertMilliseconds(p.appointment.DelayMs), round))
+	p.failureCount++
 	p.setCheckInTime(p.checkInTime.Add(rand.N(bound).Truncate(round)))
 }
 

@@ -76,10 +76,16 @@ func (e *environment) cacheModel(studyID uint32, file []byte) *cachedModel {
 
 func (e *environment) StageModel(ctx context.Context, request *fedfencev1.StageModelRequest) ([]*fedfencev1.ModelHolder, error) {
 	holders, err := e.ledger.stageModel(ctx, e.view.GetPresence().Replicas, request)
-	if err == nil {
+	if err != nil {
+		return nil, err
+	}
+	if derivation := request.GetDerivation(); derivation != nil {
+		// Hashing a large model again would lengthen the hold.
+		e.models.Store(request.GetStudyId(), &cachedModel{protocol.Hash(derivation.GetModelHash()), request.GetModel()})
+	} else {
 		e.cacheModel(request.GetStudyId(), request.GetModel())
 	}
-	return holders, err
+	return holders, nil
 }
 
 func (e *environment) CommitCommand(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {

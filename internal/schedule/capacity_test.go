@@ -66,6 +66,12 @@ func TestStallDoesNotLowerTheCPUCapacity(t *testing.T) {
 	cpu, link := m.GetLimits()
 	require.Equal(t, Limit{Rate: 1000, Saturated: 2 * time.Second}, cpu)
 	require.Zero(t, link.Rate)
+	for range 12 {
+		m.RecordSelection(0)
+		m.AddSample(Sample{Interval: time.Second, InputDelay: time.Minute})
+	}
+	cpu, _ = m.GetLimits()
+	require.InDelta(t, 1, cpu.Rate, 0, "lasting saturation shows the capacity")
 }
 
 // simulatedLink is a shared link with a queue, behind which devices have round trips of their own.
@@ -92,7 +98,7 @@ func (l *simulatedLink) offerLoad(duration time.Duration) (utilization float64, 
 				l.queueBytes += testTransferBytes - uploadBytes
 				l.uploadCounts[l.nowMs+1000+l.random.Int64N(8000)]++
 			}
-			receivedBytes += uploadBytes * l.uploadCounts[l.nowMs]
+			receivedBytes += connectionBytes - handshakeBytes - replyBytes + uploadBytes*l.uploadCounts[l.nowMs]
 			l.queueBytes += uploadBytes * float64(l.uploadCounts[l.nowMs])
 			delete(l.uploadCounts, l.nowMs)
 			sentBytes := min(l.queueBytes, l.bytesPerSecond/1000)
@@ -105,7 +111,7 @@ func (l *simulatedLink) offerLoad(duration time.Duration) (utilization float64, 
 		}
 		slices.Sort(roundTrips)
 		l.AddSample(Sample{
-			Interval: sampleInterval, ReceivedBytes: receivedBytes,
+			Interval: sampleInterval, AcceptedCount: int(sampleInterval.Milliseconds()), ReceivedBytes: receivedBytes,
 			RoundTripCount: len(roundTrips), MinRoundTrip: roundTrips[0], MedianRoundTrip: roundTrips[len(roundTrips)/2],
 		})
 	}
@@ -125,10 +131,10 @@ func TestLinkLimitFollowsTheLinksCapacity(t *testing.T) {
 	require.Greater(t, utilization, 0.85)
 	require.Less(t, delay, 60*time.Millisecond)
 	_, link := l.GetLimits()
-	require.InEpsilon(t, l.bytesPerSecond, link.Rate, 0.25)
+	require.InEpsilon(t, l.bytesPerSecond, link.Rate, 0.15)
 
 	l.bytesPerSecond = 2 * demand
-	l.offerLoad(15 * time.Second)
+	l.offerLoad(20 * time.Second)
 	utilization, _ = l.offerLoad(30 * time.Second)
 	require.InDelta(t, 0.5, utilization, 1e-3)
 	require.Zero(t, l.GetAcceptRate())

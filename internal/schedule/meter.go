@@ -19,8 +19,7 @@ const (
 const (
 	// saturatedInputDelay is the wait for a core from which the CPU counts as saturated.
 	saturatedInputDelay = 200 * time.Millisecond
-	// The CPU's capacity is the highest throughput among the last cpuRateCount periods of cpuRatePeriod.
-	// A stall lowers the throughput, but does not show the capacity.
+	// The CPU's capacity derives from the throughput in the last cpuRateCount periods of cpuRatePeriod.
 	cpuRatePeriod = time.Second
 	cpuRateCount  = 8
 	// episodeGap without saturation ends an episode.
@@ -112,7 +111,7 @@ func (m *Meter) AddSample(sample Sample) {
 		m.cpuRates[0], m.cpuCost, m.cpuElapsed = m.cpuCost/m.cpuElapsed.Seconds(), 0, 0
 	}
 	isQueueLong := m.link.rate == 0 && sample.AcceptQueueLength > sample.AcceptedCount
-	if rate := slices.Max(m.cpuRates[:]); rate > 0 && (sample.InputDelay >= saturatedInputDelay || isQueueLong) {
+	if rate := m.estimateCPURate(sample.InputDelay); rate > 0 && (sample.InputDelay >= saturatedInputDelay || isQueueLong) {
 		m.cpu.recordSaturation(rate, sample.Interval)
 	} else {
 		m.cpu.Unsaturated += sample.Interval
@@ -126,6 +125,20 @@ func (m *Meter) GetAcceptRate() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return int(connectionLimitFactor * m.link.rate / connectionBytes)
+}
+
+// estimateCPURate returns the mean throughput if input has waited throughout several periods, and otherwise
+// the highest throughput of all periods: a short stall lowers the throughput, but does not show the capacity.
+func (m *Meter) estimateCPURate(inputDelay time.Duration) (rate float64) {
+	const minPeriodCount = 3
+	periodCount := min(int(inputDelay/cpuRatePeriod)-1, cpuRateCount)
+	if periodCount < minPeriodCount {
+		return slices.Max(m.cpuRates[:])
+	}
+	for _, periodRate := range m.cpuRates[:periodCount] {
+		rate += periodRate / float64(periodCount)
+	}
+	return rate
 }
 
 func getCPUCost(selectedCount, transferBytes int) float64 {
