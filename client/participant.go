@@ -44,6 +44,8 @@ type Participant[F any] struct {
 
 	pacer Pacer
 	terms mandateTerms
+	// trainerSlot has an element while the Trainer runs for a private study.
+	trainerSlot chan struct{}
 	// expiryTime is the local time at which the mandate at expiryPosition
 	// expires. It derives from an assignment, because the wall clock may be wrong.
 	expiryTime     time.Time
@@ -66,6 +68,8 @@ type Outcome struct {
 // cause of ctx's end, ErrNoMandate, ErrMandateExpired, ErrNotEligible or ErrBudgetExhausted.
 // An error within a round only skips it. If the patient replaces the mandate, Run continues under the new one.
 func (p *Participant[F]) Run(ctx context.Context) error {
+	p.pacer.AttachDevice(p.Device)
+	defer p.pacer.Disconnect()
 	for ctx.Err() == nil {
 		err := p.runWithMandate(ctx, func(ctx context.Context, mandate Mandate) error {
 			if !p.waitForAppointment(ctx, mandate) {
@@ -106,6 +110,7 @@ func (p *Participant[F]) waitForAppointment(ctx context.Context, mandate Mandate
 // It waits for an open round if necessary. If the device is selected, it trains and
 // uploads. If not, it returns a *protocol.Refusal.
 func (p *Participant[F]) Participate(ctx context.Context) (outcome Outcome, err error) {
+	defer p.pacer.Disconnect()
 	err = p.runWithMandate(ctx, func(ctx context.Context, mandate Mandate) (err error) {
 		for {
 			if outcome, err = p.participateInRound(ctx, mandate); !isRefusal(err, protocol.CodeNoOpenRound) || !p.waitForAppointment(ctx, mandate) {
@@ -138,7 +143,6 @@ func (p *Participant[F]) runWithMandate(ctx context.Context, run func(context.Co
 	if err := p.adoptMandate(mandate); err != nil {
 		return err
 	}
-	defer p.pacer.Disconnect()
 	return run(ctx, mandate)
 }
 

@@ -166,3 +166,18 @@ func TestSpentBudgetSurvivesARestartAndARestore(t *testing.T) {
 	_, err := p.Participate(t.Context())
 	require.ErrorIs(t, err, client.ErrBudgetExhausted)
 }
+
+func TestPrivateStudyGetsZerosFromATrainerThatHangsOrPanics(t *testing.T) {
+	t.Parallel()
+	for expected, fail := range map[string]func(){"deadline exceeded": func() { <-t.Context().Done() }, "panicked": func() { panic("index") }} {
+		p, _ := newPrivateParticipant(t, func(ctx context.Context, task *client.TrainingTask[string]) (client.Update, error) {
+			fail()
+			return trainConstant(ctx, task)
+		})
+		p.mock.runLocked(func() { p.mock.task.CloseTimeMs = mockTimeMs + 20_000 })
+		outcome, err := p.Participate(t.Context())
+		require.ErrorContains(t, err, expected)
+		require.True(t, outcome.Uploaded)
+		require.Equal(t, make([]byte, 4), outcome.Upload.Payload)
+	}
+}

@@ -50,6 +50,24 @@ func TestWriteFailsOverFromStalledAndUnavailableReplicas(t *testing.T) {
 	})
 }
 
+func TestWriteWaitsAndRotatesAfterEachFailure(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode client.ConnectionMode) {
+		mock := startMockExchange(t)
+		mock.serveHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writeConnectError(writer, request, connect.CodeUnavailable)
+		}))
+		var attempts []client.Attempt
+		patient := mock.newClient(t, client.Options{Connections: mode}).NewPatient(protocol.NewID(), generateKey(t))
+		_, err := patient.Revoke(t.Context(), mockStudy, client.MaxAttempts(5), recordAttempts(&attempts))
+		require.ErrorAs(t, err, new(*client.UnavailableError))
+		require.Len(t, attempts, 5)
+		for i := 1; i < len(attempts); i++ {
+			require.NotEqual(t, attempts[i-1].Server, attempts[i].Server)
+			require.GreaterOrEqual(t, attempts[i].SendTime.Sub(attempts[i-1].ReplyTime), 100*time.Millisecond)
+		}
+	})
+}
+
 func requireSeparateAttemptsPerServer(t *testing.T, attempts []client.Attempt) {
 	replyTimes := map[string]time.Time{}
 	for _, attempt := range attempts {

@@ -64,14 +64,45 @@ func (p *Participant[F]) buildUpload(ctx context.Context, selection *Selection, 
 		return p.trainUpdate(ctx, selection, terms, deadline)
 	}
 	// An update is smaller than its model, so the time of the download suffices for the upload.
-	deadline = deadline.Add(-time.Until(deadline)/20 - selection.ReceiveTime.Sub(selection.responseTime))
+	deadline = deadline.Add(-time.Until(deadline)/10 - selection.ReceiveTime.Sub(selection.responseTime))
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	upload, err := p.trainUpdate(ctx, selection, terms, deadline)
+	upload, err := p.trainInBackground(ctx, selection, terms, deadline)
 	if err != nil {
 		upload = selection.NewUpload(1, make([]byte, 2*selection.ParameterCount))
 	}
 	return upload, err
+}
+
+// trainInBackground returns when ctx ends, even if the Trainer ignores that or panics.
+func (p *Participant[F]) trainInBackground(ctx context.Context, selection *Selection, terms *protocol.Terms, deadline time.Time) (*protocol.Upload, error) {
+	if p.trainerSlot == nil {
+		p.trainerSlot = make(chan struct{}, 1)
+	}
+	select {
+	case p.trainerSlot <- struct{}{}:
+	case <-ctx.Done():
+		return nil, errors.New("trainer is still running for an earlier round")
+	}
+	var upload *protocol.Upload
+	finished, snapshot := make(chan error, 1), *p
+	go func() {
+		var err error
+		defer func() {
+			if value := recover(); value != nil {
+				err = fmt.Errorf("trainer panicked: %v", value)
+			}
+			<-snapshot.trainerSlot
+			finished <- err
+		}()
+		upload, err = snapshot.trainUpdate(ctx, selection, terms, deadline)
+	}()
+	select {
+	case err := <-finished:
+		return upload, err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("train: %w", context.Cause(ctx))
+	}
 }
 
 func (p *Participant[F]) trainUpdate(ctx context.Context, selection *Selection, terms *protocol.Terms, deadline time.Time) (*protocol.Upload, error) {

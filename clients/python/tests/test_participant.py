@@ -273,3 +273,11 @@ def test_no_data_is_read_for_less_noise_than_was_signed(private_study, patient, 
     patient.grant_consent(private_study)
     with pytest.raises(NotPermittedError):
         run_round(Participant(patient, private_study, pytest.fail, pytest.fail))
+
+
+def test_private_study_gets_zeros_from_training_that_outlasts_the_round(private_study, patient):
+    patient.grant_consent(private_study)
+    finished = threading.Event()
+    outcome = run_round(build_participant(patient, private_study, lambda *_: finished.wait(TIMEOUT_SECONDS)))
+    finished.set()
+    assert isinstance(outcome.training_error, TimeoutError)

@@ -26,6 +26,13 @@ class Selection:
     assignment: Assignment
     connection: Connection
     receive_time: float
+    download_seconds: float
+
+    def compute_training_deadline(self) -> float:
+        """A private study must get an upload, so time is reserved for one."""
+        close_time = self.convert_ledger_time(self.assignment.close_time_ms)
+        reserved_seconds = (close_time - self.receive_time) / 10 + self.download_seconds
+        return close_time - reserved_seconds if self.assignment.charge else close_time
 
     def convert_ledger_time(self, time_ms: int) -> float:
         """Return a time on the monotonic clock. It does not depend on the wall clock."""
@@ -79,7 +86,7 @@ class Device:
                 check_cancellation=check_cancellation,
             )
         except UnavailableError:
-            pacer.postpone_check_in()
+            pacer.record_failure()
             raise
 
     def _accept_assignment(self, body: bytes, api_version: int, connection: Connection) -> Selection:
@@ -95,7 +102,7 @@ class Device:
             self.pacer.postpone_check_in(
                 100 + (assignment.close_time_ms - assignment.time_ms) * random.uniform(1, 1.25)
             )
-        return Selection(assignment, connection, connection.response_time)
+        return Selection(assignment, connection, connection.response_time, time.monotonic() - connection.response_time)
 
     def upload_update(self, selection: Selection, body: bytes, check_cancellation: Callable[[], None]) -> None:
         """Send `body` first to the aggregator that selected the device, and retry until the round closes."""

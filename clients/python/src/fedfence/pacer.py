@@ -25,9 +25,11 @@ class Pacer:
     # None until the device starts.
     check_in_time: float | None = None
     appointment_time: float | None = None
+    # Check-ins since the appointment that no server answered.
+    failure_count: int = 0
 
     def set_appointment(self, appointment: Appointment, reply_time: float) -> None:
-        self.appointment = appointment
+        self.appointment, self.failure_count = appointment, 0
         self.check_in_time = self.appointment_time = reply_time + appointment.delay_ms / 1000
 
     def postpone_check_in(self, delay_ms: float = 0) -> float:
@@ -39,6 +41,13 @@ class Pacer:
             delay_ms = 1000 * (self.appointment_time - now) % self.appointment.round_ms
         self.check_in_time = now + (delay_ms or random.uniform(0, self.appointment.round_ms)) / 1000
         return self.check_in_time
+
+    def record_failure(self) -> None:
+        """Continue a call's backoff over rounds, below the appointment's own delay."""
+        check_in_time, round_ms = self.postpone_check_in(), self.appointment.round_ms or _DEFAULT_ROUND_MS
+        bound = min(4**self.failure_count, max(self.appointment.delay_ms // round_ms, 1))
+        self.check_in_time = check_in_time + random.randrange(bound) * round_ms / 1000
+        self.failure_count += 1
 
     def get_check_in_time(self, mandate_index: int, round_ms: int) -> float:
         if self.check_in_time is None:

@@ -5,6 +5,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
+from concurrent.futures import Future, wait
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from typing import Any, Protocol
@@ -98,6 +99,7 @@ class Participant:
         self._read_columns = read_columns
         self._tensor_names = tensor_names
         self._is_eligible = is_eligible
+        self._trainer_lock = threading.Lock()
         self._required_fields: frozenset[str] = frozenset()
         self._config = dict(config or {})
         self._device = Device(patient.client.aggregators)
@@ -198,7 +200,8 @@ class Participant:
             if self._terms and self._terms.privacy:
                 self._patient.spending_file.charge_budget(mandate, self._terms.privacy)
             try:
-                update = self._train_update(selection, check_cancellation)
+                train = self._train_in_background if assignment.charge else self._train_update
+                update = train(selection, check_cancellation)
             except Exception as error:
                 if not assignment.charge or isinstance(error, _StopError | NoMandateError):
                     raise
@@ -268,6 +271,25 @@ class Participant:
             and not terms.columns.items() <= mandate.terms.columns.items()
         ):
             raise NotPermittedError("an amendment has removed columns, so the participant needs read_columns")
+
+    def _train_in_background(self, selection: Selection, check_cancellation: Callable[[], None]) -> Update:
+        """Return by the training deadline, even if `fit` does not."""
+        future: Future[Update] = Future()
+
+        def run_training() -> None:
+            try:
+                future.set_result(self._train_update(selection, check_cancellation))
+            except Exception as error:
+                future.set_exception(error)
+            finally:
+                self._trainer_lock.release()
+
+        deadline = selection.compute_training_deadline()
+        if self._trainer_lock.acquire(timeout=max(0, deadline - time.monotonic())):
+            threading.Thread(target=run_training, daemon=True).start()
+        if not wait([future], deadline - time.monotonic()).done:
+            raise TimeoutError("fit did not return within remaining_seconds")
+        return future.result()
 
     def _train_update(self, selection: Selection, check_cancellation: Callable[[], None]) -> Update:
         data, columns = {}, self._terms.columns if self._terms else {}

@@ -52,7 +52,7 @@ def train_update(
     config = config | {
         "server_round": assignment.round,
         "parent_version": assignment.parent_version,
-        "remaining_seconds": selection.convert_ledger_time(assignment.close_time_ms) - time.monotonic(),
+        "remaining_seconds": selection.compute_training_deadline() - time.monotonic(),
     }
     # The copies allow fit to train in place.
     trained, example_count, metrics = client.fit([model.tensors[name].copy() for name in names], config)
