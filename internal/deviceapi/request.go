@@ -12,6 +12,8 @@ import (
 const (
 	maxCheckInSize = 512
 	maxUploadSize  = protocol.MaxUploadHeaderSize + tensor.MaxModelSize/2
+	// minProxyRequestCount is the number of requests after which a connection counts as shared by many devices.
+	minProxyRequestCount = 16
 	// otherPath labels the metrics of requests that have no valid path.
 	otherPath = "other"
 )
@@ -68,8 +70,8 @@ func (s *session) checkIn(x *exchange, r *route, size int) (aggregator.Selection
 		return aggregator.Selection{}, refuseInterruptedRequest()
 	}
 	// Under overload uploads go first, because their downloads are already paid
-	// for. So is most of the cost of a new connection's first check-in.
-	if s.served && s.conn.IsOverloaded() {
+	// for. So is most of the cost of a check-in on a device's own connection.
+	if s.servedCount >= minProxyRequestCount && s.conn.IsOverloaded() {
 		return aggregator.Selection{}, r.refuseExcessCheckIn(s.Handler, x.body)
 	}
 	return r.checkIn(s.Handler, s.ctx, x.body)

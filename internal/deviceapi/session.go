@@ -25,10 +25,9 @@ var errDone = errors.New("connection is not kept alive")
 // session is one device connection.
 type session struct {
 	*server
-	conn *poller.Conn
-	tls  *tls.Conn
-	// served is set after the first request.
-	served bool
+	conn        *poller.Conn
+	tls         *tls.Conn
+	servedCount int
 }
 
 // exchange holds the buffers of one request and its response. An idle connection has none.
@@ -85,7 +84,7 @@ func (s *session) serveRequests() error {
 		if err := s.serveRequest(x); err != nil {
 			return err
 		}
-		s.served = true
+		s.servedCount++
 	}
 }
 
