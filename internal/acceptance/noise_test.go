@@ -1,7 +1,6 @@
 package acceptance
 
 import (
-	"context"
 	"math"
 	"testing"
 
@@ -30,17 +29,9 @@ func TestEachPrivateVersionHasNewNoiseOfTheSignedScale(t *testing.T) {
 	request.InitialModel, err = tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{parameterCount}}}, make([]float32, parameterCount), nil)
 	require.NoError(t, err)
 	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.researcher, request)
-	p := e.addMember(protocol.Ed25519)
-	e.resumeStudy()
-
 	// A device without examples uploads zeros, so the versions hold only noise.
-	participant := client.Participant[struct{}]{
-		Patient: p.Patient, Device: e.public.NewDevice(p.key), Study: e.study.GetId(),
-		ReadField: func(string) (struct{}, error) { return struct{}{}, nil },
-		Trainer: client.TrainerFunc[struct{}](func(context.Context, *client.TrainingTask[struct{}]) (client.Update, error) {
-			return client.Update{}, nil
-		}),
-	}
+	participant := e.newParticipant(client.Update{})
+	e.resumeStudy()
 	require.ErrorIs(t, participant.Run(e.ctx), client.ErrBudgetExhausted)
 
 	noise, parent := [2][]float64{}, make([]float32, parameterCount)

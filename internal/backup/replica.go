@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -21,6 +22,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/replica/core"
 	"github.com/vuong-health-commons/fedfence/internal/replica/raftlog"
 	"github.com/vuong-health-commons/fedfence/internal/replica/storage"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // replicaCopyName is the directory in a backup that holds the copy of a replica's data during ExtendFromReplica.
@@ -46,8 +48,8 @@ func ExtendFromReplica(ctx context.Context, directory string, config *node.Confi
 			return fmt.Errorf("read the data of %s: %w", config.Name, err)
 		}
 		defer copied.Close()
-		origin := replicaSource{state: copied.GetLedger()}
-		if origin.modelPaths, err = indexModelFiles(filepath.Join(config.DataDirectory, node.ModelDirectoryName)); err != nil {
+		origin := replicaSource{state: copied.GetLedger(), modelDirectory: filepath.Join(config.DataDirectory, node.ModelDirectoryName)}
+		if origin.modelPaths, err = indexModelFiles(origin.modelDirectory); err != nil {
 			return err
 		}
 		lostCount := len(manifest.LostModels)
@@ -103,8 +105,9 @@ func indexModelFiles(directory string) (map[string][]string, error) {
 }
 
 type replicaSource struct {
-	state      *ledger.Ledger
-	modelPaths map[string][]string
+	state          *ledger.Ledger
+	modelDirectory string
+	modelPaths     map[string][]string
 }
 
 func (s replicaSource) exportRecords(ctx context.Context, position uint64, handle func(*fedfencev1.Record) error) error {
@@ -123,13 +126,29 @@ func (s replicaSource) exportRecords(ctx context.Context, position uint64, handl
 	return nil
 }
 
-func (s replicaSource) fetchModel(_ context.Context, model modelReference) ([]byte, error) {
+func (s replicaSource) fetchModel(ctx context.Context, model modelReference) ([]byte, error) {
 	for _, path := range s.modelPaths[hex.EncodeToString(model.hash[:])] {
 		if data, err := os.ReadFile(path); err != nil || sha256.Sum256(data) == model.hash {
 			return data, err
 		}
 	}
-	return nil, modelstore.ErrMissing
+	data, err := s.deriveModel(ctx, model)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", modelstore.ErrMissing, err)
+	}
+	return data, nil
+}
+
+// deriveModel computes a large model that the replica had only staged when it stopped.
+func (s replicaSource) deriveModel(ctx context.Context, model modelReference) ([]byte, error) {
+	study, studyErr := s.state.GetStudy(model.studyID)
+	version, err := s.state.GetVersion(model.studyID, model.version)
+	if err = errors.Join(studyErr, err); err != nil {
+		return nil, err
+	}
+	return modelstore.DeriveModel(vfs.Default, s.modelDirectory, study, version, func() ([]byte, error) {
+		return s.fetchModel(ctx, modelReference{model.studyID, model.version - 1, protocol.Hash(version.GetParentModelHash())})
+	})
 }
 
 // recoverModels copies the models that an earlier source lacked to the backup in directory, and returns the hashes that remain lost.
@@ -138,6 +157,11 @@ func (s replicaSource) recoverModels(ctx context.Context, directory string, lost
 		var model modelReference
 		hash, _ := hex.DecodeString(text) // A malformed hash matches no file.
 		copy(model.hash[:], hash)
+		for _, study := range s.state.ListStudies() {
+			if bytes.Equal(study.GetHeadModelHash(), hash) {
+				model.studyID, model.version = study.GetId(), study.GetHeadVersion()
+			}
+		}
 		if err := copyModel(ctx, directory, s, model); errors.Is(err, modelstore.ErrMissing) {
 			remaining = append(remaining, text)
 		} else if err != nil {
