@@ -44,8 +44,8 @@ Retry, then hold. The seal is fastest, but it tells patients "revoked" and then 
 up to half of the updates on a fast network, and all of them with a large model on a slow one.
 
 The hold has a price. A contributor's revocation waits for one attempt: up to 125 ms with a million parameters, and
-0.8 s if 80 ms separate the servers as well. That case is near the hold's limit of 1 s. Beyond it the fence behaves as retry only:
-still safe, but a storm can abort rounds.
+0.8 s if 80 ms separate the servers as well. That case is near the hold's limit of 1 s. Beyond it the fence behaved as retry only:
+still safe, but a storm could abort rounds. [Retries of large models](large-retries.md) addresses that.
 
 Holding first lowered the median lag of the large storm (108 / 84 / 88 ms against 207 / 192 / 161, and 1.1 s against 1.8 s at 80 ms,
 where a fourth round then fits the run). It did not lower the slowest round there, and delayed more revocations, so the simpler rule stays.

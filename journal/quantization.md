@@ -6,7 +6,7 @@ One byte per parameter would halve uploads and retained updates, but adds roundi
 
 ## Options
 
-- **int16** (default): the nearest multiple of `clip_norm / 32767`.
+- **int16** (default): the nearest multiple of `clip_norm / 32767`. [Small updates](tensor-kinds.md) later added random rounding and a scale.
 - **int8**: each update has an integer step, and each value is at most 127 steps, rounded stochastically and so without bias.
   Devices sign and send the bytes, and aggregators hash and retain them. An AVX2 kernel widens them for the norm check and the sum, which stays exact.
 

@@ -18,7 +18,7 @@ Only the last option was built.
 | **The last tensor of the model file** | No new record, file or call. The next version is a pure function of the parent file and the manifest's sum. |
 
 The cost is the download. The ECG model's 9,349 parameters take 112 KB in place of 37 KB, and the largest model
-has a third as many parameters. If FedAdam studies become a large part of the load, build the second file.
+has a third as many parameters. Aggregators have since learned to remove the tensor from what devices download.
 
 The ledger, not the command, appends the zero state to version 0. All versions then share one header, as the
 checker requires, and a client of the control API cannot omit it.
@@ -58,6 +58,6 @@ The table shows 10 of the 27 FedAdam settings that were tried for each model.
   That breaks no promise, because the update was published, but it is hard to explain to a patient. The default is 0.
 - No setting matched FedAvg for the logistic model after 100 rounds; the best reached 0.40. FedAvg stays the default.
 
-[docs/training.md](../docs/training.md#results-on-real-ecg) has the results on the test table. A first set of those six
+On the test table, without noise, class V F1 after 100 rounds was 0.79, 0.83 and 0.85 with FedAvg, and 0.81, 0.85 and 0.84 with FedAdam. A first set of those six
 runs shared its cores with other work, at a load average near 200. The final scores were within 0.01 of the published ones,
 but the checker reported 85 to 106 violations per run, with either optimizer. Those that it listed were all cohorts left unfilled.
