@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
@@ -13,8 +14,8 @@ import (
 // newScaledFixture is in round 2 of a study whose largest scale exponent is 4.
 func newScaledFixture(t *testing.T, privacy *fedfencev1.Privacy) *fixture {
 	f := newSmallFixture(t)
-	study := f.newStudy(2, fedfencev1.RoundState_ROUND_STATE_OPEN)
-	study.Config.MaxScaleExponent, study.LastRound.Terms.Privacy = 4, privacy
+	study := proto.CloneOf(f.config.View.GetStudy(1))
+	study.LastRound.Number, study.Config.MaxScaleExponent, study.LastRound.Terms.Privacy = 2, 4, privacy
 	f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{study}})
 	return f
 }
