@@ -19,8 +19,8 @@ const (
 	MaxColumnNameSize  = 255
 	MaxLabelSize       = 512
 	MaxDescriptionSize = 16 << 10
-	// MaxPrivacyBudget keeps a patient's total over 9,000 studies below 2^53.
-	MaxPrivacyBudget = 1_000_000_000_000
+	// MaxPrivacyBudget is epsilon 100 at delta 1e-7. Weaker noise must not be shown to patients as privacy.
+	MaxPrivacyBudget = 46_836_228_123
 )
 
 var (

@@ -19,7 +19,7 @@ import (
 )
 
 // lastingPrivacy exhausts no budget in a year.
-var lastingPrivacy = protocol.Privacy{Budget: protocol.MaxPrivacyBudget, Charge: 1_000_000}
+var lastingPrivacy = protocol.Privacy{Budget: protocol.MaxPrivacyBudget, Charge: 100_000}
 
 // generatedStudy is a ledger on disk with one study of workloads/commons.json.
 // IDs, keys, hashes and signatures are random, so that they do not compress.
