@@ -53,11 +53,14 @@ The naive replay of the property test got its own rules for review, amendments a
 mutations, such as a regrant that resets `spent` or a suspension that leaves the round open, made a test fail. At cluster version 1, 300 random
 histories gave the same 96,446 rows, records and Merkle hashes included, as the ledger of 116244a.
 
-Three faults of the first implementation:
+Four faults of the first implementation:
 
 - Revoking an owner's certificate stopped rounds already at cluster version 1, where released replicas go on. The replicas would have diverged.
 - A later page of an audit took coverage from the current tables, and so could contradict the first page.
 - The ledger accepted a budget of ε = 1,251 as private, because only the study file enforced the limit of 100. A review found this one.
+- The [promise check](promise-check.md) saw one attempt of a grant rejected during a suspension, and another commit after the reinstatement, when the
+  client had already discarded it. Accepting grants during a suspension would leave the same fault for reverted terms. The ledger now stores the
+  write ID of such a grant and repeats the rejection. Only a patient who has such a row costs a read per grant.
 
 ## Known gap
 

@@ -37,6 +37,8 @@ type transaction struct {
 	batchErr error
 	// accepted holds this entry's records, which the database does not have yet, by identity key.
 	accepted map[string]*fedfencev1.Record
+	// rejectedGrants likewise holds this entry's rows of rejectedGrantTable.
+	rejectedGrants map[string]fedfencev1.RejectionReason
 	// ownsStudies is set once head.studies is no longer shared with the previous head.
 	ownsStudies bool
 	// completedBlock is set if a version completed a block of the audit index.
@@ -168,8 +170,12 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 			rejection = newRejection(reasonAlreadyExists, "request_id %x was used for a different command", c.RequestId)
 		}
 	}
-	if rejection != nil {
-		return nil, rejection, nil
+	var err error
+	if c.grant != nil {
+		rejection, err = t.keepGrantRejected(c, rejection)
+	}
+	if rejection != nil || err != nil {
+		return nil, rejection, err
 	}
 	t.Position++
 	record := &fedfencev1.Record{FormatVersion: t.ClusterVersion, Position: t.Position, TimeMs: t.TimeMs, Command: c.recorded}

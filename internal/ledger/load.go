@@ -58,6 +58,7 @@ func (s *store) loadTables() error {
 	group.Go(func() error { return s.checkMandateStudies(h) })
 	group.Go(func() error { return s.loadFrontier(state.Position) })
 	group.Go(s.loadRestorePosition)
+	group.Go(s.loadRejectedGrants)
 	if err := group.Wait(); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -55,6 +56,8 @@ type machine struct {
 	clusterVersion uint32
 	// studies are those for which operations are drawn.
 	studies []uint32
+	// grantDecisions holds the last decision on each grant.
+	grantDecisions map[*protocol.Grant]fedfencev1.RejectionReason
 }
 
 func newMachine(t require.TestingT) *machine {
@@ -215,6 +218,9 @@ func (m *machine) applyOperations(t require.TestingT, clockConfirmed bool, opera
 	require.NoError(t, err)
 	for i, o := range operations {
 		position, reason := m.log.decideOperation(o, m.timeMs, clockConfirmed)
+		if o.grant != nil && position == 0 {
+			reason = m.recordGrantDecision(o.grant, reason)
+		}
 		require.Equal(t, reason, results[i].GetRejection().GetReason(), "command %v: %v", o.command, results[i].GetRejection())
 		if reason == reasonMandateNotCovering {
 			uncovered, err := consent.ParseBitmap(results[i].GetRejection().GetUncovered())
@@ -229,6 +235,15 @@ func (m *machine) applyOperations(t require.TestingT, clockConfirmed bool, opera
 		require.EqualValues(t, position, results[i].GetRecord().GetPosition())
 	}
 	return results
+}
+
+// recordGrantDecision returns reason, unless that would accept a grant that was rejected before.
+func (m *machine) recordGrantDecision(grant *protocol.Grant, reason fedfencev1.RejectionReason) fedfencev1.RejectionReason {
+	if m.grantDecisions == nil {
+		m.grantDecisions = make(map[*protocol.Grant]fedfencev1.RejectionReason)
+	}
+	m.grantDecisions[grant] = cmp.Or(reason, m.grantDecisions[grant])
+	return m.grantDecisions[grant]
 }
 
 // applyEntry draws operations against the current state, and applies some of them with earlier ones.

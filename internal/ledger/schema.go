@@ -25,6 +25,7 @@ const (
 	roundEventTable    table = 'e' // position -> Round, as it opened or ended there
 	spentTable         table = 'f' // study, chunk number -> varints of mandateTable.spent
 	historyTable       table = 'h' // patient, position -> consentEvent
+	rejectedGrantTable table = 'j' // patient, write ID -> RejectionReason
 	patientKeyTable    table = 'k' // patient, key generation -> position, public key
 	mandateRowTable    table = 'm' // study, index -> mandateRow, until the mandate ends or is retired
 	roundTable         table = 'n' // study, number -> Round

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -41,7 +42,7 @@ type store struct {
 
 	patientCount atomic.Int64
 
-	// tableMutex guards the next four fields, which can be one entry ahead of head.
+	// tableMutex guards the next five fields, which can be one entry ahead of head.
 	tableMutex sync.RWMutex
 	tableHead  *head
 	patients   patientTable
@@ -49,6 +50,8 @@ type store struct {
 	mandates []mandateTable
 	// restorePosition is that of the last restore from a backup, or 0.
 	restorePosition uint64
+	// hasRejectedGrant holds the patients with a row in rejectedGrantTable.
+	hasRejectedGrant map[protocol.PatientID]bool
 
 	// keys, too, can be one entry ahead of head.
 	keys keyTable

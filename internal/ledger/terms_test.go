@@ -90,7 +90,9 @@ func (m *machine) replayRecords(t require.TestingT) *Ledger {
 func listDerivedRows(t require.TestingT, l *Ledger) map[string]string {
 	rows := make(map[string]string)
 	require.NoError(t, scanRows(l.current.Load().db, metadataTable.newKey().getPrefixEnd(), nil, func(k key, value []byte) error {
-		rows[string(k)] = string(value)
+		if table(k[0]) != rejectedGrantTable {
+			rows[string(k)] = string(value)
+		}
 		return nil
 	}))
 	return rows
@@ -249,6 +251,25 @@ func TestSuspensionFencesTheOpenRound(t *testing.T) {
 	s.requireAccepted(s.newReview(privateStudy, decisionReinstate, false))
 	s.requireRejected(publication, reasonWrongRound, "not open")
 	s.requireAccepted(s.newPublication(0))
+}
+
+// A client discards a rejected grant, although another attempt with the same bytes may still be in flight.
+func TestRejectedGrantStaysRejected(t *testing.T) {
+	s := newScript(t)
+	duringSuspension, duringAmendment := s.newWrite(t, 1, privateStudy, &scopes[0], 1<<40), s.newWrite(t, 2, privateStudy, &scopes[0], 1<<40)
+	results := s.applyOperations(t, true, s.newReview(privateStudy, decisionSuspend, false), duringSuspension,
+		s.newReview(privateStudy, decisionReinstate, false), duringSuspension)
+	require.Equal(t, reasonStudyNotActive, results[3].GetRejection().GetReason())
+	s.approveAmendment(newTerms(scopes[1], initialPrivacy, ""), false)
+	s.requireRejected(duringAmendment, reasonTermsChanged, "read the current terms")
+	s.approveAmendment(newTerms(scopes[0], initialPrivacy, ""), false)
+	for range 2 {
+		s.requireRejected(duringSuspension, reasonStudyNotActive, "sign a new grant")
+		s.requireRejected(duringAmendment, reasonTermsChanged, "sign a new grant")
+		require.NoError(t, s.ledger.Close())
+		s.openLedger(t)
+	}
+	s.requireAccepted(s.newWrite(t, 1, privateStudy, &scopes[0], 1<<40))
 }
 
 func TestGrantReceiptHoldsTheSignedDocument(t *testing.T) {

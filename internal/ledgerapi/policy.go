@@ -4,6 +4,7 @@ import (
 	"time"
 
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -89,7 +90,7 @@ var policies = map[string]policy{
 	rpc.RoundServiceHeartbeatProcedure:  {roles: aggregators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.RoundServiceCommitProcedure:     {roles: aggregators, maxRequestBytes: manifestRequestBytes, timeout: shortTimeout},
 	rpc.RoundServiceHoldProcedure:       {roles: aggregators, maxRequestBytes: manifestRequestBytes, timeout: shortTimeout},
-	rpc.RoundServiceStageModelProcedure: {roles: aggregators, maxRequestBytes: modelRequestBytes, timeout: transferTimeout},
+	rpc.RoundServiceStageModelProcedure: {roles: aggregators, maxRequestBytes: modelstore.MaxDerivationBytes, timeout: transferTimeout},
 
 	rpc.OperatorServiceGetReplicaStatusProcedure: {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, servedWhileRecovering: true},
 	rpc.OperatorServiceGetClusterStatusProcedure: {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},

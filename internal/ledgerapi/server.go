@@ -133,10 +133,25 @@ func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Co
 	}
 	var results []*fedfencev1.Result
 	err := s.runWhileMajorityIsReachable(ctx, func(ctx context.Context) (err error) {
-		results, err = s.replica.ProposeCommands(ctx, commands...)
+		if err = s.awaitClusterVersion(ctx, commands); err == nil {
+			results, err = s.replica.ProposeCommands(ctx, commands...)
+		}
 		return err
 	})
 	return results, err
+}
+
+// awaitClusterVersion keeps a lagging replica from refusing a command for a cluster version that is already committed.
+func (s *server) awaitClusterVersion(ctx context.Context, commands []*fedfencev1.Command) error {
+	if s.ledger.GetState().ClusterVersion == ledger.MaxClusterVersion {
+		return nil
+	}
+	for _, command := range commands {
+		if s.ledger.CheckProposal(command) != nil {
+			return s.replica.ReadBarrier(ctx)
+		}
+	}
+	return nil
 }
 
 // proposeAsCaller proposes a command in the name of the caller's credential.
