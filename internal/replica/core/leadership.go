@@ -29,6 +29,8 @@ type leadership struct {
 	// Requests that have no response yet, so that a repeated one is ignored.
 	active      map[requestKey]bool
 	activeBytes int
+	// senders is indexed by boot ID.
+	senders map[uint64]*senderHistory
 
 	batching batching
 	reads    reads
@@ -74,6 +76,7 @@ func (c *Core) updateLeadership() {
 		c.leadership = &leadership{
 			term:         status.GetTerm(),
 			startedAt:    c.now,
+			senders:      map[uint64]*senderHistory{},
 			active:       map[requestKey]bool{},
 			acknowledged: map[uint64]acknowledgement{},
 		}
@@ -85,6 +88,7 @@ func (c *Core) updateLeadership() {
 // disk. If all disks are slow, no follower is ahead and the leader stays.
 func (c *Core) tickLeadership() {
 	l := c.leadership
+	l.deleteSettledRejections()
 	l.commitAtLastTick = c.log.hardState.Commit
 	lastIndex := c.log.getLastEntry().Index
 	successor := c.membership.findMember(func(member *v1.Member) bool {
@@ -105,7 +109,15 @@ func (c *Core) tickLeadership() {
 
 func (c *Core) receiveRequest(origin string, request *peerv1.Request) {
 	l, key := c.leadership, requestKey{request.BootId, request.Id}
-	if l == nil || l.active[key] || l.activeBytes > maxLeaderQueueBytes {
+	if l == nil || l.active[key] || l.activeBytes > maxLeaderQueueBytes || request.Term != 0 && request.Term != l.term {
+		return
+	}
+	history := l.updateSenderHistory(request)
+	if request.Id <= history.settledID {
+		return
+	}
+	if results := history.rejected[request.Id]; results != nil {
+		c.deliverResponse(leaderRequest{request, origin}, &peerv1.Response{Results: results}, getRequestBytes(request))
 		return
 	}
 	l.active[key] = true
@@ -137,12 +149,15 @@ func (c *Core) sendResponse(request leaderRequest, response *peerv1.Response) {
 	l, sizeBytes := c.leadership, getRequestBytes(request.Request)
 	delete(l.active, requestKey{request.BootId, request.Id})
 	l.activeBytes -= sizeBytes
+	if request.Term != 0 && hasRejection(response) {
+		l.senders[request.BootId].rejected[request.Id] = response.Results
+	}
 	// A result repeats its command.
 	c.deliverResponse(request, response, sizeBytes)
 }
 
 func (c *Core) deliverResponse(request leaderRequest, response *peerv1.Response, sizeBytes int) {
-	response.BootId, response.Id = request.BootId, request.Id
+	response.BootId, response.Id, response.Term = request.BootId, request.Id, request.Term
 	if request.origin == c.name {
 		c.receiveResponse(response)
 	} else if recipient := c.findPeer(request.origin); recipient != nil {

@@ -17,8 +17,8 @@ const (
 
 // requestTable holds this replica's requests until they are answered or canceled.
 type requestTable struct {
-	lastID  uint64
-	pending map[uint64]*pendingRequest
+	lastID, settledID uint64
+	pending           map[uint64]*pendingRequest
 	// Proposals that are not yet pending, because the window of their class is full.
 	waiting map[uint64]*peerv1.Request
 	windows [priorityCount]proposalWindow
@@ -31,6 +31,8 @@ type pendingRequest struct {
 	request       *peerv1.Request
 	retryAt       time.Duration
 	retryInterval time.Duration
+	// term is that of the last leader to which the request was sent.
+	term uint64
 	// window is set while the request counts toward it.
 	window     *proposalWindow
 	isCanceled bool
@@ -135,6 +137,7 @@ func (c *Core) sendRequest(pending *pendingRequest) {
 	}
 	pending.retryAt = c.now + pending.retryInterval
 	pending.retryInterval = min(2*pending.retryInterval, maxRetryInterval)
+	request = c.requests.newRequestCopy(pending)
 	if leader == c.name {
 		c.receiveRequest(c.name, request)
 	} else if recipient := c.findPeer(leader); recipient != nil {
@@ -156,7 +159,7 @@ func getRequestBytes(request *peerv1.Request) int {
 
 func (c *Core) receiveResponse(response *peerv1.Response) {
 	pending := c.requests.pending[response.Id]
-	if response.BootId != c.bootID || pending == nil {
+	if response.BootId != c.bootID || pending == nil || response.Term != 0 && response.Term != pending.term && hasRejection(response) {
 		return
 	}
 	if pending.request.GetJoin() != nil {

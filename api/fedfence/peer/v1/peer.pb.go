@@ -564,7 +564,11 @@ type Request struct {
 	//	*Request_Join
 	//	*Request_AddMember
 	//	*Request_RemoveMember
-	Kind          isRequest_Kind `protobuf_oneof:"kind"`
+	Kind isRequest_Kind `protobuf_oneof:"kind"`
+	// Unless 0, only the leader of this term may execute the request.
+	Term uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
+	// The sender awaits no response to any request of this boot with at most this ID.
+	SettledId     uint64 `protobuf:"varint,11,opt,name=settled_id,json=settledId,proto3" json:"settled_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +685,20 @@ func (x *Request) GetRemoveMember() string {
 		}
 	}
 	return ""
+}
+
+func (x *Request) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Request) GetSettledId() uint64 {
+	if x != nil {
+		return x.SettledId
+	}
+	return 0
 }
 
 type isRequest_Kind interface {
@@ -913,7 +931,9 @@ type Response struct {
 	Hold      *v1.HoldResponse      `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
 	Admission *Admission            `protobuf:"bytes,8,opt,name=admission,proto3" json:"admission,omitempty"`
 	// The proposal waits for a hold, and another response follows.
-	Held          bool `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
+	Held bool `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
+	// That of the request.
+	Term          uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1029,13 @@ func (x *Response) GetHeld() bool {
 		return x.Held
 	}
 	return false
+}
+
+func (x *Response) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Admission answers Join.
@@ -1370,7 +1397,7 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\techo_root\x18\x1b \x01(\v2\x1a.fedfence.peer.v1.TreeRootR\bechoRoot\":\n" +
 	"\bTreeRoot\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x9c\x03\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xcf\x03\n" +
 	"\aRequest\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x128\n" +
@@ -1381,7 +1408,11 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\x04join\x18\a \x01(\v2\x16.fedfence.peer.v1.JoinH\x00R\x04join\x124\n" +
 	"\n" +
 	"add_member\x18\b \x01(\v2\x13.fedfence.v1.MemberH\x00R\taddMember\x12%\n" +
-	"\rremove_member\x18\t \x01(\tH\x00R\fremoveMemberB\x06\n" +
+	"\rremove_member\x18\t \x01(\tH\x00R\fremoveMember\x12\x12\n" +
+	"\x04term\x18\n" +
+	" \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"settled_id\x18\v \x01(\x04R\tsettledIdB\x06\n" +
 	"\x04kind\"\xbf\x01\n" +
 	"\bProposal\x12\x1a\n" +
 	"\bcommands\x18\x01 \x03(\fR\bcommands\x126\n" +
@@ -1393,7 +1424,7 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\x04Join\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\areplace\x18\x02 \x01(\bR\areplace\x12.\n" +
-	"\x13max_cluster_version\x18\x03 \x01(\rR\x11maxClusterVersion\"\xd7\x02\n" +
+	"\x13max_cluster_version\x18\x03 \x01(\rR\x11maxClusterVersion\"\xeb\x02\n" +
 	"\bResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
@@ -1404,7 +1435,9 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\theartbeat\x18\x06 \x01(\v2\x1e.fedfence.v1.HeartbeatResponseR\theartbeat\x12-\n" +
 	"\x04hold\x18\a \x01(\v2\x19.fedfence.v1.HoldResponseR\x04hold\x129\n" +
 	"\tadmission\x18\b \x01(\v2\x1b.fedfence.peer.v1.AdmissionR\tadmission\x12\x12\n" +
-	"\x04held\x18\t \x01(\bR\x04held\"\x9b\x02\n" +
+	"\x04held\x18\t \x01(\bR\x04held\x12\x12\n" +
+	"\x04term\x18\n" +
+	" \x01(\x04R\x04term\"\x9b\x02\n" +
 	"\tAdmission\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x127\n" +
 	"\tcommitted\x18\x02 \x01(\v2\x19.fedfence.peer.v1.EntryIDR\tcommitted\x12=\n" +
