@@ -74,11 +74,12 @@ func (c *checker) checkAuditMandates(audit trace.Audit, p *patient, windowEnd ui
 		}
 		// The audit's ledger time is between that of its position and that of its reply.
 		latestTimeMs := c.ConvertToUnixMs(audit.Reply + maxClockOffset + c.ClockTolerance)
-		if m.endPosition <= position {
+		switch {
+		case m.endPosition <= position:
 			expected.State, expected.EndPosition = m.endState, m.endPosition
-		} else if m.isExpired(c.getRecord(position).GetTimeMs()) || m.isExpired(latestTimeMs) && actual.GetState() == v1.MandateState_MANDATE_STATE_EXPIRED {
+		case m.isExpired(c.getRecord(position).GetTimeMs()) || m.isExpired(latestTimeMs) && actual.GetState() == v1.MandateState_MANDATE_STATE_EXPIRED:
 			expected.State = v1.MandateState_MANDATE_STATE_EXPIRED
-		} else {
+		default:
 			expected.Coverage = m.getCoverage(c.studies[m.Study], position)
 		}
 		for _, contribution := range m.contributions {

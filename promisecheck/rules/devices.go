@@ -2,7 +2,6 @@ package rules
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/promisecheck/trace"
@@ -12,10 +11,6 @@ import (
 func (c *checker) checkDevices() {
 	for _, checkIn := range c.CheckIns {
 		c.countCall("CheckIn", checkIn.Call)
-		if checkIn.Outcome == trace.Succeeded || slices.Contains([]protocol.RefusalCode{protocol.CodeNotDue, protocol.CodeCohortFull, protocol.CodeNotCovered, protocol.CodeRoundClosed}, checkIn.RefusalCode) {
-			c.report.Counts["check-ins/"+cmp.Or(string(checkIn.RefusalCode), "selected")]++
-			c.expectCondition("appointments/in-every-reply", checkIn.Appointment.RoundMs > 0, "%+v names no appointment", checkIn.Call)
-		}
 		if checkIn.Outcome != trace.Succeeded {
 			continue
 		}

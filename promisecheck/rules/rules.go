@@ -53,6 +53,7 @@ func CheckTrace(t *trace.Trace) *Report {
 	c.checkProofs()
 	c.checkReads()
 	c.checkDevices()
+	c.checkAppointments()
 	c.checkAggregates()
 	c.checkAvailability()
 	for _, call := range t.ForbiddenCalls {

@@ -1,0 +1,51 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/promisecheck/trace"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// codesWithAppointment are the refusals of a well-formed check-in that hold for the rest of the round.
+var codesWithAppointment = []protocol.RefusalCode{protocol.CodeNotDue, protocol.CodeCohortFull, protocol.CodeNotCovered, protocol.CodeRoundClosed}
+
+// checkAppointments requires that polling, a second device key and regrants get no patient selected early.
+func (c *checker) checkAppointments() {
+	type membership struct {
+		patient *patient
+		study   uint32
+	}
+	type turn struct {
+		round uint64
+		// dueTime is the earliest appointment that any aggregator has named since selectionTime.
+		selectionTime, dueTime time.Duration
+	}
+	turns := map[membership]turn{}
+	for _, checkIn := range c.CheckIns {
+		isSelected, s := checkIn.Outcome == trace.Succeeded, c.studies[checkIn.Study]
+		if isSelected || slices.Contains(codesWithAppointment, checkIn.RefusalCode) {
+			c.report.Counts["check-ins/"+cmp.Or(string(checkIn.RefusalCode), "selected")]++
+			c.expectCondition("appointments/in-every-reply", checkIn.Appointment.RoundMs > 0, "%+v names no appointment", checkIn.Call)
+		}
+		// In the workload's other studies all covered patients can fit in the cohort, and then none waits.
+		m, isContended := getElement(s.mandates, uint64(checkIn.Mandate)), int(s.GetConfig().GetCohortSize()) <= len(c.Patients)/10
+		if m == nil || !isContended {
+			continue
+		}
+		key := membership{m.patient, checkIn.Study}
+		last, dueTime := turns[key], checkIn.LastSend+time.Duration(checkIn.Appointment.DelayMs)*time.Millisecond
+		if isSelected && checkIn.Task.Round != last.round {
+			if last.round > 0 {
+				c.expectCondition("appointments/not-early", checkIn.Reply+maxClockOffset >= last.dueTime,
+					"%+v was selected, but no appointment since its selection at %v was before %v", checkIn.Call, last.selectionTime, last.dueTime)
+			}
+			last = turn{checkIn.Task.Round, checkIn.Reply, dueTime}
+		}
+		// A lost reply has no delay, so it permits any later selection.
+		last.dueTime = min(last.dueTime, dueTime)
+		turns[key] = last
+	}
+}
