@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -109,7 +110,7 @@ func (o *options) newRemoteCommand() *cobra.Command {
 	clockTolerance := cmd.Flags().Duration("clock-tolerance", 100*time.Millisecond, "bound on the offset between this machine's clock and the servers'")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		return o.recordAndCheck("remote", func(t *trace.Trace, _ string) error {
-			t.ClockTolerance = *clockTolerance
+			t.ClockTolerance, t.Disruptions = *clockTolerance, []trace.Fault{{End: math.MaxInt64}}
 			return workload.ApplyLoad(cmd.Context(), t, workload.Options{ClusterDirectory: arguments[0], PatientCount: o.patientCount, Seed: *seed}, func() error {
 				fmt.Fprintln(os.Stderr, "load started")
 				ctx, cancel := context.WithTimeout(cmd.Context(), *duration)

@@ -145,6 +145,13 @@ func (a alteration) replacePrivateModels(change float32) {
 	}
 }
 
+func (a alteration) postponeAppointments() {
+	for i := range a.CheckIns {
+		a.CheckIns[i].Appointment.DelayMs = math.MaxUint32
+	}
+	a.Studies[0].Config.CohortSize = 3
+}
+
 func (a alteration) isolateServer(server string) {
 	a.Faults = []trace.Fault{{Begin: -time.Hour, End: time.Hour, Isolated: []string{server}}}
 }
@@ -240,12 +247,8 @@ var alterations = map[string]func(a alteration){
 		a.StopChecks = []trace.StopCheck{{ReplicaCount: 3, RemainingCount: 1, IsSafe: true}}
 	},
 	"credentials/revoked-is-refused": func(a alteration) { a.RevokedCalls[0].Outcome = trace.Succeeded },
-	"appointments/not-early": func(a alteration) {
-		for i := range a.CheckIns {
-			a.CheckIns[i].Appointment.DelayMs = math.MaxUint32
-		}
-		a.Studies[0].Config.CohortSize = 3
-	},
+	"appointments/not-early":         alteration.postponeAppointments,
+	"appointments/share":             alteration.postponeAppointments,
 	"credentials/no-round-without-owner": func(a alteration) {
 		a.Log = slices.DeleteFunc(a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetRegisterCredential() != nil })
 	},

@@ -131,11 +131,14 @@ func (c *Cluster) InjectFaults(ctx context.Context, seed uint64, passCount int, 
 				Cluster: c, name: next.name, random: random,
 				minority: ledgers[:minorityCount], majority: ledgers[:minorityCount+1], anyMinority: ledgers[offset:][:minorityCount],
 			}
+			begin := c.trace.GetElapsedTime()
 			next.inject(f)
 			c.network.blocked.Clear()
 			sendSignal(syscall.SIGCONT, c.getNodes()...)
 			c.startStoppedNodes(c.getNodes()...)
-			if err := errors.Join(f.err, c.waitForRecovery(ctx)); err != nil {
+			err := errors.Join(f.err, c.waitForRecovery(ctx))
+			trace.AppendEvent(c.trace, &c.trace.Disruptions, trace.Fault{Begin: begin, End: c.trace.GetElapsedTime()})
+			if err != nil {
 				return fmt.Errorf("fault %s at %v: %w", next.name, c.trace.GetElapsedTime(), err)
 			}
 		}

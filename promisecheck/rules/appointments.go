@@ -13,6 +13,7 @@ import (
 var codesWithAppointment = []protocol.RefusalCode{protocol.CodeNotDue, protocol.CodeCohortFull, protocol.CodeNotCovered, protocol.CodeRoundClosed}
 
 // checkAppointments requires that polling, a second device key and regrants get no patient selected early.
+// A fault can lose the latest bookings, but must not raise the share of such patients above 1.2 times their turns.
 func (c *checker) checkAppointments() {
 	type membership struct {
 		patient *patient
@@ -23,6 +24,7 @@ func (c *checker) checkAppointments() {
 		// dueTime is the earliest appointment that any aggregator has named since selectionTime.
 		selectionTime, dueTime time.Duration
 	}
+	var selectionCount, earlyCount int
 	turns := map[membership]turn{}
 	for _, checkIn := range c.CheckIns {
 		isSelected, s := checkIn.Outcome == trace.Succeeded, c.studies[checkIn.Study]
@@ -38,8 +40,14 @@ func (c *checker) checkAppointments() {
 		key := membership{m.patient, checkIn.Study}
 		last, dueTime := turns[key], checkIn.LastSend+time.Duration(checkIn.Appointment.DelayMs)*time.Millisecond
 		if isSelected && checkIn.Task.Round != last.round {
-			if last.round > 0 {
-				c.expectCondition("appointments/not-early", checkIn.Reply+maxClockOffset >= last.dueTime,
+			isEarly := last.round > 0 && checkIn.Reply+maxClockOffset < last.dueTime
+			if selectionCount++; isEarly {
+				earlyCount++
+			}
+			if last.round > 0 && !slices.ContainsFunc(c.Disruptions, func(d trace.Fault) bool {
+				return d.Begin <= checkIn.Reply && last.selectionTime-freshnessTimeout <= d.End
+			}) {
+				c.expectCondition("appointments/not-early", !isEarly,
 					"%+v was selected, but no appointment since its selection at %v was before %v", checkIn.Call, last.selectionTime, last.dueTime)
 			}
 			last = turn{checkIn.Task.Round, checkIn.Reply, dueTime}
@@ -48,4 +56,6 @@ func (c *checker) checkAppointments() {
 		last.dueTime = min(last.dueTime, dueTime)
 		turns[key] = last
 	}
+	c.report.Counts["selections/contended"], c.report.Counts["selections/early"] = selectionCount, earlyCount
+	c.expectCondition("appointments/share", 10*selectionCount <= 12*(selectionCount-earlyCount), "%d of %d selections were early", earlyCount, selectionCount)
 }

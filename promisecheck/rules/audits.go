@@ -81,6 +81,11 @@ func (c *checker) checkAuditMandates(audit trace.Audit, p *patient, windowEnd ui
 			expected.State = v1.MandateState_MANDATE_STATE_EXPIRED
 		default:
 			expected.Coverage = m.getCoverage(c.studies[m.Study], position)
+			// Coverage is current, so a later page can show that it has ended since position.
+			if len(p.changes) > auditWindowSize && m.record.GetPosition() >= p.changes[auditWindowSize].position && actual.GetCoverage() > v1.Coverage_COVERAGE_COVERING &&
+				m.uncoveredPosition != notEnded && c.getRecord(m.uncoveredPosition).GetTimeMs() <= latestTimeMs {
+				expected.Coverage = actual.GetCoverage()
+			}
 		}
 		for _, contribution := range m.contributions {
 			if contribution.GetPinnedPosition() <= position {
