@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"sort"
+	"time"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/promisecheck/trace"
@@ -133,9 +134,9 @@ func (c *checker) checkContribution(s *study, m *mandate, round *v1.Round, versi
 	}
 }
 
-// mayHaveHeld reports whether condition is true of a state that s can have had during call.
-func (c *checker) mayHaveHeld(s *study, call trace.Call, condition func(reviewState) bool) bool {
-	first, latestTimeMs := s.getReviewState(c.getKnownPosition(call.LastSend)), c.ConvertToUnixMs(call.Reply+maxClockOffset+c.ClockTolerance)
+// mayHaveHeld reports whether condition is true of a state that s can have had between send and reply.
+func (c *checker) mayHaveHeld(s *study, send, reply time.Duration, condition func(reviewState) bool) bool {
+	first, latestTimeMs := s.getReviewState(c.getKnownPosition(send)), c.ConvertToUnixMs(reply+maxClockOffset+c.ClockTolerance)
 	return slices.ContainsFunc(s.reviews, func(state reviewState) bool {
 		return state.position >= first.position && state.timeMs <= latestTimeMs && condition(state)
 	})

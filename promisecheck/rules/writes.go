@@ -34,13 +34,6 @@ func (c *checker) checkWrites() {
 			c.checkWriteOrder(record.GetPosition(), firstSend)
 		}
 	}
-	// A grant that was rejected for the study's state can be accepted when another call sends it.
-	mayBeAccepted := map[protocol.Hash]bool{}
-	for _, write := range c.Writes {
-		if write.Outcome != trace.Refused {
-			mayBeAccepted[sha256.Sum256(write.Payload)] = true
-		}
-	}
 	// unloggedCounts is a patient's registrar calls minus the records of such calls.
 	unloggedCounts := map[protocol.PatientID]int{}
 	for _, write := range c.Writes {
@@ -52,7 +45,7 @@ func (c *checker) checkWrites() {
 		case trace.Succeeded:
 			c.checkReceipt(write)
 		case trace.Refused:
-			c.checkRejection(write, mayBeAccepted[sha256.Sum256(write.Payload)])
+			c.checkRejection(write, firstSends[sha256.Sum256(write.Payload)])
 		}
 	}
 	for id, p := range c.patients {
@@ -88,11 +81,11 @@ func (c *checker) checkReceipt(write trace.Write) {
 }
 
 // checkRejection requires that the write is absent from the log, and that the stated reason held during the call.
-func (c *checker) checkRejection(write trace.Write, hasOtherCall bool) {
+func (c *checker) checkRejection(write trace.Write, firstSend time.Duration) {
 	record := c.writeRecords[sha256.Sum256(write.Payload)]
 	reason := write.Rejection.GetReason()
-	isTemporary := reason == v1.RejectionReason_REJECTION_REASON_TERMS_CHANGED || reason == v1.RejectionReason_REJECTION_REASON_STUDY_NOT_ACTIVE
-	c.expectCondition("P1/rejected-is-absent", record == nil || isTemporary && hasOtherCall && record.GetPosition() > c.getKnownPosition(write.LastSend), "%+v was rejected, but is at position %d", write.Call, record.GetPosition())
+	dependsOnStudy := reason == v1.RejectionReason_REJECTION_REASON_TERMS_CHANGED || reason == v1.RejectionReason_REJECTION_REASON_STUDY_NOT_ACTIVE
+	c.expectCondition("P1/rejected-is-absent", record == nil, "%+v was rejected, but is at position %d", write.Call, record.GetPosition())
 	if write.Forged {
 		return
 	}
@@ -100,8 +93,9 @@ func (c *checker) checkRejection(write trace.Write, hasOtherCall bool) {
 	payload, err := protocol.ParsePayload(write.Payload)
 	switch grant, isGrant := payload.(*protocol.Grant); {
 	case err != nil:
-	case isGrant && isTemporary:
-		isJustified = c.mayHaveHeld(c.studies[grant.Study], write.Call, func(state reviewState) bool {
+	case isGrant && dependsOnStudy:
+		// The ledger repeats such a rejection for every later copy of the grant.
+		isJustified = c.mayHaveHeld(c.studies[grant.Study], firstSend, write.Reply, func(state reviewState) bool {
 			if reason == v1.RejectionReason_REJECTION_REASON_STUDY_NOT_ACTIVE {
 				return state.isSuspended
 			}
