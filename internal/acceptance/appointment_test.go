@@ -122,7 +122,7 @@ func TestPollingAndRegrantsDoNotRaiseAShare(t *testing.T) {
 	counts := make(map[string]float64)
 	for i, p := range patients {
 		devices.Go(func() {
-			group, interval := []string{"honest", "polling", "regranting"}[i%3], []time.Duration{0, 100, 100}[i%3]*time.Millisecond
+			group, interval := []string{"honest", "polling", "regranting"}[i%3], time.Duration(min(i%3, 1))*100*time.Millisecond
 			rounds := e.collectSelections(ctx, p, interval, func() {
 				if group != "regranting" {
 					return

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/schedule"
@@ -33,9 +34,9 @@ func (v *visit) bookNext(isSelected bool, timeMs int64) schedule.Booking {
 func (a *Aggregator) newAppointment(v *visit, booking schedule.Booking, timeMs int64) protocol.Appointment {
 	appointment := v.NewAppointment(booking, timeMs, v.allocation.ChooseServer(v.draw))
 	a.scheduleKey.AddStandbyToken(&appointment, v.study.GetId(), v.patient.Index, booking)
-	record := schedule.AppendRecord(make([]byte, 0, schedule.RecordSize+protocol.MACSize), v.patient.Index, booking)
+	record := schedule.AppendRecord(make([]byte, 0, schedule.RecordSize), v.patient.Index, booking)
 	mac := a.macs.computeProofMAC(v.study.GetId(), record)
-	appointment.Proof = append(record, mac[:]...)
+	appointment.Proof = slices.Concat(record, mac[:])
 	return appointment
 }
 
@@ -78,7 +79,7 @@ func (a *authenticator) computeProofMAC(study uint32, record []byte) protocol.MA
 	var padded [24]byte
 	copy(padded[:], record)
 	binary.BigEndian.PutUint32(padded[20:], study)
-	return a.computeMAC(proofFormat, protocol.ID(a.cluster), binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:]), binary.BigEndian.Uint64(padded[16:]))
+	return a.computeMAC(proofFormat, a.cluster, binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:]), binary.BigEndian.Uint64(padded[16:]))
 }
 
 // newUnbookedAppointment returns an appointment for a device that no round can select at present.

@@ -216,7 +216,7 @@ func (a *Aggregator) GetResourceLimits() (cpu, link *fedfencev1.ResourceLimit) {
 			return nil
 		}
 		return &fedfencev1.ResourceLimit{
-			Rate: limit.Rate, SaturatedMs: uint32(min(limit.Saturated, maxLimitAge).Milliseconds()), UnsaturatedMs: uint32(limit.Unsaturated.Milliseconds()),
+			Rate: limit.Rate, SaturatedMs: uint32(limit.Saturated.Milliseconds()), UnsaturatedMs: uint32(limit.Unsaturated.Milliseconds()),
 		}
 	}
 	cpuLimit, linkLimit := a.meter.GetLimits()

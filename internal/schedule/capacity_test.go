@@ -74,6 +74,16 @@ func TestStallDoesNotLowerTheCPUCapacity(t *testing.T) {
 	require.InDelta(t, 1, cpu.Rate, 0, "lasting saturation shows the capacity")
 }
 
+func TestRareBurstsDoNotAddUpToAShortage(t *testing.T) {
+	var m Meter
+	for i := range 1000 {
+		m.RecordSelection(0)
+		m.AddSample(Sample{Interval: sampleInterval, InputDelay: time.Duration(i%10/9) * time.Second})
+	}
+	cpu, _ := m.GetLimits()
+	require.Equal(t, sampleInterval, cpu.Saturated)
+}
+
 // simulatedLink is a shared link with a queue, behind which devices have round trips of their own.
 type simulatedLink struct {
 	Meter

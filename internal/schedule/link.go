@@ -13,8 +13,8 @@ const (
 	// The usual median follows a lower sample quickly, and a higher one slowly.
 	baseFallGain, baseRiseGain = 0.5, 0.005
 
-	// engageTime of uninterrupted congestion starts the limit, so that a burst reduces no cohort.
-	engageTime = 750 * time.Millisecond
+	// engageCount consecutive findings of congestion start the limit, so that neither a burst nor chance reduces a cohort.
+	engageCount = 3
 	// The limit's relative change per second is -(decreaseRate + decreaseGain*t) after t seconds of congestion.
 	// Without congestion it is increaseRate, plus increaseGain*t at t seconds after probeDelay.
 	// The limit then stays within a tenth of a constant capacity, and triples within 15 s.
@@ -36,15 +36,16 @@ const (
 
 // congestionDetector decides from connections' round trips whether their shared link has a queue.
 type congestionDetector struct {
-	isCongested bool
-	baseMedian  time.Duration
+	// congestedCount is the number of consecutive decisions that found a queue.
+	congestedCount int
+	baseMedian     time.Duration
 	// pending accumulates samples until they suffice for a decision.
 	pending Sample
 }
 
 func (d *congestionDetector) addSample(sample Sample) {
 	if sample.RoundTripCount == 0 {
-		d.isCongested = false
+		d.congestedCount = 0
 		return
 	}
 	p := &d.pending
@@ -63,7 +64,9 @@ func (d *congestionDetector) addSample(sample Sample) {
 		gain = baseFallGain
 	}
 	d.baseMedian += time.Duration(gain * float64(p.MedianRoundTrip-d.baseMedian))
-	d.isCongested = p.MinRoundTrip > d.baseMedian+maxQueueingDelay
+	if d.congestedCount++; p.MinRoundTrip <= d.baseMedian+maxQueueingDelay {
+		d.congestedCount = 0
+	}
 	*p = Sample{}
 }
 
@@ -88,18 +91,18 @@ func (l *linkControl) addSample(sample Sample, checkInCount, downloadBytes int) 
 	l.otherRate += (otherRate - l.otherRate) / 2
 	l.usedRate += (float64(downloadBytes)/seconds + otherRate - l.usedRate) / 2
 	l.meanRate += (l.usedRate - l.meanRate) * min(seconds/meanTime.Seconds(), 1)
-	if l.congestedTime += sample.Interval; !l.isCongested {
+	if l.congestedTime += sample.Interval; l.congestedCount == 0 {
 		l.congestedTime = 0
 	}
-	if l.rate == 0 && l.congestedTime >= engageTime {
+	if l.rate == 0 && l.congestedCount >= engageCount {
 		l.rate, l.meanRate, l.tokens = max(l.usedRate, minBytesPerSecond), l.usedRate, 0
 	}
-	if l.rate > 0 && l.isCongested {
+	if l.rate > 0 && l.congestedCount > 0 {
 		l.limit.recordSaturation(max(min(l.meanRate, l.rate), minBytesPerSecond), sample.Interval)
 		l.rate = max(l.rate*math.Exp(-(decreaseRate+decreaseGain*min(l.congestedTime, meanTime).Seconds())*seconds), minBytesPerSecond)
 		return
 	}
-	switch l.limit.Unsaturated += sample.Interval; {
+	switch l.limit.recordSlack(sample.Interval); {
 	case l.limit.Unsaturated > episodeGap:
 		l.rate = 0
 	case l.rate > 0 && l.usedRate > 0.9*l.rate:
@@ -115,7 +118,7 @@ func (l *linkControl) addSample(sample Sample, checkInCount, downloadBytes int) 
 // hasTokens is true for any positive balance, so that a model of any size passes at the limit's average rate.
 func (l *linkControl) hasTokens(nowMs int64) bool {
 	rate := l.rate
-	if l.isCongested {
+	if l.congestedCount > 0 {
 		rate *= drainFraction
 	}
 	if nowMs > l.refillTimeMs {

@@ -24,6 +24,11 @@ const (
 	cpuRateCount  = 8
 	// episodeGap without saturation ends an episode.
 	episodeGap = 30 * time.Second
+	// Time without saturation, divided by slackDivisor, cancels saturated time, so that rare bursts do not add up.
+	slackDivisor = 4
+	// An interval above maxSaturatedInterval is a pause of the process.
+	maxSaturatedInterval = 500 * time.Millisecond
+	maxSaturatedTime     = time.Hour
 )
 
 // Sample is one interval of an aggregator's device traffic.
@@ -42,7 +47,7 @@ type Sample struct {
 type Limit struct {
 	// Rate is in the resource's units per second.
 	Rate float64
-	// Saturated is the saturated time of the latest episode, and Unsaturated the time since.
+	// Saturated is the recent saturated time, and Unsaturated the time since the last saturation.
 	Saturated, Unsaturated time.Duration
 }
 
@@ -50,10 +55,11 @@ type Limit struct {
 func (l *Limit) IsRecent() bool { return l.Rate > 0 && l.Unsaturated <= episodeGap }
 
 func (l *Limit) recordSaturation(rate float64, interval time.Duration) {
-	if !l.IsRecent() {
-		l.Saturated = 0
-	}
-	*l = Limit{Rate: rate, Saturated: l.Saturated + interval}
+	*l = Limit{Rate: rate, Saturated: min(l.Saturated+min(interval, maxSaturatedInterval), maxSaturatedTime)}
+}
+
+func (l *Limit) recordSlack(interval time.Duration) {
+	l.Saturated, l.Unsaturated = max(l.Saturated-interval/slackDivisor, 0), l.Unsaturated+interval
 }
 
 // Meter measures the capacity of one aggregator's CPU and link. It is safe for concurrent use.
@@ -114,7 +120,7 @@ func (m *Meter) AddSample(sample Sample) {
 	if rate := m.estimateCPURate(sample.InputDelay); rate > 0 && (sample.InputDelay >= saturatedInputDelay || isQueueLong) {
 		m.cpu.recordSaturation(rate, sample.Interval)
 	} else {
-		m.cpu.Unsaturated += sample.Interval
+		m.cpu.recordSlack(sample.Interval)
 	}
 	m.link.addSample(sample, m.checkInCount, getDownloadBytes(m.transferBytes))
 	m.checkInCount, m.selectedCount, m.transferBytes = 0, 0, 0
