@@ -58,7 +58,7 @@ func (c *Core) surveyMembers() survey {
 
 func (s *survey) addStatus(status *peerv1.Probe, isVoter bool) {
 	s.term, s.maxAppliedIndex = max(s.term, status.Term), max(s.maxAppliedIndex, status.AppliedIndex)
-	// A learner cannot win an election, and what only it holds is not committed.
+	// A learner cannot win an election. shareAppliedEntries passes on what only it has applied.
 	if !isVoter {
 		return
 	}
@@ -87,6 +87,8 @@ func (c *Core) evaluateColdStart() coldStart {
 		result.obstacle = "waiting for a leader: this replica has no current Raft ID"
 	case result.voterCount < quorum:
 		result.obstacle = fmt.Sprintf("waiting for a majority: %d voters with their data are reachable, %d are needed", result.voterCount, quorum)
+	case c.votersLackCommittedEntries(result):
+		result.obstacle = "waiting for more replicas: no reachable voter has every committed entry"
 	case c.identity.RollbackSuspected && result.trustedVoterCount >= quorum && elapsed < electionDelay:
 		// Rejoining as a learner also repairs the models before this replica counts again.
 		result.obstacle = "waiting for the others to elect a leader: the data directory is a copy"

@@ -7,19 +7,24 @@ import (
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 )
 
-// Beside a learner, three members have two voters. If one of those loses its log, the other
-// is no quorum, so no leader can replace it, although only a minority of the disks is lost.
-// With every member reachable, two steps end that: the remaining voters get the entries that only
-// a learner has applied, and then the empty voter takes its Raft ID back, as an older copy would.
+// Beside a learner, three members have two voters. If one of those loses its log, the other is no
+// quorum, so no leader can replace it. The other may also lack committed entries, because the learner
+// may have acknowledged them, and its own replacement, as a voter. Only a minority of the disks is lost.
+// With every member reachable, two steps recover: the voters get the entries that only a learner
+// has applied, and then an empty voter takes its Raft ID back, as an older copy would.
 
-// surveyLostQuorum reports whether all members are reachable, and too few voters have their Raft ID.
+// surveyLostQuorum reports whether all members are reachable, and the voters still cannot elect a leader.
 func (c *Core) surveyLostQuorum() (result survey, isLost bool) {
 	result = c.surveyMembers()
-	return result, result.isComplete && result.voterCount < c.latestMembership.getQuorum()
+	return result, result.isComplete && (result.voterCount < c.latestMembership.getQuorum() || c.votersLackCommittedEntries(result))
+}
+
+func (c *Core) votersLackCommittedEntries(result survey) bool {
+	entry := c.latestMembership.entry
+	return isBefore(result.bestEntry, entry) || result.bestEntry.GetIndex() < max(entry.GetIndex(), result.maxAppliedIndex)
 }
 
 // shareAppliedEntries sends a snapshot to the voters that have applied less than this replica.
-// It may have been in the quorum that committed those entries, before it became a learner.
 func (c *Core) shareAppliedEntries() {
 	if c.findLeader().name != "" || c.tickCount%checkQuorumTicks != 0 {
 		return

@@ -302,11 +302,19 @@ func TestReclaimedRaftIDDoesNotCountAsLog(t *testing.T) {
 }
 
 // The copy acknowledges its own replacement, and then has the only log with the last write.
-func TestLearnerSuppliesEntriesThatTheRemainingVoterLacks(t *testing.T) {
+func TestLearnerSuppliesEntriesThatTheVotersLack(t *testing.T) {
+	t.Run("leader rolled back", func(t *testing.T) { runReplacementWithoutOtherVoter(t, (*replicasim.Replica).RestoreFiles) })
+	t.Run("leader wiped", func(t *testing.T) {
+		runReplacementWithoutOtherVoter(t, func(leader *replicasim.Replica, _ replicasim.DiskImage) { leader.WipeDisk() })
+	})
+}
+
+func runReplacementWithoutOtherVoter(t *testing.T, damageLeader func(*replicasim.Replica, replicasim.DiskImage)) {
 	forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
 		replicas := s.listByRole()
 		leader, copied, behind := replicas[0], replicas[1], replicas[2]
 		s.IsolateReplica(behind)
+		leaderImage := leader.CopyDisk()
 		s.enrollPatients(leader, 3)
 		copied.RestoreFiles(copied.CopyDisk())
 		copied.StartProcess()
@@ -316,7 +324,7 @@ func TestLearnerSuppliesEntriesThatTheRemainingVoterLacks(t *testing.T) {
 		s.Network.UnblockLinks()
 		s.waitUntilLearnerIsAdmitted(leader)
 		s.RunFor(100 * time.Millisecond)
-		leader.WipeDisk()
+		damageLeader(leader, leaderImage)
 		leader.StartProcess()
 		behind.RestoreVolume(image)
 		behind.MinDiskLatency = 0
