@@ -84,6 +84,7 @@ func RunShard(ctx context.Context, run *config.Run, options Options) (err error)
 		run: run, plan: plan.New(run.Workload, options.Shard),
 		controlTasks: newScheduler(maxRunningTaskCount), deviceTasks: newScheduler(maxRunningTaskCount),
 	}
+	g.deviceTasks.isSaturated = newSaturationProbe()
 	if g.clock, err = run.MeasureClock(ctx); err != nil {
 		return err
 	}

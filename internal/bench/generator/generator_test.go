@@ -114,3 +114,15 @@ func TestSchedulerBoundsRunningTasksAndReportsTheirLag(t *testing.T) {
 		})
 	}
 }
+
+func TestSaturationPostponesTasksAndCountsAsLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, start := newScheduler(1), time.Now()
+		s.isSaturated = func() bool { return time.Since(start) < 3*time.Millisecond }
+		var delay time.Duration
+		s.addTask(task{time: start, run: func() { delay = time.Since(start) }})
+		s.runTasks(t.Context(), start.Add(time.Second))
+		require.Equal(t, 3*time.Millisecond, delay)
+		require.Equal(t, delay, s.maxLag)
+	})
+}

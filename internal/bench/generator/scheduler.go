@@ -36,6 +36,8 @@ type scheduler struct {
 	wake    chan struct{}
 	// slots is the semaphore of running tasks.
 	slots chan struct{}
+	// isSaturated, if set, postpones due tasks for as long as it returns true.
+	isSaturated func() bool
 	// maxLag is the longest delay of a due task. It is valid after runTasks.
 	maxLag time.Duration
 
@@ -100,6 +102,10 @@ func (s *scheduler) runTasks(ctx context.Context, endTime time.Time) {
 }
 
 func (s *scheduler) startTask(ctx context.Context, t task) {
+	const probeInterval = 200 * time.Microsecond
+	for s.isSaturated != nil && s.isSaturated() && ctx.Err() == nil {
+		time.Sleep(probeInterval)
+	}
 	select {
 	case s.slots <- struct{}{}:
 		s.running.Go(func() {
