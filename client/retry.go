@@ -83,6 +83,8 @@ func (r *retryState) selectNextServer() int {
 
 func (r *retryState) computeLimits() attemptLimits {
 	timeout := growTimeout(r.client.options.AttemptTimeout, r.timeoutCount)
+	// With time to spare, TCP's retransmission of a lost packet costs less than a new connection.
+	timeout = max(timeout, min(r.getRemainingTime()/16, r.client.getSlowLinkTimeout()))
 	limits := attemptLimits{handshakeTimeout: timeout, replyTimeout: timeout + r.extraTimeout}
 	// No longer timeout follows the last attempt, so it must allow for the slowest link.
 	if r.attemptCount == r.maxAttempts && cmp.Or(r.link, r.servers[0].pooledLink).getRoundTrip() == 0 {
@@ -93,6 +95,9 @@ func (r *retryState) computeLimits() attemptLimits {
 
 // getSlowLinkTimeout returns 3.5 s by default, which exceeds the longest supported round trip.
 func (c *Client) getSlowLinkTimeout() time.Duration { return c.options.AttemptTimeout * 7 / 2 }
+
+// getRemainingTime is negative for a call without a timeoutDeadline.
+func (c *call) getRemainingTime() time.Duration { return time.Until(c.timeoutDeadline) }
 
 func growTimeout(timeout time.Duration, expiryCount int) time.Duration {
 	return timeout << min(expiryCount, maxTimeoutDoublings)
@@ -170,6 +175,10 @@ func (r *retryState) computeDelay(failed Attempt) time.Duration {
 	// A consent write must resume soon after an outage, and the pool already bounds the rate of other pooled calls.
 	if !r.isConsentWrite && (r.link != nil || r.retryBudget > 0) {
 		bound = growTimeout(bound, max(r.failureCount-1, 0))
+	}
+	if r.failureCount > 0 {
+		// Congestion outlasts a short delay, so a device spreads its retries over the time that it has.
+		bound = max(bound, r.getRemainingTime()/3)
 	}
 	delay := minRetryDelay + rand.N(bound-minRetryDelay)
 	if refusal, ok := errors.AsType[*protocol.Refusal](failed.Err); ok && r.operation == checkInOperation {
