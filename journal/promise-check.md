@@ -1,7 +1,8 @@
 # Independent check of the promises
 
 `promisecheck/` was written from the documentation by a model that wrote none of the servers and did
-not read `internal/checker`. It imports only `client`, `protocol`, `api`, and `internal/freeport` for its ports.
+not read `internal/checker`. Its rules for terms, privacy and traffic are by another model, which wrote none of the product but [reviewed parts](independent-reviews.md).
+It imports only `client`, `protocol`, `api`, and `internal/freeport` for its ports.
 
     go run ./promisecheck local --seeds 1,2 --ledgers 3,5     # about 5 minutes a run
     go run ./promisecheck remote CLUSTER --duration 4m        # another program injects the faults
@@ -10,14 +11,15 @@ not read `internal/checker`. It imports only `client`, `protocol`, `api`, and `i
 
 **Clients.** 200 patients, with both key types, grant (also with other scopes and short expiries),
 revoke, race their own writes, replay, forge, rotate keys and audit. Another 100 write in batches.
-600 devices ignore consent and upload seeded updates: valid, repeated, conflicting, and with 13 kinds
-of defect. Three studies use FedAvg and FedAdam; one is amended and paused. Readers poll every replica.
+1,000 devices poll, ignore consent and upload seeded updates: valid, repeated, conflicting, and with 14 kinds
+of defect. Five studies use FedAvg and FedAdam. One is amended, reverted and paused. One has ten patients for each member of its cohort.
+One is private, with budgets that keep running out; it is amended and suspended, and its owner is revoked by name. Readers poll every replica.
 
 **Verdict.** The checker replays the final log through its own model, and compares every recorded reply
 with that model. A reply that reveals a position is a lower bound for every call sent later. The log
 orders all writes, so that test replaces a linearizability search. All calls share one clock.
 
-**Faults.** A run injects each of 31 kinds once, in seeded order, for 1 to 12 s:
+**Faults.** A run injects each of 35 kinds once, in seeded order, for 1 to 12 s:
 
 | Kind | Faults |
 | --- | --- |
@@ -25,6 +27,7 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | Network | Isolated minority with an aggregator; all replicas apart; leader inbound only, outbound only, with one link; an aggregator cut from the ledger, or from its peers. |
 | Disk | Wiped or rolled-back minority; wipe and then kill all; wipe or rollback of the only running holder of recent writes; corrupt models, log or state. |
 | Clock | A minority and an aggregator 1 h ahead or behind, with elections forced until one of them leads (at most four). |
+| During a recovery | While a wiped replica rejoins: the leader is killed; it is wiped again; another restarts from a copy and the leader is isolated. Every disk is wiped in turn, as soon as `member safe-to-stop` allows. |
 | Overlap | 50 random kills, pauses and partitions without waiting for recovery, with and without lost disks. |
 
 ## Promises
@@ -46,10 +49,17 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | P5: past versions remain, and audits say so | `P5/notice`, `P3/audit-matches-manifests` | Contributions stay listed after a revocation. |
 | P6: bit for bit, no residue | `P6/bit-exact`, `contributor-uploaded` | Every version is recomputed from the updates sent, and compared by SHA-256. |
 | P6: models are durable; candidates are never served | `P6/only-published-models`, `model-intact` | At the end every replica serves every model. Readers also ask for the next version. |
+| P6: a private version has the noise of its charge | `P6/noise-scale`, `noise-is-independent` | The version less the aggregate has that variance, and no correlation with its parent's noise. No seed is disclosed, so only `bench` checks these versions bit for bit. |
+| P7: signed or narrower terms; a revert revives nothing; the budget holds | `P7/*` | Replay, with the checker's own narrowing rule and sums of charges. Every assignment. |
+| Audits show spending, amendments and coverage | `audit/spent`, `amendments`, `mandates` | Every audit. |
+| No grant, round or version before approval or during a suspension | `review/*`, `rounds/end`, `access/role` | Replay. Researchers try to review, and patients to read an unapproved study. |
+| Revocation by name reaches unknown certificates, and stops the owner's rounds | `credentials/*` | Reads at every replica after the acknowledgement. Replay. |
+| Replies name appointments; polling and regrants gain nothing; at most 101% of a cohort | `appointments/*` | No early selection without a fault, and at most 1.2 times the turns with faults. Every manifest. |
+| `member safe-to-stop` | `operations/safe-to-stop` | It refuses a stop that leaves no majority. After those that it allows, P1 and P6 hold. |
 | Only covering mandates and valid uploads are admitted | `device/admission`, `invalid-refused` | Every check-in and upload. |
 | Ledger time is nondecreasing and within 250 ms | `time/*` | Against the recorder's clock. |
 | Receipts verify offline and name the last version | `receipt/*` | Signatures, inclusion proof and content, for revocations. |
-| Roles; no patient ID in logs | `access/role`, `recovery/incidents` | Six kinds of forbidden call; a search of the logs. |
+| Roles; no patient ID in logs | `access/role`, `recovery/incidents` | Eight kinds of forbidden call; a search of the logs. |
 | Recovery needs no command | `recovery/incidents` | All replicas vote within 60 s of each fault, no node exits by itself, and every study publishes again. |
 
 **Not checked here.** [Guarantees](../docs/guarantees.md) names the product's own tests for the fault cases.
@@ -60,19 +70,46 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | Timing | The 1 s bound on a hold, the 500 ms election, abort timing, the thresholds of a leadership transfer, a coordinator's failover in about a second, and all load and speed targets. |
 | Single attempts | That a replica with a majority never answers a consent write with `unavailable`, and that no call fails in a rolling restart. The clients retry, and only a write's final outcome and total delay are checked. |
 | Overload | Per-patient fairness; size and connection limits; the 0.5 s limit on the wait of `GetAudit` and `GetReceipt` for a core; that these two take at most an eighth of a client's pooled connections; that single writes do not queue behind audits or batches. |
-| Devices | That a valid check-in or upload is accepted, with a token or ticket of any aggregator (only later versions are required); cohort quota; refusal codes and retry times; TLS session resumption. |
+| Devices | That a valid check-in or upload is accepted, with a token or ticket of any aggregator (only later versions are required); that cohorts fill; capacity; refusal codes and retry times; TLS session resumption. |
 | Aggregators | That one keeps the first of two conflicting updates (either is accepted); that an accepted update is left out only if its mandate ends or its aggregator fails, and that a drain loses none (such updates are only counted); the memory budget, and encryption of retained updates. |
 | Studies | A round's counts and abort reason; `version_limit`; that closing is permanent; that only the owner reads or changes a study; a resent `request_id` of a researcher; the abort of a round whose result is not finite. |
 | Privacy | That errors and metrics reveal no membership; that an unknown patient and a wrong signature get the same answer; that the device libraries stop and expose only mandated fields. |
 | Proofs | Receipts of grants, of a registrar's writes and of versions; that a checkpoint extends an earlier one; an audit's windows after the first; the 5-minute limit on a signed audit request; the refusal of an audit or receipt whose key is rotated while it waits. |
-| Operations | Member changes by an operator; backups, and that a restore suspends every mandate; revocation and renewal of credentials; refusal of unknown format versions; metrics, health checks and alerts. |
+| Operations | Member changes by an operator; backups, and that a restore suspends every mandate; renewal, expiry and revocation by serial number of credentials; refusal of unknown format versions; metrics, health checks and alerts. |
 | Other interfaces | Enrollment codes, linked devices, `WatchRounds`, gRPC and JSON, `verify`, statements, FHIR, the portal, the dashboard, the Python library, identity files, built-in models and CSV input, and the commands. |
 
 ## Results
 
 Device calls include refused check-ins. The delay is the slowest single write, less the time without a majority.
 
-### The final code, `9d78326`
+### With signed terms, privacy and appointments
+
+All on a shared 32-core machine, at low priority, with a load average of up to 110.
+
+| Commit | Faults | Replicas | Seed | Fault stages | Writes | Device calls | Reads | Versions | Delay | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Just before `9c96df0` | `recovery` | 3 | 1 | 5 | 10,609 | 47,199 | 6,512 | 63 | 0.5 s | 2 (a) |
+| `9c96df0` | All | 3 | 22 | 38 | 105,070 | 582,820 | 69,256 | 689 | 2.0 s | 2 (a) |
+| `9c96df0` | All | 5 | 23 | 38 | 110,185 | 591,893 | 110,788 | 726 | 2.2 s | 1 (b) |
+| Just after `9c96df0` | `aggregator`, twice | 3 | 1 | 12 | 53,616 | 207,284 | 30,193 | 294 | 0.5 s | 6 (c) |
+| `7f815e1` | All | 3 | 24 | 38 | 109,486 | 677,496 | 67,332 | 777 | 2.5 s | 7 (a) |
+| `7f815e1` | All | 5 | 25 | 38 | 120,377 | 716,997 | 110,022 | 840 | 2.4 s | 6 (a), 1 (d) |
+| `bb26e99`, which fixes (a) | All | 3 | 22 | 38 | 112,045 | 683,627 | 70,256 | 791 | 2.5 s | 0 |
+| `bb26e99` | All | 5 | 23 | 38 | 110,976 | 693,078 | 103,457 | 788 | 2.6 s | 0 |
+
+The last two runs had 21,849 charged contributions, 905 mandates with an exhausted budget, 295 approvals, 45 suspensions and 45 revocations by name.
+3 of their 5,686 contended selections were early, all during faults.
+
+- **(a) A fault of the product.** A patient was told that a grant was rejected because the study was suspended or its terms had changed, yet it became an active mandate.
+  One copy of the write was applied before the reinstatement or revert, and another after it. Some cases had a single client attempt. The ledger now repeats a rejection for every later copy.
+- **(b) A wrong rule.** A later page of an audit showed that a mandate had stopped covering two records after the audit's position.
+  Coverage is documented as current. The rule now allows that after the first window, if the log confirms it.
+- **(c) A rule that was stricter than the design.** 6 of 789 selections were early. The five that were traced followed a partition or SIGKILL of aggregators,
+  which loses the latest bookings of devices that omit their proofs. During faults the rule now bounds the share instead.
+- **(d) A fault of the product, open at `bb26e99`.** A later page of an audit showed a mandate as covering that never did, because the patient
+  had replaced it between two pages. It takes over 1,000 writes by one patient, and does not affect the fence.
+
+### Before signed terms, `9d78326`
 
 | Machine | Replicas | Seed | Fault stages | Writes | Device calls | Reads | Versions | Delay | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -139,7 +176,7 @@ On commit `87f95f7`, where no run failed or was repeated:
 | Four machines | 3 | 2 | 13 | 98,958 | 340,417 | 58,009 | 514 | 6.4 s | 0 |
 | Shared, a 15 s rehearsal of the previous row | 3 | 1 | 2 | 10,154 | 21,685 | 6,932 | 33 | 0.3 s | 0 |
 
-Both runs on four machines had the same kinds and counts of faults as the final code's, and their delays also include the time without a majority.
+Both runs on four machines had the same kinds and counts of faults as that of `9d78326`, and their delays also include the time without a majority.
 
 At `6fb3a23`, seed 12 with 3 replicas and seed 13 with 5 had no violation, in 395 and 378 versions. The run on separate machines was not repeated.
 
@@ -160,8 +197,8 @@ Ten earlier runs, with earlier checkers:
 
 ## The checker can fail
 
-`go test ./promisecheck` records a real run, alters it in 42 ways, and requires the matching rule to report each.
-Six servers with one line changed were also run:
+`go test ./promisecheck` records a real run, alters it in 61 ways, and requires the matching rule to report each.
+Ten servers with one line changed were also run:
 
 | Change | Detected by |
 | --- | --- |
@@ -170,6 +207,10 @@ Six servers with one line changed were also run:
 | Audits skip the read barrier | `linearizable/audit`, 54 of 1,200 |
 | A cold start ignores rollback evidence | `P1/durable`, 1,379 of 3,284 receipts. At first the checker did not finish: its search over conflicting updates is now bounded. |
 | The leader stamps its own clock | `time/not-behind`, 4 of 89 |
+| A regrant resets the spent budget | `P7/budget`, 94 of 442 contributions |
+| Every amendment keeps consent | `P7/signed-or-narrower-terms`, 55 of 1,801 |
+| The noise is 10% smaller | `P6/noise-scale`, 15 of 18 versions |
+| Every round has the same seed | `P6/noise-is-independent`, 13 of 17 |
 | The freshness bound is 200 s | **Missed at first**, because the rounds had closed after 2 s. Now any answer from the view counts: 3,970 of 3,970. |
 
 ## Assumptions about libraries
