@@ -54,7 +54,7 @@ func (c *Core) canDefer(recipient *peer, message *raftpb.Message) bool {
 		return l != nil && l.batching.isBusy && (len(message.GetEntries()) == 0 ||
 			c.now-recipient.deferred.appendTime < maxDeferral && c.hasFasterQuorum(message.GetTo(), message.GetIndex()))
 	case raftpb.MsgHeartbeat:
-		return l != nil && (l.isTicking || c.hasFasterQuorum(message.GetTo(), c.log.hardState.Commit))
+		return l != nil && c.hasFasterQuorum(message.GetTo(), c.log.hardState.Commit)
 	case raftpb.MsgAppResp:
 		response := appendResponse{term: message.GetTerm(), index: message.GetIndex(), isRejection: message.GetReject()}
 		isRepeated := response == recipient.lastAppendResponse && !response.isRejection
@@ -68,7 +68,7 @@ func (c *Core) canDefer(recipient *peer, message *raftpb.Message) bool {
 // hasFasterQuorum reports whether enough responsive voters for a quorum acknowledged index before raftID
 // did. If one of them stalls, it fails that test for the next entry, which then goes to every follower.
 func (c *Core) hasFasterQuorum(raftID, index uint64) bool {
-	const maxSilence = (probeIntervalTicks + 1) * TickInterval
+	const maxSilence = 2 * TickInterval
 	count, slower := 1, c.leadership.acknowledged[raftID]
 	for _, member := range c.membership.members {
 		p, faster := c.findPeer(member.Name), c.leadership.acknowledged[member.RaftId]
@@ -80,16 +80,11 @@ func (c *Core) hasFasterQuorum(raftID, index uint64) bool {
 	return count >= c.membership.getQuorum()
 }
 
-// tickHeartbeats ticks a leader's Raft node. While no append or read waits, the heartbeats leave with the next probes.
+// tickHeartbeats ticks a leader's Raft node, and sends its heartbeats and all that was deferred.
 func (c *Core) tickHeartbeats() {
-	l := c.leadership
-	l.isTicking = true
 	c.node.Tick()
 	c.processReady()
-	l.isTicking = false
 	for _, p := range c.peers {
-		if p.deferred.appendTime != 0 || len(l.reads.confirming) > 0 || len(l.batching.batches) > 0 {
-			c.sendDeferredMessages(p)
-		}
+		c.sendDeferredMessages(p)
 	}
 }

@@ -44,8 +44,6 @@ type leadership struct {
 	proposedVersion         uint32
 
 	writeLagTicks, applyLagTicks int
-	// isTicking is set while Raft produces its periodic heartbeats.
-	isTicking bool
 }
 
 type leaderRequest struct {

@@ -11,7 +11,7 @@ import (
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 )
 
-// Timeouts in ticks. The leader sends a heartbeat at least every probeIntervalTicks.
+// Timeouts in ticks. The leader sends a heartbeat on every tick.
 const (
 	// A follower refuses to vote until its leader has been silent this long.
 	leaderLeaseTicks = 6
