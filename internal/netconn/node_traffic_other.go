@@ -1,0 +1,6 @@
+//go:build !linux
+
+package netconn
+
+// PrioritizeNodeTraffic does nothing.
+func PrioritizeNodeTraffic(int) {}
