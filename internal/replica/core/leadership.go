@@ -110,6 +110,10 @@ func (c *Core) receiveRequest(origin string, request *peerv1.Request) {
 	if l == nil || l.active[key] || l.activeBytes > maxLeaderQueueBytes || request.Term != 0 && request.Term != l.term {
 		return
 	}
+	// A removed replica may not know it yet.
+	if request.GetProposal() != nil && c.membership.findByName(origin) == nil {
+		return
+	}
 	history := l.updateSenderHistory(request)
 	if request.Id <= history.settledID {
 		return
