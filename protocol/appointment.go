@@ -30,8 +30,8 @@ type Appointment struct {
 // standbyPrefix begins the ALPN name of a standby token.
 const standbyPrefix = "standby/"
 
-// FormatStandbyProtocol returns the ALPN name that a device may offer last at a standby appointment.
-// An aggregator that does not need the device then answers with a TLS alert, before the key exchange.
+// FormatStandbyProtocol returns the ALPN name that a device may offer last at the appointment, once. An aggregator
+// that does not need the device, or whose link has no capacity for it, then answers with a TLS alert, before the key exchange.
 func FormatStandbyProtocol(token []byte) string { return standbyPrefix + hex.EncodeToString(token) }
 
 // ParseStandbyProtocol returns the token among the ALPN names, or nil.

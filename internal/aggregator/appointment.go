@@ -33,31 +33,32 @@ func (v *visit) bookNext(isSelected bool, timeMs int64) schedule.Booking {
 // newAppointment returns the appointment that tells the device of booking.
 func (a *Aggregator) newAppointment(v *visit, booking schedule.Booking, timeMs int64) protocol.Appointment {
 	appointment := v.NewAppointment(booking, timeMs, v.allocation.ChooseServer(v.draw))
-	a.scheduleKey.AddStandbyToken(&appointment, v.study.GetId(), v.patient.Index, booking)
+	a.scheduleKey.AddToken(&appointment, v.study.GetId(), v.patient.Index, booking)
 	record := schedule.AppendRecord(make([]byte, 0, schedule.RecordSize), v.patient.Index, booking)
 	mac := a.macs.computeProofMAC(v.study.GetId(), record)
 	appointment.Proof = slices.Concat(record, mac[:])
 	return appointment
 }
 
-// DeclinesStandby reports whether token is that of a study whose round needs no standby device now.
-func (a *Aggregator) DeclinesStandby(token []byte) bool {
-	studyID, ok := a.scheduleKey.ParseStandbyToken(token)
+// DeclinesToken reports whether to end the handshake of a device that offers token. A standby device
+// is declined unless its round needs it, and any other only if the link has no capacity for it.
+func (a *Aggregator) DeclinesToken(token []byte) bool {
+	studyID, isStandby, ok := a.scheduleKey.ParseToken(token)
 	if !ok {
-		studyID, ok = a.benchmarkKey.ParseStandbyToken(token)
+		studyID, isStandby, ok = a.benchmarkKey.ParseToken(token)
 		ok = ok && a.config.View.GetStudy(studyID).GetBenchmarkCluster()
 	}
 	if !ok {
 		return false
 	}
-	timeMs, refusal := a.CheckAdmission()
+	timeMs, fresh := a.config.View.GetTime(a.config.Environment.ReadClock())
 	study, r := a.getOpenRound(studyID)
-	if refusal != nil || r == nil {
-		return true
+	if !fresh || r == nil {
+		return isStandby || !a.meter.AdmitsHandshake(timeMs)
 	}
-	s, _ := a.getPlan(study, timeMs)
-	_, isFull := r.getQuotaStatus(math.MaxUint32)
-	return isFull || !s.NeedsStandby(timeMs) || !a.meter.HasLinkCapacity(timeMs)
+	s, plan := a.getPlan(study, timeMs)
+	selectedCount, isFull := r.getQuotaStatus(math.MaxUint32)
+	return isStandby && (isFull || !s.NeedsStandby(timeMs)) || int(selectedCount) >= plan.guaranteedCount && !a.meter.AdmitsHandshake(timeMs)
 }
 
 // parseProof returns the booking that an aggregator gave to this patient in proof, or else the zero Booking.

@@ -51,12 +51,12 @@ func (s *server) sendSyncCall(ctx context.Context, call aggregator.SyncCall) *fe
 	return response
 }
 
-var errStandbyDeclined = errors.New("the round needs no standby device")
+var errDeclined = errors.New("the round does not need the device, or the link has no capacity for it")
 
-// screenStandby is a tls.Config.GetConfigForClient that ends the handshake of a standby device that is not needed.
-func (s *server) screenStandby(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
-	if s.aggregator.DeclinesStandby(protocol.ParseStandbyProtocol(hello.SupportedProtos)) {
-		err = errStandbyDeclined
+// screenHandshake is a tls.Config.GetConfigForClient that ends a handshake before its key exchange.
+func (s *server) screenHandshake(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
+	if s.aggregator.DeclinesToken(protocol.ParseStandbyProtocol(hello.SupportedProtos)) {
+		err = errDeclined
 	}
 	return nil, err
 }
@@ -64,6 +64,7 @@ func (s *server) screenStandby(hello *tls.ClientHelloInfo) (unchanged *tls.Confi
 func (s *server) reportLoad(load poller.Load) {
 	s.aggregator.GetMeter().AddSample(schedule.Sample{
 		Interval: load.Interval, InputDelay: load.InputDelay, AcceptedCount: load.AcceptedCount, AcceptQueueLength: load.AcceptQueueLength,
-		ReceivedBytes: load.ReceivedBytes, RoundTripCount: load.SampleCount, MinRoundTrip: load.MinRoundTrip, MedianRoundTrip: load.RoundTrip,
+		ReceivedBytes: load.ReceivedBytes, LossCount: load.LossCount,
+		RoundTripCount: load.SampleCount, MinRoundTrip: load.MinRoundTrip, MedianRoundTrip: load.RoundTrip,
 	})
 }

@@ -21,7 +21,8 @@ type Load struct {
 	SentBytes, ReceivedBytes int64
 
 	// SampleCount new connections each gave the shortest round trip of their handshake.
-	SampleCount int
+	// LossCount of them had a retransmission.
+	SampleCount, LossCount int
 	// RoundTrip and MinRoundTrip are the median and the minimum of those, or 0 without a sample.
 	RoundTrip, MinRoundTrip time.Duration
 }

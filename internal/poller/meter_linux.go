@@ -25,8 +25,9 @@ type meter struct {
 	// One in sampleStride+1 of the sampleOfferCount offered connections is sampled.
 	sampleOfferCount, sampleStride atomic.Int64
 
-	mutex   sync.Mutex
-	samples []time.Duration
+	mutex     sync.Mutex
+	samples   []time.Duration
+	lossCount int
 }
 
 // offerSample takes a connection that has just finished its handshake.
@@ -39,6 +40,7 @@ func (m *meter) offerSample(descriptor int) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		m.samples = append(m.samples, state.MinRoundTrip)
+		m.lossCount += min(state.RetransmissionCount, 1)
 	}
 }
 
@@ -56,7 +58,7 @@ func (m *meter) finishInterval() Load {
 	}
 	slices.Sort(m.samples)
 	load.MinRoundTrip, load.RoundTrip = m.samples[0], m.samples[len(m.samples)/2]
-	m.samples = m.samples[:0]
+	load.LossCount, m.lossCount, m.samples = m.lossCount, 0, m.samples[:0]
 	return load
 }
 

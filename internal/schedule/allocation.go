@@ -8,8 +8,9 @@ import (
 
 const (
 	// minSaturatedFraction of a study's round must have been saturated before a limit applies to the study.
-	minSaturatedFraction = 0.1
-	minSaturatedTime     = time.Second
+	minSaturatedFraction    = 0.1
+	minSaturatedTime        = time.Second
+	sufficientSaturatedTime = 5 * time.Second
 	// probeFactor books slightly above a limit, so that a resource stays saturated while the shortage lasts.
 	probeFactor = 1.05
 	// windowSampleCount times within a window estimate the load of the other studies during it.
@@ -33,14 +34,14 @@ type Demand struct {
 
 func (d Demand) isWindowOpen(timeMs int64) bool {
 	sinceStartMs := (timeMs - d.getWindowTime(1, 0)) % d.PeriodMs
-	return (sinceStartMs+d.PeriodMs)%d.PeriodMs < d.scaleDuration(windowLength)
+	return (sinceStartMs+d.PeriodMs)%d.PeriodMs < d.scaleDuration(d.getWindowLength())
 }
 
 // getUsableRate returns the rate that a study with the given round duration may plan with. Appointments stay
 // below the limit, so only booking above it can show that capacity has returned: the rate doubles in
 // the first round without saturation, and is 16 times the limit after the second.
 func (l *Limit) getUsableRate(duration time.Duration) float64 {
-	if l.Rate == 0 || l.Saturated < max(time.Duration(minSaturatedFraction*float64(duration)), minSaturatedTime) {
+	if l.Rate == 0 || l.Saturated < min(max(time.Duration(minSaturatedFraction*float64(duration)), minSaturatedTime), sufficientSaturatedTime) {
 		return math.Inf(1)
 	}
 	roundCount := float64(l.Unsaturated) / float64(duration)
@@ -64,7 +65,7 @@ func AllocateCapacity(study Demand, minCount int, demands []Demand, servers []Se
 		timeMs := study.getWindowTime(1, (float64(i)+0.5)/windowSampleCount)
 		for _, d := range demands {
 			if d.isWindowOpen(timeMs) {
-				deviceRate := 1000 * float64(d.DeviceCount) / float64(d.scaleDuration(windowLength)) / windowSampleCount
+				deviceRate := 1000 * float64(d.DeviceCount) / float64(d.scaleDuration(d.getWindowLength())) / windowSampleCount
 				cpuRate += deviceRate * getCPUCost(1, d.TransferBytes)
 				linkRate += deviceRate * float64(connectionBytes+d.TransferBytes)
 			}

@@ -35,7 +35,7 @@ func (f *FirstAppointments) Get(mandateIndex uint32, device protocol.ID) protoco
 	draw := f.key.ComputeDraw(device, 0)
 	booking := f.getBooking(mandateIndex, draw)
 	appointment := f.timing.NewAppointment(booking, 0, f.aggregators[int(draw.Server*float64(len(f.aggregators)))].Name)
-	f.key.AddStandbyToken(&appointment, f.studyID, mandateIndex, booking)
+	f.key.AddToken(&appointment, f.studyID, mandateIndex, booking)
 	return appointment
 }
 

@@ -66,7 +66,7 @@ func (s *Schedule) forecastArrivals(nowMs int64) (attendance, remainingCount flo
 	absentCount := s.counts.countAbsent(nowMs)
 	// By Little's law, this many of the devices that seem absent are still connecting, or have checked in at another aggregator.
 	connectingCount := 0.0
-	if elapsedMs := nowMs - s.counts.OpenMs - s.counts.scaleDuration(windowStart); elapsedMs > 0 && elapsedMs < s.counts.scaleDuration(windowLength) {
+	if elapsedMs := nowMs - s.counts.OpenMs - s.counts.scaleDuration(windowStart); elapsedMs > 0 && elapsedMs < s.counts.scaleDuration(s.counts.getWindowLength()) {
 		connectingCount = min((s.history.latencyMs+replicationDelayMs)*float64(s.counts.attended)/float64(elapsedMs), absentCount)
 	}
 	attendance = s.history.estimateAttendance(float64(s.counts.attended)+connectingCount, absentCount-connectingCount)
@@ -88,7 +88,7 @@ func (s *Schedule) fitsAllPatients() bool { return s.counts.covered <= s.getTurn
 func (s *Schedule) getLateAdmissionFraction(nowMs int64) float64 {
 	c := &s.counts
 	shortage := shortRoundFactor*float64(s.plan.CohortSize) - float64(c.selected) - s.forecastRemaining(nowMs)
-	return shortage / max(s.forecastLate(0, c.OpenMs, c.OpenMs+c.scaleDuration(windowStart+windowLength), nowMs), 1)
+	return shortage / max(s.forecastLate(0, c.OpenMs, c.OpenMs+c.scaleDuration(windowStart+c.getWindowLength()), nowMs), 1)
 }
 
 // forecastLate returns the number of late devices still to come in one half of the latest round, between startMs and endMs.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -10,6 +11,9 @@ const (
 	// usual median. The devices' own links differ widely, but only a queue that they share delays all of them.
 	minRoundTripCount = 20
 	maxQueueingDelay  = 10 * time.Millisecond
+	// Some links drop packets without a long queue. They are congested if the part of the handshakes
+	// with a retransmission exceeds lossFactor times the usual part by minLossFraction.
+	lossFactor, minLossFraction = 4, 0.04
 	// The usual median follows a lower sample quickly, and a higher one slowly.
 	baseFallGain, baseRiseGain = 0.5, 0.005
 
@@ -29,6 +33,8 @@ const (
 	meanTime            = 4 * time.Second
 	// burstTime of unused limit may be spent at once.
 	burstTime = 100 * time.Millisecond
+	// maxDebtTime of the limit may be spent in advance on devices that have finished their handshakes.
+	maxDebtTime = 150 * time.Millisecond
 	// Connections are dropped once refusals alone exceed the limit by connectionLimitFactor. That is the last
 	// resort: a refused device stays away until its appointment, but a dropped one retries.
 	connectionLimitFactor = 1.5
@@ -38,6 +44,7 @@ const (
 type congestionDetector struct {
 	// congestedCount is the number of consecutive decisions that found a queue.
 	congestedCount int
+	baseLoss       float64
 	baseMedian     time.Duration
 	// pending accumulates samples until they suffice for a decision.
 	pending Sample
@@ -53,6 +60,7 @@ func (d *congestionDetector) addSample(sample Sample) {
 		p.MinRoundTrip = sample.MinRoundTrip
 	}
 	p.RoundTripCount += sample.RoundTripCount
+	p.LossCount += sample.LossCount
 	p.MedianRoundTrip += (sample.MedianRoundTrip - p.MedianRoundTrip) * time.Duration(sample.RoundTripCount) / time.Duration(p.RoundTripCount)
 	if p.RoundTripCount < minRoundTripCount {
 		return
@@ -64,7 +72,15 @@ func (d *congestionDetector) addSample(sample Sample) {
 		gain = baseFallGain
 	}
 	d.baseMedian += time.Duration(gain * float64(p.MedianRoundTrip-d.baseMedian))
-	if d.congestedCount++; p.MinRoundTrip <= d.baseMedian+maxQueueingDelay {
+	roundTrip, loss := p.MinRoundTrip, float64(p.LossCount)/float64(p.RoundTripCount)
+	if d.baseMedian < maxQueueingDelay {
+		// Nearby clients have no delays or losses of their own.
+		roundTrip = p.MedianRoundTrip
+	} else {
+		d.baseLoss = cmp.Or(d.baseLoss, minLossFraction)
+		d.baseLoss += baseRiseGain * (loss - d.baseLoss)
+	}
+	if d.congestedCount++; roundTrip <= d.baseMedian+maxQueueingDelay && loss <= lossFactor*d.baseLoss+minLossFraction {
 		d.congestedCount = 0
 	}
 	*p = Sample{}
@@ -116,14 +132,14 @@ func (l *linkControl) addSample(sample Sample, checkInCount, downloadBytes int) 
 }
 
 // hasTokens is true for any positive balance, so that a model of any size passes at the limit's average rate.
-func (l *linkControl) hasTokens(nowMs int64) bool {
+func (l *linkControl) hasTokens(nowMs int64, debtTime time.Duration) bool {
 	rate := l.rate
 	if l.congestedCount > 0 {
 		rate *= drainFraction
 	}
+	downloadRate := max(rate-l.otherRate, minDownloadFraction*rate)
 	if nowMs > l.refillTimeMs {
-		downloadRate := max(rate-l.otherRate, minDownloadFraction*rate)
 		l.tokens, l.refillTimeMs = min(l.tokens+downloadRate*float64(nowMs-l.refillTimeMs)/1000, downloadRate*burstTime.Seconds()), nowMs
 	}
-	return l.rate == 0 || l.tokens > 0
+	return l.rate == 0 || l.tokens > -downloadRate*debtTime.Seconds()
 }

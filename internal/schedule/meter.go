@@ -41,6 +41,8 @@ type Sample struct {
 	// RoundTripCount new connections gave the remaining fields, each with the shortest round trip of its handshake.
 	RoundTripCount                int
 	MinRoundTrip, MedianRoundTrip time.Duration
+	// LossCount of those handshakes had a retransmission.
+	LossCount int
 }
 
 // Limit is the throughput of a resource when it was last saturated. The zero Limit was never saturated.
@@ -86,11 +88,18 @@ func (m *Meter) RecordCheckIn() {
 	m.checkInCount++
 }
 
-// HasLinkCapacity reports whether the link can carry another selection at nowMs.
+// AdmitsHandshake reports whether the link can carry another selection at nowMs.
+func (m *Meter) AdmitsHandshake(nowMs int64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.link.hasTokens(nowMs, 0)
+}
+
+// HasLinkCapacity is AdmitsHandshake for a device whose handshake is already paid for, which has priority.
 func (m *Meter) HasLinkCapacity(nowMs int64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.link.hasTokens(nowMs)
+	return m.link.hasTokens(nowMs, maxDebtTime)
 }
 
 // RecordSelection counts a selection whose download and upload have transferBytes together.
@@ -121,6 +130,9 @@ func (m *Meter) AddSample(sample Sample) {
 		m.cpu.recordSaturation(rate, sample.Interval)
 	} else {
 		m.cpu.recordSlack(sample.Interval)
+	}
+	if 2*sample.AcceptQueueLength > sample.AcceptedCount && sample.InputDelay >= saturatedInputDelay || m.link.rate > 0 && sample.AcceptQueueLength >= sample.AcceptedCount*3/4 {
+		sample.LossCount = 0 // A full listen queue drops packets too.
 	}
 	m.link.addSample(sample, m.checkInCount, getDownloadBytes(m.transferBytes))
 	m.checkInCount, m.selectedCount, m.transferBytes = 0, 0, 0

@@ -12,8 +12,8 @@ import (
 // not needed therefore needs no new appointment, and can be declined without a TLS handshake.
 const (
 	// firstStandbyFactor times the cohort size are on standby for a study's first round,
-	// whose attendance is unknown. The round then fills if 45% of the devices are online.
-	firstStandbyFactor = 1.4
+	// whose attendance is unknown. The round then fills if half of the devices are online.
+	firstStandbyFactor = 1.15
 	// Standby appointments lie in this part of a window. They begin once attendance can be estimated.
 	firstStandbyStart, standbyStart, standbyEnd = 0.1, 0.5, 1.05
 	// stormAllowance is the part of a window's remaining devices that may revoke before they come.
@@ -69,26 +69,24 @@ func (s *Schedule) needsStandby(nowMs int64) bool {
 	return nowMs < c.OpenMs+c.scaleDuration(selectionEnd) && float64(c.selected)+(1-stormAllowance)*s.forecastRemaining(nowMs) < float64(s.getTurnCount())
 }
 
-// AddStandbyToken sets the token of a standby appointment. It is the encryption of the study, with
-// a nonce and four zero bytes. Knowing a token gains nothing: it can only end a connection.
-func (k Key) AddStandbyToken(appointment *protocol.Appointment, studyID, patient uint32, b Booking) {
-	if appointment.FallbackMs == 0 {
-		return
-	}
+// AddToken sets the token with which an appointment's handshake can be declined. It is the encryption of the study,
+// a nonce, and 32 bits that are 1 on standby and else 0. Knowing a token gains nothing: it can only end a connection.
+func (k Key) AddToken(appointment *protocol.Appointment, studyID, patient uint32, b Booking) {
 	token := make([]byte, aes.BlockSize)
-	for i, number := range [...]uint32{studyID, patient, uint32(b.TimeMs)} {
+	for i, number := range [...]uint32{studyID, patient, uint32(b.TimeMs) - appointment.DelayMs, min(appointment.FallbackMs, 1)} {
 		binary.BigEndian.PutUint32(token[4*i:], number)
 	}
 	k.block.Encrypt(token, token)
 	appointment.StandbyToken = token
 }
 
-// ParseStandbyToken returns the study of a token that AddStandbyToken made.
-func (k Key) ParseStandbyToken(token []byte) (studyID uint32, ok bool) {
+// ParseToken is the inverse of AddToken.
+func (k Key) ParseToken(token []byte) (studyID uint32, isStandby, ok bool) {
 	if len(token) != aes.BlockSize {
-		return 0, false
+		return 0, false, false
 	}
 	var plain [aes.BlockSize]byte
 	k.block.Decrypt(plain[:], token)
-	return binary.BigEndian.Uint32(plain[:]), binary.BigEndian.Uint32(plain[12:]) == 0
+	kind := binary.BigEndian.Uint32(plain[12:])
+	return binary.BigEndian.Uint32(plain[:]), kind == 1, kind <= 1
 }

@@ -13,8 +13,8 @@ import (
 const (
 	// windowStart allows for a round that opens later than predicted.
 	windowStart = 0.02
-	// windowLength leaves a device on a slow link time to be selected in the first half.
-	windowLength = 0.40
+	// minWindowLength leaves a device on a slow link time to be selected in the first half.
+	minWindowLength = 0.40
 	// slotLead is how long before a round opens an appointment counts as one of that round.
 	slotLead = 0.55
 	// attendanceEnd ends the part of a round in which a device counts as present.
@@ -40,6 +40,12 @@ type Timing struct {
 
 func (t Timing) scaleDuration(fraction float64) int64 { return int64(fraction * float64(t.DurationMs)) }
 
+// getWindowLength is relatively longer in a long round, where the seconds for a slow link weigh less.
+func (t Timing) getWindowLength() float64 {
+	const maxWindowLength, slowLinkMs = 0.455, 2000
+	return max(minWindowLength, maxWindowLength-slowLinkMs/float64(t.DurationMs))
+}
+
 // missedSlot holds the times before the latest round.
 const missedSlot = -1
 
@@ -57,14 +63,14 @@ func (t Timing) findSlot(timeMs int64) int {
 
 // getWindowTime returns the time at fraction of the check-in window of a positive slot.
 func (t Timing) getWindowTime(slot int, fraction float64) int64 {
-	return t.NextOpenMs + int64(slot-1)*t.PeriodMs + t.scaleDuration(windowStart+windowLength*fraction)
+	return t.NextOpenMs + int64(slot-1)*t.PeriodMs + t.scaleDuration(windowStart+t.getWindowLength()*fraction)
 }
 
 // getUncontendedTime is getWindowTime in slot 1 for a study that selects all its patientCount
 // patients. Their order decides nothing, so a small study needs no more than a moment.
 func (t Timing) getUncontendedTime(patientCount int, fraction float64) int64 {
 	const minStartMs, gapMs = 100, 5
-	lengthMs := min(int64(patientCount)*gapMs, t.scaleDuration(windowLength))
+	lengthMs := min(int64(patientCount)*gapMs, t.scaleDuration(t.getWindowLength()))
 	return t.NextOpenMs + min(t.scaleDuration(windowStart), minStartMs+lengthMs/20) + int64(fraction*float64(lengthMs))
 }
 
