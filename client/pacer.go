@@ -14,6 +14,9 @@ import (
 // defaultRoundDuration replaces a round duration that no server has named yet.
 const defaultRoundDuration = 10 * time.Second
 
+// maxDeclinedRoundCount is the number of rounds within which a device returns whose turn was declined.
+const maxDeclinedRoundCount = 3
+
 // Pacer decides when one device checks in for one study. It starts no goroutine
 // or timer: wait until GetCheckInTime, and then call CheckIn. The zero value is
 // due at once. It is not safe for concurrent use.
@@ -114,9 +117,11 @@ func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex
 		// A later attempt would find the round's selection over.
 		call.timeoutDeadline = time.Now().Add(p.getRoundDuration() / 4)
 	}
+	// A second use of the token would link two connections.
+	call.standbyToken, p.appointment.StandbyToken = p.appointment.StandbyToken, nil
 	if p.appointment.FallbackMs > 0 {
 		// The device's turn is later anyway, so a retry would only add to an overload.
-		call.standbyToken, call.retryBudget = p.appointment.StandbyToken, 1
+		call.retryBudget = 1
 	}
 	if slices.ContainsFunc(call.servers, func(s *server) bool { return s.Name == p.appointment.Aggregator }) {
 		call.firstServer = p.appointment.Aggregator
@@ -141,6 +146,10 @@ func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex
 		p.SetAppointment(*refusal.Appointment, now)
 	case isRefused && !refusal.IsRetryable() && refusal.RetryAfterMs > 0:
 		p.postponeCheckIn(now.Add(convertMilliseconds(refusal.RetryAfterMs)))
+	case p.appointment.FallbackMs == 0 && isRefusal(err, protocol.CodeNotDue):
+		// An aggregator without capacity declined the handshake.
+		p.MissAppointment(now)
+		p.setCheckInTime(p.checkInTime.Add(rand.N(maxDeclinedRoundCount * p.getRoundDuration()).Truncate(p.getRoundDuration())))
 	case p.appointment.FallbackMs == 0 && errors.As(err, new(*UnavailableError)) && ctx.Err() == nil:
 		p.backOffAfterFailure(now)
 	default:
