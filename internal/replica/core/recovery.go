@@ -170,9 +170,14 @@ func (c *Core) submitJoin(replace bool) {
 	c.recovery.joinRequestID = c.SubmitRequest(&peerv1.Request{Kind: &peerv1.Request_Join{Join: join}})
 }
 
+func (c *Core) observeAdmittedMembership(admission *peerv1.Admission) {
+	c.observeMembership(committedMembership{entry: admission.GetMembershipEntry(), members: admission.GetMembership().GetMembers()})
+}
+
 // receiveAdmission reports whether response ends the join request.
 func (c *Core) receiveAdmission(response *peerv1.Response) bool {
 	admission := response.Admission
+	c.observeAdmittedMembership(admission)
 	switch {
 	case admission == nil:
 		c.recovery.description = response.Refusal

@@ -336,6 +336,11 @@ func runReplacementWithoutOtherVoter(t *testing.T, damageLeader func(*replicasim
 
 // The leader admits a learner, and loses its disk before the other voter stores that the change is committed.
 func TestLearnerRemembersTheMembershipThatAdmittedIt(t *testing.T) {
+	t.Run("running", func(t *testing.T) { runAdmissionWithLostLeader(t, func(*replicasim.Replica) {}) })
+	t.Run("restarted", func(t *testing.T) { runAdmissionWithLostLeader(t, (*replicasim.Replica).CrashProcess) })
+}
+
+func runAdmissionWithLostLeader(t *testing.T, stopLearner func(*replicasim.Replica)) {
 	forEachSeed(t, []int{3}, func(_ *testing.T, s *simulation) {
 		replicas := s.listByRole()
 		leader, copied, other := replicas[0], replicas[1], replicas[2]
@@ -349,7 +354,7 @@ func TestLearnerRemembersTheMembershipThatAdmittedIt(t *testing.T) {
 		s.waitUntil(requestTimeout, func() bool { return copied.GetStatus().Member.RaftId != previousID })
 		leader.WipeDisk()
 		s.RunFor(100 * time.Millisecond)
-		copied.CrashProcess()
+		stopLearner(copied)
 		for _, replica := range replicas {
 			replica.StartProcess()
 		}
