@@ -125,6 +125,7 @@ func (c *connection) beginRequest(conn net.Conn) {
 	}
 	if _, isNode := getNodeIdentity(conn); isNode {
 		c.isNode.Store(true)
+		netconn.PrioritizeNodeTraffic(c.descriptor)
 		c.table.mutex.Lock()
 		defer c.table.mutex.Unlock()
 		c.leaveLimits()

@@ -30,10 +30,11 @@ func ReadTCPState(descriptor int) TCPState {
 	}
 }
 
-// configureListener makes accepted sockets inherit TCP_NODELAY, and arrive together with their first bytes.
+// configureListener makes accepted sockets inherit TCP_NODELAY and delayed acknowledgements, and arrive together with their first bytes.
 func configureListener(descriptor int) error {
 	return errors.Join(
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0),
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferAcceptSeconds),
 	)
 }

@@ -78,6 +78,7 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 	if err != nil {
 		return nil, fmt.Errorf("dial %s at %s: %w", role, address, err)
 	}
+	netconn.PrioritizeNodeTraffic(netconn.GetDescriptor(socket.(*net.TCPConn)))
 	offered := slices.Clip(alpn)
 	if len(alpn) > 0 {
 		offered = append(offered, httpserver.NodeALPN)
