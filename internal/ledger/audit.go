@@ -17,6 +17,9 @@ const AuditNotice = "Revocation stops future contributions. It does not erase pa
 	"and later versions are trained from it. You keep the compensation that you earned."
 
 const (
+	// defaultFirstPageSize keeps the cost of the usual request, for the totals and the
+	// latest contributions, independent of the ledger's age.
+	defaultFirstPageSize = 20
 	defaultAuditPageSize = 1000
 	maxAuditPageSize     = 10_000
 	// auditWindowSize bounds the grants and revocations that one page reads.
@@ -31,6 +34,9 @@ const (
 // of the first. A mandate is shown as expired by nowMs or by ledger time,
 // whichever is later.
 func (l *Ledger) GetAudit(ctx context.Context, patient protocol.PatientID, nowMs int64, pageSize uint32, pageToken []byte) (*fedfencev1.GetAuditResponse, error) {
+	if len(pageToken) == 0 {
+		pageSize = cmp.Or(pageSize, defaultFirstPageSize)
+	}
 	limits := auditLimits{windowSize: auditWindowSize, pageSize: int(min(cmp.Or(pageSize, defaultAuditPageSize), maxAuditPageSize))}
 	return l.readAuditPage(ctx, patient, nowMs, limits, pageToken)
 }

@@ -207,7 +207,7 @@ func BenchmarkFirstAuditPage(b *testing.B) {
 		page, err := g.ledger.GetAudit(b.Context(), g.patients[g.random.IntN(len(g.patients))], 0, 0, nil)
 		latencies = append(latencies, time.Since(start))
 		require.NoError(b, err)
-		require.Len(b, page.GetContributions(), int(min(page.GetMandates()[0].GetContributionCount(), defaultAuditPageSize)))
+		require.Len(b, page.GetContributions(), int(min(page.GetMandates()[0].GetContributionCount(), defaultFirstPageSize)))
 		contributionCount += int(page.GetMandates()[0].GetContributionCount())
 	}
 	slices.Sort(latencies)

@@ -498,7 +498,7 @@ type GetAuditRequest struct {
 	//	*GetAuditRequest_SignedRequest
 	//	*GetAuditRequest_PatientId
 	Subject isGetAuditRequest_Subject `protobuf_oneof:"subject"`
-	// Contributions per page. 0 selects the default, 1,000.
+	// Contributions per page. 0 selects the default: 20 in the first page, and 1,000 in later ones.
 	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken     []byte `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
