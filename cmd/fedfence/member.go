@@ -30,7 +30,9 @@ type memberRecord struct {
 	RaftID      uint64 `json:"raft_id"`
 	Incarnation uint64 `json:"incarnation"`
 	// Detail is why the replica does not count toward a majority.
-	Detail              userText `json:"detail"`
+	Detail userText `json:"detail"`
+	// MissingModelCount is the number of older models that the replica has yet to fetch.
+	MissingModelCount   uint64 `json:"missing_model_count"`
 	disconnectedMembers []string
 }
 
@@ -61,6 +63,8 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 		role, detail = "diverged", "its records differ from those of "+strings.Join(status.GetDivergedMembers(), ", ")
 	case status.GetLeader() == "" || !completesRead(ctx, exchange, member.GetName()):
 		role, detail = "no_leader", "it cannot complete a linearizable read"
+	case status.GetMissingModelCount() > 0:
+		detail = fmt.Sprintf("copying %d older models", status.GetMissingModelCount())
 	case status.GetModelsMissing():
 		detail = "copying models"
 	case status.GetLeader() == member.GetName():
@@ -74,6 +78,7 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 	return memberRecord{
 		Name: userText(member.GetName()), Address: userText(member.GetAddress()), Role: role, RaftID: member.GetRaftId(),
 		Incarnation: member.GetIncarnation(), Detail: userText(detail), disconnectedMembers: status.GetDisconnectedMembers(),
+		MissingModelCount: status.GetMissingModelCount(),
 	}
 }
 

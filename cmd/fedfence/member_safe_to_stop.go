@@ -30,7 +30,8 @@ func newMemberSafeToStopCommand() *cobra.Command {
 		Short: "Check that the exchange keeps working without some nodes",
 		Long: `Check that the named replicas and aggregators can be stopped together, and their disks replaced.
 The exit status is 0 only if the other replicas include a connected majority of the members, each
-with every acknowledged write and every model, and if another aggregator is ready to take over.
+with every acknowledged write and every model, if no member is still copying history,
+and if another aggregator is ready to take over.
 The check reserves nothing, so only one operator should stop nodes at a time.`,
 		Example: "  fedfence member safe-to-stop ledger-1 aggregator-1 --wait 10m",
 		Args:    requireArguments(1, math.MaxInt),
@@ -75,6 +76,7 @@ func listStopObstacles(ctx context.Context, exchange *client.Client, names []str
 	}
 	members, aggregators := listMemberRecords(ctx, exchange, status), listAggregatorRecords(exchange.Cluster(), status)
 	memberCount, aggregatorCount := len(members), len(aggregators)
+	copyObstacles := listCopyObstacles(members)
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		nodeCount := len(members) + len(aggregators)
 		members = slices.DeleteFunc(members, func(member memberRecord) bool { return member.Name == userText(name) })
@@ -84,12 +86,22 @@ func listStopObstacles(ctx context.Context, exchange *client.Client, names []str
 		}
 	}
 	if len(members) < memberCount {
-		reasons = listMajorityObstacles(members, memberCount)
+		reasons = append(listMajorityObstacles(members, memberCount), copyObstacles...)
 	}
 	if len(aggregators) < aggregatorCount && !slices.ContainsFunc(aggregators, func(aggregator aggregatorRecord) bool { return aggregator.State == "ready" }) {
 		reasons = append(reasons, "no other aggregator is ready, so rounds would stop")
 	}
 	return reasons, nil
+}
+
+// listCopyObstacles names each member that lacks history: a replica that stops may hold the only copy of it.
+func listCopyObstacles(members []memberRecord) (reasons []string) {
+	for _, member := range members {
+		if member.MissingModelCount > 0 {
+			reasons = append(reasons, fmt.Sprintf("%s lacks its copy of %d models", member.Name, member.MissingModelCount))
+		}
+	}
+	return reasons
 }
 
 // listMajorityObstacles returns nil if one of the remaining voters could lead a majority of memberCount members.

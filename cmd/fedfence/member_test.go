@@ -49,3 +49,7 @@ func TestSafeToStopFollowsTheStateOfTheOtherNodes(t *testing.T) {
 	require.NoError(t, started.KillNode("ledger-0"))
 	require.Equal(t, "unreachable", decodeRemoteJSON[[]memberRecord](cli, "member", "list")[0].Role)
 }
+
+func TestMissingHistoryIsAStopObstacle(t *testing.T) {
+	require.Equal(t, []string{"ledger-1 lacks its copy of 7 models"}, listCopyObstacles([]memberRecord{{Name: "ledger-0"}, {Name: "ledger-1", MissingModelCount: 7}}))
+}

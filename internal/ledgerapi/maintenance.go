@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 const (
 	maintenanceInterval  = time.Second
+	recoveryPollInterval = maintenanceInterval / 10
 	progressSaveInterval = time.Minute
 	// The scrub verifies at most this much per maintenanceInterval, whatever the
 	// size of the store: 345,000 small models or 45 GB a day.
@@ -24,43 +26,63 @@ const (
 // modelMaintainer drives the model store's cleanup, repair and scrub.
 type modelMaintainer struct {
 	*server
-	// repaired is whether the last pass, on a recovered replica, found every model present.
-	repaired         *atomic.Bool
+	// hasHeadModels is whether the last pass, on a recovered replica, found each study's head model present.
+	hasHeadModels    *atomic.Bool
 	abandonedDeleted bool
 	scrubDebtBytes   int
 }
 
+// runUntilDone runs separate loops, because fetching the older models can take hours,
+// and neither a learner's promotion nor the cleanup may wait for that.
 func (m *modelMaintainer) runUntilDone(ctx context.Context) {
-	savedTime, loggedTime := time.Now(), time.Time{}
+	var loops sync.WaitGroup
+	loops.Go(func() { m.repeatPass(ctx, "head models", maintenanceInterval, m.maintainHeadModels) })
+	loops.Go(func() { m.repeatPass(ctx, "older models", maintenanceInterval, m.maintainOlderModels) })
+	m.repeatPass(ctx, "model progress", progressSaveInterval, func(context.Context) error {
+		if !m.replica.IsServing() {
+			return errRecovering
+		}
+		return m.models.SaveProgress()
+	})
+	loops.Wait()
+	_ = m.models.SaveProgress() // A failure costs only a rescan.
+}
+
+// repeatPass calls runPass until ctx ends. It repeats sooner after errRecovering,
+// because a learner's promotion waits for the first complete pass.
+func (s *server) repeatPass(ctx context.Context, taskName string, interval time.Duration, runPass func(context.Context) error) {
+	var loggedTime time.Time
 	for {
-		interval := maintenanceInterval
-		var err error
-		if m.replica.IsServing() {
-			err = m.runPass(ctx)
-		} else {
-			// A learner's promotion waits for the first pass.
-			interval /= 10
-			m.repaired.Store(false)
+		delay, err := interval, runPass(ctx)
+		if errors.Is(err, errRecovering) {
+			delay, err = recoveryPollInterval, nil
 		}
-		stopping := timeutil.Sleep(ctx, interval) != nil
-		if stopping || time.Since(savedTime) >= progressSaveInterval {
-			savedTime, err = time.Now(), errors.Join(err, m.models.SaveProgress())
-		}
-		if stopping {
+		if timeutil.Sleep(ctx, delay) != nil {
 			return
 		}
 		if err != nil && time.Since(loggedTime) >= errorLogInterval {
 			loggedTime = time.Now()
-			m.logger.Warn("model maintenance is incomplete and will be retried", "error", err)
+			s.logger.Warn("maintenance is incomplete and will be retried", "task", taskName, "error", err)
 		}
 	}
 }
 
-func (m *modelMaintainer) runPass(ctx context.Context) error {
+func (m *modelMaintainer) maintainHeadModels(ctx context.Context) error {
+	if !m.replica.IsServing() {
+		m.hasHeadModels.Store(false)
+		return errRecovering
+	}
 	cleanupErr := errors.Join(m.models.PrepareDirectories(), m.models.DeleteEndedCandidates(), m.deleteAbandonedModels())
-	repairErr := m.models.RepairNewVersions(ctx)
-	m.repaired.Store(repairErr == nil)
-	return errors.Join(cleanupErr, repairErr, m.scrubModels(ctx))
+	repairErr := m.models.RepairHeadModels(ctx)
+	m.hasHeadModels.Store(repairErr == nil)
+	return errors.Join(cleanupErr, repairErr)
+}
+
+func (m *modelMaintainer) maintainOlderModels(ctx context.Context) error {
+	if !m.replica.IsServing() {
+		return errRecovering
+	}
+	return errors.Join(m.models.RepairNewVersions(ctx), m.scrubModels(ctx))
 }
 
 func (m *modelMaintainer) deleteAbandonedModels() error {

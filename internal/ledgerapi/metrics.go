@@ -34,6 +34,7 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 		}
 		return float64(usage.AvailBytes)
 	})
+	addGauge("missing_models", "Older models that this replica has yet to fetch.", func() float64 { return float64(s.models.CountMissingModels()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "model_repairs_total", Help: "Model files fetched from other replicas."},
 		func() float64 { return float64(s.models.GetRepairCount()) })
 	s.metrics = &metrics{

@@ -9,7 +9,10 @@ import (
 type operatorService struct{ *server }
 
 func (s operatorService) GetReplicaStatus(context.Context, *fedfencev1.GetReplicaStatusRequest) (*fedfencev1.GetReplicaStatusResponse, error) {
-	return &fedfencev1.GetReplicaStatusResponse{Status: s.replica.GetStatus()}, nil
+	status := s.replica.GetStatus()
+	status.MissingModelCount = s.models.CountMissingModels()
+	status.ModelsMissing = status.GetModelsMissing() || status.GetMissingModelCount() > 0
+	return &fedfencev1.GetReplicaStatusResponse{Status: status}, nil
 }
 
 func (s operatorService) GetClusterStatus(ctx context.Context, _ *fedfencev1.GetClusterStatusRequest) (*fedfencev1.GetClusterStatusResponse, error) {

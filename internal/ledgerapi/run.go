@@ -39,8 +39,8 @@ const (
 func RunNode(ctx context.Context, config *node.Config) (err error) {
 	draining, beginDrain := context.WithCancel(context.WithoutCancel(ctx))
 	defer beginDrain()
-	var modelsRepaired atomic.Bool
-	r, err := startReplica(config, modelsRepaired.Load)
+	var hasHeadModels atomic.Bool
+	r, err := startReplica(config, hasHeadModels.Load)
 	if err != nil {
 		return fmt.Errorf("start replica %s: %w", config.Name, err)
 	}
@@ -74,7 +74,7 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 	serveErr := make(chan error, 1)
 	go func() { serveErr <- httpServer.ServeListener(listener) }()
 	var maintenance sync.WaitGroup
-	maintenance.Go(func() { (&modelMaintainer{server: s, repaired: &modelsRepaired}).runUntilDone(draining) })
+	maintenance.Go(func() { (&modelMaintainer{server: s, hasHeadModels: &hasHeadModels}).runUntilDone(draining) })
 	s.logger.Info("ledger is listening", "address", listener.Addr().String())
 
 	select {
@@ -95,11 +95,11 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 	return err
 }
 
-func startReplica(config *node.Config, areModelsRepaired func() bool) (*replica.Replica, error) {
+func startReplica(config *node.Config, hasHeadModels func() bool) (*replica.Replica, error) {
 	return replica.Start(replica.Config{
 		Cluster: config.Cluster.ID,
 		Name:    config.Name, Address: config.Address, Seeds: config.ListLedgerMembers(), Directory: config.DataDirectory,
-		Now: config.ReadClock, AreModelsRepaired: areModelsRepaired, Logger: config.Logger, Metrics: config.Metrics,
+		Now: config.ReadClock, AreModelsRepaired: hasHeadModels, Logger: config.Logger, Metrics: config.Metrics,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := config.DialPeer(ctx, pki.RoleLedger, address, replica.ALPN)
 			if err != nil {

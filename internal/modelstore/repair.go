@@ -133,6 +133,44 @@ func (s *Store) repairModel(ctx context.Context, model committedModel) error {
 	return s.storeFetchedModel(model, data)
 }
 
+// RepairHeadModels fetches each study's head model if it is missing. Rounds need no other model.
+func (s *Store) RepairHeadModels(ctx context.Context) error {
+	for _, study := range s.config.Ledger.ListStudies() {
+		if s.getProgress(study.GetId()).NextVersion > study.GetHeadVersion() {
+			continue
+		}
+		model, err := s.getCommittedModel(study.GetId(), study.GetHeadVersion())
+		if err != nil {
+			return err
+		}
+		if isStored, _ := s.ensureStored(model); !isStored {
+			if err := s.repairModel(ctx, model); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// CountMissingModels returns an upper bound of the models before each study's head that
+// RepairNewVersions has yet to fetch. It is exact for a backlog of at most repairPageSize versions.
+func (s *Store) CountMissingModels() (missingCount uint64) {
+	for _, study := range s.config.Ledger.ListStudies() {
+		next := s.getProgress(study.GetId()).NextVersion
+		backlogCount := study.GetHeadVersion() - min(next, study.GetHeadVersion())
+		if missingCount += backlogCount; backlogCount == 0 || backlogCount > repairPageSize {
+			continue
+		}
+		models, _ := s.listCommittedModels(study, next, int(backlogCount)) // After an error, all count as missing.
+		for _, model := range models {
+			if _, err := s.config.FS.Stat(model.path); err == nil {
+				missingCount--
+			}
+		}
+	}
+	return missingCount
+}
+
 // RepairNewVersions fetches the missing models among the versions that no
 // earlier call has covered. If it returns nil, the store holds every model that
 // the ledger had applied at the time of the call and that any replica holds.

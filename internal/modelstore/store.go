@@ -21,7 +21,7 @@
 //     either refused or visible to the cleanup of its round.
 //
 // The package starts no background work and reads no clock: its owner calls
-// PrepareDirectories, DeleteEndedCandidates, RepairNewVersions, ScrubNextModel and SaveProgress.
+// PrepareDirectories, DeleteEndedCandidates, RepairHeadModels, RepairNewVersions, ScrubNextModel and SaveProgress.
 package modelstore
 
 import (

@@ -249,7 +249,8 @@ func (e *exchange) maintainModels() {
 	for _, replica := range e.Replicas {
 		if isAnswering(replica) {
 			e.checkNoError(e.stores[replica].DeleteEndedCandidates())
-			replica.ModelsMissing = e.stores[replica].RepairNewVersions(context.Background()) != nil
+			replica.ModelsMissing = e.stores[replica].RepairHeadModels(context.Background()) != nil
+			_ = e.stores[replica].RepairNewVersions(context.Background()) // The next pass retries.
 			e.observeChains(replica)
 		}
 	}

@@ -42,8 +42,10 @@ type ReplicaStatus struct {
 	DisconnectedMembers []string `protobuf:"bytes,11,rep,name=disconnected_members,json=disconnectedMembers,proto3" json:"disconnected_members,omitempty"`
 	// Reachable members whose Merkle root differs from the replica's.
 	DivergedMembers []string `protobuf:"bytes,12,rep,name=diverged_members,json=divergedMembers,proto3" json:"diverged_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An upper bound of the older models that the replica has yet to fetch. It votes meanwhile.
+	MissingModelCount uint64 `protobuf:"varint,13,opt,name=missing_model_count,json=missingModelCount,proto3" json:"missing_model_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -158,6 +160,13 @@ func (x *ReplicaStatus) GetDivergedMembers() []string {
 		return x.DivergedMembers
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetMissingModelCount() uint64 {
+	if x != nil {
+		return x.MissingModelCount
+	}
+	return 0
 }
 
 type GetReplicaStatusRequest struct {
@@ -933,7 +942,7 @@ var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xcc\x03\n" +
+	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xfc\x03\n" +
 	"\rReplicaStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
@@ -947,7 +956,8 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\x0emodels_missing\x18\n" +
 	" \x01(\bR\rmodelsMissing\x121\n" +
 	"\x14disconnected_members\x18\v \x03(\tR\x13disconnectedMembers\x12)\n" +
-	"\x10diverged_members\x18\f \x03(\tR\x0fdivergedMembers\"\x19\n" +
+	"\x10diverged_members\x18\f \x03(\tR\x0fdivergedMembers\x12.\n" +
+	"\x13missing_model_count\x18\r \x01(\x04R\x11missingModelCount\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"N\n" +
 	"\x18GetReplicaStatusResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.fedfence.v1.ReplicaStatusR\x06status\"\x19\n" +
