@@ -31,9 +31,13 @@ type memberRecord struct {
 	Incarnation uint64 `json:"incarnation"`
 	// Detail is why the replica does not count toward a majority.
 	Detail userText `json:"detail"`
-	// MissingModelCount is the number of older models that the replica has yet to fetch.
-	MissingModelCount   uint64 `json:"missing_model_count"`
-	disconnectedMembers []string
+	// The counts are those of fedfencev1.ReplicaStatus.
+	SegmentCount         uint64 `json:"segment_count"`
+	LocalSegmentCount    uint64 `json:"local_segment_count"`
+	UploadedSegmentCount uint64 `json:"uploaded_segment_count"`
+	MissingSegmentCount  uint64 `json:"missing_segment_count"`
+	MissingModelCount    uint64 `json:"missing_model_count"`
+	disconnectedMembers  []string
 }
 
 func (m memberRecord) isHealthyVoter() bool {
@@ -63,8 +67,8 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 		role, detail = "diverged", "its records differ from those of "+strings.Join(status.GetDivergedMembers(), ", ")
 	case status.GetLeader() == "" || !completesRead(ctx, exchange, member.GetName()):
 		role, detail = "no_leader", "it cannot complete a linearizable read"
-	case status.GetMissingModelCount() > 0:
-		detail = fmt.Sprintf("copying %d older models", status.GetMissingModelCount())
+	case status.GetMissingModelCount() > 0 || status.GetMissingSegmentCount() > 0:
+		detail = fmt.Sprintf("copying %d older models and %d segments", status.GetMissingModelCount(), status.GetMissingSegmentCount())
 	case status.GetModelsMissing():
 		detail = "copying models"
 	case status.GetLeader() == member.GetName():
@@ -78,7 +82,8 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 	return memberRecord{
 		Name: userText(member.GetName()), Address: userText(member.GetAddress()), Role: role, RaftID: member.GetRaftId(),
 		Incarnation: member.GetIncarnation(), Detail: userText(detail), disconnectedMembers: status.GetDisconnectedMembers(),
-		MissingModelCount: status.GetMissingModelCount(),
+		SegmentCount: status.GetSegmentCount(), LocalSegmentCount: status.GetLocalSegmentCount(), UploadedSegmentCount: status.GetUploadedSegmentCount(),
+		MissingSegmentCount: status.GetMissingSegmentCount(), MissingModelCount: status.GetMissingModelCount(),
 	}
 }
 

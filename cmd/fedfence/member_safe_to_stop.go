@@ -97,8 +97,8 @@ func listStopObstacles(ctx context.Context, exchange *client.Client, names []str
 // listCopyObstacles names each member that lacks history: a replica that stops may hold the only copy of it.
 func listCopyObstacles(members []memberRecord) (reasons []string) {
 	for _, member := range members {
-		if member.MissingModelCount > 0 {
-			reasons = append(reasons, fmt.Sprintf("%s lacks its copy of %d models", member.Name, member.MissingModelCount))
+		if member.MissingModelCount > 0 || member.MissingSegmentCount > 0 {
+			reasons = append(reasons, fmt.Sprintf("%s lacks its copy of %d models and %d segments", member.Name, member.MissingModelCount, member.MissingSegmentCount))
 		}
 	}
 	return reasons

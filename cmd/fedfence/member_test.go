@@ -51,5 +51,7 @@ func TestSafeToStopFollowsTheStateOfTheOtherNodes(t *testing.T) {
 }
 
 func TestMissingHistoryIsAStopObstacle(t *testing.T) {
-	require.Equal(t, []string{"ledger-1 lacks its copy of 7 models"}, listCopyObstacles([]memberRecord{{Name: "ledger-0"}, {Name: "ledger-1", MissingModelCount: 7}}))
+	members := []memberRecord{{Name: "ledger-0"}, {Name: "ledger-1", MissingModelCount: 7}, {Name: "ledger-2", MissingSegmentCount: 2}}
+	expected := []string{"ledger-1 lacks its copy of 7 models and 0 segments", "ledger-2 lacks its copy of 0 models and 2 segments"}
+	require.Equal(t, expected, listCopyObstacles(members))
 }

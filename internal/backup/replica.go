@@ -19,9 +19,11 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
 	"github.com/vuong-health-commons/fedfence/internal/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/replica/core"
 	"github.com/vuong-health-commons/fedfence/internal/replica/raftlog"
 	"github.com/vuong-health-commons/fedfence/internal/replica/storage"
+	"github.com/vuong-health-commons/fedfence/internal/segment"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -50,6 +52,9 @@ func ExtendFromReplica(ctx context.Context, directory string, config *node.Confi
 		defer copied.Close()
 		origin := replicaSource{state: copied.GetLedger(), modelDirectory: filepath.Join(config.DataDirectory, node.ModelDirectoryName)}
 		if origin.modelPaths, err = indexModelFiles(origin.modelDirectory); err != nil {
+			return err
+		}
+		if origin.objects, err = objectstore.LoadStore(config.ObjectStorePath, config.Cluster.ID); err != nil {
 			return err
 		}
 		lostCount := len(manifest.LostModels)
@@ -108,11 +113,28 @@ type replicaSource struct {
 	state          *ledger.Ledger
 	modelDirectory string
 	modelPaths     map[string][]string
+	// objects is nil without an object store.
+	objects objectstore.Store
+}
+
+// copySegment adds a segment that the replica lacks to the copy of its data.
+func (s replicaSource) copySegment(ctx context.Context, missing *segment.MissingError) error {
+	if s.objects == nil {
+		return fmt.Errorf("%w: copy that file from state/segments of another replica", missing)
+	}
+	data, err := s.objects.ReadObject(ctx, missing.Reference.Hash)
+	if err != nil {
+		return err
+	}
+	return s.state.GetSegmentStore().WriteSegment(missing.Reference, data)
 }
 
 func (s replicaSource) exportRecords(ctx context.Context, position uint64, handle func(*fedfencev1.Record) error) error {
 	for lastPosition := s.state.GetState().Position; position < lastPosition; {
 		records, err := s.state.ListRecords(position, lastPosition, bufferBytes)
+		if missing, isMissing := errors.AsType[*segment.MissingError](err); isMissing {
+			err = s.copySegment(ctx, missing)
+		}
 		if err = errors.Join(err, context.Cause(ctx)); err != nil {
 			return err
 		}
@@ -133,6 +155,11 @@ func (s replicaSource) fetchModel(ctx context.Context, model modelReference) ([]
 		}
 	}
 	data, err := s.deriveModel(ctx, model)
+	if err != nil && s.objects != nil {
+		if data, err = s.objects.ReadObject(ctx, model.hash); !errors.Is(err, fs.ErrNotExist) {
+			return data, err
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", modelstore.ErrMissing, err)
 	}

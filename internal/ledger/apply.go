@@ -78,7 +78,7 @@ func (l *Ledger) ApplyEntry(entry Entry) ([]*fedfencev1.Result, error) {
 	if t.ownsStudies {
 		l.announceStudyChange()
 	}
-	if t.completedBlock {
+	if t.completedBlock || t.ClusterVersion != previous.ClusterVersion {
 		s.wakeAuditIndexer()
 	}
 	return results, nil
@@ -218,7 +218,12 @@ func (t *transaction) findOriginalRecord(c *command) (*fedfencev1.Record, error)
 	if err != nil {
 		return nil, err
 	}
-	return readRecord(t.store.db, position)
+	var record *fedfencev1.Record
+	err = readRequiredRow(t.store.db, getRecordKey(position), func(value []byte) (err error) {
+		record, err = recordRow(value).parseOriginal(c.recorded)
+		return err
+	})
+	return record, err
 }
 
 // isRepetition reports whether two commands of one identity ask for the same

@@ -72,7 +72,7 @@ func (l *Ledger) readAuditPage(ctx context.Context, patient protocol.PatientID, 
 
 func readSnapshot[T any](l *Ledger, read func(snapshot) (T, error)) (T, error) {
 	return readStore(l, func(s *store) (T, error) {
-		reader := snapshot{s.db.NewSnapshot(), &s.summaries, &s.manifests}
+		reader := snapshot{s.db.NewSnapshot(), s.segments, &s.summaries, &s.manifests}
 		value, err := read(reader)
 		return value, errors.Join(err, reader.Close())
 	})

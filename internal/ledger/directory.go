@@ -12,15 +12,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/vuong-health-commons/fedfence/internal/durable/durablevfs"
+	"github.com/vuong-health-commons/fedfence/internal/segment"
 )
 
-// The ledger's directory holds a lock file, one subdirectory per store, and a
+// The ledger's directory holds a lock file, the segments, one subdirectory per store, and a
 // marker file that names the current store. Moving the marker is the commit
 // point of RestoreCheckpoint; any other store is garbage.
 const (
-	lockFileName    = "LOCK"
-	markerName      = "store"
-	storeNamePrefix = "store-"
+	lockFileName         = "LOCK"
+	segmentDirectoryName = "segments"
+	markerName           = "store"
+	storeNamePrefix      = "store-"
 )
 
 var errReplaced = errors.New("ledger state was replaced by a snapshot")
@@ -44,6 +46,9 @@ func (l *Ledger) openDirectory() error {
 		return fmt.Errorf("lock directory: %w", err)
 	}
 	l.directoryLock = lock
+	if l.segments, err = segment.OpenStore(fileSystem, l.getPath(segmentDirectoryName), l.options.CheckDiskSpace); err != nil {
+		return err
+	}
 	var name string
 	if l.marker, name, err = atomicfs.LocateMarker(fileSystem, directory, markerName); err != nil {
 		return err
@@ -55,7 +60,7 @@ func (l *Ledger) openDirectory() error {
 	if err := l.removeOtherStores(name, isNew); err != nil {
 		return err
 	}
-	s, err := openStore(l.options, l.getPath(name), !isNew)
+	s, err := openStore(l.options, l.segments, l.getPath(name), !isNew)
 	if err != nil {
 		return err
 	}
@@ -128,7 +133,8 @@ func (l *Ledger) FlushEntries(ctx context.Context) (uint64, error) {
 }
 
 // CreateCheckpoint creates directory with a synced copy of the ledger, made of
-// regular files, and returns the state of that copy. It includes every entry
+// regular files and without the segments, and returns the state of that copy.
+// It includes every entry
 // applied before the call. ApplyEntry continues meanwhile.
 func (l *Ledger) CreateCheckpoint(ctx context.Context, directory string) (State, error) {
 	return readStore(l, func(s *store) (State, error) {
@@ -203,7 +209,7 @@ func (l *Ledger) importStore(directory, name string, appliedIndex uint64) (*stor
 	if err := errors.Join(durablevfs.SyncDirectory(fileSystem, path), durablevfs.SyncDirectory(fileSystem, l.options.Directory)); err != nil {
 		return nil, err
 	}
-	s, err := openStore(l.options, path, true)
+	s, err := openStore(l.options, l.segments, path, true)
 	if err != nil {
 		return nil, err
 	}

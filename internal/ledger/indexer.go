@@ -9,14 +9,21 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
 
-// runAuditIndexer adds complete blocks of versions to the audit index, outside
+// runAuditIndexer adds complete blocks of versions to the audit index, and archives old ones, outside
 // ApplyEntry, until the store stops. No answer depends on its progress, only an audit's cost.
-func (s *store) runAuditIndexer(logger *slog.Logger) {
+func (s *store) runAuditIndexer(archiver *archiver, logger *slog.Logger) {
 	for {
 		for _, entry := range s.head.Load().studies {
 			if err := s.indexStudy(entry.study.Id, entry.study.HeadVersion); err != nil {
 				logger.Error("build audit index", "study_id", entry.study.Id, "error", s.reportError(err))
 			}
+		}
+		if found, err := archiver.archiveOldestBlock(); s.getFailure() != nil {
+			return
+		} else if err != nil {
+			logger.Error("archive history", "error", s.reportError(err))
+		} else if found {
+			s.wakeAuditIndexer()
 		}
 		select {
 		case <-s.indexSignal:
@@ -44,8 +51,7 @@ func (s *store) indexStudy(studyID uint32, headVersion uint64) error {
 func (s *store) indexBlock(studyID, block uint32) error {
 	var versions [auditindex.BlockSize]auditindex.Version
 	for i := range versions {
-		var row versionRow
-		err := readRequiredRow(s.db, getVersionKey(studyID, uint64(block-1)*auditindex.BlockSize+uint64(i)+1), row.parseValue)
+		row, err := readBlockVersion(s.db, studyID, block, i)
 		if err != nil {
 			return err
 		}
@@ -57,7 +63,7 @@ func (s *store) indexBlock(studyID, block uint32) error {
 	return auditindex.AddBlock(s.db, studyID, block, &versions)
 }
 
-// readManifest does not validate the bitmap again: ApplyEntry did, and Pebble verifies checksums.
+// readManifest is for versions that are not archived. It does not validate the bitmap again: ApplyEntry did, and Pebble verifies checksums.
 func readManifest(reader pebble.Reader, pinnedPosition uint64) (*roaring.Bitmap, error) {
 	record, err := readRecord(reader, pinnedPosition)
 	if err != nil {

@@ -15,6 +15,7 @@
 //     a head therefore finds every row through that position.
 //   - ApplyEntry waits only for readers of the in-memory tables, which do work
 //     proportional to one patient or one manifest, and no I/O.
+//   - Open and ApplyEntry read no segment. Other reads can fail with a *segment.MissingError.
 //
 // Reads answer from local state; the caller makes them linearizable. Messages
 // that the ledger returns are shared and must not be modified.
@@ -34,6 +35,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/segment"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -57,6 +59,8 @@ type Options struct {
 	Directory string
 	// Cluster is the ID that signed payloads must name.
 	Cluster protocol.ClusterID
+	// CheckDiskSpace, unless nil, can refuse the write of a segment.
+	CheckDiskSpace func(sizeBytes uint64) error
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -108,8 +112,9 @@ func (h *head) getStudy(id uint32) *fedfencev1.Study {
 
 // Ledger is one replica's state machine. All methods are safe for concurrent use.
 type Ledger struct {
-	options Options
-	limits  streamLimits
+	options  Options
+	limits   streamLimits
+	segments *segment.Store
 
 	// writeMutex serializes ApplyEntry, RestoreCheckpoint and Close, and guards the next three fields.
 	writeMutex sync.Mutex

@@ -153,11 +153,18 @@ func (l *Ledger) GetVersion(studyID uint32, number uint64) (*fedfencev1.Version,
 		if err := readRow(s.db, getVersionKey(studyID, number), row.parseValue); err != nil {
 			return nil, fmt.Errorf("version %d of study %d: %w", number, studyID, err)
 		}
-		record, err := readRecord(s.db, row.PinnedPosition)
+		err := readRequiredRow(s.db, getRecordKey(row.PinnedPosition), func(value []byte) error {
+			leaf, err := s.readLeaf(value)
+			if err != nil {
+				return err
+			}
+			record, err := recordRow(leaf).parseRecord()
+			row.Manifest = record.GetCommand().GetPublish().GetManifest()
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
-		row.Manifest = record.Command.GetPublish().GetManifest()
 		return row.Version, nil
 	})
 }
@@ -174,38 +181,35 @@ func (l *Ledger) ListVersions(studyID uint32, firstNumber uint64, limit int) ([]
 	})
 }
 
-func readRecord(reader pebble.Reader, position uint64) (*fedfencev1.Record, error) {
-	record := new(fedfencev1.Record)
-	return record, readMessage(reader, getRecordKey(position), record)
+// readRecord omits the manifest of an archived record.
+func readRecord(reader pebble.Reader, position uint64) (record *fedfencev1.Record, err error) {
+	err = readRequiredRow(reader, getRecordKey(position), func(value []byte) (err error) {
+		record, err = recordRow(value).parseRecord()
+		return err
+	})
+	return record, err
 }
 
 // ListRecords returns the applied records after afterPosition, through
 // throughPosition. It stops after the record with which their size reaches maxBytes.
 func (l *Ledger) ListRecords(afterPosition, throughPosition uint64, maxBytes int) ([]*fedfencev1.Record, error) {
-	return readStore(l, func(s *store) ([]*fedfencev1.Record, error) {
-		throughPosition = min(throughPosition, s.head.Load().Position)
-		if afterPosition >= throughPosition {
-			return nil, nil
+	return l.listRecords(afterPosition, throughPosition, maxBytes, (*store).readLeaf)
+}
+
+func (l *Ledger) listRecords(afterPosition, throughPosition uint64, maxBytes int, copyRow rowCopier) ([]*fedfencev1.Record, error) {
+	position, err := readStore(l, func(s *store) (uint64, error) { return s.head.Load().Position, nil })
+	if throughPosition = min(throughPosition, position); err != nil || afterPosition >= throughPosition {
+		return nil, err
+	}
+	rows, err := l.listRecordRows(afterPosition, throughPosition, maxBytes, copyRow)
+	if err != nil {
+		return nil, err
+	}
+	records := make([]*fedfencev1.Record, len(rows))
+	for i, row := range rows {
+		if records[i], err = recordRow(row).parseRecord(); err != nil {
+			return nil, l.current.Load().reportError(err)
 		}
-		var records []*fedfencev1.Record
-		var sizeBytes int
-		err := scanRows(s.db, getRecordKey(afterPosition+1), getRecordKey(throughPosition+1), func(_ key, value []byte) error {
-			record := new(fedfencev1.Record)
-			if err := parseMessage(recordTable, value, record); err != nil {
-				return err
-			}
-			records = append(records, record)
-			if sizeBytes += len(value); sizeBytes >= maxBytes {
-				return errStopScan
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		if len(records) == 0 || records[len(records)-1].Position != afterPosition+uint64(len(records)) {
-			return nil, newRowError(recordTable, "missing")
-		}
-		return records, nil
-	})
+	}
+	return records, nil
 }

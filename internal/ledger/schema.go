@@ -24,6 +24,7 @@ const (
 	benchmarkTable     table = 'd' // -> nothing, in a benchmark cluster
 	roundEventTable    table = 'e' // position -> Round, as it opened or ended there
 	spentTable         table = 'f' // study, chunk number -> varints of mandateTable.spent
+	segmentTable       table = 'g' // study, block of versions -> segment.Reference
 	historyTable       table = 'h' // patient, position -> consentEvent
 	rejectedGrantTable table = 'j' // patient, write ID -> RejectionReason
 	patientKeyTable    table = 'k' // patient, key generation -> position, public key
@@ -32,7 +33,7 @@ const (
 	revokedHolderTable table = 'o' // holder -> number of revocations by name
 	registrationTable  table = 'p' // serial number of a registered certificate -> Credential
 	requestTable       table = 'q' // request ID, actor -> position
-	recordTable        table = 'r' // position -> Record
+	recordTable        table = 'r' // position -> recordRow
 	studyTable         table = 's' // study -> Study
 	treeHashTable      table = 't' // tlog.StoredHashIndex -> hash
 	termsTable         table = 'u' // study, version -> Terms, once in effect

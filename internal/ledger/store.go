@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/segment"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -31,6 +33,9 @@ const (
 type store struct {
 	db   *pebble.DB
 	head atomic.Pointer[head]
+	// segments outlives the store. segmentList is what segmentTable holds.
+	segments    *segment.Store
+	segmentList atomic.Pointer[[]segment.Reference]
 
 	// lifetime ends, with a cause, when the store fails, is replaced or is closed.
 	lifetime context.Context
@@ -88,8 +93,8 @@ func newPebbleOptions(options Options, onCorruption func(error)) *pebble.Options
 }
 
 // openStore opens and loads the database in directory, and starts its audit indexer.
-func openStore(options Options, directory string, mustExist bool) (*store, error) {
-	s := &store{indexSignal: make(chan struct{}, 1)}
+func openStore(options Options, segments *segment.Store, directory string, mustExist bool) (*store, error) {
+	s := &store{segments: segments, indexSignal: make(chan struct{}, 1)}
 	s.summaries.slotCount, s.manifests.slotCount = cachedSummaryCount, auditindex.BlockSize
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	pebbleOptions := newPebbleOptions(options, s.stop)
@@ -103,12 +108,13 @@ func openStore(options Options, directory string, mustExist bool) (*store, error
 	}
 	// Loading reads each block once, so it gets the smallest cache.
 	cache.resizeCache(s)
-	if err := s.loadTables(); err != nil {
+	archiver, err := s.loadArchiver()
+	if err = cmp.Or(s.loadTables(), err); err != nil {
 		return nil, errors.Join(s.reportError(err), s.closeDatabase())
 	}
 	cache.resizeCache(s)
 	s.references.Go(func() { cache.resizeAfterFlushes(s) })
-	s.references.Go(func() { s.runAuditIndexer(options.Logger) })
+	s.references.Go(func() { s.runAuditIndexer(archiver, options.Logger) })
 	return s, nil
 }
 

@@ -190,7 +190,7 @@ func (c *changeStream) addChanges(ctx context.Context, position uint64, h *head)
 		return err
 	}
 	for position < h.Position {
-		records, err := c.ledger.ListRecords(position, h.Position, c.ledger.limits.messageBytes)
+		records, err := c.ledger.listRecords(position, h.Position, c.ledger.limits.messageBytes, cloneRow)
 		if err != nil {
 			return err
 		}

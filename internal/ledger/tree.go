@@ -61,7 +61,7 @@ func readSubtreeHash(reader pebble.Reader, level int, offset uint64) (hash tlog.
 		return hash, err
 	case level == 0:
 		err = readRequiredRow(reader, getRecordKey(offset+1), func(value []byte) error {
-			hash = tlog.RecordHash(value)
+			hash = recordRow(value).getLeafHash()
 			return nil
 		})
 		return hash, err
@@ -122,6 +122,15 @@ func (l *Ledger) ProveConsistency(oldSize, size uint64) (tlog.TreeProof, error) 
 // throughPosition. It stops after the record with which their size reaches
 // maxBytes. The range must be applied and not empty, or the error is ErrNotFound.
 func (l *Ledger) ListLeaves(afterPosition, throughPosition uint64, maxBytes int) ([][]byte, error) {
+	return l.listRecordRows(afterPosition, throughPosition, maxBytes, (*store).readLeaf)
+}
+
+// rowCopier is (*store).readLeaf, or cloneRow for a caller that needs no manifest.
+type rowCopier func(*store, recordRow) ([]byte, error)
+
+func cloneRow(_ *store, row recordRow) ([]byte, error) { return bytes.Clone(row), nil }
+
+func (l *Ledger) listRecordRows(afterPosition, throughPosition uint64, maxBytes int, copyRow rowCopier) ([][]byte, error) {
 	return readStore(l, func(s *store) (leaves [][]byte, err error) {
 		if afterPosition >= throughPosition || throughPosition > s.head.Load().Position {
 			return nil, fmt.Errorf("records after position %d through %d: %w", afterPosition, throughPosition, ErrNotFound)
@@ -131,8 +140,12 @@ func (l *Ledger) ListLeaves(afterPosition, throughPosition uint64, maxBytes int)
 			if !bytes.Equal(k, getRecordKey(afterPosition+uint64(len(leaves))+1)) {
 				return newRowError(recordTable, "missing")
 			}
-			leaves = append(leaves, bytes.Clone(value))
-			if sizeBytes += len(value); sizeBytes >= maxBytes {
+			leaf, err := copyRow(s, value)
+			if err != nil {
+				return err
+			}
+			leaves = append(leaves, leaf)
+			if sizeBytes += len(leaf); sizeBytes >= maxBytes {
 				return errStopScan
 			}
 			return nil

@@ -6,6 +6,8 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vuong-health-commons/fedfence/internal/segment"
 )
 
 // cachedSummaryCount versions of a study hold a first audit page of a patient who contributes to one in eight.
@@ -54,6 +56,7 @@ type versionSummary struct {
 // decode up to 63 manifests per study, at a cost that grows with the study's size.
 type snapshot struct {
 	pebble.Reader
+	segments  *segment.Store
 	summaries *versionCache[versionSummary]
 	manifests *versionCache[*roaring.Bitmap]
 }

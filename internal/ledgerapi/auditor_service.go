@@ -22,10 +22,11 @@ func (s auditorService) ExportRecords(ctx context.Context, request *fedfencev1.E
 			return err
 		}
 		var records [][]byte
-		if err := runInSlot(ctx, s.auditSlots, func() (err error) {
+		readRecords := func() (err error) {
 			records, err = s.ledger.ListLeaves(position, endPosition, exportMessageBytes)
 			return err
-		}); err != nil {
+		}
+		if err := s.runWithSegments(ctx, func() error { return runInSlot(ctx, s.auditSlots, readRecords) }); err != nil {
 			return err
 		}
 		if err := stream.Send(&fedfencev1.ExportRecordsResponse{Records: records}); err != nil {

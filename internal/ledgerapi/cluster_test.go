@@ -47,7 +47,7 @@ type testCluster struct {
 	config *fedfencev1.RoundConfig
 }
 
-func startCluster(t testing.TB) *testCluster {
+func startCluster(t testing.TB, adjustments ...func(*node.Config)) *testCluster {
 	c := &testCluster{Cluster: nodetest.NewCluster(t, replicaCount, 1), t: t, ctx: t.Context(), httpClients: make(map[pki.Role]*http.Client)}
 	var members []*fedfencev1.Member
 	for _, config := range c.Ledgers {
@@ -55,6 +55,9 @@ func startCluster(t testing.TB) *testCluster {
 	}
 	for index, config := range c.Ledgers {
 		require.NoError(t, replica.BootstrapDirectory(vfs.Default, config.DataDirectory, config.Name, members))
+		for _, adjustConfig := range adjustments {
+			adjustConfig(config)
+		}
 		c.startNode(index, config)
 	}
 	for _, role := range allRoles {
@@ -269,14 +272,19 @@ func (c *testCluster) openRound() {
 
 // stagePublication stages model on the given replicas, and returns the command that publishes it.
 func (c *testCluster) stagePublication(model []byte, manifest *roaring.Bitmap, indexes ...int) *fedfencev1.Command {
+	return c.stageRound(1, model, manifest, indexes...)
+}
+
+// stageRound is stagePublication for any round of a study that has aborted none.
+func (c *testCluster) stageRound(round uint64, model []byte, manifest *roaring.Bitmap, indexes ...int) *fedfencev1.Command {
 	hash := sha256.Sum256(model)
 	publish := &fedfencev1.Publish{
-		StudyId: 1, Epoch: 1, Round: 1, ModelHash: hash[:], Counts: &fedfencev1.RoundCounts{},
+		StudyId: 1, Epoch: 1, Round: round, ParentVersion: round - 1, ModelHash: hash[:], Counts: &fedfencev1.RoundCounts{},
 		Manifest: consent.MarshalBitmap(manifest), TotalWeight: manifest.GetCardinality(),
 		Charge: protocol.DefaultPrivacyCharge, MaxScaleExponent: c.config.GetMaxScaleExponent(),
 	}
 	for _, index := range indexes {
-		response, err := c.connectAs(pki.RoleAggregator, index).StageModel(c.ctx, &fedfencev1.StageModelRequest{StudyId: 1, Round: 1, Model: model})
+		response, err := c.connectAs(pki.RoleAggregator, index).StageModel(c.ctx, &fedfencev1.StageModelRequest{StudyId: 1, Round: round, Model: model})
 		require.NoError(c.t, err)
 		publish.ModelHolders = append(publish.ModelHolders, response.GetHolder())
 	}

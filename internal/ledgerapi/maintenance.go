@@ -23,7 +23,7 @@ const (
 	errorLogInterval       = 30 * time.Second
 )
 
-// modelMaintainer drives the model store's cleanup, repair and scrub.
+// modelMaintainer drives the cleanup, repair, upload and scrub of models and segments.
 type modelMaintainer struct {
 	*server
 	// hasHeadModels is whether the last pass, on a recovered replica, found each study's head model present.
@@ -38,6 +38,10 @@ func (m *modelMaintainer) runUntilDone(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { m.repeatPass(ctx, "head models", maintenanceInterval, m.maintainHeadModels) })
 	loops.Go(func() { m.repeatPass(ctx, "older models", maintenanceInterval, m.maintainOlderModels) })
+	loops.Go(func() { m.repeatPass(ctx, "segments", maintenanceInterval, m.maintainSegments) })
+	if m.objects != nil {
+		loops.Go(func() { m.repeatPass(ctx, "object store", maintenanceInterval, m.uploadHistory) })
+	}
 	m.repeatPass(ctx, "model progress", progressSaveInterval, func(context.Context) error {
 		if !m.replica.IsServing() {
 			return errRecovering
@@ -83,6 +87,13 @@ func (m *modelMaintainer) maintainOlderModels(ctx context.Context) error {
 		return errRecovering
 	}
 	return errors.Join(m.models.RepairNewVersions(ctx), m.scrubModels(ctx))
+}
+
+func (s *server) uploadHistory(ctx context.Context) error {
+	if !s.replica.IsServing() {
+		return errRecovering
+	}
+	return errors.Join(s.segments.UploadSegments(ctx, s.ledger.ListSegments(), time.Now()), s.models.UploadModels(ctx))
 }
 
 func (m *modelMaintainer) deleteAbandonedModels() error {

@@ -3,6 +3,7 @@ package ledgerapi
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -16,13 +17,14 @@ func (s *server) newTransferClient(member *fedfencev1.Member) fedfencev1connect.
 		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(modelRequestBytes))
 }
 
+func (s *server) listOtherReplicas() []*fedfencev1.Member {
+	return slices.DeleteFunc(slices.Clone(s.replica.ListMembers()), func(member *fedfencev1.Member) bool { return member.GetName() == s.name })
+}
+
 // listModelPeers returns the other members as sources of model repair.
 func (s *server) listModelPeers() []modelstore.Peer {
 	var peers []modelstore.Peer
-	for _, member := range s.replica.ListMembers() {
-		if member.GetName() == s.name {
-			continue
-		}
+	for _, member := range s.listOtherReplicas() {
 		peers = append(peers, func(ctx context.Context, studyID uint32, version uint64) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 			defer cancel()

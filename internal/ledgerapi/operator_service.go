@@ -11,7 +11,9 @@ type operatorService struct{ *server }
 func (s operatorService) GetReplicaStatus(context.Context, *fedfencev1.GetReplicaStatusRequest) (*fedfencev1.GetReplicaStatusResponse, error) {
 	status := s.replica.GetStatus()
 	status.MissingModelCount = s.models.CountMissingModels()
-	status.ModelsMissing = status.GetModelsMissing() || status.GetMissingModelCount() > 0
+	counts := s.countSegmentCopies()
+	status.SegmentCount, status.LocalSegmentCount, status.UploadedSegmentCount, status.MissingSegmentCount = counts.Total, counts.Local, counts.Uploaded, counts.Missing
+	status.ModelsMissing = status.GetModelsMissing() || status.GetMissingModelCount() > 0 || counts.Missing > 0
 	return &fedfencev1.GetReplicaStatusResponse{Status: status}, nil
 }
 

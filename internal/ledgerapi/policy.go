@@ -109,5 +109,6 @@ var policies = map[string]policy{
 	rpc.AuditorServiceExportRecordsProcedure: {roles: auditors, maxRequestBytes: smallRequestBytes, maxConcurrentPerRole: 4},
 
 	rpc.ModelTransferServiceStageInitialModelProcedure: {roles: ledgers, maxRequestBytes: modelRequestBytes, timeout: transferTimeout},
+	rpc.ModelTransferServiceFetchSegmentProcedure:      {roles: ledgers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 8, servedWhileRecovering: true},
 	rpc.ModelTransferServiceFetchModelProcedure:        {roles: ledgers, maxRequestBytes: smallRequestBytes, timeout: transferTimeout, maxConcurrentPerRole: 8, servedWhileRecovering: true},
 }

@@ -18,8 +18,10 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/replica"
+	"github.com/vuong-health-commons/fedfence/internal/segment"
 )
 
 const (
@@ -117,9 +119,15 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 		aggregatorClient: config.NewPeerClient(pki.RoleAggregator), enrollmentKey: config.DeriveKey("fedfence enrollment code v1"),
 	}
 	var err error
+	if s.objects, err = objectstore.LoadStore(config.ObjectStorePath, config.Cluster.ID); err != nil {
+		return nil, err
+	}
+	if s.segments, err = segment.NewReplicator(s.ledger.GetSegmentStore(), s.listSegmentPeers, s.objects); err != nil {
+		return nil, err
+	}
 	if s.models, err = modelstore.Open(modelstore.Config{
 		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: s.ledger,
-		ListPeers: s.listModelPeers, CheckDiskSpace: r.CheckDiskSpace, Logger: config.Logger,
+		ListPeers: s.listModelPeers, CheckDiskSpace: r.CheckDiskSpace, Objects: s.objects, Logger: config.Logger,
 	}); err != nil {
 		return nil, err
 	}

@@ -18,14 +18,17 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/admission"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
 	"github.com/vuong-health-commons/fedfence/internal/modelstore"
+	"github.com/vuong-health-commons/fedfence/internal/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/replica"
+	"github.com/vuong-health-commons/fedfence/internal/segment"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -35,14 +38,18 @@ const quorumTimeout = 5 * time.Second
 
 // server holds what the services share.
 type server struct {
-	name       string
-	cluster    protocol.ClusterID
-	logger     *slog.Logger
-	replica    *replica.Replica
-	ledger     *ledger.Ledger
-	models     *modelstore.Store
-	peerClient *http.Client
-	metrics    *metrics
+	name     string
+	cluster  protocol.ClusterID
+	logger   *slog.Logger
+	replica  *replica.Replica
+	ledger   *ledger.Ledger
+	models   *modelstore.Store
+	segments *segment.Replicator
+	// objects is nil without an object store.
+	objects        objectstore.Store
+	segmentFetches singleflight.Group
+	peerClient     *http.Client
+	metrics        *metrics
 	// seeds are the members that the cluster file lists.
 	seeds []*fedfencev1.Member
 	// checkpointSigner signs checkpoints and receipts.
@@ -95,7 +102,7 @@ func (s *server) newHandler() http.Handler {
 			return []connect.HandlerOption{connect.WithReadMaxBytes(policies[spec.Procedure].maxRequestBytes)}
 		}),
 		limitRequestValues(),
-		connect.WithInterceptors(errorTranslator{s.logger}, connect.UnaryInterceptorFunc(s.scheduleCalls)),
+		connect.WithInterceptors(errorTranslator{s.logger}, connect.UnaryInterceptorFunc(s.fetchMissingSegments), connect.UnaryInterceptorFunc(s.scheduleCalls)),
 	)
 	mux := http.NewServeMux()
 	mux.Handle(fedfencev1connect.NewPatientServiceHandler(patientService{s}, options))

@@ -178,7 +178,7 @@ func (f *fixture) getModelPath(version uint64) string {
 }
 
 func (f *fixture) overwriteFile(path, content string) {
-	require.NoError(f.t, f.files.writeAndSync(path, []byte(content)))
+	require.NoError(f.t, f.files.WriteFile(path, []byte(content)))
 }
 
 // listContents returns the content of every file under directory, except the progress file.

@@ -18,6 +18,8 @@ type progress struct {
 	FormatVersion int                      `json:"format_version"`
 	Studies       map[uint32]studyProgress `json:"studies"`
 	Scrub         scrubCursor              `json:"scrub"`
+	// ObjectStoreID names the object store whose copies Studies counts.
+	ObjectStoreID string `json:"object_store_id,omitempty"`
 }
 
 type studyProgress struct {
@@ -27,6 +29,9 @@ type studyProgress struct {
 	CleanedRound uint64 `json:"cleaned_round"`
 	// NextVersion is the first version whose model was not yet found present.
 	NextVersion uint64 `json:"next_version"`
+	// UploadedVersion and EvictedVersion are the first versions that UploadModels has yet to upload and to delete.
+	UploadedVersion uint64 `json:"uploaded_version,omitempty"`
+	EvictedVersion  uint64 `json:"evicted_version,omitempty"`
 }
 
 // scrubCursor is the next model to verify.
@@ -60,7 +65,7 @@ func (s *Store) SaveProgress() error {
 	data, err := json.Marshal(s.progress)
 	s.mutex.Unlock()
 	if err == nil {
-		err = s.files.writeFile(s.getProgressPath(), data, func(rename func() error) error { return rename() })
+		err = s.files.WriteFile(s.getProgressPath(), data)
 	}
 	if err != nil {
 		return fmt.Errorf("save model store progress: %w", err)

@@ -76,6 +76,9 @@ func (s *Store) ReadModel(ctx context.Context, studyID uint32, version uint64) (
 		if data, err = s.fetchModel(ctx, model); err != nil {
 			return nil, nil, err
 		}
+		if !s.needsLocalCopy(model) {
+			return data, model.version.GetModelHash(), nil
+		}
 		if err := s.storeFetchedModel(model, data); err != nil {
 			s.config.Logger.Warn("repaired model was not stored", "error", err)
 		}
@@ -83,9 +86,26 @@ func (s *Store) ReadModel(ctx context.Context, studyID uint32, version uint64) (
 	return data, model.version.GetModelHash(), nil
 }
 
-// fetchModel tries each peer once, beginning with the last that succeeded, so
-// that an unreachable peer costs one timeout and not one per model.
+// fetchModel asks the object store last for a model that a round may wait for, and first for one that the peers delete.
 func (s *Store) fetchModel(ctx context.Context, model committedModel) ([]byte, error) {
+	first, second := s.fetchFromPeers, s.readObject
+	if !s.needsLocalCopy(model) {
+		first, second = second, first
+	}
+	data, firstErr := first(ctx, model)
+	if firstErr == nil || s.config.Objects == nil {
+		return data, firstErr
+	}
+	data, err := second(ctx, model)
+	if errors.Is(err, ErrMissing) {
+		return nil, firstErr
+	}
+	return data, err
+}
+
+// fetchFromPeers tries each peer once, beginning with the last that succeeded, so
+// that an unreachable peer costs one timeout and not one per model.
+func (s *Store) fetchFromPeers(ctx context.Context, model committedModel) ([]byte, error) {
 	peers, firstIndex := s.config.ListPeers(), int(s.preferredPeer.Load())
 	cause := ErrMissing
 	for offset := range peers {
@@ -115,10 +135,16 @@ func (s *Store) storeFetchedModel(model committedModel, data []byte) error {
 	return nil
 }
 
-// repairModel replaces the local copy. A model that every replica has lost is
+// repairModel replaces the local copy, unless an intact object suffices.
+// A model that every replica has lost is
 // logged and is not an error: it must not block the promotion of a learner, and
 // the scrub tries it again.
 func (s *Store) repairModel(ctx context.Context, model committedModel) error {
+	if !s.needsLocalCopy(model) {
+		if _, err := s.readObject(ctx, model); !errors.Is(err, ErrMissing) {
+			return err
+		}
+	}
 	if err := s.config.CheckDiskSpace(0); err != nil {
 		return fmt.Errorf("repair model of %v: %w", model, err)
 	}
@@ -194,8 +220,7 @@ func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error 
 			return fmt.Errorf("study %d, version %d: %w", study.GetId(), next, ErrNotCommitted)
 		}
 		group, groupCtx := errgroup.WithContext(ctx)
-		modelSizeBytes := 4*int(study.GetParameterCount()) + 1
-		group.SetLimit(min(1+maxParallelFetchBytes/modelSizeBytes, maxParallelFetches))
+		group.SetLimit(min(1+maxParallelFetchBytes/getModelSize(study), maxParallelFetches))
 		for _, model := range models {
 			if isStored, _ := s.ensureStored(model); !isStored {
 				group.Go(func() error { return s.repairModel(groupCtx, model) })
@@ -209,6 +234,9 @@ func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error 
 	}
 	return nil
 }
+
+// getModelSize estimates the bytes of a study's model.
+func getModelSize(study *fedfencev1.Study) int { return 4*int(study.GetParameterCount()) + 1 }
 
 // ScrubNextModel verifies one model and repairs it if necessary. Successive
 // calls cycle through all committed models. It returns the bytes that it read,
@@ -224,9 +252,9 @@ func (s *Store) ScrubNextModel(ctx context.Context) (sizeBytes int, cycleComplet
 	}
 	data, err := s.readVerifiedModel(model)
 	if err != nil {
-		err = s.repairModel(ctx, model)
+		return getModelSize(s.findStudy(cursor.StudyID)), cycleComplete, s.repairModel(ctx, model)
 	}
-	return len(data), cycleComplete, err
+	return len(data), cycleComplete, nil
 }
 
 // advanceScrubCursor returns the model to verify, and whether it is the last of a cycle.

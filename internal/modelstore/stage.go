@@ -58,7 +58,7 @@ func (s *Store) PrepareDirectories() error {
 	}
 	for _, study := range s.config.Ledger.ListStudies() {
 		if round := study.GetLastRound().GetNumber(); round > getLastEndedRound(study) {
-			if err := s.files.createDirectory(s.getRoundDirectory(study.GetId(), round)); err != nil {
+			if err := s.files.CreateDirectory(s.getRoundDirectory(study.GetId(), round)); err != nil {
 				return fmt.Errorf("create directory for study %d, round %d: %w", study.GetId(), round, err)
 			}
 		}

@@ -21,7 +21,8 @@
 //     either refused or visible to the cleanup of its round.
 //
 // The package starts no background work and reads no clock: its owner calls
-// PrepareDirectories, DeleteEndedCandidates, RepairHeadModels, RepairNewVersions, ScrubNextModel and SaveProgress.
+// PrepareDirectories, DeleteEndedCandidates, RepairHeadModels, RepairNewVersions, ScrubNextModel,
+// UploadModels and SaveProgress.
 package modelstore
 
 import (
@@ -36,6 +37,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/durable/durablevfs"
+	"github.com/vuong-health-commons/fedfence/internal/objectstore"
 )
 
 var (
@@ -64,7 +67,7 @@ type Ledger interface {
 // ErrMissing only if that replica answered so.
 type Peer func(ctx context.Context, studyID uint32, version uint64) ([]byte, error)
 
-// Config holds the dependencies of a Store. All fields are required.
+// Config holds the dependencies of a Store. All fields but Objects are required.
 type Config struct {
 	FS        vfs.FS
 	Directory string
@@ -74,13 +77,14 @@ type Config struct {
 	// CheckDiskSpace returns an error if writing sizeBytes would use the space
 	// that is reserved for consent writes.
 	CheckDiskSpace func(sizeBytes int64) error
+	Objects        objectstore.Store
 	Logger         *slog.Logger
 }
 
 // Store is safe for concurrent use.
 type Store struct {
 	config Config
-	files  *fileWriter
+	files  *durablevfs.FileWriter
 	// preferredPeer is the index of the peer that last supplied a model.
 	preferredPeer    atomic.Int32
 	repairCount      atomic.Uint64
@@ -96,7 +100,7 @@ type Store struct {
 
 // Open opens the store in config.Directory, and creates it if it does not exist.
 func Open(config Config) (*Store, error) {
-	files, err := newFileWriter(config.FS, config.Directory)
+	files, err := durablevfs.NewFileWriter(config.FS, config.Directory)
 	if err != nil {
 		return nil, fmt.Errorf("open model store %s: %w", config.Directory, err)
 	}
@@ -109,6 +113,7 @@ func Open(config Config) (*Store, error) {
 		s.inheritedInitial[name] = true
 	}
 	s.loadProgress()
+	s.resetObjectProgress()
 	return s, nil
 }
 
@@ -132,5 +137,5 @@ func (s *Store) storeModel(path string, model []byte, admit func() error) error 
 	if err := s.config.CheckDiskSpace(int64(len(model))); err != nil {
 		return err
 	}
-	return s.files.writeFile(path, model, commit)
+	return s.files.WriteFileIf(path, model, commit)
 }

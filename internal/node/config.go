@@ -25,11 +25,12 @@ import (
 
 // The entries of a node directory, which holds all that one node needs.
 const (
-	SettingsFileName   = "node.json"
-	CredentialFileName = "credential.pem"
-	ClusterFileName    = "cluster.json"
-	DataDirectoryName  = "data"
-	NoiseSeedFileName  = "noise-seeds.txt"
+	SettingsFileName    = "node.json"
+	CredentialFileName  = "credential.pem"
+	ClusterFileName     = "cluster.json"
+	DataDirectoryName   = "data"
+	ObjectStoreFileName = "object-store.json"
+	NoiseSeedFileName   = "noise-seeds.txt"
 )
 
 // ModelDirectoryName is that of the model store in a ledger's data directory.
@@ -70,7 +71,9 @@ type Config struct {
 	DataDirectory string
 	// NoiseSeedPath is the file to which an aggregator of a benchmark cluster appends its noise seeds.
 	NoiseSeedPath string
-	Cluster       *protocol.Cluster
+	// ObjectStorePath is the file, usually absent, that names a ledger's object store.
+	ObjectStorePath string
+	Cluster         *protocol.Cluster
 	// Secret is shared by all nodes of the role. Use it only through DeriveKey.
 	Secret []byte
 	// CheckpointSigner is nil on aggregators. Its name is the origin of the ledger's checkpoints.
@@ -127,6 +130,7 @@ func LoadConfig(directory string) (*Config, error) {
 		PeerListenAddress: settings.PeerAddress,
 		DataDirectory:     filepath.Join(directory, DataDirectoryName),
 		NoiseSeedPath:     filepath.Join(directory, NoiseSeedFileName),
+		ObjectStorePath:   filepath.Join(directory, ObjectStoreFileName),
 		Cluster:           cluster,
 		Secret:            settings.Secret,
 		Routes:            map[string]string{},

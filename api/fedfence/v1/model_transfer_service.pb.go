@@ -213,6 +213,103 @@ func (x *FetchModelResponse) GetModel() []byte {
 	return nil
 }
 
+type FetchSegmentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// SHA-256 of the segment.
+	Hash          []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Offset        uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchSegmentRequest) Reset() {
+	*x = FetchSegmentRequest{}
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchSegmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchSegmentRequest) ProtoMessage() {}
+
+func (x *FetchSegmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchSegmentRequest.ProtoReflect.Descriptor instead.
+func (*FetchSegmentRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FetchSegmentRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *FetchSegmentRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type FetchSegmentResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchSegmentResponse) Reset() {
+	*x = FetchSegmentResponse{}
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchSegmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchSegmentResponse) ProtoMessage() {}
+
+func (x *FetchSegmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchSegmentResponse.ProtoReflect.Descriptor instead.
+func (*FetchSegmentResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FetchSegmentResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_fedfence_v1_model_transfer_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_model_transfer_service_proto_rawDesc = "" +
@@ -228,11 +325,17 @@ const file_fedfence_v1_model_transfer_service_proto_rawDesc = "" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"*\n" +
 	"\x12FetchModelResponse\x12\x14\n" +
-	"\x05model\x18\x01 \x01(\fR\x05model2\xc9\x01\n" +
+	"\x05model\x18\x01 \x01(\fR\x05model\"A\n" +
+	"\x13FetchSegmentRequest\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"*\n" +
+	"\x14FetchSegmentResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\x9e\x02\n" +
 	"\x14ModelTransferService\x12b\n" +
 	"\x11StageInitialModel\x12%.fedfence.v1.StageInitialModelRequest\x1a&.fedfence.v1.StageInitialModelResponse\x12M\n" +
 	"\n" +
-	"FetchModel\x12\x1e.fedfence.v1.FetchModelRequest\x1a\x1f.fedfence.v1.FetchModelResponseB\xbe\x01\n" +
+	"FetchModel\x12\x1e.fedfence.v1.FetchModelRequest\x1a\x1f.fedfence.v1.FetchModelResponse\x12S\n" +
+	"\fFetchSegment\x12 .fedfence.v1.FetchSegmentRequest\x1a!.fedfence.v1.FetchSegmentResponseB\xbe\x01\n" +
 	"\x0fcom.fedfence.v1B\x19ModelTransferServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -247,22 +350,26 @@ func file_fedfence_v1_model_transfer_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_model_transfer_service_proto_rawDescData
 }
 
-var file_fedfence_v1_model_transfer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fedfence_v1_model_transfer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_fedfence_v1_model_transfer_service_proto_goTypes = []any{
 	(*StageInitialModelRequest)(nil),  // 0: fedfence.v1.StageInitialModelRequest
 	(*StageInitialModelResponse)(nil), // 1: fedfence.v1.StageInitialModelResponse
 	(*FetchModelRequest)(nil),         // 2: fedfence.v1.FetchModelRequest
 	(*FetchModelResponse)(nil),        // 3: fedfence.v1.FetchModelResponse
-	(*ModelHolder)(nil),               // 4: fedfence.v1.ModelHolder
+	(*FetchSegmentRequest)(nil),       // 4: fedfence.v1.FetchSegmentRequest
+	(*FetchSegmentResponse)(nil),      // 5: fedfence.v1.FetchSegmentResponse
+	(*ModelHolder)(nil),               // 6: fedfence.v1.ModelHolder
 }
 var file_fedfence_v1_model_transfer_service_proto_depIdxs = []int32{
-	4, // 0: fedfence.v1.StageInitialModelResponse.holder:type_name -> fedfence.v1.ModelHolder
+	6, // 0: fedfence.v1.StageInitialModelResponse.holder:type_name -> fedfence.v1.ModelHolder
 	0, // 1: fedfence.v1.ModelTransferService.StageInitialModel:input_type -> fedfence.v1.StageInitialModelRequest
 	2, // 2: fedfence.v1.ModelTransferService.FetchModel:input_type -> fedfence.v1.FetchModelRequest
-	1, // 3: fedfence.v1.ModelTransferService.StageInitialModel:output_type -> fedfence.v1.StageInitialModelResponse
-	3, // 4: fedfence.v1.ModelTransferService.FetchModel:output_type -> fedfence.v1.FetchModelResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
+	4, // 3: fedfence.v1.ModelTransferService.FetchSegment:input_type -> fedfence.v1.FetchSegmentRequest
+	1, // 4: fedfence.v1.ModelTransferService.StageInitialModel:output_type -> fedfence.v1.StageInitialModelResponse
+	3, // 5: fedfence.v1.ModelTransferService.FetchModel:output_type -> fedfence.v1.FetchModelResponse
+	5, // 6: fedfence.v1.ModelTransferService.FetchSegment:output_type -> fedfence.v1.FetchSegmentResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -280,7 +387,7 @@ func file_fedfence_v1_model_transfer_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_model_transfer_service_proto_rawDesc), len(file_fedfence_v1_model_transfer_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,7 +36,7 @@ type ReplicaStatus struct {
 	// The cluster version that the replica has applied, and the highest that its build supports.
 	ClusterVersion    uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	MaxClusterVersion uint32 `protobuf:"varint,9,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	// The replica has not yet confirmed that it stores every published model.
+	// The replica has not yet confirmed that it stores every published model and every segment.
 	ModelsMissing bool `protobuf:"varint,10,opt,name=models_missing,json=modelsMissing,proto3" json:"models_missing,omitempty"`
 	// Members with which the replica has no direct connection in both directions.
 	DisconnectedMembers []string `protobuf:"bytes,11,rep,name=disconnected_members,json=disconnectedMembers,proto3" json:"disconnected_members,omitempty"`
@@ -44,8 +44,14 @@ type ReplicaStatus struct {
 	DivergedMembers []string `protobuf:"bytes,12,rep,name=diverged_members,json=divergedMembers,proto3" json:"diverged_members,omitempty"`
 	// An upper bound of the older models that the replica has yet to fetch. It votes meanwhile.
 	MissingModelCount uint64 `protobuf:"varint,13,opt,name=missing_model_count,json=missingModelCount,proto3" json:"missing_model_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The segments of history that the ledger refers to, those on this replica's disk,
+	// those that it has verified in the object store, and those that it has yet to fetch.
+	SegmentCount         uint64 `protobuf:"varint,14,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	LocalSegmentCount    uint64 `protobuf:"varint,15,opt,name=local_segment_count,json=localSegmentCount,proto3" json:"local_segment_count,omitempty"`
+	UploadedSegmentCount uint64 `protobuf:"varint,16,opt,name=uploaded_segment_count,json=uploadedSegmentCount,proto3" json:"uploaded_segment_count,omitempty"`
+	MissingSegmentCount  uint64 `protobuf:"varint,17,opt,name=missing_segment_count,json=missingSegmentCount,proto3" json:"missing_segment_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -165,6 +171,34 @@ func (x *ReplicaStatus) GetDivergedMembers() []string {
 func (x *ReplicaStatus) GetMissingModelCount() uint64 {
 	if x != nil {
 		return x.MissingModelCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetSegmentCount() uint64 {
+	if x != nil {
+		return x.SegmentCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLocalSegmentCount() uint64 {
+	if x != nil {
+		return x.LocalSegmentCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetUploadedSegmentCount() uint64 {
+	if x != nil {
+		return x.UploadedSegmentCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetMissingSegmentCount() uint64 {
+	if x != nil {
+		return x.MissingSegmentCount
 	}
 	return 0
 }
@@ -942,7 +976,7 @@ var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xfc\x03\n" +
+	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xbb\x05\n" +
 	"\rReplicaStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
@@ -957,7 +991,11 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	" \x01(\bR\rmodelsMissing\x121\n" +
 	"\x14disconnected_members\x18\v \x03(\tR\x13disconnectedMembers\x12)\n" +
 	"\x10diverged_members\x18\f \x03(\tR\x0fdivergedMembers\x12.\n" +
-	"\x13missing_model_count\x18\r \x01(\x04R\x11missingModelCount\"\x19\n" +
+	"\x13missing_model_count\x18\r \x01(\x04R\x11missingModelCount\x12#\n" +
+	"\rsegment_count\x18\x0e \x01(\x04R\fsegmentCount\x12.\n" +
+	"\x13local_segment_count\x18\x0f \x01(\x04R\x11localSegmentCount\x124\n" +
+	"\x16uploaded_segment_count\x18\x10 \x01(\x04R\x14uploadedSegmentCount\x122\n" +
+	"\x15missing_segment_count\x18\x11 \x01(\x04R\x13missingSegmentCount\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"N\n" +
 	"\x18GetReplicaStatusResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.fedfence.v1.ReplicaStatusR\x06status\"\x19\n" +

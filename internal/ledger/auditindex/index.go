@@ -122,7 +122,7 @@ type Summary struct {
 // Cursor iterates over the indexed versions that include a mandate, newest first.
 type Cursor struct {
 	Summary
-	reader         pebble.Reader
+	reader         Reader
 	study, mandate uint32
 	// mask holds the versions of block that ReadNextVersion has not returned.
 	mask                 uint64
@@ -130,7 +130,7 @@ type Cursor struct {
 }
 
 // NewCursor reads the mandate's summary. reader must be a snapshot if AddBlock can run meanwhile.
-func NewCursor(reader pebble.Reader, study, mandate uint32) (*Cursor, error) {
+func NewCursor(reader Reader, study, mandate uint32) (*Cursor, error) {
 	blockCount, err := ReadBlockCount(reader, study)
 	if err != nil {
 		return nil, err
@@ -151,8 +151,14 @@ func (c *Cursor) loadBlock(block uint32) error {
 		return err
 	}
 	c.block = block
-	c.mask, c.previousBlock = row.getEntry(c.mandate % chunkSize)
-	return nil
+	if c.mask, c.previousBlock = row.getEntry(c.mandate % chunkSize); c.mask != 0 {
+		return nil
+	}
+	packed, err := c.reader.ReadArchivedTile(c.study, block, c.mandate/chunkSize)
+	if packed != nil {
+		c.mask, c.previousBlock, err = findPackedEntry(packed, block, c.mandate%chunkSize)
+	}
+	return err
 }
 
 // ReadNextVersion returns the next older version, or 0 after the oldest.

@@ -127,6 +127,7 @@ func (s *Storage) loadContent() (content *raftlog.Content, err error) {
 	}
 	s.ledger, err = ledger.Open(ledger.Options{
 		FS: options.FS, Directory: options.getPath(StateDirectoryName), Cluster: options.Cluster, Logger: options.Logger,
+		CheckDiskSpace: s.CheckDiskSpace,
 	})
 	if err != nil {
 		return nil, err

@@ -39,6 +39,9 @@ const (
 	// ModelTransferServiceFetchModelProcedure is the fully-qualified name of the ModelTransferService's
 	// FetchModel RPC.
 	ModelTransferServiceFetchModelProcedure = "/fedfence.v1.ModelTransferService/FetchModel"
+	// ModelTransferServiceFetchSegmentProcedure is the fully-qualified name of the
+	// ModelTransferService's FetchSegment RPC.
+	ModelTransferServiceFetchSegmentProcedure = "/fedfence.v1.ModelTransferService/FetchSegment"
 )
 
 // ModelTransferServiceClient is a client for the fedfence.v1.ModelTransferService service.
@@ -49,6 +52,9 @@ type ModelTransferServiceClient interface {
 	// while it recovers. It fails with DATA_LOSS if the replica has applied the
 	// version and holds no intact copy.
 	FetchModel(context.Context, *v1.FetchModelRequest) (*v1.FetchModelResponse, error)
+	// FetchSegment returns up to 1 MiB of the called replica's own copy of a segment of
+	// history, or NOT_FOUND. The caller verifies the whole segment.
+	FetchSegment(context.Context, *v1.FetchSegmentRequest) (*v1.FetchSegmentResponse, error)
 }
 
 // NewModelTransferServiceClient constructs a client for the fedfence.v1.ModelTransferService
@@ -74,6 +80,12 @@ func NewModelTransferServiceClient(httpClient connect.HTTPClient, baseURL string
 			connect.WithSchema(modelTransferServiceMethods.ByName("FetchModel")),
 			connect.WithClientOptions(opts...),
 		),
+		fetchSegment: connect.NewClient[v1.FetchSegmentRequest, v1.FetchSegmentResponse](
+			httpClient,
+			baseURL+ModelTransferServiceFetchSegmentProcedure,
+			connect.WithSchema(modelTransferServiceMethods.ByName("FetchSegment")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -81,6 +93,7 @@ func NewModelTransferServiceClient(httpClient connect.HTTPClient, baseURL string
 type modelTransferServiceClient struct {
 	stageInitialModel *connect.Client[v1.StageInitialModelRequest, v1.StageInitialModelResponse]
 	fetchModel        *connect.Client[v1.FetchModelRequest, v1.FetchModelResponse]
+	fetchSegment      *connect.Client[v1.FetchSegmentRequest, v1.FetchSegmentResponse]
 }
 
 // StageInitialModel calls fedfence.v1.ModelTransferService.StageInitialModel.
@@ -101,6 +114,15 @@ func (c *modelTransferServiceClient) FetchModel(ctx context.Context, req *v1.Fet
 	return nil, err
 }
 
+// FetchSegment calls fedfence.v1.ModelTransferService.FetchSegment.
+func (c *modelTransferServiceClient) FetchSegment(ctx context.Context, req *v1.FetchSegmentRequest) (*v1.FetchSegmentResponse, error) {
+	response, err := c.fetchSegment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ModelTransferServiceHandler is an implementation of the fedfence.v1.ModelTransferService service.
 type ModelTransferServiceHandler interface {
 	// StageInitialModel fsyncs a candidate for version 0 of a study on the called replica.
@@ -109,6 +131,9 @@ type ModelTransferServiceHandler interface {
 	// while it recovers. It fails with DATA_LOSS if the replica has applied the
 	// version and holds no intact copy.
 	FetchModel(context.Context, *v1.FetchModelRequest) (*v1.FetchModelResponse, error)
+	// FetchSegment returns up to 1 MiB of the called replica's own copy of a segment of
+	// history, or NOT_FOUND. The caller verifies the whole segment.
+	FetchSegment(context.Context, *v1.FetchSegmentRequest) (*v1.FetchSegmentResponse, error)
 }
 
 // NewModelTransferServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -130,12 +155,20 @@ func NewModelTransferServiceHandler(svc ModelTransferServiceHandler, opts ...con
 		connect.WithSchema(modelTransferServiceMethods.ByName("FetchModel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	modelTransferServiceFetchSegmentHandler := connect.NewUnaryHandlerSimple(
+		ModelTransferServiceFetchSegmentProcedure,
+		svc.FetchSegment,
+		connect.WithSchema(modelTransferServiceMethods.ByName("FetchSegment")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fedfence.v1.ModelTransferService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ModelTransferServiceStageInitialModelProcedure:
 			modelTransferServiceStageInitialModelHandler.ServeHTTP(w, r)
 		case ModelTransferServiceFetchModelProcedure:
 			modelTransferServiceFetchModelHandler.ServeHTTP(w, r)
+		case ModelTransferServiceFetchSegmentProcedure:
+			modelTransferServiceFetchSegmentHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -151,4 +184,8 @@ func (UnimplementedModelTransferServiceHandler) StageInitialModel(context.Contex
 
 func (UnimplementedModelTransferServiceHandler) FetchModel(context.Context, *v1.FetchModelRequest) (*v1.FetchModelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.ModelTransferService.FetchModel is not implemented"))
+}
+
+func (UnimplementedModelTransferServiceHandler) FetchSegment(context.Context, *v1.FetchSegmentRequest) (*v1.FetchSegmentResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.ModelTransferService.FetchSegment is not implemented"))
 }
