@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -51,6 +52,13 @@ func (l *Ledger) readAuditPage(ctx context.Context, patient protocol.PatientID, 
 	token, err := parsePageToken(encodedToken, summary.Position)
 	if err != nil {
 		return nil, err
+	}
+	for i, p := range summary.participations {
+		if len(encodedToken) > 0 {
+			summary.participations[i].isRetired = slices.Contains(token.retiredStudies, p.study.Id)
+		} else if p.isRetired {
+			token.retiredStudies = append(token.retiredStudies, p.study.Id)
+		}
 	}
 	return readSnapshot(l, func(reader snapshot) (*fedfencev1.GetAuditResponse, error) {
 		a := newAudit(reader, patient, token.position, summary.TimeMs)

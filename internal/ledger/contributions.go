@@ -49,7 +49,8 @@ func (a *audit) readContributions(ctx context.Context, pageSize int, token pageT
 		studies = slices.DeleteFunc(studies, func(study *studyAudit) bool { return study.current == nil })
 		if len(studies) == 0 {
 			if a.nextWindowStart != 0 {
-				a.response.NextPageToken = pageToken{position: token.position, windowStart: a.nextWindowStart}.encodeToken()
+				token.windowStart, token.cursors = a.nextWindowStart, nil
+				a.response.NextPageToken = token.encodeToken()
 			}
 			return nil
 		}

@@ -2,9 +2,11 @@ package ledger
 
 import "slices"
 
-// An encoded page token is a format byte, position, windowStart, and the cursors.
+// An encoded page token is a format byte, position, windowStart, and the cursors. Before
+// that come pageTokenRetiredTag and the study ID for each of retiredStudies.
 const (
 	pageTokenFormatVersion = 1
+	pageTokenRetiredTag    = 2
 	pageTokenHeaderSize    = 1 + 8 + 8
 	pageTokenCursorSize    = 4 + 4 + 8
 )
@@ -18,6 +20,9 @@ type pageToken struct {
 	// cursors holds the next contribution of each study that has one left, in
 	// study order. It is empty for the first page of a window.
 	cursors []contributionCursor
+	// retiredStudies are those whose active mandate was retired at position.
+	// The ledger forgets that when the mandate ends, and a later window may list it.
+	retiredStudies []uint32
 }
 
 type contributionCursor struct {
@@ -25,8 +30,11 @@ type contributionCursor struct {
 	version             uint64
 }
 
-func (t pageToken) encodeToken() []byte {
-	out := bigEndian.AppendUint64(bigEndian.AppendUint64([]byte{pageTokenFormatVersion}, t.position), t.windowStart)
+func (t pageToken) encodeToken() (out []byte) {
+	for _, study := range t.retiredStudies {
+		out = bigEndian.AppendUint32(append(out, pageTokenRetiredTag), study)
+	}
+	out = bigEndian.AppendUint64(bigEndian.AppendUint64(append(out, pageTokenFormatVersion), t.position), t.windowStart)
 	for _, cursor := range t.cursors {
 		out = bigEndian.AppendUint32(bigEndian.AppendUint32(out, cursor.study), cursor.mandateIndex)
 		out = bigEndian.AppendUint64(out, cursor.version)
@@ -39,10 +47,14 @@ func parsePageToken(data []byte, currentPosition uint64) (pageToken, error) {
 	if len(data) == 0 {
 		return pageToken{position: currentPosition}, nil
 	}
+	var token pageToken
+	for ; len(data) > 4 && data[0] == pageTokenRetiredTag; data = data[1+4:] {
+		token.retiredStudies = append(token.retiredStudies, bigEndian.Uint32(data[1:]))
+	}
 	if len(data) < pageTokenHeaderSize || data[0] != pageTokenFormatVersion || (len(data)-pageTokenHeaderSize)%pageTokenCursorSize != 0 {
 		return pageToken{}, ErrInvalidPageToken
 	}
-	token := pageToken{position: bigEndian.Uint64(data[1:]), windowStart: bigEndian.Uint64(data[9:])}
+	token.position, token.windowStart = bigEndian.Uint64(data[1:]), bigEndian.Uint64(data[9:])
 	if token.position > currentPosition || token.windowStart > token.position {
 		return pageToken{}, ErrInvalidPageToken
 	}

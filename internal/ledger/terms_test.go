@@ -326,3 +326,11 @@ func TestEachRejectionOfSignedTermsNamesItsCause(t *testing.T) {
 	s.requireRejected(misscaled, reasonInvalidArgument, "max_scale_exponent is 1")
 	s.requireAccepted(s.newPublication(0))
 }
+
+func TestLaterAuditPageShowsARetirementOfASupersededMandate(t *testing.T) {
+	s := newScript(t)
+	s.requireAccepted(s.newWrite(t, 0, privateStudy, &scopes[3], 1<<40))
+	s.approveAmendment(newTerms(scopes[3], initialPrivacy, ""), false)
+	audit := s.readAudit(t, 0, 1, func() { s.grantMandate() })
+	require.Equal(t, fedfencev1.Coverage_COVERAGE_SIGNATURE_REQUIRED, audit.Mandates[1].Coverage)
+}
