@@ -9,6 +9,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/schedule"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -129,4 +130,25 @@ func TestBookingsReachEveryAggregatorThroughARestartedCoordinator(t *testing.T) 
 	repeated, code := other.sendCheckInV2(waitingMandate, other.keys[waitingMandate], nil)
 	require.Equal(t, protocol.CodeNotDue, code)
 	require.Equal(t, appointment.DelayMs-durationMs, repeated.DelayMs)
+}
+
+func TestOnlyACongestedLinkDeclinesADeviceAtItsTurn(t *testing.T) {
+	f := newSmallFixture(t)
+	f.openContendedRound(1)
+	appointment, code := f.sendCheckInV2(0, f.keys[0], nil)
+	require.Empty(t, code)
+	require.Zero(t, appointment.FallbackMs)
+	for range 3 {
+		require.False(t, f.DeclinesToken(appointment.StandbyToken))
+		f.meter.AddSample(schedule.Sample{Interval: time.Second, AcceptedCount: 50, RoundTripCount: 50, LossCount: 20})
+		f.advanceTime(time.Second)
+	}
+	require.False(t, f.DeclinesToken(appointment.StandbyToken))
+	f.meter.RecordSelection(1 << 20)
+	require.True(t, f.DeclinesToken(appointment.StandbyToken))
+	require.False(t, f.DeclinesToken(appointment.StandbyToken[1:]))
+	require.False(t, f.DeclinesToken(make([]byte, len(appointment.StandbyToken))))
+	f.openContendedRound(2)
+	f.meter.RecordSelection(1 << 30)
+	require.False(t, f.DeclinesToken(appointment.StandbyToken), "the study lacks its minimum")
 }
