@@ -67,4 +67,7 @@ The width hardly matters, so the demo takes 32, which needs a quarter of the wor
 100 rounds fitted the training records better, and the held-out ones 4 points worse. The test table was first used after these choices, for the figures in
 [docs/training.md](../docs/training.md#results-on-real-ecg).
 
+On the test table, a run of 100 rounds fell from 0.88 at version 30 to 0.65 at version 80. A lower rate for long runs was the obvious
+guess, but the training table does not support it: rates of 0.025, 0.018, 0.0125 and 0.009 gave 0.650, 0.646, 0.656 and 0.651 held out. The rate is unchanged.
+
 The demo selects every device in every round. With a fraction q of them, a patient's budget covers fewer contributions, but the noise in the mean still grows by 1/√q.
