@@ -160,8 +160,8 @@ func (r *Replica) pollModels() error {
 
 func (r *Replica) sendSnapshot(task core.SnapshotTask) {
 	start := time.Now()
-	err := r.transport.SendSnapshot(task.Address, func(writer io.Writer) error {
-		return r.storage.WriteSnapshot(r.lifetime, task, writer)
+	err := r.transport.SendSnapshot(task.Address, func(stream io.ReadWriter) error {
+		return r.storage.SendSnapshot(r.lifetime, task, stream, stream)
 	})
 	if err == nil {
 		r.metrics.sentSnapshots.Inc()
@@ -184,8 +184,8 @@ func (h peerHandler) ReceiveEnvelopes(sender string, envelopes []*peerv1.Envelop
 	})
 }
 
-func (h peerHandler) ReceiveSnapshot(sender string, reader *bufio.Reader) error {
-	header, err := h.replica.storage.ReadSnapshot(reader)
+func (h peerHandler) ReceiveSnapshot(sender string, reader *bufio.Reader, replies io.Writer) error {
+	header, err := h.replica.storage.ReceiveSnapshot(reader, replies)
 	if err != nil {
 		return err
 	}

@@ -3,12 +3,10 @@ package storage
 import (
 	"bufio"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -21,14 +19,14 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/replica/core"
 )
 
-// A snapshot stream is a length-delimited SnapshotHeader, the files, and the
-// SHA-256 of the files. A complete received snapshot is a directory named after
+// A snapshot stream is a length-delimited SnapshotHeader and a fileTransfer.
+// A complete received snapshot is a directory named after
 // its index. It stays until the ledger has passed that index.
 const (
-	transferPrefix  = "transfer-"
-	copyBufferBytes = 256 << 10
-	// Background writeback keeps the final fsync of a file from delaying the log's.
-	writebackBytes = 1 << 20
+	transferPrefix = "transfer-"
+	// partialName is the directory that keeps the files of an interrupted transfer for the next one.
+	partialName             = "partial"
+	resumableClusterVersion = 2
 )
 
 func (s *Storage) getSnapshotPath(index uint64) string {
@@ -40,7 +38,12 @@ func (s *Storage) newTransferPath() string {
 }
 
 // WriteSnapshot writes a checkpoint of the ledger to writer, for a task of the core.
-func (s *Storage) WriteSnapshot(ctx context.Context, task core.SnapshotTask, writer io.Writer) (err error) {
+func (s *Storage) WriteSnapshot(ctx context.Context, task core.SnapshotTask, writer io.Writer) error {
+	return s.SendSnapshot(ctx, task, writer, nil)
+}
+
+// SendSnapshot is WriteSnapshot that, given the recipient's replies, omits the files that an interrupted transfer delivered.
+func (s *Storage) SendSnapshot(ctx context.Context, task core.SnapshotTask, writer io.Writer, replies io.Reader) (err error) {
 	fileSystem, directory := s.options.FS, s.newTransferPath()
 	state, err := s.ledger.CreateCheckpoint(ctx, directory)
 	if err != nil {
@@ -48,6 +51,7 @@ func (s *Storage) WriteSnapshot(ctx context.Context, task core.SnapshotTask, wri
 	}
 	defer func() { err = errors.Join(err, fileSystem.RemoveAll(directory)) }()
 	header := proto.CloneOf(task.Header)
+	header.Resumable = replies != nil && state.ClusterVersion >= resumableClusterVersion
 	header.LastEntry, header.Membership = &peerv1.EntryID{Term: state.AppliedTerm, Index: state.AppliedIndex}, state.Membership
 	if header.MembershipEntry, err = core.GetMembershipEntry(state); err != nil {
 		return err
@@ -58,65 +62,42 @@ func (s *Storage) WriteSnapshot(ctx context.Context, task core.SnapshotTask, wri
 	if _, err := protodelim.MarshalTo(writer, header); err != nil {
 		return err
 	}
-	digest := sha256.New()
-	for _, description := range header.Files {
-		file, err := fileSystem.Open(fileSystem.PathJoin(directory, description.Name))
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(copyFile(io.MultiWriter(digest, writer), file, description), file.Close()); err != nil {
-			return err
-		}
-	}
-	_, err = writer.Write(digest.Sum(nil))
-	return err
-}
-
-func listFiles(fileSystem vfs.FS, directory string) ([]*peerv1.SnapshotFile, error) {
-	names, err := fileSystem.List(directory)
-	if err != nil {
-		return nil, err
-	}
-	slices.Sort(names)
-	files := make([]*peerv1.SnapshotFile, len(names))
-	for i, name := range names {
-		info, err := fileSystem.Stat(fileSystem.PathJoin(directory, name))
-		if err != nil {
-			return nil, err
-		}
-		files[i] = &peerv1.SnapshotFile{Name: name, SizeBytes: uint64(info.Size())}
-	}
-	return files, nil
-}
-
-func copyFile(destination io.Writer, source io.Reader, file *peerv1.SnapshotFile) error {
-	buffer := make([]byte, min(file.SizeBytes, copyBufferBytes)+1)
-	size, err := io.CopyBuffer(destination, io.LimitReader(source, int64(file.SizeBytes)), buffer)
-	if err == nil && uint64(size) != file.SizeBytes {
-		err = fmt.Errorf("snapshot file %s ends after %d of %d bytes", file.Name, size, file.SizeBytes)
-	}
-	return err
+	return fileTransfer{fileSystem, directory, header, replies, writer}.sendFiles()
 }
 
 // ReadSnapshot durably stores the output of WriteSnapshot, and returns the header for the core.
-func (s *Storage) ReadSnapshot(reader *bufio.Reader) (header *peerv1.SnapshotHeader, err error) {
+func (s *Storage) ReadSnapshot(reader *bufio.Reader) (*peerv1.SnapshotHeader, error) {
+	return s.ReceiveSnapshot(reader, nil)
+}
+
+// ReceiveSnapshot is ReadSnapshot for SendSnapshot.
+func (s *Storage) ReceiveSnapshot(reader *bufio.Reader, replies io.Writer) (header *peerv1.SnapshotHeader, err error) {
 	header = new(peerv1.SnapshotHeader)
 	if err := protodelim.UnmarshalFrom(reader, header); err != nil {
 		return nil, fmt.Errorf("read snapshot header: %w", err)
 	}
-	var sizeBytes uint64
 	for _, file := range header.Files {
 		if !filepath.IsLocal(file.Name) || filepath.Base(file.Name) != file.Name {
 			return nil, fmt.Errorf("snapshot file name %q is not a plain name", file.Name)
 		}
-		sizeBytes += file.SizeBytes
 	}
-	if err := s.CheckDiskSpace(sizeBytes); err != nil {
-		return nil, err
+	if header.Resumable && replies == nil {
+		return nil, errors.New("snapshot is resumable, but its stream has no direction for replies")
 	}
 	fileSystem, directory := s.options.FS, s.newTransferPath()
-	defer func() { err = errors.Join(err, fileSystem.RemoveAll(directory)) }()
-	if err := receiveFiles(fileSystem, directory, header.Files, reader); err != nil {
+	// A new leader's transfer does not wait for a stalled one.
+	if header.Resumable && s.partialMutex.TryLock() {
+		defer s.partialMutex.Unlock()
+		directory = s.options.getPath(snapshotDirectoryName, partialName)
+	} else {
+		defer func() { err = errors.Join(err, fileSystem.RemoveAll(directory)) }()
+	}
+	transfer := fileTransfer{fileSystem, directory, header, reader, replies}
+	heldFlags, missingBytes, err := transfer.prepareDirectory()
+	if err = errors.Join(err, s.CheckDiskSpace(missingBytes)); err != nil {
+		return nil, err
+	}
+	if err := transfer.receiveFiles(heldFlags); err != nil {
 		return nil, err
 	}
 	// An existing snapshot of this index has the same state, and may be in use.
@@ -129,29 +110,13 @@ func (s *Storage) ReadSnapshot(reader *bufio.Reader) (header *peerv1.SnapshotHea
 	return header, durablevfs.SyncDirectory(fileSystem, s.options.getPath(snapshotDirectoryName))
 }
 
-func receiveFiles(fileSystem vfs.FS, directory string, files []*peerv1.SnapshotFile, reader io.Reader) error {
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
-		return err
+// removePartialSnapshot is for a replica that no longer needs a snapshot.
+func (s *Storage) removePartialSnapshot() error {
+	if !s.partialMutex.TryLock() {
+		return nil
 	}
-	digest := sha256.New()
-	for _, description := range files {
-		file, err := fileSystem.Create(fileSystem.PathJoin(directory, description.Name), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
-		if err := errors.Join(copyFile(io.MultiWriter(digest, file), reader, description), file.Sync(), file.Close()); err != nil {
-			return err
-		}
-	}
-	var expected [sha256.Size]byte
-	if _, err := io.ReadFull(reader, expected[:]); err != nil {
-		return fmt.Errorf("read snapshot checksum: %w", err)
-	}
-	if !slices.Equal(digest.Sum(nil), expected[:]) {
-		return errors.New("snapshot files do not match their checksum")
-	}
-	return durablevfs.SyncDirectory(fileSystem, directory)
+	defer s.partialMutex.Unlock()
+	return s.options.FS.RemoveAll(s.options.getPath(snapshotDirectoryName, partialName))
 }
 
 // restoreSnapshot gives the ledger a linked copy to consume, so that a crash

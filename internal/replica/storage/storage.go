@@ -57,6 +57,8 @@ type Storage struct {
 	// Numbers the temporary snapshot directories.
 	transferCount atomic.Uint64
 	removalMutex  sync.Mutex
+	// partialMutex guards the directory partialName.
+	partialMutex sync.Mutex
 }
 
 func (o Options) getPath(names ...string) string {
@@ -200,7 +202,7 @@ func (s *Storage) RunApplyTask(task *core.ApplyTask) ([][]*v1.Result, error) {
 // After an error that index is 0; the log still holds everything.
 func (s *Storage) FlushLedger(ctx context.Context) (uint64, error) {
 	index, err := s.ledger.FlushEntries(ctx)
-	return index, errors.Join(err, s.removeObsoleteSnapshots())
+	return index, errors.Join(err, s.removeObsoleteSnapshots(), s.removePartialSnapshot())
 }
 
 // Close flushes the ledger and releases the directory.

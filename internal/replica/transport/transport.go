@@ -48,7 +48,7 @@ type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 type Handler interface {
 	// ReceiveEnvelopes must not retain the slice.
 	ReceiveEnvelopes(sender string, envelopes []*peerv1.Envelope)
-	ReceiveSnapshot(sender string, reader *bufio.Reader) error
+	ReceiveSnapshot(sender string, reader *bufio.Reader, replies io.Writer) error
 }
 
 // Transport is safe for concurrent use.
@@ -112,7 +112,7 @@ func abortConnection(conn net.Conn) {
 }
 
 // SendSnapshot sends the output of write, and returns nil once the recipient has handled it.
-func (t *Transport) SendSnapshot(address string, write func(io.Writer) error) error {
+func (t *Transport) SendSnapshot(address string, write func(io.ReadWriter) error) error {
 	conn, release, err := t.openConnection(address, kindSnapshot)
 	if err != nil {
 		return err
@@ -149,7 +149,7 @@ func (t *Transport) ServeConnection(conn net.Conn, sender string, handler Handle
 		t.logger.Debug("replica connection ended", "peer", sender, "error", receiveEnvelopes(reader, sender, handler))
 	case kind == kindSnapshot:
 		stream.timeout = snapshotTimeout
-		if err = handler.ReceiveSnapshot(sender, reader); err == nil {
+		if err = handler.ReceiveSnapshot(sender, reader, stream); err == nil {
 			_, err = stream.Write([]byte{0})
 		}
 		if err != nil {

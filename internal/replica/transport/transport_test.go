@@ -26,7 +26,7 @@ func (h *testHandler) ReceiveEnvelopes(_ string, envelopes []*peerv1.Envelope) {
 	h.envelopeCount.Add(int32(len(envelopes)))
 }
 
-func (h *testHandler) ReceiveSnapshot(string, *bufio.Reader) error { return <-h.snapshotResult }
+func (h *testHandler) ReceiveSnapshot(string, *bufio.Reader, io.Writer) error { return <-h.snapshotResult }
 
 // newLoopback returns a transport that reaches handler, except that its first blackHoleCount connections are never read.
 func newLoopback(t *testing.T, handler Handler, blackHoleCount int) (*Transport, string) {
@@ -69,7 +69,7 @@ func TestBlockedSnapshotDelaysNoEnvelope(t *testing.T) {
 		handler := &testHandler{snapshotResult: make(chan error)}
 		transport, address := newLoopback(t, handler, 0)
 		sent := make(chan error)
-		go func() { sent <- transport.SendSnapshot(address, func(io.Writer) error { return nil }) }()
+		go func() { sent <- transport.SendSnapshot(address, func(io.ReadWriter) error { return nil }) }()
 		sendUntilReceived(t, transport, address, handler)
 		handler.snapshotResult <- result
 		require.Equal(t, result == nil, <-sent == nil)

@@ -1195,8 +1195,10 @@ type SnapshotHeader struct {
 	Membership      *v1.Membership  `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	MembershipEntry *EntryID        `protobuf:"bytes,8,opt,name=membership_entry,json=membershipEntry,proto3" json:"membership_entry,omitempty"`
 	Files           []*SnapshotFile `protobuf:"bytes,9,rep,name=files,proto3" json:"files,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender waits to learn which files the recipient has from an interrupted transfer.
+	Resumable     bool `protobuf:"varint,10,opt,name=resumable,proto3" json:"resumable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -1290,6 +1292,13 @@ func (x *SnapshotHeader) GetFiles() []*SnapshotFile {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *SnapshotHeader) GetResumable() bool {
+	if x != nil {
+		return x.Resumable
+	}
+	return false
 }
 
 type SnapshotFile struct {
@@ -1449,7 +1458,7 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\x05Batch\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\fR\bcommands\x12'\n" +
-	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"\x89\x03\n" +
+	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"\xa7\x03\n" +
 	"\x0eSnapshotHeader\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12 \n" +
@@ -1464,7 +1473,9 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"membership\x18\a \x01(\v2\x17.fedfence.v1.MembershipR\n" +
 	"membership\x12D\n" +
 	"\x10membership_entry\x18\b \x01(\v2\x19.fedfence.peer.v1.EntryIDR\x0fmembershipEntry\x124\n" +
-	"\x05files\x18\t \x03(\v2\x1e.fedfence.peer.v1.SnapshotFileR\x05files\"A\n" +
+	"\x05files\x18\t \x03(\v2\x1e.fedfence.peer.v1.SnapshotFileR\x05files\x12\x1c\n" +
+	"\tresumable\x18\n" +
+	" \x01(\bR\tresumable\"A\n" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
