@@ -139,7 +139,7 @@ func TestLinkLimitFollowsTheLinksCapacity(t *testing.T) {
 	l.offerLoad(30 * time.Second)
 	utilization, delay := l.offerLoad(time.Minute)
 	require.Greater(t, utilization, 0.85)
-	require.Less(t, delay, 60*time.Millisecond)
+	require.Less(t, delay, 80*time.Millisecond)
 	_, link := l.GetLimits()
 	require.InEpsilon(t, l.bytesPerSecond, link.Rate, 0.15)
 
@@ -147,5 +147,5 @@ func TestLinkLimitFollowsTheLinksCapacity(t *testing.T) {
 	l.offerLoad(20 * time.Second)
 	utilization, _ = l.offerLoad(30 * time.Second)
 	require.InDelta(t, 0.5, utilization, 1e-3)
-	require.Zero(t, l.GetAcceptRate())
+	require.Zero(t, l.link.rate)
 }

@@ -25,6 +25,8 @@ const (
 	decreaseRate, decreaseGain = 0.06, 0.15
 	increaseRate, increaseGain = 0.025, 0.025
 	probeDelay                 = 6 * time.Second
+	// A long congestion lowers the limit too far. It returns at recoveryRate to recoveryFraction of its earlier value.
+	recoveryRate, recoveryFraction = 0.15, 0.6
 	// drainFraction of the limit applies during congestion, which empties the queue without lowering the limit as much.
 	drainFraction = 0.8
 	// minDownloadFraction of the limit is left for models, so that refusals cannot displace all selections.
@@ -35,9 +37,6 @@ const (
 	burstTime = 100 * time.Millisecond
 	// maxDebtTime of the limit may be spent in advance on devices that have finished their handshakes.
 	maxDebtTime = 150 * time.Millisecond
-	// Connections are dropped once refusals alone exceed the limit by connectionLimitFactor. That is the last
-	// resort: a refused device stays away until its appointment, but a dropped one retries.
-	connectionLimitFactor = 1.5
 )
 
 // congestionDetector decides from connections' round trips whether their shared link has a queue.
@@ -95,6 +94,8 @@ type linkControl struct {
 	refillTimeMs int64
 	// usedRate is the recent traffic, meanRate that of the last seconds, and otherRate the part of usedRate that is not models.
 	usedRate, meanRate, otherRate float64
+	// onsetRate is the limit at the start of the latest congestion.
+	onsetRate float64
 	// congestedTime is the length of the current congestion.
 	congestedTime time.Duration
 }
@@ -111,11 +112,15 @@ func (l *linkControl) addSample(sample Sample, checkInCount, downloadBytes int) 
 		l.congestedTime = 0
 	}
 	if l.rate == 0 && l.congestedCount >= engageCount {
-		l.rate, l.meanRate, l.tokens = max(l.usedRate, minBytesPerSecond), l.usedRate, 0
+		l.rate, l.meanRate, l.onsetRate, l.tokens = max(l.usedRate, minBytesPerSecond), l.usedRate, l.usedRate, 0
 	}
 	if l.rate > 0 && l.congestedCount > 0 {
 		l.limit.recordSaturation(max(min(l.meanRate, l.rate), minBytesPerSecond), sample.Interval)
-		l.rate = max(l.rate*math.Exp(-(decreaseRate+decreaseGain*min(l.congestedTime, meanTime).Seconds())*seconds), minBytesPerSecond)
+		if l.congestedTime == sample.Interval {
+			l.onsetRate = l.rate
+		}
+		// A limit below the traffic that it cannot stop would only take longer to rise again.
+		l.rate = max(l.rate*math.Exp(-(decreaseRate+decreaseGain*min(l.congestedTime, meanTime).Seconds())*seconds), min(l.otherRate, l.rate), minBytesPerSecond)
 		return
 	}
 	switch l.limit.recordSlack(sample.Interval); {
@@ -125,6 +130,9 @@ func (l *linkControl) addSample(sample Sample, checkInCount, downloadBytes int) 
 		// The limit itself prevents congestion, so the time at the limit counts as saturated.
 		l.limit.Saturated += sample.Interval
 		l.rate *= math.Exp((increaseRate + increaseGain*max(l.limit.Unsaturated-probeDelay, 0).Seconds()) * seconds)
+		if l.rate < l.onsetRate*recoveryFraction {
+			l.rate *= math.Exp(recoveryRate * seconds)
+		}
 	}
 	if l.limit.Rate > 0 {
 		l.limit.Rate = max(l.limit.Rate, l.meanRate)

@@ -125,24 +125,17 @@ func (m *Meter) AddSample(sample Sample) {
 		copy(m.cpuRates[1:], m.cpuRates[:])
 		m.cpuRates[0], m.cpuCost, m.cpuElapsed = m.cpuCost/m.cpuElapsed.Seconds(), 0, 0
 	}
-	isQueueLong := m.link.rate == 0 && sample.AcceptQueueLength > sample.AcceptedCount
+	isQueueLong := sample.AcceptQueueLength > sample.AcceptedCount
 	if rate := m.estimateCPURate(sample.InputDelay); rate > 0 && (sample.InputDelay >= saturatedInputDelay || isQueueLong) {
 		m.cpu.recordSaturation(rate, sample.Interval)
 	} else {
 		m.cpu.recordSlack(sample.Interval)
 	}
-	if 2*sample.AcceptQueueLength > sample.AcceptedCount && sample.InputDelay >= saturatedInputDelay || m.link.rate > 0 && sample.AcceptQueueLength >= sample.AcceptedCount*3/4 {
+	if 2*sample.AcceptQueueLength > sample.AcceptedCount && sample.InputDelay >= saturatedInputDelay {
 		sample.LossCount = 0 // A full listen queue drops packets too.
 	}
 	m.link.addSample(sample, m.checkInCount, getDownloadBytes(m.transferBytes))
 	m.checkInCount, m.selectedCount, m.transferBytes = 0, 0, 0
-}
-
-// GetAcceptRate returns the number of connections per second that the aggregator may accept, or 0 for any number.
-func (m *Meter) GetAcceptRate() int {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return int(connectionLimitFactor * m.link.rate / connectionBytes)
 }
 
 // estimateCPURate returns the mean throughput if input has waited throughout several periods, and otherwise
