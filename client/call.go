@@ -60,7 +60,8 @@ func Observe(observer func(Attempt)) CallOption {
 // call is the retry policy of one operation.
 type call struct {
 	operation string
-	servers   []*server
+	// isDeviceCall selects the aggregators instead of the ledger replicas.
+	isDeviceCall bool
 	// link is that of a Patient or Device that has its own connections, and nil for a pooled call.
 	link *link
 	// extraTimeout allows for the server's work on an expensive request.
@@ -77,6 +78,8 @@ type call struct {
 	standbyToken []byte
 	// isAudit makes a pooled call wait in the server's audit queue first.
 	isAudit bool
+	// preferredServer gets the first attempt if it is known, and if firstServer is empty.
+	preferredServer string
 
 	firstServer       string
 	firstServerOffset int
@@ -85,33 +88,39 @@ type call struct {
 	observer          func(Attempt)
 }
 
-func (c *call) selectFirstServer() (int, error) {
-	count := len(c.servers)
+// gatewayAttemptCount is how many gateways a call tries before the voters. With one, the voters
+// would get the load of a failed gateway. With all, their failure would delay a revocation too long.
+const gatewayAttemptCount = 2
+
+// orderServers returns the servers in the order of the call's attempts. The order is random
+// among those of one kind, so that the load of a failed server spreads evenly.
+func (c *call) orderServers(group serverGroup, prefersGateways bool) ([]*server, error) {
+	gateways, preferredCount := shuffleServers(group.gateways), 0
+	if prefersGateways {
+		preferredCount = min(len(gateways), gatewayAttemptCount)
+	}
+	servers := slices.Concat(gateways[:preferredCount], shuffleServers(group.listed), gateways[preferredCount:], shuffleServers(group.fallbacks))
+	firstIndex := 0
 	if c.firstServer != "" {
-		index := slices.IndexFunc(c.servers, func(s *server) bool { return s.Name == c.firstServer })
-		if index < 0 {
-			return 0, fmt.Errorf("%s: the cluster file has no server %q for this call", c.operation, c.firstServer)
+		firstIndex = slices.Index(servers, group.findServer(c.firstServer, c.firstServerOffset))
+		if firstIndex < 0 {
+			return nil, fmt.Errorf("%s: the cluster file has no server %q for this call", c.operation, c.firstServer)
 		}
-		return (index + c.firstServerOffset) % count, nil
+	} else if preferred := group.findServer(c.preferredServer, 0); preferred != nil {
+		firstIndex = slices.Index(servers, preferred)
+	} else if c.link == nil {
+		// Devices with their own connections share no knowledge of failures, as phones do not.
+		firstIndex = max(0, slices.IndexFunc(servers, func(s *server) bool {
+			failure := s.queue.lastFailure.Load()
+			return failure == nil || time.Since(failure.ReplyTime) > serverCooldown
+		}))
 	}
-	firstIndex, rotationOffset := rand.IntN(count), rand.IntN(count)
-	// Devices with their own connections share no knowledge of failures, as phones do not.
-	for i := 0; c.link == nil && i < count; i++ {
-		index := selectServer(count, firstIndex, rotationOffset, i)
-		if failure := c.servers[index].queue.lastFailure.Load(); failure == nil || time.Since(failure.ReplyTime) > serverCooldown {
-			return index, nil
-		}
-	}
-	return firstIndex, nil
+	first := servers[firstIndex]
+	return slices.Insert(slices.Delete(servers, firstIndex, firstIndex+1), 0, first), nil
 }
 
-// selectServer returns the server of an attempt. Each cycle visits firstIndex
-// and then all others, from a random rotationOffset, so that the load of a
-// failed server spreads evenly.
-func selectServer(serverCount, firstIndex, rotationOffset, attemptIndex int) int {
-	step := attemptIndex % serverCount
-	if step == 0 {
-		return firstIndex
-	}
-	return (firstIndex + 1 + (rotationOffset+step)%(serverCount-1)) % serverCount
+func shuffleServers(servers []*server) []*server {
+	servers = slices.Clone(servers)
+	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+	return servers
 }

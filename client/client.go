@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -20,7 +21,7 @@ const (
 	// PerDevice gives each Patient and Device its own TLS connections and
 	// session, as on a phone. An idle one holds no connection.
 	PerDevice ConnectionMode = iota
-	// Pooled shares keep-alive connections, as a gateway for many devices does.
+	// Pooled shares keep-alive connections, as a proxy for many devices does.
 	Pooled
 )
 
@@ -59,6 +60,9 @@ type Options struct {
 	// MaxPooledConnections bounds the pooled connections to one server. Audits and consent receipts use at most
 	// an eighth of them. The default is 256.
 	MaxPooledConnections int
+	// ServerListPath, if set, is a file that keeps the server list, which the Client learns
+	// from responses, across restarts. Without it a new Client starts from the cluster file.
+	ServerListPath string
 	// Now is the local wall clock. Only audit requests read it, and they
 	// correct for its error. The default is time.Now.
 	Now func() time.Time
@@ -79,7 +83,7 @@ type Client struct {
 	cluster *protocol.Cluster
 	options Options
 
-	ledgers, aggregators []*server
+	directory serverDirectory
 }
 
 // server is a ledger replica, which has services, or an aggregator.
@@ -108,7 +112,7 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 	options.MaxPooledConnections = cmp.Or(options.MaxPooledConnections, 256)
 	if options.Dial == nil {
 		// Attempt timeouts detect dead peers, so TCP keep-alive would only add system calls.
-		options.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+		options.Dial = (&net.Dialer{KeepAlive: -1, Control: netconn.ConfigureClientSocket}).DialContext
 	}
 	if options.Now == nil {
 		options.Now = time.Now
@@ -123,17 +127,19 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 		ledgerTLS.Certificates = []tls.Certificate{*options.Credential}
 	}
 	ledgerLink, aggregatorLink := &link{isPooled: true}, &link{isPooled: true}
-	for _, ledger := range cluster.Ledgers {
-		c.ledgers = append(c.ledgers, &server{
+	c.directory.clusterFile, c.directory.cachePath = cluster.ListServers(), options.ServerListPath
+	c.directory.newLedger = func(ledger protocol.Server) *server {
+		return &server{
 			Server: ledger, services: newControlServices(c, ledger.Address), tls: ledgerTLS, pooledLink: ledgerLink,
 			queue: newAttemptQueue(options.MaxPooledConnections), auditQueue: newAttemptQueue(max(1, options.MaxPooledConnections/auditShareDivisor)),
-		})
+		}
 	}
-	for _, aggregator := range cluster.Aggregators {
-		c.aggregators = append(c.aggregators, &server{
+	c.directory.newAggregator = func(aggregator protocol.Server) *server {
+		return &server{
 			Server: aggregator, tls: aggregatorTLS, pooledLink: aggregatorLink, queue: newAttemptQueue(options.MaxPooledConnections),
-		})
+		}
 	}
+	c.directory.loadServers()
 	return c, nil
 }
 
@@ -142,7 +148,8 @@ func (c *Client) Cluster() *protocol.Cluster { return c.cluster }
 
 // Close closes the pooled connections that no call is using.
 func (c *Client) Close() {
-	for _, target := range slices.Concat(c.ledgers, c.aggregators) {
+	servers := c.directory.current.Load()
+	for _, target := range slices.Concat(servers.ledgers.listAll(), servers.aggregators.listAll()) {
 		target.pool.closeIdleConnections()
 	}
 }

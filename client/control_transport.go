@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -60,6 +61,7 @@ func (h controlHTTPClient) Do(request *http.Request) (*http.Response, error) {
 	if !attempt.link.isPooled {
 		pool, request.Close = new(connectionPool), true
 	}
+	request.Header.Set(protocol.ServerListHeader, h.client.directory.current.Load().tag)
 	message := requestBuffers.Get()
 	defer requestBuffers.Put(message)
 	if err := request.Write(message); err != nil {
@@ -73,6 +75,7 @@ func (h controlHTTPClient) Do(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.client.directory.learnServers(attempt.server, response.Header.Get(protocol.ServerListHeader))
 	response.Body = &responseBody{body: response.Body, stream: stream, keepAlive: !request.Close && !response.Close}
 	return response, nil
 }
@@ -110,7 +113,6 @@ func callLedger[Response any](ctx context.Context, c *Client, call call, options
 ) (*Response, error) {
 	// The attempts of a consent write overlap.
 	var result atomic.Pointer[Response]
-	call.servers = c.ledgers
 	err := c.retryCall(ctx, call, options, func(attempt *attemptContext) error {
 		response, err := send(attempt, attempt.server.services)
 		if err == nil {

@@ -65,7 +65,7 @@ func (d *Device) retryCheckIn(ctx context.Context, call call, checkIn protocol.C
 	selection := &Selection{Study: checkIn.Study, Mandate: checkIn.Mandate, device: d}
 	d.userCount.Add(1)
 	// An open connection saves a handshake, which is most of a check-in's cost.
-	call.firstServer = cmp.Or(d.pool.findConnectedServer(), call.firstServer)
+	call.preferredServer = cmp.Or(d.pool.findConnectedServer(), call.preferredServer)
 	checkIn.Key = d.key.PublicKey()
 	err := d.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
 		token := d.token.Load()
@@ -84,6 +84,9 @@ func (d *Device) retryCheckIn(ctx context.Context, call call, checkIn protocol.C
 	})
 	if err != nil {
 		selection.Disconnect()
+		if errors.As(err, new(*UnavailableError)) {
+			d.client.discoverAggregators(ctx)
+		}
 		return nil, err
 	}
 	return selection, nil
@@ -104,7 +107,7 @@ func (s *Selection) sendCheckIn(attempt *attemptContext, checkIn protocol.CheckI
 	if checkIn.V2 {
 		path, parseAssignment = protocol.CheckInPathV2, protocol.ParseAssignmentV2
 	}
-	request := buildDeviceRequest(path, false, checkIn.Append(make([]byte, 0, 256)), nil)
+	request := device.client.buildDeviceRequest(path, false, checkIn.Append(make([]byte, 0, 256)), nil)
 	defer requestBuffers.Put(request)
 	body, err := device.sendRequest(attempt, request.B)
 	if err != nil {
@@ -158,14 +161,14 @@ func (s *Selection) Upload(ctx context.Context, upload *protocol.Upload, options
 	defer device.releaseConnections(connectedRoundFraction)
 	s.Disconnect()
 	call := device.newCall("Upload", uploadRetryBudget)
-	call.firstServer = s.Server
+	call.preferredServer, call.timeoutDeadline = s.Server, s.GetDeadline()
 	header, path := *upload, protocol.UploadPath
 	if header.Payload = nil; header.V2 {
 		path = protocol.UploadPathV2
 	}
 	// A server that closes first needs no further wakeup, and frees the device's port at once.
 	closeConnection := call.link != nil && device.userCount.Load() == 1 && device.plans.getConnectedWait(connectedRoundFraction) == 0
-	request := buildDeviceRequest(path, closeConnection, header.Append(make([]byte, 0, protocol.MaxUploadHeaderSize)), upload.Payload)
+	request := device.client.buildDeviceRequest(path, closeConnection, header.Append(make([]byte, 0, protocol.MaxUploadHeaderSize)), upload.Payload)
 	defer requestBuffers.Put(request)
 	return device.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
 		_, err := device.sendRequest(attempt, request.B)
@@ -182,7 +185,7 @@ func (s *Selection) Disconnect() {
 }
 
 func (d *Device) newCall(operation string, retryBudget int) call {
-	return call{operation: operation, servers: d.client.aggregators, link: d.client.selectLink(&d.link), retryBudget: retryBudget}
+	return call{operation: operation, isDeviceCall: true, link: d.client.selectLink(&d.link), retryBudget: retryBudget}
 }
 
 // selectLink returns own in PerDevice mode, and otherwise nil, which selects the pool.

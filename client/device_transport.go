@@ -18,11 +18,12 @@ var requestBuffers bytebufferpool.Pool
 // buildDeviceRequest returns an HTTP request whose body is header followed by
 // payload. It is the same for every aggregator, and contiguous, so that it
 // fills whole TLS records. The caller returns it to requestBuffers.
-func buildDeviceRequest(path string, closeConnection bool, header, payload []byte) *bytebufferpool.ByteBuffer {
+func (c *Client) buildDeviceRequest(path string, closeConnection bool, header, payload []byte) *bytebufferpool.ByteBuffer {
 	buffer := requestBuffers.Get()
 	out := append(append(buffer.B, "POST "...), path...)
 	out = append(out, " HTTP/1.1\r\nHost: "+protocol.AggregatorServerName+"\r\nContent-Type: application/octet-stream\r\nContent-Length: "...)
 	out = strconv.AppendInt(out, int64(len(header)+len(payload)), 10)
+	out = append(append(out, "\r\n"+protocol.ServerListHeader+": "...), c.directory.current.Load().tag...)
 	if closeConnection {
 		out = append(out, "\r\nConnection: close"...)
 	}
@@ -47,6 +48,8 @@ func (d *Device) sendRequest(attempt *attemptContext, request []byte) ([]byte, e
 	if err != nil {
 		return nil, fmt.Errorf("read response: %w", err)
 	}
+	d.client.directory.isOutageNew.Store(true)
+	d.client.directory.learnServers(attempt.server, string(message.Header.Peek(protocol.ServerListHeader)))
 	if message.StatusCode() != fasthttp.StatusOK {
 		return nil, parseRefusal(message.StatusCode(), body)
 	}

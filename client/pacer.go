@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -123,9 +122,7 @@ func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex
 		// The device's turn is later anyway, so a retry would only add to an overload.
 		call.retryBudget = 1
 	}
-	if slices.ContainsFunc(call.servers, func(s *server) bool { return s.Name == p.appointment.Aggregator }) {
-		call.firstServer = p.appointment.Aggregator
-	}
+	call.preferredServer = p.appointment.Aggregator
 	checkIn := protocol.CheckIn{Study: study, Mandate: mandateIndex, AppointmentProof: p.appointment.Proof}
 	if p.TermsHash != nil {
 		checkIn.TermsHash = *p.TermsHash

@@ -13,7 +13,7 @@ import (
 // an error. procedure has the form "/fedfence.v1.PatientService/Write". The
 // request carries the Client's credential, if it has one.
 func (c *Client) RelayJSON(ctx context.Context, procedure string, body []byte) (statusCode int, responseBody []byte, err error) {
-	err = c.retryCall(ctx, call{operation: procedure, servers: c.ledgers}, nil, func(attempt *attemptContext) error {
+	err = c.retryCall(ctx, call{operation: procedure}, nil, func(attempt *attemptContext) error {
 		request, err := http.NewRequestWithContext(attempt, http.MethodPost, "https://"+attempt.server.Address+procedure, bytes.NewReader(body))
 		if err != nil {
 			return finalError{err}

@@ -7,7 +7,10 @@ import (
 	"sync"
 )
 
-var responseReaders = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+// maxResponseHeaderSize leaves room for the longest server list.
+const maxResponseHeaderSize = 8 << 10
+
+var responseReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxResponseHeaderSize) }}
 
 // responseStream is a connection on which a response has begun. The end of its attempt closes it.
 type responseStream struct {

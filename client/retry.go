@@ -35,9 +35,10 @@ type attemptResult struct {
 // retryState is the progress of one call.
 type retryState struct {
 	call
-	client                     *Client
-	send                       sendFunc
-	firstIndex, rotationOffset int
+	client *Client
+	send   sendFunc
+	// servers is in the order of the attempts.
+	servers []*server
 	// rotationIndex counts the servers that the rotation has passed.
 	rotationIndex, attemptCount int
 	// failureCount and timeoutCount grow the retry delay and the timeout.
@@ -47,11 +48,17 @@ type retryState struct {
 
 // retryCall runs send until it succeeds, fails with a final error, or ctx ends.
 func (c *Client) retryCall(ctx context.Context, call call, options []CallOption, send sendFunc) (err error) {
-	r := &retryState{call: call, client: c, send: send, rotationOffset: rand.IntN(len(call.servers))}
+	r := &retryState{call: call, client: c, send: send}
 	for _, option := range options {
 		option(&r.call)
 	}
-	if r.firstIndex, err = r.selectFirstServer(); err != nil {
+	known := c.directory.current.Load()
+	group := known.ledgers
+	if r.isDeviceCall {
+		group = known.aggregators
+	}
+	// Voters store the models, which only callers with a credential transfer.
+	if r.servers, err = r.orderServers(group, c.options.Credential == nil || r.isConsentWrite || r.isAudit); err != nil {
 		return err
 	}
 	if r.isConsentWrite && r.maxAttempts != 1 {
@@ -75,10 +82,10 @@ func (c *Client) retryCall(ctx context.Context, call call, options []CallOption,
 
 func (r *retryState) selectNextServer() int {
 	if r.pinned {
-		return r.firstIndex
+		return 0
 	}
 	r.rotationIndex++
-	return selectServer(len(r.servers), r.firstIndex, r.rotationOffset, r.rotationIndex-1)
+	return (r.rotationIndex - 1) % len(r.servers)
 }
 
 func (r *retryState) computeLimits() attemptLimits {

@@ -48,7 +48,7 @@ func runLinkedDevice(cmd *cobra.Command, path string, config linkeddevice.Config
 	if err != nil {
 		return err
 	}
-	exchange, err := client.New(description, client.Options{})
+	exchange, err := client.New(description, client.Options{ServerListPath: path + ".servers"})
 	if err != nil {
 		return err
 	}

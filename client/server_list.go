@@ -1,0 +1,164 @@
+package client
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// maxDiscoveryDelay spreads the ledger calls of devices that reach no aggregator.
+const maxDiscoveryDelay = 6 * time.Hour
+
+// serverGroup holds the servers of one API. It is never modified.
+type serverGroup struct {
+	// listed has no gateway.
+	listed, gateways []*server
+	// fallbacks are the servers of the cluster file that the learned list lacks.
+	fallbacks []*server
+}
+
+func (g serverGroup) listAll() []*server { return slices.Concat(g.listed, g.gateways, g.fallbacks) }
+
+// findServer returns the server that is offset positions after the named one among those of its kind, or nil.
+func (g serverGroup) findServer(name string, offset int) *server {
+	for _, servers := range [][]*server{g.listed, g.gateways, g.fallbacks} {
+		if index := slices.IndexFunc(servers, func(s *server) bool { return s.Name == name }); index >= 0 {
+			return servers[(index+offset)%len(servers)]
+		}
+	}
+	return nil
+}
+
+// replaceServers returns the group of listed. Servers that remain keep their connections and queues.
+func (g serverGroup) replaceServers(listed, clusterFile []protocol.Server, newServer func(protocol.Server) *server) (next serverGroup) {
+	previous := g.listAll()
+	takeServer := func(entry protocol.Server) *server {
+		index := slices.IndexFunc(previous, func(s *server) bool { return s.Server == entry })
+		if index < 0 {
+			return newServer(entry)
+		}
+		kept := previous[index]
+		previous = slices.Delete(previous, index, index+1)
+		return kept
+	}
+	for _, entry := range listed {
+		if protocol.IsGateway(entry.Name) {
+			next.gateways = append(next.gateways, takeServer(entry))
+		} else {
+			next.listed = append(next.listed, takeServer(entry))
+		}
+	}
+	for _, entry := range clusterFile {
+		if !slices.Contains(listed, entry) {
+			next.fallbacks = append(next.fallbacks, takeServer(entry))
+		}
+	}
+	for _, removed := range previous {
+		removed.pool.closeIdleConnections()
+	}
+	return next
+}
+
+// serverSet is one version of a Client's servers.
+type serverSet struct {
+	list                 protocol.ServerList
+	tag                  string
+	ledgers, aggregators serverGroup
+}
+
+// serverDirectory follows the server list that responses carry.
+type serverDirectory struct {
+	clusterFile              protocol.ServerList
+	cachePath                string
+	newLedger, newAggregator func(protocol.Server) *server
+
+	current atomic.Pointer[serverSet]
+	// isOutageNew is set by each response of an aggregator, and cleared by isDiscoveryDue.
+	isOutageNew atomic.Bool
+	// mutex serializes changes of current, and guards discoveryTime.
+	mutex         sync.Mutex
+	discoveryTime time.Time
+}
+
+// loadServers starts from the cached list. Without a valid one, it starts from the cluster file.
+func (d *serverDirectory) loadServers() {
+	d.current.Store(new(serverSet))
+	cached, _ := os.ReadFile(d.cachePath)
+	list, err := protocol.ParseServerList(string(cached))
+	if err != nil {
+		list = d.clusterFile
+	}
+	d.adoptList(list, protocol.ComputeServerListTag(list.EncodeHeader()))
+}
+
+func (d *serverDirectory) adoptList(list protocol.ServerList, tag string) {
+	previous := d.current.Load()
+	d.current.Store(&serverSet{
+		list: list, tag: tag,
+		ledgers:     previous.ledgers.replaceServers(list.Ledgers, d.clusterFile.Ledgers, d.newLedger),
+		aggregators: previous.aggregators.replaceServers(list.Aggregators, d.clusterFile.Aggregators, d.newAggregator),
+	})
+}
+
+// learnServers takes the header of a response from sender, which TLS has authenticated.
+func (d *serverDirectory) learnServers(sender *server, encoded string) {
+	if encoded == "" {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	previous, tag := d.current.Load(), protocol.ComputeServerListTag(encoded)
+	if tag == previous.tag {
+		return
+	}
+	list, err := protocol.ParseServerList(encoded)
+	// A client that reached the sender at an unlisted address uses a proxy, and may not reach the listed ones.
+	if err != nil || !slices.ContainsFunc(slices.Concat(list.Ledgers, list.Aggregators), func(s protocol.Server) bool { return s.Address == sender.Address }) {
+		d.adoptList(previous.list, tag)
+		return
+	}
+	d.adoptList(list, tag)
+	if d.cachePath == "" {
+		return
+	}
+	if err := durable.WriteFile(d.cachePath, []byte(encoded), 0o600); err != nil {
+		slog.Warn("the server list was not cached", "error", err)
+	}
+}
+
+// isDiscoveryDue is true at once for a Client that has never reached an aggregator, and otherwise after a random delay.
+func (d *serverDirectory) isDiscoveryDue() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	isOutageNew := d.isOutageNew.Swap(false)
+	isDue := !isOutageNew && time.Now().After(d.discoveryTime)
+	if isOutageNew || isDue {
+		d.discoveryTime = time.Now().Add(rand.N(maxDiscoveryDelay))
+	}
+	return isDue
+}
+
+// discoverAggregators gets the server list from the ledger after no aggregator has served a check-in.
+func (c *Client) discoverAggregators(ctx context.Context) {
+	const attemptCount = 3
+	if ctx.Err() != nil || !c.directory.isDiscoveryDue() {
+		return
+	}
+	// Only the response's header matters.
+	_, _ = callLedger(ctx, c, call{operation: "GetClusterInfo", link: new(link), maxAttempts: attemptCount}, nil,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.GetClusterInfoResponse, error) {
+			return services.study.GetClusterInfo(ctx, new(fedfencev1.GetClusterInfoRequest))
+		})
+}
+
+// ListServers returns the last list that a server sent, or else the cluster file's. The caller must not modify it.
+func (c *Client) ListServers() protocol.ServerList { return c.directory.current.Load().list }

@@ -1,0 +1,74 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// ServerListHeader is an HTTP header of both APIs. In a request it has the tag of the list that the
+// client knows. If the server has confirmed another list, the response has that list in the same header.
+const ServerListHeader = "Fedfence-Servers"
+
+// MaxServerListSize bounds an encoded list, so that a response header fits in 8 KiB.
+const MaxServerListSize = 7 << 10
+
+// GatewayNamePrefix begins the name of every gateway, and of no other node.
+const GatewayNamePrefix = "gateway-"
+
+// MaxGatewayCount bounds the gateways of a cluster, to each of which the leader sends every entry.
+const MaxGatewayCount = 16
+
+// IsGateway reports whether the ledger replica name is a gateway, which serves patients
+// and never votes. The name is in the credential, so no setting can make a gateway vote.
+func IsGateway(name string) bool { return strings.HasPrefix(name, GatewayNamePrefix) }
+
+// ServerList holds the servers of a cluster. Ledgers includes the gateways.
+type ServerList struct {
+	Ledgers, Aggregators []Server
+}
+
+// ListServers returns the servers of the cluster file.
+func (c *Cluster) ListServers() ServerList {
+	return ServerList{Ledgers: c.Ledgers, Aggregators: c.Aggregators}
+}
+
+// EncodeHeader returns entries of the form "ROLE NAME ADDRESS", separated by commas: the sorted
+// ledgers, and then as many of the sorted aggregators as fit in MaxServerListSize.
+func (l ServerList) EncodeHeader() string {
+	encodeEntries := func(role string, servers []Server) (entries []string) {
+		for _, server := range servers {
+			entries = append(entries, role+" "+server.Name+" "+server.Address)
+		}
+		slices.Sort(entries)
+		return entries
+	}
+	encoded := strings.Join(append(encodeEntries("ledger", l.Ledgers), encodeEntries("aggregator", l.Aggregators)...), ",")
+	if len(encoded) > MaxServerListSize {
+		return encoded[:max(0, strings.LastIndexByte(encoded[:MaxServerListSize], ','))]
+	}
+	return encoded
+}
+
+// ParseServerList decodes the result of EncodeHeader. It skips the entries of unknown roles.
+func ParseServerList(encoded string) (list ServerList, err error) {
+	for entry := range strings.SplitSeq(encoded, ",") {
+		switch fields := strings.Fields(entry); {
+		case len(fields) != 3:
+			return list, fmt.Errorf("server list has the entry %.100q, expected ROLE NAME ADDRESS", entry)
+		case fields[0] == "ledger":
+			list.Ledgers = append(list.Ledgers, Server{Name: fields[1], Address: fields[2]})
+		case fields[0] == "aggregator":
+			list.Aggregators = append(list.Aggregators, Server{Name: fields[1], Address: fields[2]})
+		}
+	}
+	return list, nil
+}
+
+// ComputeServerListTag returns the first 8 bytes of the SHA-256 of an encoded list, in hexadecimal.
+func ComputeServerListTag(encoded string) string {
+	hash := sha256.Sum256([]byte(encoded))
+	return hex.EncodeToString(hash[:8])
+}
