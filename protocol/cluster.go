@@ -25,6 +25,8 @@ type Cluster struct {
 	CheckpointKey string `json:"checkpoint_key"`
 	// Ledgers serve the control API.
 	Ledgers []Server `json:"ledgers"`
+	// Gateways are ledger replicas that never vote. Patients' calls prefer them.
+	Gateways []Server `json:"gateways,omitempty"`
 	// Aggregators serve the device API.
 	Aggregators []Server `json:"aggregators"`
 }

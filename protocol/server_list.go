@@ -32,7 +32,7 @@ type ServerList struct {
 
 // ListServers returns the servers of the cluster file.
 func (c *Cluster) ListServers() ServerList {
-	return ServerList{Ledgers: c.Ledgers, Aggregators: c.Aggregators}
+	return ServerList{Ledgers: slices.Concat(c.Ledgers, c.Gateways), Aggregators: c.Aggregators}
 }
 
 // EncodeHeader returns entries of the form "ROLE NAME ADDRESS", separated by commas: the sorted

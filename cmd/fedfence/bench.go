@@ -29,6 +29,7 @@ To run on many machines, use the steps setup, shard, record, collect and check.`
 	set.StringVar(&reportPath, "report", "", "write the report as JSON to `file`")
 	set.StringVar(&options.HistoryPath, "history", "", "write the history to `file`, for 'fedfence bench check'")
 	set.IntVar(&options.ServerCores, "server-cores", 4, "GOMAXPROCS of each server")
+	set.IntVar(&options.GatewayCount, "gateways", 0, "`count` of gateways, which take the patients' calls; their CPU time counts")
 	set.DurationVar(&options.LinkDelay, "link-delay", 0, "one-way delay on every link between servers")
 	set.BoolVar(&options.Floor, "floor", false, "send the device traffic to minimal servers without consent")
 	set.IntVar(&options.ShardCount, "shard-count", 0, "number of generator processes (default: as the open file limit requires)")

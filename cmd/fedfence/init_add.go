@@ -14,11 +14,14 @@ import (
 
 func newInitAddCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "add {ledger | aggregator} [HOST:PORT[,PEER_HOST:PEER_PORT]]",
+		Use:   "add {ledger | gateway | aggregator} [HOST:PORT[,PEER_HOST:PEER_PORT]]",
 		Short: "Add a node directory to an existing cluster directory",
 		Long: `Add a node with an empty data directory, and list it in cluster.json. In a loopback
-cluster its addresses default to free ports. An aggregator joins when it starts. A
-ledger joins once 'fedfence member add' admits it.`,
+cluster its addresses default to free ports. An aggregator or a gateway joins when it
+starts. A ledger joins once 'fedfence member add' admits it.
+
+A gateway is a ledger replica that never votes. It takes patients' connections,
+signature checks and audits off the voters.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: runInitAdd,
 	}
@@ -30,7 +33,11 @@ func runInitAdd(cmd *cobra.Command, arguments []string) error {
 		return err
 	}
 	var planned provision.Node
-	switch role := pki.Role(arguments[0]); {
+	role, isGateway := pki.Role(arguments[0]), arguments[0] == gatewayRole
+	if isGateway {
+		role = pki.RoleLedger
+	}
+	switch {
 	case len(arguments) == 2:
 		planned = parseNode(role, arguments[1])
 	case !isLoopbackCluster(description):
@@ -42,6 +49,7 @@ func runInitAdd(cmd *cobra.Command, arguments []string) error {
 			return err
 		}
 	}
+	planned.IsGateway = isGateway
 	directory := getClusterDirectory(cmd)
 	name, err := provision.AddNode(directory, planned)
 	if err != nil {
@@ -50,9 +58,9 @@ func runInitAdd(cmd *cobra.Command, arguments []string) error {
 	added := describeProvisionedNode(directory, name, planned)
 	return printResult(cmd, added, func(writer io.Writer) {
 		printProvisionedNodes(writer, added)
-		if added.Role == pki.RoleLedger {
+		if added.Role == pki.RoleLedger && !isGateway {
 			fmt.Fprintf(writer, "\nAdmit it with: fedfence member add %s --cluster %s\n", name, quoteArgument(directory))
 		}
-		fmt.Fprintf(writer, "\nGive clients the new %s.\n", provision.GetClusterPath(directory))
+		fmt.Fprintln(writer, "\nClients learn of it from the other servers once it runs.")
 	})
 }

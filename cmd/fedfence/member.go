@@ -13,6 +13,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func newMemberCommand() *cobra.Command {
@@ -21,6 +22,9 @@ func newMemberCommand() *cobra.Command {
 	addCredentialFlag(cmd, pki.RoleOperator)
 	return addRemoteFlags(cmd)
 }
+
+// gatewayRole names a gateway in arguments and in output.
+const gatewayRole = "gateway"
 
 type memberRecord struct {
 	Name    userText `json:"name"`
@@ -67,6 +71,8 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 		role, detail = "diverged", "its records differ from those of "+strings.Join(status.GetDivergedMembers(), ", ")
 	case status.GetLeader() == "" || !completesRead(ctx, exchange, member.GetName()):
 		role, detail = "no_leader", "it cannot complete a linearizable read"
+	case protocol.IsGateway(member.GetName()):
+		role = gatewayRole
 	case status.GetMissingModelCount() > 0 || status.GetMissingSegmentCount() > 0:
 		detail = fmt.Sprintf("copying %d older models and %d segments", status.GetMissingModelCount(), status.GetMissingSegmentCount())
 	case status.GetModelsMissing():
@@ -76,7 +82,7 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 	default:
 		role = "voter"
 	}
-	if !member.GetVoter() {
+	if !member.GetVoter() && !protocol.IsGateway(member.GetName()) {
 		role, detail = "learner", cmp.Or(detail, "waiting for its promotion")
 	}
 	return memberRecord{

@@ -14,6 +14,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 	"github.com/vuong-health-commons/fedfence/internal/timeutil"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const stopCheckInterval = 500 * time.Millisecond
@@ -75,8 +76,10 @@ func listStopObstacles(ctx context.Context, exchange *client.Client, names []str
 		return nil, err
 	}
 	members, aggregators := listMemberRecords(ctx, exchange, status), listAggregatorRecords(exchange.Cluster(), status)
-	memberCount, aggregatorCount := len(members), len(aggregators)
-	copyObstacles := listCopyObstacles(members)
+	isGateway := func(member memberRecord) bool { return protocol.IsGateway(string(member.Name)) }
+	votingMembers := slices.DeleteFunc(slices.Clone(members), isGateway)
+	memberCount, aggregatorCount := len(votingMembers), len(aggregators)
+	copyObstacles := listCopyObstacles(votingMembers)
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		nodeCount := len(members) + len(aggregators)
 		members = slices.DeleteFunc(members, func(member memberRecord) bool { return member.Name == userText(name) })
@@ -85,7 +88,7 @@ func listStopObstacles(ctx context.Context, exchange *client.Client, names []str
 			return nil, fmt.Errorf("%q is neither a member nor an aggregator: 'fedfence status' shows the names", name)
 		}
 	}
-	if len(members) < memberCount {
+	if members = slices.DeleteFunc(members, isGateway); len(members) < memberCount {
 		reasons = append(listMajorityObstacles(members, memberCount), copyObstacles...)
 	}
 	if len(aggregators) < aggregatorCount && !slices.ContainsFunc(aggregators, func(aggregator aggregatorRecord) bool { return aggregator.State == "ready" }) {

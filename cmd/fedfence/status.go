@@ -75,12 +75,16 @@ func newStatusCommand() *cobra.Command {
 // getStatus returns what the replicas say about themselves, also with an error from the linearizable read.
 func getStatus(ctx context.Context, exchange *client.Client) (statusRecord, error) {
 	description := exchange.Cluster()
-	replicas := make([]replicaRecord, len(description.Ledgers))
+	// The reply updates the client's server list.
+	status, err := exchange.GetClusterStatus(ctx, client.MaxAttempts(len(description.Ledgers)+1))
+	servers := slices.Concat(exchange.ListServers().Ledgers, description.ListServers().Ledgers)
+	slices.SortStableFunc(servers, func(a, b protocol.Server) int { return cmp.Compare(a.Name, b.Name) })
+	servers = slices.CompactFunc(servers, func(a, b protocol.Server) bool { return a.Name == b.Name })
+	replicas := make([]replicaRecord, len(servers))
 	var group sync.WaitGroup
-	for i, server := range description.Ledgers {
+	for i, server := range servers {
 		group.Go(func() { replicas[i] = getReplicaRecord(ctx, exchange, server) })
 	}
-	status, err := exchange.GetClusterStatus(ctx, client.MaxAttempts(len(description.Ledgers)+1))
 	group.Wait()
 	return statusRecord{
 		ClusterID: description.ID, HasMajority: err == nil, Leader: userText(status.GetLeader()), Position: status.GetPosition(),
@@ -115,6 +119,8 @@ func getReplicaRecord(ctx context.Context, exchange *client.Client, server proto
 		record.State = "leader"
 	case status.GetLeader() == "":
 		record.State = "no_leader"
+	case protocol.IsGateway(server.Name):
+		record.State = gatewayRole
 	case !status.GetMember().GetVoter():
 		record.State = "learner"
 	default:

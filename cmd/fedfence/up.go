@@ -29,6 +29,7 @@ patient portal. Ctrl-C stops the nodes and keeps their data.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runUp(cmd, options, startTimeout) },
 	}
 	addNodeCountFlags(cmd, &options.LedgerCount, &options.AggregatorCount)
+	cmd.Flags().IntVar(&options.GatewayCount, "gateways", 0, "minimum `count` of gateways; missing ones are added to the cluster directory")
 	cmd.Flags().DurationVar(&startTimeout, "start-timeout", 2*time.Minute, "time limit for all nodes to become ready")
 	return cmd
 }
@@ -90,7 +91,7 @@ func checkNodeCounts(cmd *cobra.Command, options cluster.Options) error {
 
 func printRunningCluster(writer io.Writer, cmd *cobra.Command, running *cluster.Cluster, portalAddress net.Addr) {
 	fmt.Fprintln(writer, "\nNODE\tADDRESS\tMETRICS\tLOG")
-	for _, server := range slices.Concat(running.Description.Ledgers, running.Description.Aggregators) {
+	for _, server := range slices.Concat(running.Description.Ledgers, running.Description.Gateways, running.Description.Aggregators) {
 		fmt.Fprintf(writer, "%s\t%s\thttp://%s/metrics\t%s\n", server.Name, server.Address, running.GetMetricsAddress(server.Name), running.GetLogPath(server.Name))
 	}
 	fmt.Fprintf(writer, "\nPatient portal: http://%s/ ('fedfence patient invite' prints a one-time code for it)\n", portalAddress)

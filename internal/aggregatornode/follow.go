@@ -37,6 +37,7 @@ func (s *server) runHeartbeats(ctx context.Context) {
 		delay := retryDelay
 		if err == nil {
 			s.view.ConfirmFreshness(response, requestedAt, time.Now())
+			s.config.ServerList.ConfirmList(response)
 			if request.Presence != nil {
 				delay = view.HeartbeatInterval - time.Since(requestedAt)
 			}

@@ -119,6 +119,9 @@ func (l *ledgerLink) sendHeartbeat(ctx context.Context, request *fedfencev1.Hear
 		return nil, fmt.Errorf("heartbeat to %s: %w", r.address, err)
 	}
 	for _, member := range response.GetMembers() {
+		if protocol.IsGateway(member.GetName()) {
+			continue
+		}
 		known := l.getReplicaLocked(member.GetAddress())
 		if member.GetName() == response.GetLeader() && known != r && time.Since(known.failedAt) > leaderAvoidTime {
 			l.startSessionLocked(known)

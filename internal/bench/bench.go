@@ -25,6 +25,8 @@ import (
 type Options struct {
 	// ServerCores is the GOMAXPROCS of each server.
 	ServerCores int
+	// GatewayCount is the number of gateways beside the workload's servers.
+	GatewayCount int
 	// ShardCount is the number of generator processes. 0 selects as many as the open file limit requires.
 	ShardCount int
 	// LinkDelay is added to each direction of every link between servers.
@@ -98,6 +100,8 @@ func (l *localRun) applyDefaults() (err error) {
 		return fmt.Errorf("--server-cores is %d, expected at least 1", l.ServerCores)
 	case l.LinkDelay < 0 || (l.Floor && l.LinkDelay > 0):
 		return fmt.Errorf("--link-delay is %v, expected at least 0, and 0 with --floor", l.LinkDelay)
+	case l.GatewayCount < 0 || (l.Floor && l.GatewayCount > 0):
+		return fmt.Errorf("--gateways is %d, expected at least 0, and 0 with --floor", l.GatewayCount)
 	case l.ShardCount < 0:
 		return fmt.Errorf("--shard-count is %d, expected at least 0", l.ShardCount)
 	case l.Floor && (l.ProfileDirectory != "" || l.HistoryPath != "" || len(l.LedgerArguments)+len(l.AggregatorArguments) > 0):

@@ -37,7 +37,7 @@ func (l *localRun) runCluster(ctx context.Context) (err error) {
 	startContext, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
 	servers, err := cluster.StartNodes(startContext, cluster.Options{
-		Directory: l.getClusterDirectory(), LedgerCount: w.LedgerReplicaCount, AggregatorCount: w.AggregatorCount,
+		Directory: l.getClusterDirectory(), LedgerCount: w.LedgerReplicaCount, AggregatorCount: w.AggregatorCount, GatewayCount: l.GatewayCount,
 		GOMAXPROCS: l.ServerCores, Proxies: faults.NeedsProxies(w.Faults) || l.LinkDelay > 0,
 		LedgerArguments: l.LedgerArguments, AggregatorArguments: l.AggregatorArguments,
 	})

@@ -34,6 +34,8 @@ type Options struct {
 	// initializes it with LedgerCount and AggregatorCount nodes on free loopback ports.
 	Directory                    string
 	LedgerCount, AggregatorCount int
+	// GatewayCount is the minimum number of gateways. StartNodes adds the missing ones to Directory.
+	GatewayCount int
 	// GOMAXPROCS limits each node. Zero keeps the Go runtime's default.
 	GOMAXPROCS int
 	// Proxies routes node-to-node connections through this process, which IsolateNodes,
@@ -120,7 +122,7 @@ func (c *Cluster) loadNodes(ctx context.Context) error {
 	if c.Description, err = protocol.LoadCluster(provision.GetClusterPath(c.Directory)); err != nil {
 		return err
 	}
-	for _, server := range slices.Concat(c.Description.Ledgers, c.Description.Aggregators) {
+	for _, server := range slices.Concat(c.Description.Ledgers, c.Description.Gateways, c.Description.Aggregators) {
 		node, err := newSupervisor(c, server.Name)
 		if err != nil {
 			return err
@@ -135,12 +137,35 @@ func (c *Cluster) loadNodes(ctx context.Context) error {
 			}
 		}
 	}
+	for len(c.Description.Gateways) < c.options.GatewayCount {
+		if err := c.addGateway(); err != nil {
+			return err
+		}
+	}
 	for _, node := range c.nodes {
 		if node.metricsAddress, err = c.ports.ReserveAddress(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *Cluster) addGateway() error {
+	address, err := c.ports.ReserveAddress()
+	if err != nil {
+		return err
+	}
+	name, err := provision.AddNode(c.Directory, provision.Node{Role: pki.RoleLedger, IsGateway: true, Address: address})
+	if err != nil {
+		return err
+	}
+	node, err := newSupervisor(c, name)
+	if err != nil {
+		return err
+	}
+	c.nodes = append(c.nodes, node)
+	c.Description, err = protocol.LoadCluster(provision.GetClusterPath(c.Directory))
+	return err
 }
 
 func (c *Cluster) initializeDirectory(ctx context.Context) error {
@@ -170,13 +195,13 @@ func (c *Cluster) initializeDirectory(ctx context.Context) error {
 	return nil
 }
 
-// StopNodes terminates all nodes, aggregators first, and returns GetError. It is idempotent.
+// StopNodes terminates all nodes, voters last, and returns GetError. It is idempotent.
 func (c *Cluster) StopNodes() error {
 	c.stopOnce.Do(func() {
 		close(c.stopped)
-		for _, role := range []pki.Role{pki.RoleAggregator, pki.RoleLedger} {
+		for _, names := range [][]string{append(c.ListNodes(pki.RoleAggregator), c.ListGateways()...), c.ListNodes(pki.RoleLedger)} {
 			var group sync.WaitGroup
-			for _, name := range c.ListNodes(role) {
+			for _, name := range names {
 				group.Go(func() { _ = c.TerminateNode(name) }) // Fails only for an unknown name.
 			}
 			group.Wait()
@@ -222,15 +247,20 @@ func (c *Cluster) recordFailure(err error) {
 	c.failures = append(c.failures, err)
 }
 
-// ListNodes returns the names of the nodes of a role, or of all nodes if role is empty.
+// ListNodes returns the names of the nodes of a role, without gateways, or of all nodes if role is empty.
 func (c *Cluster) ListNodes(role pki.Role) []string {
 	var names []string
 	for _, node := range c.nodes {
-		if role == "" || node.role == role {
+		if role == "" || node.role == role && !protocol.IsGateway(node.name) {
 			names = append(names, node.name)
 		}
 	}
 	return names
+}
+
+// ListGateways returns the names of the gateways.
+func (c *Cluster) ListGateways() []string {
+	return slices.DeleteFunc(c.ListNodes(""), func(name string) bool { return !protocol.IsGateway(name) })
 }
 
 func (c *Cluster) findNode(name string) (*supervisor, error) {

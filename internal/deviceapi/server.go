@@ -54,12 +54,14 @@ type Config struct {
 	ReportLoad       func(poller.Load)
 	GetAcceptRate    func() int
 	Metrics          prometheus.Registerer
+	// ServerList may be nil.
+	ServerList *node.ServerListSource
 }
 
 // NewConfig returns the settings that aggregators and the benchmark's floor share. It lacks the Handler.
 func NewConfig(aggregator *node.Config, memoryBudgetBytes int64) Config {
 	config := Config{
-		TLS: aggregator.NewServerTLSConfig(), AdjustsCoreCount: true, Metrics: aggregator.Metrics,
+		TLS: aggregator.NewServerTLSConfig(), AdjustsCoreCount: true, Metrics: aggregator.Metrics, ServerList: &aggregator.ServerList,
 		UploadBudgetBytes: memoryBudgetBytes / uploadBudgetDivisor, BallastBytes: min(memoryBudgetBytes/ballastDivisor, maxBallastBytes),
 	}
 	config.TLS.ClientAuth = tls.NoClientCert

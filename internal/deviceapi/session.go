@@ -124,6 +124,9 @@ func (s *session) writeResponse(x *exchange, selection aggregator.Selection, ref
 	out = append(append(out, ' '), http.StatusText(status)...)
 	out = append(append(out, "\r\nContent-Type: "...), contentType...)
 	out = strconv.AppendInt(append(out, "\r\nContent-Length: "...), int64(len(body)+len(selection.Task)), 10)
+	if encoded := s.ServerList.GetUpdate(string(x.header.Peek(protocol.ServerListHeader))); encoded != "" {
+		out = append(append(out, "\r\n"+protocol.ServerListHeader+": "...), encoded...)
+	}
 	if !keepAlive {
 		out = append(out, "\r\nConnection: close"...)
 	}

@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/timeutil"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -37,7 +38,9 @@ type modelMaintainer struct {
 func (m *modelMaintainer) runUntilDone(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { m.repeatPass(ctx, "head models", maintenanceInterval, m.maintainHeadModels) })
-	loops.Go(func() { m.repeatPass(ctx, "older models", maintenanceInterval, m.maintainOlderModels) })
+	if !protocol.IsGateway(m.name) {
+		loops.Go(func() { m.repeatPass(ctx, "older models", maintenanceInterval, m.maintainOlderModels) })
+	}
 	loops.Go(func() { m.repeatPass(ctx, "segments", maintenanceInterval, m.maintainSegments) })
 	if m.objects != nil {
 		loops.Go(func() { m.repeatPass(ctx, "object store", maintenanceInterval, m.uploadHistory) })
@@ -77,6 +80,11 @@ func (m *modelMaintainer) maintainHeadModels(ctx context.Context) error {
 		return errRecovering
 	}
 	cleanupErr := errors.Join(m.models.PrepareDirectories(), m.models.DeleteEndedCandidates(), m.deleteAbandonedModels())
+	if protocol.IsGateway(m.name) {
+		// A gateway is no model holder. It fetches a model only when a client asks for it.
+		m.hasHeadModels.Store(true)
+		return cleanupErr
+	}
 	repairErr := m.models.RepairHeadModels(ctx)
 	m.hasHeadModels.Store(repairErr == nil)
 	return errors.Join(cleanupErr, repairErr)
@@ -93,7 +101,11 @@ func (s *server) uploadHistory(ctx context.Context) error {
 	if !s.replica.IsServing() {
 		return errRecovering
 	}
-	return errors.Join(s.segments.UploadSegments(ctx, s.ledger.ListSegments(), time.Now()), s.models.UploadModels(ctx))
+	err := s.segments.UploadSegments(ctx, s.ledger.ListSegments(), time.Now())
+	if protocol.IsGateway(s.name) {
+		return err
+	}
+	return errors.Join(err, s.models.UploadModels(ctx))
 }
 
 func (m *modelMaintainer) deleteAbandonedModels() error {

@@ -10,6 +10,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/modelstore"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func (s *server) newTransferClient(member *fedfencev1.Member) fedfencev1connect.ModelTransferServiceClient {
@@ -17,8 +18,11 @@ func (s *server) newTransferClient(member *fedfencev1.Member) fedfencev1connect.
 		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(modelRequestBytes))
 }
 
+// listOtherReplicas omits gateways, which count as no copy of a model or a segment.
 func (s *server) listOtherReplicas() []*fedfencev1.Member {
-	return slices.DeleteFunc(slices.Clone(s.replica.ListMembers()), func(member *fedfencev1.Member) bool { return member.GetName() == s.name })
+	return slices.DeleteFunc(slices.Clone(s.replica.ListMembers()), func(member *fedfencev1.Member) bool {
+		return member.GetName() == s.name || protocol.IsGateway(member.GetName())
+	})
 }
 
 // listModelPeers returns the other members as sources of model repair.

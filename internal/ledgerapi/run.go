@@ -77,6 +77,7 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 	go func() { serveErr <- httpServer.ServeListener(listener) }()
 	var maintenance sync.WaitGroup
 	maintenance.Go(func() { (&modelMaintainer{server: s, hasHeadModels: &hasHeadModels}).runUntilDone(draining) })
+	maintenance.Go(func() { s.refreshServerList(draining, &config.ServerList) })
 	s.logger.Info("ledger is listening", "address", listener.Addr().String())
 
 	select {
@@ -158,7 +159,7 @@ func (s *server) newHTTPServer(ctx context.Context, config *node.Config) (*https
 		return nil, err
 	}
 	return httpserver.New(httpserver.Config{
-		Handler: s.newHandler(), TLS: config.NewServerTLSConfig(), CPUGate: s.cpuGate, StallTimeout: config.StallTimeout, Logger: s.logger,
+		Handler: config.ServerList.WrapHandler(s.newHandler()), TLS: config.NewServerTLSConfig(), CPUGate: s.cpuGate, StallTimeout: config.StallTimeout, Logger: s.logger,
 		// Half of the file descriptors are left to storage and to peers.
 		MaxConnectionCount: min(fileLimit/2, maxConnectionCount),
 		NodeProtocols: map[string]func(*tls.Conn, pki.Identity){replica.ALPN: func(conn *tls.Conn, identity pki.Identity) {

@@ -86,6 +86,8 @@ type Config struct {
 	StallTimeout time.Duration
 	Metrics      *prometheus.Registry
 	Logger       *slog.Logger
+	// ServerList is what the node tells clients of the other servers.
+	ServerList ServerListSource
 
 	credential *credentialFile
 	roots      *x509.CertPool

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/vuong-health-commons/fedfence/internal/durable"
 	"github.com/vuong-health-commons/fedfence/internal/jsonfile"
@@ -18,6 +19,8 @@ import (
 // Node describes a node to provision.
 type Node struct {
 	Role pki.Role
+	// IsGateway makes a ledger a gateway.
+	IsGateway bool
 	// Address is the host:port that clients dial.
 	Address string
 	// PeerAddress is the host:port of an aggregator that other aggregators dial.
@@ -78,19 +81,17 @@ func validateAddresses(nodes []Node, used []string) error {
 	return nil
 }
 
-func getServers(cluster *protocol.Cluster, role pki.Role) *[]protocol.Server {
-	if role == pki.RoleLedger {
-		return &cluster.Ledgers
-	}
-	return &cluster.Aggregators
-}
-
-// appendServer lists a node in cluster under the first name ROLE-INDEX that neither
+// appendServer lists a node in cluster under the first name KIND-INDEX that neither
 // cluster nor a node directory has, and returns that name.
 func appendServer(directory string, cluster *protocol.Cluster, planned Node) string {
-	servers := getServers(cluster, planned.Role)
+	servers, prefix := &cluster.Aggregators, string(planned.Role)+"-"
+	if planned.IsGateway {
+		servers, prefix = &cluster.Gateways, protocol.GatewayNamePrefix
+	} else if planned.Role == pki.RoleLedger {
+		servers = &cluster.Ledgers
+	}
 	for index := len(*servers); ; index++ {
-		name := fmt.Sprintf("%s-%d", planned.Role, index)
+		name := prefix + strconv.Itoa(index)
 		_, err := os.Lstat(GetNodePath(directory, name))
 		if err != nil && !slices.ContainsFunc(*servers, func(server protocol.Server) bool { return server.Name == name }) {
 			*servers = append(*servers, protocol.Server{Name: name, Address: planned.Address})
@@ -132,9 +133,12 @@ func AddNode(directory string, planned Node) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if planned.IsGateway && len(cluster.Gateways) >= protocol.MaxGatewayCount {
+		return "", fmt.Errorf("the cluster file already lists the maximum of %d gateways", protocol.MaxGatewayCount)
+	}
 	var used []string
 	var roleSettings *node.Settings
-	for _, server := range slices.Concat(cluster.Ledgers, cluster.Aggregators) {
+	for _, server := range slices.Concat(cluster.Ledgers, cluster.Gateways, cluster.Aggregators) {
 		used = append(used, server.Address)
 		settings, err := node.LoadSettings(GetNodePath(directory, server.Name))
 		if errors.Is(err, fs.ErrNotExist) {
@@ -143,7 +147,7 @@ func AddNode(directory string, planned Node) (string, error) {
 			return "", err
 		}
 		used = append(used, settings.PeerAddress)
-		if slices.Contains(*getServers(cluster, planned.Role), server) {
+		if slices.Contains(cluster.Aggregators, server) == (planned.Role == pki.RoleAggregator) {
 			roleSettings = settings
 		}
 	}

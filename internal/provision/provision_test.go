@@ -102,7 +102,7 @@ func TestCreateClusterCanBeRetriedAfterAFailure(t *testing.T) {
 }
 
 func TestCreateClusterRefusesBadNodes(t *testing.T) {
-	aggregator := Node{pki.RoleAggregator, "b.test:1", "b.test:2"}
+	aggregator := Node{Role: pki.RoleAggregator, Address: "b.test:1", PeerAddress: "b.test:2"}
 	newLedger := func(address string) Node { return Node{Role: pki.RoleLedger, Address: address} }
 	for expected, nodes := range map[string][]Node{
 		"ledger count is 0":          {aggregator},
@@ -152,7 +152,7 @@ func TestRefusedAddNodeChangesNothing(t *testing.T) {
 	requireRefusal(Node{Role: pki.RoleLedger, Address: "host.test:5"}, "assigned twice")
 	requireRefusal(Node{Role: pki.RoleLedger, Address: protocol.AggregatorServerName + ":1"}, "reserved")
 
-	aggregator := Node{pki.RoleAggregator, "new.test:1", "new.test:2"}
+	aggregator := Node{Role: pki.RoleAggregator, Address: "new.test:1", PeerAddress: "new.test:2"}
 	require.NoError(t, os.RemoveAll(GetNodePath(directory, "aggregator-0")))
 	requireRefusal(aggregator, "holds no aggregator directory")
 	require.NoError(t, os.Rename(GetAuthorityPath(createCluster(t)), GetAuthorityPath(directory)))

@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,12 +39,12 @@ func newDialer(cluster *protocol.Cluster) (*dialer, error) {
 		return nil, err
 	}
 	d := &dialer{targets: make(map[string]dialTarget), deviceConnections: newConnectionSet(fileLimit * 9 / 10)}
-	for i, server := range slices.Concat(cluster.Ledgers, cluster.Aggregators) {
+	for i, server := range slices.Concat(cluster.Aggregators, cluster.Ledgers, cluster.Gateways) {
 		address, err := net.ResolveTCPAddr("tcp", server.Address)
 		if err != nil {
 			return nil, fmt.Errorf("resolve the address of %s: %w", server.Name, err)
 		}
-		d.targets[server.Address] = dialTarget{address.String(), i >= len(cluster.Ledgers)}
+		d.targets[server.Address] = dialTarget{address.String(), i < len(cluster.Aggregators)}
 	}
 	return d, nil
 }
@@ -60,7 +61,7 @@ func (d *dialer) dialDirectly(ctx context.Context, network, address string) (net
 	if target.isAggregator {
 		dial = d.deviceConnections.dialConnection
 	}
-	conn, err := dial(ctx, network, target.resolvedAddress)
+	conn, err := dial(ctx, network, cmp.Or(target.resolvedAddress, address))
 	if errno, _ := errors.AsType[syscall.Errno](err); slices.Contains(exhaustionErrors, errno) {
 		d.exhaustedCount.Add(1)
 	} else if err == nil && target.isAggregator {

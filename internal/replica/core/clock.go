@@ -7,6 +7,7 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -41,9 +42,13 @@ func (c *Core) sampleClock(origin *peer, probe *peerv1.Probe) {
 
 // updateClock adopts the most central sample that as many replicas as make a majority agree with.
 func (c *Core) updateClock() {
-	samples := []clockSample{{originMs: c.wallTimeMs - c.now.Milliseconds()}}
+	// Gateways may outnumber the voters, so their clocks do not count.
+	var samples []clockSample
+	if !protocol.IsGateway(c.name) {
+		samples = append(samples, clockSample{originMs: c.wallTimeMs - c.now.Milliseconds()})
+	}
 	for _, p := range c.peers {
-		if c.now < p.clockSample.validUntil && c.latestMembership.findByName(p.name) != nil {
+		if c.now < p.clockSample.validUntil && c.latestMembership.findByName(p.name) != nil && !protocol.IsGateway(p.name) {
 			samples = append(samples, p.clockSample)
 		}
 	}
@@ -61,7 +66,7 @@ func (c *Core) updateClock() {
 // getClockQuorum counts learners too: replicas that rejoin after losing their disks
 // leave fewer voters, among which a minority of wrong clocks could be a majority.
 func (c *Core) getClockQuorum() int {
-	return max(c.latestMembership.getQuorum(), (len(c.latestMembership.members)+1)/2)
+	return max(c.latestMembership.getQuorum(), (c.latestMembership.countVotingMembers()+1)/2)
 }
 
 func countAgreeingSamples(samples []clockSample, index int) int {

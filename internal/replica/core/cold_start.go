@@ -6,6 +6,7 @@ import (
 	"time"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -47,8 +48,8 @@ func (c *Core) surveyMembers() survey {
 			status = nil
 		}
 		if result.statuses = append(result.statuses, status); status == nil {
-			// A learner that never started holds nothing.
-			result.isComplete = result.isComplete && !member.Voter && member.Incarnation == 0
+			// A learner that never started holds nothing, and a gateway was in no quorum.
+			result.isComplete = result.isComplete && !member.Voter && (member.Incarnation == 0 || protocol.IsGateway(member.Name))
 			continue
 		}
 		result.addStatus(status, member.Voter && member.RaftId == status.RaftId)

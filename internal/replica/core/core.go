@@ -21,6 +21,7 @@ import (
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
 	"github.com/vuong-health-commons/fedfence/internal/replica/raftlog"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // TickInterval is the period with which the host calls AdvanceTick.
@@ -37,7 +38,7 @@ type StateReader interface {
 // Config configures a Core.
 type Config struct {
 	Address string
-	// Seeds are the replicas that an empty disk asks for the membership.
+	// Seeds are the replicas that an empty disk asks for the membership. A silent member is probed at its seed address too.
 	Seeds  []*v1.Member
 	Ledger StateReader
 	Random *rand.Rand
@@ -167,7 +168,8 @@ func New(config Config, content *raftlog.Content, now time.Duration) (*Core, err
 	}
 	for _, seed := range config.Seeds {
 		if seed.Name != c.name {
-			c.getOrAddPeer(seed.Name).address = seed.Address
+			p := c.getOrAddPeer(seed.Name)
+			p.address, p.seedAddress = seed.Address, seed.Address
 		}
 	}
 	c.setMembership(committedMembership{entry: membershipEntry, members: state.Membership.GetMembers()})
@@ -275,7 +277,7 @@ func (c *Core) GetStatus() *v1.ReplicaStatus {
 	}
 	for _, member := range c.latestMembership.members {
 		p := c.findPeer(member.Name)
-		if p == nil {
+		if p == nil || protocol.IsGateway(p.name) {
 			continue
 		}
 		if senders, _ := c.getDirectSenders(p); c.now >= p.directUntil || !slices.Contains(senders, c.name) {

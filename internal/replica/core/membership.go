@@ -11,9 +11,10 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// maxMemberCount bounds the membership, and the Raft IDs of the bootstrap members.
+// maxMemberCount bounds the members that are not gateways, and the Raft IDs of the bootstrap members.
 const maxMemberCount = 16
 
 // committedMembership is a membership and the entry that set it. Its members are never modified.
@@ -35,6 +36,16 @@ func (m committedMembership) findByName(name string) *v1.Member {
 
 func (m committedMembership) findByID(raftID uint64) *v1.Member {
 	return m.findMember(func(member *v1.Member) bool { return member.RaftId == raftID })
+}
+
+// countVotingMembers counts the voters, and the learners that will become voters.
+func (m committedMembership) countVotingMembers() (count int) {
+	for _, member := range m.members {
+		if !protocol.IsGateway(member.Name) {
+			count++
+		}
+	}
+	return count
 }
 
 func (m committedMembership) getQuorum() int {
@@ -84,8 +95,12 @@ func (m committedMembership) checkNewMember(member *v1.Member) string {
 	if existing := m.findMember(func(other *v1.Member) bool { return other.Name == member.Name || other.Address == member.Address }); existing != nil {
 		return fmt.Sprintf("member %s already exists at address %s", existing.Name, existing.Address)
 	}
-	if len(m.members) >= maxMemberCount {
-		return fmt.Sprintf("the cluster already has the maximum of %d members", maxMemberCount)
+	kind, count, maxCount := "members", m.countVotingMembers(), maxMemberCount
+	if protocol.IsGateway(member.Name) {
+		kind, count, maxCount = "gateways", len(m.members)-count, protocol.MaxGatewayCount
+	}
+	if count >= maxCount {
+		return fmt.Sprintf("the cluster already has the maximum of %d %s", maxCount, kind)
 	}
 	return ""
 }

@@ -8,7 +8,11 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
+
+// gatewayClusterVersion is the first cluster version at which no leader would promote a gateway.
+const gatewayClusterVersion = 2
 
 // membershipPlan is the leader's next step for a membership request: a change to
 // propose, a response, or neither if the request has to wait. After the change
@@ -71,6 +75,9 @@ func (c *Core) planJoin(join *peerv1.Join) membershipPlan {
 	member := c.membership.findByName(joining.GetName())
 	clusterVersion, supportedVersion := c.config.Ledger.GetState().ClusterVersion, max(join.MaxClusterVersion, 1)
 	switch p := c.findPeer(joining.GetName()); {
+	case member == nil && protocol.IsGateway(joining.GetName()) && supportedVersion >= clusterVersion:
+		// A gateway changes no quorum, so its credential suffices.
+		return c.planAddition(joining)
 	case member == nil:
 		return planRefusal("waiting to be added: %s is not a member", joining.GetName())
 	case supportedVersion < clusterVersion:
@@ -93,7 +100,7 @@ func (c *Core) planJoin(join *peerv1.Join) membershipPlan {
 	members := c.membership.listMembersWith(next)
 	if c.lowersQuorumBelowMajority(members) {
 		// If the other voters are no majority, the leader steps down, and evaluateColdStart decides.
-		return planRefusal("waiting for another member to vote again: replacing %s now would let fewer than a majority of %d members commit", member.Name, len(members))
+		return planRefusal("waiting for another member to vote again: replacing %s now would let fewer than a majority of %d members commit", member.Name, c.membership.countVotingMembers())
 	}
 	return membershipPlan{members: members}
 }
@@ -101,12 +108,16 @@ func (c *Core) planJoin(join *peerv1.Join) membershipPlan {
 // lowersQuorumBelowMajority reports whether a change to members makes the commit quorum
 // smaller than it is now, and smaller than a majority of members, learners included.
 func (c *Core) lowersQuorumBelowMajority(members []*v1.Member) bool {
-	return committedMembership{members: members}.getQuorum() < min(c.membership.getQuorum(), len(members)/2+1)
+	next := committedMembership{members: members}
+	return next.getQuorum() < min(c.membership.getQuorum(), next.countVotingMembers()/2+1)
 }
 
 func (c *Core) planAddition(member *v1.Member) membershipPlan {
 	if existing := c.membership.findByName(member.GetName()); existing != nil && existing.Address == member.GetAddress() {
 		return membershipPlan{response: new(peerv1.Response)}
+	}
+	if version := c.config.Ledger.GetState().ClusterVersion; protocol.IsGateway(member.GetName()) && version < gatewayClusterVersion {
+		return planRefusal("a gateway needs cluster version %d, and the cluster has version %d: upgrade every replica first", gatewayClusterVersion, version)
 	}
 	if refusal := c.membership.checkNewMember(member); refusal != "" {
 		return planRefusal("%s", refusal)
@@ -130,7 +141,7 @@ func (c *Core) planRemoval(name string) membershipPlan {
 		return planRefusal("removing %s would leave %d reachable voters, and a majority needs %d", name, len(activeVoters), remaining.getQuorum())
 	}
 	if c.lowersQuorumBelowMajority(remaining.members) {
-		return planRefusal("removing %s would let fewer than a majority of %d members commit: wait until each learner votes, or remove it first", name, len(remaining.members))
+		return planRefusal("removing %s would let fewer than a majority of %d members commit: wait until each learner votes, or remove it first", name, remaining.countVotingMembers())
 	}
 	if name == c.name {
 		// The next leader removes this replica, and can still answer afterwards.
@@ -143,7 +154,7 @@ func (c *Core) planRemoval(name string) membershipPlan {
 // planPromotion promotes a learner that has caught up, models too.
 func (c *Core) planPromotion() membershipPlan {
 	for _, member := range c.membership.members {
-		if member.Voter {
+		if member.Voter || protocol.IsGateway(member.Name) {
 			continue
 		}
 		p := c.findPeer(member.Name)

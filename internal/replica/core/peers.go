@@ -23,8 +23,10 @@ const (
 // peer is what this replica knows about another. Times are monotonic.
 type peer struct {
 	name, address string
-	receivedAt    time.Duration
-	directUntil   time.Duration
+	// seedAddress is that of the configuration. After a move of all replicas, it is the only right one.
+	seedAddress string
+	receivedAt  time.Duration
+	directUntil time.Duration
 
 	// The latest known incarnation, and the highest index that it reported as applied.
 	incarnation, appliedIndex uint64
@@ -204,6 +206,12 @@ func (c *Core) flushEnvelopes() {
 func (c *Core) flushEnvelope(recipient *peer) {
 	envelope := recipient.envelope
 	recipient.envelope, recipient.envelopeBytes = nil, 0
+	newProbeEnvelope := func() *peerv1.Envelope {
+		return &peerv1.Envelope{From: c.name, To: recipient.name, Incarnation: envelope.Incarnation, Probe: envelope.Probe}
+	}
+	if envelope.Probe != nil && recipient.seedAddress != "" && recipient.seedAddress != recipient.address && c.getFreshStatus(recipient) == nil {
+		c.output.Messages = append(c.output.Messages, Message{Address: recipient.seedAddress, Envelope: newProbeEnvelope()})
+	}
 	relay := c.findRelay(recipient)
 	if relay == nil {
 		c.sendDirectEnvelope(recipient, envelope)
@@ -212,7 +220,7 @@ func (c *Core) flushEnvelope(recipient *peer) {
 	c.sendDirectEnvelope(relay, envelope)
 	if envelope.Probe != nil {
 		// The direct copy detects that the link is back.
-		c.sendDirectEnvelope(recipient, &peerv1.Envelope{From: c.name, To: recipient.name, Incarnation: envelope.Incarnation, Probe: envelope.Probe})
+		c.sendDirectEnvelope(recipient, newProbeEnvelope())
 	}
 }
 

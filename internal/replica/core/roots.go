@@ -7,6 +7,7 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -98,8 +99,11 @@ func (c *Core) compareRoots() (isComplete bool) {
 		if !hadDiverged {
 			c.config.Logger.Error("a member has different records", "member", p.name, "position", root.Position)
 		}
+		if protocol.IsGateway(p.name) {
+			continue
+		}
 		names := append(dissenters[string(hash)], p.name)
-		if dissenters[string(hash)] = names; 2*len(names) > len(members) {
+		if dissenters[string(hash)] = names; 2*len(names) > c.latestMembership.countVotingMembers() {
 			c.output.Halt = fmt.Errorf("%w: its Merkle root at position %d is %x, but %v have %x", ledger.ErrCorrupt, root.Position, root.Hash, names, hash)
 		}
 	}

@@ -3,15 +3,17 @@
 import json
 import ssl
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
 
-from fedfence.connection import Connection, Link, Server
+from fedfence.connection import Connection, Link
 from fedfence.encoding import JsonObject, Reader, decode_base64, decode_id, get_integer
-from fedfence.errors import InvalidDataError, RejectionError, report_malformed
+from fedfence.errors import InvalidDataError, RejectionError, UnavailableError, report_malformed
 from fedfence.files import FilePath, read_json_file
 from fedfence.scope import Scope
+from fedfence.server_list import Server, ServerDirectory
 from fedfence.terms import Terms
 from fedfence.transport import RetryableError, ServerGroup
 
@@ -27,6 +29,7 @@ _REJECTION_REASONS = {
     16: "request_expired",
     17: "terms_changed",
 }
+_DISCOVERY_ATTEMPT_COUNT = 3
 _CONSENT_WRITES = {"PatientService/Write", "RegistrarService/RevokePatient", "RegistrarService/RotatePatientKey"}
 # These Connect codes describe one replica or one connection, not the request.
 _RETRYABLE_CODES = {"unavailable", "deadline_exceeded", "canceled", "internal", "data_loss", "unknown"}
@@ -62,25 +65,45 @@ class Client:
         cluster_file: FilePath = "fedfence-cluster/cluster.json",
         *,
         credential_file: FilePath | None = None,
+        server_list_file: FilePath | None = None,
         timeout_seconds: float = 30.0,
         attempt_timeout_seconds: float = 1.0,
     ) -> None:
-        """A ledger call is retried across replicas for `timeout_seconds`. Only a registrar needs `credential_file`."""
+        """A ledger call is retried across replicas for `timeout_seconds`. Only a registrar needs `credential_file`.
+
+        `server_list_file` keeps the server list, which the client learns from responses, across restarts.
+        """
         self.timeout_seconds = timeout_seconds
 
-        def build_group(key: str, server_name: str, credential: FilePath | None) -> ServerGroup:
-            servers = [Server(server["name"], server["address"]) for server in cluster[key]]
-            if not servers:
-                raise InvalidDataError(f"{key} is empty")
+        def list_servers(role: str) -> list[Server]:
+            if not cluster[f"{role}s"]:
+                raise InvalidDataError(f"{role}s is empty")
+            return [Server(role, server["name"], server["address"]) for server in cluster[f"{role}s"]]
+
+        def build_group(role: str, credential: FilePath | None) -> ServerGroup:
             context = _build_tls_context(cluster["ca_certificate"], credential)
-            return ServerGroup(servers, Link(server_name, context), attempt_timeout_seconds)
+            return ServerGroup(Link(role, self.directory, context), attempt_timeout_seconds)
 
         with report_malformed(f"cluster file {cluster_file}"):
             cluster = read_json_file(Path(cluster_file))
             self.cluster_id = decode_id(cluster["id"])
             self.previous_cluster_ids = [decode_id(text) for text in cluster.get("previous_ids", [])]
-            self.ledgers = build_group("ledgers", "ledger.fedfence.internal", credential_file)
-            self.aggregators = build_group("aggregators", "aggregator.fedfence.internal", None)
+            cluster["ledgers"] += cluster.get("gateways", [])
+            cache_path = Path(server_list_file) if server_list_file else None
+            self.directory = ServerDirectory(list_servers("ledger") + list_servers("aggregator"), cache_path)
+            self.ledgers = build_group("ledger", credential_file)
+            self.aggregators = build_group("aggregator", None)
+
+    def discover_aggregators(self) -> None:
+        """Get the server list from the ledger after no aggregator has served a check-in."""
+        if self.directory.is_discovery_due():
+            path, headers = "/fedfence.v1.StudyService/GetClusterInfo", {"Content-Type": "application/json"}
+            with suppress(UnavailableError):
+                self.ledgers.retry_request(
+                    lambda connection: connection.post_request(path, b"{}", headers),
+                    time.monotonic() + self.timeout_seconds,
+                    retry_budget=_DISCOVERY_ATTEMPT_COUNT,
+                )
 
     def call_ledger(self, procedure: str, request: JsonObject) -> JsonObject:
         """Call a unary procedure of the control API, such as "StudyService/ListStudies", in Connect JSON."""

@@ -8,6 +8,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import cast
 
+from fedfence.server_list import SERVER_LIST_HEADER, Server, ServerDirectory
+
 _MAX_RESPONSE_SIZE = 65 << 20
 _ROUND_TRIPS_PER_TIMEOUT = 3
 # 64 kbit/s, less a fifth for packet headers.
@@ -15,17 +17,12 @@ _MIN_BYTES_PER_SECOND = 6400
 _MAX_RECORD_SIZE = 16 << 10
 
 
-@dataclass(frozen=True)
-class Server:
-    name: str
-    address: str
-
-
 @dataclass
 class Link:
     """The path to the servers of one role. They share a TLS server name, so one session resumes at all of them."""
 
-    server_name: str
+    role: str
+    directory: ServerDirectory
     tls_context: ssl.SSLContext
     tls_session: ssl.SSLSession | None = None
     # The longest step of the latest connection set-up.
@@ -52,7 +49,8 @@ class Connection(http.client.HTTPConnection):
         dial_time = self.progress_time = time.monotonic()
         link.round_trip_seconds = max(link.round_trip_seconds, dial_time - start_time)
         self.sock.settimeout(self._compute_timeout(0))
-        self.sock = link.tls_context.wrap_socket(self.sock, server_hostname=link.server_name, session=link.tls_session)
+        server_name = f"{link.role}.fedfence.internal"
+        self.sock = link.tls_context.wrap_socket(self.sock, server_hostname=server_name, session=link.tls_session)
         self.progress_time = time.monotonic()
         link.round_trip_seconds = max(dial_time - start_time, self.progress_time - dial_time)
 
@@ -85,7 +83,7 @@ class Connection(http.client.HTTPConnection):
         # Neither buffered bytes of the request nor a part of a TLS record show as progress.
         tls_socket.settimeout(self._compute_timeout(len(body) + _MAX_RECORD_SIZE))
         try:
-            self.request("POST", path, body, headers)
+            self.request("POST", path, body, headers | {SERVER_LIST_HEADER: self._link.directory.get_tag()})
         except (ConnectionError, ssl.SSLError) as write_error:
             # A server may refuse a request, and close the connection before it has read the body.
             try:
@@ -99,6 +97,7 @@ class Connection(http.client.HTTPConnection):
             self.response_time = time.monotonic()
             if (session := tls_socket.session) is not None and session.has_ticket:
                 self._link.tls_session = session
+            self._link.directory.learn_servers(self.server, response.headers.get(SERVER_LIST_HEADER, ""))
             body = response.read(_MAX_RESPONSE_SIZE)
             if response.length or len(body) == _MAX_RESPONSE_SIZE:
                 raise http.client.HTTPException(f"response is truncated or too large after {len(body)} bytes")

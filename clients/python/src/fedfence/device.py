@@ -40,7 +40,8 @@ class Selection:
 
 
 class Device:
-    def __init__(self, aggregators: ServerGroup) -> None:
+    def __init__(self, aggregators: ServerGroup, discover_aggregators: Callable[[], None]) -> None:
+        self._discover_aggregators = discover_aggregators
         self.pacer = Pacer()
         self._aggregators = aggregators
         self._token: bytes | None = None
@@ -87,6 +88,7 @@ class Device:
             )
         except UnavailableError:
             pacer.record_failure()
+            self._discover_aggregators()
             raise
 
     def _accept_assignment(self, body: bytes, api_version: int, connection: Connection) -> Selection:

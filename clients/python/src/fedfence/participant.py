@@ -102,7 +102,7 @@ class Participant:
         self._trainer_lock = threading.Lock()
         self._required_fields: frozenset[str] = frozenset()
         self._config = dict(config or {})
-        self._device = Device(patient.client.aggregators)
+        self._device = Device(patient.client.aggregators, patient.client.discover_aggregators)
         # The terms of the mandate at the adopted position, or of its latest assignment.
         self._adopted_position = 0
         self._terms: Terms | None = None

@@ -7,12 +7,14 @@ import queue
 import random
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import closing
 from typing import TypeVar
 
-from fedfence.connection import Connection, Link, Server
+from fedfence.connection import Connection, Link
 from fedfence.errors import UnavailableError
+from fedfence.server_list import Server
 
 _MIN_RETRY_DELAY_SECONDS = 0.1
 _FIRST_RETRY_BOUND_SECONDS = 0.5
@@ -53,11 +55,10 @@ def _double_duration(seconds: float, doubling_count: int) -> float:
 class ServerGroup:
     """The ledgers or the aggregators."""
 
-    def __init__(self, servers: list[Server], link: Link, attempt_timeout_seconds: float) -> None:
-        self._servers = servers
+    def __init__(self, link: Link, attempt_timeout_seconds: float) -> None:
         self._link = link
         self._attempt_timeout_seconds = attempt_timeout_seconds
-        self._avoid_until = dict.fromkeys(servers, 0.0)
+        self._avoid_until: dict[Server, float] = defaultdict(float)
 
     def retry_request(
         self,
@@ -148,8 +149,9 @@ class ServerGroup:
         raise _build_unavailable_error(errors)
 
     def _order_servers(self, first_server_name: str) -> list[Server]:
-        servers, now = random.sample(self._servers, len(self._servers)), time.monotonic()
-        return sorted(servers, key=lambda server: (server.name != first_server_name, self._avoid_until[server] > now))
+        servers, now = self._link.directory.order_servers(self._link.role), time.monotonic()
+        first_server = next((server for server in servers if server.name == first_server_name), None)
+        return sorted(servers, key=lambda server: (server != first_server, self._avoid_until[server] > now))
 
     def _record_failure(self, server: Server, error: Exception, errors: dict[Server, str], failure_count: int) -> float:
         """Add `error` to `errors`, and return the time of the next attempt."""
@@ -158,7 +160,8 @@ class ServerGroup:
         if isinstance(error, RetryableError):
             errors[server] = str(error)
             return now + max(delay_seconds, error.delay_seconds)
-        if self._avoid_until[server] < now and len(self._servers) > 1 and isinstance(error, ConnectionRefusedError):
+        is_first_refusal = self._avoid_until[server] < now and isinstance(error, ConnectionRefusedError)
+        if is_first_refusal and len(self._order_servers("")) > 1:
             delay_seconds = 0
         errors[server], self._avoid_until[server] = f"{type(error).__name__}: {error}", now + _SERVER_COOLDOWN_SECONDS
         return now + delay_seconds

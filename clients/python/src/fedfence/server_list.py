@@ -1,0 +1,93 @@
+"""The servers of a cluster: first those of the cluster file, and then those that responses list."""
+
+import hashlib
+import random
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from fedfence.files import write_file
+
+SERVER_LIST_HEADER = "Fedfence-Servers"
+
+# How many gateways a call tries before the voters.
+_GATEWAY_ATTEMPT_COUNT = 2
+# Spreads the ledger calls of devices that reach no aggregator.
+_MAX_DISCOVERY_DELAY_SECONDS = 6 * 3600
+
+
+@dataclass(frozen=True)
+class Server:
+    role: str
+    name: str
+    address: str
+
+
+def _parse_servers(encoded: str) -> list[Server]:
+    """Return no server if `encoded` is malformed."""
+    try:
+        return [Server(*entry.split()) for entry in encoded.split(",")]
+    except TypeError:
+        return []
+
+
+def _encode_servers(servers: list[Server]) -> str:
+    entries = sorted((server.role != "ledger", f"{server.role} {server.name} {server.address}") for server in servers)
+    return ",".join(entry for _, entry in entries)
+
+
+def _compute_tag(encoded: str) -> str:
+    return hashlib.sha256(encoded.encode()).digest()[:8].hex()
+
+
+class ServerDirectory:
+    """Follows the server list that responses carry, and keeps it in `cache_path`, if set."""
+
+    def __init__(self, cluster_file_servers: list[Server], cache_path: Path | None) -> None:
+        self._cluster_file_servers = servers = cluster_file_servers
+        self._cache_path = cache_path
+        if cache_path:
+            with suppress(OSError, ValueError):
+                servers = _parse_servers(cache_path.read_text()) or servers
+        # One attribute, so that threads see a list together with its tag.
+        self._current = servers, _compute_tag(_encode_servers(servers))
+        self._is_outage_new = False
+        self._discovery_time = 0.0
+
+    def get_tag(self) -> str:
+        return self._current[1]
+
+    def order_servers(self, role: str) -> list[Server]:
+        """Return the servers of `role` in the order of a call's attempts, which is random among those of one kind."""
+
+        def shuffle_servers(servers: list[Server]) -> list[Server]:
+            return [server for server in random.sample(servers, len(servers)) if server.role == role]
+
+        listed = shuffle_servers(self._current[0])
+        gateways = [server for server in listed if server.name.startswith("gateway-")]
+        others = [server for server in listed if server not in gateways]
+        fallbacks = [server for server in shuffle_servers(self._cluster_file_servers) if server not in listed]
+        return gateways[:_GATEWAY_ATTEMPT_COUNT] + others + gateways[_GATEWAY_ATTEMPT_COUNT:] + fallbacks
+
+    def learn_servers(self, sender: Server, encoded: str) -> None:
+        """Take the header of a response from `sender`, which TLS has authenticated."""
+        self._is_outage_new |= sender.role == "aggregator"
+        if not encoded:
+            return
+        servers = _parse_servers(encoded)
+        if all(server.address != sender.address for server in servers):
+            # A client that reached the sender at an unlisted address uses a proxy, and may not reach the listed ones.
+            servers = self._current[0]
+        elif self._cache_path:
+            with suppress(OSError):
+                write_file(self._cache_path, encoded.encode())
+        self._current = servers, _compute_tag(encoded)
+
+    def is_discovery_due(self) -> bool:
+        """Return True at once if no aggregator has ever answered, and otherwise after a random delay."""
+        is_outage_new, self._is_outage_new, now = self._is_outage_new, False, time.monotonic()
+        is_due = not is_outage_new and now >= self._discovery_time
+        if is_outage_new or is_due:
+            self._discovery_time = now + random.uniform(0, _MAX_DISCOVERY_DELAY_SECONDS)
+        return is_due

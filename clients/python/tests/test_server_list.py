@@ -1,0 +1,43 @@
+import json
+import socket
+
+import pytest
+from conftest import wait_until
+
+import fedfence
+
+
+@pytest.fixture
+def outdated_file(cluster, tmp_path):
+    """A cluster file with one of the ledgers, and with an aggregator that refuses connections."""
+    content = json.loads(cluster.cluster_file.read_text())
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        content["ledgers"] = content["ledgers"][:1]
+        content["aggregators"] = [{"name": "removed", "address": f"127.0.0.1:{unused.getsockname()[1]}"}]
+        path = tmp_path / "cluster.json"
+        path.write_text(json.dumps(content))
+        yield path
+
+
+def list_names(client, role):
+    return [server.name for server in client.directory.order_servers(role)]
+
+
+def test_client_learns_and_caches_servers(cluster, outdated_file, tmp_path):
+    client = fedfence.Client(outdated_file, server_list_file=tmp_path / "servers")
+    expected_tag = cluster.build_client().directory.get_tag()
+    wait_until(lambda: client.list_studies() is not None and client.directory.get_tag() == expected_tag)
+    restarted = fedfence.Client(outdated_file, server_list_file=tmp_path / "servers")
+    assert sorted(list_names(restarted, "ledger")) == ["ledger-0", "ledger-1", "ledger-2"]
+    *listed, fallback = list_names(restarted, "aggregator")
+    assert (sorted(listed), fallback) == (["aggregator-0", "aggregator-1"], "removed")
+
+
+def test_discovery_asks_the_ledger_once(outdated_file):
+    def discover_servers():
+        client = fedfence.Client(outdated_file)
+        client.discover_aggregators()
+        return client if "aggregator-0" in list_names(client, "aggregator") else None
+
+    assert not wait_until(discover_servers).directory.is_discovery_due()
