@@ -2,12 +2,14 @@ package schedule
 
 import (
 	"crypto/sha256"
+	"math"
+	"math/big"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// FirstAppointments are those that a study's patients get if they check in, in the
-// order of their indexes, before its first round. In a benchmark cluster the
+// FirstAppointments are those that a study's patients get if they check in, in
+// an interleaved order of their indexes, before its first round. In a benchmark cluster the
 // aggregators and the load generators both compute them, which spares the setup
 // millions of check-ins. Their key is therefore public.
 type FirstAppointments struct {
@@ -16,6 +18,8 @@ type FirstAppointments struct {
 	aggregators               []protocol.Server
 	timing                    Timing
 	cohortSize, enrolledCount int
+	// rankStride times a mandate index, modulo enrolledCount, is the order of the check-ins.
+	rankStride int
 }
 
 // NewBenchmarkKey returns the key of FirstAppointments.
@@ -26,8 +30,18 @@ func NewFirstAppointments(cluster *protocol.Cluster, studyID, cohortSize, durati
 	return &FirstAppointments{
 		key: NewBenchmarkKey(cluster.ID), studyID: studyID, aggregators: cluster.Aggregators,
 		timing:     Timing{DurationMs: int64(durationMs), PeriodMs: int64(durationMs)},
-		cohortSize: int(cohortSize), enrolledCount: enrolledCount,
+		cohortSize: int(cohortSize), enrolledCount: enrolledCount, rankStride: chooseRankStride(enrolledCount),
 	}
+}
+
+// chooseRankStride returns a stride near count divided by the golden ratio, and coprime to count.
+// It spreads consecutive mandates, which belong to one load generator, evenly over the rounds.
+func chooseRankStride(count int) int {
+	stride := max(int64(float64(count)/math.Phi), 1)
+	for new(big.Int).GCD(nil, nil, big.NewInt(stride), big.NewInt(int64(count))).Int64() != 1 {
+		stride++
+	}
+	return int(stride)
 }
 
 // Get returns the appointment of a mandate's device. Its delay counts from the study's start time.
@@ -55,7 +69,7 @@ func (f *FirstAppointments) getBooking(mandateIndex uint32, draw Draw) Booking {
 	if f.enrolledCount <= f.cohortSize {
 		return Booking{TimeMs: f.timing.getUncontendedTime(f.enrolledCount, draw.Time)}
 	}
-	index, plan := int(mandateIndex), Plan{Timing: f.timing, CohortSize: f.cohortSize}
+	index, plan := int(mandateIndex)*f.rankStride%f.enrolledCount, Plan{Timing: f.timing, CohortSize: f.cohortSize}
 	slot, firstStandbyEnd := 1+index/f.cohortSize, f.cohortSize+plan.getStandbyLimit(1, initialAttendance)
 	b := Booking{TimeMs: f.timing.getWindowTime(slot, draw.Time)}
 	switch {

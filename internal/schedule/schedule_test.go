@@ -125,9 +125,11 @@ func TestFirstAppointmentsEqualThoseOfCheckIns(t *testing.T) {
 		e := &exchange{devices: make([]device, patientCount), plan: Plan{first.timing, 100, Unlimited}}
 		e.plan.NextOpenMs = testStartMs
 		e.restartSchedules()
-		var devices []protocol.ID
+		devices, patientsByRank := make([]protocol.ID, patientCount), make([]uint32, patientCount)
 		for patient := range uint32(patientCount) {
-			devices = append(devices, getDeviceID(patient))
+			devices[patient], patientsByRank[int(patient)*first.rankStride%patientCount] = getDeviceID(patient), patient
+		}
+		for _, patient := range patientsByRank {
 			booking := e.schedules[0].BookNext(Visit{patient, false, neverMs, 0, first.key.ComputeDraw(devices[patient], 0)}, 1)
 			require.Equal(t, e.plan.NewAppointment(booking, testStartMs, "").DelayMs, first.Get(patient, devices[patient]).DelayMs)
 		}
