@@ -2,14 +2,13 @@ package schedule
 
 import (
 	"crypto/sha256"
-	"math"
-	"math/big"
+	"math/rand/v2"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // FirstAppointments are those that a study's patients get if they check in, in
-// an interleaved order of their indexes, before its first round. In a benchmark cluster the
+// a fixed pseudorandom order, before its first round. In a benchmark cluster the
 // aggregators and the load generators both compute them, which spares the setup
 // millions of check-ins. Their key is therefore public.
 type FirstAppointments struct {
@@ -18,8 +17,8 @@ type FirstAppointments struct {
 	aggregators               []protocol.Server
 	timing                    Timing
 	cohortSize, enrolledCount int
-	// rankStride times a mandate index, modulo enrolledCount, is the order of the check-ins.
-	rankStride int
+	// ranks holds the order of the check-ins, by mandate index.
+	ranks []uint32
 }
 
 // NewBenchmarkKey returns the key of FirstAppointments.
@@ -30,18 +29,21 @@ func NewFirstAppointments(cluster *protocol.Cluster, studyID, cohortSize, durati
 	return &FirstAppointments{
 		key: NewBenchmarkKey(cluster.ID), studyID: studyID, aggregators: cluster.Aggregators,
 		timing:     Timing{DurationMs: int64(durationMs), PeriodMs: int64(durationMs)},
-		cohortSize: int(cohortSize), enrolledCount: enrolledCount, rankStride: chooseRankStride(enrolledCount),
+		cohortSize: int(cohortSize), enrolledCount: enrolledCount, ranks: shuffleRanks(enrolledCount),
 	}
 }
 
-// chooseRankStride returns a stride near count divided by the golden ratio, and coprime to count.
-// It spreads consecutive mandates, which belong to one load generator, evenly over the rounds.
-func chooseRankStride(count int) int {
-	stride := max(int64(float64(count)/math.Phi), 1)
-	for new(big.Int).GCD(nil, nil, big.NewInt(stride), big.NewInt(int64(count))).Int64() != 1 {
-		stride++
+// shuffleRanks spreads consecutive mandates, which belong to one load generator, over the rounds.
+// A greater count changes at most one earlier rank per added mandate, so an aggregator
+// that has seen a few later grants still agrees with the generators on the others.
+func shuffleRanks(count int) []uint32 {
+	random, ranks := rand.NewPCG(0, 0), make([]uint32, count)
+	for i := range ranks {
+		j := random.Uint64() % uint64(i+1)
+		ranks[i] = ranks[j]
+		ranks[j] = uint32(i)
 	}
-	return int(stride)
+	return ranks
 }
 
 // Get returns the appointment of a mandate's device. Its delay counts from the study's start time.
@@ -69,7 +71,7 @@ func (f *FirstAppointments) getBooking(mandateIndex uint32, draw Draw) Booking {
 	if f.enrolledCount <= f.cohortSize {
 		return Booking{TimeMs: f.timing.getUncontendedTime(f.enrolledCount, draw.Time)}
 	}
-	index, plan := int(mandateIndex)*f.rankStride%f.enrolledCount, Plan{Timing: f.timing, CohortSize: f.cohortSize}
+	index, plan := int(f.ranks[mandateIndex]), Plan{Timing: f.timing, CohortSize: f.cohortSize}
 	slot, firstStandbyEnd := 1+index/f.cohortSize, f.cohortSize+plan.getStandbyLimit(1, initialAttendance)
 	b := Booking{TimeMs: f.timing.getWindowTime(slot, draw.Time)}
 	switch {

@@ -13,13 +13,13 @@ func TestFirstCohortIsSpreadOverAllMandateIndexes(t *testing.T) {
 	first := NewFirstAppointments(new(protocol.Cluster), 1, cohortSize, durationMs, enrolledCount)
 	counts, totalCount := make([]int, enrolledCount/blockSize), 0
 	for index := range uint32(enrolledCount) {
-		if booking := first.getBooking(index, Draw{}); booking == first.getBooking(0, Draw{}) {
+		if booking := first.getBooking(index, Draw{}); booking.TimeMs < durationMs && booking.StandbyLead == 0 {
 			counts[index/blockSize]++
 			totalCount++
 		}
 	}
 	require.Equal(t, cohortSize, totalCount)
 	for _, count := range counts {
-		require.InDelta(t, cohortSize/len(counts), count, 5)
+		require.InDelta(t, cohortSize/len(counts), count, 40) // 4 standard deviations.
 	}
 }

@@ -127,7 +127,7 @@ func TestFirstAppointmentsEqualThoseOfCheckIns(t *testing.T) {
 		e.restartSchedules()
 		devices, patientsByRank := make([]protocol.ID, patientCount), make([]uint32, patientCount)
 		for patient := range uint32(patientCount) {
-			devices[patient], patientsByRank[int(patient)*first.rankStride%patientCount] = getDeviceID(patient), patient
+			devices[patient], patientsByRank[first.ranks[patient]] = getDeviceID(patient), patient
 		}
 		for _, patient := range patientsByRank {
 			booking := e.schedules[0].BookNext(Visit{patient, false, neverMs, 0, first.key.ComputeDraw(devices[patient], 0)}, 1)
