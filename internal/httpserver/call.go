@@ -50,6 +50,9 @@ func trackCalls(next http.Handler) http.Handler {
 		r = r.WithContext(context.WithValue(r.Context(), callKey{}, call))
 		r.Body = trackedBody{r.Body, call}
 		next.ServeHTTP(trackedWriter{w, call}, r)
+		if r.Close && r.ProtoMajor == 1 {
+			c.delayOutputUntilClose()
+		}
 	})
 }
 

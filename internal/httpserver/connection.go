@@ -23,14 +23,15 @@ const (
 type connection struct {
 	net.Conn
 	table      *connectionTable
+	socket     *net.TCPConn
 	descriptor int
 	// lifetime ends at Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
 	progress netconn.Progress
 	// processingCount of the callCount calls in progress do not wait for the client.
-	callCount, processingCount atomic.Int64
-	hasRequest, isNode         atomic.Bool
+	callCount, processingCount           atomic.Int64
+	hasRequest, isNode, hasDelayedOutput atomic.Bool
 
 	// table.mutex guards these fields.
 	pendingElement *list.Element
@@ -40,7 +41,7 @@ type connection struct {
 type connectionKey struct{}
 
 func newConnection(table *connectionTable, socket *net.TCPConn) *connection {
-	c := &connection{Conn: netconn.UseRawCalls(socket), table: table, descriptor: netconn.GetDescriptor(socket)}
+	c := &connection{Conn: netconn.UseRawCalls(socket), table: table, socket: socket, descriptor: netconn.GetDescriptor(socket)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.progress.Restart()
 	return c
@@ -150,9 +151,20 @@ func (c *connection) Write(data []byte) (int, error) {
 	return count, err
 }
 
+func (c *connection) delayOutputUntilClose() {
+	c.hasDelayedOutput.Store(true)
+	if raw, err := c.socket.SyscallConn(); err == nil {
+		// Control fails after an eviction, when the descriptor may be another connection's.
+		_ = raw.Control(func(descriptor uintptr) { netconn.DelayOutputUntilClose(int(descriptor)) })
+	}
+}
+
 // Close writes no TLS alert, and so cannot block.
 func (c *connection) Close() error {
 	c.cancel()
+	if c.hasDelayedOutput.Load() {
+		_ = c.socket.CloseWrite() // The client may be gone already.
+	}
 	err := c.Conn.Close()
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()

@@ -153,7 +153,9 @@ func (*Conn) Close() error { return nil }
 
 // flushAndCloseSocket sends what is buffered and closes the socket.
 func (c *Conn) flushAndCloseSocket() {
-	_ = c.Flush() // The peer may be gone already.
+	if c.outputSize > 0 {
+		c.sendLastBytes(c.Flush)
+	}
 	c.releaseInput()
 	c.closeSocket(c.hasRequest)
 }

@@ -3,10 +3,13 @@ package poller
 import "time"
 
 const (
-	// pollInterval is the time between two collections of events. It is far below
-	// the round trip of a phone, and collects about 100 events at the design load.
-	pollInterval = 10 * time.Millisecond
-	// saturationPeriod is the busy period that follows a pollInterval at a utilization of 90%.
+	// pollInterval is the time between two collections of events. It is below the round
+	// trip of a phone and a delayed acknowledgement, and collects about 150 events at the design load.
+	pollInterval = 20 * time.Millisecond
+	// lightPollInterval replaces it after fewer than minBatchedEventCount events, when waiting would gain little.
+	lightPollInterval    = 10 * time.Millisecond
+	minBatchedEventCount = 8
+	// saturationPeriod is the busy period that follows a pollInterval at a utilization of 83%.
 	saturationPeriod = 100 * time.Millisecond
 	// saturatedPollInterval replaces pollInterval for saturationHoldTime after such a
 	// period. Sleeping longer would leave the cores idle between two overloads.
@@ -23,6 +26,8 @@ type loadTracker struct {
 	busyPeriod   time.Duration
 	isOverloaded bool
 
+	// eventCount is the number of events since the last sleep.
+	eventCount                int
 	wasBehind                 bool
 	busySince, saturatedUntil time.Duration
 }
@@ -40,8 +45,11 @@ func (t *loadTracker) recordPoll(now time.Duration, isBehind, hasAllCores bool) 
 }
 
 func (t *loadTracker) getPollInterval(now time.Duration) time.Duration {
-	if now < t.saturatedUntil {
+	switch {
+	case now < t.saturatedUntil:
 		return saturatedPollInterval
+	case t.eventCount < minBatchedEventCount:
+		return lightPollInterval
 	}
 	return pollInterval
 }

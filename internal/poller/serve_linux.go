@@ -127,12 +127,13 @@ func (l *loop) runEventLoop(ctx context.Context) error {
 				return err
 			}
 		}
-		if isBehind {
+		if load.eventCount += count; isBehind {
 			if err := l.yielder.WaitForIdleCore(); err != nil {
 				return err
 			}
 		} else if count > 0 {
 			time.Sleep(load.getPollInterval(age))
+			load.eventCount = 0
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/internal/admission"
+	"github.com/vuong-health-commons/fedfence/internal/netconn"
 )
 
 func TestLongListenQueueDropsConnectionsThatWaitedTooLong(t *testing.T) {
@@ -92,4 +93,17 @@ func TestLoadCountsTrafficAndTheAcceptRateLimitsIt(t *testing.T) {
 		require.Equal(t, load.SampleCount > 0, load.MinRoundTrip > 0)
 	}
 	require.Equal(t, Load{AcceptedCount: 36, SampleCount: 36, SentBytes: 36, ReceivedBytes: 36}, total)
+}
+
+func TestLastResponseIsSentAlthoughInputIsUnread(t *testing.T) {
+	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	conn := dialAndSendByte(t, listener.Addr().String())
+	go func() {
+		_ = ServeListener(t.Context(), listener, Config{MaxConnectionCount: 1, StallTimeout: time.Minute, NewSession: func(conn *Conn) Session {
+			_, _ = conn.Write([]byte{1})
+			return func() error { return io.EOF }
+		}})
+	}()
+	require.NoError(t, readByte(conn, time.Minute))
 }

@@ -86,6 +86,8 @@ func (s *socket) sendBytes(p []byte) error {
 	return err
 }
 
+func (*socket) sendLastBytes(flush func() error) { _ = flush() } // The peer may be gone already.
+
 func (s *socket) closeSocket(bool) {
 	_ = s.conn.Close()
 	s.openCount.Add(-1)

@@ -159,6 +159,13 @@ func (s *socket) sendBytes(p []byte) error {
 	return nil
 }
 
+// sendLastBytes ignores errors, because the peer may be gone already.
+func (s *socket) sendLastBytes(flush func() error) {
+	netconn.DelayOutputUntilClose(s.descriptor)
+	_ = flush()
+	unix.RawSyscallNoError(unix.SYS_SHUTDOWN, uintptr(s.descriptor), unix.SHUT_WR, 0)
+}
+
 // closeSocket also removes the descriptor from the epoll set.
 func (s *socket) closeSocket(hadRequest bool) {
 	s.mu.Lock()
