@@ -1,0 +1,53 @@
+# The cost of a connection
+
+## Problem
+
+The goal is twice the main number of `116244a`. Most of an aggregator's time goes to its connections.
+
+## Roofline
+
+Shares of a `perf` profile of the floor on `reference.json --scale 0.7`, on a loaded guest, where a selected device cost about 450 µs:
+
+| Work | Share | What could remove it |
+| --- | --- | --- |
+| Kernel. Half is in `sendto`, which on loopback includes the receiver's TCP | 28% | Fewer packets |
+| Key exchange: one P-256 key and one shared secret | 10% | Nothing, with forward secrecy |
+| Allocation, nearly all in `crypto/tls`, and collection | 13% | A fork of `crypto/tls` |
+| Certificate and its signature. The chain has one certificate | 7% | Resumption |
+| Key schedule | 6% | A fork of `crypto/tls` |
+| Update signatures | 5% | [Vector lanes](signature-lanes.md), now in `variants/signature-lanes.patch` |
+| Session ticket | 3% | Issuing none |
+| Scheduler | 3% | |
+
+The rows overlap where they allocate. No part that we may change is large, so **a connection cannot be made half as expensive**. Only fewer connections per update can double the figure.
+
+## Options
+
+Four floor servers shared 6,000 connections a second on an otherwise idle 32-vCPU AMD EPYC guest, one of them as the control, in rotating positions.
+Each figure is the change in CPU time. `variants/device-port.patch` and `device-port.sh` apply to `a035495`. All but the last three rows had GOMAXPROCS fixed at 2.
+
+| Variant | Change, % | Decision |
+| --- | --- | --- |
+| **Poll every 20 ms instead of 10** | -4.9 / -5.4 / -5.3 | Kept while the port is busy |
+| Poll every 30 ms | -6.7 / -8.6 / -6.6 | Too near a delayed acknowledgement, 40 ms, which would add packets |
+| **Last response and FIN in one packet** | -2.8 / -0.7 / -2.4 | Kept |
+| A signature waits 25 ms for its batch instead of 5 | -2.7 / -3.4 / -2.6 | With the longer poll, it exceeds a delayed acknowledgement |
+| Huge pages for the Go heap | -1.6 / -0.9 / -2.2 | Relies on the allocator's reuse of an advised region |
+| CUBIC instead of BBR | -0.6 / -1.7 / -1.3 | The operator's choice |
+| **No immediate acknowledgements** | -0.3 / -1.6 / -0.2 | Kept, for the packet |
+| No session tickets | +0.5 / -0.4 / -1.0 | Tickets stay: resumption repays them, and saves a device the certificate |
+| Profile-guided optimization, from `smoke.json` | +3.9 / +2.0 / +3.2 | Slower |
+| No GOMAXPROCS governor | +15.5 / +18.7 / +16.9 | **The governor stays** |
+| GOMAXPROCS 1, where no connection moves between cores | +0.1 / +1.5 / +4.3 | The governor already gains that at this load |
+| 20 ms, one packet and huge pages together, with the governor | -5.4 / -4.1 / -4.1 | |
+
+Delaying the last response has a trap: a close with unread input resets the connection and discards it. The output is therefore shut down first.
+
+The same comparisons on a shared, loaded guest were useless: two identical servers differed by up to 35%.
+
+## Not built
+
+- One poller per core. With one core in use it equals the row above; at several it was not measured.
+- QUIC. It has the same handshake, and moves acknowledgements into the process.
+- Receiving large uploads into retention blocks. With a million parameters, all copies in user space together were 8% of an aggregator's time, in one profile of an overloaded run.
+  The first touch of retained pages, which earlier profiles counted as copying, was 13%, and would remain.
