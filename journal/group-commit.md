@@ -37,3 +37,32 @@ At saturation the limit is the ledger's serial apply, not replication: `Benchmar
 writers reached 41,600 writes per second, and half of apply was the lookup for a repeated write.
 A later run with pacing, on a later ledger commit and at another machine load, reached 59,400 at a p99 of 29 ms.
 That is one run, and the gain is not attributed to any one change.
+
+## Sending only to a quorum
+
+A commit needs one follower of two, but both paid for every entry with two messages and an fsync, and for every read with two messages.
+A busy leader now sends at once only to the followers that acknowledged the previous entry first. The others get up to 20 ms of
+entries together. If a fast follower stalls, the next entry goes to all, so no timer is needed. A read waits for the next entry and shares its envelope,
+and a follower's probe shares that of its heartbeat response. Entries of rounds are neither paced nor deferred.
+
+`fedfence bench` with 270 revocations and 47 audits a second for 20 s, per-device, and two studies with cohorts of 50. The rows of a block
+ran side by side on 12 cores of a loaded guest, twice. CPU is the seconds of three replicas, with their TLS and HTTP work.
+
+| Variant | CPU | Revocation p50 ms | p99 ms | CPU without writes |
+| --- | --- | --- | --- | --- |
+| Every follower at once | 31.1, 30.6 | 8.2, 8.1 | 14.0, 13.7 | 2.6 |
+| **Only a quorum at once** | 27.7, 27.1 | 8.3, 8.1 | 14.3, 14.2 | 2.1 |
+| Also entries 6 ms apart | 26.4, 26.0 | 9.7, 9.6 | 16.2, 16.6 | |
+| | | | | |
+| Only a quorum at once | 27.7, 27.2 | 8.1, 8.4 | 13.9, 16.6 | |
+| Also socket writes on the goroutine that steps the core | 27.8, 26.8 | 8.2, 8.4 | 13.4, 17.5 | 1.9 |
+| Also log writes and applies on it | 26.6, 26.2 | 8.1, 8.2 | 13.9, 15.9 | |
+
+The guess that handoffs between goroutines are the cost was wrong. Removing all three gains 4%, and lets a stalled disk or peer
+stop the heartbeats. `variants/inline-replica-tasks.patch` has that design, against commit `6bffa39`.
+
+These runs also sent idle heartbeats every 100 ms, which is part of the last column's gain. That was taken back after followers lost
+their leader on saturated links: it saves at most 8 ms of CPU per second and replica. See [ledger overload](ledger-overload.md#packet-loss).
+
+**A request still costs about 4,300 µs against a limit of 550.** In `perf`, the scheduler takes 16% and the runtime's monitor thread 13%,
+handshakes 12%, handlers 12%, messages between replicas 14%, log writes 9% and apply 6%.

@@ -102,8 +102,8 @@ func (c *Core) compareRoots() (isComplete bool) {
 		if protocol.IsGateway(p.name) {
 			continue
 		}
-		names := append(dissenters[string(hash)], p.name)
-		if dissenters[string(hash)] = names; 2*len(names) > c.latestMembership.countVotingMembers() {
+		dissenters[string(hash)] = append(dissenters[string(hash)], p.name)
+		if names := dissenters[string(hash)]; 2*len(names) > c.latestMembership.countVotingMembers() {
 			c.output.Halt = fmt.Errorf("%w: its Merkle root at position %d is %x, but %v have %x", ledger.ErrCorrupt, root.Position, root.Hash, names, hash)
 		}
 	}

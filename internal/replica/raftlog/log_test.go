@@ -159,7 +159,7 @@ func FuzzDecodeSegment(f *testing.F) {
 func TestNewerFormatIsNotDamage(t *testing.T) {
 	header, err := encodeFrame(nil, 1, 0, &peerv1.LogRecord{Header: &peerv1.SegmentHeader{FormatVersion: formatVersion + 1}})
 	require.NoError(t, err)
-	data := append(header, "a frame of the newer format"...)
+	data := slices.Concat(header, []byte("a frame of the newer format"))
 	seal, err := encodeFrame(nil, 1, len(data), nil)
 	require.NoError(t, err)
 	_, _, err = decodeSegment(append(data, seal...), 1)

@@ -26,7 +26,9 @@ func (h *testHandler) ReceiveEnvelopes(_ string, envelopes []*peerv1.Envelope) {
 	h.envelopeCount.Add(int32(len(envelopes)))
 }
 
-func (h *testHandler) ReceiveSnapshot(string, *bufio.Reader, io.Writer) error { return <-h.snapshotResult }
+func (h *testHandler) ReceiveSnapshot(string, *bufio.Reader, io.Writer) error {
+	return <-h.snapshotResult
+}
 
 // newLoopback returns a transport that reaches handler, except that its first blackHoleCount connections are never read.
 func newLoopback(t *testing.T, handler Handler, blackHoleCount int) (*Transport, string) {

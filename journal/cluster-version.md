@@ -1,0 +1,20 @@
+# Cluster version and root comparison
+
+## Problem
+
+A replica rejected a command that it did not know, and a newer one accepted it. Their positions then differed, and nothing noticed.
+
+## Choices
+
+| Question | Choice | Rejected, and why |
+| --- | --- | --- |
+| Where does a member advertise its version? | In every probe. The leader needs a recent one from each member | In the membership: an entry still names the build that a stopped replica had before a downgrade |
+| How does the released build halt? It ignores unknown fields | The entry that raises the version begins with a zero byte, which is no Protobuf tag | A new ALPN name: old and new replicas must talk during an upgrade |
+| What is compared? | A Merkle root at a position. The peer reads its own root there, outside the Raft mutex | A hash for each Raft index: replicas never report the same index under load, and would need a history of hashes |
+| Who halts at a difference? | A replica against which a majority agrees on one root at one position | Any replica that differs from most: three different ledgers would all be set aside |
+
+## Check with the released binary
+
+Three replicas of 116244a were upgraded one at a time, and one went back in between. The version stayed 1 until the last
+upgrade. Afterwards the released binary exited on a directory after SIGKILL (the entry) and after SIGTERM (the state's format),
+and set nothing aside. With an empty directory it waited, and `member list` gave the reason.

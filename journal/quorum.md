@@ -1,0 +1,35 @@
+# Overlapping recoveries
+
+## Problem
+
+Replacing a voter with a learner leaves two voters of three. A second replacement left one, which acknowledged writes alone.
+The simulation had missed it: it never restarted a replica from a copy during another's recovery, and checked only the final history.
+
+It now checks, before any replica applies a write, that a majority of the members has synced it. `TestOverlappingRecoveries`
+delays promotions, and restarts any number of replicas from copies of their current files. It failed in 18 of 60 seeds.
+
+## Choice
+
+The leader refuses any change that lowers the quorum below a majority of the members. The refused replica waits. If the other
+voters are no majority, the leader steps down, and the cold start with all members takes over.
+
+With an even number of members no replacement passes that rule, so the operator removes the member and adds it again. Keeping the
+old Raft ID as an absent voter until the promotion would avoid that, but needs a new membership format, and `init` creates only odd counts.
+
+## What went wrong
+
+That rule was not enough. In each of these runs only a minority of the disks lost data.
+
+| Rate | Fault | Fix |
+| --- | --- | --- |
+| 1 of 20 seeds | Beside a learner, one of the two voters is wiped. The other is no quorum, so nobody can replace it. The cluster stalls for good. | With all members reachable, the empty voter takes its Raft ID back. Every quorum of two included the other. |
+| 4 of about 5,000 | In a cold start a copy acknowledges its own replacement, while the third replica lags. The leader is wiped. Only a learner has the last writes, and the cluster stalls. | The learner sends the voter a snapshot. Committed state is valid from any sender. |
+| 1 of 20,000 | The same with a rollback of the leader. The two voters elect each other, and **acknowledged writes are lost**. | No cold start while the voters' logs end before a known committed entry. |
+| 1 of 20,000, then 1 of about 30,000 | Only the wiped leader knew that a learner's admission was committed. | The admission carries the membership. The learner stores and reports it. |
+
+[Recovery](recovery.md) had assumed that what only a learner holds is not committed. That is false for a former voter.
+
+Two alternatives were rejected on paper. Proposing a replacement only once the other voters hold the whole log narrows the window to a round trip, but does
+not close it. A replica that refuses to acknowledge its own replacement stalls the cluster when the third disk is empty.
+
+Each fault now has a scripted test, because the 20 seeds of an ordinary test run reach only the first.
