@@ -6,10 +6,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/netconn"
@@ -95,13 +97,19 @@ func (c *Client) dialTLS(attempt *attemptContext) (*connection, error) {
 	defer context.AfterFunc(attempt, conn.closeSocket)()
 	if err := conn.Handshake(); err != nil {
 		conn.closeSocket()
-		if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" && len(attempt.standbyToken) > 0 {
-			return nil, &protocol.Refusal{Code: protocol.CodeNotDue, Message: "the round needs no standby device"}
+		if len(attempt.standbyToken) > 0 && isEndedByPeer(err) {
+			return nil, &protocol.Refusal{Code: protocol.CodeNotDue, Message: "the aggregator declined the appointment's handshake"}
 		}
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
 	attempt.link.roundTrip.Store(int64(max(dialDuration, time.Since(startTime)-dialDuration)))
 	return conn, nil
+}
+
+// isEndedByPeer reports whether a handshake ended with an alert, a reset or a close. A proxy may turn one into another.
+func isEndedByPeer(err error) bool {
+	alert, ok := errors.AsType[*net.OpError](err)
+	return ok && alert.Op == "remote error" || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
 }
 
 // closeSocket is safe during a read or write. It sends no close_notify alert:

@@ -31,7 +31,7 @@ type Appointment struct {
 const standbyPrefix = "standby/"
 
 // FormatStandbyProtocol returns the ALPN name that a device may offer last at the appointment, once. An aggregator
-// that does not need the device, or whose link has no capacity for it, then answers with a TLS alert, before the key exchange.
+// that does not need the device, or whose link has no capacity for it, then ends the connection before the key exchange.
 func FormatStandbyProtocol(token []byte) string { return standbyPrefix + hex.EncodeToString(token) }
 
 // ParseStandbyProtocol returns the token among the ALPN names, or nil.

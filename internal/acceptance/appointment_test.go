@@ -166,7 +166,7 @@ func TestFullRoundDeclinesAStandbyDeviceBeforeTheHandshake(t *testing.T) {
 		appointment.DelayMs = 0
 		pacer.SetAppointment(appointment, now)
 		_, err = pacer.CheckIn(e.ctx, device, e.study.GetId(), p.mandate)
-		require.ErrorContains(t, err, "the round needs no standby device")
+		require.ErrorContains(t, err, "declined the appointment's handshake")
 		require.Equal(t, now.Add(time.Duration(appointment.FallbackMs)*time.Millisecond), pacer.GetCheckInTime(now))
 	}
 	require.Positive(t, standbyCount)

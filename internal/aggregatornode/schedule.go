@@ -57,6 +57,10 @@ var errDeclined = errors.New("the round does not need the device, or the link ha
 func (s *server) screenHandshake(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
 	if s.aggregator.DeclinesToken(protocol.ParseStandbyProtocol(hello.SupportedProtos)) {
 		err = errDeclined
+		// A reset in place of the alert saves three of seven packets.
+		if conn, ok := hello.Conn.(interface{ ResetOnClose() }); ok {
+			conn.ResetOnClose()
+		}
 	}
 	return nil, err
 }
