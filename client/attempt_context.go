@@ -36,6 +36,8 @@ type attemptContext struct {
 	cancel context.CancelCauseFunc
 	// hasDelivered reports that a stream passed a message to the caller.
 	hasDelivered bool
+	// isCongested reports that the handshake failed through overload.
+	isCongested bool
 	// standbyToken, if set, lets an aggregator decline a new connection.
 	standbyToken []byte
 	// responseTime is when the latest response began.

@@ -94,8 +94,9 @@ func (c *Client) dialTLS(attempt *attemptContext) (*connection, error) {
 	conn := &connection{progress: progressSocket{socket, attempt}, server: attempt.server}
 	conn.socket.Conn = &conn.progress
 	conn.Conn = tls.Client(&conn.socket, config)
-	defer context.AfterFunc(attempt, conn.closeSocket)()
+	defer context.AfterFunc(attempt, func() { _ = socket.SetDeadline(time.Now()) })()
 	if err := conn.Handshake(); err != nil {
+		attempt.isCongested = showsCongestion(socket, dialDuration, time.Since(startTime)-dialDuration, attempt.Err() != nil)
 		conn.closeSocket()
 		if len(attempt.standbyToken) > 0 && isEndedByPeer(err) {
 			return nil, &protocol.Refusal{Code: protocol.CodeNotDue, Message: "the aggregator declined the appointment's handshake"}
@@ -110,6 +111,19 @@ func (c *Client) dialTLS(attempt *attemptContext) (*connection, error) {
 func isEndedByPeer(err error) bool {
 	alert, ok := errors.AsType[*net.OpError](err)
 	return ok && alert.Op == "remote error" || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
+}
+
+// showsCongestion reports whether a handshake failed through packet loss or a
+// server's queue, and not because the server is stopped or unreachable.
+func showsCongestion(socket net.Conn, dialDuration, handshakeDuration time.Duration, hasTimedOut bool) bool {
+	const initialRetransmissionTimeout, minQueueDuration = time.Second, 250 * time.Millisecond
+	if !hasTimedOut {
+		return handshakeDuration >= dialDuration+minQueueDuration
+	}
+	if system, ok := socket.(syscall.Conn); ok && netconn.ReadTCPState(netconn.GetDescriptor(system)).RetransmissionCount > 0 {
+		return true
+	}
+	return dialDuration >= initialRetransmissionTimeout
 }
 
 // closeSocket is safe during a read or write. It sends no close_notify alert:

@@ -28,8 +28,8 @@ type sendFunc func(*attemptContext) error
 // attemptResult is an Attempt with what the retry policy needs to know of it.
 type attemptResult struct {
 	Attempt
-	serverIndex                                      int
-	isRetryable, wasConnected, wasSlow, hasDelivered bool
+	serverIndex                                                    int
+	isRetryable, wasConnected, wasSlow, wasCongested, hasDelivered bool
 }
 
 // retryState is the progress of one call.
@@ -140,6 +140,7 @@ func (r *retryState) sendAttempt(attempt *attemptContext, result *attemptResult)
 	}
 	attempt.releaseResources()
 	result.wasConnected, result.wasSlow, result.hasDelivered = attempt.isConnected, attempt.isSlow, attempt.hasDelivered
+	result.wasCongested = attempt.isCongested
 }
 
 func (r *retryState) recordResult(ctx context.Context, result attemptResult) {

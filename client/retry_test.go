@@ -3,8 +3,10 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -66,6 +68,29 @@ func TestWriteWaitsAndRotatesAfterEachFailure(t *testing.T) {
 			require.GreaterOrEqual(t, attempts[i].SendTime.Sub(attempts[i-1].ReplyTime), 100*time.Millisecond)
 		}
 	})
+}
+
+func TestWriteBacksOffFromReplicasThatShedQueuedConnections(t *testing.T) {
+	t.Parallel()
+	const writeCount = 50
+	var dialCount atomic.Int64
+	c, err := client.New(startMockExchange(t).cluster, client.Options{Dial: func(context.Context, string, string) (net.Conn, error) {
+		dialCount.Add(1)
+		local, remote := net.Pipe()
+		time.AfterFunc(400*time.Millisecond, func() { _ = remote.Close() })
+		return local, nil
+	}})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	var writes sync.WaitGroup
+	for range writeCount {
+		patient := c.NewPatient(protocol.NewID(), generateKey(t))
+		writes.Go(func() { _, _ = patient.Revoke(ctx, mockStudy) })
+	}
+	writes.Wait()
+	require.Greater(t, dialCount.Load(), int64(writeCount))
+	require.Less(t, dialCount.Load(), int64(4*writeCount), "without backoff, each write makes 11 attempts")
 }
 
 func requireSeparateAttemptsPerServer(t *testing.T, attempts []client.Attempt) {

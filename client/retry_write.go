@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 )
 
@@ -19,8 +20,10 @@ type openAttempts struct {
 	extendedIndex int
 	// replyTimeoutCount counts the timeouts of attempts that a replica had accepted.
 	replyTimeoutCount int
-	results           chan attemptResult
-	slowSignals       chan struct{}
+	// congestionCount counts the handshakes that failed through overload.
+	congestionCount int
+	results         chan attemptResult
+	slowSignals     chan struct{}
 }
 
 // runOverlappingAttempts starts another attempt whenever one fails or is slow.
@@ -43,7 +46,11 @@ func (r *retryState) runOverlappingAttempts(parent context.Context) error {
 		select {
 		case <-done:
 		case <-o.slowSignals:
-			o.startAttempt(ctx)
+			if o.congestionCount == 0 {
+				o.startAttempt(ctx)
+			} else if retryTime == nil {
+				retryTime = time.After(o.computeCongestionDelay())
+			}
 		case <-retryTime:
 			retryTime = nil
 			o.startAttempt(ctx)
@@ -59,7 +66,7 @@ func (r *retryState) runOverlappingAttempts(parent context.Context) error {
 			}
 			r.recordResult(ctx, result)
 			if retryTime == nil {
-				retryTime = time.After(r.computeDelay(result.Attempt))
+				retryTime = time.After(o.computeWriteDelay(result.Attempt))
 			}
 		}
 	}
@@ -93,6 +100,23 @@ func (o *openAttempts) startAttempt(ctx context.Context) {
 	go func(number int) { o.results <- o.runAttempt(ctx, index, number, limits) }(o.attemptCount)
 }
 
+func (o *openAttempts) computeWriteDelay(failed Attempt) time.Duration {
+	switch {
+	case o.congestionCount > 0:
+		return o.computeCongestionDelay()
+	case o.openCount > 0 && o.failureCount > 1:
+		// A stopped replica refuses at once, and every waiting write would keep asking it.
+		return time.Second
+	}
+	return o.computeDelay(failed)
+}
+
+// computeCongestionDelay backs off exponentially. With an attempt per second from every
+// waiting write, a backlog fills the replicas' links, and no write commits at all.
+func (o *openAttempts) computeCongestionDelay() time.Duration {
+	return minRetryDelay + rand.N(growTimeout(time.Second, 2*o.congestionCount))
+}
+
 func (o *openAttempts) signalSlowAttempt() {
 	select {
 	case o.slowSignals <- struct{}{}:
@@ -103,6 +127,9 @@ func (o *openAttempts) signalSlowAttempt() {
 func (o *openAttempts) closeAttempt(result attemptResult) {
 	o.isOpen[result.serverIndex] = false
 	o.openCount--
+	if result.wasCongested {
+		o.congestionCount++
+	}
 	if o.extendedIndex == result.serverIndex {
 		o.extendedIndex = -1
 	}
