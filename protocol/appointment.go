@@ -23,7 +23,7 @@ type Appointment struct {
 	// FallbackMs is positive in a standby appointment, which selects the device only if
 	// its round is short. A device that is not selected has its turn this much later.
 	FallbackMs uint32 `json:"fallback_ms,omitempty"`
-	// StandbyToken is opaque, and reveals neither the study nor the patient.
+	// StandbyToken is encrypted, because a handshake carries it in the clear. It applies only near the appointment.
 	StandbyToken []byte `json:"standby_token,omitempty"`
 }
 

@@ -40,25 +40,27 @@ func (a *Aggregator) newAppointment(v *visit, booking schedule.Booking, timeMs i
 	return appointment
 }
 
-// DeclinesToken reports whether to end the handshake of a device that offers token. A standby device
+// DeclinesToken reports whether to end the handshake of a device that offers a token. A standby device
 // is declined unless its round needs it, and any other only if the link has no capacity for it.
-func (a *Aggregator) DeclinesToken(token []byte) bool {
-	studyID, isStandby, ok := a.scheduleKey.ParseToken(token)
-	if !ok {
-		studyID, isStandby, ok = a.benchmarkKey.ParseToken(token)
-		ok = ok && a.config.View.GetStudy(studyID).GetBenchmarkCluster()
-	}
-	if !ok {
-		return false
+func (a *Aggregator) DeclinesToken(encrypted []byte) bool {
+	token, isSecret := a.scheduleKey.ParseToken(encrypted)
+	isFirst := false
+	if !isSecret {
+		if token, isFirst = a.benchmarkKey.ParseToken(encrypted); !isFirst {
+			return false
+		}
 	}
 	timeMs, fresh := a.config.View.GetTime(a.config.Environment.ReadClock())
-	study, r := a.getOpenRound(studyID)
+	study, r := a.getOpenRound(token.StudyID)
+	if isFirst && !study.GetBenchmarkCluster() || isSecret && !token.IsCurrent(timeMs, study.GetConfig().GetDurationMs()) {
+		return false
+	}
 	if !fresh || r == nil {
-		return isStandby || !a.meter.AdmitsHandshake(timeMs)
+		return token.IsStandby || !a.meter.AdmitsHandshake(timeMs)
 	}
 	s, plan := a.getPlan(study, timeMs)
 	selectedCount, isFull := r.getQuotaStatus(math.MaxUint32)
-	return isStandby && (isFull || !s.NeedsStandby(timeMs)) || int(selectedCount) >= plan.guaranteedCount && !a.meter.AdmitsHandshake(timeMs)
+	return token.IsStandby && (isFull || !s.NeedsStandby(timeMs)) || int(selectedCount) >= plan.guaranteedCount && !a.meter.AdmitsHandshake(timeMs)
 }
 
 // parseProof returns the booking that an aggregator gave to this patient in proof, or else the zero Booking.

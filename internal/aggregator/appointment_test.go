@@ -135,20 +135,27 @@ func TestBookingsReachEveryAggregatorThroughARestartedCoordinator(t *testing.T) 
 func TestOnlyACongestedLinkDeclinesADeviceAtItsTurn(t *testing.T) {
 	f := newSmallFixture(t)
 	f.openContendedRound(1)
-	appointment, code := f.sendCheckInV2(0, f.keys[0], nil)
-	require.Empty(t, code)
+	appointment, _ := f.sendCheckInV2(0, f.keys[0], nil)
 	require.Zero(t, appointment.FallbackMs)
-	for range 3 {
-		require.False(t, f.DeclinesToken(appointment.StandbyToken))
-		f.meter.AddSample(schedule.Sample{Interval: time.Second, AcceptedCount: 50, RoundTripCount: 50, LossCount: 20})
-		f.advanceTime(time.Second)
+	token := appointment.StandbyToken
+	f.advanceTo(openTimeMs + int64(appointment.DelayMs))
+	congestLink := func() {
+		for range 3 {
+			f.meter.AddSample(schedule.Sample{Interval: time.Second, AcceptedCount: 50, RoundTripCount: 50, LossCount: 20})
+		}
+		f.meter.AdmitsHandshake(f.now.UnixMilli())
+		f.meter.RecordSelection(1 << 30)
 	}
-	require.False(t, f.DeclinesToken(appointment.StandbyToken))
-	f.meter.RecordSelection(1 << 20)
-	require.True(t, f.DeclinesToken(appointment.StandbyToken))
-	require.False(t, f.DeclinesToken(appointment.StandbyToken[1:]))
-	require.False(t, f.DeclinesToken(make([]byte, len(appointment.StandbyToken))))
-	f.openContendedRound(2)
-	f.meter.RecordSelection(1 << 30)
-	require.False(t, f.DeclinesToken(appointment.StandbyToken), "the study lacks its minimum")
+	congestLink()
+	require.False(t, f.DeclinesToken(token), "the round lacks its minimum")
+	f.meter = schedule.Meter{}
+	_, code := f.sendCheckInV2(0, f.keys[0], nil)
+	require.Empty(t, code)
+	require.False(t, f.DeclinesToken(token), "the link is idle")
+	congestLink()
+	require.True(t, f.DeclinesToken(token))
+	require.False(t, f.DeclinesToken(token[1:]))
+	require.False(t, f.DeclinesToken(make([]byte, len(token))))
+	f.advanceTime(durationMs / 2 * time.Millisecond)
+	require.False(t, f.DeclinesToken(token), "the token is replayed")
 }

@@ -69,11 +69,28 @@ func (s *Schedule) needsStandby(nowMs int64) bool {
 	return nowMs < c.OpenMs+c.scaleDuration(selectionEnd) && float64(c.selected)+(1-stormAllowance)*s.forecastRemaining(nowMs) < float64(s.getTurnCount())
 }
 
-// AddToken sets the token with which an appointment's handshake can be declined. It is the encryption of the study,
-// a nonce, and 32 bits that are 1 on standby and else 0. Knowing a token gains nothing: it can only end a connection.
+// Token is the content of the value with which an appointment's handshake can be declined.
+type Token struct {
+	StudyID   uint32
+	IsStandby bool
+	// timeMs is the appointment's time modulo 2^32, with a nonce in the bits of tokenNonceMask.
+	timeMs uint32
+}
+
+const tokenNonceMask = 1<<8 - 1
+
+// IsCurrent reports whether nowMs is near the token's appointment. An observer who could
+// replay a token later would learn the times of the study's rounds from the replies.
+func (t Token) IsCurrent(nowMs int64, durationMs uint32) bool {
+	ageMs := int64(int32(uint32(nowMs) - t.timeMs))
+	return max(ageMs, -ageMs) <= int64(durationMs/4)+tokenNonceMask
+}
+
+// AddToken encrypts a Token into the appointment, with the patient as a further nonce, and 31 zero bits as a check.
 func (k Key) AddToken(appointment *protocol.Appointment, studyID, patient uint32, b Booking) {
+	timeMs := (uint32(b.TimeMs)-appointment.FallbackMs)&^tokenNonceMask | appointment.DelayMs&tokenNonceMask
 	token := make([]byte, aes.BlockSize)
-	for i, number := range [...]uint32{studyID, patient, uint32(b.TimeMs) - appointment.DelayMs, min(appointment.FallbackMs, 1)} {
+	for i, number := range [...]uint32{studyID, patient, timeMs, min(appointment.FallbackMs, 1)} {
 		binary.BigEndian.PutUint32(token[4*i:], number)
 	}
 	k.block.Encrypt(token, token)
@@ -81,12 +98,12 @@ func (k Key) AddToken(appointment *protocol.Appointment, studyID, patient uint32
 }
 
 // ParseToken is the inverse of AddToken.
-func (k Key) ParseToken(token []byte) (studyID uint32, isStandby, ok bool) {
-	if len(token) != aes.BlockSize {
-		return 0, false, false
+func (k Key) ParseToken(encrypted []byte) (Token, bool) {
+	if len(encrypted) != aes.BlockSize {
+		return Token{}, false
 	}
 	var plain [aes.BlockSize]byte
-	k.block.Decrypt(plain[:], token)
+	k.block.Decrypt(plain[:], encrypted)
 	kind := binary.BigEndian.Uint32(plain[12:])
-	return binary.BigEndian.Uint32(plain[:]), kind == 1, kind <= 1
+	return Token{binary.BigEndian.Uint32(plain[:]), kind == 1, binary.BigEndian.Uint32(plain[8:])}, kind <= 1
 }
