@@ -29,7 +29,7 @@ _DTYPES: dict[str, np.dtype[Any]] = {"BOOL": np.dtype(bool)} | {
 
 @dataclass(frozen=True)
 class Model:
-    # In file order, without the server optimizer's state.
+    # In file order, without the server optimizer's state. They may be read-only views of the file.
     tensors: Tensors
     metadata: dict[str, str]
 
@@ -46,7 +46,7 @@ def parse_model(file: bytes) -> Model:
             start, end = entry["data_offsets"]
             if start != offset or end < start:
                 raise InvalidDataError(f"tensor {name!r} has data_offsets {[start, end]}, expected a start at {offset}")
-            values = _decode_values(name, entry["dtype"], file[data_start + start : data_start + end])
+            values = _decode_values(name, entry["dtype"], memoryview(file)[data_start + start : data_start + end])
             tensors[name], offset = convert_tensor(name, values.reshape(entry["shape"])), end
         if data_start + offset != len(file):
             raise InvalidDataError(f"tensors end at byte {data_start + offset}, but the file has {len(file)} bytes")
@@ -54,7 +54,7 @@ def parse_model(file: bytes) -> Model:
     return Model(tensors, metadata)
 
 
-def _decode_values(name: str, dtype: str, data: bytes) -> NDArray[Any]:
+def _decode_values(name: str, dtype: str, data: memoryview) -> NDArray[Any]:
     if dtype == "BF16":
         # NumPy lacks this type, which is the upper half of a float32.
         return (np.frombuffer(data, "<u2").astype(np.uint32) << 16).view(np.float32)
@@ -65,7 +65,7 @@ def _decode_values(name: str, dtype: str, data: bytes) -> NDArray[Any]:
 
 def load_model(path: FilePath) -> Tensors:
     """Read a file from `fedfence model get`. The tensors are in file order."""
-    return parse_model(Path(path).read_bytes()).tensors
+    return {name: tensor.copy() for name, tensor in parse_model(Path(path).read_bytes()).tensors.items()}
 
 
 def save_model(path: FilePath, tensors: Mapping[str, ArrayLike] | Sequence[ArrayLike]) -> None:
@@ -89,11 +89,11 @@ def save_model(path: FilePath, tensors: Mapping[str, ArrayLike] | Sequence[Array
 
 
 def convert_tensor(name: str, values: Any) -> NDArray[Any]:
-    """Return a copy of an array, a nested list or a PyTorch tensor."""
+    """Convert an array, a nested list or a PyTorch tensor. The result may share its memory."""
     if hasattr(values, "detach"):
         values = values.detach().cpu()
         values = (values.double() if values.is_floating_point() else values).numpy()
-    array = np.array(values)
+    array = np.asarray(values)
     if array.dtype.kind not in "biuf" or not np.isfinite(array).all():
         raise InvalidDataError(f"tensor {name!r} has a NaN, an infinity or a value that is not a real number")
     return array

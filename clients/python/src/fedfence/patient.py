@@ -55,6 +55,8 @@ class Patient:
         # Revocations that are not in the file yet. They stop training even if the file cannot be written.
         self._pending_revocations: list[SignedPayload] = []
         self._mutex = threading.Lock()
+        # By study ID: the content of the identity file, and the verified mandate in it.
+        self._mandate_cache: dict[int, tuple[bytes, Mandate | None]] = {}
 
     @classmethod
     def enroll_identity(
@@ -75,7 +77,14 @@ class Patient:
 
     def get_mandate(self, study_id: int) -> Mandate | None:
         """Return the study's mandate, unless the file has a revocation or a later write. It may have expired."""
-        return self._load_identity().state.get_mandate(study_id)
+        # A waiting Participant polls this. A modification time is too coarse to reveal every revocation.
+        has_pending_revocation, content = bool(self._pending_revocations), self._path.read_bytes()
+        cached_content, mandate = self._mandate_cache.get(study_id, (None, None))
+        if content != cached_content or has_pending_revocation:
+            mandate = self._load_identity().state.get_mandate(study_id)
+            if self._path.read_bytes() == content:
+                self._mandate_cache[study_id] = content, mandate
+        return mandate
 
     def grant_consent(
         self,

@@ -13,6 +13,8 @@ from fedfence.model import Model, Tensors, convert_tensor
 _Vector = NDArray[np.float64]
 
 _MAX_QUANTIZED = 32767
+# Temporary arrays of this length stay in the CPU cache, and cause no page faults.
+_CHUNK_LENGTH = 8192
 # Without privacy, the change of a statistic is a fixed-point number of signed digits.
 _DIGIT_COUNT, _DIGIT_BASE, _FIRST_DIGIT_UNIT = 6, 2**15, 2**30
 _MIN_PRIVATE_VARIANCE = 2.0**-20
@@ -22,39 +24,46 @@ def compute_delta(parent: Tensors, trained: Mapping[str, ArrayLike]) -> _Vector:
     """Return `trained` minus `parent` as one vector, in the order of `parent`."""
     if different_names := sorted(parent.keys() ^ trained.keys()):
         raise InvalidDataError(f"the tensors {different_names} are in only one of the model and the result of fit")
-    deltas = []
+    delta, offset = np.empty(sum(tensor.size for tensor in parent.values())), 0
     for name, tensor in parent.items():
         array = convert_tensor(name, trained[name])
         if array.shape != tensor.shape:
             raise InvalidDataError(f"fit returned the shape {array.shape} for {name!r}, expected {tensor.shape}")
-        deltas.append(np.ravel(np.subtract(array, tensor, dtype=np.float64)))
-    return np.concatenate(deltas)
+        span = slice(offset, offset := offset + tensor.size)
+        np.subtract(array, tensor, out=delta[span].reshape(tensor.shape), dtype=np.float64)
+    return delta
 
 
 def separate_statistics(
     model: Model, delta: _Vector, clip_norm: float, *, is_private: bool
 ) -> tuple[_Vector, bytes, float]:
-    """Return the vector to quantize, the bytes that follow it in the payload, and the norm of the weights' change."""
+    """Return the vector to quantize, the bytes that follow it in the payload, and the norm of the weights' change.
+
+    The vector overwrites `delta`.
+    """
     kinds = json.loads(model.metadata.get("fedfence.kinds", "{}"))
-    vector, is_statistic, units, offset = np.zeros_like(delta), np.zeros(delta.size, bool), [], 0
+    is_statistic, units, offset = np.zeros(delta.size, bool), [], 0
     for name, tensor in model.tensors.items():
         kind, span = kinds.get(name, "weight"), slice(offset, offset := offset + tensor.size)
-        if kind == "weight":
-            vector[span] = delta[span]
-        elif kind != "constant":
+        if kind == "constant":
+            delta[span] = 0
+        elif kind != "weight":
             is_statistic[span] = True
             parent = np.ravel(tensor).astype(np.float64) * (kind != "counter")
             units.append(
                 np.maximum(parent, _MIN_PRIVATE_VARIANCE) if kind == "variance" else np.maximum(abs(parent), 1)
             )
-    statistics, weight_norm = delta[is_statistic], _compute_norm(vector)
+    statistics = delta[is_statistic]
+    delta[is_statistic] = 0
+    weight_norm = _compute_norm(delta)
     if not is_private or statistics.size == 0:
-        return vector, _encode_digits(statistics), weight_norm
+        return delta, _encode_digits(statistics), weight_norm
     # Weights and statistics have separate shares of the norm, so that neither displaces the other.
     statistics = 2 * clip_norm / math.sqrt(statistics.size) * np.clip(statistics / np.concatenate(units), -1, 1)
-    vector = _clip_vector(vector, clip_norm * math.sqrt(3) / 2)
-    vector[is_statistic] = _clip_vector(statistics, clip_norm / 2)
-    return vector, b"", weight_norm
+    _clip_vector(delta, clip_norm * math.sqrt(3) / 2)
+    _clip_vector(statistics, clip_norm / 2)
+    delta[is_statistic] = statistics
+    return delta, b"", weight_norm
 
 
 def _encode_digits(statistics: _Vector) -> bytes:
@@ -68,33 +77,44 @@ def _encode_digits(statistics: _Vector) -> bytes:
     return digits.tobytes()
 
 
+def _sum_squares(vector: _Vector) -> float:
+    # np.dot would wake the threads of BLAS, which then spin.
+    return float(np.einsum("i,i", vector, vector))
+
+
 def _compute_norm(vector: _Vector) -> float:
     with np.errstate(over="ignore"):
-        norm = math.sqrt(np.square(vector).sum())
+        norm = math.sqrt(_sum_squares(vector))
     if not math.isfinite(norm):
         raise InvalidDataError("update has a NaN or an infinity")
     return norm
 
 
-def _clip_vector(vector: _Vector, bound: float) -> _Vector:
-    return vector * (bound / max(_compute_norm(vector), bound))
+def _clip_vector(vector: _Vector, bound: float) -> None:
+    vector *= bound / max(_compute_norm(vector), bound)
 
 
 def quantize_delta(delta: _Vector, clip_norm: float, max_scale_exponent: int) -> tuple[bytes, int]:
     """Return `delta`, clipped to `clip_norm`, as int16 multiples of clip_norm / 32767 / 2**exponent, and exponent."""
     if not 0 < clip_norm < math.inf:
         raise InvalidDataError(f"clip_norm is {clip_norm}, expected a positive finite number")
-    scale, exponent, largest = _MAX_QUANTIZED / max(_compute_norm(delta), clip_norm), 0, abs(delta).max()
+    scale, exponent, largest = _MAX_QUANTIZED / max(_compute_norm(delta), clip_norm), 0, max(delta.max(), -delta.min())
     while exponent < max_scale_exponent and 2 * scale * largest <= _MAX_QUANTIZED:
         scale, exponent = 2 * scale, exponent + 1
     squared_bound, margin, generator = _MAX_QUANTIZED**2 * 4**exponent, 2.0**-15, np.random.default_rng()
+    quantized = np.empty(delta.size, "<i2")
     while True:
-        # Stochastic rounding is unbiased, so changes below one step survive in the mean.
-        rounded = np.floor(delta * scale + generator.random(delta.size))
-        quantized = np.clip(rounded, -_MAX_QUANTIZED, _MAX_QUANTIZED).astype(np.int64)
-        squared_norm = int(quantized @ quantized)
+        squared_norm = 0
+        for start in range(0, delta.size, _CHUNK_LENGTH):
+            chunk = delta[start : start + _CHUNK_LENGTH] * scale
+            # Stochastic rounding is unbiased, so changes below one step survive in the mean.
+            chunk += generator.random(chunk.size)
+            np.floor(chunk, out=chunk).clip(-_MAX_QUANTIZED, _MAX_QUANTIZED, out=chunk)
+            quantized[start : start + _CHUNK_LENGTH] = chunk
+            # A chunk's sum is an integer below 2**53, so it is exact.
+            squared_norm += int(_sum_squares(chunk))
         if squared_norm <= squared_bound:
-            return quantized.astype("<i2").tobytes(), exponent
+            return quantized.tobytes(), exponent
         # Rounding has lifted a clipped update above the bound.
         scale *= math.sqrt(squared_bound / squared_norm) * (1 - margin)
         margin *= 2

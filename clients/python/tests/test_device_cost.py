@@ -1,0 +1,42 @@
+import os
+import tracemalloc
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from fedfence import InvalidDataError, load_model, save_model
+from fedfence.identity import Identity
+from fedfence.model import Model
+from fedfence.update import compute_delta, quantize_delta, separate_statistics
+
+
+def test_identity_file_is_verified_again_only_when_its_content_changes(study, patient, identity_file, monkeypatch):
+    position = patient.grant_consent(study).position
+    monkeypatch.setattr(Identity, "load_file", Mock(wraps=Identity.load_file))
+    assert [patient.get_mandate(study.id).position for _ in range(3)] == [position] * 3
+    assert Identity.load_file.call_count == 1
+
+    # The inode, the size and the modification time stay the same.
+    status = identity_file.stat()
+    identity_file.write_text(identity_file.read_text().replace(patient.id.hex(), "1" * 32))
+    os.utime(identity_file, ns=(status.st_atime_ns, status.st_mtime_ns))
+    with pytest.raises(InvalidDataError, match="another patient"):
+        patient.get_mandate(study.id)
+
+
+def test_encoding_allocates_less_than_two_float64_vectors():
+    parameter_count = 10**6
+    parent, trained = ({"weight": np.full(parameter_count, value, np.float32)} for value in (0, 1))
+    tracemalloc.start()
+    try:
+        vector, _, _ = separate_statistics(Model(parent, {}), compute_delta(parent, trained), 1, is_private=True)
+        quantize_delta(vector, 1, 15)
+        assert tracemalloc.get_traced_memory()[1] < 16 * parameter_count
+    finally:
+        tracemalloc.stop()
+
+
+def test_loaded_tensors_are_writable(tmp_path):
+    save_model(tmp_path / "model.safetensors", {"weight": [1.0]})
+    assert load_model(tmp_path / "model.safetensors")["weight"].flags.writeable
