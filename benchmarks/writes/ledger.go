@@ -24,12 +24,14 @@ import (
 func startLedger(ctx context.Context, s *system, o options, directory string) error {
 	servers, err := cluster.StartNodes(ctx, cluster.Options{
 		Executable: o.fedfencePath, Directory: filepath.Join(directory, "cluster"),
-		LedgerCount: replicaCount, AggregatorCount: 1, GOMAXPROCS: replicaCores,
+		LedgerCount: replicaCount, AggregatorCount: 1, GatewayCount: o.gatewayCount,
+		GOMAXPROCS: max(1, replicaCount*replicaCores/(replicaCount+max(0, o.gatewayCount))),
 	})
 	if err != nil {
 		return err
 	}
 	s.cleanups = append(s.cleanups, func() { _ = servers.StopNodes() })
+	s.readUsage = servers.GetUsage
 	// A cluster must list an aggregator, but etcd has no subscriber either.
 	if err := servers.KillNode(servers.ListNodes(pki.RoleAggregator)[0]); err != nil {
 		return err
@@ -39,7 +41,9 @@ func startLedger(ctx context.Context, s *system, o options, directory string) er
 		return err
 	}
 	ledgers := slices.Clone(servers.Description.Ledgers)
-	if o.leaderOnly {
+	if o.gatewayCount > 0 {
+		ledgers = servers.Description.Gateways
+	} else if o.leaderOnly {
 		leader, err := servers.FindLeader(ctx)
 		if err != nil {
 			return err
@@ -111,6 +115,7 @@ func createStudy(ctx context.Context, servers *cluster.Cluster) (*fedfencev1.Stu
 }
 
 // prepareRevocations enrolls patientCount patients with one mandate each, and returns their signed revocations.
+// Every fourth patient has revoked an earlier mandate of the study.
 func prepareRevocations(ctx context.Context, servers *cluster.Cluster, patientCount int) ([]*fedfencev1.SignedPayload, error) {
 	const batchSize, concurrentBatchCount = 1000, 16
 	study, err := createStudy(ctx, servers)
@@ -138,12 +143,14 @@ func prepareBatch(ctx context.Context, registrar *client.Client, study setup.Stu
 	clusterID := registrar.Cluster().ID
 	enrollments := make([]*fedfencev1.Enroll, len(revocations))
 	grants := make([]*fedfencev1.SignedPayload, len(revocations))
+	patients := make([]setup.Identity, len(revocations))
 	for i := range revocations {
 		key, err := protocol.GenerateKey(protocol.Ed25519)
 		if err != nil {
 			return err
 		}
 		patient := setup.Identity{ID: protocol.NewID(), Key: key}
+		patients[i] = patient
 		enrollments[i] = &fedfencev1.Enroll{PatientId: patient.ID[:], PublicKey: key.PublicKey()}
 		if grants[i], err = client.Sign(patient.NewGrant(clusterID, study), key); err != nil {
 			return err
@@ -155,6 +162,34 @@ func prepareBatch(ctx context.Context, registrar *client.Client, study setup.Stu
 	if _, err := registrar.EnrollPatients(ctx, enrollments); err != nil {
 		return err
 	}
-	_, err := registrar.WriteBatch(ctx, grants)
+	if _, err := registrar.WriteBatch(ctx, grants); err != nil {
+		return err
+	}
+	var repeating []setup.Identity
+	for group := range slices.Chunk(patients, 4) {
+		repeating = append(repeating, group[0])
+	}
+	return revokeAndGrantAgain(ctx, registrar, study, repeating)
+}
+
+func revokeAndGrantAgain(ctx context.Context, registrar *client.Client, study setup.Study, patients []setup.Identity) (err error) {
+	clusterID, writes := registrar.Cluster().ID, make([]*fedfencev1.SignedPayload, len(patients))
+	for i, patient := range patients {
+		if writes[i], err = client.Sign(&protocol.Revocation{Header: patient.NewHeader(clusterID), Study: study.ID}, patient.Key); err != nil {
+			return err
+		}
+	}
+	outcomes, err := registrar.WriteBatch(ctx, writes)
+	if err != nil {
+		return err
+	}
+	for i, patient := range patients {
+		grant := patient.NewGrant(clusterID, study)
+		grant.PreviousPosition = outcomes[i].GetReceipt().GetPosition()
+		if writes[i], err = client.Sign(grant, patient.Key); err != nil {
+			return err
+		}
+	}
+	_, err = registrar.WriteBatch(ctx, writes)
 	return err
 }

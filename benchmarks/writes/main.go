@@ -1,5 +1,5 @@
 // Command writes compares the ledger's consent writes with etcd's puts. Both get
-// three new replicas on loopback and the same closed-loop writers, alternately.
+// three new replicas on loopback and the same closed-loop writers, each with its own TLS connection, alternately.
 package main
 
 import (
@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"slices"
@@ -15,17 +16,21 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/vuong-health-commons/fedfence/internal/cluster"
 )
 
 const (
 	replicaCount = 3
 	replicaCores = 4
-	runTimeout   = 5 * time.Minute
+	runTimeout   = 20 * time.Minute
 )
 
 type options struct {
 	fedfencePath, etcdPath            string
 	writerCount, writeCount, runCount int
+	gatewayCount                      int
+	duration                          time.Duration
 	leaderOnly                        bool
 }
 
@@ -35,6 +40,8 @@ type writeFunc func(ctx context.Context, writeIndex int) error
 // system is a running cluster with one writeFunc per writer.
 type system struct {
 	writers []writeFunc
+	// readUsage returns the usage of each server process so far.
+	readUsage func() (map[string]cluster.Usage, error)
 	// cleanups run in reverse order, also after a failed start.
 	cleanups []func()
 }
@@ -46,7 +53,9 @@ func main() {
 	flag.StringVar(&o.fedfencePath, "fedfence", "", "`path` of the fedfence binary (default: skip the ledger)")
 	flag.StringVar(&o.etcdPath, "etcd", "", "`path` of the etcd binary (default: skip etcd)")
 	flag.IntVar(&o.writerCount, "writers", 1024, "number of closed-loop writers")
-	flag.IntVar(&o.writeCount, "writes", 200_000, "number of timed writes per run")
+	flag.IntVar(&o.writeCount, "writes", 3_000_000, "number of prepared writes; a run ends early if it uses them all")
+	flag.DurationVar(&o.duration, "duration", time.Minute, "duration of a run")
+	flag.IntVar(&o.gatewayCount, "gateways", 0, "number of gateways, which get all writers and an equal share of the same cores")
 	flag.IntVar(&o.runCount, "runs", 3, "number of runs of each system")
 	flag.BoolVar(&o.leaderOnly, "leader-only", false, "connect all writers to the leader instead of all replicas")
 	flag.Parse()
@@ -60,8 +69,8 @@ func compareSystems(o options) error {
 	if o.fedfencePath == "" && o.etcdPath == "" {
 		return errors.New("neither -fedfence nor -etcd is set")
 	}
-	if min(o.writerCount, o.writeCount, o.runCount) < 1 {
-		return errors.New("-writers, -writes and -runs must be at least 1")
+	if min(o.writerCount, o.writeCount, o.runCount) < 1 || o.duration <= 0 {
+		return errors.New("-writers, -writes, -runs and -duration must be positive")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -106,28 +115,44 @@ func measureSystem(ctx context.Context, o options, name string, start startFunc)
 	if err := warmup.Wait(); err != nil {
 		return fmt.Errorf("warm up: %w", err)
 	}
-	fmt.Fprintf(os.Stderr, "%s: starting %d timed writes\n", name, o.writeCount)
-	startTime := time.Now()
-	latencies, err := runWriters(ctx, s.writers, o.writeCount)
+	return runTimedPhase(ctx, o, name, s)
+}
+
+func runTimedPhase(ctx context.Context, o options, name string, s *system) error {
+	initialUsage, err := s.readUsage()
 	if err != nil {
 		return err
 	}
+	fmt.Fprintf(os.Stderr, "%s: starting the timed writes\n", name)
+	startTime := time.Now()
+	latencies, err := runWriters(ctx, s.writers, o.writeCount, startTime.Add(o.duration))
 	elapsed := time.Since(startTime)
+	finalUsage, usageErr := s.readUsage()
+	if err := errors.Join(err, usageErr); err != nil {
+		return err
+	}
 	slices.Sort(latencies)
+	writeCount := float64(len(latencies))
 	getPercentileMs := func(percent int) float64 { return latencies[len(latencies)*percent/100].Seconds() * 1000 }
-	fmt.Printf("%-8s %6.0f writes/s  p50 %5.1f ms  p99 %5.1f ms  in %.1f s\n",
-		name, float64(o.writeCount)/elapsed.Seconds(), getPercentileMs(50), getPercentileMs(99), elapsed.Seconds())
+	fmt.Printf("%-8s %6.0f writes/s  p50 %5.1f ms  p99 %5.1f ms  in %.1f s  CPU µs per write:",
+		name, writeCount/elapsed.Seconds(), getPercentileMs(50), getPercentileMs(99), elapsed.Seconds())
+	for _, server := range slices.Sorted(maps.Keys(finalUsage)) {
+		if seconds := finalUsage[server].CPUSeconds - initialUsage[server].CPUSeconds; seconds > 0 {
+			fmt.Printf(" %s %.0f", server, seconds*1e6/writeCount)
+		}
+	}
+	fmt.Println()
 	return nil
 }
 
 // runWriters returns the latency of each write. Any failed write fails the run.
-func runWriters(ctx context.Context, writers []writeFunc, writeCount int) ([]time.Duration, error) {
+func runWriters(ctx context.Context, writers []writeFunc, writeCount int, endTime time.Time) ([]time.Duration, error) {
 	latencies := make([]time.Duration, writeCount)
 	var startedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for _, write := range writers {
 		group.Go(func() error {
-			for ctx.Err() == nil {
+			for ctx.Err() == nil && time.Now().Before(endTime) {
 				index := int(startedCount.Add(1)) - 1
 				if index >= writeCount {
 					return nil
@@ -141,5 +166,6 @@ func runWriters(ctx context.Context, writers []writeFunc, writeCount int) ([]tim
 			return ctx.Err()
 		})
 	}
-	return latencies, group.Wait()
+	err := group.Wait()
+	return latencies[:min(int(startedCount.Load()), writeCount)], err
 }
