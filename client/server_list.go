@@ -116,14 +116,13 @@ func (d *serverDirectory) learnServers(sender *server, encoded string) {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	previous, tag := d.current.Load(), protocol.ComputeServerListTag(encoded)
-	if tag == previous.tag {
+	tag := protocol.ComputeServerListTag(encoded)
+	if tag == d.current.Load().tag {
 		return
 	}
 	list, err := protocol.ParseServerList(encoded)
 	// A client that reached the sender at an unlisted address uses a proxy, and may not reach the listed ones.
 	if err != nil || !slices.ContainsFunc(slices.Concat(list.Ledgers, list.Aggregators), func(s protocol.Server) bool { return s.Address == sender.Address }) {
-		d.adoptList(previous.list, tag)
 		return
 	}
 	d.adoptList(list, tag)

@@ -3,6 +3,7 @@ package ledgerapi
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -10,6 +11,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // relayTimeout outlasts an election, and leaves a client time for another attempt.
@@ -33,7 +35,7 @@ func (s *server) relayWrite(ctx context.Context, request *fedfencev1.WriteReques
 	return nil, errRecovering
 }
 
-// listRelayTargets returns the other members, the leader first if it is known.
+// listRelayTargets returns the other members except gateways, the leader first if it is known.
 // A replica with an empty disk knows only the members of its cluster file.
 func (s *server) listRelayTargets() []*fedfencev1.Member {
 	members := s.replica.ListMembers()
@@ -51,5 +53,5 @@ func (s *server) listRelayTargets() []*fedfencev1.Member {
 			targets = append(targets, member)
 		}
 	}
-	return targets
+	return slices.DeleteFunc(targets, func(member *fedfencev1.Member) bool { return protocol.IsGateway(member.GetName()) })
 }

@@ -78,8 +78,8 @@ class ServerDirectory:
         servers = _parse_servers(encoded)
         if all(server.address != sender.address for server in servers):
             # A client that reached the sender at an unlisted address uses a proxy, and may not reach the listed ones.
-            servers = self._current[0]
-        elif self._cache_path:
+            return
+        if self._cache_path:
             with suppress(OSError):
                 write_file(self._cache_path, encoded.encode())
         self._current = servers, _compute_tag(encoded)

@@ -1,0 +1,46 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func newTestDirectory(t *testing.T, clusterFile string) *serverDirectory {
+	list, err := protocol.ParseServerList(clusterFile)
+	require.NoError(t, err)
+	newServer := func(entry protocol.Server) *server { return &server{Server: entry} }
+	directory := &serverDirectory{clusterFile: list, newLedger: newServer, newAggregator: newServer}
+	directory.loadServers()
+	return directory
+}
+
+func TestListWithoutItsSenderIsIgnoredAndRequestedAgain(t *testing.T) {
+	const moved = "ledger ledger-0 a:1,aggregator aggregator-1 c:1"
+	directory := newTestDirectory(t, "ledger ledger-0 a:1,aggregator aggregator-0 b:1")
+	initial := directory.current.Load()
+	directory.learnServers(initial.aggregators.listed[0], moved)
+	directory.learnServers(initial.ledgers.listed[0], "ledger ledger-0 a:1,malformed")
+	require.Equal(t, initial.list, directory.current.Load().list)
+	require.Equal(t, initial.tag, directory.current.Load().tag)
+
+	directory.learnServers(initial.ledgers.listed[0], moved)
+	require.Equal(t, moved, directory.current.Load().list.EncodeHeader())
+	require.Same(t, initial.ledgers.listed[0], directory.current.Load().ledgers.listed[0])
+}
+
+func TestCallTriesTwoGatewaysAndThenTheVoters(t *testing.T) {
+	directory := newTestDirectory(t, "ledger ledger-0 a:1,ledger removed b:1")
+	directory.learnServers(directory.current.Load().ledgers.listed[0], "ledger gateway-0 c:1,ledger gateway-1 d:1,ledger gateway-2 e:1,ledger ledger-0 a:1")
+	for prefersGateways, expected := range map[bool]string{true: "gglgr", false: "lgggr"} {
+		servers, err := (&call{link: new(link)}).orderServers(directory.current.Load().ledgers, prefersGateways)
+		require.NoError(t, err)
+		var initials []byte
+		for _, target := range servers {
+			initials = append(initials, target.Name[0])
+		}
+		require.Equal(t, expected, string(initials))
+	}
+}
