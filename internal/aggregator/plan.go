@@ -185,7 +185,7 @@ func (a *Aggregator) allocateCapacity(p *studyPlan) {
 		hasLimit = hasLimit || peer.CPULimit != nil || peer.LinkLimit != nil
 	}
 	demands := []schedule.Demand{p.getDemand()}
-	if hasLimit {
+	if hasLimit || p.Round == 0 {
 		for _, s := range a.listSchedules() {
 			if other := s.plan.Load(); other != nil && other.isRunning && other.study.GetId() != p.study.GetId() {
 				demands = append(demands, other.getDemand())
@@ -194,7 +194,7 @@ func (a *Aggregator) allocateCapacity(p *studyPlan) {
 	}
 	minCount := minCohortFactor * int(p.study.GetConfig().GetMinContributorCount())
 	p.allocation = schedule.AllocateCapacity(demands[0], minCount, demands, servers)
-	p.Capacity, p.guaranteedCount = p.allocation.Capacity, minCount/max(len(servers), 1)+1
+	p.Capacity, p.AssumedLoad, p.guaranteedCount = p.allocation.Capacity, p.allocation.AssumedLoad, minCount/max(len(servers), 1)+1
 }
 
 // addFirstBookings adds the appointments that a benchmark's devices have without a check-in.

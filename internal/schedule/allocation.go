@@ -13,6 +13,8 @@ const (
 	sufficientSaturatedTime = 5 * time.Second
 	// probeFactor books slightly above a limit, so that a resource stays saturated while the shortage lasts.
 	probeFactor = 1.05
+	// assumedConnectionRate per second is what an aggregator with four cores can accept. It applies before any measurement.
+	assumedConnectionRate = 4500
 	// windowSampleCount times within a window estimate the load of the other studies during it.
 	windowSampleCount = 16
 )
@@ -52,7 +54,9 @@ func (l *Limit) getUsableRate(duration time.Duration) float64 {
 type Allocation struct {
 	// Capacity is a number of devices per round, or Unlimited.
 	Capacity int
-	names    []string
+	// AssumedLoad is the part of assumedConnectionRate that all cohorts need during the study's window.
+	AssumedLoad float64
+	names       []string
 	// bounds holds the cumulative weights of names.
 	bounds []float64
 }
@@ -60,12 +64,13 @@ type Allocation struct {
 // AllocateCapacity returns the share of study, which is one of demands. Studies whose check-ins overlap
 // get the same fraction of their cohorts, and the study gets at least minCount devices per round.
 func AllocateCapacity(study Demand, minCount int, demands []Demand, servers []Server) Allocation {
-	var cpuRate, linkRate float64
+	var checkInRate, cpuRate, linkRate float64
 	for i := range windowSampleCount {
 		timeMs := study.getWindowTime(1, (float64(i)+0.5)/windowSampleCount)
 		for _, d := range demands {
 			if d.isWindowOpen(timeMs) {
 				deviceRate := 1000 * float64(d.DeviceCount) / float64(d.scaleDuration(d.getWindowLength())) / windowSampleCount
+				checkInRate += deviceRate
 				cpuRate += deviceRate * getCPUCost(1, d.TransferBytes)
 				linkRate += deviceRate * float64(connectionBytes+d.TransferBytes)
 			}
@@ -78,7 +83,7 @@ func AllocateCapacity(study Demand, minCount int, demands []Demand, servers []Se
 		fractions[i] = min(server.CPU.getUsableRate(duration)/cpuRate, server.Link.getUsableRate(duration)/linkRate)
 		total += fractions[i]
 	}
-	a := Allocation{Capacity: Unlimited}
+	a := Allocation{Capacity: Unlimited, AssumedLoad: checkInRate / assumedConnectionRate / float64(max(len(servers), 1))}
 	if len(servers) > 0 && total < overbookingFactor {
 		a.Capacity = max(int(total*float64(study.DeviceCount)), minCount)
 	}

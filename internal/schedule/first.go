@@ -12,6 +12,9 @@ import (
 // aggregators and the load generators both compute them, which spares the setup
 // millions of check-ins. Their key is therefore public.
 type FirstAppointments struct {
+	// AssumedLoad is that of the study's Allocation. A higher value only omits standby appointments.
+	AssumedLoad float64
+
 	key                       Key
 	studyID                   uint32
 	aggregators               []protocol.Server
@@ -77,7 +80,9 @@ func (f *FirstAppointments) getBooking(mandateIndex uint32, draw Draw) Booking {
 	switch {
 	case slot == 1:
 	case index < firstStandbyEnd:
-		f.timing.setStandbyTime(&b, 1, draw)
+		if plan.AssumedLoad = f.AssumedLoad; index < f.cohortSize+plan.getStandbyLimit(1, initialAttendance) {
+			f.timing.setStandbyTime(&b, 1, draw)
+		}
 	case index < max((slot-1)*f.cohortSize, firstStandbyEnd)+plan.getStandbyLimit(slot-1, initialAttendance):
 		f.timing.setStandbyTime(&b, slot-1, draw)
 	}

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,5 +22,21 @@ func TestFirstCohortIsSpreadOverAllMandateIndexes(t *testing.T) {
 	require.Equal(t, cohortSize, totalCount)
 	for _, count := range counts {
 		require.InDelta(t, cohortSize/len(counts), count, 40) // 4 standard deviations.
+	}
+}
+
+func TestAlignedStudiesHaveFewerDevicesOnFirstStandby(t *testing.T) {
+	// Each study asks for 750 check-ins per second.
+	for studyCount, expectedCount := range map[int]int{1: 3450, 4: 1500, 20: 540} {
+		demands := slices.Repeat([]Demand{newDemand(3000, 0)}, studyCount)
+		first := NewFirstAppointments(new(protocol.Cluster), 1, 3000, 10_000, 9000)
+		first.AssumedLoad = AllocateCapacity(demands[0], 0, demands, make([]Server, 1)).AssumedLoad
+		count := 0
+		for index := range uint32(9000) {
+			if booking := first.getBooking(index, Draw{}); booking.StandbyLead != 0 && first.timing.getStandbyTime(booking) < 10_000 {
+				count++
+			}
+		}
+		require.InDelta(t, expectedCount, count, 1)
 	}
 }

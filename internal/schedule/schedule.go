@@ -24,6 +24,8 @@ type Plan struct {
 	CohortSize int
 	// Capacity is the number of devices per round that the aggregators can serve, or Unlimited.
 	Capacity int
+	// AssumedLoad is that of the Allocation.
+	AssumedLoad float64
 }
 
 // Unlimited is the capacity of aggregators that have not been saturated.

@@ -122,7 +122,7 @@ func TestFirstAppointmentsEqualThoseOfCheckIns(t *testing.T) {
 	cluster := &protocol.Cluster{Aggregators: []protocol.Server{{Name: "a"}, {Name: "b"}}}
 	for _, patientCount := range []int{80, 1000} {
 		first := NewFirstAppointments(cluster, 1, 100, testDurationMs, patientCount)
-		e := &exchange{devices: make([]device, patientCount), plan: Plan{first.timing, 100, Unlimited}}
+		e := &exchange{devices: make([]device, patientCount), plan: Plan{first.timing, 100, Unlimited, 0}}
 		e.plan.NextOpenMs = testStartMs
 		e.restartSchedules()
 		devices, patientsByRank := make([]protocol.ID, patientCount), make([]uint32, patientCount)

@@ -84,7 +84,7 @@ func runScenario(s scenario, seed uint64) *exchange {
 	e := &exchange{
 		scenario: s, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), key: NewKey([32]byte{byte(seed)}), nowMs: testStartMs - 1000,
 		devices: make([]device, s.patientCount), rounds: make([]roundResult, 1),
-		plan: Plan{Timing{NextOpenMs: testStartMs, DurationMs: testDurationMs, PeriodMs: testDurationMs}, s.cohortSize, Unlimited},
+		plan: Plan{Timing{NextOpenMs: testStartMs, DurationMs: testDurationMs, PeriodMs: testDurationMs}, s.cohortSize, Unlimited, 0},
 	}
 	e.restartSchedules()
 	for _, patient := range e.random.Perm(s.patientCount) {

@@ -43,7 +43,8 @@ func (t Timing) setStandbyTime(b *Booking, slot int, draw Draw) bool {
 
 func (p Plan) getStandbyLimit(slot int, attendance float64) int {
 	if p.Round == 0 && slot == 1 {
-		return int(firstStandbyFactor * float64(p.CohortSize))
+		// Standby devices get only the connections that the cohorts leave unused.
+		return int(max(min(firstStandbyFactor, 1/p.AssumedLoad-1), overbookingFactor-1) * float64(p.CohortSize))
 	}
 	return int(math.Ceil((overbookingFactor - 1) * float64(p.CohortSize) / attendance))
 }

@@ -14,15 +14,23 @@ import (
 
 // startInitialDevices gives every device with an initial mandate its first appointment.
 func (g *generator) startInitialDevices() {
-	var group sync.WaitGroup
+	var demands []schedule.Demand
 	for _, s := range g.population.studies {
-		group.Go(func() { g.startStudyDevices(s) })
+		durationMs := s.RoundSeconds.ConvertToDuration().Milliseconds()
+		timing := schedule.Timing{NextOpenMs: s.FirstOpenSeconds.ConvertToDuration().Milliseconds(), DurationMs: durationMs, PeriodMs: durationMs}
+		demands = append(demands, schedule.Demand{Timing: timing, DeviceCount: min(s.CohortSize, s.EnrolledCount)})
+	}
+	var group sync.WaitGroup
+	for i, s := range g.population.studies {
+		allocation := schedule.AllocateCapacity(demands[i], 0, demands, make([]schedule.Server, len(g.run.Cluster.Aggregators)))
+		group.Go(func() { g.startStudyDevices(s, allocation.AssumedLoad) })
 	}
 	group.Wait()
 }
 
-func (g *generator) startStudyDevices(s *study) {
+func (g *generator) startStudyDevices(s *study, assumedLoad float64) {
 	appointments := schedule.NewFirstAppointments(g.run.Cluster, s.created.ID, uint32(s.CohortSize), uint32(s.RoundSeconds.ConvertToDuration().Milliseconds()), s.EnrolledCount)
+	appointments.AssumedLoad = assumedLoad
 	firstOpenTime := g.startTime.Add(s.FirstOpenSeconds.ConvertToDuration())
 	for i := range s.InitialCount {
 		m := &s.memberships[i]
