@@ -132,3 +132,29 @@ func TestRepeatedTimeoutsBackOffOverRounds(t *testing.T) {
 	}
 	require.Equal(t, [3]time.Duration{1, 4, 6}, maxRoundCounts)
 }
+
+func TestDeclinedDeviceReturnsWithinThreeRoundsWithoutItsToken(t *testing.T) {
+	closingDial := func(context.Context, string, string) (net.Conn, error) {
+		local, remote := net.Pipe()
+		go func() {
+			_, _ = remote.Read(make([]byte, 4096))
+			_ = remote.Close()
+		}()
+		return local, nil
+	}
+	c, err := client.New(startMockExchange(t).cluster, client.Options{Dial: closingDial})
+	require.NoError(t, err)
+	defer c.Close()
+	device, delays := c.NewDevice(generateKey(t)), make(map[time.Duration]bool)
+	for range 100 {
+		var pacer client.Pacer
+		now := time.Now()
+		pacer.SetAppointment(protocol.Appointment{RoundMs: 60_000, StandbyToken: []byte("token")}, now)
+		_, err := pacer.CheckIn(t.Context(), device, mockStudy, 0)
+		requireRefusal(t, err, protocol.CodeNotDue)
+		delays[pacer.GetCheckInTime(now).Sub(now)] = true
+		_, err = pacer.CheckIn(t.Context(), device, mockStudy, 0, client.MaxAttempts(1))
+		require.ErrorAs(t, err, new(*client.UnavailableError))
+	}
+	require.Equal(t, map[time.Duration]bool{time.Minute: true, 2 * time.Minute: true, 3 * time.Minute: true}, delays)
+}
