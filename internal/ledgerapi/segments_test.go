@@ -110,7 +110,9 @@ func TestStalledObjectStoreDelaysNoWriteAndLosesNothing(t *testing.T) {
 	defer proxy.Close()
 	defer resumeProxy()
 	settings.Endpoint, settings.LocalDays = proxy.URL, new(uint16(0))
-	c := startCluster(t, func(config *node.Config) { require.NoError(t, jsonfile.WriteValue(config.ObjectStorePath, settings, 0o600)) })
+	c := startCluster(t, func(config *node.Config) {
+		require.NoError(t, jsonfile.WriteValue(config.ObjectStorePath, settings, 0o600))
+	})
 
 	patient, paths := c.publishSegment()
 	receipt, err := c.sendWrite(0, patient.signRevocation())
