@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/pki"
 )
 
+const extendFlag = "extend"
+
 func newLedgerExportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export",
@@ -22,12 +25,12 @@ The file links patient IDs to studies, so keep it private.`,
 		Args: requireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return runWithClient(cmd, pki.RoleAuditor, func(ctx context.Context, exchange *client.Client) error {
-				signed, checkpoint, err := fetchCheckpoint(ctx, cmd, exchange, "")
+				signed, checkpoint, err := fetchCheckpoint(ctx, cmd, exchange, getFlag(cmd, extendFlag))
 				if err != nil {
 					return err
 				}
 				path, err := saveOutput(cmd, fmt.Sprintf("ledger-%d.export", checkpoint.Size), func(file io.Writer) error {
-					return writeExport(ctx, exchange, audit.NewExportWriter(file, []byte(signed)), checkpoint)
+					return writeExport(ctx, cmd, exchange, audit.NewExportWriter(file, []byte(signed)), checkpoint)
 				})
 				if err != nil {
 					return err
@@ -38,16 +41,34 @@ The file links patient IDs to studies, so keep it private.`,
 			})
 		},
 	}
+	cmd.Flags().String(extendFlag, "", "earlier export `file` whose records are copied, so that only new ones are downloaded")
 	addOutputFlags(cmd, "ledger-SIZE.export")
 	addCredentialFlag(cmd, pki.RoleAuditor)
 	return addRemoteFlags(cmd)
 }
 
-func writeExport(ctx context.Context, exchange *client.Client, writer *audit.ExportWriter, checkpoint audit.Checkpoint) error {
+func writeExport(ctx context.Context, cmd *cobra.Command, exchange *client.Client, writer *audit.ExportWriter, checkpoint audit.Checkpoint) error {
 	var progress stageProgress
 	defer progress.finishStage()
 	advance := progress.startStage("exporting records", int(checkpoint.Size))
-	if err := exchange.ExportLeaves(ctx, 0, func(record *fedfencev1.Record, leaf []byte) error {
+	var copiedCount uint64
+	if path := getFlag(cmd, extendFlag); path != "" {
+		verifier, err := loadVerifier(cmd)
+		if err != nil {
+			return err
+		}
+		if err := readDocument(verifier, path, func(earlier *audit.Document) error {
+			copiedCount = earlier.Checkpoint.Size
+			return earlier.ReadLeaves(func(leaf []byte) error {
+				recordProgress(ctx)
+				advance(1)
+				return cmp.Or(context.Cause(ctx), writer.AppendLeaf(leaf))
+			})
+		}); err != nil {
+			return err
+		}
+	}
+	if err := exchange.ExportLeaves(ctx, copiedCount, func(record *fedfencev1.Record, leaf []byte) error {
 		recordProgress(ctx)
 		if record.GetPosition() > checkpoint.Size {
 			return nil

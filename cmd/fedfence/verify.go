@@ -2,14 +2,18 @@ package main
 
 import (
 	"errors"
+	"io/fs"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/internal/audit"
+	"github.com/vuong-health-commons/fedfence/internal/durable"
 )
 
 func newVerifyCommand() *cobra.Command {
 	var earlierPaths []string
+	var statePath string
 	cmd := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Check a receipt, a checkpoint or a whole ledger export, offline",
@@ -30,15 +34,25 @@ model was computed from its manifest's updates.`,
 			if err != nil {
 				return err
 			}
+			options := audit.ReplayOptions{Earlier: earlier}
+			if statePath != "" {
+				if options.SavedState, err = os.ReadFile(statePath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
+				options.SaveState = func(data []byte) error { return durable.WriteFile(statePath, data, 0o600) }
+			}
 			return readDocument(verifier, arguments[0], func(document *audit.Document) error {
 				record := newDocumentRecord(userText(arguments[0]), document)
-				if document.IsExport() {
-					summary, err := replayExport(cmd, verifier, document, audit.ReplayOptions{Earlier: earlier})
+				switch {
+				case document.IsExport():
+					summary, err := replayExport(cmd, verifier, document, options)
 					if err != nil {
 						return err
 					}
 					record.Replay = &summary
-				} else if len(earlier) > 0 {
+				case statePath != "":
+					return errors.New("--state needs an export")
+				case len(earlier) > 0:
 					return errors.New("--since needs an export: without one, 'fedfence ledger checkpoint --since FILE' asks the ledger for a proof")
 				}
 				return printDocument(cmd, record)
@@ -46,6 +60,7 @@ model was computed from its manifest's updates.`,
 		},
 	}
 	cmd.Flags().StringArrayVar(&earlierPaths, sinceFlag, nil, "earlier checkpoint, receipt or export `file` that the export must be consistent with (repeatable)")
+	cmd.Flags().StringVar(&statePath, "state", "", "private `file` in which the replay is saved, so that the next one verifies only new records")
 	addJSONFlag(cmd)
 	return cmd
 }

@@ -133,9 +133,14 @@ func TestAuditingCommands(t *testing.T) {
 	require.NoError(t, os.WriteFile(cli.getPath("attachment"), bundle.Entry[0].Resource.SourceAttachment.Data, 0o600))
 	require.Equal(t, grants[leaving].Position, decodeAuditingJSON[documentRecord](cli, "verify", cli.getPath("attachment")).Receipt.Position)
 
+	firstExportPath, _ := saveDocument("first-export", "ledger", "export")
+	decodeAuditingJSON[documentRecord](cli, "verify", firstExportPath, "--state", cli.getPath("state"))
 	require.NoError(t, started.KillNode("ledger-0"))
 	saveDocument("later", "ledger", "checkpoint", "--since", checkpointPath)
-	exportPath, _ := saveDocument("export", "ledger", "export")
+	exportPath, _ := saveDocument("export", "ledger", "export", "--extend", firstExportPath)
+	require.Equal(t, decodeAuditingJSON[documentRecord](cli, "verify", exportPath),
+		decodeAuditingJSON[documentRecord](cli, "verify", exportPath, "--state", cli.getPath("state")))
+	cli.requireFailure("not a ledger export", "ledger", "export", "--extend", checkpointPath, "--output", cli.getPath("refused"))
 	byStudy := decodeAuditingJSON[statementRecord](cli, "statement", "--study", "dose-response")
 	require.Equal(t, earned, byStudy.Totals["USD"])
 	require.Empty(t, byStudy.Lines[0].PatientID)

@@ -15,33 +15,33 @@ import (
 // state is the auditor's own copy of keys, terms, consent, budgets and version chains. With the
 // ledger it shares the syntax of commands and the coverage rule, but no state transition.
 type state struct {
-	cluster         protocol.ClusterID
-	timeMs          int64
-	formatVersion   uint32
-	restorePosition uint64
-	credentials     credentialState
-	patients        map[protocol.PatientID]*patientState
-	// studies is indexed by study ID minus 1.
-	studies []*studyState
-	// revocations holds write IDs. A grant cannot recur, because it falsifies its own precondition.
-	revocations map[protocol.Hash]struct{}
+	Cluster         protocol.ClusterID
+	TimeMs          int64
+	FormatVersion   uint32
+	RestorePosition uint64
+	Credentials     credentialState
+	Patients        map[protocol.PatientID]*patientState
+	// Studies is indexed by study ID minus 1.
+	Studies []*studyState
+	// Revocations holds write IDs. A grant cannot recur, because it falsifies its own precondition.
+	Revocations map[protocol.Hash]struct{}
 	statement   *Statement
-	summary     Summary
+	Summary     Summary
 }
 
 type patientState struct {
-	key               protocol.PublicKey
-	keyGeneration     uint32
-	revokeAllPosition uint64
-	// studies is in ID order.
-	studies []studyConsent
+	Key               protocol.PublicKey
+	KeyGeneration     uint32
+	RevokeAllPosition uint64
+	// Studies is in ID order.
+	Studies []studyConsent
 }
 
 // studyConsent is a patient's last grant or revocation that named one study.
 type studyConsent struct {
-	study, mandateIndex  uint32
-	position             uint64
-	isActive, wasGranted bool
+	Study, MandateIndex  uint32
+	Position             uint64
+	IsActive, WasGranted bool
 }
 
 // effect is what a record must state about its command.
@@ -56,50 +56,50 @@ func (k mandateKey) String() string { return fmt.Sprintf("mandate %d of study %d
 
 func newState(cluster protocol.ClusterID, statement *Statement) *state {
 	return &state{
-		cluster: cluster, statement: statement, credentials: make(credentialState),
-		patients: make(map[protocol.PatientID]*patientState), revocations: make(map[protocol.Hash]struct{}),
+		Cluster: cluster, statement: statement, Credentials: make(credentialState),
+		Patients: make(map[protocol.PatientID]*patientState), Revocations: make(map[protocol.Hash]struct{}),
 	}
 }
 
 // applyEntry makes every check except that of the signature. After an error the state must be discarded.
 func (s *state) applyEntry(entry Entry) (err error) {
 	record := entry.Record
-	if record.GetTimeMs() < s.timeMs {
-		return fmt.Errorf("time_ms is %d, before that of the previous record, %d", record.GetTimeMs(), s.timeMs)
+	if record.GetTimeMs() < s.TimeMs {
+		return fmt.Errorf("time_ms is %d, before that of the previous record, %d", record.GetTimeMs(), s.TimeMs)
 	}
-	if record.GetFormatVersion() < s.formatVersion {
-		return fmt.Errorf("format_version is %d, below that of the previous record, %d", record.GetFormatVersion(), s.formatVersion)
+	if record.GetFormatVersion() < s.FormatVersion {
+		return fmt.Errorf("format_version is %d, below that of the previous record, %d", record.GetFormatVersion(), s.FormatVersion)
 	}
-	s.timeMs, s.formatVersion = record.GetTimeMs(), record.GetFormatVersion()
+	s.TimeMs, s.FormatVersion = record.GetTimeMs(), record.GetFormatVersion()
 	if credential := record.GetCommand().GetCredential(); credential != nil {
-		s.credentials.registerCredential(credential)
+		s.Credentials.registerCredential(credential)
 	}
-	if (entry.Payload != nil || record.GetCommand().GetRestore() != nil) && entry.cluster != s.cluster {
-		return fmt.Errorf("record names cluster %v, expected %v", entry.cluster, s.cluster)
+	if (entry.Payload != nil || record.GetCommand().GetRestore() != nil) && entry.cluster != s.Cluster {
+		return fmt.Errorf("record names cluster %v, expected %v", entry.cluster, s.Cluster)
 	}
 	var expected effect
 	switch kind := record.GetCommand().GetKind().(type) {
 	case *fedfencev1.Command_Enroll:
-		if s.patients[entry.Patient] != nil {
+		if s.Patients[entry.Patient] != nil {
 			return errors.New("patient is already enrolled")
 		}
-		s.patients[entry.Patient], expected.keyGeneration = &patientState{key: kind.Enroll.GetPublicKey(), keyGeneration: 1}, 1
+		s.Patients[entry.Patient], expected.keyGeneration = &patientState{Key: kind.Enroll.GetPublicKey(), KeyGeneration: 1}, 1
 	case *fedfencev1.Command_Grant, *fedfencev1.Command_Revocation, *fedfencev1.Command_RegistrarRevoke, *fedfencev1.Command_RotateKey:
 		expected, err = s.changeConsent(entry)
 	case *fedfencev1.Command_Restore:
-		for _, patient := range s.patients {
+		for _, patient := range s.Patients {
 			s.endMandates(patient, protocol.AllStudies, record.GetPosition())
 		}
-		s.cluster, s.restorePosition = protocol.ClusterID(kind.Restore.GetClusterId()), record.GetPosition()
-		s.summary.RestoreCount++
+		s.Cluster, s.RestorePosition = protocol.ClusterID(kind.Restore.GetClusterId()), record.GetPosition()
+		s.Summary.RestoreCount++
 	case *fedfencev1.Command_CreateStudy:
 		expected.studyID, err = s.createStudy(record.GetCommand().GetActor(), kind.CreateStudy)
 	case *fedfencev1.Command_RegisterCredential:
-		s.credentials.registerCredential(kind.RegisterCredential)
+		s.Credentials.registerCredential(kind.RegisterCredential)
 	case *fedfencev1.Command_RevokeCredential:
-		s.credentials.revokeCredentials(kind.RevokeCredential)
+		s.Credentials.revokeCredentials(kind.RevokeCredential)
 	case *fedfencev1.Command_MarkBenchmarkCluster:
-		s.summary.IsBenchmarkCluster, err = true, compareField("position of the benchmark mark", record.GetPosition(), 1)
+		s.Summary.IsBenchmarkCluster, err = true, compareField("position of the benchmark mark", record.GetPosition(), 1)
 	default:
 		err = s.changeStudy(record)
 	}
@@ -132,13 +132,13 @@ func compareEffects(record *fedfencev1.Record, expected effect) error {
 }
 
 func (s *state) changeConsent(entry Entry) (expected effect, err error) {
-	patient, position := s.patients[entry.Patient], entry.Record.GetPosition()
+	patient, position := s.Patients[entry.Patient], entry.Record.GetPosition()
 	switch {
 	case patient == nil:
 		return expected, errors.New("patient is not enrolled")
-	case entry.Payload != nil && entry.Payload.GetHeader().KeyGeneration != patient.keyGeneration:
-		return expected, fmt.Errorf("payload names key generation %d, expected %d", entry.Payload.GetHeader().KeyGeneration, patient.keyGeneration)
-	case uint64(entry.StudyID) > uint64(len(s.studies)):
+	case entry.Payload != nil && entry.Payload.GetHeader().KeyGeneration != patient.KeyGeneration:
+		return expected, fmt.Errorf("payload names key generation %d, expected %d", entry.Payload.GetHeader().KeyGeneration, patient.KeyGeneration)
+	case uint64(entry.StudyID) > uint64(len(s.Studies)):
 		return expected, fmt.Errorf("study %d does not exist", entry.StudyID)
 	}
 	switch payload := entry.Payload.(type) {
@@ -146,69 +146,69 @@ func (s *state) changeConsent(entry Entry) (expected effect, err error) {
 		return s.applyGrant(patient, payload, position)
 	case *protocol.Revocation:
 		writeID := protocol.ComputeWriteID(entry.getSignedPayload().GetPayload())
-		if _, isRecorded := s.revocations[writeID]; isRecorded {
+		if _, isRecorded := s.Revocations[writeID]; isRecorded {
 			return expected, errors.New("revocation repeats an earlier record")
 		}
-		s.revocations[writeID] = struct{}{}
+		s.Revocations[writeID] = struct{}{}
 	}
 	if rotation := entry.Record.GetCommand().GetRotateKey(); rotation != nil {
-		if requested := rotation.GetKeyGeneration(); requested != 0 && requested != patient.keyGeneration+1 {
-			return expected, fmt.Errorf("rotation is to key generation %d, expected %d", requested, patient.keyGeneration+1)
+		if requested := rotation.GetKeyGeneration(); requested != 0 && requested != patient.KeyGeneration+1 {
+			return expected, fmt.Errorf("rotation is to key generation %d, expected %d", requested, patient.KeyGeneration+1)
 		}
-		patient.key, patient.keyGeneration = rotation.GetPublicKey(), patient.keyGeneration+1
-		expected.keyGeneration = patient.keyGeneration
+		patient.Key, patient.KeyGeneration = rotation.GetPublicKey(), patient.KeyGeneration+1
+		expected.keyGeneration = patient.KeyGeneration
 	}
 	expected.ended = s.endMandates(patient, entry.StudyID, position)
 	return expected, nil
 }
 
 func (s *state) applyGrant(patient *patientState, grant *protocol.Grant, position uint64) (expected effect, err error) {
-	study, last := s.studies[grant.Study-1], patient.getConsent(grant.Study)
-	previousPosition := max(last.position, patient.revokeAllPosition)
-	isFirstAfterRestore := grant.PreviousPosition == 0 && previousPosition == s.restorePosition
+	study, last := s.Studies[grant.Study-1], patient.getConsent(grant.Study)
+	previousPosition := max(last.Position, patient.RevokeAllPosition)
+	isFirstAfterRestore := grant.PreviousPosition == 0 && previousPosition == s.RestorePosition
 	if grant.PreviousPosition != previousPosition && !isFirstAfterRestore {
 		return expected, fmt.Errorf("grant names previous position %d, expected %d", grant.PreviousPosition, previousPosition)
 	}
-	if study.state == fedfencev1.StudyState_STUDY_STATE_CLOSED {
+	if study.State == fedfencev1.StudyState_STUDY_STATE_CLOSED {
 		return expected, fmt.Errorf("study %d is closed", grant.Study)
 	}
 	if err := study.checkGrant(grant); err != nil {
 		return expected, fmt.Errorf("study %d: %w", grant.Study, err)
 	}
 	expected.ended = s.endMandates(patient, grant.Study, position)
-	mandate := mandateState{patient: grant.Patient, grantPosition: position, firstIndex: uint32(len(study.mandates))}
-	if last.wasGranted {
-		mandate.firstIndex = study.mandates[last.mandateIndex].firstIndex
+	mandate := mandateState{Patient: grant.Patient, GrantPosition: position, FirstIndex: uint32(len(study.Mandates))}
+	if last.WasGranted {
+		mandate.FirstIndex = study.Mandates[last.MandateIndex].FirstIndex
 	}
-	last.mandateIndex, last.isActive, last.wasGranted = uint32(len(study.mandates)), true, true
-	study.mandates = append(study.mandates, mandate)
-	study.active.GrantMandate(last.mandateIndex, consent.Mandate{Scope: grant.Scope, GrantPosition: position, ExpiryMs: grant.ExpiryMs})
-	expected.granted = []mandateKey{{grant.Study, last.mandateIndex}}
+	last.MandateIndex, last.IsActive, last.WasGranted = uint32(len(study.Mandates)), true, true
+	study.Mandates = append(study.Mandates, mandate)
+	study.Active.GrantMandate(last.MandateIndex, consent.Mandate{Scope: grant.Scope, GrantPosition: position, ExpiryMs: grant.ExpiryMs})
+	expected.granted = []mandateKey{{grant.Study, last.MandateIndex}}
 	return expected, nil
 }
 
 // getConsent adds an element if the patient has none for study.
 func (p *patientState) getConsent(study uint32) *studyConsent {
-	i, found := slices.BinarySearchFunc(p.studies, study, func(c studyConsent, study uint32) int { return cmp.Compare(c.study, study) })
+	i, found := slices.BinarySearchFunc(p.Studies, study, func(c studyConsent, study uint32) int { return cmp.Compare(c.Study, study) })
 	if !found {
-		p.studies = slices.Insert(p.studies, i, studyConsent{study: study})
+		p.Studies = slices.Insert(p.Studies, i, studyConsent{Study: study})
 	}
-	return &p.studies[i]
+	return &p.Studies[i]
 }
 
 // endMandates ends the patient's active mandates for studyID, or for protocol.AllStudies.
 func (s *state) endMandates(patient *patientState, studyID uint32, position uint64) (ended []mandateKey) {
 	if studyID == protocol.AllStudies {
-		patient.revokeAllPosition = position
+		patient.RevokeAllPosition = position
 	} else {
-		patient.getConsent(studyID).position = position
+		patient.getConsent(studyID).Position = position
 	}
-	for i, last := range patient.studies {
-		if last.isActive && (studyID == last.study || studyID == protocol.AllStudies) {
-			study := s.studies[last.study-1]
-			study.active.EndMandate(last.mandateIndex)
-			study.mandates[last.mandateIndex].endPosition, patient.studies[i].isActive = position, false
-			ended = append(ended, mandateKey{last.study, last.mandateIndex})
+	for i, last := range patient.Studies {
+		if last.IsActive && (studyID == last.Study || studyID == protocol.AllStudies) {
+			study := s.Studies[last.Study-1]
+			study.Active.EndMandate(last.MandateIndex)
+			study.Mandates[last.MandateIndex].EndPosition, patient.Studies[i].IsActive = position, false
+			ended = append(ended, mandateKey{last.Study, last.MandateIndex})
 		}
 	}
 	return ended
@@ -224,13 +224,13 @@ func (s *state) checkLastVersions(receipt *Receipt) error {
 	for _, last := range receipt.LastVersions {
 		claimed[last.GetStudyId()] = last.GetVersion()
 	}
-	for _, study := range s.studies {
-		if receipt.StudyID != study.id && receipt.StudyID != protocol.AllStudies {
+	for _, study := range s.Studies {
+		if receipt.StudyID != study.ID && receipt.StudyID != protocol.AllStudies {
 			continue
 		}
-		for _, mandate := range study.mandates {
-			if mandate.patient == receipt.Patient {
-				expected[study.id] = max(expected[study.id], mandate.lastVersion)
+		for _, mandate := range study.Mandates {
+			if mandate.Patient == receipt.Patient {
+				expected[study.ID] = max(expected[study.ID], mandate.LastVersion)
 			}
 		}
 	}

@@ -117,3 +117,39 @@ func readFrame(reader io.Reader, trailerSize int) ([]byte, error) {
 	}
 	return data, err
 }
+
+// checkLeafHash splits a record from the leaf hash that follows it.
+func checkLeafHash(frame []byte) (leaf []byte, hash tlog.Hash, err error) {
+	leaf = frame[:len(frame)-tlog.HashSize]
+	if hash = tlog.RecordHash(leaf); hash != tlog.Hash(frame[len(leaf):]) {
+		err = errors.New("record does not match its leaf hash: it was altered")
+	}
+	return leaf, hash, err
+}
+
+func readLeaf(reader io.Reader, position uint64) (leaf []byte, hash tlog.Hash, err error) {
+	if leaf, err = readFrame(reader, tlog.HashSize); err == nil {
+		leaf, hash, err = checkLeafHash(leaf)
+	}
+	if err != nil {
+		err = &PositionError{Position: position, Err: err}
+	}
+	return leaf, hash, err
+}
+
+// ReadLeaves passes each serialized record of an export to handle. It checks only their leaf hashes.
+func (d *Document) ReadLeaves(handle func(leaf []byte) error) error {
+	if !d.IsExport() {
+		return errNotExport
+	}
+	for index := range d.Checkpoint.Size {
+		leaf, _, err := readLeaf(d.records, index+1)
+		if err == nil {
+			err = handle(leaf)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -267,4 +267,7 @@ func (f *fixture) requireFault(export []byte, position uint64, expected string) 
 	_, err := f.replayExport(export, ReplayOptions{})
 	require.ErrorContains(f.t, err, expected)
 	require.Regexp(f.t, fmt.Sprintf("^position %d: ", position), err.Error())
+	if position <= panicOnError(f.openDocument(export)).Checkpoint.Size {
+		require.EqualError(f.t, f.replayWithSavedStates(export), err.Error())
+	}
 }

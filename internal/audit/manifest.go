@@ -14,40 +14,40 @@ import (
 func (s *state) publishVersion(study *studyState, actor string, publish *fedfencev1.Publish) error {
 	round, roundErr := study.endRound(actor, publish.GetEpoch(), publish.GetRound())
 	manifest, manifestErr := consent.ParseBitmap(publish.GetManifest())
-	if err := cmp.Or(roundErr, manifestErr, compareField("parent_version", publish.GetParentVersion(), study.headVersion)); err != nil {
+	if err := cmp.Or(roundErr, manifestErr, compareField("parent_version", publish.GetParentVersion(), study.HeadVersion)); err != nil {
 		return err
 	}
-	if err := compareField("charge", publish.GetCharge(), round.terms.Privacy.Charge); err != nil {
+	if err := compareField("charge", publish.GetCharge(), round.Terms.Privacy.Charge); err != nil {
 		return err
 	}
-	study.headVersion++
-	err := study.checkManifest(manifest, round, s.timeMs)
+	study.HeadVersion++
+	err := study.checkManifest(manifest, round, s.TimeMs)
 	if err == nil {
 		err = study.chargeContributors(manifest, round)
 	}
 	if err != nil {
-		return fmt.Errorf("manifest of version %d %w", study.headVersion, err)
+		return fmt.Errorf("manifest of version %d %w", study.HeadVersion, err)
 	}
-	s.summary.VersionCount++
-	s.summary.ContributionCount += manifest.GetCardinality()
+	s.Summary.VersionCount++
+	s.Summary.ContributionCount += manifest.GetCardinality()
 	if s.statement != nil {
-		s.statement.AddManifest(study.id, manifest, s.timeMs, round.terms.GetScope())
+		s.statement.AddManifest(study.ID, manifest, s.TimeMs, round.Terms.GetScope())
 	}
 	return nil
 }
 
 func (study *studyState) checkManifest(manifest *roaring.Bitmap, round *roundState, timeMs int64) error {
-	if count, minCount := manifest.GetCardinality(), round.terms.MinContributorCount; count < uint64(minCount) {
+	if count, minCount := manifest.GetCardinality(), round.Terms.MinContributorCount; count < uint64(minCount) {
 		return fmt.Errorf("has %d contributors, below the study's minimum of %d", count, minCount)
 	}
-	uncovered := study.active.FindUncovered(manifest, consent.Round{Scope: round.terms.GetScope(), OpenPosition: round.openPosition}, timeMs)
+	uncovered := study.Active.FindUncovered(manifest, consent.Round{Scope: round.Terms.GetScope(), OpenPosition: round.OpenPosition}, timeMs)
 	if uncovered.IsEmpty() {
 		return nil
 	}
 	index, cause := uncovered.Minimum(), "has expired, was granted after the round opened, or does not permit its terms"
-	if uint64(index) >= uint64(len(study.mandates)) {
+	if uint64(index) >= uint64(len(study.Mandates)) {
 		cause = "was never granted"
-	} else if endPosition := study.mandates[index].endPosition; endPosition != 0 {
+	} else if endPosition := study.Mandates[index].EndPosition; endPosition != 0 {
 		cause = fmt.Sprintf("was revoked or superseded at position %d", endPosition)
 	}
 	return fmt.Errorf("includes mandate %d, which %s (mandates without consent: %d)", index, cause, uncovered.GetCardinality())
@@ -55,17 +55,17 @@ func (study *studyState) checkManifest(manifest *roaring.Bitmap, round *roundSta
 
 // chargeContributors checks each contributor's signed terms and budget, and records the contribution to the head version.
 func (study *studyState) chargeContributors(manifest *roaring.Bitmap, round *roundState) error {
-	limits := round.terms.Privacy
+	limits := round.Terms.Privacy
 	for index := range roaring.Values(manifest) {
-		mandate := &study.mandates[index]
-		if mandate.grantPosition < round.consentPosition {
-			return fmt.Errorf("includes mandate %d, whose patient has not signed the terms approved at position %d", index, round.consentPosition)
+		mandate := &study.Mandates[index]
+		if mandate.GrantPosition < round.ConsentPosition {
+			return fmt.Errorf("includes mandate %d, whose patient has not signed the terms approved at position %d", index, round.ConsentPosition)
 		}
-		spent := &study.mandates[mandate.firstIndex].spent
+		spent := &study.Mandates[mandate.FirstIndex].Spent
 		if *spent += limits.Charge; limits.IsPrivate() && *spent > limits.Budget {
 			return fmt.Errorf("includes mandate %d, whose patient has then spent %d, above the privacy budget of %d", index, *spent, limits.Budget)
 		}
-		mandate.lastVersion = study.headVersion
+		mandate.LastVersion = study.HeadVersion
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ const (
 	chunkLength = 128
 )
 
+var errNotExport = errors.New("file is not a ledger export: 'fedfence ledger export' writes one")
+
 // ReplayOptions add to what ReplayExport does.
 type ReplayOptions struct {
 	// Earlier documents must have checkpoints that the export extends. The last
@@ -29,6 +31,9 @@ type ReplayOptions struct {
 	Earlier []*Document
 	// Statement, unless nil, receives every contribution.
 	Statement *Statement
+	// SaveState, unless nil, receives the state of a successful replay. One of a longer export can take it as SavedState.
+	SaveState  func([]byte) error
+	SavedState []byte
 	// OnProgress, unless nil, receives the number of records verified since its last call.
 	OnProgress func(recordCount int)
 }
@@ -48,7 +53,7 @@ type Summary struct {
 // checkpoint. An error about one record is a PositionError for the first such record.
 func (v *Verifier) ReplayExport(ctx context.Context, export *Document, options ReplayOptions) (Summary, error) {
 	if !export.IsExport() {
-		return Summary{}, errors.New("file is not a ledger export: 'fedfence ledger export' writes one")
+		return Summary{}, errNotExport
 	}
 	for _, earlier := range options.Earlier {
 		if earlier.Checkpoint.Size > export.Checkpoint.Size {
@@ -56,6 +61,9 @@ func (v *Verifier) ReplayExport(ctx context.Context, export *Document, options R
 		}
 	}
 	r := &replay{state: newState(v.firstCluster, options.Statement), earlier: options.Earlier}
+	if err := r.resumeReplay(ctx, export.records, export.Checkpoint.Size, options); err != nil {
+		return Summary{}, err
+	}
 	for r.tree.size < export.Checkpoint.Size {
 		batch := readBatch(export.records, export.Checkpoint.Size-r.tree.size)
 		if err := errors.Join(r.replayBatch(batch), ctx.Err()); err != nil {
@@ -68,11 +76,18 @@ func (v *Verifier) ReplayExport(ctx context.Context, export *Document, options R
 	if _, err := export.records.Peek(1); !errors.Is(err, io.EOF) {
 		return Summary{}, errors.Join(&PositionError{r.tree.size + 1, errors.New("export continues past its checkpoint")}, err)
 	}
-	if r.state.cluster != v.cluster {
-		return Summary{}, fmt.Errorf("export ends in cluster %v, expected %v: a restore record is missing", r.state.cluster, v.cluster)
+	if r.state.Cluster != v.cluster {
+		return Summary{}, fmt.Errorf("export ends in cluster %v, expected %v: a restore record is missing", r.state.Cluster, v.cluster)
 	}
 	r.state.completeStatement(r.tree.size)
-	return r.state.summary, compareRoots(r.tree.getCheckpoint(), export.Checkpoint)
+	if err := compareRoots(r.tree.getCheckpoint(), export.Checkpoint); err != nil || options.SaveState == nil {
+		return r.state.Summary, err
+	}
+	data, err := savedState{export.Checkpoint, r.state}.encodeState()
+	if err != nil {
+		return Summary{}, err
+	}
+	return r.state.Summary, options.SaveState(data)
 }
 
 // pendingRecord is one record of a batch.
@@ -102,12 +117,10 @@ func (p *pendingRecord) parseFrame(position uint64) {
 	if p.err != nil {
 		return
 	}
-	leaf := p.frame[:len(p.frame)-tlog.HashSize]
-	if p.hash = tlog.RecordHash(leaf); p.hash != tlog.Hash(p.frame[len(leaf):]) {
-		p.err = errors.New("record does not match its leaf hash: it was altered")
-		return
+	var leaf []byte
+	if leaf, p.hash, p.err = checkLeafHash(p.frame); p.err == nil {
+		p.entry, p.err = parseEntry(position, leaf)
 	}
-	p.entry, p.err = parseEntry(position, leaf)
 }
 
 type replay struct {
@@ -133,7 +146,7 @@ func (r *replay) replayBatch(batch []pendingRecord) error {
 			break
 		}
 		if signed := record.entry.getSignedPayload(); signed != nil {
-			key := r.state.patients[record.entry.Patient].key
+			key := r.state.Patients[record.entry.Patient].Key
 			messages = append(messages, protocol.SignedMessage{Key: key, Message: signed.GetPayload(), Signature: signed.GetSignature()})
 			signedRecords = append(signedRecords, record)
 		}
@@ -147,7 +160,7 @@ func (r *replay) replayBatch(batch []pendingRecord) error {
 			}
 		}
 	})
-	r.state.summary.SignatureCount += uint64(len(messages))
+	r.state.Summary.SignatureCount += uint64(len(messages))
 	if i := slices.IndexFunc(batch, func(record pendingRecord) bool { return record.err != nil }); i >= 0 {
 		return &PositionError{Position: firstPosition + uint64(i), Err: batch[i].err}
 	}

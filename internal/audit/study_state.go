@@ -7,58 +7,57 @@ import (
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 type studyState struct {
-	reviewState
-	id          uint32
-	name, owner string
-	state       fedfencev1.StudyState
-	epoch       uint64
-	coordinator string
-	headVersion uint64
-	roundNumber uint64
-	// round is nil unless a round is open.
-	round *roundState
-	// mandates is indexed by mandate index.
-	mandates []mandateState
-	active   consent.Index
+	ReviewState
+	ID          uint32
+	Name, Owner string
+	State       fedfencev1.StudyState
+	Epoch       uint64
+	Coordinator string
+	HeadVersion uint64
+	RoundNumber uint64
+	// Round is nil unless a round is open.
+	Round *roundState
+	// Mandates is indexed by mandate index.
+	Mandates []mandateState
+	Active   activeMandates
 }
 
 // roundState keeps the terms that were in effect when the round opened.
 type roundState struct {
-	terms                         *protocol.Terms
-	consentPosition, openPosition uint64
+	Terms                         *protocol.Terms
+	ConsentPosition, OpenPosition uint64
 }
 
 type mandateState struct {
-	patient       protocol.PatientID
-	grantPosition uint64
-	// endPosition is 0 while the mandate is active.
-	endPosition uint64
-	// lastVersion is 0 if no version includes the mandate.
-	lastVersion uint64
-	// firstIndex is that of the patient's first mandate in the study, whose spent sums the charges of all of them.
-	firstIndex uint32
-	spent      uint64
+	Patient       protocol.PatientID
+	GrantPosition uint64
+	// EndPosition is 0 while the mandate is active.
+	EndPosition uint64
+	// LastVersion is 0 if no version includes the mandate.
+	LastVersion uint64
+	// FirstIndex is that of the patient's first mandate in the study, whose spent sums the charges of all of them.
+	FirstIndex uint32
+	Spent      uint64
 }
 
 // createStudy returns the new study's ID.
 func (s *state) createStudy(owner string, create *fedfencev1.CreateStudy) (uint32, error) {
-	if slices.ContainsFunc(s.studies, func(study *studyState) bool { return study.name == create.GetName() }) {
+	if slices.ContainsFunc(s.Studies, func(study *studyState) bool { return study.Name == create.GetName() }) {
 		return 0, fmt.Errorf("a study named %q already exists", create.GetName())
 	}
-	study := &studyState{id: uint32(len(s.studies) + 1), name: create.GetName(), owner: owner, state: fedfencev1.StudyState_STUDY_STATE_ACTIVE}
+	study := &studyState{ID: uint32(len(s.Studies) + 1), Name: create.GetName(), Owner: owner, State: fedfencev1.StudyState_STUDY_STATE_ACTIVE}
 	if create.GetPaused() {
-		study.state = fedfencev1.StudyState_STUDY_STATE_PAUSED
+		study.State = fedfencev1.StudyState_STUDY_STATE_PAUSED
 	}
-	s.studies = append(s.studies, study)
-	if s.formatVersion < reviewFormatVersion {
-		return study.id, study.setScopeTerms(create.GetTerms(), 1, create.GetTitle(), create.GetConfig().GetMinContributorCount())
+	s.Studies = append(s.Studies, study)
+	if s.FormatVersion < reviewFormatVersion {
+		return study.ID, study.setScopeTerms(create.GetTerms(), 1, create.GetTitle(), create.GetConfig().GetMinContributorCount())
 	}
-	return study.id, study.submitTerms(create.GetTerms().GetDocument(), 1)
+	return study.ID, study.submitTerms(create.GetTerms().GetDocument(), 1)
 }
 
 // changeStudy applies a command that names an existing study.
@@ -67,29 +66,29 @@ func (s *state) changeStudy(record *fedfencev1.Record) error {
 	switch kind := command.GetKind().(type) {
 	case *fedfencev1.Command_AmendTerms:
 		return s.updateStudy(kind.AmendTerms.GetStudyId(), func(study *studyState) error {
-			return cmp.Or(study.checkOwner(actor), study.amendTerms(kind.AmendTerms.GetTerms(), s.formatVersion))
+			return cmp.Or(study.checkOwner(actor), study.amendTerms(kind.AmendTerms.GetTerms(), s.FormatVersion))
 		})
 	case *fedfencev1.Command_Review:
 		return s.updateStudy(kind.Review.GetStudyId(), func(study *studyState) error {
 			if kind.Review.GetDecision() == fedfencev1.ReviewDecision_REVIEW_DECISION_SUSPEND {
-				study.round = nil
+				study.Round = nil
 			}
 			return study.applyReview(kind.Review, record.GetPosition())
 		})
 	case *fedfencev1.Command_SetStudyState:
 		return s.updateStudy(kind.SetStudyState.GetStudyId(), func(study *studyState) error {
 			err := study.checkOwner(actor)
-			study.state = kind.SetStudyState.GetState()
+			study.State = kind.SetStudyState.GetState()
 			return err
 		})
 	case *fedfencev1.Command_AcquireEpoch:
 		return s.updateStudy(kind.AcquireEpoch.GetStudyId(), func(study *studyState) error {
-			study.epoch, study.coordinator = study.epoch+1, actor
-			return compareField("current_epoch", kind.AcquireEpoch.GetCurrentEpoch(), study.epoch-1)
+			study.Epoch, study.Coordinator = study.Epoch+1, actor
+			return compareField("current_epoch", kind.AcquireEpoch.GetCurrentEpoch(), study.Epoch-1)
 		})
 	case *fedfencev1.Command_OpenRound:
 		return s.updateStudy(kind.OpenRound.GetStudyId(), func(study *studyState) error {
-			return cmp.Or(study.openRound(actor, kind.OpenRound, record.GetPosition()), s.credentials.checkOwner(study.owner, s.timeMs))
+			return cmp.Or(study.openRound(actor, kind.OpenRound, record.GetPosition()), s.Credentials.checkOwner(study.Owner, s.TimeMs))
 		})
 	case *fedfencev1.Command_AbortRound:
 		return s.updateStudy(kind.AbortRound.GetStudyId(), func(study *studyState) error {
@@ -103,10 +102,10 @@ func (s *state) changeStudy(record *fedfencev1.Record) error {
 }
 
 func (s *state) updateStudy(id uint32, update func(*studyState) error) error {
-	if id == 0 || uint64(id) > uint64(len(s.studies)) {
+	if id == 0 || uint64(id) > uint64(len(s.Studies)) {
 		return fmt.Errorf("study %d does not exist", id)
 	}
-	if err := update(s.studies[id-1]); err != nil {
+	if err := update(s.Studies[id-1]); err != nil {
 		return fmt.Errorf("study %d: %w", id, err)
 	}
 	return nil
@@ -120,35 +119,35 @@ func compareField[T comparable](name string, actual, expected T) error {
 }
 
 func (study *studyState) checkOwner(actor string) error {
-	if study.state == fedfencev1.StudyState_STUDY_STATE_CLOSED {
+	if study.State == fedfencev1.StudyState_STUDY_STATE_CLOSED {
 		return errors.New("study is closed")
 	}
-	return compareField("actor", actor, study.owner)
+	return compareField("actor", actor, study.Owner)
 }
 
 func (study *studyState) checkRound(actor string, epoch, round uint64) error {
-	return cmp.Or(compareField("epoch", epoch, study.epoch), compareField("actor", actor, study.coordinator), compareField("round", round, study.roundNumber))
+	return cmp.Or(compareField("epoch", epoch, study.Epoch), compareField("actor", actor, study.Coordinator), compareField("round", round, study.RoundNumber))
 }
 
 func (study *studyState) openRound(actor string, open *fedfencev1.OpenRound, position uint64) error {
-	if study.round != nil {
-		return fmt.Errorf("round %d is still open", study.roundNumber)
+	if study.Round != nil {
+		return fmt.Errorf("round %d is still open", study.RoundNumber)
 	}
 	if err := study.checkApproval(); err != nil {
 		return err
 	}
-	study.roundNumber++
-	study.round = &roundState{study.terms.Terms, study.consentPosition, position}
-	return cmp.Or(study.checkRound(actor, open.GetEpoch(), open.GetRound()), compareField("state", study.state, fedfencev1.StudyState_STUDY_STATE_ACTIVE))
+	study.RoundNumber++
+	study.Round = &roundState{study.Terms.Terms, study.ConsentPosition, position}
+	return cmp.Or(study.checkRound(actor, open.GetEpoch(), open.GetRound()), compareField("state", study.State, fedfencev1.StudyState_STUDY_STATE_ACTIVE))
 }
 
 // endRound returns the round that was open.
 func (study *studyState) endRound(actor string, epoch, number uint64) (*roundState, error) {
-	if study.round == nil {
+	if study.Round == nil {
 		return nil, errors.New("no round is open")
 	}
-	round := study.round
-	study.round = nil
+	round := study.Round
+	study.Round = nil
 	return round, study.checkRound(actor, epoch, number)
 }
 
@@ -157,9 +156,9 @@ func (s *state) completeStatement(position uint64) {
 	if s.statement == nil {
 		return
 	}
-	s.statement.Position, s.statement.CompleteBeforeMs = position, s.timeMs
+	s.statement.Position, s.statement.CompleteBeforeMs = position, s.TimeMs
 	for key, line := range s.statement.lines {
-		study := s.studies[key.study-1]
-		line.PatientID, line.StudyName, line.StudyTitle = study.mandates[key.index].patient.String(), study.name, study.terms.Texts[0].Title
+		study := s.Studies[key.study-1]
+		line.PatientID, line.StudyName, line.StudyTitle = study.Mandates[key.index].Patient.String(), study.Name, study.Terms.Texts[0].Title
 	}
 }
