@@ -33,12 +33,16 @@ func (s *Store) cleanStudy(study *fedfencev1.Study) error {
 		}
 		s.updateProgress(study.GetId(), func(p *studyProgress) { p.InitialCleaned = true })
 	}
+	canAdvance := true
 	for first, end := cursor.CleanedRound+1, getLastEndedRound(study); first <= end; {
 		last := min(end, first|(roundsPerDirectory-1))
-		if err := s.cleanRounds(study.GetId(), first, last); err != nil {
+		isComplete, err := s.cleanRounds(study.GetId(), first, last)
+		if err != nil {
 			return err
 		}
-		s.updateProgress(study.GetId(), func(p *studyProgress) { p.CleanedRound = max(p.CleanedRound, last) })
+		if canAdvance = canAdvance && isComplete; canAdvance {
+			s.updateProgress(study.GetId(), func(p *studyProgress) { p.CleanedRound = max(p.CleanedRound, last) })
+		}
 		first = last + 1
 	}
 	return nil
@@ -56,18 +60,24 @@ func (s *Store) cleanInitialModels(study *fedfencev1.Study) error {
 }
 
 // cleanRounds cleans the ended rounds first to last, which share a directory.
-func (s *Store) cleanRounds(studyID uint32, first, last uint64) error {
-	return s.deleteFiles(s.getRoundDirectory(studyID, first), func(name string) (bool, error) {
+// It is incomplete if it keeps derivations, because their published model is not stored.
+func (s *Store) cleanRounds(studyID uint32, first, last uint64) (isComplete bool, err error) {
+	isComplete = true
+	err = s.deleteFiles(s.getRoundDirectory(studyID, first), func(name string) (bool, error) {
 		round, ok := parseRound(name)
 		if !ok || round < first || round > last {
 			return false, nil
 		}
 		published, err := s.getPublishedModel(studyID, round)
 		if published.version != nil && strings.HasSuffix(name, derivationSuffix) {
-			_, err = s.ensureStored(published)
+			if isStored, err := s.ensureStored(published); !isStored {
+				isComplete = false
+				return false, err
+			}
 		}
 		return name != s.config.FS.PathBase(published.path), err
 	})
+	return isComplete, err
 }
 
 // deleteFiles durably deletes the files in directory that isObsolete selects.

@@ -1,6 +1,7 @@
 package modelstore
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -44,6 +45,12 @@ func TestPublishedDerivationSurvivesACrashAndLeavesOnlyItsModel(t *testing.T) {
 		"read":    func(f *fixture) { f.requireLocalModel(1, buildScalarModel(f.t, 16)) },
 		"repair":  func(f *fixture) { require.NoError(f.t, f.RepairNewVersions(f.t.Context())) },
 		"cleanup": func(*fixture) {},
+		"corrupt parent": func(f *fixture) {
+			f.overwriteFile(f.getModelPath(0), "corrupt")
+			require.NoError(f.t, f.DeleteEndedCandidates())
+			f.peers = []Peer{func(context.Context, uint32, uint64) ([]byte, error) { return buildScalarModel(f.t, 1), nil }}
+			require.NoError(f.t, f.RepairHeadModels(f.t.Context()))
+		},
 		"full disk": func(f *fixture) {
 			f.diskErr = errors.New("disk is full")
 			require.ErrorIs(f.t, f.DeleteEndedCandidates(), f.diskErr)

@@ -149,6 +149,9 @@ func (s *Store) repairModel(ctx context.Context, model committedModel) error {
 		return fmt.Errorf("repair model of %v: %w", model, err)
 	}
 	data, err := s.fetchModel(ctx, model)
+	if err != nil {
+		data, err = s.deriveFromFetchedParent(ctx, model, err)
+	}
 	if errors.Is(err, ErrMissing) {
 		s.config.Logger.Error("no replica has an intact copy of a model: restore the file from a backup", "path", model.path)
 		return nil
@@ -157,6 +160,22 @@ func (s *Store) repairModel(ctx context.Context, model committedModel) error {
 		return err
 	}
 	return s.storeFetchedModel(model, data)
+}
+
+// deriveFromFetchedParent computes a model that no peer supplied. It returns fetchErr if there is no usable derivation.
+func (s *Store) deriveFromFetchedParent(ctx context.Context, model committedModel, fetchErr error) ([]byte, error) {
+	studyID := model.version.GetStudyId()
+	data, err := DeriveModel(s.config.FS, s.config.Directory, s.findStudy(studyID), model.version, func() ([]byte, error) {
+		parent, _, err := s.ReadModel(ctx, studyID, model.version.GetNumber()-1)
+		if err != nil && !errors.Is(err, ErrMissing) {
+			fetchErr = err
+		}
+		return parent, err
+	})
+	if err != nil {
+		return nil, fetchErr
+	}
+	return data, nil
 }
 
 // RepairHeadModels fetches each study's head model if it is missing. Rounds need no other model.
