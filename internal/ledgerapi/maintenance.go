@@ -134,3 +134,11 @@ func (m *modelMaintainer) scrubModels(ctx context.Context) error {
 	}
 	return nil
 }
+
+// countMissingModels is 0 on a gateway, which keeps no copies of models.
+func (s *server) countMissingModels() uint64 {
+	if protocol.IsGateway(s.name) {
+		return 0
+	}
+	return s.models.CountMissingModels()
+}
