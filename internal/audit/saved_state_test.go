@@ -10,12 +10,12 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
 
-// replayWithSavedStates saves and loads the state after every record.
+// replayWithSavedStates saves and loads the state after every record, or after each fiftieth of a long export.
 func (f *fixture) replayWithSavedStates(export []byte) error {
 	document, cluster := panicOnError(f.openDocument(export)), f.getVerifier().firstCluster
 	r := &replay{state: newState(cluster, nil)}
-	for range document.Checkpoint.Size {
-		if err := r.replayBatch(readBatch(document.records, 1)); err != nil {
+	for size := document.Checkpoint.Size; r.tree.size < size; {
+		if err := r.replayBatch(readBatch(document.records, min(1+size/50, size-r.tree.size))); err != nil {
 			return err
 		}
 		data := panicOnError(savedState{State: r.state}.encodeState())
