@@ -66,7 +66,7 @@ func (n Node) listAddresses() []string {
 func validateAddresses(nodes []Node, used []string) error {
 	for _, planned := range nodes {
 		if planned.Role.GetServerName() == "" {
-			return fmt.Errorf("node has role %q, expected ledger or aggregator", planned.Role)
+			return fmt.Errorf("node has role %q, expected ledger, gateway or aggregator", planned.Role)
 		}
 		for _, address := range planned.listAddresses() {
 			if _, err := node.ParseHost(address); err != nil {

@@ -123,3 +123,26 @@ func TestMajorityFormsAfterAllReplicasMove(t *testing.T) {
 		s.checkHistory(s.Replicas...)
 	})
 }
+
+func TestRandomFaultsWithGateway(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(t, seed, 3)
+			gateway := s.addGateway()
+			s.waitUntilServing(s.Replicas...)
+			const duration = 20 * time.Second
+			for delay := time.Duration(0); delay < duration; delay += 100 * time.Millisecond {
+				s.ScheduleAction(delay, func() {
+					s.startWrite(s.Replicas[s.Random.IntN(len(s.Replicas))], s.newEnrollment(s.newID()))
+					s.startRead(gateway)
+				})
+			}
+			s.RunWithOverlappingRecoveries(duration)
+			s.RunFor(10 * time.Second)
+			s.waitUntilServing(s.Replicas...)
+			s.enrollPatients(gateway, 1)
+			s.checkHistory(s.Replicas...)
+		})
+	}
+}
