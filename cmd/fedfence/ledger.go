@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/vuong-health-commons/fedfence/internal/gctarget"
 	"github.com/vuong-health-commons/fedfence/internal/ledgerapi"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/pki"
@@ -26,6 +27,7 @@ finishes those in progress, and exits.`,
 		if err != nil {
 			return err
 		}
+		gctarget.StartAdjusting()
 		return ledgerapi.RunNode(cmd.Context(), config)
 	}
 	return cmd

@@ -6,5 +6,5 @@ func (x *Index) GetCoverageEndMs(index uint32, round Round) int64 {
 	if !x.CoversRound(index, round, 0) {
 		return 0
 	}
-	return x.entries[index].expiryMs - MaxClockOffsetMs
+	return x.entries.getEntry(index).expiryMs - MaxClockOffsetMs
 }

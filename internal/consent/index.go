@@ -8,19 +8,11 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// entry has no pointers, so the garbage collector does not scan an Index.
-// The zero entry is a mandate that has ended or does not exist.
-type entry struct {
-	grantPosition uint64
-	expiryMs      int64
-	scopeID       uint32
-}
-
 // Index holds the active mandates of one study by mandate index. Active means
 // neither revoked nor superseded; an active mandate may have expired.
 // The zero Index is empty. Concurrent reads are safe; writes need exclusive access.
 type Index struct {
-	entries  []entry
+	entries  entryTable
 	scopes   []sharedScope
 	scopeIDs map[string]uint32
 	// freeScopeIDs are the elements of scopes that no active mandate uses.
@@ -35,11 +27,8 @@ type sharedScope struct {
 
 // GrantMandate activates the mandate with the given index. GrantPosition must be positive.
 func (x *Index) GrantMandate(index uint32, mandate Mandate) {
-	if missing := int(index) + 1 - len(x.entries); missing > 0 {
-		x.entries = append(x.entries, make([]entry, missing)...)
-	}
 	x.EndMandate(index)
-	x.entries[index] = entry{mandate.GrantPosition, mandate.ExpiryMs, x.internScope(mandate.Scope)}
+	x.entries.insertEntry(index, entry{mandate.GrantPosition, mandate.ExpiryMs, x.internScope(mandate.Scope)})
 }
 
 func (x *Index) internScope(scope protocol.Scope) uint32 {
@@ -62,11 +51,11 @@ func (x *Index) internScope(scope protocol.Scope) uint32 {
 
 // EndMandate records that the mandate was revoked or superseded. An unknown index is ignored.
 func (x *Index) EndMandate(index uint32) {
-	e := x.getEntry(index)
+	e := x.entries.getEntry(index)
 	if e.grantPosition == 0 {
 		return
 	}
-	x.entries[index] = entry{}
+	x.entries.deleteEntry(index)
 	shared := &x.scopes[e.scopeID]
 	if shared.mandateCount--; shared.mandateCount == 0 {
 		delete(x.scopeIDs, string(shared.Append(nil)))
@@ -75,20 +64,15 @@ func (x *Index) EndMandate(index uint32) {
 }
 
 // ContainsMandate reports whether the mandate is active.
-func (x *Index) ContainsMandate(index uint32) bool { return x.getEntry(index).grantPosition != 0 }
-
-func (x *Index) getEntry(index uint32) entry {
-	if int(index) < len(x.entries) {
-		return x.entries[index]
-	}
-	return entry{}
+func (x *Index) ContainsMandate(index uint32) bool {
+	return x.entries.getEntry(index).grantPosition != 0
 }
 
 // IterateActiveMandates iterates over the active mandates in index order.
 func (x *Index) IterateActiveMandates() iter.Seq2[uint32, Mandate] {
 	return func(yield func(uint32, Mandate) bool) {
-		for index, e := range x.entries {
-			if e.grantPosition != 0 && !yield(uint32(index), Mandate{x.scopes[e.scopeID].Scope, e.grantPosition, e.expiryMs}) {
+		for index, e := range x.entries.iterateEntries() {
+			if !yield(index, Mandate{x.scopes[e.scopeID].Scope, e.grantPosition, e.expiryMs}) {
 				return
 			}
 		}
@@ -98,23 +82,31 @@ func (x *Index) IterateActiveMandates() iter.Seq2[uint32, Mandate] {
 // CoversRound reports whether the mandate covers round both at the round's open
 // position and in the index's current state at ledger time timeMs.
 func (x *Index) CoversRound(index uint32, round Round, timeMs int64) bool {
-	e := x.getEntry(index)
+	e := x.entries.getEntry(index)
 	return round.admitsGrant(e.grantPosition, e.expiryMs, timeMs) && PermitsTerms(x.scopes[e.scopeID].Scope, round.Scope)
 }
 
 // FindUncovered returns the indexes in manifest for which CoversRound is false.
 func (x *Index) FindUncovered(manifest *roaring.Bitmap, round Round, timeMs int64) *roaring.Bitmap {
+	const lookupBatchSize = 256
 	uncovered := roaring.New()
 	// Most mandates of a study share one scope, so remember the last that passed.
 	permittedScopeID := int64(-1)
-	manifest.Iterate(func(index uint32) bool {
-		e := x.getEntry(index)
-		if round.admitsGrant(e.grantPosition, e.expiryMs, timeMs) && (int64(e.scopeID) == permittedScopeID || PermitsTerms(x.scopes[e.scopeID].Scope, round.Scope)) {
-			permittedScopeID = int64(e.scopeID)
-		} else {
-			uncovered.Add(index)
+	var indexes [lookupBatchSize]uint32
+	var entries [lookupBatchSize]entry
+	iterator := manifest.ManyIterator()
+	for count := iterator.NextMany(indexes[:]); count > 0; count = iterator.NextMany(indexes[:]) {
+		// A separate loop lets the cache misses overlap.
+		for i, index := range indexes[:count] {
+			entries[i] = x.entries.getEntry(index)
 		}
-		return true
-	})
+		for i, e := range entries[:count] {
+			if round.admitsGrant(e.grantPosition, e.expiryMs, timeMs) && (int64(e.scopeID) == permittedScopeID || PermitsTerms(x.scopes[e.scopeID].Scope, round.Scope)) {
+				permittedScopeID = int64(e.scopeID)
+			} else {
+				uncovered.Add(indexes[i])
+			}
+		}
+	}
 	return uncovered
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -35,4 +36,35 @@ func TestIndexKeepsExactlyTheActiveMandatesAndTheirScopes(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestFindUncoveredChecksEveryIndexOfALargeManifest(t *testing.T) {
+	var index Index
+	manifest, expected, round := roaring.New(), roaring.New(), Round{OpenPosition: 2}
+	for i := range uint32(1000) {
+		manifest.Add(i)
+		index.GrantMandate(i, Mandate{GrantPosition: 1, ExpiryMs: int64(i%5) << 40})
+		if i%3 == 0 {
+			index.EndMandate(i)
+		}
+		if i%3 == 0 || i%5 == 0 {
+			expected.Add(i)
+		}
+	}
+	require.Equal(t, expected.ToArray(), index.FindUncovered(manifest, round, 1).ToArray())
+}
+
+// BenchmarkFindUncovered checks a manifest with every fifth mandate of a large study.
+func BenchmarkFindUncovered(b *testing.B) {
+	const mandateCount, stride = 3_000_000, 5
+	var index Index
+	manifest, round := roaring.New(), Round{Scope: protocol.Scope{Purpose: "test"}, OpenPosition: 2}
+	for i := range uint32(mandateCount) {
+		index.GrantMandate(i, Mandate{Scope: round.Scope, GrantPosition: 1, ExpiryMs: 1 << 42})
+		manifest.Add(i - i%stride)
+	}
+	for b.Loop() {
+		require.True(b, index.FindUncovered(manifest, round, 1).IsEmpty())
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/(mandateCount/stride), "ns/contributor")
 }

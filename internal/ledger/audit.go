@@ -257,8 +257,7 @@ func (a *audit) addRevocation(record *fedfencev1.Record, studyID uint32) (err er
 // listSuspendedMandates returns the mandates that were active before the restore
 // at position, whose record does not list them.
 func (a *audit) listSuspendedMandates(position uint64) ([]*fedfencev1.MandateRef, error) {
-	shard := newPatientShard(1)
-	patient := patientEntry{&shard, a.patient}
+	patient := newPatientLinks()
 	err := scanHistory(a.reader, historyTable.newKey().addBytes(a.patient[:]), func(_ protocol.PatientID, eventPosition uint64, event consentEvent) error {
 		if eventPosition == position {
 			return errStopScan

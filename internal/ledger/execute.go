@@ -60,7 +60,6 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 // addPatientKey starts the patient's next key generation, and returns it.
 func (t *transaction) addPatientKey(c *command, publicKey []byte) uint32 {
 	generation := t.store.patients.getPatient(c.patient).getKeyGeneration() + 1
-	t.store.patients.getPatient(c.patient).setKeyGeneration(generation)
 	if generation == 1 {
 		t.store.patientCount.Add(1)
 	}

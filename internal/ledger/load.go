@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"runtime"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
@@ -43,6 +42,7 @@ func (s *store) loadTables() error {
 		return err
 	}
 	s.head.Store(h)
+	s.patients.keys = &s.keys
 	s.tableHead, s.mandates = h, make([]mandateTable, len(h.studies))
 
 	// The loaders write to different fields. The longest ones start first.
@@ -98,73 +98,61 @@ func readState(reader pebble.Reader) (State, error) {
 	})
 }
 
-// loadedPatient is an element of a list in patient order, which sizes the maps of a shard before they are filled.
-type loadedPatient struct {
-	id       protocol.PatientID
-	location keyLocation
-	state    patientState
-}
-
 // loadShard loads the patients whose IDs begin with the byte shard. It
 // returns a summary of their grants for each study.
 func (s *store) loadShard(h *head, shard byte) (grants []grantSummary, err error) {
 	// Local copies, because adjacent shards share cache lines.
 	var keys keyShard
-	loaded, err := s.loadKeys(shard, &keys)
-	if err != nil {
+	var links pagedArray[studyLink]
+	if err := s.loadKeys(shard, &keys); err != nil {
 		return nil, err
 	}
-	patients := newPatientShard(len(loaded))
-	// Nearly every patient has a link.
-	patients.links = slices.Grow(patients.links, len(loaded))
 	grants = make([]grantSummary, len(h.studies))
-	remaining := loaded
-	err = scanHistory(s.db, historyTable.newKey().addBytes([]byte{shard}), func(patient protocol.PatientID, position uint64, event consentEvent) error {
-		for len(remaining) > 0 && remaining[0].id != patient {
-			remaining = remaining[1:]
+	recordIndex := uint32(1)
+	err = scanHistory(s.db, historyTable.newKey().addBytes([]byte{shard}), func(id protocol.PatientID, position uint64, event consentEvent) error {
+		for recordIndex <= keys.records.length && keys.records.getElement(recordIndex).id != id {
+			recordIndex++
 		}
-		if len(remaining) == 0 {
+		if recordIndex > keys.records.length {
 			return newRowError(patientKeyTable, "missing")
 		}
+		patient := patientLinks{keys.records.getElement(recordIndex), &links}
 		if event.isGrant {
 			if h.getStudy(event.study) == nil {
 				return newRowError(studyTable, "missing")
 			}
 			summary := &grants[event.study-1]
 			summary.indexLimit = max(summary.indexLimit, event.index+1)
-			if previousIndex, found := patients.findLastIndex(remaining[0].state, event.study); found {
-				summary.regrants = append(summary.regrants, regrant{event.index, previousIndex})
+			if previous := patient.getLink(event.study); previous.hasGrant {
+				summary.regrants = append(summary.regrants, regrant{event.index, previous.index})
 			}
 		}
-		remaining[0].state = patients.updateLinks(remaining[0].state, position, event)
+		patient.addEvent(position, event)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	keys.locations = make(map[protocol.PatientID]keyLocation, len(loaded))
-	for _, patient := range loaded {
-		keys.locations[patient.id], patients.patients[patient.id] = patient.location, patient.state
-	}
-	s.keys.shards[shard], s.patients[shard] = keys, patients
-	s.patientCount.Add(int64(len(loaded)))
+	keys.rebuildSlots()
+	s.keys.shards[shard], s.patients.links[shard] = keys, links
+	s.patientCount.Add(int64(keys.records.length))
 	return grants, nil
 }
 
-// loadKeys appends the shard's keys to keys, and lists its patients with their current keys.
-func (s *store) loadKeys(shard byte, keys *keyShard) (loaded []loadedPatient, err error) {
-	err = scanPrefix(s.db, patientKeyTable.newKey().addBytes([]byte{shard}), func(k key, value []byte) error {
+// loadKeys appends the shard's records to keys, in patient order.
+func (s *store) loadKeys(shard byte, keys *keyShard) error {
+	var record *patientRecord
+	return scanPrefix(s.db, patientKeyTable.newKey().addBytes([]byte{shard}), func(k key, value []byte) error {
 		if len(k) != 1+patientIDSize+4 || len(value) < 8 || protocol.PublicKey(value[8:]).Algorithm() == 0 {
 			return newMalformedRowError(patientKeyTable)
 		}
 		id, generation := protocol.PatientID(k[1:]), bigEndian.Uint32(k[1+patientIDSize:])
-		if last := len(loaded) - 1; last >= 0 && loaded[last].id == id {
-			loaded = loaded[:last]
+		if record == nil || record.id != id {
+			record = keys.records.getElement(keys.records.appendElement(patientRecord{id: id}))
 		}
-		loaded = append(loaded, loadedPatient{id, keys.appendKey(generation, value[8:]), patientState{keyGeneration: generation}})
+		record.key = keys.appendKey(generation, value[8:])
 		return nil
 	})
-	return loaded, err
 }
 
 // scanHistory visits the consent events whose keys begin with prefix.

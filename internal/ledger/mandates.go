@@ -156,9 +156,8 @@ func (t *transaction) addMandate(grant *protocol.Grant) uint32 {
 	m := t.getMandates(grant.Study)
 	index := uint32(len(m.firstIndexes))
 	m.firstIndexes = append(m.firstIndexes, index)
-	patient := t.store.patients.getPatient(grant.Patient)
-	if previousIndex, found := patient.findLastIndex(patient.patients[patient.id], grant.Study); found {
-		m.firstIndexes[index] = m.firstIndexes[previousIndex]
+	if previous := t.store.patients.getPatient(grant.Patient).getLink(grant.Study); previous.hasGrant {
+		m.firstIndexes[index] = m.firstIndexes[previous.index]
 	}
 	m.active.GrantMandate(index, consent.Mandate{Scope: grant.Scope, GrantPosition: t.Position, ExpiryMs: grant.ExpiryMs})
 	t.setRow(getMandateKey(grant.Study, index), newMandateRow(grant, index, t.Position).appendValue(t.buffer[:0]))

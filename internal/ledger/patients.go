@@ -34,41 +34,34 @@ func parseConsentEvent(value []byte) (consentEvent, error) {
 	return consentEvent{}, newMalformedRowError(historyTable)
 }
 
-// shardCount divides the per-patient tables by the first byte of the patient ID. A
-// shard is a key range, so shards load in parallel, and each fits the CPU cache meanwhile.
-const shardCount = 256
-
-// patientTable holds what ApplyEntry must know about each patient, so that a grant
-// reads no row. Its elements have no pointers for the garbage collector to scan.
-type patientTable [shardCount]patientShard
-
-func getShardIndex(patient protocol.PatientID) byte { return patient[0] }
-
-// patientEntry refers to one patient, who may be unknown, in a shard.
-type patientEntry struct {
-	*patientShard
-	id protocol.PatientID
+// patientTable holds what ApplyEntry must know about each patient's consent, so that a grant reads no row.
+type patientTable struct {
+	keys *keyTable
+	// links holds one linked list per patient, in study order. Index 0 ends every list.
+	links [shardCount]pagedArray[studyLink]
 }
 
-func (t *patientTable) getPatient(id protocol.PatientID) patientEntry {
-	return patientEntry{&t[getShardIndex(id)], id}
+// patientLinks refers to one patient. The record of an unknown patient is zero.
+type patientLinks struct {
+	record *patientRecord
+	links  *pagedArray[studyLink]
 }
 
-type patientShard struct {
-	patients map[protocol.PatientID]patientState
-	// links holds one linked list per patient, in study order. Element 0 ends every list.
-	links []studyLink
+// newPatientLinks returns an empty list outside any table, in which to replay a history.
+func newPatientLinks() patientLinks {
+	return patientLinks{new(patientRecord), new(pagedArray[studyLink])}
 }
 
-type patientState struct {
-	// revokeAllPosition is that of the last revocation of all studies.
-	revokeAllPosition uint64
-	// keyGeneration is 0 for an unknown patient.
-	keyGeneration uint32
-	firstLink     uint32
+func (t *patientTable) getPatient(id protocol.PatientID) patientLinks {
+	shard := getShardIndex(id)
+	record := t.keys.shards[shard].findRecord(id)
+	if record == nil {
+		record = new(patientRecord)
+	}
+	return patientLinks{record, &t.links[shard]}
 }
 
-// studyLink is a patient's last event that named one study.
+// studyLink is a patient's last event that named one study, or protocol.AllStudies.
 type studyLink struct {
 	position uint64
 	study    uint32
@@ -81,68 +74,54 @@ type studyLink struct {
 	hasRevocation bool
 }
 
-func newPatientShard(patientCount int) patientShard {
-	return patientShard{patients: make(map[protocol.PatientID]patientState, patientCount), links: make([]studyLink, 1)}
-}
-
-func (t patientEntry) getKeyGeneration() uint32 {
-	return t.patients[t.id].keyGeneration
-}
-
-func (t patientEntry) setKeyGeneration(generation uint32) {
-	state := t.patients[t.id]
-	state.keyGeneration = generation
-	t.patients[t.id] = state
-}
-
-// findLink returns the first link of state whose study is not below study, and
-// the link before it. Either is 0 if there is none.
-func (t *patientShard) findLink(state patientState, study uint32) (previous, link uint32) {
-	for link = state.firstLink; link != 0 && t.links[link].study < study; link = t.links[link].next {
-		previous = link
-	}
-	return previous, link
-}
-
-// findLastIndex returns the index of the patient's last mandate for study, which may have ended.
-func (t *patientShard) findLastIndex(state patientState, study uint32) (index uint32, found bool) {
-	_, link := t.findLink(state, study)
-	return t.links[link].index, t.links[link].study == study && t.links[link].hasGrant
-}
+// getKeyGeneration returns 0 for an unknown patient.
+func (t patientLinks) getKeyGeneration() uint32 { return t.record.key.generation }
 
 // iterateLinks iterates over the patient's links in study order.
-func (t patientEntry) iterateLinks() iter.Seq[studyLink] {
+func (t patientLinks) iterateLinks() iter.Seq[studyLink] {
 	return func(yield func(studyLink) bool) {
-		for i := t.patients[t.id].firstLink; i != 0; i = t.links[i].next {
-			if !yield(t.links[i]) {
+		for i := t.record.firstLink; i != 0; i = t.links.getElement(i).next {
+			if !yield(*t.links.getElement(i)) {
 				return
 			}
 		}
 	}
 }
 
-// getLastPosition returns the position that the patient's next grant for study must name.
-func (t patientEntry) getLastPosition(study uint32) uint64 {
-	state := t.patients[t.id]
-	if _, link := t.findLink(state, study); t.links[link].study == study {
-		return max(state.revokeAllPosition, t.links[link].position)
+// seekLink returns the reference to the first link whose study is not below study, and that link if its study is equal.
+func (t patientLinks) seekLink(study uint32) (reference *uint32, match *studyLink) {
+	for reference = &t.record.firstLink; *reference != 0; {
+		link := t.links.getElement(*reference)
+		if link.study == study {
+			return reference, link
+		}
+		if link.study > study {
+			break
+		}
+		reference = &link.next
 	}
-	return state.revokeAllPosition
+	return reference, nil
+}
+
+// getLink returns the zero link if no event of the patient named study.
+func (t patientLinks) getLink(study uint32) studyLink {
+	if _, link := t.seekLink(study); link != nil {
+		return *link
+	}
+	return studyLink{}
+}
+
+// getLastPosition returns the position that the patient's next grant for study must name.
+func (t patientLinks) getLastPosition(study uint32) uint64 {
+	return max(t.getLink(protocol.AllStudies).position, t.getLink(study).position)
 }
 
 // hasRevocation reports whether a revocation of the patient named study, which may be protocol.AllStudies.
-func (t patientEntry) hasRevocation(study uint32) bool {
-	state := t.patients[t.id]
-	if study == protocol.AllStudies {
-		return state.revokeAllPosition != 0
-	}
-	_, link := t.findLink(state, study)
-	return t.links[link].study == study && t.links[link].hasRevocation
-}
+func (t patientLinks) hasRevocation(study uint32) bool { return t.getLink(study).hasRevocation }
 
 // listActiveMandates returns the patient's active mandates for study, or for
 // protocol.AllStudies, in study order.
-func (t patientEntry) listActiveMandates(study uint32) []*fedfencev1.MandateRef {
+func (t patientLinks) listActiveMandates(study uint32) []*fedfencev1.MandateRef {
 	var mandates []*fedfencev1.MandateRef
 	for link := range t.iterateLinks() {
 		if link.isActive && (study == protocol.AllStudies || study == link.study) {
@@ -152,35 +131,22 @@ func (t patientEntry) listActiveMandates(study uint32) []*fedfencev1.MandateRef 
 	return mandates
 }
 
-// addEvent applies the patient's next event.
-func (t patientEntry) addEvent(position uint64, event consentEvent) {
-	t.patients[t.id] = t.updateLinks(t.patients[t.id], position, event)
-}
-
-// updateLinks applies an event to a patient's list, and returns the patient's new state.
-func (t *patientShard) updateLinks(state patientState, position uint64, event consentEvent) patientState {
+// addEvent applies an enrolled patient's next event.
+func (t patientLinks) addEvent(position uint64, event consentEvent) {
 	if event.study == protocol.AllStudies {
-		for i := state.firstLink; i != 0; i = t.links[i].next {
-			t.links[i].isActive = false
-		}
-		state.revokeAllPosition = position
-		return state
-	}
-	previous, link := t.findLink(state, event.study)
-	if t.links[link].study != event.study {
-		t.links = append(t.links, studyLink{study: event.study, next: link})
-		link = uint32(len(t.links) - 1)
-		if previous == 0 {
-			state.firstLink = link
-		} else {
-			t.links[previous].next = link
+		for i := t.record.firstLink; i != 0; i = t.links.getElement(i).next {
+			t.links.getElement(i).isActive = false
 		}
 	}
-	t.links[link].position, t.links[link].isActive = position, event.isGrant
+	reference, link := t.seekLink(event.study)
+	if link == nil {
+		*reference = t.links.appendElement(studyLink{study: event.study, next: *reference})
+		link = t.links.getElement(*reference)
+	}
+	link.position, link.isActive = position, event.isGrant
 	if event.isGrant {
-		t.links[link].index, t.links[link].hasGrant = event.index, true
+		link.index, link.hasGrant = event.index, true
 	} else {
-		t.links[link].hasRevocation = true
+		link.hasRevocation = true
 	}
-	return state
 }

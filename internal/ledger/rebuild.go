@@ -108,10 +108,8 @@ func validateRestore(cluster protocol.ClusterID, restore *fedfencev1.Restore) er
 // suspendMandates adds a revocation of all studies to every patient's history.
 // The record does not list the mandates, because there can be millions.
 func (t *transaction) suspendMandates() {
-	for i := range t.store.patients {
-		for patient := range t.store.patients[i].patients {
-			t.changeConsent(&command{patient: patient, consentStudy: protocol.AllStudies}, new(fedfencev1.Record))
-		}
+	for patient := range t.store.keys.iteratePatients() {
+		t.changeConsent(&command{patient: patient, consentStudy: protocol.AllStudies}, new(fedfencev1.Record))
 	}
 	t.store.restorePosition = t.Position
 	t.setRow(restoreTable.newKey(), bigEndian.AppendUint64(t.buffer[:0], t.Position))
