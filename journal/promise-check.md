@@ -54,7 +54,7 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | Audits show spending, amendments and coverage | `audit/spent`, `amendments`, `mandates` | Every audit. |
 | No grant, round or version before approval or during a suspension | `review/*`, `rounds/end`, `access/role` | Replay. Researchers try to review, and patients to read an unapproved study. |
 | Revocation by name reaches unknown certificates, and stops the owner's rounds | `credentials/*` | Reads at every replica after the acknowledgement. Replay. |
-| Replies name appointments; polling and regrants gain nothing; at most 101% of a cohort | `appointments/*` | No early selection without a fault, and at most 1.2 times the turns with faults. Every manifest. |
+| Replies name appointments; polling and regrants gain nothing; at most 101% of a cohort | `appointments/*` | No early selection, unless the previous one was within 6 s before to 2 s after a fault of aggregators. At most 1.2 times the turns in all. Every manifest. |
 | `member safe-to-stop` | `operations/safe-to-stop` | It refuses a stop that leaves no majority. After those that it allows, P1 and P6 hold. |
 | Only covering mandates and valid uploads are admitted | `device/admission`, `invalid-refused` | Every check-in and upload. |
 | Ledger time is nondecreasing and within 250 ms | `time/*` | Against the recorder's clock. |
@@ -96,8 +96,10 @@ All on a shared 32-core machine, at low priority, with a load average of up to 1
 | `7f815e1` | All | 5 | 25 | 38 | 120,377 | 716,997 | 110,022 | 840 | 2.4 s | 6 (a), 1 (d) |
 | `bb26e99`, which fixes (a) | All | 3 | 22 | 38 | 112,045 | 683,627 | 70,256 | 791 | 2.5 s | 0 |
 | `bb26e99` | All | 5 | 23 | 38 | 110,976 | 693,078 | 103,457 | 788 | 2.6 s | 0 |
+| `b7394ef`, with the narrower rule (c) | All | 3 | 22 | 38 | 85,957 | 657,577 | 47,291 | 560 | 3.3 s | 0 |
+| `b7394ef`, with the narrower rule (c) | All | 5 | 23 | 38 | 90,807 | 694,135 | 68,381 | 572 | 3.8 s | 0 |
 
-The last two runs had 21,849 charged contributions, 905 mandates with an exhausted budget, 295 approvals, 45 suspensions and 45 revocations by name.
+The two runs of `bb26e99` had 21,849 charged contributions, 905 mandates with an exhausted budget, 295 approvals, 45 suspensions and 45 revocations by name.
 3 of their 5,686 contended selections were early, all during faults.
 
 - **(a) A fault of the product.** A patient was told that a grant was rejected because the study was suspended or its terms had changed, yet it became an active mandate.
@@ -105,8 +107,8 @@ The last two runs had 21,849 charged contributions, 905 mandates with an exhaust
 - **(b) A wrong rule.** A later page of an audit showed that a mandate had stopped covering two records after the audit's position.
   Coverage is documented as current. The rule now allows that after the first window, if the log confirms it.
 - **(c) A rule that was stricter than the design.** 6 of 789 selections were early. The five that were traced followed a partition or SIGKILL of aggregators,
-  which loses the latest bookings of devices that omit their proofs. During faults the rule now bounds the share instead.
-- **(d) A fault of the product, open at `bb26e99`.** A later page of an audit showed a mandate as covering that never did, because the patient
+  which loses the latest bookings of devices that omit their proofs. The rule now exempts only such bookings: see [its review](second-review.md).
+- **(d) A fault of the product, fixed in `435585b`.** A later page of an audit showed a mandate as covering that never did, because the patient
   had replaced it between two pages. It takes over 1,000 writes by one patient, and does not affect the fence.
 
 ### Before signed terms, `9d78326`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -110,6 +111,9 @@ var scenarios = []scenario{
 	{"clock-behind", func(f *injection) { f.offsetClocks("-1h") }},
 }
 
+// aggregatorFaultPattern matches the names of the scenarios that stop, pause or disconnect an aggregator.
+var aggregatorFaultPattern = regexp.MustCompile(`aggregator|^overlap|^clock-|stale-peers$|^kill-all$|^partition-minority$`)
+
 // InjectFaults runs the scenarios whose names contain filter, in an order that
 // seed determines, passCount times. It waits for recovery after each.
 func (c *Cluster) InjectFaults(ctx context.Context, seed uint64, passCount int, filter string) error {
@@ -137,7 +141,9 @@ func (c *Cluster) InjectFaults(ctx context.Context, seed uint64, passCount int, 
 			sendSignal(syscall.SIGCONT, c.getNodes()...)
 			c.startStoppedNodes(c.getNodes()...)
 			err := errors.Join(f.err, c.waitForRecovery(ctx))
-			trace.AppendEvent(c.trace, &c.trace.Disruptions, trace.Fault{Begin: begin, End: c.trace.GetElapsedTime()})
+			if aggregatorFaultPattern.MatchString(next.name) {
+				trace.AppendEvent(c.trace, &c.trace.Disruptions, trace.Fault{Begin: begin, End: c.trace.GetElapsedTime()})
+			}
 			if err != nil {
 				return fmt.Errorf("fault %s at %v: %w", next.name, c.trace.GetElapsedTime(), err)
 			}

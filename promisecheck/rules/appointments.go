@@ -12,8 +12,18 @@ import (
 // codesWithAppointment are the refusals of a well-formed check-in that hold for the rest of the round.
 var codesWithAppointment = []protocol.RefusalCode{protocol.CodeNotDue, protocol.CodeCohortFull, protocol.CodeNotCovered, protocol.CodeRoundClosed}
 
+// maxUnsavedDuration is the aggregators' interval of 5 s between saves of their bookings, plus 1 s for the write.
+const maxUnsavedDuration = 6 * time.Second
+
+// mayHaveLostBooking reports whether bookingTime is during a fault of aggregators, or shortly before one.
+func (c *checker) mayHaveLostBooking(bookingTime time.Duration) bool {
+	return slices.ContainsFunc(c.Disruptions, func(d trace.Fault) bool {
+		return d.Begin-maxUnsavedDuration <= bookingTime && bookingTime-freshnessTimeout <= d.End
+	})
+}
+
 // checkAppointments requires that polling, a second device key and regrants get no patient selected early.
-// A fault can lose the latest bookings, but must not raise the share of such patients above 1.2 times their turns.
+// A fault of aggregators can lose the latest bookings, but must not raise the share of such patients above 1.2 times their turns.
 func (c *checker) checkAppointments() {
 	type membership struct {
 		patient *patient
@@ -44,9 +54,7 @@ func (c *checker) checkAppointments() {
 			if selectionCount++; isEarly {
 				earlyCount++
 			}
-			if last.round > 0 && !slices.ContainsFunc(c.Disruptions, func(d trace.Fault) bool {
-				return d.Begin <= checkIn.Reply && last.selectionTime-freshnessTimeout <= d.End
-			}) {
+			if last.round > 0 && !c.mayHaveLostBooking(last.selectionTime) {
 				c.expectCondition("appointments/not-early", !isEarly,
 					"%+v was selected, but no appointment since its selection at %v was before %v", checkIn.Call, last.selectionTime, last.dueTime)
 			}

@@ -48,7 +48,7 @@ type Trace struct {
 	RevokedCalls []Call
 	StopChecks   []StopCheck
 	Faults       []Fault
-	// Disruptions each span a whole scenario and its recovery. Only Begin and End are set.
+	// Disruptions each span a whole scenario that affects an aggregator, and its recovery. Only Begin and End are set.
 	Disruptions []Fault
 	// Incidents are node crashes, recovery timeouts and patient IDs in server logs.
 	Incidents []string
