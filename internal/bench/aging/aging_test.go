@@ -1,9 +1,9 @@
-// Package history measures how a replica's recovery, start, memory and audits depend on the ledger's age:
+// Package aging measures how a replica's recovery, start, memory and audits depend on the ledger's age:
 //
-//	go test ./benchmarks/history -run '^$' -bench . -benchtime 1x -timeout 30m
+//	go test ./internal/bench/aging -run '^$' -bench . -benchtime 1x -timeout 30m
 //
 // It needs 8 GB of disk space.
-package history
+package aging
 
 import (
 	"fmt"
