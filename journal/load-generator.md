@@ -38,3 +38,5 @@ A stride modulo the enrollment gave the last row's figures, but was replaced: on
   cohorts were 94 to 98% full. That variant now selects every device, and eight released `device run` processes cover oversubscription.
 - The first workload, 42,000 mandates with 3 to 4 s rounds, overloaded the generator while the released aggregators ran, and was cut to 16,800.
   With current clients on 12 cores it then had no violation, but missed its revocation p99 of 250 ms twice, with 290 and 259 ms.
+  On 24 cores it met every expectation, but two first rounds selected 204 devices for a cohort of 200. Every aggregator still ran
+  the released build, whose recount forgets a block of quota that is granted meanwhile.
