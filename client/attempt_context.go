@@ -106,18 +106,18 @@ func (a *attemptContext) enforceLimitsLocked(silence time.Duration) {
 		a.timer.Stop()
 		return
 	}
-	roundTrip, byteCount := a.link.getRoundTrip(), time.Duration(a.unansweredBytes)
+	roundTrip := a.link.getRoundTrip()
 	timeout := a.limits.handshakeTimeout
 	if a.isConnected {
 		timeout = a.limits.replyTimeout
 	}
-	timeout += roundTripsPerTimeout*roundTrip + byteCount*maxSendTimePerByte
+	timeout += roundTripsPerTimeout*roundTrip + time.Duration(a.unansweredBytes)*maxSendTimePerByte
 	if silence >= timeout {
 		a.cancel(errAttemptTimeout)
 		return
 	}
 	if a.limits.onSlow != nil && !a.isSlow {
-		slowTimeout := a.limits.slowTimeout + byteCount*min(roundTrip/minHandshakeBytes, maxSendTimePerByte)
+		slowTimeout := a.limits.slowTimeout + time.Duration(a.unansweredBytes)*min(roundTrip/minHandshakeBytes, maxSendTimePerByte)
 		if a.isSlow = silence >= slowTimeout; a.isSlow {
 			a.limits.onSlow()
 		} else {

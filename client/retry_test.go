@@ -89,8 +89,8 @@ func TestWriteBacksOffFromReplicasThatShedQueuedConnections(t *testing.T) {
 		writes.Go(func() { _, _ = patient.Revoke(ctx, mockStudy) })
 	}
 	writes.Wait()
-	require.Greater(t, dialCount.Load(), int64(writeCount))
-	require.Less(t, dialCount.Load(), int64(4*writeCount), "without backoff, each write makes 11 attempts")
+	require.Greater(t, dialCount.Load(), int64(2*writeCount), "each replica is tried before the backoff")
+	require.Less(t, dialCount.Load(), int64(7*writeCount), "without backoff, each write makes 11 attempts")
 }
 
 func requireSeparateAttemptsPerServer(t *testing.T, attempts []client.Attempt) {

@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
 var errAttemptSuperseded = fmt.Errorf("another replica answered first: %w", context.Canceled)
+
+const unreachableCount = math.MaxInt
 
 // openAttempts are the overlapping attempts of a consent write, at most one per replica.
 type openAttempts struct {
@@ -20,10 +24,11 @@ type openAttempts struct {
 	extendedIndex int
 	// replyTimeoutCount counts the timeouts of attempts that a replica had accepted.
 	replyTimeoutCount int
-	// congestionCount counts the handshakes that failed through overload.
-	congestionCount int
-	results         chan attemptResult
-	slowSignals     chan struct{}
+	// congestionCounts has, for each replica, the consecutive handshakes that failed
+	// through overload, or unreachableCount after any other failure to connect.
+	congestionCounts []int
+	results          chan attemptResult
+	slowSignals      chan struct{}
 }
 
 // runOverlappingAttempts starts another attempt whenever one fails or is slow.
@@ -32,7 +37,7 @@ func (r *retryState) runOverlappingAttempts(parent context.Context) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	o := &openAttempts{
-		retryState: r, isOpen: make([]bool, len(r.servers)), extendedIndex: -1,
+		retryState: r, isOpen: make([]bool, len(r.servers)), congestionCounts: make([]int, len(r.servers)), extendedIndex: -1,
 		results: make(chan attemptResult), slowSignals: make(chan struct{}, 1),
 	}
 	o.startAttempt(ctx)
@@ -46,7 +51,7 @@ func (r *retryState) runOverlappingAttempts(parent context.Context) error {
 		select {
 		case <-done:
 		case <-o.slowSignals:
-			if o.congestionCount == 0 {
+			if o.getCongestionLevel() == 0 {
 				o.startAttempt(ctx)
 			} else if retryTime == nil {
 				retryTime = time.After(o.computeCongestionDelay())
@@ -102,7 +107,7 @@ func (o *openAttempts) startAttempt(ctx context.Context) {
 
 func (o *openAttempts) computeWriteDelay(failed Attempt) time.Duration {
 	switch {
-	case o.congestionCount > 0:
+	case o.getCongestionLevel() > 0:
 		return o.computeCongestionDelay()
 	case o.openCount > 0 && o.failureCount > 1:
 		// A stopped replica refuses at once, and every waiting write would keep asking it.
@@ -111,10 +116,15 @@ func (o *openAttempts) computeWriteDelay(failed Attempt) time.Duration {
 	return o.computeDelay(failed)
 }
 
+// getCongestionLevel is 0 unless every reachable replica is overloaded.
+func (o *openAttempts) getCongestionLevel() int {
+	return slices.Min(o.congestionCounts) % unreachableCount
+}
+
 // computeCongestionDelay backs off exponentially. With an attempt per second from every
 // waiting write, a backlog fills the replicas' links, and no write commits at all.
 func (o *openAttempts) computeCongestionDelay() time.Duration {
-	return minRetryDelay + rand.N(growTimeout(time.Second, 2*o.congestionCount))
+	return minRetryDelay + rand.N(growTimeout(time.Second, 2*o.getCongestionLevel()))
 }
 
 func (o *openAttempts) signalSlowAttempt() {
@@ -127,8 +137,13 @@ func (o *openAttempts) signalSlowAttempt() {
 func (o *openAttempts) closeAttempt(result attemptResult) {
 	o.isOpen[result.serverIndex] = false
 	o.openCount--
-	if result.wasCongested {
-		o.congestionCount++
+	switch count := &o.congestionCounts[result.serverIndex]; {
+	case result.wasCongested:
+		*count = *count%unreachableCount + 1
+	case result.wasConnected:
+		*count = 0
+	case *count == 0 || !errors.Is(result.Err, errAttemptTimeout):
+		*count = unreachableCount
 	}
 	if o.extendedIndex == result.serverIndex {
 		o.extendedIndex = -1
