@@ -35,3 +35,24 @@ replaced after 3.5 s, which is just above the longest supported round trip.
 Counting every upload looks safe, but a study that aborts 35 rounds for too few contributors would exhaust every device without
 releasing anything. Asking the ledger in every round would double a device's connections. The device therefore counts uploads, and asks the
 ledger only when its count reaches the budget, or after a restore. What a restored ledger has lost is stored separately and never forgiven.
+
+## Consent writes under congestion
+
+On [separate servers](separate-servers.md) the first design collapsed. With the leader killed and about 110,000 writes waiting, each asked the stopped
+replica every 0.3 s and replaced its two other attempts every 3.5 s. One generator opened 6,000 connections a second, and no write committed.
+
+"At most 1 s between attempts" cannot hold for every backlog on a finite link. A write now backs off, up to 32 s, but only when every reachable
+replica has failed a handshake through packet loss or by shedding its queue. A stopped, paused or cut-off replica does not count, so recovery from an
+outage keeps its bound. The first version counted per call, and a review showed that one lossy handshake then delayed the attempt at a healthy replica.
+A phone whose own link loses most packets still backs off, and resumes up to 32 s after the link has recovered.
+
+## Packets per connection
+
+`smoke.json` on loopback, counted with tcpdump, one run each. Each row adds to the one above.
+
+| Change | Packets |
+| --- | --- |
+| None | 13.7 |
+| The client delays acknowledgements, and closes with a reset | 10.5 |
+| The listener delays its first acknowledgement | 9.5 |
+| The last response carries the FIN | 8.4 |

@@ -40,7 +40,7 @@ class Connection(http.client.HTTPConnection):
         # On the monotonic clock: the end of the latest step, and the start of the latest response.
         self.progress_time = self.response_time = time.monotonic()
         self._link = link
-        self._is_aborted = False
+        self.has_connected = self.is_congested = self._is_aborted = False
 
     def connect(self) -> None:
         link, start_time = self._link, time.monotonic()
@@ -50,7 +50,15 @@ class Connection(http.client.HTTPConnection):
         link.round_trip_seconds = max(link.round_trip_seconds, dial_time - start_time)
         self.sock.settimeout(self._compute_timeout(0))
         server_name = f"{link.role}.fedfence.internal"
-        self.sock = link.tls_context.wrap_socket(self.sock, server_hostname=server_name, session=link.tls_session)
+        try:
+            self.sock = link.tls_context.wrap_socket(self.sock, server_hostname=server_name, session=link.tls_session)
+        except OSError as error:
+            # A lost SYN delays the dial by 1 s, and an overloaded server closes connections that have waited.
+            dial_seconds = dial_time - start_time
+            was_queued = time.monotonic() - dial_time >= dial_seconds + 0.25
+            self.is_congested = dial_seconds >= 1 if isinstance(error, TimeoutError) else was_queued
+            raise
+        self.has_connected = True
         self.progress_time = time.monotonic()
         link.round_trip_seconds = max(dial_time - start_time, self.progress_time - dial_time)
 

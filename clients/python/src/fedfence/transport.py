@@ -116,11 +116,14 @@ class ServerGroup:
         idle_servers, retry_time = self._order_servers(""), 0.0
         errors: dict[Server, str] = {}
         attempts: list[Connection] = []
+        # For each reachable server, the consecutive handshakes that failed through overload.
+        congestion_counts, backoff_time = dict.fromkeys(idle_servers, 0), 0.0
         timeout_count, timeout_seconds = 0, _WRITE_TIMEOUT_FACTOR * self._attempt_timeout_seconds
         slow_seconds = _SLOW_WRITE_FACTOR * self._attempt_timeout_seconds
         try:
             while (now := time.monotonic()) < deadline:
                 start_time = min(retry_time, attempts[-1].progress_time + slow_seconds) if attempts else retry_time
+                start_time = max(start_time, backoff_time)
                 if idle_servers and now >= start_time:
                     connection, retry_time = Connection(self._link, idle_servers.pop(0)), math.inf
                     # Only one attempt has a longer timeout, so that the write resumes soon after an outage.
@@ -142,7 +145,14 @@ class ServerGroup:
                     raise result
                 idle_servers.append(connection.server)
                 timeout_count += isinstance(result, TimeoutError)
-                retry_time = min(retry_time, self._record_failure(connection.server, result, errors, 0))
+                is_repeated = bool(attempts) and connection.server not in congestion_counts
+                failure_time = self._record_failure(connection.server, result, errors, 0)
+                retry_time = min(retry_time, time.monotonic() + 1 if is_repeated else failure_time)
+                count = congestion_counts.pop(connection.server, 0)
+                if connection.is_congested or connection.has_connected:
+                    congestion_counts[connection.server] = count + 1 if connection.is_congested else 0
+                level = min(congestion_counts.values(), default=0)
+                backoff_time = time.monotonic() + random.uniform(0, _double_duration(1, 2 * level)) if level else 0.0
         finally:
             for connection in attempts:
                 connection.abort_request()
