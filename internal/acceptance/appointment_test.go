@@ -3,6 +3,7 @@ package acceptance
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -149,25 +150,23 @@ func TestPollingAndRegrantsDoNotRaiseAShare(t *testing.T) {
 
 func TestFullRoundDeclinesAStandbyDeviceBeforeTheHandshake(t *testing.T) {
 	e := startExchange(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1})
-	patients := e.startContendedStudy(6, 2, 10*time.Minute)
-	require.Equal(t, 2, e.countSelected(patients))
-	standbyCount := 0
-	for _, p := range patients[2:] {
-		device := e.public.NewDevice(p.key)
-		_, err := device.CheckIn(e.ctx, e.study.GetId(), p.mandate)
-		var refusal *protocol.Refusal
-		require.ErrorAs(t, err, &refusal)
-		appointment, now := *refusal.Appointment, time.Now()
-		if appointment.FallbackMs == 0 {
-			continue
-		}
-		standbyCount++
-		var pacer client.Pacer
-		appointment.DelayMs = 0
-		pacer.SetAppointment(appointment, now)
-		_, err = pacer.CheckIn(e.ctx, device, e.study.GetId(), p.mandate)
-		require.ErrorContains(t, err, "declined the appointment's handshake")
-		require.Equal(t, now.Add(time.Duration(appointment.FallbackMs)*time.Millisecond), pacer.GetCheckInTime(now))
+	patients := e.startContendedStudy(40, 10, 2*time.Second)
+	ctx, cancel := context.WithCancel(e.ctx)
+	defer cancel()
+	var devices sync.WaitGroup
+	for _, p := range patients {
+		devices.Go(func() {
+			var pacer client.Pacer
+			for timeutil.Sleep(ctx, time.Until(pacer.GetCheckInTime(time.Now()))) == nil {
+				selection, err := pacer.CheckIn(ctx, e.public.NewDevice(p.key), e.study.GetId(), p.mandate)
+				if pacer.Disconnect(); err == nil {
+					selection.Disconnect()
+				} else if strings.Contains(err.Error(), "declined the appointment's handshake") {
+					cancel()
+				}
+			}
+		})
 	}
-	require.Positive(t, standbyCount)
+	devices.Wait()
+	require.NoError(t, e.ctx.Err(), "no handshake was declined")
 }

@@ -27,6 +27,7 @@ const (
 	probeDelay                 = 6 * time.Second
 	// A long congestion lowers the limit too far. It returns at recoveryRate to recoveryFraction of its earlier value.
 	recoveryRate, recoveryFraction = 0.15, 0.6
+	onsetDecay                     = 0.9
 	// drainFraction of the limit applies during congestion, which empties the queue without lowering the limit as much.
 	drainFraction = 0.8
 	// minDownloadFraction of the limit is left for models, so that refusals cannot displace all selections.
@@ -94,7 +95,7 @@ type linkControl struct {
 	refillTimeMs int64
 	// usedRate is the recent traffic, meanRate that of the last seconds, and otherRate the part of usedRate that is not models.
 	usedRate, meanRate, otherRate float64
-	// onsetRate is the limit at the start of the latest congestion.
+	// onsetRate is the highest limit at the start of a congestion, less onsetDecay for each later one.
 	onsetRate float64
 	// congestedTime is the length of the current congestion.
 	congestedTime time.Duration
@@ -117,7 +118,7 @@ func (l *linkControl) addSample(sample Sample, checkInCount, downloadBytes int) 
 	if l.rate > 0 && l.congestedCount > 0 {
 		l.limit.recordSaturation(max(min(l.meanRate, l.rate), minBytesPerSecond), sample.Interval)
 		if l.congestedTime == sample.Interval {
-			l.onsetRate = l.rate
+			l.onsetRate = max(l.rate, l.onsetRate*onsetDecay)
 		}
 		// A limit below the traffic that it cannot stop would only take longer to rise again.
 		l.rate = max(l.rate*math.Exp(-(decreaseRate+decreaseGain*min(l.congestedTime, meanTime).Seconds())*seconds), min(l.otherRate, l.rate), minBytesPerSecond)

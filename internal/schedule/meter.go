@@ -17,8 +17,9 @@ const (
 )
 
 const (
-	// saturatedInputDelay is the wait for a core from which the CPU counts as saturated.
-	saturatedInputDelay = 200 * time.Millisecond
+	// saturatedInputDelay is the busy period from which the CPU counts as saturated. A busy
+	// aggregator that still serves every device has many that exceed busyInputDelay.
+	busyInputDelay, saturatedInputDelay = 200 * time.Millisecond, time.Second
 	// The CPU's capacity derives from the throughput in the last cpuRateCount periods of cpuRatePeriod.
 	cpuRatePeriod = time.Second
 	cpuRateCount  = 8
@@ -131,7 +132,7 @@ func (m *Meter) AddSample(sample Sample) {
 	} else {
 		m.cpu.recordSlack(sample.Interval)
 	}
-	if 2*sample.AcceptQueueLength > sample.AcceptedCount && sample.InputDelay >= saturatedInputDelay {
+	if 2*sample.AcceptQueueLength > sample.AcceptedCount && sample.InputDelay >= busyInputDelay {
 		sample.LossCount = 0 // A full listen queue drops packets too.
 	}
 	m.link.addSample(sample, m.checkInCount, getDownloadBytes(m.transferBytes))
