@@ -1,0 +1,56 @@
+# The ledger beyond its capacity
+
+## Problem
+
+At twice its write capacity the ledger acknowledged 2 to 15% of that capacity, and changed leaders. Every backlog went to the
+leader at once and was resent there. A round's command waited behind all of it, and two reads could block the Raft mutex for longer than a heartbeat.
+
+## Choice
+
+- **Windows.** A replica has at most 2,048 commands of each class at the leader. The rest waits where it arrived, and is dropped if its client leaves.
+- **Resends** wait while the leader still answers earlier proposals of the class.
+- **Priority.** Rounds go first. Revocations that end a mandate, other writes and batches share the rest 16 : 4 : 1.
+- **A short log.** Apply has no priorities, so the leader keeps only about 1,024 commands between its log and its ledger.
+- **No ledger lock under the Raft mutex.** The replica that takes a write finds the mandates that it ends. A hold's answer is computed on another goroutine.
+- **Probes** read each unapplied entry once. At a lag of 1.3 million records, each probe took 192 to 272 ms. The first now takes 68 ms, and later ones microseconds.
+
+The first window freed its space at a cancellation. Timeouts expire in the order of arrival, so each one sent the next request
+to the leader just before that was canceled too. A canceled proposal now keeps its space until it is answered.
+
+## What each mechanism gains
+
+    GOMAXPROCS=4 go test ./internal/replica -run NONE -bench Overload -benchtime 1x
+
+Three replicas in one process, with 48,000 writers. The rate is relative to the same run's with 1,024. The variants alternated three times on a
+shared guest. Other load cut the capacity by half or more in the runs marked *, so only large differences mean anything.
+
+| Variant | Rate, % of capacity | Slowest command of a round, ms |
+| --- | --- | --- |
+| Release 116244a | 68, 60, 54* | 1,972, 2,214, 3,382* |
+| **All mechanisms** | 93, 83, 62* | 222, 403, 482* |
+| Without priority | 85, 50, 86* | 1,789, 3,088, 2,336* |
+| Without the short log | 93, 63*, 30* | 414, 1,192*, 1,692* |
+| Without windows | 79, 87, 18* | 441, 216, 2,550* |
+| Resends after 200 ms | 80, 56, 79* | 156, 318, 425* |
+| Every write takes the ledger's lock under the mutex | 82, 60*, 57* | 435, 540*, 973* |
+
+Priority is the one clear gain on its own. The window and the short log mattered when the CPU was short. None of these runs had an election.
+A second mutex in front of the writers, so that heartbeats pass them, changed nothing and was dropped.
+
+The replica alone does not survive an open loop. With one goroutine per waiting write and no limit, one run kept 32% of its capacity and had three elections.
+It relies on the [front end](front-end.md) to bound the calls in progress.
+
+## Packet loss
+
+Three replicas and an aggregator for 60 s, with random loss on every packet. One run each.
+
+| Variant | Leader lost, at 10% and 25% loss | Terms added, at 25% |
+| --- | --- | --- |
+| Heartbeats every 100 ms | 13, 97 | 16 |
+| Every 50 ms | 11, 102 | 12 |
+| **Also retransmission after 50 ms, without doubling** | 5, 71 | 3 |
+
+## Resent proposals
+
+The ledger recognizes a repeated command only if it accepted the first copy. A copy that crossed a rejection on the network
+could commit after the caller had seen that rejection. A request is now valid in one term, and that term's leader repeats its rejections.
