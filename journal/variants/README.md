@@ -28,3 +28,5 @@ on 8 cores each and one disk. A run has too few rounds for a p99, so "publish" i
 | Hot storm | `hot_study_storm.json` at `--scale 0.5`, cut to 33 s, pooled. One study has 10,000 devices per round, 16,384 parameters and 500 revocations per second, aimed at its contributors. It closes 3 rounds, and 8 other studies about 19. |
 | Large storm | `large_model_storm.json`, cut to 25 s, per-device. One study has 200 devices per round, 1,000,000 parameters and 10 such revocations per second. It closes 4 rounds. |
 | 80 ms | The same with `--link-delay 40ms`, on every link between servers, those between aggregators too. |
+
+`stateless-gateway` applies at commit `8d5eccb`. [Gateways](../gateways.md) has its method and results.
