@@ -1,6 +1,6 @@
 # Second review: changed fault tests, durability and retries
 
-The reviewer is a model that wrote none of the reviewed code. It continues [the first review](independent-reviews.md), up to `c8f6201`.
+The reviewer is a model that wrote none of the reviewed code. It continues [the first review](independent-reviews.md), up to `d96bc63`.
 A verdict comes from reading, unless a run is named.
 
 ## The two relaxed rules of the promise check
@@ -40,13 +40,15 @@ The limits were set before the two runs, from the 5 s between saves. The reviewe
 | `91045c1` | `simulation` | A learner needs only the head models | Follows the product. Seeds and limits are the same |
 | `8163d9f`, `21cf47f` | `replicasim`: two recovery tests | A second case each | Stricter |
 | `0c49c77` | `aggregator: TestOnlyACongestedLinkDeclinesADeviceAtItsTurn` | Runs at the appointment's time, and adds a replay | Stricter |
+| `bd2c8fe` | `client: TestWriteBacksOffFromReplicasThatShedQueuedConnections` | 2 to 7 attempts per write, not 1 to 4 | Follows the fix below. Without backoff there are 11, so it can still fail |
+| `3cb04c2` | `acceptance: TestFullRoundDeclinesAStandbyDeviceBeforeTheHandshake` | Real appointments, because a token now applies only at its time | Weaker: one declined handshake suffices, and the fallback time is not checked. Not a fault test |
 
 ## Findings
 
 | Finding | Evidence | State |
 | --- | --- | --- |
 | **Lost data.** Cleanup deleted a published model's derivation, its only local copy, if the parent was corrupt or a read failed once | A test that failed | Fixed in `2d40270` |
-| After handshakes that look like congestion, a revocation waits up to 4, 16 and then 32 s between attempts, also for a healthy replica. The design allows 1 s. A partition or a lossy link looks the same | Code, `549fd11` | Reported |
+| After handshakes that look like congestion, a revocation waited up to 4, 16 and then 32 s between attempts, also for a healthy replica. The design allows 1 s. A partition or a lossy link looks the same | Code, `549fd11` | Narrowed in `bd2c8fe` to when every reachable replica looks congested. That remains [a departure](client-timeouts.md) from the design |
 | An observer could replay an appointment's token at any time, and learn the study from the times at which it is declined | Code | Narrowed to the appointment's time in `0c49c77`. Traffic analysis is now a documented limit |
 | A client that ignored a server list adopted its tag, so no other server sent it | Code | Fixed in `9b2c908` |
 
@@ -62,5 +64,5 @@ The limits were set before the two runs, from the 5 s between saves. The reviewe
 | Clients | A receipt wins over another replica's rejection. A charge is stored before any data is read |
 | Appointments | A proof is bound to the cluster, the study and the patient. An older one never replaces a newer booking |
 | History | A segment is fsynced before its rows are replaced. A local copy is deleted only after the object was read back. A resumed snapshot hashes and fsyncs each kept file. A replay is saved only after its root matches |
-
-The source of raft, Pebble and minio-go was not read again.
+| Dense tables | Lookups, deletion during iteration, and the locks of the shared patient record |
+| Libraries | The source of raft's snapshot restore and read confirmation, Pebble's `Create` and `OpenReadWrite`, minio-go's error conversion, and curve25519-voi's batch verification |
