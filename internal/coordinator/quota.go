@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -16,13 +17,19 @@ import (
 // aggregator, as far as its view shows, does not coordinate.
 var ErrNotCoordinating = errors.New("this aggregator does not coordinate the round")
 
+var errUsageUnknown = errors.New("no aggregator has reported the round's earlier quota yet")
+
+// inheritTimeout is how long a new coordinator keeps asking for a round's earlier quota before it gives up the cohort.
+const inheritTimeout = 10 * time.Second
+
 // quota divides one round's cohort among aggregator processes. A process that cannot be asked
 // counts as having used its whole limit, so a failure makes a cohort too small rather than too large.
 type quota struct {
 	epoch, round uint64
 	cohortSize   uint32
 	// inherited is set until the usage under earlier coordinators has been counted.
-	inherited bool
+	inherited   bool
+	inheritedAt time.Time
 	// isCounted is set by a recount, until the next block.
 	isCounted bool
 	// duplicateCount is the part of the usage that selected a mandate again at another process.
@@ -65,7 +72,7 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 	q := c.quotas[study.GetId()]
 	if q == nil || q.epoch != study.GetEpoch() || q.round != request.GetRound() {
 		q = newQuota(study, request.GetRound(), true)
-		c.quotas[study.GetId()] = q
+		q.inheritedAt, c.quotas[study.GetId()] = c.config.Environment.ReadClock(), q
 	}
 	usage := request.GetUsage()
 	if limit := q.shares[usage.GetProcessId()].limit; usage.GetSelectedCount() < limit {
@@ -75,12 +82,22 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 	}
 	q.recordUsage(usage)
 	if q.needsRecount() {
+		peers := ready
+		if q.inherited {
+			// The earlier coordinator may only have missed its heartbeats.
+			peers = presence.Aggregators
+		}
 		c.mu.Unlock()
-		usages := c.config.Environment.ReturnQuota(ctx, ready, &fedfencev1.ReturnQuotaRequest{StudyId: study.GetId(), Round: q.round})
+		usages := c.config.Environment.ReturnQuota(ctx, peers, &fedfencev1.ReturnQuotaRequest{StudyId: study.GetId(), Round: q.round})
 		isComplete := len(usages) == len(presence.Aggregators) && !slices.ContainsFunc(usages, (*fedfencev1.QuotaUsage).GetHasLostState)
 		isOversubscribed := c.isOversubscribed(study)
 		c.mu.Lock()
 		if q.inherited {
+			hasLimits := slices.ContainsFunc(usages, func(usage *fedfencev1.QuotaUsage) bool { return len(usage.GetKnownLimits()) > 0 })
+			if isOversubscribed && !hasLimits && len(usages) < len(peers) && c.config.Environment.ReadClock().Sub(q.inheritedAt) < inheritTimeout {
+				c.mu.Unlock()
+				return nil, errUsageUnknown
+			}
 			q.inheritLimits(usages, isComplete)
 		}
 		q.reclaimUnusedQuota(usages, isOversubscribed)
