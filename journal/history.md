@@ -13,18 +13,18 @@ loopback. A follower is wiped under 1,000 revocations a second. Other work ran o
 
 | Each run | 1 day | 30 days |
 | --- | --- | --- |
-| Snapshot without segments, MB | 161, 156 | 1,552, 1,553 |
-| Snapshot, MB | 154, 154 | 240, 242 |
-| Migration, s | 0.4, 0.6 | 26, 24 |
-| Wiped replica votes, s | 1.6, 8.2 | 1.4, 1.9 |
-| Its history is complete, s | 2.6, 20 | 38, 44 |
-| Revocation p99 until then, ms | 16, 1,148 | 15, 25 |
-| Start, s | 0.40, 0.51 | 0.30, 0.41 |
-| Peak memory after the start, MB | 116, 119 | 169, 115 |
-| Median first audit page, µs | 142, 176 | 120, 116 |
-| Median audit page of 1,000, µs | 713, 611 | 5,464, 5,126 |
+| Snapshot without segments, MB | 161 / 156 / 158 | 1,552 / 1,553 / 1,552 |
+| Snapshot, MB | 154 / 154 / 156 | 240 / 242 / 250 |
+| Migration, s | 0.4 / 0.6 / 0.4 | 26 / 24 / 23 |
+| Wiped replica votes, s | 1.6 / 8.2 / 2.4 | 1.4 / 1.9 / 1.7 |
+| Its history is complete, s | 2.6 / 20 / 4.6 | 38 / 44 / 45 |
+| Revocation p99 until then, ms | 16 / 1,148 / 127 | 15 / 25 / 41 |
+| Start, s | 0.40 / 0.51 / 0.26 | 0.30 / 0.41 / 0.35 |
+| Peak memory after the start, MB | 116 / 119 / 93 | 169 / 115 / 92 |
+| Median first audit page, µs | 142 / 176 / 122 | 120 / 116 / 131 |
+| Median audit page of 1,000, µs | 713 / 611 / 661 | 5,464 / 5,126 / 5,420 |
 
-The first run had priority on 12 cores. The second 1-day run shared 32 cores at a load average of 280, and missed the p99 of 50 ms.
+The first run had priority on 12 cores. The other 1-day runs shared 32 cores at load averages of about 280 and 45, and missed the p99 of 50 ms.
 A trial with 1 day, at a load average of about 35, voted after 2.2 s, with a p99 of 79 ms and 169 MB.
 
 ## Decisions
