@@ -45,6 +45,23 @@ Delaying the last response has a trap: a close with unread input resets the conn
 
 The same comparisons on a shared, loaded guest were useless: two identical servers differed by up to 35%.
 
+## Result
+
+`reference.json`, per-device, on the idle guest, `116244a` and `b7394ef` alternately. Every run met its expectations, and no run of the exchange had a violation.
+
+| Build | Updates per server CPU second | Aggregators, s | Replicas, s | Revocation p99, ms | Publish p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| `116244a` | 743 / 741 / 788 | 462 / 462 / 435 | 112 / 114 / 106 | 14.2 / 13.9 / 12.9 | 57 / 55 / 46 |
+| `b7394ef` | 775 / 778 / 765 | 427 / 426 / 434 | 122 / 121 / 121 | 16.2 / 16.5 / 14.5 | 56 / 52 / 61 |
+| With P-256 keys, one run | 729 | 468 | 115 | 14.2 | 41 |
+| `--floor`, one run | 1,428 | 305 | | | |
+
+**The targets of twice `116244a` and 0.85 of the floor are missed: the ratios are 1.04, which is within the noise, and 0.54.** Even the floor is only 1.9 times `116244a`.
+Revocation p99 missed 15 ms in two of three runs. P-256 reaches 0.94 of Ed25519, against a target of 0.85.
+
+The new build has private studies and all of the client library's traffic, which the old benchmark left out: 1,075,000 connections for 820,000 selections.
+The replicas alone cost 40% of the floor, so 0.85 is out of reach whatever the aggregators do. The aggregators' 122 s above the floor were not profiled at this commit.
+
 ## Not built
 
 - One poller per core. With one core in use it equals the row above; at several it was not measured.

@@ -1,5 +1,8 @@
 # Ed25519 verification in vector lanes
 
+The package was later removed, because no cryptographer had reviewed it and `verify` relied on it too.
+`variants/signature-lanes.patch` restores it at `a924b0f`.
+
 ## Problem
 
 Signature verification was the largest computation that is ours to choose: 21% of an aggregator's CPU time
