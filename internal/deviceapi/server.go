@@ -48,11 +48,10 @@ type Config struct {
 	BallastBytes int64
 	// StallTimeout replaces netconn.StallTimeout if it is not 0.
 	StallTimeout time.Duration
-	// AdjustsCoreCount, HasUrgentWork, ReportLoad and GetAcceptRate are those of poller.Config.
+	// AdjustsCoreCount, HasUrgentWork and ReportLoad are those of poller.Config.
 	AdjustsCoreCount bool
 	HasUrgentWork    func() bool
 	ReportLoad       func(poller.Load)
-	GetAcceptRate    func() int
 	Metrics          prometheus.Registerer
 	// ServerList may be nil.
 	ServerList *node.ServerListSource
@@ -110,7 +109,7 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 	config.TLS.DynamicRecordSizingDisabled = true
 	if err := poller.ServeListener(ctx, listener, poller.Config{
 		NewSession: s.newSession, MaxConnectionCount: connectionLimit, AdjustsCoreCount: config.AdjustsCoreCount, HasUrgentWork: config.HasUrgentWork,
-		ReportLoad: config.ReportLoad, GetAcceptRate: config.GetAcceptRate,
+		ReportLoad:   config.ReportLoad,
 		StallTimeout: cmp.Or(config.StallTimeout, netconn.StallTimeout), IdleTimeout: idleTimeout,
 	}); err != nil {
 		return fmt.Errorf("serve device port: %w", err)

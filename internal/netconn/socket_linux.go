@@ -27,7 +27,7 @@ func ReadTCPState(descriptor int) TCPState {
 		RoundTrip: time.Duration(info.Rtt) * time.Microsecond, MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 		InputIdleTime: time.Duration(info.Last_data_recv) * time.Millisecond,
 		HasOutput:     info.Unacked > 0 || info.Notsent_bytes > 0, OutputIdleTime: time.Duration(outputIdleMs) * time.Millisecond,
-		SegmentCount: int(info.Data_segs_out), RetransmissionCount: int(info.Total_retrans),
+		RetransmissionCount: int(info.Total_retrans),
 	}
 }
 

@@ -11,8 +11,7 @@ type TCPState struct {
 	// InputIdleTime is the time since the last data arrived.
 	InputIdleTime time.Duration
 	// HasOutput is set while written bytes are unacknowledged. OutputIdleTime is the time since they last advanced.
-	HasOutput      bool
-	OutputIdleTime time.Duration
-	// SegmentCount data segments were sent, and RetransmissionCount of them were retransmissions.
-	SegmentCount, RetransmissionCount int
+	HasOutput           bool
+	OutputIdleTime      time.Duration
+	RetransmissionCount int
 }

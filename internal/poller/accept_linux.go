@@ -1,7 +1,6 @@
 package poller
 
 import (
-	"math"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,38 +15,12 @@ const (
 	// The kernel drops further connection requests, which costs this process nothing.
 	// Accepting and closing them took half of its time: see journal/overload.md.
 	maxBacklogPerCore = 768
-	minBacklog        = 16
 	// maxBacklogDelay is the wait in the listen queue after which a connection is closed.
 	// Its client would otherwise time out after the server has paid for the handshake.
 	maxBacklogDelay = 500 * time.Millisecond
 	// maxSessionCount bounds the connections within a handshake or a request, each of which has a goroutine and buffers.
 	maxSessionCount = 20_000
 )
-
-// setAcceptRate also shortens the listen queue to what one sweepInterval admits.
-func (l *loop) setAcceptRate(connectionsPerSecond int) error {
-	backlog := maxBacklogPerCore * l.coreCount
-	if l.acceptRate = float64(connectionsPerSecond); connectionsPerSecond > 0 {
-		backlog = min(backlog, max(minBacklog, int(l.acceptRate*sweepInterval.Seconds())))
-	}
-	if backlog == l.maxBacklog {
-		return nil
-	}
-	l.maxBacklog = backlog
-	return unix.Listen(l.listener, backlog)
-}
-
-// getAcceptAllowance refills a token bucket that holds one listen queue.
-func (l *loop) getAcceptAllowance() int {
-	if l.acceptRate <= 0 {
-		l.acceptTokens = 0
-		return math.MaxInt
-	}
-	now := time.Now()
-	l.acceptTokens = min(max(l.acceptTokens, 0)+l.acceptRate*now.Sub(l.refillTime).Seconds(), float64(l.maxBacklog))
-	l.refillTime = now
-	return int(l.acceptTokens)
-}
 
 func (l *loop) getFreeSlotCount() int {
 	return min(l.config.MaxConnectionCount-int(l.openCount.Load()), maxSessionCount-int(l.sessionCount.Load()))
@@ -64,7 +37,7 @@ func (l *loop) acceptConnections(limit int) (count int) {
 	l.meter.load.AcceptQueueLength = max(l.meter.load.AcceptQueueLength, backlog)
 	l.missingSlotCount = max(l.missingSlotCount, backlog-freeSlotCount)
 	mayBeAbandoned := backlog > shortBacklogPerCore*l.coreCount
-	for limit = min(limit, freeSlotCount, l.getAcceptAllowance()); backlog > 0 && count < limit; backlog-- {
+	for limit = min(limit, freeSlotCount); backlog > 0 && count < limit; backlog-- {
 		descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(l.listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
 		switch {
 		case errno != 0:
@@ -91,7 +64,6 @@ func (l *loop) addConnection(descriptor int) {
 		l.connections = append(l.connections, make([]*connection, missing)...)
 	}
 	l.connections[descriptor] = l.newConnection(descriptor)
-	l.acceptTokens--
 	l.meter.load.AcceptedCount++
 	l.notifyConnection(l.connections[descriptor])
 }

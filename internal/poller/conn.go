@@ -34,9 +34,6 @@ type Config struct {
 	HasUrgentWork func() bool
 	// ReportLoad, if not nil, is called about every 250 ms, on Linux. It must not block.
 	ReportLoad func(Load)
-	// GetAcceptRate, if not nil, is called after ReportLoad. It returns the most new connections
-	// per second, or 0 for no limit. The kernel drops the connection requests beyond a short queue.
-	GetAcceptRate func() int
 }
 
 // idleError is temporary, so crypto/tls passes it on and keeps the connection usable.

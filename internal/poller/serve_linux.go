@@ -41,10 +41,6 @@ type loop struct {
 	// reportedAt and sweptAt are offsets from startedAt.
 	reportedAt, sweptAt time.Duration
 
-	// acceptRate is in connections per second, or 0 for no limit.
-	acceptRate, acceptTokens float64
-	refillTime               time.Time
-	maxBacklog               int
 	// missingSlotCount is the most connections that waited for another's end, in this interval.
 	missingSlotCount int
 
@@ -72,7 +68,7 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 	defer l.yielder.Close()
 	l.meter.cpuTime = readCPUTime()
 	if err := errors.Join(
-		l.setAcceptRate(0),
+		unix.Listen(l.listener, maxBacklogPerCore*l.coreCount),
 		unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, l.listener, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.listener)}),
 	); err != nil {
 		return fmt.Errorf("configure listener: %w", err)
@@ -123,9 +119,7 @@ func (l *loop) runEventLoop(ctx context.Context) error {
 		l.overloaded.Store(load.isOverloaded)
 		l.meter.load.InputDelay = max(l.meter.load.InputDelay, load.busyPeriod)
 		if age-l.reportedAt >= sweepInterval {
-			if err := l.finishInterval(age); err != nil {
-				return err
-			}
+			l.finishInterval(age)
 		}
 		if load.eventCount += count; isBehind {
 			if err := l.yielder.WaitForIdleCore(); err != nil {
@@ -176,7 +170,7 @@ func (l *loop) dispatchEvents(events []unix.EpollEvent, batchSize int) bool {
 }
 
 // finishInterval does the work of each sweepInterval.
-func (l *loop) finishInterval(age time.Duration) error {
+func (l *loop) finishInterval(age time.Duration) {
 	if age-l.sweptAt >= l.config.StallTimeout/timeoutChecksPerStall {
 		l.sweptAt = age
 		l.sweepConnections()
@@ -191,8 +185,4 @@ func (l *loop) finishInterval(age time.Duration) error {
 	if l.config.ReportLoad != nil {
 		l.config.ReportLoad(load)
 	}
-	if l.config.GetAcceptRate == nil {
-		return nil
-	}
-	return os.NewSyscallError("listen", l.setAcceptRate(l.config.GetAcceptRate()))
 }

@@ -68,23 +68,19 @@ func TestSilentConnectionsYieldToANewOneAndAnActiveOneStays(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }
 
-func TestLoadCountsTrafficAndTheAcceptRateLimitsIt(t *testing.T) {
-	const connectionsPerSecond = 20
+func TestLoadCountsTraffic(t *testing.T) {
+	const connectionCount = 36
 	loads := make(chan Load, 1000)
 	address, _, _ := startEchoServer(t, Config{
-		MaxConnectionCount: 100, ReportLoad: func(load Load) { loads <- load }, GetAcceptRate: func() int { return connectionsPerSecond },
+		MaxConnectionCount: 100, ReportLoad: func(load Load) { loads <- load },
 	}, time.Minute)
-	<-loads
-	<-loads
-	startTime := time.Now()
-	for range minBacklog + connectionsPerSecond {
+	for range connectionCount {
 		conn := dialAndSendByte(t, address)
 		require.NoError(t, readByte(conn, time.Minute))
 		require.NoError(t, conn.(*net.TCPConn).CloseWrite())
 	}
-	require.GreaterOrEqual(t, time.Since(startTime), time.Second)
 	var total Load
-	for total.SampleCount < minBacklog+connectionsPerSecond {
+	for total.SampleCount < connectionCount {
 		load := <-loads
 		total.AcceptedCount += load.AcceptedCount
 		total.SampleCount += load.SampleCount
