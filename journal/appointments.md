@@ -55,3 +55,4 @@ Tickets outlive processes, and the count of selections did not: after a restart 
 Binding tickets to a process would refuse valid updates, and a ledger record per block would add dozens per round. Each aggregator now appends all
 limits to a file before it uses a block, and an unreachable process counts as having used its limit. If nobody knows the limits, the round selects no more.
 That rule at first emptied three rounds of `faults.json`, which had changed coordinators just after opening. The opener now reports that it granted nothing.
+One round of `commons.json` still selected nobody, probably after one unanswered call. A successor now keeps asking for 10 s.

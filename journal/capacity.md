@@ -19,6 +19,7 @@ Every row is one run on a shared 32-vCPU machine. Rows with several changes did 
 | Uploads counted on arrival, and a device's studies share a connection | 54.9 | 0.04 | 790 |
 | Congestion cuts downloads by a fifth for the moment, and the limit only slightly | 64.5 | 0.18 | 332 |
 | Any appointment can be declined before the key exchange | 62.0 | 0.16 | 303 |
+| With the next section's changes | 60.9 | 0.16 | 343 |
 
 - A sample at the close describes the link 5 to 20 s ago. The limit swung between 0.1 and 15 MB/s.
 - Uploads follow their selection by seconds. Charging them in advance hid an excess until it was large.
@@ -33,6 +34,7 @@ Separate virtual machines saturated near 4,000 connections per second each, what
 | --- | --- | --- | --- |
 | Declines by TLS alert, and the cap on accepted connections | 19,446 | 0.04 | 23,101 |
 | Declines by reset, no cap, and fewer packets in every connection | 92,959 | 0.37 | 445 |
+| A short congestion no longer cancels the recovery from a long one | 102,712 | 0.53 | 150 |
 
 **Capping accepted connections was the wrong guess twice.** A dropped device resends its SYN and its ClientHello, and then retries. A declined one leaves.
 
@@ -49,6 +51,8 @@ The first round's standby now shrinks with the demand of all studies.
 | Backoff over rounds, shared connections, and a cheaper generator and server | 2.4 | 2,160 | 8,800 | 30 |
 | The same at five times the capacity | 5.5 | 1,820 | 31,100 | 132 |
 | The same with a listen queue of 150 ms: dropped | 2.4 | 2,040 | 9,600 | 21 |
+
+The build of the run at 5.5 gave 1,530 at scale 1.2 and 1,810 at 2.3. The machine's speed varied by more than the 10% that the target allows.
 
 Busy loops that left the aggregator a third and a seventh of its core for 32 s made no round late, with revocation p99 at 14 and 18 ms.
 Cohorts were full in the second round afterwards. In the second case two later rounds had 93%, while the delayed devices returned.
