@@ -40,6 +40,25 @@ A second mutex in front of the writers, so that heartbeats pass them, changed no
 The replica alone does not survive an open loop. With one goroutine per waiting write and no limit, one run kept 32% of its capacity and had three elections.
 It relies on the [front end](front-end.md) to bound the calls in progress.
 
+## The whole exchange
+
+    fedfence bench journal/variants/write-overload.json --server-cores 1 --shard-count 16
+
+Each waiting write costs the generator several connections. So that it could keep up, all three replicas were pinned to one core after the setup.
+Their capacity was then about 1,150 revocations a second, per-device: the peak of a run at 1,300, and uncertain by a tenth. One run each.
+
+| Load | Rate, % of capacity | Elections | Peak memory | Longest close to next open | Rounds on time | Unacknowledged at the end |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,300 a second for 60 s | about 77 | 0 | 246 MiB | 0.66 s | 64% | 75 of 138,000 |
+| 5,750 a second for 15 s | about 67 | 0 | 225 MiB | 0.64 s | 62% | 59 of 86,250 |
+
+There was no violation and no collapse, but **the targets of 85%, every round on time and every write acknowledged are missed.**
+
+- The replicas spend the missing share partly on connections that they accept and then drop. That rate is set for a whole core each.
+- Every round ended within 0.7 s, but the researcher who reads its version waited up to 107 s. The likely cause is that its connections compete with the patients'.
+  Exempting credentials from eviction, and preferring idle connections in the client, did not end it. Keeping the aggregators' connections open changed nothing: they already are.
+- The last writes arrived at under 200 a second at a nearly idle ledger, probably because of the clients' backoff.
+
 ## Packet loss
 
 Three replicas and an aggregator for 60 s, with random loss on every packet. One run each.
