@@ -2,24 +2,51 @@
 
 ## Problem
 
-The target is twice etcd's puts per second at no worse p99. **It is missed: the ledger reaches 1.07 to 1.35 times
-etcd's rate**, at a lower p99 in five of six runs. At the rates of a real storm the replicas also cost far more than
+The target is twice etcd's puts per second at no worse p99. **It is missed: over 60 s the ledger reaches 1.5 to 1.6 times
+etcd's rate**, at less than half its p99. At the rates of a real storm the replicas also cost far more than
 their work: a quarter of all server CPU time on `reference.json`.
 
 ## Method
 
     go build -o /tmp/fedfence ./cmd/fedfence
     cd benchmarks/writes
-    go run . -fedfence /tmp/fedfence -etcd PATH_TO_ETCD -writes 100000
+    go run . -fedfence /tmp/fedfence -etcd PATH_TO_ETCD
 
-Each run starts three new replicas with GOMAXPROCS 4 and fsync, and 1,024 closed-loop writers spread over all
-three. The ledger gets one pre-signed revocation per request, of a distinct patient, and each receipt must end
-one mandate. Each writer has its own HTTP/1.1 connection over TLS; HTTP/2 was not measured. etcd gets 256-byte
-puts with sequential keys over one gRPC connection per member, with no TLS and no signatures.
+Each run starts three new replicas with GOMAXPROCS 4, fsync and mutual TLS, and 1,024 closed-loop writers spread over all
+three, each with its own TLS connection. The ledger gets one pre-signed revocation per request, of a distinct patient, and each receipt must end
+one mandate. Every fourth patient has revoked that study before. etcd gets 256-byte puts with sequential keys and no signatures.
+It is 3.7.5, built from the Go module `go.etcd.io/etcd/server/v3` (conda-forge offered only 3.4.16).
 
-etcd is 3.7.5, built from the Go module `go.etcd.io/etcd/server/v3` (conda-forge offered only 3.4.16).
-The 32-vCPU guest was shared, with a load average near 14. Runs last only 2 to 4 s, so they understate
-compaction in both systems. The rows alternated, each with `-runs 1`.
+## Sustained for 60 s
+
+Two alternating pairs, not three, at commit `8d5eccb`, with 2.4 and 2.2 million patients. Servers and writers shared 12 vCPUs of a busy guest,
+whose load average reached 330 during the first pair and was near 30 during the second.
+
+| System | Writes/s | p50 ms | p99 ms | CPU µs per write, three servers |
+| --- | --- | --- | --- | --- |
+| Ledger | 20,283 / 22,530 | 48.7 / 44.2 | 95.4 / 80.7 | 360 / 384 |
+| etcd | 13,477 / 14,269 | 65.5 / 61.4 | 199.0 / 186.5 | 492 / 520 |
+
+The profile of a short run is flat: 35% connections, HTTP and proposing, 21% apply, 16% signatures, 15% flushes and compactions.
+Designs tried on the same 12 vCPUs, one run of 250,000 writes each:
+
+| Design | Writes/s | p99 ms | CPU µs per write |
+| --- | --- | --- | --- |
+| Unchanged, first and last | 28,082 / 26,971 | 66 / 68 | 310 / 335 |
+| Every signature joins a batch, after a yield | 30,137 | 62 | 298 |
+| Also 1 ms between partial batches | 28,008 | 65 | 309 |
+| GOGC=400 | 29,024 | 65 | 301 |
+| Memtables of 64 MiB, 192 MiB more cache, level 0 compaction threshold 8 | 33,163 | 66 | 247 |
+| All of those | 32,786 | 55 | 255 |
+| One [gateway](gateways.md), and GOMAXPROCS 3 for each of the four | 11,517 | 166 | 467 |
+
+None was kept. In three more alternating runs on 4 vCPUs, neither the first three changes nor a level 0 threshold of 12 alone gained more than the noise.
+The larger memtables gain 20%, but cost every replica that memory, and a run of 8 s ends before the compactions that they defer. They are the next thing to measure over 60 s.
+A gateway is a fourth copy to apply, so it helps only with further cores.
+
+## The earlier method
+
+The sections below used runs of 2 to 4 s with only first revocations, at a load average near 14. etcd had no TLS, and one connection per member.
 
 The writers first used net/http and Connect. They now encode the same requests themselves, which left the
 rate unchanged (28,694 and 29,710) and keeps the generator from becoming the limit.
