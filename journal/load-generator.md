@@ -40,3 +40,4 @@ A stride modulo the enrollment gave the last row's figures, but was replaced: on
   With current clients on 12 cores it then had no violation, but missed its revocation p99 of 250 ms twice, with 290 and 259 ms.
   On 24 cores it met every expectation, but two first rounds selected 204 devices for a cohort of 200. Every aggregator still ran
   the released build, whose recount forgets a block of quota that is granted meanwhile.
+  The next run of the unchanged test, at `a45416a`, passed with both kinds of clients.
