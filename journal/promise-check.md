@@ -98,9 +98,14 @@ All on a shared 32-core machine, at low priority, with a load average of up to 1
 | `bb26e99` | All | 5 | 23 | 38 | 110,976 | 693,078 | 103,457 | 788 | 2.6 s | 0 |
 | `b7394ef`, with the narrower rule (c) | All | 3 | 22 | 38 | 85,957 | 657,577 | 47,291 | 560 | 3.3 s | 0 |
 | `b7394ef`, with the narrower rule (c) | All | 5 | 23 | 38 | 90,807 | 694,135 | 68,381 | 572 | 3.8 s | 0 |
+| `a45416a` | All | 3 | 22 | 38 | 112,487 | 573,345 | 76,645 | 722 | 1.5 s | 0 |
+| `a45416a` | All | 5 | 23 | 38 | 117,667 | 562,766 | 123,931 | 727 | 1.8 s | 0 |
 
 The two runs of `bb26e99` had 21,849 charged contributions, 905 mandates with an exhausted budget, 295 approvals, 45 suspensions and 45 revocations by name.
 3 of their 5,686 contended selections were early, all during faults.
+
+The author of [the third review](third-review.md) ran `a45416a` once with each seed. Those runs had 20,161 charged contributions,
+and 3 of their 5,055 contended selections were early, all after exempt bookings. In the second, the checker had the same rules and one more counter, for that review.
 
 - **(a) A fault of the product.** A patient was told that a grant was rejected because the study was suspended or its terms had changed, yet it became an active mandate.
   One copy of the write was applied before the reinstatement or revert, and another after it. Some cases had a single client attempt. The ledger now repeats a rejection for every later copy.

@@ -17,7 +17,7 @@ to not covering, after the first window, and if the log has that change before t
 | Relaxed | 0 of 2,789; 8 of 3,050; 7 of 2,779; 15 of 2,907 | 0 |
 | Only bookings from 6 s before to 2 s after one of the 14 faults that affect an aggregator are exempt | 820 of 2,216; 1,028 of 2,379 | 0 |
 
-The limits were set before the two runs, from the 5 s between saves. The reviewer wrote the new rule, and nobody else has checked it.
+The limits were set before the two runs, from the 5 s between saves. The reviewer wrote the new rule, and [the third review](third-review.md) checked it.
 `promisecheck remote` knows no faults, and checks only the bound of 1.2.
 
 ## Deleted tests

@@ -1,6 +1,6 @@
 # Design variants
 
-Each patch is an alternative that was built and measured, and lost to the default. They were measured at commit `cc936cf`,
+Each patch is an alternative that was built and measured, and is not the default. Those of the first table were measured at commit `cc936cf`,
 and apply there in the form that this commit has. They are complete enough to measure, not to ship: they update no tests or documents.
 
 | Patch | Alternative | Results |
@@ -29,4 +29,13 @@ on 8 cores each and one disk. A run has too few rounds for a p99, so "publish" i
 | Large storm | `large_model_storm.json`, cut to 25 s, per-device. One study has 200 devices per round, 1,000,000 parameters and 10 such revocations per second. It closes 4 rounds. |
 | 80 ms | The same with `--link-delay 40ms`, on every link between servers, those between aggregators too. |
 
-`stateless-gateway` applies at commit `8d5eccb`. [Gateways](../gateways.md) has its method and results.
+## Variants of other commits
+
+Each journal entry has its own method. Copy the patch before you check out its commit, which may not contain it.
+
+| Patch | Applies at | Alternative | Results |
+| --- | --- | --- | --- |
+| `stateless-gateway` | `8d5eccb` | A gateway without a copy of the ledger | [gateways](../gateways.md) |
+| `inline-replica-tasks` | `6bffa39` | Socket writes, log writes and applies on the goroutine that steps Raft | [group commit](../group-commit.md) |
+| `signature-lanes` | `a924b0f` | Ed25519 verification with AVX-512 IFMA: faster, but not reviewed by a cryptographer | [signature lanes](../signature-lanes.md) |
+| `device-port` | `a035495` | Poll intervals, socket options and runtime settings of the device port. `device-port.sh` compares them on `device-port.json` | [connection cost](../connection-cost.md) |
