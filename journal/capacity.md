@@ -58,3 +58,10 @@ Busy loops that left the aggregator a third and a seventh of its core for 32 s m
 Cohorts were full in the second round afterwards. In the second case two later rounds had 93%, while the delayed devices returned.
 
 Unfinished handshakes are not a signal: anyone could shrink the cohorts by opening silent connections.
+
+## A mix of nearby and distant devices
+
+The rule that compares the median round trip of nearby clients broke `mobile.json`: at `65dda02` it had 36 violations of invariant 10, and cohorts of 3%.
+The aggregators measured either 0.03 or 30 ms for a device. Two samples with a low median, by chance, lowered the usual median below 10 ms, and
+every ordinary sample then counted as congestion. Clients now count as nearby only after 12 consecutive low medians.
+After that, one run each on four cores: `mobile.json` passes with full cohorts, and `link_overload.json` passes at 61.0 Mbit/s, against 62.0 before.

@@ -16,6 +16,8 @@ const (
 	lossFactor, minLossFraction = 4, 0.04
 	// The usual median follows a lower sample quickly, and a higher one slowly.
 	baseFallGain, baseRiseGain = 0.5, 0.005
+	// Clients count as nearby after minNearbyCount consecutive low medians. A mix of nearby and distant ones has a few by chance.
+	minNearbyCount = 12
 
 	// engageCount consecutive findings of congestion start the limit, so that neither a burst nor chance reduces a cohort.
 	engageCount = 3
@@ -44,8 +46,10 @@ const (
 type congestionDetector struct {
 	// congestedCount is the number of consecutive decisions that found a queue.
 	congestedCount int
-	baseLoss       float64
-	baseMedian     time.Duration
+	// nearbyCount is the number of consecutive low medians, and stays at minNearbyCount while baseMedian is low.
+	nearbyCount int
+	baseLoss    float64
+	baseMedian  time.Duration
 	// pending accumulates samples until they suffice for a decision.
 	pending Sample
 }
@@ -73,12 +77,17 @@ func (d *congestionDetector) addSample(sample Sample) {
 	}
 	d.baseMedian += time.Duration(gain * float64(p.MedianRoundTrip-d.baseMedian))
 	roundTrip, loss := p.MinRoundTrip, float64(p.LossCount)/float64(p.RoundTripCount)
-	if d.baseMedian < maxQueueingDelay {
+	switch {
+	case d.baseMedian >= maxQueueingDelay:
+		d.nearbyCount, d.baseLoss = 0, cmp.Or(d.baseLoss, minLossFraction)
+		d.baseLoss += baseRiseGain * (loss - d.baseLoss)
+	case d.nearbyCount == minNearbyCount:
 		// Nearby clients have no delays or losses of their own.
 		roundTrip = p.MedianRoundTrip
-	} else {
-		d.baseLoss = cmp.Or(d.baseLoss, minLossFraction)
-		d.baseLoss += baseRiseGain * (loss - d.baseLoss)
+	case p.MedianRoundTrip < maxQueueingDelay:
+		d.nearbyCount++
+	default:
+		d.nearbyCount = 0
 	}
 	if d.congestedCount++; roundTrip <= d.baseMedian+maxQueueingDelay && loss <= lossFactor*d.baseLoss+minLossFraction {
 		d.congestedCount = 0
