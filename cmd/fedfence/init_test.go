@@ -38,7 +38,7 @@ func TestInitDefaultsToLoopbackAndAddsEmptyNodes(t *testing.T) {
 		require.Contains(t, output, `"address": "`+requireProvisionedNode(t, directory, role+"-3", false).Address+`"`)
 	}
 	_, err = executeRootCommand(t, "init", "add", "patient")
-	require.ErrorContains(t, err, "expected ledger or aggregator")
+	require.ErrorContains(t, err, "expected ledger, gateway or aggregator")
 }
 
 func TestInitWithExplicitAddresses(t *testing.T) {
