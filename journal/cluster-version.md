@@ -18,3 +18,9 @@ A replica rejected a command that it did not know, and a newer one accepted it. 
 Three replicas of 116244a were upgraded one at a time, and one went back in between. The version stayed 1 until the last
 upgrade. Afterwards the released binary exited on a directory after SIGKILL (the entry) and after SIGTERM (the state's format),
 and set nothing aside. With an empty directory it waited, and `member list` gave the reason.
+
+## The upgrade test's first workload
+
+The test's workload was reduced after its first run failed. At `f7dd9b1` that first workload was run once more, on 14 cores beside other runs, and it **still fails**.
+With current clients, round 7 of one study selected 323 devices for a cohort of 300, and 94.6% of the eligible updates were included, against 95%.
+With released clients, at twice their first scale, there was no violation, and revocation p99 was 814 ms against 250. Neither run had a violation of consent or of a model.

@@ -68,3 +68,8 @@ The replicas alone cost 40% of the floor, so 0.85 is out of reach whatever the a
 - QUIC. It has the same handshake, and moves acknowledgements into the process.
 - Receiving large uploads into retention blocks. With a million parameters, all copies in user space together were 8% of an aggregator's time, in one profile of an overloaded run.
   The first touch of retained pages, which earlier profiles counted as copying, was 13%, and would remain.
+
+## A later run
+
+One run of `reference.json` at `f7dd9b1`, on 28 cores of a shared guest beside a demo, gave 604 with no violation. It missed revocation p99 with 219 ms,
+while its generators lagged by 573 ms at p99. It was not repeated on an idle machine.
