@@ -71,3 +71,8 @@ On the test table, a run of 100 rounds fell from 0.88 at version 30 to 0.65 at v
 guess, but the training table does not support it: rates of 0.025, 0.018, 0.0125 and 0.009 gave 0.650, 0.646, 0.656 and 0.651 held out. The rate is unchanged.
 
 The demo selects every device in every round. With a fraction q of them, a patient's budget covers fewer contributions, but the noise in the mean still grows by 1/√q.
+
+## A third series on MIT-BIH
+
+At `f7dd9b1`, on four cores, seeds 1 to 3 gave a class V F1 of 0.834, 0.860 and 0.885, at ε ≤ 3.95. **The third run failed invariant 10:** its round 29 selected
+696 of 717 covered check-ins. The whole test suite had started on the same cores, so late check-ins are the likely cause. That was not confirmed.
