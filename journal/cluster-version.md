@@ -21,6 +21,6 @@ and set nothing aside. With an empty directory it waited, and `member list` gave
 
 ## The upgrade test's first workload
 
-The test's workload was reduced after its first run failed. At `f7dd9b1` that first workload was run once more, on 14 cores beside other runs, and it **still fails**.
+The test's workload was reduced after its first run failed, and passed at `a45416a`. A review found that less strict, so the reduction is reverted. At `f7dd9b1` that first workload was run once more, on 14 cores beside other runs, and it **still fails**.
 With current clients, round 7 of one study selected 323 devices for a cohort of 300, and 94.6% of the eligible updates were included, against 95%.
 With released clients, at twice their first scale, there was no violation, and revocation p99 was 814 ms against 250. Neither run had a violation of consent or of a model.

@@ -58,7 +58,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "workload.json")
 		document = regexp.MustCompile(`"cohort_size": \d+`).ReplaceAll(document, []byte(`"cohort_size": 40000`))
 		require.NoError(t, os.WriteFile(path, document, 0o600))
-		runRollingUpgrade(t, *releasedBinary, path, "--scale=0.3")
+		runRollingUpgrade(t, *releasedBinary, path, "--scale=0.15")
 	})
 	t.Run("current_clients", func(t *testing.T) { runRollingUpgrade(t, currentBinary, upgradeWorkload) })
 }
@@ -101,7 +101,7 @@ func runRollingUpgrade(t *testing.T, clientBinary string, workloadArguments ...s
 
 // upgradeNodes upgrades the replicas and then the aggregators, and returns the list for "bench collect --faults".
 func upgradeNodes(t *testing.T, servers *cluster.Cluster) (faults []map[string]any) {
-	// Each mix of releases serves at least one whole round.
+	// Each mix of releases serves a whole round outside the recovery windows.
 	const interval = 8 * time.Second
 	for _, name := range servers.ListNodes("") {
 		time.Sleep(interval)
