@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vuong-health-commons/fedfence/internal/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 

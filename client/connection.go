@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vuong-health-commons/fedfence/internal/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -124,7 +124,7 @@ var buildExampleBinary = sync.OnceValue(func() string {
 
 func startExampleCluster(ctx context.Context) (directory string, stop func()) {
 	directory = mustSucceed(os.MkdirTemp("", "fedfence-example"))
-	started := mustSucceed(cluster.StartNodes(ctx, cluster.Options{Executable: buildExampleBinary(), Directory: directory, LedgerCount: 3, AggregatorCount: 1, GOMAXPROCS: 2}))
+	started := mustSucceed(localcluster.StartNodes(ctx, localcluster.Options{Executable: buildExampleBinary(), Directory: directory, LedgerCount: 3, AggregatorCount: 1, GOMAXPROCS: 2}))
 	return directory, func() {
 		if err := errors.Join(started.StopNodes(), os.RemoveAll(directory)); err != nil {
 			panic(err)

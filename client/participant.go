@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/internal/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 

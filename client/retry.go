@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vuong-health-commons/fedfence/internal/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 

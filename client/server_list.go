@@ -11,7 +11,7 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/slowlink"
+	"github.com/vuong-health-commons/fedfence/internal/harness/slowlink"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 

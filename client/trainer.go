@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 )
 
 const (

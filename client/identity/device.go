@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/vuong-health-commons/fedfence/internal/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/aggregatornode"
-	"github.com/vuong-health-commons/fedfence/internal/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/server"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/node"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 func newAggregatorCommand() *cobra.Command {
@@ -24,7 +24,7 @@ once the rounds that hold its updates have ended. A second signal stops it at on
 		Args: requireArguments(0, 0),
 	}
 	flags := node.AddFlags(command.Flags(), pki.RoleAggregator)
-	memoryBudgetMiB := command.Flags().Uint32("memory-budget-mib", aggregatornode.DefaultMemoryBudgetBytes>>20,
+	memoryBudgetMiB := command.Flags().Uint32("memory-budget-mib", server.DefaultMemoryBudgetBytes>>20,
 		"memory for updates in `MiB`; retained updates beyond it are encrypted and written to the data directory")
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := flags.LoadConfig()
@@ -39,8 +39,8 @@ once the rounds that hold its updates have ended. A second signal stops it at on
 		if err != nil {
 			return errors.Join(fmt.Errorf("open peer port: %w", err), deviceListener.Close())
 		}
-		options := aggregatornode.Options{MemoryBudgetBytes: int64(*memoryBudgetMiB) << 20}
-		return aggregatornode.RunNode(cmd.Context(), config, options, deviceListener, peerListener)
+		options := server.Options{MemoryBudgetBytes: int64(*memoryBudgetMiB) << 20}
+		return server.RunNode(cmd.Context(), config, options, deviceListener, peerListener)
 	}
 	return command
 }

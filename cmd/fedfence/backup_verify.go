@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/backup"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/backup"
 )
 
 func newBackupVerifyCommand() *cobra.Command {

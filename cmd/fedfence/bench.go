@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/bench"
-	"github.com/vuong-health-commons/fedfence/internal/bench/config"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
 )
 
 func newBenchCommand() *cobra.Command {

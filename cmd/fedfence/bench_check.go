@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/history"
-	"github.com/vuong-health-commons/fedfence/internal/report"
+	"github.com/vuong-health-commons/fedfence/internal/harness/history"
+	"github.com/vuong-health-commons/fedfence/internal/harness/report"
 )
 
 func newBenchCheckCommand() *cobra.Command {

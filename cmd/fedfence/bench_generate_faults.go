@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/workload"
+	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 )
 
 func newBenchGenerateFaultsCommand() *cobra.Command {

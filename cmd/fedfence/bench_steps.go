@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/bench"
-	"github.com/vuong-health-commons/fedfence/internal/bench/config"
-	"github.com/vuong-health-commons/fedfence/internal/bench/floor"
-	"github.com/vuong-health-commons/fedfence/internal/bench/generator"
-	"github.com/vuong-health-commons/fedfence/internal/bench/plan"
-	"github.com/vuong-health-commons/fedfence/internal/bench/setup"
-	"github.com/vuong-health-commons/fedfence/internal/bench/usage"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/floor"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/generator"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/plan"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/setup"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/usage"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/demo"
-	"github.com/vuong-health-commons/fedfence/internal/privacy"
-	"github.com/vuong-health-commons/fedfence/internal/report"
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
+	"github.com/vuong-health-commons/fedfence/internal/harness/demo"
+	"github.com/vuong-health-commons/fedfence/internal/harness/report"
 )
 
 func newDemoCommand() *cobra.Command {

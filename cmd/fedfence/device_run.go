@@ -8,7 +8,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/client/identity"
-	"github.com/vuong-health-commons/fedfence/internal/linkeddevice"
+	"github.com/vuong-health-commons/fedfence/internal/training/linkeddevice"
 )
 
 func newDeviceRunCommand() *cobra.Command {

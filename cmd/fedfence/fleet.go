@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/internal/fleet"
-	"github.com/vuong-health-commons/fedfence/internal/netconn"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
-	"github.com/vuong-health-commons/fedfence/internal/train"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 

@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/node"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
-	"github.com/vuong-health-commons/fedfence/internal/replica"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 

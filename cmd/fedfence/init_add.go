@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/freeport"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 )
 
 func newInitAddCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/internal/node"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 )
 
 // requireProvisionedNode returns a node's configuration, and checks whether its data directory was bootstrapped.

@@ -3,10 +3,10 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/gctarget"
-	"github.com/vuong-health-commons/fedfence/internal/ledgerapi"
+	"github.com/vuong-health-commons/fedfence/internal/base/gctarget"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/server"
 	"github.com/vuong-health-commons/fedfence/internal/node"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 func newLedgerCommand() *cobra.Command {
@@ -28,7 +28,7 @@ finishes those in progress, and exits.`,
 			return err
 		}
 		gctarget.StartAdjusting()
-		return ledgerapi.RunNode(cmd.Context(), config)
+		return server.RunNode(cmd.Context(), config)
 	}
 	return cmd
 }

@@ -13,18 +13,18 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/cluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 )
 
 func main() {
-	cluster.WatchParent()
+	localcluster.WatchParent()
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts a graceful shutdown. The second has its default effect.
 	context.AfterFunc(ctx, stopSignals)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "fedfence:", escapeText(err.Error(), "\n\t"))
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
-			os.Exit(cluster.InterruptedExitCode)
+			os.Exit(localcluster.InterruptedExitCode)
 		}
 		os.Exit(1)
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 func newMemberListCommand() *cobra.Command {

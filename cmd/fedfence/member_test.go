@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/cluster"
-	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 )
 
 func TestSafeToStopFollowsTheStateOfTheOtherNodes(t *testing.T) {
 	t.Parallel()
-	started := clustertest.StartCluster(t, cluster.Options{Proxies: true})
+	started := clustertest.StartCluster(t, localcluster.Options{Proxies: true})
 	cli := &remoteCLI{t, started.Directory, t.TempDir()}
 	cli.requireSuccess("member", "safe-to-stop", "ledger-0", "aggregator-0", "--wait=1m")
 	cli.requireFailure("not safe", "member", "safe-to-stop", "ledger-0", "ledger-1")

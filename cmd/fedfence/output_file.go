@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 )
 
 const (

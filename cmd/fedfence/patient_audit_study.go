@@ -7,7 +7,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/internal/privacy"
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 )
 
 // auditStudyRecord holds a patient's terms and spent budget in one study.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/client/identity"
-	"github.com/vuong-health-commons/fedfence/internal/cluster"
-	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 )
 
 func TestPatientCommands(t *testing.T) {
@@ -91,7 +91,7 @@ func TestTimesDoNotDependOnTheLocalClock(t *testing.T) {
 	t.Parallel()
 	const day, toleranceMs = 24 * time.Hour, 600_000
 	offset := []string{"--clock-offset", (-400 * day).String()}
-	started := clustertest.StartCluster(t, cluster.Options{LedgerCount: 1, AggregatorCount: 1, LedgerArguments: offset, AggregatorArguments: offset})
+	started := clustertest.StartCluster(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1, LedgerArguments: offset, AggregatorArguments: offset})
 	cli, expected := &remoteCLI{t, started.Directory, t.TempDir()}, time.Now().Add(-390*day)
 	cli.requireSuccess("study", "create", cli.writeStudy())
 	cli.requireSuccess("patient", "enroll", cli.getPath("patient.json"))

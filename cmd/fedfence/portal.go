@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/durable"
-	"github.com/vuong-health-commons/fedfence/internal/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/web"
 	"github.com/vuong-health-commons/fedfence/internal/web/portal"
 	"github.com/vuong-health-commons/fedfence/protocol"

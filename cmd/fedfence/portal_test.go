@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 )
 
 func TestLocalPortalKeepsItsAddress(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"io"
 	"math"
 
-	"github.com/vuong-health-commons/fedfence/internal/privacy"
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 

@@ -13,10 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/cluster"
-	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
-	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 // remoteCLI runs commands in this process against a cluster directory.
@@ -26,8 +26,8 @@ type remoteCLI struct {
 	fileDirectory    string
 }
 
-func startRemoteCLI(t *testing.T, ledgerCount int) (*remoteCLI, *cluster.Cluster) {
-	started := clustertest.StartCluster(t, cluster.Options{LedgerCount: ledgerCount, AggregatorCount: 1})
+func startRemoteCLI(t *testing.T, ledgerCount int) (*remoteCLI, *localcluster.Cluster) {
+	started := clustertest.StartCluster(t, localcluster.Options{LedgerCount: ledgerCount, AggregatorCount: 1})
 	return &remoteCLI{t, started.Directory, t.TempDir()}, started
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/backup"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/backup"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
-	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 func newStudyCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 )
 
 const termsHashFlag = "terms-hash"

@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/cluster"
-	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
-	"github.com/vuong-health-commons/fedfence/internal/freeport"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
-	"github.com/vuong-health-commons/fedfence/internal/privacy"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -152,6 +152,6 @@ func TestAuditShowsTheSpentBudgetAlsoAfterARestore(t *testing.T) {
 		"--ledger-address", nodes[0].Address, "--aggregator-address", nodes[1].Address+","+nodes[1].PeerAddress)
 	ports.ReleaseAddresses()
 	require.NoError(t, err)
-	clustertest.StartCluster(t, cluster.Options{Directory: cli.clusterDirectory})
+	clustertest.StartCluster(t, localcluster.Options{Directory: cli.clusterDirectory})
 	requireExhaustedBudget()
 }

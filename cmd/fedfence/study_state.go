@@ -10,7 +10,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 func setStudyState(cmd *cobra.Command, nameOrID string, state fedfencev1.StudyState, startTimeMs int64) error {

@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuong-health-commons/fedfence/internal/cluster"
-	"github.com/vuong-health-commons/fedfence/internal/freeport"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 )
 
 func newUpCommand() *cobra.Command {
-	options := cluster.Options{RestartOnExit: true}
+	options := localcluster.Options{RestartOnExit: true}
 	var startTimeout time.Duration
 	cmd := &cobra.Command{
 		Use:   "up",
@@ -34,7 +34,7 @@ patient portal. Ctrl-C stops the nodes and keeps their data.`,
 	return cmd
 }
 
-func runUp(cmd *cobra.Command, options cluster.Options, startTimeout time.Duration) error {
+func runUp(cmd *cobra.Command, options localcluster.Options, startTimeout time.Duration) error {
 	options.Directory = getClusterDirectory(cmd)
 	if err := checkNodeCounts(cmd, options); err != nil {
 		return err
@@ -48,7 +48,7 @@ func runUp(cmd *cobra.Command, options cluster.Options, startTimeout time.Durati
 	fmt.Fprintf(cmd.OutOrStdout(), "Starting the cluster in %s.\n", options.Directory)
 	startCtx, cancel := context.WithTimeout(cmd.Context(), startTimeout)
 	defer cancel()
-	running, err := cluster.StartNodes(startCtx, options)
+	running, err := localcluster.StartNodes(startCtx, options)
 	if err != nil {
 		return fmt.Errorf("start cluster: %w", err)
 	}
@@ -58,7 +58,7 @@ func runUp(cmd *cobra.Command, options cluster.Options, startTimeout time.Durati
 }
 
 // serveLocalPortal prints the cluster's addresses, and returns at an interrupt or when the cluster fails.
-func serveLocalPortal(cmd *cobra.Command, running *cluster.Cluster) error {
+func serveLocalPortal(cmd *cobra.Command, running *localcluster.Cluster) error {
 	var ports freeport.Pool
 	defer ports.ReleaseAddresses()
 	listener, err := listenForLocalPortal(running.Directory, &ports)
@@ -75,7 +75,7 @@ func serveLocalPortal(cmd *cobra.Command, running *cluster.Cluster) error {
 }
 
 // checkNodeCounts refuses count flags that an existing cluster would ignore.
-func checkNodeCounts(cmd *cobra.Command, options cluster.Options) error {
+func checkNodeCounts(cmd *cobra.Command, options localcluster.Options) error {
 	description, _ := loadCluster(cmd) // cluster.StartNodes initializes a missing cluster and reports a damaged one.
 	if description == nil {
 		return nil
@@ -89,7 +89,7 @@ func checkNodeCounts(cmd *cobra.Command, options cluster.Options) error {
 	return nil
 }
 
-func printRunningCluster(writer io.Writer, cmd *cobra.Command, running *cluster.Cluster, portalAddress net.Addr) {
+func printRunningCluster(writer io.Writer, cmd *cobra.Command, running *localcluster.Cluster, portalAddress net.Addr) {
 	fmt.Fprintln(writer, "\nNODE\tADDRESS\tMETRICS\tLOG")
 	for _, server := range slices.Concat(running.Description.Ledgers, running.Description.Gateways, running.Description.Aggregators) {
 		fmt.Fprintf(writer, "%s\t%s\thttp://%s/metrics\t%s\n", server.Name, server.Address, running.GetMetricsAddress(server.Name), running.GetLogPath(server.Name))

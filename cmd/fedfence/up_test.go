@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/cluster"
-	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -29,7 +29,7 @@ func startUpCommand(t *testing.T, binary string) (suggestions [][]string, interr
 	up.Stderr = os.Stderr
 	output, err := up.StdoutPipe()
 	require.NoError(t, err)
-	require.NoError(t, cluster.StartChild(up))
+	require.NoError(t, localcluster.StartChild(up))
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		if arguments, ok := strings.CutPrefix(lines.Text(), "  fedfence "); ok {
 			suggestions = append(suggestions, strings.Fields(arguments))

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/internal/audit"
-	"github.com/vuong-health-commons/fedfence/internal/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -16,11 +16,11 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/client/identity"
-	"github.com/vuong-health-commons/fedfence/internal/cluster"
-	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
-	"github.com/vuong-health-commons/fedfence/internal/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -36,7 +36,7 @@ func decodeAuditingJSON[Record any](c *remoteCLI, arguments ...string) (record R
 }
 
 // contributeUntil trains study 1 on the device of each identity, until each has minCount contributions.
-func contributeUntil(cli *remoteCLI, started *cluster.Cluster, minCount int, paths ...string) {
+func contributeUntil(cli *remoteCLI, started *localcluster.Cluster, minCount int, paths ...string) {
 	exchange := clustertest.NewClient(cli.t, started.Description, client.Options{})
 	var participants sync.WaitGroup
 	defer participants.Wait()

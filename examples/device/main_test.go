@@ -11,15 +11,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/cluster"
-	"github.com/vuong-health-commons/fedfence/internal/cluster/clustertest"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
-	"github.com/vuong-health-commons/fedfence/internal/tensor"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 // TestDeviceFitsTheLine follows examples/README.md.
 func TestDeviceFitsTheLine(t *testing.T) {
-	started := clustertest.StartCluster(t, cluster.Options{})
+	started := clustertest.StartCluster(t, localcluster.Options{})
 	identityPath, modelPath := filepath.Join(t.TempDir(), "patient.json"), filepath.Join(t.TempDir(), "line.safetensors")
 	runCommand := func(arguments ...string) string {
 		output, err := exec.Command(clustertest.BuildBinary(t), append(arguments, "--cluster", started.Directory, "--timeout=1m")...).CombinedOutput()

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/ledger"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -74,7 +74,7 @@ func parseEntry(position uint64, leaf []byte) (entry Entry, err error) {
 		}
 		entry.Patient, entry.cluster = entry.Payload.GetHeader().Patient, entry.Payload.GetHeader().Cluster
 	} else {
-		entry.Patient, _ = ledger.GetPatient(entry.Record.GetCommand())
+		entry.Patient, _ = statemachine.GetPatient(entry.Record.GetCommand())
 		copy(entry.cluster[:], entry.Record.GetCommand().GetRestore().GetPreviousClusterId())
 	}
 	switch payload := entry.Payload.(type) {
@@ -83,7 +83,7 @@ func parseEntry(position uint64, leaf []byte) (entry Entry, err error) {
 	case *protocol.Revocation:
 		entry.StudyID = payload.Study
 	}
-	if rejection := ledger.ValidateCommand(entry.cluster, entry.Record.GetCommand()); rejection != nil {
+	if rejection := statemachine.ValidateCommand(entry.cluster, entry.Record.GetCommand()); rejection != nil {
 		return entry, errors.New(rejection.GetMessage())
 	}
 	return entry, nil

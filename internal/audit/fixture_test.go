@@ -19,7 +19,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/internal/ledger"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -50,7 +50,7 @@ type fixture struct {
 	signer      note.Signer
 	// random makes IDs and keys equal in all processes, so that a fuzzer's seeds are valid in its workers.
 	random   *rand.ChaCha8
-	ledger   *ledger.Ledger
+	ledger   *statemachine.Ledger
 	patients []*testPatient
 	// positions names the records that tests refer to.
 	positions      map[string]uint64
@@ -80,7 +80,7 @@ func newEmptyFixture(t testing.TB, id protocol.ClusterID) *fixture {
 	require.NoError(t, err)
 	f := &fixture{
 		t: t, random: random, description: &protocol.Cluster{ID: id, CheckpointKey: verifierKey}, signer: panicOnError(note.NewSigner(signingKey)), positions: make(map[string]uint64),
-		ledger: panicOnError(ledger.Open(ledger.Options{FS: vfs.NewMem(), Directory: "state", Cluster: id, Logger: slog.New(slog.DiscardHandler)})),
+		ledger: panicOnError(statemachine.Open(statemachine.Options{FS: vfs.NewMem(), Directory: "state", Cluster: id, Logger: slog.New(slog.DiscardHandler)})),
 	}
 	t.Cleanup(func() { require.NoError(t, f.ledger.Close()) })
 	return f
@@ -138,7 +138,7 @@ func (f *fixture) commitCommand(name string, command *fedfencev1.Command) {
 		}
 	}
 	state := f.ledger.GetState()
-	results, err := f.ledger.ApplyEntry(ledger.Entry{
+	results, err := f.ledger.ApplyEntry(statemachine.Entry{
 		Index: state.AppliedIndex + 1, TimeMs: int64(state.Position+1) * stepMs, ClockConfirmed: true, ClusterVersion: f.clusterVersion, Commands: []*fedfencev1.Command{command},
 		Membership: &fedfencev1.Membership{Members: []*fedfencev1.Member{{RaftId: 1, Incarnation: 1, Voter: true}}},
 	})

@@ -10,8 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/vuong-health-commons/fedfence/internal/httpserver"
-	"github.com/vuong-health-commons/fedfence/internal/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 )
 
 // maxMetricsConnectionCount is far above what scrapers and probes need, and far below the limit on open files.

@@ -11,9 +11,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vuong-health-commons/fedfence/internal/httpserver"
-	"github.com/vuong-health-commons/fedfence/internal/netconn"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
-	"github.com/vuong-health-commons/fedfence/internal/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 // serveIdentity answers each request with its protocol, the caller's identity and whether the session was resumed.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
-	"github.com/vuong-health-commons/fedfence/internal/provision"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 )
 
 func TestServeUsesTLSAndFollowsARenewal(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/vuong-health-commons/fedfence/internal/tensor"
-	"github.com/vuong-health-commons/fedfence/internal/train"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vuong-health-commons/fedfence/internal/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 )
 
 const (

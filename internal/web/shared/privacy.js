@@ -1,4 +1,4 @@
-// The conversion of internal/privacy/accounting.go, which explains it.
+// The conversion of internal/consent/privacy/accounting.go, which explains it.
 
 export const UNITS_PER_RHO = 1e9;
 const DELTA = 1e-7;

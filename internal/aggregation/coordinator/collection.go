@@ -1,0 +1,189 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/consent/roundcount"
+)
+
+const (
+	// collectTimeout is the wait for a ready aggregator, before time for its sum is added.
+	collectTimeout = time.Second
+	// silentCollectTimeout is the wait for an aggregator that the ledger leader
+	// no longer hears. It may still hold updates, but most likely it is down.
+	silentCollectTimeout = 100 * time.Millisecond
+	// timeoutPerParameter allows for a sum that travels at 40 MB/s.
+	timeoutPerParameter = 200 * time.Nanosecond
+	// maxPassCount bounds the passes of one collection beyond one per aggregator that drops out.
+	maxPassCount = 4
+)
+
+// part is the latest reply of one aggregator. Only the aggregator computes
+// its sum and the changes of that sum, so each sum stays tied to its contributors.
+type part struct {
+	peer                             view.Peer
+	response                         *fedfencev1.CollectResponse
+	contributors, accepted, excluded *roaring.Bitmap
+	// terms are the replies whose sums add up to that of contributors: a whole one, and then differences.
+	terms []*fedfencev1.CollectResponse
+}
+
+func parsePart(previous part, response *fedfencev1.CollectResponse) (part, error) {
+	var errs []error
+	parse := func(data []byte) *roaring.Bitmap {
+		bitmap, err := consent.ParseBitmap(data)
+		errs = append(errs, err)
+		return bitmap
+	}
+	p := part{
+		peer: previous.peer, response: response, contributors: parse(response.GetContributors()),
+		accepted: parse(response.GetAccepted()), excluded: parse(response.GetExcluded()),
+	}
+	if response.GetIsDifference() {
+		p.terms = previous.terms
+	}
+	if len(response.GetSum())+len(response.GetPackedSum()) > 0 {
+		p.terms = append(p.terms, response)
+	}
+	return p, errors.Join(errs...)
+}
+
+// collection gathers the aggregators' shares of one round.
+type collection struct {
+	environment Environment
+	study       *fedfencev1.Study
+	// parts are sorted by aggregator name. An aggregator that fails to answer is removed.
+	parts []part
+	// uncovered are the mandates that the ledger or an aggregator found not to cover the round.
+	uncovered *roaring.Bitmap
+	// surplus are accepted mandates that exceed the cohort, as they can after a loss of quota state.
+	surplus *roaring.Bitmap
+	// readyCount is the number of aggregators that were ready at the start.
+	readyCount int
+}
+
+func newCollection(environment Environment, study *fedfencev1.Study, presence view.Presence) *collection {
+	c := &collection{environment: environment, study: study, uncovered: roaring.New(), surplus: roaring.New(), readyCount: len(presence.ListReady())}
+	for _, peer := range presence.Aggregators {
+		c.parts = append(c.parts, part{peer: peer, accepted: roaring.New()})
+	}
+	return c
+}
+
+// countUnreachable returns the number of ready aggregators that were left out.
+func (c *collection) countUnreachable() int {
+	count := c.readyCount
+	for _, p := range c.parts {
+		if p.peer.IsReady() {
+			count--
+		}
+	}
+	return count
+}
+
+// collectShares asks until it has sums with disjoint contributors. A mandate accepted
+// by several aggregators is kept by the one with the lowest name, so the first
+// pass fetches only bitmaps, to learn of the overlap without moving any sum twice.
+func (c *collection) collectShares(ctx context.Context) error {
+	bitmapsOnly := len(c.parts) > 1 && c.parts[0].response == nil
+	for range maxPassCount + len(c.parts) {
+		stable, err := c.runPass(ctx, bitmapsOnly)
+		if err != nil {
+			return err
+		}
+		if isLimited := c.limitContributors(); !bitmapsOnly && stable && !isLimited {
+			return nil
+		}
+		bitmapsOnly = false
+	}
+	return errors.New("the aggregators' accepted sets keep changing after the round closed")
+}
+
+// limitContributors adds a uniform sample of the accepted mandates to surplus, so that at most
+// 101% of the cohort size remain, rounded up. It reports whether it added any.
+func (c *collection) limitContributors() bool {
+	remaining := roaring.New()
+	for _, p := range c.parts {
+		remaining.Or(p.accepted)
+	}
+	remaining.AndNot(roaring.Or(c.uncovered, c.surplus))
+	limit := (101*uint64(c.study.GetConfig().GetCohortSize()) + 99) / 100
+	if remaining.GetCardinality() <= limit {
+		return false
+	}
+	mandates := remaining.ToArray()
+	random := rand.New(rand.NewPCG(uint64(c.study.GetId()), c.study.GetLastRound().GetOpenPosition()))
+	for _, index := range random.Perm(len(mandates))[limit:] {
+		c.surplus.Add(mandates[index])
+	}
+	return true
+}
+
+// runPass replaces all parts. It reports whether the accepted sets from which it
+// derived its requests still hold: they change when an aggregator drops out or restarts.
+func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool, err error) {
+	calls := make([]CollectCall, len(c.parts))
+	taken := roaring.Or(c.uncovered, c.surplus)
+	for i, p := range c.parts {
+		calls[i] = CollectCall{Peer: p.peer, Timeout: c.getTimeout(p, bitmapsOnly), Request: &fedfencev1.CollectRequest{
+			StudyId: c.study.GetId(), Round: c.study.GetLastRound().GetNumber(),
+			Omitted: consent.MarshalBitmap(roaring.And(taken, p.accepted)), BitmapsOnly: bitmapsOnly, AcceptsPackedSum: true,
+		}}
+		if len(p.terms) > 0 {
+			calls[i].Request.BaseContributors, calls[i].Request.BaseProcessId = p.response.GetContributors(), p.response.GetProcessId()
+		}
+		taken.Or(p.accepted)
+	}
+	responses := c.environment.CollectShares(ctx, calls)
+	if err := ctx.Err(); err != nil {
+		return false, err
+	}
+	stable = true
+	var parts []part
+	for i, response := range responses {
+		if response == nil {
+			stable = stable && c.parts[i].accepted.IsEmpty()
+			continue
+		}
+		p, err := parsePart(c.parts[i], response)
+		if err != nil {
+			return false, fmt.Errorf("reply of %s: %w", p.peer.Name, err)
+		}
+		stable = stable && p.accepted.Equals(c.parts[i].accepted)
+		c.uncovered.Or(p.excluded)
+		parts = append(parts, p)
+	}
+	c.parts = parts
+	return stable || len(calls) == 1, nil
+}
+
+func (c *collection) getTimeout(p part, bitmapsOnly bool) time.Duration {
+	timeout := collectTimeout
+	if !p.peer.IsReady() && p.response == nil {
+		timeout = silentCollectTimeout
+	}
+	if !bitmapsOnly {
+		timeout += time.Duration(c.study.GetParameterCount()) * timeoutPerParameter
+	}
+	return timeout
+}
+
+// countMandates returns the round's statistics for a manifest, and the accepted mandates that it lacks for consent.
+func (c *collection) countMandates(manifest *roaring.Bitmap) (*fedfencev1.RoundCounts, *roaring.Bitmap) {
+	tally := roundcount.NewTally()
+	for _, p := range c.parts {
+		_ = tally.AddShare(p.response) // Incomplete statistics must not prevent a publication.
+	}
+	counts, excluded := tally.CountMandates(), roaring.AndNot(tally.Accepted, roaring.Or(manifest, c.surplus))
+	counts.Excluded = uint32(excluded.GetCardinality())
+	return counts, excluded
+}

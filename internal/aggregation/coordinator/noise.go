@@ -1,0 +1,42 @@
+package coordinator
+
+import (
+	"fmt"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+// roundNoise is the noise of one round, which is empty unless the round is private.
+//
+// All attempts of a coordinator add the same noise, and a successor draws its own. The
+// ledger releases at most one candidate of a round, and which one depends on neither
+// the noise nor the updates' values, so the round costs each contributor one charge.
+type roundNoise struct {
+	round, charge uint64
+	values        []int64
+}
+
+// prepareNoise draws the noise of the study's last round, unless d has it. Called
+// before the round closes, it keeps the sampling out of the publication's latency.
+func (d *Driver) prepareNoise(study *fedfencev1.Study) error {
+	round, format := study.GetLastRound().GetNumber(), tensor.NewRoundFormat(study)
+	if d.noise.round == round && d.noise.charge == format.Charge {
+		return nil
+	}
+	if d.discardNoise(); format.Charge == 0 {
+		return nil
+	}
+	seed, err := d.config.Environment.DrawNoiseSeed(study)
+	if err != nil {
+		return fmt.Errorf("draw noise seed: %w", err)
+	}
+	d.noise = roundNoise{round, format.Charge, privacy.SampleNoise(seed, format.Charge, format.ParameterCount)}
+	return nil
+}
+
+func (d *Driver) discardNoise() {
+	clear(d.noise.values)
+	d.noise = roundNoise{}
+}

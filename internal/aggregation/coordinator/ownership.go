@@ -1,0 +1,77 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+)
+
+// resignationTime is how long a coordinator that cannot reach most ready
+// aggregators declines to coordinate.
+const resignationTime = 15 * time.Second
+
+// listCandidates returns the names of the aggregators that may coordinate,
+// sorted. If all ready aggregators decline, all are candidates: training with
+// some of the updates is better than none.
+func listCandidates(presence view.Presence) []string {
+	var willing, ready []string
+	for _, peer := range presence.ListReady() {
+		ready = append(ready, peer.Name)
+		if !peer.DeclinesCoordination {
+			willing = append(willing, peer.Name)
+		}
+	}
+	if len(willing) == 0 {
+		return ready
+	}
+	return willing
+}
+
+// shouldAcquire reports whether this aggregator should take the study from its
+// coordinator. Studies are dealt to the candidates in turn. A study moves at
+// once if its coordinator is no candidate, and otherwise only between rounds.
+// Presence comes from the ledger leader, so two aggregators that cannot reach
+// each other still agree on who coordinates.
+func (d *Driver) shouldAcquire(study *fedfencev1.Study, roundIsOpen bool) bool {
+	presence := d.config.View.GetPresence()
+	candidates := listCandidates(presence)
+	if len(candidates) == 0 || candidates[int(study.GetId())%len(candidates)] != d.config.Name {
+		return false
+	}
+	if !roundIsOpen {
+		return true
+	}
+	_, known := presence.FindAggregator(study.GetCoordinator())
+	return (known || presence.Complete) && !slices.Contains(candidates, study.GetCoordinator())
+}
+
+// suspendCoordination declines coordination for resignationTime.
+func (c *Coordinator) suspendCoordination() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.declineUntil = c.config.Environment.ReadClock().Add(resignationTime)
+}
+
+// HasSuccessor reports whether another ready aggregator is willing to coordinate.
+func (c *Coordinator) HasSuccessor() bool {
+	return slices.ContainsFunc(c.config.View.GetPresence().ListReady(), func(peer view.Peer) bool {
+		return peer.Name != c.config.Name && !peer.DeclinesCoordination
+	})
+}
+
+// DisableCoordination declines coordination for good. The coordinator keeps driving each of
+// its studies until another aggregator acquires it.
+func (c *Coordinator) DisableCoordination() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.retired = true
+}
+
+// DeclinesCoordination returns the value for the aggregator's next heartbeat.
+func (c *Coordinator) DeclinesCoordination() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.retired || c.config.Environment.ReadClock().Before(c.declineUntil)
+}

@@ -1,0 +1,217 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+const (
+	// minPublicationWindowMs is the least time after its close in which a round
+	// may still be published. A longer round has its own duration.
+	minPublicationWindowMs = 30_000
+	// abortDelayMs is how long after its close a round with too few contributors
+	// waits for ready aggregators that did not answer.
+	abortDelayMs = 3_000
+	// maxAttemptCount bounds the Publish entries of one step.
+	maxAttemptCount = 8
+	minHoldTimeout  = 50 * time.Millisecond
+	maxHoldTimeout  = time.Second
+)
+
+// errCandidateObsolete ends an attempt whose Publish the ledger would reject.
+var errCandidateObsolete = errors.New("a contributor's mandate ended while the model was computed")
+
+// publication is one run at ending a closed round.
+//
+// Two facts make its result safe. The model is computed from the replies of aggregators with
+// disjoint contributors, which ties the sum to the manifest. The ledger accepts
+// Publish only if every mandate in the manifest covers the round at that entry,
+// which ties the manifest to consent. The hold adds only progress: without it,
+// revocations that arrive faster than one per attempt would reject every attempt.
+//
+// A rejected design fixes the manifest with a ledger entry before the model is
+// computed. It needs no hold, but acknowledges revocations and then publishes
+// versions that include them.
+type publication struct {
+	*Driver
+	study        *fedfencev1.Study
+	round        *fedfencev1.Round
+	collection   *collection
+	parent       *tensor.Model
+	aggregate    *aggregate
+	attemptCount uint32
+	// holdsLate is set once a retry has outlasted the longest hold. The hold then begins just before staging.
+	holdsLate bool
+	// holders have staged the last candidate, and the terms of its derivation.
+	holders    []*fedfencev1.ModelHolder
+	termHashes [][]byte
+}
+
+// finishRound publishes or aborts the study's closed round.
+func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err error) {
+	defer func() {
+		if err == nil {
+			d.discardNoise()
+		}
+	}()
+	p := &publication{
+		Driver: d, study: study, round: study.GetLastRound(),
+		collection: newCollection(d.config.Environment, study, d.config.View.GetPresence()),
+	}
+	if p.isOverdue() {
+		return p.abortRound(ctx, "publication deadline missed", nil)
+	}
+	file, err := d.config.Environment.FetchParentModel(ctx, p.round)
+	if err != nil {
+		return fmt.Errorf("fetch version %d: %w", p.round.GetParentVersion(), err)
+	}
+	if p.parent, err = tensor.ParseModel(file); err != nil {
+		return fmt.Errorf("parse version %d: %w", p.round.GetParentVersion(), err)
+	}
+	if err := d.prepareNoise(study); err != nil {
+		return err
+	}
+	p.aggregate = newAggregate(tensor.NewRoundFormat(study), d.noise.values)
+	return p.repeatAttempts(ctx)
+}
+
+func (p *publication) repeatAttempts(ctx context.Context) error {
+	for {
+		startedAt := p.config.Environment.ReadClock()
+		manifest, err := p.attemptPublish(ctx)
+		attemptTime := p.config.Environment.ReadClock().Sub(startedAt)
+		p.config.Logger.Debug("publication attempt ended", "study_id", p.studyID, "round", p.round.GetNumber(), "duration", attemptTime, "error", err)
+		if errors.Is(err, errCandidateObsolete) && !p.isOverdue() {
+			continue
+		}
+		var rejection rejectionError
+		if !errors.As(err, &rejection) || rejection.GetReason() != fedfencev1.RejectionReason_REJECTION_REASON_MANDATE_NOT_COVERING ||
+			p.attemptCount == maxAttemptCount {
+			return err
+		}
+		if err := p.addUncoveredMandates(rejection.GetUncovered()); err != nil {
+			return err
+		}
+		if p.holdsLate = p.attemptCount > 1 && attemptTime > maxHoldTimeout; p.holdsLate {
+			continue
+		}
+		if err := p.requestHold(ctx, manifest, attemptTime); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *publication) isOverdue() bool {
+	return p.getDelayMs() > max(int64(p.study.GetConfig().GetDurationMs()), minPublicationWindowMs)
+}
+
+// getDelayMs returns the time since the round closed.
+func (p *publication) getDelayMs() int64 {
+	timeMs, _ := p.config.View.GetTime(p.config.Environment.ReadClock())
+	return timeMs - p.round.GetCloseTimeMs()
+}
+
+// attemptPublish collects, and then proposes Publish or AbortRound. It returns the manifest that it proposed.
+func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, error) {
+	if err := p.collection.collectShares(ctx); err != nil {
+		return nil, fmt.Errorf("collect: %w", err)
+	}
+	unreachableCount := p.collection.countUnreachable()
+	if 2*unreachableCount > p.collection.readyCount {
+		if p.suspendCoordination(); p.HasSuccessor() {
+			return nil, fmt.Errorf("resigned: %d of %d ready aggregators did not answer", unreachableCount, p.collection.readyCount)
+		}
+	}
+	result := p.aggregate
+	if err := result.replaceParts(p.collection.parts); err != nil {
+		return nil, err
+	}
+	counts, excluded := p.collection.countMandates(result.manifest)
+	counts.Expired = p.countExpired(excluded)
+	if count, minimum := result.manifest.GetCardinality(), p.study.GetConfig().GetMinContributorCount(); count < uint64(minimum) {
+		reason := fmt.Sprintf("%d contributors, below the minimum of %d", count, minimum)
+		if unreachableCount > 0 && p.getDelayMs() < abortDelayMs {
+			return nil, fmt.Errorf("%s, and %d ready aggregators did not answer", reason, unreachableCount)
+		}
+		return nil, p.abortRound(ctx, reason, counts)
+	}
+	model, err := p.parent.ApplyAggregate(result.sum, result.totalWeight, result.format, p.study.GetConfig().GetFedAdam())
+	if err != nil {
+		return nil, p.abortRound(ctx, err.Error(), counts)
+	}
+	modelHash := sha256.Sum256(model)
+	if p.holdsLate {
+		if err := p.requestHold(ctx, result.manifest, maxHoldTimeout); err != nil {
+			return nil, err
+		}
+		if result.manifest.Intersects(p.collection.uncovered) {
+			return nil, errCandidateObsolete
+		}
+	}
+	holders, err := p.stageModel(ctx, model, modelHash[:])
+	if err != nil {
+		return nil, err
+	}
+	p.attemptCount++
+	counts.PublishAttempts = p.attemptCount
+	return result.manifest, p.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
+		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(), ParentVersion: p.round.GetParentVersion(),
+		ModelHash: modelHash[:], ModelHolders: holders,
+		Manifest: consent.MarshalBitmap(result.manifest), TotalWeight: result.totalWeight, Counts: counts,
+		Charge: p.noise.charge, MaxScaleExponent: p.study.GetConfig().GetMaxScaleExponent(),
+	}}})
+}
+
+// countExpired counts the excluded mandates that the view has as active, and that expire at the latest during a hold.
+func (p *publication) countExpired(excluded *roaring.Bitmap) uint32 {
+	countUncovered := func(timeMs int64) uint64 {
+		return p.config.View.FindUncovered(p.studyID, excluded, consent.ConvertRoundFromProto(p.round), timeMs).GetCardinality()
+	}
+	uncoveredCount := countUncovered(p.round.GetCloseTimeMs() + p.getDelayMs() + maxHoldTimeout.Milliseconds())
+	// The view may apply a revocation between the two reads.
+	return uint32(uncoveredCount - min(countUncovered(0), uncoveredCount))
+}
+
+// requestHold asks the leader to delay revocations of the manifest's mandates for one more attempt.
+func (p *publication) requestHold(ctx context.Context, manifest *roaring.Bitmap, attemptTime time.Duration) error {
+	timeout := min(minHoldTimeout<<(p.attemptCount-1)+2*attemptTime, maxHoldTimeout)
+	response, err := p.config.Environment.RequestHold(ctx, &fedfencev1.HoldRequest{
+		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(),
+		Manifest: consent.MarshalBitmap(manifest), TimeoutMs: uint32(timeout.Milliseconds()),
+	})
+	if err != nil {
+		return fmt.Errorf("hold: %w", err)
+	}
+	if response.GetRejection() != nil {
+		return rejectionError{response.GetRejection()}
+	}
+	return p.addUncoveredMandates(response.GetUncovered())
+}
+
+func (p *publication) addUncoveredMandates(data []byte) error {
+	uncovered, err := consent.ParseBitmap(data)
+	if err != nil {
+		return fmt.Errorf("uncovered mandates from the ledger: %w", err)
+	}
+	p.collection.uncovered.Or(uncovered)
+	return nil
+}
+
+func (p *publication) abortRound(ctx context.Context, reason string, counts *fedfencev1.RoundCounts) error {
+	p.config.Logger.Info("aborting round", "study_id", p.studyID, "round", p.round.GetNumber(), "reason", reason)
+	if counts != nil {
+		counts.PublishAttempts = p.attemptCount
+	}
+	return p.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_AbortRound{AbortRound: &fedfencev1.AbortRound{
+		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(), Reason: reason, Counts: counts,
+	}}})
+}

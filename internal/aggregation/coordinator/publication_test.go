@@ -1,0 +1,113 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+const stormParameterCount, stormMandateCount = maxWholeModelBytes / 4, 100
+
+// stormEnvironment is a ledger and one aggregator on a virtual clock. The patient of
+// mandate i revokes after i+1 seconds. Every update is one step in each parameter.
+type stormEnvironment struct {
+	Environment
+	t      *testing.T
+	parent []byte
+	// stagingTime is for the bytes of a whole model.
+	collectTime, stagingTime time.Duration
+	now, holdStart, holdEnd  time.Duration
+	stagedSum                tensor.Sum
+	published                *fedfencev1.Publish
+}
+
+func (e *stormEnvironment) listRevoked() *roaring.Bitmap {
+	appliedUntil, revoked := e.now, roaring.New()
+	if e.now < e.holdEnd {
+		appliedUntil = e.holdStart
+	}
+	revoked.AddRange(0, uint64(appliedUntil/time.Second))
+	return revoked
+}
+
+func (e *stormEnvironment) parseBitmap(data []byte) *roaring.Bitmap {
+	bitmap, err := consent.ParseBitmap(data)
+	require.NoError(e.t, err)
+	return bitmap
+}
+
+func (e *stormEnvironment) ReadClock() time.Time { return time.Unix(0, int64(e.now)) }
+
+func (e *stormEnvironment) FetchParentModel(context.Context, *fedfencev1.Round) ([]byte, error) {
+	return e.parent, nil
+}
+
+func (e *stormEnvironment) CollectShares(_ context.Context, calls []CollectCall) []*fedfencev1.CollectResponse {
+	e.now += e.collectTime
+	accepted, request := roaring.Flip(roaring.New(), 0, stormMandateCount), calls[0].Request
+	contributors := roaring.AndNot(accepted, e.parseBitmap(request.GetOmitted()))
+	change := int64(contributors.GetCardinality() - e.parseBitmap(request.GetBaseContributors()).GetCardinality())
+	return []*fedfencev1.CollectResponse{{
+		Accepted: consent.MarshalBitmap(accepted), Contributors: consent.MarshalBitmap(contributors), TotalWeight: contributors.GetCardinality(),
+		PackedSum: slices.Repeat(tensor.Sum{change}, stormParameterCount).PackValues(), IsDifference: change <= 0,
+	}}
+}
+
+func (e *stormEnvironment) StageModel(_ context.Context, request *fedfencev1.StageModelRequest) ([]*fedfencev1.ModelHolder, error) {
+	if request.GetDerivation() == nil {
+		e.now += e.stagingTime
+		return nil, nil
+	}
+	term := request.GetDerivation().GetLastTerm()
+	e.now += e.stagingTime * time.Duration(len(term)) / time.Duration(len(e.parent))
+	return nil, e.stagedSum.AddPacked(term, 1)
+}
+
+func (e *stormEnvironment) RequestHold(_ context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
+	// A write that is already held keeps its deadline.
+	if e.listRevoked().GetCardinality() == uint64(e.now/time.Second) {
+		e.holdStart, e.holdEnd = e.now, e.now+time.Duration(request.GetTimeoutMs())*time.Millisecond
+	}
+	return &fedfencev1.HoldResponse{Uncovered: consent.MarshalBitmap(e.listRevoked())}, nil
+}
+
+func (e *stormEnvironment) CommitCommand(_ context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {
+	uncovered := roaring.And(e.parseBitmap(command.GetPublish().GetManifest()), e.listRevoked())
+	if e.holdEnd = 0; uncovered.IsEmpty() {
+		e.published = command.GetPublish()
+		return &fedfencev1.CommitResponse{}, nil
+	}
+	return &fedfencev1.CommitResponse{Rejection: &fedfencev1.Rejection{
+		Reason: fedfencev1.RejectionReason_REJECTION_REASON_MANDATE_NOT_COVERING, Uncovered: consent.MarshalBitmap(uncovered),
+	}}, nil
+}
+
+func TestLargeModelIsPublishedAtOneRevocationPerSecond(t *testing.T) {
+	parent, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{stormParameterCount}}}, make([]float32, stormParameterCount), nil)
+	require.NoError(t, err)
+	for name, collectTime := range map[string]time.Duration{"retry within a hold": 100 * time.Millisecond, "retry beyond a hold": 850 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			e := &stormEnvironment{t: t, parent: parent, collectTime: collectTime, stagingTime: 10 * time.Second, stagedSum: make(tensor.Sum, stormParameterCount)}
+			v := view.New()
+			v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{ClockConfirmed: true, Aggregators: []*fedfencev1.AggregatorPresence{{Name: "only"}}}, e.ReadClock(), e.ReadClock())
+			driver := New(Config{Name: "only", View: v, Environment: e, Logger: slog.New(slog.DiscardHandler)}).NewDriver(1)
+			require.NoError(t, driver.finishRound(t.Context(), &fedfencev1.Study{
+				Id: 1, ParameterCount: stormParameterCount, LastRound: &fedfencev1.Round{Number: 1, Terms: &fedfencev1.Terms{Document: []byte("terms")}},
+				Config: &fedfencev1.RoundConfig{DurationMs: 180_000, CohortSize: stormMandateCount, MinContributorCount: 20, ClipNorm: 1},
+			}))
+			t.Log("published after", e.now, "and", e.published.GetCounts().GetPublishAttempts(), "attempts")
+			require.Greater(t, e.published.GetCounts().GetPublishAttempts(), uint32(1))
+			require.Equal(t, tensor.Sum{int64(e.parseBitmap(e.published.GetManifest()).GetCardinality())}, slices.Compact(e.stagedSum))
+		})
+	}
+}

@@ -1,0 +1,118 @@
+// Package deviceapi serves check-ins and uploads over HTTP/1.1 and TLS. It owns
+// connections, timeouts and the memory of uploads in transit; package aggregator
+// makes every decision about a request.
+package deviceapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/poller"
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	// reservedFileCount is kept free for the other ports, the ledger and spill files.
+	reservedFileCount = 1024
+	// maxConnectionCount bounds the memory of connections where the limit on open files does not.
+	maxConnectionCount = 100_000
+	// idleTimeout is how long a connection waits for the upload that follows a check-in.
+	idleTimeout = 3 * time.Minute
+	// uploadBudgetDivisor gives uploads in transit an eighth of the memory budget.
+	uploadBudgetDivisor = 8
+	// ballastDivisor leaves a sixteenth, up to maxBallastBytes, for garbage.
+	ballastDivisor  = 16
+	maxBallastBytes = 128 << 20
+)
+
+// Config holds the parameters of ServeListener.
+type Config struct {
+	Handler Handler
+	// TLS must not be used elsewhere: ServeListener changes it.
+	TLS *tls.Config
+	// UploadBudgetBytes bounds the memory of the uploads that are being received.
+	UploadBudgetBytes int64
+	// BallastBytes are allocated and never touched, which delays each garbage collection by as many.
+	// A TLS handshake leaves much garbage, and a higher GOGC would have no bound.
+	BallastBytes int64
+	// StallTimeout replaces netconn.StallTimeout if it is not 0.
+	StallTimeout time.Duration
+	// AdjustsCoreCount, HasUrgentWork and ReportLoad are those of poller.Config.
+	AdjustsCoreCount bool
+	HasUrgentWork    func() bool
+	ReportLoad       func(poller.Load)
+	Metrics          prometheus.Registerer
+	// ServerList may be nil.
+	ServerList *node.ServerListSource
+}
+
+// NewConfig returns the settings that aggregators and the benchmark's floor share. It lacks the Handler.
+func NewConfig(aggregator *node.Config, memoryBudgetBytes int64) Config {
+	config := Config{
+		TLS: aggregator.NewServerTLSConfig(), AdjustsCoreCount: true, Metrics: aggregator.Metrics, ServerList: &aggregator.ServerList,
+		UploadBudgetBytes: memoryBudgetBytes / uploadBudgetDivisor, BallastBytes: min(memoryBudgetBytes/ballastDivisor, maxBallastBytes),
+	}
+	config.TLS.ClientAuth = tls.NoClientCert
+	return config
+}
+
+type server struct {
+	Config
+	ctx           context.Context
+	uploadBudget  *admission.Budget
+	ticketUploads *admission.KeyedLimit[protocol.MAC]
+	// maxKeptCount is the number of open connections above which none is kept
+	// alive. The rest of the limit serves devices that come back to upload.
+	maxKeptCount int
+	requests     *prometheus.CounterVec
+	exchanges    sync.Pool
+}
+
+// acceptedOutcome labels a request that was not refused.
+const acceptedOutcome = "accepted"
+
+// ServeListener serves a listener of netconn.ListenTCP until ctx ends, and closes it.
+func ServeListener(ctx context.Context, listener *net.TCPListener, config Config) error {
+	fileLimit, err := netconn.GetOpenFileLimit()
+	if err != nil {
+		return err
+	}
+	defer runtime.KeepAlive(make([]byte, config.BallastBytes))
+	fileCount := min(fileLimit, maxConnectionCount+reservedFileCount)
+	connectionLimit := max(fileCount-reservedFileCount, fileCount/2)
+	s := &server{
+		Config: config, ctx: ctx, maxKeptCount: connectionLimit * 9 / 10,
+		uploadBudget:  admission.NewBudget(max(config.UploadBudgetBytes, maxUploadSize)),
+		ticketUploads: admission.NewKeyedLimit[protocol.MAC](maxUploadsPerTicket),
+		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "fedfence_aggregator_device_requests_total", Help: "Device requests by path and outcome.",
+		}, []string{"path", "outcome"}),
+		exchanges: sync.Pool{New: func() any { return newExchange() }},
+	}
+	// A series that appears only with the first request has no rate until then.
+	for _, r := range routes {
+		s.requests.WithLabelValues(r.path, acceptedOutcome)
+	}
+	config.Metrics.MustRegister(s.requests)
+	// Small first records let a browser start rendering early. A device needs the whole model.
+	config.TLS.DynamicRecordSizingDisabled = true
+	if err := poller.ServeListener(ctx, listener, poller.Config{
+		NewSession: s.newSession, MaxConnectionCount: connectionLimit, AdjustsCoreCount: config.AdjustsCoreCount, HasUrgentWork: config.HasUrgentWork,
+		ReportLoad:   config.ReportLoad,
+		StallTimeout: cmp.Or(config.StallTimeout, netconn.StallTimeout), IdleTimeout: idleTimeout,
+	}); err != nil {
+		return fmt.Errorf("serve device port: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,229 @@
+package deviceapi
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
+	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const shortTaskRequest = "short"
+
+var (
+	task = bytes.Repeat([]byte("model"), 100_000)
+	// shortTask fits the connection's output buffer, so only the last flush sends it.
+	shortTask = task[:60_000]
+)
+
+// mockHandler answers a check-in with its body and the task, and accepts uploads that consist of the letter u.
+type mockHandler struct{}
+
+func (mockHandler) CheckIn(_ context.Context, body []byte) (round.Selection, *protocol.Refusal) {
+	if string(body) == shortTaskRequest {
+		return round.Selection{Task: shortTask}, nil
+	}
+	return round.Selection{Prefix: bytes.Clone(body), Task: task}, nil
+}
+
+func (mockHandler) RefuseExcessCheckIn([]byte) *protocol.Refusal { return round.RefuseOverload() }
+
+func (mockHandler) ScreenUpload(prefix []byte, _ int) *protocol.Refusal {
+	if prefix[0] != 'u' {
+		return &protocol.Refusal{Code: protocol.CodeBadTicket}
+	}
+	return nil
+}
+
+func (mockHandler) HandleUpload(body []byte) *protocol.Refusal {
+	if bytes.Count(body, []byte("u")) != len(body) {
+		return &protocol.Refusal{Code: protocol.CodeBadSignature}
+	}
+	return nil
+}
+
+func (h mockHandler) CheckInV2(ctx context.Context, body []byte) (round.Selection, *protocol.Refusal) {
+	return h.CheckIn(ctx, append([]byte("v2 "), body...))
+}
+
+func (mockHandler) RefuseExcessCheckInV2([]byte) *protocol.Refusal {
+	return round.RefuseOverload()
+}
+
+func (mockHandler) ScreenUploadV2([]byte, int) *protocol.Refusal { return nil }
+
+func (mockHandler) HandleUploadV2([]byte) *protocol.Refusal {
+	return &protocol.Refusal{Code: protocol.CodeWrongTerms}
+}
+
+type connection struct {
+	*tls.Conn
+	reader *bufio.Reader
+}
+
+// startServer returns a function that opens a connection to a new server.
+func startServer(tb testing.TB) func(testing.TB) connection {
+	return startServerWithOptions(tb, 0, nil)
+}
+
+// startServerWithOptions calls setOptions, unless nil, for the sockets of both sides.
+func startServerWithOptions(tb testing.TB, stallTimeout time.Duration, setOptions func(_, _ string, socket syscall.RawConn) error) func(testing.TB) connection {
+	nodes := nodetest.NewCluster(tb, 1, 1)
+	listener, err := (&net.ListenConfig{Control: setOptions}).Listen(tb.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(tb, err)
+	address, ctx := listener.Addr().String(), tb.Context()
+	var server errgroup.Group
+	server.Go(func() error {
+		return ServeListener(ctx, listener.(*net.TCPListener), Config{
+			Handler: mockHandler{}, TLS: nodes.Aggregators[0].NewServerTLSConfig(), StallTimeout: stallTimeout, Metrics: prometheus.NewRegistry(),
+		})
+	})
+	tb.Cleanup(func() { require.NoError(tb, server.Wait()) })
+	roots, err := nodes.Description.NewCertPool()
+	require.NoError(tb, err)
+	return func(tb testing.TB) connection {
+		conn, err := tls.DialWithDialer(&net.Dialer{Control: setOptions}, "tcp", address, &tls.Config{RootCAs: roots, ServerName: protocol.AggregatorServerName})
+		require.NoError(tb, err)
+		tb.Cleanup(func() { _ = conn.Close() })
+		require.NoError(tb, conn.SetDeadline(time.Now().Add(time.Minute)))
+		return connection{conn, bufio.NewReader(conn)}
+	}
+}
+
+func formatRequest(path, body string, headers ...string) string {
+	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: a\r\n%sContent-Length: %d\r\n\r\n%s", path, strings.Join(headers, ""), len(body), body)
+}
+
+func (c connection) sendText(t *testing.T, text string) {
+	_, err := io.WriteString(c, text)
+	require.NoError(t, err)
+}
+
+// receiveResponse returns the refusal code of the next response, which is empty for a success, and its body.
+func (c connection) receiveResponse(t *testing.T) (protocol.RefusalCode, []byte) {
+	response, err := http.ReadResponse(c.reader, nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	var refusal protocol.Refusal
+	if response.StatusCode >= http.StatusBadRequest {
+		require.NoError(t, json.Unmarshal(body, &refusal))
+		require.Equal(t, refusal.HTTPStatus(), response.StatusCode)
+	}
+	return refusal.Code, body
+}
+
+func TestOneConnectionServesPipelinedAndRefusedRequests(t *testing.T) {
+	c := startServer(t)(t)
+	c.sendText(t, formatRequest(protocol.CheckInPath, "first")+formatRequest(protocol.CheckInPathV2, "second"))
+	for _, prefix := range []string{"first", "v2 second"} {
+		_, body := c.receiveResponse(t)
+		require.True(t, bytes.Equal(append([]byte(prefix), task...), body))
+	}
+	large := strings.Repeat("u", 3<<20)
+	for _, test := range []struct {
+		path, body string
+		expected   protocol.RefusalCode
+	}{
+		{protocol.UploadPath, "u", ""},
+		{protocol.UploadPathV2, "x", protocol.CodeWrongTerms},
+		{protocol.UploadPath, large, ""},
+		{protocol.UploadPath, "x" + large, protocol.CodeBadTicket},
+		{protocol.UploadPath, large + "x", protocol.CodeBadSignature},
+		{protocol.CheckInPath, large[:maxCheckInSize+1], protocol.CodeTooLarge},
+		{protocol.UploadPath, large[:10_000], ""},
+	} {
+		c.sendText(t, formatRequest(test.path, test.body))
+		code, _ := c.receiveResponse(t)
+		require.Equal(t, test.expected, code)
+	}
+}
+
+func TestRequestWithoutFramingIsRefusedAndEndsTheConnection(t *testing.T) {
+	dial := startServer(t)
+	for request, expected := range map[string]protocol.RefusalCode{
+		"GET /v1/check-in HTTP/1.1\r\nHost: a\r\n\r\n":                                  protocol.CodeMalformed,
+		formatRequest("/v1/other", "u"):                                                 protocol.CodeMalformed,
+		formatRequest(protocol.UploadPath, ""):                                          protocol.CodeMalformed,
+		formatRequest(protocol.UploadPath, "u", "X: "+strings.Repeat("x", 5000)+"\r\n"): protocol.CodeMalformed,
+		"POST /v1/upload HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n":     protocol.CodeMalformed,
+		"POST /v1/upload HTTP/1.1\r\nHost: a\r\nContent-Length: 99999999999\r\n\r\n":    protocol.CodeTooLarge,
+		formatRequest(protocol.UploadPath, "u", "Connection: close\r\n"):                "",
+	} {
+		c := dial(t)
+		c.sendText(t, request)
+		code, _ := c.receiveResponse(t)
+		require.Equal(t, expected, code, "%.60q", request)
+		_, err := c.reader.ReadByte()
+		require.ErrorIs(t, err, io.EOF)
+	}
+}
+
+func TestSlowReaderReceivesTheWholeResponseBeforeTheClose(t *testing.T) {
+	c := startServerWithOptions(t, 0, func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			for _, option := range []int{syscall.SO_SNDBUF, syscall.SO_RCVBUF} {
+				require.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, option, 4096))
+			}
+		})
+	})(t)
+	c.sendText(t, formatRequest(protocol.CheckInPath, shortTaskRequest, "Connection: close\r\n"))
+	time.Sleep(time.Second)
+	_, body := c.receiveResponse(t)
+	require.Equal(t, shortTask, body)
+}
+
+func TestTruncatedBodyGetsARetryableRefusal(t *testing.T) {
+	c := startServer(t)(t)
+	request := formatRequest(protocol.UploadPath, strings.Repeat("u", 1000))
+	c.sendText(t, request[:len(request)-1])
+	require.NoError(t, c.CloseWrite())
+	code, _ := c.receiveResponse(t)
+	require.Equal(t, protocol.CodeUnavailable, code)
+}
+
+func TestStalledClientsDelayNoOther(t *testing.T) {
+	dial := startServer(t)
+	request := formatRequest(protocol.UploadPath, strings.Repeat("u", 1000), "Expect: 100-continue\r\n")
+	for i := range 100 {
+		// One stalls within its request, and the other never reads its responses.
+		dial(t).sendText(t, []string{request[:len(request)-10*i-1], strings.Repeat(formatRequest(protocol.CheckInPath, "c"), 20)}[i%2])
+	}
+	c := dial(t)
+	c.sendText(t, request[:len(request)-1000])
+	c.receiveResponse(t)
+	c.sendText(t, request[len(request)-1000:])
+	code, _ := c.receiveResponse(t)
+	require.Empty(t, code)
+}
+
+func FuzzRequest(f *testing.F) {
+	dial := startServer(f)
+	f.Add(formatRequest(protocol.UploadPath, "u") + formatRequest(protocol.CheckInPath, "c"))
+	f.Fuzz(func(t *testing.T, request string) {
+		c := dial(t)
+		// The server may close the connection before it has read everything.
+		_, _ = io.WriteString(c, request)
+		_ = c.CloseWrite()
+		if output, _ := io.ReadAll(c.reader); len(output) > 0 {
+			require.True(t, bytes.HasPrefix(output, []byte("HTTP/1.1 ")))
+		}
+	})
+}

@@ -1,0 +1,156 @@
+package deviceapi
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/poller"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const maxHeaderSize = 4 << 10
+
+// errDone ends a session whose last response announced the close.
+var errDone = errors.New("connection is not kept alive")
+
+// session is one device connection.
+type session struct {
+	*server
+	conn        *poller.Conn
+	tls         *tls.Conn
+	servedCount int
+}
+
+// exchange holds the buffers of one request and its response. An idle connection has none.
+type exchange struct {
+	input monitoredReader
+	// reader reads from input.
+	reader *bufio.Reader
+	header fasthttp.RequestHeader
+	// unreadSize is the part of the request body that was not read yet, or -1 if
+	// the next request cannot be found.
+	unreadSize int
+	body       []byte
+	output     []byte
+}
+
+// monitoredReader tells a failed connection from a malformed header, which the parser's errors do not.
+type monitoredReader struct {
+	source    io.Reader
+	hasFailed bool
+}
+
+func (r *monitoredReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	r.hasFailed = err != nil && count == 0
+	return count, err
+}
+
+func newExchange() *exchange {
+	return &exchange{reader: bufio.NewReaderSize(nil, maxHeaderSize), output: make([]byte, 0, 512)}
+}
+
+func (s *server) newSession(conn *poller.Conn) poller.Session {
+	return (&session{server: s, conn: conn, tls: tls.Server(conn, s.TLS)}).serveRequests
+}
+
+// serveRequests answers requests until the connection is idle or ends.
+func (s *session) serveRequests() error {
+	if err := s.tls.Handshake(); err != nil {
+		return err
+	}
+	x := s.exchanges.Get().(*exchange)
+	defer s.exchanges.Put(x)
+	x.input = monitoredReader{source: s.tls}
+	defer func() { x.input.source = nil }()
+	x.reader.Reset(&x.input)
+	for {
+		s.conn.MarkIdle()
+		if _, err := x.reader.Peek(1); errors.Is(err, poller.ErrIdle) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		s.conn.MarkBusy()
+		if err := s.serveRequest(x); err != nil {
+			return err
+		}
+		s.servedCount++
+	}
+}
+
+func (s *session) serveRequest(x *exchange) error {
+	path, selection, refusal := s.handleRequest(x)
+	outcome := acceptedOutcome
+	if refusal != nil {
+		outcome = string(refusal.Code)
+	}
+	s.requests.WithLabelValues(path, outcome).Inc()
+	// A client that is still sending would see a reset instead of the refusal.
+	if x.unreadSize > 0 {
+		if _, err := x.reader.Discard(x.unreadSize); err != nil {
+			x.unreadSize = -1
+		}
+	}
+	keepAlive := x.unreadSize >= 0 && !x.header.ConnectionClose() && s.conn.GetOpenCount() <= s.maxKeptCount
+	if err := s.writeResponse(x, selection, refusal, keepAlive); err != nil {
+		return err
+	}
+	if keepAlive {
+		return s.conn.Flush()
+	}
+	return errors.Join(errDone, s.tls.CloseWrite())
+}
+
+func (s *session) writeResponse(x *exchange, selection round.Selection, refusal *protocol.Refusal, keepAlive bool) error {
+	status, contentType, body := http.StatusOK, "application/octet-stream", selection.Prefix
+	if refusal != nil {
+		var err error
+		if body, err = json.Marshal(refusal); err != nil {
+			return err
+		}
+		status, contentType = refusal.HTTPStatus(), "application/json"
+	}
+	out := strconv.AppendInt(append(x.output, "HTTP/1.1 "...), int64(status), 10)
+	out = append(append(out, ' '), http.StatusText(status)...)
+	out = append(append(out, "\r\nContent-Type: "...), contentType...)
+	out = strconv.AppendInt(append(out, "\r\nContent-Length: "...), int64(len(body)+len(selection.Task)), 10)
+	if encoded := s.ServerList.GetUpdate(string(x.header.Peek(protocol.ServerListHeader))); encoded != "" {
+		out = append(append(out, "\r\n"+protocol.ServerListHeader+": "...), encoded...)
+	}
+	if !keepAlive {
+		out = append(out, "\r\nConnection: close"...)
+	}
+	// The connection joins both writes into one system call, so the task is never copied here.
+	for _, part := range [][]byte{append(append(out, "\r\n\r\n"...), body...), selection.Task} {
+		if _, err := s.tls.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readPrefix replaces x.body with the first size bytes of the request body.
+func (x *exchange) readPrefix(size int) *protocol.Refusal {
+	x.body = slices.Grow(x.body[:0], size)[:size]
+	return x.readBody(x.body)
+}
+
+// readBody fills body with the next bytes of the request body.
+func (x *exchange) readBody(body []byte) *protocol.Refusal {
+	if _, err := io.ReadFull(x.reader, body); err != nil {
+		x.unreadSize = -1
+		return refuseInterruptedRequest()
+	}
+	x.unreadSize -= len(body)
+	return nil
+}

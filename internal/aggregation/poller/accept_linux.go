@@ -1,0 +1,78 @@
+package poller
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+)
+
+const (
+	// shortBacklogPerCore is a length of the listen queue at which no client has waited long for a core.
+	shortBacklogPerCore = 128
+	// maxBacklogPerCore is the length of the listen queue, about 300 ms of handshakes.
+	// The kernel drops further connection requests, which costs this process nothing.
+	// Accepting and closing them took half of its time: see journal/overload.md.
+	maxBacklogPerCore = 768
+	// maxBacklogDelay is the wait in the listen queue after which a connection is closed.
+	// Its client would otherwise time out after the server has paid for the handshake.
+	maxBacklogDelay = 500 * time.Millisecond
+	// maxSessionCount bounds the connections within a handshake or a request, each of which has a goroutine and buffers.
+	maxSessionCount = 20_000
+)
+
+func (l *loop) getFreeSlotCount() int {
+	return min(l.config.MaxConnectionCount-int(l.openCount.Load()), maxSessionCount-int(l.sessionCount.Load()))
+}
+
+// acceptConnections starts at most limit sessions, and returns their number.
+func (l *loop) acceptConnections(limit int) (count int) {
+	info, err := unix.GetsockoptTCPInfo(l.listener, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	// For a listener this field holds the queue's length.
+	backlog, freeSlotCount := int(info.Unacked), l.getFreeSlotCount()
+	l.meter.load.AcceptQueueLength = max(l.meter.load.AcceptQueueLength, backlog)
+	l.missingSlotCount = max(l.missingSlotCount, backlog-freeSlotCount)
+	mayBeAbandoned := backlog > shortBacklogPerCore*l.coreCount
+	for limit = min(limit, freeSlotCount); backlog > 0 && count < limit; backlog-- {
+		descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(l.listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+		switch {
+		case errno != 0:
+			// The listener is level-triggered, so the next poll tries again.
+			return count
+		case mayBeAbandoned && isAbandoned(int(descriptor)):
+			closeDescriptor(int(descriptor))
+		default:
+			l.addConnection(int(descriptor))
+			count++
+		}
+	}
+	return count
+}
+
+// isAbandoned reports whether the client of a new connection has closed it, or has waited longer than maxBacklogDelay.
+func isAbandoned(descriptor int) bool {
+	state := netconn.ReadTCPState(descriptor)
+	return state.IsClosed || state.InputIdleTime > maxBacklogDelay
+}
+
+func (l *loop) addConnection(descriptor int) {
+	if missing := descriptor + 1 - len(l.connections); missing > 0 {
+		l.connections = append(l.connections, make([]*connection, missing)...)
+	}
+	l.connections[descriptor] = l.newConnection(descriptor)
+	l.meter.load.AcceptedCount++
+	l.notifyConnection(l.connections[descriptor])
+}
+
+func (l *loop) newConnection(descriptor int) *connection {
+	c := new(connection)
+	c.loop, c.owner, c.descriptor = l, c, descriptor
+	c.progress.Restart()
+	l.openCount.Add(1)
+	l.handshakeCount.Add(1)
+	return c
+}

@@ -1,0 +1,71 @@
+package poller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+)
+
+// evictionDivisor makes one sweep of a full listener close at most an eighth of its connections.
+const evictionDivisor = 8
+
+// sweepConnections closes the connections whose timeout has passed, or all after a stop.
+func (l *loop) sweepConnections() {
+	for descriptor, c := range l.connections {
+		switch {
+		case c == nil:
+		case c.isClosed.Load():
+			l.connections[descriptor] = nil
+		case l.stopped.Load():
+			l.notifyConnection(c)
+		case c.isBetweenRequests.Load():
+			c.closeIfStalled(l.config.IdleTimeout)
+		default:
+			c.closeIfStalled(l.config.StallTimeout)
+		}
+	}
+}
+
+// evictConnections makes room for those in the listen queue. It closes stalled connections
+// before idle ones, whose clients would pay for another handshake, and the oldest first.
+func (l *loop) evictConnections(queueLength int) {
+	type candidate struct {
+		*connection
+		rank time.Duration
+	}
+	var candidates []candidate
+	needsDescriptors := int(l.openCount.Load()) >= l.config.MaxConnectionCount
+	for _, c := range l.connections {
+		switch {
+		case c == nil || !c.waitsForClient.Load():
+		case !c.isBetweenRequests.Load():
+			candidates = append(candidates, candidate{c, c.progress.GetStallDuration() + l.config.IdleTimeout})
+		case needsDescriptors:
+			candidates = append(candidates, candidate{c, c.progress.GetStallDuration()})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
+	missingCount := min(queueLength, 1+int(l.openCount.Load())/evictionDivisor)
+	for _, c := range candidates {
+		if missingCount == 0 {
+			return
+		}
+		if c.EvictIfStalled() {
+			missingCount--
+		}
+	}
+}
+
+// EvictIfStalled implements admission.Holder. Any goroutine may call it.
+func (s *socket) EvictIfStalled() bool { return s.closeIfStalled(netconn.EvictionTimeout) }
+
+func (s *socket) closeIfStalled(timeout time.Duration) bool {
+	if !s.waitsForClient.Load() || !s.progress.IsStalled(s.descriptor, timeout) {
+		return false
+	}
+	s.hasTimedOut.Store(true)
+	s.loop.notifyConnection(s.owner)
+	return true
+}

@@ -1,0 +1,188 @@
+package poller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+)
+
+const (
+	// sweepInterval is the interval of a Load, and the longest delay of an eviction or a stop.
+	sweepInterval = 250 * time.Millisecond
+	// timeoutChecksPerStall sets the precision of timeouts to a fraction of Config.StallTimeout.
+	timeoutChecksPerStall = 16
+	// urgentBatchSizePerCore applies, to the cores in use, while Config.HasUrgentWork. See journal/publication.md.
+	urgentBatchSizePerCore = 2
+)
+
+// loop owns the listener, the epoll set and the table of connections.
+type loop struct {
+	config          Config
+	listener, epoll int
+	coreCount       int
+	startedAt       time.Time
+	// connections is indexed by descriptor. An entry outlives its connection
+	// until the next sweep, and an event for it then has no effect.
+	connections []*connection
+	workers     workerPool
+	yielder     *admission.Yielder
+	governor    *governor
+	meter       meter
+	// reportedAt and sweptAt are offsets from startedAt.
+	reportedAt, sweptAt time.Duration
+
+	// missingSlotCount is the most connections that waited for another's end, in this interval.
+	missingSlotCount int
+
+	// handshakeCount connections have sent no request, and sessionCount have a worker.
+	openCount, handshakeCount, sessionCount atomic.Int64
+	overloaded, stopped                     atomic.Bool
+}
+
+// ServeListener serves a listener of netconn.ListenTCP until ctx ends, then closes it and every connection,
+// and waits for the running sessions.
+func ServeListener(ctx context.Context, listener *net.TCPListener, config Config) error {
+	l := &loop{config: config, coreCount: runtime.GOMAXPROCS(0), startedAt: time.Now()}
+	var err error
+	if l.listener, err = detachListener(listener); err != nil {
+		return fmt.Errorf("take over listener: %w", err)
+	}
+	defer closeDescriptor(l.listener)
+	if l.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return os.NewSyscallError("epoll_create1", err)
+	}
+	defer closeDescriptor(l.epoll)
+	if l.yielder, err = admission.NewYielder(); err != nil {
+		return err
+	}
+	defer l.yielder.Close()
+	l.meter.cpuTime = readCPUTime()
+	if err := errors.Join(
+		unix.Listen(l.listener, maxBacklogPerCore*l.coreCount),
+		unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, l.listener, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.listener)}),
+	); err != nil {
+		return fmt.Errorf("configure listener: %w", err)
+	}
+	defer func() {
+		l.stopped.Store(true)
+		l.sweepConnections()
+		l.workers.stopWorkers()
+	}()
+	l.governor = newGovernor(l.coreCount)
+	if config.AdjustsCoreCount {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go l.governor.runControlLoop(ctx)
+	}
+	return l.runEventLoop(ctx)
+}
+
+// detachListener moves the socket out of the Go runtime's poller, which would
+// otherwise wake a thread for every new connection.
+func detachListener(listener *net.TCPListener) (descriptor int, err error) {
+	defer listener.Close()
+	raw, err := listener.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	return descriptor, errors.Join(controlErr, err)
+}
+
+// runEventLoop leaves waiting input in the kernel's queues. In the scheduler's queue it
+// would delay heartbeats and collections by seconds: see journal/overload.md.
+func (l *loop) runEventLoop(ctx context.Context) error {
+	buffer := make([]unix.EpollEvent, admission.BatchSizePerCore*l.coreCount)
+	var load loadTracker
+	for ctx.Err() == nil {
+		events := buffer
+		if l.config.HasUrgentWork != nil && l.config.HasUrgentWork() {
+			events = buffer[:min(urgentBatchSizePerCore*runtime.GOMAXPROCS(0), len(buffer))]
+		}
+		count, err := l.pollEvents(events)
+		if err != nil {
+			return err
+		}
+		isBehind, age := l.dispatchEvents(events[:count], len(events)), time.Since(l.startedAt)
+		load.recordPoll(age, isBehind, !l.governor.isReduced.Load())
+		l.governor.reportDelay(load.busyPeriod)
+		l.overloaded.Store(load.isOverloaded)
+		l.meter.load.InputDelay = max(l.meter.load.InputDelay, load.busyPeriod)
+		if age-l.reportedAt >= sweepInterval {
+			l.finishInterval(age)
+		}
+		if load.eventCount += count; isBehind {
+			if err := l.yielder.WaitForIdleCore(); err != nil {
+				return err
+			}
+		} else if count > 0 {
+			time.Sleep(load.getPollInterval(age))
+			load.eventCount = 0
+		}
+	}
+	return nil
+}
+
+// pollEvents returns the pending events. Only if there are none does it block, so that
+// an idle server neither spins nor delays its next request.
+func (l *loop) pollEvents(events []unix.EpollEvent) (int, error) {
+	pending, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno == 0 && pending > 0 {
+		return int(pending), nil
+	}
+	count, err := unix.EpollWait(l.epoll, events, int(sweepInterval.Milliseconds()))
+	if errors.Is(err, unix.EINTR) {
+		return 0, nil
+	}
+	return count, os.NewSyscallError("epoll_wait", err)
+}
+
+// dispatchEvents wakes at most batchSize sessions, started ones first, and reports whether more may be waiting.
+func (l *loop) dispatchEvents(events []unix.EpollEvent, batchSize int) bool {
+	acceptable, isFull := false, len(events) == batchSize
+	for _, event := range events {
+		if int(event.Fd) == l.listener {
+			acceptable = true
+			continue
+		}
+		batchSize--
+		if c := l.connections[event.Fd]; c != nil {
+			if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+				c.hungUp.Store(true)
+			}
+			l.notifyConnection(c)
+		}
+	}
+	if acceptable {
+		batchSize -= l.acceptConnections(batchSize)
+	}
+	return isFull || batchSize == 0
+}
+
+// finishInterval does the work of each sweepInterval.
+func (l *loop) finishInterval(age time.Duration) {
+	if age-l.sweptAt >= l.config.StallTimeout/timeoutChecksPerStall {
+		l.sweptAt = age
+		l.sweepConnections()
+	}
+	if l.missingSlotCount > 0 {
+		l.evictConnections(l.missingSlotCount)
+		l.missingSlotCount = 0
+	}
+	load := l.meter.finishInterval()
+	load.Interval, load.CoreCount, l.reportedAt = age-l.reportedAt, l.coreCount, age
+	load.OpenCount, load.HandshakeCount = int(l.openCount.Load()), int(l.handshakeCount.Load())
+	if l.config.ReportLoad != nil {
+		l.config.ReportLoad(load)
+	}
+}

@@ -1,0 +1,188 @@
+// Package round selects devices, verifies their updates, and keeps for each
+// open round an exact integer sum from which any update can be subtracted again.
+//
+// The invariant of a round is that its sum and total weight are those of exactly
+// its contributors. Everything that changes one of the three changes all of them
+// under the round's lock, and a round in which a subtraction fails answers no
+// collection.
+//
+// The package starts no goroutines and performs no network I/O. It calls its
+// Environment without holding a lock, so a simulation can suspend it there.
+package round
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Environment is the aggregator's access to time and to other nodes. Every call
+// returns within a timeout of its own.
+type Environment interface {
+	// ReadClock reads a monotonic clock.
+	ReadClock() time.Time
+	// VerifySignature reports whether a signature is valid. It may wait to fill a batch.
+	VerifySignature(message protocol.SignedMessage) bool
+	// FetchParentModel returns the model whose hash is round.ParentModelHash.
+	FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error)
+	// RequestQuota calls the study's coordinator.
+	RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error)
+}
+
+// Config holds the parameters of New.
+type Config struct {
+	Cluster protocol.ClusterID
+	// MACKey authenticates tickets, tokens and appointments, and ScheduleKey orders a round's devices. All aggregators have the same.
+	MACKey, ScheduleKey [32]byte
+	// ProcessID is random for each start.
+	ProcessID uint64
+	// HasSavedState is set if the caller passes to SetKnownQuota all that earlier processes received.
+	HasSavedState bool
+	View          *view.View
+	Retention     *retention.Store
+	Environment   Environment
+}
+
+// Aggregator is safe for concurrent use.
+type Aggregator struct {
+	config   Config
+	macs     *authenticator
+	draining atomic.Bool
+
+	scheduleKey, benchmarkKey schedule.Key
+	meter                     schedule.Meter
+	overloadRefusals          refusalCounter
+	// isInSnapshot belongs to ApplyChanges.
+	isInSnapshot bool
+
+	mu sync.RWMutex
+	// rounds holds the open round of each study.
+	rounds      map[uint32]*round
+	schedules   map[uint32]*studySchedule
+	knownQuotas map[uint32]*fedfencev1.SavedQuota
+	// startPosition is the first position of the view.
+	startPosition uint64
+}
+
+// New returns an aggregator without rounds.
+func New(config Config) *Aggregator {
+	return &Aggregator{
+		config: config, macs: newAuthenticator(config.MACKey, config.Cluster), scheduleKey: schedule.NewKey(config.ScheduleKey),
+		benchmarkKey: schedule.NewBenchmarkKey(config.Cluster),
+		rounds:       make(map[uint32]*round), schedules: make(map[uint32]*studySchedule), knownQuotas: make(map[uint32]*fedfencev1.SavedQuota),
+	}
+}
+
+// ApplyChanges applies the next message of the consent stream to the view, subtracts
+// the updates of mandates that ended, and discards rounds that ended. Calls must
+// not overlap.
+func (a *Aggregator) ApplyChanges(message *fedfencev1.FollowResponse) error {
+	if err := a.config.View.ApplyMessage(message); err != nil {
+		return err
+	}
+	for _, mandate := range message.GetEnded() {
+		if r := a.getRound(mandate.GetStudyId()); r != nil {
+			r.excludeUpdate(mandate.GetIndex())
+		}
+	}
+	a.updateCoverage(message)
+	if message.Position != nil {
+		a.discardEndedRounds()
+	}
+	return nil
+}
+
+func (a *Aggregator) discardEndedRounds() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.startPosition = cmp.Or(a.startPosition, a.config.View.GetPosition(), 1)
+	for studyID, r := range a.rounds {
+		last := a.config.View.GetStudy(studyID).GetLastRound()
+		if last.GetNumber() != r.info.GetNumber() || last.GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN {
+			r.discardUpdates()
+			delete(a.rounds, studyID)
+		}
+	}
+}
+
+func (a *Aggregator) getRound(studyID uint32) *round {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.rounds[studyID]
+}
+
+// getOpenRound returns the study in the view, and its open round. Either may be nil.
+func (a *Aggregator) getOpenRound(studyID uint32) (*fedfencev1.Study, *round) {
+	study := a.config.View.GetStudy(studyID)
+	if study.GetLastRound().GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN {
+		return study, nil
+	}
+	if r := a.getRound(studyID); r != nil && r.info.GetNumber() == study.GetLastRound().GetNumber() {
+		return study, r
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	// Read the view again under the lock, so that a round is never created
+	// after discardEndedRounds has seen it end.
+	study = a.config.View.GetStudy(studyID)
+	if study.GetLastRound().GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN {
+		return study, nil
+	}
+	r := a.rounds[studyID]
+	if r == nil || r.info.GetNumber() != study.GetLastRound().GetNumber() {
+		if r != nil {
+			r.discardUpdates()
+		}
+		r = newRound(study, a.config.Retention.NewLog())
+		a.rounds[studyID] = r
+	}
+	return study, r
+}
+
+// StartDrain makes the aggregator refuse check-ins and uploads with a retryable
+// error. It keeps answering collections.
+func (a *Aggregator) StartDrain() { a.draining.Store(true) }
+
+// HoldsUpdates reports whether an open round has an accepted update here.
+func (a *Aggregator) HoldsUpdates() bool {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	for _, r := range a.rounds {
+		if r.hasContributors() {
+			return true
+		}
+	}
+	return false
+}
+
+// Close discards all rounds.
+func (a *Aggregator) Close() {
+	a.StartDrain()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, r := range a.rounds {
+		r.discardUpdates()
+	}
+	clear(a.rounds)
+}
+
+// CheckAdmission returns ledger time, or the refusal that every check-in and
+// upload gets at this moment.
+func (a *Aggregator) CheckAdmission() (timeMs int64, refusal *protocol.Refusal) {
+	timeMs, fresh := a.config.View.GetTime(a.config.Environment.ReadClock())
+	switch {
+	case !fresh:
+		return 0, newTemporaryRefusal(protocol.CodeStaleView, "this aggregator has no recent confirmation from a ledger majority")
+	case a.draining.Load():
+		return 0, newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator is shutting down")
+	}
+	return timeMs, nil
+}

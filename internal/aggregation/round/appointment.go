@@ -1,0 +1,108 @@
+package round
+
+import (
+	"crypto/hmac"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// visit is the check-in of a device that a mandate names.
+type visit struct {
+	*studyPlan
+	schedule *schedule.Schedule
+	patient  view.Patient
+	draw     schedule.Draw
+}
+
+// bookNext books the patient's next appointment.
+func (v *visit) bookNext(isSelected bool, timeMs int64) schedule.Booking {
+	request := schedule.Visit{Patient: v.patient.Index, IsSelected: isSelected, CoverageEndMs: v.patient.CoverageEndMs, Draw: v.draw}
+	if privacy := consent.GetPrivacy(v.study.GetTerms()); privacy.IsPrivate() {
+		request.ContributionLimit = int(min(privacy.Budget/privacy.Charge, math.MaxInt32))
+	}
+	return v.schedule.BookNext(request, timeMs)
+}
+
+// newAppointment returns the appointment that tells the device of booking.
+func (a *Aggregator) newAppointment(v *visit, booking schedule.Booking, timeMs int64) protocol.Appointment {
+	appointment := v.NewAppointment(booking, timeMs, v.allocation.ChooseServer(v.draw))
+	a.scheduleKey.AddToken(&appointment, v.study.GetId(), v.patient.Index, booking)
+	record := schedule.AppendRecord(make([]byte, 0, schedule.RecordSize), v.patient.Index, booking)
+	mac := a.macs.computeProofMAC(v.study.GetId(), record)
+	appointment.Proof = slices.Concat(record, mac[:])
+	return appointment
+}
+
+// DeclinesToken reports whether to end the handshake of a device that offers a token. A standby device
+// is declined unless its round needs it, and any other only if the link has no capacity for it.
+func (a *Aggregator) DeclinesToken(encrypted []byte) bool {
+	token, isSecret := a.scheduleKey.ParseToken(encrypted)
+	isFirst := false
+	if !isSecret {
+		if token, isFirst = a.benchmarkKey.ParseToken(encrypted); !isFirst {
+			return false
+		}
+	}
+	timeMs, fresh := a.config.View.GetTime(a.config.Environment.ReadClock())
+	study, r := a.getOpenRound(token.StudyID)
+	if isFirst && !study.GetBenchmarkCluster() || isSecret && !token.IsCurrent(timeMs, study.GetConfig().GetDurationMs()) {
+		return false
+	}
+	if !fresh || r == nil {
+		return token.IsStandby || !a.meter.AdmitsHandshake(timeMs)
+	}
+	s, plan := a.getPlan(study, timeMs)
+	selectedCount, isFull := r.getQuotaStatus(math.MaxUint32)
+	return token.IsStandby && (isFull || !s.NeedsStandby(timeMs)) || int(selectedCount) >= plan.guaranteedCount && !a.meter.AdmitsHandshake(timeMs)
+}
+
+// parseProof returns the booking that an aggregator gave to this patient in proof, or else the zero Booking.
+// With it, an appointment holds even if all aggregators have lost their memory and their disks.
+func (a *Aggregator) parseProof(v *visit, proof []byte) schedule.Booking {
+	if len(proof) != schedule.RecordSize+protocol.MACSize {
+		return schedule.Booking{}
+	}
+	mac := a.macs.computeProofMAC(v.study.GetId(), proof[:schedule.RecordSize])
+	patient, booking := schedule.ParseRecord([schedule.RecordSize]byte(proof))
+	if !hmac.Equal(mac[:], proof[schedule.RecordSize:]) || patient != v.patient.Index {
+		return schedule.Booking{}
+	}
+	return booking
+}
+
+// computeProofMAC authenticates a booking's record for one study.
+func (a *authenticator) computeProofMAC(study uint32, record []byte) protocol.MAC {
+	var padded [24]byte
+	copy(padded[:], record)
+	binary.BigEndian.PutUint32(padded[20:], study)
+	return a.computeMAC(proofFormat, a.cluster, binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:]), binary.BigEndian.Uint64(padded[16:]))
+}
+
+// newUnbookedAppointment returns an appointment for a device that no round can select at present.
+// Such devices return no more often than covered ones, so a storm of revocations adds no load.
+func (p *studyPlan) newUnbookedAppointment(timeMs int64) protocol.Appointment {
+	// A study's devices return at most once per returnGapMs on average, and after maxIdleMs if they are few.
+	const returnGapMs, maxIdleMs = 2, 60_000
+	spreadMs := max(2*returnGapMs*int64(p.coveredCount), retryJitterMs)
+	if !p.isRunning {
+		return p.NewAppointment(schedule.Booking{TimeMs: timeMs + minRetryMs + rand.Int64N(max(min(p.DurationMs, maxIdleMs), spreadMs))}, timeMs, "")
+	}
+	laterRoundCount := max(p.coveredCount/max(p.CohortSize, 1)-1, 0)
+	return p.NewAppointment(schedule.Booking{TimeMs: p.NextOpenMs + int64(laterRoundCount)*p.PeriodMs + rand.Int64N(min(p.DurationMs/4, spreadMs)+1)}, timeMs, "")
+}
+
+// attachAppointment also sets the retry time, which is all that a device of version 1 reads.
+func attachAppointment(refusal *protocol.Refusal, request *protocol.CheckIn, appointment protocol.Appointment) *protocol.Refusal {
+	refusal.RetryAfterMs = int64(appointment.DelayMs)
+	if request.V2 {
+		refusal.Appointment = &appointment
+	}
+	return refusal
+}

@@ -1,0 +1,93 @@
+package round
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+)
+
+// ErrRoundEnded is the error of a collection after the round's Publish or AbortRound.
+var ErrRoundEnded = errors.New("the round has ended")
+
+// CollectShare closes a round here and returns this aggregator's share of it, without
+// the updates that do not cover the round in the view and those that the request
+// omits. It answers also from a stale view, because the ledger checks the manifest.
+func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfencev1.CollectResponse, error) {
+	omitted, err := consent.ParseBitmap(request.GetOmitted())
+	if err != nil {
+		return nil, fmt.Errorf("omitted: %w", err)
+	}
+	base, err := consent.ParseBitmap(request.GetBaseContributors())
+	if err != nil {
+		return nil, fmt.Errorf("base_contributors: %w", err)
+	}
+	// Another process may have accepted other updates for the same mandates.
+	if request.GetBaseProcessId() != a.config.ProcessID {
+		base.Clear()
+	}
+	study, r := a.getOpenRound(request.GetStudyId())
+	if request.GetRound() > study.GetLastRound().GetNumber() {
+		// The view has not reached the round, so nothing was accepted for it.
+		return &fedfencev1.CollectResponse{}, nil
+	}
+	if r == nil || r.info.GetNumber() != request.GetRound() {
+		return nil, ErrRoundEnded
+	}
+	timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock())
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.closed = true
+	for mandate := range roaring.Values(a.config.View.FindUncovered(request.GetStudyId(), r.contributors, r.coverage, timeMs)) {
+		r.excludeUpdateLocked(mandate)
+	}
+	response := &fedfencev1.CollectResponse{
+		Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),
+		Excluded: consent.MarshalBitmap(r.excluded),
+		Selected: consent.MarshalBitmap(r.selected),
+		Refused:  r.listRefusedLocked(), ProcessId: a.config.ProcessID,
+	}
+	if !request.GetBitmapsOnly() {
+		r.fillSum(response, roaring.AndNot(r.contributors, omitted), base, request.GetAcceptsPackedSum())
+	}
+	if r.failure != nil {
+		return nil, r.failure
+	}
+	return response, nil
+}
+
+// fillSum sets the contributors, sum and total weight of response. It leaves the round's
+// sum as it is, because a later request may need the omitted updates again.
+func (r *round) fillSum(response *fedfencev1.CollectResponse, contributors, base *roaring.Bitmap, isPacked bool) {
+	if contributors.IsEmpty() {
+		return
+	}
+	response.Contributors, response.ScaleExponent = consent.MarshalBitmap(contributors), uint32(r.format.MaxScaleExponent)
+	sum, removed := r.sum, roaring.AndNot(r.contributors, contributors)
+	response.TotalWeight = r.totalWeight
+	for mandate := range roaring.Values(removed) {
+		response.TotalWeight -= uint64(r.updates[mandate].weight)
+	}
+	response.IsDifference = isPacked && roaring.AndNot(contributors, base).IsEmpty() && roaring.AndNot(base, roaring.Or(r.contributors, r.excluded)).IsEmpty()
+	if response.GetIsDifference() {
+		if removed = roaring.AndNot(base, contributors); removed.IsEmpty() {
+			return
+		}
+		sum = r.format.NewSum()
+	} else if !removed.IsEmpty() {
+		sum = slices.Clone(sum)
+	}
+	for mandate := range roaring.Values(removed) {
+		r.subtractUpdate(sum, mandate)
+	}
+	if isPacked {
+		response.PackedSum = sum.PackValues()
+	} else {
+		response.Sum = sum.AppendEncoding(nil)
+	}
+}

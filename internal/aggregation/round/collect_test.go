@@ -1,0 +1,41 @@
+package round
+
+import (
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+func TestRepeatedCollectionReturnsOnlyWhatChanged(t *testing.T) {
+	f := newScaledFixture(t, nil)
+	for mandate, value := range []int16{1, 10, 100, 1000} {
+		require.Nil(t, f.sendScaledUpload(uint32(mandate), 1, value, 4))
+	}
+	var previous *fedfencev1.CollectResponse
+	requireReply := func(isDifference bool, expected int64, totalWeight uint64, omitted ...uint32) {
+		t.Helper()
+		response, err := f.CollectShare(&fedfencev1.CollectRequest{
+			StudyId: 1, Round: 2, Omitted: consent.MarshalBitmap(roaring.BitmapOf(omitted...)),
+			AcceptsPackedSum: true, BaseContributors: previous.GetContributors(), BaseProcessId: previous.GetProcessId(),
+		})
+		require.NoError(t, err)
+		sum := make(tensor.Sum, f.parameterCount)
+		if len(response.GetPackedSum()) > 0 {
+			require.NoError(t, sum.AddPacked(response.GetPackedSum(), 1))
+		}
+		require.Equal(t, []any{isDifference, expected, totalWeight}, []any{response.GetIsDifference(), sum[0], response.GetTotalWeight()})
+		previous = response
+	}
+	requireReply(false, 1111, 4)
+	requireReply(true, 0, 4)
+	f.revokeMandate(0)
+	requireReply(true, -11, 2, 1)
+	requireReply(false, 1110, 3)
+	previous.ProcessId++
+	requireReply(false, 1010, 2, 2)
+}

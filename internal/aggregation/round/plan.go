@@ -1,0 +1,235 @@
+package round
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	// planLifetimeMs is how long a plan applies while its study does not change.
+	planLifetimeMs = 250
+	// overdueOpenMs is the predicted wait for a round that should have opened.
+	overdueOpenMs = planLifetimeMs
+	// minCohortFactor times a study's minimum contributor count is the least that a shortage leaves it, to allow for dropout.
+	minCohortFactor = 3
+	// bytesPerParameter is the size of a float32 in the model and an int16 in the update.
+	bytesPerParameter = 6
+)
+
+// studySchedule is one study's appointments, with the plan that they follow.
+type studySchedule struct {
+	*schedule.Schedule
+	plan atomic.Pointer[studyPlan]
+
+	// mu serializes the replacement of plan.
+	mu sync.Mutex
+	// openDelaysMs holds the latest times from a round's close to the next one's open.
+	openDelaysMs     []int64
+	hasFirstBookings bool
+}
+
+// studyPlan is immutable.
+type studyPlan struct {
+	schedule.Plan
+	study        *fedfencev1.Study
+	allocation   schedule.Allocation
+	coveredCount int
+	// guaranteedCount is the number of selections per round that this aggregator makes even on a congested link.
+	guaranteedCount int
+	isRunning       bool
+	expiryMs        int64
+}
+
+func (p *studyPlan) getDemand() schedule.Demand {
+	return schedule.Demand{Timing: p.Timing, DeviceCount: min(p.CohortSize, p.coveredCount), TransferBytes: bytesPerParameter * int(p.study.GetParameterCount())}
+}
+
+func (a *Aggregator) findSchedule(studyID uint32) *studySchedule {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.schedules[studyID]
+}
+
+func (a *Aggregator) getOrAddSchedule(studyID uint32) *studySchedule {
+	if s := a.findSchedule(studyID); s != nil {
+		return s
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.schedules[studyID] == nil {
+		a.schedules[studyID] = &studySchedule{Schedule: schedule.New(a.config.View.IterateCoverage(studyID))}
+	}
+	return a.schedules[studyID]
+}
+
+// GetSchedule returns a study's appointments, so that the caller can save and restore them.
+func (a *Aggregator) GetSchedule(studyID uint32) *schedule.Schedule {
+	return a.getOrAddSchedule(studyID).Schedule
+}
+
+// listSchedules returns the schedules in the order of their study IDs.
+func (a *Aggregator) listSchedules() (schedules []*studySchedule) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	for _, studyID := range slices.Sorted(maps.Keys(a.schedules)) {
+		schedules = append(schedules, a.schedules[studyID])
+	}
+	return schedules
+}
+
+// updateCoverage passes a message that the view has applied on to the schedules.
+func (a *Aggregator) updateCoverage(message *fedfencev1.FollowResponse) {
+	if a.isInSnapshot = a.isInSnapshot || message.GetSnapshotStart(); a.isInSnapshot {
+		if a.isInSnapshot = message.Position == nil; !a.isInSnapshot {
+			timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock())
+			for _, s := range a.listSchedules() {
+				s.ReloadCoverage(timeMs)
+			}
+		}
+		return
+	}
+	updateMandate := func(studyID, mandate uint32) {
+		if s := a.findSchedule(studyID); s != nil {
+			if patient, ok := a.config.View.FindPatient(studyID, mandate, nil); ok {
+				s.SetCoverage(patient.Index, patient.CoverageEndMs)
+			}
+		}
+	}
+	// A grant follows the end of the mandate that it supersedes.
+	for _, mandate := range message.GetEnded() {
+		updateMandate(mandate.GetStudyId(), mandate.GetIndex())
+	}
+	for _, mandate := range message.GetGranted() {
+		updateMandate(mandate.GetStudyId(), mandate.GetIndex())
+	}
+}
+
+// getPlan returns the study's schedule and its current plan.
+func (a *Aggregator) getPlan(study *fedfencev1.Study, timeMs int64) (*schedule.Schedule, *studyPlan) {
+	s := a.getOrAddSchedule(study.GetId())
+	isCurrent := func(p *studyPlan) bool { return p != nil && p.study == study && timeMs < p.expiryMs }
+	if p := s.plan.Load(); isCurrent(p) {
+		return s.Schedule, p
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	previous := s.plan.Load()
+	if isCurrent(previous) || previous != nil && uint64(previous.Round) > study.GetLastRound().GetNumber() {
+		return s.Schedule, previous
+	}
+	p := &studyPlan{
+		Plan:  schedule.Plan{Timing: s.predictTiming(study, timeMs), CohortSize: int(study.GetConfig().GetCohortSize()), Capacity: schedule.Unlimited},
+		study: study, coveredCount: s.GetStatus().CoveredCount, expiryMs: timeMs + planLifetimeMs,
+		isRunning: study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN || consent.CheckOpensRounds(study, timeMs) == nil,
+	}
+	if p.isRunning {
+		a.allocateCapacity(p)
+		if study.GetBenchmarkCluster() && p.Round <= 1 && !s.hasFirstBookings {
+			s.hasFirstBookings = true
+			a.addFirstBookings(s, study)
+		}
+	}
+	if p.isRunning || previous == nil {
+		s.SetPlan(p.Plan, timeMs)
+		p.coveredCount = s.GetStatus().CoveredCount
+	}
+	s.plan.Store(p)
+	return s.Schedule, p
+}
+
+// predictTiming errs on the early side: an early device is told to wait, but a late one is lost to its round.
+func (s *studySchedule) predictTiming(study *fedfencev1.Study, timeMs int64) schedule.Timing {
+	const maxDelayCount = 3
+	round := study.GetLastRound()
+	if p := s.plan.Load(); p != nil && p.Round > 0 && round.GetNumber() == uint64(p.Round)+1 {
+		delayMs := round.GetOpenTimeMs() - p.study.GetLastRound().GetCloseTimeMs()
+		s.openDelaysMs = append(s.openDelaysMs[max(len(s.openDelaysMs)+1-maxDelayCount, 0):], max(delayMs, 0))
+	}
+	var delayMs int64
+	if len(s.openDelaysMs) > 1 {
+		delayMs = slices.Min(s.openDelaysMs)
+	}
+	durationMs := int64(study.GetConfig().GetDurationMs())
+	timing := schedule.Timing{
+		Round: uint32(round.GetNumber()), OpenMs: round.GetOpenTimeMs(), NextOpenMs: study.GetStartTimeMs(),
+		DurationMs: durationMs, PeriodMs: durationMs + min(delayMs, durationMs),
+	}
+	if round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
+		timing.NextOpenMs = max(timing.NextOpenMs, round.GetCloseTimeMs()+timing.PeriodMs-durationMs)
+	}
+	if timing.NextOpenMs <= timeMs {
+		timing.NextOpenMs = timeMs + overdueOpenMs
+	}
+	return timing
+}
+
+func (a *Aggregator) allocateCapacity(p *studyPlan) {
+	convertLimit := func(limit *fedfencev1.ResourceLimit) schedule.Limit {
+		return schedule.Limit{
+			Rate: limit.GetRate(), Saturated: time.Duration(limit.GetSaturatedMs()) * time.Millisecond,
+			Unsaturated: time.Duration(limit.GetUnsaturatedMs()) * time.Millisecond,
+		}
+	}
+	var servers []schedule.Server
+	hasLimit := false
+	for _, peer := range a.config.View.GetPresence().ListReady() {
+		servers = append(servers, schedule.Server{Name: peer.Name, CPU: convertLimit(peer.CPULimit), Link: convertLimit(peer.LinkLimit)})
+		hasLimit = hasLimit || peer.CPULimit != nil || peer.LinkLimit != nil
+	}
+	demands := []schedule.Demand{p.getDemand()}
+	if hasLimit || p.Round == 0 {
+		for _, s := range a.listSchedules() {
+			if other := s.plan.Load(); other != nil && other.isRunning && other.study.GetId() != p.study.GetId() {
+				demands = append(demands, other.getDemand())
+			}
+		}
+	}
+	minCount := minCohortFactor * int(p.study.GetConfig().GetMinContributorCount())
+	p.allocation = schedule.AllocateCapacity(demands[0], minCount, demands, servers)
+	p.Capacity, p.AssumedLoad, p.guaranteedCount = p.allocation.Capacity, p.allocation.AssumedLoad, minCount/max(len(servers), 1)+1
+}
+
+// addFirstBookings adds the appointments that a benchmark's devices have without a check-in.
+func (a *Aggregator) addFirstBookings(s *studySchedule, study *fedfencev1.Study) {
+	devices, config := a.config.View.ListFirstDevices(study.GetId()), study.GetConfig()
+	first := schedule.NewFirstAppointments(&protocol.Cluster{ID: a.config.Cluster}, study.GetId(), config.GetCohortSize(), config.GetDurationMs(), len(devices))
+	first.AddBookings(s.Schedule, devices, study.GetStartTimeMs())
+}
+
+// GetMeter returns the meter of this aggregator's capacity, which the caller supplies with samples.
+func (a *Aggregator) GetMeter() *schedule.Meter { return &a.meter }
+
+// GetResourceLimits returns the limits for this aggregator's next heartbeat.
+func (a *Aggregator) GetResourceLimits() (cpu, link *fedfencev1.ResourceLimit) {
+	// maxLimitAge exceeds the two rounds for which a limit affects a study with rounds of minutes.
+	const maxLimitAge = time.Hour
+	convertLimit := func(limit schedule.Limit) *fedfencev1.ResourceLimit {
+		if limit.Rate == 0 || limit.Unsaturated > maxLimitAge {
+			return nil
+		}
+		return &fedfencev1.ResourceLimit{
+			Rate: limit.Rate, SaturatedMs: uint32(limit.Saturated.Milliseconds()), UnsaturatedMs: uint32(limit.Unsaturated.Milliseconds()),
+		}
+	}
+	cpuLimit, linkLimit := a.meter.GetLimits()
+	return convertLimit(cpuLimit), convertLimit(linkLimit)
+}
+
+// GetCohortFraction returns the smallest fraction of a running study's cohort that the aggregators have capacity for.
+func (a *Aggregator) GetCohortFraction() float64 {
+	fraction := 1.0
+	for _, s := range a.listSchedules() {
+		if p := s.plan.Load(); p != nil && p.Capacity < p.getDemand().DeviceCount {
+			fraction = min(fraction, float64(p.Capacity)/float64(p.getDemand().DeviceCount))
+		}
+	}
+	return fraction
+}

@@ -1,0 +1,33 @@
+package round
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+)
+
+// GetProgress returns this aggregator's share of a round's counts. Unlike
+// CollectShare, it leaves the round open and reveals nothing about an update.
+func (a *Aggregator) GetProgress(request *fedfencev1.GetProgressRequest) *fedfencev1.GetProgressResponse {
+	r := a.getRound(request.GetStudyId())
+	if r == nil || r.info.GetNumber() != request.GetRound() {
+		return new(fedfencev1.GetProgressResponse)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return &fedfencev1.GetProgressResponse{
+		Selected: consent.MarshalBitmap(r.selected), Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),
+		Excluded: consent.MarshalBitmap(r.excluded), Refused: r.listRefusedLocked(),
+	}
+}
+
+func (r *round) listRefusedLocked() (refused []*fedfencev1.RefusedUploads) {
+	for _, code := range slices.Sorted(maps.Keys(r.refused)) {
+		refused = append(refused, &fedfencev1.RefusedUploads{Code: string(code), Mandates: consent.MarshalBitmap(r.refused[code])})
+	}
+	return refused
+}

@@ -1,0 +1,88 @@
+package round
+
+import (
+	"context"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// selectMandate counts the mandate against the cohort, once, and requests quota when it has none.
+func (a *Aggregator) selectMandate(ctx context.Context, r *round, mandate uint32, timeMs int64) *protocol.Refusal {
+	for {
+		selectedCount, ok, refusal := r.trySelectMandate(mandate, timeMs)
+		if ok || refusal != nil {
+			return refusal
+		}
+		response, err := a.config.Environment.RequestQuota(ctx, &fedfencev1.RequestQuotaRequest{
+			StudyId: r.info.GetStudyId(), Round: r.info.GetNumber(),
+			Usage: &fedfencev1.QuotaUsage{ProcessId: a.config.ProcessID, SelectedCount: selectedCount},
+		})
+		if err != nil {
+			return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator cannot reach the study's coordinator")
+		}
+		a.SetKnownQuota(r.info.GetStudyId(), &fedfencev1.SavedQuota{Round: r.info.GetNumber(), Limits: response.GetLimits()})
+		r.addQuota(response)
+	}
+}
+
+// getQuotaStatus returns the number of selections here, and whether the cohort is full and does not include the mandate.
+func (r *round) getQuotaStatus(mandate uint32) (selectedCount uint32, isFull bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.selectedCount, r.cohortFull && r.selectedCount >= r.selectedLimit && !r.selected.Contains(mandate)
+}
+
+// trySelectMandate returns neither ok nor a refusal if the round needs more quota.
+func (r *round) trySelectMandate(mandate uint32, timeMs int64) (selectedCount uint32, ok bool, refusal *protocol.Refusal) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.closed:
+		refusal = r.refuseRoundClosed(timeMs)
+	case r.selected.Contains(mandate):
+		ok = true
+	case r.selectedCount < r.selectedLimit:
+		r.selected.Add(mandate)
+		r.selectedCount++
+		ok = true
+	case r.cohortFull:
+		refusal = r.refuseCohortFull(timeMs)
+	}
+	return r.selectedCount, ok, refusal
+}
+
+func (r *round) addQuota(response *fedfencev1.RequestQuotaResponse) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.selectedLimit = max(r.selectedLimit, response.GetSelectedLimit())
+	r.cohortFull = r.cohortFull || response.GetCohortFull()
+}
+
+// SetKnownQuota records a study's limits, which ReturnQuota passes to a coordinator that takes over their round.
+func (a *Aggregator) SetKnownQuota(studyID uint32, known *fedfencev1.SavedQuota) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.knownQuotas[studyID] = known
+}
+
+// ReturnQuota gives up the unused quota of a round and reports the used quota.
+func (a *Aggregator) ReturnQuota(request *fedfencev1.ReturnQuotaRequest) *fedfencev1.ReturnQuotaResponse {
+	usage := &fedfencev1.QuotaUsage{ProcessId: a.config.ProcessID}
+	a.mu.RLock()
+	known, startPosition := a.knownQuotas[request.GetStudyId()], a.startPosition
+	a.mu.RUnlock()
+	if known.GetRound() == request.GetRound() {
+		usage.KnownLimits = known.GetLimits()
+	}
+	round := a.config.View.GetStudy(request.GetStudyId()).GetLastRound()
+	usage.HasLostState = !a.config.HasSavedState && round.GetNumber() == request.GetRound() && round.GetOpenPosition() <= startPosition
+	if r := a.getRound(request.GetStudyId()); r != nil && r.info.GetNumber() == request.GetRound() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.selectedLimit, usage.SelectedCount = r.selectedCount, r.selectedCount
+		usage.Selected = consent.MarshalBitmap(r.selected)
+	}
+	return &fedfencev1.ReturnQuotaResponse{Usage: usage}
+}

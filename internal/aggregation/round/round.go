@@ -1,0 +1,146 @@
+package round
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// round is one aggregator's share of an open round.
+type round struct {
+	info           *fedfencev1.Round
+	config         *fedfencev1.RoundConfig
+	coverage       consent.Round
+	parameterCount int
+	format         tensor.UpdateFormat
+	// task is nil until the first selection needs it.
+	task atomic.Pointer[encodedTask]
+
+	mu sync.Mutex
+	// closed is set by the first collection. The accepted set is final from then on.
+	closed   bool
+	selected *roaring.Bitmap
+	// selectedCount may grow up to selectedLimit.
+	selectedCount, selectedLimit uint32
+	cohortFull                   bool
+
+	// refused has, by code, the selected mandates of which an upload was refused.
+	refused map[protocol.RefusalCode]*roaring.Bitmap
+
+	// updates has an entry for every accepted mandate.
+	updates      map[uint32]update
+	log          *retention.Log
+	contributors *roaring.Bitmap
+	excluded     *roaring.Bitmap
+	sum          tensor.Sum
+	totalWeight  uint64
+	// failure is the cause of a subtraction that could not be done, or of the round's end.
+	failure error
+	// payload is the buffer for reading a retained update.
+	payload []byte
+}
+
+type update struct {
+	offset        int64
+	weight        uint32
+	scaleExponent uint8
+	// digest tells a repeated upload from a different one.
+	digest protocol.ID
+}
+
+func newRound(study *fedfencev1.Study, log *retention.Log) *round {
+	return &round{
+		info: study.GetLastRound(), config: study.GetConfig(), coverage: consent.ConvertRoundFromProto(study.GetLastRound()),
+		parameterCount: int(study.GetParameterCount()), selected: roaring.New(), refused: make(map[protocol.RefusalCode]*roaring.Bitmap),
+		format:  tensor.NewRoundFormat(study),
+		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(),
+	}
+}
+
+// addUpdate retains a verified update and adds it to the sum.
+func (r *round) addUpdate(upload *protocol.Upload, digest protocol.ID, timeMs int64) *protocol.Refusal {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.closed {
+		return r.refuseRoundClosed(timeMs)
+	}
+	if earlier, ok := r.updates[upload.Mandate]; ok {
+		if earlier.digest != digest {
+			return newRefusal(protocol.CodeConflictingUpdate, "a different update was already accepted for this mandate in round %d", upload.Round)
+		}
+		return nil
+	}
+	if r.failure != nil {
+		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator has lost its share of the round")
+	}
+	offset, err := r.log.AppendBytes(upload.Payload)
+	if err != nil {
+		return newTemporaryRefusal(protocol.CodeOverloaded, "this aggregator has no space to retain the update")
+	}
+	if r.sum == nil {
+		r.sum = r.format.NewSum()
+	}
+	r.updates[upload.Mandate] = update{offset, upload.Weight, upload.ScaleExponent, digest}
+	r.contributors.Add(upload.Mandate)
+	r.format.AddUpdate(r.sum, upload.Payload, upload.ScaleExponent, int64(upload.Weight))
+	r.totalWeight += uint64(upload.Weight)
+	return nil
+}
+
+// excludeUpdate removes a mandate's update from the round for good, if it has one.
+func (r *round) excludeUpdate(mandate uint32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.excludeUpdateLocked(mandate)
+}
+
+func (r *round) excludeUpdateLocked(mandate uint32) {
+	if r.contributors.CheckedRemove(mandate) {
+		r.excluded.Add(mandate)
+		r.totalWeight -= r.subtractUpdate(r.sum, mandate)
+	}
+}
+
+// subtractUpdate subtracts a retained update from sum and returns its weight. If the
+// update cannot be read, the round fails.
+func (r *round) subtractUpdate(sum tensor.Sum, mandate uint32) uint64 {
+	if r.failure != nil {
+		return 0
+	}
+	if r.payload == nil {
+		r.payload = make([]byte, r.format.GetPayloadSize())
+	}
+	retained := r.updates[mandate]
+	if r.failure = r.log.ReadAt(r.payload, retained.offset); r.failure != nil {
+		return 0
+	}
+	r.format.AddUpdate(sum, r.payload, retained.scaleExponent, -int64(retained.weight))
+	return uint64(retained.weight)
+}
+
+func (r *round) isClosed() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.closed
+}
+
+func (r *round) hasContributors() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.contributors.IsEmpty()
+}
+
+// discardUpdates frees the updates of a round that has ended.
+func (r *round) discardUpdates() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.closed, r.failure = true, ErrRoundEnded
+	r.log.ReleaseBlocks()
+}

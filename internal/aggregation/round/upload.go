@@ -1,0 +1,145 @@
+package round
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// ScreenUpload returns the refusal that an upload gets whatever its payload
+// holds, given the first protocol.MaxUploadHeaderSize bytes of its body. A server
+// calls it before it reads a large body, so only selected devices can occupy memory.
+func (a *Aggregator) ScreenUpload(prefix []byte, bodySize int) *protocol.Refusal {
+	return a.screenUpload(protocol.ParseUpload, prefix, bodySize)
+}
+
+// ScreenUploadV2 is ScreenUpload for a body of protocol.UploadPathV2.
+func (a *Aggregator) ScreenUploadV2(prefix []byte, bodySize int) *protocol.Refusal {
+	return a.screenUpload(protocol.ParseUploadV2, prefix, bodySize)
+}
+
+// HandleUpload verifies an upload request body and adds its update to the round's sum.
+// A refused upload changes nothing. body is not used after the call.
+func (a *Aggregator) HandleUpload(body []byte) *protocol.Refusal {
+	return a.handleUpload(protocol.ParseUpload, body)
+}
+
+// HandleUploadV2 is HandleUpload for a body of protocol.UploadPathV2.
+func (a *Aggregator) HandleUploadV2(body []byte) *protocol.Refusal {
+	return a.handleUpload(protocol.ParseUploadV2, body)
+}
+
+type uploadParser func(body []byte) (protocol.Upload, error)
+
+func (a *Aggregator) screenUpload(parse uploadParser, prefix []byte, bodySize int) *protocol.Refusal {
+	upload, err := parse(prefix)
+	if err != nil {
+		return newRefusal(protocol.CodeMalformed, "%v", err)
+	}
+	_, refusal := a.admitUpload(&upload, bodySize-len(prefix)+len(upload.Payload))
+	return a.recordUploadRefusal(&upload, refusal)
+}
+
+func (a *Aggregator) handleUpload(parse uploadParser, body []byte) *protocol.Refusal {
+	upload, err := parse(body)
+	if err != nil {
+		return newRefusal(protocol.CodeMalformed, "%v", err)
+	}
+	return a.recordUploadRefusal(&upload, a.acceptUpload(&upload))
+}
+
+func (a *Aggregator) acceptUpload(upload *protocol.Upload) *protocol.Refusal {
+	r, refusal := a.admitUpload(upload, len(upload.Payload))
+	if refusal != nil {
+		return refusal
+	}
+	if !r.format.CheckNorm(upload.Payload, upload.ScaleExponent) {
+		return newRefusal(protocol.CodeNormExceeded, "the update's L2 norm exceeds the study's bound of %d steps", int64(tensor.MaxQuantized)<<upload.ScaleExponent)
+	}
+	signed := upload.SignedBytes(a.config.Cluster)
+	if !a.config.Environment.VerifySignature(protocol.SignedMessage{Key: upload.Key, Message: signed, Signature: upload.Signature[:]}) {
+		return newRefusal(protocol.CodeBadSignature, "the signature does not match the update")
+	}
+	// Verification can wait, and the view may have become stale meanwhile. A mandate
+	// that ended meanwhile is harmless: collection checks every contributor again.
+	timeMs, refusal := a.CheckAdmission()
+	if refusal != nil {
+		return refusal
+	}
+	digest := sha256.Sum256(signed)
+	return r.addUpdate(upload, protocol.ID(digest[:]), timeMs)
+}
+
+// admitUpload makes every check that does not need the payload's content.
+func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*round, *protocol.Refusal) {
+	timeMs, refusal := a.CheckAdmission()
+	if refusal != nil {
+		return nil, refusal
+	}
+	device := upload.Key.Fingerprint()
+	if !a.hasValidTicket(upload, device) {
+		return nil, newRefusal(protocol.CodeBadTicket, "the ticket was not issued to this key and mandate for round %d of study %d", upload.Round, upload.Study)
+	}
+	study, r := a.getOpenRound(upload.Study)
+	if refusal := checkRoundNumber(study, r, upload.Round); refusal != nil {
+		return nil, refusal
+	}
+	switch {
+	case timeMs >= r.info.GetCloseTimeMs():
+		return nil, r.refuseRoundClosed(timeMs)
+	case !bytes.Equal(upload.ParentModelHash[:], r.info.GetParentModelHash()):
+		return nil, newRefusal(protocol.CodeWrongParent, "the parent model hash is not that of version %d", r.info.GetParentVersion())
+	case upload.TermsVersion != r.info.GetTerms().GetVersion():
+		return nil, newRefusal(protocol.CodeWrongTerms, "the update names terms version %d, but the round has %d", upload.TermsVersion, r.info.GetTerms().GetVersion())
+	case payloadSize != r.format.GetPayloadSize():
+		return nil, newRefusal(protocol.CodeWrongLength, "the payload has %d bytes, expected %d", payloadSize, r.format.GetPayloadSize())
+	case upload.Weight == 0 || upload.Weight > r.format.MaxWeight:
+		return nil, newRefusal(protocol.CodeBadWeight, "the weight is %d, expected 1 to %d", upload.Weight, r.format.MaxWeight)
+	case upload.ScaleExponent > r.format.MaxScaleExponent:
+		return nil, newRefusal(protocol.CodeMalformed, "the scale exponent is %d, expected at most %d", upload.ScaleExponent, r.format.MaxScaleExponent)
+	case !a.config.View.AuthorizesDevice(upload.Study, upload.Mandate, device, r.coverage, timeMs):
+		return nil, r.refuseNotCovered(timeMs)
+	}
+	return r, nil
+}
+
+func (a *Aggregator) hasValidTicket(upload *protocol.Upload, device protocol.ID) bool {
+	ticket := a.macs.computeTicket(device, upload.Study, upload.Round, upload.Mandate)
+	return hmac.Equal(ticket[:], upload.Ticket[:])
+}
+
+// checkRoundNumber refuses a valid ticket for any round but the open one.
+func checkRoundNumber(study *fedfencev1.Study, open *round, number uint64) *protocol.Refusal {
+	switch {
+	case open != nil && open.info.GetNumber() == number:
+		return nil
+	case number > study.GetLastRound().GetNumber():
+		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator has not yet seen the round open")
+	default:
+		return newRefusal(protocol.CodeRoundClosed, "round %d has ended", number)
+	}
+}
+
+// recordUploadRefusal notes, for the round's counts, a refused upload of a selected device. It returns refusal.
+func (a *Aggregator) recordUploadRefusal(upload *protocol.Upload, refusal *protocol.Refusal) *protocol.Refusal {
+	if refusal == nil {
+		return nil
+	}
+	r := a.getRound(upload.Study)
+	if r == nil || r.info.GetNumber() != upload.Round || !a.hasValidTicket(upload, upload.Key.Fingerprint()) {
+		return refusal
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.refused[refusal.Code] == nil {
+		r.refused[refusal.Code] = roaring.New()
+	}
+	r.refused[refusal.Code].Add(upload.Mandate)
+	return refusal
+}

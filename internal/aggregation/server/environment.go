@@ -1,0 +1,158 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/deviceapi"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	commitTimeout = 2 * time.Second
+	// quotaTimeout is below a device's request timeout of 1 s, and above returnQuotaTimeout.
+	quotaTimeout       = 600 * time.Millisecond
+	returnQuotaTimeout = 300 * time.Millisecond
+)
+
+// environment implements aggregator.Environment and coordinator.Environment over the network.
+type environment struct {
+	*server
+	verifier deviceapi.BatchVerifier
+	// flights merges concurrent model fetches and quota requests for one round.
+	flights singleflight.Group
+	// models maps a study ID to its latest *cachedModel.
+	models sync.Map
+}
+
+type cachedModel struct {
+	hash protocol.Hash
+	file []byte
+}
+
+func (*environment) ReadClock() time.Time { return time.Now() }
+
+func (e *environment) VerifySignature(message protocol.SignedMessage) bool {
+	return e.verifier.VerifySignature(message)
+}
+
+func (e *environment) FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error) {
+	if cached, ok := e.models.Load(round.GetStudyId()); ok && bytes.Equal(cached.(*cachedModel).hash[:], round.GetParentModelHash()) {
+		return cached.(*cachedModel).file, nil
+	}
+	file, err, _ := e.flights.Do(fmt.Sprint("model ", round.GetStudyId(), round.GetParentVersion()), func() (any, error) {
+		replica, ctx, cancel := e.ledger.startCall(ctx, getTransferTimeout(4*int(e.view.GetStudy(round.GetStudyId()).GetParameterCount())))
+		defer cancel()
+		response, err := replica.studies.GetModel(ctx, &fedfencev1.GetModelRequest{StudyId: round.GetStudyId(), Version: new(round.GetParentVersion())})
+		if err != nil {
+			return nil, err
+		}
+		if model := e.cacheModel(round.GetStudyId(), response.GetModel()); !bytes.Equal(model.hash[:], round.GetParentModelHash()) {
+			return nil, fmt.Errorf("%s returned a model that does not match its hash", replica.address)
+		}
+		return response.GetModel(), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file.([]byte), nil
+}
+
+// cacheModel may be given a candidate, because the cache is read only by the hash of a committed version.
+func (e *environment) cacheModel(studyID uint32, file []byte) *cachedModel {
+	model := &cachedModel{sha256.Sum256(file), file}
+	e.models.Store(studyID, model)
+	return model
+}
+
+func (e *environment) StageModel(ctx context.Context, request *fedfencev1.StageModelRequest) ([]*fedfencev1.ModelHolder, error) {
+	holders, err := e.ledger.stageModel(ctx, e.view.GetPresence().Replicas, request)
+	if err != nil {
+		return nil, err
+	}
+	if derivation := request.GetDerivation(); derivation != nil {
+		// Hashing a large model again would lengthen the hold.
+		e.models.Store(request.GetStudyId(), &cachedModel{protocol.Hash(derivation.GetModelHash()), request.GetModel()})
+	} else {
+		e.cacheModel(request.GetStudyId(), request.GetModel())
+	}
+	return holders, nil
+}
+
+func (e *environment) CommitCommand(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {
+	replica, ctx, cancel := e.ledger.startCall(ctx, commitTimeout)
+	defer cancel()
+	requestID := protocol.NewID()
+	command.RequestId = requestID[:]
+	return replica.rounds.Commit(ctx, &fedfencev1.CommitRequest{Command: command})
+}
+
+func (e *environment) RequestHold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
+	replica, ctx, cancel := e.ledger.startCall(ctx, commitTimeout)
+	defer cancel()
+	return replica.rounds.Hold(ctx, request)
+}
+
+func (e *environment) RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
+	response, err, _ := e.flights.Do(fmt.Sprint("quota ", request.GetStudyId(), request.GetRound()), func() (any, error) {
+		name := e.view.GetStudy(request.GetStudyId()).GetCoordinator()
+		peer, ok := e.view.GetPresence().FindAggregator(name)
+		if !ok || !peer.IsReady() {
+			return nil, fmt.Errorf("coordinator %q is not ready", name)
+		}
+		ctx, cancel := context.WithTimeout(ctx, quotaTimeout)
+		defer cancel()
+		return e.peers.getClient(peer).RequestQuota(ctx, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response.(*fedfencev1.RequestQuotaResponse), nil
+}
+
+func (e *environment) ReturnQuota(ctx context.Context, peers []view.Peer, request *fedfencev1.ReturnQuotaRequest) []*fedfencev1.QuotaUsage {
+	ctx, cancel := context.WithTimeout(ctx, returnQuotaTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var usages []*fedfencev1.QuotaUsage
+	var calls sync.WaitGroup
+	for _, peer := range peers {
+		calls.Go(func() {
+			if response, err := e.peers.getClient(peer).ReturnQuota(ctx, request); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				usages = append(usages, response.GetUsage())
+			}
+		})
+	}
+	calls.Wait()
+	return usages
+}
+
+func (e *environment) CollectShares(ctx context.Context, calls []coordinator.CollectCall) []*fedfencev1.CollectResponse {
+	responses := make([]*fedfencev1.CollectResponse, len(calls))
+	var running sync.WaitGroup
+	for i, call := range calls {
+		running.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, call.Timeout)
+			defer cancel()
+			response, err := e.peers.getClient(call.Peer).Collect(ctx, call.Request)
+			if err != nil && call.Peer.IsReady() {
+				e.config.Logger.Warn("aggregator left out of a round", "aggregator", call.Peer.Name,
+					"study_id", call.Request.GetStudyId(), "round", call.Request.GetRound(), "error", err)
+			}
+			responses[i] = response
+		})
+	}
+	running.Wait()
+	return responses
+}

@@ -1,0 +1,179 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	// heartbeatTimeout leaves time to try two more replicas within the freshness bound.
+	heartbeatTimeout = 500 * time.Millisecond
+	// leaderAvoidTime is how long after a failure the leader is reached through another replica.
+	leaderAvoidTime = 5 * time.Second
+	// maxMessageBytes admits the sum of the largest model: 8 bytes for each of 16 Mi parameters.
+	maxMessageBytes = 160 << 20
+)
+
+// clientOptions disable compression, which costs more CPU time than it saves.
+var clientOptions = connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxMessageBytes))
+
+// replica is the client of one ledger replica.
+type replica struct {
+	address  string
+	rounds   fedfencev1connect.RoundServiceClient
+	studies  fedfencev1connect.StudyServiceClient
+	failedAt time.Time
+}
+
+// session is the use of one replica for all ledger calls. Ending it cancels
+// them, so that no call waits on a replica that has stopped answering heartbeats.
+type session struct {
+	*replica
+	ctx context.Context
+	end context.CancelFunc
+}
+
+// ledgerLink chooses the replica that an aggregator talks to: the leader if it
+// is reachable, and otherwise any replica that reaches it.
+type ledgerLink struct {
+	httpClient *http.Client
+
+	mu       sync.Mutex
+	replicas []*replica
+	current  session
+}
+
+func newLedgerLink(httpClient *http.Client, seeds []protocol.Server) *ledgerLink {
+	link := &ledgerLink{httpClient: httpClient}
+	for _, seed := range seeds {
+		link.getReplicaLocked(seed.Address)
+	}
+	link.startSessionLocked(link.replicas[0])
+	return link
+}
+
+func (l *ledgerLink) getReplicaLocked(address string) *replica {
+	if i := slices.IndexFunc(l.replicas, func(r *replica) bool { return r.address == address }); i >= 0 {
+		return l.replicas[i]
+	}
+	r := &replica{
+		address: address,
+		rounds:  fedfencev1connect.NewRoundServiceClient(l.httpClient, "https://"+address, clientOptions),
+		studies: fedfencev1connect.NewStudyServiceClient(l.httpClient, "https://"+address, clientOptions),
+	}
+	l.replicas = append(l.replicas, r)
+	return r
+}
+
+func (l *ledgerLink) getReplica(address string) *replica {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.getReplicaLocked(address)
+}
+
+func (l *ledgerLink) startSessionLocked(r *replica) {
+	if l.current.end != nil {
+		l.current.end()
+	}
+	ctx, end := context.WithCancel(context.Background())
+	l.current = session{r, ctx, end}
+}
+
+// startCall returns the current replica, and a context that ends with the
+// session or after timeout. A timeout of 0 means none.
+func (l *ledgerLink) startCall(ctx context.Context, timeout time.Duration) (*replica, context.Context, context.CancelFunc) {
+	l.mu.Lock()
+	current := l.current
+	l.mu.Unlock()
+	var cancel context.CancelFunc
+	if timeout > 0 {
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+	} else {
+		ctx, cancel = context.WithCancel(ctx)
+	}
+	stop := context.AfterFunc(current.ctx, cancel)
+	return current.replica, ctx, func() { stop(); cancel() }
+}
+
+// sendHeartbeat makes one heartbeat call, and chooses the replica for later calls by its outcome.
+func (l *ledgerLink) sendHeartbeat(ctx context.Context, request *fedfencev1.HeartbeatRequest) (*fedfencev1.HeartbeatResponse, error) {
+	r, ctx, cancel := l.startCall(ctx, heartbeatTimeout)
+	defer cancel()
+	response, err := r.rounds.Heartbeat(ctx, request)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err != nil {
+		r.failedAt = time.Now()
+		l.startSessionLocked(slices.MinFunc(l.replicas, func(a, b *replica) int { return a.failedAt.Compare(b.failedAt) }))
+		return nil, fmt.Errorf("heartbeat to %s: %w", r.address, err)
+	}
+	for _, member := range response.GetMembers() {
+		if protocol.IsGateway(member.GetName()) {
+			continue
+		}
+		known := l.getReplicaLocked(member.GetAddress())
+		if member.GetName() == response.GetLeader() && known != r && time.Since(known.failedAt) > leaderAvoidTime {
+			l.startSessionLocked(known)
+		}
+	}
+	return response, nil
+}
+
+// stageModel sends the request to every voter and returns once a majority has
+// fsynced the model. The other transfers continue, which spares their repair.
+// Of a request with a derivation it sends only that, to the voters that have the earlier terms.
+func (l *ledgerLink) stageModel(ctx context.Context, members []*fedfencev1.Member, request *fedfencev1.StageModelRequest) ([]*fedfencev1.ModelHolder, error) {
+	type outcome struct {
+		holder *fedfencev1.ModelHolder
+		err    error
+	}
+	voters := slices.DeleteFunc(slices.Clone(members), func(member *fedfencev1.Member) bool { return !member.GetVoter() })
+	outcomes := make(chan outcome, len(voters))
+	derivation := request.GetDerivation()
+	timeout := getTransferTimeout(len(request.GetModel()) + len(derivation.GetLastTerm()))
+	if derivation != nil {
+		request = &fedfencev1.StageModelRequest{StudyId: request.GetStudyId(), Round: request.GetRound(), Derivation: derivation}
+	}
+	for _, voter := range voters {
+		isVoter := func(holder *fedfencev1.ModelHolder) bool { return holder.GetRaftId() == voter.GetRaftId() }
+		if len(derivation.GetTermHashes()) > 1 && !slices.ContainsFunc(derivation.GetTermHolders(), isVoter) {
+			outcomes <- outcome{err: fmt.Errorf("%s lacks the earlier terms", voter.GetName())}
+			continue
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			response, err := l.getReplica(voter.GetAddress()).rounds.StageModel(ctx, request)
+			outcomes <- outcome{response.GetHolder(), err}
+		}()
+	}
+	var holders []*fedfencev1.ModelHolder
+	var errs []error
+	for 2*len(holders) <= len(voters) {
+		if 2*len(errs) >= len(voters) {
+			return nil, fmt.Errorf("%d of %d voters did not store the model: %w", len(errs), len(voters), errors.Join(errs...))
+		}
+		if o := <-outcomes; o.err != nil {
+			errs = append(errs, o.err)
+		} else {
+			holders = append(holders, o.holder)
+		}
+	}
+	return holders, nil
+}
+
+// getTransferTimeout allows 2 s, plus 1 s for every 10 MB.
+func getTransferTimeout(sizeBytes int) time.Duration {
+	return 2*time.Second + time.Duration(sizeBytes)*100*time.Nanosecond
+}

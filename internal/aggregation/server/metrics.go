@@ -1,0 +1,55 @@
+package server
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
+)
+
+func (s *server) registerMetrics(store *retention.Store) {
+	addGauge := func(name, help string, read func() float64) {
+		s.config.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "fedfence_aggregator_" + name, Help: help}, read))
+	}
+	startedAt := time.Now()
+	addGauge("view_age_seconds", "Time since the last quorum-confirmed read that the view has reached, or since the start.", func() float64 {
+		return min(time.Since(s.view.GetConfirmedAt()), time.Since(startedAt)).Seconds()
+	})
+	addGauge("view_position", "Ledger position through which the view is complete.", func() float64 {
+		return float64(s.view.GetPosition())
+	})
+	addGauge("retained_memory_bytes", "Memory that holds the updates of open rounds.", func() float64 {
+		return float64(store.GetUsedBytes())
+	})
+	addGauge("cohort_capacity_ratio", "Smallest fraction of a study's cohort that the aggregators have capacity for.", s.aggregator.GetCohortFraction)
+	addGauge("cpu_saturated", "1 if this aggregator's CPU was saturated in the last 30 s.", func() float64 {
+		cpu, _ := s.aggregator.GetMeter().GetLimits()
+		return convertSaturation(cpu)
+	})
+	addGauge("link_saturated", "1 if this aggregator's link to the devices was saturated in the last 30 s.", func() float64 {
+		_, link := s.aggregator.GetMeter().GetLimits()
+		return convertSaturation(link)
+	})
+	addGauge("round_overdue_seconds", "Longest time for which a round has been past its deadline without ending.", s.getMaxOverdueSeconds)
+}
+
+func convertSaturation(limit schedule.Limit) float64 {
+	if limit.IsRecent() {
+		return 1
+	}
+	return 0
+}
+
+func (s *server) getMaxOverdueSeconds() float64 {
+	timeMs, _ := s.view.GetTime(time.Now())
+	var overdueMs int64
+	for _, studyID := range s.view.ListStudyIDs() {
+		if round := s.view.GetStudy(studyID).GetLastRound(); round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
+			overdueMs = max(overdueMs, timeMs-round.GetCloseTimeMs())
+		}
+	}
+	return float64(overdueMs) / 1000
+}

@@ -1,0 +1,74 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/poller"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	syncPollInterval = 25 * time.Millisecond
+	syncTimeout      = 5 * time.Second
+)
+
+// runBookingSync replicates appointments until ctx ends. No check-in waits for it.
+func (s *server) runBookingSync(ctx context.Context, tasks *errgroup.Group) {
+	bookingSync := s.aggregator.NewBookingSync(s.config.Name)
+	for timeutil.Sleep(ctx, syncPollInterval) == nil {
+		for _, call := range bookingSync.StartCalls() {
+			tasks.Go(func() error {
+				if err := bookingSync.FinishCall(call, s.sendSyncCall(ctx, call)); err != nil {
+					s.config.Logger.Warn("invalid bookings", "aggregator", call.Coordinator, "error", err)
+				}
+				return nil
+			})
+		}
+	}
+}
+
+// sendSyncCall returns nil if the call fails.
+func (s *server) sendSyncCall(ctx context.Context, call round.SyncCall) *fedfencev1.SyncBookingsResponse {
+	peer, ok := s.view.GetPresence().FindAggregator(call.Coordinator)
+	if !ok || !peer.IsReady() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	response, err := s.peers.getClient(peer).SyncBookings(ctx, call.Request)
+	if err != nil {
+		s.config.Logger.Debug("bookings not synchronized", "aggregator", peer.Name, "error", err)
+	}
+	return response
+}
+
+var errDeclined = errors.New("the round does not need the device, or the link has no capacity for it")
+
+// screenHandshake is a tls.Config.GetConfigForClient that ends a handshake before its key exchange.
+func (s *server) screenHandshake(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
+	if s.aggregator.DeclinesToken(protocol.ParseStandbyProtocol(hello.SupportedProtos)) {
+		err = errDeclined
+		// A reset in place of the alert saves three of seven packets.
+		if conn, ok := hello.Conn.(interface{ ResetOnClose() }); ok {
+			conn.ResetOnClose()
+		}
+	}
+	return nil, err
+}
+
+func (s *server) reportLoad(load poller.Load) {
+	s.aggregator.GetMeter().AddSample(schedule.Sample{
+		Interval: load.Interval, InputDelay: load.InputDelay, AcceptedCount: load.AcceptedCount, AcceptQueueLength: load.AcceptQueueLength,
+		ReceivedBytes: load.ReceivedBytes, LossCount: load.LossCount,
+		RoundTripCount: load.SampleCount, MinRoundTrip: load.MinRoundTrip, MedianRoundTrip: load.RoundTrip,
+	})
+}

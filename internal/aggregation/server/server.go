@@ -1,0 +1,196 @@
+// Package server runs an aggregator process. It connects the view, the
+// aggregator and the coordinator, which perform no network I/O, to the ledger,
+// to the other aggregators and to the device API.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/deviceapi"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+)
+
+// DefaultMemoryBudgetBytes is the default of Options.MemoryBudgetBytes.
+const DefaultMemoryBudgetBytes = 2 << 30
+
+const (
+	// heapReserveBytes is the part of the budget that is left for sums, models and
+	// garbage. It suffices for one model of a million parameters: see journal/large-models.md.
+	heapReserveBytes = 224 << 20
+	// drainStaleTimeout ends a drain during which no ledger majority is reachable.
+	drainStaleTimeout = 5 * time.Second
+	drainPollInterval = 50 * time.Millisecond
+)
+
+// Options are the settings that only aggregators have.
+type Options struct {
+	// MemoryBudgetBytes bounds the memory for updates, retained and in transit.
+	// Retained updates beyond it are encrypted and written to the data directory.
+	MemoryBudgetBytes int64
+}
+
+type server struct {
+	config      *node.Config
+	view        *view.View
+	aggregator  *round.Aggregator
+	coordinator *coordinator.Coordinator
+	ledger      *ledgerLink
+	peers       *peerClients
+	files       *stateFiles
+}
+
+func newServer(config *node.Config, store *retention.Store, files *stateFiles) *server {
+	s := &server{config: config, files: files, view: view.New(), ledger: newLedgerLink(config.NewPeerClient(pki.RoleLedger), config.Cluster.Ledgers)}
+	s.peers = &peerClients{localName: config.Name, local: peerService{s}, httpClient: config.NewPeerClient(pki.RoleAggregator)}
+	environment := &environment{server: s}
+	s.aggregator = round.New(round.Config{
+		Cluster: config.Cluster.ID, MACKey: config.DeriveKey("fedfence device MAC v1"), ProcessID: rand.Uint64(),
+		ScheduleKey: config.DeriveKey("fedfence schedule v1"), HasSavedState: files.existedAtStart,
+		View: s.view, Retention: store, Environment: savingEnvironment{environment},
+	})
+	s.coordinator = coordinator.New(coordinator.Config{Name: config.Name, View: s.view, Environment: environment, Logger: config.Logger})
+	return s
+}
+
+// RunNode serves until ctx ends. It then drains: it refuses devices, hands its
+// studies to other coordinators, and returns once every round that holds its
+// updates has ended. RunNode closes both listeners.
+func RunNode(ctx context.Context, config *node.Config, options Options, deviceListener *net.TCPListener, peerListener net.Listener) error {
+	defer deviceListener.Close()
+	defer peerListener.Close()
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return fmt.Errorf("create data directory: %w", err)
+	}
+	devicePort := deviceapi.NewConfig(config, options.MemoryBudgetBytes)
+	store, err := retention.NewStore(options.MemoryBudgetBytes-devicePort.UploadBudgetBytes-devicePort.BallastBytes-heapReserveBytes, config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	files, err := openStateFiles(config)
+	if err != nil {
+		return err
+	}
+	s := newServer(config, store, files)
+	s.restoreState()
+	devicePort.TLS.GetConfigForClient = s.screenHandshake
+	defer s.aggregator.Close()
+	defer s.ledger.httpClient.CloseIdleConnections()
+	defer s.peers.httpClient.CloseIdleConnections()
+	s.registerMetrics(store)
+	stopMetrics, err := config.StartMetricsServer(s.checkReadiness)
+	if err != nil {
+		return err
+	}
+	defer stopMetrics()
+
+	devicePort.Handler, devicePort.ReportLoad = s.aggregator, s.reportLoad
+	// Each call of a publication would otherwise wait for a core behind a batch of device requests.
+	devicePort.HasUrgentWork = func() bool { return s.view.IsPublicationDue(time.Now()) }
+	peerServer := s.newPeerServer()
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	tasks, serving := errgroup.WithContext(serving)
+	tasks.Go(func() error { s.runHeartbeats(serving); return nil })
+	tasks.Go(func() error { s.runStream(serving); return nil })
+	tasks.Go(func() error { s.runBookingSync(serving, tasks); return nil })
+	tasks.Go(func() error { s.runBookingSaves(serving); return nil })
+	tasks.Go(func() error { s.runKeepalives(serving); return nil })
+	tasks.Go(func() error { s.runDrivers(serving, tasks); return nil })
+	tasks.Go(func() error { return deviceapi.ServeListener(serving, deviceListener, devicePort) })
+	tasks.Go(func() error {
+		if err := peerServer.ServeListener(peerListener); err != nil {
+			return fmt.Errorf("serve peer port: %w", err)
+		}
+		return nil
+	})
+	config.Logger.Info("aggregator started", "address", config.Address, "peer_address", config.PeerAddress)
+	select {
+	case <-ctx.Done():
+		s.drainRounds(serving)
+	case <-serving.Done():
+	}
+	stopServing()
+	return errors.Join(peerServer.Close(), tasks.Wait())
+}
+
+// checkReadiness fails while the aggregator refuses all devices or no coordinator knows of it.
+func (s *server) checkReadiness() error {
+	if _, refusal := s.aggregator.CheckAdmission(); refusal != nil {
+		return refusal
+	}
+	if self, ok := s.view.GetPresence().FindAggregator(s.config.Name); !ok || !self.IsReady() {
+		return errors.New("the ledger leader has not yet recorded this aggregator")
+	}
+	return nil
+}
+
+// runDrivers runs one goroutine per study, so that a slow study delays no other.
+func (s *server) runDrivers(ctx context.Context, tasks *errgroup.Group) {
+	started := make(map[uint32]bool)
+	for {
+		changed := s.view.WatchChanges()
+		for _, studyID := range s.view.ListStudyIDs() {
+			if !started[studyID] {
+				started[studyID] = true
+				tasks.Go(func() error { s.runDriver(ctx, s.coordinator.NewDriver(studyID)); return nil })
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *server) runDriver(ctx context.Context, driver *coordinator.Driver) {
+	timer := time.NewTimer(coordinator.UntilViewChanges)
+	defer timer.Stop()
+	for {
+		changed := s.view.WatchChanges()
+		timer.Reset(driver.RunStep(ctx))
+		select {
+		case <-changed:
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *server) drainRounds(ctx context.Context) {
+	s.config.Logger.Info("draining; a second signal stops at once and loses the accepted updates")
+	s.aggregator.StartDrain()
+	s.coordinator.DisableCoordination()
+	for (s.aggregator.HoldsUpdates() || s.awaitsSuccessor()) && timeutil.Sleep(ctx, drainPollInterval) == nil {
+		if time.Since(s.view.GetConfirmedAt()) > drainStaleTimeout {
+			s.config.Logger.Warn("drain abandoned because no ledger majority is reachable")
+			return
+		}
+	}
+}
+
+// awaitsSuccessor reports whether this aggregator coordinates a running study that another would take over.
+func (s *server) awaitsSuccessor() bool {
+	timeMs, _ := s.view.GetTime(time.Now())
+	return s.coordinator.HasSuccessor() && slices.ContainsFunc(s.view.ListStudyIDs(), func(studyID uint32) bool {
+		study := s.view.GetStudy(studyID)
+		return study.GetCoordinator() == s.config.Name && coordinator.NeedsCoordinator(study, timeMs)
+	})
+}

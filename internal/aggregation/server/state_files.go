@@ -1,0 +1,191 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+)
+
+// The files of one study.
+const (
+	// bookingsFile holds schedule records, followed by their CRC-32.
+	bookingsFile = "%d.bookings"
+	// quotaFile holds one SavedQuota per block of the latest round. Protobuf merges them when it parses the file.
+	quotaFile = "%d.quota"
+	// temporaryFile becomes a bookingsFile.
+	temporaryFile = "bookings.tmp"
+)
+
+const (
+	// A study's bookings are saved at most every saveInterval, and once the
+	// changes are more than the number of its bookings divided by saveDivisor.
+	saveInterval    = 5 * time.Second
+	saveDivisor     = 64
+	savedChunkCount = 10_000
+)
+
+// stateFiles keep appointments and quota across a restart of all aggregators.
+// Losing them costs connections, and the rest of the open rounds' selections.
+type stateFiles struct {
+	// directory is named for the format version and the cluster, because a restore changes rounds and indexes.
+	directory      string
+	existedAtStart bool
+
+	mu sync.Mutex
+	// savedQuotas holds the latest response in each study's quotaFile.
+	savedQuotas map[uint32]savedQuota
+}
+
+type savedQuota struct {
+	round    uint64
+	response *fedfencev1.RequestQuotaResponse
+}
+
+func openStateFiles(config *node.Config) (*stateFiles, error) {
+	directory := filepath.Join(config.DataDirectory, fmt.Sprintf("schedule-1-%x", config.Cluster.ID[:]))
+	err := os.Mkdir(directory, 0o700)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("create schedule directory: %w", err)
+	}
+	return &stateFiles{directory: directory, existedAtStart: err != nil, savedQuotas: make(map[uint32]savedQuota)}, nil
+}
+
+func (f *stateFiles) getPath(format string, studyID uint32) string {
+	return filepath.Join(f.directory, fmt.Sprintf(format, studyID))
+}
+
+// restoreState loads the files of earlier processes, and skips those that it cannot read.
+func (s *server) restoreState() {
+	entries, err := os.ReadDir(s.files.directory)
+	for _, entry := range entries {
+		if restoreErr := s.restoreFile(entry.Name()); restoreErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", entry.Name(), restoreErr))
+		}
+	}
+	if err != nil {
+		s.config.Logger.Warn("saved schedules not restored", "directory", s.files.directory, "error", err)
+	}
+}
+
+func (s *server) restoreFile(name string) error {
+	path := filepath.Join(s.files.directory, name)
+	if name == temporaryFile {
+		return nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var studyID uint32
+	if _, err := fmt.Sscanf(name, bookingsFile, &studyID); err == nil {
+		size := len(data) - crc32.Size
+		if size < 0 || crc32.ChecksumIEEE(data[:size]) != binary.BigEndian.Uint32(data[size:]) {
+			return fmt.Errorf("the checksum of %d bytes does not match", len(data))
+		}
+		return s.aggregator.GetSchedule(studyID).MergeRecords(data[:size], false)
+	}
+	if _, err := fmt.Sscanf(name, quotaFile, &studyID); err != nil {
+		return fmt.Errorf("unknown file name: %w", err)
+	}
+	known := new(fedfencev1.SavedQuota)
+	if err := proto.Unmarshal(data, known); err != nil {
+		return err
+	}
+	s.aggregator.SetKnownQuota(studyID, known)
+	return nil
+}
+
+// runBookingSaves saves changed bookings until ctx ends, and then once more.
+func (s *server) runBookingSaves(ctx context.Context) {
+	savedCounts := make(map[uint32]uint64)
+	for isLast := false; !isLast; {
+		isLast = timeutil.Sleep(ctx, saveInterval) != nil
+		for _, studyID := range s.view.ListStudyIDs() {
+			bookings := s.aggregator.GetSchedule(studyID)
+			status := bookings.GetStatus()
+			if changeCount := status.ChangeCount - savedCounts[studyID]; changeCount == 0 || !isLast && changeCount <= uint64(status.CoveredCount/saveDivisor) {
+				continue
+			}
+			savedCounts[studyID] = status.ChangeCount
+			if err := s.files.saveBookings(studyID, bookings); err != nil {
+				s.config.Logger.Warn("bookings not saved", "study_id", studyID, "error", err)
+			}
+		}
+	}
+}
+
+// saveBookings does not fsync, which would delay the log of a replica on the same disk.
+func (f *stateFiles) saveBookings(studyID uint32, bookings *schedule.Schedule) error {
+	file, err := os.OpenFile(filepath.Join(f.directory, temporaryFile), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeBookings(file, bookings), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), f.getPath(bookingsFile, studyID))
+}
+
+func writeBookings(file io.Writer, bookings *schedule.Schedule) error {
+	checksum := crc32.NewIEEE()
+	var records []byte
+	for cursor := (schedule.Cursor{}); cursor.Sequence == 0 || cursor.UnreadCount > 0; {
+		records, cursor = bookings.ReadChanges(cursor, savedChunkCount)
+		if _, err := io.MultiWriter(file, checksum).Write(records); err != nil {
+			return err
+		}
+	}
+	_, err := file.Write(checksum.Sum(nil))
+	return err
+}
+
+// savingEnvironment writes each block of quota to a file before the aggregator uses it.
+type savingEnvironment struct{ *environment }
+
+func (e savingEnvironment) RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
+	response, err := e.environment.RequestQuota(ctx, request)
+	if err == nil {
+		if err := e.files.saveQuota(request.GetStudyId(), savedQuota{request.GetRound(), response}); err != nil {
+			e.config.Logger.Warn("quota not saved", "study_id", request.GetStudyId(), "error", err)
+		}
+	}
+	return response, err
+}
+
+// saveQuota does not fsync, because check-ins wait for it. Publication limits a cohort that a power loss enlarges.
+func (f *stateFiles) saveQuota(studyID uint32, quota savedQuota) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	previous, flags := f.savedQuotas[studyID], os.O_WRONLY|os.O_CREATE|os.O_APPEND
+	if quota == previous || quota.round < previous.round {
+		return nil
+	}
+	if f.savedQuotas[studyID] = quota; quota.round > previous.round {
+		flags |= os.O_TRUNC
+	}
+	data, err := proto.Marshal(&fedfencev1.SavedQuota{Round: quota.round, Limits: quota.response.GetLimits()})
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(f.getPath(quotaFile, studyID), flags, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,116 @@
+package generator
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/harness/history"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// startInitialDevices gives every device with an initial mandate its first appointment.
+func (g *generator) startInitialDevices() {
+	var demands []schedule.Demand
+	for _, s := range g.population.studies {
+		durationMs := s.RoundSeconds.ConvertToDuration().Milliseconds()
+		timing := schedule.Timing{NextOpenMs: s.FirstOpenSeconds.ConvertToDuration().Milliseconds(), DurationMs: durationMs, PeriodMs: durationMs}
+		demands = append(demands, schedule.Demand{Timing: timing, DeviceCount: min(s.CohortSize, s.EnrolledCount)})
+	}
+	var group sync.WaitGroup
+	for i, s := range g.population.studies {
+		allocation := schedule.AllocateCapacity(demands[i], 0, demands, make([]schedule.Server, len(g.run.Cluster.Aggregators)))
+		group.Go(func() { g.startStudyDevices(s, allocation.AssumedLoad) })
+	}
+	group.Wait()
+}
+
+func (g *generator) startStudyDevices(s *study, assumedLoad float64) {
+	appointments := schedule.NewFirstAppointments(g.run.Cluster, s.created.ID, uint32(s.CohortSize), uint32(s.RoundSeconds.ConvertToDuration().Milliseconds()), s.EnrolledCount)
+	appointments.AssumedLoad = assumedLoad
+	firstOpenTime := g.startTime.Add(s.FirstOpenSeconds.ConvertToDuration())
+	for i := range s.InitialCount {
+		m := &s.memberships[i]
+		if g.run.ColdStart || !s.created.HasFirstAppointments {
+			g.startDevice(m, g.startTime)
+		} else if phone := g.getPhone(m.patient); phone != nil {
+			m.isDeviceStarted.Store(true)
+			m.pacer.SetAppointment(appointments.Get(m.latest.index, phone.Key.PublicKey().Fingerprint()), firstOpenTime)
+			m.pacer.AttachDevice(phone.device)
+			g.scheduleCheckIn(m)
+		}
+	}
+}
+
+// startDevice begins the check-ins of a membership that has no appointment, unless they have begun.
+func (g *generator) startDevice(m *membership, startTime time.Time) {
+	if !m.isDeviceStarted.Swap(true) {
+		latest, _ := g.population.getMandate(m)
+		m.pacer.ScheduleStart(startTime, latest.index, m.study.RoundSeconds.ConvertToDuration())
+		g.scheduleCheckIn(m)
+	}
+}
+
+// scheduleCheckIn follows the client library's pacer, as a client.Participant
+// does, but without a goroutine for each device.
+func (g *generator) scheduleCheckIn(m *membership) {
+	scheduled := m.pacer.GetCheckInTime(time.Now())
+	g.deviceTasks.addTask(task{time: scheduled, run: func() {
+		phone := g.getPhone(m.patient)
+		if phone == nil {
+			return
+		}
+		now := time.Now()
+		round := m.study.getRoundAt(now)
+		draws := history.NewRoundDraws(uint64(g.run.Workload.Seed), m.study.created.ID, round)
+		if !draws.IsOnline(history.GetPatientKey(phone.ID), g.run.Workload.DeviceBehavior.AvailabilityFraction) {
+			m.pacer.Disconnect()
+			m.pacer.MissAppointment(now)
+		} else if err := g.checkInDevice(m, &m.pacer, round, scheduled); g.confirmExhaustedBudget(m, phone, err) {
+			m.pacer.Disconnect()
+			m.isDeviceStarted.Store(false)
+			return
+		}
+		g.scheduleCheckIn(m)
+	}})
+}
+
+// confirmExhaustedBudget reads the ledger when a client.Participant would: at a selection or
+// a lack of coverage, if its own count has reached the budget. It reports whether the device stops.
+func (g *generator) confirmExhaustedBudget(m *membership, phone *phone, checkInError error) bool {
+	refusal, isRefused := errors.AsType[*protocol.Refusal](checkInError)
+	isUncovered := isRefused && refusal.Code == protocol.CodeNotCovered
+	if int(m.chargedCount.Load()) < m.study.MaxContributions || (checkInError != nil && !isUncovered) {
+		return false
+	}
+	pairing := protocol.Pairing{Patient: phone.ID, KeyFingerprint: phone.Key.PublicKey().Fingerprint()}
+	_, err := phone.client.NewLinkedPatient(pairing, phone.Key).SyncMandates(phone.attachLink(g.phaseContext))
+	return err == nil && isUncovered
+}
+
+// checkInDevice presents the latest mandate, valid or not: devices do not enforce consent.
+func (g *generator) checkInDevice(m *membership, pacer *client.Pacer, round uint64, scheduled time.Time) error {
+	latest, _ := g.population.getMandate(m)
+	phone := g.getPhone(m.patient)
+	if phone == nil {
+		return errGeneratorFailed
+	}
+	event := history.CheckIn{Request: g.newRequest(scheduled), Study: m.study.created.ID, Round: round, Mandate: latest.index}
+	const float32Size = 4
+	event.LinkAllowance = phone.link.ComputeAllowance(float32Size * m.study.ParameterCount)
+	// The call outlasts the timed phase for as long as its selection could count as one in it.
+	ctx, cancel := context.WithCancel(phone.attachLink(g.drainContext))
+	defer cancel()
+	defer time.AfterFunc(time.Until(g.endTime)+event.LinkAllowance, cancel).Stop()
+	selection, err := pacer.CheckIn(ctx, phone.device, m.study.created.ID, latest.index, g.clock.ObserveRequest(&event.Request))
+	if err == nil {
+		event.Round = selection.Round
+		p := &participation{generator: g, membership: m, phone: phone, selection: selection}
+		p.scheduleUpload()
+	}
+	g.recorder.RecordEvent(&event)
+	return err
+}

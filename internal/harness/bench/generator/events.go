@@ -1,0 +1,203 @@
+package generator
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/plan"
+	"github.com/vuong-health-commons/fedfence/internal/harness/history"
+	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// step is one step of a patient's action in a consent event.
+type step struct {
+	*generator
+	selector  *selector
+	patient   *patient
+	scheduled time.Time
+}
+
+func (g *generator) scheduleConsentEvents() {
+	for _, s := range g.population.selectors {
+		for i, arrival := range s.event.Arrivals {
+			scheduled := g.startTime.Add(arrival.Time)
+			g.controlTasks.addTask(task{time: scheduled, run: func() {
+				step{generator: g, selector: s, scheduled: scheduled}.handleArrival(i)
+			}})
+		}
+	}
+}
+
+func (s step) handleArrival(arrivalIndex int) {
+	event := s.selector.event
+	var memberships []*membership
+	if arrival := event.Arrivals[arrivalIndex]; event.Action != workload.ActionGrant {
+		s.patient, memberships = s.population.selectPatient(s.selector, s.getLedgerTimeMs())
+	} else if arrival.Member != plan.NoCandidate {
+		m := &s.population.studies[arrival.Study].memberships[arrival.Member]
+		s.patient, memberships = m.patient, []*membership{m}
+	}
+	switch {
+	case s.patient == nil:
+		s.skippedCount.Add(1)
+	case event.Action == workload.ActionAudit:
+		s.readAudit()
+	case event.Action == workload.ActionGrant:
+		s.grantMandate(memberships[0])
+	case event.Action == workload.ActionShortenExpiry || event.Action == workload.ActionChangeTerms:
+		for _, m := range memberships {
+			s.controlTasks.running.Go(func() { s.replaceMandate(m, arrivalIndex+s.plan.Shard.Index) })
+		}
+	case event.Target == workload.TargetAll:
+		s.revokeMandates(protocol.AllStudies, memberships...)
+	default:
+		for _, m := range memberships {
+			s.controlTasks.running.Go(func() { s.revokeMandates(m.study.created.ID, m) })
+		}
+	}
+}
+
+func (s step) readAudit() {
+	phone := s.getPhone(s.patient)
+	if phone == nil {
+		return
+	}
+	event := history.Audit{Request: s.newRequest(s.scheduled), Patient: phone.ID}
+	// A failure is recorded as attempts without a response.
+	event.Response, _ = phone.getPatient().GetAuditPage(phone.attachLink(s.drainContext), 0, nil, s.clock.ObserveRequest(&event.Request))
+	event.LinkAllowance = phone.link.ComputeAllowance(proto.Size(event.Response))
+	s.recorder.RecordEvent(&event)
+}
+
+// grantMandate gives consent. The patient means it whatever came before, so a
+// conflict with a concurrent write is answered with a new grant.
+func (s step) grantMandate(m *membership) {
+	const maxConflictCount = 8
+	s.population.beginWrite(m)
+	defer s.population.endWrite(m)
+	var conflictPosition uint64
+	for range maxConflictCount {
+		err := s.sendGrant(m, true, func(grant *protocol.Grant) {
+			grant.PreviousPosition = max(grant.PreviousPosition, conflictPosition)
+		})
+		rejection, isRejected := errors.AsType[*client.RejectionError](err)
+		if !isRejected || rejection.Rejection.GetReason() != fedfencev1.RejectionReason_REJECTION_REASON_GRANT_CONFLICT {
+			return
+		}
+		conflictPosition, s.scheduled = rejection.Rejection.GetCurrentPosition(), time.Now()
+	}
+}
+
+// replaceMandate narrows a mandate. After a conflict there is nothing left to
+// narrow: only a revocation of all studies can overtake a pending membership.
+func (s step) replaceMandate(m *membership, alternation int) {
+	defer s.population.endWrite(m)
+	event := s.selector.event
+	if event.Action == workload.ActionShortenExpiry {
+		expiry := event.StartSeconds + event.DurationSeconds + event.FollowupDelaySeconds
+		_ = s.sendGrant(m, true, func(grant *protocol.Grant) {
+			grant.ExpiryMs = s.run.StartTimeMs + expiry.ConvertToDuration().Milliseconds()
+		})
+		return
+	}
+	err := s.sendGrant(m, false, func(grant *protocol.Grant) {
+		if alternation%2 == 0 {
+			grant.Scope.Fields = grant.Scope.Fields[1:]
+		} else {
+			grant.Scope.Purpose = "another_purpose"
+		}
+	})
+	if _, isRejected := errors.AsType[*client.RejectionError](err); isRejected &&
+		!client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_GRANT_CONFLICT) {
+		s.scheduled = time.Now()
+		s.population.beginWrite(m)
+		s.revokeMandates(m.study.created.ID, m)
+	}
+}
+
+// sendGrant signs and sends a grant that satisfies the study's terms, after edit has changed it.
+func (s step) sendGrant(m *membership, satisfiesTerms bool, edit func(*protocol.Grant)) error {
+	phone := s.getPhone(s.patient)
+	if phone == nil {
+		return errGeneratorFailed
+	}
+	grant := phone.NewGrant(s.run.Cluster.ID, m.study.created)
+	_, grant.PreviousPosition = s.population.getMandate(m)
+	edit(grant)
+	write, receipt, err := s.sendPayload(phone, grant)
+	if err == nil {
+		s.population.applyGrant(m, mandate{receipt.GetPosition(), grant.ExpiryMs, write, receipt.GetGranted().GetIndex(), satisfiesTerms})
+		s.startDevice(m, time.Now())
+	}
+	return err
+}
+
+// revokeMandates ends the memberships with one request, and schedules the action's second step.
+func (s step) revokeMandates(studyID uint32, memberships ...*membership) {
+	defer s.population.endWrite(memberships...)
+	phone := s.getPhone(s.patient)
+	if phone == nil {
+		return
+	}
+	_, receipt, err := s.sendPayload(phone, &protocol.Revocation{Header: phone.NewHeader(s.run.Cluster.ID), Study: studyID})
+	if err != nil {
+		return
+	}
+	if studyID == protocol.AllStudies {
+		s.population.applyRevokeAll(s.patient, receipt.GetPosition())
+	} else {
+		s.population.applyRevocation(memberships[0], receipt.GetPosition())
+	}
+	s.scheduled = time.Now().Add(s.selector.event.FollowupDelaySeconds.ConvertToDuration())
+	for _, m := range memberships {
+		switch s.selector.event.Action {
+		case workload.ActionRevokeThenRegrant:
+			s.controlTasks.addTask(task{time: s.scheduled, run: func() { s.grantMandate(m) }})
+		case workload.ActionRevokeThenReplayGrant:
+			revoked, _ := s.population.getMandate(m)
+			s.controlTasks.addTask(task{time: s.scheduled, run: func() { s.resendWrite(phone, revoked.write, false) }})
+		}
+	}
+}
+
+// sendPayload signs payload and sends it until it is acknowledged or rejected.
+func (s step) sendPayload(phone *phone, payload protocol.Payload) (*fedfencev1.SignedPayload, *fedfencev1.Receipt, error) {
+	write, err := client.Sign(payload, phone.Key)
+	if err != nil {
+		s.failRun(err)
+		return nil, nil, err
+	}
+	_, isRevocation := payload.(*protocol.Revocation)
+	event := history.ConsentWrite{Request: s.newRequest(s.scheduled), ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation}
+	duplicate := s.population.drawDuplicate(s.selector, s.plan)
+	receipt, err := phone.getPatient().Send(phone.attachLink(s.drainContext), write, client.Observe(func(attempt client.Attempt) {
+		event.AppendAttempt(attempt, s.clock.ConvertToLedgerTime)
+		// The duplicate goes to another server, so it waits until the first is known.
+		if duplicate.IsSent && attempt.Number == 1 {
+			resend := s
+			resend.scheduled = time.Now().Add(max(0, duplicate.Delay-time.Since(attempt.StartTime)))
+			s.controlTasks.addTask(task{time: resend.scheduled, run: func() {
+				resend.resendWrite(phone, write, isRevocation, client.StartAfter(attempt.Server))
+			}})
+		}
+	}))
+	event.Position, event.LinkAllowance = receipt.GetPosition(), phone.link.ComputeAllowance(proto.Size(write)+proto.Size(receipt))
+	s.recorder.RecordEvent(&event)
+	return write, receipt, err
+}
+
+// resendWrite sends the bytes of an earlier write. It must change nothing, so
+// the population ignores the receipt, and the checker verifies it.
+func (s step) resendWrite(phone *phone, write *fedfencev1.SignedPayload, isRevocation bool, options ...client.CallOption) {
+	event := history.ConsentWrite{
+		Request: s.newRequest(s.scheduled), ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation, IsResend: true,
+	}
+	receipt, _ := phone.getPatient().Send(phone.attachLink(s.drainContext), write, append(options, s.clock.ObserveRequest(&event.Request))...)
+	event.Position, event.LinkAllowance = receipt.GetPosition(), phone.link.ComputeAllowance(proto.Size(write)+proto.Size(receipt))
+	s.recorder.RecordEvent(&event)
+}

@@ -1,0 +1,157 @@
+package generator
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/plan"
+	"github.com/vuong-health-commons/fedfence/internal/harness/history"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+var validityByDefect = [...]history.Validity{
+	plan.DefectNone:        history.Valid,
+	plan.DefectSignature:   history.CorruptSignature,
+	plan.DefectBaseVersion: history.IncorrectBaseVersion,
+	plan.DefectLength:      history.IncorrectLength,
+	plan.DefectNorm:        history.NormAboveBound,
+}
+
+// participation is a device's part in a round that selected it.
+type participation struct {
+	*generator
+	membership *membership
+	phone      *phone
+	selection  *client.Selection
+	behavior   plan.Behavior
+	// trained is the result of SGD. A seeded update is generated when it is sent.
+	trained []byte
+}
+
+func (p *participation) scheduleUpload() {
+	s := p.membership.study
+	p.behavior = p.plan.DrawBehavior(s.Study, p.selection.Round, p.membership.patient.index)
+	if p.behavior.DropsOut {
+		p.selection.Disconnect()
+		return
+	}
+	if p.run.Train {
+		if err := p.trainModel(); err != nil {
+			p.failRun(err)
+		}
+	}
+	// Both alias the response, which must not stay in memory until the upload.
+	p.selection.Model, p.selection.Terms = nil, nil
+	scheduled := p.selection.ReceiveTime.Add(p.behavior.UploadDelay)
+	if p.behavior.IsStraggler {
+		scheduled = p.getCloseTime().Add(p.behavior.UploadDelay - s.RoundSeconds.ConvertToDuration())
+	}
+	p.deviceTasks.addTask(task{
+		time: scheduled,
+		run:  func() { p.uploadUpdate(scheduled) },
+		discard: func() {
+			p.selection.Disconnect()
+			p.recorder.RecordEvent(p.newUploadEvent(scheduled))
+		},
+	})
+}
+
+func (p *participation) getCloseTime() time.Time {
+	return p.clock.ConvertToLocalTime(history.ConvertLedgerTime(p.selection.CloseTimeMs))
+}
+
+func (p *participation) trainModel() error {
+	model, err := tensor.ParseModel(p.selection.Model)
+	if err != nil {
+		return err
+	}
+	seed := p.plan.DeriveTrainingSeed(p.membership.study.Study, p.membership.patient.index)
+	p.trained, _, err = model.EncodeUpdate(train.ComputeSyntheticDelta(model.Parameters, seed), p.selection.ClipNorm, 0, p.selection.Charge != 0)
+	return err
+}
+
+func (p *participation) newUploadEvent(scheduled time.Time) *history.Upload {
+	event := &history.Upload{
+		Request:  p.newRequest(scheduled),
+		Study:    p.selection.Study,
+		Round:    p.selection.Round,
+		Mandate:  p.selection.Mandate,
+		Weight:   1,
+		Validity: validityByDefect[p.behavior.Defect],
+	}
+	event.LinkAllowance = p.phone.link.ComputeAllowance(2 * int(p.selection.ParameterCount))
+	if p.trained != nil {
+		event.AttachPayload(uint64(p.run.Workload.Seed), p.selection.ParentVersion, p.trained)
+	}
+	return event
+}
+
+func (p *participation) uploadUpdate(scheduled time.Time) {
+	upload, err := p.buildUpload()
+	if err != nil {
+		p.selection.Disconnect()
+		p.failRun(err)
+		return
+	}
+	p.membership.chargedCount.Add(1)
+	if duplicate := p.behavior.Duplicate; duplicate.IsSent {
+		resendTime := scheduled.Add(duplicate.Delay)
+		p.deviceTasks.addTask(task{time: resendTime, run: func() {
+			event := p.newUploadEvent(resendTime)
+			event.IsResend = true
+			p.sendUpload(upload, event, client.StartAfter(p.selection.Server))
+		}})
+	}
+	p.sendUpload(upload, p.newUploadEvent(scheduled))
+}
+
+// buildUpload returns a signed upload that has the planned defect and no other.
+func (p *participation) buildUpload() (*protocol.Upload, error) {
+	payload := p.trained
+	if payload == nil {
+		parameterCount := int(p.selection.ParameterCount)
+		payload = make([]byte, 2*parameterCount)
+		history.NewSeededUpdate(uint64(p.run.Workload.Seed), p.selection.Study, p.selection.Round, p.selection.Mandate, parameterCount).FillPayload(payload)
+	}
+	upload := p.selection.NewUpload(1, payload)
+	switch p.behavior.Defect {
+	case plan.DefectBaseVersion:
+		upload.ParentModelHash[0] ^= 1
+	case plan.DefectLength:
+		upload.Payload = payload[:len(payload)-2]
+	case plan.DefectNorm:
+		// The magnitude of the smallest int16 alone exceeds the bound.
+		upload.Payload = append(binary.LittleEndian.AppendUint16(nil, 0x8000), payload[2:]...)
+	}
+	err := p.phone.device.SignUpload(upload)
+	if p.behavior.Defect == plan.DefectSignature {
+		upload.Signature[protocol.SignatureSize/2] ^= 1
+	}
+	return upload, err
+}
+
+// sendUpload gives the first attempt its full timeout, also after the round's
+// close, and retries only until the close.
+func (p *participation) sendUpload(upload *protocol.Upload, event *history.Upload, options ...client.CallOption) {
+	ctx, cancel := context.WithCancel(p.phone.attachLink(p.phaseContext))
+	defer cancel()
+	var closeTimer *time.Timer
+	err := p.selection.Upload(ctx, upload, append(options, client.Observe(func(attempt client.Attempt) {
+		event.AppendAttempt(attempt, p.clock.ConvertToLedgerTime)
+		if attempt.Err != nil && closeTimer == nil {
+			closeTimer = time.AfterFunc(time.Until(p.getCloseTime()), cancel)
+		}
+	}))...)
+	if closeTimer != nil {
+		closeTimer.Stop()
+	}
+	if err == nil {
+		p.population.applyUpload(p.membership, p.selection.Round)
+		p.progress.countUpload(event.GetLastAttempt().Server)
+	}
+	p.recorder.RecordEvent(event)
+}

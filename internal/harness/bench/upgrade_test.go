@@ -1,0 +1,115 @@
+package bench
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/plan"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/setup"
+	"github.com/vuong-health-commons/fedfence/internal/harness/history"
+	"github.com/vuong-health-commons/fedfence/internal/harness/report"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const upgradeWorkload = "testdata/upgrade.json"
+
+var releasedBinary = flag.String("released-binary", "", "absolute path of the fedfence binary from which TestRollingUpgradeUnderLoad upgrades")
+
+// The files are from "fedfence bench testdata/tiny.json --scale 0.2" of release 116244a.
+func TestFilesOfFormatVersion2StillOpen(t *testing.T) {
+	h, err := history.OpenShards("testdata/version2.history")
+	require.NoError(t, err)
+	result, err := report.BuildFromHistory(h)
+	require.NoError(t, err)
+	require.Empty(t, result.Violations)
+	require.Equal(t, []int{8, 21}, []int{result.PublishedVersionCount, result.PublishedUpdateCount})
+
+	run, err := (&config.Flags{Scale: 0.2, Connections: "pooled", KeyAlgorithm: "ed25519"}).LoadRun(tinyWorkload)
+	require.NoError(t, err)
+	run.Cluster = &protocol.Cluster{ID: h.Cluster}
+	mandateCount := 0
+	require.NoError(t, setup.ReadState("testdata/version2.state", run, plan.New(run.Workload, plan.Shard{Count: 1}),
+		func(batch *setup.Batch) { mandateCount += len(batch.Mandates) }))
+	require.Equal(t, 70, mandateCount)
+}
+
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	if *releasedBinary == "" {
+		t.Skip("requires -released-binary")
+	}
+	currentBinary := clustertest.BuildBinary(t)
+	// The released generator ignores retry_after_ms, so it follows the protocol only if every round selects every device.
+	t.Run("released_clients", func(t *testing.T) {
+		document, err := os.ReadFile(upgradeWorkload)
+		require.NoError(t, err)
+		path := filepath.Join(t.TempDir(), "workload.json")
+		document = regexp.MustCompile(`"cohort_size": \d+`).ReplaceAll(document, []byte(`"cohort_size": 40000`))
+		require.NoError(t, os.WriteFile(path, document, 0o600))
+		runRollingUpgrade(t, *releasedBinary, path, "--scale=0.15")
+	})
+	t.Run("current_clients", func(t *testing.T) { runRollingUpgrade(t, currentBinary, upgradeWorkload) })
+}
+
+func runRollingUpgrade(t *testing.T, clientBinary string, workloadArguments ...string) {
+	servers := clustertest.StartCluster(t, localcluster.Options{Executable: *releasedBinary, AggregatorCount: 3})
+	getPath := func(name string) string { return filepath.Join(servers.Directory, name) }
+	runStep := func(binary, name string, arguments ...string) error {
+		return runCommand(t.Context(), binary, slices.Concat([]string{"bench", name, "--cluster", servers.Directory}, workloadArguments, arguments)...)
+	}
+	patients := startReleasedDevices(t, servers)
+	require.NoError(t, runStep(*releasedBinary, "setup", "--state", getPath("state")))
+	start := "--start-time-ms=" + strconv.FormatInt(time.Now().Add(2*time.Second).UnixMilli(), 10)
+	var load errgroup.Group
+	load.Go(func() error {
+		return runStep(clientBinary, "shard", start, "--state", getPath("state"), "--history", getPath("0"))
+	})
+	require.NoError(t, jsonfile.WriteValue(getPath("faults"), upgradeNodes(t, servers), 0o600))
+	// A version that is published after this time is from a round that opened after the upgrade.
+	upgradedTime := time.Now().Add(3 * time.Second)
+	require.NoError(t, load.Wait())
+	require.NoError(t, runStep(clientBinary, "collect", start, "--faults", getPath("faults"), "--history", getPath("1")))
+
+	h, err := history.OpenShards(getPath("0"), getPath("1"))
+	require.NoError(t, err)
+	versionCounts := make(map[uint32]int)
+	require.NoError(t, h.ScanEvents(history.LedgerSection, func(_ *history.Shard, event history.Event) {
+		if record := event.(*history.LedgerRecord).Record; record.GetCommand().GetPublish() != nil {
+			versionCounts[record.GetFormatVersion()]++
+		}
+	}))
+	t.Logf("published versions by cluster version: %v", versionCounts)
+	result, err := report.BuildFromHistory(h)
+	require.NoError(t, err)
+	require.NoError(t, result.WriteSummary(t.Output()))
+	require.True(t, result.IsPassing())
+	require.Len(t, versionCounts, 2)
+	requireContributionsAfter(t, patients, upgradedTime)
+}
+
+// upgradeNodes upgrades the replicas and then the aggregators, and returns the list for "bench collect --faults".
+func upgradeNodes(t *testing.T, servers *localcluster.Cluster) (faults []map[string]any) {
+	// Each mix of releases serves a whole round outside the recovery windows.
+	const interval = 8 * time.Second
+	for _, name := range servers.ListNodes("") {
+		time.Sleep(interval)
+		startMs := time.Now().UnixMilli()
+		require.NoError(t, servers.UpgradeNode(name, clustertest.BuildBinary(t)))
+		endMs := time.Now().UnixMilli()
+		faults = append(faults, map[string]any{"action": "crash", "servers": []string{name}, "start_ms": startMs, "applied_ms": endMs, "end_ms": endMs})
+		require.NoError(t, waitUntilReady(t.Context(), servers))
+	}
+	return faults
+}

@@ -1,0 +1,87 @@
+// Package backup copies the records and models of a running cluster or a stopped replica
+// to a directory, and rebuilds the replicas of a new cluster from it:
+//
+//	manifest.json            what the backup holds, with the hash of each segment
+//	records/FIRST-POSITION   a segment: length-delimited fedfence.v1.Record messages
+//	models/HH/HASH           a safetensors file, named after its SHA-256
+//
+// Records never change, so any prefix of them is a consistent state, and a later
+// run only adds files. It replaces the manifest last: a run that is interrupted
+// leaves the previous backup intact.
+package backup
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	formatVersion = 1
+	manifestName  = "manifest.json"
+	// Records link patients to studies, so only the owner may read a backup.
+	fileMode      = 0o600
+	directoryMode = 0o700
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	FormatVersion int `json:"format_version"`
+	// Cluster is the public description of the source. It verifies that cluster's receipts.
+	Cluster *protocol.Cluster `json:"cluster"`
+	// Position, TimeMs and LastRecordHash are those of the last record.
+	Position       uint64    `json:"position"`
+	TimeMs         int64     `json:"time_ms"`
+	LastRecordHash string    `json:"last_record_sha256"`
+	Segments       []Segment `json:"segments"`
+	// LostModels are the hashes of published models of which no replica had an intact copy.
+	LostModels []string `json:"lost_models,omitempty"`
+}
+
+// Segment is a file with the records from FirstPosition.
+type Segment struct {
+	FirstPosition uint64 `json:"first_position"`
+	Hash          string `json:"sha256"`
+}
+
+// StartStage announces a stage of totalCount steps, or of an unknown number if
+// that is -1. Its result receives completed steps, and is safe for concurrent use.
+type StartStage func(description string, totalCount int) (advance func(count int))
+
+func getSegmentPath(directory string, firstPosition uint64) string {
+	return filepath.Join(directory, "records", fmt.Sprintf("%020d", firstPosition))
+}
+
+func getModelPath(directory string, hash protocol.Hash) string {
+	name := hex.EncodeToString(hash[:])
+	return filepath.Join(directory, "models", name[:2], name)
+}
+
+// LoadManifest reads the manifest of a backup directory.
+func LoadManifest(directory string) (*Manifest, error) {
+	path := filepath.Join(directory, manifestName)
+	manifest := new(Manifest)
+	if err := jsonfile.ReadValue(path, formatVersion, manifest); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no complete backup: %w", directory, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if manifest.Cluster == nil {
+		return nil, fmt.Errorf("%s names no cluster", path)
+	}
+	return manifest, nil
+}
+
+func (m *Manifest) writeManifest(directory string) error {
+	return jsonfile.WriteValue(filepath.Join(directory, manifestName), m, fileMode)
+}
+
+// ListClusterIDs returns the source cluster and those that it replaced. The first began the ledger.
+func (m *Manifest) ListClusterIDs() []protocol.ClusterID {
+	return append(append([]protocol.ClusterID{}, m.Cluster.PreviousIDs...), m.Cluster.ID)
+}

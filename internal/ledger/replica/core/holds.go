@@ -1,0 +1,196 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+)
+
+const maxHoldTimeoutMs = 1000
+
+// holds keeps consent writes out of the log while a coordinator publishes.
+// A held write is not acknowledged, so no promise depends on a hold.
+type holds struct {
+	active []*hold
+	// Holds that await their response. They may already have ended.
+	unanswered []*hold
+	// In order of arrival.
+	writes        []heldWrite
+	firstDeadline time.Duration
+	// For each patient with a held write, the deadline of the last one.
+	patientDeadlines map[string]time.Duration
+}
+
+type hold struct {
+	*v1.HoldRequest
+	request  leaderRequest
+	mandates *roaring.Bitmap
+	deadline time.Duration
+	// The response waits until this many proposals are applied.
+	precedingCount uint64
+}
+
+type heldWrite struct {
+	request leaderRequest
+	// deadline is set once, so a write waits for one timeout however many holds cover it.
+	deadline time.Duration
+}
+
+func (c *Core) startHold(request leaderRequest) {
+	l := c.leadership
+	h := &hold{HoldRequest: request.GetHold(), request: request, precedingCount: l.batching.proposedCount + uint64(len(l.batching.released))}
+	var rejection *v1.Rejection
+	if h.mandates, rejection = parseHold(h.HoldRequest); rejection == nil {
+		// A coordinator with a stale epoch must not delay anything.
+		rejection = c.config.Ledger.CheckRound(h.StudyId, h.Epoch, h.Round)
+	}
+	if rejection != nil {
+		c.sendResponse(request, &peerv1.Response{Hold: &v1.HoldResponse{Rejection: rejection}})
+		return
+	}
+	h.deadline = c.now + time.Duration(h.TimeoutMs)*time.Millisecond
+	l.holds.active = append(slices.DeleteFunc(l.holds.active, func(other *hold) bool { return other.StudyId == h.StudyId }), h)
+	l.holds.unanswered = append(l.holds.unanswered, h)
+}
+
+func parseHold(request *v1.HoldRequest) (*roaring.Bitmap, *v1.Rejection) {
+	rejection := &v1.Rejection{Reason: v1.RejectionReason_REJECTION_REASON_INVALID_ARGUMENT}
+	if request.TimeoutMs > maxHoldTimeoutMs {
+		rejection.Message = fmt.Sprintf("timeout_ms is %d, above the limit of %d", request.TimeoutMs, maxHoldTimeoutMs)
+		return nil, rejection
+	}
+	mandates, err := consent.ParseBitmap(request.Manifest)
+	if err != nil {
+		rejection.Message = fmt.Sprintf("manifest: %v", err)
+		return nil, rejection
+	}
+	return mandates, nil
+}
+
+// applyHolds reports whether it holds a proposal that is about to enter the log. A Publish
+// or AbortRound ends its round's hold, and precedes the writes that this releases.
+func (c *Core) applyHolds(request leaderRequest) (isHeld bool) {
+	state, proposal := &c.leadership.holds, request.GetProposal()
+	if len(state.active) == 0 && len(state.writes) == 0 {
+		return false
+	}
+	if deadline := state.findDeadline(proposal); deadline != 0 {
+		state.addWrite(heldWrite{request, deadline})
+		c.requestDeadline(deadline)
+		c.deliverResponse(request, &peerv1.Response{Held: true}, 0)
+		return true
+	}
+	if proposal.Priority == priorityRound {
+		for _, data := range proposal.Commands {
+			command := new(v1.Command)
+			requireNoError(proto.Unmarshal(data, command))
+			c.endHolds(func(h *hold) bool { return h.isEndedBy(command) })
+		}
+	}
+	return false
+}
+
+func (h *hold) isEndedBy(command *v1.Command) bool {
+	if publish := command.GetPublish(); publish != nil {
+		return publish.StudyId == h.StudyId && publish.Epoch == h.Epoch && publish.Round == h.Round
+	}
+	abort := command.GetAbortRound()
+	return abort != nil && abort.StudyId == h.StudyId && abort.Epoch == h.Epoch && abort.Round == h.Round
+}
+
+// findDeadline returns until when proposal has a reason to wait, or 0: it ends
+// a mandate under a hold, or it follows a held write of the same patient.
+func (h *holds) findDeadline(proposal *peerv1.Proposal) (deadline time.Duration) {
+	for _, patient := range proposal.PatientIds {
+		deadline = max(deadline, h.patientDeadlines[string(patient)])
+	}
+	for _, mandate := range proposal.EndedMandates {
+		for _, active := range h.active {
+			if active.StudyId == mandate.StudyId && active.mandates.Contains(mandate.Index) {
+				deadline = max(deadline, active.deadline)
+			}
+		}
+	}
+	return deadline
+}
+
+func (h *holds) addWrite(write heldWrite) {
+	if len(h.writes) == 0 {
+		h.patientDeadlines, h.firstDeadline = map[string]time.Duration{}, write.deadline
+	}
+	h.writes, h.firstDeadline = append(h.writes, write), min(h.firstDeadline, write.deadline)
+	for _, patient := range write.request.GetProposal().PatientIds {
+		h.patientDeadlines[string(patient)] = write.deadline
+	}
+}
+
+func (c *Core) endHolds(hasEnded func(*hold) bool) {
+	state := &c.leadership.holds
+	count := len(state.active)
+	if state.active = slices.DeleteFunc(state.active, hasEnded); len(state.active) < count {
+		c.releaseWrites()
+	}
+}
+
+// releaseWrites queues the held writes that have no reason or no time left to wait.
+// A patient's deadlines never decrease, so the patient's writes keep their order.
+func (c *Core) releaseWrites() {
+	l := c.leadership
+	writes := l.holds.writes
+	l.holds.writes, l.holds.patientDeadlines = nil, nil
+	for _, write := range writes {
+		if c.now < write.deadline && l.holds.findDeadline(write.request.GetProposal()) != 0 {
+			l.holds.addWrite(write)
+		} else {
+			l.batching.released = append(l.batching.released, write.request)
+		}
+	}
+}
+
+func (c *Core) advanceHolds() {
+	state := &c.leadership.holds
+	c.endHolds(func(h *hold) bool { return c.now >= h.deadline })
+	if len(state.writes) > 0 && c.now >= state.firstDeadline {
+		c.releaseWrites()
+	}
+	for len(state.unanswered) > 0 && state.unanswered[0].precedingCount <= c.leadership.batching.appliedCount {
+		c.answerHold(popFirst(&state.unanswered))
+	}
+	if len(state.writes) == 0 {
+		return
+	}
+	c.requestDeadline(state.firstDeadline)
+	for _, h := range state.active {
+		c.requestDeadline(h.deadline)
+	}
+}
+
+func (c *Core) answerHold(h *hold) {
+	l := c.leadership
+	timeMs, _ := c.GetLedgerTime()
+	timeMs += max(h.deadline-c.now, 0).Milliseconds()
+	c.output.Queries = append(c.output.Queries, func(state *statemachine.Ledger) func() {
+		uncovered, rejection := state.FindUncovered(h.StudyId, h.Epoch, h.Round, h.mandates, timeMs)
+		response := &v1.HoldResponse{Rejection: rejection}
+		if rejection == nil {
+			response.Uncovered = consent.MarshalBitmap(uncovered)
+		}
+		return func() {
+			if c.leadership != l {
+				return
+			}
+			if rejection != nil {
+				c.endHolds(func(other *hold) bool { return other == h })
+			}
+			c.sendResponse(h.request, &peerv1.Response{Hold: response})
+		}
+	})
+}

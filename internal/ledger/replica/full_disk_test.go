@@ -1,0 +1,55 @@
+package replica_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
+)
+
+// Writes fail as on a full copy-on-write file system, where even an overwrite needs space.
+// Pebble's MANIFEST is exempt, because that failure ends the process, which is the test's own.
+func TestFullDiskStopsReplicaAndLosesNothing(t *testing.T) {
+	for roleIndex, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			var fullReplica atomic.Value
+			c := newTestCluster(t, 3, func(config *replica.Config) {
+				config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					isWrite := operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt
+					if isWrite && fullReplica.Load() == config.Name && !strings.Contains(operation.Path, "MANIFEST") {
+						return fmt.Errorf("write %s: %w", operation.Path, syscall.ENOSPC)
+					}
+					return nil
+				}))
+			})
+			servers := c.listByRole()
+			target, other := servers[roleIndex], servers[2]
+			c.enrollPatients(target, 50)
+			fullReplica.Store(target.config.Name)
+			c.enrollPatients(other, 50)
+			<-target.WatchShutdown()
+			require.ErrorIs(t, target.GetError(), syscall.ENOSPC)
+			require.NoError(t, target.server.Close())
+			_ = target.Close() // It fails if the ledger has anything to flush, but must return.
+			target.server = nil
+			_, err := replica.Start(target.config)
+			require.ErrorIs(t, err, syscall.ENOSPC)
+
+			fullReplica.Store("")
+			c.startServer(target)
+			c.checkHistory(c.servers...)
+			_, err = os.Stat(filepath.Join(target.config.Directory, "quarantine"))
+			require.ErrorIs(t, err, os.ErrNotExist, "a full disk was taken for corruption")
+		})
+	}
+}

@@ -1,0 +1,176 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
+)
+
+// Content is the durable state of a log.
+type Content struct {
+	Identity  *peerv1.Identity
+	HardState *peerv1.HardState
+	// Base is the entry before Entries.
+	Base    *peerv1.EntryID
+	Entries []*peerv1.LogEntry
+}
+
+// GetLastIndex returns the index of the last entry, or of Base.
+func (c *Content) GetLastIndex() uint64 {
+	return c.Base.GetIndex() + uint64(len(c.Entries))
+}
+
+func (c *Content) applyRecord(record *peerv1.LogRecord) error {
+	if record.Snapshot != nil {
+		c.Base, c.Entries = record.Snapshot, nil
+	}
+	for _, entry := range record.Entries {
+		switch {
+		case entry.Index > c.GetLastIndex()+1:
+			return fmt.Errorf("%w: entry %d follows entry %d", ErrCorrupt, entry.Index, c.GetLastIndex())
+		case entry.Index <= c.Base.GetIndex():
+			// The entry replaced one in a segment that has since been compacted.
+			c.Base, c.Entries = &peerv1.EntryID{Term: entry.Term, Index: entry.Index}, nil
+		default:
+			c.Entries = append(c.Entries[:entry.Index-c.Base.GetIndex()-1], entry)
+		}
+	}
+	return nil
+}
+
+// Open reads the log in options.Directory, or creates one for the replica name.
+// If the files are a copy, it durably sets Identity.RollbackSuspected.
+// It changes no file if it returns ErrCorrupt.
+func Open(options Options, name string) (*Log, *Content, error) {
+	log := &Log{options: options, identity: &peerv1.Identity{Name: name}}
+	content := new(Content)
+	if err := log.loadSegments(content); err != nil {
+		return nil, nil, errors.Join(err, log.Close())
+	}
+	content.Identity, content.HardState = log.identity, log.hardState
+	return log, content, nil
+}
+
+func (l *Log) loadSegments(content *Content) error {
+	if err := durablevfs.CreateDirectory(l.options.FS, l.options.Directory); err != nil {
+		return err
+	}
+	names, err := l.options.FS.List(l.options.Directory)
+	if err != nil {
+		return fmt.Errorf("list raft log: %w", err)
+	}
+	slices.Sort(names)
+	expectedName := l.identity.Name
+	var tail segmentTail
+	for _, name := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err != nil || name != fmt.Sprintf(segmentNameFormat, number) {
+			continue
+		}
+		if tail, err = l.readSegment(number, content); err != nil {
+			return err
+		}
+	}
+	if tail.continued {
+		return fmt.Errorf("%w: segment %d is missing", ErrCorrupt, l.getSegmentNumber()+1)
+	}
+	if l.identity.Name != expectedName {
+		return fmt.Errorf("%s belongs to replica %q, not to %q", l.options.Directory, l.identity.Name, expectedName)
+	}
+	if !slices.Contains(names, markerName) {
+		if err := l.createMarker(); err != nil {
+			return err
+		}
+	}
+	if len(l.segments) == 0 {
+		return l.startSegment()
+	}
+	return l.resumeSegment(tail)
+}
+
+// segmentTail is what the last records of a segment say about it.
+type segmentTail struct {
+	fingerprint uint64
+	continued   bool
+}
+
+func (l *Log) readSegment(number uint64, content *Content) (tail segmentTail, err error) {
+	data, err := readFile(l.options.FS, l.getSegmentPath(number))
+	if err != nil {
+		return tail, fmt.Errorf("read raft log: %w", err)
+	}
+	records, endOffset, err := decodeSegment(data, number)
+	if err != nil {
+		return tail, err
+	}
+	if len(records) == 0 || records[0].Header == nil {
+		return tail, fmt.Errorf("%w: segment %d has no header", ErrCorrupt, number)
+	}
+	header := records[0].Header
+	switch {
+	case uint64(len(data)) < header.AllocatedBytes:
+		return tail, fmt.Errorf("%w: segment %d has %d bytes, expected at least %d", ErrCorrupt, number, len(data), header.AllocatedBytes)
+	case len(l.segments) == 0:
+		content.Base = header.PreviousEntry
+	case number != l.getSegmentNumber()+1 || uint64(l.offset) < header.PreviousEndOffset:
+		return tail, fmt.Errorf("%w: records before segment %d are missing", ErrCorrupt, number)
+	}
+	l.lastEntry = header.PreviousEntry
+	for _, record := range records {
+		if err := content.applyRecord(record); err != nil {
+			return tail, err
+		}
+		l.trackRecord(record)
+		if record.FileFingerprint != 0 {
+			tail.fingerprint = record.FileFingerprint
+		}
+		tail.continued = record.Continued
+	}
+	l.offset = endOffset
+	l.segments = append(l.segments, segment{number: number, previousIndex: header.PreviousEntry.GetIndex()})
+	return tail, nil
+}
+
+// resumeSegment reopens the last segment. What was read may so far exist only in
+// the page cache, so it is synced before anything follows it or relies on it.
+func (l *Log) resumeSegment(tail segmentTail) error {
+	path := l.getSegmentPath(l.getSegmentNumber())
+	fingerprint, err := l.computeFingerprint(path)
+	if err != nil {
+		return err
+	}
+	if l.file, err = l.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return fmt.Errorf("open raft log: %w", err)
+	}
+	if err := errors.Join(l.file.Sync(), durablevfs.SyncDirectory(l.options.FS, l.options.Directory)); err != nil {
+		return fmt.Errorf("sync raft log: %w", err)
+	}
+	if fingerprint == tail.fingerprint {
+		return nil
+	}
+	l.identity = proto.CloneOf(l.identity)
+	l.identity.RollbackSuspected = true
+	return l.writeRecord(&peerv1.LogRecord{FileFingerprint: fingerprint, Identity: l.identity})
+}
+
+func readFile(fs vfs.FS, path string) (data []byte, err error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data = make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, err
+}

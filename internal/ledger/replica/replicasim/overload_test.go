@@ -1,0 +1,96 @@
+package replicasim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/replicasim"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// A backlog takes 2 s to apply.
+const (
+	backlogCount        = 10_000
+	commandApplyLatency = 200 * time.Microsecond
+)
+
+func (s *simulation) slowApplies() {
+	for _, replica := range s.Replicas {
+		replica.CommandApplyLatency = commandApplyLatency
+	}
+}
+
+func (s *simulation) startWrites(replica *replicasim.Replica, count int, newCommand func() *v1.Command) (countAnswers func() int) {
+	outcomes := make([]*outcome, count)
+	for i := range outcomes {
+		outcomes[i] = s.startWrite(replica, newCommand())
+	}
+	return func() int {
+		outcomes = slices.DeleteFunc(outcomes, (*outcome).isAnswered)
+		return count - len(outcomes)
+	}
+}
+
+func (s *simulation) startEnrollments(replica *replicasim.Replica, count int) (countAnswers func() int) {
+	return s.startWrites(replica, count, func() *v1.Command { return s.newEnrollment(s.newID()) })
+}
+
+// startRevocations sends revocations that each would end the mandate of patient 0 in study 1.
+func (f *holdFixture) startRevocations(count int) (countAnswers func() int) {
+	return f.startWrites(f.follower, count, func() *v1.Command {
+		return &v1.Command{Kind: &v1.Command_Revocation{Revocation: f.signPayload(&protocol.Revocation{Header: f.newHeader(0), Study: 1})}}
+	})
+}
+
+func TestRoundsAndRevocationsPassABacklog(t *testing.T) {
+	f := newHoldFixture(t)
+	f.slowApplies()
+	countEnrollments := f.startEnrollments(f.follower, backlogCount)
+	revocation := f.startRevocation(0, 1)
+	f.waitUntil(requestTimeout, revocation.isAnswered)
+	require.Equal(t, []uint32{0}, f.holdMandates(1, 0, 1))
+	f.publishManifest(1, 1)
+	require.Less(t, countEnrollments(), backlogCount/2)
+}
+
+func TestOtherWritesKeepTheirShareInARevocationStorm(t *testing.T) {
+	f := newHoldFixture(t)
+	f.slowApplies()
+	countRevocations, countEnrollments := f.startRevocations(backlogCount), f.startEnrollments(f.follower, backlogCount)
+	f.RunFor(2 * time.Second)
+	require.InDelta(t, 4, float64(countRevocations())/float64(countEnrollments()), 1)
+}
+
+func TestBacklogIsSentOnce(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	s.slowApplies()
+	follower := s.listByRole()[1]
+	countEnrollments := s.startEnrollments(follower, backlogCount)
+	s.RunFor(3 * time.Second)
+	require.Equal(t, backlogCount, countEnrollments())
+	// The simulated network reorders requests, which looks like loss.
+	require.Less(t, follower.SentRequestCount, backlogCount*5/4)
+}
+
+func TestCanceledBacklogIsNotCommitted(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	s.slowApplies()
+	for range backlogCount {
+		cancel := s.Replicas[0].ProposeCommands([]*v1.Command{s.newEnrollment(s.newID())}, func([]*v1.Result) {})
+		s.ScheduleAction(50*time.Millisecond, cancel)
+	}
+	s.RunFor(3 * time.Second)
+	require.Less(t, s.Replicas[0].GetStatus().Position, uint64(backlogCount/4))
+}
+
+func TestHeldWritesDoNotDelayOtherRevocations(t *testing.T) {
+	f := newHoldFixture(t)
+	f.holdMandates(1, 0)
+	countHeld := f.startRevocations(3000)
+	require.True(t, f.startRevocation(1, 1).isAnswered())
+	require.Zero(t, countHeld())
+}

@@ -1,0 +1,223 @@
+// Package storage owns a replica's data directory: the Raft log, the ledger,
+// snapshots in transit and the disk reserve. It carries out the core's storage
+// tasks synchronously, for the production runtime and the simulation alike.
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/core"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/raftlog"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Names in the data directory.
+const (
+	LogDirectoryName        = "raft"
+	StateDirectoryName      = "state"
+	QuarantineDirectoryName = "quarantine"
+	snapshotDirectoryName   = "snapshots"
+	lockName                = "LOCK"
+)
+
+// Options configures a Storage.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// Name is the replica that the directory belongs to.
+	Name    string
+	Cluster protocol.ClusterID
+	// HasPeers allows Open to set damaged data aside. The only replica keeps it and fails.
+	HasPeers     bool
+	SegmentBytes int
+	GetFileID    func(path string) (raftlog.FileID, error)
+	Logger       *slog.Logger
+}
+
+// Storage is an open data directory. RunWriteTask, RunApplyTask and FlushLedger each have one caller
+// at a time. All methods except Close may run concurrently with each other.
+type Storage struct {
+	options Options
+	lock    io.Closer
+	log     *raftlog.Log
+	ledger  *statemachine.Ledger
+	// Numbers the temporary snapshot directories.
+	transferCount atomic.Uint64
+	removalMutex  sync.Mutex
+	// partialMutex guards the directory partialName.
+	partialMutex sync.Mutex
+}
+
+func (o Options) getPath(names ...string) string {
+	return o.FS.PathJoin(append([]string{o.Directory}, names...)...)
+}
+
+func (o Options) openLog() (*raftlog.Log, *raftlog.Content, error) {
+	return raftlog.Open(raftlog.Options{FS: o.FS, Directory: o.getPath(LogDirectoryName), SegmentBytes: o.SegmentBytes, GetFileID: o.GetFileID}, o.Name)
+}
+
+// BootstrapMember prepares the directory of one member of a new cluster.
+func BootstrapMember(options Options, members []*v1.Member, clusterVersion uint32) error {
+	return BootstrapAfterEntry(options, members, clusterVersion, nil)
+}
+
+// BootstrapAfterEntry is BootstrapMember for a ledger that has applied the entries through base, unless that is nil.
+func BootstrapAfterEntry(options Options, members []*v1.Member, clusterVersion uint32, base *peerv1.EntryID) error {
+	record, err := core.NewBootstrapRecord(options.Name, members, clusterVersion)
+	if err != nil {
+		return err
+	}
+	record.Snapshot = base
+	for _, entry := range record.Entries {
+		entry.Index += base.GetIndex()
+	}
+	record.HardState.Commit += base.GetIndex()
+	if names, _ := options.FS.List(options.getPath(LogDirectoryName)); len(names) > 0 {
+		return fmt.Errorf("%s already holds a Raft log", options.Directory)
+	}
+	log, _, err := options.openLog()
+	if err != nil {
+		return err
+	}
+	return errors.Join(log.AppendRecord(record), log.Close())
+}
+
+// Open opens or creates the directory, and applies the committed entries that
+// the ledger lost in a crash. Damaged data is quarantined, which leaves an empty replica.
+func Open(options Options) (*Storage, *raftlog.Content, error) {
+	if err := durablevfs.CreateDirectory(options.FS, options.Directory); err != nil {
+		return nil, nil, err
+	}
+	lock, err := options.FS.Lock(options.getPath(lockName))
+	if err != nil {
+		return nil, nil, fmt.Errorf("lock %s, which another process may be using: %w", options.Directory, err)
+	}
+	s := &Storage{options: options, lock: lock}
+	s.AdjustBallast()
+	content, err := s.loadContent()
+	if isCorruption(err) && options.HasPeers {
+		if err = s.quarantineData(err); err == nil {
+			content, err = s.loadContent()
+		}
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, s.Close())
+	}
+	return s, content, nil
+}
+
+func (s *Storage) loadContent() (content *raftlog.Content, err error) {
+	options := s.options
+	if err := cmp.Or(s.checkStartSpace(), s.checkDamageMarker()); err != nil {
+		return nil, err
+	}
+	if s.log, content, err = options.openLog(); err != nil {
+		return nil, err
+	}
+	s.ledger, err = statemachine.Open(statemachine.Options{
+		FS: options.FS, Directory: options.getPath(StateDirectoryName), Cluster: options.Cluster, Logger: options.Logger,
+		CheckDiskSpace: s.CheckDiskSpace,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.removeTransfers(); err != nil {
+		return nil, err
+	}
+	return content, s.replayContent(content)
+}
+
+func (s *Storage) replayContent(content *raftlog.Content) error {
+	baseIndex := content.Base.GetIndex()
+	if appliedIndex := s.ledger.GetState().AppliedIndex; appliedIndex < baseIndex {
+		if _, err := s.options.FS.Stat(s.getSnapshotPath(baseIndex)); err != nil {
+			return fmt.Errorf("%w: it ends at index %d and the log begins after index %d", statemachine.ErrCorrupt, appliedIndex, baseIndex)
+		}
+		if err := s.restoreSnapshot(baseIndex); err != nil {
+			return err
+		}
+	}
+	state := s.ledger.GetState()
+	commitIndex := max(content.HardState.GetCommit(), state.AppliedIndex)
+	if commitIndex > content.GetLastIndex() {
+		return fmt.Errorf("%w: it ends at index %d, before the committed index %d", raftlog.ErrCorrupt, content.GetLastIndex(), commitIndex)
+	}
+	if state.AppliedIndex > baseIndex && content.Entries[state.AppliedIndex-baseIndex-1].Term != state.AppliedTerm {
+		return fmt.Errorf("%w: entry %d is not the one that the ledger applied", raftlog.ErrCorrupt, state.AppliedIndex)
+	}
+	_, err := s.RunApplyTask(&core.ApplyTask{Entries: content.Entries[state.AppliedIndex-baseIndex : commitIndex-baseIndex]})
+	return errors.Join(err, s.removeObsoleteSnapshots())
+}
+
+// GetLedger returns the ledger, which stays the same until Close.
+func (s *Storage) GetLedger() *statemachine.Ledger {
+	return s.ledger
+}
+
+// RunWriteTask carries out a task of the core. An error is fatal.
+func (s *Storage) RunWriteTask(task *core.WriteTask) error {
+	if err := s.log.AppendRecord(task.Record); err != nil || task.CompactIndex == 0 {
+		return err
+	}
+	return s.log.CompactSegments(task.CompactIndex)
+}
+
+// PrepareSegment allocates the next log segment ahead of RunWriteTask.
+func (s *Storage) PrepareSegment() error {
+	return s.log.PrepareSegment()
+}
+
+// RunApplyTask carries out a task of the core and returns the results of each entry. An error is fatal.
+func (s *Storage) RunApplyTask(task *core.ApplyTask) ([][]*v1.Result, error) {
+	if task.Snapshot != nil {
+		return nil, s.RecordDamage(s.restoreSnapshot(task.Snapshot.Index))
+	}
+	results := make([][]*v1.Result, len(task.Entries))
+	for i, entry := range task.Entries {
+		decoded, err := core.DecodeEntry(entry)
+		if err == nil {
+			results[i], err = s.ledger.ApplyEntry(decoded)
+		}
+		if err != nil {
+			return nil, s.RecordDamage(err)
+		}
+	}
+	return results, nil
+}
+
+// FlushLedger makes the ledger durable and returns the index through which it is.
+// After an error that index is 0; the log still holds everything.
+func (s *Storage) FlushLedger(ctx context.Context) (uint64, error) {
+	index, err := s.ledger.FlushEntries(ctx)
+	return index, errors.Join(err, s.removeObsoleteSnapshots(), s.removePartialSnapshot())
+}
+
+// Close flushes the ledger and releases the directory.
+func (s *Storage) Close() error {
+	return errors.Join(s.closeData(), s.lock.Close())
+}
+
+func (s *Storage) closeData() error {
+	var ledgerErr, logErr error
+	if s.ledger != nil {
+		ledgerErr = s.ledger.Close()
+	}
+	if s.log != nil {
+		logErr = s.log.Close()
+	}
+	s.ledger, s.log = nil, nil
+	return errors.Join(ledgerErr, logErr)
+}

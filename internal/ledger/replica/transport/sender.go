@@ -1,0 +1,90 @@
+package transport
+
+import (
+	"bufio"
+	"io"
+	"net"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+)
+
+// maxQueueCount bounds a queue. Raft bounds the bytes of its own messages, and
+// requests and responses refer to memory that their callers hold anyway.
+const maxQueueCount = 16384
+
+// sender owns the envelope connection to one address.
+type sender struct {
+	queue []*peerv1.Envelope
+	// wakeup has capacity 1.
+	wakeup chan struct{}
+}
+
+// SendEnvelope queues envelope, which must not be modified afterwards. It never blocks.
+func (t *Transport) SendEnvelope(address string, envelope *peerv1.Envelope) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	s := t.senders[address]
+	if s == nil {
+		if t.lifetime.Err() != nil {
+			return
+		}
+		s = &sender{wakeup: make(chan struct{}, 1)}
+		t.senders[address] = s
+		t.goroutines.Go(func() { t.runSender(address, s) })
+	}
+	if len(s.queue) < maxQueueCount {
+		s.queue = append(s.queue, envelope)
+	}
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// runSender serves one connection. When that fails the sender is dropped with
+// its queue, whose envelopes are stale by then, and the next SendEnvelope starts another.
+func (t *Transport) runSender(address string, s *sender) {
+	conn, release, err := t.openConnection(address, kindEnvelopes)
+	if err == nil {
+		err = t.writeEnvelopes(conn, s)
+		release()
+	}
+	t.logger.Debug("connection to a replica ended", "address", address, "error", err)
+	_ = timeutil.Sleep(t.lifetime, redialInterval)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.senders, address)
+}
+
+func (t *Transport) writeEnvelopes(conn net.Conn, s *sender) error {
+	broken := make(chan error, 1)
+	t.goroutines.Go(func() {
+		_, err := io.Copy(io.Discard, &timedConnection{conn: conn, timeout: keepaliveTimeout})
+		abortConnection(conn)
+		broken <- err
+	})
+	writer := bufio.NewWriterSize(conn, bufferBytes)
+	var batch []*peerv1.Envelope
+	for {
+		select {
+		case <-s.wakeup:
+		case err := <-broken:
+			return err
+		}
+		t.mutex.Lock()
+		batch, s.queue = s.queue, batch[:0]
+		t.mutex.Unlock()
+		for _, envelope := range batch {
+			if _, err := protodelim.MarshalTo(writer, envelope); err != nil {
+				return err
+			}
+		}
+		clear(batch)
+		if err := writer.Flush(); err != nil {
+			return err
+		}
+	}
+}

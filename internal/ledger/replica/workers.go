@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"time"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/core"
+)
+
+const (
+	maintenanceInterval = 250 * time.Millisecond
+	// snapshotRetryDelay keeps a failing transfer from creating a checkpoint on every heartbeat.
+	snapshotRetryDelay = 500 * time.Millisecond
+)
+
+func (r *Replica) lockCore() {
+	r.mutex.Lock()
+	r.core.SetTime(time.Since(r.startedAt), r.config.Now().UnixMilli())
+}
+
+// stepCore gives the core an input and hands out its output. A stopped replica takes no input.
+func (r *Replica) stepCore(input func()) {
+	r.lockCore()
+	defer r.mutex.Unlock()
+	if r.lifetime.Err() != nil {
+		return
+	}
+	input()
+	output := r.core.TakeOutput()
+	r.serving.Store(r.core.IsServing())
+	for _, message := range output.Messages {
+		r.transport.SendEnvelope(message.Address, message.Envelope)
+	}
+	if output.Write != nil {
+		r.writes <- output.Write
+	}
+	if output.Apply != nil {
+		r.applies <- output.Apply
+	}
+	if output.Flush {
+		r.flushes <- struct{}{}
+	}
+	for _, task := range output.Snapshots {
+		r.workers.Go(func() { r.sendSnapshot(task) })
+	}
+	for _, query := range output.Queries {
+		r.workers.Go(func() { r.stepCore(query(r.ledger)) })
+	}
+	if output.Halt != nil {
+		r.haltReplica(r.storage.RecordDamage(output.Halt))
+	}
+	for _, response := range output.Responses {
+		if waiter := r.waiters[response.Id]; waiter != nil {
+			delete(r.waiters, response.Id)
+			waiter <- response
+		}
+	}
+	r.setDeadline(output.Deadline)
+}
+
+func (r *Replica) haltReplica(cause error) {
+	r.config.Logger.Error("stopping the replica", "error", cause)
+	r.stop(fmt.Errorf("%w: %w", ErrClosed, cause))
+}
+
+func (r *Replica) setDeadline(deadline time.Duration) {
+	if deadline == r.deadline {
+		return
+	}
+	if r.deadlineTimer != nil {
+		r.deadlineTimer.Stop()
+	}
+	if r.deadline = deadline; deadline != 0 {
+		r.deadlineTimer = time.AfterFunc(deadline-time.Since(r.startedAt), func() { r.stepCore(func() {}) })
+	}
+}
+
+func (r *Replica) startWorkers() {
+	startWorker(r, r.writes, r.writeLog)
+	startWorker(r, r.applies, r.applyEntries)
+	startWorker(r, r.flushes, r.flushLedger)
+	r.startPeriodicWorker(core.TickInterval, func() error {
+		r.stepCore(r.core.AdvanceTick)
+		return nil
+	})
+	r.startPeriodicWorker(maintenanceInterval, r.maintainDisk)
+	r.startPeriodicWorker(maintenanceInterval, r.pollModels)
+	r.stepCore(r.core.AdvanceTick)
+}
+
+// startWorker runs each task until the replica stops. An error stops the replica.
+func startWorker[Task any](r *Replica, tasks <-chan Task, run func(Task) error) {
+	r.workers.Go(func() {
+		for {
+			select {
+			case <-r.lifetime.Done():
+				return
+			case task := <-tasks:
+				if err := run(task); err != nil {
+					r.haltReplica(err)
+					return
+				}
+			}
+		}
+	})
+}
+
+func (r *Replica) startPeriodicWorker(interval time.Duration, run func() error) {
+	startWorker(r, time.Tick(interval), func(time.Time) error { return run() })
+}
+
+func (r *Replica) writeLog(task *core.WriteTask) error {
+	start := time.Now()
+	if err := r.storage.RunWriteTask(task); err != nil {
+		return err
+	}
+	r.metrics.writeSeconds.Observe(time.Since(start).Seconds())
+	r.stepCore(r.core.FinishWrite)
+	return nil
+}
+
+func (r *Replica) applyEntries(task *core.ApplyTask) error {
+	results, err := r.storage.RunApplyTask(task)
+	if err == nil {
+		r.stepCore(func() { r.core.FinishApply(results) })
+	}
+	return err
+}
+
+func (r *Replica) flushLedger(struct{}) error {
+	durableIndex, err := r.storage.FlushLedger(r.lifetime)
+	if err != nil && r.lifetime.Err() == nil {
+		r.config.Logger.Warn("flushing the ledger failed", "error", err)
+	}
+	r.stepCore(func() { r.core.FinishFlush(durableIndex) })
+	return nil
+}
+
+func (r *Replica) maintainDisk() error {
+	r.storage.AdjustBallast()
+	if err := r.storage.PrepareSegment(); err != nil {
+		// The log allocates the segment itself when it needs it, and fails then.
+		r.config.Logger.Warn("preparing a log segment failed", "error", err)
+	}
+	return r.storage.CheckLedger()
+}
+
+func (r *Replica) pollModels() error {
+	status := r.GetStatus()
+	if !status.Serving || status.Member.Voter {
+		return nil
+	}
+	r.stepCore(func() { r.core.SetModelsRepaired(!status.ModelsMissing) })
+	return nil
+}
+
+func (r *Replica) sendSnapshot(task core.SnapshotTask) {
+	start := time.Now()
+	err := r.transport.SendSnapshot(task.Address, func(stream io.ReadWriter) error {
+		return r.storage.SendSnapshot(r.lifetime, task, stream, stream)
+	})
+	if err == nil {
+		r.metrics.sentSnapshots.Inc()
+		r.config.Logger.Info("sent a snapshot", "address", task.Address, "duration", time.Since(start))
+	} else {
+		r.config.Logger.Warn("sending a snapshot failed", "address", task.Address, "error", err)
+		_ = timeutil.Sleep(r.lifetime, snapshotRetryDelay)
+	}
+	r.stepCore(func() { r.core.FinishSnapshot(task, err == nil) })
+}
+
+// peerHandler keeps the methods of transport.Handler out of Replica's API.
+type peerHandler struct{ replica *Replica }
+
+func (h peerHandler) ReceiveEnvelopes(sender string, envelopes []*peerv1.Envelope) {
+	h.replica.stepCore(func() {
+		for _, envelope := range envelopes {
+			h.replica.core.ReceiveEnvelope(sender, envelope)
+		}
+	})
+}
+
+func (h peerHandler) ReceiveSnapshot(sender string, reader *bufio.Reader, replies io.Writer) error {
+	header, err := h.replica.storage.ReceiveSnapshot(reader, replies)
+	if err != nil {
+		return err
+	}
+	if header.From != sender {
+		return fmt.Errorf("snapshot names the sender %q, expected %q", header.From, sender)
+	}
+	h.replica.stepCore(func() { h.replica.core.ReceiveSnapshot(header) })
+	return nil
+}

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	enrollmentCodeVersion = 1
+	// enrollmentBodySize is the size of the version, the expiry and the patient ID.
+	enrollmentBodySize = 1 + 4 + len(protocol.ID{})
+	// enrollmentMACSize allows a forgery once in 2^72 online attempts, and makes the text 48 characters long.
+	enrollmentMACSize    = 9
+	enrollmentGroupWidth = 6
+)
+
+// enrollmentEncoding is Crockford's Base32, which has no letter that resembles a digit.
+var (
+	enrollmentEncoding   = base32.NewEncoding("0123456789ABCDEFGHJKMNPQRSTVWXYZ").WithPadding(base32.NoPadding)
+	enrollmentNormalizer = strings.NewReplacer("O", "0", "I", "1", "L", "1")
+)
+
+// enrollmentCode is the right to create one key generation of one patient. The
+// generation is in the MAC and not in the text, so the code is invalid once
+// that generation exists, whoever created it.
+type enrollmentCode struct {
+	registrar     string
+	expirySeconds uint32
+	patient       protocol.PatientID
+	mac           []byte
+}
+
+func (c enrollmentCode) encodeBody() []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{enrollmentCodeVersion}, c.expirySeconds), c.patient[:]...)
+}
+
+func (c enrollmentCode) computeMAC(key [32]byte, keyGeneration uint32) []byte {
+	mac := hmac.New(sha256.New, key[:])
+	mac.Write(append(binary.BigEndian.AppendUint32(c.encodeBody(), keyGeneration), c.registrar...))
+	return mac.Sum(nil)[:enrollmentMACSize]
+}
+
+func (c enrollmentCode) isForGeneration(key [32]byte, keyGeneration uint32) bool {
+	return hmac.Equal(c.mac, c.computeMAC(key, keyGeneration))
+}
+
+func (c enrollmentCode) getExpiryMs() int64 { return int64(c.expirySeconds) * 1000 }
+
+// formatText returns the registrar's name, a colon, and groups of Base32 digits.
+func (c enrollmentCode) formatText() string {
+	var groups []string
+	for group := range slices.Chunk(enrollmentEncoding.AppendEncode(nil, append(c.encodeBody(), c.mac...)), enrollmentGroupWidth) {
+		groups = append(groups, string(group))
+	}
+	return c.registrar + ":" + strings.Join(groups, "-")
+}
+
+// parseEnrollmentCode ignores case, white space, and punctuation among the digits. It does not check the MAC.
+func parseEnrollmentCode(text string) (enrollmentCode, error) {
+	registrar, digits, _ := strings.Cut(strings.Join(strings.Fields(text), ""), ":")
+	digits = strings.Join(strings.FieldsFunc(digits, unicode.IsPunct), "")
+	data, err := enrollmentEncoding.DecodeString(enrollmentNormalizer.Replace(strings.ToUpper(digits)))
+	if err != nil || len(data) != enrollmentBodySize+enrollmentMACSize || data[0] != enrollmentCodeVersion {
+		return enrollmentCode{}, errors.New("code is malformed, expected the registrar's name, a colon, and 48 letters and digits")
+	}
+	return enrollmentCode{
+		registrar: strings.ToLower(registrar), expirySeconds: binary.BigEndian.Uint32(data[1:]),
+		patient: protocol.ID(data[5:]), mac: data[enrollmentBodySize:],
+	}, nil
+}

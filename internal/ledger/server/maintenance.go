@@ -1,0 +1,144 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	maintenanceInterval  = time.Second
+	recoveryPollInterval = maintenanceInterval / 10
+	progressSaveInterval = time.Minute
+	// The scrub verifies at most this much per maintenanceInterval, whatever the
+	// size of the store: 345,000 small models or 45 GB a day.
+	scrubModelsPerInterval = 4
+	scrubBytesPerInterval  = 512 << 10
+	errorLogInterval       = 30 * time.Second
+)
+
+// modelMaintainer drives the cleanup, repair, upload and scrub of models and segments.
+type modelMaintainer struct {
+	*server
+	// hasHeadModels is whether the last pass, on a recovered replica, found each study's head model present.
+	hasHeadModels    *atomic.Bool
+	abandonedDeleted bool
+	scrubDebtBytes   int
+}
+
+// runUntilDone runs separate loops, because fetching the older models can take hours,
+// and neither a learner's promotion nor the cleanup may wait for that.
+func (m *modelMaintainer) runUntilDone(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { m.repeatPass(ctx, "head models", maintenanceInterval, m.maintainHeadModels) })
+	if !protocol.IsGateway(m.name) {
+		loops.Go(func() { m.repeatPass(ctx, "older models", maintenanceInterval, m.maintainOlderModels) })
+	}
+	loops.Go(func() { m.repeatPass(ctx, "segments", maintenanceInterval, m.maintainSegments) })
+	if m.objects != nil {
+		loops.Go(func() { m.repeatPass(ctx, "object store", maintenanceInterval, m.uploadHistory) })
+	}
+	m.repeatPass(ctx, "model progress", progressSaveInterval, func(context.Context) error {
+		if !m.replica.IsServing() {
+			return errRecovering
+		}
+		return m.models.SaveProgress()
+	})
+	loops.Wait()
+	_ = m.models.SaveProgress() // A failure costs only a rescan.
+}
+
+// repeatPass calls runPass until ctx ends. It repeats sooner after errRecovering,
+// because a learner's promotion waits for the first complete pass.
+func (s *server) repeatPass(ctx context.Context, taskName string, interval time.Duration, runPass func(context.Context) error) {
+	var loggedTime time.Time
+	for {
+		delay, err := interval, runPass(ctx)
+		if errors.Is(err, errRecovering) {
+			delay, err = recoveryPollInterval, nil
+		}
+		if timeutil.Sleep(ctx, delay) != nil {
+			return
+		}
+		if err != nil && time.Since(loggedTime) >= errorLogInterval {
+			loggedTime = time.Now()
+			s.logger.Warn("maintenance is incomplete and will be retried", "task", taskName, "error", err)
+		}
+	}
+}
+
+func (m *modelMaintainer) maintainHeadModels(ctx context.Context) error {
+	if !m.replica.IsServing() {
+		m.hasHeadModels.Store(false)
+		return errRecovering
+	}
+	cleanupErr := errors.Join(m.models.PrepareDirectories(), m.models.DeleteEndedCandidates(), m.deleteAbandonedModels())
+	if protocol.IsGateway(m.name) {
+		// A gateway is no model holder. It fetches a model only when a client asks for it.
+		m.hasHeadModels.Store(true)
+		return cleanupErr
+	}
+	repairErr := m.models.RepairHeadModels(ctx)
+	m.hasHeadModels.Store(repairErr == nil)
+	return errors.Join(cleanupErr, repairErr)
+}
+
+func (m *modelMaintainer) maintainOlderModels(ctx context.Context) error {
+	if !m.replica.IsServing() {
+		return errRecovering
+	}
+	return errors.Join(m.models.RepairNewVersions(ctx), m.scrubModels(ctx))
+}
+
+func (s *server) uploadHistory(ctx context.Context) error {
+	if !s.replica.IsServing() {
+		return errRecovering
+	}
+	err := s.segments.UploadSegments(ctx, s.ledger.ListSegments(), time.Now())
+	if protocol.IsGateway(s.name) {
+		return err
+	}
+	return errors.Join(err, s.models.UploadModels(ctx))
+}
+
+func (m *modelMaintainer) deleteAbandonedModels() error {
+	if m.abandonedDeleted {
+		return nil
+	}
+	holder, serving := m.replica.GetModelHolder()
+	if !serving || !slices.ContainsFunc(m.ledger.GetState().Membership.GetMembers(), func(member *fedfencev1.Member) bool {
+		return member.GetRaftId() == holder.GetRaftId() && member.GetIncarnation() == holder.GetIncarnation()
+	}) {
+		return nil
+	}
+	err := m.models.DeleteAbandonedInitialModels()
+	m.abandonedDeleted = err == nil
+	return err
+}
+
+func (m *modelMaintainer) scrubModels(ctx context.Context) error {
+	m.scrubDebtBytes = max(0, m.scrubDebtBytes-scrubBytesPerInterval)
+	for count := 0; count < scrubModelsPerInterval && m.scrubDebtBytes < scrubBytesPerInterval; count++ {
+		sizeBytes, cycleComplete, err := m.models.ScrubNextModel(ctx)
+		m.scrubDebtBytes += sizeBytes
+		if err != nil || cycleComplete {
+			return err
+		}
+	}
+	return nil
+}
+
+// countMissingModels is 0 on a gateway, which keeps no copies of models.
+func (s *server) countMissingModels() uint64 {
+	if protocol.IsGateway(s.name) {
+		return 0
+	}
+	return s.models.CountMissingModels()
+}

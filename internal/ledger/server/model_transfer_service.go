@@ -1,0 +1,44 @@
+package server
+
+import (
+	"context"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+type modelTransferService struct{ *server }
+
+func (s modelTransferService) StageInitialModel(ctx context.Context, request *fedfencev1.StageInitialModelRequest) (*fedfencev1.StageInitialModelResponse, error) {
+	holder, err := s.stageModel(ctx, len(request.GetModel()), func() error {
+		return s.models.StageInitialModel(request.GetStudyName(), request.GetModel())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.StageInitialModelResponse{Holder: holder}, nil
+}
+
+func (s modelTransferService) FetchModel(_ context.Context, request *fedfencev1.FetchModelRequest) (*fedfencev1.FetchModelResponse, error) {
+	model, err := s.models.ReadLocal(request.GetStudyId(), request.GetVersion())
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.FetchModelResponse{Model: model}, nil
+}
+
+// stageModel calls stage, and returns the incarnation that vouches for the file.
+func (s *server) stageModel(ctx context.Context, sizeBytes int, stage func() error) (*fedfencev1.ModelHolder, error) {
+	if sizeBytes == 0 || sizeBytes > tensor.MaxModelSize {
+		return nil, rejectRequest(reasonInvalidArgument, "model has %d bytes, expected 1 to %d", sizeBytes, tensor.MaxModelSize)
+	}
+	// Read first: an incarnation that begins during the write has not seen all of it.
+	holder, serving := s.replica.GetModelHolder()
+	if !serving {
+		return nil, errRecovering
+	}
+	if sizeBytes <= maxSmallModelBytes {
+		return holder, runInSlot(ctx, s.smallStagingSlots, stage)
+	}
+	return holder, runInSlot(ctx, s.stagingSlots, stage)
+}

@@ -1,0 +1,45 @@
+package server
+
+import (
+	"context"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+type operatorService struct{ *server }
+
+func (s operatorService) GetReplicaStatus(context.Context, *fedfencev1.GetReplicaStatusRequest) (*fedfencev1.GetReplicaStatusResponse, error) {
+	status := s.replica.GetStatus()
+	status.MissingModelCount = s.countMissingModels()
+	counts := s.countSegmentCopies()
+	status.SegmentCount, status.LocalSegmentCount, status.UploadedSegmentCount, status.MissingSegmentCount = counts.Total, counts.Local, counts.Uploaded, counts.Missing
+	status.ModelsMissing = status.GetModelsMissing() || status.GetMissingModelCount() > 0 || counts.Missing > 0
+	return &fedfencev1.GetReplicaStatusResponse{Status: status}, nil
+}
+
+func (s operatorService) GetClusterStatus(ctx context.Context, _ *fedfencev1.GetClusterStatusRequest) (*fedfencev1.GetClusterStatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	status, err := s.replica.SendHeartbeat(ctx, &fedfencev1.HeartbeatRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.GetClusterStatusResponse{
+		Position: status.GetPosition(), TimeMs: status.GetTimeMs(), Leader: status.GetLeader(),
+		Members: status.GetMembers(), Aggregators: status.GetAggregators(),
+	}, nil
+}
+
+func (s operatorService) AddMember(ctx context.Context, request *fedfencev1.AddMemberRequest) (*fedfencev1.AddMemberResponse, error) {
+	if err := s.replica.AddMember(ctx, request.GetName(), request.GetAddress()); err != nil {
+		return nil, err
+	}
+	return &fedfencev1.AddMemberResponse{}, nil
+}
+
+func (s operatorService) RemoveMember(ctx context.Context, request *fedfencev1.RemoveMemberRequest) (*fedfencev1.RemoveMemberResponse, error) {
+	if err := s.replica.RemoveMember(ctx, request.GetName()); err != nil {
+		return nil, err
+	}
+	return &fedfencev1.RemoveMemberResponse{}, nil
+}

@@ -1,0 +1,131 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	// maxBatchCount bounds the writes or enrollments in one request.
+	maxBatchCount = 1000
+)
+
+type patientService struct{ *server }
+
+func (s patientService) Write(ctx context.Context, request *fedfencev1.WriteRequest) (*fedfencev1.WriteResponse, error) {
+	if !s.replica.IsServing() {
+		return s.relayWrite(ctx, request)
+	}
+	startTime := time.Now()
+	outcomes, err := s.commitWrites(ctx, []*fedfencev1.SignedPayload{request.GetWrite()})
+	if err != nil {
+		return nil, err
+	}
+	if rejection := outcomes[0].GetRejection(); rejection != nil {
+		return nil, newRejectionError(rejection)
+	}
+	s.metrics.writeSeconds.Observe(time.Since(startTime).Seconds())
+	return &fedfencev1.WriteResponse{Receipt: outcomes[0].GetReceipt()}, nil
+}
+
+func (s patientService) WriteBatch(ctx context.Context, request *fedfencev1.WriteBatchRequest) (*fedfencev1.WriteBatchResponse, error) {
+	if err := checkBatchCount("writes", len(request.GetWrites())); err != nil {
+		return nil, err
+	}
+	outcomes, err := s.commitWrites(ctx, request.GetWrites())
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.WriteBatchResponse{Outcomes: outcomes}, nil
+}
+
+func checkBatchCount(field string, count int) error {
+	if count == 0 || count > maxBatchCount {
+		return rejectRequest(reasonInvalidArgument, "%s has %d elements, expected 1 to %d", field, count, maxBatchCount)
+	}
+	return nil
+}
+
+// commitWrites proposes the authentic writes as one entry, in order.
+func (s patientService) commitWrites(ctx context.Context, writes []*fedfencev1.SignedPayload) ([]*fedfencev1.WriteOutcome, error) {
+	requests, err := s.authenticatePayloads(ctx, writes)
+	if err != nil {
+		return nil, err
+	}
+	outcomes := make([]*fedfencev1.WriteOutcome, len(requests))
+	commands := make([]*fedfencev1.Command, 0, len(requests))
+	patients := make([]protocol.PatientID, 0, len(requests))
+	for i, request := range requests {
+		command, rejection := buildConsentCommand(request)
+		if rejection != nil {
+			outcomes[i] = &fedfencev1.WriteOutcome{Rejection: rejection}
+			continue
+		}
+		commands = append(commands, command)
+		patients = append(patients, request.payload.GetHeader().Patient)
+	}
+	if len(commands) == 0 {
+		return outcomes, nil
+	}
+	if err := s.awaitWriteTokens(ctx, patients, commands, s.awaitBarrier, s.proposeCommands); err != nil {
+		return nil, err
+	}
+	results, err := s.proposeCommands(ctx, commands...)
+	if err != nil {
+		return nil, err
+	}
+	for i := range outcomes {
+		if outcomes[i] == nil {
+			outcomes[i], results = newOutcome(results[0]), results[1:]
+		}
+	}
+	return outcomes, nil
+}
+
+// buildConsentCommand copies only the signed fields: unknown Protobuf fields
+// are unauthenticated, and must not reach the permanent record.
+func buildConsentCommand(request *patientRequest) (*fedfencev1.Command, *fedfencev1.Rejection) {
+	if request.rejection != nil {
+		return nil, request.rejection
+	}
+	signed := &fedfencev1.SignedPayload{Payload: request.signed.GetPayload(), Signature: request.signed.GetSignature()}
+	switch request.payload.(type) {
+	case *protocol.Grant:
+		return &fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: signed}}, nil
+	case *protocol.Revocation:
+		return &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: signed}}, nil
+	}
+	return nil, newRejection(reasonInvalidArgument, "payload is an audit request, expected a grant or a revocation")
+}
+
+func newOutcome(result *fedfencev1.Result) *fedfencev1.WriteOutcome {
+	if rejection := result.GetRejection(); rejection != nil {
+		return &fedfencev1.WriteOutcome{Rejection: rejection}
+	}
+	return &fedfencev1.WriteOutcome{Receipt: newReceipt(result.GetRecord())}
+}
+
+func newReceipt(record *fedfencev1.Record) *fedfencev1.Receipt {
+	return &fedfencev1.Receipt{Position: record.GetPosition(), TimeMs: record.GetTimeMs(), Granted: record.GetGranted(), Ended: record.GetEnded()}
+}
+
+func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
+	var audit *fedfencev1.GetAuditResponse
+	err := s.runAudit(ctx, request, func(patient protocol.PatientID) (err error) {
+		nowMs, _ := s.replica.GetLedgerTime()
+		audit, err = s.ledger.GetAudit(ctx, patient, nowMs, request.GetPageSize(), request.GetPageToken())
+		if errors.Is(err, statemachine.ErrNotFound) {
+			return rejectRequest(reasonNotFound, "patient_id is not enrolled")
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return audit, nil
+}

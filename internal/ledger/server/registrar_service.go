@@ -1,0 +1,51 @@
+package server
+
+import (
+	"context"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+type registrarService struct{ *server }
+
+func (s registrarService) EnrollPatients(ctx context.Context, request *fedfencev1.EnrollPatientsRequest) (*fedfencev1.EnrollPatientsResponse, error) {
+	if err := checkBatchCount("enrollments", len(request.GetEnrollments())); err != nil {
+		return nil, err
+	}
+	actor := getCaller(ctx).Name
+	commands := make([]*fedfencev1.Command, len(request.GetEnrollments()))
+	for i, enrollment := range request.GetEnrollments() {
+		commands[i] = &fedfencev1.Command{Actor: actor, Kind: &fedfencev1.Command_Enroll{Enroll: enrollment}}
+	}
+	results, err := s.proposeCommands(ctx, commands...)
+	if err != nil {
+		return nil, err
+	}
+	outcomes := make([]*fedfencev1.WriteOutcome, len(results))
+	for i, result := range results {
+		outcomes[i] = newOutcome(result)
+	}
+	return &fedfencev1.EnrollPatientsResponse{Outcomes: outcomes}, nil
+}
+
+func (s registrarService) RevokePatient(ctx context.Context, request *fedfencev1.RevokePatientRequest) (*fedfencev1.RevokePatientResponse, error) {
+	record, err := s.commitAsCaller(ctx, &fedfencev1.Command{
+		RequestId: request.GetRequestId(),
+		Kind:      &fedfencev1.Command_RegistrarRevoke{RegistrarRevoke: &fedfencev1.RegistrarRevoke{PatientId: request.GetPatientId()}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.RevokePatientResponse{Receipt: newReceipt(record)}, nil
+}
+
+func (s registrarService) RotatePatientKey(ctx context.Context, request *fedfencev1.RotatePatientKeyRequest) (*fedfencev1.RotatePatientKeyResponse, error) {
+	record, err := s.commitAsCaller(ctx, &fedfencev1.Command{
+		RequestId: request.GetRequestId(),
+		Kind:      &fedfencev1.Command_RotateKey{RotateKey: &fedfencev1.RotateKey{PatientId: request.GetPatientId(), PublicKey: request.GetPublicKey()}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.RotatePatientKeyResponse{Receipt: newReceipt(record), KeyGeneration: record.GetKeyGeneration()}, nil
+}

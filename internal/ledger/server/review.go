@@ -1,0 +1,50 @@
+package server
+
+import (
+	"context"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+func (s studyService) ReviewStudy(ctx context.Context, request *fedfencev1.ReviewStudyRequest) (*fedfencev1.ReviewStudyResponse, error) {
+	if _, err := s.commitAsCaller(ctx, &fedfencev1.Command{
+		RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_Review{Review: request.GetReview()},
+	}); err != nil {
+		return nil, err
+	}
+	study, err := s.readStudy(ctx, request.GetReview().GetStudyId())
+	return &fedfencev1.ReviewStudyResponse{Study: study}, err
+}
+
+func (s studyService) ListTerms(ctx context.Context, request *fedfencev1.ListTermsRequest) (*fedfencev1.ListTermsResponse, error) {
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	response := new(fedfencev1.ListTermsResponse)
+	return response, runInSlot(ctx, s.auditSlots, func() (err error) {
+		response.Terms, err = s.ledger.ListTerms(request.GetStudyId(), request.GetFirstVersion(), maxTermsListCount)
+		return err
+	})
+}
+
+func (s studyService) GetClusterInfo(ctx context.Context, _ *fedfencev1.GetClusterInfoRequest) (*fedfencev1.GetClusterInfoResponse, error) {
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return &fedfencev1.GetClusterInfoResponse{Cluster: s.getClusterInfo()}, nil
+}
+
+func (s *server) getClusterInfo() *fedfencev1.ClusterInfo {
+	nowMs, _ := s.replica.GetLedgerTime()
+	return s.ledger.GetState().GetClusterInfo(nowMs)
+}
+
+func (s operatorService) MarkBenchmarkCluster(ctx context.Context, request *fedfencev1.MarkBenchmarkClusterRequest) (*fedfencev1.MarkBenchmarkClusterResponse, error) {
+	_, err := s.commitAsCaller(ctx, &fedfencev1.Command{
+		RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_MarkBenchmarkCluster{MarkBenchmarkCluster: new(fedfencev1.MarkBenchmarkCluster)},
+	})
+	if s.ledger.GetState().IsBenchmark {
+		err = nil
+	}
+	return &fedfencev1.MarkBenchmarkClusterResponse{}, err
+}

@@ -1,0 +1,171 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+)
+
+const (
+	// leadershipTransferTimeout allows three attempts.
+	leadershipTransferTimeout = 1500 * time.Millisecond
+	drainTimeout              = quorumTimeout
+	drainPollInterval         = 5 * time.Millisecond
+	// flushTimeout lets finished handlers' responses reach the sockets.
+	flushTimeout = 250 * time.Millisecond
+	// maxConnectionCount bounds the memory of connections at about 500 MB.
+	maxConnectionCount = 10_000
+)
+
+// RunNode serves one ledger node at config.ListenAddress. When ctx ends, it hands
+// over leadership, refuses new calls, lets those in progress finish, and returns nil. It returns
+// an error if the node cannot start or its storage fails.
+func RunNode(ctx context.Context, config *node.Config) (err error) {
+	draining, beginDrain := context.WithCancel(context.WithoutCancel(ctx))
+	defer beginDrain()
+	var hasHeadModels atomic.Bool
+	r, err := startReplica(config, hasHeadModels.Load)
+	if err != nil {
+		return fmt.Errorf("start replica %s: %w", config.Name, err)
+	}
+	closeReplica := sync.OnceValue(r.Close)
+	defer func() { err = errors.Join(err, closeReplica()) }()
+
+	s, err := newServer(draining, config, r)
+	if err != nil {
+		return err
+	}
+	defer s.peerClient.CloseIdleConnections()
+	defer s.aggregatorClient.CloseIdleConnections()
+	// Loading the state takes seconds. Until now, clients were refused at once and tried another replica.
+	listener, err := netconn.ListenTCP(draining, config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("start ledger %s: %w", config.Name, err)
+	}
+	defer listener.Close()
+	stopMetrics, err := config.StartMetricsServer(s.checkReadiness)
+	if err != nil {
+		return err
+	}
+	defer stopMetrics()
+
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	httpServer, err := s.newHTTPServer(serving, config)
+	if err != nil {
+		return err
+	}
+	serveErr := make(chan error, 1)
+	go func() { serveErr <- httpServer.ServeListener(listener) }()
+	var maintenance sync.WaitGroup
+	maintenance.Go(func() { (&modelMaintainer{server: s, hasHeadModels: &hasHeadModels}).runUntilDone(draining) })
+	maintenance.Go(func() { s.refreshServerList(draining, &config.ServerList) })
+	s.logger.Info("ledger is listening", "address", listener.Addr().String())
+
+	select {
+	case <-ctx.Done():
+		r.TransferLeadership(leadershipTransferTimeout)
+	case <-r.WatchShutdown():
+		err = r.GetError()
+	case err = <-serveErr:
+	}
+	// The listener stays open during the drain, because Raft peers share it.
+	beginDrain()
+	for deadline := time.Now().Add(drainTimeout); s.activeCount.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(drainPollInterval)
+	}
+	maintenance.Wait()
+	_ = closeReplica() // The deferred call returns its error.
+	httpServer.Shutdown(flushTimeout)
+	return err
+}
+
+func startReplica(config *node.Config, hasHeadModels func() bool) (*replica.Replica, error) {
+	return replica.Start(replica.Config{
+		Cluster: config.Cluster.ID,
+		Name:    config.Name, Address: config.Address, Seeds: config.ListLedgerMembers(), Directory: config.DataDirectory,
+		Now: config.ReadClock, AreModelsRepaired: hasHeadModels, Logger: config.Logger, Metrics: config.Metrics,
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := config.DialPeer(ctx, pki.RoleLedger, address, replica.ALPN)
+			if err != nil {
+				return nil, err
+			}
+			return conn, nil
+		},
+	})
+}
+
+func newServer(draining context.Context, config *node.Config, r *replica.Replica) (*server, error) {
+	s := &server{
+		name: config.Name, cluster: config.Cluster.ID, logger: config.Logger, checkpointSigner: config.CheckpointSigner,
+		seeds: config.ListLedgerMembers(), replica: r, ledger: r.GetLedger(), peerClient: config.NewPeerClient(pki.RoleLedger), draining: draining,
+		aggregatorClient: config.NewPeerClient(pki.RoleAggregator), enrollmentKey: config.DeriveKey("fedfence enrollment code v1"),
+	}
+	var err error
+	if s.objects, err = objectstore.LoadStore(config.ObjectStorePath, config.Cluster.ID); err != nil {
+		return nil, err
+	}
+	if s.segments, err = segment.NewReplicator(s.ledger.GetSegmentStore(), s.listSegmentPeers, s.objects); err != nil {
+		return nil, err
+	}
+	if s.models, err = modelstore.Open(modelstore.Config{
+		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: s.ledger,
+		ListPeers: s.listModelPeers, CheckDiskSpace: r.CheckDiskSpace, Objects: s.objects, Logger: config.Logger,
+	}); err != nil {
+		return nil, err
+	}
+	s.createLimiters()
+	s.registerMetrics(config.Metrics, config.DataDirectory)
+	return s, nil
+}
+
+func (s *server) checkReadiness() error {
+	switch status := s.replica.GetStatus(); {
+	case s.draining.Err() != nil:
+		return errDraining
+	case !status.GetServing():
+		return fmt.Errorf("replica is recovering: %s", status.GetRecoveryState())
+	case status.GetLeader() == "":
+		return errNoLeader
+	}
+	return nil
+}
+
+// newHTTPServer returns a server that admits requests until ctx ends.
+func (s *server) newHTTPServer(ctx context.Context, config *node.Config) (*httpserver.Server, error) {
+	fileLimit, err := netconn.GetOpenFileLimit()
+	if err != nil {
+		return nil, err
+	}
+	if s.cpuGate, err = admission.StartCPUGate(ctx); err != nil {
+		return nil, err
+	}
+	return httpserver.New(httpserver.Config{
+		Handler: config.ServerList.WrapHandler(s.newHandler()), TLS: config.NewServerTLSConfig(), CPUGate: s.cpuGate, StallTimeout: config.StallTimeout, Logger: s.logger,
+		// Half of the file descriptors are left to storage and to peers.
+		MaxConnectionCount: min(fileLimit/2, maxConnectionCount),
+		NodeProtocols: map[string]func(*tls.Conn, pki.Identity){replica.ALPN: func(conn *tls.Conn, identity pki.Identity) {
+			if identity.Role == pki.RoleLedger {
+				s.replica.ServePeer(conn, identity.Name)
+			}
+		}},
+	}), nil
+}

@@ -1,0 +1,148 @@
+package server
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore/objectstoretest"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// firstSegmentVersion is the version after which a study gets its first segment.
+const firstSegmentVersion = 192
+
+const contributionsPerPatient = protocol.DefaultPrivacyBudget / protocol.DefaultPrivacyCharge
+
+// publishSegment publishes versions until every replica has a segment. It returns the first contributor, and the segment's paths.
+func (c *testCluster) publishSegment() (patient testPatient, paths [replicaCount]string) {
+	c.createStudy()
+	patient = c.addParticipant()
+	c.openRound()
+	for round := uint64(1); round <= firstSegmentVersion; round++ {
+		manifest := roaring.BitmapOf(uint32((round - 1) / contributionsPerPatient))
+		require.Nil(c.t, c.commitCommand(c.stageRound(round, c.buildModel(float32(round)), manifest, 0, 1)).GetRejection())
+		if round%contributionsPerPatient == 0 {
+			c.addParticipant()
+		}
+		require.Nil(c.t, c.commitCommand(&fedfencev1.Command{
+			Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: 1, Epoch: 1, Round: round + 1}},
+		}).GetRejection())
+	}
+	for index := range paths {
+		c.waitUntil(func() bool { return c.getReplicaStatus(index).GetLocalSegmentCount() == 1 })
+		paths[index] = c.listDataFiles(index, "state/segments/[0-9a-f]*")[0]
+	}
+	return patient, paths
+}
+
+func (c *testCluster) listDataFiles(index int, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(c.Ledgers[index].DataDirectory, pattern))
+	require.NoError(c.t, err)
+	return paths
+}
+
+// requireOldestHistory makes one kind of read of the first segment on each replica.
+func (c *testCluster) requireOldestHistory(patient testPatient) {
+	version, err := c.connectAs(pki.RoleAuditor, 0).GetVersion(c.ctx, &fedfencev1.GetVersionRequest{StudyId: 1, Number: new(uint64(1))})
+	require.NoError(c.t, err)
+	require.Equal(c.t, consent.MarshalBitmap(roaring.BitmapOf(0)), version.GetVersion().GetManifest())
+	audit, err := c.connectAs(pki.RoleAuditor, 1).GetAudit(c.ctx, &fedfencev1.GetAuditRequest{
+		Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: patient.id[:]}, PageSize: 1000,
+	})
+	require.NoError(c.t, err)
+	require.Len(c.t, audit.GetContributions(), int(contributionsPerPatient))
+	stream, err := c.connectAs(pki.RoleAuditor, 2).ExportRecords(c.ctx, &fedfencev1.ExportRecordsRequest{})
+	require.NoError(c.t, err)
+	recordCount := 0
+	for stream.Receive() {
+		recordCount += len(stream.Msg().GetRecords())
+	}
+	require.NoError(c.t, stream.Err())
+	require.EqualValues(c.t, c.getPosition(), recordCount)
+}
+
+func TestMissingAndCorruptSegmentsAreRepaired(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	patient, paths := c.publishSegment()
+	expected, err := os.ReadFile(paths[2])
+	require.NoError(t, err)
+	for _, detectDamage := range []func(){func() { c.requireOldestHistory(patient) }, func() { /* The scrub detects it. */ }} {
+		require.NoError(t, os.Remove(paths[0]))
+		require.NoError(t, os.WriteFile(paths[1], make([]byte, len(expected)), 0o600))
+		detectDamage()
+		for _, path := range paths {
+			c.waitUntil(func() bool {
+				actual, _ := os.ReadFile(path)
+				return string(actual) == string(expected)
+			})
+		}
+	}
+}
+
+func TestStalledObjectStoreDelaysNoWriteAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	settings, _ := objectstoretest.StartSeaweedFS(t)
+	target, err := url.Parse(settings.Endpoint)
+	require.NoError(t, err)
+	resumed := make(chan struct{})
+	resumeProxy := sync.OnceFunc(func() { close(resumed) })
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		<-resumed
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	defer resumeProxy()
+	settings.Endpoint, settings.LocalDays = proxy.URL, new(uint16(0))
+	c := startCluster(t, func(config *node.Config) {
+		require.NoError(t, jsonfile.WriteValue(config.ObjectStorePath, settings, 0o600))
+	})
+
+	patient, paths := c.publishSegment()
+	receipt, err := c.sendWrite(0, patient.signRevocation())
+	require.NoError(t, err)
+	require.Len(t, receipt.GetEnded(), 1)
+	for _, path := range paths {
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-24*time.Hour)))
+	}
+	c.requireOldestHistory(patient)
+
+	resumeProxy()
+	for index := range paths {
+		c.waitUntil(func() bool {
+			status := c.getReplicaStatus(index)
+			return status.GetUploadedSegmentCount() == 1 && status.GetLocalSegmentCount() == 0 && !status.GetModelsMissing() &&
+				len(c.listDataFiles(index, "models/studies/1/0/0/*")) == 1
+		})
+	}
+	c.requireOldestHistory(patient)
+	request := &fedfencev1.GetModelRequest{StudyId: 1}
+	for number := range uint64(firstSegmentVersion) {
+		request.Version = &number
+		response, err := c.connectAs(pki.RoleAuditor, int(number%replicaCount)).GetModel(c.ctx, request)
+		require.NoError(t, err)
+		require.Equal(t, c.buildModel(float32(number)), response.GetModel())
+	}
+
+	proxy.Close()
+	_, err = c.connectAs(pki.RoleAuditor, 0).GetModel(c.ctx, request)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	_, err = c.sendWrite(0, c.addParticipant().signRevocation())
+	require.NoError(t, err)
+}

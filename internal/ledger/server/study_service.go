@@ -1,0 +1,110 @@
+package server
+
+import (
+	"cmp"
+	"context"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// studyService has its writes in this file, and its reads in study_service_reads.go.
+type studyService struct{ *server }
+
+func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.CreateStudyRequest) (*fedfencev1.CreateStudyResponse, error) {
+	create, file, err := buildCreation(request)
+	if err != nil {
+		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
+	}
+	command := &fedfencev1.Command{RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_CreateStudy{CreateStudy: create}}
+	s.setCaller(ctx, command)
+	// Validation and the barrier precede staging, so that a request that cannot commit writes no file.
+	if rejection := cmp.Or(statemachine.ValidateCommand(s.cluster, command), s.ledger.CheckProposal(command)); rejection != nil {
+		return nil, newRejectionError(rejection)
+	}
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	// If the name exists, the ledger returns the record of the original request, or refuses.
+	if _, err := s.ledger.GetStudyByName(request.GetName()); err != nil {
+		staging := &fedfencev1.StageInitialModelRequest{StudyName: request.GetName(), Model: file}
+		if create.ModelHolders, err = s.stageOnMajority(ctx, staging); err != nil {
+			return nil, err
+		}
+	}
+	result, err := s.proposeAsCaller(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	if rejection := result.GetRejection(); rejection.GetReason() == fedfencev1.RejectionReason_REJECTION_REASON_MODEL_NOT_DURABLE {
+		return nil, newUnavailableError("membership changed while the initial model was staged")
+	} else if rejection != nil {
+		return nil, newRejectionError(rejection)
+	}
+	study, err := s.readStudy(ctx, result.GetRecord().GetStudyId())
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.CreateStudyResponse{Study: study}, nil
+}
+
+func (s studyService) AmendTerms(ctx context.Context, request *fedfencev1.AmendTermsRequest) (response *fedfencev1.AmendTermsResponse, err error) {
+	amend := &fedfencev1.AmendTerms{StudyId: request.GetStudyId()}
+	terms, err := parseRequestedTerms(request.GetTerms())
+	if err == nil {
+		amend.Terms, err = consent.EncodeTerms(request.GetTerms().GetVersion(), terms)
+	}
+	if err != nil {
+		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
+	}
+	command := &fedfencev1.Command{RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_AmendTerms{AmendTerms: amend}}
+	if request.GetDryRun() {
+		err = s.checkAsCaller(ctx, command)
+	} else {
+		_, err = s.commitAsCaller(ctx, command)
+	}
+	if err != nil {
+		return nil, err
+	}
+	study, err := s.readAuthorizedStudy(ctx, amend.GetStudyId())
+	if err != nil {
+		return nil, err
+	}
+	if err := runInSlot(ctx, s.auditSlots, func() (err error) {
+		nowMs, _ := s.replica.GetLedgerTime()
+		response, err = s.ledger.CountAmendmentImpact(study.GetId(), amend.GetTerms(), nowMs)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	response.Study = study
+	return response, nil
+}
+
+// checkAsCaller returns the error that commitAsCaller would, and changes nothing.
+func (s *server) checkAsCaller(ctx context.Context, command *fedfencev1.Command) error {
+	command.RequestId = new(protocol.ID)[:]
+	s.setCaller(ctx, command)
+	if rejection := s.ledger.CheckCommand(command); rejection != nil {
+		return newRejectionError(rejection)
+	}
+	return nil
+}
+
+func (s studyService) SetStudyState(ctx context.Context, request *fedfencev1.SetStudyStateRequest) (*fedfencev1.SetStudyStateResponse, error) {
+	if _, err := s.commitAsCaller(ctx, &fedfencev1.Command{
+		RequestId: request.GetRequestId(),
+		Kind: &fedfencev1.Command_SetStudyState{SetStudyState: &fedfencev1.SetStudyState{
+			StudyId: request.GetStudyId(), State: request.GetState(), StartTimeMs: request.GetStartTimeMs(),
+		}},
+	}); err != nil {
+		return nil, err
+	}
+	study, err := s.readStudy(ctx, request.GetStudyId())
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.SetStudyStateResponse{Study: study}, nil
+}

@@ -1,0 +1,215 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+)
+
+const (
+	maxListCount           = 1000
+	maxTermsListCount      = 16
+	watchKeepaliveInterval = 240 * time.Millisecond
+)
+
+// readStudy is linearizable.
+func (s studyService) readStudy(ctx context.Context, id uint32) (*fedfencev1.Study, error) {
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	study, err := s.ledger.GetStudy(id)
+	if errors.Is(err, statemachine.ErrNotFound) {
+		return nil, rejectRequest(reasonNotFound, "study %d does not exist", id)
+	}
+	return study, err
+}
+
+// readAuthorizedStudy is readStudy for a caller that must be a reader of the study.
+func (s studyService) readAuthorizedStudy(ctx context.Context, id uint32) (*fedfencev1.Study, error) {
+	study, err := s.readStudy(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if caller := getCaller(ctx); !isReader(caller, study) {
+		return nil, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_NOT_OWNER, "researcher %s does not own study %d", caller.Name, id)
+	}
+	return study, nil
+}
+
+// isReader narrows the roles that the policy admitted: a researcher reads only their own studies.
+func isReader(caller pki.Identity, study *fedfencev1.Study) bool {
+	return caller.Role != pki.RoleResearcher || caller.Name == study.GetOwner()
+}
+
+// redactStudy returns what caller may see of study, or nil. Patients see nothing that no reviewer has approved.
+func redactStudy(caller pki.Identity, study *fedfencev1.Study) *fedfencev1.Study {
+	switch {
+	case study == nil || slices.Contains(modelReaders, caller.Role) && isReader(caller, study):
+		return study
+	case !consent.IsPublic(study):
+		return nil
+	}
+	study = proto.CloneOf(study)
+	study.PendingTerms, study.LastReview = nil, nil
+	if terms := study.GetLastRound().GetTerms(); terms != nil {
+		terms.Document = nil // It would double the reply to a phone.
+	}
+	return study
+}
+
+func (s studyService) ListStudies(ctx context.Context, _ *fedfencev1.ListStudiesRequest) (*fedfencev1.ListStudiesResponse, error) {
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	response := &fedfencev1.ListStudiesResponse{Cluster: s.getClusterInfo()}
+	for _, study := range s.ledger.ListStudies() {
+		if visible := redactStudy(getCaller(ctx), study); visible != nil {
+			response.Studies = append(response.Studies, visible)
+		}
+	}
+	return response, nil
+}
+
+func (s studyService) GetStudy(ctx context.Context, request *fedfencev1.GetStudyRequest) (*fedfencev1.GetStudyResponse, error) {
+	if request.GetStudy() == nil {
+		return nil, rejectRequest(reasonInvalidArgument, "neither id nor name is set")
+	}
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	// The only error is ErrNotFound, with a nil study.
+	study, _ := s.ledger.GetStudy(request.GetId())
+	name := fmt.Sprint(request.GetId())
+	if key, ok := request.GetStudy().(*fedfencev1.GetStudyRequest_Name); ok {
+		study, _ = s.ledger.GetStudyByName(key.Name)
+		name = fmt.Sprintf("%.80q", key.Name)
+	}
+	if study = redactStudy(getCaller(ctx), study); study == nil {
+		return nil, rejectRequest(reasonNotFound, "study %s does not exist, or is not approved", name)
+	}
+	return &fedfencev1.GetStudyResponse{Study: study, Cluster: s.getClusterInfo()}, nil
+}
+
+// resolveVersion returns the requested version number, or that of the head if it is nil.
+func (s studyService) resolveVersion(ctx context.Context, studyID uint32, number *uint64) (uint64, error) {
+	study, err := s.readAuthorizedStudy(ctx, studyID)
+	switch {
+	case err != nil:
+		return 0, err
+	case number == nil:
+		return study.GetHeadVersion(), nil
+	case *number > study.GetHeadVersion():
+		return 0, rejectRequest(reasonNotFound, "study %d has no version %d: its head is version %d", studyID, *number, study.GetHeadVersion())
+	}
+	return *number, nil
+}
+
+func (s studyService) GetVersion(ctx context.Context, request *fedfencev1.GetVersionRequest) (*fedfencev1.GetVersionResponse, error) {
+	number, err := s.resolveVersion(ctx, request.GetStudyId(), request.Number)
+	if err != nil {
+		return nil, err
+	}
+	version, err := s.ledger.GetVersion(request.GetStudyId(), number)
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.GetVersionResponse{Version: version}, nil
+}
+
+func (s studyService) GetModel(ctx context.Context, request *fedfencev1.GetModelRequest) (*fedfencev1.GetModelResponse, error) {
+	studyID, number := request.GetStudyId(), request.GetVersion()
+	// Versions never change, so an aggregator needs no barrier for a version that
+	// is applied here. Any other caller's credential may have been revoked.
+	study, err := s.ledger.GetStudy(studyID)
+	if err != nil || request.Version == nil || number > study.GetHeadVersion() || getCaller(ctx).Role != pki.RoleAggregator {
+		if number, err = s.resolveVersion(ctx, studyID, request.Version); err != nil {
+			return nil, err
+		}
+	}
+	model, hash, err := s.models.ReadModel(ctx, studyID, number)
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.GetModelResponse{Version: number, ModelHash: hash, Model: model}, nil
+}
+
+// listRequest is a ListVersionsRequest or a ListRoundsRequest.
+type listRequest interface {
+	GetStudyId() uint32
+	GetFirstNumber() uint64
+	GetLimit() uint32
+}
+
+func listPage[T any](ctx context.Context, s studyService, request listRequest, list func(uint32, uint64, int) ([]T, error)) (page []T, err error) {
+	limit := int(request.GetLimit())
+	if limit > maxListCount {
+		return nil, rejectRequest(reasonInvalidArgument, "limit is %d, expected at most %d", limit, maxListCount)
+	}
+	if limit == 0 {
+		limit = maxListCount
+	}
+	if _, err := s.readAuthorizedStudy(ctx, request.GetStudyId()); err != nil {
+		return nil, err
+	}
+	err = runInSlot(ctx, s.auditSlots, func() (err error) {
+		page, err = list(request.GetStudyId(), request.GetFirstNumber(), limit)
+		return err
+	})
+	return page, err
+}
+
+func (s studyService) ListVersions(ctx context.Context, request *fedfencev1.ListVersionsRequest) (*fedfencev1.ListVersionsResponse, error) {
+	versions, err := listPage(ctx, s, request, s.ledger.ListVersions)
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.ListVersionsResponse{Versions: versions}, nil
+}
+
+func (s studyService) ListRounds(ctx context.Context, request *fedfencev1.ListRoundsRequest) (*fedfencev1.ListRoundsResponse, error) {
+	rounds, err := listPage(ctx, s, request, s.ledger.ListRounds)
+	if err != nil {
+		return nil, err
+	}
+	return &fedfencev1.ListRoundsResponse{Rounds: rounds}, nil
+}
+
+func (s studyService) WatchRounds(ctx context.Context, request *fedfencev1.WatchRoundsRequest, stream *connect.ServerStream[fedfencev1.WatchRoundsResponse]) error {
+	caller, position := getCaller(ctx), request.GetAfterPosition()
+	for s.hasLeader() {
+		studiesChanged := s.ledger.WatchStudies()
+		rounds, throughPosition, err := s.ledger.ListRoundEvents(position, maxListCount)
+		if err != nil {
+			return err
+		}
+		position = throughPosition
+		waitInterval := watchKeepaliveInterval
+		if len(rounds) >= maxListCount {
+			waitInterval = 0
+		}
+		rounds = slices.DeleteFunc(rounds, func(round *fedfencev1.Round) bool {
+			study, _ := s.ledger.GetStudy(round.GetStudyId()) // A nil study has no owner.
+			return !isReader(caller, study)
+		})
+		if err := stream.Send(&fedfencev1.WatchRoundsResponse{Rounds: rounds, Position: position}); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-studiesChanged:
+		case <-time.After(waitInterval):
+		}
+	}
+	return errNoLeader
+}

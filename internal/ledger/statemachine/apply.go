@@ -1,0 +1,269 @@
+package statemachine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+// Entry is a committed Raft entry. The ledger retains what it refers to.
+type Entry struct {
+	// Index must exceed State.AppliedIndex.
+	Index uint64
+	Term  uint64
+	// TimeMs advances ledger time if ClockConfirmed is set, and is ignored otherwise.
+	TimeMs         int64
+	ClockConfirmed bool
+	// Commands have had their signatures verified.
+	Commands []*fedfencev1.Command
+	// Membership, unless nil, replaces the membership before Commands are applied.
+	Membership *fedfencev1.Membership
+	// Metadata, unless nil, replaces State.Metadata. The ledger does not interpret it.
+	Metadata []byte
+	// ClusterVersion, if it exceeds State.ClusterVersion, replaces it before Commands are applied.
+	ClusterVersion uint32
+}
+
+// transaction applies one entry. Its head is private until the commit.
+type transaction struct {
+	rules
+	batch *pebble.Batch
+	// batchErr is the first error of a write to batch.
+	batchErr error
+	// accepted holds this entry's records, which the database does not have yet, by identity key.
+	accepted map[string]*fedfencev1.Record
+	// rejectedGrants likewise holds this entry's rows of rejectedGrantTable.
+	rejectedGrants map[string]fedfencev1.RejectionReason
+	// ownsStudies is set once head.studies is no longer shared with the previous head.
+	ownsStudies bool
+	// completedBlock is set if a version completed a block of the audit index.
+	completedBlock bool
+	// buffer is scratch space for values.
+	buffer []byte
+}
+
+// ApplyEntry applies an entry and returns one result per command. It does not sync:
+// see FlushEntries. After a storage error, every later call fails until RestoreCheckpoint.
+// ErrUnsupported changes nothing.
+func (l *Ledger) ApplyEntry(entry Entry) ([]*fedfencev1.Result, error) {
+	commands, results, err := l.parseEntry(entry)
+	if err != nil {
+		return nil, fmt.Errorf("apply entry %d: %w: %w", entry.Index, ErrUnsupported, err)
+	}
+
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	s := l.current.Load()
+	if err := s.getFailure(); err != nil {
+		return nil, err
+	}
+	previous := s.head.Load()
+	if entry.Index <= previous.AppliedIndex {
+		return nil, fmt.Errorf("apply entry: index %d does not exceed applied_index %d", entry.Index, previous.AppliedIndex)
+	}
+	t := beginTransaction(s, previous, entry)
+	if err := t.finishBatch(t.applyCommands(entry.ClusterVersion, commands, results)); err != nil {
+		// The in-memory tables may be ahead of the database.
+		err = s.reportError(fmt.Errorf("apply entry %d: %w", entry.Index, err))
+		s.stop(err)
+		return nil, err
+	}
+	s.head.Store(t.head)
+	close(previous.superseded)
+	if t.ownsStudies {
+		l.announceStudyChange()
+	}
+	if t.completedBlock || t.ClusterVersion != previous.ClusterVersion {
+		s.wakeAuditIndexer()
+	}
+	return results, nil
+}
+
+// parseEntry returns a nil command, and its rejection, for each one that is invalid in every state.
+func (l *Ledger) parseEntry(entry Entry) ([]*command, []*fedfencev1.Result, error) {
+	if entry.ClusterVersion > MaxClusterVersion {
+		return nil, nil, fmt.Errorf("cluster version is %d, expected at most %d", entry.ClusterVersion, MaxClusterVersion)
+	}
+	commands := make([]*command, len(entry.Commands))
+	results := make([]*fedfencev1.Result, len(entry.Commands))
+	isInitialVersion := max(entry.ClusterVersion, l.getHead().ClusterVersion) == initialClusterVersion
+	for i, message := range entry.Commands {
+		effective := message
+		if version, err := findFieldVersion(message); isInitialVersion && (err != nil || version > initialClusterVersion) {
+			effective = proto.CloneOf(message)
+			clearLaterFields(effective.ProtoReflect())
+		} else if err != nil {
+			return nil, nil, err
+		}
+		results[i] = new(fedfencev1.Result)
+		commands[i], results[i].Rejection = (&command{Command: effective, recorded: message}).parseMessage(l.options.Cluster)
+	}
+	return commands, results, nil
+}
+
+func beginTransaction(s *store, previous *head, entry Entry) *transaction {
+	next := &head{State: previous.State, studies: previous.studies, credentials: previous.credentials, superseded: make(chan struct{})}
+	t := &transaction{
+		rules:    rules{head: next, store: s, clockConfirmed: entry.ClockConfirmed},
+		batch:    s.db.NewBatch(),
+		accepted: make(map[string]*fedfencev1.Record, len(entry.Commands)),
+	}
+	t.AppliedIndex, t.AppliedTerm = entry.Index, entry.Term
+	if entry.ClockConfirmed {
+		t.TimeMs = max(t.TimeMs, entry.TimeMs)
+	}
+	if entry.Membership != nil {
+		t.Membership = proto.CloneOf(entry.Membership)
+		t.setMessage(membershipTable.newKey(), t.Membership)
+	}
+	if entry.Metadata != nil {
+		t.Metadata = bytes.Clone(entry.Metadata)
+		t.setRow(metadataTable.newKey(), t.Metadata)
+	}
+	return t
+}
+
+// finishBatch commits the batch unless err is set, and releases it.
+func (t *transaction) finishBatch(err error) error {
+	t.setRow(progressTable.newKey(), appendProgress(t.buffer[:0], t.State))
+	if err = errors.Join(err, t.batchErr); err == nil {
+		err = t.batch.Commit(pebble.NoSync)
+	}
+	return errors.Join(err, t.batch.Close())
+}
+
+// applyCommands completes the result of each command that is not nil.
+func (t *transaction) applyCommands(clusterVersion uint32, commands []*command, results []*fedfencev1.Result) error {
+	t.store.tableMutex.Lock()
+	defer t.store.tableMutex.Unlock()
+	t.store.tableHead = t.head
+	if err := t.raiseClusterVersion(clusterVersion); err != nil {
+		return err
+	}
+	for i, c := range commands {
+		if c == nil {
+			continue
+		}
+		var err error
+		if results[i].Record, results[i].Rejection, err = t.applyCommand(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.Rejection, error) {
+	rejection := t.checkCommand(c)
+	if rejection != nil || t.canBeRepetition(c) {
+		original, err := t.findOriginalRecord(c)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case original != nil && isRepetition(c.recorded, original.Command):
+			return original, nil, nil
+		case original != nil && c.GetEnroll() == nil:
+			rejection = newRejection(reasonAlreadyExists, "request_id %x was used for a different command", c.RequestId)
+		}
+	}
+	var err error
+	if c.grant != nil {
+		rejection, err = t.keepGrantRejected(c, rejection)
+	}
+	if rejection != nil || err != nil {
+		return nil, rejection, err
+	}
+	t.Position++
+	record := &fedfencev1.Record{FormatVersion: t.ClusterVersion, Position: t.Position, TimeMs: t.TimeMs, Command: c.recorded}
+	t.executeCommand(c, record)
+	if c.GetEnroll() == nil { // The row of the patient's first key identifies an enrollment.
+		t.setRow(c.identityKey, bigEndian.AppendUint64(t.buffer[:0], record.Position))
+	}
+	t.accepted[string(c.identityKey)] = record
+	t.setMessage(getRecordKey(record.Position), record)
+	t.appendLeaf(t.buffer)
+	return record, nil, nil
+}
+
+// canBeRepetition reports whether a command that passed its check may have been
+// accepted before. It reads only memory.
+func (t *transaction) canBeRepetition(c *command) bool {
+	if c.GetRevocation() != nil {
+		return t.store.patients.getPatient(c.patient).hasRevocation(c.consentStudy)
+	}
+	// An accepted enrollment or grant falsifies its own precondition forever.
+	return c.grant == nil && c.GetEnroll() == nil
+}
+
+// findOriginalRecord returns the record that has the command's identity, or nil.
+func (t *transaction) findOriginalRecord(c *command) (*fedfencev1.Record, error) {
+	if record := t.accepted[string(c.identityKey)]; record != nil {
+		return record, nil
+	}
+	var position uint64
+	err := readRow(t.store.db, c.identityKey, func(value []byte) error {
+		if len(value) < 8 {
+			return newMalformedRowError(table(c.identityKey[0]))
+		}
+		position = bigEndian.Uint64(value)
+		return nil
+	})
+	if errors.Is(err, ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	var record *fedfencev1.Record
+	err = readRequiredRow(t.store.db, getRecordKey(position), func(value []byte) (err error) {
+		record, err = recordRow(value).parseOriginal(c.recorded)
+		return err
+	})
+	return record, err
+}
+
+// isRepetition reports whether two commands of one identity ask for the same
+// change. A retry may have another signature, credential, or model holders.
+func isRepetition(message, original *fedfencev1.Command) bool {
+	switch {
+	case message.GetGrant() != nil || message.GetRevocation() != nil:
+		return true
+	case message.GetEnroll() != nil:
+		return bytes.Equal(message.GetEnroll().PublicKey, original.GetEnroll().GetPublicKey())
+	}
+	return proto.Equal(removeAttemptFields(message), removeAttemptFields(original))
+}
+
+func removeAttemptFields(message *fedfencev1.Command) *fedfencev1.Command {
+	message = proto.CloneOf(message)
+	message.Credential = nil
+	if create := message.GetCreateStudy(); create != nil {
+		create.ModelHolders = nil
+	}
+	if publish := message.GetPublish(); publish != nil {
+		publish.ModelHolders = nil
+	}
+	return message
+}
+
+func (t *transaction) setRow(k key, value []byte) {
+	if err := t.batch.Set(k, value, nil); err != nil && t.batchErr == nil {
+		t.batchErr = err
+	}
+}
+
+// setMessage leaves the serialized message in t.buffer.
+func (t *transaction) setMessage(k key, message proto.Message) {
+	t.buffer = appendMessage(t.buffer[:0], message)
+	t.setRow(k, t.buffer)
+}
+
+func (t *transaction) deleteRow(k key) {
+	if err := t.batch.Delete(k, nil); err != nil && t.batchErr == nil {
+		t.batchErr = err
+	}
+}

@@ -1,0 +1,106 @@
+package statemachine
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// The cluster version is also the format version of the records and of the stored state.
+const (
+	initialClusterVersion = 1
+	// signedTermsVersion adds terms documents, review, privacy budgets and the credential registry.
+	signedTermsVersion = 2
+	// MaxClusterVersion is the latest version that this build applies.
+	MaxClusterVersion = signedTermsVersion
+)
+
+// ErrUnsupported means that only a newer build can interpret an entry or the
+// stored state. The data is intact, and the replica must halt.
+var ErrUnsupported = errors.New("this build is too old")
+
+// fieldVersions has each field of a command that the initial cluster version lacks.
+var fieldVersions = map[protoreflect.FullName]uint32{
+	"fedfence.v1.Command.review":                 signedTermsVersion,
+	"fedfence.v1.Command.register_credential":    signedTermsVersion,
+	"fedfence.v1.Command.mark_benchmark_cluster": signedTermsVersion,
+	"fedfence.v1.Command.credential":             signedTermsVersion,
+	"fedfence.v1.Terms.document":                 signedTermsVersion,
+	"fedfence.v1.Terms.hash":                     signedTermsVersion,
+	"fedfence.v1.Terms.privacy":                  signedTermsVersion,
+	"fedfence.v1.Terms.min_contributor_count":    signedTermsVersion,
+	"fedfence.v1.Terms.consent_position":         signedTermsVersion,
+	"fedfence.v1.Terms.approval_position":        signedTermsVersion,
+	"fedfence.v1.Terms.approval_time_ms":         signedTermsVersion,
+	"fedfence.v1.Terms.editorial":                signedTermsVersion,
+	"fedfence.v1.RoundConfig.max_scale_exponent": signedTermsVersion,
+	"fedfence.v1.RoundConfig.statistic_count":    signedTermsVersion,
+	"fedfence.v1.Publish.charge":                 signedTermsVersion,
+	"fedfence.v1.Publish.max_scale_exponent":     signedTermsVersion,
+}
+
+// HasCredentialRegistry reports whether a command may have the field credential.
+func (s State) HasCredentialRegistry() bool { return s.ClusterVersion >= signedTermsVersion }
+
+// CheckProposal returns a rejection if some replica could not apply the command.
+// No such command may enter the Raft log. It takes no lock.
+func (l *Ledger) CheckProposal(message *fedfencev1.Command) *fedfencev1.Rejection {
+	version, err := findRequiredVersion(message)
+	if err != nil {
+		return newRejection(reasonInvalidArgument, "%v", err)
+	}
+	return l.getHead().checkClusterVersion(version)
+}
+
+func (h *head) checkClusterVersion(required uint32) *fedfencev1.Rejection {
+	if required > h.ClusterVersion {
+		return newRejection(reasonClusterVersion, "command needs cluster version %d, but the ledger is at %d: upgrade every replica first", required, h.ClusterVersion)
+	}
+	return nil
+}
+
+// findRequiredVersion returns the first cluster version that has the command,
+// or an error if the command has a field that this build does not know.
+func findRequiredVersion(message *fedfencev1.Command) (uint32, error) {
+	version, err := findFieldVersion(message)
+	return max(version, findValueVersion(message)), err
+}
+
+// findValueVersion returns the first cluster version that permits the command's values in its fields.
+func findValueVersion(message *fedfencev1.Command) uint32 {
+	if revoke := message.GetRevokeCredential(); revoke != nil && len(revoke.SerialNumber) == 0 || protocol.IsTermsGrant(message.GetGrant().GetPayload()) {
+		return signedTermsVersion
+	}
+	return initialClusterVersion
+}
+
+func findFieldVersion(message proto.Message) (version uint32, err error) {
+	fields := message.ProtoReflect()
+	if len(fields.GetUnknown()) > 0 {
+		return 0, fmt.Errorf("message %s has an unknown field", fields.Descriptor().FullName())
+	}
+	version = initialClusterVersion
+	visitMessage := func(value protoreflect.Value) {
+		nestedVersion, nestedErr := findFieldVersion(value.Message().Interface())
+		version, err = max(version, nestedVersion), nestedErr
+	}
+	fields.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		version = max(version, fieldVersions[field.FullName()])
+		switch {
+		case field.Message() == nil:
+		case field.IsList():
+			for i := 0; i < value.List().Len() && err == nil; i++ {
+				visitMessage(value.List().Get(i))
+			}
+		default:
+			visitMessage(value)
+		}
+		return err == nil
+	})
+	return version, err
+}

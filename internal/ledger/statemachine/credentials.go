@@ -1,0 +1,189 @@
+package statemachine
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	// maxSerialNumberBytes is the limit of RFC 5280.
+	maxSerialNumberBytes = 20
+	// ownerHolderPrefix precedes Study.owner in the holder of the owner's certificates.
+	ownerHolderPrefix = "researcher/"
+)
+
+// credentialRegistry is what the ledger knows of client certificates. A published head's registry is immutable.
+//
+// Certificates are issued offline, so the ledger cannot know all of a holder's.
+// After a revocation by name it therefore admits only those registered since.
+type credentialRegistry struct {
+	// revoked maps a serial number to its holder.
+	revoked map[string]string
+	// registered holds the known certificates that are not revoked, by serial number.
+	registered map[string]*fedfencev1.Credential
+	// nameRevocationCounts is by holder.
+	nameRevocationCounts map[string]uint32
+}
+
+func validateSerialNumber(serial []byte) error {
+	if len(serial) == 0 || len(serial) > maxSerialNumberBytes || serial[0] == 0 {
+		return fmt.Errorf("serial_number is %.40x, expected 1 to %d bytes without leading zeros", serial, maxSerialNumberBytes)
+	}
+	return nil
+}
+
+func validateRevokeCredential(revoke *fedfencev1.RevokeCredential) error {
+	err := protocol.ValidateText("holder", revoke.GetHolder(), 1, maxActorBytes)
+	if len(revoke.GetSerialNumber()) > 0 {
+		err = errors.Join(err, validateSerialNumber(revoke.SerialNumber))
+	}
+	return err
+}
+
+func validateCredential(credential *fedfencev1.Credential) error {
+	if credential.GetExpiryMs() <= 0 {
+		return fmt.Errorf("credential has expiry_ms %d, expected a positive Unix time in milliseconds", credential.GetExpiryMs())
+	}
+	return errors.Join(validateSerialNumber(credential.SerialNumber), protocol.ValidateText("holder", credential.Holder, 1, maxActorBytes))
+}
+
+func (r *credentialRegistry) isRevoked(credential *fedfencev1.Credential) bool {
+	serial := credential.SerialNumber
+	return r.revoked[string(serial)] != "" || r.nameRevocationCounts[credential.Holder] > 0 && r.registered[string(serial)].GetHolder() != credential.Holder
+}
+
+func (r *credentialRegistry) countRevocations(holder string) int {
+	count := int(r.nameRevocationCounts[holder])
+	for _, other := range r.revoked {
+		if other == holder {
+			count++
+		}
+	}
+	return count
+}
+
+// describeOwner returns the fields owner_revoked and owner_expiry_ms of the owner's studies.
+func (r *credentialRegistry) describeOwner(owner string) (isRevoked bool, expiryMs int64) {
+	holder := ownerHolderPrefix + owner
+	for _, credential := range r.registered {
+		if credential.Holder == holder {
+			expiryMs = max(expiryMs, credential.ExpiryMs)
+		}
+	}
+	return expiryMs == 0 && r.countRevocations(holder) > 0, expiryMs
+}
+
+func (r rules) checkRegistration(credential *fedfencev1.Credential) *fedfencev1.Rejection {
+	serial := string(credential.SerialNumber)
+	if r.credentials.revoked[serial] != "" {
+		return newRejection(reasonAlreadyExists, "the credential with serial number %x is revoked, which cannot be undone", serial)
+	}
+	if known := r.credentials.registered[serial]; known != nil && known.Holder != credential.Holder {
+		return newRejection(reasonAlreadyExists, "serial number %x is registered for %q, not for %q", serial, known.Holder, credential.Holder)
+	}
+	return nil
+}
+
+// updateCredentials changes a copy of the registry, and then the studies of holder.
+func (t *transaction) updateCredentials(holder string, update func(*credentialRegistry)) {
+	t.credentials = &credentialRegistry{maps.Clone(t.credentials.revoked), maps.Clone(t.credentials.registered), maps.Clone(t.credentials.nameRevocationCounts)}
+	update(t.credentials)
+	for _, entry := range t.studies {
+		if t.HasCredentialRegistry() && ownerHolderPrefix+entry.study.Owner == holder {
+			t.updateStudy(entry.study.Id, func(study *fedfencev1.Study) {
+				study.OwnerRevoked, study.OwnerExpiryMs = t.credentials.describeOwner(study.Owner)
+			})
+		}
+	}
+}
+
+func (t *transaction) registerCredential(credential *fedfencev1.Credential) {
+	if t.credentials.registered[string(credential.SerialNumber)] != nil {
+		return
+	}
+	t.setMessage(registrationTable.newKey().addBytes(credential.SerialNumber), credential)
+	t.updateCredentials(credential.Holder, func(r *credentialRegistry) { r.registered[string(credential.SerialNumber)] = credential })
+}
+
+func (t *transaction) revokeCredential(revoke *fedfencev1.RevokeCredential) {
+	holder := revoke.Holder
+	if known := t.credentials.registered[string(revoke.SerialNumber)]; known != nil {
+		holder = known.Holder
+	}
+	t.updateCredentials(holder, func(r *credentialRegistry) {
+		revokeSerialNumber := func(serial []byte) {
+			r.revoked[string(serial)] = holder
+			delete(r.registered, string(serial))
+			t.setRow(credentialTable.newKey().addBytes(serial), []byte(holder))
+			t.deleteRow(registrationTable.newKey().addBytes(serial))
+		}
+		if len(revoke.SerialNumber) > 0 {
+			revokeSerialNumber(revoke.SerialNumber)
+			return
+		}
+		for _, credential := range r.registered {
+			if credential.Holder == holder {
+				revokeSerialNumber(credential.SerialNumber)
+			}
+		}
+		r.nameRevocationCounts[holder]++
+		t.setRow(revokedHolderTable.newKey().addBytes([]byte(holder)), bigEndian.AppendUint32(nil, r.nameRevocationCounts[holder]))
+	})
+}
+
+func loadCredentials(reader pebble.Reader) (*credentialRegistry, error) {
+	r := &credentialRegistry{make(map[string]string), make(map[string]*fedfencev1.Credential), make(map[string]uint32)}
+	return r, errors.Join(
+		scanPrefix(reader, credentialTable.newKey(), func(k key, value []byte) error {
+			r.revoked[string(k[1:])] = string(value)
+			return nil
+		}),
+		scanPrefix(reader, registrationTable.newKey(), func(k key, value []byte) error {
+			credential := new(fedfencev1.Credential)
+			r.registered[string(k[1:])] = credential
+			return parseMessage(registrationTable, value, credential)
+		}),
+		scanPrefix(reader, revokedHolderTable.newKey(), func(k key, value []byte) error {
+			if len(value) != 4 {
+				return newMalformedRowError(revokedHolderTable)
+			}
+			r.nameRevocationCounts[string(k[1:])] = bigEndian.Uint32(value)
+			return nil
+		}))
+}
+
+// IsCredentialRevoked reports whether the certificate is revoked, by serial number or by name.
+func (l *Ledger) IsCredentialRevoked(credential *fedfencev1.Credential) bool {
+	return l.getHead().credentials.isRevoked(credential)
+}
+
+// CountRevocations returns a number that grows with each revocation of a credential of holder.
+func (l *Ledger) CountRevocations(holder string) int {
+	return l.getHead().credentials.countRevocations(holder)
+}
+
+// ListRevokedCredentials returns the revoked serial numbers and holders, each in ascending order.
+func (l *Ledger) ListRevokedCredentials() *fedfencev1.ListRevokedCredentialsResponse {
+	r, list := l.getHead().credentials, new(fedfencev1.ListRevokedCredentialsResponse)
+	for _, serial := range slices.Sorted(maps.Keys(r.revoked)) {
+		list.SerialNumbers = append(list.SerialNumbers, []byte(serial))
+	}
+	holders := make(map[string]*fedfencev1.RevokedHolder)
+	for _, name := range slices.Sorted(maps.Keys(r.nameRevocationCounts)) {
+		holders[name] = &fedfencev1.RevokedHolder{Holder: name}
+		list.Holders = append(list.Holders, holders[name])
+	}
+	for _, serial := range slices.Sorted(maps.Keys(r.registered)) {
+		if holder := holders[r.registered[serial].Holder]; holder != nil {
+			holder.ValidSerialNumbers = append(holder.ValidSerialNumbers, []byte(serial))
+		}
+	}
+	return list
+}

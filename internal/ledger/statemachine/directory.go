@@ -1,0 +1,220 @@
+package statemachine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+)
+
+// The ledger's directory holds a lock file, the segments, one subdirectory per store, and a
+// marker file that names the current store. Moving the marker is the commit
+// point of RestoreCheckpoint; any other store is garbage.
+const (
+	lockFileName         = "LOCK"
+	segmentDirectoryName = "segments"
+	markerName           = "store"
+	storeNamePrefix      = "store-"
+)
+
+var errReplaced = errors.New("ledger state was replaced by a snapshot")
+
+func (l *Ledger) getPath(name string) string { return l.options.FS.PathJoin(l.options.Directory, name) }
+
+func (l *Ledger) getNextStoreName() string {
+	return fmt.Sprintf("%s%06d", storeNamePrefix, l.marker.NextIter())
+}
+
+func (l *Ledger) openDirectory() error {
+	fileSystem, directory := l.options.FS, l.options.Directory
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := durablevfs.SyncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
+		return err
+	}
+	lock, err := fileSystem.Lock(l.getPath(lockFileName))
+	if err != nil {
+		return fmt.Errorf("lock directory: %w", err)
+	}
+	l.directoryLock = lock
+	if l.segments, err = segment.OpenStore(fileSystem, l.getPath(segmentDirectoryName), l.options.CheckDiskSpace); err != nil {
+		return err
+	}
+	var name string
+	if l.marker, name, err = atomicfs.LocateMarker(fileSystem, directory, markerName); err != nil {
+		return err
+	}
+	isNew := name == ""
+	if isNew {
+		name = l.getNextStoreName()
+	}
+	if err := l.removeOtherStores(name, isNew); err != nil {
+		return err
+	}
+	s, err := openStore(l.options, l.segments, l.getPath(name), !isNew)
+	if err != nil {
+		return err
+	}
+	if isNew {
+		if err := l.marker.Move(name); err != nil {
+			return errors.Join(err, s.closeDatabase())
+		}
+	}
+	l.storeName = name
+	l.current.Store(s)
+	return nil
+}
+
+// removeOtherStores deletes what an interrupted RestoreCheckpoint left behind.
+func (l *Ledger) removeOtherStores(currentName string, isNew bool) error {
+	names, err := l.options.FS.List(l.options.Directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !strings.HasPrefix(name, storeNamePrefix) || name == currentName {
+			continue
+		}
+		if isNew {
+			return fmt.Errorf("%w: %s exists, but the marker file is missing", ErrCorrupt, name)
+		}
+		if err := l.options.FS.RemoveAll(l.getPath(name)); err != nil {
+			return err
+		}
+	}
+	return l.marker.RemoveObsolete()
+}
+
+func (l *Ledger) closeDirectory() error {
+	var markerErr, lockErr error
+	if l.marker != nil {
+		markerErr = l.marker.Close()
+	}
+	if l.directoryLock != nil {
+		lockErr = l.directoryLock.Close()
+	}
+	l.marker, l.directoryLock = nil, nil
+	return errors.Join(markerErr, lockErr)
+}
+
+// classifyOpenError marks an error of pebble.Open that shows damaged or missing files.
+// Pebble leaves some damage unmarked, such as a truncated table, so every error
+// counts except one from the operating system.
+func classifyOpenError(err error) error {
+	// Pebble has no sentinel for this error.
+	if strings.Contains(err.Error(), "unknown format major version") {
+		return fmt.Errorf("%w: %w", ErrUnsupported, err)
+	}
+	if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// FlushEntries makes the applied entries durable, and returns an index through which
+// the Raft log is no longer needed for a restart. ApplyEntry continues meanwhile.
+func (l *Ledger) FlushEntries(ctx context.Context) (uint64, error) {
+	return readStore(l, func(s *store) (uint64, error) {
+		appliedIndex := s.head.Load().AppliedIndex
+		if err := s.flushBatches(ctx); err != nil {
+			return 0, err
+		}
+		return appliedIndex, nil
+	})
+}
+
+// CreateCheckpoint creates directory with a synced copy of the ledger, made of
+// regular files and without the segments, and returns the state of that copy.
+// It includes every entry
+// applied before the call. ApplyEntry continues meanwhile.
+func (l *Ledger) CreateCheckpoint(ctx context.Context, directory string) (State, error) {
+	return readStore(l, func(s *store) (State, error) {
+		if err := s.flushBatches(ctx); err != nil {
+			return State{}, err
+		}
+		if err := s.db.Checkpoint(directory); err != nil {
+			return State{}, fmt.Errorf("create checkpoint %s: %w", directory, err)
+		}
+		state, err := l.readCheckpointState(directory, s.stop)
+		if err != nil {
+			return State{}, errors.Join(fmt.Errorf("read checkpoint %s: %w", directory, err), l.options.FS.RemoveAll(directory))
+		}
+		return state, nil
+	})
+}
+
+// readCheckpointState asks the copy itself, because a background flush may have added entries to it.
+func (l *Ledger) readCheckpointState(directory string, onCorruption func(error)) (State, error) {
+	options := newPebbleOptions(l.options, onCorruption)
+	options.ReadOnly = true
+	db, err := pebble.Open(directory, options)
+	if err != nil {
+		return State{}, classifyOpenError(err)
+	}
+	state, err := readState(db)
+	return state, errors.Join(err, db.Close(), l.options.FS.Remove(l.options.FS.PathJoin(directory, lockFileName)))
+}
+
+// RestoreCheckpoint replaces the ledger's state with the checkpoint in directory, whose
+// files must be synced and whose state must be at appliedIndex. It consumes the
+// directory. The change is atomic and durable. Reads in progress finish on the
+// previous state, and waiters and streams continue on the new one.
+func (l *Ledger) RestoreCheckpoint(directory string, appliedIndex uint64) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if l.directoryLock == nil {
+		return ErrClosed
+	}
+	name := l.getNextStoreName()
+	next, err := l.importStore(directory, name, appliedIndex)
+	if err != nil {
+		return errors.Join(fmt.Errorf("restore checkpoint %s: %w", directory, err), l.options.FS.RemoveAll(l.getPath(name)))
+	}
+	previous, previousPath := l.current.Load(), l.getPath(l.storeName)
+	if err := l.marker.Move(name); err != nil {
+		// A restart may find either store, so neither may take further entries.
+		err = fmt.Errorf("restore checkpoint %s: move marker: %w", directory, err)
+		previous.stop(err)
+		return errors.Join(err, next.closeDatabase())
+	}
+	l.storeName = name
+	l.swapMutex.Lock()
+	l.current.Store(next)
+	previous.stop(errReplaced)
+	l.swapMutex.Unlock()
+	l.announceStudyChange()
+	l.retirements.Go(func() {
+		if err := errors.Join(previous.closeDatabase(), l.options.FS.RemoveAll(previousPath)); err != nil {
+			l.options.Logger.Warn("remove replaced ledger state", "directory", previousPath, "error", err)
+		}
+	})
+	return nil
+}
+
+// importStore moves a checkpoint to the subdirectory name, and loads it.
+func (l *Ledger) importStore(directory, name string, appliedIndex uint64) (*store, error) {
+	fileSystem, path := l.options.FS, l.getPath(name)
+	if err := fileSystem.Rename(directory, path); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(durablevfs.SyncDirectory(fileSystem, path), durablevfs.SyncDirectory(fileSystem, l.options.Directory)); err != nil {
+		return nil, err
+	}
+	s, err := openStore(l.options, l.segments, path, true)
+	if err != nil {
+		return nil, err
+	}
+	if actual := s.head.Load().AppliedIndex; actual != appliedIndex {
+		return nil, errors.Join(fmt.Errorf("%w: applied_index is %d, expected %d", ErrCorrupt, actual, appliedIndex), s.closeDatabase())
+	}
+	return s, nil
+}

@@ -1,0 +1,180 @@
+package statemachine
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+)
+
+// executeCommand makes the changes of a command that passed its checks, and completes its record.
+func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
+	if c.Credential != nil {
+		t.registerCredential(c.Credential)
+	}
+	if c.endsMandates {
+		t.changeConsent(c, record)
+	}
+	switch kind := c.Kind.(type) {
+	case *fedfencev1.Command_Enroll:
+		record.KeyGeneration = t.addPatientKey(c, kind.Enroll.PublicKey)
+	case *fedfencev1.Command_RotateKey:
+		record.KeyGeneration = t.addPatientKey(c, kind.RotateKey.PublicKey)
+	case *fedfencev1.Command_CreateStudy:
+		record.StudyId = t.createStudy(c.Actor, kind.CreateStudy)
+	case *fedfencev1.Command_AmendTerms:
+		t.updateStudy(kind.AmendTerms.StudyId, func(study *fedfencev1.Study) { t.amendTerms(study, kind.AmendTerms.Terms) })
+	case *fedfencev1.Command_Review:
+		t.updateStudy(kind.Review.StudyId, func(study *fedfencev1.Study) { t.reviewStudy(study, kind.Review, record) })
+	case *fedfencev1.Command_SetStudyState:
+		t.updateStudy(kind.SetStudyState.StudyId, func(study *fedfencev1.Study) {
+			study.State, study.StartTimeMs = kind.SetStudyState.State, kind.SetStudyState.StartTimeMs
+		})
+	case *fedfencev1.Command_AcquireEpoch:
+		t.updateStudy(kind.AcquireEpoch.StudyId, func(study *fedfencev1.Study) { study.Epoch, study.Coordinator = study.Epoch+1, c.Actor })
+	case *fedfencev1.Command_OpenRound:
+		t.updateStudy(kind.OpenRound.StudyId, t.openRound)
+	case *fedfencev1.Command_Publish:
+		t.updateStudy(kind.Publish.StudyId, func(study *fedfencev1.Study) {
+			t.publishVersion(study, kind.Publish, c.manifest)
+			t.endRound(study, roundPublished, kind.Publish.Counts)
+		})
+		t.retireExhausted(kind.Publish.StudyId, c.manifest, record)
+	case *fedfencev1.Command_AbortRound:
+		t.updateStudy(kind.AbortRound.StudyId, func(study *fedfencev1.Study) { t.abortRound(study, kind.AbortRound.Reason, kind.AbortRound.Counts) })
+	case *fedfencev1.Command_Restore:
+		t.suspendMandates()
+	case *fedfencev1.Command_RevokeCredential:
+		t.revokeCredential(kind.RevokeCredential)
+	case *fedfencev1.Command_RegisterCredential:
+		t.registerCredential(kind.RegisterCredential)
+	case *fedfencev1.Command_MarkBenchmarkCluster:
+		t.IsBenchmark = true
+		t.setRow(benchmarkTable.newKey(), nil)
+	}
+}
+
+// addPatientKey starts the patient's next key generation, and returns it.
+func (t *transaction) addPatientKey(c *command, publicKey []byte) uint32 {
+	generation := t.store.patients.getPatient(c.patient).getKeyGeneration() + 1
+	if generation == 1 {
+		t.store.patientCount.Add(1)
+	}
+	t.store.keys.setKey(c.patient, generation, publicKey)
+	t.setRow(getPatientKeyKey(c.patient, generation), append(bigEndian.AppendUint64(t.buffer[:0], t.Position), publicKey...))
+	return generation
+}
+
+// changeConsent ends the mandates that a grant supersedes or a revocation names,
+// and activates the mandate of a grant.
+func (t *transaction) changeConsent(c *command, record *fedfencev1.Record) {
+	record.Ended = t.store.patients.getPatient(c.patient).listActiveMandates(c.consentStudy)
+	for _, ended := range record.Ended {
+		t.removeMandate(ended.StudyId, ended.Index)
+	}
+	event := consentEvent{study: c.consentStudy}
+	if grant := c.grant; grant != nil {
+		event.isGrant, event.index = true, t.addMandate(grant)
+		record.Granted = &fedfencev1.MandateRef{StudyId: grant.Study, Index: event.index}
+		if t.getMandates(grant.Study).getSpent(event.index) > 0 {
+			t.retireExhausted(grant.Study, roaring.BitmapOf(event.index), record)
+		}
+	}
+	t.store.patients.getPatient(c.patient).addEvent(t.Position, event)
+	t.setRow(historyTable.newKey().addBytes(c.patient[:]).addUint64(t.Position), event.appendValue(t.buffer[:0]))
+}
+
+// setStudy stores a new study, or replaces one, without changing what earlier heads refer to.
+func (t *transaction) setStudy(study *fedfencev1.Study) {
+	if !t.ownsStudies {
+		t.studies, t.ownsStudies = slices.Clone(t.studies), true
+	}
+	if t.getStudy(study.Id) == nil {
+		t.studies = append(t.studies, studyHead{})
+	}
+	t.studies[study.Id-1] = studyHead{study, t.Position}
+	t.setMessage(studyTable.newKey().addUint32(study.Id), study)
+}
+
+func (t *transaction) updateStudy(id uint32, update func(*fedfencev1.Study)) {
+	study := proto.CloneOf(t.getStudy(id))
+	update(study)
+	t.setStudy(study)
+}
+
+func (t *transaction) createStudy(owner string, create *fedfencev1.CreateStudy) uint32 {
+	study := &fedfencev1.Study{
+		Id: uint32(len(t.studies) + 1), Name: create.Name, Title: create.Title, Owner: owner,
+		Terms: proto.CloneOf(create.Terms), Config: addConfigDefaults(create.Config), State: studyActive,
+		ParameterCount: create.ParameterCount, HeadModelHash: create.ModelHash, BenchmarkCluster: t.IsBenchmark,
+	}
+	study.Terms.Version = 1
+	if create.Paused {
+		study.State = studyPaused
+	}
+	if len(study.Terms.Document) == 0 {
+		t.setTerms(study, study.Terms)
+	} else {
+		study.ReviewState, study.PendingTerms = reviewPending, study.Terms
+		study.OwnerRevoked, study.OwnerExpiryMs = t.credentials.describeOwner(owner)
+	}
+	t.setStudy(study)
+	t.store.mandates = append(t.store.mandates, mandateTable{})
+	t.addVersion(&fedfencev1.Version{StudyId: study.Id, TermsVersion: 1, ModelHash: create.ModelHash}, 0)
+	return study.Id
+}
+
+func (t *transaction) openRound(study *fedfencev1.Study) {
+	study.LastRound = &fedfencev1.Round{
+		StudyId: study.Id, Number: study.LastRound.GetNumber() + 1, State: roundOpen, Terms: study.Terms,
+		ParentVersion: study.HeadVersion, ParentModelHash: study.HeadModelHash,
+		OpenPosition: t.Position, OpenTimeMs: t.TimeMs, CloseTimeMs: t.TimeMs + int64(study.Config.DurationMs),
+	}
+	t.setRound(study.LastRound)
+}
+
+func (t *transaction) abortRound(study *fedfencev1.Study, reason string, counts *fedfencev1.RoundCounts) {
+	study.LastRound.AbortReason = reason
+	t.endRound(study, roundAborted, counts)
+}
+
+func (t *transaction) endRound(study *fedfencev1.Study, state fedfencev1.RoundState, counts *fedfencev1.RoundCounts) {
+	round := study.LastRound
+	round.State, round.Counts, round.EndPosition, round.EndTimeMs = state, counts, t.Position, t.TimeMs
+	t.setRound(round)
+	updateMinContributorCount(study)
+}
+
+// setRound stores a round without the document of its terms, which termsTable holds once.
+func (t *transaction) setRound(round *fedfencev1.Round) {
+	round = proto.CloneOf(round)
+	round.Terms.Document = nil
+	t.setMessage(roundTable.newKey().addUint32(round.StudyId).addUint64(round.Number), round)
+	t.setRow(roundEventTable.newKey().addUint64(t.Position), t.buffer)
+}
+
+func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev1.Publish, manifest *roaring.Bitmap) {
+	round := study.LastRound
+	study.HeadVersion, study.HeadModelHash = study.HeadVersion+1, publish.ModelHash
+	version := &fedfencev1.Version{
+		StudyId: study.Id, Number: study.HeadVersion, Round: round.Number, TermsVersion: round.Terms.Version,
+		ModelHash: publish.ModelHash, ParentModelHash: round.ParentModelHash, OpenPosition: round.OpenPosition,
+		ContributorCount: uint32(manifest.GetCardinality()), TotalWeight: publish.TotalWeight, Charge: publish.Charge,
+	}
+	t.addVersion(version, round.Terms.Scope.Compensation)
+	if version.Charge != 0 {
+		t.chargeManifest(version, manifest)
+	}
+	if study.HeadVersion%auditindex.BlockSize == 0 {
+		t.completedBlock = true
+	}
+}
+
+// addVersion pins a version at the current record.
+func (t *transaction) addVersion(version *fedfencev1.Version, compensation uint64) {
+	version.PinnedPosition, version.PublishTimeMs = t.Position, t.TimeMs
+	t.setRow(getVersionKey(version.StudyId, version.Number), versionRow{version, compensation}.appendValue(t.buffer[:0]))
+}

@@ -1,0 +1,77 @@
+package statemachine
+
+import (
+	"log/slog"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+)
+
+// runAuditIndexer adds complete blocks of versions to the audit index, and archives old ones, outside
+// ApplyEntry, until the store stops. No answer depends on its progress, only an audit's cost.
+func (s *store) runAuditIndexer(archiver *archiver, logger *slog.Logger) {
+	for {
+		for _, entry := range s.head.Load().studies {
+			if err := s.indexStudy(entry.study.Id, entry.study.HeadVersion); err != nil {
+				logger.Error("build audit index", "study_id", entry.study.Id, "error", s.reportError(err))
+			}
+		}
+		if found, err := archiver.archiveOldestBlock(); s.getFailure() != nil {
+			return
+		} else if err != nil {
+			logger.Error("archive history", "error", s.reportError(err))
+		} else if found {
+			s.wakeAuditIndexer()
+		}
+		select {
+		case <-s.indexSignal:
+		case <-s.lifetime.Done():
+			return
+		}
+	}
+}
+
+func (s *store) wakeAuditIndexer() {
+	select {
+	case s.indexSignal <- struct{}{}:
+	default:
+	}
+}
+
+func (s *store) indexStudy(studyID uint32, headVersion uint64) error {
+	blockCount, err := auditindex.ReadBlockCount(s.db, studyID)
+	for ; err == nil && uint64(blockCount) < headVersion/auditindex.BlockSize && s.getFailure() == nil; blockCount++ {
+		err = s.indexBlock(studyID, blockCount+1)
+	}
+	return err
+}
+
+func (s *store) indexBlock(studyID, block uint32) error {
+	var versions [auditindex.BlockSize]auditindex.Version
+	for i := range versions {
+		row, err := readBlockVersion(s.db, studyID, block, i)
+		if err != nil {
+			return err
+		}
+		versions[i].Compensation = row.compensation
+		if versions[i].Manifest, err = readManifest(s.db, row.PinnedPosition); err != nil {
+			return err
+		}
+	}
+	return auditindex.AddBlock(s.db, studyID, block, &versions)
+}
+
+// readManifest is for versions that are not archived. It does not validate the bitmap again: ApplyEntry did, and Pebble verifies checksums.
+func readManifest(reader pebble.Reader, pinnedPosition uint64) (*roaring.Bitmap, error) {
+	record, err := readRecord(reader, pinnedPosition)
+	if err != nil {
+		return nil, err
+	}
+	manifest := roaring.New()
+	if _, err := manifest.FromBuffer(record.Command.GetPublish().GetManifest()); err != nil {
+		return nil, newMalformedRowError(recordTable)
+	}
+	return manifest, nil
+}

@@ -1,0 +1,181 @@
+package statemachine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Limits of terms without a document.
+const (
+	maxTitleBytes       = 200
+	maxDescriptionBytes = 4096
+)
+
+// parseTerms returns nil for valid terms of the initial cluster version, which have no document.
+func parseTerms(message *fedfencev1.Terms) (*protocol.Terms, error) {
+	if len(message.GetDocument()) == 0 {
+		return nil, errors.Join(consent.ConvertScopeFromProto(message.GetScope()).Validate(),
+			protocol.ValidateText("description", message.GetDescription(), 0, maxDescriptionBytes))
+	}
+	terms, err := protocol.ParseTerms(message.Document)
+	if err != nil {
+		return nil, err
+	}
+	if expected, err := consent.EncodeTerms(message.Version, terms); err != nil || !proto.Equal(message, expected) {
+		return nil, errors.New("terms have fields that differ from those derived from terms.document")
+	}
+	return terms, nil
+}
+
+// parseStoredTerms parses a document that ApplyEntry accepted.
+func parseStoredTerms(message *fedfencev1.Terms) *protocol.Terms {
+	terms, err := protocol.ParseTerms(message.GetDocument())
+	if err != nil {
+		panic(fmt.Sprintf("parse validated terms of version %d: %v", message.GetVersion(), err))
+	}
+	return terms
+}
+
+// validateStudyTerms returns an error unless terms suit a study. current is nil for a new study.
+func validateStudyTerms(terms, current *protocol.Terms, config *fedfencev1.RoundConfig) error {
+	for _, field := range terms.Fields {
+		wasUnlisted := func(other protocol.Field) bool { return other.Name == field.Name && len(other.Columns) == 0 }
+		if len(field.Columns) == 0 && (current == nil || !slices.ContainsFunc(current.Fields, wasUnlisted)) {
+			return fmt.Errorf("field %q lists no column, expected the name of each column that devices read", field.Name)
+		}
+	}
+	switch {
+	case terms.MinContributorCount > config.CohortSize:
+		return fmt.Errorf("cohort_size is %d, below the terms' min_contributor_count %d", config.CohortSize, terms.MinContributorCount)
+	case current != nil && current.Privacy.IsPrivate() != terms.Privacy.IsPrivate():
+		return errors.New("an amendment cannot add or remove privacy, because a budget bounds nothing if some versions have no noise: create a new study")
+	case terms.Privacy.IsPrivate() && config.MaxWeight != 1:
+		return fmt.Errorf("max_weight is %d, expected 0 or 1 in a private study", config.MaxWeight)
+	}
+	return nil
+}
+
+// checkDocument allows terms without a document only at the initial cluster version.
+func (r rules) checkDocument(c *command) *fedfencev1.Rejection {
+	if c.terms == nil && r.ClusterVersion >= signedTermsVersion {
+		return newRejection(reasonInvalidArgument, "terms.document is empty, but cluster version %d requires it", r.ClusterVersion)
+	}
+	return nil
+}
+
+func (r rules) checkAmendTerms(c *command, amend *fedfencev1.AmendTerms) *fedfencev1.Rejection {
+	if rejection := r.checkOwner(c.Actor, amend.StudyId); rejection != nil {
+		return rejection
+	}
+	study := r.getStudy(amend.StudyId)
+	if expected := study.Terms.Version + 1; amend.Terms.Version != expected {
+		return newRejection(reasonInvalidArgument, "terms.version is %d, expected %d: read the current terms and amend those", amend.Terms.Version, expected)
+	}
+	if c.terms == nil {
+		return r.checkDocument(c)
+	}
+	if err := validateStudyTerms(c.terms, parseStoredTerms(study.Terms), study.Config); err != nil {
+		return newRejection(reasonInvalidArgument, "%v", err)
+	}
+	return nil
+}
+
+// checkSignedTerms requires a grant to name the current terms. Format 1 names none,
+// so it is valid only while the terms are those from before signed terms, or narrower.
+func checkSignedTerms(grant *protocol.Grant, terms *fedfencev1.Terms) *fedfencev1.Rejection {
+	switch {
+	case !grant.HasTermsHash() && terms.ConsentPosition != 0:
+		return newRejection(reasonTermsChanged, "grant has format 1, but study %d requires format 2, which signs the hash of its terms", grant.Study)
+	case grant.HasTermsHash() && !bytes.Equal(grant.TermsHash[:], terms.Hash):
+		return newRejection(reasonTermsChanged, "grant signs terms hash %x, but study %d has %x (version %d): read the current terms and sign those",
+			grant.TermsHash, grant.Study, terms.Hash, terms.Version)
+	}
+	return nil
+}
+
+// amendTerms makes terms without a document current at once, as the initial cluster version does.
+func (t *transaction) amendTerms(study *fedfencev1.Study, terms *fedfencev1.Terms) {
+	if len(terms.Document) == 0 {
+		t.setTerms(study, terms)
+		return
+	}
+	if study.PendingTerms = terms; study.ReviewState == reviewRejected {
+		study.ReviewState = reviewPending
+	}
+}
+
+func (t *transaction) setTerms(study *fedfencev1.Study, terms *fedfencev1.Terms) {
+	study.Terms = terms
+	t.setMessage(getTermsKey(study.Id, terms.Version), terms)
+}
+
+// ListTerms returns up to limit versions of a study's terms that have been in effect, from firstVersion.
+func (l *Ledger) ListTerms(studyID, firstVersion uint32, limit int) ([]*fedfencev1.Terms, error) {
+	return readStore(l, func(s *store) ([]*fedfencev1.Terms, error) {
+		end := termsTable.newKey().addUint32(studyID).getPrefixEnd()
+		return listRows(s.db, getTermsKey(studyID, firstVersion), end, limit, func(_ key, value []byte) (*fedfencev1.Terms, error) {
+			terms := new(fedfencev1.Terms)
+			return terms, parseMessage(termsTable, value, terms)
+		})
+	})
+}
+
+// listTermsSince returns the terms that were current at a grant's position, and
+// all later ones. The initial cluster version's terms have no positions, so the
+// last of them stands for all.
+func listTermsSince(reader pebble.Reader, study *fedfencev1.Study, grantPosition uint64) ([]*fedfencev1.Terms, error) {
+	list := []*fedfencev1.Terms{study.Terms}
+	for terms := study.Terms; terms.ApprovalPosition > grantPosition; list = append(list, terms) {
+		k := getTermsKey(study.Id, terms.Version-1)
+		terms = new(fedfencev1.Terms)
+		if err := readMessage(reader, k, terms); err != nil {
+			return nil, err
+		}
+	}
+	slices.Reverse(list)
+	return list, nil
+}
+
+// CountAmendmentImpact returns the counts of an AmendTermsResponse at timeMs, for valid terms next.
+func (l *Ledger) CountAmendmentImpact(studyID uint32, next *fedfencev1.Terms, timeMs int64) (*fedfencev1.AmendTermsResponse, error) {
+	return readStore(l, func(s *store) (*fedfencev1.AmendTermsResponse, error) {
+		previous, covering := new(fedfencev1.Terms), roaring.New()
+		err := readRow(s.db, getTermsKey(studyID, next.Version-1), func(value []byte) error { return parseMessage(termsTable, value, previous) })
+		if errors.Is(err, ErrNotFound) {
+			return new(fedfencev1.AmendTermsResponse), nil // The study has never had terms in effect.
+		}
+		if err != nil {
+			return nil, err
+		}
+		round, timeMs := consent.NewFutureRound(previous), max(timeMs, s.head.Load().TimeMs)
+		// Scanning the in-memory index instead would block ApplyEntry.
+		err = scanMandates(s.db, mandateRowTable.newKey().addUint32(studyID), func(_, index uint32, mandate consent.Mandate) error {
+			if mandate.CoversRound(round, timeMs) {
+				covering.Add(index)
+			}
+			return nil
+		})
+		s.tableMutex.RLock()
+		exhaustedCount := s.mandates[studyID-1].findExhausted(covering, consent.GetPrivacy(next)).GetCardinality()
+		s.tableMutex.RUnlock()
+		countUncovered := func(isEditorial bool) uint32 {
+			if protocol.KeepsConsent(parseStoredTerms(previous), parseStoredTerms(next), isEditorial) {
+				return uint32(exhaustedCount)
+			}
+			return uint32(covering.GetCardinality())
+		}
+		return &fedfencev1.AmendTermsResponse{
+			CoveringCount: uint32(covering.GetCardinality()), UncoveredCount: countUncovered(false), EditorialUncoveredCount: countUncovered(true),
+		}, err
+	})
+}

@@ -1,0 +1,59 @@
+package statemachine
+
+import (
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// raiseClusterVersion migrates the state. It precedes the entry's commands, so the database is current.
+func (t *transaction) raiseClusterVersion(version uint32) error {
+	if version <= t.ClusterVersion {
+		return nil
+	}
+	t.ClusterVersion = version
+	for _, entry := range t.studies {
+		study := proto.CloneOf(entry.study)
+		if err := t.addDocuments(study); err != nil {
+			return err
+		}
+		study.OwnerRevoked, study.OwnerExpiryMs = t.credentials.describeOwner(study.Owner)
+		t.setStudy(study)
+	}
+	return nil
+}
+
+// addDocuments gives every version of a study's terms the document that says the same.
+func (t *transaction) addDocuments(study *fedfencev1.Study) error {
+	for i := range study.Terms.Version {
+		stored := new(fedfencev1.Terms)
+		if err := readMessage(t.store.db, getTermsKey(study.Id, i+1), stored); err != nil {
+			return err
+		}
+		scope := consent.ConvertScopeFromProto(stored.Scope)
+		terms, err := consent.EncodeTerms(stored.Version, protocol.NewScopeTerms(scope, study.Title, stored.Description, study.Config.MinContributorCount))
+		if err != nil {
+			return newMalformedRowError(termsTable)
+		}
+		if t.setTerms(study, terms); study.LastRound.GetTerms().GetVersion() == terms.Version {
+			study.LastRound.Terms = terms
+		}
+	}
+	return nil
+}
+
+// clearLaterFields removes the fields that the initial cluster version lacks. Its replicas
+// store a client's unknown fields without effect, so they must have none here either.
+func clearLaterFields(message protoreflect.Message) {
+	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if fieldVersions[field.FullName()] > initialClusterVersion {
+			message.Clear(field)
+		} else if field.Message() != nil && !field.IsList() {
+			clearLaterFields(value.Message())
+		}
+		return true
+	})
+}

@@ -1,0 +1,28 @@
+package statemachine
+
+import (
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestVersionCacheKeepsTheNewestVersionOfEachSlot(t *testing.T) {
+	const slotCount = 4
+	cache := versionCache[[2]uint64]{slotCount: slotCount}
+	isCached := func(studyID uint32, number uint64) bool {
+		expected, wasRead := [2]uint64{uint64(studyID), number}, false
+		actual, err := cache.getValue(studyID, number, func() ([2]uint64, error) { wasRead = true; return expected, nil })
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		return !wasRead
+	}
+	_, err := cache.getValue(1, 1, func() ([2]uint64, error) { return [2]uint64{}, io.EOF })
+	require.ErrorIs(t, err, io.EOF)
+	require.False(t, isCached(1, 1), "a failed read must not be cached")
+	require.True(t, isCached(1, 1))
+	require.False(t, isCached(2, 1))
+	require.False(t, isCached(1, 1+slotCount))
+	require.False(t, isCached(1, 1))
+	require.True(t, isCached(1, 1+slotCount))
+}

@@ -1,0 +1,183 @@
+package httpserver_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/harness/slowlink"
+	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
+	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+)
+
+const (
+	maxConnectionCount = 10
+	slotCount          = 8
+	waitTimeout        = 30 * time.Second
+)
+
+// testServer echoes a request's body. At /block it first waits for unblock.
+type testServer struct {
+	*nodetest.Cluster
+	t            *testing.T
+	address      string
+	blockedCount atomic.Int64
+	unblock      context.CancelFunc
+}
+
+func startServer(t *testing.T, stallTimeout time.Duration) *testServer {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	unblocked, unblock := context.WithCancel(t.Context())
+	s := &testServer{Cluster: nodetest.NewCluster(t, 1, 1), t: t, address: listener.Addr().String(), unblock: unblock}
+	server := httpserver.New(httpserver.Config{
+		TLS: s.Ledgers[0].NewServerTLSConfig(), MaxConnectionCount: maxConnectionCount, StallTimeout: stallTimeout, Logger: slog.New(slog.DiscardHandler),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			if r.URL.Path == "/block" {
+				s.blockedCount.Add(1)
+				defer s.blockedCount.Add(-1)
+				select {
+				case <-unblocked.Done():
+				case <-r.Context().Done():
+				}
+			}
+			_, _ = w.Write(body)
+		}),
+	})
+	go func() { assert.NoError(t, server.ServeListener(listener)) }()
+	t.Cleanup(func() { _ = server.Close() })
+	return s
+}
+
+func (s *testServer) newTransport(usesHTTP2 bool) *http.Transport {
+	transport := s.NewHTTPClient(s.t, "", pki.RoleLedger).Transport.(*http.Transport)
+	transport.ForceAttemptHTTP2 = usesHTTP2
+	return transport
+}
+
+func (s *testServer) assertEcho(transport http.RoundTripper, path string, size int) {
+	body := bytes.Repeat([]byte("x"), size)
+	response, err := (&http.Client{Transport: transport, Timeout: waitTimeout}).Post("https://"+s.address+path, "", bytes.NewReader(body))
+	if assert.NoError(s.t, err) {
+		defer response.Body.Close()
+		echo, err := io.ReadAll(response.Body)
+		assert.NoError(s.t, err)
+		assert.Len(s.t, echo, size)
+	}
+}
+
+func (s *testServer) sendOverTLS(text string) net.Conn {
+	conn, err := tls.Dial("tcp", s.address, s.newTransport(false).TLSClientConfig)
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = conn.Close() })
+	require.NoError(s.t, conn.SetDeadline(time.Now().Add(waitTimeout)))
+	_, err = io.WriteString(conn, text)
+	require.NoError(s.t, err)
+	return conn
+}
+
+func (s *testServer) waitUntilBlocked(expectedCount int64) {
+	require.Eventually(s.t, func() bool { return s.blockedCount.Load() == expectedCount }, waitTimeout, time.Millisecond)
+}
+
+// unfinishedRequests stall before, within and after a header, and between two requests.
+var unfinishedRequests = []string{"", "POST / HT", "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9999\r\n\r\nx", "GET / HTTP/1.1\r\nHost: a\r\n\r\n"}
+
+func TestTransfersAndProcessingOutlastTheStallTimeout(t *testing.T) {
+	s := startServer(t, time.Second)
+	var calls sync.WaitGroup
+	for _, usesHTTP2 := range []bool{false, true} {
+		transport := s.newTransport(usesHTTP2)
+		transport.DialContext = slowlink.New(100*time.Millisecond, 800).WrapDialer(nil)
+		calls.Go(func() { s.assertEcho(transport, "/", 250_000) })
+		calls.Go(func() { s.assertEcho(s.newTransport(usesHTTP2), "/block", 1) })
+	}
+	time.Sleep(3 * time.Second)
+	s.unblock()
+	calls.Wait()
+}
+
+func TestSilentAndTricklingClientsTimeOut(t *testing.T) {
+	s := startServer(t, time.Second)
+	conns := []net.Conn{s.sendOverTLS(unfinishedRequests[2])}
+	go func(conn net.Conn) {
+		for err := error(nil); err == nil; time.Sleep(300 * time.Millisecond) {
+			_, err = io.WriteString(conn, "x")
+		}
+	}(conns[0])
+	for _, request := range unfinishedRequests {
+		conns = append(conns, s.sendOverTLS(request))
+	}
+	for _, conn := range conns {
+		_, err := io.ReadAll(conn)
+		require.False(t, err != nil && strings.Contains(err.Error(), "timeout"), err)
+	}
+}
+
+func TestStalledConnectionsYieldButCallsInProgressDoNot(t *testing.T) {
+	s := startServer(t, time.Hour)
+	var blocked sync.WaitGroup
+	blocked.Go(func() { s.assertEcho(s.newTransport(false), "/block", 1) })
+	s.waitUntilBlocked(1)
+	for index := range 2 * maxConnectionCount {
+		s.sendOverTLS(unfinishedRequests[index%len(unfinishedRequests)])
+		silent, err := net.Dial("tcp", s.address)
+		require.NoError(t, err)
+		defer silent.Close()
+	}
+	s.assertEcho(s.newTransport(false), "/", 1)
+	s.unblock()
+	blocked.Wait()
+}
+
+func TestNodeConnectsWhileEverySlotHasACallInProgress(t *testing.T) {
+	s := startServer(t, time.Hour)
+	var blocked sync.WaitGroup
+	for index := range int64(slotCount + 1) {
+		blocked.Go(func() { s.assertEcho(s.newTransport(false), "/block", 1) })
+		s.waitUntilBlocked(min(index+1, slotCount))
+	}
+	peerClient := s.Aggregators[0].NewPeerClient(pki.RoleLedger)
+	defer peerClient.CloseIdleConnections()
+	s.assertEcho(peerClient.Transport, "/", 1)
+	require.EqualValues(t, slotCount, s.blockedCount.Load())
+	s.unblock()
+	blocked.Wait()
+}
+
+func TestMultiplexedCallsBeyondTheLimitWaitAndSucceed(t *testing.T) {
+	s := startServer(t, time.Hour)
+	transport := s.newTransport(true)
+	s.assertEcho(transport, "/", 1)
+	var calls sync.WaitGroup
+	for range 10 * maxConnectionCount {
+		calls.Go(func() { s.assertEcho(transport, "/block", 0) })
+		time.Sleep(2 * time.Millisecond)
+	}
+	require.Less(t, s.blockedCount.Load(), int64(5*maxConnectionCount))
+	s.unblock()
+	calls.Wait()
+}
+
+func TestCallIsCanceledWhenItsClientLeaves(t *testing.T) {
+	s := startServer(t, time.Hour)
+	conn := s.sendOverTLS("GET /block HTTP/1.1\r\nHost: a\r\n\r\n")
+	s.waitUntilBlocked(1)
+	require.NoError(t, conn.Close())
+	s.waitUntilBlocked(0)
+}

@@ -1,0 +1,51 @@
+// Package provision creates and extends a cluster directory:
+//
+//	cluster.json          public description for clients
+//	ca.pem                certificate authority, with its key
+//	certificates/         every issued certificate, without its key
+//	credentials/ROLE.pem  one credential per client role
+//	nodes/NAME/           one self-contained directory per node
+//
+// Everything except cluster.json is secret, and readable only by its owner.
+package provision
+
+import (
+	"path/filepath"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	publicFileMode      = 0o644
+	secretFileMode      = 0o600
+	secretDirectoryMode = 0o700
+)
+
+// GetClusterPath returns the path of the cluster file in a cluster directory.
+func GetClusterPath(directory string) string { return filepath.Join(directory, node.ClusterFileName) }
+
+// GetAuthorityPath returns the path of the certificate authority in a cluster directory.
+func GetAuthorityPath(directory string) string { return filepath.Join(directory, "ca.pem") }
+
+// GetCredentialPath returns the path of a client role's credential in a cluster directory.
+func GetCredentialPath(directory string, role pki.Role) string {
+	return filepath.Join(directory, "credentials", string(role)+".pem")
+}
+
+// GetNodePath returns the path of a node directory in a cluster directory.
+func GetNodePath(directory, name string) string { return filepath.Join(directory, "nodes", name) }
+
+func writeClusterFile(directory string, cluster *protocol.Cluster) error {
+	return jsonfile.WriteValue(GetClusterPath(directory), cluster, publicFileMode)
+}
+
+func writeSecretFile(path string, data []byte) error {
+	if err := durable.MkdirAll(filepath.Dir(path), secretDirectoryMode); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, data, secretFileMode)
+}

@@ -1,0 +1,170 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Node describes a node to provision.
+type Node struct {
+	Role pki.Role
+	// IsGateway makes a ledger a gateway.
+	IsGateway bool
+	// Address is the host:port that clients dial.
+	Address string
+	// PeerAddress is the host:port of an aggregator that other aggregators dial.
+	PeerAddress string
+}
+
+// PlanNode returns a node whose addresses come from nextAddress.
+func PlanNode(role pki.Role, nextAddress func() (string, error)) (planned Node, err error) {
+	planned.Role = role
+	if planned.Address, err = nextAddress(); err == nil && role == pki.RoleAggregator {
+		planned.PeerAddress, err = nextAddress()
+	}
+	return planned, err
+}
+
+// PlanNodes calls PlanNode for each node of a new cluster.
+func PlanNodes(ledgerCount, aggregatorCount int, nextAddress func() (string, error)) ([]Node, error) {
+	if err := validateCounts(ledgerCount, aggregatorCount); err != nil {
+		return nil, err
+	}
+	nodes := make([]Node, ledgerCount+aggregatorCount)
+	for index := range nodes {
+		role := pki.RoleAggregator
+		if index < ledgerCount {
+			role = pki.RoleLedger
+		}
+		var err error
+		if nodes[index], err = PlanNode(role, nextAddress); err != nil {
+			return nil, err
+		}
+	}
+	return nodes, nil
+}
+
+func (n Node) listAddresses() []string {
+	if n.Role == pki.RoleAggregator {
+		return []string{n.Address, n.PeerAddress}
+	}
+	return []string{n.Address}
+}
+
+// validateAddresses checks that the addresses of nodes are well formed, distinct and not in used.
+func validateAddresses(nodes []Node, used []string) error {
+	for _, planned := range nodes {
+		if planned.Role.GetServerName() == "" {
+			return fmt.Errorf("node has role %q, expected ledger, gateway or aggregator", planned.Role)
+		}
+		for _, address := range planned.listAddresses() {
+			if _, err := node.ParseHost(address); err != nil {
+				return err
+			}
+			if slices.Contains(used, address) {
+				return fmt.Errorf("address %s is assigned twice", address)
+			}
+			used = append(used, address)
+		}
+	}
+	return nil
+}
+
+// appendServer lists a node in cluster under the first name KIND-INDEX that neither
+// cluster nor a node directory has, and returns that name.
+func appendServer(directory string, cluster *protocol.Cluster, planned Node) string {
+	servers, prefix := &cluster.Aggregators, string(planned.Role)+"-"
+	if planned.IsGateway {
+		servers, prefix = &cluster.Gateways, protocol.GatewayNamePrefix
+	} else if planned.Role == pki.RoleLedger {
+		servers = &cluster.Ledgers
+	}
+	for index := len(*servers); ; index++ {
+		name := prefix + strconv.Itoa(index)
+		_, err := os.Lstat(GetNodePath(directory, name))
+		if err != nil && !slices.ContainsFunc(*servers, func(server protocol.Server) bool { return server.Name == name }) {
+			*servers = append(*servers, protocol.Server{Name: name, Address: planned.Address})
+			return name
+		}
+	}
+}
+
+// writeNode writes a node directory with an empty data directory. It takes the role's secrets from settings.
+func writeNode(directory, name string, planned Node, settings node.Settings, signer issuer, cluster *protocol.Cluster) error {
+	var hosts []string
+	for _, address := range planned.listAddresses() {
+		host, err := node.ParseHost(address)
+		if err != nil {
+			return err
+		}
+		hosts = append(hosts, host)
+	}
+	settings.Address, settings.PeerAddress = planned.Address, planned.PeerAddress
+	nodeDirectory := GetNodePath(directory, name)
+	if err := durable.MkdirAll(filepath.Join(nodeDirectory, node.DataDirectoryName), secretDirectoryMode); err != nil {
+		return err
+	}
+	identity := pki.Identity{Role: planned.Role, Name: name}
+	if _, err := signer.writeCredential(filepath.Join(nodeDirectory, node.CredentialFileName), identity, pki.GetDefaultExpiry(), slices.Compact(hosts)...); err != nil {
+		return err
+	}
+	return errors.Join(
+		jsonfile.WriteValue(filepath.Join(nodeDirectory, node.SettingsFileName), settings, secretFileMode),
+		writeClusterFile(nodeDirectory, cluster),
+	)
+}
+
+// AddNode adds a node with an empty data directory to a cluster directory, lists it
+// in the cluster file and returns its name. It needs the certificate authority and
+// the directory of one node of the same role. Running nodes are not contacted.
+func AddNode(directory string, planned Node) (string, error) {
+	signer, cluster, err := loadIssuer(directory)
+	if err != nil {
+		return "", err
+	}
+	if planned.IsGateway && len(cluster.Gateways) >= protocol.MaxGatewayCount {
+		return "", fmt.Errorf("the cluster file already lists the maximum of %d gateways", protocol.MaxGatewayCount)
+	}
+	var used []string
+	var roleSettings *node.Settings
+	for _, server := range slices.Concat(cluster.Ledgers, cluster.Gateways, cluster.Aggregators) {
+		used = append(used, server.Address)
+		settings, err := node.LoadSettings(GetNodePath(directory, server.Name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // The directory was moved to the node's machine.
+		} else if err != nil {
+			return "", err
+		}
+		used = append(used, settings.PeerAddress)
+		if slices.Contains(cluster.Aggregators, server) == (planned.Role == pki.RoleAggregator) {
+			roleSettings = settings
+		}
+	}
+	if err := validateAddresses([]Node{planned}, used); err != nil {
+		return "", err
+	}
+	if roleSettings == nil {
+		return "", fmt.Errorf("%s holds no %s directory to copy the role's secret from", GetNodePath(directory, ""), planned.Role)
+	}
+	name := appendServer(directory, cluster, planned)
+	// Mkdir is exclusive, so concurrent calls cannot write to one node directory.
+	if err := os.Mkdir(GetNodePath(directory, name), secretDirectoryMode); err != nil {
+		return "", err
+	}
+	err = errors.Join(durable.SyncDirectory(GetNodePath(directory, "")), writeNode(directory, name, planned, *roleSettings, signer, cluster))
+	if err != nil {
+		return "", errors.Join(err, os.RemoveAll(GetNodePath(directory, name)))
+	}
+	return name, writeClusterFile(directory, cluster)
+}

@@ -1,0 +1,41 @@
+package studyfile
+
+import (
+	"errors"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+type optimizer struct {
+	Name string `yaml:"server_optimizer"`
+	// The pointers tell an absent key from 0, which is a valid decay.
+	FedAdam *struct {
+		LearningRate *float64 `yaml:"learning_rate"`
+		Beta1        *float64 `yaml:"beta1"`
+		Beta2        *float64 `yaml:"beta2"`
+		Tau          *float64 `yaml:"tau"`
+	} `yaml:"fedadam"`
+}
+
+// buildFedAdam returns nil for FedAvg. defaults, unless nil, make FedAdam the default and supply its hyperparameters.
+func (o optimizer) buildFedAdam(defaults *fedfencev1.FedAdam) (*fedfencev1.FedAdam, error) {
+	adam, err := tensor.ParseServerOptimizer(o.Name)
+	if defaults != nil && (o.Name == "" || adam != nil) {
+		adam = defaults
+	}
+	if err != nil || o.FedAdam == nil {
+		return adam, err
+	}
+	if adam == nil {
+		return nil, errors.New("the key fedadam requires server_optimizer: fedadam")
+	}
+	for target, value := range map[*float64]*float64{
+		&adam.LearningRate: o.FedAdam.LearningRate, &adam.Beta1: o.FedAdam.Beta1, &adam.Beta2: o.FedAdam.Beta2, &adam.Tau: o.FedAdam.Tau,
+	} {
+		if value != nil {
+			*target = *value
+		}
+	}
+	return adam, tensor.ValidateFedAdam(adam)
+}

@@ -1,0 +1,170 @@
+package studyfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/unicode/norm"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+type termsDefinition struct {
+	Purpose      string            `yaml:"purpose"`
+	Fields       fieldColumns      `yaml:"fields"`
+	Compensation wholeNumber       `yaml:"compensation"`
+	Currency     string            `yaml:"currency"`
+	Privacy      privacyDefinition `yaml:"privacy"`
+	Language     string            `yaml:"language"`
+	Text         textDefinition    `yaml:",inline"`
+	Translations map[string]struct {
+		Title string         `yaml:"title"`
+		Text  textDefinition `yaml:",inline"`
+	} `yaml:"translations"`
+}
+
+type textDefinition struct {
+	Description  string            `yaml:"description"`
+	PurposeLabel string            `yaml:"purpose_label"`
+	FieldLabels  map[string]string `yaml:"field_labels"`
+}
+
+// fieldColumns maps data fields to exact column names. In the form of a list, it names no columns.
+type fieldColumns map[string][]string
+
+func (f *fieldColumns) UnmarshalYAML(node *yaml.Node) error {
+	if node.Kind == yaml.MappingNode {
+		return node.Decode((*map[string][]string)(f))
+	}
+	var names []string
+	err := node.Decode(&names)
+	*f = make(fieldColumns)
+	for _, name := range names {
+		(*f)[name] = nil
+	}
+	return err
+}
+
+// privacyDefinition selects the defaults if it is zero.
+type privacyDefinition struct {
+	isNone bool
+	limits struct {
+		Epsilon          *float64     `yaml:"epsilon"`
+		MaxContributions *wholeNumber `yaml:"max_contributions"`
+	}
+}
+
+// UnmarshalYAML has the form in which the decoder still refuses unknown keys.
+func (p *privacyDefinition) UnmarshalYAML(decode func(any) error) error {
+	var word string
+	if decode(&word) != nil {
+		return decode(&p.limits)
+	}
+	if p.isNone = strings.EqualFold(word, "none"); !p.isNone {
+		return fmt.Errorf("terms.privacy is %q, expected none, or the keys epsilon and max_contributions", word)
+	}
+	return nil
+}
+
+func (p privacyDefinition) buildPrivacy() (amounts protocol.Privacy, err error) {
+	if !p.isNone {
+		epsilon := cmp.Or(p.limits.Epsilon, new(float64(privacy.DefaultEpsilon)))
+		maxContributions := cmp.Or(p.limits.MaxContributions, new(wholeNumber(privacy.DefaultMaxContributions)))
+		amounts.Budget, amounts.Charge, err = privacy.ComputeBudget(*epsilon, uint64(*maxContributions))
+	}
+	return amounts, err
+}
+
+// buildTerms takes the Spec of a built-in model, or nil.
+func (d termsDefinition) buildTerms(title string, minContributorCount uint32, spec *train.Spec) (_ *fedfencev1.Terms, err error) {
+	terms := &protocol.Terms{Purpose: d.Purpose, Compensation: uint64(d.Compensation), Currency: d.Currency, MinContributorCount: minContributorCount}
+	if terms.Privacy, err = d.Privacy.buildPrivacy(); err != nil {
+		return nil, fmt.Errorf("privacy: %w", err)
+	}
+	if terms.Fields, err = d.buildFields(spec); err != nil {
+		return nil, err
+	}
+	if terms.Texts, err = d.buildTexts(title, terms.Fields); err != nil {
+		return nil, err
+	}
+	return consent.EncodeTerms(1, terms)
+}
+
+// buildFields gives a field without columns those that spec reads, or else one with the field's name.
+func (d termsDefinition) buildFields(spec *train.Spec) (fields []protocol.Field, err error) {
+	var modelColumns fieldColumns
+	if spec != nil {
+		modelColumns = spec.ListFieldColumns()
+	}
+	columns := maps.Clone(d.Fields)
+	if len(columns) == 0 {
+		columns = modelColumns
+	}
+	for _, name := range slices.Sorted(maps.Keys(modelColumns)) {
+		if listed, isListed := columns[name]; !isListed {
+			return nil, fmt.Errorf("fields lack %q, which the model reads", name)
+		} else if len(listed) == 0 {
+			columns[name] = modelColumns[name]
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(columns)) {
+		field := protocol.Field{Name: name, Columns: columns[name]}
+		if len(field.Columns) == 0 {
+			field.Columns = []string{name}
+		}
+		for _, column := range field.Columns {
+			if strings.Contains(column, "*") && !slices.Contains(modelColumns[name], column) {
+				return nil, fmt.Errorf("fields.%s has the pattern %q, expected exact column names", name, column)
+			}
+		}
+		fields = append(fields, field)
+	}
+	if spec != nil {
+		err = spec.CheckSignedColumns(columns)
+	}
+	return fields, err
+}
+
+// buildTexts requires complete translations, so that no patient reads part of the terms in another language.
+func (d termsDefinition) buildTexts(title string, fields []protocol.Field) ([]protocol.Text, error) {
+	if d.Language == "" && len(d.Translations) > 0 {
+		return nil, errors.New("translations require the key language, which names that of the original text, such as en")
+	}
+	if strings.Contains(d.Purpose, ":") && strings.TrimSpace(d.Text.PurposeLabel) == "" {
+		return nil, fmt.Errorf("purpose %q is a code, which requires a purpose_label that patients can read", d.Purpose)
+	}
+	texts := []protocol.Text{d.Text.buildText(cmp.Or(d.Language, protocol.UndeterminedLanguage), title)}
+	for _, language := range slices.Sorted(maps.Keys(d.Translations)) {
+		text := d.Translations[language].Text.buildText(language, d.Translations[language].Title)
+		isMissing := map[string]bool{"title": text.Title == "", "description": text.Description == "", "purpose_label": text.PurposeLabel == ""}
+		for _, field := range fields {
+			isMissing["field_labels."+field.Name] = text.FieldLabels[field.Name] == ""
+		}
+		if err := checkRequiredKeys(isMissing); err != nil {
+			return nil, fmt.Errorf("translations.%s: %w", language, err)
+		}
+		texts = append(texts, text)
+	}
+	return texts, nil
+}
+
+// buildText normalizes the text, so that an editor that stores accents differently does not cause an amendment.
+func (d textDefinition) buildText(language, title string) protocol.Text {
+	normalizeText := func(text string) string { return norm.NFC.String(strings.TrimSpace(text)) }
+	labels := make(map[string]string)
+	for field, label := range d.FieldLabels {
+		labels[field] = normalizeText(label)
+	}
+	return protocol.Text{
+		Language: language, Title: normalizeText(title), Description: normalizeText(d.Description), PurposeLabel: normalizeText(d.PurposeLabel), FieldLabels: labels,
+	}
+}

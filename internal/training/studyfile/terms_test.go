@@ -1,0 +1,130 @@
+package studyfile_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/unicode/norm"
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
+	"github.com/vuong-health-commons/fedfence/internal/training/studyfile"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	translatedTerms = `  language: en
+  purpose_label: Sleep research
+  field_labels: {pulse: Pulse}
+  translations:
+    vi:
+      title: Giấc ngủ
+      description: Huấn luyện.
+      purpose_label: Nghiên cứu
+      field_labels: {motion: Cử động, pulse: Mạch}
+schedule:`
+	tableModel = `{architecture: logistic, sample_data: sample.csv, label: stage, fields: {pulse: ["pulse_*"], motion: [stage]}}`
+)
+
+func loadTerms(t *testing.T, replacements ...string) *protocol.Terms {
+	path, _ := writeStudy(t, strings.NewReplacer(replacements...).Replace(validDefinition))
+	request, err := loadRequest(path)
+	require.NoError(t, err)
+	terms, err := protocol.ParseTerms(request.GetTerms().GetDocument())
+	require.NoError(t, err)
+	return terms
+}
+
+func TestTermsListExactColumns(t *testing.T) {
+	require.Equal(t, []protocol.Field{{Name: "motion", Columns: []string{"stage"}}, {Name: "pulse", Columns: []string{"pulse_max", "pulse_min"}}},
+		loadTerms(t, "file: initial.safetensors", tableModel).Fields)
+	require.Equal(t, []protocol.Field{{Name: "motion", Columns: []string{"motion"}}, {Name: "pulse", Columns: []string{"Pulse (max)", "rest"}}},
+		loadTerms(t, "[pulse, motion]", "{pulse: [rest, Pulse (max)], motion: }").Fields)
+}
+
+func TestPrivacyIsTheDefaultUnlessNoneIsWrittenOut(t *testing.T) {
+	defaults := protocol.Privacy{Budget: protocol.DefaultPrivacyBudget, Charge: protocol.DefaultPrivacyCharge}
+	loadPrivacy := func(value string) protocol.Privacy {
+		return loadTerms(t, "schedule:", "  privacy: "+value+"\nschedule:").Privacy
+	}
+	for _, value := range []string{"", "null", "{}", "{epsilon: 4}", "{max_contributions: 35}"} {
+		require.Equal(t, defaults, loadPrivacy(value), value)
+	}
+	require.Zero(t, loadPrivacy("none"))
+	custom := loadPrivacy("{epsilon: 1.5, max_contributions: 10}")
+	require.Equal(t, 10*custom.Charge, custom.Budget)
+	require.InDelta(t, 1.5, privacy.ComputeEpsilon(custom.Budget), 1e-5)
+}
+
+func TestPrivateBuiltInModelGetsSettingsThatSuitNoise(t *testing.T) {
+	loadConfig := func(clipNormLine string) *fedfencev1.RoundConfig {
+		path, _ := writeStudy(t, strings.NewReplacer("file: initial.safetensors", tableModel, "clip_norm: 0.5", clipNormLine).Replace(validDefinition))
+		request, err := loadRequest(path)
+		require.NoError(t, err)
+		return request.GetConfig()
+	}
+	defaults := loadConfig("")
+	require.EqualValues(t, train.PrivateClipNorm, defaults.GetClipNorm())
+	require.NotNil(t, defaults.GetFedAdam())
+	require.NotEqual(t, tensor.NewFedAdam().GetTau(), defaults.GetFedAdam().GetTau())
+	defaults.FedAdam.LearningRate = 0.5
+	require.True(t, proto.Equal(defaults, loadConfig("fedadam: {learning_rate: 0.5}")))
+	require.Nil(t, loadConfig("server_optimizer: fedavg").GetFedAdam())
+}
+
+func TestTranslationsAreInTheTermsWithComposedAccents(t *testing.T) {
+	require.Equal(t, []protocol.Text{
+		{Language: "en", Title: "Sleep stages", Description: "Trains on your nights.", PurposeLabel: "Sleep research", FieldLabels: map[string]string{"pulse": "Pulse"}},
+		{Language: "vi", Title: "Giấc ngủ", Description: "Huấn luyện.", PurposeLabel: "Nghiên cứu", FieldLabels: map[string]string{"motion": "Cử động", "pulse": "Mạch"}},
+	}, loadTerms(t, "schedule:", norm.NFD.String(translatedTerms)).Texts)
+}
+
+func TestAmendmentAppliesOrRefusesEveryChange(t *testing.T) {
+	builtIn := strings.Replace(validDefinition, "file: initial.safetensors", tableModel, 1) + "server_optimizer: fedadam\n"
+	for _, test := range []struct{ definition, original, replacement, expectedKey, expectedError string }{
+		{validDefinition, "Sleep stages", "Sleep", "texts.und.title", ""},
+		{validDefinition, "clip_norm", "min_contributors: 30\nclip_norm", "min_contributor_count", ""},
+		{builtIn, "schedule:", "  privacy: {max_contributions: 70}\nschedule:", "privacy.charge", ""},
+		{builtIn, "010", "11", "compensation", ""},
+		{builtIn, "model:\n  " + tableModel, "min_contributors: 30", "min_contributor_count", ""},
+		{builtIn, `"pulse_*"`, "pulse_min", "", "model cannot be amended, but its columns"},
+		{builtIn, "label:", "learning_rate: 0.7, label:", "", "model cannot be amended"},
+		{builtIn, "[pulse, motion]", "{pulse: [pulse_min], motion: [stage]}", "", `model reads column "pulse_max"`},
+		{validDefinition, "initial.safetensors", "other.safetensors", "", "its tensors differ"},
+		{validDefinition, "initial.safetensors", "frozen.safetensors", "", "its metadata differs"},
+		{builtIn, "fedadam", "fedavg", "", ": server_optimizer"},
+		{validDefinition, "1_000\nclip_norm: 0.5", "900\nclip_norm: 1", "", ": clip_norm, cohort_size"},
+		{validDefinition, "model:", "paused: true\nmodel:", "", "paused is true"},
+		{validDefinition, "schedule:", "  privacy: none\nschedule:", "", "a private study stays private"},
+	} {
+		path, _ := writeStudy(t, test.definition)
+		request, err := loadRequest(path)
+		require.NoError(t, err)
+		initial, err := tensor.PrepareStudy(request.GetInitialModel(), request.GetConfig())
+		require.NoError(t, err)
+		writeModel(t, filepath.Join(filepath.Dir(path), "other.safetensors"), nil, 1, 3)
+		writeModel(t, filepath.Join(filepath.Dir(path), "frozen.safetensors"), map[string]string{"frozen": "weight"}, 1, 2)
+		require.NoError(t, os.WriteFile(path, []byte(strings.Replace(test.definition, test.original, test.replacement, 1)), 0o600))
+		file, err := studyfile.LoadFile(path)
+		require.NoError(t, err)
+
+		amended, err := file.BuildAmendment(&fedfencev1.Study{Terms: request.GetTerms(), Config: request.GetConfig()}, initial.File)
+		if test.expectedError != "" {
+			require.ErrorContains(t, err, test.expectedError)
+			continue
+		}
+		previous, previousErr := protocol.ParseTerms(request.GetTerms().GetDocument())
+		next, nextErr := protocol.ParseTerms(amended.GetDocument())
+		require.NoError(t, errors.Join(err, previousErr, nextErr))
+		differences := protocol.ListDifferences(previous, next)
+		require.Len(t, differences, 1)
+		require.Equal(t, test.expectedKey, differences[0].Key)
+	}
+}

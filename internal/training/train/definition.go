@@ -1,0 +1,139 @@
+package train
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+)
+
+// Values of Definition.Task.
+const (
+	taskClassification = "classification"
+	taskRegression     = "regression"
+)
+
+// Definition is a researcher's description of a built-in model. A zero value selects the default.
+type Definition struct {
+	// Architecture is mlp, linear, or logistic (a linear classifier).
+	Architecture string  `json:"architecture" yaml:"architecture"`
+	HiddenSize   int     `json:"hidden_size" yaml:"hidden_size"`
+	LearningRate float32 `json:"learning_rate" yaml:"learning_rate"`
+	BatchSize    int     `json:"batch_size" yaml:"batch_size"`
+	EpochCount   int     `json:"epochs" yaml:"epochs"`
+	// Seed determines the initial weights.
+	Seed uint64 `json:"seed" yaml:"seed"`
+
+	// Preset is PresetBeats, which replaces all keys below.
+	Preset string `json:"preset" yaml:"preset"`
+	// SampleData is the path of a CSV file that supplies the columns, the
+	// classes and the statistics. Every device receives those.
+	SampleData string `json:"sample_data" yaml:"sample_data"`
+	// Columns names the columns of a sample file without a header.
+	Columns []string `json:"columns" yaml:"columns"`
+	Label   string   `json:"label" yaml:"label"`
+	// Task is classification or regression. By default the label's values decide.
+	Task string `json:"task" yaml:"task"`
+	// Classes lists the values of Label. By default they are those of the sample.
+	Classes []string `json:"classes" yaml:"classes"`
+	// Fields maps each data field to column names or path.Match patterns. By
+	// default every column is a field of its own.
+	Fields map[string][]string `json:"fields" yaml:"fields"`
+	// Categories lists the values of categorical features, by column name or
+	// pattern. By default a column of a few words has those of the sample.
+	Categories map[string][]string `json:"categories" yaml:"categories"`
+	// MissingValues lists codes such as -999 or UNK, by column name or pattern.
+	MissingValues MissingValues `json:"missing_values" yaml:"missing_values"`
+	// DecimalSeparator is "." or ",", for all files. By default the numbers of each file determine it.
+	DecimalSeparator string `json:"decimal_separator" yaml:"decimal_separator"`
+}
+
+// MissingValues maps column names or patterns to the codes of a missing value.
+type MissingValues map[string][]string
+
+// UnmarshalYAML also accepts a list, which applies to every column.
+func (m *MissingValues) UnmarshalYAML(node *yaml.Node) error {
+	if node.Kind == yaml.MappingNode {
+		return node.Decode((*map[string][]string)(m))
+	}
+	var codes []string
+	err := node.Decode(&codes)
+	*m = MissingValues{"*": codes}
+	return err
+}
+
+// BuildInitialModel returns the initial model file and the sorted data fields that it
+// reads. A relative SampleData is resolved against directory.
+func (d Definition) BuildInitialModel(directory string) (model []byte, fields []string, err error) {
+	spec, err := d.BuildSpec(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	model, err = spec.BuildModel(d.Seed)
+	return model, spec.ListFields(), err
+}
+
+// BuildSpec returns the Spec that BuildInitialModel stores in the model.
+func (d Definition) BuildSpec(directory string) (*Spec, error) {
+	spec := &Spec{Version: specVersion, BatchSize: cmp.Or(d.BatchSize, 8), EpochCount: cmp.Or(d.EpochCount, 1), Preset: d.Preset, DecimalSeparator: d.DecimalSeparator}
+	if err := validateDecimalSeparator(d.DecimalSeparator); err != nil {
+		return nil, err
+	}
+	switch d.Architecture {
+	case "mlp":
+		spec.HiddenSize = cmp.Or(d.HiddenSize, 128)
+	case "linear", "logistic":
+		if d.HiddenSize != 0 {
+			return nil, fmt.Errorf("hidden_size is %d, but the architecture %s has no hidden layer", d.HiddenSize, d.Architecture)
+		}
+	default:
+		return nil, fmt.Errorf("architecture is %q, expected mlp, linear or logistic", d.Architecture)
+	}
+	if err := d.describeData(spec, directory); err != nil {
+		return nil, err
+	}
+	// The gradient of the squared error is unbounded, so regression takes smaller steps.
+	if len(spec.Classes) == 0 {
+		spec.LearningRate = cmp.Or(d.LearningRate, 0.01)
+	} else {
+		spec.LearningRate = cmp.Or(d.LearningRate, 0.1)
+	}
+	return spec, spec.validateSpec()
+}
+
+func (d Definition) describeData(spec *Spec, directory string) error {
+	switch {
+	case d.Preset != "" && (d.SampleData != "" || d.Label != "" || d.Task != "" || d.Fields != nil || d.Columns != nil || d.Classes != nil ||
+		d.Categories != nil || d.MissingValues != nil):
+		return errors.New("a preset defines the columns: remove sample_data, columns, label, task, classes, fields, categories and missing_values")
+	case d.Preset != "":
+		describeBeats(spec)
+		return nil
+	case d.SampleData == "" || d.Label == "":
+		return fmt.Errorf("model needs sample_data and label, or preset: %s", PresetBeats)
+	case d.Task != "" && d.Task != taskClassification && d.Task != taskRegression:
+		return fmt.Errorf("task is %q, expected %s or %s", d.Task, taskClassification, taskRegression)
+	case d.Architecture == "logistic" && d.Task == taskRegression:
+		return errors.New("the architecture logistic classifies: use linear for regression")
+	case d.Classes != nil && d.Task == taskRegression:
+		return errors.New("regression has no classes: remove classes or task")
+	case d.Architecture == "logistic" || d.Classes != nil:
+		d.Task = taskClassification
+	}
+	path := d.SampleData
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(directory, path)
+	}
+	file, err := csvfile.ReadFile(path)
+	if err == nil {
+		err = d.describeSample(spec, file)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package train
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+func TestPrivateDefaultsTrainTheSmallestAcceptedCohortAtAnyClipNorm(t *testing.T) {
+	_, charge, err := privacy.ComputeBudget(privacy.DefaultEpsilon, privacy.DefaultMaxContributions)
+	require.NoError(t, err)
+	for _, clipNorm := range []float64{0.0001, PrivateClipNorm, 10} {
+		definition := Definition{Architecture: "mlp", SampleData: "../../../examples/table/sample.csv", Label: "risk"}
+		spec, err := definition.AddPrivateDefaults(clipNorm).BuildSpec("")
+		require.NoError(t, err)
+		table, err := spec.LoadFile(definition.SampleData)
+		require.NoError(t, err)
+		cohortSize := privacy.Plan{Charge: charge, ParameterCount: spec.countParameters()}.ComputeMinCohortSize()
+		study := newOfflineStudy(t, spec, &fedfencev1.RoundConfig{ClipNorm: clipNorm, FedAdam: spec.NewPrivateFedAdam(clipNorm, charge, cohortSize)}, charge, 0)
+		cohort := make([]map[string]FieldValues, cohortSize)
+		for i := range cohort {
+			cohort[i] = map[string]FieldValues{}
+			for _, field := range spec.ListFields() {
+				cohort[i][field] = table.SliceRows(i, i+1).ReadField(field)
+			}
+		}
+		for range privacy.DefaultMaxContributions {
+			study.publishVersion(cohort)
+		}
+		metrics := spec.NewEvaluator(table.SliceRows(len(cohort), table.CountRows())).EvaluateParameters(study.head.Parameters)
+		_, macroF1 := metrics.ComputeSummary()
+		t.Log("clip norm", clipNorm, "macro F1", macroF1)
+		require.Greater(t, macroF1, 0.8, "clip norm %v", clipNorm)
+	}
+}
+
+// offlineStudy runs rounds with the arithmetic of devices and servers.
+type offlineStudy struct {
+	t      *testing.T
+	spec   *Spec
+	adam   *fedfencev1.FedAdam
+	format tensor.UpdateFormat
+	random *rand.ChaCha8
+	head   *tensor.Model
+}
+
+func newOfflineStudy(t *testing.T, spec *Spec, config *fedfencev1.RoundConfig, charge uint64, seed byte) *offlineStudy {
+	file, err := spec.BuildModel(0)
+	require.NoError(t, err)
+	initial, err := tensor.PrepareStudy(file, config)
+	require.NoError(t, err)
+	head, err := tensor.ParseModel(initial.File)
+	require.NoError(t, err)
+	return &offlineStudy{t, spec, config.GetFedAdam(), tensor.NewUpdateFormat(initial.Config, initial.ParameterCount, charge), rand.NewChaCha8([32]byte{seed}), head}
+}
+
+func (s *offlineStudy) publishVersion(cohort []map[string]FieldValues) {
+	sum := s.format.NewSum()
+	if s.format.Charge > 0 {
+		var seed privacy.Seed
+		_, _ = s.random.Read(seed[:])
+		sum = privacy.SampleNoise(seed, s.format.Charge, len(sum))
+	}
+	for _, data := range cohort {
+		delta, _, err := s.spec.ComputeDelta(s.head.Parameters, data, rand.New(s.random))
+		require.NoError(s.t, err)
+		payload, exponent, err := s.head.EncodeUpdate(delta, s.format.ClipNorm, s.format.MaxScaleExponent, s.format.Charge > 0)
+		require.NoError(s.t, err)
+		s.format.AddUpdate(sum, payload, exponent, 1)
+	}
+	file, err := s.head.ApplyAggregate(sum, uint64(len(cohort)), s.format, s.adam)
+	require.NoError(s.t, err)
+	s.head, err = tensor.ParseModel(file)
+	require.NoError(s.t, err)
+}

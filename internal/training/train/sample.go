@@ -1,0 +1,131 @@
+package train
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+var fieldNamePattern = regexp.MustCompile(`[a-z][a-z0-9]*|[0-9]+`)
+
+// describeSample sets the columns, the classes and the statistics of spec from a sample file.
+func (d Definition) describeSample(spec *Spec, file *csvfile.File) error {
+	var columnOrder []string
+	for _, name := range d.Columns {
+		columnOrder = append(columnOrder, csvfile.CleanText(name))
+	}
+	source, err := file.FindTable(append([]string{csvfile.CleanText(d.Label)}, columnOrder...), columnOrder)
+	if err != nil {
+		return err
+	}
+	if err := d.describeColumns(spec, source); err != nil {
+		return err
+	}
+	if err := d.describeValues(spec, source); err != nil {
+		return err
+	}
+	table, err := spec.loadTable(source)
+	if err != nil {
+		return d.explainDefaultFields(err)
+	}
+	return spec.fitStatistics(table)
+}
+
+func (d Definition) explainDefaultFields(err error) error {
+	if d.Fields == nil {
+		return fmt.Errorf("%w (without fields, every column is a feature)", err)
+	}
+	return err
+}
+
+// describeColumns sets the label, one feature for each other column of a field, and the column order.
+func (d Definition) describeColumns(spec *Spec, source *csvfile.Table) error {
+	indexes, err := source.FindColumns([]string{csvfile.CleanText(d.Label)})
+	if err != nil {
+		return err
+	}
+	label := source.Names[indexes[0]]
+	fieldByColumn, err := d.mapColumns(source)
+	if err != nil {
+		return err
+	}
+	if fieldByColumn[label] == "" {
+		return fmt.Errorf("fields does not list the label column %q, which is patient data too", label)
+	}
+	spec.Label = Column{Name: label, Field: fieldByColumn[label]}
+	// Sorting makes the order of the inputs independent of the order and the case of the sample's columns.
+	compareNames := func(a, b string) int {
+		return cmp.Or(cmp.Compare(csvfile.FoldName(a), csvfile.FoldName(b)), cmp.Compare(a, b))
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(fieldByColumn), compareNames) {
+		if name != label {
+			spec.Features = append(spec.Features, Column{Name: name, Field: fieldByColumn[name]})
+		}
+	}
+	spec.ColumnOrder = make([]string, len(source.Names))
+	for i, name := range source.Names {
+		if fieldByColumn[name] != "" {
+			spec.ColumnOrder[i] = name
+		}
+	}
+	return nil
+}
+
+// mapColumns returns the data field of each column that the model reads.
+func (d Definition) mapColumns(source *csvfile.Table) (map[string]string, error) {
+	if d.Fields == nil {
+		return deriveFields(slices.DeleteFunc(slices.Clone(source.Names), func(name string) bool { return name == "" }))
+	}
+	return resolveFields(d.Fields, source)
+}
+
+// resolveFields returns the field of each column that the names and patterns of fields select.
+func resolveFields(fields map[string][]string, source *csvfile.Table) (map[string]string, error) {
+	fieldByColumn := map[string]string{}
+	for _, field := range slices.Sorted(maps.Keys(fields)) {
+		if len(fields[field]) == 0 {
+			return nil, fmt.Errorf("field %q lists no column", field)
+		}
+		for _, pattern := range fields[field] {
+			matches := source.MatchColumns(pattern)
+			if len(matches) == 0 {
+				return nil, fmt.Errorf("field %q lists %q, which matches none of the columns %.40q", field, pattern, source.Names)
+			}
+			for _, name := range matches {
+				if other := fieldByColumn[name]; other != "" && other != field {
+					return nil, fmt.Errorf("column %q is in both the fields %q and %q", name, other, field)
+				}
+				fieldByColumn[name] = field
+			}
+		}
+	}
+	return fieldByColumn, nil
+}
+
+// deriveFields names a field after each column.
+func deriveFields(names []string) (map[string]string, error) {
+	if len(names) > protocol.MaxFieldCount {
+		return nil, fmt.Errorf("file has %d columns, and a study has at most %d data fields: group the columns under fields", len(names), protocol.MaxFieldCount)
+	}
+	fieldByColumn := map[string]string{}
+	for _, name := range names {
+		field := strings.Join(fieldNamePattern.FindAllString(strings.ToLower(name), -1), "_")
+		// Patients read field names, so one that has lost letters is no substitute.
+		if field == "" || field[0] <= '9' || strings.ContainsFunc(name, isNonASCIILetter) {
+			return nil, fmt.Errorf("column %q is not usable as a field name, which is ASCII and begins with a letter: list the columns under fields", name)
+		}
+		fieldByColumn[name] = field
+	}
+	return fieldByColumn, nil
+}
+
+func isNonASCIILetter(character rune) bool {
+	return character > unicode.MaxASCII && unicode.IsLetter(character)
+}

@@ -1,0 +1,140 @@
+package train
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+)
+
+// maxInferredCategoryCount is the most distinct words of a feature that count as categories and not as free text.
+const maxInferredCategoryCount = 20
+
+var booleanCategories = []string{"false", "true"}
+
+// distinctValues are the values of one column of the sample, without missing values.
+type distinctValues struct {
+	column string
+	// firstLines has the line of each value's first occurrence, for at most maxClassCount + 1 values.
+	firstLines map[string]int
+	cellCount  int
+}
+
+func (v distinctValues) listValues() []string { return slices.Sorted(maps.Keys(v.firstLines)) }
+
+func formatValueCount(count int) string {
+	if count > maxClassCount {
+		return "more than " + strconv.Itoa(maxClassCount)
+	}
+	return strconv.Itoa(count)
+}
+
+// collectValues returns the values of each of listTableColumns.
+func (s *Spec) collectValues(source *csvfile.Table) ([]distinctValues, error) {
+	readers, err := s.newColumnReaders(source)
+	if err != nil {
+		return nil, err
+	}
+	columns := make([]distinctValues, len(readers))
+	for i, reader := range readers {
+		columns[i] = distinctValues{column: reader.Name, firstLines: map[string]int{}}
+	}
+	return columns, forEachCell(source, readers, func(columnIndex int, cell string, line int) error {
+		values := &columns[columnIndex]
+		if len(values.firstLines) <= maxClassCount && !readers[columnIndex].isMissing(cell) {
+			values.cellCount++
+			if value := normalizeClass(cell); values.firstLines[value] == 0 {
+				values.firstLines[value] = line
+			}
+		}
+		return nil
+	})
+}
+
+// describeValues sets the missing values, the classes and the categories of spec,
+// and replaces each categorical feature with its indicators.
+func (d Definition) describeValues(spec *Spec, source *csvfile.Table) (err error) {
+	if spec.MissingValues, err = resolveValues("missing_values", d.MissingValues, source, spec.listColumns()); err != nil {
+		return err
+	}
+	if spec.Categories, err = resolveValues("categories", d.Categories, source, spec.Features); err != nil {
+		return err
+	}
+	columns, err := spec.collectValues(source)
+	if err != nil {
+		return err
+	}
+	if spec.Classes, err = d.listClasses(columns[len(spec.Features)]); err != nil {
+		return err
+	}
+	var features []Column
+	for i, feature := range spec.Features {
+		categories, isDeclared := spec.Categories[feature.Name]
+		if !isDeclared {
+			if categories, err = columns[i].inferCategories(); err != nil {
+				return d.explainDefaultFields(err)
+			}
+		} else if len(categories) < 2 || len(categories) > maxClassCount {
+			return fmt.Errorf("categories lists %d distinct values for column %q, expected 2 to %d", len(categories), feature.Name, maxClassCount)
+		}
+		if categories != nil {
+			spec.Categories[feature.Name] = categories
+		}
+		features = append(features, expandFeature(feature, len(categories))...)
+	}
+	spec.Features = features
+	return nil
+}
+
+// resolveValues replaces the patterns under a key of the study file with those of columns that they match.
+func resolveValues(key string, valuesByPattern map[string][]string, source *csvfile.Table, columns []Column) (map[string][]string, error) {
+	valuesByColumn, isColumn := map[string][]string{}, map[string]bool{}
+	for _, column := range columns {
+		isColumn[column.Name] = true
+	}
+	for _, pattern := range slices.Sorted(maps.Keys(valuesByPattern)) {
+		names := slices.DeleteFunc(source.MatchColumns(pattern), func(name string) bool { return !isColumn[name] })
+		if len(names) == 0 {
+			return nil, fmt.Errorf("%s lists %q, which matches none of the model's columns to which it applies", key, pattern)
+		}
+		for _, name := range names {
+			valuesByColumn[name] = normalizeClasses(slices.Concat(valuesByColumn[name], valuesByPattern[pattern]))
+		}
+	}
+	return valuesByColumn, nil
+}
+
+// inferCategories returns the categories of a column of words, or nil for a column
+// with a number, whose other text is then reported with its line.
+func (v distinctValues) inferCategories() ([]string, error) {
+	values := v.listValues()
+	hasDigit := slices.ContainsFunc(values, func(value string) bool { return !lacksDigit(value) })
+	switch {
+	case len(values) == 0 || slices.ContainsFunc(values, csvfile.IsNumber):
+		return nil, nil
+	case len(values) == 1 && slices.Contains(booleanCategories, values[0]):
+		return booleanCategories, nil
+	// Every device receives the categories, so identifiers, dates and free text must not become any.
+	case hasDigit || len(values) == 1 || len(values) > maxInferredCategoryCount || len(values) > 2 && len(values) == v.cellCount:
+		first := slices.MinFunc(values, func(a, b string) int { return v.firstLines[a] - v.firstLines[b] })
+		return nil, fmt.Errorf("line %d: column %q: %.40q is not a number: write digits without a unit, list the column's values under categories, or leave it out of fields",
+			v.firstLines[first], v.column, first)
+	}
+	return values, v.checkSpellings("categories")
+}
+
+// expandFeature returns the inputs for one column: the number itself, one
+// indicator for two categories, or else one indicator for each category.
+func expandFeature(feature Column, categoryCount int) []Column {
+	if categoryCount <= 2 {
+		feature.CategoryNumber = categoryCount
+		return []Column{feature}
+	}
+	indicators := slices.Repeat([]Column{feature}, categoryCount)
+	for i := range indicators {
+		indicators[i].CategoryNumber = i + 1
+	}
+	return indicators
+}

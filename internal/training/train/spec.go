@@ -1,0 +1,218 @@
+// Package train holds the built-in models of simulated devices: a linear model
+// and a multilayer perceptron (MLP) with one hidden layer, trained by float32
+// stochastic gradient descent (SGD) on tables.
+//
+// A model file describes itself. Its metadata holds a Spec with the
+// architecture, the hyperparameters and the mapping from columns to data fields.
+package train
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+
+	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+const (
+	specMetadataKey = "fedfence.spec"
+	// specVersion 2 has exact column names, categories and missing values.
+	// In version 1, names are in the form of csvfile.CollapseName.
+	specVersion = 2
+
+	maxHiddenSize = 1 << 16
+	maxBatchSize  = 4096
+	maxEpochCount = 1000
+)
+
+// ErrNoSpec means that a model was not built from a Definition.
+var ErrNoSpec = errors.New("model has no built-in architecture: its metadata lacks the key " + specMetadataKey)
+
+// Spec tells a device how to train a model. It is immutable once built or parsed.
+type Spec struct {
+	Version int `json:"version"`
+	// HiddenSize is the number of ReLU units. 0 selects the linear model.
+	HiddenSize   int     `json:"hidden_size"`
+	LearningRate float32 `json:"learning_rate"`
+	BatchSize    int     `json:"batch_size"`
+	EpochCount   int     `json:"epochs"`
+	// Preset is PresetBeats or empty. A preset derives its inputs from the Features.
+	Preset string `json:"preset,omitempty"`
+	// Features are the inputs of the model, in order.
+	Features []Column `json:"features"`
+	Label    Column   `json:"label"`
+	// Classes are the values of Label, in the order of the outputs. Empty selects regression.
+	Classes []string `json:"classes,omitempty"`
+	// ColumnOrder names the columns of a file without a header. Unused columns have an empty name.
+	ColumnOrder []string `json:"column_order"`
+	// Categories are the values of each categorical feature column.
+	Categories map[string][]string `json:"categories,omitempty"`
+	// MissingValues are each column's codes for a missing value, besides those of csvfile.IsMissing.
+	MissingValues map[string][]string `json:"missing_values,omitempty"`
+	// DecimalSeparator is "." or ",". If it is empty, the numbers of each file determine it.
+	DecimalSeparator string `json:"decimal_separator,omitempty"`
+}
+
+// Column assigns a column to a data field. The model works with (value - Mean) / Scale.
+type Column struct {
+	// Name is spelled as in the header of the sample.
+	Name  string  `json:"name"`
+	Field string  `json:"field"`
+	Mean  float32 `json:"mean,omitempty"`
+	Scale float32 `json:"scale"`
+	// CategoryNumber, if positive, makes the value 1 for that one of the column's
+	// Spec.Categories, counted from 1, and 0 for the others.
+	CategoryNumber int `json:"category_number,omitempty"`
+}
+
+// encodeValue converts a value of a Table to the feature's value.
+func (c Column) encodeValue(value float32) float32 {
+	switch {
+	case c.CategoryNumber == 0:
+		return value
+	case value == float32(c.CategoryNumber-1):
+		return 1
+	}
+	return 0
+}
+
+// standardizeValue maps a missing value (NaN) to the mean.
+func (c Column) standardizeValue(value float32) float32 {
+	if isNaN(value) {
+		return 0
+	}
+	return (c.encodeValue(value) - c.Mean) / c.Scale
+}
+
+func isNaN(value float32) bool { return math.IsNaN(float64(value)) }
+
+// ParseSpec returns the Spec in the metadata of model, after checking it against the tensors.
+func ParseSpec(model *tensor.Model) (*Spec, error) {
+	encoded, ok := model.Metadata[specMetadataKey]
+	if !ok {
+		return nil, ErrNoSpec
+	}
+	spec := new(Spec)
+	err := json.Unmarshal([]byte(encoded), spec)
+	if err == nil {
+		err = spec.validateSpec()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("model metadata %s: %w", specMetadataKey, err)
+	}
+	if expected := spec.listTensors(); !reflect.DeepEqual(expected, model.Tensors) {
+		return nil, fmt.Errorf("model has the tensors %v, but its metadata describes %v", model.Tensors, expected)
+	}
+	return spec, nil
+}
+
+func (s *Spec) validateSpec() error {
+	switch {
+	case s.Version < 1 || s.Version > specVersion:
+		return fmt.Errorf("version is %d, expected 1 to %d", s.Version, specVersion)
+	case s.HiddenSize < 0 || s.HiddenSize > maxHiddenSize:
+		return fmt.Errorf("hidden_size is %d, expected 1 to %d", s.HiddenSize, maxHiddenSize)
+	case !(s.LearningRate > 0 && s.LearningRate <= math.MaxFloat32):
+		return fmt.Errorf("learning_rate is %v, expected a positive number", s.LearningRate)
+	case s.BatchSize < 1 || s.BatchSize > maxBatchSize:
+		return fmt.Errorf("batch_size is %d, expected 1 to %d", s.BatchSize, maxBatchSize)
+	case s.EpochCount < 1 || s.EpochCount > maxEpochCount:
+		return fmt.Errorf("epochs is %d, expected 1 to %d", s.EpochCount, maxEpochCount)
+	case len(s.Features) == 0:
+		return errors.New("model has no feature: fields must list a column besides the label")
+	case s.Preset != "" && s.Preset != PresetBeats:
+		return fmt.Errorf("preset is %q, expected %s", s.Preset, PresetBeats)
+	case s.Preset == PresetBeats && (!slices.Equal(s.Features, listBeatFeatures()) || s.Label != beatLabel || !slices.Equal(s.Classes, beatClasses)):
+		return fmt.Errorf("columns differ from those of the preset %s", PresetBeats)
+	}
+	for _, column := range s.listColumns() {
+		if !(column.Scale > 0) || column.Name == "" {
+			return fmt.Errorf("column %q has the scale %v, expected a name and a positive scale", column.Name, column.Scale)
+		}
+		if count := len(s.Categories[column.Name]); column.CategoryNumber < min(count, 1) || column.CategoryNumber > count {
+			return fmt.Errorf("column %q has the category_number %d and %d categories", column.Name, column.CategoryNumber, count)
+		}
+	}
+	return validateDecimalSeparator(s.DecimalSeparator)
+}
+
+func validateDecimalSeparator(separator string) error {
+	if separator != "" && separator != csvfile.DecimalPoint && separator != csvfile.DecimalComma {
+		return fmt.Errorf("decimal_separator is %q, expected %q or %q", separator, csvfile.DecimalPoint, csvfile.DecimalComma)
+	}
+	return nil
+}
+
+// listColumns returns the features, followed by the label.
+func (s *Spec) listColumns() []Column { return append(slices.Clip(s.Features), s.Label) }
+
+// DescribeTask returns a line that lets a researcher check what was inferred from the sample.
+func (s *Spec) DescribeTask() string {
+	const maxListedCount = 20
+	if len(s.Classes) == 0 {
+		return fmt.Sprintf("regression of %q on %d features", s.Label.Name, len(s.Features))
+	}
+	return fmt.Sprintf("classification of %q by %d features, into %d classes: %.40q",
+		s.Label.Name, len(s.Features), len(s.Classes), s.Classes[:min(len(s.Classes), maxListedCount)])
+}
+
+// ListFields returns the sorted data fields that training reads.
+func (s *Spec) ListFields() []string { return slices.Sorted(maps.Keys(s.ListFieldColumns())) }
+
+// ListFieldColumns returns the sorted, exact column names of each data field, for the terms that patients sign.
+func (s *Spec) ListFieldColumns() map[string][]string {
+	columnsByField := map[string][]string{}
+	for _, column := range s.listColumns() {
+		columnsByField[column.Field] = append(columnsByField[column.Field], column.Name)
+	}
+	for field, names := range columnsByField {
+		slices.Sort(names)
+		columnsByField[field] = slices.Compact(names)
+	}
+	return columnsByField
+}
+
+// CheckSignedColumns returns an error unless signedColumns lists every column of the model under its field.
+func (s *Spec) CheckSignedColumns(signedColumns map[string][]string) error {
+	isSigned := map[Column]bool{}
+	for field, names := range signedColumns {
+		for _, name := range names {
+			isSigned[Column{Name: name, Field: field}] = true
+		}
+	}
+	for _, column := range s.listColumns() {
+		if !isSigned[Column{Name: column.Name, Field: column.Field}] {
+			return fmt.Errorf("model reads column %q as field %q, for which the terms list the columns %.40q", column.Name, column.Field, signedColumns[column.Field])
+		}
+	}
+	return nil
+}
+
+// BuildModel returns the initial model file. A linear model starts at zero, and
+// an MLP has He-initialized weights that depend only on seed.
+func (s *Spec) BuildModel(seed uint64) ([]byte, error) {
+	if count := s.countParameters(); 4*count > tensor.MaxModelSize {
+		return nil, fmt.Errorf("model has %d parameters, above the limit of %d bytes: reduce hidden_size", count, tensor.MaxModelSize)
+	}
+	parameters := make([]float32, s.countParameters())
+	if s.HiddenSize > 0 {
+		random := rand.New(rand.NewPCG(seed, 0))
+		for _, layer := range s.sliceLayers(parameters) {
+			deviation := math.Sqrt(2 / float64(layer.weights.Cols))
+			for i := range layer.weights.Data {
+				layer.weights.Data[i] = float32(deviation * random.NormFloat64())
+			}
+		}
+	}
+	encoded, err := json.Marshal(s)
+	if err != nil {
+		return nil, fmt.Errorf("encode model metadata: %w", err)
+	}
+	return tensor.BuildModel(s.listTensors(), parameters, map[string]string{specMetadataKey: string(encoded)})
+}

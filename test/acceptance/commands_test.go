@@ -1,0 +1,44 @@
+package acceptance
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+)
+
+// runForReport runs a command with --report, and returns its output and the report.
+func runForReport(t *testing.T, arguments ...string) (output string, report map[string]any) {
+	path := filepath.Join(t.TempDir(), "report.json")
+	// A missed latency expectation fails the command, and is not a failure of the test.
+	combined, _ := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append(arguments, "--report", path)...).CombinedOutput()
+	data, err := os.ReadFile(path)
+	require.NoError(t, err, "%s", combined)
+	require.NoError(t, json.Unmarshal(data, &report))
+	require.Empty(t, report["violations"], "%s", combined)
+	require.Positive(t, report["published_version_count"], "%s", combined)
+	return string(combined), report
+}
+
+func TestBenchSurvivesEveryFaultActionAndIsCheckedAgainOffline(t *testing.T) {
+	history := filepath.Join(t.TempDir(), "run.history")
+	output, report := runForReport(t, "bench", "testdata/faults.json", "--history", history, "--server-cores", "2")
+	require.Positive(t, report["excluded_update_count"], output)
+	require.Zero(t, report["unacknowledged_write_count"], output)
+	require.Len(t, report["recovery_seconds_by_fault"], 7)
+	_, repeated := runForReport(t, "bench", "check", history)
+	require.Equal(t, report, repeated)
+}
+
+func TestDemoTrainsAndShowsARevokedAudit(t *testing.T) {
+	output, report := runForReport(t, "demo", "--rounds", "4")
+	require.Contains(t, output, "synthetic ECG beats")
+	require.Contains(t, output, "killed the ledger leader")
+	require.Contains(t, output, "It does not erase past versions")
+	require.Contains(t, report["f1_by_class"], "V")
+}

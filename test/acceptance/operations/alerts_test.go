@@ -1,0 +1,60 @@
+package operations
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+)
+
+func (e *exchange) readMetrics(name string) string {
+	response, err := http.Get("http://" + e.GetMetricsAddress(name) + "/metrics")
+	require.NoError(e.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(e.t, err)
+	return string(body)
+}
+
+func TestEveryMetricInTheAlertsAndTheManualExists(t *testing.T) {
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	exported := e.readMetrics("ledger-0") + e.readMetrics("aggregator-0")
+	for _, path := range []string{"deploy/prometheus/alerts.yml", "docs/operations.md"} {
+		text, err := os.ReadFile("../../../" + path)
+		require.NoError(t, err)
+		names := regexp.MustCompile(`\b(fedfence|process)_\w+`).FindAllString(string(text), -1)
+		require.NotEmpty(t, names, path)
+		for _, name := range names {
+			require.Regexp(t, `(?m)^(# TYPE )?`+name+`[ {]`, exported, path)
+		}
+	}
+}
+
+func TestNodesLogOneJSONObjectPerLine(t *testing.T) {
+	arguments := []string{"--log-format", "json", "--log-level", "debug"}
+	e := startExchange(t, localcluster.Options{AggregatorCount: 1, LedgerArguments: arguments, AggregatorArguments: arguments})
+	e.createStudy(e.researcher, "study")
+	patients := e.enrollPatients(1)
+	stopLoad := e.startLoad(new(eventLog), patients, nil)
+	e.waitForNewVersion()
+	stopLoad()
+	require.NoError(t, e.StopNodes())
+	for _, name := range e.ListNodes("") {
+		data, err := os.ReadFile(e.GetLogPath(name))
+		require.NoError(t, err)
+		require.NotEmpty(t, data)
+		require.NotContains(t, string(data), patients[0].id.String())
+		for line := range strings.Lines(string(data)) {
+			var record struct{ Node, Msg string }
+			require.NoError(t, json.Unmarshal([]byte(line), &record), line)
+			require.Equal(t, name, record.Node, line)
+		}
+	}
+}

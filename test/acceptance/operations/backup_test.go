@@ -1,0 +1,164 @@
+package operations
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+)
+
+func findFile(t *testing.T, pattern ...string) string {
+	paths, err := filepath.Glob(filepath.Join(pattern...))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths, pattern)
+	return paths[0]
+}
+
+func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	intact := t.TempDir()
+	require.Zero(t, e.createBackup(intact))
+	e.createStudy(e.researcher, "study")
+	e.createBackup(intact)
+	e.enrollPatients(1)
+	position := e.createBackup(intact)
+	require.NoError(t, e.StopNodes())
+	require.Equal(t, position, requireSuccess[struct{ Position uint64 }](t, e.Directory, "backup", "verify", intact).Position)
+
+	flipBit := func(data []byte) []byte { return append(data[:len(data)-1:len(data)-1], data[len(data)-1]^1) }
+	replaceText := func(old, replacement string) func([]byte) []byte {
+		return func(data []byte) []byte { return bytes.Replace(data, []byte(old), []byte(replacement), 1) }
+	}
+	for _, test := range []struct {
+		pattern string
+		// change is nil to delete the file.
+		change          func([]byte) []byte
+		expectedMessage string
+	}{
+		{"records/*", flipBit, "does not match its hash"},
+		{"records/*", func(data []byte) []byte { return data[:len(data)/2] }, "does not match its hash"},
+		{"records/*", nil, "backup lacks a segment"},
+		{"models/*/*", flipBit, "the model of study 1, version 0, does not match its hash"},
+		{"models/*/*", nil, "backup lacks the model of study 1, version 0"},
+		{"manifest.json", nil, "holds no complete backup"},
+		{"manifest.json", replaceText(`"format_version": 1`, `"format_version": 2`), "has format_version 2, expected 1"},
+		{"manifest.json", replaceText(`"position": `, `"position": 1`), "its records end at position"},
+	} {
+		damaged, target := t.TempDir(), t.TempDir()
+		require.NoError(t, os.CopyFS(damaged, os.DirFS(intact)))
+		path := findFile(t, damaged, test.pattern)
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(path))
+		if test.change != nil {
+			require.NoError(t, os.WriteFile(path, test.change(data), 0o600))
+		}
+		requireFailure(t, test.expectedMessage, target, "backup", "verify", damaged)
+		requireFailure(t, test.expectedMessage, target, "restore", damaged)
+		remaining, err := fs.Glob(os.DirFS(target), "*")
+		require.NoError(t, err)
+		require.Empty(t, remaining)
+	}
+	requireFailure(t, "is not empty, and is never overwritten", e.Directory, "restore", intact)
+	requireFailure(t, "is neither empty nor a backup", e.Directory, "backup", e.Directory)
+}
+
+func TestBackupRefusesOtherRolesAndALedgerThatWentBack(t *testing.T) {
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	directory, oldData := t.TempDir(), t.TempDir()
+	requireFailure(t, "requires a role in [auditor]", e.Directory, "backup", directory, "--credential", provision.GetCredentialPath(e.Directory, pki.RoleOperator))
+	require.NoError(t, e.TerminateNode("aggregator-0"))
+	require.NoError(t, e.CopyData("ledger-0", oldData))
+	e.enrollPatients(2)
+	e.createBackup(directory)
+	require.NoError(t, e.RestoreData("ledger-0", oldData))
+	require.NoError(t, e.RestartNode("ledger-0"))
+	for range 2 {
+		e.enrollPatients(1)
+		requireFailure(t, "the ledger lacks the last record of the backup", e.Directory, "backup", directory)
+	}
+	requireSuccess[any](t, e.Directory, "backup", "verify", directory)
+}
+
+func TestModelThatEveryReplicaLostDoesNotPreventABackup(t *testing.T) {
+	t.Parallel()
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	e.createStudy(e.researcher, "study")
+	modelPath, movedPath := findFile(t, e.GetDataDirectory("ledger-0"), "models", "initial", "*"), filepath.Join(t.TempDir(), "model")
+	require.NoError(t, os.Rename(modelPath, movedPath))
+	directory := t.TempDir()
+	require.EqualValues(t, 1, requireSuccess[map[string]any](t, e.Directory, "backup", directory)["lost_model_count"])
+	requireSuccess[any](t, t.TempDir(), "restore", directory)
+
+	// A replica that turns out to have the model supplies it.
+	require.NoError(t, errors.Join(e.StopNodes(), os.Rename(movedPath, modelPath)))
+	requireSuccess[any](t, e.Directory, "backup", "extend", directory, provision.GetNodePath(e.Directory, "ledger-0"))
+	require.EqualValues(t, 0, requireSuccess[map[string]any](t, e.Directory, "backup", "verify", directory)["lost_model_count"])
+}
+
+func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
+	hashes := make(map[string][sha256.Size]byte)
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		hashes[path] = sha256.Sum256(data)
+		return err
+	}))
+	return hashes
+}
+
+// Only two replicas run, so both have every acknowledged entry. Neither has stored that the last one is committed.
+func TestBackupExtendedFromASurvivorKeepsAcknowledgedWrites(t *testing.T) {
+	lost := startExchange(t, localcluster.Options{AggregatorCount: 1})
+	lost.createStudy(lost.researcher, "study")
+	patients, earlierBackup := lost.enrollPatients(2), t.TempDir()
+	require.NoError(t, lost.TerminateNode("ledger-2"))
+	stopLoad := lost.startLoad(new(eventLog), patients, nil)
+	lost.waitForNewVersion()
+	lost.createBackup(earlierBackup)
+	lost.waitForNewVersion()
+	lost.waitForNewVersion()
+	stopLoad()
+	requireFailure(t, "stop the replica first", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-0"))
+	require.NoError(t, lost.TerminateNode("aggregator-0"))
+	expectedAudit, err := patients[0].GetAudit(lost.ctx)
+	require.NoError(t, err)
+	expectedModel, err := lost.auditor.GetModel(lost.ctx, studyID, client.HeadVersion)
+	require.NoError(t, err)
+	receipt, err := patients[0].Revoke(lost.ctx, studyID)
+	require.NoError(t, errors.Join(err, lost.KillNode("ledger-0"), lost.KillNode("ledger-1")))
+
+	requireFailure(t, "restore the backup as it is", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-2"))
+	requireFailure(t, "has no Raft log", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "aggregator-0"))
+	for survivor, directory := range map[string]string{"ledger-0": earlierBackup, "ledger-1": t.TempDir()} {
+		expectedFiles := hashFiles(t, lost.GetDataDirectory(survivor))
+		extended := requireSuccess[struct{ Position uint64 }](t, t.TempDir(), "backup", "extend", directory, provision.GetNodePath(lost.Directory, survivor))
+		require.Equal(t, receipt.GetPosition(), extended.Position)
+		require.Equal(t, expectedFiles, hashFiles(t, lost.GetDataDirectory(survivor)))
+
+		e := startRestoredCluster(t, directory, 1)
+		audit, err := e.auditor.GetPatientAudit(e.ctx, patients[0].id)
+		require.NoError(t, err)
+		require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_REVOKED, audit.GetMandates()[0].GetState())
+		require.Equal(t, expectedAudit.GetMandates()[0].GetEarned(), audit.GetMandates()[0].GetEarned())
+		audit, err = e.auditor.GetPatientAudit(e.ctx, patients[1].id)
+		require.NoError(t, err)
+		require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_SUSPENDED, audit.GetMandates()[0].GetState())
+		model, err := e.auditor.GetModel(e.ctx, studyID, client.HeadVersion)
+		require.NoError(t, err)
+		require.Equal(t, expectedModel.GetModel(), model.GetModel())
+	}
+}

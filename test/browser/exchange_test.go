@@ -1,0 +1,131 @@
+package browser
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+)
+
+const (
+	heartTitle = "Detecting rare arrhythmias from single heartbeats"
+	markup     = `<img src=x onerror="document.title='run'"><script>document.title='run'</script>&amp;`
+)
+
+// exchange is a cluster that a test uses through the command line.
+type exchange struct {
+	*localcluster.Cluster
+	t             *testing.T
+	portalAddress string
+	// portalURL is where browsers reach the portal.
+	portalURL string
+}
+
+func startExchange(t *testing.T, ledgerCount int) *exchange {
+	findChromium(t)
+	return newExchange(t, clustertest.StartCluster(t, localcluster.Options{LedgerCount: ledgerCount}))
+}
+
+func newExchange(t *testing.T, running *localcluster.Cluster) *exchange {
+	var ports freeport.Pool
+	t.Cleanup(ports.ReleaseAddresses)
+	address, err := ports.ReserveAddress()
+	require.NoError(t, err)
+	return &exchange{Cluster: running, t: t, portalAddress: address, portalURL: "http://" + address}
+}
+
+func (e *exchange) newCommand(arguments ...string) *exec.Cmd {
+	command := exec.Command(clustertest.BuildBinary(e.t), arguments...)
+	command.Env = append(os.Environ(), "FEDFENCE_CLUSTER="+e.Directory)
+	return command
+}
+
+func (e *exchange) runCommand(arguments ...string) string {
+	e.t.Helper()
+	var errorOutput strings.Builder
+	command := e.newCommand(arguments...)
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	require.NoError(e.t, err, "%v: %s%s", arguments, output, errorOutput.String())
+	return string(output)
+}
+
+// callLedger runs a command that calls the ledger, and returns its JSON output.
+func callLedger[T any](e *exchange, arguments ...string) (result T) {
+	e.t.Helper()
+	require.NoError(e.t, json.Unmarshal([]byte(e.runCommand(append(arguments, "--json", "--timeout", waitTimeout.String())...)), &result))
+	return result
+}
+
+// process is a command that runs until stopProcess or the end of the test.
+type process struct {
+	t           *testing.T
+	outputPath  string
+	stopProcess func()
+}
+
+func (e *exchange) startProcess(arguments ...string) *process {
+	output, err := os.Create(filepath.Join(e.t.TempDir(), "output"))
+	require.NoError(e.t, err)
+	defer output.Close()
+	command := e.newCommand(arguments...)
+	command.Stdout, command.Stderr = output, output
+	require.NoError(e.t, localcluster.StartChild(command))
+	p := &process{t: e.t, outputPath: output.Name(), stopProcess: sync.OnceFunc(func() {
+		_ = command.Process.Kill() // It may have exited.
+		_ = command.Wait()
+	})}
+	e.t.Cleanup(func() {
+		if p.stopProcess(); e.t.Failed() {
+			e.t.Logf("output of %v ends with:\n%s", arguments, localcluster.ReadLogTail(p.outputPath, 20))
+		}
+	})
+	return p
+}
+
+// waitForOutput returns the rest of the first line that contains text.
+func (p *process) waitForOutput(text string) (rest string) {
+	p.t.Helper()
+	require.Eventually(p.t, func() bool {
+		output, _ := os.ReadFile(p.outputPath)
+		_, after, _ := strings.Cut(string(output), text)
+		var isComplete bool
+		rest, _, isComplete = strings.Cut(after, "\n")
+		return isComplete
+	}, waitTimeout, pollInterval, "no output contains %q", text)
+	return rest
+}
+
+func (e *exchange) startPortal() *process {
+	portal := e.startProcess("portal", "--listen", e.portalAddress)
+	require.Eventually(e.t, func() bool {
+		conn, err := net.Dial("tcp", e.portalAddress)
+		return err == nil && conn.Close() == nil
+	}, waitTimeout, pollInterval)
+	return portal
+}
+
+// createStudy creates a study from YAML that lacks the keys which no test varies, and returns the study file.
+func (e *exchange) createStudy(name, title, rest string) string {
+	path := filepath.Join(e.t.TempDir(), "study.yaml")
+	require.NoError(e.t, os.WriteFile(path, fmt.Appendf(nil, "name: %s\ntitle: %q\ncohort_size: 1000\nmin_contributors: 1\nclip_norm: 1\n%s", name, title, rest), 0o600))
+	callLedger[any](e, "study", "create", path)
+	return path
+}
+
+func (e *exchange) createBeatStudy(name, title, description, currency string, compensation int) string {
+	return e.createStudy(name, title, fmt.Sprintf(`terms: {purpose: arrhythmia_research, compensation: %d, currency: %s, description: %q}
+schedule: {round_duration: 2s}
+model: {architecture: logistic, preset: ecg_beats}`, compensation, currency, description))
+}

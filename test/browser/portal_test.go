@@ -1,0 +1,292 @@
+package browser
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+)
+
+const (
+	heartDescription = "Your device trains a heartbeat classifier on your ECG recordings. The recordings stay on your device. Only changes to the model leave it."
+	notErased        = "It does not erase past versions"
+)
+
+type invitation struct {
+	PatientID  string `json:"patient_id"`
+	Code, Link string
+}
+
+type audit struct {
+	Mandates []struct {
+		State, Purpose    string
+		ExpiryMs          int64 `json:"expiry_ms"`
+		Earned            int
+		TermsHash         string `json:"terms_hash"`
+		ContributionCount int    `json:"contribution_count"`
+	}
+	Revocations []struct {
+		Kind     string
+		Position int
+	}
+}
+
+func startPortalExchange(t *testing.T) (*exchange, *process) {
+	e := startExchange(t, 3)
+	e.createBeatStudy("heart", heartTitle, heartDescription, "USD", 5)
+	e.createBeatStudy("screening", "Sàng lọc rung nhĩ bằng đồng hồ thông minh", "Thiết bị của bạn huấn luyện mô hình phát hiện rung nhĩ.", "VND", 2000)
+	return e, e.startPortal()
+}
+
+func (e *exchange) invitePatient(arguments ...string) invitation {
+	return callLedger[invitation](e, append([]string{"patient", "invite", "--portal-url", e.portalURL}, arguments...)...)
+}
+
+func (e *exchange) getAudit(patientID string) audit {
+	return callLedger[audit](e, "patient", "audit", "--patient", patientID)
+}
+
+// linkDevice follows the steps of docs/portal.md, and returns the device file.
+func (e *exchange) linkDevice(p *page) string {
+	path := filepath.Join(e.t.TempDir(), "device.json")
+	var device map[string]string
+	require.NoError(e.t, json.Unmarshal([]byte(e.runCommand("device", "key", path, "--json")), &device))
+	p.pressButtons("#link-device")
+	p.typeText("#device-key", device["device_key"])
+	p.typeText("#device-name", "My watch")
+	p.pressButtons("#dialog-submit")
+	p.waitForText("#pairing-code", "01")
+	e.runCommand(append([]string{"device", "link", path}, strings.Fields(p.getText("#pairing-code"))...)...)
+	p.pressButtons("#dialog-cancel")
+	return path
+}
+
+// enrollAndGrant returns the page of a new patient who has joined study 1, and the device file.
+func (e *exchange) enrollAndGrant(invited invitation) (*page, string) {
+	p := openPage(e.t, invited.Link)
+	p.pressButtons("#enroll")
+	devicePath := e.linkDevice(p)
+	p.pressButtons("#review-1", "#dialog-submit")
+	p.waitForText("#status", "Saved.")
+	return p, devicePath
+}
+
+// participation is the page of a patient who has joined the only study of an exchange.
+type participation struct {
+	*page
+	exchange  *exchange
+	portal    *process
+	invited   invitation
+	studyPath string
+}
+
+func startParticipation(t *testing.T) participation { return startExchange(t, 1).startParticipation() }
+
+func (e *exchange) startParticipation() participation {
+	s := participation{exchange: e, studyPath: e.createBeatStudy("heart", heartTitle, heartDescription, "USD", 5), portal: e.startPortal(), invited: e.invitePatient()}
+	s.page, _ = e.enrollAndGrant(s.invited)
+	return s
+}
+
+// requireRevocation waits until the page reports a saved revocation, and checks it at the ledger.
+func (s participation) requireRevocation() {
+	s.t.Helper()
+	s.waitForText("#status", "You revoked consent")
+	require.Equal(s.t, "revoked", s.exchange.getAudit(s.invited.PatientID).Mandates[0].State)
+}
+
+// importModule returns an expression that imports one of the page's modules.
+func importModule(name string) string {
+	return fmt.Sprintf("import(new URL(%q, document.querySelector('script[src]').src))", name)
+}
+
+// refreshUntil makes the page visible again and again, because it otherwise refreshes only every 15 s.
+func (p *page) refreshUntil(selector, text string) {
+	p.t.Helper()
+	timerID := evaluateScript[int](p, "setInterval(() => document.dispatchEvent(new Event('visibilitychange')), 500)")
+	p.waitForText(selector, text)
+	evaluateScript[bool](p, fmt.Sprintf("clearInterval(%d), true", timerID))
+}
+
+func (p *page) checkLayoutInBothLanguages(name string, openDialog ...string) {
+	for _, language := range []string{"en", "vi"} {
+		require.Equal(p.t, language, evaluateScript[string](p, "document.documentElement.lang"))
+		p.pressButtons(openDialog...)
+		p.checkLayout(name + "-" + language)
+		if len(openDialog) > 0 {
+			p.pressButtons("#dialog-cancel")
+		}
+		p.pressButtons("#language")
+	}
+}
+
+func TestPatientEnrollsGrantsContributesRevokesAndAudits(t *testing.T) {
+	t.Parallel()
+	e, _ := startPortalExchange(t)
+	invited := e.invitePatient()
+	p := openPage(t, "http://"+e.portalAddress+"/#")
+	p.typeText("#code", invited.Code[:len(invited.Code)-3])
+	p.pressButtons("#enroll")
+	p.waitForText("#enrollment", "This code is not valid")
+	p.checkLayoutInBothLanguages("enroll")
+	p.typeText("#code", strings.ToLower(invited.Link))
+	p.pressButtons("#enroll")
+	p.waitForText("#patient-id", invited.PatientID)
+	require.Equal(t, "ECDSA P-256 InvalidAccessError", evaluateScript[string](p, importModule("store.js")+`.then(async ({ getState }) => {
+		const key = getState().identity.privateKey;
+		return [key.algorithm.name, key.algorithm.namedCurve, await crypto.subtle.exportKey('pkcs8', key).catch((error) => error.name)].join(' ');
+	})`))
+	p.waitForText("#study-2", "VND\u00a02,000")
+	p.checkLayoutInBothLanguages("new-patient")
+
+	device := e.startProcess("device", "run", e.linkDevice(p), "--synthetic", "--sync-interval", "200ms")
+	p.checkLayoutInBothLanguages("pairing", "#show-pairing-code")
+	p.checkLayoutInBothLanguages("terms", "#review-1")
+	p.pressButtons("#review-1")
+	for _, text := range []string{heartDescription, "Arrhythmia research", "ECG waveform", "USD\u00a00.05", "(1 year)", notErased} {
+		require.Contains(t, p.getText("dialog"), text)
+	}
+	require.Empty(t, e.getAudit(invited.PatientID).Mandates)
+	p.pressButtons("#dialog-submit")
+	p.waitForText("#status", "Saved.")
+	p.waitForText("#study-1", "Taking part until")
+
+	p.refreshUntil("#earnings", "Version 2")
+	p.checkLayoutInBothLanguages("active")
+	p.checkLayoutInBothLanguages("revoke", "#revoke-1")
+	p.pressButtons("#revoke-1", "#dialog-submit")
+	p.waitForText("#status", "Saved.\n\nYou revoked consent")
+	require.Contains(t, p.getText("#status"), notErased)
+	recorded := e.getAudit(invited.PatientID)
+	require.Equal(t, "revoked", recorded.Mandates[0].State)
+	device.waitForOutput("study 1: stopped")
+
+	p.runActions(chromedp.Reload())
+	p.waitForText("#study-1", fmt.Sprintf("Contributions: %d · Earned: USD\u00a0%.2f", recorded.Mandates[0].ContributionCount, float64(recorded.Mandates[0].Earned)/100))
+	require.Regexp(t, `(?s)You revoked consent for .*You gave consent for`, p.getText("#history"))
+	p.checkLayoutInBothLanguages("revoked")
+	p.pressButtons(fmt.Sprint("#receipt-", recorded.Revocations[0].Position))
+	e.runCommand("verify", p.waitForDownload("receipt-*.tlog-proof"))
+}
+
+func TestRevocationWithoutMajorityIsPendingUntilAcknowledged(t *testing.T) {
+	t.Parallel()
+	e, portal := startPortalExchange(t)
+	invited := e.invitePatient()
+	p, _ := e.enrollAndGrant(invited)
+	p.waitUntil("navigator.serviceWorker.ready")
+	ledgers := e.ListNodes(pki.RoleLedger)
+
+	require.NoError(t, e.KillNode(ledgers[0]))
+	p.pressButtons("#review-2", "#dialog-submit")
+	p.waitForText("#study-2", "Taking part until")
+
+	require.NoError(t, e.KillNode(ledgers[1]))
+	// A renewal that is still pending at the revocation must not outlast it, whichever commits first.
+	p.pressButtons("#review-1", "#dialog-submit")
+	p.waitForText("#study-1", "Joining: not saved yet")
+	p.pressButtons("#revoke-all", "#dialog-submit")
+	p.waitForText("#status", "You asked to revoke")
+	requirePending := func() {
+		p.waitForText("#status", "Not saved yet. Still trying")
+		require.Contains(t, p.getText("#study-1"), "Revoking: not saved yet")
+		require.NotContains(t, p.getText("body"), "Saved")
+		require.Zero(t, p.countElements("#review-1, #review-2"))
+	}
+	p.waitUntil("performance.getEntriesByType('resource').some(({ name, responseStatus }) => name.endsWith('/Write') && responseStatus === 503)")
+	requirePending()
+	p.checkLayoutInBothLanguages("pending")
+
+	// With its server down too, the page loads from its cache, and still has the revocation.
+	portal.stopProcess()
+	p.runActions(chromedp.Reload())
+	requirePending()
+
+	e.startPortal()
+	require.NoError(t, e.RestartNode(ledgers[0]))
+	require.NoError(t, e.RestartNode(ledgers[1]))
+	p.waitForText("#status", "Saved.\n\nYou revoked consent for all studies.")
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.NoError(t, e.WaitUntilReady(ctx, ledgers...))
+	recorded := e.getAudit(invited.PatientID)
+	require.Len(t, recorded.Revocations, 1)
+	require.Equal(t, "revoked", recorded.Mandates[1].State)
+	for _, mandate := range recorded.Mandates {
+		require.NotEqual(t, "active", mandate.State)
+	}
+}
+
+func TestLostPhoneIsRevokedAndReplaced(t *testing.T) {
+	t.Parallel()
+	e, _ := startPortalExchange(t)
+	invited := e.invitePatient()
+	lost, devicePath := e.enrollAndGrant(invited)
+
+	// A grant that was being read during the registrar's revocation must not undo it.
+	lost.pressButtons("#review-1")
+	callLedger[any](e, "patient", "revoke", "--patient", invited.PatientID)
+	lost.pressButtons("#dialog-submit")
+	lost.waitForText("#status", "was changed elsewhere")
+	lost.waitForText("#history", "The registrar revoked your consent")
+	require.Len(t, e.getAudit(invited.PatientID).Mandates, 1)
+
+	replacement := openPage(t, invited.Link)
+	replacement.pressButtons("#enroll")
+	replacement.waitForText("#enrollment", "This code has already been used")
+	// The replacement's clock is a day behind.
+	replacement.addStartupScript("{ const readClock = Date.now; Date.now = () => readClock() - 86_400_000; }")
+	replacement.runActions(chromedp.Reload())
+	replacement.typeText("#code", e.invitePatient("--patient", invited.PatientID).Code)
+	replacement.pressButtons("#enroll")
+	replacement.waitForText("#history", "The registrar replaced your key")
+	require.Regexp(t, `(?s)replaced your key.*registrar revoked your consent.*You gave consent`, replacement.getText("#history"))
+	replacement.checkLayoutInBothLanguages("lost-phone")
+
+	// The device trains for the new key only after it is paired with that key.
+	var device map[string]string
+	require.NoError(t, json.Unmarshal([]byte(e.runCommand("device", "key", devicePath, "--json")), &device))
+	evaluateScript[string](replacement, fmt.Sprintf("location.hash = 'device=%s'", device["device_key"]))
+	replacement.pressButtons("#dialog-submit")
+	replacement.waitForText("#pairing-code", "01")
+	pairingCode := replacement.getText("#pairing-code")
+	replacement.pressButtons("#dialog-cancel", "#review-1", "#dialog-submit")
+	replacement.waitForText("#status", "Saved.")
+	e.startProcess("device", "run", devicePath, "--synthetic").waitForOutput("does not match the pairing code")
+	e.runCommand("device", "link", devicePath, pairingCode)
+	e.startProcess("device", "run", devicePath, "--synthetic").waitForOutput("update accepted")
+
+	lost.runActions(chromedp.Reload())
+	lost.waitForText("#status", "Your key was replaced")
+	require.NotContains(t, lost.getText("body"), heartTitle)
+}
+
+func TestMarkupStaysTextAndLanguagesHaveEqualKeys(t *testing.T) {
+	t.Parallel()
+	e := startExchange(t, 1)
+	title := markup + "{study}" + strings.Repeat("W", 80)
+	e.createBeatStudy("markup", title, markup, "USD", 0)
+	e.startPortal()
+	p, _ := e.enrollAndGrant(e.invitePatient())
+	p.pressButtons("#review-1")
+	for _, selector := range []string{"#status", "#study-1 h3", "#history", "#dialog-title"} {
+		p.waitForText(selector, title)
+	}
+	require.Equal(t, markup, p.getText("dialog blockquote"))
+	require.Zero(t, p.countElements("main img, dialog img, body script"))
+	require.Equal(t, "My consent", evaluateScript[string](p, "document.title"))
+	p.checkLayout("markup")
+
+	listKeys := func(language string) []string {
+		return evaluateScript[[]string](p, importModule("messages-"+language+".js")+`.then((module) =>
+			Object.entries(module.default).map(([key, text]) => key + (text.match(/\{\w+\}/g) ?? []).sort()))`)
+	}
+	require.Equal(t, listKeys("en"), listKeys("vi"))
+}

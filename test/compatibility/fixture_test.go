@@ -1,0 +1,99 @@
+package compatibility
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/test/compatibility/releasetest"
+)
+
+// fixture is an extracted archive, in whose directory this build's commands run.
+type fixture struct {
+	t         *testing.T
+	directory string
+	// clusterDirectory is relative to directory.
+	clusterDirectory string
+}
+
+func extractFixture(t *testing.T) *fixture {
+	t.Parallel()
+	return &fixture{t: t, directory: releasetest.ExtractArchive(t, "testdata/116244a.tar.gz"), clusterDirectory: "cluster"}
+}
+
+func (f *fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
+
+func (f *fixture) listPaths(pattern string) []string {
+	paths, err := filepath.Glob(f.getPath(pattern))
+	require.NoError(f.t, err)
+	return paths
+}
+
+func (f *fixture) readFile(path string) []byte {
+	content, err := os.ReadFile(path)
+	require.NoError(f.t, err)
+	return content
+}
+
+func (f *fixture) newCommand(arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(f.t.Context(), clustertest.BuildBinary(f.t), append([]string{"--cluster", f.clusterDirectory}, arguments...)...)
+	command.Dir = f.directory
+	return command
+}
+
+// runCommand returns the JSON object that a successful command prints.
+func (f *fixture) runCommand(arguments ...string) (object map[string]any) {
+	f.t.Helper()
+	var stderr bytes.Buffer
+	command := f.newCommand(append(arguments, "--json")...)
+	command.Stderr = &stderr
+	output, err := command.Output()
+	require.NoError(f.t, err, "%v: %s", arguments, &stderr)
+	require.NoError(f.t, json.Unmarshal(output, &object))
+	return object
+}
+
+// requireRecordedOutputs repeats the expectedCount commands whose output the release recorded in the files that
+// match pattern. ignoredKeys are top-level keys that may differ.
+func (f *fixture) requireRecordedOutputs(pattern string, expectedCount int, ignoredKeys ...string) {
+	paths := f.listPaths(filepath.Join("expected", pattern))
+	require.Len(f.t, paths, expectedCount)
+	for _, path := range paths {
+		var recorded struct {
+			Arguments []string
+			Output    map[string]any
+		}
+		require.NoError(f.t, json.Unmarshal(f.readFile(path), &recorded))
+		for _, key := range ignoredKeys {
+			delete(recorded.Output, key)
+		}
+		requireSameValues(f.t, recorded.Output, f.runCommand(recorded.Arguments...), fmt.Sprint(recorded.Arguments))
+	}
+}
+
+// requireSameValues compares decoded JSON. An object in actual may have keys that a later release added.
+func requireSameValues(t *testing.T, expected, actual any, path string) {
+	t.Helper()
+	require.IsType(t, expected, actual, path)
+	switch expected := expected.(type) {
+	case map[string]any:
+		for key, value := range expected {
+			require.Contains(t, actual, key, path)
+			requireSameValues(t, value, actual.(map[string]any)[key], path+"."+key)
+		}
+	case []any:
+		require.Len(t, actual, len(expected), path)
+		for index, value := range expected {
+			requireSameValues(t, value, actual.([]any)[index], fmt.Sprintf("%s[%d]", path, index))
+		}
+	default:
+		require.Equal(t, expected, actual, path)
+	}
+}

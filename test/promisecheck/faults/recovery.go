@@ -1,0 +1,76 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
+)
+
+// recoveryScenarios inject a second failure while a replica recovers, or as soon as `member safe-to-stop` permits it.
+var recoveryScenarios = []scenario{
+	{"recovery-with-leader-kill", func(f *injection) {
+		f.interruptRecovery(func(*node) { f.restartWithChange(keepData, f.ledgers[0]) })
+	}},
+	{"recovery-with-second-wipe", func(f *injection) {
+		f.interruptRecovery(func(recovering *node) { f.restartWithChange(wipeData, recovering) })
+	}},
+	{"recovery-with-copied-disk-and-partition", func(f *injection) {
+		f.interruptRecovery(func(*node) {
+			// The copy loses no data, but looks like a rollback. Two removals would let the minority commit.
+			f.restartWithChange(func(n *node) error { return errors.Join(backUpData(n), restoreData(n)) }, f.ledgers[len(f.ledgers)-2])
+			f.sleepDuringRecovery()
+			f.network.partitionNodes(f.minority, f.listOtherReplicas(f.minority))
+			f.sustainFaultFor(3*time.Second, f.minority, false)
+		})
+	}},
+	{"recovery-of-every-disk-when-safe", (*injection).replaceEveryDisk},
+}
+
+func (f *injection) sleepDuringRecovery() {
+	time.Sleep(time.Duration(f.random.IntN(1200)) * time.Millisecond)
+}
+
+// interruptRecovery wipes a follower, and calls injectSecondFault while it rejoins.
+func (f *injection) interruptRecovery(injectSecondFault func(recovering *node)) {
+	recovering := f.ledgers[len(f.ledgers)-1]
+	f.restartWithChange(wipeData, recovering)
+	f.sleepDuringRecovery()
+	begin := f.trace.GetElapsedTime()
+	injectSecondFault(recovering)
+	f.recordFault(trace.Fault{Begin: begin, NoMajority: true})
+}
+
+// replaceEveryDisk relies only on `member safe-to-stop` to keep every write and model.
+func (f *injection) replaceEveryDisk() {
+	begin := f.trace.GetElapsedTime()
+	for group := range slices.Chunk(f.ledgers, len(f.minority)) {
+		if err := f.checkSafeToStop(group, 0, recoveryTimeout); err != nil {
+			f.err = errors.Join(f.err, err)
+			return
+		}
+		f.killNodes(group...)
+		_ = f.checkSafeToStop(f.listOtherReplicas(group)[:len(f.majority)-len(group)], len(group), 0)
+		f.restartWithChange(wipeData, group...)
+	}
+	f.recordFault(trace.Fault{Begin: begin})
+}
+
+// checkSafeToStop records the command's verdict on nodes, while stoppedCount other replicas are down.
+func (f *injection) checkSafeToStop(nodes []*node, stoppedCount int, wait time.Duration) error {
+	arguments := []string{"member", "safe-to-stop", "--cluster", f.Directory, "--wait", wait.String()}
+	for _, n := range nodes {
+		arguments = append(arguments, n.Name)
+	}
+	output, err := exec.Command(f.program, arguments...).CombinedOutput()
+	trace.AppendEvent(f.trace, &f.trace.StopChecks, trace.StopCheck{
+		Reply: f.trace.GetElapsedTime(), ReplicaCount: len(f.ledgers), RemainingCount: len(f.ledgers) - stoppedCount - len(nodes), IsSafe: err == nil,
+	})
+	if err != nil {
+		return fmt.Errorf("%v: %w: %s", arguments, err, output)
+	}
+	return nil
+}

@@ -1,0 +1,283 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
+)
+
+// injection is one fault in progress. The leader is ledgers[0] when it begins.
+type injection struct {
+	*Cluster
+	name   string
+	random *rand.Rand
+	// minority and majority are the largest minority and the smallest majority that include the leader.
+	minority, majority []*node
+	// anyMinority is a largest minority that may or may not include the leader.
+	anyMinority []*node
+	err         error
+}
+
+type scenario struct {
+	name   string
+	inject func(f *injection)
+}
+
+// scenarios may leave nodes stopped, paused or partitioned: InjectFaults restores them.
+var scenarios = []scenario{
+	{"kill-leader", func(f *injection) { f.killNodes(f.ledgers[0]); f.sustainFault(nil) }},
+	{"kill-minority", func(f *injection) { f.killNodes(f.anyMinority...); f.sustainFault(nil) }},
+	{"kill-majority", func(f *injection) { f.killNodes(f.majority...); f.sustainMajorityLoss() }},
+	{"kill-all", func(f *injection) { f.killNodes(f.getNodes()...); f.sustainMajorityLoss() }},
+	{"kill-all-start-majority", func(f *injection) {
+		f.killNodes(f.ledgers...)
+		f.startStoppedNodes(f.listOtherReplicas(f.anyMinority)...)
+		f.sustainFaultFor(12*time.Second, nil, false)
+	}},
+	{"overlap", func(f *injection) { f.overlapFaults(nil) }},
+	{"overlap-with-disk-loss", func(f *injection) { f.overlapFaults(f.anyMinority) }},
+	{"kill-repeatedly", func(f *injection) {
+		begin := f.trace.GetElapsedTime()
+		for range 8 {
+			f.restartWithChange(keepData, selectRandomElement(f.random, f.ledgers))
+			time.Sleep(time.Duration(f.random.IntN(800)) * time.Millisecond)
+		}
+		// A replica that still recovers does not count toward a majority.
+		f.recordFault(trace.Fault{Begin: begin, NoMajority: true})
+	}},
+	{"terminate-leader-and-aggregator", func(f *injection) { f.stopNodes(syscall.SIGTERM, f.ledgers[0], f.aggregators[0]); f.sustainFault(nil) }},
+	{"pause-minority", func(f *injection) { sendSignal(syscall.SIGSTOP, f.minority...); f.sustainFault(nil) }},
+	{"pause-majority", func(f *injection) {
+		sendSignal(syscall.SIGSTOP, f.listOtherReplicas(f.minority)...)
+		f.sustainMajorityLoss()
+	}},
+	{"kill-aggregator", func(f *injection) { f.killNodes(f.aggregators[0]); f.sustainFault(nil) }},
+	{"restart-all-aggregators", func(f *injection) {
+		f.killNodes(f.aggregators...)
+		f.startStoppedNodes(f.aggregators...)
+		f.sustainFault(nil)
+	}},
+	{"pause-aggregator", func(f *injection) { sendSignal(syscall.SIGSTOP, f.aggregators[0]); f.sustainFault(nil) }},
+	{"partition-minority", func(f *injection) {
+		isolated := slices.Concat(f.minority, f.aggregators[:1])
+		f.network.partitionNodes(isolated, slices.Concat(f.listOtherReplicas(f.minority), f.aggregators[1:]))
+		f.sustainFault(isolated)
+	}},
+	{"partition-all-replicas", func(f *injection) { f.network.partitionNodes(f.ledgers, f.ledgers); f.sustainMajorityLoss() }},
+	{"partition-leader-inbound", func(f *injection) {
+		f.network.blockTraffic(f.ledgers[1:], f.ledgers[:1])
+		f.sustainFault(f.ledgers[:1])
+	}},
+	{"partition-leader-outbound", func(f *injection) {
+		f.network.blockTraffic(f.ledgers[:1], f.ledgers[1:])
+		f.sustainFault(f.ledgers[:1])
+	}},
+	{"partition-all-but-one-link", func(f *injection) { f.network.partitionNodes(f.ledgers[:1], f.ledgers[2:]); f.sustainFault(nil) }},
+	{"partition-aggregator-from-ledger", func(f *injection) {
+		f.network.partitionNodes(f.aggregators[:1], f.ledgers)
+		f.sustainFault(f.aggregators[:1])
+	}},
+	{"partition-aggregators", func(f *injection) {
+		f.network.partitionNodes(f.aggregators[:1], f.aggregators[1:])
+		f.sustainFault(nil)
+	}},
+	{"wipe-minority", func(f *injection) { f.restartWithChange(wipeData, f.anyMinority...); f.sustainFault(nil) }},
+	{"wipe-then-kill-all", func(f *injection) {
+		f.restartWithChange(wipeData, f.anyMinority[0])
+		time.Sleep(time.Duration(f.random.IntN(1500)) * time.Millisecond)
+		f.killNodes(f.ledgers...)
+		f.sustainMajorityLoss()
+	}},
+	{"roll-back-minority", func(f *injection) {
+		f.restartWithChange(backUpData, f.anyMinority...)
+		f.waitForAllVoters()
+		f.sustainFault(nil)
+		f.restartWithChange(restoreData, f.anyMinority...)
+	}},
+	{"roll-back-with-stale-peers", func(f *injection) { f.loseDiskWithStalePeers(restoreData) }},
+	{"wipe-with-stale-peers", func(f *injection) { f.loseDiskWithStalePeers(wipeData) }},
+	{"corrupt-models", func(f *injection) { f.corruptReplica("models") }},
+	{"corrupt-raft-log", func(f *injection) { f.corruptReplica("raft") }},
+	{"corrupt-state", func(f *injection) { f.corruptReplica("state") }},
+	{"clock-ahead", func(f *injection) { f.offsetClocks("1h") }},
+	{"clock-behind", func(f *injection) { f.offsetClocks("-1h") }},
+}
+
+// aggregatorFaultPattern matches the names of the scenarios that stop, pause or disconnect an aggregator.
+var aggregatorFaultPattern = regexp.MustCompile(`aggregator|^overlap|^clock-|stale-peers$|^kill-all$|^partition-minority$`)
+
+// InjectFaults runs the scenarios whose names contain filter, in an order that
+// seed determines, passCount times. It waits for recovery after each.
+func (c *Cluster) InjectFaults(ctx context.Context, seed uint64, passCount int, filter string) error {
+	random := rand.New(rand.NewPCG(seed, 0))
+	selected := slices.DeleteFunc(slices.Concat(scenarios, recoveryScenarios), func(s scenario) bool { return !strings.Contains(s.name, filter) })
+	if len(selected) == 0 {
+		return fmt.Errorf("no fault name contains %q", filter)
+	}
+	minorityCount := len(c.ledgers) / 2
+	for range passCount {
+		shuffleElements(random, selected)
+		for _, next := range selected {
+			time.Sleep(time.Duration(500+random.IntN(2500)) * time.Millisecond)
+			shuffleElements(random, c.ledgers[1:])
+			shuffleElements(random, c.aggregators)
+			ledgers := slices.Clone(c.ledgers)
+			offset := random.IntN(2)
+			f := &injection{
+				Cluster: c, name: next.name, random: random,
+				minority: ledgers[:minorityCount], majority: ledgers[:minorityCount+1], anyMinority: ledgers[offset:][:minorityCount],
+			}
+			begin := c.trace.GetElapsedTime()
+			next.inject(f)
+			c.network.blocked.Clear()
+			sendSignal(syscall.SIGCONT, c.getNodes()...)
+			c.startStoppedNodes(c.getNodes()...)
+			err := errors.Join(f.err, c.waitForRecovery(ctx))
+			if aggregatorFaultPattern.MatchString(next.name) {
+				trace.AppendEvent(c.trace, &c.trace.Disruptions, trace.Fault{Begin: begin, End: c.trace.GetElapsedTime()})
+			}
+			if err != nil {
+				return fmt.Errorf("fault %s at %v: %w", next.name, c.trace.GetElapsedTime(), err)
+			}
+		}
+	}
+	return nil
+}
+
+func shuffleElements[Element any](random *rand.Rand, elements []Element) {
+	random.Shuffle(len(elements), func(i, j int) { elements[i], elements[j] = elements[j], elements[i] })
+}
+
+func (f *injection) killNodes(nodes ...*node) { f.stopNodes(syscall.SIGKILL, nodes...) }
+
+// listOtherReplicas returns the replicas that are not among nodes.
+func (f *injection) listOtherReplicas(nodes []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(f.ledgers), func(n *node) bool { return slices.Contains(nodes, n) })
+}
+
+func (f *injection) waitForAllVoters() {
+	f.err = errors.Join(f.err, f.waitForRecovery(context.Background()))
+}
+
+func (f *injection) sustainFault(isolated []*node) {
+	f.sustainFaultFor(f.selectDuration(), isolated, false)
+}
+
+func (f *injection) sustainMajorityLoss() { f.sustainFaultFor(f.selectDuration(), f.getNodes(), true) }
+
+// selectDuration is usually above the aggregators' freshness timeout. One in
+// five exceeds the checker's bound on the delay of a write.
+func (f *injection) selectDuration() time.Duration {
+	if f.random.IntN(5) == 0 {
+		return 12 * time.Second
+	}
+	return time.Duration(1000+f.random.IntN(4000)) * time.Millisecond
+}
+
+func (f *injection) sustainFaultFor(duration time.Duration, isolated []*node, noMajority bool) {
+	// SIGSTOP takes effect asynchronously.
+	time.Sleep(200 * time.Millisecond)
+	fault := trace.Fault{Begin: f.trace.GetElapsedTime(), NoMajority: noMajority}
+	for _, n := range isolated {
+		fault.Isolated = append(fault.Isolated, n.Name)
+	}
+	time.Sleep(duration)
+	f.recordFault(fault)
+}
+
+func (f *injection) recordFault(fault trace.Fault) {
+	fault.Name, fault.End = f.name, f.trace.GetElapsedTime()
+	trace.AppendEvent(f.trace, &f.trace.Faults, fault)
+}
+
+// restartWithChange kills nodes, applies change to each, and starts them.
+func (f *injection) restartWithChange(change func(*node) error, nodes ...*node) {
+	f.killNodes(nodes...)
+	for _, n := range nodes {
+		f.err = errors.Join(f.err, change(n))
+	}
+	f.startStoppedNodes(nodes...)
+}
+
+// loseDiskWithStalePeers commits writes that a minority misses, and then starts
+// only that minority and one replica that has lost those writes. Together they
+// are a majority by count, and must not serve.
+func (f *injection) loseDiskWithStalePeers(loseData func(*node) error) {
+	target, stale := f.majority[0], f.listOtherReplicas(f.majority)
+	f.restartWithChange(backUpData, target)
+	f.waitForAllVoters()
+	f.killNodes(stale...)
+	f.sustainFault(nil)
+	f.killNodes(f.getNodes()...)
+	f.restartWithChange(loseData, target)
+	f.startStoppedNodes(stale...)
+	f.startStoppedNodes(f.aggregators...)
+	f.sustainFaultFor(4*time.Second, f.getNodes(), true)
+}
+
+// overlapFaults kills, pauses and disconnects random nodes without waiting for
+// recovery. It wipes or rolls back each of diskTargets once.
+func (f *injection) overlapFaults(diskTargets []*node) {
+	begin, nodes := f.trace.GetElapsedTime(), f.getNodes()
+	f.restartWithChange(backUpData, diskTargets...)
+	for range 50 {
+		// Half of the steps choose among the replicas only.
+		candidates := selectRandomElement(f.random, [][]*node{f.ledgers, nodes})
+		target := selectRandomElement(f.random, candidates)
+		switch percent := f.random.IntN(100); {
+		case percent < 10 && len(diskTargets) > 0:
+			f.restartWithChange(selectRandomElement(f.random, []func(*node) error{wipeData, restoreData}), diskTargets[0])
+			diskTargets = diskTargets[1:]
+		case percent < 40:
+			f.restartWithChange(keepData, target)
+		case percent < 50:
+			sendSignal(syscall.SIGSTOP, target)
+		case percent < 60:
+			f.network.blockTraffic([]*node{target}, []*node{selectRandomElement(f.random, nodes)})
+		case percent < 70:
+			f.network.partitionNodes([]*node{target}, nodes)
+		case percent < 85:
+			sendSignal(syscall.SIGCONT, nodes...)
+		default:
+			f.network.blocked.Clear()
+		}
+		time.Sleep(time.Duration(f.random.IntN(600)) * time.Millisecond)
+	}
+	// It is unknown when a majority was able to serve.
+	f.recordFault(trace.Fault{Begin: begin, NoMajority: true})
+}
+
+func selectRandomElement[Element any](random *rand.Rand, elements []Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+func (f *injection) corruptReplica(subdirectory string) {
+	f.restartWithChange(func(n *node) error { return corruptData(n, subdirectory, f.random) }, f.anyMinority[0])
+	f.sustainFault(nil)
+}
+
+// offsetClocks gives a minority and one aggregator a wrong clock, and then
+// forces elections, so that a replica with a wrong clock is likely to lead.
+func (f *injection) offsetClocks(offset string) {
+	targets := slices.Concat(f.anyMinority, f.aggregators[:1])
+	f.killNodes(targets...)
+	for _, n := range targets {
+		f.startWithArguments(n, "--clock-offset="+offset)
+	}
+	for range 4 {
+		if f.waitForAllVoters(); slices.Contains(targets, f.ledgers[0]) {
+			break
+		}
+		f.restartWithChange(keepData, f.ledgers[0])
+	}
+	f.sustainFault(nil)
+	f.killNodes(targets...)
+}

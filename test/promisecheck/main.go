@@ -1,0 +1,170 @@
+// Command promisecheck records what real clients send and receive while nodes
+// fail, and checks the record against fedfence's documented promises. It calls
+// the product only through the public packages, and shares no checking code with it.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/test/promisecheck/faults"
+	"github.com/vuong-health-commons/fedfence/test/promisecheck/rules"
+	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
+	"github.com/vuong-health-commons/fedfence/test/promisecheck/workload"
+)
+
+type options struct {
+	outputDirectory string
+	patientCount    int
+	printJSON       bool
+}
+
+func main() {
+	var o options
+	root := &cobra.Command{Use: "promisecheck", Short: "Check fedfence's promises under faults", SilenceUsage: true}
+	root.PersistentFlags().StringVar(&o.outputDirectory, "output", os.TempDir(), "existing `directory` for the evidence of failed runs")
+	root.PersistentFlags().IntVar(&o.patientCount, "patients", 200, "`count` of patients, each with a device in five studies (at least 100)")
+	root.PersistentFlags().BoolVar(&o.printJSON, "json", false, "print each report as one line of JSON")
+	root.PersistentPreRunE = func(*cobra.Command, []string) error {
+		if o.patientCount < 100 {
+			return fmt.Errorf("--patients is %d, expected at least 100", o.patientCount)
+		}
+		return nil
+	}
+	root.AddCommand(o.newLocalCommand(), o.newRemoteCommand(), &cobra.Command{
+		Use: "verify TRACE", Short: "Check a saved trace again", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			t, err := trace.LoadFile(arguments[0])
+			if err != nil {
+				return err
+			}
+			return o.checkTrace(arguments[0], t)
+		},
+	})
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func (o *options) newLocalCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "local", Short: "Start clusters on this machine, and inject every kind of fault", Args: cobra.NoArgs}
+	program := cmd.Flags().String("fedfence", "", "`path` of the fedfence binary (default: build it from this module)")
+	ledgerCounts := cmd.Flags().IntSlice("ledgers", []int{3, 5}, "replica `counts`")
+	seeds := cmd.Flags().UintSlice("seeds", []uint{1}, "`seeds` of the fault schedule and the clients; one run for each seed and replica count")
+	passCount := cmd.Flags().Int("passes", 1, "how often each fault is injected in a run")
+	filter := cmd.Flags().String("faults", "", "inject only the faults whose names contain this `text`")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		ctx := cmd.Context()
+		if *program == "" {
+			directory, err := os.MkdirTemp("", "promisecheck-build-")
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(directory)
+			if *program, err = buildProgram(ctx, directory); err != nil {
+				return err
+			}
+		}
+		for _, seed := range *seeds {
+			for _, ledgerCount := range *ledgerCounts {
+				err = errors.Join(err, o.recordAndCheck(fmt.Sprintf("ledgers-%d-seed-%d", ledgerCount, seed), func(t *trace.Trace, directory string) error {
+					cluster, err := faults.StartCluster(ctx, t, *program, filepath.Join(directory, "cluster"), ledgerCount)
+					if err != nil {
+						return err
+					}
+					defer cluster.KillNodesAndCheckLogs()
+					t.HasFaultSchedule = true
+					return workload.ApplyLoad(ctx, t, workload.Options{ClusterDirectory: cluster.Directory, PatientCount: o.patientCount, Seed: uint64(seed)},
+						func() error { return cluster.InjectFaults(ctx, uint64(seed), *passCount, *filter) })
+				}))
+			}
+		}
+		return err
+	}
+	return cmd
+}
+
+func (o *options) newRemoteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "remote CLUSTER_DIRECTORY", Short: "Check a running cluster while another program injects faults", Args: cobra.ExactArgs(1),
+		Long: "Check a running test cluster, to which it adds patients and studies. All nodes must run again when the duration ends.",
+	}
+	duration := cmd.Flags().Duration("duration", 2*time.Minute, "duration of the load")
+	seed := cmd.Flags().Uint64("seed", 1, "seed of the clients")
+	clockTolerance := cmd.Flags().Duration("clock-tolerance", 100*time.Millisecond, "bound on the offset between this machine's clock and the servers'")
+	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+		return o.recordAndCheck("remote", func(t *trace.Trace, _ string) error {
+			t.ClockTolerance, t.Disruptions = *clockTolerance, []trace.Fault{{End: math.MaxInt64}}
+			return workload.ApplyLoad(cmd.Context(), t, workload.Options{ClusterDirectory: arguments[0], PatientCount: o.patientCount, Seed: *seed}, func() error {
+				fmt.Fprintln(os.Stderr, "load started")
+				ctx, cancel := context.WithTimeout(cmd.Context(), *duration)
+				defer cancel()
+				<-ctx.Done()
+				return cmd.Context().Err()
+			})
+		})
+	}
+	return cmd
+}
+
+func buildProgram(ctx context.Context, directory string) (string, error) {
+	program := filepath.Join(directory, "fedfence")
+	if output, err := exec.CommandContext(ctx, "go", "build", "-o", program, "github.com/vuong-health-commons/fedfence/cmd/fedfence").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build fedfence: %w: %s", err, output)
+	}
+	return program, nil
+}
+
+// recordAndCheck keeps the trace and the run's directory only after a failure.
+func (o *options) recordAndCheck(name string, record func(t *trace.Trace, directory string) error) error {
+	directory, err := os.MkdirTemp(o.outputDirectory, "promisecheck-"+name+"-")
+	if err != nil {
+		return err
+	}
+	t := trace.New()
+	if err = record(t, directory); len(t.Log) > 0 {
+		err = errors.Join(err, o.checkTrace(name, t))
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("%s failed, with evidence in %s: %w", name, directory, err), t.SaveFile(filepath.Join(directory, "trace.gob.gz")))
+	}
+	return os.RemoveAll(directory)
+}
+
+func (o *options) checkTrace(name string, t *trace.Trace) (err error) {
+	report := rules.CheckTrace(t)
+	if report.ViolationCount > 0 {
+		err = fmt.Errorf("%d violations", report.ViolationCount)
+	}
+	if o.printJSON {
+		return errors.Join(err, json.NewEncoder(os.Stdout).Encode(map[string]any{"run": name, "report": report}))
+	}
+	for _, key := range slices.Sorted(maps.Keys(report.Counts)) {
+		fmt.Printf("%-45s %9d\n", key, report.Counts[key])
+	}
+	for _, key := range slices.Sorted(maps.Keys(report.Rules)) {
+		rule := report.Rules[key]
+		fmt.Printf("%-45s %9d checks %6d violations\n", key, rule.CheckCount, rule.ViolationCount)
+		for _, example := range rule.Examples {
+			fmt.Printf("    %s\n", example)
+		}
+	}
+	fmt.Printf("%s (started %s): %d violations\n\n", name, t.Start.UTC().Format(time.RFC3339Nano), report.ViolationCount)
+	return err
+}

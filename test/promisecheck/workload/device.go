@@ -1,0 +1,150 @@
+package workload
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/protocol"
+	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
+)
+
+// device acts for one patient in one study. It ignores revocations, expiries
+// and scopes, so only the servers keep its updates out of versions.
+type device struct {
+	*patient
+	study   uint32
+	devices [2]*client.Device
+	// lastRound is the latest round for which the device has uploaded.
+	lastRound uint64
+}
+
+// defect makes an upload invalid, before or after it is signed.
+type defect struct {
+	name         string
+	afterSigning bool
+	apply        func(upload *protocol.Upload, maxWeight uint32)
+}
+
+var defects = []defect{
+	{"signature", true, func(u *protocol.Upload, _ uint32) { u.Signature[5] ^= 1 }},
+	{"altered payload", true, func(u *protocol.Upload, _ uint32) { clear(u.Payload) }},
+	{"ticket", false, func(u *protocol.Upload, _ uint32) { u.Ticket[0] ^= 1 }},
+	{"another mandate", false, func(u *protocol.Upload, _ uint32) { u.Mandate ^= 1 }},
+	{"next round", false, func(u *protocol.Upload, _ uint32) { u.Round++ }},
+	{"parent", false, func(u *protocol.Upload, _ uint32) { u.ParentModelHash[0] ^= 1 }},
+	{"terms", false, func(u *protocol.Upload, _ uint32) { u.TermsVersion++ }},
+	{"zero weight", false, func(u *protocol.Upload, _ uint32) { u.Weight = 0 }},
+	{"excess weight", false, func(u *protocol.Upload, maxWeight uint32) { u.Weight = maxWeight + 1 }},
+	{"excess scale exponent", false, func(u *protocol.Upload, _ uint32) { u.ScaleExponent = 32 }},
+	{"short payload", false, func(u *protocol.Upload, _ uint32) { u.Payload = u.Payload[2:] }},
+	{"long payload", false, func(u *protocol.Upload, _ uint32) { u.Payload = append(u.Payload, 0, 0) }},
+	{"squared norm exceeded by 1", false, func(u *protocol.Upload, _ uint32) {
+		clear(u.Payload)
+		binary.LittleEndian.PutUint16(u.Payload, math.MaxInt16)
+		u.Payload[len(u.Payload)-2] = 1
+	}},
+	{"squared norm of 2^32", false, func(u *protocol.Upload, _ uint32) {
+		clear(u.Payload)
+		copy(u.Payload, []byte{0, 0x80, 0, 0x80, 0, 0x80, 0, 0x80})
+	}},
+}
+
+func (p *patient) newDevice(study *v1.Study) *device {
+	return &device{patient: p, study: study.GetId(), devices: [2]*client.Device{
+		p.client.NewDevice(p.deviceKeys[0]), p.client.NewDevice(p.deviceKeys[1]),
+	}}
+}
+
+func (d *device) runStep(ctx context.Context, random *rand.Rand) {
+	d.mutex.Lock()
+	indexes := d.mandateIndexes[d.study]
+	d.mutex.Unlock()
+	if len(indexes) == 0 {
+		return
+	}
+	mandate := indexes[len(indexes)-1]
+	switch random.IntN(20) {
+	case 0:
+		mandate = selectRandomElement(random, indexes)
+	case 1:
+		mandate = random.Uint32N(mandate + 2)
+	}
+	keyIndex := random.IntN(2)
+	event := trace.CheckIn{Study: d.study, Mandate: mandate, Key: d.deviceKeys[keyIndex].PublicKey()}
+	var selection *client.Selection
+	event.Call = d.recordCall(func(observe client.CallOption) (err error) {
+		selection, err = d.devices[keyIndex].CheckIn(ctx, d.study, mandate, observe, client.MaxAttempts(1))
+		if refusal, ok := errors.AsType[*protocol.Refusal](err); ok && !refusal.IsRetryable() {
+			if event.RefusalCode = refusal.Code; refusal.Appointment != nil {
+				event.Appointment = *refusal.Appointment
+			}
+		}
+		return err
+	})
+	if selection != nil {
+		event.Task, event.Appointment = selection.Task, selection.Appointment
+		event.Task.Model = nil
+		defer selection.Disconnect()
+	}
+	trace.AppendEvent(d.trace, &d.trace.CheckIns, event)
+	if selection == nil || selection.Round == d.lastRound {
+		return
+	}
+	d.lastRound = selection.Round
+	sleepUnlessCanceled(ctx, time.Duration(1.1*random.Float64()*float64(time.Until(selection.GetDeadline()))))
+
+	seed, otherServer := random.Uint64(), client.StartAt(selectRandomElement(random, d.cluster.Aggregators).Name)
+	upload := func(seed uint64, invalid *defect, options ...client.CallOption) {
+		d.sendUpload(ctx, d.devices[keyIndex], selection, seed, invalid, options)
+	}
+	switch percent := random.IntN(100); {
+	case percent < 8:
+		upload(seed, new(selectRandomElement(random, defects)))
+	case percent < 12:
+		upload(seed+1, new(selectRandomElement(random, defects)))
+		upload(seed, nil)
+	case percent < 25:
+		upload(seed, nil)
+		upload(seed, nil, otherServer)
+	case percent < 45 && d.hasConflictingUpdates():
+		upload(seed, nil)
+		upload(seed+1, nil, otherServer)
+	case percent < 95:
+		upload(seed, nil)
+	}
+}
+
+// hasConflictingUpdates holds for few patients, because the checker tries every combination of their updates.
+func (d *device) hasConflictingUpdates() bool {
+	return d.patient == d.patients[0] || d.patient == d.patients[1] || d.patient == d.patients[2]
+}
+
+func (d *device) sendUpload(ctx context.Context, signer *client.Device, selection *client.Selection, seed uint64, invalid *defect, options []client.CallOption) {
+	payload := requireNoError(binary.Append(nil, binary.LittleEndian, trace.GenerateUpdate(seed, int(selection.ParameterCount))))
+	upload := selection.NewUpload(1+uint32(seed%uint64(selection.MaxWeight)), payload)
+	if invalid == nil {
+		upload.ScaleExponent = uint8(seed>>32) % (selection.MaxScaleExponent + 1)
+	} else if !invalid.afterSigning {
+		invalid.apply(upload, selection.MaxWeight)
+	}
+	if err := signer.SignUpload(upload); err != nil {
+		panic(err)
+	}
+	if invalid != nil && invalid.afterSigning {
+		invalid.apply(upload, selection.MaxWeight)
+	}
+	event := trace.Upload{Study: d.study, Round: upload.Round, Mandate: upload.Mandate, Weight: upload.Weight, ScaleExponent: upload.ScaleExponent, Seed: seed, Key: upload.Key}
+	if invalid != nil {
+		event.Defect = invalid.name
+	}
+	event.Call = d.recordCall(func(observe client.CallOption) error {
+		return selection.Upload(ctx, upload, append(options, observe, client.MaxAttempts(3))...)
+	})
+	trace.AppendEvent(d.trace, &d.trace.Uploads, event)
+}

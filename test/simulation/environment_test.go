@@ -1,0 +1,176 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	commitTimeout = 2 * time.Second
+	quotaTimeout  = 300 * time.Millisecond
+)
+
+// step names a point in a round at which a scenario can intervene.
+type step string
+
+const (
+	stepAcquireEpoch step = "acquire epoch"
+	stepOpenRound    step = "open round"
+	stepFetchModel   step = "fetch model"
+	stepCollectSets  step = "collect sets"
+	stepCollectSums  step = "collect sums"
+	stepStageModel   step = "stage model"
+	stepPublish      step = "publish"
+	stepHold         step = "hold"
+	stepAbortRound   step = "abort round"
+)
+
+// reachStep lets the scenario act before a call, and honors a pause or a crash that it causes.
+func (p *process) reachStep(ctx context.Context, studyID uint32, s step) {
+	if p.onStep != nil {
+		p.suspendTask(ctx, p.onStep(p, studyID, s))
+	}
+}
+
+func (p *process) ReadClock() time.Time { return time.Unix(1, 0).Add(p.GetElapsedTime()) }
+
+func (*process) VerifySignature(protocol.SignedMessage) bool { return true }
+
+func (p *process) CommitCommand(ctx context.Context, command *fedfencev1.Command) (*fedfencev1.CommitResponse, error) {
+	switch kind := command.GetKind().(type) {
+	case *fedfencev1.Command_AcquireEpoch:
+		p.reachStep(ctx, kind.AcquireEpoch.GetStudyId(), stepAcquireEpoch)
+	case *fedfencev1.Command_OpenRound:
+		p.reachStep(ctx, kind.OpenRound.GetStudyId(), stepOpenRound)
+	case *fedfencev1.Command_Publish:
+		p.reachStep(ctx, kind.Publish.GetStudyId(), stepPublish)
+	case *fedfencev1.Command_AbortRound:
+		p.reachStep(ctx, kind.AbortRound.GetStudyId(), stepAbortRound)
+	}
+	command.RequestId, command.Actor = p.newRequestID(), p.name
+	replica := p.getReplica()
+	results, err := callNode(ctx, p, replica.Name, commitTimeout, func(reply func([]*fedfencev1.Result)) {
+		p.ScheduleAction(commitTimeout, replica.ProposeCommands([]*fedfencev1.Command{command}, func(results []*fedfencev1.Result) {
+			if command.GetPublish() == nil || !p.losesPublishReplies {
+				reply(results)
+			}
+		}))
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.rejectionCounts[results[0].GetRejection().GetReason()]++
+	return &fedfencev1.CommitResponse{Rejection: results[0].GetRejection(), Position: results[0].GetRecord().GetPosition()}, nil
+}
+
+func (p *process) RequestHold(ctx context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
+	p.reachStep(ctx, request.GetStudyId(), stepHold)
+	response, err := p.submitRequest(ctx, commitTimeout, &peerv1.Request{Kind: &peerv1.Request_Hold{Hold: request}})
+	return response.GetHold(), err
+}
+
+func (p *process) FetchParentModel(ctx context.Context, round *fedfencev1.Round) ([]byte, error) {
+	if timeMs, _ := p.view.GetTime(p.ReadClock()); timeMs >= round.GetCloseTimeMs() {
+		p.reachStep(ctx, round.GetStudyId(), stepFetchModel)
+	}
+	replica := p.getReplica()
+	return callNode(ctx, p, replica.Name, heartbeatTimeout, func(reply func([]byte)) {
+		if isAnswering(replica) {
+			if model, _, err := p.stores[replica].ReadModel(context.Background(), round.GetStudyId(), round.GetParentVersion()); err == nil {
+				reply(model)
+			}
+		}
+	})
+}
+
+func (p *process) StageModel(ctx context.Context, request *fedfencev1.StageModelRequest) ([]*fedfencev1.ModelHolder, error) {
+	p.reachStep(ctx, request.GetStudyId(), stepStageModel)
+	var holders []*fedfencev1.ModelHolder
+	err := p.awaitCallback(ctx, heartbeatTimeout, func(finish func()) {
+		for _, replica := range p.Replicas {
+			sendRequest(p, replica.Name, func(reply func(*fedfencev1.ModelHolder)) {
+				if isAnswering(replica) && request.GetStudyId() != p.brokenStudy &&
+					p.stores[replica].StageModel(request.GetStudyId(), request.GetRound(), request.GetModel()) == nil {
+					reply(getHolder(replica))
+				}
+			}, func(holder *fedfencev1.ModelHolder) {
+				if holders = append(holders, holder); 2*len(holders) > len(p.Replicas) {
+					finish()
+				}
+			})
+		}
+	})
+	return slices.Clone(holders), err
+}
+
+// callPeers calls aggregators in parallel. The response of one that fails, or exceeds its timeout, is nil.
+func callPeers[T any](ctx context.Context, p *process, names []string, timeouts []time.Duration, handle func(i int, peer *process) *T) []*T {
+	responses, isPending := make([]*T, len(names)), slices.Repeat([]bool{true}, len(names))
+	_ = p.awaitCallback(ctx, slices.Max(append(timeouts, 0))+time.Millisecond, func(finish func()) {
+		for i, name := range names {
+			receive := func(response *T) {
+				if isPending[i] {
+					responses[i], isPending[i] = response, false
+				}
+				if !slices.Contains(isPending, true) {
+					finish()
+				}
+			}
+			p.ScheduleAction(timeouts[i], func() { receive(nil) })
+			sendRequest(p, name, func(reply func(*T)) {
+				peer := p.findProcess(name)
+				peer.deliverInput(func() { reply(handle(i, peer)) })
+			}, receive)
+		}
+	})
+	return slices.Clone(responses)
+}
+
+func (p *process) CollectShares(ctx context.Context, calls []coordinator.CollectCall) []*fedfencev1.CollectResponse {
+	var names []string
+	var timeouts []time.Duration
+	for _, c := range calls {
+		names, timeouts = append(names, c.Peer.Name), append(timeouts, c.Timeout)
+	}
+	if len(calls) > 0 {
+		p.reachStep(ctx, calls[0].Request.GetStudyId(), map[bool]step{true: stepCollectSets, false: stepCollectSums}[calls[0].Request.GetBitmapsOnly()])
+	}
+	return callPeers(ctx, p, names, timeouts, func(i int, peer *process) *fedfencev1.CollectResponse {
+		response, _ := peer.aggregator.CollectShare(calls[i].Request)
+		return response
+	})
+}
+
+func (p *process) ReturnQuota(ctx context.Context, peers []view.Peer, request *fedfencev1.ReturnQuotaRequest) []*fedfencev1.QuotaUsage {
+	var names []string
+	for _, peer := range peers {
+		names = append(names, peer.Name)
+	}
+	usages := callPeers(ctx, p, names, slices.Repeat([]time.Duration{quotaTimeout}, len(names)), func(_ int, peer *process) *fedfencev1.QuotaUsage {
+		return peer.aggregator.ReturnQuota(request).GetUsage()
+	})
+	return slices.DeleteFunc(usages, func(usage *fedfencev1.QuotaUsage) bool { return usage == nil })
+}
+
+func (p *process) RequestQuota(ctx context.Context, request *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
+	name := p.view.GetStudy(request.GetStudyId()).GetCoordinator()
+	response, err := callNode(ctx, p, name, 2*quotaTimeout, func(reply func(*fedfencev1.RequestQuotaResponse)) {
+		peer := p.findProcess(name)
+		peer.spawnTask(func(ctx context.Context) {
+			response, _ := peer.coordinator.GrantQuota(ctx, request)
+			reply(response)
+		})
+	})
+	if response == nil {
+		return nil, errors.Join(err, coordinator.ErrNotCoordinating)
+	}
+	return response, nil
+}

@@ -1,0 +1,231 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/replicasim"
+)
+
+const (
+	heartbeatTimeout = 500 * time.Millisecond
+	followInterval   = 40 * time.Millisecond
+)
+
+var errTimeout = errors.New("no reply within the timeout")
+
+// process is one run of an aggregator, from its start to its crash.
+type process struct {
+	*exchange
+	name        string
+	ctx         context.Context
+	cancel      context.CancelFunc
+	view        *view.View
+	aggregator  *round.Aggregator
+	coordinator *coordinator.Coordinator
+	pausedUntil time.Duration
+	// replicaIndex selects the replica for all ledger calls.
+	replicaIndex int
+	// confirmedAt is the request time of the last answered heartbeat.
+	confirmedAt time.Duration
+	driverCount int
+	// viewWaiters run at the next change of the view.
+	viewWaiters []func()
+	tasks       []*task
+}
+
+// task is a coroutine of a process.
+type task struct {
+	resume func() (struct{}, bool)
+	stop   func()
+	yield  func(struct{}) bool
+}
+
+type taskKey struct{}
+
+// startAggregator starts the aggregator with the given index, unless it is running.
+func (e *exchange) startAggregator(index int) {
+	if e.processes[index] != nil && e.processes[index].ctx.Err() == nil {
+		return
+	}
+	store, err := retention.NewStore(0, "")
+	require.NoError(e.t, err)
+	p := &process{exchange: e, name: getAggregatorName(index), view: view.New(), replicaIndex: index}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.aggregator = round.New(round.Config{ProcessID: e.Random.Uint64(), View: p.view, Retention: store, Environment: p})
+	p.coordinator = coordinator.New(coordinator.Config{Name: p.name, View: p.view, Environment: p, Logger: slog.New(slog.DiscardHandler)})
+	e.processes[index] = p
+	p.spawnTask(p.runHeartbeats)
+	p.spawnTask(p.runStream)
+}
+
+// crashProcess may be called from one of the process's own tasks.
+func (p *process) crashProcess() {
+	p.cancel()
+	p.ScheduleAction(0, func() {
+		for _, t := range slices.Clone(p.tasks) {
+			t.stop()
+		}
+	})
+}
+
+func (p *process) pauseProcess(duration time.Duration) {
+	p.pausedUntil = p.GetElapsedTime() + duration
+}
+
+// deliverInput runs an input once the process is not paused, and never after its crash.
+func (p *process) deliverInput(input func()) {
+	if wait := p.pausedUntil - p.GetElapsedTime(); wait > 0 {
+		p.ScheduleAction(wait, func() { p.deliverInput(input) })
+	} else if p.ctx.Err() == nil {
+		input()
+	}
+}
+
+func (p *process) spawnTask(run func(context.Context)) {
+	p.ScheduleAction(0, func() {
+		p.deliverInput(func() {
+			t := new(task)
+			t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
+				t.yield = yield
+				run(context.WithValue(p.ctx, taskKey{}, t))
+				p.tasks = slices.DeleteFunc(p.tasks, func(other *task) bool { return other == t })
+			})
+			p.tasks = append(p.tasks, t)
+			t.resume()
+		})
+	})
+}
+
+// awaitCallback suspends the task until start's callback first runs, which must be in a
+// later event, or until timeout. It returns an error after a timeout or a crash.
+func (p *process) awaitCallback(ctx context.Context, timeout time.Duration, start func(finish func())) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	t, isDone := ctx.Value(taskKey{}).(*task), false
+	var result error
+	finish := func(err error) {
+		p.deliverInput(func() {
+			if !isDone {
+				isDone, result = true, err
+				t.resume()
+			}
+		})
+	}
+	p.ScheduleAction(timeout, func() { finish(errTimeout) })
+	start(func() { finish(nil) })
+	t.yield(struct{}{})
+	return errors.Join(result, ctx.Err())
+}
+
+// suspendTask reports whether the process is still running.
+func (p *process) suspendTask(ctx context.Context, duration time.Duration) bool {
+	_ = p.awaitCallback(ctx, duration, func(func()) {})
+	return ctx.Err() == nil
+}
+
+// sendRequest delivers a request to a node, and its reply back. Either may be lost or duplicated.
+func sendRequest[T any](p *process, to string, handle func(reply func(T)), receive func(T)) {
+	p.TransmitMessage(p.name, to, func() {
+		handle(func(response T) { p.TransmitMessage(to, p.name, func() { receive(response) }) })
+	})
+}
+
+func callNode[T any](ctx context.Context, p *process, to string, timeout time.Duration, handle func(reply func(T))) (response T, err error) {
+	var received T
+	if err := p.awaitCallback(ctx, timeout, func(finish func()) { sendRequest(p, to, handle, func(value T) { received = value; finish() }) }); err != nil {
+		return response, err
+	}
+	return received, nil
+}
+
+func (p *process) getReplica() *replicasim.Replica { return p.Replicas[p.replicaIndex%len(p.Replicas)] }
+
+// submitRequest makes a request that the replica forwards to its leader.
+func (p *process) submitRequest(ctx context.Context, timeout time.Duration, request *peerv1.Request) (*peerv1.Response, error) {
+	replica := p.getReplica()
+	return callNode(ctx, p, replica.Name, timeout, func(reply func(*peerv1.Response)) {
+		p.ScheduleAction(timeout, replica.SubmitRequest(&peerv1.Request{Kind: request.GetKind()}, reply))
+	})
+}
+
+func (p *process) runHeartbeats(ctx context.Context) {
+	for delay := time.Duration(0); p.suspendTask(ctx, delay); {
+		request := &fedfencev1.HeartbeatRequest{KnownPosition: p.view.GetPosition()}
+		delay = followInterval
+		if _, fresh := p.view.GetTime(p.ReadClock()); fresh {
+			request.Presence = &fedfencev1.AggregatorPresence{Name: p.name, DeclinesCoordination: p.coordinator.DeclinesCoordination()}
+			delay = view.HeartbeatInterval
+		}
+		requestedAt, sentAt := p.ReadClock(), p.GetElapsedTime()
+		response, err := p.submitRequest(ctx, heartbeatTimeout, &peerv1.Request{Kind: &peerv1.Request_Heartbeat{Heartbeat: request}})
+		if err != nil {
+			p.replicaIndex, delay = p.replicaIndex+1, 0
+			continue
+		}
+		p.confirmedAt = sentAt
+		p.updateView(func() { p.view.ConfirmFreshness(response.GetHeartbeat(), requestedAt, p.ReadClock()) })
+	}
+}
+
+// runStream polls, which delivers the same messages as a stream that breaks at any point between them.
+func (p *process) runStream(ctx context.Context) {
+	for p.suspendTask(ctx, p.DrawDuration(2*followInterval)) {
+		replica, position := p.getReplica(), p.view.StartStream()
+		messages, _ := callNode(ctx, p, replica.Name, heartbeatTimeout/2, func(reply func([]*fedfencev1.FollowResponse)) {
+			if !isAnswering(replica) {
+				return
+			}
+			var messages []*fedfencev1.FollowResponse
+			_, err := replica.GetLedger().SendChanges(context.Background(), position, func(message *fedfencev1.FollowResponse) error {
+				messages = append(messages, message)
+				return nil
+			})
+			p.checkNoError(err)
+			reply(messages)
+		})
+		for _, message := range messages {
+			p.updateView(func() { p.checkNoError(p.aggregator.ApplyChanges(message)) })
+		}
+	}
+}
+
+func (p *process) updateView(update func()) {
+	changed := p.view.WatchChanges()
+	update()
+	select {
+	case <-changed:
+	default:
+		return
+	}
+	for _, wake := range p.viewWaiters {
+		p.ScheduleAction(0, wake)
+	}
+	p.viewWaiters = nil
+	for _, studyID := range p.view.ListStudyIDs()[p.driverCount:] {
+		p.driverCount++
+		p.spawnTask(func(ctx context.Context) { p.runDriver(ctx, p.coordinator.NewDriver(studyID)) })
+	}
+}
+
+func (p *process) runDriver(ctx context.Context, driver *coordinator.Driver) {
+	for ctx.Err() == nil {
+		changed := p.view.WatchChanges()
+		if wait := driver.RunStep(ctx); changed == p.view.WatchChanges() {
+			_ = p.awaitCallback(ctx, min(wait, time.Minute), func(wake func()) { p.viewWaiters = append(p.viewWaiters, wake) })
+		}
+	}
+}
