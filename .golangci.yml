@@ -5,6 +5,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - gocritic
@@ -18,6 +19,63 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    depguard:
+      rules:
+        # The two servers meet only in api/.
+        ledger:
+          list-mode: lax
+          files: ["${config-path}/internal/ledger/**", "!$test"]
+          deny:
+            - pkg: github.com/vuong-health-commons/fedfence/internal/aggregation
+        aggregation:
+          list-mode: lax
+          files: ["${config-path}/internal/aggregation/**", "!$test"]
+          deny:
+            - pkg: github.com/vuong-health-commons/fedfence/internal/ledger
+        # No server, and nothing that servers share, depends on a tool.
+        servers:
+          list-mode: lax
+          files: ["${config-path}/internal/{ledger,aggregation,audit,node}/**", "!$test"]
+          deny:
+            - pkg: github.com/vuong-health-commons/fedfence/internal/cli
+            - pkg: github.com/vuong-health-commons/fedfence/internal/harness
+            - pkg: github.com/vuong-health-commons/fedfence/internal/localcluster
+            - pkg: github.com/vuong-health-commons/fedfence/internal/training
+            - pkg: github.com/vuong-health-commons/fedfence/internal/web
+            - pkg: github.com/vuong-health-commons/fedfence/test
+        # A checker must not inherit a fault from the code that it checks.
+        checkers:
+          list-mode: lax
+          files: ["${config-path}/internal/harness/checker/**", "${config-path}/test/promisecheck/{rules,trace,workload}/**", "!$test"]
+          allow:
+            - github.com/vuong-health-commons/fedfence/internal/consent/privacy
+            - github.com/vuong-health-commons/fedfence/internal/harness/history
+          deny:
+            - pkg: github.com/vuong-health-commons/fedfence/internal
+            - pkg: github.com/vuong-health-commons/fedfence/model
+        # A device links no server code.
+        public:
+          list-mode: lax
+          files: ["${config-path}/{api,protocol,client,model,internal/consent}/**", "!$test"]
+          allow:
+            - github.com/vuong-health-commons/fedfence/internal/base
+            - github.com/vuong-health-commons/fedfence/internal/consent
+          deny:
+            - pkg: github.com/vuong-health-commons/fedfence/internal
+        # An example compiles outside this module.
+        examples:
+          list-mode: lax
+          files: ["${config-path}/examples/**", "!$test"]
+          deny:
+            - pkg: github.com/vuong-health-commons/fedfence/internal
+        # base knows nothing of fedfence.
+        base:
+          list-mode: lax
+          files: ["${config-path}/internal/base/**", "!$test"]
+          allow:
+            - github.com/vuong-health-commons/fedfence/internal/base
+          deny:
+            - pkg: github.com/vuong-health-commons/fedfence/
     revive:
       rules:
         - name: blank-imports

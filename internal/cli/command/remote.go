@@ -1,0 +1,118 @@
+package command
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+)
+
+// NoRole is the role of patients and of public calls, which need no credential.
+const NoRole pki.Role = ""
+
+// AddRemoteFlags defines --json and --timeout on a command that calls the ledger, and on its subcommands.
+func AddRemoteFlags(cmd *cobra.Command) *cobra.Command {
+	AddJSONFlag(cmd)
+	cmd.PersistentFlags().Duration(TimeoutFlag, defaultRetryTimeout, "how long to retry before failing")
+	return cmd
+}
+
+// RunWithClient calls run with a client of the given role, and a context from limitRetries.
+// A command that prompts calls it before and after the prompt.
+func RunWithClient(cmd *cobra.Command, role pki.Role, run func(context.Context, *client.Client) error) error {
+	if role == NoRole {
+		return RunWithCredential(cmd, "", run)
+	}
+	return RunWithCredential(cmd, getCredentialPath(cmd, role), run)
+}
+
+// FetchWithClient is runWithClient for a function with a result.
+func FetchWithClient[Result any](cmd *cobra.Command, role pki.Role, fetch func(context.Context, *client.Client) (Result, error)) (result Result, err error) {
+	err = RunWithClient(cmd, role, func(ctx context.Context, exchange *client.Client) error {
+		result, err = fetch(ctx, exchange)
+		return err
+	})
+	return result, err
+}
+
+// RunWithCredential is runWithClient with the credential at credentialPath, or with none if that is empty.
+func RunWithCredential(cmd *cobra.Command, credentialPath string, run func(context.Context, *client.Client) error) error {
+	timeout, err := GetRetryTimeout(cmd)
+	if err != nil {
+		return err
+	}
+	ctx, observeAttempt, cancel := limitRetries(cmd.Context(), timeout)
+	defer cancel(nil)
+	description, err := LoadCluster(cmd)
+	if err != nil {
+		return err
+	}
+	options := client.Options{Connections: client.Pooled, Observer: observeAttempt}
+	if credentialPath != "" {
+		credential, err := LoadCredentialFile(cmd, credentialPath)
+		if err != nil {
+			return err
+		}
+		options.Credential = &credential
+	}
+	exchange, err := client.New(description, options)
+	if err != nil {
+		return err
+	}
+	defer exchange.Close()
+	err = run(ctx, exchange)
+	// Only the servers' clocks decide, so the local one just explains a failure.
+	if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable && credentialPath != "" && time.Now().After(options.Credential.Leaf.NotAfter) {
+		return fmt.Errorf("%w\nThe credential expired at %s. The operator can renew it", err, FormatTime(options.Credential.Leaf.NotAfter.UnixMilli()))
+	}
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return fmt.Errorf("%w\nA replica runs an earlier release. Use that release's command line until all replicas are upgraded", err)
+	}
+	return ExplainUnavailability(err)
+}
+
+// ExplainUnavailability adds the likely cause to the error of a call that no replica completed.
+func ExplainUnavailability(err error) error {
+	unavailable, ok := errors.AsType[*client.UnavailableError](err)
+	if !ok || len(unavailable.ServerErrors) == 0 || errors.Is(unavailable.Cause, context.Canceled) {
+		return err
+	}
+	if _, isForeign := errors.AsType[x509.UnknownAuthorityError](err); isForeign {
+		return fmt.Errorf("%w\nThese servers belong to another cluster. After a restore from a backup, get the new cluster.json from the operator", err)
+	}
+	for _, serverErr := range unavailable.ServerErrors {
+		if !errors.Is(serverErr, syscall.ECONNREFUSED) {
+			return fmt.Errorf("%w\nA majority of the ledger replicas must be running and reachable. 'fedfence status' shows each one", err)
+		}
+	}
+	return fmt.Errorf("%w\nThe cluster is not running. 'fedfence up' starts a local one", err)
+}
+
+// FetchLedgerTime returns the time against which the ledger compares expiries and start times. The local clock may be wrong.
+func FetchLedgerTime(ctx context.Context, exchange *client.Client) (time.Time, error) {
+	info, err := exchange.GetClusterInfo(ctx)
+	return time.UnixMilli(info.GetTimeMs()).UTC(), err
+}
+
+// ParseLedgerTime returns the value of a flag of the form that parseTime accepts. A duration starts at ledger time.
+func ParseLedgerTime(cmd *cobra.Command, flagName string) (time.Time, error) {
+	if parsed, isAbsolute := parseAbsoluteTime(GetFlag(cmd, flagName)); isAbsolute {
+		return parsed, nil
+	}
+	if _, err := ParseTime(flagName, GetFlag(cmd, flagName), time.Time{}); err != nil {
+		return time.Time{}, err
+	}
+	now, err := FetchWithClient(cmd, NoRole, FetchLedgerTime)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("--%s is a duration from ledger time: %w", flagName, err)
+	}
+	return ParseTime(flagName, GetFlag(cmd, flagName), now)
+}

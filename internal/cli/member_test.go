@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/cli/operator"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+)
+
+func TestSafeToStopFollowsTheStateOfTheOtherNodes(t *testing.T) {
+	t.Parallel()
+	started := clustertest.StartCluster(t, localcluster.Options{Proxies: true})
+	cli := &remoteCLI{t, started.Directory, t.TempDir()}
+	cli.requireSuccess("member", "safe-to-stop", "ledger-0", "aggregator-0", "--wait=1m")
+	cli.requireFailure("not safe", "member", "safe-to-stop", "ledger-0", "ledger-1")
+	cli.requireFailure("not safe", "member", "safe-to-stop", "aggregator-0", "aggregator-1")
+	cli.requireFailure("neither a member nor an aggregator", "member", "safe-to-stop", "ledger-9")
+
+	// ledger-0 now relays between the other two.
+	heal, err := started.BlockTraffic([]string{"ledger-1"}, []string{"ledger-2"})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		stdout, _, err := cli.executeCommand("", "member", "safe-to-stop", "ledger-0")
+		return err != nil && strings.Contains(stdout, "ledger-1 has no direct connection with ledger-2")
+	}, time.Minute, 100*time.Millisecond)
+	heal()
+
+	require.NoError(t, started.KillNode("ledger-2"))
+	require.NoError(t, started.WipeNode("ledger-2"))
+	requireUnsafe := func(expectedRole string) {
+		require.Eventually(t, func() bool {
+			return decodeRemoteJSON[[]operator.MemberRecord](cli, "member", "list")[2].Role == expectedRole
+		}, time.Minute, 100*time.Millisecond)
+		cli.requireFailure("not safe to stop ledger-0", "member", "safe-to-stop", "ledger-0")
+		cli.requireSuccess("member", "safe-to-stop", "ledger-2", "--wait=1m")
+	}
+	requireUnsafe("unreachable")
+	heal, err = started.IsolateNodes("ledger-2")
+	require.NoError(t, err)
+	require.NoError(t, started.RestartNode("ledger-2"))
+	requireUnsafe("recovering")
+	heal()
+
+	cli.requireSuccess("member", "safe-to-stop", "ledger-0", "--wait=1m")
+	require.NoError(t, started.KillNode("ledger-0"))
+	require.Equal(t, "unreachable", decodeRemoteJSON[[]operator.MemberRecord](cli, "member", "list")[0].Role)
+}
+
+func TestMissingHistoryIsAStopObstacle(t *testing.T) {
+	members := []operator.MemberRecord{{Name: "ledger-0"}, {Name: "ledger-1", MissingModelCount: 7}, {Name: "ledger-2", MissingSegmentCount: 2}}
+	expected := []string{"ledger-1 lacks its copy of 7 models and 0 segments", "ledger-2 lacks its copy of 0 models and 2 segments"}
+	require.Equal(t, expected, operator.ListCopyObstacles(members))
+}

@@ -1,0 +1,68 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/backup"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func NewBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup DIRECTORY",
+		Short: "Copy the ledger and all models of a running cluster (auditor)",
+		Long: `Copy every record and model to DIRECTORY while the cluster serves. A later run with
+the same DIRECTORY adds only what is new. A backup holds no key, but it links
+patients to studies: it needs the auditor's credential, and must be kept private.`,
+		Args: command.RequireArguments(1, 1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return command.RunWithClient(cmd, pki.RoleAuditor, func(ctx context.Context, auditor *client.Client) error {
+				return runBackupStages(cmd, "Backed up", func(startStage backup.StartStage) (*backup.Manifest, error) {
+					return backup.UpdateDirectory(ctx, arguments[0], auditor, startStage)
+				})
+			})
+		},
+	}
+	cmd.Flags().Duration(command.TimeoutFlag, 24*time.Hour, "how long to retry before failing")
+	command.AddCredentialFlag(cmd, pki.RoleAuditor)
+	command.AddJSONFlag(cmd)
+	cmd.AddCommand(newBackupVerifyCommand(), newBackupExtendCommand())
+	return cmd
+}
+
+// runBackupStages shows the progress of run, and prints the manifest that it returns.
+func runBackupStages(cmd *cobra.Command, verb string, run func(backup.StartStage) (*backup.Manifest, error)) error {
+	var progress command.StageProgress
+	manifest, err := run(progress.StartStage)
+	progress.FinishStage()
+	if err != nil {
+		return err
+	}
+	record := struct {
+		ClusterID      protocol.ClusterID `json:"cluster_id"`
+		Position       uint64             `json:"position"`
+		TimeMs         int64              `json:"time_ms"`
+		LostModelCount int                `json:"lost_model_count"`
+	}{manifest.Cluster.ID, manifest.Position, manifest.TimeMs, len(manifest.LostModels)}
+	return command.PrintResult(cmd, record, func(writer io.Writer) {
+		fmt.Fprintf(writer, "%s cluster %s through %s.\n", verb, record.ClusterID, describeBackupEnd(manifest))
+		if record.LostModelCount > 0 {
+			fmt.Fprintf(writer, "Warning: no replica had an intact copy of %d models. manifest.json lists them.\n", record.LostModelCount)
+		}
+	})
+}
+
+func describeBackupEnd(manifest *backup.Manifest) string {
+	if manifest.Position == 0 {
+		return "position 0 (the ledger is empty)"
+	}
+	return fmt.Sprintf("position %d, at %s", manifest.Position, command.FormatTime(manifest.TimeMs))
+}

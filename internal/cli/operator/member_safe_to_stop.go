@@ -1,0 +1,136 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const stopCheckInterval = 500 * time.Millisecond
+
+type stopCheckRecord struct {
+	Safe    bool               `json:"safe"`
+	Reasons []command.UserText `json:"reasons"`
+}
+
+func newMemberSafeToStopCommand() *cobra.Command {
+	var waitTimeout time.Duration
+	cmd := &cobra.Command{
+		Use:   "safe-to-stop NAME...",
+		Short: "Check that the exchange keeps working without some nodes",
+		Long: `Check that the named replicas and aggregators can be stopped together, and their disks replaced.
+The exit status is 0 only if the other replicas include a connected majority of the members, each
+with every acknowledged write and every model, if no member is still copying history,
+and if another aggregator is ready to take over.
+The check reserves nothing, so only one operator should stop nodes at a time.`,
+		Example: "  fedfence member safe-to-stop ledger-1 aggregator-1 --wait 10m",
+		Args:    command.RequireArguments(1, math.MaxInt),
+		RunE: func(cmd *cobra.Command, names []string) error {
+			return command.RunWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
+				deadline := time.Now().Add(waitTimeout)
+				reasons, err := listStopObstacles(ctx, exchange, names)
+				for err == nil && len(reasons) > 0 && time.Now().Before(deadline) && timeutil.Sleep(ctx, stopCheckInterval) == nil {
+					reasons, err = listStopObstacles(ctx, exchange, names)
+				}
+				if err != nil {
+					return err
+				}
+				return printStopCheck(cmd, command.UserText(strings.Join(names, ", ")), reasons)
+			})
+		},
+	}
+	cmd.Flags().DurationVar(&waitTimeout, "wait", 0, "repeat the check for up to this `duration`, until it succeeds")
+	return cmd
+}
+
+func printStopCheck(cmd *cobra.Command, names command.UserText, reasons []string) error {
+	record := stopCheckRecord{Safe: len(reasons) == 0, Reasons: command.ConvertValues(reasons, func(reason string) command.UserText { return command.UserText(reason) })}
+	err := command.PrintResult(cmd, record, func(writer io.Writer) {
+		if record.Safe {
+			fmt.Fprintf(writer, "It is safe to stop %s.\n", names)
+		}
+		for _, reason := range record.Reasons {
+			fmt.Fprintln(writer, reason)
+		}
+	})
+	if err != nil || record.Safe {
+		return err
+	}
+	return fmt.Errorf("it is not safe to stop %s", names)
+}
+
+func listStopObstacles(ctx context.Context, exchange *client.Client, names []string) (reasons []string, err error) {
+	status, err := exchange.GetClusterStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	members, aggregators := listMemberRecords(ctx, exchange, status), listAggregatorRecords(exchange.Cluster(), status)
+	isGateway := func(member MemberRecord) bool { return protocol.IsGateway(string(member.Name)) }
+	votingMembers := slices.DeleteFunc(slices.Clone(members), isGateway)
+	memberCount, aggregatorCount := len(votingMembers), len(aggregators)
+	copyObstacles := ListCopyObstacles(votingMembers)
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		nodeCount := len(members) + len(aggregators)
+		members = slices.DeleteFunc(members, func(member MemberRecord) bool { return member.Name == command.UserText(name) })
+		aggregators = slices.DeleteFunc(aggregators, func(aggregator aggregatorRecord) bool { return aggregator.Name == command.UserText(name) })
+		if len(members)+len(aggregators) == nodeCount {
+			return nil, fmt.Errorf("%q is neither a member nor an aggregator: 'fedfence status' shows the names", name)
+		}
+	}
+	if members = slices.DeleteFunc(members, isGateway); len(members) < memberCount {
+		reasons = append(listMajorityObstacles(members, memberCount), copyObstacles...)
+	}
+	if len(aggregators) < aggregatorCount && !slices.ContainsFunc(aggregators, func(aggregator aggregatorRecord) bool { return aggregator.State == "ready" }) {
+		reasons = append(reasons, "no other aggregator is ready, so rounds would stop")
+	}
+	return reasons, nil
+}
+
+// ListCopyObstacles names each member that lacks history: a replica that stops may hold the only copy of it.
+func ListCopyObstacles(members []MemberRecord) (reasons []string) {
+	for _, member := range members {
+		if member.MissingModelCount > 0 || member.MissingSegmentCount > 0 {
+			reasons = append(reasons, fmt.Sprintf("%s lacks its copy of %d models and %d segments", member.Name, member.MissingModelCount, member.MissingSegmentCount))
+		}
+	}
+	return reasons
+}
+
+// listMajorityObstacles returns nil if one of the remaining voters could lead a majority of memberCount members.
+func listMajorityObstacles(remaining []MemberRecord, memberCount int) (reasons []string) {
+	var voters []MemberRecord
+	for _, member := range remaining {
+		if member.isHealthyVoter() {
+			voters = append(voters, member)
+		} else {
+			reasons = append(reasons, fmt.Sprintf("%s (%s): %s", member.Name, member.Role, member.Detail))
+		}
+	}
+	maxConnectedCount := 0
+	for _, voter := range voters {
+		connectedCount := len(voters)
+		for _, other := range voters {
+			if slices.Contains(voter.disconnectedMembers, string(other.Name)) {
+				connectedCount--
+				reasons = append(reasons, fmt.Sprintf("%s has no direct connection with %s", voter.Name, other.Name))
+			}
+		}
+		maxConnectedCount = max(maxConnectedCount, connectedCount)
+	}
+	if 2*maxConnectedCount > memberCount {
+		return nil
+	}
+	return append(reasons, fmt.Sprintf("%d of %d members would remain as connected, complete voters, expected a majority", maxConnectedCount, memberCount))
+}

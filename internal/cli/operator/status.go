@@ -1,0 +1,182 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+type StatusRecord struct {
+	ClusterID protocol.ClusterID `json:"cluster_id"`
+	// HasMajority is false if the linearizable read failed. Leader, Position and TimeMs are then zero.
+	HasMajority bool               `json:"has_majority"`
+	Leader      command.UserText   `json:"leader"`
+	Position    uint64             `json:"position"`
+	TimeMs      int64              `json:"time_ms"`
+	Ledgers     []replicaRecord    `json:"ledgers"`
+	Aggregators []aggregatorRecord `json:"aggregators"`
+}
+
+type replicaRecord struct {
+	Name              command.UserText `json:"name"`
+	Address           command.UserText `json:"address"`
+	State             string           `json:"state"`
+	Term              uint64           `json:"term"`
+	Position          uint64           `json:"position"`
+	ClockConfirmed    bool             `json:"clock_confirmed"`
+	Detail            command.UserText `json:"detail"`
+	ClusterVersion    uint32           `json:"cluster_version"`
+	MaxClusterVersion uint32           `json:"max_cluster_version"`
+}
+
+type aggregatorRecord struct {
+	Name           command.UserText `json:"name"`
+	Address        command.UserText `json:"address"`
+	State          string           `json:"state"`
+	HeartbeatAgeMs *uint32          `json:"heartbeat_age_ms"`
+}
+
+func NewStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the state of every ledger replica and aggregator",
+		Long:  "Show the state of every ledger replica and aggregator. The exit status is 1 if no ledger majority answers.",
+		Args:  command.RequireArguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return command.RunWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
+				record, err := getStatus(ctx, exchange)
+				if _, unavailable := errors.AsType[*client.UnavailableError](err); err != nil && !unavailable {
+					return err
+				}
+				if printErr := command.PrintResult(cmd, record, record.printText); printErr != nil || err == nil {
+					return printErr
+				}
+				return errors.New("no ledger majority answered, so consent cannot change and no version can be published")
+			})
+		},
+	}
+	command.AddCredentialFlag(cmd, pki.RoleOperator)
+	return command.AddRemoteFlags(cmd)
+}
+
+// getStatus returns what the replicas say about themselves, also with an error from the linearizable read.
+func getStatus(ctx context.Context, exchange *client.Client) (StatusRecord, error) {
+	description := exchange.Cluster()
+	// The reply updates the client's server list.
+	status, err := exchange.GetClusterStatus(ctx, client.MaxAttempts(len(description.Ledgers)+1))
+	servers := slices.Concat(exchange.ListServers().Ledgers, description.ListServers().Ledgers)
+	slices.SortStableFunc(servers, func(a, b protocol.Server) int { return cmp.Compare(a.Name, b.Name) })
+	servers = slices.CompactFunc(servers, func(a, b protocol.Server) bool { return a.Name == b.Name })
+	replicas := make([]replicaRecord, len(servers))
+	var group sync.WaitGroup
+	for i, server := range servers {
+		group.Go(func() { replicas[i] = getReplicaRecord(ctx, exchange, server) })
+	}
+	group.Wait()
+	return StatusRecord{
+		ClusterID: description.ID, HasMajority: err == nil, Leader: command.UserText(status.GetLeader()), Position: status.GetPosition(),
+		TimeMs: status.GetTimeMs(), Ledgers: replicas, Aggregators: listAggregatorRecords(description, status),
+	}, err
+}
+
+// getReplicaStatus makes one attempt, and returns that attempt's own error.
+func getReplicaStatus(ctx context.Context, exchange *client.Client, name string) (*fedfencev1.ReplicaStatus, error) {
+	var attemptErr error
+	status, err := exchange.GetReplicaStatus(ctx, name, client.MaxAttempts(1), client.Observe(func(attempt client.Attempt) { attemptErr = attempt.Err }))
+	return status, cmp.Or(attemptErr, err)
+}
+
+func getReplicaRecord(ctx context.Context, exchange *client.Client, server protocol.Server) replicaRecord {
+	status, err := getReplicaStatus(ctx, exchange, server.Name)
+	record := replicaRecord{
+		Name: command.UserText(server.Name), Address: command.UserText(server.Address), Term: status.GetTerm(), Position: status.GetPosition(),
+		ClockConfirmed: status.GetClockConfirmed(), Detail: command.UserText(status.GetRecoveryState()),
+	}
+	if err == nil {
+		record.ClusterVersion, record.MaxClusterVersion = max(status.GetClusterVersion(), 1), max(status.GetMaxClusterVersion(), 1)
+	}
+	switch {
+	case err != nil:
+		record.State, record.Detail = "unreachable", command.UserText(err.Error())
+	case !status.GetServing():
+		record.State = "recovering"
+	case len(status.GetDivergedMembers()) > 0:
+		record.State = "diverged"
+	case status.GetLeader() == server.Name:
+		record.State = "leader"
+	case status.GetLeader() == "":
+		record.State = "no_leader"
+	case protocol.IsGateway(server.Name):
+		record.State = gatewayRole
+	case !status.GetMember().GetVoter():
+		record.State = "learner"
+	default:
+		record.State = "follower"
+	}
+	return record
+}
+
+// listAggregatorRecords lists the cluster file's aggregators, then any others that the leader heard from.
+func listAggregatorRecords(description *protocol.Cluster, status *fedfencev1.GetClusterStatusResponse) []aggregatorRecord {
+	absentState := "silent"
+	if status == nil {
+		absentState = "unknown"
+	}
+	records := command.ConvertValues(description.Aggregators, func(server protocol.Server) aggregatorRecord {
+		return aggregatorRecord{Name: command.UserText(server.Name), Address: command.UserText(server.Address), State: absentState}
+	})
+	for _, presence := range status.GetAggregators() {
+		record := aggregatorRecord{
+			Name: command.UserText(presence.GetName()), Address: command.UserText(presence.GetDeviceAddress()), State: "ready", HeartbeatAgeMs: new(presence.GetAgeMs()),
+		}
+		if time.Duration(presence.GetAgeMs())*time.Millisecond > view.FreshnessBound {
+			record.State = "silent"
+		} else if presence.GetDeclinesCoordination() {
+			record.State = "not_coordinating"
+		}
+		if index := slices.IndexFunc(records, func(other aggregatorRecord) bool { return other.Name == record.Name }); index >= 0 {
+			records[index] = record
+		} else {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+func (s StatusRecord) printText(writer io.Writer) {
+	if s.HasMajority {
+		fmt.Fprintf(writer, "Cluster %s: leader %s, position %d, ledger time %s\n", s.ClusterID, s.Leader, s.Position, command.FormatTime(s.TimeMs))
+	} else {
+		fmt.Fprintf(writer, "Cluster %s: no ledger majority\n", s.ClusterID)
+	}
+	command.PrintSection(writer, "Ledger replicas", "NAME\tADDRESS\tSTATE\tTERM\tPOSITION\tCLUSTER VERSION\tDETAIL", s.Ledgers, func(r replicaRecord) string {
+		if r.State == "unreachable" {
+			return fmt.Sprintf("%s\t%s\t%s\t-\t-\t-\t%s", r.Name, r.Address, r.State, r.Detail)
+		}
+		if r.State == "leader" && !r.ClockConfirmed {
+			r.Detail = "no majority confirms the clock, so rounds wait"
+		}
+		return fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%d of %d\t%s", r.Name, r.Address, r.State, r.Term, r.Position, r.ClusterVersion, r.MaxClusterVersion, r.Detail)
+	})
+	command.PrintSection(writer, "Aggregators", "NAME\tADDRESS\tSTATE\tLAST HEARTBEAT", s.Aggregators, func(a aggregatorRecord) string {
+		age := "-"
+		if a.HeartbeatAgeMs != nil {
+			age = fmt.Sprintf("%d ms ago", *a.HeartbeatAgeMs)
+		}
+		return fmt.Sprintf("%s\t%s\t%s\t%s", a.Name, a.Address, a.State, age)
+	})
+}

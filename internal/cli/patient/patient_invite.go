@@ -1,0 +1,99 @@
+package patient
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+type InvitationRecord struct {
+	PatientID     protocol.PatientID `json:"patient_id"`
+	Code          string             `json:"code"`
+	Link          string             `json:"link"`
+	KeyGeneration uint32             `json:"key_generation"`
+	ExpiryMs      int64              `json:"expiry_ms"`
+}
+
+func newPatientInviteCommand() *cobra.Command {
+	var patientID, expires, portalURL string
+	cmd := &cobra.Command{
+		Use:   "invite [--patient PATIENT_ID]",
+		Short: "Issue a one-time code for the patient portal (registrar)",
+		Long: `Issue a one-time code with which a patient enrolls in the portal. With --patient,
+the code replaces the key of an enrolled patient, for example after the loss of a
+phone. Whoever uses the code first becomes that patient, so give it only to them.`,
+		Args: command.RequireArguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			record, err := issueInvitation(cmd, patientID, expires, portalURL)
+			if err != nil {
+				return err
+			}
+			return command.PrintResult(cmd, record, record.printText)
+		},
+	}
+	cmd.Flags().StringVar(&patientID, PatientFlag, "", "replace the key of the patient with this `ID`")
+	cmd.Flags().StringVar(&expires, "expires", "3d", "`time` at which the code ends, within 30 days: a date, an RFC 3339 time, or a duration")
+	cmd.Flags().StringVar(&portalURL, "portal-url", "", "`URL` of the portal, for the printed link (default: the portal of 'fedfence up')")
+	return cmd
+}
+
+func issueInvitation(cmd *cobra.Command, patientID, expires, portalURL string) (record InvitationRecord, err error) {
+	var rotatedPatient *protocol.PatientID
+	if cmd.Flags().Changed(PatientFlag) {
+		id, err := parsePatientID(patientID)
+		if err != nil {
+			return record, err
+		}
+		rotatedPatient = &id
+	}
+	if address, err := command.ReadLocalPortalAddress(command.GetClusterDirectory(cmd)); portalURL == "" && err == nil {
+		portalURL = "http://" + address
+	}
+	if parsed, err := url.Parse(portalURL); portalURL != "" && (err != nil || parsed.Host == "") {
+		return record, fmt.Errorf("--portal-url is %q, expected a URL such as https://consent.example.org", portalURL)
+	}
+	var issued *fedfencev1.IssueEnrollmentCodeResponse
+	if err := command.RunWithClient(cmd, pki.RoleRegistrar, func(ctx context.Context, exchange *client.Client) error {
+		now, err := command.FetchLedgerTime(ctx, exchange)
+		if err != nil {
+			return err
+		}
+		expiry, err := command.ParseTime(command.ExpiresFlag, expires, now)
+		if err != nil {
+			return err
+		}
+		issued, err = exchange.IssueEnrollmentCode(ctx, rotatedPatient, expiry.Sub(now))
+		return err
+	}); err != nil {
+		return record, err
+	}
+	record = InvitationRecord{Code: issued.GetCode(), KeyGeneration: issued.GetKeyGeneration(), ExpiryMs: issued.GetExpiryMs()}
+	if portalURL != "" {
+		record.Link = strings.TrimSuffix(portalURL, "/") + "/#code=" + record.Code
+	}
+	record.PatientID, err = protocol.IDFromBytes(issued.GetPatientId())
+	return record, err
+}
+
+func (r InvitationRecord) printText(writer io.Writer) {
+	fmt.Fprintf(writer, "Patient ID:\t%s\nCode:\t%s\n", r.PatientID, r.Code)
+	if r.Link != "" {
+		fmt.Fprintf(writer, "Link:\t%s\n", r.Link)
+	}
+	fmt.Fprintf(writer, "Expires:\t%s\n\n", command.FormatTime(r.ExpiryMs))
+	if r.KeyGeneration == 1 {
+		fmt.Fprintln(writer, "The code works once. Record whose patient ID this is: the ledger holds no names.")
+		return
+	}
+	fmt.Fprintf(writer, "The old key and its mandates stay in force until the code is used. To end the mandates now:\n  fedfence patient revoke --patient %s\n", r.PatientID)
+}

@@ -1,0 +1,193 @@
+package study
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	maxFleetSize      = 5_000_000
+	fleetSetupTimeout = 10 * time.Second
+)
+
+type fleetFlags struct {
+	study, dataPath, testDataPath, algorithm string
+	deviceCount                              int
+	versionCount                             uint64
+	config                                   fleet.Config
+}
+
+func NewFleetCommand() *cobra.Command {
+	var flags fleetFlags
+	cmd := &cobra.Command{
+		Use:   "fleet --study NAME",
+		Short: "Train a study with simulated devices",
+		Long: `Enroll simulated patients, have each grant a mandate to the study, and train its
+built-in model on their devices. It uses the registrar's and the researcher's
+credentials in the cluster directory, and prints a line per round.`,
+		Example: "  fedfence fleet --study rare-arrhythmia --versions 5\n  fedfence fleet --study diabetes --data patients.csv",
+		Args:    command.RequireArguments(0, 0),
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runFleet(cmd, flags) },
+	}
+	set := cmd.Flags()
+	set.StringVar(&flags.study, "study", "", "`name` or ID of the study (required)")
+	set.StringVar(&flags.dataPath, "data", "", "CSV `file` whose rows are divided among the devices (default: synthetic ECG beats)")
+	set.StringVar(&flags.testDataPath, "test-data", "", "CSV `file` on which each version is scored")
+	set.IntVar(&flags.deviceCount, "devices", 0, "number of devices (default: enough for the cohort and the data)")
+	set.Uint64Var(&flags.versionCount, "versions", 0, "stop after this many versions (default: run until interrupted)")
+	set.Float64Var(&flags.config.DropoutFraction, "dropout", 0, "`fraction` of selected devices that never upload")
+	set.Uint64Var(&flags.config.Seed, "seed", 1, "seed of the synthetic data and the dropouts")
+	set.StringVar(&flags.algorithm, "key-algorithm", protocol.Ed25519.String(), "`algorithm` of the keys: ed25519 or p256")
+	command.AddCredentialFlag(cmd, pki.RoleResearcher)
+	return cmd
+}
+
+func (f *fleetFlags) validateFlags() (err error) {
+	switch {
+	case f.study == "":
+		return errors.New("--study is required: 'fedfence study list' shows the studies")
+	case f.deviceCount < 0 || f.deviceCount > maxFleetSize:
+		return fmt.Errorf("--devices is %d, expected 1 to %d", f.deviceCount, maxFleetSize)
+	case !(f.config.DropoutFraction >= 0 && f.config.DropoutFraction < 1):
+		return fmt.Errorf("--dropout is %v, expected at least 0 and less than 1", f.config.DropoutFraction)
+	}
+	if f.config.Algorithm, err = protocol.ParseAlgorithm(f.algorithm); err != nil {
+		return err
+	}
+	connectionLimit, err := netconn.GetIdleConnectionLimit()
+	f.config.MaxConnectionCount = min(connectionLimit, fleet.ChooseConnectionCount())
+	return err
+}
+
+func runFleet(cmd *cobra.Command, flags fleetFlags) error {
+	if err := flags.validateFlags(); err != nil {
+		return err
+	}
+	description, err := command.LoadCluster(cmd)
+	if err != nil {
+		return err
+	}
+	researcher, err := command.LoadCredential(cmd, pki.RoleResearcher)
+	if err != nil {
+		return err
+	}
+	registrar, err := client.LoadCredential(provision.GetCredentialPath(command.GetClusterDirectory(cmd), pki.RoleRegistrar))
+	if err != nil {
+		return err
+	}
+	for target, options := range map[**client.Client]client.Options{
+		&flags.config.DeviceClient: {},
+		&flags.config.Reader:       {Credential: &researcher},
+		&flags.config.Registrar:    {Credential: registrar},
+	} {
+		if *target, err = client.New(description, options); err != nil {
+			return err
+		}
+		defer (*target).Close()
+	}
+	study, err := flags.loadStudy(cmd)
+	if err != nil {
+		return command.ExplainUnavailability(err)
+	}
+	progress := command.NewProgressBar("enrolling and granting", 2*flags.deviceCount)
+	flags.config.OnProgress = func(count int) { _ = progress.Add(count) }
+	devices, err := fleet.EnrollDevices(cmd.Context(), flags.config, flags.deviceCount)
+	if err != nil {
+		return err
+	}
+	if err := devices.GrantMandates(cmd.Context(), study, nil); err != nil {
+		return err
+	}
+	cmd.Printf("%d patients granted mandates to study %s. Their devices join the next round that opens.\n", flags.deviceCount, study.GetName())
+	if cohortSize := int(study.GetConfig().GetCohortSize()); flags.deviceCount < cohortSize && consent.GetPrivacy(study.GetTerms()).IsPrivate() {
+		cmd.Printf("They do not fill the cohort of %d, so a version has %.1f times the planned noise.\n", cohortSize, float64(cohortSize)/float64(flags.deviceCount))
+	}
+	err = devices.RunTraining(cmd.Context(), func(result *fleet.RoundResult) error {
+		line := result.FormatCounts()
+		if result.Metrics != nil {
+			name, value := result.Metrics.ComputeSummary()
+			line += fmt.Sprintf("  %s %.3f", name, value)
+		}
+		if result.FailureCount > 0 {
+			line += fmt.Sprintf("  (%d devices failed, one with: %v)", result.FailureCount, result.FirstFailure)
+		}
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), command.UserText(line))
+		return err
+	})
+	if cmd.Context().Err() != nil {
+		return nil
+	}
+	if errors.Is(err, fleet.ErrTooFewDevices) && flags.versionCount == 0 {
+		cmd.Printf("Training has ended, because %v.\n", err)
+		return nil
+	}
+	return err
+}
+
+// loadStudy reads the study's model and the data files, and sets the number of devices if it is unset.
+func (f *fleetFlags) loadStudy(cmd *cobra.Command) (study fleet.Study, err error) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), fleetSetupTimeout)
+	defer cancel()
+	study.VersionCount = f.versionCount
+	described, err := f.config.Reader.DescribeStudy(ctx, f.study)
+	if err != nil {
+		return study, err
+	}
+	study.Study = described.GetStudy()
+	if err := consent.CheckOpensRounds(study.Study, described.GetCluster().GetTimeMs()); err != nil {
+		return study, fmt.Errorf("study %s opens no rounds: %w", study.GetName(), err)
+	}
+	model, err := fleet.ReadModel(ctx, f.config.Reader, study.Study, 0)
+	if err != nil {
+		return study, err
+	}
+	if study.Spec, err = train.ParseSpec(model); err != nil {
+		return study, fmt.Errorf("simulated devices cannot train study %s: %w", study.GetName(), err)
+	}
+	if err := study.CheckTerms(); err != nil {
+		return study, err
+	}
+	cmd.Printf("Model: %s.\n", study.Spec.DescribeTask())
+	if f.testDataPath != "" {
+		table, err := study.Spec.LoadFile(f.testDataPath)
+		if err != nil {
+			return study, err
+		}
+		study.Evaluator = study.Spec.NewEvaluator(table)
+	}
+	study.ReadTable, err = f.loadData(cmd, study)
+	return study, err
+}
+
+func (f *fleetFlags) loadData(cmd *cobra.Command, study fleet.Study) (func(deviceIndex int) *train.Table, error) {
+	if f.dataPath == "" {
+		if study.Spec.Preset != train.PresetBeats {
+			return nil, fmt.Errorf("--data is required, because the model of study %s does not read ECG beats", study.GetName())
+		}
+		cmd.Println("Data: synthetic ECG beats (--data takes real ones).")
+		f.deviceCount = cmp.Or(f.deviceCount, 2*int(study.GetConfig().GetCohortSize()))
+		return fleet.GenerateBeats(f.config.Seed), nil
+	}
+	table, err := study.Spec.LoadFile(f.dataPath)
+	if err != nil {
+		return nil, err
+	}
+	cmd.Printf("Data: %d rows, with %d missing values. %d rows without a label are left out.\n", table.CountRows(), table.MissingValueCount, table.UnlabeledRowCount)
+	f.deviceCount = cmp.Or(f.deviceCount, fleet.ChooseDeviceCount(study.GetConfig(), table.CountRows()))
+	return fleet.PartitionTable(table, f.deviceCount), nil
+}

@@ -1,0 +1,14 @@
+package study
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+)
+
+func NewModelCommand() *cobra.Command {
+	cmd := command.NewGroupCommand("model", "Download published models and their receipts", newModelGetCommand(), newModelReceiptCommand())
+	command.AddCredentialFlag(cmd, pki.RoleResearcher)
+	return command.AddRemoteFlags(cmd)
+}

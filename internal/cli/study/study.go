@@ -1,0 +1,201 @@
+// Package study has the commands of researchers and reviewers: study, model and fleet.
+package study
+
+import (
+	"encoding/hex"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/cli/display"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+func NewStudyCommand() *cobra.Command {
+	cmd := command.NewGroupCommand("study", "Create, review, inspect and manage studies",
+		newStudyCreateCommand(), newStudyListCommand(), newStudyShowCommand(), newStudyAmendCommand(),
+		newStudyApproveCommand(), newStudyRejectCommand(), newStudySuspendCommand(), newStudyReinstateCommand(),
+		newStudyPauseCommand(), newStudyResumeCommand(), newStudyCloseCommand(), newStudyDashboardCommand())
+	command.AddCredentialFlag(cmd, pki.RoleResearcher)
+	return command.AddRemoteFlags(cmd)
+}
+
+type StudyRecord struct {
+	ID              uint32              `json:"id"`
+	Name            command.UserText    `json:"name"`
+	Title           command.UserText    `json:"title"`
+	Owner           command.UserText    `json:"owner"`
+	State           string              `json:"state"`
+	StartTimeMs     int64               `json:"start_time_ms"`
+	Terms           display.TermsRecord `json:"terms"`
+	RoundDurationMs uint32              `json:"round_duration_ms"`
+	VersionLimit    uint64              `json:"version_limit"`
+	CohortSize      uint32              `json:"cohort_size"`
+	MinContributors uint32              `json:"min_contributors"`
+	ClipNorm        float64             `json:"clip_norm"`
+	MaxWeight       uint32              `json:"max_weight"`
+	ServerOptimizer string              `json:"server_optimizer"`
+	FedAdam         *fedAdamRecord      `json:"fedadam"`
+	ParameterCount  uint32              `json:"parameter_count"`
+	HeadVersion     uint64              `json:"head_version"`
+	HeadModelHash   string              `json:"head_model_hash"`
+	LastRound       *roundRecord        `json:"last_round"`
+	ReviewState     string              `json:"review_state"`
+	// PendingTerms and LastReview are nil for a caller who is not one of the study's readers.
+	PendingTerms     *display.TermsRecord `json:"pending_terms"`
+	LastReview       *ReviewRecord        `json:"last_review"`
+	OwnerRevoked     bool                 `json:"owner_revoked"`
+	OwnerExpiryMs    int64                `json:"owner_expiry_ms"`
+	BenchmarkCluster bool                 `json:"benchmark_cluster"`
+
+	// isPublic tells whether Terms are in effect.
+	isPublic bool
+}
+
+type ReviewRecord struct {
+	Decision string           `json:"decision"`
+	Comment  command.UserText `json:"comment"`
+}
+
+type fedAdamRecord struct {
+	LearningRate float64 `json:"learning_rate"`
+	Beta1        float64 `json:"beta1"`
+	Beta2        float64 `json:"beta2"`
+	Tau          float64 `json:"tau"`
+}
+
+func parseStudyRecord(study *fedfencev1.Study) (StudyRecord, error) {
+	terms, err := display.ParseStudyTermsRecord(study)
+	if err != nil {
+		return StudyRecord{}, err
+	}
+	config := study.GetConfig()
+	record := StudyRecord{
+		ID: study.GetId(), Name: command.UserText(study.GetName()), Title: command.UserText(study.GetTitle()), Owner: command.UserText(study.GetOwner()),
+		State: command.FormatEnum(study.GetState(), "STUDY_STATE_"), StartTimeMs: study.GetStartTimeMs(), Terms: terms,
+		ReviewState: display.FormatReviewState(study.GetReviewState()), isPublic: consent.IsPublic(study),
+		OwnerRevoked: study.GetOwnerRevoked(), OwnerExpiryMs: study.GetOwnerExpiryMs(), BenchmarkCluster: study.GetBenchmarkCluster(),
+		RoundDurationMs: config.GetDurationMs(), VersionLimit: config.GetVersionLimit(), CohortSize: config.GetCohortSize(),
+		MinContributors: config.GetMinContributorCount(), ClipNorm: config.GetClipNorm(), MaxWeight: config.GetMaxWeight(),
+		ParameterCount: study.GetParameterCount(), HeadVersion: study.GetHeadVersion(), HeadModelHash: hex.EncodeToString(study.GetHeadModelHash()),
+	}
+	record.ServerOptimizer = tensor.FedAvgName
+	if adam := config.GetFedAdam(); adam != nil {
+		record.ServerOptimizer = tensor.FedAdamName
+		record.FedAdam = &fedAdamRecord{adam.GetLearningRate(), adam.GetBeta1(), adam.GetBeta2(), adam.GetTau()}
+	}
+	if study.GetLastRound() != nil {
+		record.LastRound = new(newRoundRecord(study.GetLastRound()))
+	}
+	if review := study.GetLastReview(); review != nil {
+		record.LastReview = &ReviewRecord{command.FormatEnum(review.GetDecision(), "REVIEW_DECISION_"), command.UserText(review.GetComment())}
+	}
+	if study.GetPendingTerms() != nil {
+		record.PendingTerms = new(display.TermsRecord)
+		*record.PendingTerms, err = display.ParseTermsRecord(study.GetPendingTerms())
+	}
+	return record, err
+}
+
+// printStudy prints the record of study as JSON, or with printText.
+func printStudy(cmd *cobra.Command, study *fedfencev1.Study, printText func(io.Writer, StudyRecord)) error {
+	record, err := parseStudyRecord(study)
+	if err != nil {
+		return err
+	}
+	return command.PrintResult(cmd, record, func(writer io.Writer) { printText(writer, record) })
+}
+
+func (s StudyRecord) printText(writer io.Writer, language string) {
+	s.printSettings(writer)
+	if s.isPublic {
+		s.Terms.PrintText(writer, language)
+	}
+	s.printPendingTerms(writer)
+	display.PrintBenchmarkNotice(writer, s.BenchmarkCluster)
+}
+
+func (s StudyRecord) printPendingTerms(writer io.Writer) {
+	if s.PendingTerms == nil {
+		return
+	}
+	fmt.Fprintln(writer, "\nTerms that await review:")
+	s.PendingTerms.PrintAllLanguages(writer)
+	if s.isPublic {
+		fmt.Fprintf(writer, "\nChanges from version %d:\n", s.Terms.Version)
+		display.PrintChanges(writer, display.ListChanges(s.Terms, *s.PendingTerms))
+	}
+}
+
+func (s StudyRecord) printSettings(writer io.Writer) {
+	fmt.Fprintf(writer, "Study:\t%s (ID %d)\nOwner:\t%s", s.Name, s.ID, s.Owner)
+	if s.OwnerRevoked {
+		fmt.Fprint(writer, " (no round opens, because the credential is revoked)")
+	} else if s.OwnerExpiryMs > 0 {
+		fmt.Fprintf(writer, " (no round opens after the credential expires, at %s)", command.FormatTime(s.OwnerExpiryMs))
+	}
+	fmt.Fprintf(writer, "\nState:\t%s, %s\n", s.State, s.ReviewState)
+	if review := s.LastReview; review != nil {
+		fmt.Fprintf(writer, "Last review:\t%s %s\n", review.Decision, review.Comment)
+	}
+	if s.StartTimeMs > 0 {
+		fmt.Fprintf(writer, "Start time:\t%s\n", command.FormatTime(s.StartTimeMs))
+	}
+	fmt.Fprintf(writer, "Rounds:\t%s each, %d devices, at least %d contributors\n", time.Duration(s.RoundDurationMs)*time.Millisecond, s.CohortSize, s.MinContributors)
+	fmt.Fprintf(writer, "Updates:\t%d parameters, clip norm %v, weight at most %d\n", s.ParameterCount, s.ClipNorm, s.MaxWeight)
+	fmt.Fprintf(writer, "Optimizer:\t%s", s.ServerOptimizer)
+	if adam := s.FedAdam; adam != nil {
+		fmt.Fprintf(writer, ", learning rate %v, beta1 %v, beta2 %v, tau %v", adam.LearningRate, adam.Beta1, adam.Beta2, adam.Tau)
+	}
+	fmt.Fprintf(writer, "\nHead:\tversion %d, SHA-256 %s\n", s.HeadVersion, s.HeadModelHash)
+	if s.VersionLimit > 0 {
+		fmt.Fprintf(writer, "Version limit:\t%d\n", s.VersionLimit)
+	}
+	if round := s.LastRound; round != nil {
+		fmt.Fprintf(writer, "Last round:\t%d, %s, deadline %s\n", round.Number, round.formatState(), command.FormatTime(round.CloseTimeMs))
+	}
+}
+
+type roundRecord struct {
+	Number        uint64           `json:"number"`
+	State         string           `json:"state"`
+	TermsVersion  uint32           `json:"terms_version"`
+	ParentVersion uint64           `json:"parent_version"`
+	OpenPosition  uint64           `json:"open_position"`
+	OpenTimeMs    int64            `json:"open_time_ms"`
+	CloseTimeMs   int64            `json:"close_time_ms"`
+	EndPosition   uint64           `json:"end_position"`
+	EndTimeMs     int64            `json:"end_time_ms"`
+	SelectedCount uint32           `json:"selected_count"`
+	AcceptedCount uint32           `json:"accepted_count"`
+	ExcludedCount uint32           `json:"excluded_count"`
+	AbortReason   command.UserText `json:"abort_reason"`
+}
+
+func newRoundRecord(round *fedfencev1.Round) roundRecord {
+	counts := round.GetCounts()
+	return roundRecord{
+		Number: round.GetNumber(), State: command.FormatEnum(round.GetState(), "ROUND_STATE_"), TermsVersion: round.GetTerms().GetVersion(),
+		ParentVersion: round.GetParentVersion(), OpenPosition: round.GetOpenPosition(), OpenTimeMs: round.GetOpenTimeMs(),
+		CloseTimeMs: round.GetCloseTimeMs(), EndPosition: round.GetEndPosition(), EndTimeMs: round.GetEndTimeMs(),
+		SelectedCount: counts.GetSelected(), AcceptedCount: counts.GetAccepted(), ExcludedCount: counts.GetExcluded(),
+		AbortReason: command.UserText(round.GetAbortReason()),
+	}
+}
+
+func (r roundRecord) formatState() string {
+	switch r.State {
+	case "published":
+		return fmt.Sprintf("published version %d, pinned at position %d", r.ParentVersion+1, r.EndPosition)
+	case "aborted":
+		return fmt.Sprintf("aborted (%s)", r.AbortReason)
+	default:
+		return r.State
+	}
+}

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// startUpCommand runs "fedfence up" until it is ready. It returns the arguments of
+// the commands that up suggests, and a function that sends SIGINT and requires success.
+func startUpCommand(t *testing.T, binary string) (suggestions [][]string, interrupt func()) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	up := exec.CommandContext(ctx, binary, "up", "--aggregators", "1")
+	up.Stderr = os.Stderr
+	output, err := up.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, localcluster.StartChild(up))
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if arguments, ok := strings.CutPrefix(lines.Text(), "  fedfence "); ok {
+			suggestions = append(suggestions, strings.Fields(arguments))
+		} else if len(suggestions) > 0 {
+			break
+		}
+	}
+	require.NotEmpty(t, suggestions)
+	return suggestions, func() {
+		require.NoError(t, up.Process.Signal(os.Interrupt))
+		require.NoError(t, up.Wait())
+	}
+}
+
+func TestUpRunsItsSuggestedCommandsAndKeepsData(t *testing.T) {
+	binary, workingDirectory := clustertest.BuildBinary(t), t.TempDir()
+	directory := filepath.Join(workingDirectory, "local cluster")
+	t.Setenv(command.ClusterVariable, directory)
+	require.NoError(t, os.CopyFS(filepath.Join(workingDirectory, "examples"), os.DirFS("../../examples")))
+	runBinary := func(arguments ...string) string {
+		cmd := exec.Command(binary, arguments...)
+		cmd.Dir = workingDirectory
+		cmd.Stdin = strings.NewReader("y\n") // Answers the confirmation prompt of "patient grant".
+		output, err := cmd.CombinedOutput()
+		require.NoError(t, err, "%v: %s", arguments, output)
+		return string(output)
+	}
+
+	suggestions, interrupt := startUpCommand(t, binary)
+	for _, arguments := range suggestions {
+		runBinary(arguments...)
+	}
+	interrupt()
+	description, err := protocol.LoadCluster(provision.GetClusterPath(directory))
+	require.NoError(t, err)
+	for _, server := range slices.Concat(description.Ledgers, description.Aggregators) {
+		listener, err := net.Listen("tcp", server.Address)
+		require.NoError(t, err, "%s outlived up", server.Name)
+		require.NoError(t, listener.Close())
+	}
+
+	_, interrupt = startUpCommand(t, binary)
+	require.Contains(t, runBinary("study", "list"), "rare-arrhythmia")
+	interrupt()
+}
