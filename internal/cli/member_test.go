@@ -51,8 +51,8 @@ func TestSafeToStopFollowsTheStateOfTheOtherNodes(t *testing.T) {
 	require.Equal(t, "unreachable", decodeRemoteJSON[[]operator.MemberRecord](cli, "member", "list")[0].Role)
 }
 
-func TestMissingHistoryIsAStopObstacle(t *testing.T) {
+func TestMissingHistoryBlocksAStop(t *testing.T) {
 	members := []operator.MemberRecord{{Name: "ledger-0"}, {Name: "ledger-1", MissingModelCount: 7}, {Name: "ledger-2", MissingSegmentCount: 2}}
 	expected := []string{"ledger-1 lacks its copy of 7 models and 0 segments", "ledger-2 lacks its copy of 0 models and 2 segments"}
-	require.Equal(t, expected, operator.ListCopyObstacles(members))
+	require.Equal(t, expected, operator.ListCopyBlockingReasons(members))
 }

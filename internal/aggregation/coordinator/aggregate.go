@@ -10,7 +10,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
-// aggregate is the disjoint union of a collection's parts, plus the round's noise.
+// aggregate is the disjoint union of a collection's partials, plus the round's noise.
 type aggregate struct {
 	format      tensor.UpdateFormat
 	manifest    *roaring.Bitmap
@@ -28,11 +28,11 @@ func newAggregate(format tensor.UpdateFormat, noise []int64) *aggregate {
 	return a
 }
 
-// replaceParts makes a the union of parts. It reads only the sums that have changed since the last call.
-func (a *aggregate) replaceParts(parts []part) error {
+// replacePartials makes a the union of partials. It reads only the sums that have changed since the last call.
+func (a *aggregate) replacePartials(partials []partialAggregate) error {
 	var terms []*fedfencev1.CollectResponse
 	a.manifest, a.totalWeight = roaring.New(), 0
-	for _, p := range parts {
+	for _, p := range partials {
 		if a.manifest.Intersects(p.contributors) {
 			return fmt.Errorf("contributors of %s overlap with those of another aggregator", p.peer.Name)
 		}

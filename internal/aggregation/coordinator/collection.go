@@ -27,9 +27,9 @@ const (
 	maxPassCount = 4
 )
 
-// part is the latest reply of one aggregator. Only the aggregator computes
+// partialAggregate is the latest reply of one aggregator. Only the aggregator computes
 // its sum and the changes of that sum, so each sum stays tied to its contributors.
-type part struct {
+type partialAggregate struct {
 	peer                             view.Peer
 	response                         *fedfencev1.CollectResponse
 	contributors, accepted, excluded *roaring.Bitmap
@@ -37,14 +37,14 @@ type part struct {
 	terms []*fedfencev1.CollectResponse
 }
 
-func parsePart(previous part, response *fedfencev1.CollectResponse) (part, error) {
+func parsePartial(previous partialAggregate, response *fedfencev1.CollectResponse) (partialAggregate, error) {
 	var errs []error
 	parse := func(data []byte) *roaring.Bitmap {
 		bitmap, err := consent.ParseBitmap(data)
 		errs = append(errs, err)
 		return bitmap
 	}
-	p := part{
+	p := partialAggregate{
 		peer: previous.peer, response: response, contributors: parse(response.GetContributors()),
 		accepted: parse(response.GetAccepted()), excluded: parse(response.GetExcluded()),
 	}
@@ -61,8 +61,8 @@ func parsePart(previous part, response *fedfencev1.CollectResponse) (part, error
 type collection struct {
 	environment Environment
 	study       *fedfencev1.Study
-	// parts are sorted by aggregator name. An aggregator that fails to answer is removed.
-	parts []part
+	// partials are sorted by aggregator name. An aggregator that fails to answer is removed.
+	partials []partialAggregate
 	// uncovered are the mandates that the ledger or an aggregator found not to cover the round.
 	uncovered *roaring.Bitmap
 	// surplus are accepted mandates that exceed the cohort, as they can after a loss of quota state.
@@ -74,7 +74,7 @@ type collection struct {
 func newCollection(environment Environment, study *fedfencev1.Study, presence view.Presence) *collection {
 	c := &collection{environment: environment, study: study, uncovered: roaring.New(), surplus: roaring.New(), readyCount: len(presence.ListReady())}
 	for _, peer := range presence.Aggregators {
-		c.parts = append(c.parts, part{peer: peer, accepted: roaring.New()})
+		c.partials = append(c.partials, partialAggregate{peer: peer, accepted: roaring.New()})
 	}
 	return c
 }
@@ -82,7 +82,7 @@ func newCollection(environment Environment, study *fedfencev1.Study, presence vi
 // countUnreachable returns the number of ready aggregators that were left out.
 func (c *collection) countUnreachable() int {
 	count := c.readyCount
-	for _, p := range c.parts {
+	for _, p := range c.partials {
 		if p.peer.IsReady() {
 			count--
 		}
@@ -94,8 +94,8 @@ func (c *collection) countUnreachable() int {
 // by several aggregators is kept by the one with the lowest name, so the first
 // pass fetches only bitmaps, to learn of the overlap without moving any sum twice.
 func (c *collection) collectShares(ctx context.Context) error {
-	bitmapsOnly := len(c.parts) > 1 && c.parts[0].response == nil
-	for range maxPassCount + len(c.parts) {
+	bitmapsOnly := len(c.partials) > 1 && c.partials[0].response == nil
+	for range maxPassCount + len(c.partials) {
 		stable, err := c.runPass(ctx, bitmapsOnly)
 		if err != nil {
 			return err
@@ -112,7 +112,7 @@ func (c *collection) collectShares(ctx context.Context) error {
 // 101% of the cohort size remain, rounded up. It reports whether it added any.
 func (c *collection) limitContributors() bool {
 	remaining := roaring.New()
-	for _, p := range c.parts {
+	for _, p := range c.partials {
 		remaining.Or(p.accepted)
 	}
 	remaining.AndNot(roaring.Or(c.uncovered, c.surplus))
@@ -128,12 +128,12 @@ func (c *collection) limitContributors() bool {
 	return true
 }
 
-// runPass replaces all parts. It reports whether the accepted sets from which it
+// runPass replaces all partials. It reports whether the accepted sets from which it
 // derived its requests still hold: they change when an aggregator drops out or restarts.
 func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool, err error) {
-	calls := make([]CollectCall, len(c.parts))
+	calls := make([]CollectCall, len(c.partials))
 	taken := roaring.Or(c.uncovered, c.surplus)
-	for i, p := range c.parts {
+	for i, p := range c.partials {
 		calls[i] = CollectCall{Peer: p.peer, Timeout: c.getTimeout(p, bitmapsOnly), Request: &fedfencev1.CollectRequest{
 			StudyId: c.study.GetId(), Round: c.study.GetLastRound().GetNumber(),
 			Omitted: consent.MarshalBitmap(roaring.And(taken, p.accepted)), BitmapsOnly: bitmapsOnly, AcceptsPackedSum: true,
@@ -148,25 +148,25 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 		return false, err
 	}
 	stable = true
-	var parts []part
+	var partials []partialAggregate
 	for i, response := range responses {
 		if response == nil {
-			stable = stable && c.parts[i].accepted.IsEmpty()
+			stable = stable && c.partials[i].accepted.IsEmpty()
 			continue
 		}
-		p, err := parsePart(c.parts[i], response)
+		p, err := parsePartial(c.partials[i], response)
 		if err != nil {
 			return false, fmt.Errorf("reply of %s: %w", p.peer.Name, err)
 		}
-		stable = stable && p.accepted.Equals(c.parts[i].accepted)
+		stable = stable && p.accepted.Equals(c.partials[i].accepted)
 		c.uncovered.Or(p.excluded)
-		parts = append(parts, p)
+		partials = append(partials, p)
 	}
-	c.parts = parts
+	c.partials = partials
 	return stable || len(calls) == 1, nil
 }
 
-func (c *collection) getTimeout(p part, bitmapsOnly bool) time.Duration {
+func (c *collection) getTimeout(p partialAggregate, bitmapsOnly bool) time.Duration {
 	timeout := collectTimeout
 	if !p.peer.IsReady() && p.response == nil {
 		timeout = silentCollectTimeout
@@ -180,7 +180,7 @@ func (c *collection) getTimeout(p part, bitmapsOnly bool) time.Duration {
 // countMandates returns the round's statistics for a manifest, and the accepted mandates that it lacks for consent.
 func (c *collection) countMandates(manifest *roaring.Bitmap) (*fedfencev1.RoundCounts, *roaring.Bitmap) {
 	tally := roundcount.NewTally()
-	for _, p := range c.parts {
+	for _, p := range c.partials {
 		_ = tally.AddShare(p.response) // Incomplete statistics must not prevent a publication.
 	}
 	counts, excluded := tally.CountMandates(), roaring.AndNot(tally.Accepted, roaring.Or(manifest, c.surplus))

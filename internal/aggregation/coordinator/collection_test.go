@@ -48,7 +48,7 @@ func collectAggregate(t *testing.T, aggregators map[string]mockAggregator) *aggr
 	c := newCollection(mockEnvironment{aggregators: aggregators}, study, presence)
 	require.NoError(t, c.collectShares(t.Context()))
 	result := newAggregate(tensor.NewRoundFormat(study), nil)
-	require.NoError(t, result.replaceParts(c.parts))
+	require.NoError(t, result.replacePartials(c.partials))
 	return result
 }
 
@@ -66,8 +66,8 @@ func TestManifestNeverExceedsTheCohortByMoreThanOnePercent(t *testing.T) {
 }
 
 func TestAggregateDropsEveryTermOfAReplacedPart(t *testing.T) {
-	newPart := func(previous part, isDifference bool, sum int64, mandates ...uint32) part {
-		p, err := parsePart(previous, &fedfencev1.CollectResponse{
+	newPartial := func(previous partialAggregate, isDifference bool, sum int64, mandates ...uint32) partialAggregate {
+		p, err := parsePartial(previous, &fedfencev1.CollectResponse{
 			Contributors: consent.MarshalBitmap(roaring.BitmapOf(mandates...)), PackedSum: tensor.Sum{sum}.PackValues(), IsDifference: isDifference,
 		})
 		require.NoError(t, err)
@@ -75,12 +75,12 @@ func TestAggregateDropsEveryTermOfAReplacedPart(t *testing.T) {
 	}
 	// The update of each mandate equals its index, and the noise is 1000.
 	a := newAggregate(tensor.UpdateFormat{ParameterCount: 1}, []int64{1000})
-	first, second := newPart(part{}, false, 3, 1, 2), newPart(part{}, false, 30, 10, 20)
-	require.NoError(t, a.replaceParts([]part{first, second}))
+	first, second := newPartial(partialAggregate{}, false, 3, 1, 2), newPartial(partialAggregate{}, false, 30, 10, 20)
+	require.NoError(t, a.replacePartials([]partialAggregate{first, second}))
 	a.difference = tensor.Sum{0}
-	require.NoError(t, a.replaceParts([]part{newPart(first, true, -2, 1), second}))
+	require.NoError(t, a.replacePartials([]partialAggregate{newPartial(first, true, -2, 1), second}))
 	require.Equal(t, tensor.Sum{1031}, a.sum)
-	require.NoError(t, a.replaceParts([]part{newPart(second, false, 11, 1, 10)}))
+	require.NoError(t, a.replacePartials([]partialAggregate{newPartial(second, false, 11, 1, 10)}))
 	require.Equal(t, tensor.Sum{1011}, a.sum)
 	require.Equal(t, tensor.Sum{1011 - 1033}, a.difference)
 }

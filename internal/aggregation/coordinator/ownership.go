@@ -16,17 +16,17 @@ const resignationTime = 15 * time.Second
 // sorted. If all ready aggregators decline, all are candidates: training with
 // some of the updates is better than none.
 func listCandidates(presence view.Presence) []string {
-	var willing, ready []string
+	var eligible, ready []string
 	for _, peer := range presence.ListReady() {
 		ready = append(ready, peer.Name)
 		if !peer.DeclinesCoordination {
-			willing = append(willing, peer.Name)
+			eligible = append(eligible, peer.Name)
 		}
 	}
-	if len(willing) == 0 {
+	if len(eligible) == 0 {
 		return ready
 	}
-	return willing
+	return eligible
 }
 
 // shouldAcquire reports whether this aggregator should take the study from its
@@ -54,7 +54,7 @@ func (c *Coordinator) suspendCoordination() {
 	c.declineUntil = c.config.Environment.ReadClock().Add(resignationTime)
 }
 
-// HasSuccessor reports whether another ready aggregator is willing to coordinate.
+// HasSuccessor reports whether another ready aggregator is eligible to coordinate.
 func (c *Coordinator) HasSuccessor() bool {
 	return slices.ContainsFunc(c.config.View.GetPresence().ListReady(), func(peer view.Peer) bool {
 		return peer.Name != c.config.Name && !peer.DeclinesCoordination

@@ -132,7 +132,7 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		}
 	}
 	result := p.aggregate
-	if err := result.replaceParts(p.collection.parts); err != nil {
+	if err := result.replacePartials(p.collection.partials); err != nil {
 		return nil, err
 	}
 	counts, excluded := p.collection.countMandates(result.manifest)

@@ -28,41 +28,43 @@ func refuseInterruptedRequest() *protocol.Refusal {
 }
 
 // handleRequest reads one request, as far as it needs to, and decides it.
-func (s *session) handleRequest(x *exchange) (path string, selection round.Selection, refusal *protocol.Refusal) {
-	x.unreadSize = -1
-	if err := x.header.Read(x.reader); err != nil && x.input.hasFailed {
+func (s *session) handleRequest(buffers *requestBuffers) (path string, selection round.Selection, refusal *protocol.Refusal) {
+	buffers.unreadSize = -1
+	if err := buffers.header.Read(buffers.reader); err != nil && buffers.input.hasFailed {
 		return otherPath, selection, refuseInterruptedRequest()
 	} else if err != nil {
 		return otherPath, selection, refuseMalformedRequest(fmt.Sprintf("the request has no valid HTTP/1.1 header of at most %d bytes", maxHeaderSize))
 	}
-	r := findRoute(x.header.RequestURI())
-	if r == nil || !x.header.IsPost() {
+	r := findRoute(buffers.header.RequestURI())
+	if r == nil || !buffers.header.IsPost() {
 		return otherPath, selection, refuseMalformedRequest("expected POST " + protocol.CheckInPathV2 + " or POST " + protocol.UploadPathV2)
 	}
-	path, size, limit := r.path, x.header.ContentLength(), r.maxBodySize
+	path, size, limit := r.path, buffers.header.ContentLength(), r.maxBodySize
 	if size <= 0 {
 		return path, selection, refuseMalformedRequest("the request needs a body and a Content-Length header")
 	}
-	if size <= maxUploadSize && !x.isContinueExpected() {
-		x.unreadSize = size
+	if size <= maxUploadSize && !buffers.isContinueExpected() {
+		buffers.unreadSize = size
 	}
 	if size > limit {
 		return path, selection, &protocol.Refusal{Code: protocol.CodeTooLarge, Message: fmt.Sprintf("the body has %d bytes, above the limit of %d", size, limit)}
 	}
-	if x.unreadSize = size; x.isContinueExpected() {
+	if buffers.unreadSize = size; buffers.isContinueExpected() {
 		_, _ = io.WriteString(s.tls, "HTTP/1.1 100 Continue\r\n\r\n") // The next read reports a broken connection.
 	}
 	if r.handleUpload != nil {
-		return path, selection, s.receiveUpload(x, r, size)
+		return path, selection, s.receiveUpload(buffers, r, size)
 	}
-	selection, refusal = s.checkIn(x, r, size)
+	selection, refusal = s.checkIn(buffers, r, size)
 	return path, selection, refusal
 }
 
-func (x *exchange) isContinueExpected() bool { return len(x.header.Peek("Expect")) > 0 }
+func (buffers *requestBuffers) isContinueExpected() bool {
+	return len(buffers.header.Peek("Expect")) > 0
+}
 
-func (s *session) checkIn(x *exchange, r *route, size int) (round.Selection, *protocol.Refusal) {
-	if refusal := x.readPrefix(size); refusal != nil {
+func (s *session) checkIn(buffers *requestBuffers, r *route, size int) (round.Selection, *protocol.Refusal) {
+	if refusal := buffers.readPrefix(size); refusal != nil {
 		return round.Selection{}, refusal
 	}
 	// Selecting a device that has left would waste a download and a member of the cohort.
@@ -72,7 +74,7 @@ func (s *session) checkIn(x *exchange, r *route, size int) (round.Selection, *pr
 	// Under overload uploads go first, because their downloads are already paid
 	// for. So is most of the cost of a check-in on a device's own connection.
 	if s.servedCount >= minProxyRequestCount && s.conn.IsOverloaded() {
-		return round.Selection{}, r.refuseExcessCheckIn(s.Handler, x.body)
+		return round.Selection{}, r.refuseExcessCheckIn(s.Handler, buffers.body)
 	}
-	return r.checkIn(s.Handler, s.ctx, x.body)
+	return r.checkIn(s.Handler, s.ctx, buffers.body)
 }

@@ -76,7 +76,7 @@ type server struct {
 	// alive. The rest of the limit serves devices that come back to upload.
 	maxKeptCount int
 	requests     *prometheus.CounterVec
-	exchanges    sync.Pool
+	bufferPool   sync.Pool
 }
 
 // acceptedOutcome labels a request that was not refused.
@@ -98,7 +98,7 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "fedfence_aggregator_device_requests_total", Help: "Device requests by path and outcome.",
 		}, []string{"path", "outcome"}),
-		exchanges: sync.Pool{New: func() any { return newExchange() }},
+		bufferPool: sync.Pool{New: func() any { return newRequestBuffers() }},
 	}
 	// A series that appears only with the first request has no rate until then.
 	for _, r := range routes {

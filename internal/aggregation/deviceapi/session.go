@@ -30,8 +30,8 @@ type session struct {
 	servedCount int
 }
 
-// exchange holds the buffers of one request and its response. An idle connection has none.
-type exchange struct {
+// requestBuffers holds the buffers of one request and its response. An idle connection has none.
+type requestBuffers struct {
 	input monitoredReader
 	// reader reads from input.
 	reader *bufio.Reader
@@ -55,8 +55,8 @@ func (r *monitoredReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func newExchange() *exchange {
-	return &exchange{reader: bufio.NewReaderSize(nil, maxHeaderSize), output: make([]byte, 0, 512)}
+func newRequestBuffers() *requestBuffers {
+	return &requestBuffers{reader: bufio.NewReaderSize(nil, maxHeaderSize), output: make([]byte, 0, 512)}
 }
 
 func (s *server) newSession(conn *poller.Conn) poller.Session {
@@ -68,41 +68,41 @@ func (s *session) serveRequests() error {
 	if err := s.tls.Handshake(); err != nil {
 		return err
 	}
-	x := s.exchanges.Get().(*exchange)
-	defer s.exchanges.Put(x)
-	x.input = monitoredReader{source: s.tls}
-	defer func() { x.input.source = nil }()
-	x.reader.Reset(&x.input)
+	buffers := s.bufferPool.Get().(*requestBuffers)
+	defer s.bufferPool.Put(buffers)
+	buffers.input = monitoredReader{source: s.tls}
+	defer func() { buffers.input.source = nil }()
+	buffers.reader.Reset(&buffers.input)
 	for {
 		s.conn.MarkIdle()
-		if _, err := x.reader.Peek(1); errors.Is(err, poller.ErrIdle) {
+		if _, err := buffers.reader.Peek(1); errors.Is(err, poller.ErrIdle) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		s.conn.MarkBusy()
-		if err := s.serveRequest(x); err != nil {
+		if err := s.serveRequest(buffers); err != nil {
 			return err
 		}
 		s.servedCount++
 	}
 }
 
-func (s *session) serveRequest(x *exchange) error {
-	path, selection, refusal := s.handleRequest(x)
+func (s *session) serveRequest(buffers *requestBuffers) error {
+	path, selection, refusal := s.handleRequest(buffers)
 	outcome := acceptedOutcome
 	if refusal != nil {
 		outcome = string(refusal.Code)
 	}
 	s.requests.WithLabelValues(path, outcome).Inc()
 	// A client that is still sending would see a reset instead of the refusal.
-	if x.unreadSize > 0 {
-		if _, err := x.reader.Discard(x.unreadSize); err != nil {
-			x.unreadSize = -1
+	if buffers.unreadSize > 0 {
+		if _, err := buffers.reader.Discard(buffers.unreadSize); err != nil {
+			buffers.unreadSize = -1
 		}
 	}
-	keepAlive := x.unreadSize >= 0 && !x.header.ConnectionClose() && s.conn.GetOpenCount() <= s.maxKeptCount
-	if err := s.writeResponse(x, selection, refusal, keepAlive); err != nil {
+	keepAlive := buffers.unreadSize >= 0 && !buffers.header.ConnectionClose() && s.conn.GetOpenCount() <= s.maxKeptCount
+	if err := s.writeResponse(buffers, selection, refusal, keepAlive); err != nil {
 		return err
 	}
 	if keepAlive {
@@ -111,7 +111,7 @@ func (s *session) serveRequest(x *exchange) error {
 	return errors.Join(errDone, s.tls.CloseWrite())
 }
 
-func (s *session) writeResponse(x *exchange, selection round.Selection, refusal *protocol.Refusal, keepAlive bool) error {
+func (s *session) writeResponse(buffers *requestBuffers, selection round.Selection, refusal *protocol.Refusal, keepAlive bool) error {
 	status, contentType, body := http.StatusOK, "application/octet-stream", selection.Prefix
 	if refusal != nil {
 		var err error
@@ -120,11 +120,11 @@ func (s *session) writeResponse(x *exchange, selection round.Selection, refusal 
 		}
 		status, contentType = refusal.HTTPStatus(), "application/json"
 	}
-	out := strconv.AppendInt(append(x.output, "HTTP/1.1 "...), int64(status), 10)
+	out := strconv.AppendInt(append(buffers.output, "HTTP/1.1 "...), int64(status), 10)
 	out = append(append(out, ' '), http.StatusText(status)...)
 	out = append(append(out, "\r\nContent-Type: "...), contentType...)
 	out = strconv.AppendInt(append(out, "\r\nContent-Length: "...), int64(len(body)+len(selection.Task)), 10)
-	if encoded := s.ServerList.GetUpdate(string(x.header.Peek(protocol.ServerListHeader))); encoded != "" {
+	if encoded := s.ServerList.GetUpdate(string(buffers.header.Peek(protocol.ServerListHeader))); encoded != "" {
 		out = append(append(out, "\r\n"+protocol.ServerListHeader+": "...), encoded...)
 	}
 	if !keepAlive {
@@ -139,18 +139,18 @@ func (s *session) writeResponse(x *exchange, selection round.Selection, refusal 
 	return nil
 }
 
-// readPrefix replaces x.body with the first size bytes of the request body.
-func (x *exchange) readPrefix(size int) *protocol.Refusal {
-	x.body = slices.Grow(x.body[:0], size)[:size]
-	return x.readBody(x.body)
+// readPrefix replaces buffers.body with the first size bytes of the request body.
+func (buffers *requestBuffers) readPrefix(size int) *protocol.Refusal {
+	buffers.body = slices.Grow(buffers.body[:0], size)[:size]
+	return buffers.readBody(buffers.body)
 }
 
 // readBody fills body with the next bytes of the request body.
-func (x *exchange) readBody(body []byte) *protocol.Refusal {
-	if _, err := io.ReadFull(x.reader, body); err != nil {
-		x.unreadSize = -1
+func (buffers *requestBuffers) readBody(body []byte) *protocol.Refusal {
+	if _, err := io.ReadFull(buffers.reader, body); err != nil {
+		buffers.unreadSize = -1
 		return refuseInterruptedRequest()
 	}
-	x.unreadSize -= len(body)
+	buffers.unreadSize -= len(body)
 	return nil
 }

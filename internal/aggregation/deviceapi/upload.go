@@ -27,33 +27,33 @@ var (
 	bodyPool = sync.Pool{New: func() any { return new([]byte) }}
 )
 
-func (s *session) receiveUpload(x *exchange, r *route, size int) *protocol.Refusal {
-	if refusal := x.readPrefix(min(size, protocol.MaxUploadHeaderSize)); refusal != nil {
+func (s *session) receiveUpload(buffers *requestBuffers, r *route, size int) *protocol.Refusal {
+	if refusal := buffers.readPrefix(min(size, protocol.MaxUploadHeaderSize)); refusal != nil {
 		return refusal
 	}
-	if refusal := r.screenUpload(s.Handler, x.body, size); refusal != nil {
+	if refusal := r.screenUpload(s.Handler, buffers.body, size); refusal != nil {
 		return refusal
 	}
 	if size > chunkSize {
-		return s.receiveLargeUpload(x, r, size)
+		return s.receiveLargeUpload(buffers, r, size)
 	}
-	prefixSize := len(x.body)
-	x.body = slices.Grow(x.body, size-prefixSize)[:size]
-	if refusal := x.readBody(x.body[prefixSize:]); refusal != nil {
+	prefixSize := len(buffers.body)
+	buffers.body = slices.Grow(buffers.body, size-prefixSize)[:size]
+	if refusal := buffers.readBody(buffers.body[prefixSize:]); refusal != nil {
 		return refusal
 	}
-	return r.handleUpload(s.Handler, x.body)
+	return r.handleUpload(s.Handler, buffers.body)
 }
 
-func (s *session) receiveLargeUpload(x *exchange, r *route, size int) *protocol.Refusal {
-	header, _ := r.parseUpload(x.body) // The handler has accepted this header.
+func (s *session) receiveLargeUpload(buffers *requestBuffers, r *route, size int) *protocol.Refusal {
+	header, _ := r.parseUpload(buffers.body) // The handler has accepted this header.
 	if !s.ticketUploads.TryAcquire(header.Ticket) {
 		return round.RefuseOverload()
 	}
 	defer s.ticketUploads.Release(header.Ticket)
-	reservation := s.uploadBudget.NewReservation(s.conn, int64(x.unreadSize))
+	reservation := s.uploadBudget.NewReservation(s.conn, int64(buffers.unreadSize))
 	defer reservation.Release()
-	body, refusal := s.readChunks(x, reservation, size)
+	body, refusal := s.readChunks(buffers, reservation, size)
 	if refusal != nil {
 		return refusal
 	}
@@ -62,14 +62,14 @@ func (s *session) receiveLargeUpload(x *exchange, r *route, size int) *protocol.
 }
 
 // readChunks reads the rest of the body, and returns all of it in a buffer of bodyPool.
-func (s *session) readChunks(x *exchange, reservation *admission.Reservation, size int) (*[]byte, *protocol.Refusal) {
+func (s *session) readChunks(buffers *requestBuffers, reservation *admission.Reservation, size int) (*[]byte, *protocol.Refusal) {
 	var chunks []*[chunkSize]byte
 	defer func() {
 		for _, chunk := range chunks {
 			chunkPool.Put(chunk)
 		}
 	}()
-	for x.unreadSize > 0 {
+	for buffers.unreadSize > 0 {
 		ctx, cancel := context.WithTimeout(s.ctx, budgetTimeout)
 		err := reservation.Grow(ctx, chunkSize)
 		if cancel(); err != nil {
@@ -77,12 +77,12 @@ func (s *session) readChunks(x *exchange, reservation *admission.Reservation, si
 		}
 		chunk := chunkPool.Get().(*[chunkSize]byte)
 		chunks = append(chunks, chunk)
-		if refusal := x.readBody(chunk[:min(x.unreadSize, chunkSize)]); refusal != nil {
+		if refusal := buffers.readBody(chunk[:min(buffers.unreadSize, chunkSize)]); refusal != nil {
 			return nil, refusal
 		}
 	}
 	body := bodyPool.Get().(*[]byte)
-	*body = append(slices.Grow((*body)[:0], size), x.body...)
+	*body = append(slices.Grow((*body)[:0], size), buffers.body...)
 	for _, chunk := range chunks {
 		*body = append(*body, chunk[:min(size-len(*body), chunkSize)]...)
 	}

@@ -40,9 +40,9 @@ The check reserves nothing, so only one operator should stop nodes at a time.`,
 		RunE: func(cmd *cobra.Command, names []string) error {
 			return command.RunWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
 				deadline := time.Now().Add(waitTimeout)
-				reasons, err := listStopObstacles(ctx, exchange, names)
+				reasons, err := listStopBlockingReasons(ctx, exchange, names)
 				for err == nil && len(reasons) > 0 && time.Now().Before(deadline) && timeutil.Sleep(ctx, stopCheckInterval) == nil {
-					reasons, err = listStopObstacles(ctx, exchange, names)
+					reasons, err = listStopBlockingReasons(ctx, exchange, names)
 				}
 				if err != nil {
 					return err
@@ -71,7 +71,7 @@ func printStopCheck(cmd *cobra.Command, names command.UserText, reasons []string
 	return fmt.Errorf("it is not safe to stop %s", names)
 }
 
-func listStopObstacles(ctx context.Context, exchange *client.Client, names []string) (reasons []string, err error) {
+func listStopBlockingReasons(ctx context.Context, exchange *client.Client, names []string) (reasons []string, err error) {
 	status, err := exchange.GetClusterStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func listStopObstacles(ctx context.Context, exchange *client.Client, names []str
 	isGateway := func(member MemberRecord) bool { return protocol.IsGateway(string(member.Name)) }
 	votingMembers := slices.DeleteFunc(slices.Clone(members), isGateway)
 	memberCount, aggregatorCount := len(votingMembers), len(aggregators)
-	copyObstacles := ListCopyObstacles(votingMembers)
+	copyBlockingReasons := ListCopyBlockingReasons(votingMembers)
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		nodeCount := len(members) + len(aggregators)
 		members = slices.DeleteFunc(members, func(member MemberRecord) bool { return member.Name == command.UserText(name) })
@@ -90,7 +90,7 @@ func listStopObstacles(ctx context.Context, exchange *client.Client, names []str
 		}
 	}
 	if members = slices.DeleteFunc(members, isGateway); len(members) < memberCount {
-		reasons = append(listMajorityObstacles(members, memberCount), copyObstacles...)
+		reasons = append(listMajorityBlockingReasons(members, memberCount), copyBlockingReasons...)
 	}
 	if len(aggregators) < aggregatorCount && !slices.ContainsFunc(aggregators, func(aggregator aggregatorRecord) bool { return aggregator.State == "ready" }) {
 		reasons = append(reasons, "no other aggregator is ready, so rounds would stop")
@@ -98,8 +98,8 @@ func listStopObstacles(ctx context.Context, exchange *client.Client, names []str
 	return reasons, nil
 }
 
-// ListCopyObstacles names each member that lacks history: a replica that stops may hold the only copy of it.
-func ListCopyObstacles(members []MemberRecord) (reasons []string) {
+// ListCopyBlockingReasons names each member that lacks history: a replica that stops may hold the only copy of it.
+func ListCopyBlockingReasons(members []MemberRecord) (reasons []string) {
 	for _, member := range members {
 		if member.MissingModelCount > 0 || member.MissingSegmentCount > 0 {
 			reasons = append(reasons, fmt.Sprintf("%s lacks its copy of %d models and %d segments", member.Name, member.MissingModelCount, member.MissingSegmentCount))
@@ -108,8 +108,8 @@ func ListCopyObstacles(members []MemberRecord) (reasons []string) {
 	return reasons
 }
 
-// listMajorityObstacles returns nil if one of the remaining voters could lead a majority of memberCount members.
-func listMajorityObstacles(remaining []MemberRecord, memberCount int) (reasons []string) {
+// listMajorityBlockingReasons returns nil if one of the remaining voters could lead a majority of memberCount members.
+func listMajorityBlockingReasons(remaining []MemberRecord, memberCount int) (reasons []string) {
 	var voters []MemberRecord
 	for _, member := range remaining {
 		if member.isHealthyVoter() {

@@ -14,8 +14,8 @@ import (
 var badSignature = newRejection(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE,
 	"signature is not from the enrolled key of this patient ID and key generation")
 
-// decoyKey stands in for an unknown key, so that the refusal takes the same work.
-var decoyKey = func() protocol.PublicKey {
+// dummyKey stands in for an unknown key, so that the refusal takes the same work.
+var dummyKey = func() protocol.PublicKey {
 	key, err := protocol.GenerateKey(protocol.Ed25519)
 	if err != nil {
 		panic(err)
@@ -100,7 +100,7 @@ func (s *server) verifySignatures(requests []*patientRequest) {
 		key, err := s.ledger.GetPatientKey(header.Patient, header.KeyGeneration)
 		request.rejection, request.readErr = nil, nil
 		if err != nil {
-			key, request.rejection = decoyKey, badSignature
+			key, request.rejection = dummyKey, badSignature
 			if !errors.Is(err, statemachine.ErrNotFound) {
 				request.readErr = err
 			}

@@ -18,8 +18,8 @@ const (
 	// A patient may send writeBurstCount writes at once, and then one per writeInterval.
 	writeInterval   = 10 * time.Millisecond
 	writeBurstCount = 200
-	// maxWriteDebt caps the delay that one large batch causes afterwards.
-	maxWriteDebt = 2 * time.Second
+	// maxTokenDeficit caps the delay that one large batch causes afterwards.
+	maxTokenDeficit = 2 * time.Second
 	// A patient may add writeBurstBytes to the ledger at once, which is thousands of
 	// writes, and then 256 bytes per second, or 22 MB per day, at each replica.
 	byteInterval    = time.Second / 256
@@ -60,7 +60,7 @@ func (l *writeLimiter) takeTokens(charges []writeCharge, now time.Time) bool {
 		}
 	}
 	for _, c := range charges {
-		l.counts.raiseDebt(c.patient, min(l.counts.getDebt(c.patient, now)+writeInterval, burstDuration+maxWriteDebt), now)
+		l.counts.raiseDebt(c.patient, min(l.counts.getDebt(c.patient, now)+writeInterval, burstDuration+maxTokenDeficit), now)
 		l.bytes.raiseDebt(c.patient, l.bytes.getDebt(c.patient, now)+time.Duration(c.byteCount)*byteInterval, now)
 	}
 	return true

@@ -105,7 +105,7 @@ func TestRevocationDoesNotExemptItsBatchFromWriteLimiter(t *testing.T) {
 	require.NoError(t, err)
 	response, err := c.connectAs("", 0).WriteBatch(c.ctx, &fedfencev1.WriteBatchRequest{Writes: revocations})
 	require.NoError(t, err)
-	require.GreaterOrEqual(t, time.Since(startTime), maxWriteDebt)
+	require.GreaterOrEqual(t, time.Since(startTime), maxTokenDeficit)
 	require.Len(t, response.GetOutcomes()[0].GetReceipt().GetEnded(), 1)
 	require.Equal(t, response.GetOutcomes()[0].GetReceipt().GetPosition()+1, response.GetOutcomes()[1].GetReceipt().GetPosition())
 }

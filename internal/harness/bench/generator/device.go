@@ -36,10 +36,10 @@ func (g *generator) startStudyDevices(s *study, assumedLoad float64) {
 		m := &s.memberships[i]
 		if g.run.ColdStart || !s.created.HasFirstAppointments {
 			g.startDevice(m, g.startTime)
-		} else if phone := g.getPhone(m.patient); phone != nil {
+		} else if simulatedDevice := g.getDevice(m.patient); simulatedDevice != nil {
 			m.isDeviceStarted.Store(true)
-			m.pacer.SetAppointment(appointments.Get(m.latest.index, phone.Key.PublicKey().Fingerprint()), firstOpenTime)
-			m.pacer.AttachDevice(phone.device)
+			m.pacer.SetAppointment(appointments.Get(m.latest.index, simulatedDevice.Key.PublicKey().Fingerprint()), firstOpenTime)
+			m.pacer.AttachDevice(simulatedDevice.device)
 			g.scheduleCheckIn(m)
 		}
 	}
@@ -59,17 +59,17 @@ func (g *generator) startDevice(m *membership, startTime time.Time) {
 func (g *generator) scheduleCheckIn(m *membership) {
 	scheduled := m.pacer.GetCheckInTime(time.Now())
 	g.deviceTasks.addTask(task{time: scheduled, run: func() {
-		phone := g.getPhone(m.patient)
-		if phone == nil {
+		simulatedDevice := g.getDevice(m.patient)
+		if simulatedDevice == nil {
 			return
 		}
 		now := time.Now()
 		round := m.study.getRoundAt(now)
 		draws := history.NewRoundDraws(uint64(g.run.Workload.Seed), m.study.created.ID, round)
-		if !draws.IsOnline(history.GetPatientKey(phone.ID), g.run.Workload.DeviceBehavior.AvailabilityFraction) {
+		if !draws.IsOnline(history.GetPatientKey(simulatedDevice.ID), g.run.Workload.DeviceBehavior.AvailabilityFraction) {
 			m.pacer.Disconnect()
 			m.pacer.MissAppointment(now)
-		} else if err := g.checkInDevice(m, &m.pacer, round, scheduled); g.confirmExhaustedBudget(m, phone, err) {
+		} else if err := g.checkInDevice(m, &m.pacer, round, scheduled); g.confirmExhaustedBudget(m, simulatedDevice, err) {
 			m.pacer.Disconnect()
 			m.isDeviceStarted.Store(false)
 			return
@@ -80,35 +80,35 @@ func (g *generator) scheduleCheckIn(m *membership) {
 
 // confirmExhaustedBudget reads the ledger when a client.Participant would: at a selection or
 // a lack of coverage, if its own count has reached the budget. It reports whether the device stops.
-func (g *generator) confirmExhaustedBudget(m *membership, phone *phone, checkInError error) bool {
+func (g *generator) confirmExhaustedBudget(m *membership, simulatedDevice *simulatedDevice, checkInError error) bool {
 	refusal, isRefused := errors.AsType[*protocol.Refusal](checkInError)
 	isUncovered := isRefused && refusal.Code == protocol.CodeNotCovered
 	if int(m.chargedCount.Load()) < m.study.MaxContributions || (checkInError != nil && !isUncovered) {
 		return false
 	}
-	pairing := protocol.Pairing{Patient: phone.ID, KeyFingerprint: phone.Key.PublicKey().Fingerprint()}
-	_, err := phone.client.NewLinkedPatient(pairing, phone.Key).SyncMandates(phone.attachLink(g.phaseContext))
+	pairing := protocol.Pairing{Patient: simulatedDevice.ID, KeyFingerprint: simulatedDevice.Key.PublicKey().Fingerprint()}
+	_, err := simulatedDevice.client.NewLinkedPatient(pairing, simulatedDevice.Key).SyncMandates(simulatedDevice.attachLink(g.phaseContext))
 	return err == nil && isUncovered
 }
 
 // checkInDevice presents the latest mandate, valid or not: devices do not enforce consent.
 func (g *generator) checkInDevice(m *membership, pacer *client.Pacer, round uint64, scheduled time.Time) error {
 	latest, _ := g.population.getMandate(m)
-	phone := g.getPhone(m.patient)
-	if phone == nil {
+	simulatedDevice := g.getDevice(m.patient)
+	if simulatedDevice == nil {
 		return errGeneratorFailed
 	}
 	event := history.CheckIn{Request: g.newRequest(scheduled), Study: m.study.created.ID, Round: round, Mandate: latest.index}
 	const float32Size = 4
-	event.LinkAllowance = phone.link.ComputeAllowance(float32Size * m.study.ParameterCount)
+	event.LinkAllowance = simulatedDevice.link.ComputeAllowance(float32Size * m.study.ParameterCount)
 	// The call outlasts the timed phase for as long as its selection could count as one in it.
-	ctx, cancel := context.WithCancel(phone.attachLink(g.drainContext))
+	ctx, cancel := context.WithCancel(simulatedDevice.attachLink(g.drainContext))
 	defer cancel()
 	defer time.AfterFunc(time.Until(g.endTime)+event.LinkAllowance, cancel).Stop()
-	selection, err := pacer.CheckIn(ctx, phone.device, m.study.created.ID, latest.index, g.clock.ObserveRequest(&event.Request))
+	selection, err := pacer.CheckIn(ctx, simulatedDevice.device, m.study.created.ID, latest.index, g.clock.ObserveRequest(&event.Request))
 	if err == nil {
 		event.Round = selection.Round
-		p := &participation{generator: g, membership: m, phone: phone, selection: selection}
+		p := &participation{generator: g, membership: m, simulatedDevice: simulatedDevice, selection: selection}
 		p.scheduleUpload()
 	}
 	g.recorder.RecordEvent(&event)

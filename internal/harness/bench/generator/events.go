@@ -63,14 +63,14 @@ func (s step) handleArrival(arrivalIndex int) {
 }
 
 func (s step) readAudit() {
-	phone := s.getPhone(s.patient)
-	if phone == nil {
+	simulatedDevice := s.getDevice(s.patient)
+	if simulatedDevice == nil {
 		return
 	}
-	event := history.Audit{Request: s.newRequest(s.scheduled), Patient: phone.ID}
+	event := history.Audit{Request: s.newRequest(s.scheduled), Patient: simulatedDevice.ID}
 	// A failure is recorded as attempts without a response.
-	event.Response, _ = phone.getPatient().GetAuditPage(phone.attachLink(s.drainContext), 0, nil, s.clock.ObserveRequest(&event.Request))
-	event.LinkAllowance = phone.link.ComputeAllowance(proto.Size(event.Response))
+	event.Response, _ = simulatedDevice.getPatient().GetAuditPage(simulatedDevice.attachLink(s.drainContext), 0, nil, s.clock.ObserveRequest(&event.Request))
+	event.LinkAllowance = simulatedDevice.link.ComputeAllowance(proto.Size(event.Response))
 	s.recorder.RecordEvent(&event)
 }
 
@@ -122,14 +122,14 @@ func (s step) replaceMandate(m *membership, alternation int) {
 
 // sendGrant signs and sends a grant that satisfies the study's terms, after edit has changed it.
 func (s step) sendGrant(m *membership, satisfiesTerms bool, edit func(*protocol.Grant)) error {
-	phone := s.getPhone(s.patient)
-	if phone == nil {
+	simulatedDevice := s.getDevice(s.patient)
+	if simulatedDevice == nil {
 		return errGeneratorFailed
 	}
-	grant := phone.NewGrant(s.run.Cluster.ID, m.study.created)
+	grant := simulatedDevice.NewGrant(s.run.Cluster.ID, m.study.created)
 	_, grant.PreviousPosition = s.population.getMandate(m)
 	edit(grant)
-	write, receipt, err := s.sendPayload(phone, grant)
+	write, receipt, err := s.sendPayload(simulatedDevice, grant)
 	if err == nil {
 		s.population.applyGrant(m, mandate{receipt.GetPosition(), grant.ExpiryMs, write, receipt.GetGranted().GetIndex(), satisfiesTerms})
 		s.startDevice(m, time.Now())
@@ -140,11 +140,11 @@ func (s step) sendGrant(m *membership, satisfiesTerms bool, edit func(*protocol.
 // revokeMandates ends the memberships with one request, and schedules the action's second step.
 func (s step) revokeMandates(studyID uint32, memberships ...*membership) {
 	defer s.population.endWrite(memberships...)
-	phone := s.getPhone(s.patient)
-	if phone == nil {
+	simulatedDevice := s.getDevice(s.patient)
+	if simulatedDevice == nil {
 		return
 	}
-	_, receipt, err := s.sendPayload(phone, &protocol.Revocation{Header: phone.NewHeader(s.run.Cluster.ID), Study: studyID})
+	_, receipt, err := s.sendPayload(simulatedDevice, &protocol.Revocation{Header: simulatedDevice.NewHeader(s.run.Cluster.ID), Study: studyID})
 	if err != nil {
 		return
 	}
@@ -160,14 +160,14 @@ func (s step) revokeMandates(studyID uint32, memberships ...*membership) {
 			s.controlTasks.addTask(task{time: s.scheduled, run: func() { s.grantMandate(m) }})
 		case workload.ActionRevokeThenReplayGrant:
 			revoked, _ := s.population.getMandate(m)
-			s.controlTasks.addTask(task{time: s.scheduled, run: func() { s.resendWrite(phone, revoked.write, false) }})
+			s.controlTasks.addTask(task{time: s.scheduled, run: func() { s.resendWrite(simulatedDevice, revoked.write, false) }})
 		}
 	}
 }
 
 // sendPayload signs payload and sends it until it is acknowledged or rejected.
-func (s step) sendPayload(phone *phone, payload protocol.Payload) (*fedfencev1.SignedPayload, *fedfencev1.Receipt, error) {
-	write, err := client.Sign(payload, phone.Key)
+func (s step) sendPayload(simulatedDevice *simulatedDevice, payload protocol.Payload) (*fedfencev1.SignedPayload, *fedfencev1.Receipt, error) {
+	write, err := client.Sign(payload, simulatedDevice.Key)
 	if err != nil {
 		s.failRun(err)
 		return nil, nil, err
@@ -175,29 +175,29 @@ func (s step) sendPayload(phone *phone, payload protocol.Payload) (*fedfencev1.S
 	_, isRevocation := payload.(*protocol.Revocation)
 	event := history.ConsentWrite{Request: s.newRequest(s.scheduled), ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation}
 	duplicate := s.population.drawDuplicate(s.selector, s.plan)
-	receipt, err := phone.getPatient().Send(phone.attachLink(s.drainContext), write, client.Observe(func(attempt client.Attempt) {
+	receipt, err := simulatedDevice.getPatient().Send(simulatedDevice.attachLink(s.drainContext), write, client.Observe(func(attempt client.Attempt) {
 		event.AppendAttempt(attempt, s.clock.ConvertToLedgerTime)
 		// The duplicate goes to another server, so it waits until the first is known.
 		if duplicate.IsSent && attempt.Number == 1 {
 			resend := s
 			resend.scheduled = time.Now().Add(max(0, duplicate.Delay-time.Since(attempt.StartTime)))
 			s.controlTasks.addTask(task{time: resend.scheduled, run: func() {
-				resend.resendWrite(phone, write, isRevocation, client.StartAfter(attempt.Server))
+				resend.resendWrite(simulatedDevice, write, isRevocation, client.StartAfter(attempt.Server))
 			}})
 		}
 	}))
-	event.Position, event.LinkAllowance = receipt.GetPosition(), phone.link.ComputeAllowance(proto.Size(write)+proto.Size(receipt))
+	event.Position, event.LinkAllowance = receipt.GetPosition(), simulatedDevice.link.ComputeAllowance(proto.Size(write)+proto.Size(receipt))
 	s.recorder.RecordEvent(&event)
 	return write, receipt, err
 }
 
 // resendWrite sends the bytes of an earlier write. It must change nothing, so
 // the population ignores the receipt, and the checker verifies it.
-func (s step) resendWrite(phone *phone, write *fedfencev1.SignedPayload, isRevocation bool, options ...client.CallOption) {
+func (s step) resendWrite(simulatedDevice *simulatedDevice, write *fedfencev1.SignedPayload, isRevocation bool, options ...client.CallOption) {
 	event := history.ConsentWrite{
 		Request: s.newRequest(s.scheduled), ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation, IsResend: true,
 	}
-	receipt, _ := phone.getPatient().Send(phone.attachLink(s.drainContext), write, append(options, s.clock.ObserveRequest(&event.Request))...)
-	event.Position, event.LinkAllowance = receipt.GetPosition(), phone.link.ComputeAllowance(proto.Size(write)+proto.Size(receipt))
+	receipt, _ := simulatedDevice.getPatient().Send(simulatedDevice.attachLink(s.drainContext), write, append(options, s.clock.ObserveRequest(&event.Request))...)
+	event.Position, event.LinkAllowance = receipt.GetPosition(), simulatedDevice.link.ComputeAllowance(proto.Size(write)+proto.Size(receipt))
 	s.recorder.RecordEvent(&event)
 }

@@ -59,9 +59,9 @@ type generator struct {
 	clock    config.Clock
 	recorder *history.Recorder
 	dialer   *dialer
-	// slowPhones never pools connections: each of its patients has a link of their own.
-	phones, slowPhones *client.Client
-	population         *population
+	// slowDevices never pools connections: each of its patients has a link of their own.
+	devices, slowDevices *client.Client
+	population           *population
 	// controlTasks are consent events and version reads, which a backlog of deviceTasks must not delay.
 	controlTasks, deviceTasks *scheduler
 	progress                  progressCounter
@@ -91,8 +91,8 @@ func RunShard(ctx context.Context, run *config.Run, options Options) (err error)
 	if err := g.createClients(); err != nil {
 		return err
 	}
-	defer g.phones.Close()
-	defer g.slowPhones.Close()
+	defer g.devices.Close()
+	defer g.slowDevices.Close()
 	if g.recorder, err = run.CreateHistory(options.HistoryPath, options.Shard.Index, options.Shard.Count+1, g.clock.Uncertainty); err != nil {
 		return err
 	}
@@ -128,11 +128,11 @@ func (g *generator) createClients() (err error) {
 		return err
 	}
 	options := client.Options{Dial: g.dialer.dialThroughLink, Now: func() time.Time { return time.Now().Add(g.clock.Offset) }}
-	if g.slowPhones, err = client.New(g.run.Cluster, options); err != nil {
+	if g.slowDevices, err = client.New(g.run.Cluster, options); err != nil {
 		return err
 	}
 	options.Connections = g.run.Connections
-	g.phones, err = client.New(g.run.Cluster, options)
+	g.devices, err = client.New(g.run.Cluster, options)
 	return err
 }
 

@@ -48,8 +48,8 @@ type patient struct {
 	// revokeAllPosition is guarded by population.mutex.
 	revokeAllPosition uint64
 
-	createPhone sync.Once
-	phone       *phone
+	createDevice    sync.Once
+	simulatedDevice *simulatedDevice
 }
 
 // mandate is an acknowledged grant.

@@ -24,10 +24,10 @@ var validityByDefect = [...]history.Validity{
 // participation is a device's part in a round that selected it.
 type participation struct {
 	*generator
-	membership *membership
-	phone      *phone
-	selection  *client.Selection
-	behavior   plan.Behavior
+	membership      *membership
+	simulatedDevice *simulatedDevice
+	selection       *client.Selection
+	behavior        plan.Behavior
 	// trained is the result of SGD. A seeded update is generated when it is sent.
 	trained []byte
 }
@@ -83,7 +83,7 @@ func (p *participation) newUploadEvent(scheduled time.Time) *history.Upload {
 		Weight:   1,
 		Validity: validityByDefect[p.behavior.Defect],
 	}
-	event.LinkAllowance = p.phone.link.ComputeAllowance(2 * int(p.selection.ParameterCount))
+	event.LinkAllowance = p.simulatedDevice.link.ComputeAllowance(2 * int(p.selection.ParameterCount))
 	if p.trained != nil {
 		event.AttachPayload(uint64(p.run.Workload.Seed), p.selection.ParentVersion, p.trained)
 	}
@@ -127,7 +127,7 @@ func (p *participation) buildUpload() (*protocol.Upload, error) {
 		// The magnitude of the smallest int16 alone exceeds the bound.
 		upload.Payload = append(binary.LittleEndian.AppendUint16(nil, 0x8000), payload[2:]...)
 	}
-	err := p.phone.device.SignUpload(upload)
+	err := p.simulatedDevice.device.SignUpload(upload)
 	if p.behavior.Defect == plan.DefectSignature {
 		upload.Signature[protocol.SignatureSize/2] ^= 1
 	}
@@ -137,7 +137,7 @@ func (p *participation) buildUpload() (*protocol.Upload, error) {
 // sendUpload gives the first attempt its full timeout, also after the round's
 // close, and retries only until the close.
 func (p *participation) sendUpload(upload *protocol.Upload, event *history.Upload, options ...client.CallOption) {
-	ctx, cancel := context.WithCancel(p.phone.attachLink(p.phaseContext))
+	ctx, cancel := context.WithCancel(p.simulatedDevice.attachLink(p.phaseContext))
 	defer cancel()
 	var closeTimer *time.Timer
 	err := p.selection.Upload(ctx, upload, append(options, client.Observe(func(attempt client.Attempt) {

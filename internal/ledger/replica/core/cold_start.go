@@ -18,15 +18,15 @@ const (
 
 // coldStart is the decision to join Raft although no leader has admitted this replica.
 type coldStart struct {
-	// obstacle is empty if the replica may join.
-	obstacle string
+	// blockingReason is empty if the replica may join.
+	blockingReason string
 	// The highest term and the most up-to-date voter log among the reachable replicas.
 	term      uint64
 	bestEntry *peerv1.EntryID
 }
 
-// survey summarizes the reachable members, this replica included.
-type survey struct {
+// quorumStatus summarizes the reachable members, this replica included.
+type quorumStatus struct {
 	coldStart
 	isComplete  bool
 	maxPosition uint64
@@ -38,8 +38,8 @@ type survey struct {
 	statuses []*peerv1.Probe
 }
 
-func (c *Core) surveyMembers() survey {
-	result := survey{isComplete: true}
+func (c *Core) getQuorumStatus() quorumStatus {
+	result := quorumStatus{isComplete: true}
 	for _, member := range c.latestMembership.members {
 		var status *peerv1.Probe
 		if member.Name == c.name {
@@ -57,7 +57,7 @@ func (c *Core) surveyMembers() survey {
 	return result
 }
 
-func (s *survey) addStatus(status *peerv1.Probe, isVoter bool) {
+func (s *quorumStatus) addStatus(status *peerv1.Probe, isVoter bool) {
 	s.term, s.maxAppliedIndex = max(s.term, status.Term), max(s.maxAppliedIndex, status.AppliedIndex)
 	// A learner cannot win an election. shareAppliedEntries passes on what only it has applied.
 	if !isVoter {
@@ -81,27 +81,27 @@ func (s *survey) addStatus(status *peerv1.Probe, isVoter bool) {
 // disks went back in time. With fewer, one such disk can hide a committed entry,
 // so any evidence of a rollback means waiting.
 func (c *Core) evaluateColdStart() coldStart {
-	result, quorum := c.surveyMembers(), c.latestMembership.getQuorum()
+	result, quorum := c.getQuorumStatus(), c.latestMembership.getQuorum()
 	elapsed := c.now - c.recovery.startedAt
 	switch {
 	case c.latestMembership.findByID(c.identity.RaftId) == nil:
-		result.obstacle = "waiting for a leader: this replica has no current Raft ID"
+		result.blockingReason = "waiting for a leader: this replica has no current Raft ID"
 	case result.voterCount < quorum:
-		result.obstacle = fmt.Sprintf("waiting for a majority: %d voters with their data are reachable, %d are needed", result.voterCount, quorum)
+		result.blockingReason = fmt.Sprintf("waiting for a majority: %d voters with their data are reachable, %d are needed", result.voterCount, quorum)
 	case c.votersLackCommittedEntries(result):
-		result.obstacle = "waiting for more replicas: no reachable voter has every committed entry"
+		result.blockingReason = "waiting for more replicas: no reachable voter has every committed entry"
 	case c.identity.RollbackSuspected && result.trustedVoterCount >= quorum && elapsed < electionDelay:
 		// Rejoining as a learner also repairs the models before this replica counts again.
-		result.obstacle = "waiting for the others to elect a leader: the data directory is a copy"
+		result.blockingReason = "waiting for the others to elect a leader: the data directory is a copy"
 	case result.isComplete:
 	case c.identity.RollbackSuspected:
-		result.obstacle = "waiting for a leader or for all replicas: the data directory is a copy"
+		result.blockingReason = "waiting for a leader or for all replicas: the data directory is a copy"
 	case result.trustedVoterCount < quorum:
-		result.obstacle = "waiting for more replicas: the data directory of another replica is a copy"
+		result.blockingReason = "waiting for more replicas: the data directory of another replica is a copy"
 	case c.recovery.knownIndex > result.bestEntry.GetIndex() || c.recovery.knownPosition > result.maxPosition:
-		result.obstacle = "waiting for more replicas: a peer or an aggregator has seen entries beyond every reachable log"
+		result.blockingReason = "waiting for more replicas: a peer or an aggregator has seen entries beyond every reachable log"
 	case elapsed < evidenceDelay, result.activeVoterCount >= quorum && elapsed < electionDelay:
-		result.obstacle = "waiting briefly for a leader or for more replicas"
+		result.blockingReason = "waiting briefly for a leader or for more replicas"
 	}
 	return result.coldStart
 }

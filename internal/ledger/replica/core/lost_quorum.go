@@ -13,13 +13,13 @@ import (
 // With every member reachable, two steps recover: the voters get the entries that only a learner
 // has applied, and then an empty voter takes its Raft ID back, as an older copy would.
 
-// surveyLostQuorum reports whether all members are reachable, and the voters still cannot elect a leader.
-func (c *Core) surveyLostQuorum() (result survey, isLost bool) {
-	result = c.surveyMembers()
+// getLostQuorumStatus reports whether all members are reachable, and the voters still cannot elect a leader.
+func (c *Core) getLostQuorumStatus() (result quorumStatus, isLost bool) {
+	result = c.getQuorumStatus()
 	return result, result.isComplete && (result.voterCount < c.latestMembership.getQuorum() || c.votersLackCommittedEntries(result))
 }
 
-func (c *Core) votersLackCommittedEntries(result survey) bool {
+func (c *Core) votersLackCommittedEntries(result quorumStatus) bool {
 	entry := c.latestMembership.entry
 	return isBefore(result.bestEntry, entry) || result.bestEntry.GetIndex() < max(entry.GetIndex(), result.maxAppliedIndex)
 }
@@ -29,7 +29,7 @@ func (c *Core) shareAppliedEntries() {
 	if c.findLeader().name != "" || c.tickCount%checkQuorumTicks != 0 {
 		return
 	}
-	result, isLost := c.surveyLostQuorum()
+	result, isLost := c.getLostQuorumStatus()
 	if !isLost {
 		return
 	}
@@ -78,7 +78,7 @@ func (c *Core) reclaimRaftID() bool {
 	if !self.GetVoter() || self.RaftId == c.identity.RaftId {
 		return false
 	}
-	result, isLost := c.surveyLostQuorum()
+	result, isLost := c.getLostQuorumStatus()
 	// Each later leader may have committed its empty entry without the remaining voters.
 	maxIndex := result.bestEntry.GetIndex() + result.term - result.bestEntry.GetTerm()
 	if !isLost || c.recovery.knownIndex > maxIndex || c.recovery.knownPosition > result.maxPosition {

@@ -143,8 +143,8 @@ func (c *Core) advanceProbing() {
 		if c.reclaimRaftID() {
 			return
 		}
-		if start = c.evaluateColdStart(); start.obstacle != "" {
-			r.description = start.obstacle
+		if start = c.evaluateColdStart(); start.blockingReason != "" {
+			r.description = start.blockingReason
 			return
 		}
 	}

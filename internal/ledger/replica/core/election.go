@@ -1,0 +1,57 @@
+package core
+
+const (
+	// A follower refuses to vote until its leader has been silent this long.
+	leaderLeaseTicks = 6
+	// The election timeout is drawn from 350, 400 and 450 ms.
+	minElectionTicks   = 7
+	electionRangeTicks = 3
+	// A pre-vote changes no state, so a failed one is repeated sooner.
+	minPreVoteRetryTicks = 3
+	maxElectionBackoff   = 4
+	checkQuorumTicks     = 10
+)
+
+// election replaces Raft's election timer, which draws from crypto/rand. Only a leader ticks Raft.
+type election struct {
+	silentTicks    int
+	remainingTicks int
+	// Elections that this replica started since it last had a leader.
+	attemptCount int
+}
+
+func (c *Core) resetElectionTimer(minTicks int) {
+	backoff := min(max(c.election.attemptCount-1, 1), maxElectionBackoff)
+	c.election.remainingTicks = backoff * (minTicks + c.config.Random.IntN(electionRangeTicks))
+}
+
+func (c *Core) observeLeader() {
+	c.election.silentTicks, c.election.attemptCount = 0, 0
+	c.resetElectionTimer(minElectionTicks)
+}
+
+func (c *Core) tickRaft() {
+	if c.leadership != nil {
+		c.observeLeader()
+		c.tickLeadership()
+		c.tickHeartbeats()
+		return
+	}
+	c.election.silentTicks++
+	if c.election.silentTicks >= leaderLeaseTicks {
+		requireNoError(c.node.ForgetLeader())
+		c.commitLatestMembership()
+	}
+	// A replica with a slow disk neither competes for leadership nor times out its own election.
+	if c.writes.inFlight != nil {
+		return
+	}
+	c.election.remainingTicks--
+	if c.election.remainingTicks > 0 {
+		return
+	}
+	c.resetElectionTimer(minPreVoteRetryTicks)
+	if c.describeLocalMember().Voter && !isBefore(c.log.getLastEntry(), c.recovery.minCandidateEntry) {
+		requireNoError(c.node.Campaign())
+	}
+}
