@@ -66,13 +66,13 @@ func TestEveryCallRefusesMissingAndWrongRoles(t *testing.T) {
 			}
 			caller := connect.NewClient[emptypb.Empty, emptypb.Empty](httpClient, "https://"+address+"/"+string(service.FullName())+"/"+string(method.Name()))
 			if method.IsStreamingServer() {
-				stream, streamErr := caller.CallServerStream(e.ctx, connect.NewRequest(&emptypb.Empty{}))
+				stream, streamErr := caller.CallServerStream(e.Context, connect.NewRequest(&emptypb.Empty{}))
 				require.NoError(t, streamErr)
 				stream.Receive()
 				err = stream.Err()
 				_ = stream.Close()
 			} else {
-				_, err = caller.CallUnary(e.ctx, connect.NewRequest(&emptypb.Empty{}))
+				_, err = caller.CallUnary(e.Context, connect.NewRequest(&emptypb.Empty{}))
 			}
 			allowed, ok := allowedRoles[method.Name()]
 			if !ok {
@@ -87,9 +87,9 @@ func TestEveryCallRefusesMissingAndWrongRoles(t *testing.T) {
 func TestResearcherCannotUseAnotherResearchersStudy(t *testing.T) {
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	other := e.newNamedClient(pki.Identity{Role: pki.RoleResearcher, Name: "other"})
-	_, modelErr := other.GetModel(e.ctx, e.study.GetId(), 0)
-	_, versionErr := other.GetVersion(e.ctx, e.study.GetId(), 0)
-	_, stateErr := other.SetStudyState(e.ctx, e.study.GetId(), fedfencev1.StudyState_STUDY_STATE_CLOSED, 0)
+	_, modelErr := other.GetModel(e.Context, e.study.GetId(), 0)
+	_, versionErr := other.GetVersion(e.Context, e.study.GetId(), 0)
+	_, stateErr := other.SetStudyState(e.Context, e.study.GetId(), fedfencev1.StudyState_STUDY_STATE_CLOSED, 0)
 	for _, err := range []error{modelErr, versionErr, stateErr} {
 		require.True(t, client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_NOT_OWNER), "%v", err)
 	}
@@ -103,11 +103,11 @@ func TestNoCallerLearnsOfAnotherPatient(t *testing.T) {
 	probe := func(id protocol.PatientID) (messages []string) {
 		key, err := protocol.GenerateKey(protocol.Ed25519)
 		require.NoError(t, err)
-		impostor := e.public.NewPatient(id, key)
-		_, grantErr := impostor.Grant(e.ctx, e.newGrantRequest(member))
-		_, revokeErr := impostor.Revoke(e.ctx, e.study.GetId())
-		_, auditErr := impostor.GetAudit(e.ctx)
-		_, roleErr := researcher.GetAudit(e.ctx, &fedfencev1.GetAuditRequest{Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: id[:]}})
+		impostor := e.Public.NewPatient(id, key)
+		_, grantErr := impostor.Grant(e.Context, e.newGrantRequest(member))
+		_, revokeErr := impostor.Revoke(e.Context, e.study.GetId())
+		_, auditErr := impostor.GetAudit(e.Context)
+		_, roleErr := researcher.GetAudit(e.Context, &fedfencev1.GetAuditRequest{Subject: &fedfencev1.GetAuditRequest_PatientId{PatientId: id[:]}})
 		for _, err := range []error{grantErr, revokeErr, auditErr, roleErr} {
 			require.Error(t, err)
 			messages = append(messages, err.Error())
@@ -127,11 +127,11 @@ func TestBadWriteIsRejectedAndChangesNothing(t *testing.T) {
 		require.NoError(t, err)
 		delayed, err := p.SignGrant(e.newGrantRequest(p))
 		require.NoError(t, err)
-		receipt, err := p.Send(e.ctx, grant)
+		receipt, err := p.Send(e.Context, grant)
 		require.NoError(t, err)
-		_, err = p.Revoke(e.ctx, e.study.GetId())
+		_, err = p.Revoke(e.Context, e.study.GetId())
 		require.NoError(t, err)
-		before, err := p.GetAudit(e.ctx)
+		before, err := p.GetAudit(e.Context)
 		require.NoError(t, err)
 
 		valid, err := p.SignGrant(e.newGrantRequest(p))
@@ -146,13 +146,13 @@ func TestBadWriteIsRejectedAndChangesNothing(t *testing.T) {
 			"cluster":           foreign,
 			"previous position": delayed,
 		} {
-			_, err := service.Write(e.ctx, &fedfencev1.WriteRequest{Write: write})
+			_, err := service.Write(e.Context, &fedfencev1.WriteRequest{Write: write})
 			require.ErrorContains(t, err, expected)
 		}
-		replayed, err := service.Write(e.ctx, &fedfencev1.WriteRequest{Write: grant})
+		replayed, err := service.Write(e.Context, &fedfencev1.WriteRequest{Write: grant})
 		require.NoError(t, err)
 		require.True(t, proto.Equal(receipt, replayed.GetReceipt()))
-		after, err := p.GetAudit(e.ctx)
+		after, err := p.GetAudit(e.Context)
 		require.NoError(t, err)
 		after.Cluster.TimeMs = before.GetCluster().GetTimeMs()
 		require.True(t, proto.Equal(before, after), "before: %v\nafter: %v", before, after)
@@ -164,20 +164,20 @@ func TestUncommittedModelIsNotReadable(t *testing.T) {
 	e.resumeStudy()
 	url, candidate := "https://"+e.Description.Ledgers[0].Address, []byte("candidate")
 	rounds := fedfencev1connect.NewRoundServiceClient(e.newHTTPClient(pki.RoleAggregator), url)
-	e.waitUntil("a candidate is staged", func() bool {
-		study, err := e.public.GetStudy(e.ctx, e.study.GetId())
+	e.WaitUntil("a candidate is staged", func() bool {
+		study, err := e.Public.GetStudy(e.Context, e.study.GetId())
 		require.NoError(t, err)
-		_, err = rounds.StageModel(e.ctx, &fedfencev1.StageModelRequest{StudyId: study.GetId(), Round: study.GetLastRound().GetNumber(), Model: candidate})
+		_, err = rounds.StageModel(e.Context, &fedfencev1.StageModelRequest{StudyId: study.GetId(), Round: study.GetLastRound().GetNumber(), Model: candidate})
 		return err == nil
 	})
 	for _, role := range allowedRoles["GetModel"] {
-		_, err := e.newClient(role).GetModel(e.ctx, e.study.GetId(), 1)
+		_, err := e.newClient(role).GetModel(e.Context, e.study.GetId(), 1)
 		require.True(t, client.IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND), "%v", err)
-		head, err := e.newClient(role).GetModel(e.ctx, e.study.GetId(), client.HeadVersion)
+		head, err := e.newClient(role).GetModel(e.Context, e.study.GetId(), client.HeadVersion)
 		require.NoError(t, err)
 		require.Equal(t, protocol.Hash(e.study.GetHeadModelHash()), sha256.Sum256(head.GetModel()))
 	}
 	peers := fedfencev1connect.NewModelTransferServiceClient(e.newHTTPClient(pki.RoleLedger), url)
-	_, err := peers.FetchModel(e.ctx, &fedfencev1.FetchModelRequest{StudyId: e.study.GetId(), Version: 1})
+	_, err := peers.FetchModel(e.Context, &fedfencev1.FetchModelRequest{StudyId: e.study.GetId(), Version: 1})
 	require.Error(t, err)
 }

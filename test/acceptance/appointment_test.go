@@ -23,9 +23,9 @@ import (
 // startContendedStudy replaces the exchange's study with a running one that has more patients than its cohort.
 func (e *exchange) startContendedStudy(patientCount int, cohortSize uint32, duration time.Duration) (patients []*patient) {
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{1}}}, []float32{0}, nil)
-	require.NoError(e.t, err)
-	e.study = clustertest.CreateApprovedStudy(e.t, e.Cluster, e.researcher, &fedfencev1.CreateStudyRequest{
-		Name: "contended", Terms: clustertest.NewTerms(e.t, scope, 1), InitialModel: model, Paused: true,
+	require.NoError(e.T, err)
+	e.study = clustertest.CreateApprovedStudy(e.T, e.Cluster, e.Researcher, &fedfencev1.CreateStudyRequest{
+		Name: "contended", Terms: clustertest.NewTerms(e.T, scope, 1), InitialModel: model, Paused: true,
 		Config: &fedfencev1.RoundConfig{DurationMs: uint32(duration.Milliseconds()), CohortSize: cohortSize, ClipNorm: 1},
 	})
 	for range patientCount {
@@ -33,10 +33,10 @@ func (e *exchange) startContendedStudy(patientCount int, cohortSize uint32, dura
 	}
 	e.resumeStudy()
 	// A check-in before the round opens would get an appointment within it.
-	stranger := e.public.NewDevice(e.enrollPatient(protocol.Ed25519).key)
+	stranger := e.Public.NewDevice(e.enrollPatient(protocol.Ed25519).key)
 	for _, name := range e.ListNodes(pki.RoleAggregator) {
-		e.waitUntil("the aggregator has seen the round open", func() bool {
-			_, err := stranger.CheckIn(e.ctx, e.study.GetId(), 0, client.OnlyAt(name), client.MaxAttempts(1))
+		e.WaitUntil("the aggregator has seen the round open", func() bool {
+			_, err := stranger.CheckIn(e.Context, e.study.GetId(), 0, client.OnlyAt(name), client.MaxAttempts(1))
 			refusal, ok := errors.AsType[*protocol.Refusal](err)
 			return ok && refusal.Code == protocol.CodeNotCovered
 		})
@@ -47,8 +47,8 @@ func (e *exchange) startContendedStudy(patientCount int, cohortSize uint32, dura
 // countSelected checks in once for each patient.
 func (e *exchange) countSelected(patients []*patient) (count int) {
 	for _, p := range patients {
-		e.waitUntil("the check-in has a final answer", func() bool {
-			selection, err := e.public.NewDevice(p.key).CheckIn(e.ctx, e.study.GetId(), p.mandate)
+		e.WaitUntil("the check-in has a final answer", func() bool {
+			selection, err := e.Public.NewDevice(p.key).CheckIn(e.Context, e.study.GetId(), p.mandate)
 			if err == nil {
 				selection.Disconnect()
 				count++
@@ -94,7 +94,7 @@ func TestRestartOfAllAggregatorsDoesNotEnlargeTheCohort(t *testing.T) {
 // collectSelections keeps a patient's appointments until ctx ends, and returns the rounds that selected it.
 // With a positive interval it also checks in that often, and calls afterSelection in each such round.
 func (e *exchange) collectSelections(ctx context.Context, p *patient, interval time.Duration, afterSelection func()) map[uint64]bool {
-	rounds, device := make(map[uint64]bool), e.public.NewDevice(p.key)
+	rounds, device := make(map[uint64]bool), e.Public.NewDevice(p.key)
 	var pacer client.Pacer
 	defer pacer.Disconnect()
 	for timeutil.Sleep(ctx, max(time.Until(pacer.GetCheckInTime(time.Now())), interval)) == nil {
@@ -116,7 +116,7 @@ func TestPollingAndRegrantsDoNotRaiseAShare(t *testing.T) {
 	const groupSize, roundCount = 20, 25
 	e := startExchange(t, localcluster.Options{LedgerCount: 1})
 	patients := e.startContendedStudy(3*groupSize, 12, time.Second)
-	ctx, cancel := context.WithCancel(e.ctx)
+	ctx, cancel := context.WithCancel(e.Context)
 	defer cancel()
 	var mu sync.Mutex
 	var devices sync.WaitGroup
@@ -137,8 +137,8 @@ func TestPollingAndRegrantsDoNotRaiseAShare(t *testing.T) {
 			counts[group] += float64(len(rounds))
 		})
 	}
-	e.waitUntil("the rounds have passed", func() bool {
-		study, _ := e.researcher.GetStudy(e.ctx, e.study.GetId())
+	e.WaitUntil("the rounds have passed", func() bool {
+		study, _ := e.Researcher.GetStudy(e.Context, e.study.GetId())
 		return study.GetLastRound().GetNumber() > roundCount
 	})
 	cancel()
@@ -151,14 +151,14 @@ func TestPollingAndRegrantsDoNotRaiseAShare(t *testing.T) {
 func TestFullRoundDeclinesAStandbyDeviceBeforeTheHandshake(t *testing.T) {
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	patients := e.startContendedStudy(40, 10, 2*time.Second)
-	ctx, cancel := context.WithCancel(e.ctx)
+	ctx, cancel := context.WithCancel(e.Context)
 	defer cancel()
 	var devices sync.WaitGroup
 	for _, p := range patients {
 		devices.Go(func() {
 			var pacer client.Pacer
 			for timeutil.Sleep(ctx, time.Until(pacer.GetCheckInTime(time.Now()))) == nil {
-				selection, err := pacer.CheckIn(ctx, e.public.NewDevice(p.key), e.study.GetId(), p.mandate)
+				selection, err := pacer.CheckIn(ctx, e.Public.NewDevice(p.key), e.study.GetId(), p.mandate)
 				if pacer.Disconnect(); err == nil {
 					selection.Disconnect()
 				} else if strings.Contains(err.Error(), "declined the appointment's handshake") {
@@ -168,5 +168,5 @@ func TestFullRoundDeclinesAStandbyDeviceBeforeTheHandshake(t *testing.T) {
 		})
 	}
 	devices.Wait()
-	require.NoError(t, e.ctx.Err(), "no handshake was declined")
+	require.NoError(t, e.Context.Err(), "no handshake was declined")
 }

@@ -1,7 +1,6 @@
 package acceptance
 
 import (
-	"context"
 	"crypto/tls"
 	"net/http"
 	"testing"
@@ -19,22 +18,14 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const (
-	// testTimeout only ends a test that hangs.
-	testTimeout  = 3 * time.Minute
-	pollInterval = 20 * time.Millisecond
-	noRole       = pki.Role("")
-)
+const noRole = pki.Role("")
 
 var scope = protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Compensation: 5, Currency: "USD"}
 
 // exchange is a running cluster with one paused study.
 type exchange struct {
-	*localcluster.Cluster
-	t                             *testing.T
-	ctx                           context.Context
-	public, registrar, researcher *client.Client
-	study                         *fedfencev1.Study
+	*clustertest.Exchange
+	study *fedfencev1.Study
 }
 
 type patient struct {
@@ -45,13 +36,10 @@ type patient struct {
 }
 
 func startExchange(t *testing.T, options localcluster.Options) *exchange {
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	t.Cleanup(cancel)
-	e := &exchange{Cluster: clustertest.StartCluster(t, options), t: t, ctx: ctx}
-	e.public, e.registrar, e.researcher = e.newClient(noRole), e.newClient(pki.RoleRegistrar), e.newClient(pki.RoleResearcher)
+	e := &exchange{Exchange: clustertest.NewExchange(t, clustertest.StartCluster(t, options))}
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{1}}}, []float32{0}, nil)
 	require.NoError(t, err)
-	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.researcher, &fedfencev1.CreateStudyRequest{
+	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.Researcher, &fedfencev1.CreateStudyRequest{
 		Name: "study", Terms: clustertest.NewTerms(t, scope, 1), InitialModel: model, Paused: true,
 		Config: &fedfencev1.RoundConfig{DurationMs: 5000, CohortSize: 10, MinContributorCount: 1, ClipNorm: 1},
 	})
@@ -63,7 +51,7 @@ func (e *exchange) issueCredential(identity pki.Identity) []tls.Certificate {
 	if identity.Role == noRole {
 		return nil
 	}
-	return []tls.Certificate{nodetest.IssueCredential(e.t, e.Directory, identity)}
+	return []tls.Certificate{nodetest.IssueCredential(e.T, e.Directory, identity)}
 }
 
 func (e *exchange) newClient(role pki.Role) *client.Client {
@@ -75,28 +63,28 @@ func (e *exchange) newNamedClient(identity pki.Identity) *client.Client {
 	if certificates := e.issueCredential(identity); certificates != nil {
 		options.Credential = &certificates[0]
 	}
-	return clustertest.NewClient(e.t, e.Description, options)
+	return clustertest.NewClient(e.T, e.Description, options)
 }
 
 func (e *exchange) newTLSConfig(role pki.Role) *tls.Config {
 	roots, err := e.Description.NewCertPool()
-	require.NoError(e.t, err)
+	require.NoError(e.T, err)
 	return &tls.Config{RootCAs: roots, Certificates: e.issueCredential(pki.Identity{Role: role, Name: "tester"})}
 }
 
 func (e *exchange) newHTTPClient(role pki.Role) *http.Client {
 	transport := &http.Transport{TLSClientConfig: e.newTLSConfig(role)}
-	e.t.Cleanup(transport.CloseIdleConnections)
+	e.T.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport}
 }
 
 func (e *exchange) enrollPatient(algorithm protocol.Algorithm) *patient {
 	key, err := protocol.GenerateKey(algorithm)
-	require.NoError(e.t, err)
+	require.NoError(e.T, err)
 	p := &patient{id: protocol.NewID(), key: key}
-	p.Patient = e.public.NewPatient(p.id, key)
-	_, err = e.registrar.EnrollPatient(e.ctx, p.id, key.PublicKey())
-	require.NoError(e.t, err)
+	p.Patient = e.Public.NewPatient(p.id, key)
+	_, err = e.Registrar.EnrollPatient(e.Context, p.id, key.PublicKey())
+	require.NoError(e.T, err)
 	return p
 }
 
@@ -107,46 +95,38 @@ func (e *exchange) newGrantRequest(p *patient) client.GrantRequest {
 // addMember enrolls a patient who grants a mandate to the study.
 func (e *exchange) addMember(algorithm protocol.Algorithm) *patient {
 	p := e.enrollPatient(algorithm)
-	receipt, err := p.Grant(e.ctx, e.newGrantRequest(p))
-	require.NoError(e.t, err)
+	receipt, err := p.Grant(e.Context, e.newGrantRequest(p))
+	require.NoError(e.T, err)
 	p.mandate = receipt.GetGranted().GetIndex()
 	return p
 }
 
 func (e *exchange) resumeStudy() {
-	_, err := e.researcher.SetStudyState(e.ctx, e.study.GetId(), fedfencev1.StudyState_STUDY_STATE_ACTIVE, 0)
-	require.NoError(e.t, err)
+	_, err := e.Researcher.SetStudyState(e.Context, e.study.GetId(), fedfencev1.StudyState_STUDY_STATE_ACTIVE, 0)
+	require.NoError(e.T, err)
 }
 
 // contributeUpdate uploads an update of the given number of steps to one aggregator, and returns its parent version.
 func (e *exchange) contributeUpdate(p *patient, aggregator string, steps byte) uint64 {
-	device := e.public.NewDevice(p.key)
+	device := e.Public.NewDevice(p.key)
 	for {
-		selection, err := device.CheckIn(e.ctx, e.study.GetId(), p.mandate, client.OnlyAt(aggregator))
+		selection, err := device.CheckIn(e.Context, e.study.GetId(), p.mandate, client.OnlyAt(aggregator))
 		if err == nil {
 			upload := selection.NewUpload(1, []byte{steps, 0})
-			require.NoError(e.t, device.SignUpload(upload))
-			if err = selection.Upload(e.ctx, upload, client.OnlyAt(aggregator)); err == nil {
+			require.NoError(e.T, device.SignUpload(upload))
+			if err = selection.Upload(e.Context, upload, client.OnlyAt(aggregator)); err == nil {
 				return selection.ParentVersion
 			}
 		}
 		// On a slow machine the round can close first.
-		require.ErrorContains(e.t, err, string(protocol.CodeRoundClosed))
-		time.Sleep(pollInterval)
-	}
-}
-
-func (e *exchange) waitUntil(description string, condition func() bool) {
-	e.t.Helper()
-	for !condition() {
-		require.NoError(e.t, e.ctx.Err(), "before %s", description)
-		time.Sleep(pollInterval)
+		require.ErrorContains(e.T, err, string(protocol.CodeRoundClosed))
+		time.Sleep(clustertest.PollInterval)
 	}
 }
 
 func (e *exchange) waitForVersion(number uint64) (version *fedfencev1.Version) {
-	e.waitUntil("the version is published", func() bool {
-		version, _ = e.researcher.GetVersion(e.ctx, e.study.GetId(), number)
+	e.WaitUntil("the version is published", func() bool {
+		version, _ = e.Researcher.GetVersion(e.Context, e.study.GetId(), number)
 		return version != nil
 	})
 	return version

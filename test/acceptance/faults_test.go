@@ -19,6 +19,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -38,20 +39,20 @@ func TestDamagedModelFileIsRepaired(t *testing.T) {
 	p := e.addMember(protocol.Ed25519)
 	e.resumeStudy()
 	version := e.waitForVersion(e.contributeUpdate(p, "aggregator-0", 7) + 1)
-	expected, err := e.researcher.GetModel(e.ctx, e.study.GetId(), version.GetNumber())
+	expected, err := e.Researcher.GetModel(e.Context, e.study.GetId(), version.GetNumber())
 	require.NoError(t, err)
 	for name, damage := range map[string]func(path string) error{
 		"ledger-0": os.Remove,
 		"ledger-1": func(path string) error { return os.Truncate(path, 10) },
 		"ledger-2": func(path string) error { return os.WriteFile(path, make([]byte, len(expected.GetModel())), 0o600) },
 	} {
-		e.waitUntil("the replica has the model", func() bool { return e.findModelFile(name, version.GetModelHash()) != "" })
+		e.WaitUntil("the replica has the model", func() bool { return e.findModelFile(name, version.GetModelHash()) != "" })
 		path := e.findModelFile(name, version.GetModelHash())
 		require.NoError(t, damage(path))
-		actual, err := e.researcher.GetModel(e.ctx, e.study.GetId(), version.GetNumber(), client.OnlyAt(name))
+		actual, err := e.Researcher.GetModel(e.Context, e.study.GetId(), version.GetNumber(), client.OnlyAt(name))
 		require.NoError(t, err)
 		require.Equal(t, expected.GetModel(), actual.GetModel())
-		e.waitUntil("the file is repaired", func() bool {
+		e.WaitUntil("the file is repaired", func() bool {
 			stored, _ := os.ReadFile(path)
 			return string(stored) == string(expected.GetModel())
 		})
@@ -63,8 +64,8 @@ func TestDrainLosesNoAcceptedUpdate(t *testing.T) {
 	p := e.addMember(protocol.P256)
 	e.resumeStudy()
 	var coordinator string
-	e.waitUntil("a round is open", func() bool {
-		study, err := e.public.GetStudy(e.ctx, e.study.GetId())
+	e.WaitUntil("a round is open", func() bool {
+		study, err := e.Public.GetStudy(e.Context, e.study.GetId())
 		require.NoError(t, err)
 		coordinator = study.GetCoordinator()
 		return study.GetLastRound() != nil
@@ -83,7 +84,7 @@ func TestWrongClocksOfAnAggregatorAndADeviceHaveNoEffect(t *testing.T) {
 		require.NoError(t, e.RestartWithClockOffset(e.Description.Aggregators[i].Name, offset))
 		patients = append(patients, e.addMember(protocol.Ed25519))
 	}
-	require.NoError(t, e.WaitUntilReady(e.ctx))
+	require.NoError(t, e.WaitUntilReady(e.Context))
 	e.resumeStudy()
 	var parent uint64
 	for i, p := range patients {
@@ -95,9 +96,9 @@ func TestWrongClocksOfAnAggregatorAndADeviceHaveNoEffect(t *testing.T) {
 		require.NoError(t, err)
 		restored, err := device.RestorePatient(p.id, p.key, p.GetState())
 		require.NoError(t, err)
-		_, err = restored.Revoke(e.ctx, protocol.AllStudies)
+		_, err = restored.Revoke(e.Context, protocol.AllStudies)
 		require.NoError(t, err)
-		audit, err := restored.GetAudit(e.ctx)
+		audit, err := restored.GetAudit(e.Context)
 		require.NoError(t, err)
 		require.Len(t, audit.GetContributions(), 1, "offset %v", offsets[i])
 		require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_REVOKED, audit.GetMandates()[0].GetState())
@@ -108,7 +109,7 @@ func TestWrongClocksOfAnAggregatorAndADeviceHaveNoEffect(t *testing.T) {
 func TestRevocationsAreNeverRefusedBesideStalledAndFloodingClients(t *testing.T) {
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	flooder, other := e.addMember(protocol.Ed25519), e.addMember(protocol.Ed25519)
-	_, err := flooder.Revoke(e.ctx, e.study.GetId())
+	_, err := flooder.Revoke(e.Context, e.study.GetId())
 	require.NoError(t, err)
 	address, tlsConfig := e.Description.Ledgers[0].Address, e.newTLSConfig(noRole)
 	var slowConns []*tls.Conn
@@ -123,12 +124,12 @@ func TestRevocationsAreNeverRefusedBesideStalledAndFloodingClients(t *testing.T)
 			slowConns = append(slowConns, conn)
 		}
 	}
-	floodCtx, stopFlood := context.WithCancel(e.ctx)
+	floodCtx, stopFlood := context.WithCancel(e.Context)
 	var flood sync.WaitGroup
 	defer flood.Wait()
 	defer stopFlood()
 	flood.Go(func() {
-		for ; floodCtx.Err() == nil; time.Sleep(pollInterval) {
+		for ; floodCtx.Err() == nil; time.Sleep(clustertest.PollInterval) {
 			for _, conn := range slowConns {
 				_, _ = io.WriteString(conn, "x") // The server ends a request at its timeout.
 			}
@@ -136,20 +137,20 @@ func TestRevocationsAreNeverRefusedBesideStalledAndFloodingClients(t *testing.T)
 	})
 	for i := range 16 {
 		flood.Go(func() {
-			for impostor := e.public.NewPatient(other.id, flooder.key); floodCtx.Err() == nil; {
+			for impostor := e.Public.NewPatient(other.id, flooder.key); floodCtx.Err() == nil; {
 				_, _ = []*client.Patient{flooder.Patient, impostor}[i%2].Revoke(floodCtx, e.study.GetId())
 			}
 		})
 	}
 	for range 10 {
-		receipt, err := other.Revoke(e.ctx, e.study.GetId(), client.Observe(func(attempt client.Attempt) {
+		receipt, err := other.Revoke(e.Context, e.study.GetId(), client.Observe(func(attempt client.Attempt) {
 			if attempt.Answered && attempt.Err != nil {
 				t.Errorf("the revocation was refused: %v", attempt.Err)
 			}
 		}))
 		require.NoError(t, err)
 		require.Len(t, receipt.GetEnded(), 1)
-		_, err = other.Grant(e.ctx, e.newGrantRequest(other))
+		_, err = other.Grant(e.Context, e.newGrantRequest(other))
 		require.NoError(t, err)
 	}
 }

@@ -54,21 +54,21 @@ func (e *exchange) hasFile(replica, name string) bool {
 // fillDisk takes all free space, as another program on the same disk could.
 func (e *exchange) fillDisk(replica string) {
 	file, err := os.OpenFile(filepath.Join(e.GetDataDirectory(replica), "filler"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	require.NoError(e.t, err)
+	require.NoError(e.T, err)
 	defer file.Close()
 	for block := make([]byte, 1<<20); err == nil; {
 		_, err = file.Write(block)
 	}
-	require.ErrorIs(e.t, err, syscall.ENOSPC)
+	require.ErrorIs(e.T, err, syscall.ENOSPC)
 }
 
 func (e *exchange) freeDisk(replica string) {
-	require.NoError(e.t, os.Remove(filepath.Join(e.GetDataDirectory(replica), "filler")))
+	require.NoError(e.T, os.Remove(filepath.Join(e.GetDataDirectory(replica), "filler")))
 }
 
 func (e *exchange) countLogLines(name, text string) int {
 	log, err := os.ReadFile(e.GetLogPath(name))
-	require.NoError(e.t, err)
+	require.NoError(e.T, err)
 	return strings.Count(string(log), text)
 }
 
@@ -87,9 +87,9 @@ func TestFullDisksStopModelsButNotRevocations(t *testing.T) {
 
 	e.resumeStudy()
 	parent := e.contributeUpdate(p, "aggregator-0", 1)
-	e.waitUntil("the model is refused", func() bool { return e.countLogLines("aggregator-0", "reserved for consent writes") > 0 })
+	e.WaitUntil("the model is refused", func() bool { return e.countLogLines("aggregator-0", "reserved for consent writes") > 0 })
 	s.waitForRevocations()
-	study, err := e.public.GetStudy(e.ctx, e.study.GetId())
+	study, err := e.Public.GetStudy(e.Context, e.study.GetId())
 	require.NoError(t, err)
 	require.Equal(t, parent, study.GetHeadVersion())
 
@@ -97,7 +97,7 @@ func TestFullDisksStopModelsButNotRevocations(t *testing.T) {
 		e.freeDisk(name)
 	}
 	e.waitForVersion(parent + 1)
-	e.waitUntil("the ballast is restored", func() bool { return e.hasFile(replicas[0], "ballast") })
+	e.WaitUntil("the ballast is restored", func() bool { return e.hasFile(replicas[0], "ballast") })
 	s.stopAndCheckRevocations()
 }
 
@@ -105,13 +105,13 @@ func TestLeaderWithoutAnyDiskSpaceExitsAndLosesNothing(t *testing.T) {
 	e := startOnSmallDisks(t, localcluster.Options{AggregatorCount: 1, RestartOnExit: true})
 	s := e.startStorm()
 	leader, _ := e.findRoles()
-	e.waitUntil("a log write fails", func() bool {
+	e.WaitUntil("a log write fails", func() bool {
 		e.fillDisk(leader)
 		e.extendLog()
 		return e.countLogLines(leader, "stopping the replica") > 0
 	})
 	s.waitForRevocations()
-	e.waitUntil("a start fails", func() bool {
+	e.WaitUntil("a start fails", func() bool {
 		e.fillDisk(leader)
 		return e.countLogLines(leader, "is full: 0 bytes are free") > 0
 	})

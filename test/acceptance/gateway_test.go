@@ -16,10 +16,10 @@ func TestGatewaysServePatientsAndNeverAnswerFromStaleState(t *testing.T) {
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1, GatewayCount: 2, Proxies: true})
 	outdated, lastServer := *e.Description, ""
 	outdated.Gateways = nil
-	e.public = clustertest.NewClient(t, &outdated, client.Options{Observer: func(a client.Attempt) { lastServer = a.Server }})
-	e.waitForServerList(e.public)
+	e.Public = clustertest.NewClient(t, &outdated, client.Options{Observer: func(a client.Attempt) { lastServer = a.Server }})
+	e.waitForServerList(e.Public)
 	member := e.addMember(protocol.Ed25519)
-	audit, err := member.GetAudit(e.ctx, client.Observe(func(a client.Attempt) {
+	audit, err := member.GetAudit(e.Context, client.Observe(func(a client.Attempt) {
 		require.True(t, a.Number > 1 || protocol.IsGateway(a.Server), "the first attempt went to %s", a.Server)
 	}))
 	require.NoError(t, err)
@@ -27,17 +27,17 @@ func TestGatewaysServePatientsAndNeverAnswerFromStaleState(t *testing.T) {
 
 	heal, err := e.IsolateNodes(e.ListGateways()...)
 	require.NoError(t, err)
-	_, err = member.Revoke(e.ctx, e.study.GetId())
+	_, err = member.Revoke(e.Context, e.study.GetId())
 	require.NoError(t, err)
 	require.Contains(t, lastServer, "ledger")
-	_, err = member.GetAudit(e.ctx, client.OnlyAt("gateway-0"), client.MaxAttempts(1))
+	_, err = member.GetAudit(e.Context, client.OnlyAt("gateway-0"), client.MaxAttempts(1))
 	require.ErrorAs(t, err, new(*client.UnavailableError))
 
 	require.NoError(t, e.WipeNode("gateway-1"))
 	require.NoError(t, e.RestartNode("gateway-1"))
 	heal()
 	for _, name := range e.ListGateways() {
-		audit, err = member.GetAudit(e.ctx, client.OnlyAt(name))
+		audit, err = member.GetAudit(e.Context, client.OnlyAt(name))
 		require.NoError(t, err)
 		require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_REVOKED, audit.GetMandates()[0].GetState())
 	}

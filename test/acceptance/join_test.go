@@ -27,7 +27,7 @@ func TestAggregatorJoinsWhileRoundsRun(t *testing.T) {
 	require.NoError(t, err)
 	name, err := provision.AddNode(e.Directory, planned)
 	require.NoError(t, err)
-	command := exec.CommandContext(e.ctx, clustertest.BuildBinary(t), "aggregator", "--node", provision.GetNodePath(e.Directory, name))
+	command := exec.CommandContext(e.Context, clustertest.BuildBinary(t), "aggregator", "--node", provision.GetNodePath(e.Directory, name))
 	require.NoError(t, localcluster.StartChild(command))
 	defer func() {
 		require.NoError(t, command.Process.Kill())
@@ -37,9 +37,9 @@ func TestAggregatorJoinsWhileRoundsRun(t *testing.T) {
 	// The running nodes keep their cluster file. Only devices need the new one.
 	description, err := protocol.LoadCluster(provision.GetClusterPath(e.Directory))
 	require.NoError(t, err)
-	e.public, err = client.New(description, client.Options{})
+	e.Public, err = client.New(description, client.Options{})
 	require.NoError(t, err)
-	defer e.public.Close()
+	defer e.Public.Close()
 	lateParent := e.contributeUpdate(late, name, 7)
 
 	includedCount := e.waitForVersion(earlyParent + 1).GetContributorCount()

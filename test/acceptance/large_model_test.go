@@ -21,7 +21,7 @@ import (
 func (e *exchange) newParticipant(update client.Update) *client.Participant[struct{}] {
 	p := e.addMember(protocol.Ed25519)
 	return &client.Participant[struct{}]{
-		Patient: p.Patient, Device: e.public.NewDevice(p.key), Study: e.study.GetId(),
+		Patient: p.Patient, Device: e.Public.NewDevice(p.key), Study: e.study.GetId(),
 		ReadField: func(string) (struct{}, error) { return struct{}{}, nil },
 		Trainer:   client.TrainerFunc[struct{}](func(context.Context, *client.TrainingTask[struct{}]) (client.Update, error) { return update, nil }),
 	}
@@ -33,13 +33,13 @@ func TestLargeModelGetsTheSmallUpdateOfTheOnlyDeviceWithExamples(t *testing.T) {
 	e := startExchange(t, localcluster.Options{})
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{weightCount}}, {Name: "running_var"}}, make([]float32, weightCount+1), nil)
 	require.NoError(t, err)
-	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.researcher, &fedfencev1.CreateStudyRequest{
+	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.Researcher, &fedfencev1.CreateStudyRequest{
 		Name: "large", Terms: clustertest.NewTerms(t, scope, 1), InitialModel: model, Paused: true,
 		Config: &fedfencev1.RoundConfig{DurationMs: 5000, CohortSize: 3, ClipNorm: 1, MaxWeight: 100},
 	})
 	var devices sync.WaitGroup
 	defer devices.Wait()
-	ctx, cancel := context.WithCancel(e.ctx)
+	ctx, cancel := context.WithCancel(e.Context)
 	defer cancel()
 	for _, update := range []client.Update{{Delta: append(slices.Repeat([]float32{1e-5}, weightCount), 2500), Weight: 2}, {}, {}} {
 		participant := e.newParticipant(update)
@@ -48,7 +48,7 @@ func TestLargeModelGetsTheSmallUpdateOfTheOnlyDeviceWithExamples(t *testing.T) {
 	e.resumeStudy()
 
 	require.EqualValues(t, 1, e.waitForVersion(1).GetContributorCount())
-	next, err := fleet.ReadModel(e.ctx, e.researcher, e.study, 1)
+	next, err := fleet.ReadModel(e.Context, e.Researcher, e.study, 1)
 	require.NoError(t, err)
 	weights := next.Parameters[:weightCount]
 	require.InEpsilonSlice(t, []float32{1e-5, 1e-5, 2500}, []float32{slices.Min(weights), slices.Max(weights), next.Parameters[weightCount]}, 1e-4)

@@ -28,15 +28,15 @@ func TestEachPrivateVersionHasNewNoiseOfTheSignedScale(t *testing.T) {
 	require.NoError(t, err)
 	request.InitialModel, err = tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{parameterCount}}}, make([]float32, parameterCount), nil)
 	require.NoError(t, err)
-	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.researcher, request)
+	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.Researcher, request)
 	// A device without examples uploads zeros, so the versions hold only noise.
 	participant := e.newParticipant(client.Update{})
 	e.resumeStudy()
-	require.ErrorIs(t, participant.Run(e.ctx), client.ErrBudgetExhausted)
+	require.ErrorIs(t, participant.Run(e.Context), client.ErrBudgetExhausted)
 
 	noise, parent := [2][]float64{}, make([]float32, parameterCount)
 	for index := range noise {
-		model, err := fleet.ReadModel(e.ctx, e.researcher, e.study, uint64(index)+1)
+		model, err := fleet.ReadModel(e.Context, e.Researcher, e.study, uint64(index)+1)
 		require.NoError(t, err)
 		for i, value := range model.Parameters {
 			noise[index] = append(noise[index], float64(value-parent[i]))

@@ -20,7 +20,7 @@ import (
 // the formulas of docs/training.md.
 func TestFedAdamSurvivesCoordinatorFailover(t *testing.T) {
 	e := startExchange(t, localcluster.Options{AggregatorCount: 2})
-	initial, err := e.researcher.GetModel(e.ctx, e.study.GetId(), 0)
+	initial, err := e.Researcher.GetModel(e.Context, e.study.GetId(), 0)
 	require.NoError(t, err)
 	request := &fedfencev1.CreateStudyRequest{
 		Name: "adam", Terms: clustertest.NewTerms(t, scope, 1), InitialModel: initial.GetModel(), Paused: true,
@@ -29,10 +29,10 @@ func TestFedAdamSurvivesCoordinatorFailover(t *testing.T) {
 			FedAdam: &fedfencev1.FedAdam{LearningRate: 0.1, Beta1: 1, Beta2: 0.75, Tau: 0.01},
 		},
 	}
-	_, err = e.researcher.CreateStudy(e.ctx, request)
+	_, err = e.Researcher.CreateStudy(e.Context, request)
 	require.ErrorContains(t, err, "beta1 is 1")
 	request.Config.FedAdam.Beta1 = 0.5
-	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.researcher, request)
+	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.Researcher, request)
 	require.EqualValues(t, 1, e.study.GetParameterCount())
 	const steps = 7
 	contributor := e.addMember(protocol.Ed25519)
@@ -42,8 +42,8 @@ func TestFedAdamSurvivesCoordinatorFailover(t *testing.T) {
 	var headVersion uint64
 	for _, revoker := range revokers {
 		var coordinator string
-		e.waitUntil("the study has a coordinator", func() bool {
-			study, err := e.public.GetStudy(e.ctx, e.study.GetId())
+		e.WaitUntil("the study has a coordinator", func() bool {
+			study, err := e.Public.GetStudy(e.Context, e.study.GetId())
 			require.NoError(t, err)
 			coordinator = study.GetCoordinator()
 			return coordinator != ""
@@ -51,13 +51,13 @@ func TestFedAdamSurvivesCoordinatorFailover(t *testing.T) {
 		successor := map[string]string{"aggregator-0": "aggregator-1", "aggregator-1": "aggregator-0"}[coordinator]
 		// The revocation precedes the other upload, so a version with both contributors cannot exist.
 		e.contributeUpdate(revoker, successor, 100)
-		_, err := revoker.Revoke(e.ctx, e.study.GetId())
+		_, err := revoker.Revoke(e.Context, e.study.GetId())
 		require.NoError(t, err)
 		headVersion = e.contributeUpdate(contributor, successor, steps) + 1
 		require.NoError(t, e.KillNode(coordinator))
 		e.waitForVersion(headVersion)
 		require.NoError(t, e.RestartNode(coordinator))
-		require.NoError(t, e.WaitUntilReady(e.ctx))
+		require.NoError(t, e.WaitUntilReady(e.Context))
 	}
 
 	var parameter, first, second float32
@@ -73,7 +73,7 @@ func TestFedAdamSurvivesCoordinatorFailover(t *testing.T) {
 		parameter = float32(float64(parameter) + 0.1*float64(first)/(math.Sqrt(float64(second))+0.01))
 		expected, err := binary.Append(nil, binary.LittleEndian, []float32{parameter, first, second})
 		require.NoError(t, err)
-		response, err := e.researcher.GetModel(e.ctx, e.study.GetId(), number)
+		response, err := e.Researcher.GetModel(e.Context, e.study.GetId(), number)
 		require.NoError(t, err)
 		require.Equal(t, expected, response.GetModel()[len(response.GetModel())-len(expected):], "version %d", number)
 	}

@@ -24,24 +24,24 @@ import (
 // The clients keep their cluster file.
 func (e *exchange) moveServers(servers ...protocol.Server) {
 	paths, err := filepath.Glob(filepath.Join(provision.GetNodePath(e.Directory, "*"), "*.json"))
-	require.NoError(e.t, err)
+	require.NoError(e.T, err)
 	var newPorts, oldPorts freeport.Pool
-	e.t.Cleanup(oldPorts.ReleaseAddresses)
+	e.T.Cleanup(oldPorts.ReleaseAddresses)
 	for _, server := range servers {
 		address, err := newPorts.ReserveAddress()
-		require.NoError(e.t, err)
+		require.NoError(e.T, err)
 		for _, path := range append(paths, provision.GetClusterPath(e.Directory)) {
 			content, err := os.ReadFile(path)
-			require.NoError(e.t, err)
-			require.NoError(e.t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(server.Address+`"`), []byte(address+`"`)), 0o600))
+			require.NoError(e.T, err)
+			require.NoError(e.T, os.WriteFile(path, bytes.ReplaceAll(content, []byte(server.Address+`"`), []byte(address+`"`)), 0o600))
 		}
 	}
-	require.NoError(e.t, e.StopNodes())
+	require.NoError(e.T, e.StopNodes())
 	for _, server := range servers {
-		require.NoError(e.t, oldPorts.ReserveFixedAddress(server.Address))
+		require.NoError(e.T, oldPorts.ReserveFixedAddress(server.Address))
 	}
 	newPorts.ReleaseAddresses()
-	e.Cluster = clustertest.StartCluster(e.t, localcluster.Options{Directory: e.Directory})
+	e.Cluster = clustertest.StartCluster(e.T, localcluster.Options{Directory: e.Directory})
 }
 
 func (e *exchange) knowsAllServers(caller *client.Client) bool {
@@ -49,8 +49,8 @@ func (e *exchange) knowsAllServers(caller *client.Client) bool {
 }
 
 func (e *exchange) waitForServerList(caller *client.Client, options ...client.CallOption) {
-	e.waitUntil("the client knows all servers", func() bool {
-		_, err := caller.GetStudy(e.ctx, e.study.GetId(), options...)
+	e.WaitUntil("the client knows all servers", func() bool {
+		_, err := caller.GetStudy(e.Context, e.study.GetId(), options...)
 		return err == nil && e.knowsAllServers(caller)
 	})
 }
@@ -59,7 +59,7 @@ func TestAllServersMoveAtOnce(t *testing.T) {
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	member := e.addMember(protocol.Ed25519)
 	e.moveServers(slices.Concat(e.Description.Ledgers, e.Description.Aggregators)...)
-	receipt, err := e.newClient(noRole).NewPatient(member.id, member.key).Revoke(e.ctx, e.study.GetId())
+	receipt, err := e.newClient(noRole).NewPatient(member.id, member.key).Revoke(e.Context, e.study.GetId())
 	require.NoError(t, err)
 	require.Len(t, receipt.GetEnded(), 1)
 }
@@ -74,36 +74,36 @@ func TestClientsFollowServersThatMoveInTurn(t *testing.T) {
 	defer website.Close()
 	isPortalHealthy := func() bool {
 		response := httptest.NewRecorder()
-		website.ServeHTTP(response, httptest.NewRequestWithContext(e.ctx, http.MethodGet, "http://localhost/healthz", nil))
+		website.ServeHTTP(response, httptest.NewRequestWithContext(e.Context, http.MethodGet, "http://localhost/healthz", nil))
 		return response.Code == http.StatusOK
 	}
 
 	e.moveServers(original.Ledgers[1], original.Ledgers[2], original.Aggregators[0])
 	e.waitForServerList(clustertest.NewClient(t, original, options))
-	e.waitUntil("the portal reaches the unmoved replica", isPortalHealthy)
+	e.WaitUntil("the portal reaches the unmoved replica", isPortalHealthy)
 
 	// A device that knows no running aggregator asks the ledger.
 	device := clustertest.NewClient(t, original, client.Options{}).NewDevice(member.key)
-	_, err = device.CheckIn(e.ctx, e.study.GetId(), member.mandate, client.MaxAttempts(1))
+	_, err = device.CheckIn(e.Context, e.study.GetId(), member.mandate, client.MaxAttempts(1))
 	require.ErrorAs(t, err, new(*client.UnavailableError))
 	isAnswered := false
-	_, _ = device.CheckIn(e.ctx, e.study.GetId(), member.mandate, client.MaxAttempts(1), client.Observe(func(a client.Attempt) { isAnswered = a.Answered }))
+	_, _ = device.CheckIn(e.Context, e.study.GetId(), member.mandate, client.MaxAttempts(1), client.Observe(func(a client.Attempt) { isAnswered = a.Answered }))
 	require.True(t, isAnswered)
 
 	e.moveServers(original.Ledgers[0])
 	e.waitForServerList(clustertest.NewClient(t, original, options))
-	e.waitUntil("the portal reaches a moved replica", isPortalHealthy)
+	e.WaitUntil("the portal reaches a moved replica", isPortalHealthy)
 }
 
 func TestDeviceLearnsServersFromItsCheckIn(t *testing.T) {
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, GatewayCount: 1})
 	member, outdated := e.addMember(protocol.Ed25519), *e.Description
 	outdated.Gateways, outdated.Aggregators = nil, outdated.Aggregators[:1]
-	e.public = clustertest.NewClient(t, &outdated, client.Options{Observer: func(a client.Attempt) { require.Contains(t, a.Server, "aggregator") }})
-	e.waitUntil("the device knows all servers", func() bool {
-		_, err := e.public.NewDevice(member.key).CheckIn(e.ctx, e.study.GetId(), member.mandate, client.MaxAttempts(1))
+	e.Public = clustertest.NewClient(t, &outdated, client.Options{Observer: func(a client.Attempt) { require.Contains(t, a.Server, "aggregator") }})
+	e.WaitUntil("the device knows all servers", func() bool {
+		_, err := e.Public.NewDevice(member.key).CheckIn(e.Context, e.study.GetId(), member.mandate, client.MaxAttempts(1))
 		require.Error(t, err, "the study is paused")
-		return e.knowsAllServers(e.public)
+		return e.knowsAllServers(e.Public)
 	})
 	e.resumeStudy()
 	require.EqualValues(t, 1, e.waitForVersion(e.contributeUpdate(member, "aggregator-1", 7)+1).GetContributorCount())

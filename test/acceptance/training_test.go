@@ -35,7 +35,7 @@ func TestDocumentedStudyTrainsOnANewTable(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "study.yaml"), []byte(blocks[1]), 0o600))
 	// This takes the place of the first two commands, which install fedfence and start it.
 	clustertest.StartCluster(t, localcluster.Options{Directory: filepath.Join(directory, "fedfence-cluster")})
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.TestTimeout)
 	defer cancel()
 	var output []byte
 	for _, line := range commands[2:] {

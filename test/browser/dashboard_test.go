@@ -59,7 +59,7 @@ func TestDashboardShowsLiveCountsWithReasons(t *testing.T) {
 terms: {purpose: research, currency: USD, description: Test.}
 schedule: {round_duration: 30m}
 model: {architecture: logistic, preset: ecg_beats}`)
-	registrar := clustertest.NewRoleClient(e.t, e.Cluster, pki.RoleRegistrar)
+	registrar := clustertest.NewRoleClient(e.T, e.Cluster, pki.RoleRegistrar)
 	study, err := registrar.GetStudy(ctx, 1)
 	require.NoError(t, err)
 	members := make([]studyMember, 7)
@@ -95,7 +95,7 @@ model: {architecture: logistic, preset: ecg_beats}`)
 	p.waitForText("#live-round", "Selected\n7\nAccepted\n4\nDropped\n1\nExcluded\n1\n"+
 		"2 training: no upload yet\n1 dropped: update had the wrong length\n1 excluded: consent revoked or replaced")
 	p.checkLayout("dashboard-live")
-	progress, err := clustertest.NewRoleClient(e.t, e.Cluster, pki.RoleResearcher).GetRoundProgress(ctx, 1)
+	progress, err := clustertest.NewRoleClient(e.T, e.Cluster, pki.RoleResearcher).GetRoundProgress(ctx, 1)
 	require.NoError(t, err)
 	require.True(t, proto.Equal(&fedfencev1.RoundCounts{Selected: 7}, progress.GetCounts()), progress.GetCounts())
 	researcherPage := openPage(t, e.startProcess("study", "dashboard", "heart").waitForOutput("Dashboard: "))

@@ -1,11 +1,9 @@
 package browser
 
 import (
-	"encoding/json"
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -25,8 +23,7 @@ const (
 
 // exchange is a cluster that a test uses through the command line.
 type exchange struct {
-	*localcluster.Cluster
-	t             *testing.T
+	*clustertest.Exchange
 	portalAddress string
 	// portalURL is where browsers reach the portal.
 	portalURL string
@@ -42,30 +39,18 @@ func newExchange(t *testing.T, running *localcluster.Cluster) *exchange {
 	t.Cleanup(ports.ReleaseAddresses)
 	address, err := ports.ReserveAddress()
 	require.NoError(t, err)
-	return &exchange{Cluster: running, t: t, portalAddress: address, portalURL: "http://" + address}
-}
-
-func (e *exchange) newCommand(arguments ...string) *exec.Cmd {
-	command := exec.Command(clustertest.BuildBinary(e.t), arguments...)
-	command.Env = append(os.Environ(), "FEDFENCE_CLUSTER="+e.Directory)
-	return command
+	return &exchange{Exchange: clustertest.NewExchange(t, running), portalAddress: address, portalURL: "http://" + address}
 }
 
 func (e *exchange) runCommand(arguments ...string) string {
-	e.t.Helper()
-	var errorOutput strings.Builder
-	command := e.newCommand(arguments...)
-	command.Stderr = &errorOutput
-	output, err := command.Output()
-	require.NoError(e.t, err, "%v: %s%s", arguments, output, errorOutput.String())
-	return string(output)
+	e.T.Helper()
+	return clustertest.RequireOutput(e.T, e.Directory, arguments...)
 }
 
 // callLedger runs a command that calls the ledger, and returns its JSON output.
-func callLedger[T any](e *exchange, arguments ...string) (result T) {
-	e.t.Helper()
-	require.NoError(e.t, json.Unmarshal([]byte(e.runCommand(append(arguments, "--json", "--timeout", waitTimeout.String())...)), &result))
-	return result
+func callLedger[T any](e *exchange, arguments ...string) T {
+	e.T.Helper()
+	return clustertest.RequireJSON[T](e.T, e.Directory, append(arguments, "--timeout", waitTimeout.String())...)
 }
 
 // process is a command that runs until stopProcess or the end of the test.
@@ -76,19 +61,19 @@ type process struct {
 }
 
 func (e *exchange) startProcess(arguments ...string) *process {
-	output, err := os.Create(filepath.Join(e.t.TempDir(), "output"))
-	require.NoError(e.t, err)
+	output, err := os.Create(filepath.Join(e.T.TempDir(), "output"))
+	require.NoError(e.T, err)
 	defer output.Close()
-	command := e.newCommand(arguments...)
+	command := clustertest.NewCommand(e.T, e.Directory, arguments...)
 	command.Stdout, command.Stderr = output, output
-	require.NoError(e.t, localcluster.StartChild(command))
-	p := &process{t: e.t, outputPath: output.Name(), stopProcess: sync.OnceFunc(func() {
+	require.NoError(e.T, localcluster.StartChild(command))
+	p := &process{t: e.T, outputPath: output.Name(), stopProcess: sync.OnceFunc(func() {
 		_ = command.Process.Kill() // It may have exited.
 		_ = command.Wait()
 	})}
-	e.t.Cleanup(func() {
-		if p.stopProcess(); e.t.Failed() {
-			e.t.Logf("output of %v ends with:\n%s", arguments, localcluster.ReadLogTail(p.outputPath, 20))
+	e.T.Cleanup(func() {
+		if p.stopProcess(); e.T.Failed() {
+			e.T.Logf("output of %v ends with:\n%s", arguments, localcluster.ReadLogTail(p.outputPath, 20))
 		}
 	})
 	return p
@@ -109,7 +94,7 @@ func (p *process) waitForOutput(text string) (rest string) {
 
 func (e *exchange) startPortal() *process {
 	portal := e.startProcess("portal", "--listen", e.portalAddress)
-	require.Eventually(e.t, func() bool {
+	require.Eventually(e.T, func() bool {
 		conn, err := net.Dial("tcp", e.portalAddress)
 		return err == nil && conn.Close() == nil
 	}, waitTimeout, pollInterval)
@@ -118,8 +103,8 @@ func (e *exchange) startPortal() *process {
 
 // createStudy creates a study from YAML that lacks the keys which no test varies, and returns the study file.
 func (e *exchange) createStudy(name, title, rest string) string {
-	path := filepath.Join(e.t.TempDir(), "study.yaml")
-	require.NoError(e.t, os.WriteFile(path, fmt.Appendf(nil, "name: %s\ntitle: %q\ncohort_size: 1000\nmin_contributors: 1\nclip_norm: 1\n%s", name, title, rest), 0o600))
+	path := filepath.Join(e.T.TempDir(), "study.yaml")
+	require.NoError(e.T, os.WriteFile(path, fmt.Appendf(nil, "name: %s\ntitle: %q\ncohort_size: 1000\nmin_contributors: 1\nclip_norm: 1\n%s", name, title, rest), 0o600))
 	callLedger[any](e, "study", "create", path)
 	return path
 }

@@ -14,18 +14,18 @@ import (
 
 // restoreBackup stops the cluster, and starts one that is restored from the backup.
 func (e *exchange) restoreBackup(backupDirectory string) {
-	require.NoError(e.t, e.StopNodes())
+	require.NoError(e.T, e.StopNodes())
 	var ports freeport.Pool
 	addresses := make([]string, 3)
 	for index := range addresses {
 		var err error
 		addresses[index], err = ports.ReserveAddress()
-		require.NoError(e.t, err)
+		require.NoError(e.T, err)
 	}
-	directory := e.t.TempDir()
+	directory := e.T.TempDir()
 	e.runCommand("restore", backupDirectory, "--cluster", directory, "--ledger-address", addresses[0], "--aggregator-address", addresses[1]+","+addresses[2])
 	ports.ReleaseAddresses()
-	e.Cluster = clustertest.StartCluster(e.t, localcluster.Options{Directory: directory})
+	e.Cluster = clustertest.StartCluster(e.T, localcluster.Options{Directory: directory})
 }
 
 func TestPatientSignsAgainAfterAmendmentAndRestore(t *testing.T) {

@@ -27,7 +27,7 @@ func (e *exchange) startProxy(handle func(writer http.ResponseWriter, request *h
 	portal := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: e.portalAddress})
 	portal.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { handle(writer, request, portal) }))
-	e.t.Cleanup(proxy.Close)
+	e.T.Cleanup(proxy.Close)
 	e.portalURL = proxy.URL
 }
 

@@ -36,11 +36,11 @@ model: {architecture: logistic, preset: ecg_beats}`
 
 // amendStudy replaces text in a study file, and puts the result into effect.
 func (e *exchange) amendStudy(path, oldText, newText string, flags ...string) {
-	e.t.Helper()
+	e.T.Helper()
 	content, err := os.ReadFile(path)
-	require.NoError(e.t, err)
-	require.Contains(e.t, string(content), oldText)
-	require.NoError(e.t, os.WriteFile(path, []byte(strings.Replace(string(content), oldText, newText, 1)), 0o600))
+	require.NoError(e.T, err)
+	require.Contains(e.T, string(content), oldText)
+	require.NoError(e.T, os.WriteFile(path, []byte(strings.Replace(string(content), oldText, newText, 1)), 0o600))
 	callLedger[any](e, append([]string{"study", "amend", path, "--yes"}, flags...)...)
 }
 

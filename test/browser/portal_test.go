@@ -55,9 +55,9 @@ func (e *exchange) getAudit(patientID string) audit {
 
 // linkDevice follows the steps of docs/portal.md, and returns the device file.
 func (e *exchange) linkDevice(p *page) string {
-	path := filepath.Join(e.t.TempDir(), "device.json")
+	path := filepath.Join(e.T.TempDir(), "device.json")
 	var device map[string]string
-	require.NoError(e.t, json.Unmarshal([]byte(e.runCommand("device", "key", path, "--json")), &device))
+	require.NoError(e.T, json.Unmarshal([]byte(e.runCommand("device", "key", path, "--json")), &device))
 	p.pressButtons("#link-device")
 	p.typeText("#device-key", device["device_key"])
 	p.typeText("#device-name", "My watch")
@@ -70,7 +70,7 @@ func (e *exchange) linkDevice(p *page) string {
 
 // enrollAndGrant returns the page of a new patient who has joined study 1, and the device file.
 func (e *exchange) enrollAndGrant(invited invitation) (*page, string) {
-	p := openPage(e.t, invited.Link)
+	p := openPage(e.T, invited.Link)
 	p.pressButtons("#enroll")
 	devicePath := e.linkDevice(p)
 	p.pressButtons("#review-1", "#dialog-submit")

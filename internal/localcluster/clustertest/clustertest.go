@@ -63,7 +63,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 // registerSourceFiles lists the module's directories. go test records that, and
 // then does not reuse a cached result after a change to the binary's source.
 func registerSourceFiles(root string) error {
-	for _, directory := range []string{"api", "client", "cmd", "internal", "protocol"} {
+	for _, directory := range []string{"api", "client", "cmd", "internal", "model", "protocol"} {
 		if err := filepath.WalkDir(filepath.Join(root, directory), func(string, fs.DirEntry, error) error { return nil }); err != nil {
 			return err
 		}

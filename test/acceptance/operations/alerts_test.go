@@ -16,10 +16,10 @@ import (
 
 func (e *exchange) readMetrics(name string) string {
 	response, err := http.Get("http://" + e.GetMetricsAddress(name) + "/metrics")
-	require.NoError(e.t, err)
+	require.NoError(e.T, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	require.NoError(e.t, err)
+	require.NoError(e.T, err)
 	return string(body)
 }
 
@@ -40,7 +40,7 @@ func TestEveryMetricInTheAlertsAndTheManualExists(t *testing.T) {
 func TestNodesLogOneJSONObjectPerLine(t *testing.T) {
 	arguments := []string{"--log-format", "json", "--log-level", "debug"}
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1, LedgerArguments: arguments, AggregatorArguments: arguments})
-	e.createStudy(e.researcher, "study")
+	e.createStudy(e.Researcher, "study")
 	patients := e.enrollPatients(1)
 	stopLoad := e.startLoad(new(eventLog), patients, nil)
 	e.waitForNewVersion()

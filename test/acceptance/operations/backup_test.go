@@ -14,6 +14,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 )
@@ -29,12 +30,12 @@ func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	intact := t.TempDir()
 	require.Zero(t, e.createBackup(intact))
-	e.createStudy(e.researcher, "study")
+	e.createStudy(e.Researcher, "study")
 	e.createBackup(intact)
 	e.enrollPatients(1)
 	position := e.createBackup(intact)
 	require.NoError(t, e.StopNodes())
-	require.Equal(t, position, requireSuccess[struct{ Position uint64 }](t, e.Directory, "backup", "verify", intact).Position)
+	require.Equal(t, position, clustertest.RequireJSON[struct{ Position uint64 }](t, e.Directory, "backup", "verify", intact).Position)
 
 	flipBit := func(data []byte) []byte { return append(data[:len(data)-1:len(data)-1], data[len(data)-1]^1) }
 	replaceText := func(old, replacement string) func([]byte) []byte {
@@ -64,20 +65,20 @@ func TestDamagedBackupIsRefusedAndRestoresNothing(t *testing.T) {
 		if test.change != nil {
 			require.NoError(t, os.WriteFile(path, test.change(data), 0o600))
 		}
-		requireFailure(t, test.expectedMessage, target, "backup", "verify", damaged)
-		requireFailure(t, test.expectedMessage, target, "restore", damaged)
+		clustertest.RequireFailure(t, test.expectedMessage, target, "backup", "verify", damaged)
+		clustertest.RequireFailure(t, test.expectedMessage, target, "restore", damaged)
 		remaining, err := fs.Glob(os.DirFS(target), "*")
 		require.NoError(t, err)
 		require.Empty(t, remaining)
 	}
-	requireFailure(t, "is not empty, and is never overwritten", e.Directory, "restore", intact)
-	requireFailure(t, "is neither empty nor a backup", e.Directory, "backup", e.Directory)
+	clustertest.RequireFailure(t, "is not empty, and is never overwritten", e.Directory, "restore", intact)
+	clustertest.RequireFailure(t, "is neither empty nor a backup", e.Directory, "backup", e.Directory)
 }
 
 func TestBackupRefusesOtherRolesAndALedgerThatWentBack(t *testing.T) {
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	directory, oldData := t.TempDir(), t.TempDir()
-	requireFailure(t, "requires a role in [auditor]", e.Directory, "backup", directory, "--credential", provision.GetCredentialPath(e.Directory, pki.RoleOperator))
+	clustertest.RequireFailure(t, "requires a role in [auditor]", e.Directory, "backup", directory, "--credential", provision.GetCredentialPath(e.Directory, pki.RoleOperator))
 	require.NoError(t, e.TerminateNode("aggregator-0"))
 	require.NoError(t, e.CopyData("ledger-0", oldData))
 	e.enrollPatients(2)
@@ -86,25 +87,25 @@ func TestBackupRefusesOtherRolesAndALedgerThatWentBack(t *testing.T) {
 	require.NoError(t, e.RestartNode("ledger-0"))
 	for range 2 {
 		e.enrollPatients(1)
-		requireFailure(t, "the ledger lacks the last record of the backup", e.Directory, "backup", directory)
+		clustertest.RequireFailure(t, "the ledger lacks the last record of the backup", e.Directory, "backup", directory)
 	}
-	requireSuccess[any](t, e.Directory, "backup", "verify", directory)
+	clustertest.RequireJSON[any](t, e.Directory, "backup", "verify", directory)
 }
 
 func TestModelThatEveryReplicaLostDoesNotPreventABackup(t *testing.T) {
 	t.Parallel()
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
-	e.createStudy(e.researcher, "study")
+	e.createStudy(e.Researcher, "study")
 	modelPath, movedPath := findFile(t, e.GetDataDirectory("ledger-0"), "models", "initial", "*"), filepath.Join(t.TempDir(), "model")
 	require.NoError(t, os.Rename(modelPath, movedPath))
 	directory := t.TempDir()
-	require.EqualValues(t, 1, requireSuccess[map[string]any](t, e.Directory, "backup", directory)["lost_model_count"])
-	requireSuccess[any](t, t.TempDir(), "restore", directory)
+	require.EqualValues(t, 1, clustertest.RequireJSON[map[string]any](t, e.Directory, "backup", directory)["lost_model_count"])
+	clustertest.RequireJSON[any](t, t.TempDir(), "restore", directory)
 
 	// A replica that turns out to have the model supplies it.
 	require.NoError(t, errors.Join(e.StopNodes(), os.Rename(movedPath, modelPath)))
-	requireSuccess[any](t, e.Directory, "backup", "extend", directory, provision.GetNodePath(e.Directory, "ledger-0"))
-	require.EqualValues(t, 0, requireSuccess[map[string]any](t, e.Directory, "backup", "verify", directory)["lost_model_count"])
+	clustertest.RequireJSON[any](t, e.Directory, "backup", "extend", directory, provision.GetNodePath(e.Directory, "ledger-0"))
+	require.EqualValues(t, 0, clustertest.RequireJSON[map[string]any](t, e.Directory, "backup", "verify", directory)["lost_model_count"])
 }
 
 func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
@@ -123,7 +124,7 @@ func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
 // Only two replicas run, so both have every acknowledged entry. Neither has stored that the last one is committed.
 func TestBackupExtendedFromASurvivorKeepsAcknowledgedWrites(t *testing.T) {
 	lost := startExchange(t, localcluster.Options{AggregatorCount: 1})
-	lost.createStudy(lost.researcher, "study")
+	lost.createStudy(lost.Researcher, "study")
 	patients, earlierBackup := lost.enrollPatients(2), t.TempDir()
 	require.NoError(t, lost.TerminateNode("ledger-2"))
 	stopLoad := lost.startLoad(new(eventLog), patients, nil)
@@ -132,32 +133,32 @@ func TestBackupExtendedFromASurvivorKeepsAcknowledgedWrites(t *testing.T) {
 	lost.waitForNewVersion()
 	lost.waitForNewVersion()
 	stopLoad()
-	requireFailure(t, "stop the replica first", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-0"))
+	clustertest.RequireFailure(t, "stop the replica first", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-0"))
 	require.NoError(t, lost.TerminateNode("aggregator-0"))
-	expectedAudit, err := patients[0].GetAudit(lost.ctx)
+	expectedAudit, err := patients[0].GetAudit(lost.Context)
 	require.NoError(t, err)
-	expectedModel, err := lost.auditor.GetModel(lost.ctx, studyID, client.HeadVersion)
+	expectedModel, err := lost.Auditor.GetModel(lost.Context, studyID, client.HeadVersion)
 	require.NoError(t, err)
-	receipt, err := patients[0].Revoke(lost.ctx, studyID)
+	receipt, err := patients[0].Revoke(lost.Context, studyID)
 	require.NoError(t, errors.Join(err, lost.KillNode("ledger-0"), lost.KillNode("ledger-1")))
 
-	requireFailure(t, "restore the backup as it is", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-2"))
-	requireFailure(t, "has no Raft log", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "aggregator-0"))
+	clustertest.RequireFailure(t, "restore the backup as it is", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-2"))
+	clustertest.RequireFailure(t, "has no Raft log", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "aggregator-0"))
 	for survivor, directory := range map[string]string{"ledger-0": earlierBackup, "ledger-1": t.TempDir()} {
 		expectedFiles := hashFiles(t, lost.GetDataDirectory(survivor))
-		extended := requireSuccess[struct{ Position uint64 }](t, t.TempDir(), "backup", "extend", directory, provision.GetNodePath(lost.Directory, survivor))
+		extended := clustertest.RequireJSON[struct{ Position uint64 }](t, t.TempDir(), "backup", "extend", directory, provision.GetNodePath(lost.Directory, survivor))
 		require.Equal(t, receipt.GetPosition(), extended.Position)
 		require.Equal(t, expectedFiles, hashFiles(t, lost.GetDataDirectory(survivor)))
 
 		e := startRestoredCluster(t, directory, 1)
-		audit, err := e.auditor.GetPatientAudit(e.ctx, patients[0].id)
+		audit, err := e.Auditor.GetPatientAudit(e.Context, patients[0].id)
 		require.NoError(t, err)
 		require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_REVOKED, audit.GetMandates()[0].GetState())
 		require.Equal(t, expectedAudit.GetMandates()[0].GetEarned(), audit.GetMandates()[0].GetEarned())
-		audit, err = e.auditor.GetPatientAudit(e.ctx, patients[1].id)
+		audit, err = e.Auditor.GetPatientAudit(e.Context, patients[1].id)
 		require.NoError(t, err)
 		require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_SUSPENDED, audit.GetMandates()[0].GetState())
-		model, err := e.auditor.GetModel(e.ctx, studyID, client.HeadVersion)
+		model, err := e.Auditor.GetModel(e.Context, studyID, client.HeadVersion)
 		require.NoError(t, err)
 		require.Equal(t, expectedModel.GetModel(), model.GetModel())
 	}

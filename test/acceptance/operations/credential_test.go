@@ -17,6 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
@@ -28,14 +29,14 @@ type credentialRecord struct {
 }
 
 func (e *exchange) issueCredential(role pki.Role, name string) (path string) {
-	path = filepath.Join(e.t.TempDir(), "credential.pem")
-	requireSuccess[any](e.t, e.Directory, "credential", "issue", string(role), name, "--output", path)
+	path = filepath.Join(e.T.TempDir(), "credential.pem")
+	clustertest.RequireJSON[any](e.T, e.Directory, "credential", "issue", string(role), name, "--output", path)
 	return path
 }
 
 func (e *exchange) newTLSConfig() *tls.Config {
 	roots, err := e.Description.NewCertPool()
-	require.NoError(e.t, err)
+	require.NoError(e.T, err)
 	return &tls.Config{RootCAs: roots}
 }
 
@@ -52,9 +53,9 @@ func TestRevokedCredentialIsRefusedOnOpenConnectionsAndAfterARestart(t *testing.
 	e.createStudy(researcher, "study")
 	callEveryReplica := func(caller *client.Client, requireOutcome func(error)) {
 		for _, name := range e.ListNodes(pki.RoleLedger) {
-			_, err := caller.ListVersions(e.ctx, studyID, 0, client.OnlyAt(name))
+			_, err := caller.ListVersions(e.Context, studyID, 0, client.OnlyAt(name))
 			requireOutcome(err)
-			_, err = caller.SetStudyState(e.ctx, studyID, fedfencev1.StudyState_STUDY_STATE_ACTIVE, 0, client.OnlyAt(name))
+			_, err = caller.SetStudyState(e.Context, studyID, fedfencev1.StudyState_STUDY_STATE_ACTIVE, 0, client.OnlyAt(name))
 			requireOutcome(err)
 		}
 	}
@@ -66,17 +67,17 @@ func TestRevokedCredentialIsRefusedOnOpenConnectionsAndAfterARestart(t *testing.
 	transport.TLSClientConfig.Certificates = []tls.Certificate{*credential}
 	defer transport.CloseIdleConnections()
 	stream, err := fedfencev1connect.NewStudyServiceClient(&http.Client{Transport: transport}, "https://"+e.Description.Ledgers[0].Address).
-		WatchRounds(e.ctx, &fedfencev1.WatchRoundsRequest{})
+		WatchRounds(e.Context, &fedfencev1.WatchRoundsRequest{})
 	require.NoError(t, err)
 	require.True(t, stream.Receive(), stream.Err())
 
-	requireSuccess[any](t, e.Directory, "credential", "revoke", "researcher", "vu-lan", "--yes")
+	clustertest.RequireJSON[any](t, e.Directory, "credential", "revoke", "researcher", "vu-lan", "--yes")
 	callEveryReplica(researcher, func(err error) { requireRevoked(t, err) })
 	for stream.Receive() {
-		require.NoError(t, e.ctx.Err())
+		require.NoError(t, e.Context.Err())
 	}
 	require.Error(t, stream.Err())
-	require.NoError(t, e.ctx.Err())
+	require.NoError(t, e.Context.Err())
 
 	// A new credential of the same name owns the study, and the old one stays revoked.
 	callEveryReplica(e.newClient(e.issueCredential(pki.RoleResearcher, "vu-lan")), func(err error) { require.NoError(t, err) })
@@ -85,7 +86,7 @@ func TestRevokedCredentialIsRefusedOnOpenConnectionsAndAfterARestart(t *testing.
 	}
 	callEveryReplica(researcher, func(err error) { requireRevoked(t, err) })
 	var states []string
-	for _, record := range requireSuccess[[]credentialRecord](t, e.Directory, "credential", "list", "--timeout", "1m") {
+	for _, record := range clustertest.RequireJSON[[]credentialRecord](t, e.Directory, "credential", "list", "--timeout", "1m") {
 		if record.Name == "vu-lan" {
 			states = append(states, record.State)
 		}
@@ -104,25 +105,25 @@ func TestRevocationByNameReachesCredentialsThatTheDirectoryLacks(t *testing.T) {
 	}
 	issueElsewhere := func(name string) string {
 		path := filepath.Join(t.TempDir(), "credential.pem")
-		_, stderr, err := runCommand(t, otherCopy, "credential", "issue", "researcher", name, "--output", path)
+		_, stderr, err := clustertest.RunCommand(t, otherCopy, "credential", "issue", "researcher", name, "--output", path)
 		require.NoError(t, err)
 		require.Contains(t, stderr, "fedfence credential register")
 		return path
 	}
 	listVersions := func(path string) error {
-		_, err := e.newClient(path).ListVersions(e.ctx, studyID, 0)
+		_, err := e.newClient(path).ListVersions(e.Context, studyID, 0)
 		return err
 	}
 	newer, unlisted := issueElsewhere("vu-lan"), issueElsewhere("tran")
 	require.NoError(t, listVersions(newer))
-	requireSuccess[any](t, e.Directory, "credential", "revoke", "researcher", "vu-lan", "--yes")
-	requireSuccess[any](t, e.Directory, "credential", "revoke", "researcher", "tran", "--yes", "--unlisted")
+	clustertest.RequireJSON[any](t, e.Directory, "credential", "revoke", "researcher", "vu-lan", "--yes")
+	clustertest.RequireJSON[any](t, e.Directory, "credential", "revoke", "researcher", "tran", "--yes", "--unlisted")
 	requireRevoked(t, listVersions(newer))
 	requireRevoked(t, listVersions(unlisted))
 	require.True(t, e.getStudy().GetOwnerRevoked())
 
 	replacement := issueElsewhere("vu-lan")
-	require.Equal(t, "valid", requireSuccess[[]credentialRecord](t, e.Directory, "credential", "register", replacement)[0].State)
+	require.Equal(t, "valid", clustertest.RequireJSON[[]credentialRecord](t, e.Directory, "credential", "register", replacement)[0].State)
 	require.NoError(t, listVersions(replacement))
 	requireRevoked(t, listVersions(newer))
 	require.False(t, e.getStudy().GetOwnerRevoked())
@@ -143,47 +144,47 @@ func TestCredentialCommandsRefuseMistakes(t *testing.T) {
 		"uses a credential of operator/operator": {"revoke", "operator", "operator", "--yes"},
 		"not confirmed":                          {"revoke", "auditor", "board"},
 	} {
-		requireFailure(t, expected, e.Directory, append([]string{"credential"}, arguments...)...)
+		clustertest.RequireFailure(t, expected, e.Directory, append([]string{"credential"}, arguments...)...)
 	}
 	require.NoFileExists(t, missing)
-	requireSuccess[any](t, e.Directory, "backup", t.TempDir(), "--credential", existing)
+	clustertest.RequireJSON[any](t, e.Directory, "backup", t.TempDir(), "--credential", existing)
 }
 
 func TestExpiredCredentialAndOutdatedClusterFileAreNamed(t *testing.T) {
 	t.Parallel()
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	path := e.issueCredential(pki.RoleOperator, "brief")
-	requireSuccess[any](t, e.Directory, "credential", "renew", path, "--expires", "2s")
+	clustertest.RequireJSON[any](t, e.Directory, "credential", "renew", path, "--expires", "2s")
 	time.Sleep(3 * time.Second)
-	requireFailure(t, "The credential expired at", e.Directory, "member", "list", "--credential", path, "--timeout", "1s")
-	requireSuccess[any](t, e.Directory, "credential", "renew", path)
-	requireSuccess[any](t, e.Directory, "member", "list", "--credential", path)
+	clustertest.RequireFailure(t, "The credential expired at", e.Directory, "member", "list", "--credential", path, "--timeout", "1s")
+	clustertest.RequireJSON[any](t, e.Directory, "credential", "renew", path)
+	clustertest.RequireJSON[any](t, e.Directory, "member", "list", "--credential", path)
 
 	outdated := t.TempDir()
-	requireSuccess[any](t, outdated, "init", "--ledger-address", e.Description.Ledgers[0].Address, "--aggregator-address", e.Description.Aggregators[0].Address)
-	requireFailure(t, "get the new cluster.json", outdated, "study", "list", "--timeout", "3s")
+	clustertest.RequireJSON[any](t, outdated, "init", "--ledger-address", e.Description.Ledgers[0].Address, "--aggregator-address", e.Description.Aggregators[0].Address)
+	clustertest.RequireFailure(t, "get the new cluster.json", outdated, "study", "list", "--timeout", "3s")
 }
 
 func TestRevocationOfARegistrarCancelsItsEnrollmentCodes(t *testing.T) {
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	redeemCode := func(credentialPath string, beforeRedemption func()) error {
-		code := requireSuccess[struct{ Code string }](t, e.Directory, "patient", "invite", "--credential", credentialPath).Code
+		code := clustertest.RequireJSON[struct{ Code string }](t, e.Directory, "patient", "invite", "--credential", credentialPath).Code
 		beforeRedemption()
 		transport := &http.Transport{TLSClientConfig: e.newTLSConfig()}
 		defer transport.CloseIdleConnections()
 		_, err := fedfencev1connect.NewEnrollmentServiceClient(&http.Client{Transport: transport}, "https://"+e.Description.Ledgers[0].Address).
-			RedeemEnrollmentCode(e.ctx, &fedfencev1.RedeemEnrollmentCodeRequest{Code: code, PublicKey: e.enrollPatients(1)[0].key.PublicKey()})
+			RedeemEnrollmentCode(e.Context, &fedfencev1.RedeemEnrollmentCodeRequest{Code: code, PublicKey: e.enrollPatients(1)[0].key.PublicKey()})
 		return err
 	}
 	require.ErrorContains(t, redeemCode(e.issueCredential(pki.RoleRegistrar, "clinic"), func() {
-		requireSuccess[any](t, e.Directory, "credential", "revoke", "registrar", "clinic", "--yes")
+		clustertest.RequireJSON[any](t, e.Directory, "credential", "revoke", "registrar", "clinic", "--yes")
 	}), "is not a current code")
 	require.NoError(t, redeemCode(e.issueCredential(pki.RoleRegistrar, "clinic"), func() {}))
 }
 
 func TestRenewedNodeCertificatesTakeEffectWithoutARestart(t *testing.T) {
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
-	e.createStudy(e.researcher, "study")
+	e.createStudy(e.Researcher, "study")
 	start, log := history.ReadClock(), new(eventLog)
 	stopLoad := e.startLoad(log, e.enrollPatients(5), e.enrollPatients(2))
 	getSerialNumber := func(address string) string {
@@ -196,8 +197,8 @@ func TestRenewedNodeCertificatesTakeEffectWithoutARestart(t *testing.T) {
 		return filepath.Join(provision.GetNodePath(e.Directory, name), node.CredentialFileName)
 	}
 	for _, server := range append(e.Description.Aggregators[:1:1], e.Description.Ledgers...) {
-		renewed := requireSuccess[credentialRecord](t, e.Directory, "credential", "renew", getPath(server.Name))
-		e.waitUntil("the node presents the renewed certificate", func() bool { return getSerialNumber(server.Address) == renewed.SerialNumber })
+		renewed := clustertest.RequireJSON[credentialRecord](t, e.Directory, "credential", "renew", getPath(server.Name))
+		e.WaitUntil("the node presents the renewed certificate", func() bool { return getSerialNumber(server.Address) == renewed.SerialNumber })
 	}
 
 	// The credential of another node is ignored.
@@ -206,7 +207,7 @@ func TestRenewedNodeCertificatesTakeEffectWithoutARestart(t *testing.T) {
 	foreign, err := os.ReadFile(getPath("ledger-1"))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(getPath("ledger-0"), foreign, 0o600))
-	e.waitUntil("the node logs the mistake", func() bool {
+	e.WaitUntil("the node logs the mistake", func() bool {
 		require.Equal(t, expected, getSerialNumber(address))
 		return strings.Contains(localcluster.ReadLogTail(e.GetLogPath("ledger-0"), 100), "keeping the previous credential")
 	})

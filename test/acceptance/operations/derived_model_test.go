@@ -12,6 +12,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
@@ -21,14 +22,14 @@ import (
 func TestBackupFromASurvivorDerivesAModelThatWasNotComputed(t *testing.T) {
 	e := startExchange(t, localcluster.Options{AggregatorCount: 1})
 	require.NoError(t, e.TerminateNode("ledger-2"))
-	e.createStudy(e.researcher, "study")
+	e.createStudy(e.Researcher, "study")
 	stopLoad := e.startLoad(new(eventLog), e.enrollPatients(2), nil)
 	e.waitForNewVersion()
 	stopLoad()
 	study := e.getStudy()
-	version, err := e.auditor.GetVersion(e.ctx, studyID, 1)
+	version, err := e.Auditor.GetVersion(e.Context, studyID, 1)
 	require.NoError(t, err)
-	model, err := fleet.ReadModel(e.ctx, e.auditor, study, 1)
+	model, err := fleet.ReadModel(e.Context, e.Auditor, study, 1)
 	require.NoError(t, err)
 	require.NoError(t, e.KillNode("ledger-0"))
 
@@ -44,6 +45,6 @@ func TestBackupFromASurvivorDerivesAModelThatWasNotComputed(t *testing.T) {
 	require.NoError(t, os.WriteFile(path+"-00.derivation1", derivation, 0o600))
 
 	directory := t.TempDir()
-	requireSuccess[struct{}](t, t.TempDir(), "backup", "extend", directory, provision.GetNodePath(e.Directory, "ledger-0"))
+	clustertest.RequireJSON[struct{}](t, t.TempDir(), "backup", "extend", directory, provision.GetNodePath(e.Directory, "ledger-0"))
 	require.FileExists(t, filepath.Join(directory, fmt.Sprintf("models/%x/%x", version.GetModelHash()[:1], version.GetModelHash())))
 }

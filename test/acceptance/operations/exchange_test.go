@@ -1,12 +1,7 @@
 package operations
 
 import (
-	"bytes"
-	"context"
-	"encoding/json"
-	"os/exec"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,15 +9,11 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
-	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
-	// testTimeout only ends a test that hangs.
-	testTimeout    = 4 * time.Minute
-	pollInterval   = 20 * time.Millisecond
 	parameterCount = 64
 	// studyID is that of the first study of a cluster.
 	studyID = 1
@@ -33,23 +24,13 @@ func newTerms(t *testing.T) *fedfencev1.Terms {
 	return clustertest.NewTerms(t, protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Compensation: 5, Currency: "USD"}, 1)
 }
 
-// exchange is a running cluster with a client for each role.
+// exchange adds the operations on the first study.
 type exchange struct {
-	*localcluster.Cluster
-	t                                      *testing.T
-	ctx                                    context.Context
-	public, registrar, researcher, auditor *client.Client
+	*clustertest.Exchange
 }
 
 func startExchange(t *testing.T, options localcluster.Options) *exchange {
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	t.Cleanup(cancel)
-	e := &exchange{Cluster: clustertest.StartCluster(t, options), t: t, ctx: ctx}
-	e.public = e.newClient("")
-	e.registrar = clustertest.NewRoleClient(t, e.Cluster, pki.RoleRegistrar)
-	e.researcher = clustertest.NewRoleClient(t, e.Cluster, pki.RoleResearcher)
-	e.auditor = clustertest.NewRoleClient(t, e.Cluster, pki.RoleAuditor)
-	return e
+	return &exchange{Exchange: clustertest.NewExchange(t, clustertest.StartCluster(t, options))}
 }
 
 // newClient returns a client without a credential if credentialPath is empty.
@@ -58,67 +39,34 @@ func (e *exchange) newClient(credentialPath string) *client.Client {
 	var err error
 	if credentialPath != "" {
 		options.Credential, err = client.LoadCredential(credentialPath)
-		require.NoError(e.t, err)
+		require.NoError(e.T, err)
 	}
-	return clustertest.NewClient(e.t, e.Description, options)
+	return clustertest.NewClient(e.T, e.Description, options)
 }
 
 func (e *exchange) createStudy(owner *client.Client, name string) {
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{parameterCount}}}, make([]float32, parameterCount), map[string]string{"name": name})
-	require.NoError(e.t, err)
-	clustertest.CreateApprovedStudy(e.t, e.Cluster, owner, &fedfencev1.CreateStudyRequest{
-		Name: name, Terms: newTerms(e.t), InitialModel: model, Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10_000, ClipNorm: 1},
+	require.NoError(e.T, err)
+	clustertest.CreateApprovedStudy(e.T, e.Cluster, owner, &fedfencev1.CreateStudyRequest{
+		Name: name, Terms: newTerms(e.T), InitialModel: model, Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10_000, ClipNorm: 1},
 	})
 }
 
 func (e *exchange) getStudy() *fedfencev1.Study {
-	study, err := e.public.GetStudy(e.ctx, studyID)
-	require.NoError(e.t, err)
+	study, err := e.Public.GetStudy(e.Context, studyID)
+	require.NoError(e.T, err)
 	return study
-}
-
-func (e *exchange) waitUntil(description string, condition func() bool) {
-	e.t.Helper()
-	for !condition() {
-		require.NoError(e.t, e.ctx.Err(), "before %s", description)
-		time.Sleep(pollInterval)
-	}
 }
 
 func (e *exchange) waitForNewVersion() {
 	previous := e.getStudy().GetHeadVersion()
-	e.waitUntil("a new version", func() bool { return e.getStudy().GetHeadVersion() > previous })
+	e.WaitUntil("a new version", func() bool { return e.getStudy().GetHeadVersion() > previous })
 }
 
 func (e *exchange) exportRecords() (records []*fedfencev1.Record) {
-	require.NoError(e.t, e.auditor.ExportRecords(e.ctx, 0, func(record *fedfencev1.Record) error {
+	require.NoError(e.T, e.Auditor.ExportRecords(e.Context, 0, func(record *fedfencev1.Record) error {
 		records = append(records, record)
 		return nil
 	}))
 	return records
-}
-
-// runCommand runs the fedfence binary on a cluster directory.
-func runCommand(t *testing.T, directory string, arguments ...string) (stdout []byte, stderr string, err error) {
-	var errorOutput bytes.Buffer
-	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append(arguments, "--cluster", directory)...)
-	command.Stderr = &errorOutput
-	stdout, err = command.Output()
-	return stdout, errorOutput.String(), err
-}
-
-// requireSuccess returns the output of a command under --json.
-func requireSuccess[Output any](t *testing.T, directory string, arguments ...string) (output Output) {
-	t.Helper()
-	stdout, stderr, err := runCommand(t, directory, append(arguments, "--json")...)
-	require.NoError(t, err, stderr)
-	require.NoError(t, json.Unmarshal(stdout, &output))
-	return output
-}
-
-func requireFailure(t *testing.T, expectedMessage, directory string, arguments ...string) {
-	t.Helper()
-	_, stderr, err := runCommand(t, directory, arguments...)
-	require.Error(t, err, arguments)
-	require.Contains(t, stderr, expectedMessage)
 }

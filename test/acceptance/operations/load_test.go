@@ -14,6 +14,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/harness/checker"
 	"github.com/vuong-health-commons/fedfence/internal/harness/evidence"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -45,11 +46,11 @@ func (l *eventLog) addEvent(event history.Event) {
 func (e *exchange) enrollPatients(count int) (patients []*patient) {
 	for range count {
 		key, err := protocol.GenerateKey(protocol.Ed25519)
-		require.NoError(e.t, err)
-		p := &patient{id: protocol.NewID(), key: key, terms: newTerms(e.t)}
-		p.Patient = e.public.NewPatient(p.id, key)
-		_, err = e.registrar.EnrollPatient(e.ctx, p.id, key.PublicKey())
-		require.NoError(e.t, err)
+		require.NoError(e.T, err)
+		p := &patient{id: protocol.NewID(), key: key, terms: newTerms(e.T)}
+		p.Patient = e.Public.NewPatient(p.id, key)
+		_, err = e.Registrar.EnrollPatient(e.Context, p.id, key.PublicKey())
+		require.NoError(e.T, err)
 		patients = append(patients, p)
 	}
 	return patients
@@ -66,10 +67,10 @@ func (e *exchange) changeConsent(log *eventLog, p *patient, isRevocation bool) *
 		sign = func() (*fedfencev1.SignedPayload, error) { return p.SignRevocation(studyID) }
 	}
 	write, err := sign()
-	assert.NoError(e.t, err)
+	assert.NoError(e.T, err)
 	event := &history.ConsentWrite{ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation}
-	receipt, err := p.Send(e.ctx, write, evidence.StartRequest(&event.Request))
-	assert.NoError(e.t, err)
+	receipt, err := p.Send(e.Context, write, evidence.StartRequest(&event.Request))
+	assert.NoError(e.T, err)
 	event.Position = receipt.GetPosition()
 	log.addEvent(event)
 	return write
@@ -78,7 +79,7 @@ func (e *exchange) changeConsent(log *eventLog, p *patient, isRevocation bool) *
 // startLoad has every patient grant and train, while those in changing also revoke
 // and grant again without pause. Every write must be acknowledged.
 func (e *exchange) startLoad(log *eventLog, steady, changing []*patient) (stop func()) {
-	ctx, cancel := context.WithCancel(e.ctx)
+	ctx, cancel := context.WithCancel(e.Context)
 	var tasks sync.WaitGroup
 	for _, patients := range [][]*patient{steady, changing} {
 		for _, p := range patients {
@@ -98,15 +99,15 @@ func (e *exchange) startLoad(log *eventLog, steady, changing []*patient) (stop f
 		cancel()
 		tasks.Wait()
 	}
-	e.t.Cleanup(stop)
+	e.T.Cleanup(stop)
 	return stop
 }
 
 // runDevice ignores local revocations, so that only the servers enforce them.
 func (e *exchange) runDevice(ctx context.Context, log *eventLog, p *patient) {
-	device := e.public.NewDevice(p.key)
+	device := e.Public.NewDevice(p.key)
 	mandate, _ := p.GetMandate(studyID)
-	for ; ctx.Err() == nil; time.Sleep(5 * pollInterval) {
+	for ; ctx.Err() == nil; time.Sleep(5 * clustertest.PollInterval) {
 		if current, ok := p.GetMandate(studyID); ok {
 			mandate = current
 		}
@@ -119,7 +120,7 @@ func (e *exchange) runDevice(ctx context.Context, log *eventLog, p *patient) {
 		event := &history.Upload{Study: studyID, Round: selection.Round, Mandate: mandate.Index, Weight: 1}
 		upload := selection.NewUpload(1, make([]byte, 2*parameterCount))
 		history.NewSeededUpdate(seed, studyID, selection.Round, mandate.Index, parameterCount).FillPayload(upload.Payload)
-		assert.NoError(e.t, device.SignUpload(upload))
+		assert.NoError(e.T, device.SignUpload(upload))
 		_ = selection.Upload(ctx, upload, evidence.StartRequest(&event.Request)) // The event has the outcome.
 		log.addEvent(checkIn)
 		log.addEvent(event)
@@ -129,21 +130,21 @@ func (e *exchange) runDevice(ctx context.Context, log *eventLog, p *patient) {
 
 // checkHistory has the checker compare events with the cluster's records, models and audits.
 func (e *exchange) checkHistory(start history.Time, events []history.Event) *checker.Result {
-	path := filepath.Join(e.t.TempDir(), "history")
+	path := filepath.Join(e.T.TempDir(), "history")
 	recorder, err := history.CreateShard(path, history.Header{
 		Cluster: e.Description.ID, Seed: seed, ShardCount: 1, LedgerCount: len(e.Description.Ledgers), RecoveryBound: recoveryBound,
 	})
-	require.NoError(e.t, err)
+	require.NoError(e.T, err)
 	recorder.RecordEvent(&history.Study{ID: studyID})
 	recorder.RecordEvent(&history.TimedPhase{Start: start, End: history.ReadClock()})
 	for _, event := range events {
 		recorder.RecordEvent(event)
 	}
-	require.NoError(e.t, evidence.RecordStudies(e.ctx, recorder, e.auditor, []uint32{studyID}))
-	require.NoError(e.t, recorder.Close())
+	require.NoError(e.T, evidence.RecordStudies(e.Context, recorder, e.Auditor, []uint32{studyID}))
+	require.NoError(e.T, recorder.Close())
 	recorded, err := history.OpenShards(path)
-	require.NoError(e.t, err)
+	require.NoError(e.T, err)
 	result, err := checker.CheckHistory(recorded)
-	require.NoError(e.t, err)
+	require.NoError(e.T, err)
 	return result
 }

@@ -17,7 +17,7 @@ var deviceCount = flag.Int("device-count", 40, "devices that train during the ro
 
 func TestRollingRestartUnderLoadPassesTheChecker(t *testing.T) {
 	e := startExchange(t, localcluster.Options{AggregatorCount: 3})
-	e.createStudy(e.researcher, "study")
+	e.createStudy(e.Researcher, "study")
 	start, log := history.ReadClock(), new(eventLog)
 	stopLoad := e.startLoad(log, e.enrollPatients(*deviceCount), e.enrollPatients(10))
 	e.waitForNewVersion()
@@ -56,9 +56,9 @@ func TestRollingRestartUnderLoadPassesTheChecker(t *testing.T) {
 // restartNode does what systemctl restart does, and waits for /readyz.
 func (e *exchange) restartNode(log *eventLog, name string, fault *history.Fault) {
 	fault.Action, fault.Start = history.ActionCrash, history.ReadClock()
-	require.NoError(e.t, e.TerminateNode(name))
+	require.NoError(e.T, e.TerminateNode(name))
 	fault.Applied, fault.End = history.ReadClock(), history.ReadClock()
-	require.NoError(e.t, e.RestartNode(name))
-	require.NoError(e.t, e.WaitUntilReady(e.ctx))
+	require.NoError(e.T, e.RestartNode(name))
+	require.NoError(e.T, e.WaitUntilReady(e.Context))
 	log.addEvent(fault)
 }

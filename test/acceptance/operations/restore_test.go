@@ -15,13 +15,14 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/harness/checker"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func (e *exchange) createBackup(directory string) (position uint64) {
-	return requireSuccess[struct{ Position uint64 }](e.t, e.Directory, "backup", directory).Position
+	return clustertest.RequireJSON[struct{ Position uint64 }](e.T, e.Directory, "backup", directory).Position
 }
 
 // startRestoredCluster restores a backup with one aggregator, and starts the new cluster.
@@ -35,14 +36,14 @@ func startRestoredCluster(t *testing.T, backupDirectory string, ledgerCount int,
 		arguments = append(arguments, "--ledger-address", ledger.Address)
 	}
 	directory := t.TempDir()
-	requireSuccess[any](t, directory, append([]string{"restore", backupDirectory}, arguments...)...)
+	clustertest.RequireJSON[any](t, directory, append([]string{"restore", backupDirectory}, arguments...)...)
 	ports.ReleaseAddresses()
 	return startExchange(t, localcluster.Options{Directory: directory})
 }
 
 func TestRestoreRevivesNoConsentAndPassesTheChecker(t *testing.T) {
 	lost := startExchange(t, localcluster.Options{})
-	lost.createStudy(lost.researcher, "study")
+	lost.createStudy(lost.Researcher, "study")
 	start, log, backupDirectory := history.ReadClock(), new(eventLog), filepath.Join(t.TempDir(), "backup")
 	steady, changing, late := lost.enrollPatients(10), lost.enrollPatients(5), lost.enrollPatients(2)
 	stopLoad := lost.startLoad(log, steady, changing)
@@ -71,29 +72,29 @@ func TestRestoreRevivesNoConsentAndPassesTheChecker(t *testing.T) {
 	records := e.exportRecords()
 	require.True(t, slices.EqualFunc(backedUp, records[:position], func(a, b *fedfencev1.Record) bool { return proto.Equal(a, b) }))
 	require.Equal(t, e.Description.ID[:], records[position].GetCommand().GetRestore().GetClusterId())
-	outcomes, err := e.public.WriteBatch(e.ctx, oldGrants)
+	outcomes, err := e.Public.WriteBatch(e.Context, oldGrants)
 	require.NoError(t, err)
 	for _, outcome := range outcomes {
 		require.Contains(t, outcome.GetRejection().GetMessage(), "is signed for cluster "+lost.Description.ID.String())
 	}
-	e.waitUntil("a check-in reaches an open round", func() bool {
-		_, err = e.public.NewDevice(revoker.key).CheckIn(e.ctx, studyID, revokedMandate.Index)
+	e.WaitUntil("a check-in reaches an open round", func() bool {
+		_, err = e.Public.NewDevice(revoker.key).CheckIn(e.Context, studyID, revokedMandate.Index)
 		return err == nil || !strings.Contains(err.Error(), string(protocol.CodeRoundClosed))
 	})
 	require.ErrorContains(t, err, string(protocol.CodeNotCovered))
-	_, err = e.newClient(provision.GetCredentialPath(lost.Directory, pki.RoleAuditor)).GetPatientAudit(e.ctx, revoker.id, client.MaxAttempts(3))
+	_, err = e.newClient(provision.GetCredentialPath(lost.Directory, pki.RoleAuditor)).GetPatientAudit(e.Context, revoker.id, client.MaxAttempts(3))
 	require.Error(t, err, "a credential of the lost cluster must be refused")
 
 	// Half of the patients grant again, and their devices train.
 	for _, p := range slices.Concat(steady, changing) {
-		p.Patient = e.public.NewPatient(p.id, p.key)
+		p.Patient = e.Public.NewPatient(p.id, p.key)
 	}
 	restoredLog := new(eventLog)
 	stopLoad = e.startLoad(restoredLog, steady[5:], changing[3:])
 	e.waitForNewVersion()
 	e.waitForNewVersion()
 	stopLoad()
-	audit, err := revoker.GetAudit(e.ctx)
+	audit, err := revoker.GetAudit(e.Context)
 	require.NoError(t, err)
 	require.Equal(t, fedfencev1.MandateState_MANDATE_STATE_SUSPENDED, audit.GetMandates()[0].GetState())
 	require.Equal(t, fedfencev1.RevocationKind_REVOCATION_KIND_RESTORE, audit.GetRevocations()[0].GetKind())
@@ -110,7 +111,7 @@ func TestRestoreRevivesNoConsentAndPassesTheChecker(t *testing.T) {
 	// An empty replica of the restored cluster needs a snapshot, because no log has the restored entries.
 	require.NoError(t, e.WipeNode("ledger-2"))
 	require.NoError(t, e.RestartNode("ledger-2"))
-	_, err = e.auditor.GetModel(e.ctx, studyID, 1, client.OnlyAt("ledger-2"))
+	_, err = e.Auditor.GetModel(e.Context, studyID, 1, client.OnlyAt("ledger-2"))
 	require.NoError(t, err)
 }
 
@@ -135,25 +136,25 @@ func removeLostEvents(events []history.Event, backedUp []*fedfencev1.Record) []h
 
 func TestIdentityFileGrantsAgainAfterEachRestore(t *testing.T) {
 	original := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
-	original.createStudy(original.researcher, "kept")
+	original.createStudy(original.Researcher, "kept")
 	identityPath, firstBackup, secondBackup := filepath.Join(t.TempDir(), "patient.json"), t.TempDir(), t.TempDir()
 	runPatient := func(e *exchange, verb string, arguments ...string) {
-		requireSuccess[any](t, e.Directory, append([]string{"patient", verb, identityPath}, arguments...)...)
+		clustertest.RequireJSON[any](t, e.Directory, append([]string{"patient", verb, identityPath}, arguments...)...)
 	}
 	requireStates := func(e *exchange, expected ...string) {
 		var states []string
-		for _, mandate := range requireSuccess[struct{ Mandates []struct{ State string } }](t, e.Directory, "patient", "audit", identityPath).Mandates {
+		for _, mandate := range clustertest.RequireJSON[struct{ Mandates []struct{ State string } }](t, e.Directory, "patient", "audit", identityPath).Mandates {
 			states = append(states, mandate.State)
 		}
 		require.Equal(t, expected, states)
 	}
 	runPatient(original, "enroll")
 	runPatient(original, "grant", "kept", "--yes")
-	requireSuccess[any](t, original.Directory, "credential", "revoke", "registrar", "registrar", "--yes")
-	original.registrar = original.newClient(original.issueCredential(pki.RoleRegistrar, "clinic"))
+	clustertest.RequireJSON[any](t, original.Directory, "credential", "revoke", "registrar", "registrar", "--yes")
+	original.Registrar = original.newClient(original.issueCredential(pki.RoleRegistrar, "clinic"))
 	original.createBackup(firstBackup)
 	// The identity file now remembers a study ID and positions that the restored ledger assigns again.
-	original.createStudy(original.researcher, "lost")
+	original.createStudy(original.Researcher, "lost")
 	original.enrollPatients(30)
 	runPatient(original, "grant", "lost", "--yes")
 	runPatient(original, "revoke", "--all")
@@ -161,13 +162,13 @@ func TestIdentityFileGrantsAgainAfterEachRestore(t *testing.T) {
 
 	second := startRestoredCluster(t, firstBackup, 1)
 	requireStates(second, "suspended")
-	second.createStudy(second.researcher, "new")
+	second.createStudy(second.Researcher, "new")
 	runPatient(second, "grant", "new", "--yes")
-	requireFailure(t, "Nothing was revoked", second.Directory, "patient", "revoke", identityPath, "lost")
+	clustertest.RequireFailure(t, "Nothing was revoked", second.Directory, "patient", "revoke", identityPath, "lost")
 	runPatient(second, "grant", "kept", "--yes")
 	runPatient(second, "revoke", "kept")
 	requireStates(second, "suspended", "active", "revoked")
-	requireFailure(t, "is a backup of cluster "+original.Description.ID.String(), second.Directory, "backup", firstBackup)
+	clustertest.RequireFailure(t, "is a backup of cluster "+original.Description.ID.String(), second.Directory, "backup", firstBackup)
 	second.createBackup(secondBackup)
 	require.NoError(t, second.StopNodes())
 
@@ -177,8 +178,8 @@ func TestIdentityFileGrantsAgainAfterEachRestore(t *testing.T) {
 	runPatient(third, "grant", "kept", "--yes")
 	requireStates(third, "suspended", "suspended", "revoked", "active")
 	exportPath := filepath.Join(t.TempDir(), "ledger.export")
-	requireSuccess[any](t, third.Directory, "ledger", "export", "--output", exportPath)
-	requireSuccess[any](t, third.Directory, "verify", exportPath)
+	clustertest.RequireJSON[any](t, third.Directory, "ledger", "export", "--output", exportPath)
+	clustertest.RequireJSON[any](t, third.Directory, "verify", exportPath)
 	require.NoError(t, third.StopNodes())
 
 	sibling := startRestoredCluster(t, secondBackup, 1, "--replaces", third.Description.ID.String())
