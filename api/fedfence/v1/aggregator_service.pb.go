@@ -984,13 +984,15 @@ func (x *GetProgressRequest) GetRound() uint64 {
 
 // GetProgressResponse has the bitmaps of CollectResponse.
 type GetProgressResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Selected      []byte                 `protobuf:"bytes,1,opt,name=selected,proto3" json:"selected,omitempty"`
-	Accepted      []byte                 `protobuf:"bytes,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Excluded      []byte                 `protobuf:"bytes,3,opt,name=excluded,proto3" json:"excluded,omitempty"`
-	Refused       []*RefusedUploads      `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Selected []byte                 `protobuf:"bytes,1,opt,name=selected,proto3" json:"selected,omitempty"`
+	Accepted []byte                 `protobuf:"bytes,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Excluded []byte                 `protobuf:"bytes,3,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	Refused  []*RefusedUploads      `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"`
+	// As in GetRoundProgressResponse.
+	CohortCapacity uint32 `protobuf:"varint,40,opt,name=cohort_capacity,json=cohortCapacity,proto3" json:"cohort_capacity,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetProgressResponse) Reset() {
@@ -1049,6 +1051,13 @@ func (x *GetProgressResponse) GetRefused() []*RefusedUploads {
 		return x.Refused
 	}
 	return nil
+}
+
+func (x *GetProgressResponse) GetCohortCapacity() uint32 {
+	if x != nil {
+		return x.CohortCapacity
+	}
+	return 0
 }
 
 var File_fedfence_v1_aggregator_service_proto protoreflect.FileDescriptor
@@ -1130,12 +1139,13 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\bmandates\x18\x02 \x01(\fR\bmandates\"E\n" +
 	"\x12GetProgressRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\xa0\x01\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\xc9\x01\n" +
 	"\x13GetProgressResponse\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\fR\bselected\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\fR\baccepted\x12\x1a\n" +
 	"\bexcluded\x18\x03 \x01(\fR\bexcluded\x125\n" +
-	"\arefused\x18\x04 \x03(\v2\x1b.fedfence.v1.RefusedUploadsR\arefused2\xa7\x03\n" +
+	"\arefused\x18\x04 \x03(\v2\x1b.fedfence.v1.RefusedUploadsR\arefused\x12'\n" +
+	"\x0fcohort_capacity\x18( \x01(\rR\x0ecohortCapacity2\xa7\x03\n" +
 	"\x11AggregatorService\x12S\n" +
 	"\fRequestQuota\x12 .fedfence.v1.RequestQuotaRequest\x1a!.fedfence.v1.RequestQuotaResponse\x12P\n" +
 	"\vReturnQuota\x12\x1f.fedfence.v1.ReturnQuotaRequest\x1a .fedfence.v1.ReturnQuotaResponse\x12S\n" +

@@ -91,21 +91,25 @@ const (
 	Coverage_COVERAGE_SIGNATURE_REQUIRED Coverage = 2
 	// The current terms allow the patient no further contribution.
 	Coverage_COVERAGE_BUDGET_EXHAUSTED Coverage = 3
+	// The study's owner has excluded the patient. A new grant does not change that.
+	Coverage_COVERAGE_EXCLUDED Coverage = 40
 )
 
 // Enum value maps for Coverage.
 var (
 	Coverage_name = map[int32]string{
-		0: "COVERAGE_UNSPECIFIED",
-		1: "COVERAGE_COVERING",
-		2: "COVERAGE_SIGNATURE_REQUIRED",
-		3: "COVERAGE_BUDGET_EXHAUSTED",
+		0:  "COVERAGE_UNSPECIFIED",
+		1:  "COVERAGE_COVERING",
+		2:  "COVERAGE_SIGNATURE_REQUIRED",
+		3:  "COVERAGE_BUDGET_EXHAUSTED",
+		40: "COVERAGE_EXCLUDED",
 	}
 	Coverage_value = map[string]int32{
 		"COVERAGE_UNSPECIFIED":        0,
 		"COVERAGE_COVERING":           1,
 		"COVERAGE_SIGNATURE_REQUIRED": 2,
 		"COVERAGE_BUDGET_EXHAUSTED":   3,
+		"COVERAGE_EXCLUDED":           40,
 	}
 )
 
@@ -602,7 +606,9 @@ type AuditStudy struct {
 	// Every version from the first that a listed mandate names through the current one, oldest first.
 	Terms []*Terms `protobuf:"bytes,5,rep,name=terms,proto3" json:"terms,omitempty"`
 	// The sum of the patient's charges, over all of their mandates, in units of 1e-9 rho.
-	Spent         uint64 `protobuf:"varint,6,opt,name=spent,proto3" json:"spent,omitempty"`
+	Spent uint64 `protobuf:"varint,6,opt,name=spent,proto3" json:"spent,omitempty"`
+	// Set if the study's owner has excluded the patient.
+	Exclusion     *Exclusion `protobuf:"bytes,40,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +685,66 @@ func (x *AuditStudy) GetSpent() uint64 {
 	return 0
 }
 
+func (x *AuditStudy) GetExclusion() *Exclusion {
+	if x != nil {
+		return x.Exclusion
+	}
+	return nil
+}
+
+// Exclusion names the record after which no version of a study includes a patient.
+type Exclusion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exclusion) Reset() {
+	*x = Exclusion{}
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exclusion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exclusion) ProtoMessage() {}
+
+func (x *Exclusion) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
+func (*Exclusion) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Exclusion) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Exclusion) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type AuditMandate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mandate       *MandateRef            `protobuf:"bytes,1,opt,name=mandate,proto3" json:"mandate,omitempty"`
@@ -706,7 +772,7 @@ type AuditMandate struct {
 
 func (x *AuditMandate) Reset() {
 	*x = AuditMandate{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +784,7 @@ func (x *AuditMandate) String() string {
 func (*AuditMandate) ProtoMessage() {}
 
 func (x *AuditMandate) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +797,7 @@ func (x *AuditMandate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditMandate.ProtoReflect.Descriptor instead.
 func (*AuditMandate) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditMandate) GetMandate() *MandateRef {
@@ -846,7 +912,7 @@ type AuditRevocation struct {
 
 func (x *AuditRevocation) Reset() {
 	*x = AuditRevocation{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +924,7 @@ func (x *AuditRevocation) String() string {
 func (*AuditRevocation) ProtoMessage() {}
 
 func (x *AuditRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +937,7 @@ func (x *AuditRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRevocation.ProtoReflect.Descriptor instead.
 func (*AuditRevocation) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AuditRevocation) GetKind() RevocationKind {
@@ -925,7 +991,7 @@ type Contribution struct {
 
 func (x *Contribution) Reset() {
 	*x = Contribution{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1003,7 @@ func (x *Contribution) String() string {
 func (*Contribution) ProtoMessage() {}
 
 func (x *Contribution) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1016,7 @@ func (x *Contribution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contribution.ProtoReflect.Descriptor instead.
 func (*Contribution) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Contribution) GetMandate() *MandateRef {
@@ -1018,7 +1084,7 @@ type GetAuditResponse struct {
 	NextPageToken []byte `protobuf:"bytes,6,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// States what revocation does and does not do.
 	Notice string `protobuf:"bytes,7,opt,name=notice,proto3" json:"notice,omitempty"`
-	// The current state of the studies of mandates, in ID order. A study that
+	// The state at position of the studies of mandates, in ID order. A study that
 	// several windows list has all its terms in the first.
 	Studies       []*AuditStudy `protobuf:"bytes,8,rep,name=studies,proto3" json:"studies,omitempty"`
 	Cluster       *ClusterInfo  `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1028,7 +1094,7 @@ type GetAuditResponse struct {
 
 func (x *GetAuditResponse) Reset() {
 	*x = GetAuditResponse{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1106,7 @@ func (x *GetAuditResponse) String() string {
 func (*GetAuditResponse) ProtoMessage() {}
 
 func (x *GetAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1119,7 @@ func (x *GetAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditResponse.ProtoReflect.Descriptor instead.
 func (*GetAuditResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetAuditResponse) GetPosition() uint64 {
@@ -1147,7 +1213,7 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\fR\tpageTokenB\t\n" +
-	"\asubject\"\xf2\x01\n" +
+	"\asubject\"\xa8\x02\n" +
 	"\n" +
 	"AuditStudy\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x1d\n" +
@@ -1156,7 +1222,11 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x17.fedfence.v1.StudyStateR\x05state\x12;\n" +
 	"\freview_state\x18\x04 \x01(\x0e2\x18.fedfence.v1.ReviewStateR\vreviewState\x12(\n" +
 	"\x05terms\x18\x05 \x03(\v2\x12.fedfence.v1.TermsR\x05terms\x12\x14\n" +
-	"\x05spent\x18\x06 \x01(\x04R\x05spent\"\xa5\x04\n" +
+	"\x05spent\x18\x06 \x01(\x04R\x05spent\x124\n" +
+	"\texclusion\x18( \x01(\v2\x16.fedfence.v1.ExclusionR\texclusion\"@\n" +
+	"\tExclusion\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xa5\x04\n" +
 	"\fAuditMandate\x121\n" +
 	"\amandate\x18\x01 \x01(\v2\x17.fedfence.v1.MandateRefR\amandate\x12\x1d\n" +
 	"\n" +
@@ -1206,12 +1276,13 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x15MANDATE_STATE_REVOKED\x10\x02\x12\x1c\n" +
 	"\x18MANDATE_STATE_SUPERSEDED\x10\x03\x12\x19\n" +
 	"\x15MANDATE_STATE_EXPIRED\x10\x04\x12\x1b\n" +
-	"\x17MANDATE_STATE_SUSPENDED\x10\x05*{\n" +
+	"\x17MANDATE_STATE_SUSPENDED\x10\x05*\x92\x01\n" +
 	"\bCoverage\x12\x18\n" +
 	"\x14COVERAGE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11COVERAGE_COVERING\x10\x01\x12\x1f\n" +
 	"\x1bCOVERAGE_SIGNATURE_REQUIRED\x10\x02\x12\x1d\n" +
-	"\x19COVERAGE_BUDGET_EXHAUSTED\x10\x03*\xac\x01\n" +
+	"\x19COVERAGE_BUDGET_EXHAUSTED\x10\x03\x12\x15\n" +
+	"\x11COVERAGE_EXCLUDED\x10(*\xac\x01\n" +
 	"\x0eRevocationKind\x12\x1f\n" +
 	"\x1bREVOCATION_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REVOCATION_KIND_PATIENT\x10\x01\x12\x1d\n" +
@@ -1238,7 +1309,7 @@ func file_fedfence_v1_patient_service_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_patient_service_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fedfence_v1_patient_service_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fedfence_v1_patient_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fedfence_v1_patient_service_proto_goTypes = []any{
 	(MandateState)(0),          // 0: fedfence.v1.MandateState
 	(Coverage)(0),              // 1: fedfence.v1.Coverage
@@ -1251,55 +1322,57 @@ var file_fedfence_v1_patient_service_proto_goTypes = []any{
 	(*WriteBatchResponse)(nil), // 8: fedfence.v1.WriteBatchResponse
 	(*GetAuditRequest)(nil),    // 9: fedfence.v1.GetAuditRequest
 	(*AuditStudy)(nil),         // 10: fedfence.v1.AuditStudy
-	(*AuditMandate)(nil),       // 11: fedfence.v1.AuditMandate
-	(*AuditRevocation)(nil),    // 12: fedfence.v1.AuditRevocation
-	(*Contribution)(nil),       // 13: fedfence.v1.Contribution
-	(*GetAuditResponse)(nil),   // 14: fedfence.v1.GetAuditResponse
-	(*MandateRef)(nil),         // 15: fedfence.v1.MandateRef
-	(*Rejection)(nil),          // 16: fedfence.v1.Rejection
-	(*SignedPayload)(nil),      // 17: fedfence.v1.SignedPayload
-	(StudyState)(0),            // 18: fedfence.v1.StudyState
-	(ReviewState)(0),           // 19: fedfence.v1.ReviewState
-	(*Terms)(nil),              // 20: fedfence.v1.Terms
-	(*Scope)(nil),              // 21: fedfence.v1.Scope
-	(*ClusterInfo)(nil),        // 22: fedfence.v1.ClusterInfo
+	(*Exclusion)(nil),          // 11: fedfence.v1.Exclusion
+	(*AuditMandate)(nil),       // 12: fedfence.v1.AuditMandate
+	(*AuditRevocation)(nil),    // 13: fedfence.v1.AuditRevocation
+	(*Contribution)(nil),       // 14: fedfence.v1.Contribution
+	(*GetAuditResponse)(nil),   // 15: fedfence.v1.GetAuditResponse
+	(*MandateRef)(nil),         // 16: fedfence.v1.MandateRef
+	(*Rejection)(nil),          // 17: fedfence.v1.Rejection
+	(*SignedPayload)(nil),      // 18: fedfence.v1.SignedPayload
+	(StudyState)(0),            // 19: fedfence.v1.StudyState
+	(ReviewState)(0),           // 20: fedfence.v1.ReviewState
+	(*Terms)(nil),              // 21: fedfence.v1.Terms
+	(*Scope)(nil),              // 22: fedfence.v1.Scope
+	(*ClusterInfo)(nil),        // 23: fedfence.v1.ClusterInfo
 }
 var file_fedfence_v1_patient_service_proto_depIdxs = []int32{
-	15, // 0: fedfence.v1.Receipt.granted:type_name -> fedfence.v1.MandateRef
-	15, // 1: fedfence.v1.Receipt.ended:type_name -> fedfence.v1.MandateRef
+	16, // 0: fedfence.v1.Receipt.granted:type_name -> fedfence.v1.MandateRef
+	16, // 1: fedfence.v1.Receipt.ended:type_name -> fedfence.v1.MandateRef
 	3,  // 2: fedfence.v1.WriteOutcome.receipt:type_name -> fedfence.v1.Receipt
-	16, // 3: fedfence.v1.WriteOutcome.rejection:type_name -> fedfence.v1.Rejection
-	17, // 4: fedfence.v1.WriteRequest.write:type_name -> fedfence.v1.SignedPayload
+	17, // 3: fedfence.v1.WriteOutcome.rejection:type_name -> fedfence.v1.Rejection
+	18, // 4: fedfence.v1.WriteRequest.write:type_name -> fedfence.v1.SignedPayload
 	3,  // 5: fedfence.v1.WriteResponse.receipt:type_name -> fedfence.v1.Receipt
-	17, // 6: fedfence.v1.WriteBatchRequest.writes:type_name -> fedfence.v1.SignedPayload
+	18, // 6: fedfence.v1.WriteBatchRequest.writes:type_name -> fedfence.v1.SignedPayload
 	4,  // 7: fedfence.v1.WriteBatchResponse.outcomes:type_name -> fedfence.v1.WriteOutcome
-	17, // 8: fedfence.v1.GetAuditRequest.signed_request:type_name -> fedfence.v1.SignedPayload
-	18, // 9: fedfence.v1.AuditStudy.state:type_name -> fedfence.v1.StudyState
-	19, // 10: fedfence.v1.AuditStudy.review_state:type_name -> fedfence.v1.ReviewState
-	20, // 11: fedfence.v1.AuditStudy.terms:type_name -> fedfence.v1.Terms
-	15, // 12: fedfence.v1.AuditMandate.mandate:type_name -> fedfence.v1.MandateRef
-	21, // 13: fedfence.v1.AuditMandate.scope:type_name -> fedfence.v1.Scope
-	0,  // 14: fedfence.v1.AuditMandate.state:type_name -> fedfence.v1.MandateState
-	1,  // 15: fedfence.v1.AuditMandate.coverage:type_name -> fedfence.v1.Coverage
-	2,  // 16: fedfence.v1.AuditRevocation.kind:type_name -> fedfence.v1.RevocationKind
-	15, // 17: fedfence.v1.AuditRevocation.ended:type_name -> fedfence.v1.MandateRef
-	15, // 18: fedfence.v1.Contribution.mandate:type_name -> fedfence.v1.MandateRef
-	11, // 19: fedfence.v1.GetAuditResponse.mandates:type_name -> fedfence.v1.AuditMandate
-	12, // 20: fedfence.v1.GetAuditResponse.revocations:type_name -> fedfence.v1.AuditRevocation
-	13, // 21: fedfence.v1.GetAuditResponse.contributions:type_name -> fedfence.v1.Contribution
-	10, // 22: fedfence.v1.GetAuditResponse.studies:type_name -> fedfence.v1.AuditStudy
-	22, // 23: fedfence.v1.GetAuditResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	5,  // 24: fedfence.v1.PatientService.Write:input_type -> fedfence.v1.WriteRequest
-	7,  // 25: fedfence.v1.PatientService.WriteBatch:input_type -> fedfence.v1.WriteBatchRequest
-	9,  // 26: fedfence.v1.PatientService.GetAudit:input_type -> fedfence.v1.GetAuditRequest
-	6,  // 27: fedfence.v1.PatientService.Write:output_type -> fedfence.v1.WriteResponse
-	8,  // 28: fedfence.v1.PatientService.WriteBatch:output_type -> fedfence.v1.WriteBatchResponse
-	14, // 29: fedfence.v1.PatientService.GetAudit:output_type -> fedfence.v1.GetAuditResponse
-	27, // [27:30] is the sub-list for method output_type
-	24, // [24:27] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	18, // 8: fedfence.v1.GetAuditRequest.signed_request:type_name -> fedfence.v1.SignedPayload
+	19, // 9: fedfence.v1.AuditStudy.state:type_name -> fedfence.v1.StudyState
+	20, // 10: fedfence.v1.AuditStudy.review_state:type_name -> fedfence.v1.ReviewState
+	21, // 11: fedfence.v1.AuditStudy.terms:type_name -> fedfence.v1.Terms
+	11, // 12: fedfence.v1.AuditStudy.exclusion:type_name -> fedfence.v1.Exclusion
+	16, // 13: fedfence.v1.AuditMandate.mandate:type_name -> fedfence.v1.MandateRef
+	22, // 14: fedfence.v1.AuditMandate.scope:type_name -> fedfence.v1.Scope
+	0,  // 15: fedfence.v1.AuditMandate.state:type_name -> fedfence.v1.MandateState
+	1,  // 16: fedfence.v1.AuditMandate.coverage:type_name -> fedfence.v1.Coverage
+	2,  // 17: fedfence.v1.AuditRevocation.kind:type_name -> fedfence.v1.RevocationKind
+	16, // 18: fedfence.v1.AuditRevocation.ended:type_name -> fedfence.v1.MandateRef
+	16, // 19: fedfence.v1.Contribution.mandate:type_name -> fedfence.v1.MandateRef
+	12, // 20: fedfence.v1.GetAuditResponse.mandates:type_name -> fedfence.v1.AuditMandate
+	13, // 21: fedfence.v1.GetAuditResponse.revocations:type_name -> fedfence.v1.AuditRevocation
+	14, // 22: fedfence.v1.GetAuditResponse.contributions:type_name -> fedfence.v1.Contribution
+	10, // 23: fedfence.v1.GetAuditResponse.studies:type_name -> fedfence.v1.AuditStudy
+	23, // 24: fedfence.v1.GetAuditResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	5,  // 25: fedfence.v1.PatientService.Write:input_type -> fedfence.v1.WriteRequest
+	7,  // 26: fedfence.v1.PatientService.WriteBatch:input_type -> fedfence.v1.WriteBatchRequest
+	9,  // 27: fedfence.v1.PatientService.GetAudit:input_type -> fedfence.v1.GetAuditRequest
+	6,  // 28: fedfence.v1.PatientService.Write:output_type -> fedfence.v1.WriteResponse
+	8,  // 29: fedfence.v1.PatientService.WriteBatch:output_type -> fedfence.v1.WriteBatchResponse
+	15, // 30: fedfence.v1.PatientService.GetAudit:output_type -> fedfence.v1.GetAuditResponse
+	28, // [28:31] is the sub-list for method output_type
+	25, // [25:28] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_patient_service_proto_init() }
@@ -1319,7 +1392,7 @@ func file_fedfence_v1_patient_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_patient_service_proto_rawDesc), len(file_fedfence_v1_patient_service_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

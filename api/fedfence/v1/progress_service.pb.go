@@ -75,9 +75,16 @@ type GetRoundProgressResponse struct {
 	UnreachableAggregatorCount uint32 `protobuf:"varint,4,opt,name=unreachable_aggregator_count,json=unreachableAggregatorCount,proto3" json:"unreachable_aggregator_count,omitempty"`
 	// Set for the researcher of a private round, whose counts have only `selected`.
 	// The time of an upload would reveal how long its device trained.
-	UploadsWithheld bool `protobuf:"varint,5,opt,name=uploads_withheld,json=uploadsWithheld,proto3" json:"uploads_withheld,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	UploadsWithheld bool           `protobuf:"varint,5,opt,name=uploads_withheld,json=uploadsWithheld,proto3" json:"uploads_withheld,omitempty"`
+	Mandates        *MandateCounts `protobuf:"bytes,40,opt,name=mandates,proto3" json:"mandates,omitempty"`
+	// The aggregators whose heartbeats reach the ledger's leader.
+	ReadyAggregatorCount uint32 `protobuf:"varint,41,opt,name=ready_aggregator_count,json=readyAggregatorCount,proto3" json:"ready_aggregator_count,omitempty"`
+	// The devices per round that the aggregators have capacity for. 0 unless that reduces the cohort.
+	CohortCapacity uint32 `protobuf:"varint,42,opt,name=cohort_capacity,json=cohortCapacity,proto3" json:"cohort_capacity,omitempty"`
+	// Why the study publishes nothing, or less than it asks for. Blocking ones come first.
+	Diagnostics   []*Diagnostic `protobuf:"bytes,43,rep,name=diagnostics,proto3" json:"diagnostics,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRoundProgressResponse) Reset() {
@@ -145,19 +152,206 @@ func (x *GetRoundProgressResponse) GetUploadsWithheld() bool {
 	return false
 }
 
+func (x *GetRoundProgressResponse) GetMandates() *MandateCounts {
+	if x != nil {
+		return x.Mandates
+	}
+	return nil
+}
+
+func (x *GetRoundProgressResponse) GetReadyAggregatorCount() uint32 {
+	if x != nil {
+		return x.ReadyAggregatorCount
+	}
+	return 0
+}
+
+func (x *GetRoundProgressResponse) GetCohortCapacity() uint32 {
+	if x != nil {
+		return x.CohortCapacity
+	}
+	return 0
+}
+
+func (x *GetRoundProgressResponse) GetDiagnostics() []*Diagnostic {
+	if x != nil {
+		return x.Diagnostics
+	}
+	return nil
+}
+
+// MandateCounts classify the patients who ever granted a study a mandate, by their last one.
+type MandateCounts struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Covering uint32                 `protobuf:"varint,1,opt,name=covering,proto3" json:"covering,omitempty"`
+	// The mandate is active, but signed terms that were amended since.
+	SignatureRequired uint32 `protobuf:"varint,2,opt,name=signature_required,json=signatureRequired,proto3" json:"signature_required,omitempty"`
+	// The current terms allow no further contribution.
+	BudgetExhausted uint32 `protobuf:"varint,3,opt,name=budget_exhausted,json=budgetExhausted,proto3" json:"budget_exhausted,omitempty"`
+	Excluded        uint32 `protobuf:"varint,4,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	// Any other, such as a revoked or expired mandate.
+	Ended         uint32 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MandateCounts) Reset() {
+	*x = MandateCounts{}
+	mi := &file_fedfence_v1_progress_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MandateCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MandateCounts) ProtoMessage() {}
+
+func (x *MandateCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_progress_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MandateCounts.ProtoReflect.Descriptor instead.
+func (*MandateCounts) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_progress_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MandateCounts) GetCovering() uint32 {
+	if x != nil {
+		return x.Covering
+	}
+	return 0
+}
+
+func (x *MandateCounts) GetSignatureRequired() uint32 {
+	if x != nil {
+		return x.SignatureRequired
+	}
+	return 0
+}
+
+func (x *MandateCounts) GetBudgetExhausted() uint32 {
+	if x != nil {
+		return x.BudgetExhausted
+	}
+	return 0
+}
+
+func (x *MandateCounts) GetExcluded() uint32 {
+	if x != nil {
+		return x.Excluded
+	}
+	return 0
+}
+
+func (x *MandateCounts) GetEnded() uint32 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+// Diagnostic is one condition that affects a study's progress.
+type Diagnostic struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of those in docs/dashboard.md.
+	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	// In English, with the remedy.
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// While the condition lasts, no round after the open one publishes a version.
+	Blocking      bool `protobuf:"varint,3,opt,name=blocking,proto3" json:"blocking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Diagnostic) Reset() {
+	*x = Diagnostic{}
+	mi := &file_fedfence_v1_progress_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Diagnostic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Diagnostic) ProtoMessage() {}
+
+func (x *Diagnostic) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_progress_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Diagnostic.ProtoReflect.Descriptor instead.
+func (*Diagnostic) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_progress_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Diagnostic) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Diagnostic) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Diagnostic) GetBlocking() bool {
+	if x != nil {
+		return x.Blocking
+	}
+	return false
+}
+
 var File_fedfence_v1_progress_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_progress_service_proto_rawDesc = "" +
 	"\n" +
 	"\"fedfence/v1/progress_service.proto\x12\vfedfence.v1\x1a\x17fedfence/v1/study.proto\"4\n" +
 	"\x17GetRoundProgressRequest\x12\x19\n" +
-	"\bstudy_id\x18\x01 \x01(\rR\astudyId\"\xfc\x01\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\"\xce\x03\n" +
 	"\x18GetRoundProgressResponse\x12(\n" +
 	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x120\n" +
 	"\x06counts\x18\x03 \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\x12@\n" +
 	"\x1cunreachable_aggregator_count\x18\x04 \x01(\rR\x1aunreachableAggregatorCount\x12)\n" +
-	"\x10uploads_withheld\x18\x05 \x01(\bR\x0fuploadsWithheld2r\n" +
+	"\x10uploads_withheld\x18\x05 \x01(\bR\x0fuploadsWithheld\x126\n" +
+	"\bmandates\x18( \x01(\v2\x1a.fedfence.v1.MandateCountsR\bmandates\x124\n" +
+	"\x16ready_aggregator_count\x18) \x01(\rR\x14readyAggregatorCount\x12'\n" +
+	"\x0fcohort_capacity\x18* \x01(\rR\x0ecohortCapacity\x129\n" +
+	"\vdiagnostics\x18+ \x03(\v2\x17.fedfence.v1.DiagnosticR\vdiagnostics\"\xb7\x01\n" +
+	"\rMandateCounts\x12\x1a\n" +
+	"\bcovering\x18\x01 \x01(\rR\bcovering\x12-\n" +
+	"\x12signature_required\x18\x02 \x01(\rR\x11signatureRequired\x12)\n" +
+	"\x10budget_exhausted\x18\x03 \x01(\rR\x0fbudgetExhausted\x12\x1a\n" +
+	"\bexcluded\x18\x04 \x01(\rR\bexcluded\x12\x14\n" +
+	"\x05ended\x18\x05 \x01(\rR\x05ended\"V\n" +
+	"\n" +
+	"Diagnostic\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +
+	"\bblocking\x18\x03 \x01(\bR\bblocking2r\n" +
 	"\x0fProgressService\x12_\n" +
 	"\x10GetRoundProgress\x12$.fedfence.v1.GetRoundProgressRequest\x1a%.fedfence.v1.GetRoundProgressResponseB\xb9\x01\n" +
 	"\x0fcom.fedfence.v1B\x14ProgressServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
@@ -174,23 +368,27 @@ func file_fedfence_v1_progress_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_progress_service_proto_rawDescData
 }
 
-var file_fedfence_v1_progress_service_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_fedfence_v1_progress_service_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_fedfence_v1_progress_service_proto_goTypes = []any{
 	(*GetRoundProgressRequest)(nil),  // 0: fedfence.v1.GetRoundProgressRequest
 	(*GetRoundProgressResponse)(nil), // 1: fedfence.v1.GetRoundProgressResponse
-	(*Study)(nil),                    // 2: fedfence.v1.Study
-	(*RoundCounts)(nil),              // 3: fedfence.v1.RoundCounts
+	(*MandateCounts)(nil),            // 2: fedfence.v1.MandateCounts
+	(*Diagnostic)(nil),               // 3: fedfence.v1.Diagnostic
+	(*Study)(nil),                    // 4: fedfence.v1.Study
+	(*RoundCounts)(nil),              // 5: fedfence.v1.RoundCounts
 }
 var file_fedfence_v1_progress_service_proto_depIdxs = []int32{
-	2, // 0: fedfence.v1.GetRoundProgressResponse.study:type_name -> fedfence.v1.Study
-	3, // 1: fedfence.v1.GetRoundProgressResponse.counts:type_name -> fedfence.v1.RoundCounts
-	0, // 2: fedfence.v1.ProgressService.GetRoundProgress:input_type -> fedfence.v1.GetRoundProgressRequest
-	1, // 3: fedfence.v1.ProgressService.GetRoundProgress:output_type -> fedfence.v1.GetRoundProgressResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: fedfence.v1.GetRoundProgressResponse.study:type_name -> fedfence.v1.Study
+	5, // 1: fedfence.v1.GetRoundProgressResponse.counts:type_name -> fedfence.v1.RoundCounts
+	2, // 2: fedfence.v1.GetRoundProgressResponse.mandates:type_name -> fedfence.v1.MandateCounts
+	3, // 3: fedfence.v1.GetRoundProgressResponse.diagnostics:type_name -> fedfence.v1.Diagnostic
+	0, // 4: fedfence.v1.ProgressService.GetRoundProgress:input_type -> fedfence.v1.GetRoundProgressRequest
+	1, // 5: fedfence.v1.ProgressService.GetRoundProgress:output_type -> fedfence.v1.GetRoundProgressResponse
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_progress_service_proto_init() }
@@ -205,7 +403,7 @@ func file_fedfence_v1_progress_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_progress_service_proto_rawDesc), len(file_fedfence_v1_progress_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -545,13 +545,14 @@ func (x *CreateStudy) GetModelHolders() []*ModelHolder {
 	return nil
 }
 
-// AmendTerms submits terms for review, and replaces any that are pending. In a
-// record of format version 1 the terms take effect at once.
+// AmendTerms submits terms, a configuration or both for review, and replaces a pending
+// amendment. In a record of format version 1 the terms take effect at once.
 type AmendTerms struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	// terms.version must be the current version plus 1.
-	Terms         *Terms `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms         *Terms       `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
+	Config        *RoundConfig `protobuf:"bytes,40,opt,name=config,proto3" json:"config,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +601,140 @@ func (x *AmendTerms) GetTerms() *Terms {
 	return nil
 }
 
+func (x *AmendTerms) GetConfig() *RoundConfig {
+	if x != nil {
+		return x.Config
+	}
+	return nil
+}
+
+// Rollback makes the model of an earlier version the next version, with an empty
+// manifest. It aborts the open round, and neither pays nor charges.
+type Rollback struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	SourceVersion uint64                 `protobuf:"varint,2,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	// That of source_version.
+	ModelHash     []byte `protobuf:"bytes,3,opt,name=model_hash,json=modelHash,proto3" json:"model_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rollback) Reset() {
+	*x = Rollback{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rollback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rollback) ProtoMessage() {}
+
+func (x *Rollback) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
+func (*Rollback) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Rollback) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *Rollback) GetSourceVersion() uint64 {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return 0
+}
+
+func (x *Rollback) GetModelHash() []byte {
+	if x != nil {
+		return x.ModelHash
+	}
+	return nil
+}
+
+// ExcludeMandates permanently ends the coverage of the patients who granted the
+// mandates, also under their later mandates for the study.
+type ExcludeMandates struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	// 1 to 1,000.
+	Indexes []uint32 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// For auditors, 1 to 1,024 bytes. No reviewer has read it, so patients do not get it.
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExcludeMandates) Reset() {
+	*x = ExcludeMandates{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExcludeMandates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExcludeMandates) ProtoMessage() {}
+
+func (x *ExcludeMandates) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExcludeMandates.ProtoReflect.Descriptor instead.
+func (*ExcludeMandates) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ExcludeMandates) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *ExcludeMandates) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *ExcludeMandates) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type SetStudyState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
@@ -611,7 +746,7 @@ type SetStudyState struct {
 
 func (x *SetStudyState) Reset() {
 	*x = SetStudyState{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[8]
+	mi := &file_fedfence_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +758,7 @@ func (x *SetStudyState) String() string {
 func (*SetStudyState) ProtoMessage() {}
 
 func (x *SetStudyState) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[8]
+	mi := &file_fedfence_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +771,7 @@ func (x *SetStudyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyState.ProtoReflect.Descriptor instead.
 func (*SetStudyState) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetStudyState) GetStudyId() uint32 {
@@ -671,7 +806,7 @@ type AcquireEpoch struct {
 
 func (x *AcquireEpoch) Reset() {
 	*x = AcquireEpoch{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[9]
+	mi := &file_fedfence_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +818,7 @@ func (x *AcquireEpoch) String() string {
 func (*AcquireEpoch) ProtoMessage() {}
 
 func (x *AcquireEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[9]
+	mi := &file_fedfence_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +831,7 @@ func (x *AcquireEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireEpoch.ProtoReflect.Descriptor instead.
 func (*AcquireEpoch) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AcquireEpoch) GetStudyId() uint32 {
@@ -726,7 +861,7 @@ type OpenRound struct {
 
 func (x *OpenRound) Reset() {
 	*x = OpenRound{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[10]
+	mi := &file_fedfence_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +873,7 @@ func (x *OpenRound) String() string {
 func (*OpenRound) ProtoMessage() {}
 
 func (x *OpenRound) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[10]
+	mi := &file_fedfence_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +886,7 @@ func (x *OpenRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRound.ProtoReflect.Descriptor instead.
 func (*OpenRound) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenRound) GetStudyId() uint32 {
@@ -796,7 +931,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[11]
+	mi := &file_fedfence_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +943,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[11]
+	mi := &file_fedfence_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +956,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Publish) GetStudyId() uint32 {
@@ -914,7 +1049,7 @@ type AbortRound struct {
 
 func (x *AbortRound) Reset() {
 	*x = AbortRound{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[12]
+	mi := &file_fedfence_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1061,7 @@ func (x *AbortRound) String() string {
 func (*AbortRound) ProtoMessage() {}
 
 func (x *AbortRound) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[12]
+	mi := &file_fedfence_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1074,7 @@ func (x *AbortRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRound.ProtoReflect.Descriptor instead.
 func (*AbortRound) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AbortRound) GetStudyId() uint32 {
@@ -992,7 +1127,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[13]
+	mi := &file_fedfence_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1139,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[13]
+	mi := &file_fedfence_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1152,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Restore) GetPreviousClusterId() []byte {
@@ -1055,7 +1190,7 @@ type RevokeCredential struct {
 
 func (x *RevokeCredential) Reset() {
 	*x = RevokeCredential{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[14]
+	mi := &file_fedfence_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1202,7 @@ func (x *RevokeCredential) String() string {
 func (*RevokeCredential) ProtoMessage() {}
 
 func (x *RevokeCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[14]
+	mi := &file_fedfence_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1215,7 @@ func (x *RevokeCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredential.ProtoReflect.Descriptor instead.
 func (*RevokeCredential) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokeCredential) GetSerialNumber() []byte {
@@ -1111,7 +1246,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[15]
+	mi := &file_fedfence_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1258,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[15]
+	mi := &file_fedfence_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1271,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Credential) GetSerialNumber() []byte {
@@ -1169,7 +1304,7 @@ type MarkBenchmarkCluster struct {
 
 func (x *MarkBenchmarkCluster) Reset() {
 	*x = MarkBenchmarkCluster{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[16]
+	mi := &file_fedfence_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1316,7 @@ func (x *MarkBenchmarkCluster) String() string {
 func (*MarkBenchmarkCluster) ProtoMessage() {}
 
 func (x *MarkBenchmarkCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[16]
+	mi := &file_fedfence_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1329,7 @@ func (x *MarkBenchmarkCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkBenchmarkCluster.ProtoReflect.Descriptor instead.
 func (*MarkBenchmarkCluster) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 // Command is one input of the ledger state machine. Repeating an accepted
@@ -1226,6 +1361,8 @@ type Command struct {
 	//	*Command_Review
 	//	*Command_RegisterCredential
 	//	*Command_MarkBenchmarkCluster
+	//	*Command_Rollback
+	//	*Command_ExcludeMandates
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The certificate of a researcher, reviewer or operator who made the command. The
 	// command is rejected if it is revoked, and otherwise registers it.
@@ -1236,7 +1373,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[17]
+	mi := &file_fedfence_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1385,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[17]
+	mi := &file_fedfence_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1398,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Command) GetRequestId() []byte {
@@ -1438,6 +1575,24 @@ func (x *Command) GetMarkBenchmarkCluster() *MarkBenchmarkCluster {
 	return nil
 }
 
+func (x *Command) GetRollback() *Rollback {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Rollback); ok {
+			return x.Rollback
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetExcludeMandates() *ExcludeMandates {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ExcludeMandates); ok {
+			return x.ExcludeMandates
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCredential() *Credential {
 	if x != nil {
 		return x.Credential
@@ -1517,6 +1672,14 @@ type Command_MarkBenchmarkCluster struct {
 	MarkBenchmarkCluster *MarkBenchmarkCluster `protobuf:"bytes,19,opt,name=mark_benchmark_cluster,json=markBenchmarkCluster,proto3,oneof"`
 }
 
+type Command_Rollback struct {
+	Rollback *Rollback `protobuf:"bytes,40,opt,name=rollback,proto3,oneof"`
+}
+
+type Command_ExcludeMandates struct {
+	ExcludeMandates *ExcludeMandates `protobuf:"bytes,41,opt,name=exclude_mandates,json=excludeMandates,proto3,oneof"`
+}
+
 func (*Command_Enroll) isCommand_Kind() {}
 
 func (*Command_Grant) isCommand_Kind() {}
@@ -1551,6 +1714,10 @@ func (*Command_RegisterCredential) isCommand_Kind() {}
 
 func (*Command_MarkBenchmarkCluster) isCommand_Kind() {}
 
+func (*Command_Rollback) isCommand_Kind() {}
+
+func (*Command_ExcludeMandates) isCommand_Kind() {}
+
 // Record is an accepted command. Records are never changed or deleted.
 // A rejected command has no record.
 type Record struct {
@@ -1570,17 +1737,19 @@ type Record struct {
 	StudyId uint32 `protobuf:"varint,7,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	// enroll and rotate_key: the generation of the new key.
 	KeyGeneration uint32 `protobuf:"varint,8,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
-	// grant, publish and review: ascending indexes of mandates that stay active but cover no
+	// grant, publish, review and exclude_mandates: ascending indexes of mandates that stay active but cover no
 	// later round, such as those whose budget is exhausted. It omits those that
 	// Terms.consent_position excludes.
-	Retired       []uint32 `protobuf:"varint,9,rep,packed,name=retired,proto3" json:"retired,omitempty"`
+	Retired []uint32 `protobuf:"varint,9,rep,packed,name=retired,proto3" json:"retired,omitempty"`
+	// rollback: the number of the new version.
+	Version       uint64 `protobuf:"varint,40,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[18]
+	mi := &file_fedfence_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1761,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[18]
+	mi := &file_fedfence_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1774,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -1671,6 +1840,13 @@ func (x *Record) GetRetired() []uint32 {
 	return nil
 }
 
+func (x *Record) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Rejection explains why a request changed nothing. Calls attach it to their
 // error as a detail.
 type Rejection struct {
@@ -1689,7 +1865,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[19]
+	mi := &file_fedfence_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1877,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[19]
+	mi := &file_fedfence_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1890,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Rejection) GetReason() RejectionReason {
@@ -1763,7 +1939,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[20]
+	mi := &file_fedfence_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1951,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[20]
+	mi := &file_fedfence_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1964,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Result) GetRecord() *Record {
@@ -1843,11 +2019,21 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x0fparameter_count\x18\x06 \x01(\rR\x0eparameterCount\x12\x1d\n" +
 	"\n" +
 	"model_hash\x18\a \x01(\fR\tmodelHash\x12=\n" +
-	"\rmodel_holders\x18\b \x03(\v2\x18.fedfence.v1.ModelHolderR\fmodelHolders\"Q\n" +
+	"\rmodel_holders\x18\b \x03(\v2\x18.fedfence.v1.ModelHolderR\fmodelHolders\"\x83\x01\n" +
 	"\n" +
 	"AmendTerms\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12(\n" +
-	"\x05terms\x18\x02 \x01(\v2\x12.fedfence.v1.TermsR\x05terms\"}\n" +
+	"\x05terms\x18\x02 \x01(\v2\x12.fedfence.v1.TermsR\x05terms\x120\n" +
+	"\x06config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\"k\n" +
+	"\bRollback\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12%\n" +
+	"\x0esource_version\x18\x02 \x01(\x04R\rsourceVersion\x12\x1d\n" +
+	"\n" +
+	"model_hash\x18\x03 \x01(\fR\tmodelHash\"^\n" +
+	"\x0fExcludeMandates\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\rR\aindexes\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"}\n" +
 	"\rSetStudyState\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.fedfence.v1.StudyStateR\x05state\x12\"\n" +
@@ -1893,7 +2079,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\rserial_number\x18\x01 \x01(\fR\fserialNumber\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x1b\n" +
 	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\"\x16\n" +
-	"\x14MarkBenchmarkCluster\"\xa4\t\n" +
+	"\x14MarkBenchmarkCluster\"\xa4\n" +
+	"\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
@@ -1921,11 +2108,13 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x11revoke_credential\x18\x10 \x01(\v2\x1d.fedfence.v1.RevokeCredentialH\x00R\x10revokeCredential\x12-\n" +
 	"\x06review\x18\x11 \x01(\v2\x13.fedfence.v1.ReviewH\x00R\x06review\x12J\n" +
 	"\x13register_credential\x18\x12 \x01(\v2\x17.fedfence.v1.CredentialH\x00R\x12registerCredential\x12Y\n" +
-	"\x16mark_benchmark_cluster\x18\x13 \x01(\v2!.fedfence.v1.MarkBenchmarkClusterH\x00R\x14markBenchmarkCluster\x127\n" +
+	"\x16mark_benchmark_cluster\x18\x13 \x01(\v2!.fedfence.v1.MarkBenchmarkClusterH\x00R\x14markBenchmarkCluster\x123\n" +
+	"\brollback\x18( \x01(\v2\x15.fedfence.v1.RollbackH\x00R\brollback\x12I\n" +
+	"\x10exclude_mandates\x18) \x01(\v2\x1c.fedfence.v1.ExcludeMandatesH\x00R\x0fexcludeMandates\x127\n" +
 	"\n" +
 	"credential\x18\x14 \x01(\v2\x17.fedfence.v1.CredentialR\n" +
 	"credentialB\x06\n" +
-	"\x04kind\"\xd2\x02\n" +
+	"\x04kind\"\xec\x02\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
@@ -1935,7 +2124,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\x12\x19\n" +
 	"\bstudy_id\x18\a \x01(\rR\astudyId\x12%\n" +
 	"\x0ekey_generation\x18\b \x01(\rR\rkeyGeneration\x12\x18\n" +
-	"\aretired\x18\t \x03(\rR\aretired\"\xbd\x01\n" +
+	"\aretired\x18\t \x03(\rR\aretired\x12\x18\n" +
+	"\aversion\x18( \x01(\x04R\aversion\"\xbd\x01\n" +
 	"\tRejection\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.fedfence.v1.RejectionReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12)\n" +
@@ -1982,7 +2172,7 @@ func file_fedfence_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fedfence_v1_record_proto_goTypes = []any{
 	(RejectionReason)(0),         // 0: fedfence.v1.RejectionReason
 	(*SignedPayload)(nil),        // 1: fedfence.v1.SignedPayload
@@ -1993,63 +2183,68 @@ var file_fedfence_v1_record_proto_goTypes = []any{
 	(*ModelHolder)(nil),          // 6: fedfence.v1.ModelHolder
 	(*CreateStudy)(nil),          // 7: fedfence.v1.CreateStudy
 	(*AmendTerms)(nil),           // 8: fedfence.v1.AmendTerms
-	(*SetStudyState)(nil),        // 9: fedfence.v1.SetStudyState
-	(*AcquireEpoch)(nil),         // 10: fedfence.v1.AcquireEpoch
-	(*OpenRound)(nil),            // 11: fedfence.v1.OpenRound
-	(*Publish)(nil),              // 12: fedfence.v1.Publish
-	(*AbortRound)(nil),           // 13: fedfence.v1.AbortRound
-	(*Restore)(nil),              // 14: fedfence.v1.Restore
-	(*RevokeCredential)(nil),     // 15: fedfence.v1.RevokeCredential
-	(*Credential)(nil),           // 16: fedfence.v1.Credential
-	(*MarkBenchmarkCluster)(nil), // 17: fedfence.v1.MarkBenchmarkCluster
-	(*Command)(nil),              // 18: fedfence.v1.Command
-	(*Record)(nil),               // 19: fedfence.v1.Record
-	(*Rejection)(nil),            // 20: fedfence.v1.Rejection
-	(*Result)(nil),               // 21: fedfence.v1.Result
-	(*Terms)(nil),                // 22: fedfence.v1.Terms
-	(*RoundConfig)(nil),          // 23: fedfence.v1.RoundConfig
-	(StudyState)(0),              // 24: fedfence.v1.StudyState
-	(*RoundCounts)(nil),          // 25: fedfence.v1.RoundCounts
-	(*Review)(nil),               // 26: fedfence.v1.Review
+	(*Rollback)(nil),             // 9: fedfence.v1.Rollback
+	(*ExcludeMandates)(nil),      // 10: fedfence.v1.ExcludeMandates
+	(*SetStudyState)(nil),        // 11: fedfence.v1.SetStudyState
+	(*AcquireEpoch)(nil),         // 12: fedfence.v1.AcquireEpoch
+	(*OpenRound)(nil),            // 13: fedfence.v1.OpenRound
+	(*Publish)(nil),              // 14: fedfence.v1.Publish
+	(*AbortRound)(nil),           // 15: fedfence.v1.AbortRound
+	(*Restore)(nil),              // 16: fedfence.v1.Restore
+	(*RevokeCredential)(nil),     // 17: fedfence.v1.RevokeCredential
+	(*Credential)(nil),           // 18: fedfence.v1.Credential
+	(*MarkBenchmarkCluster)(nil), // 19: fedfence.v1.MarkBenchmarkCluster
+	(*Command)(nil),              // 20: fedfence.v1.Command
+	(*Record)(nil),               // 21: fedfence.v1.Record
+	(*Rejection)(nil),            // 22: fedfence.v1.Rejection
+	(*Result)(nil),               // 23: fedfence.v1.Result
+	(*Terms)(nil),                // 24: fedfence.v1.Terms
+	(*RoundConfig)(nil),          // 25: fedfence.v1.RoundConfig
+	(StudyState)(0),              // 26: fedfence.v1.StudyState
+	(*RoundCounts)(nil),          // 27: fedfence.v1.RoundCounts
+	(*Review)(nil),               // 28: fedfence.v1.Review
 }
 var file_fedfence_v1_record_proto_depIdxs = []int32{
-	22, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
-	23, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
+	24, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
+	25, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
 	6,  // 2: fedfence.v1.CreateStudy.model_holders:type_name -> fedfence.v1.ModelHolder
-	22, // 3: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
-	24, // 4: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
-	6,  // 5: fedfence.v1.Publish.model_holders:type_name -> fedfence.v1.ModelHolder
-	25, // 6: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
-	25, // 7: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
-	3,  // 8: fedfence.v1.Command.enroll:type_name -> fedfence.v1.Enroll
-	1,  // 9: fedfence.v1.Command.grant:type_name -> fedfence.v1.SignedPayload
-	1,  // 10: fedfence.v1.Command.revocation:type_name -> fedfence.v1.SignedPayload
-	4,  // 11: fedfence.v1.Command.registrar_revoke:type_name -> fedfence.v1.RegistrarRevoke
-	5,  // 12: fedfence.v1.Command.rotate_key:type_name -> fedfence.v1.RotateKey
-	7,  // 13: fedfence.v1.Command.create_study:type_name -> fedfence.v1.CreateStudy
-	8,  // 14: fedfence.v1.Command.amend_terms:type_name -> fedfence.v1.AmendTerms
-	9,  // 15: fedfence.v1.Command.set_study_state:type_name -> fedfence.v1.SetStudyState
-	10, // 16: fedfence.v1.Command.acquire_epoch:type_name -> fedfence.v1.AcquireEpoch
-	11, // 17: fedfence.v1.Command.open_round:type_name -> fedfence.v1.OpenRound
-	12, // 18: fedfence.v1.Command.publish:type_name -> fedfence.v1.Publish
-	13, // 19: fedfence.v1.Command.abort_round:type_name -> fedfence.v1.AbortRound
-	14, // 20: fedfence.v1.Command.restore:type_name -> fedfence.v1.Restore
-	15, // 21: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
-	26, // 22: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
-	16, // 23: fedfence.v1.Command.register_credential:type_name -> fedfence.v1.Credential
-	17, // 24: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
-	16, // 25: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
-	18, // 26: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
-	2,  // 27: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
-	2,  // 28: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
-	0,  // 29: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
-	19, // 30: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
-	20, // 31: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 3: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
+	25, // 4: fedfence.v1.AmendTerms.config:type_name -> fedfence.v1.RoundConfig
+	26, // 5: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
+	6,  // 6: fedfence.v1.Publish.model_holders:type_name -> fedfence.v1.ModelHolder
+	27, // 7: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
+	27, // 8: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
+	3,  // 9: fedfence.v1.Command.enroll:type_name -> fedfence.v1.Enroll
+	1,  // 10: fedfence.v1.Command.grant:type_name -> fedfence.v1.SignedPayload
+	1,  // 11: fedfence.v1.Command.revocation:type_name -> fedfence.v1.SignedPayload
+	4,  // 12: fedfence.v1.Command.registrar_revoke:type_name -> fedfence.v1.RegistrarRevoke
+	5,  // 13: fedfence.v1.Command.rotate_key:type_name -> fedfence.v1.RotateKey
+	7,  // 14: fedfence.v1.Command.create_study:type_name -> fedfence.v1.CreateStudy
+	8,  // 15: fedfence.v1.Command.amend_terms:type_name -> fedfence.v1.AmendTerms
+	11, // 16: fedfence.v1.Command.set_study_state:type_name -> fedfence.v1.SetStudyState
+	12, // 17: fedfence.v1.Command.acquire_epoch:type_name -> fedfence.v1.AcquireEpoch
+	13, // 18: fedfence.v1.Command.open_round:type_name -> fedfence.v1.OpenRound
+	14, // 19: fedfence.v1.Command.publish:type_name -> fedfence.v1.Publish
+	15, // 20: fedfence.v1.Command.abort_round:type_name -> fedfence.v1.AbortRound
+	16, // 21: fedfence.v1.Command.restore:type_name -> fedfence.v1.Restore
+	17, // 22: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
+	28, // 23: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
+	18, // 24: fedfence.v1.Command.register_credential:type_name -> fedfence.v1.Credential
+	19, // 25: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
+	9,  // 26: fedfence.v1.Command.rollback:type_name -> fedfence.v1.Rollback
+	10, // 27: fedfence.v1.Command.exclude_mandates:type_name -> fedfence.v1.ExcludeMandates
+	18, // 28: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
+	20, // 29: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
+	2,  // 30: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
+	2,  // 31: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
+	0,  // 32: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
+	21, // 33: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
+	22, // 34: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_record_proto_init() }
@@ -2058,7 +2253,7 @@ func file_fedfence_v1_record_proto_init() {
 		return
 	}
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_record_proto_msgTypes[17].OneofWrappers = []any{
+	file_fedfence_v1_record_proto_msgTypes[19].OneofWrappers = []any{
 		(*Command_Enroll)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Revocation)(nil),
@@ -2076,6 +2271,8 @@ func file_fedfence_v1_record_proto_init() {
 		(*Command_Review)(nil),
 		(*Command_RegisterCredential)(nil),
 		(*Command_MarkBenchmarkCluster)(nil),
+		(*Command_Rollback)(nil),
+		(*Command_ExcludeMandates)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2083,7 +2280,7 @@ func file_fedfence_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_record_proto_rawDesc), len(file_fedfence_v1_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -142,9 +142,9 @@ type ReviewDecision int32
 
 const (
 	ReviewDecision_REVIEW_DECISION_UNSPECIFIED ReviewDecision = 0
-	// Makes the pending terms current.
+	// Makes the pending terms and configuration current.
 	ReviewDecision_REVIEW_DECISION_APPROVE ReviewDecision = 1
-	// Discards the pending terms.
+	// Discards the pending terms and configuration.
 	ReviewDecision_REVIEW_DECISION_REJECT ReviewDecision = 2
 	// Also aborts the open round, at the same record.
 	ReviewDecision_REVIEW_DECISION_SUSPEND   ReviewDecision = 3
@@ -512,7 +512,8 @@ func (x *Terms) GetEditorial() bool {
 	return false
 }
 
-// RoundConfig holds the parameters that all rounds of a study share.
+// RoundConfig holds the parameters of a study's rounds. Patients do not sign it. An
+// amendment can change all of it, except whether fed_adam is set.
 type RoundConfig struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Time from the opening of a round to its upload deadline.
@@ -534,8 +535,14 @@ type RoundConfig struct {
 	MaxScaleExponent uint32 `protobuf:"varint,8,opt,name=max_scale_exponent,json=maxScaleExponent,proto3" json:"max_scale_exponent,omitempty"`
 	// Set by the ledger: the number of values in statistic, variance and counter tensors.
 	StatisticCount uint32 `protobuf:"varint,9,opt,name=statistic_count,json=statisticCount,proto3" json:"statistic_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The learning rate that devices train with. 0 leaves it to the model or the training code.
+	DeviceLearningRate float64 `protobuf:"fixed64,40,opt,name=device_learning_rate,json=deviceLearningRate,proto3" json:"device_learning_rate,omitempty"`
+	// The most that the study pays in total, in minor units of its terms' currency. In a
+	// request, 0 selects 1,000,000 for a new study, and keeps the budget of an existing
+	// one. It is 0, for no limit, in a study from cluster version 1 until it is amended.
+	CompensationBudget uint64 `protobuf:"varint,41,opt,name=compensation_budget,json=compensationBudget,proto3" json:"compensation_budget,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RoundConfig) Reset() {
@@ -631,6 +638,20 @@ func (x *RoundConfig) GetStatisticCount() uint32 {
 	return 0
 }
 
+func (x *RoundConfig) GetDeviceLearningRate() float64 {
+	if x != nil {
+		return x.DeviceLearningRate
+	}
+	return 0
+}
+
+func (x *RoundConfig) GetCompensationBudget() uint64 {
+	if x != nil {
+		return x.CompensationBudget
+	}
+	return 0
+}
+
 // FedAdam holds the hyperparameters of Adam on the server. No value selects a
 // default. The ledger appends the optimizer's state to the initial model, as the
 // tensor "fedfence.optimizer_state", and every version carries its own.
@@ -710,12 +731,14 @@ type Review struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StudyId  uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	Decision ReviewDecision         `protobuf:"varint,2,opt,name=decision,proto3,enum=fedfence.v1.ReviewDecision" json:"decision,omitempty"`
-	// Approve and reject: the hash of the pending terms that the reviewer read.
+	// Approve and reject: the hash of the pending terms that the reviewer read, if there are any.
 	TermsHash []byte `protobuf:"bytes,3,opt,name=terms_hash,json=termsHash,proto3" json:"terms_hash,omitempty"`
 	// Approve: the changes of text do not change its meaning, and so keep consent.
 	Editorial bool `protobuf:"varint,4,opt,name=editorial,proto3" json:"editorial,omitempty"`
 	// At most 1,024 bytes.
-	Comment       string `protobuf:"bytes,5,opt,name=comment,proto3" json:"comment,omitempty"`
+	Comment string `protobuf:"bytes,5,opt,name=comment,proto3" json:"comment,omitempty"`
+	// Approve and reject: the Study.pending_config that the reviewer read.
+	Config        *RoundConfig `protobuf:"bytes,40,opt,name=config,proto3" json:"config,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +806,13 @@ func (x *Review) GetComment() string {
 		return x.Comment
 	}
 	return ""
+}
+
+func (x *Review) GetConfig() *RoundConfig {
+	if x != nil {
+		return x.Config
+	}
+	return nil
 }
 
 // ClusterInfo describes the ledger that answered a request.
@@ -860,7 +890,8 @@ type Study struct {
 	// Name in the credential of the researcher who created the study.
 	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The latest approved terms, or before any approval the first submitted ones.
-	Terms  *Terms       `protobuf:"bytes,5,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms *Terms `protobuf:"bytes,5,opt,name=terms,proto3" json:"terms,omitempty"`
+	// That of the open round, or else of the next one.
 	Config *RoundConfig `protobuf:"bytes,6,opt,name=config,proto3" json:"config,omitempty"`
 	State  StudyState   `protobuf:"varint,7,opt,name=state,proto3,enum=fedfence.v1.StudyState" json:"state,omitempty"`
 	// No round opens before this time.
@@ -885,8 +916,16 @@ type Study struct {
 	OwnerExpiryMs int64 `protobuf:"varint,19,opt,name=owner_expiry_ms,json=ownerExpiryMs,proto3" json:"owner_expiry_ms,omitempty"`
 	// A copy of ClusterInfo.benchmark.
 	BenchmarkCluster bool `protobuf:"varint,20,opt,name=benchmark_cluster,json=benchmarkCluster,proto3" json:"benchmark_cluster,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The configuration that awaits review: an amended one, or one whose compensation
+	// budget exceeds the default and was not approved in its currency. Only readers see it.
+	PendingConfig *RoundConfig `protobuf:"bytes,40,opt,name=pending_config,json=pendingConfig,proto3" json:"pending_config,omitempty"`
+	// An approved configuration that replaces config when the open round ends.
+	NextConfig *RoundConfig `protobuf:"bytes,41,opt,name=next_config,json=nextConfig,proto3" json:"next_config,omitempty"`
+	// What all versions have paid, in minor units by currency.
+	CompensationPaid     map[string]uint64 `protobuf:"bytes,42,rep,name=compensation_paid,json=compensationPaid,proto3" json:"compensation_paid,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ExcludedPatientCount uint32            `protobuf:"varint,43,opt,name=excluded_patient_count,json=excludedPatientCount,proto3" json:"excluded_patient_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Study) Reset() {
@@ -1057,6 +1096,34 @@ func (x *Study) GetBenchmarkCluster() bool {
 		return x.BenchmarkCluster
 	}
 	return false
+}
+
+func (x *Study) GetPendingConfig() *RoundConfig {
+	if x != nil {
+		return x.PendingConfig
+	}
+	return nil
+}
+
+func (x *Study) GetNextConfig() *RoundConfig {
+	if x != nil {
+		return x.NextConfig
+	}
+	return nil
+}
+
+func (x *Study) GetCompensationPaid() map[string]uint64 {
+	if x != nil {
+		return x.CompensationPaid
+	}
+	return nil
+}
+
+func (x *Study) GetExcludedPatientCount() uint32 {
+	if x != nil {
+		return x.ExcludedPatientCount
+	}
+	return 0
 }
 
 // RoundCounts are the coordinator's counts of distinct mandates in one round.
@@ -1357,7 +1424,7 @@ type Version struct {
 	ModelHash       []byte                 `protobuf:"bytes,5,opt,name=model_hash,json=modelHash,proto3" json:"model_hash,omitempty"`
 	ParentModelHash []byte                 `protobuf:"bytes,6,opt,name=parent_model_hash,json=parentModelHash,proto3" json:"parent_model_hash,omitempty"`
 	OpenPosition    uint64                 `protobuf:"varint,7,opt,name=open_position,json=openPosition,proto3" json:"open_position,omitempty"`
-	// Position of the Publish record. Every contributor's mandate covers the
+	// Position of the Publish or Rollback record. Every contributor's mandate covers the
 	// round at open_position and here.
 	PinnedPosition   uint64 `protobuf:"varint,8,opt,name=pinned_position,json=pinnedPosition,proto3" json:"pinned_position,omitempty"`
 	PublishTimeMs    int64  `protobuf:"varint,9,opt,name=publish_time_ms,json=publishTimeMs,proto3" json:"publish_time_ms,omitempty"`
@@ -1366,7 +1433,11 @@ type Version struct {
 	// Bitmap of contributors. Lists omit it.
 	Manifest []byte `protobuf:"bytes,12,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// What each contributor spent. 0 if the version has no noise.
-	Charge        uint64 `protobuf:"varint,13,opt,name=charge,proto3" json:"charge,omitempty"`
+	Charge uint64 `protobuf:"varint,13,opt,name=charge,proto3" json:"charge,omitempty"`
+	// That of the round. Unset in version 0, in a rollback, and at cluster version 1.
+	Config *RoundConfig `protobuf:"bytes,40,opt,name=config,proto3" json:"config,omitempty"`
+	// Set in a rollback, which has the model of this version, round 0 and no contributors.
+	SourceVersion *uint64 `protobuf:"varint,41,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1492,6 +1563,20 @@ func (x *Version) GetCharge() uint64 {
 	return 0
 }
 
+func (x *Version) GetConfig() *RoundConfig {
+	if x != nil {
+		return x.Config
+	}
+	return nil
+}
+
+func (x *Version) GetSourceVersion() uint64 {
+	if x != nil && x.SourceVersion != nil {
+		return *x.SourceVersion
+	}
+	return 0
+}
+
 var File_fedfence_v1_study_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_study_proto_rawDesc = "" +
@@ -1517,7 +1602,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x11approval_position\x18\t \x01(\x04R\x10approvalPosition\x12(\n" +
 	"\x10approval_time_ms\x18\n" +
 	" \x01(\x03R\x0eapprovalTimeMs\x12\x1c\n" +
-	"\teditorial\x18\v \x01(\bR\teditorial\"\xec\x02\n" +
+	"\teditorial\x18\v \x01(\bR\teditorial\"\xcf\x03\n" +
 	"\vRoundConfig\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\rR\n" +
 	"durationMs\x12\x1f\n" +
@@ -1530,23 +1615,26 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\rversion_limit\x18\x06 \x01(\x04R\fversionLimit\x12/\n" +
 	"\bfed_adam\x18\a \x01(\v2\x14.fedfence.v1.FedAdamR\afedAdam\x12,\n" +
 	"\x12max_scale_exponent\x18\b \x01(\rR\x10maxScaleExponent\x12'\n" +
-	"\x0fstatistic_count\x18\t \x01(\rR\x0estatisticCount\"l\n" +
+	"\x0fstatistic_count\x18\t \x01(\rR\x0estatisticCount\x120\n" +
+	"\x14device_learning_rate\x18( \x01(\x01R\x12deviceLearningRate\x12/\n" +
+	"\x13compensation_budget\x18) \x01(\x04R\x12compensationBudget\"l\n" +
 	"\aFedAdam\x12#\n" +
 	"\rlearning_rate\x18\x01 \x01(\x01R\flearningRate\x12\x14\n" +
 	"\x05beta1\x18\x02 \x01(\x01R\x05beta1\x12\x14\n" +
 	"\x05beta2\x18\x03 \x01(\x01R\x05beta2\x12\x10\n" +
-	"\x03tau\x18\x04 \x01(\x01R\x03tau\"\xb3\x01\n" +
+	"\x03tau\x18\x04 \x01(\x01R\x03tau\"\xe5\x01\n" +
 	"\x06Review\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x127\n" +
 	"\bdecision\x18\x02 \x01(\x0e2\x1b.fedfence.v1.ReviewDecisionR\bdecision\x12\x1d\n" +
 	"\n" +
 	"terms_hash\x18\x03 \x01(\fR\ttermsHash\x12\x1c\n" +
 	"\teditorial\x18\x04 \x01(\bR\teditorial\x12\x18\n" +
-	"\acomment\x18\x05 \x01(\tR\acomment\"m\n" +
+	"\acomment\x18\x05 \x01(\tR\acomment\x120\n" +
+	"\x06config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\"m\n" +
 	"\vClusterInfo\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12\x1c\n" +
-	"\tbenchmark\x18\x03 \x01(\bR\tbenchmark\"\x8b\x06\n" +
+	"\tbenchmark\x18\x03 \x01(\bR\tbenchmark\"\xd9\b\n" +
 	"\x05Study\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1570,7 +1658,15 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"lastReview\x12#\n" +
 	"\rowner_revoked\x18\x12 \x01(\bR\fownerRevoked\x12&\n" +
 	"\x0fowner_expiry_ms\x18\x13 \x01(\x03R\rownerExpiryMs\x12+\n" +
-	"\x11benchmark_cluster\x18\x14 \x01(\bR\x10benchmarkCluster\"\xdb\x01\n" +
+	"\x11benchmark_cluster\x18\x14 \x01(\bR\x10benchmarkCluster\x12?\n" +
+	"\x0epending_config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\rpendingConfig\x129\n" +
+	"\vnext_config\x18) \x01(\v2\x18.fedfence.v1.RoundConfigR\n" +
+	"nextConfig\x12U\n" +
+	"\x11compensation_paid\x18* \x03(\v2(.fedfence.v1.Study.CompensationPaidEntryR\x10compensationPaid\x124\n" +
+	"\x16excluded_patient_count\x18+ \x01(\rR\x14excludedPatientCount\x1aC\n" +
+	"\x15CompensationPaidEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdb\x01\n" +
 	"\vRoundCounts\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\rR\bselected\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\rR\baccepted\x12\x1a\n" +
@@ -1596,7 +1692,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	" \x01(\x04R\vendPosition\x12\x1e\n" +
 	"\vend_time_ms\x18\v \x01(\x03R\tendTimeMs\x120\n" +
 	"\x06counts\x18\f \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\x12!\n" +
-	"\fabort_reason\x18\r \x01(\tR\vabortReason\"\xbc\x03\n" +
+	"\fabort_reason\x18\r \x01(\tR\vabortReason\"\xad\x04\n" +
 	"\aVersion\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1612,7 +1708,10 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	" \x01(\rR\x10contributorCount\x12!\n" +
 	"\ftotal_weight\x18\v \x01(\x04R\vtotalWeight\x12\x1a\n" +
 	"\bmanifest\x18\f \x01(\fR\bmanifest\x12\x16\n" +
-	"\x06charge\x18\r \x01(\x04R\x06charge*q\n" +
+	"\x06charge\x18\r \x01(\x04R\x06charge\x120\n" +
+	"\x06config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\x12*\n" +
+	"\x0esource_version\x18) \x01(\x04H\x00R\rsourceVersion\x88\x01\x01B\x11\n" +
+	"\x0f_source_version*q\n" +
 	"\n" +
 	"StudyState\x12\x1b\n" +
 	"\x17STUDY_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -1653,7 +1752,7 @@ func file_fedfence_v1_study_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fedfence_v1_study_proto_goTypes = []any{
 	(StudyState)(0),      // 0: fedfence.v1.StudyState
 	(ReviewState)(0),     // 1: fedfence.v1.ReviewState
@@ -1671,28 +1770,34 @@ var file_fedfence_v1_study_proto_goTypes = []any{
 	(*RefusalCount)(nil), // 13: fedfence.v1.RefusalCount
 	(*Round)(nil),        // 14: fedfence.v1.Round
 	(*Version)(nil),      // 15: fedfence.v1.Version
+	nil,                  // 16: fedfence.v1.Study.CompensationPaidEntry
 }
 var file_fedfence_v1_study_proto_depIdxs = []int32{
 	4,  // 0: fedfence.v1.Terms.scope:type_name -> fedfence.v1.Scope
 	5,  // 1: fedfence.v1.Terms.privacy:type_name -> fedfence.v1.Privacy
 	8,  // 2: fedfence.v1.RoundConfig.fed_adam:type_name -> fedfence.v1.FedAdam
 	2,  // 3: fedfence.v1.Review.decision:type_name -> fedfence.v1.ReviewDecision
-	6,  // 4: fedfence.v1.Study.terms:type_name -> fedfence.v1.Terms
-	7,  // 5: fedfence.v1.Study.config:type_name -> fedfence.v1.RoundConfig
-	0,  // 6: fedfence.v1.Study.state:type_name -> fedfence.v1.StudyState
-	14, // 7: fedfence.v1.Study.last_round:type_name -> fedfence.v1.Round
-	1,  // 8: fedfence.v1.Study.review_state:type_name -> fedfence.v1.ReviewState
-	6,  // 9: fedfence.v1.Study.pending_terms:type_name -> fedfence.v1.Terms
-	9,  // 10: fedfence.v1.Study.last_review:type_name -> fedfence.v1.Review
-	13, // 11: fedfence.v1.RoundCounts.refused:type_name -> fedfence.v1.RefusalCount
-	3,  // 12: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
-	6,  // 13: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
-	12, // 14: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 4: fedfence.v1.Review.config:type_name -> fedfence.v1.RoundConfig
+	6,  // 5: fedfence.v1.Study.terms:type_name -> fedfence.v1.Terms
+	7,  // 6: fedfence.v1.Study.config:type_name -> fedfence.v1.RoundConfig
+	0,  // 7: fedfence.v1.Study.state:type_name -> fedfence.v1.StudyState
+	14, // 8: fedfence.v1.Study.last_round:type_name -> fedfence.v1.Round
+	1,  // 9: fedfence.v1.Study.review_state:type_name -> fedfence.v1.ReviewState
+	6,  // 10: fedfence.v1.Study.pending_terms:type_name -> fedfence.v1.Terms
+	9,  // 11: fedfence.v1.Study.last_review:type_name -> fedfence.v1.Review
+	7,  // 12: fedfence.v1.Study.pending_config:type_name -> fedfence.v1.RoundConfig
+	7,  // 13: fedfence.v1.Study.next_config:type_name -> fedfence.v1.RoundConfig
+	16, // 14: fedfence.v1.Study.compensation_paid:type_name -> fedfence.v1.Study.CompensationPaidEntry
+	13, // 15: fedfence.v1.RoundCounts.refused:type_name -> fedfence.v1.RefusalCount
+	3,  // 16: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
+	6,  // 17: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
+	12, // 18: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
+	7,  // 19: fedfence.v1.Version.config:type_name -> fedfence.v1.RoundConfig
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_study_proto_init() }
@@ -1700,13 +1805,14 @@ func file_fedfence_v1_study_proto_init() {
 	if File_fedfence_v1_study_proto != nil {
 		return
 	}
+	file_fedfence_v1_study_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_study_proto_rawDesc), len(file_fedfence_v1_study_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -166,10 +166,12 @@ type AmendTermsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	StudyId   uint32                 `protobuf:"varint,2,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	// terms.version must be the current version plus 1.
+	// terms.version must be the current version plus 1. Unset keeps the terms.
 	Terms *Terms `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
 	// Count the affected mandates and change nothing.
-	DryRun        bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Replaces the whole configuration. Unset keeps it.
+	Config        *RoundConfig `protobuf:"bytes,40,opt,name=config,proto3" json:"config,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *AmendTermsRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *AmendTermsRequest) GetConfig() *RoundConfig {
+	if x != nil {
+		return x.Config
+	}
+	return nil
 }
 
 type AmendTermsResponse struct {
@@ -689,6 +698,225 @@ func (x *SetStudyStateResponse) GetStudy() *Study {
 	return nil
 }
 
+type RollBackStudyRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	StudyId   uint32                 `protobuf:"varint,2,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	// Below the head.
+	SourceVersion uint64 `protobuf:"varint,3,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollBackStudyRequest) Reset() {
+	*x = RollBackStudyRequest{}
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollBackStudyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollBackStudyRequest) ProtoMessage() {}
+
+func (x *RollBackStudyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollBackStudyRequest.ProtoReflect.Descriptor instead.
+func (*RollBackStudyRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RollBackStudyRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *RollBackStudyRequest) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *RollBackStudyRequest) GetSourceVersion() uint64 {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return 0
+}
+
+type RollBackStudyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new version.
+	Version       *Version `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollBackStudyResponse) Reset() {
+	*x = RollBackStudyResponse{}
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollBackStudyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollBackStudyResponse) ProtoMessage() {}
+
+func (x *RollBackStudyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollBackStudyResponse.ProtoReflect.Descriptor instead.
+func (*RollBackStudyResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RollBackStudyResponse) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+type ExcludeMandatesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	StudyId       uint32                 `protobuf:"varint,2,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Indexes       []uint32               `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExcludeMandatesRequest) Reset() {
+	*x = ExcludeMandatesRequest{}
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExcludeMandatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExcludeMandatesRequest) ProtoMessage() {}
+
+func (x *ExcludeMandatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExcludeMandatesRequest.ProtoReflect.Descriptor instead.
+func (*ExcludeMandatesRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ExcludeMandatesRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *ExcludeMandatesRequest) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *ExcludeMandatesRequest) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *ExcludeMandatesRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type ExcludeMandatesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No version that is pinned after this position includes the patients.
+	Position      uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExcludeMandatesResponse) Reset() {
+	*x = ExcludeMandatesResponse{}
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExcludeMandatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExcludeMandatesResponse) ProtoMessage() {}
+
+func (x *ExcludeMandatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExcludeMandatesResponse.ProtoReflect.Descriptor instead.
+func (*ExcludeMandatesResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ExcludeMandatesResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type ListStudiesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -697,7 +925,7 @@ type ListStudiesRequest struct {
 
 func (x *ListStudiesRequest) Reset() {
 	*x = ListStudiesRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +937,7 @@ func (x *ListStudiesRequest) String() string {
 func (*ListStudiesRequest) ProtoMessage() {}
 
 func (x *ListStudiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +950,7 @@ func (x *ListStudiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesRequest.ProtoReflect.Descriptor instead.
 func (*ListStudiesRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{16}
 }
 
 type ListStudiesResponse struct {
@@ -735,7 +963,7 @@ type ListStudiesResponse struct {
 
 func (x *ListStudiesResponse) Reset() {
 	*x = ListStudiesResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +975,7 @@ func (x *ListStudiesResponse) String() string {
 func (*ListStudiesResponse) ProtoMessage() {}
 
 func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +988,7 @@ func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesResponse.ProtoReflect.Descriptor instead.
 func (*ListStudiesResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListStudiesResponse) GetStudies() []*Study {
@@ -790,7 +1018,7 @@ type GetStudyRequest struct {
 
 func (x *GetStudyRequest) Reset() {
 	*x = GetStudyRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +1030,7 @@ func (x *GetStudyRequest) String() string {
 func (*GetStudyRequest) ProtoMessage() {}
 
 func (x *GetStudyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1043,7 @@ func (x *GetStudyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudyRequest.ProtoReflect.Descriptor instead.
 func (*GetStudyRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{14}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStudyRequest) GetStudy() isGetStudyRequest_Study {
@@ -869,7 +1097,7 @@ type GetStudyResponse struct {
 
 func (x *GetStudyResponse) Reset() {
 	*x = GetStudyResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1109,7 @@ func (x *GetStudyResponse) String() string {
 func (*GetStudyResponse) ProtoMessage() {}
 
 func (x *GetStudyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1122,7 @@ func (x *GetStudyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudyResponse.ProtoReflect.Descriptor instead.
 func (*GetStudyResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{15}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStudyResponse) GetStudy() *Study {
@@ -922,7 +1150,7 @@ type GetVersionRequest struct {
 
 func (x *GetVersionRequest) Reset() {
 	*x = GetVersionRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[16]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1162,7 @@ func (x *GetVersionRequest) String() string {
 func (*GetVersionRequest) ProtoMessage() {}
 
 func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[16]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1175,7 @@ func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{16}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetVersionRequest) GetStudyId() uint32 {
@@ -973,7 +1201,7 @@ type GetVersionResponse struct {
 
 func (x *GetVersionResponse) Reset() {
 	*x = GetVersionResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[17]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1213,7 @@ func (x *GetVersionResponse) String() string {
 func (*GetVersionResponse) ProtoMessage() {}
 
 func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[17]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1226,7 @@ func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionResponse.ProtoReflect.Descriptor instead.
 func (*GetVersionResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{17}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetVersionResponse) GetVersion() *Version {
@@ -1020,7 +1248,7 @@ type ListVersionsRequest struct {
 
 func (x *ListVersionsRequest) Reset() {
 	*x = ListVersionsRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[18]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1260,7 @@ func (x *ListVersionsRequest) String() string {
 func (*ListVersionsRequest) ProtoMessage() {}
 
 func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[18]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1273,7 @@ func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{18}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListVersionsRequest) GetStudyId() uint32 {
@@ -1078,7 +1306,7 @@ type ListVersionsResponse struct {
 
 func (x *ListVersionsResponse) Reset() {
 	*x = ListVersionsResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[19]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1318,7 @@ func (x *ListVersionsResponse) String() string {
 func (*ListVersionsResponse) ProtoMessage() {}
 
 func (x *ListVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[19]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1331,7 @@ func (x *ListVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsResponse.ProtoReflect.Descriptor instead.
 func (*ListVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{19}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListVersionsResponse) GetVersions() []*Version {
@@ -1124,7 +1352,7 @@ type GetModelRequest struct {
 
 func (x *GetModelRequest) Reset() {
 	*x = GetModelRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[20]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1364,7 @@ func (x *GetModelRequest) String() string {
 func (*GetModelRequest) ProtoMessage() {}
 
 func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[20]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1377,7 @@ func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelRequest.ProtoReflect.Descriptor instead.
 func (*GetModelRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{20}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetModelRequest) GetStudyId() uint32 {
@@ -1177,7 +1405,7 @@ type GetModelResponse struct {
 
 func (x *GetModelResponse) Reset() {
 	*x = GetModelResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[21]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1417,7 @@ func (x *GetModelResponse) String() string {
 func (*GetModelResponse) ProtoMessage() {}
 
 func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[21]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1430,7 @@ func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelResponse.ProtoReflect.Descriptor instead.
 func (*GetModelResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{21}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetModelResponse) GetVersion() uint64 {
@@ -1238,7 +1466,7 @@ type ListRoundsRequest struct {
 
 func (x *ListRoundsRequest) Reset() {
 	*x = ListRoundsRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[22]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1478,7 @@ func (x *ListRoundsRequest) String() string {
 func (*ListRoundsRequest) ProtoMessage() {}
 
 func (x *ListRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[22]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1491,7 @@ func (x *ListRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoundsRequest.ProtoReflect.Descriptor instead.
 func (*ListRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{22}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRoundsRequest) GetStudyId() uint32 {
@@ -1296,7 +1524,7 @@ type ListRoundsResponse struct {
 
 func (x *ListRoundsResponse) Reset() {
 	*x = ListRoundsResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[23]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1536,7 @@ func (x *ListRoundsResponse) String() string {
 func (*ListRoundsResponse) ProtoMessage() {}
 
 func (x *ListRoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[23]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1549,7 @@ func (x *ListRoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoundsResponse.ProtoReflect.Descriptor instead.
 func (*ListRoundsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{23}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListRoundsResponse) GetRounds() []*Round {
@@ -1340,7 +1568,7 @@ type WatchRoundsRequest struct {
 
 func (x *WatchRoundsRequest) Reset() {
 	*x = WatchRoundsRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[24]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1580,7 @@ func (x *WatchRoundsRequest) String() string {
 func (*WatchRoundsRequest) ProtoMessage() {}
 
 func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[24]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1593,7 @@ func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{24}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchRoundsRequest) GetAfterPosition() uint64 {
@@ -1386,7 +1614,7 @@ type WatchRoundsResponse struct {
 
 func (x *WatchRoundsResponse) Reset() {
 	*x = WatchRoundsResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[25]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1626,7 @@ func (x *WatchRoundsResponse) String() string {
 func (*WatchRoundsResponse) ProtoMessage() {}
 
 func (x *WatchRoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[25]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1639,7 @@ func (x *WatchRoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoundsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{25}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchRoundsResponse) GetRounds() []*Round {
@@ -1443,13 +1671,14 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\x06paused\x18\x06 \x01(\bR\x06paused\x12#\n" +
 	"\rinitial_model\x18\a \x01(\fR\finitialModel\"?\n" +
 	"\x13CreateStudyResponse\x12(\n" +
-	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"\x90\x01\n" +
+	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"\xc2\x01\n" +
 	"\x11AmendTermsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
 	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12(\n" +
 	"\x05terms\x18\x03 \x01(\v2\x12.fedfence.v1.TermsR\x05terms\x12\x17\n" +
-	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"\xca\x01\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x120\n" +
+	"\x06config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\"\xca\x01\n" +
 	"\x12AmendTermsResponse\x12(\n" +
 	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\x12%\n" +
 	"\x0ecovering_count\x18\x02 \x01(\rR\rcoveringCount\x12'\n" +
@@ -1476,7 +1705,22 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x17.fedfence.v1.StudyStateR\x05state\x12\"\n" +
 	"\rstart_time_ms\x18\x04 \x01(\x03R\vstartTimeMs\"A\n" +
 	"\x15SetStudyStateResponse\x12(\n" +
-	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"\x14\n" +
+	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"w\n" +
+	"\x14RollBackStudyRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
+	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12%\n" +
+	"\x0esource_version\x18\x03 \x01(\x04R\rsourceVersion\"G\n" +
+	"\x15RollBackStudyResponse\x12.\n" +
+	"\aversion\x18\x01 \x01(\v2\x14.fedfence.v1.VersionR\aversion\"\x84\x01\n" +
+	"\x16ExcludeMandatesRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
+	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12\x18\n" +
+	"\aindexes\x18\x03 \x03(\rR\aindexes\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"5\n" +
+	"\x17ExcludeMandatesResponse\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x14\n" +
 	"\x12ListStudiesRequest\"w\n" +
 	"\x13ListStudiesResponse\x12,\n" +
 	"\astudies\x18\x01 \x03(\v2\x12.fedfence.v1.StudyR\astudies\x122\n" +
@@ -1520,12 +1764,14 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\"]\n" +
 	"\x13WatchRoundsResponse\x12*\n" +
 	"\x06rounds\x18\x01 \x03(\v2\x12.fedfence.v1.RoundR\x06rounds\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition2\xab\b\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition2\xe1\t\n" +
 	"\fStudyService\x12P\n" +
 	"\vCreateStudy\x12\x1f.fedfence.v1.CreateStudyRequest\x1a .fedfence.v1.CreateStudyResponse\x12M\n" +
 	"\n" +
 	"AmendTerms\x12\x1e.fedfence.v1.AmendTermsRequest\x1a\x1f.fedfence.v1.AmendTermsResponse\x12V\n" +
-	"\rSetStudyState\x12!.fedfence.v1.SetStudyStateRequest\x1a\".fedfence.v1.SetStudyStateResponse\x12P\n" +
+	"\rSetStudyState\x12!.fedfence.v1.SetStudyStateRequest\x1a\".fedfence.v1.SetStudyStateResponse\x12V\n" +
+	"\rRollBackStudy\x12!.fedfence.v1.RollBackStudyRequest\x1a\".fedfence.v1.RollBackStudyResponse\x12\\\n" +
+	"\x0fExcludeMandates\x12#.fedfence.v1.ExcludeMandatesRequest\x1a$.fedfence.v1.ExcludeMandatesResponse\x12P\n" +
 	"\vReviewStudy\x12\x1f.fedfence.v1.ReviewStudyRequest\x1a .fedfence.v1.ReviewStudyResponse\x12P\n" +
 	"\vListStudies\x12\x1f.fedfence.v1.ListStudiesRequest\x1a .fedfence.v1.ListStudiesResponse\x12G\n" +
 	"\bGetStudy\x12\x1c.fedfence.v1.GetStudyRequest\x1a\x1d.fedfence.v1.GetStudyResponse\x12J\n" +
@@ -1552,94 +1798,104 @@ func file_fedfence_v1_study_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_study_service_proto_rawDescData
 }
 
-var file_fedfence_v1_study_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_fedfence_v1_study_service_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_fedfence_v1_study_service_proto_goTypes = []any{
-	(*CreateStudyRequest)(nil),     // 0: fedfence.v1.CreateStudyRequest
-	(*CreateStudyResponse)(nil),    // 1: fedfence.v1.CreateStudyResponse
-	(*AmendTermsRequest)(nil),      // 2: fedfence.v1.AmendTermsRequest
-	(*AmendTermsResponse)(nil),     // 3: fedfence.v1.AmendTermsResponse
-	(*ReviewStudyRequest)(nil),     // 4: fedfence.v1.ReviewStudyRequest
-	(*ReviewStudyResponse)(nil),    // 5: fedfence.v1.ReviewStudyResponse
-	(*ListTermsRequest)(nil),       // 6: fedfence.v1.ListTermsRequest
-	(*ListTermsResponse)(nil),      // 7: fedfence.v1.ListTermsResponse
-	(*GetClusterInfoRequest)(nil),  // 8: fedfence.v1.GetClusterInfoRequest
-	(*GetClusterInfoResponse)(nil), // 9: fedfence.v1.GetClusterInfoResponse
-	(*SetStudyStateRequest)(nil),   // 10: fedfence.v1.SetStudyStateRequest
-	(*SetStudyStateResponse)(nil),  // 11: fedfence.v1.SetStudyStateResponse
-	(*ListStudiesRequest)(nil),     // 12: fedfence.v1.ListStudiesRequest
-	(*ListStudiesResponse)(nil),    // 13: fedfence.v1.ListStudiesResponse
-	(*GetStudyRequest)(nil),        // 14: fedfence.v1.GetStudyRequest
-	(*GetStudyResponse)(nil),       // 15: fedfence.v1.GetStudyResponse
-	(*GetVersionRequest)(nil),      // 16: fedfence.v1.GetVersionRequest
-	(*GetVersionResponse)(nil),     // 17: fedfence.v1.GetVersionResponse
-	(*ListVersionsRequest)(nil),    // 18: fedfence.v1.ListVersionsRequest
-	(*ListVersionsResponse)(nil),   // 19: fedfence.v1.ListVersionsResponse
-	(*GetModelRequest)(nil),        // 20: fedfence.v1.GetModelRequest
-	(*GetModelResponse)(nil),       // 21: fedfence.v1.GetModelResponse
-	(*ListRoundsRequest)(nil),      // 22: fedfence.v1.ListRoundsRequest
-	(*ListRoundsResponse)(nil),     // 23: fedfence.v1.ListRoundsResponse
-	(*WatchRoundsRequest)(nil),     // 24: fedfence.v1.WatchRoundsRequest
-	(*WatchRoundsResponse)(nil),    // 25: fedfence.v1.WatchRoundsResponse
-	(*Terms)(nil),                  // 26: fedfence.v1.Terms
-	(*RoundConfig)(nil),            // 27: fedfence.v1.RoundConfig
-	(*Study)(nil),                  // 28: fedfence.v1.Study
-	(*Review)(nil),                 // 29: fedfence.v1.Review
-	(*ClusterInfo)(nil),            // 30: fedfence.v1.ClusterInfo
-	(StudyState)(0),                // 31: fedfence.v1.StudyState
-	(*Version)(nil),                // 32: fedfence.v1.Version
-	(*Round)(nil),                  // 33: fedfence.v1.Round
+	(*CreateStudyRequest)(nil),      // 0: fedfence.v1.CreateStudyRequest
+	(*CreateStudyResponse)(nil),     // 1: fedfence.v1.CreateStudyResponse
+	(*AmendTermsRequest)(nil),       // 2: fedfence.v1.AmendTermsRequest
+	(*AmendTermsResponse)(nil),      // 3: fedfence.v1.AmendTermsResponse
+	(*ReviewStudyRequest)(nil),      // 4: fedfence.v1.ReviewStudyRequest
+	(*ReviewStudyResponse)(nil),     // 5: fedfence.v1.ReviewStudyResponse
+	(*ListTermsRequest)(nil),        // 6: fedfence.v1.ListTermsRequest
+	(*ListTermsResponse)(nil),       // 7: fedfence.v1.ListTermsResponse
+	(*GetClusterInfoRequest)(nil),   // 8: fedfence.v1.GetClusterInfoRequest
+	(*GetClusterInfoResponse)(nil),  // 9: fedfence.v1.GetClusterInfoResponse
+	(*SetStudyStateRequest)(nil),    // 10: fedfence.v1.SetStudyStateRequest
+	(*SetStudyStateResponse)(nil),   // 11: fedfence.v1.SetStudyStateResponse
+	(*RollBackStudyRequest)(nil),    // 12: fedfence.v1.RollBackStudyRequest
+	(*RollBackStudyResponse)(nil),   // 13: fedfence.v1.RollBackStudyResponse
+	(*ExcludeMandatesRequest)(nil),  // 14: fedfence.v1.ExcludeMandatesRequest
+	(*ExcludeMandatesResponse)(nil), // 15: fedfence.v1.ExcludeMandatesResponse
+	(*ListStudiesRequest)(nil),      // 16: fedfence.v1.ListStudiesRequest
+	(*ListStudiesResponse)(nil),     // 17: fedfence.v1.ListStudiesResponse
+	(*GetStudyRequest)(nil),         // 18: fedfence.v1.GetStudyRequest
+	(*GetStudyResponse)(nil),        // 19: fedfence.v1.GetStudyResponse
+	(*GetVersionRequest)(nil),       // 20: fedfence.v1.GetVersionRequest
+	(*GetVersionResponse)(nil),      // 21: fedfence.v1.GetVersionResponse
+	(*ListVersionsRequest)(nil),     // 22: fedfence.v1.ListVersionsRequest
+	(*ListVersionsResponse)(nil),    // 23: fedfence.v1.ListVersionsResponse
+	(*GetModelRequest)(nil),         // 24: fedfence.v1.GetModelRequest
+	(*GetModelResponse)(nil),        // 25: fedfence.v1.GetModelResponse
+	(*ListRoundsRequest)(nil),       // 26: fedfence.v1.ListRoundsRequest
+	(*ListRoundsResponse)(nil),      // 27: fedfence.v1.ListRoundsResponse
+	(*WatchRoundsRequest)(nil),      // 28: fedfence.v1.WatchRoundsRequest
+	(*WatchRoundsResponse)(nil),     // 29: fedfence.v1.WatchRoundsResponse
+	(*Terms)(nil),                   // 30: fedfence.v1.Terms
+	(*RoundConfig)(nil),             // 31: fedfence.v1.RoundConfig
+	(*Study)(nil),                   // 32: fedfence.v1.Study
+	(*Review)(nil),                  // 33: fedfence.v1.Review
+	(*ClusterInfo)(nil),             // 34: fedfence.v1.ClusterInfo
+	(StudyState)(0),                 // 35: fedfence.v1.StudyState
+	(*Version)(nil),                 // 36: fedfence.v1.Version
+	(*Round)(nil),                   // 37: fedfence.v1.Round
 }
 var file_fedfence_v1_study_service_proto_depIdxs = []int32{
-	26, // 0: fedfence.v1.CreateStudyRequest.terms:type_name -> fedfence.v1.Terms
-	27, // 1: fedfence.v1.CreateStudyRequest.config:type_name -> fedfence.v1.RoundConfig
-	28, // 2: fedfence.v1.CreateStudyResponse.study:type_name -> fedfence.v1.Study
-	26, // 3: fedfence.v1.AmendTermsRequest.terms:type_name -> fedfence.v1.Terms
-	28, // 4: fedfence.v1.AmendTermsResponse.study:type_name -> fedfence.v1.Study
-	29, // 5: fedfence.v1.ReviewStudyRequest.review:type_name -> fedfence.v1.Review
-	28, // 6: fedfence.v1.ReviewStudyResponse.study:type_name -> fedfence.v1.Study
-	26, // 7: fedfence.v1.ListTermsResponse.terms:type_name -> fedfence.v1.Terms
-	30, // 8: fedfence.v1.GetClusterInfoResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	31, // 9: fedfence.v1.SetStudyStateRequest.state:type_name -> fedfence.v1.StudyState
-	28, // 10: fedfence.v1.SetStudyStateResponse.study:type_name -> fedfence.v1.Study
-	28, // 11: fedfence.v1.ListStudiesResponse.studies:type_name -> fedfence.v1.Study
-	30, // 12: fedfence.v1.ListStudiesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	28, // 13: fedfence.v1.GetStudyResponse.study:type_name -> fedfence.v1.Study
-	30, // 14: fedfence.v1.GetStudyResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	32, // 15: fedfence.v1.GetVersionResponse.version:type_name -> fedfence.v1.Version
-	32, // 16: fedfence.v1.ListVersionsResponse.versions:type_name -> fedfence.v1.Version
-	33, // 17: fedfence.v1.ListRoundsResponse.rounds:type_name -> fedfence.v1.Round
-	33, // 18: fedfence.v1.WatchRoundsResponse.rounds:type_name -> fedfence.v1.Round
-	0,  // 19: fedfence.v1.StudyService.CreateStudy:input_type -> fedfence.v1.CreateStudyRequest
-	2,  // 20: fedfence.v1.StudyService.AmendTerms:input_type -> fedfence.v1.AmendTermsRequest
-	10, // 21: fedfence.v1.StudyService.SetStudyState:input_type -> fedfence.v1.SetStudyStateRequest
-	4,  // 22: fedfence.v1.StudyService.ReviewStudy:input_type -> fedfence.v1.ReviewStudyRequest
-	12, // 23: fedfence.v1.StudyService.ListStudies:input_type -> fedfence.v1.ListStudiesRequest
-	14, // 24: fedfence.v1.StudyService.GetStudy:input_type -> fedfence.v1.GetStudyRequest
-	6,  // 25: fedfence.v1.StudyService.ListTerms:input_type -> fedfence.v1.ListTermsRequest
-	8,  // 26: fedfence.v1.StudyService.GetClusterInfo:input_type -> fedfence.v1.GetClusterInfoRequest
-	16, // 27: fedfence.v1.StudyService.GetVersion:input_type -> fedfence.v1.GetVersionRequest
-	18, // 28: fedfence.v1.StudyService.ListVersions:input_type -> fedfence.v1.ListVersionsRequest
-	20, // 29: fedfence.v1.StudyService.GetModel:input_type -> fedfence.v1.GetModelRequest
-	22, // 30: fedfence.v1.StudyService.ListRounds:input_type -> fedfence.v1.ListRoundsRequest
-	24, // 31: fedfence.v1.StudyService.WatchRounds:input_type -> fedfence.v1.WatchRoundsRequest
-	1,  // 32: fedfence.v1.StudyService.CreateStudy:output_type -> fedfence.v1.CreateStudyResponse
-	3,  // 33: fedfence.v1.StudyService.AmendTerms:output_type -> fedfence.v1.AmendTermsResponse
-	11, // 34: fedfence.v1.StudyService.SetStudyState:output_type -> fedfence.v1.SetStudyStateResponse
-	5,  // 35: fedfence.v1.StudyService.ReviewStudy:output_type -> fedfence.v1.ReviewStudyResponse
-	13, // 36: fedfence.v1.StudyService.ListStudies:output_type -> fedfence.v1.ListStudiesResponse
-	15, // 37: fedfence.v1.StudyService.GetStudy:output_type -> fedfence.v1.GetStudyResponse
-	7,  // 38: fedfence.v1.StudyService.ListTerms:output_type -> fedfence.v1.ListTermsResponse
-	9,  // 39: fedfence.v1.StudyService.GetClusterInfo:output_type -> fedfence.v1.GetClusterInfoResponse
-	17, // 40: fedfence.v1.StudyService.GetVersion:output_type -> fedfence.v1.GetVersionResponse
-	19, // 41: fedfence.v1.StudyService.ListVersions:output_type -> fedfence.v1.ListVersionsResponse
-	21, // 42: fedfence.v1.StudyService.GetModel:output_type -> fedfence.v1.GetModelResponse
-	23, // 43: fedfence.v1.StudyService.ListRounds:output_type -> fedfence.v1.ListRoundsResponse
-	25, // 44: fedfence.v1.StudyService.WatchRounds:output_type -> fedfence.v1.WatchRoundsResponse
-	32, // [32:45] is the sub-list for method output_type
-	19, // [19:32] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	30, // 0: fedfence.v1.CreateStudyRequest.terms:type_name -> fedfence.v1.Terms
+	31, // 1: fedfence.v1.CreateStudyRequest.config:type_name -> fedfence.v1.RoundConfig
+	32, // 2: fedfence.v1.CreateStudyResponse.study:type_name -> fedfence.v1.Study
+	30, // 3: fedfence.v1.AmendTermsRequest.terms:type_name -> fedfence.v1.Terms
+	31, // 4: fedfence.v1.AmendTermsRequest.config:type_name -> fedfence.v1.RoundConfig
+	32, // 5: fedfence.v1.AmendTermsResponse.study:type_name -> fedfence.v1.Study
+	33, // 6: fedfence.v1.ReviewStudyRequest.review:type_name -> fedfence.v1.Review
+	32, // 7: fedfence.v1.ReviewStudyResponse.study:type_name -> fedfence.v1.Study
+	30, // 8: fedfence.v1.ListTermsResponse.terms:type_name -> fedfence.v1.Terms
+	34, // 9: fedfence.v1.GetClusterInfoResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	35, // 10: fedfence.v1.SetStudyStateRequest.state:type_name -> fedfence.v1.StudyState
+	32, // 11: fedfence.v1.SetStudyStateResponse.study:type_name -> fedfence.v1.Study
+	36, // 12: fedfence.v1.RollBackStudyResponse.version:type_name -> fedfence.v1.Version
+	32, // 13: fedfence.v1.ListStudiesResponse.studies:type_name -> fedfence.v1.Study
+	34, // 14: fedfence.v1.ListStudiesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	32, // 15: fedfence.v1.GetStudyResponse.study:type_name -> fedfence.v1.Study
+	34, // 16: fedfence.v1.GetStudyResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	36, // 17: fedfence.v1.GetVersionResponse.version:type_name -> fedfence.v1.Version
+	36, // 18: fedfence.v1.ListVersionsResponse.versions:type_name -> fedfence.v1.Version
+	37, // 19: fedfence.v1.ListRoundsResponse.rounds:type_name -> fedfence.v1.Round
+	37, // 20: fedfence.v1.WatchRoundsResponse.rounds:type_name -> fedfence.v1.Round
+	0,  // 21: fedfence.v1.StudyService.CreateStudy:input_type -> fedfence.v1.CreateStudyRequest
+	2,  // 22: fedfence.v1.StudyService.AmendTerms:input_type -> fedfence.v1.AmendTermsRequest
+	10, // 23: fedfence.v1.StudyService.SetStudyState:input_type -> fedfence.v1.SetStudyStateRequest
+	12, // 24: fedfence.v1.StudyService.RollBackStudy:input_type -> fedfence.v1.RollBackStudyRequest
+	14, // 25: fedfence.v1.StudyService.ExcludeMandates:input_type -> fedfence.v1.ExcludeMandatesRequest
+	4,  // 26: fedfence.v1.StudyService.ReviewStudy:input_type -> fedfence.v1.ReviewStudyRequest
+	16, // 27: fedfence.v1.StudyService.ListStudies:input_type -> fedfence.v1.ListStudiesRequest
+	18, // 28: fedfence.v1.StudyService.GetStudy:input_type -> fedfence.v1.GetStudyRequest
+	6,  // 29: fedfence.v1.StudyService.ListTerms:input_type -> fedfence.v1.ListTermsRequest
+	8,  // 30: fedfence.v1.StudyService.GetClusterInfo:input_type -> fedfence.v1.GetClusterInfoRequest
+	20, // 31: fedfence.v1.StudyService.GetVersion:input_type -> fedfence.v1.GetVersionRequest
+	22, // 32: fedfence.v1.StudyService.ListVersions:input_type -> fedfence.v1.ListVersionsRequest
+	24, // 33: fedfence.v1.StudyService.GetModel:input_type -> fedfence.v1.GetModelRequest
+	26, // 34: fedfence.v1.StudyService.ListRounds:input_type -> fedfence.v1.ListRoundsRequest
+	28, // 35: fedfence.v1.StudyService.WatchRounds:input_type -> fedfence.v1.WatchRoundsRequest
+	1,  // 36: fedfence.v1.StudyService.CreateStudy:output_type -> fedfence.v1.CreateStudyResponse
+	3,  // 37: fedfence.v1.StudyService.AmendTerms:output_type -> fedfence.v1.AmendTermsResponse
+	11, // 38: fedfence.v1.StudyService.SetStudyState:output_type -> fedfence.v1.SetStudyStateResponse
+	13, // 39: fedfence.v1.StudyService.RollBackStudy:output_type -> fedfence.v1.RollBackStudyResponse
+	15, // 40: fedfence.v1.StudyService.ExcludeMandates:output_type -> fedfence.v1.ExcludeMandatesResponse
+	5,  // 41: fedfence.v1.StudyService.ReviewStudy:output_type -> fedfence.v1.ReviewStudyResponse
+	17, // 42: fedfence.v1.StudyService.ListStudies:output_type -> fedfence.v1.ListStudiesResponse
+	19, // 43: fedfence.v1.StudyService.GetStudy:output_type -> fedfence.v1.GetStudyResponse
+	7,  // 44: fedfence.v1.StudyService.ListTerms:output_type -> fedfence.v1.ListTermsResponse
+	9,  // 45: fedfence.v1.StudyService.GetClusterInfo:output_type -> fedfence.v1.GetClusterInfoResponse
+	21, // 46: fedfence.v1.StudyService.GetVersion:output_type -> fedfence.v1.GetVersionResponse
+	23, // 47: fedfence.v1.StudyService.ListVersions:output_type -> fedfence.v1.ListVersionsResponse
+	25, // 48: fedfence.v1.StudyService.GetModel:output_type -> fedfence.v1.GetModelResponse
+	27, // 49: fedfence.v1.StudyService.ListRounds:output_type -> fedfence.v1.ListRoundsResponse
+	29, // 50: fedfence.v1.StudyService.WatchRounds:output_type -> fedfence.v1.WatchRoundsResponse
+	36, // [36:51] is the sub-list for method output_type
+	21, // [21:36] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_study_service_proto_init() }
@@ -1648,19 +1904,19 @@ func file_fedfence_v1_study_service_proto_init() {
 		return
 	}
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_study_service_proto_msgTypes[14].OneofWrappers = []any{
+	file_fedfence_v1_study_service_proto_msgTypes[18].OneofWrappers = []any{
 		(*GetStudyRequest_Id)(nil),
 		(*GetStudyRequest_Name)(nil),
 	}
-	file_fedfence_v1_study_service_proto_msgTypes[16].OneofWrappers = []any{}
 	file_fedfence_v1_study_service_proto_msgTypes[20].OneofWrappers = []any{}
+	file_fedfence_v1_study_service_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_study_service_proto_rawDesc), len(file_fedfence_v1_study_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,12 @@ const (
 	// StudyServiceSetStudyStateProcedure is the fully-qualified name of the StudyService's
 	// SetStudyState RPC.
 	StudyServiceSetStudyStateProcedure = "/fedfence.v1.StudyService/SetStudyState"
+	// StudyServiceRollBackStudyProcedure is the fully-qualified name of the StudyService's
+	// RollBackStudy RPC.
+	StudyServiceRollBackStudyProcedure = "/fedfence.v1.StudyService/RollBackStudy"
+	// StudyServiceExcludeMandatesProcedure is the fully-qualified name of the StudyService's
+	// ExcludeMandates RPC.
+	StudyServiceExcludeMandatesProcedure = "/fedfence.v1.StudyService/ExcludeMandates"
 	// StudyServiceReviewStudyProcedure is the fully-qualified name of the StudyService's ReviewStudy
 	// RPC.
 	StudyServiceReviewStudyProcedure = "/fedfence.v1.StudyService/ReviewStudy"
@@ -76,6 +82,10 @@ type StudyServiceClient interface {
 	AmendTerms(context.Context, *v1.AmendTermsRequest) (*v1.AmendTermsResponse, error)
 	// Role: the owning researcher.
 	SetStudyState(context.Context, *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error)
+	// Role: the owning researcher. See Rollback.
+	RollBackStudy(context.Context, *v1.RollBackStudyRequest) (*v1.RollBackStudyResponse, error)
+	// Role: the owning researcher. See the command ExcludeMandates.
+	ExcludeMandates(context.Context, *v1.ExcludeMandatesRequest) (*v1.ExcludeMandatesResponse, error)
 	// Role: reviewer.
 	ReviewStudy(context.Context, *v1.ReviewStudyRequest) (*v1.ReviewStudyResponse, error)
 	// Public: patients read the terms before they grant. Only readers see a study before its approval.
@@ -127,6 +137,18 @@ func NewStudyServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+StudyServiceSetStudyStateProcedure,
 			connect.WithSchema(studyServiceMethods.ByName("SetStudyState")),
+			connect.WithClientOptions(opts...),
+		),
+		rollBackStudy: connect.NewClient[v1.RollBackStudyRequest, v1.RollBackStudyResponse](
+			httpClient,
+			baseURL+StudyServiceRollBackStudyProcedure,
+			connect.WithSchema(studyServiceMethods.ByName("RollBackStudy")),
+			connect.WithClientOptions(opts...),
+		),
+		excludeMandates: connect.NewClient[v1.ExcludeMandatesRequest, v1.ExcludeMandatesResponse](
+			httpClient,
+			baseURL+StudyServiceExcludeMandatesProcedure,
+			connect.WithSchema(studyServiceMethods.ByName("ExcludeMandates")),
 			connect.WithClientOptions(opts...),
 		),
 		reviewStudy: connect.NewClient[v1.ReviewStudyRequest, v1.ReviewStudyResponse](
@@ -194,19 +216,21 @@ func NewStudyServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // studyServiceClient implements StudyServiceClient.
 type studyServiceClient struct {
-	createStudy    *connect.Client[v1.CreateStudyRequest, v1.CreateStudyResponse]
-	amendTerms     *connect.Client[v1.AmendTermsRequest, v1.AmendTermsResponse]
-	setStudyState  *connect.Client[v1.SetStudyStateRequest, v1.SetStudyStateResponse]
-	reviewStudy    *connect.Client[v1.ReviewStudyRequest, v1.ReviewStudyResponse]
-	listStudies    *connect.Client[v1.ListStudiesRequest, v1.ListStudiesResponse]
-	getStudy       *connect.Client[v1.GetStudyRequest, v1.GetStudyResponse]
-	listTerms      *connect.Client[v1.ListTermsRequest, v1.ListTermsResponse]
-	getClusterInfo *connect.Client[v1.GetClusterInfoRequest, v1.GetClusterInfoResponse]
-	getVersion     *connect.Client[v1.GetVersionRequest, v1.GetVersionResponse]
-	listVersions   *connect.Client[v1.ListVersionsRequest, v1.ListVersionsResponse]
-	getModel       *connect.Client[v1.GetModelRequest, v1.GetModelResponse]
-	listRounds     *connect.Client[v1.ListRoundsRequest, v1.ListRoundsResponse]
-	watchRounds    *connect.Client[v1.WatchRoundsRequest, v1.WatchRoundsResponse]
+	createStudy     *connect.Client[v1.CreateStudyRequest, v1.CreateStudyResponse]
+	amendTerms      *connect.Client[v1.AmendTermsRequest, v1.AmendTermsResponse]
+	setStudyState   *connect.Client[v1.SetStudyStateRequest, v1.SetStudyStateResponse]
+	rollBackStudy   *connect.Client[v1.RollBackStudyRequest, v1.RollBackStudyResponse]
+	excludeMandates *connect.Client[v1.ExcludeMandatesRequest, v1.ExcludeMandatesResponse]
+	reviewStudy     *connect.Client[v1.ReviewStudyRequest, v1.ReviewStudyResponse]
+	listStudies     *connect.Client[v1.ListStudiesRequest, v1.ListStudiesResponse]
+	getStudy        *connect.Client[v1.GetStudyRequest, v1.GetStudyResponse]
+	listTerms       *connect.Client[v1.ListTermsRequest, v1.ListTermsResponse]
+	getClusterInfo  *connect.Client[v1.GetClusterInfoRequest, v1.GetClusterInfoResponse]
+	getVersion      *connect.Client[v1.GetVersionRequest, v1.GetVersionResponse]
+	listVersions    *connect.Client[v1.ListVersionsRequest, v1.ListVersionsResponse]
+	getModel        *connect.Client[v1.GetModelRequest, v1.GetModelResponse]
+	listRounds      *connect.Client[v1.ListRoundsRequest, v1.ListRoundsResponse]
+	watchRounds     *connect.Client[v1.WatchRoundsRequest, v1.WatchRoundsResponse]
 }
 
 // CreateStudy calls fedfence.v1.StudyService.CreateStudy.
@@ -230,6 +254,24 @@ func (c *studyServiceClient) AmendTerms(ctx context.Context, req *v1.AmendTermsR
 // SetStudyState calls fedfence.v1.StudyService.SetStudyState.
 func (c *studyServiceClient) SetStudyState(ctx context.Context, req *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error) {
 	response, err := c.setStudyState.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RollBackStudy calls fedfence.v1.StudyService.RollBackStudy.
+func (c *studyServiceClient) RollBackStudy(ctx context.Context, req *v1.RollBackStudyRequest) (*v1.RollBackStudyResponse, error) {
+	response, err := c.rollBackStudy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ExcludeMandates calls fedfence.v1.StudyService.ExcludeMandates.
+func (c *studyServiceClient) ExcludeMandates(ctx context.Context, req *v1.ExcludeMandatesRequest) (*v1.ExcludeMandatesResponse, error) {
+	response, err := c.excludeMandates.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -330,6 +372,10 @@ type StudyServiceHandler interface {
 	AmendTerms(context.Context, *v1.AmendTermsRequest) (*v1.AmendTermsResponse, error)
 	// Role: the owning researcher.
 	SetStudyState(context.Context, *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error)
+	// Role: the owning researcher. See Rollback.
+	RollBackStudy(context.Context, *v1.RollBackStudyRequest) (*v1.RollBackStudyResponse, error)
+	// Role: the owning researcher. See the command ExcludeMandates.
+	ExcludeMandates(context.Context, *v1.ExcludeMandatesRequest) (*v1.ExcludeMandatesResponse, error)
 	// Role: reviewer.
 	ReviewStudy(context.Context, *v1.ReviewStudyRequest) (*v1.ReviewStudyResponse, error)
 	// Public: patients read the terms before they grant. Only readers see a study before its approval.
@@ -377,6 +423,18 @@ func NewStudyServiceHandler(svc StudyServiceHandler, opts ...connect.HandlerOpti
 		StudyServiceSetStudyStateProcedure,
 		svc.SetStudyState,
 		connect.WithSchema(studyServiceMethods.ByName("SetStudyState")),
+		connect.WithHandlerOptions(opts...),
+	)
+	studyServiceRollBackStudyHandler := connect.NewUnaryHandlerSimple(
+		StudyServiceRollBackStudyProcedure,
+		svc.RollBackStudy,
+		connect.WithSchema(studyServiceMethods.ByName("RollBackStudy")),
+		connect.WithHandlerOptions(opts...),
+	)
+	studyServiceExcludeMandatesHandler := connect.NewUnaryHandlerSimple(
+		StudyServiceExcludeMandatesProcedure,
+		svc.ExcludeMandates,
+		connect.WithSchema(studyServiceMethods.ByName("ExcludeMandates")),
 		connect.WithHandlerOptions(opts...),
 	)
 	studyServiceReviewStudyHandler := connect.NewUnaryHandlerSimple(
@@ -447,6 +505,10 @@ func NewStudyServiceHandler(svc StudyServiceHandler, opts ...connect.HandlerOpti
 			studyServiceAmendTermsHandler.ServeHTTP(w, r)
 		case StudyServiceSetStudyStateProcedure:
 			studyServiceSetStudyStateHandler.ServeHTTP(w, r)
+		case StudyServiceRollBackStudyProcedure:
+			studyServiceRollBackStudyHandler.ServeHTTP(w, r)
+		case StudyServiceExcludeMandatesProcedure:
+			studyServiceExcludeMandatesHandler.ServeHTTP(w, r)
 		case StudyServiceReviewStudyProcedure:
 			studyServiceReviewStudyHandler.ServeHTTP(w, r)
 		case StudyServiceListStudiesProcedure:
@@ -486,6 +548,14 @@ func (UnimplementedStudyServiceHandler) AmendTerms(context.Context, *v1.AmendTer
 
 func (UnimplementedStudyServiceHandler) SetStudyState(context.Context, *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.StudyService.SetStudyState is not implemented"))
+}
+
+func (UnimplementedStudyServiceHandler) RollBackStudy(context.Context, *v1.RollBackStudyRequest) (*v1.RollBackStudyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.StudyService.RollBackStudy is not implemented"))
+}
+
+func (UnimplementedStudyServiceHandler) ExcludeMandates(context.Context, *v1.ExcludeMandatesRequest) (*v1.ExcludeMandatesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.StudyService.ExcludeMandates is not implemented"))
 }
 
 func (UnimplementedStudyServiceHandler) ReviewStudy(context.Context, *v1.ReviewStudyRequest) (*v1.ReviewStudyResponse, error) {
