@@ -179,13 +179,15 @@ func (x *DeviceMandate) GetRoundDurationMs() uint32 {
 // ListDeviceMandatesResponse has only cluster if the patient is unknown or has no such mandate.
 type ListDeviceMandatesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The key that signed the grants.
+	// The key that signed the grants, or from which key_authorizations lead to their signers.
 	PatientKey []byte `protobuf:"bytes,1,opt,name=patient_key,json=patientKey,proto3" json:"patient_key,omitempty"`
 	// The patient's active mandates that name the device.
-	Mandates      []*DeviceMandate `protobuf:"bytes,2,rep,name=mandates,proto3" json:"mandates,omitempty"`
-	Cluster       *ClusterInfo     `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mandates []*DeviceMandate `protobuf:"bytes,2,rep,name=mandates,proto3" json:"mandates,omitempty"`
+	Cluster  *ClusterInfo     `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The key authorizations of the current key generation, oldest first. Empty unless a grant has a signer_key.
+	KeyAuthorizations []*SignedPayload `protobuf:"bytes,50,rep,name=key_authorizations,json=keyAuthorizations,proto3" json:"key_authorizations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListDeviceMandatesResponse) Reset() {
@@ -239,6 +241,13 @@ func (x *ListDeviceMandatesResponse) GetCluster() *ClusterInfo {
 	return nil
 }
 
+func (x *ListDeviceMandatesResponse) GetKeyAuthorizations() []*SignedPayload {
+	if x != nil {
+		return x.KeyAuthorizations
+	}
+	return nil
+}
+
 var File_fedfence_v1_device_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_device_service_proto_rawDesc = "" +
@@ -257,12 +266,13 @@ const file_fedfence_v1_device_service_proto_rawDesc = "" +
 	"\fsigned_terms\x18\x04 \x01(\v2\x12.fedfence.v1.TermsR\vsignedTerms\x12\x14\n" +
 	"\x05spent\x18\x05 \x01(\x04R\x05spent\x121\n" +
 	"\bcoverage\x18\x06 \x01(\x0e2\x15.fedfence.v1.CoverageR\bcoverage\x12*\n" +
-	"\x11round_duration_ms\x18\a \x01(\rR\x0froundDurationMs\"\xa9\x01\n" +
+	"\x11round_duration_ms\x18\a \x01(\rR\x0froundDurationMs\"\xf4\x01\n" +
 	"\x1aListDeviceMandatesResponse\x12\x1f\n" +
 	"\vpatient_key\x18\x01 \x01(\fR\n" +
 	"patientKey\x126\n" +
 	"\bmandates\x18\x02 \x03(\v2\x1a.fedfence.v1.DeviceMandateR\bmandates\x122\n" +
-	"\acluster\x18\x03 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster2v\n" +
+	"\acluster\x18\x03 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\x12I\n" +
+	"\x12key_authorizations\x182 \x03(\v2\x1a.fedfence.v1.SignedPayloadR\x11keyAuthorizations2v\n" +
 	"\rDeviceService\x12e\n" +
 	"\x12ListDeviceMandates\x12&.fedfence.v1.ListDeviceMandatesRequest\x1a'.fedfence.v1.ListDeviceMandatesResponseB\xb7\x01\n" +
 	"\x0fcom.fedfence.v1B\x12DeviceServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
@@ -295,13 +305,14 @@ var file_fedfence_v1_device_service_proto_depIdxs = []int32{
 	5, // 2: fedfence.v1.DeviceMandate.coverage:type_name -> fedfence.v1.Coverage
 	1, // 3: fedfence.v1.ListDeviceMandatesResponse.mandates:type_name -> fedfence.v1.DeviceMandate
 	6, // 4: fedfence.v1.ListDeviceMandatesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	0, // 5: fedfence.v1.DeviceService.ListDeviceMandates:input_type -> fedfence.v1.ListDeviceMandatesRequest
-	2, // 6: fedfence.v1.DeviceService.ListDeviceMandates:output_type -> fedfence.v1.ListDeviceMandatesResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 5: fedfence.v1.ListDeviceMandatesResponse.key_authorizations:type_name -> fedfence.v1.SignedPayload
+	0, // 6: fedfence.v1.DeviceService.ListDeviceMandates:input_type -> fedfence.v1.ListDeviceMandatesRequest
+	2, // 7: fedfence.v1.DeviceService.ListDeviceMandates:output_type -> fedfence.v1.ListDeviceMandatesResponse
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_device_service_proto_init() }

@@ -149,16 +149,22 @@ const (
 	RevocationKind_REVOCATION_KIND_KEY_ROTATION RevocationKind = 3
 	// The ledger was restored from a backup, and lost what followed time_ms.
 	RevocationKind_REVOCATION_KIND_RESTORE RevocationKind = 4
+	// A device that the mandate names ended it.
+	RevocationKind_REVOCATION_KIND_DEVICE RevocationKind = 50
+	// A key rotation to protocol.GetDisabledKey, which leaves the patient without a key.
+	RevocationKind_REVOCATION_KIND_KEY_DISABLED RevocationKind = 51
 )
 
 // Enum value maps for RevocationKind.
 var (
 	RevocationKind_name = map[int32]string{
-		0: "REVOCATION_KIND_UNSPECIFIED",
-		1: "REVOCATION_KIND_PATIENT",
-		2: "REVOCATION_KIND_REGISTRAR",
-		3: "REVOCATION_KIND_KEY_ROTATION",
-		4: "REVOCATION_KIND_RESTORE",
+		0:  "REVOCATION_KIND_UNSPECIFIED",
+		1:  "REVOCATION_KIND_PATIENT",
+		2:  "REVOCATION_KIND_REGISTRAR",
+		3:  "REVOCATION_KIND_KEY_ROTATION",
+		4:  "REVOCATION_KIND_RESTORE",
+		50: "REVOCATION_KIND_DEVICE",
+		51: "REVOCATION_KIND_KEY_DISABLED",
 	}
 	RevocationKind_value = map[string]int32{
 		"REVOCATION_KIND_UNSPECIFIED":  0,
@@ -166,6 +172,8 @@ var (
 		"REVOCATION_KIND_REGISTRAR":    2,
 		"REVOCATION_KIND_KEY_ROTATION": 3,
 		"REVOCATION_KIND_RESTORE":      4,
+		"REVOCATION_KIND_DEVICE":       50,
+		"REVOCATION_KIND_KEY_DISABLED": 51,
 	}
 )
 
@@ -975,6 +983,75 @@ func (x *AuditRevocation) GetEnded() []*MandateRef {
 	return nil
 }
 
+// AuthorizedKey is a key, such as that of a recovery code, that signs for the patient during one key generation.
+type AuthorizedKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	KeyGeneration uint32                 `protobuf:"varint,2,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthorizedKey) Reset() {
+	*x = AuthorizedKey{}
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorizedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorizedKey) ProtoMessage() {}
+
+func (x *AuthorizedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorizedKey.ProtoReflect.Descriptor instead.
+func (*AuthorizedKey) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AuthorizedKey) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *AuthorizedKey) GetKeyGeneration() uint32 {
+	if x != nil {
+		return x.KeyGeneration
+	}
+	return 0
+}
+
+func (x *AuthorizedKey) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *AuthorizedKey) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // Contribution is a published version whose manifest includes the mandate.
 type Contribution struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -991,7 +1068,7 @@ type Contribution struct {
 
 func (x *Contribution) Reset() {
 	*x = Contribution{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1080,7 @@ func (x *Contribution) String() string {
 func (*Contribution) ProtoMessage() {}
 
 func (x *Contribution) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1093,7 @@ func (x *Contribution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contribution.ProtoReflect.Descriptor instead.
 func (*Contribution) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Contribution) GetMandate() *MandateRef {
@@ -1086,15 +1163,19 @@ type GetAuditResponse struct {
 	Notice string `protobuf:"bytes,7,opt,name=notice,proto3" json:"notice,omitempty"`
 	// The state at position of the studies of mandates, in ID order. A study that
 	// several windows list has all its terms in the first.
-	Studies       []*AuditStudy `protobuf:"bytes,8,rep,name=studies,proto3" json:"studies,omitempty"`
-	Cluster       *ClusterInfo  `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Studies []*AuditStudy `protobuf:"bytes,8,rep,name=studies,proto3" json:"studies,omitempty"`
+	Cluster *ClusterInfo  `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The patient key of key_generation. First page only.
+	PatientKey []byte `protobuf:"bytes,50,opt,name=patient_key,json=patientKey,proto3" json:"patient_key,omitempty"`
+	// Of all key generations, oldest first. First page only.
+	AuthorizedKeys []*AuthorizedKey `protobuf:"bytes,51,rep,name=authorized_keys,json=authorizedKeys,proto3" json:"authorized_keys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetAuditResponse) Reset() {
 	*x = GetAuditResponse{}
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1187,7 @@ func (x *GetAuditResponse) String() string {
 func (*GetAuditResponse) ProtoMessage() {}
 
 func (x *GetAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_patient_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_patient_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1200,7 @@ func (x *GetAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditResponse.ProtoReflect.Descriptor instead.
 func (*GetAuditResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_v1_patient_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetAuditResponse) GetPosition() uint64 {
@@ -1181,6 +1262,20 @@ func (x *GetAuditResponse) GetStudies() []*AuditStudy {
 func (x *GetAuditResponse) GetCluster() *ClusterInfo {
 	if x != nil {
 		return x.Cluster
+	}
+	return nil
+}
+
+func (x *GetAuditResponse) GetPatientKey() []byte {
+	if x != nil {
+		return x.PatientKey
+	}
+	return nil
+}
+
+func (x *GetAuditResponse) GetAuthorizedKeys() []*AuthorizedKey {
+	if x != nil {
+		return x.AuthorizedKeys
 	}
 	return nil
 }
@@ -1251,7 +1346,13 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12-\n" +
-	"\x05ended\x18\x05 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\"\x84\x02\n" +
+	"\x05ended\x18\x05 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\"\x8a\x01\n" +
+	"\rAuthorizedKey\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12%\n" +
+	"\x0ekey_generation\x18\x02 \x01(\rR\rkeyGeneration\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\x84\x02\n" +
 	"\fContribution\x121\n" +
 	"\amandate\x18\x01 \x01(\v2\x17.fedfence.v1.MandateRefR\amandate\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -1259,7 +1360,7 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x0fpublish_time_ms\x18\x04 \x01(\x03R\rpublishTimeMs\x12\"\n" +
 	"\fcompensation\x18\x05 \x01(\x04R\fcompensation\x12\x1a\n" +
 	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12\x16\n" +
-	"\x06charge\x18\a \x01(\x04R\x06charge\"\xb4\x03\n" +
+	"\x06charge\x18\a \x01(\x04R\x06charge\"\x9a\x04\n" +
 	"\x10GetAuditResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\rR\rkeyGeneration\x125\n" +
@@ -1269,7 +1370,10 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x06 \x01(\fR\rnextPageToken\x12\x16\n" +
 	"\x06notice\x18\a \x01(\tR\x06notice\x121\n" +
 	"\astudies\x18\b \x03(\v2\x17.fedfence.v1.AuditStudyR\astudies\x122\n" +
-	"\acluster\x18\t \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster*\xb8\x01\n" +
+	"\acluster\x18\t \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\x12\x1f\n" +
+	"\vpatient_key\x182 \x01(\fR\n" +
+	"patientKey\x12C\n" +
+	"\x0fauthorized_keys\x183 \x03(\v2\x1a.fedfence.v1.AuthorizedKeyR\x0eauthorizedKeys*\xb8\x01\n" +
 	"\fMandateState\x12\x1d\n" +
 	"\x19MANDATE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MANDATE_STATE_ACTIVE\x10\x01\x12\x19\n" +
@@ -1282,13 +1386,15 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x11COVERAGE_COVERING\x10\x01\x12\x1f\n" +
 	"\x1bCOVERAGE_SIGNATURE_REQUIRED\x10\x02\x12\x1d\n" +
 	"\x19COVERAGE_BUDGET_EXHAUSTED\x10\x03\x12\x15\n" +
-	"\x11COVERAGE_EXCLUDED\x10(*\xac\x01\n" +
+	"\x11COVERAGE_EXCLUDED\x10(*\xea\x01\n" +
 	"\x0eRevocationKind\x12\x1f\n" +
 	"\x1bREVOCATION_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REVOCATION_KIND_PATIENT\x10\x01\x12\x1d\n" +
 	"\x19REVOCATION_KIND_REGISTRAR\x10\x02\x12 \n" +
 	"\x1cREVOCATION_KIND_KEY_ROTATION\x10\x03\x12\x1b\n" +
-	"\x17REVOCATION_KIND_RESTORE\x10\x042\xe8\x01\n" +
+	"\x17REVOCATION_KIND_RESTORE\x10\x04\x12\x1a\n" +
+	"\x16REVOCATION_KIND_DEVICE\x102\x12 \n" +
+	"\x1cREVOCATION_KIND_KEY_DISABLED\x1032\xe8\x01\n" +
 	"\x0ePatientService\x12>\n" +
 	"\x05Write\x12\x19.fedfence.v1.WriteRequest\x1a\x1a.fedfence.v1.WriteResponse\x12M\n" +
 	"\n" +
@@ -1309,7 +1415,7 @@ func file_fedfence_v1_patient_service_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_patient_service_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fedfence_v1_patient_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fedfence_v1_patient_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fedfence_v1_patient_service_proto_goTypes = []any{
 	(MandateState)(0),          // 0: fedfence.v1.MandateState
 	(Coverage)(0),              // 1: fedfence.v1.Coverage
@@ -1325,54 +1431,56 @@ var file_fedfence_v1_patient_service_proto_goTypes = []any{
 	(*Exclusion)(nil),          // 11: fedfence.v1.Exclusion
 	(*AuditMandate)(nil),       // 12: fedfence.v1.AuditMandate
 	(*AuditRevocation)(nil),    // 13: fedfence.v1.AuditRevocation
-	(*Contribution)(nil),       // 14: fedfence.v1.Contribution
-	(*GetAuditResponse)(nil),   // 15: fedfence.v1.GetAuditResponse
-	(*MandateRef)(nil),         // 16: fedfence.v1.MandateRef
-	(*Rejection)(nil),          // 17: fedfence.v1.Rejection
-	(*SignedPayload)(nil),      // 18: fedfence.v1.SignedPayload
-	(StudyState)(0),            // 19: fedfence.v1.StudyState
-	(ReviewState)(0),           // 20: fedfence.v1.ReviewState
-	(*Terms)(nil),              // 21: fedfence.v1.Terms
-	(*Scope)(nil),              // 22: fedfence.v1.Scope
-	(*ClusterInfo)(nil),        // 23: fedfence.v1.ClusterInfo
+	(*AuthorizedKey)(nil),      // 14: fedfence.v1.AuthorizedKey
+	(*Contribution)(nil),       // 15: fedfence.v1.Contribution
+	(*GetAuditResponse)(nil),   // 16: fedfence.v1.GetAuditResponse
+	(*MandateRef)(nil),         // 17: fedfence.v1.MandateRef
+	(*Rejection)(nil),          // 18: fedfence.v1.Rejection
+	(*SignedPayload)(nil),      // 19: fedfence.v1.SignedPayload
+	(StudyState)(0),            // 20: fedfence.v1.StudyState
+	(ReviewState)(0),           // 21: fedfence.v1.ReviewState
+	(*Terms)(nil),              // 22: fedfence.v1.Terms
+	(*Scope)(nil),              // 23: fedfence.v1.Scope
+	(*ClusterInfo)(nil),        // 24: fedfence.v1.ClusterInfo
 }
 var file_fedfence_v1_patient_service_proto_depIdxs = []int32{
-	16, // 0: fedfence.v1.Receipt.granted:type_name -> fedfence.v1.MandateRef
-	16, // 1: fedfence.v1.Receipt.ended:type_name -> fedfence.v1.MandateRef
+	17, // 0: fedfence.v1.Receipt.granted:type_name -> fedfence.v1.MandateRef
+	17, // 1: fedfence.v1.Receipt.ended:type_name -> fedfence.v1.MandateRef
 	3,  // 2: fedfence.v1.WriteOutcome.receipt:type_name -> fedfence.v1.Receipt
-	17, // 3: fedfence.v1.WriteOutcome.rejection:type_name -> fedfence.v1.Rejection
-	18, // 4: fedfence.v1.WriteRequest.write:type_name -> fedfence.v1.SignedPayload
+	18, // 3: fedfence.v1.WriteOutcome.rejection:type_name -> fedfence.v1.Rejection
+	19, // 4: fedfence.v1.WriteRequest.write:type_name -> fedfence.v1.SignedPayload
 	3,  // 5: fedfence.v1.WriteResponse.receipt:type_name -> fedfence.v1.Receipt
-	18, // 6: fedfence.v1.WriteBatchRequest.writes:type_name -> fedfence.v1.SignedPayload
+	19, // 6: fedfence.v1.WriteBatchRequest.writes:type_name -> fedfence.v1.SignedPayload
 	4,  // 7: fedfence.v1.WriteBatchResponse.outcomes:type_name -> fedfence.v1.WriteOutcome
-	18, // 8: fedfence.v1.GetAuditRequest.signed_request:type_name -> fedfence.v1.SignedPayload
-	19, // 9: fedfence.v1.AuditStudy.state:type_name -> fedfence.v1.StudyState
-	20, // 10: fedfence.v1.AuditStudy.review_state:type_name -> fedfence.v1.ReviewState
-	21, // 11: fedfence.v1.AuditStudy.terms:type_name -> fedfence.v1.Terms
+	19, // 8: fedfence.v1.GetAuditRequest.signed_request:type_name -> fedfence.v1.SignedPayload
+	20, // 9: fedfence.v1.AuditStudy.state:type_name -> fedfence.v1.StudyState
+	21, // 10: fedfence.v1.AuditStudy.review_state:type_name -> fedfence.v1.ReviewState
+	22, // 11: fedfence.v1.AuditStudy.terms:type_name -> fedfence.v1.Terms
 	11, // 12: fedfence.v1.AuditStudy.exclusion:type_name -> fedfence.v1.Exclusion
-	16, // 13: fedfence.v1.AuditMandate.mandate:type_name -> fedfence.v1.MandateRef
-	22, // 14: fedfence.v1.AuditMandate.scope:type_name -> fedfence.v1.Scope
+	17, // 13: fedfence.v1.AuditMandate.mandate:type_name -> fedfence.v1.MandateRef
+	23, // 14: fedfence.v1.AuditMandate.scope:type_name -> fedfence.v1.Scope
 	0,  // 15: fedfence.v1.AuditMandate.state:type_name -> fedfence.v1.MandateState
 	1,  // 16: fedfence.v1.AuditMandate.coverage:type_name -> fedfence.v1.Coverage
 	2,  // 17: fedfence.v1.AuditRevocation.kind:type_name -> fedfence.v1.RevocationKind
-	16, // 18: fedfence.v1.AuditRevocation.ended:type_name -> fedfence.v1.MandateRef
-	16, // 19: fedfence.v1.Contribution.mandate:type_name -> fedfence.v1.MandateRef
+	17, // 18: fedfence.v1.AuditRevocation.ended:type_name -> fedfence.v1.MandateRef
+	17, // 19: fedfence.v1.Contribution.mandate:type_name -> fedfence.v1.MandateRef
 	12, // 20: fedfence.v1.GetAuditResponse.mandates:type_name -> fedfence.v1.AuditMandate
 	13, // 21: fedfence.v1.GetAuditResponse.revocations:type_name -> fedfence.v1.AuditRevocation
-	14, // 22: fedfence.v1.GetAuditResponse.contributions:type_name -> fedfence.v1.Contribution
+	15, // 22: fedfence.v1.GetAuditResponse.contributions:type_name -> fedfence.v1.Contribution
 	10, // 23: fedfence.v1.GetAuditResponse.studies:type_name -> fedfence.v1.AuditStudy
-	23, // 24: fedfence.v1.GetAuditResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	5,  // 25: fedfence.v1.PatientService.Write:input_type -> fedfence.v1.WriteRequest
-	7,  // 26: fedfence.v1.PatientService.WriteBatch:input_type -> fedfence.v1.WriteBatchRequest
-	9,  // 27: fedfence.v1.PatientService.GetAudit:input_type -> fedfence.v1.GetAuditRequest
-	6,  // 28: fedfence.v1.PatientService.Write:output_type -> fedfence.v1.WriteResponse
-	8,  // 29: fedfence.v1.PatientService.WriteBatch:output_type -> fedfence.v1.WriteBatchResponse
-	15, // 30: fedfence.v1.PatientService.GetAudit:output_type -> fedfence.v1.GetAuditResponse
-	28, // [28:31] is the sub-list for method output_type
-	25, // [25:28] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	24, // 24: fedfence.v1.GetAuditResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	14, // 25: fedfence.v1.GetAuditResponse.authorized_keys:type_name -> fedfence.v1.AuthorizedKey
+	5,  // 26: fedfence.v1.PatientService.Write:input_type -> fedfence.v1.WriteRequest
+	7,  // 27: fedfence.v1.PatientService.WriteBatch:input_type -> fedfence.v1.WriteBatchRequest
+	9,  // 28: fedfence.v1.PatientService.GetAudit:input_type -> fedfence.v1.GetAuditRequest
+	6,  // 29: fedfence.v1.PatientService.Write:output_type -> fedfence.v1.WriteResponse
+	8,  // 30: fedfence.v1.PatientService.WriteBatch:output_type -> fedfence.v1.WriteBatchResponse
+	16, // 31: fedfence.v1.PatientService.GetAudit:output_type -> fedfence.v1.GetAuditResponse
+	29, // [29:32] is the sub-list for method output_type
+	26, // [26:29] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_patient_service_proto_init() }
@@ -1392,7 +1500,7 @@ func file_fedfence_v1_patient_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_patient_service_proto_rawDesc), len(file_fedfence_v1_patient_service_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,6 +47,8 @@ const (
 	// The command needs a cluster version that not every replica runs yet.
 	RejectionReason_REJECTION_REASON_CLUSTER_VERSION    RejectionReason = 18
 	RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED RejectionReason = 19
+	// A later key replacement, or the revocation of its registrar's credential, cancelled an unused enrollment code.
+	RejectionReason_REJECTION_REASON_CODE_CANCELLED RejectionReason = 50
 )
 
 // Enum value maps for RejectionReason.
@@ -72,6 +74,7 @@ var (
 		17: "REJECTION_REASON_TERMS_CHANGED",
 		18: "REJECTION_REASON_CLUSTER_VERSION",
 		19: "REJECTION_REASON_CREDENTIAL_REVOKED",
+		50: "REJECTION_REASON_CODE_CANCELLED",
 	}
 	RejectionReason_value = map[string]int32{
 		"REJECTION_REASON_UNSPECIFIED":          0,
@@ -94,6 +97,7 @@ var (
 		"REJECTION_REASON_TERMS_CHANGED":        17,
 		"REJECTION_REASON_CLUSTER_VERSION":      18,
 		"REJECTION_REASON_CREDENTIAL_REVOKED":   19,
+		"REJECTION_REASON_CODE_CANCELLED":       50,
 	}
 )
 
@@ -126,9 +130,12 @@ func (RejectionReason) EnumDescriptor() ([]byte, []int) {
 
 // SignedPayload is a payload of package protocol with its signature.
 type SignedPayload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Payload       []byte                 `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Payload   []byte                 `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The public key that signed, unless the patient key did: a key that the patient has
+	// authorized, or the device key of a device revocation.
+	SignerKey     []byte `protobuf:"bytes,50,opt,name=signer_key,json=signerKey,proto3" json:"signer_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +180,13 @@ func (x *SignedPayload) GetPayload() []byte {
 func (x *SignedPayload) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *SignedPayload) GetSignerKey() []byte {
+	if x != nil {
+		return x.SignerKey
 	}
 	return nil
 }
@@ -1363,6 +1377,7 @@ type Command struct {
 	//	*Command_MarkBenchmarkCluster
 	//	*Command_Rollback
 	//	*Command_ExcludeMandates
+	//	*Command_KeyAuthorization
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The certificate of a researcher, reviewer or operator who made the command. The
 	// command is rejected if it is revoked, and otherwise registers it.
@@ -1593,6 +1608,15 @@ func (x *Command) GetExcludeMandates() *ExcludeMandates {
 	return nil
 }
 
+func (x *Command) GetKeyAuthorization() *SignedPayload {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_KeyAuthorization); ok {
+			return x.KeyAuthorization
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCredential() *Credential {
 	if x != nil {
 		return x.Credential
@@ -1680,6 +1704,11 @@ type Command_ExcludeMandates struct {
 	ExcludeMandates *ExcludeMandates `protobuf:"bytes,41,opt,name=exclude_mandates,json=excludeMandates,proto3,oneof"`
 }
 
+type Command_KeyAuthorization struct {
+	// Identified by the hash of its payload, as a grant is.
+	KeyAuthorization *SignedPayload `protobuf:"bytes,50,opt,name=key_authorization,json=keyAuthorization,proto3,oneof"`
+}
+
 func (*Command_Enroll) isCommand_Kind() {}
 
 func (*Command_Grant) isCommand_Kind() {}
@@ -1717,6 +1746,8 @@ func (*Command_MarkBenchmarkCluster) isCommand_Kind() {}
 func (*Command_Rollback) isCommand_Kind() {}
 
 func (*Command_ExcludeMandates) isCommand_Kind() {}
+
+func (*Command_KeyAuthorization) isCommand_Kind() {}
 
 // Record is an accepted command. Records are never changed or deleted.
 // A rejected command has no record.
@@ -1985,10 +2016,12 @@ var File_fedfence_v1_record_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18fedfence/v1/record.proto\x12\vfedfence.v1\x1a\x17fedfence/v1/study.proto\"G\n" +
+	"\x18fedfence/v1/record.proto\x12\vfedfence.v1\x1a\x17fedfence/v1/study.proto\"f\n" +
 	"\rSignedPayload\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"=\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1d\n" +
+	"\n" +
+	"signer_key\x182 \x01(\fR\tsignerKey\"=\n" +
 	"\n" +
 	"MandateRef\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
@@ -2079,7 +2112,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\rserial_number\x18\x01 \x01(\fR\fserialNumber\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x1b\n" +
 	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\"\x16\n" +
-	"\x14MarkBenchmarkCluster\"\xa4\n" +
+	"\x14MarkBenchmarkCluster\"\xef\n" +
 	"\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
@@ -2110,7 +2143,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x13register_credential\x18\x12 \x01(\v2\x17.fedfence.v1.CredentialH\x00R\x12registerCredential\x12Y\n" +
 	"\x16mark_benchmark_cluster\x18\x13 \x01(\v2!.fedfence.v1.MarkBenchmarkClusterH\x00R\x14markBenchmarkCluster\x123\n" +
 	"\brollback\x18( \x01(\v2\x15.fedfence.v1.RollbackH\x00R\brollback\x12I\n" +
-	"\x10exclude_mandates\x18) \x01(\v2\x1c.fedfence.v1.ExcludeMandatesH\x00R\x0fexcludeMandates\x127\n" +
+	"\x10exclude_mandates\x18) \x01(\v2\x1c.fedfence.v1.ExcludeMandatesH\x00R\x0fexcludeMandates\x12I\n" +
+	"\x11key_authorization\x182 \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\x10keyAuthorization\x127\n" +
 	"\n" +
 	"credential\x18\x14 \x01(\v2\x17.fedfence.v1.CredentialR\n" +
 	"credentialB\x06\n" +
@@ -2134,7 +2168,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"k\n" +
 	"\x06Result\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.fedfence.v1.RecordR\x06record\x124\n" +
-	"\trejection\x18\x02 \x01(\v2\x16.fedfence.v1.RejectionR\trejection*\x80\x06\n" +
+	"\trejection\x18\x02 \x01(\v2\x16.fedfence.v1.RejectionR\trejection*\xa5\x06\n" +
 	"\x0fRejectionReason\x12 \n" +
 	"\x1cREJECTION_REASON_UNSPECIFIED\x10\x00\x12%\n" +
 	"!REJECTION_REASON_INVALID_ARGUMENT\x10\x01\x12\"\n" +
@@ -2156,7 +2190,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	" REJECTION_REASON_REQUEST_EXPIRED\x10\x10\x12\"\n" +
 	"\x1eREJECTION_REASON_TERMS_CHANGED\x10\x11\x12$\n" +
 	" REJECTION_REASON_CLUSTER_VERSION\x10\x12\x12'\n" +
-	"#REJECTION_REASON_CREDENTIAL_REVOKED\x10\x13B\xb0\x01\n" +
+	"#REJECTION_REASON_CREDENTIAL_REVOKED\x10\x13\x12#\n" +
+	"\x1fREJECTION_REASON_CODE_CANCELLED\x102B\xb0\x01\n" +
 	"\x0fcom.fedfence.v1B\vRecordProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -2233,18 +2268,19 @@ var file_fedfence_v1_record_proto_depIdxs = []int32{
 	19, // 25: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
 	9,  // 26: fedfence.v1.Command.rollback:type_name -> fedfence.v1.Rollback
 	10, // 27: fedfence.v1.Command.exclude_mandates:type_name -> fedfence.v1.ExcludeMandates
-	18, // 28: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
-	20, // 29: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
-	2,  // 30: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
-	2,  // 31: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
-	0,  // 32: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
-	21, // 33: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
-	22, // 34: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	1,  // 28: fedfence.v1.Command.key_authorization:type_name -> fedfence.v1.SignedPayload
+	18, // 29: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
+	20, // 30: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
+	2,  // 31: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
+	2,  // 32: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
+	0,  // 33: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
+	21, // 34: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
+	22, // 35: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_record_proto_init() }
@@ -2273,6 +2309,7 @@ func file_fedfence_v1_record_proto_init() {
 		(*Command_MarkBenchmarkCluster)(nil),
 		(*Command_Rollback)(nil),
 		(*Command_ExcludeMandates)(nil),
+		(*Command_KeyAuthorization)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

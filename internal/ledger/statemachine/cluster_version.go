@@ -47,6 +47,8 @@ var fieldVersions = map[protoreflect.FullName]uint32{
 	"fedfence.v1.RoundConfig.statistic_count":      signedTermsVersion,
 	"fedfence.v1.Publish.charge":                   signedTermsVersion,
 	"fedfence.v1.Publish.max_scale_exponent":       signedTermsVersion,
+	"fedfence.v1.Command.key_authorization":        signedTermsVersion,
+	"fedfence.v1.SignedPayload.signer_key":         signedTermsVersion,
 }
 
 // HasCredentialRegistry reports whether a command may have the field credential.

@@ -44,7 +44,7 @@ const (
 
 // PatientServiceClient is a client for the fedfence.v1.PatientService service.
 type PatientServiceClient interface {
-	// Write commits one signed grant or revocation.
+	// Write commits one signed grant, revocation or key authorization.
 	Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error)
 	// WriteBatch commits up to 1,000 signed writes in order, each with its own outcome.
 	WriteBatch(context.Context, *v1.WriteBatchRequest) (*v1.WriteBatchResponse, error)
@@ -120,7 +120,7 @@ func (c *patientServiceClient) GetAudit(ctx context.Context, req *v1.GetAuditReq
 
 // PatientServiceHandler is an implementation of the fedfence.v1.PatientService service.
 type PatientServiceHandler interface {
-	// Write commits one signed grant or revocation.
+	// Write commits one signed grant, revocation or key authorization.
 	Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error)
 	// WriteBatch commits up to 1,000 signed writes in order, each with its own outcome.
 	WriteBatch(context.Context, *v1.WriteBatchRequest) (*v1.WriteBatchResponse, error)
