@@ -29,7 +29,7 @@ type Upload struct {
 	Key             PublicKey
 	Ticket          MAC
 	Signature       [SignatureSize]byte
-	// Payload holds the quantized update: one little-endian int16 per parameter.
+	// Payload holds the quantized update: one little-endian int16 per parameter, or their compact encoding.
 	Payload []byte
 
 	// V2 selects the body of UploadPathV2 and its signed message, which add ScaleExponent.
@@ -56,7 +56,11 @@ func (u *Upload) appendSignedFields(out []byte) []byte {
 
 // SignedBytes returns the message that Signature signs. It hashes Payload.
 func (u *Upload) SignedBytes(cluster ClusterID) []byte {
-	payloadHash := sha256.Sum256(u.Payload)
+	return u.EncodeSignedMessage(cluster, sha256.Sum256(u.Payload))
+}
+
+// EncodeSignedMessage is SignedBytes for a payload with the given SHA-256. It ignores Payload.
+func (u *Upload) EncodeSignedMessage(cluster ClusterID, payloadHash Hash) []byte {
 	tag := updateTag
 	if u.V2 {
 		tag = updateTagV2

@@ -1,6 +1,7 @@
 package tensor
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 
@@ -33,7 +34,7 @@ func PrepareStudy(file []byte, config *fedfencev1.RoundConfig) (*InitialVersion,
 	if count := content.countValues(); count > maxValueCount {
 		return nil, fmt.Errorf("model has %d parameters, above the limit of %d", count, maxValueCount)
 	}
-	if err := content.completeKinds(); err != nil {
+	if err := errors.Join(content.completeKinds(), content.validateDownloadMetadata()); err != nil {
 		return nil, err
 	}
 	isChanged := state != nil || config.GetFedAdam() != nil || content.metadata[KindsMetadataKey] != ""

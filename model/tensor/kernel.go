@@ -2,11 +2,15 @@ package tensor
 
 import "encoding/binary"
 
+func readQuantized(payload []byte, index int) int64 {
+	return int64(int16(binary.LittleEndian.Uint16(payload[quantizedSize*index:])))
+}
+
 // The portable kernels define the results that the vector kernels reproduce.
 
 func addScaledPortable(sum []int64, payload []byte, weight int64) {
 	for i := range sum {
-		sum[i] += weight * int64(int16(binary.LittleEndian.Uint16(payload[quantizedSize*i:])))
+		sum[i] += weight * readQuantized(payload, i)
 	}
 }
 
@@ -16,4 +20,13 @@ func sumSquaresPortable(payload []byte) (total uint64) {
 		total += uint64(value * value)
 	}
 	return total
+}
+
+func expandBlocksPortable(values, blocks []byte) {
+	for ; len(blocks) > 0; values, blocks = values[quantizedSize*compactBlockLength:], blocks[CompactBlockSize:] {
+		step := binary.LittleEndian.Uint16(blocks)
+		for i, factor := range blocks[quantizedSize:CompactBlockSize] {
+			binary.LittleEndian.PutUint16(values[quantizedSize*i:], step*uint16(int8(factor)))
+		}
+	}
 }

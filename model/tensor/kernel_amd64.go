@@ -22,6 +22,11 @@ func addScaledAVX2(sum []int64, payload []byte, weight int32)
 //go:noescape
 func sumSquaresAVX2(payload []byte) uint64
 
+// expandBlocksAVX2 requires a positive number of whole blocks.
+//
+//go:noescape
+func expandBlocksAVX2(values, blocks []byte)
+
 func computeCallValueCount(valueCount int) int {
 	return min(valueCount&^(blockValueCount-1), maxCallValueCount)
 }
@@ -42,4 +47,12 @@ func sumSquares(payload []byte) (total uint64) {
 		payload = payload[size:]
 	}
 	return total + sumSquaresPortable(payload)
+}
+
+func expandBlocks(values, blocks []byte) {
+	if blockCount := len(blocks) / CompactBlockSize; cpu.X86.HasAVX2 && blockCount > 0 {
+		expandBlocksAVX2(values[:quantizedSize*compactBlockLength*blockCount], blocks[:CompactBlockSize*blockCount])
+		return
+	}
+	expandBlocksPortable(values, blocks)
 }

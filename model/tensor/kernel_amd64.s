@@ -60,3 +60,32 @@ loop:
 	VMOVQ        X1, ret+24(FP)
 	VZEROUPPER
 	RET
+
+// EXPAND_SIXTEEN stores Y0 times the sixteen int8 factors of group index as int16 values.
+#define EXPAND_SIXTEEN(index) \
+	VPMOVSXBW (2+index*16)(SI), Y1; \
+	VPMULLW   Y0, Y1, Y1;           \
+	VMOVDQU   Y1, (index*32)(DI)
+
+// func expandBlocksAVX2(values, blocks []byte)
+TEXT ·expandBlocksAVX2(SB), NOSPLIT, $0-48
+	MOVQ values_base+0(FP), DI
+	MOVQ blocks_base+24(FP), SI
+	MOVQ blocks_len+32(FP), CX
+
+loop:
+	VPBROADCASTW (SI), Y0
+	EXPAND_SIXTEEN(0)
+	EXPAND_SIXTEEN(1)
+	EXPAND_SIXTEEN(2)
+	EXPAND_SIXTEEN(3)
+	EXPAND_SIXTEEN(4)
+	EXPAND_SIXTEEN(5)
+	EXPAND_SIXTEEN(6)
+	EXPAND_SIXTEEN(7)
+	ADDQ         $130, SI
+	ADDQ         $256, DI
+	SUBQ         $130, CX
+	JNZ          loop
+	VZEROUPPER
+	RET

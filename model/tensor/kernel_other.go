@@ -5,3 +5,5 @@ package tensor
 func addScaled(sum []int64, payload []byte, weight int64) { addScaledPortable(sum, payload, weight) }
 
 func sumSquares(payload []byte) uint64 { return sumSquaresPortable(payload) }
+
+func expandBlocks(values, blocks []byte) { expandBlocksPortable(values, blocks) }

@@ -51,17 +51,31 @@ func quantizeValues(values []float32, clipNorm float64, maxScaleExponent uint8) 
 	for scaleExponent < maxScaleExponent && 2*scale*float64(math.Float32frombits(maxBits)) <= MaxQuantized {
 		scale, scaleExponent = 2*scale, scaleExponent+1
 	}
-	random, bound := rand.NewPCG(rand.Uint64(), rand.Uint64()), computeMaxSquaredNorm(scaleExponent)
-	// Rounding can lift an update at the clip norm above the bound. Each retry
-	// doubles the margin, so the loop ends at the latest when the scale reaches 0.
-	for margin := 0x1p-15; ; margin *= 2 {
+	random := newRoundingSource()
+	fitNormBound(scale, scaleExponent, func(scale float64) uint64 {
 		for i, value := range values {
-			rounded := (int64(float64(value)*scale*(1<<32)) + int64(random.Uint64()>>32)) >> 32
-			binary.LittleEndian.PutUint16(payload[quantizedSize*i:], uint16(max(-MaxQuantized, min(rounded, MaxQuantized))))
+			binary.LittleEndian.PutUint16(payload[quantizedSize*i:], uint16(roundRandomly(float64(value)*scale, MaxQuantized, random)))
 		}
-		squaredNorm := sumSquares(payload)
+		return sumSquares(payload)
+	})
+	return payload, scaleExponent, nil
+}
+
+func newRoundingSource() *rand.PCG { return rand.NewPCG(rand.Uint64(), rand.Uint64()) }
+
+func roundRandomly(value float64, maxMagnitude int64, random *rand.PCG) int64 {
+	rounded := (int64(value*(1<<32)) + int64(random.Uint64()>>32)) >> 32
+	return max(-maxMagnitude, min(rounded, maxMagnitude))
+}
+
+// fitNormBound calls roundValues with decreasing scales until the squared norm that it returns is within the bound,
+// which rounding can exceed. Each retry doubles the margin, so the loop ends at the latest when the scale reaches 0.
+func fitNormBound(scale float64, scaleExponent uint8, roundValues func(scale float64) uint64) {
+	bound := computeMaxSquaredNorm(scaleExponent)
+	for margin := 0x1p-15; ; margin *= 2 {
+		squaredNorm := roundValues(scale)
 		if squaredNorm <= bound {
-			return payload, scaleExponent, nil
+			return
 		}
 		scale *= math.Sqrt(float64(bound)/float64(squaredNorm)) * (1 - margin)
 	}

@@ -8,7 +8,7 @@ import (
 
 // UpdateFormat describes the updates of one round, and their Sum.
 //
-// A payload has one little-endian int16 per parameter, in steps of ClipNorm / MaxQuantized / 2^e
+// A plain payload has one little-endian int16 per parameter, in steps of ClipNorm / MaxQuantized / 2^e
 // for the update's scale exponent e, and then digitCount more for each of StatisticCount statistics.
 type UpdateFormat struct {
 	ParameterCount int
@@ -40,23 +40,46 @@ func NewRoundFormat(study *fedfencev1.Study) UpdateFormat {
 
 func (f UpdateFormat) countValues() int { return f.ParameterCount + digitCount*f.StatisticCount }
 
-// GetPayloadSize returns the number of bytes in every payload.
+// GetPayloadSize returns the number of bytes in a plain payload.
 func (f UpdateFormat) GetPayloadSize() int { return quantizedSize * f.countValues() }
 
 // NewSum returns the sum of no updates.
 func (f UpdateFormat) NewSum() Sum { return make(Sum, f.countValues()) }
 
-// CheckNorm reports whether a payload of the right size has an L2 norm of at most ClipNorm.
+// CheckNorm reports whether a plain or compact payload has an L2 norm of at most ClipNorm.
 func (f UpdateFormat) CheckNorm(payload []byte, scaleExponent uint8) bool {
-	return sumSquares(payload[:quantizedSize*f.ParameterCount]) <= computeMaxSquaredNorm(scaleExponent)
+	return f.CheckPartsNorm([][]byte{payload}, scaleExponent)
 }
 
-// AddUpdate adds weight times an update to sum. A negative weight subtracts.
+// CheckPartsNorm is CheckNorm for a payload that is split at multiples of CompactBlockSize.
+func (f UpdateFormat) CheckPartsNorm(parts [][]byte, scaleExponent uint8) bool {
+	return f.computeSquaredNorm(parts) <= computeMaxSquaredNorm(scaleExponent)
+}
+
+func (f UpdateFormat) computeSquaredNorm(parts [][]byte) (squaredNorm uint64) {
+	for index, values := range f.iterateValues(parts) {
+		if index < f.ParameterCount {
+			squaredNorm += sumSquares(values)
+		}
+	}
+	return squaredNorm
+}
+
+// AddUpdate adds weight times a plain or compact payload to sum. A negative weight subtracts.
 // scaleExponent must be at most MaxScaleExponent.
 func (f UpdateFormat) AddUpdate(sum Sum, payload []byte, scaleExponent uint8, weight int64) {
-	count := f.ParameterCount
-	sum[:count].AddUpdate(payload[:quantizedSize*count], weight<<(f.MaxScaleExponent-scaleExponent))
-	sum[count:].AddUpdate(payload[quantizedSize*count:], weight)
+	f.AddParts(sum, [][]byte{payload}, scaleExponent, weight)
+}
+
+// AddParts is AddUpdate for a payload that is split at multiples of CompactBlockSize.
+func (f UpdateFormat) AddParts(sum Sum, parts [][]byte, scaleExponent uint8, weight int64) {
+	for index, values := range f.iterateValues(parts) {
+		multiplier := weight
+		if index < f.ParameterCount {
+			multiplier <<= f.MaxScaleExponent - scaleExponent
+		}
+		sum[index:][:len(values)/quantizedSize].AddUpdate(values, multiplier)
+	}
 }
 
 // MergeShare adds sign times the sum in an aggregator's reply to sum. An aggregator of cluster
