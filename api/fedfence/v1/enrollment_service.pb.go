@@ -144,6 +144,113 @@ func (x *IssueEnrollmentCodeResponse) GetExpiryMs() int64 {
 	return 0
 }
 
+type IssueEnrollmentCodesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is 16 random bytes, or the ID of an earlier code.
+	PatientIds [][]byte `protobuf:"bytes,1,rep,name=patient_ids,json=patientIds,proto3" json:"patient_ids,omitempty"`
+	// From 1 s to 30 days.
+	LifetimeMs    int64 `protobuf:"varint,2,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssueEnrollmentCodesRequest) Reset() {
+	*x = IssueEnrollmentCodesRequest{}
+	mi := &file_fedfence_v1_enrollment_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssueEnrollmentCodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssueEnrollmentCodesRequest) ProtoMessage() {}
+
+func (x *IssueEnrollmentCodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_enrollment_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssueEnrollmentCodesRequest.ProtoReflect.Descriptor instead.
+func (*IssueEnrollmentCodesRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_enrollment_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *IssueEnrollmentCodesRequest) GetPatientIds() [][]byte {
+	if x != nil {
+		return x.PatientIds
+	}
+	return nil
+}
+
+func (x *IssueEnrollmentCodesRequest) GetLifetimeMs() int64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
+}
+
+type IssueEnrollmentCodesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per patient ID. That of an enrolled patient is empty.
+	Codes         []string `protobuf:"bytes,1,rep,name=codes,proto3" json:"codes,omitempty"`
+	ExpiryMs      int64    `protobuf:"varint,2,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssueEnrollmentCodesResponse) Reset() {
+	*x = IssueEnrollmentCodesResponse{}
+	mi := &file_fedfence_v1_enrollment_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssueEnrollmentCodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssueEnrollmentCodesResponse) ProtoMessage() {}
+
+func (x *IssueEnrollmentCodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_enrollment_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssueEnrollmentCodesResponse.ProtoReflect.Descriptor instead.
+func (*IssueEnrollmentCodesResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_enrollment_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IssueEnrollmentCodesResponse) GetCodes() []string {
+	if x != nil {
+		return x.Codes
+	}
+	return nil
+}
+
+func (x *IssueEnrollmentCodesResponse) GetExpiryMs() int64 {
+	if x != nil {
+		return x.ExpiryMs
+	}
+	return 0
+}
+
 type RedeemEnrollmentCodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
@@ -154,7 +261,7 @@ type RedeemEnrollmentCodeRequest struct {
 
 func (x *RedeemEnrollmentCodeRequest) Reset() {
 	*x = RedeemEnrollmentCodeRequest{}
-	mi := &file_fedfence_v1_enrollment_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_enrollment_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +273,7 @@ func (x *RedeemEnrollmentCodeRequest) String() string {
 func (*RedeemEnrollmentCodeRequest) ProtoMessage() {}
 
 func (x *RedeemEnrollmentCodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_enrollment_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_enrollment_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +286,7 @@ func (x *RedeemEnrollmentCodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemEnrollmentCodeRequest.ProtoReflect.Descriptor instead.
 func (*RedeemEnrollmentCodeRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_enrollment_service_proto_rawDescGZIP(), []int{2}
+	return file_fedfence_v1_enrollment_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RedeemEnrollmentCodeRequest) GetCode() string {
@@ -206,7 +313,7 @@ type RedeemEnrollmentCodeResponse struct {
 
 func (x *RedeemEnrollmentCodeResponse) Reset() {
 	*x = RedeemEnrollmentCodeResponse{}
-	mi := &file_fedfence_v1_enrollment_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_enrollment_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +325,7 @@ func (x *RedeemEnrollmentCodeResponse) String() string {
 func (*RedeemEnrollmentCodeResponse) ProtoMessage() {}
 
 func (x *RedeemEnrollmentCodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_enrollment_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_enrollment_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +338,7 @@ func (x *RedeemEnrollmentCodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemEnrollmentCodeResponse.ProtoReflect.Descriptor instead.
 func (*RedeemEnrollmentCodeResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_enrollment_service_proto_rawDescGZIP(), []int{3}
+	return file_fedfence_v1_enrollment_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RedeemEnrollmentCodeResponse) GetPatientId() []byte {
@@ -263,7 +370,15 @@ const file_fedfence_v1_enrollment_service_proto_rawDesc = "" +
 	"\n" +
 	"patient_id\x18\x02 \x01(\fR\tpatientId\x12%\n" +
 	"\x0ekey_generation\x18\x03 \x01(\rR\rkeyGeneration\x12\x1b\n" +
-	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\"P\n" +
+	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\"_\n" +
+	"\x1bIssueEnrollmentCodesRequest\x12\x1f\n" +
+	"\vpatient_ids\x18\x01 \x03(\fR\n" +
+	"patientIds\x12\x1f\n" +
+	"\vlifetime_ms\x18\x02 \x01(\x03R\n" +
+	"lifetimeMs\"Q\n" +
+	"\x1cIssueEnrollmentCodesResponse\x12\x14\n" +
+	"\x05codes\x18\x01 \x03(\tR\x05codes\x12\x1b\n" +
+	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\"P\n" +
 	"\x1bRedeemEnrollmentCodeRequest\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1d\n" +
 	"\n" +
@@ -271,9 +386,10 @@ const file_fedfence_v1_enrollment_service_proto_rawDesc = "" +
 	"\x1cRedeemEnrollmentCodeResponse\x12\x1d\n" +
 	"\n" +
 	"patient_id\x18\x01 \x01(\fR\tpatientId\x12%\n" +
-	"\x0ekey_generation\x18\x02 \x01(\rR\rkeyGeneration2\xea\x01\n" +
+	"\x0ekey_generation\x18\x02 \x01(\rR\rkeyGeneration2\xd7\x02\n" +
 	"\x11EnrollmentService\x12h\n" +
 	"\x13IssueEnrollmentCode\x12'.fedfence.v1.IssueEnrollmentCodeRequest\x1a(.fedfence.v1.IssueEnrollmentCodeResponse\x12k\n" +
+	"\x14IssueEnrollmentCodes\x12(.fedfence.v1.IssueEnrollmentCodesRequest\x1a).fedfence.v1.IssueEnrollmentCodesResponse\x12k\n" +
 	"\x14RedeemEnrollmentCode\x12(.fedfence.v1.RedeemEnrollmentCodeRequest\x1a).fedfence.v1.RedeemEnrollmentCodeResponseB\xbb\x01\n" +
 	"\x0fcom.fedfence.v1B\x16EnrollmentServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
@@ -289,20 +405,24 @@ func file_fedfence_v1_enrollment_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_enrollment_service_proto_rawDescData
 }
 
-var file_fedfence_v1_enrollment_service_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fedfence_v1_enrollment_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_fedfence_v1_enrollment_service_proto_goTypes = []any{
 	(*IssueEnrollmentCodeRequest)(nil),   // 0: fedfence.v1.IssueEnrollmentCodeRequest
 	(*IssueEnrollmentCodeResponse)(nil),  // 1: fedfence.v1.IssueEnrollmentCodeResponse
-	(*RedeemEnrollmentCodeRequest)(nil),  // 2: fedfence.v1.RedeemEnrollmentCodeRequest
-	(*RedeemEnrollmentCodeResponse)(nil), // 3: fedfence.v1.RedeemEnrollmentCodeResponse
+	(*IssueEnrollmentCodesRequest)(nil),  // 2: fedfence.v1.IssueEnrollmentCodesRequest
+	(*IssueEnrollmentCodesResponse)(nil), // 3: fedfence.v1.IssueEnrollmentCodesResponse
+	(*RedeemEnrollmentCodeRequest)(nil),  // 4: fedfence.v1.RedeemEnrollmentCodeRequest
+	(*RedeemEnrollmentCodeResponse)(nil), // 5: fedfence.v1.RedeemEnrollmentCodeResponse
 }
 var file_fedfence_v1_enrollment_service_proto_depIdxs = []int32{
 	0, // 0: fedfence.v1.EnrollmentService.IssueEnrollmentCode:input_type -> fedfence.v1.IssueEnrollmentCodeRequest
-	2, // 1: fedfence.v1.EnrollmentService.RedeemEnrollmentCode:input_type -> fedfence.v1.RedeemEnrollmentCodeRequest
-	1, // 2: fedfence.v1.EnrollmentService.IssueEnrollmentCode:output_type -> fedfence.v1.IssueEnrollmentCodeResponse
-	3, // 3: fedfence.v1.EnrollmentService.RedeemEnrollmentCode:output_type -> fedfence.v1.RedeemEnrollmentCodeResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	2, // 1: fedfence.v1.EnrollmentService.IssueEnrollmentCodes:input_type -> fedfence.v1.IssueEnrollmentCodesRequest
+	4, // 2: fedfence.v1.EnrollmentService.RedeemEnrollmentCode:input_type -> fedfence.v1.RedeemEnrollmentCodeRequest
+	1, // 3: fedfence.v1.EnrollmentService.IssueEnrollmentCode:output_type -> fedfence.v1.IssueEnrollmentCodeResponse
+	3, // 4: fedfence.v1.EnrollmentService.IssueEnrollmentCodes:output_type -> fedfence.v1.IssueEnrollmentCodesResponse
+	5, // 5: fedfence.v1.EnrollmentService.RedeemEnrollmentCode:output_type -> fedfence.v1.RedeemEnrollmentCodeResponse
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -319,7 +439,7 @@ func file_fedfence_v1_enrollment_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_enrollment_service_proto_rawDesc), len(file_fedfence_v1_enrollment_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

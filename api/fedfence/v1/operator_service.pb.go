@@ -50,8 +50,10 @@ type ReplicaStatus struct {
 	LocalSegmentCount    uint64 `protobuf:"varint,15,opt,name=local_segment_count,json=localSegmentCount,proto3" json:"local_segment_count,omitempty"`
 	UploadedSegmentCount uint64 `protobuf:"varint,16,opt,name=uploaded_segment_count,json=uploadedSegmentCount,proto3" json:"uploaded_segment_count,omitempty"`
 	MissingSegmentCount  uint64 `protobuf:"varint,17,opt,name=missing_segment_count,json=missingSegmentCount,proto3" json:"missing_segment_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// That of the role's secret which the replica uses.
+	SecretGeneration uint32 `protobuf:"varint,60,opt,name=secret_generation,json=secretGeneration,proto3" json:"secret_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -199,6 +201,13 @@ func (x *ReplicaStatus) GetUploadedSegmentCount() uint64 {
 func (x *ReplicaStatus) GetMissingSegmentCount() uint64 {
 	if x != nil {
 		return x.MissingSegmentCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetSecretGeneration() uint32 {
+	if x != nil {
+		return x.SecretGeneration
 	}
 	return 0
 }
@@ -976,7 +985,7 @@ var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xbb\x05\n" +
+	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xe8\x05\n" +
 	"\rReplicaStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
@@ -995,7 +1004,8 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\rsegment_count\x18\x0e \x01(\x04R\fsegmentCount\x12.\n" +
 	"\x13local_segment_count\x18\x0f \x01(\x04R\x11localSegmentCount\x124\n" +
 	"\x16uploaded_segment_count\x18\x10 \x01(\x04R\x14uploadedSegmentCount\x122\n" +
-	"\x15missing_segment_count\x18\x11 \x01(\x04R\x13missingSegmentCount\"\x19\n" +
+	"\x15missing_segment_count\x18\x11 \x01(\x04R\x13missingSegmentCount\x12+\n" +
+	"\x11secret_generation\x18< \x01(\rR\x10secretGeneration\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"N\n" +
 	"\x18GetReplicaStatusResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.fedfence.v1.ReplicaStatusR\x06status\"\x19\n" +

@@ -152,7 +152,8 @@ const (
 	// A device that the mandate names ended it.
 	RevocationKind_REVOCATION_KIND_DEVICE RevocationKind = 50
 	// A key rotation to protocol.GetDisabledKey, which leaves the patient without a key.
-	RevocationKind_REVOCATION_KIND_KEY_DISABLED RevocationKind = 51
+	RevocationKind_REVOCATION_KIND_KEY_DISABLED    RevocationKind = 51
+	RevocationKind_REVOCATION_KIND_ACCOUNT_CLOSURE RevocationKind = 60
 )
 
 // Enum value maps for RevocationKind.
@@ -165,15 +166,17 @@ var (
 		4:  "REVOCATION_KIND_RESTORE",
 		50: "REVOCATION_KIND_DEVICE",
 		51: "REVOCATION_KIND_KEY_DISABLED",
+		60: "REVOCATION_KIND_ACCOUNT_CLOSURE",
 	}
 	RevocationKind_value = map[string]int32{
-		"REVOCATION_KIND_UNSPECIFIED":  0,
-		"REVOCATION_KIND_PATIENT":      1,
-		"REVOCATION_KIND_REGISTRAR":    2,
-		"REVOCATION_KIND_KEY_ROTATION": 3,
-		"REVOCATION_KIND_RESTORE":      4,
-		"REVOCATION_KIND_DEVICE":       50,
-		"REVOCATION_KIND_KEY_DISABLED": 51,
+		"REVOCATION_KIND_UNSPECIFIED":     0,
+		"REVOCATION_KIND_PATIENT":         1,
+		"REVOCATION_KIND_REGISTRAR":       2,
+		"REVOCATION_KIND_KEY_ROTATION":    3,
+		"REVOCATION_KIND_RESTORE":         4,
+		"REVOCATION_KIND_DEVICE":          50,
+		"REVOCATION_KIND_KEY_DISABLED":    51,
+		"REVOCATION_KIND_ACCOUNT_CLOSURE": 60,
 	}
 )
 
@@ -1169,8 +1172,10 @@ type GetAuditResponse struct {
 	PatientKey []byte `protobuf:"bytes,50,opt,name=patient_key,json=patientKey,proto3" json:"patient_key,omitempty"`
 	// Of all key generations, oldest first. First page only.
 	AuthorizedKeys []*AuthorizedKey `protobuf:"bytes,51,rep,name=authorized_keys,json=authorizedKeys,proto3" json:"authorized_keys,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When the registrar closed the account, or 0.
+	ClosureTimeMs int64 `protobuf:"varint,60,opt,name=closure_time_ms,json=closureTimeMs,proto3" json:"closure_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAuditResponse) Reset() {
@@ -1280,6 +1285,13 @@ func (x *GetAuditResponse) GetAuthorizedKeys() []*AuthorizedKey {
 	return nil
 }
 
+func (x *GetAuditResponse) GetClosureTimeMs() int64 {
+	if x != nil {
+		return x.ClosureTimeMs
+	}
+	return 0
+}
+
 var File_fedfence_v1_patient_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_patient_service_proto_rawDesc = "" +
@@ -1360,7 +1372,7 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x0fpublish_time_ms\x18\x04 \x01(\x03R\rpublishTimeMs\x12\"\n" +
 	"\fcompensation\x18\x05 \x01(\x04R\fcompensation\x12\x1a\n" +
 	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12\x16\n" +
-	"\x06charge\x18\a \x01(\x04R\x06charge\"\x9a\x04\n" +
+	"\x06charge\x18\a \x01(\x04R\x06charge\"\xc2\x04\n" +
 	"\x10GetAuditResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\rR\rkeyGeneration\x125\n" +
@@ -1373,7 +1385,8 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\acluster\x18\t \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\x12\x1f\n" +
 	"\vpatient_key\x182 \x01(\fR\n" +
 	"patientKey\x12C\n" +
-	"\x0fauthorized_keys\x183 \x03(\v2\x1a.fedfence.v1.AuthorizedKeyR\x0eauthorizedKeys*\xb8\x01\n" +
+	"\x0fauthorized_keys\x183 \x03(\v2\x1a.fedfence.v1.AuthorizedKeyR\x0eauthorizedKeys\x12&\n" +
+	"\x0fclosure_time_ms\x18< \x01(\x03R\rclosureTimeMs*\xb8\x01\n" +
 	"\fMandateState\x12\x1d\n" +
 	"\x19MANDATE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MANDATE_STATE_ACTIVE\x10\x01\x12\x19\n" +
@@ -1386,7 +1399,7 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x11COVERAGE_COVERING\x10\x01\x12\x1f\n" +
 	"\x1bCOVERAGE_SIGNATURE_REQUIRED\x10\x02\x12\x1d\n" +
 	"\x19COVERAGE_BUDGET_EXHAUSTED\x10\x03\x12\x15\n" +
-	"\x11COVERAGE_EXCLUDED\x10(*\xea\x01\n" +
+	"\x11COVERAGE_EXCLUDED\x10(*\x8f\x02\n" +
 	"\x0eRevocationKind\x12\x1f\n" +
 	"\x1bREVOCATION_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REVOCATION_KIND_PATIENT\x10\x01\x12\x1d\n" +
@@ -1394,7 +1407,8 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x1cREVOCATION_KIND_KEY_ROTATION\x10\x03\x12\x1b\n" +
 	"\x17REVOCATION_KIND_RESTORE\x10\x04\x12\x1a\n" +
 	"\x16REVOCATION_KIND_DEVICE\x102\x12 \n" +
-	"\x1cREVOCATION_KIND_KEY_DISABLED\x1032\xe8\x01\n" +
+	"\x1cREVOCATION_KIND_KEY_DISABLED\x103\x12#\n" +
+	"\x1fREVOCATION_KIND_ACCOUNT_CLOSURE\x10<2\xe8\x01\n" +
 	"\x0ePatientService\x12>\n" +
 	"\x05Write\x12\x19.fedfence.v1.WriteRequest\x1a\x1a.fedfence.v1.WriteResponse\x12M\n" +
 	"\n" +

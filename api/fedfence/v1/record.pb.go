@@ -49,6 +49,7 @@ const (
 	RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED RejectionReason = 19
 	// A later key replacement, or the revocation of its registrar's credential, cancelled an unused enrollment code.
 	RejectionReason_REJECTION_REASON_CODE_CANCELLED RejectionReason = 50
+	RejectionReason_REJECTION_REASON_ACCOUNT_CLOSED RejectionReason = 60
 )
 
 // Enum value maps for RejectionReason.
@@ -75,6 +76,7 @@ var (
 		18: "REJECTION_REASON_CLUSTER_VERSION",
 		19: "REJECTION_REASON_CREDENTIAL_REVOKED",
 		50: "REJECTION_REASON_CODE_CANCELLED",
+		60: "REJECTION_REASON_ACCOUNT_CLOSED",
 	}
 	RejectionReason_value = map[string]int32{
 		"REJECTION_REASON_UNSPECIFIED":          0,
@@ -98,6 +100,7 @@ var (
 		"REJECTION_REASON_CLUSTER_VERSION":      18,
 		"REJECTION_REASON_CREDENTIAL_REVOKED":   19,
 		"REJECTION_REASON_CODE_CANCELLED":       50,
+		"REJECTION_REASON_ACCOUNT_CLOSED":       60,
 	}
 )
 
@@ -301,8 +304,10 @@ func (x *Enroll) GetPublicKey() []byte {
 
 // RegistrarRevoke ends all mandates of a patient who cannot sign.
 type RegistrarRevoke struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PatientId     []byte                 `protobuf:"bytes,1,opt,name=patient_id,json=patientId,proto3" json:"patient_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PatientId []byte                 `protobuf:"bytes,1,opt,name=patient_id,json=patientId,proto3" json:"patient_id,omitempty"`
+	// The ledger then rejects every grant of the patient, permanently.
+	ClosesAccount bool `protobuf:"varint,60,opt,name=closes_account,json=closesAccount,proto3" json:"closes_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +347,13 @@ func (x *RegistrarRevoke) GetPatientId() []byte {
 		return x.PatientId
 	}
 	return nil
+}
+
+func (x *RegistrarRevoke) GetClosesAccount() bool {
+	if x != nil {
+		return x.ClosesAccount
+	}
+	return false
 }
 
 // RotateKey starts the patient's next key generation and ends all mandates.
@@ -1378,6 +1390,7 @@ type Command struct {
 	//	*Command_Rollback
 	//	*Command_ExcludeMandates
 	//	*Command_KeyAuthorization
+	//	*Command_RotateSecret
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The certificate of a researcher, reviewer or operator who made the command. The
 	// command is rejected if it is revoked, and otherwise registers it.
@@ -1617,6 +1630,15 @@ func (x *Command) GetKeyAuthorization() *SignedPayload {
 	return nil
 }
 
+func (x *Command) GetRotateSecret() *RotateSecret {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RotateSecret); ok {
+			return x.RotateSecret
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCredential() *Credential {
 	if x != nil {
 		return x.Credential
@@ -1709,6 +1731,10 @@ type Command_KeyAuthorization struct {
 	KeyAuthorization *SignedPayload `protobuf:"bytes,50,opt,name=key_authorization,json=keyAuthorization,proto3,oneof"`
 }
 
+type Command_RotateSecret struct {
+	RotateSecret *RotateSecret `protobuf:"bytes,60,opt,name=rotate_secret,json=rotateSecret,proto3,oneof"`
+}
+
 func (*Command_Enroll) isCommand_Kind() {}
 
 func (*Command_Grant) isCommand_Kind() {}
@@ -1748,6 +1774,8 @@ func (*Command_Rollback) isCommand_Kind() {}
 func (*Command_ExcludeMandates) isCommand_Kind() {}
 
 func (*Command_KeyAuthorization) isCommand_Kind() {}
+
+func (*Command_RotateSecret) isCommand_Kind() {}
 
 // Record is an accepted command. Records are never changed or deleted.
 // A rejected command has no record.
@@ -2016,7 +2044,7 @@ var File_fedfence_v1_record_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18fedfence/v1/record.proto\x12\vfedfence.v1\x1a\x17fedfence/v1/study.proto\"f\n" +
+	"\x18fedfence/v1/record.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/node_trust.proto\x1a\x17fedfence/v1/study.proto\"f\n" +
 	"\rSignedPayload\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1d\n" +
@@ -2030,10 +2058,11 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"patient_id\x18\x01 \x01(\fR\tpatientId\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"0\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"W\n" +
 	"\x0fRegistrarRevoke\x12\x1d\n" +
 	"\n" +
-	"patient_id\x18\x01 \x01(\fR\tpatientId\"p\n" +
+	"patient_id\x18\x01 \x01(\fR\tpatientId\x12%\n" +
+	"\x0ecloses_account\x18< \x01(\bR\rclosesAccount\"p\n" +
 	"\tRotateKey\x12\x1d\n" +
 	"\n" +
 	"patient_id\x18\x01 \x01(\fR\tpatientId\x12\x1d\n" +
@@ -2112,8 +2141,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\rserial_number\x18\x01 \x01(\fR\fserialNumber\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x1b\n" +
 	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\"\x16\n" +
-	"\x14MarkBenchmarkCluster\"\xef\n" +
-	"\n" +
+	"\x14MarkBenchmarkCluster\"\xb1\v\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
@@ -2144,7 +2172,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x16mark_benchmark_cluster\x18\x13 \x01(\v2!.fedfence.v1.MarkBenchmarkClusterH\x00R\x14markBenchmarkCluster\x123\n" +
 	"\brollback\x18( \x01(\v2\x15.fedfence.v1.RollbackH\x00R\brollback\x12I\n" +
 	"\x10exclude_mandates\x18) \x01(\v2\x1c.fedfence.v1.ExcludeMandatesH\x00R\x0fexcludeMandates\x12I\n" +
-	"\x11key_authorization\x182 \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\x10keyAuthorization\x127\n" +
+	"\x11key_authorization\x182 \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\x10keyAuthorization\x12@\n" +
+	"\rrotate_secret\x18< \x01(\v2\x19.fedfence.v1.RotateSecretH\x00R\frotateSecret\x127\n" +
 	"\n" +
 	"credential\x18\x14 \x01(\v2\x17.fedfence.v1.CredentialR\n" +
 	"credentialB\x06\n" +
@@ -2168,7 +2197,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"k\n" +
 	"\x06Result\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.fedfence.v1.RecordR\x06record\x124\n" +
-	"\trejection\x18\x02 \x01(\v2\x16.fedfence.v1.RejectionR\trejection*\xa5\x06\n" +
+	"\trejection\x18\x02 \x01(\v2\x16.fedfence.v1.RejectionR\trejection*\xca\x06\n" +
 	"\x0fRejectionReason\x12 \n" +
 	"\x1cREJECTION_REASON_UNSPECIFIED\x10\x00\x12%\n" +
 	"!REJECTION_REASON_INVALID_ARGUMENT\x10\x01\x12\"\n" +
@@ -2191,7 +2220,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x1eREJECTION_REASON_TERMS_CHANGED\x10\x11\x12$\n" +
 	" REJECTION_REASON_CLUSTER_VERSION\x10\x12\x12'\n" +
 	"#REJECTION_REASON_CREDENTIAL_REVOKED\x10\x13\x12#\n" +
-	"\x1fREJECTION_REASON_CODE_CANCELLED\x102B\xb0\x01\n" +
+	"\x1fREJECTION_REASON_CODE_CANCELLED\x102\x12#\n" +
+	"\x1fREJECTION_REASON_ACCOUNT_CLOSED\x10<B\xb0\x01\n" +
 	"\x0fcom.fedfence.v1B\vRecordProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -2238,6 +2268,7 @@ var file_fedfence_v1_record_proto_goTypes = []any{
 	(StudyState)(0),              // 26: fedfence.v1.StudyState
 	(*RoundCounts)(nil),          // 27: fedfence.v1.RoundCounts
 	(*Review)(nil),               // 28: fedfence.v1.Review
+	(*RotateSecret)(nil),         // 29: fedfence.v1.RotateSecret
 }
 var file_fedfence_v1_record_proto_depIdxs = []int32{
 	24, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
@@ -2269,18 +2300,19 @@ var file_fedfence_v1_record_proto_depIdxs = []int32{
 	9,  // 26: fedfence.v1.Command.rollback:type_name -> fedfence.v1.Rollback
 	10, // 27: fedfence.v1.Command.exclude_mandates:type_name -> fedfence.v1.ExcludeMandates
 	1,  // 28: fedfence.v1.Command.key_authorization:type_name -> fedfence.v1.SignedPayload
-	18, // 29: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
-	20, // 30: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
-	2,  // 31: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
-	2,  // 32: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
-	0,  // 33: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
-	21, // 34: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
-	22, // 35: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	29, // 29: fedfence.v1.Command.rotate_secret:type_name -> fedfence.v1.RotateSecret
+	18, // 30: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
+	20, // 31: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
+	2,  // 32: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
+	2,  // 33: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
+	0,  // 34: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
+	21, // 35: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
+	22, // 36: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_record_proto_init() }
@@ -2288,6 +2320,7 @@ func file_fedfence_v1_record_proto_init() {
 	if File_fedfence_v1_record_proto != nil {
 		return
 	}
+	file_fedfence_v1_node_trust_proto_init()
 	file_fedfence_v1_study_proto_init()
 	file_fedfence_v1_record_proto_msgTypes[19].OneofWrappers = []any{
 		(*Command_Enroll)(nil),
@@ -2310,6 +2343,7 @@ func file_fedfence_v1_record_proto_init() {
 		(*Command_Rollback)(nil),
 		(*Command_ExcludeMandates)(nil),
 		(*Command_KeyAuthorization)(nil),
+		(*Command_RotateSecret)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

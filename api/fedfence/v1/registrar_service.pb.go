@@ -110,9 +110,11 @@ func (x *EnrollPatientsResponse) GetOutcomes() []*WriteOutcome {
 }
 
 type RevokePatientRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	PatientId     []byte                 `protobuf:"bytes,2,opt,name=patient_id,json=patientId,proto3" json:"patient_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	PatientId []byte                 `protobuf:"bytes,2,opt,name=patient_id,json=patientId,proto3" json:"patient_id,omitempty"`
+	// Also refuses every later grant. It cannot be undone.
+	ClosesAccount bool `protobuf:"varint,60,opt,name=closes_account,json=closesAccount,proto3" json:"closes_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *RevokePatientRequest) GetPatientId() []byte {
 		return x.PatientId
 	}
 	return nil
+}
+
+func (x *RevokePatientRequest) GetClosesAccount() bool {
+	if x != nil {
+		return x.ClosesAccount
+	}
+	return false
 }
 
 type RevokePatientResponse struct {
@@ -325,12 +334,13 @@ const file_fedfence_v1_registrar_service_proto_rawDesc = "" +
 	"\x15EnrollPatientsRequest\x125\n" +
 	"\venrollments\x18\x01 \x03(\v2\x13.fedfence.v1.EnrollR\venrollments\"O\n" +
 	"\x16EnrollPatientsResponse\x125\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x19.fedfence.v1.WriteOutcomeR\boutcomes\"T\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x19.fedfence.v1.WriteOutcomeR\boutcomes\"{\n" +
 	"\x14RevokePatientRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1d\n" +
 	"\n" +
-	"patient_id\x18\x02 \x01(\fR\tpatientId\"G\n" +
+	"patient_id\x18\x02 \x01(\fR\tpatientId\x12%\n" +
+	"\x0ecloses_account\x18< \x01(\bR\rclosesAccount\"G\n" +
 	"\x15RevokePatientResponse\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x14.fedfence.v1.ReceiptR\areceipt\"v\n" +
 	"\x17RotatePatientKeyRequest\x12\x1d\n" +

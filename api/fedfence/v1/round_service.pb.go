@@ -259,8 +259,10 @@ type HeartbeatRequest struct {
 	Presence *AggregatorPresence `protobuf:"bytes,1,opt,name=presence,proto3" json:"presence,omitempty"`
 	// Highest position that the caller has seen: evidence against a rolled-back disk.
 	KnownPosition uint64 `protobuf:"varint,2,opt,name=known_position,json=knownPosition,proto3" json:"known_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The position of the last NodeTrust that the caller received.
+	NodeTrustPosition uint64 `protobuf:"varint,60,opt,name=node_trust_position,json=nodeTrustPosition,proto3" json:"node_trust_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -307,6 +309,13 @@ func (x *HeartbeatRequest) GetKnownPosition() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetNodeTrustPosition() uint64 {
+	if x != nil {
+		return x.NodeTrustPosition
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At or after every write acknowledged before the request was sent.
@@ -320,8 +329,10 @@ type HeartbeatResponse struct {
 	LeaderTenureMs uint64    `protobuf:"varint,5,opt,name=leader_tenure_ms,json=leaderTenureMs,proto3" json:"leader_tenure_ms,omitempty"`
 	Leader         string    `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	Members        []*Member `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if it is later than the caller's.
+	NodeTrust     *NodeTrust `protobuf:"bytes,60,opt,name=node_trust,json=nodeTrust,proto3" json:"node_trust,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -399,6 +410,13 @@ func (x *HeartbeatResponse) GetLeader() string {
 func (x *HeartbeatResponse) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetNodeTrust() *NodeTrust {
+	if x != nil {
+		return x.NodeTrust
 	}
 	return nil
 }
@@ -830,7 +848,7 @@ var File_fedfence_v1_round_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffedfence/v1/round_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"6\n" +
+	"\x1ffedfence/v1/round_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x1cfedfence/v1/node_trust.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"6\n" +
 	"\rFollowRequest\x12%\n" +
 	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\"\x82\x02\n" +
 	"\vViewMandate\x12\x19\n" +
@@ -849,10 +867,11 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\agranted\x18\x04 \x03(\v2\x18.fedfence.v1.ViewMandateR\agranted\x12-\n" +
 	"\x05ended\x18\x05 \x03(\v2\x17.fedfence.v1.MandateRefR\x05ended\x12\x1f\n" +
 	"\bposition\x18\x06 \x01(\x04H\x00R\bposition\x88\x01\x01B\v\n" +
-	"\t_position\"v\n" +
+	"\t_position\"\xa6\x01\n" +
 	"\x10HeartbeatRequest\x12;\n" +
 	"\bpresence\x18\x01 \x01(\v2\x1f.fedfence.v1.AggregatorPresenceR\bpresence\x12%\n" +
-	"\x0eknown_position\x18\x02 \x01(\x04R\rknownPosition\"\xa5\x02\n" +
+	"\x0eknown_position\x18\x02 \x01(\x04R\rknownPosition\x12.\n" +
+	"\x13node_trust_position\x18< \x01(\x04R\x11nodeTrustPosition\"\xdc\x02\n" +
 	"\x11HeartbeatResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12'\n" +
@@ -860,7 +879,9 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\vaggregators\x18\x04 \x03(\v2\x1f.fedfence.v1.AggregatorPresenceR\vaggregators\x12(\n" +
 	"\x10leader_tenure_ms\x18\x05 \x01(\x04R\x0eleaderTenureMs\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\tR\x06leader\x12-\n" +
-	"\amembers\x18\a \x03(\v2\x13.fedfence.v1.MemberR\amembers\"?\n" +
+	"\amembers\x18\a \x03(\v2\x13.fedfence.v1.MemberR\amembers\x125\n" +
+	"\n" +
+	"node_trust\x18< \x01(\v2\x16.fedfence.v1.NodeTrustR\tnodeTrust\"?\n" +
 	"\rCommitRequest\x12.\n" +
 	"\acommand\x18\x01 \x01(\v2\x14.fedfence.v1.CommandR\acommand\"b\n" +
 	"\x0eCommitResponse\x124\n" +
@@ -933,9 +954,10 @@ var file_fedfence_v1_round_service_proto_goTypes = []any{
 	(*MandateRef)(nil),         // 14: fedfence.v1.MandateRef
 	(*AggregatorPresence)(nil), // 15: fedfence.v1.AggregatorPresence
 	(*Member)(nil),             // 16: fedfence.v1.Member
-	(*Command)(nil),            // 17: fedfence.v1.Command
-	(*Rejection)(nil),          // 18: fedfence.v1.Rejection
-	(*ModelHolder)(nil),        // 19: fedfence.v1.ModelHolder
+	(*NodeTrust)(nil),          // 17: fedfence.v1.NodeTrust
+	(*Command)(nil),            // 18: fedfence.v1.Command
+	(*Rejection)(nil),          // 19: fedfence.v1.Rejection
+	(*ModelHolder)(nil),        // 20: fedfence.v1.ModelHolder
 }
 var file_fedfence_v1_round_service_proto_depIdxs = []int32{
 	12, // 0: fedfence.v1.FollowResponse.studies:type_name -> fedfence.v1.Study
@@ -945,27 +967,28 @@ var file_fedfence_v1_round_service_proto_depIdxs = []int32{
 	15, // 4: fedfence.v1.HeartbeatRequest.presence:type_name -> fedfence.v1.AggregatorPresence
 	15, // 5: fedfence.v1.HeartbeatResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
 	16, // 6: fedfence.v1.HeartbeatResponse.members:type_name -> fedfence.v1.Member
-	17, // 7: fedfence.v1.CommitRequest.command:type_name -> fedfence.v1.Command
-	18, // 8: fedfence.v1.CommitResponse.rejection:type_name -> fedfence.v1.Rejection
-	18, // 9: fedfence.v1.HoldResponse.rejection:type_name -> fedfence.v1.Rejection
-	10, // 10: fedfence.v1.StageModelRequest.derivation:type_name -> fedfence.v1.ModelDerivation
-	19, // 11: fedfence.v1.ModelDerivation.term_holders:type_name -> fedfence.v1.ModelHolder
-	19, // 12: fedfence.v1.StageModelResponse.holder:type_name -> fedfence.v1.ModelHolder
-	0,  // 13: fedfence.v1.RoundService.Follow:input_type -> fedfence.v1.FollowRequest
-	3,  // 14: fedfence.v1.RoundService.Heartbeat:input_type -> fedfence.v1.HeartbeatRequest
-	5,  // 15: fedfence.v1.RoundService.Commit:input_type -> fedfence.v1.CommitRequest
-	7,  // 16: fedfence.v1.RoundService.Hold:input_type -> fedfence.v1.HoldRequest
-	9,  // 17: fedfence.v1.RoundService.StageModel:input_type -> fedfence.v1.StageModelRequest
-	2,  // 18: fedfence.v1.RoundService.Follow:output_type -> fedfence.v1.FollowResponse
-	4,  // 19: fedfence.v1.RoundService.Heartbeat:output_type -> fedfence.v1.HeartbeatResponse
-	6,  // 20: fedfence.v1.RoundService.Commit:output_type -> fedfence.v1.CommitResponse
-	8,  // 21: fedfence.v1.RoundService.Hold:output_type -> fedfence.v1.HoldResponse
-	11, // 22: fedfence.v1.RoundService.StageModel:output_type -> fedfence.v1.StageModelResponse
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 7: fedfence.v1.HeartbeatResponse.node_trust:type_name -> fedfence.v1.NodeTrust
+	18, // 8: fedfence.v1.CommitRequest.command:type_name -> fedfence.v1.Command
+	19, // 9: fedfence.v1.CommitResponse.rejection:type_name -> fedfence.v1.Rejection
+	19, // 10: fedfence.v1.HoldResponse.rejection:type_name -> fedfence.v1.Rejection
+	10, // 11: fedfence.v1.StageModelRequest.derivation:type_name -> fedfence.v1.ModelDerivation
+	20, // 12: fedfence.v1.ModelDerivation.term_holders:type_name -> fedfence.v1.ModelHolder
+	20, // 13: fedfence.v1.StageModelResponse.holder:type_name -> fedfence.v1.ModelHolder
+	0,  // 14: fedfence.v1.RoundService.Follow:input_type -> fedfence.v1.FollowRequest
+	3,  // 15: fedfence.v1.RoundService.Heartbeat:input_type -> fedfence.v1.HeartbeatRequest
+	5,  // 16: fedfence.v1.RoundService.Commit:input_type -> fedfence.v1.CommitRequest
+	7,  // 17: fedfence.v1.RoundService.Hold:input_type -> fedfence.v1.HoldRequest
+	9,  // 18: fedfence.v1.RoundService.StageModel:input_type -> fedfence.v1.StageModelRequest
+	2,  // 19: fedfence.v1.RoundService.Follow:output_type -> fedfence.v1.FollowResponse
+	4,  // 20: fedfence.v1.RoundService.Heartbeat:output_type -> fedfence.v1.HeartbeatResponse
+	6,  // 21: fedfence.v1.RoundService.Commit:output_type -> fedfence.v1.CommitResponse
+	8,  // 22: fedfence.v1.RoundService.Hold:output_type -> fedfence.v1.HoldResponse
+	11, // 23: fedfence.v1.RoundService.StageModel:output_type -> fedfence.v1.StageModelResponse
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_round_service_proto_init() }
@@ -974,6 +997,7 @@ func file_fedfence_v1_round_service_proto_init() {
 		return
 	}
 	file_fedfence_v1_membership_proto_init()
+	file_fedfence_v1_node_trust_proto_init()
 	file_fedfence_v1_record_proto_init()
 	file_fedfence_v1_study_proto_init()
 	file_fedfence_v1_round_service_proto_msgTypes[2].OneofWrappers = []any{}

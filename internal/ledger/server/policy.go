@@ -51,6 +51,7 @@ var (
 	operators    = []pki.Role{pki.RoleOperator}
 	auditors     = []pki.Role{pki.RoleAuditor}
 	ledgers      = []pki.Role{pki.RoleLedger}
+	logReaders   = []pki.Role{pki.RoleAuditor, pki.RoleOperator}
 	studyReaders = []pki.Role{pki.RoleResearcher, pki.RoleReviewer, pki.RoleAuditor, pki.RoleOperator}
 	modelReaders = []pki.Role{pki.RoleResearcher, pki.RoleReviewer, pki.RoleAuditor, pki.RoleOperator, pki.RoleAggregator}
 )
@@ -67,6 +68,7 @@ var policies = map[string]policy{
 	rpc.RegistrarServiceRotatePatientKeyProcedure: {roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
 	rpc.EnrollmentServiceIssueEnrollmentCodeProcedure:  {roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.EnrollmentServiceIssueEnrollmentCodesProcedure: {roles: registrars, maxRequestBytes: 64 << 10, timeout: shortTimeout},
 	rpc.EnrollmentServiceRedeemEnrollmentCodeProcedure: {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
 	rpc.DeviceServiceListDeviceMandatesProcedure: {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
@@ -103,6 +105,11 @@ var policies = map[string]policy{
 	rpc.OperatorServiceRegisterCredentialProcedure:     {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.OperatorServiceMarkBenchmarkClusterProcedure:   {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.OperatorServiceListRevokedCredentialsProcedure: {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+
+	rpc.SecurityServiceRotateSecretProcedure: {roles: operators, maxRequestBytes: batchRequestBytes, timeout: shortTimeout},
+	rpc.SecurityServiceGetNodeTrustProcedure: {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.SecurityServiceListAccessesProcedure: {roles: logReaders, maxRequestBytes: smallRequestBytes, timeout: longTimeout, maxConcurrentPerRole: 2},
+	rpc.SecurityServiceReportBackupProcedure: {roles: auditors, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
 	rpc.ReceiptServiceGetReceiptProcedure:        {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.ReceiptServiceGetVersionReceiptProcedure: {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 16},

@@ -29,6 +29,8 @@ var fieldVersions = map[protoreflect.FullName]uint32{
 	"fedfence.v1.Command.review":                   signedTermsVersion,
 	"fedfence.v1.Command.register_credential":      signedTermsVersion,
 	"fedfence.v1.Command.mark_benchmark_cluster":   signedTermsVersion,
+	"fedfence.v1.Command.rotate_secret":            signedTermsVersion,
+	"fedfence.v1.RegistrarRevoke.closes_account":   signedTermsVersion,
 	"fedfence.v1.Command.credential":               signedTermsVersion,
 	"fedfence.v1.Command.rollback":                 signedTermsVersion,
 	"fedfence.v1.Command.exclude_mandates":         signedTermsVersion,

@@ -36,6 +36,9 @@ const (
 	// EnrollmentServiceIssueEnrollmentCodeProcedure is the fully-qualified name of the
 	// EnrollmentService's IssueEnrollmentCode RPC.
 	EnrollmentServiceIssueEnrollmentCodeProcedure = "/fedfence.v1.EnrollmentService/IssueEnrollmentCode"
+	// EnrollmentServiceIssueEnrollmentCodesProcedure is the fully-qualified name of the
+	// EnrollmentService's IssueEnrollmentCodes RPC.
+	EnrollmentServiceIssueEnrollmentCodesProcedure = "/fedfence.v1.EnrollmentService/IssueEnrollmentCodes"
 	// EnrollmentServiceRedeemEnrollmentCodeProcedure is the fully-qualified name of the
 	// EnrollmentService's RedeemEnrollmentCode RPC.
 	EnrollmentServiceRedeemEnrollmentCodeProcedure = "/fedfence.v1.EnrollmentService/RedeemEnrollmentCode"
@@ -45,6 +48,8 @@ const (
 type EnrollmentServiceClient interface {
 	// Role: registrar.
 	IssueEnrollmentCode(context.Context, *v1.IssueEnrollmentCodeRequest) (*v1.IssueEnrollmentCodeResponse, error)
+	// IssueEnrollmentCodes issues the first codes of up to 1,000 patient IDs. Role: registrar.
+	IssueEnrollmentCodes(context.Context, *v1.IssueEnrollmentCodesRequest) (*v1.IssueEnrollmentCodesResponse, error)
 	// Public. It commits an enrollment or a key rotation in the name of the
 	// issuing registrar. Repeating it with the same key changes nothing.
 	RedeemEnrollmentCode(context.Context, *v1.RedeemEnrollmentCodeRequest) (*v1.RedeemEnrollmentCodeResponse, error)
@@ -67,6 +72,12 @@ func NewEnrollmentServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(enrollmentServiceMethods.ByName("IssueEnrollmentCode")),
 			connect.WithClientOptions(opts...),
 		),
+		issueEnrollmentCodes: connect.NewClient[v1.IssueEnrollmentCodesRequest, v1.IssueEnrollmentCodesResponse](
+			httpClient,
+			baseURL+EnrollmentServiceIssueEnrollmentCodesProcedure,
+			connect.WithSchema(enrollmentServiceMethods.ByName("IssueEnrollmentCodes")),
+			connect.WithClientOptions(opts...),
+		),
 		redeemEnrollmentCode: connect.NewClient[v1.RedeemEnrollmentCodeRequest, v1.RedeemEnrollmentCodeResponse](
 			httpClient,
 			baseURL+EnrollmentServiceRedeemEnrollmentCodeProcedure,
@@ -79,12 +90,22 @@ func NewEnrollmentServiceClient(httpClient connect.HTTPClient, baseURL string, o
 // enrollmentServiceClient implements EnrollmentServiceClient.
 type enrollmentServiceClient struct {
 	issueEnrollmentCode  *connect.Client[v1.IssueEnrollmentCodeRequest, v1.IssueEnrollmentCodeResponse]
+	issueEnrollmentCodes *connect.Client[v1.IssueEnrollmentCodesRequest, v1.IssueEnrollmentCodesResponse]
 	redeemEnrollmentCode *connect.Client[v1.RedeemEnrollmentCodeRequest, v1.RedeemEnrollmentCodeResponse]
 }
 
 // IssueEnrollmentCode calls fedfence.v1.EnrollmentService.IssueEnrollmentCode.
 func (c *enrollmentServiceClient) IssueEnrollmentCode(ctx context.Context, req *v1.IssueEnrollmentCodeRequest) (*v1.IssueEnrollmentCodeResponse, error) {
 	response, err := c.issueEnrollmentCode.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// IssueEnrollmentCodes calls fedfence.v1.EnrollmentService.IssueEnrollmentCodes.
+func (c *enrollmentServiceClient) IssueEnrollmentCodes(ctx context.Context, req *v1.IssueEnrollmentCodesRequest) (*v1.IssueEnrollmentCodesResponse, error) {
+	response, err := c.issueEnrollmentCodes.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -104,6 +125,8 @@ func (c *enrollmentServiceClient) RedeemEnrollmentCode(ctx context.Context, req 
 type EnrollmentServiceHandler interface {
 	// Role: registrar.
 	IssueEnrollmentCode(context.Context, *v1.IssueEnrollmentCodeRequest) (*v1.IssueEnrollmentCodeResponse, error)
+	// IssueEnrollmentCodes issues the first codes of up to 1,000 patient IDs. Role: registrar.
+	IssueEnrollmentCodes(context.Context, *v1.IssueEnrollmentCodesRequest) (*v1.IssueEnrollmentCodesResponse, error)
 	// Public. It commits an enrollment or a key rotation in the name of the
 	// issuing registrar. Repeating it with the same key changes nothing.
 	RedeemEnrollmentCode(context.Context, *v1.RedeemEnrollmentCodeRequest) (*v1.RedeemEnrollmentCodeResponse, error)
@@ -122,6 +145,12 @@ func NewEnrollmentServiceHandler(svc EnrollmentServiceHandler, opts ...connect.H
 		connect.WithSchema(enrollmentServiceMethods.ByName("IssueEnrollmentCode")),
 		connect.WithHandlerOptions(opts...),
 	)
+	enrollmentServiceIssueEnrollmentCodesHandler := connect.NewUnaryHandlerSimple(
+		EnrollmentServiceIssueEnrollmentCodesProcedure,
+		svc.IssueEnrollmentCodes,
+		connect.WithSchema(enrollmentServiceMethods.ByName("IssueEnrollmentCodes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	enrollmentServiceRedeemEnrollmentCodeHandler := connect.NewUnaryHandlerSimple(
 		EnrollmentServiceRedeemEnrollmentCodeProcedure,
 		svc.RedeemEnrollmentCode,
@@ -132,6 +161,8 @@ func NewEnrollmentServiceHandler(svc EnrollmentServiceHandler, opts ...connect.H
 		switch r.URL.Path {
 		case EnrollmentServiceIssueEnrollmentCodeProcedure:
 			enrollmentServiceIssueEnrollmentCodeHandler.ServeHTTP(w, r)
+		case EnrollmentServiceIssueEnrollmentCodesProcedure:
+			enrollmentServiceIssueEnrollmentCodesHandler.ServeHTTP(w, r)
 		case EnrollmentServiceRedeemEnrollmentCodeProcedure:
 			enrollmentServiceRedeemEnrollmentCodeHandler.ServeHTTP(w, r)
 		default:
@@ -145,6 +176,10 @@ type UnimplementedEnrollmentServiceHandler struct{}
 
 func (UnimplementedEnrollmentServiceHandler) IssueEnrollmentCode(context.Context, *v1.IssueEnrollmentCodeRequest) (*v1.IssueEnrollmentCodeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.EnrollmentService.IssueEnrollmentCode is not implemented"))
+}
+
+func (UnimplementedEnrollmentServiceHandler) IssueEnrollmentCodes(context.Context, *v1.IssueEnrollmentCodesRequest) (*v1.IssueEnrollmentCodesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.EnrollmentService.IssueEnrollmentCodes is not implemented"))
 }
 
 func (UnimplementedEnrollmentServiceHandler) RedeemEnrollmentCode(context.Context, *v1.RedeemEnrollmentCodeRequest) (*v1.RedeemEnrollmentCodeResponse, error) {
