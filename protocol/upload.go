@@ -14,8 +14,9 @@ const (
 )
 
 const (
-	updateTag   = "fedfence/update/1"
-	updateTagV2 = "fedfence/update/2"
+	updateTag      = "fedfence/update/1"
+	updateTagV2    = "fedfence/update/2"
+	queryTagPrefix = "fedfence/query/"
 )
 
 // Upload carries one signed update.
@@ -36,6 +37,9 @@ type Upload struct {
 	V2 bool
 	// ScaleExponent divides the quantization step of Payload by that power of two.
 	ScaleExponent uint8
+	// QueryKind is that of the Task. It is signed, and absent from the body: the signature
+	// of a device that has trained is therefore invalid in the round of a query.
+	QueryKind string
 }
 
 // MaxUploadHeaderSize bounds the bytes that precede the payload.
@@ -62,7 +66,9 @@ func (u *Upload) SignedBytes(cluster ClusterID) []byte {
 // EncodeSignedMessage is SignedBytes for a payload with the given SHA-256. It ignores Payload.
 func (u *Upload) EncodeSignedMessage(cluster ClusterID, payloadHash Hash) []byte {
 	tag := updateTag
-	if u.V2 {
+	if u.QueryKind != "" {
+		tag = queryTagPrefix + u.QueryKind
+	} else if u.V2 {
 		tag = updateTagV2
 	}
 	return append(u.appendSignedFields(startSigned(tag, cluster)), payloadHash[:]...)

@@ -23,17 +23,14 @@ const (
 // EncodeUpdate returns the payload and the scale exponent of the update that changes
 // m's parameters by delta. The payload passes UpdateFormat.CheckNorm. It does not modify delta.
 func (m *Model) EncodeUpdate(delta []float32, clipNorm float64, maxScaleExponent uint8, isPrivate bool) (payload []byte, scaleExponent uint8, err error) {
-	if len(delta) != len(m.Parameters) {
-		return nil, 0, fmt.Errorf("update has %d values, expected %d", len(delta), len(m.Parameters))
-	}
-	if err := checkClipNorm(clipNorm); err != nil {
+	if err := m.checkUpdate(delta, clipNorm); err != nil {
 		return nil, 0, err
 	}
 	clipped, digits := delta, []byte(nil)
 	if slices.ContainsFunc(m.segments, func(s segment) bool { return s.kind != kindWeight }) {
 		clipped = m.selectWeights(delta)
 		if isPrivate {
-			m.addPrivateStatistics(clipped, delta, clipNorm)
+			m.clipPrivateUpdate(clipped, delta, clipNorm)
 		} else if digits, err = m.encodeStatistics(delta); err != nil {
 			return nil, 0, err
 		}
@@ -42,6 +39,13 @@ func (m *Model) EncodeUpdate(delta []float32, clipNorm float64, maxScaleExponent
 		return nil, 0, err
 	}
 	return append(payload, digits...), scaleExponent, nil
+}
+
+func (m *Model) checkUpdate(delta []float32, clipNorm float64) error {
+	if len(delta) != len(m.Parameters) {
+		return fmt.Errorf("update has %d values, expected %d", len(delta), len(m.Parameters))
+	}
+	return checkClipNorm(clipNorm)
 }
 
 // selectWeights returns a copy of delta that is 0 in all tensors but weights.
@@ -61,15 +65,22 @@ func (m *Model) encodeStatistics(delta []float32) (digits []byte, err error) {
 			continue
 		}
 		for _, change := range delta[s.start:s.end] {
-			rest := float64(change) / firstDigitUnit
-			if !(math.Abs(rest) < digitBase) {
-				return nil, fmt.Errorf("update of tensor %q contains a NaN or a change of at least %.1e", s.Name, float64(digitBase*firstDigitUnit))
-			}
-			for range digitCount {
-				digit, fraction := math.Modf(rest)
-				digits, rest = binary.LittleEndian.AppendUint16(digits, uint16(int16(digit))), fraction*digitBase
+			if digits, err = appendDigits(digits, float64(change)); err != nil {
+				return nil, fmt.Errorf("tensor %q: %w", s.Name, err)
 			}
 		}
+	}
+	return digits, nil
+}
+
+func appendDigits(digits []byte, value float64) ([]byte, error) {
+	rest := value / firstDigitUnit
+	if !(math.Abs(rest) < digitBase) {
+		return nil, fmt.Errorf("update contains a NaN or a change of at least %.1e", float64(digitBase*firstDigitUnit))
+	}
+	for range digitCount {
+		digit, fraction := math.Modf(rest)
+		digits, rest = binary.LittleEndian.AppendUint16(digits, uint16(int16(digit))), fraction*digitBase
 	}
 	return digits, nil
 }
@@ -89,11 +100,13 @@ func (m *Model) computeStatisticGain() float64 {
 	return statisticNormShare / privateStatisticRate / math.Sqrt(float64(m.countValues(kind.isStatistic)))
 }
 
-// addPrivateStatistics clips the weights and the statistics of delta to their shares of
+// clipPrivateUpdate clips the weights and the statistics of delta to their shares of
 // clipNorm, so that neither can displace the other, and adds the statistics to weights.
-func (m *Model) addPrivateStatistics(weights, delta []float32, clipNorm float64) {
-	if m.countValues(kind.isStatistic) == 0 {
-		return
+// It reports whether the weights exceeded their share.
+func (m *Model) clipPrivateUpdate(weights, delta []float32, clipNorm float64) (isClipped bool) {
+	weightBound := clipNorm
+	if m.countValues(kind.isStatistic) > 0 {
+		weightBound *= math.Sqrt(1 - statisticNormShare*statisticNormShare)
 	}
 	statistics, gain := make([]float32, len(delta)), clipNorm*m.computeStatisticGain()
 	for _, s := range m.segments {
@@ -103,9 +116,10 @@ func (m *Model) addPrivateStatistics(weights, delta []float32, clipNorm float64)
 		}
 	}
 	computeClipFactor := func(values []float32, bound float64) float64 { return bound / max(computeNorm(values), bound) }
-	weightFactor := computeClipFactor(weights, clipNorm*math.Sqrt(1-statisticNormShare*statisticNormShare))
+	weightFactor := computeClipFactor(weights, weightBound)
 	statisticFactor := computeClipFactor(statistics, clipNorm*statisticNormShare)
 	for i, weight := range weights {
 		weights[i] = float32(weightFactor*float64(weight) + statisticFactor*float64(statistics[i]))
 	}
+	return weightFactor < 1
 }

@@ -11,7 +11,9 @@ import (
 // A plain payload has one little-endian int16 per parameter, in steps of ClipNorm / MaxQuantized / 2^e
 // for the update's scale exponent e, and then digitCount more for each of StatisticCount statistics.
 type UpdateFormat struct {
-	ParameterCount int
+	// ParameterCount includes the clipping indicator, which is then the last of those values.
+	ParameterCount       int
+	HasClippingIndicator bool
 	// StatisticCount is the number of values that the norm bound does not apply to.
 	StatisticCount int
 	ClipNorm       float64
@@ -29,13 +31,19 @@ func NewUpdateFormat(config *fedfencev1.RoundConfig, parameterCount int, charge 
 	format := UpdateFormat{ParameterCount: parameterCount, ClipNorm: config.GetClipNorm(), MaxWeight: 1, Charge: charge}
 	if charge == 0 {
 		format.StatisticCount, format.MaxWeight, format.MaxScaleExponent = int(config.GetStatisticCount()), config.GetMaxWeight(), uint8(config.GetMaxScaleExponent())
+	} else if config.GetReportsClipping() {
+		format.ParameterCount, format.HasClippingIndicator = parameterCount+1, true
 	}
 	return format
 }
 
 // NewRoundFormat returns the format of the study's last round.
 func NewRoundFormat(study *fedfencev1.Study) UpdateFormat {
-	return NewUpdateFormat(study.GetConfig(), int(study.GetParameterCount()), study.GetLastRound().GetTerms().GetPrivacy().GetCharge())
+	charge := study.GetLastRound().GetTerms().GetPrivacy().GetCharge()
+	if query := study.GetLastRound().GetQuery(); query != nil {
+		return NewQueryFormat(int(query.GetValueCount()), charge)
+	}
+	return NewUpdateFormat(study.GetConfig(), int(study.GetParameterCount()), charge)
 }
 
 func (f UpdateFormat) countValues() int { return f.ParameterCount + digitCount*f.StatisticCount }

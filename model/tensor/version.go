@@ -22,6 +22,9 @@ func (m *Model) ComputeNextVersion(sum Sum, totalWeight uint64, config *fedfence
 // In a private round, sum must include the noise. Its values then never cause an error, because
 // an aborted round would reveal something about them at no charge. They saturate instead.
 func (m *Model) ApplyAggregate(sum Sum, totalWeight uint64, format UpdateFormat, adam *fedfencev1.FedAdam) ([]byte, error) {
+	if format.HasClippingIndicator && len(sum) > 0 {
+		format.ParameterCount, sum = format.ParameterCount-1, sum[:len(sum)-1]
+	}
 	switch statisticCount := m.countValues(kind.isStatistic); {
 	case format.ParameterCount != len(m.Parameters) || (format.Charge == 0 && format.StatisticCount != statisticCount):
 		return nil, fmt.Errorf("model has %d parameters and %d statistics, expected %d and %d", len(m.Parameters), statisticCount, format.ParameterCount, format.StatisticCount)

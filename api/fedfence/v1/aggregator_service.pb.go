@@ -663,8 +663,10 @@ type CollectRequest struct {
 	// The contributors and process_id of an earlier reply, whose sum the caller holds.
 	BaseContributors []byte `protobuf:"bytes,6,opt,name=base_contributors,json=baseContributors,proto3" json:"base_contributors,omitempty"`
 	BaseProcessId    uint64 `protobuf:"varint,7,opt,name=base_process_id,json=baseProcessId,proto3" json:"base_process_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If positive, a higher weight counts as this one. The earlier reply must have had the same cap.
+	WeightCap     uint32 `protobuf:"varint,30,opt,name=weight_cap,json=weightCap,proto3" json:"weight_cap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectRequest) Reset() {
@@ -746,6 +748,13 @@ func (x *CollectRequest) GetBaseProcessId() uint64 {
 	return 0
 }
 
+func (x *CollectRequest) GetWeightCap() uint32 {
+	if x != nil {
+		return x.WeightCap
+	}
+	return 0
+}
+
 // CollectResponse is atomic: sum and total_weight are those of exactly the contributors.
 type CollectResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -764,8 +773,12 @@ type CollectResponse struct {
 	// Replaces sum if the request accepts it.
 	PackedSum []byte `protobuf:"bytes,9,opt,name=packed_sum,json=packedSum,proto3" json:"packed_sum,omitempty"`
 	// packed_sum is the sum of contributors minus that of base_contributors, and empty if they are equal.
-	IsDifference  bool   `protobuf:"varint,10,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
-	ProcessId     uint64 `protobuf:"varint,11,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	IsDifference bool   `protobuf:"varint,10,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
+	ProcessId    uint64 `protobuf:"varint,11,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// Accepted mandates whose update has the clip norm. Empty in a private round.
+	Clipped []byte `protobuf:"bytes,30,opt,name=clipped,proto3" json:"clipped,omitempty"`
+	// The number of contributors with each signed weight. Empty unless the round's max_weight is above 1.
+	WeightCounts  map[uint32]uint32 `protobuf:"bytes,31,rep,name=weight_counts,json=weightCounts,proto3" json:"weight_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +888,20 @@ func (x *CollectResponse) GetProcessId() uint64 {
 		return x.ProcessId
 	}
 	return 0
+}
+
+func (x *CollectResponse) GetClipped() []byte {
+	if x != nil {
+		return x.Clipped
+	}
+	return nil
+}
+
+func (x *CollectResponse) GetWeightCounts() map[uint32]uint32 {
+	if x != nil {
+		return x.WeightCounts
+	}
+	return nil
 }
 
 // RefusedUploads are the selected mandates of which an upload got one refusal code.
@@ -1110,7 +1137,7 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"D\n" +
 	"\x13ReturnQuotaResponse\x12-\n" +
-	"\x05usage\x18\x01 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"\x81\x02\n" +
+	"\x05usage\x18\x01 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"\xa0\x02\n" +
 	"\x0eCollectRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x18\n" +
@@ -1118,7 +1145,9 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\fbitmaps_only\x18\x04 \x01(\bR\vbitmapsOnly\x12,\n" +
 	"\x12accepts_packed_sum\x18\x05 \x01(\bR\x10acceptsPackedSum\x12+\n" +
 	"\x11base_contributors\x18\x06 \x01(\fR\x10baseContributors\x12&\n" +
-	"\x0fbase_process_id\x18\a \x01(\x04R\rbaseProcessId\"\xff\x02\n" +
+	"\x0fbase_process_id\x18\a \x01(\x04R\rbaseProcessId\x12\x1d\n" +
+	"\n" +
+	"weight_cap\x18\x1e \x01(\rR\tweightCap\"\xaf\x04\n" +
 	"\x0fCollectResponse\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x04R\vtotalWeight\x12\"\n" +
@@ -1133,7 +1162,12 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\ris_difference\x18\n" +
 	" \x01(\bR\fisDifference\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\v \x01(\x04R\tprocessId\"@\n" +
+	"process_id\x18\v \x01(\x04R\tprocessId\x12\x18\n" +
+	"\aclipped\x18\x1e \x01(\fR\aclipped\x12S\n" +
+	"\rweight_counts\x18\x1f \x03(\v2..fedfence.v1.CollectResponse.WeightCountsEntryR\fweightCounts\x1a?\n" +
+	"\x11WeightCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"@\n" +
 	"\x0eRefusedUploads\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
 	"\bmandates\x18\x02 \x01(\fR\bmandates\"E\n" +
@@ -1166,7 +1200,7 @@ func file_fedfence_v1_aggregator_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_aggregator_service_proto_rawDescData
 }
 
-var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fedfence_v1_aggregator_service_proto_goTypes = []any{
 	(*QuotaUsage)(nil),           // 0: fedfence.v1.QuotaUsage
 	(*QuotaLimit)(nil),           // 1: fedfence.v1.QuotaLimit
@@ -1184,6 +1218,7 @@ var file_fedfence_v1_aggregator_service_proto_goTypes = []any{
 	(*RefusedUploads)(nil),       // 13: fedfence.v1.RefusedUploads
 	(*GetProgressRequest)(nil),   // 14: fedfence.v1.GetProgressRequest
 	(*GetProgressResponse)(nil),  // 15: fedfence.v1.GetProgressResponse
+	nil,                          // 16: fedfence.v1.CollectResponse.WeightCountsEntry
 }
 var file_fedfence_v1_aggregator_service_proto_depIdxs = []int32{
 	1,  // 0: fedfence.v1.QuotaUsage.known_limits:type_name -> fedfence.v1.QuotaLimit
@@ -1195,22 +1230,23 @@ var file_fedfence_v1_aggregator_service_proto_depIdxs = []int32{
 	6,  // 6: fedfence.v1.SyncBookingsResponse.studies:type_name -> fedfence.v1.StudyBookings
 	0,  // 7: fedfence.v1.ReturnQuotaResponse.usage:type_name -> fedfence.v1.QuotaUsage
 	13, // 8: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	13, // 9: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	2,  // 10: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
-	9,  // 11: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
-	7,  // 12: fedfence.v1.AggregatorService.SyncBookings:input_type -> fedfence.v1.SyncBookingsRequest
-	11, // 13: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
-	14, // 14: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
-	3,  // 15: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
-	10, // 16: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
-	8,  // 17: fedfence.v1.AggregatorService.SyncBookings:output_type -> fedfence.v1.SyncBookingsResponse
-	12, // 18: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
-	15, // 19: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	16, // 9: fedfence.v1.CollectResponse.weight_counts:type_name -> fedfence.v1.CollectResponse.WeightCountsEntry
+	13, // 10: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	2,  // 11: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
+	9,  // 12: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
+	7,  // 13: fedfence.v1.AggregatorService.SyncBookings:input_type -> fedfence.v1.SyncBookingsRequest
+	11, // 14: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
+	14, // 15: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
+	3,  // 16: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
+	10, // 17: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
+	8,  // 18: fedfence.v1.AggregatorService.SyncBookings:output_type -> fedfence.v1.SyncBookingsResponse
+	12, // 19: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
+	15, // 20: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_aggregator_service_proto_init() }
@@ -1224,7 +1260,7 @@ func file_fedfence_v1_aggregator_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_aggregator_service_proto_rawDesc), len(file_fedfence_v1_aggregator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

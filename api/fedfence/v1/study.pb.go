@@ -535,6 +535,14 @@ type RoundConfig struct {
 	MaxScaleExponent uint32 `protobuf:"varint,8,opt,name=max_scale_exponent,json=maxScaleExponent,proto3" json:"max_scale_exponent,omitempty"`
 	// Set by the ledger: the number of values in statistic, variance and counter tensors.
 	StatisticCount uint32 `protobuf:"varint,9,opt,name=statistic_count,json=statisticCount,proto3" json:"statistic_count,omitempty"`
+	// In a private study, each update has a further coordinate that tells whether it was
+	// clipped, and takes 3% of the clip norm. Without privacy, aggregators always measure that.
+	ReportsClipping bool `protobuf:"varint,30,opt,name=reports_clipping,json=reportsClipping,proto3" json:"reports_clipping,omitempty"`
+	// If positive, each version moves clip_norm toward the value that clips this share of the updates.
+	TargetClippedShare float64 `protobuf:"fixed64,31,opt,name=target_clipped_share,json=targetClippedShare,proto3" json:"target_clipped_share,omitempty"`
+	// The largest weights of a round are lowered until none exceeds both this share of their
+	// total and three times their mean. In a request, 0 selects 0.1 if max_weight is above 1.
+	MaxWeightShare float64 `protobuf:"fixed64,32,opt,name=max_weight_share,json=maxWeightShare,proto3" json:"max_weight_share,omitempty"`
 	// The learning rate that devices train with. 0 leaves it to the model or the training code.
 	DeviceLearningRate float64 `protobuf:"fixed64,40,opt,name=device_learning_rate,json=deviceLearningRate,proto3" json:"device_learning_rate,omitempty"`
 	// The most that the study pays in total, in minor units of its terms' currency. In a
@@ -634,6 +642,27 @@ func (x *RoundConfig) GetMaxScaleExponent() uint32 {
 func (x *RoundConfig) GetStatisticCount() uint32 {
 	if x != nil {
 		return x.StatisticCount
+	}
+	return 0
+}
+
+func (x *RoundConfig) GetReportsClipping() bool {
+	if x != nil {
+		return x.ReportsClipping
+	}
+	return false
+}
+
+func (x *RoundConfig) GetTargetClippedShare() float64 {
+	if x != nil {
+		return x.TargetClippedShare
+	}
+	return 0
+}
+
+func (x *RoundConfig) GetMaxWeightShare() float64 {
+	if x != nil {
+		return x.MaxWeightShare
 	}
 	return 0
 }
@@ -916,6 +945,8 @@ type Study struct {
 	OwnerExpiryMs int64 `protobuf:"varint,19,opt,name=owner_expiry_ms,json=ownerExpiryMs,proto3" json:"owner_expiry_ms,omitempty"`
 	// A copy of ClusterInfo.benchmark.
 	BenchmarkCluster bool `protobuf:"varint,20,opt,name=benchmark_cluster,json=benchmarkCluster,proto3" json:"benchmark_cluster,omitempty"`
+	// The query of the open or the next round, which opens even if the study is paused or at its version_limit.
+	PendingQuery *Query `protobuf:"bytes,30,opt,name=pending_query,json=pendingQuery,proto3" json:"pending_query,omitempty"`
 	// The configuration that awaits review: an amended one, or one whose compensation
 	// budget exceeds the default and was not approved in its currency. Only readers see it.
 	PendingConfig *RoundConfig `protobuf:"bytes,40,opt,name=pending_config,json=pendingConfig,proto3" json:"pending_config,omitempty"`
@@ -1096,6 +1127,13 @@ func (x *Study) GetBenchmarkCluster() bool {
 		return x.BenchmarkCluster
 	}
 	return false
+}
+
+func (x *Study) GetPendingQuery() *Query {
+	if x != nil {
+		return x.PendingQuery
+	}
+	return nil
 }
 
 func (x *Study) GetPendingConfig() *RoundConfig {
@@ -1285,10 +1323,14 @@ type Round struct {
 	CloseTimeMs int64 `protobuf:"varint,9,opt,name=close_time_ms,json=closeTimeMs,proto3" json:"close_time_ms,omitempty"`
 	// The fields below are set when the round ends. A published round created
 	// version parent_version + 1, which is pinned at end_position.
-	EndPosition   uint64       `protobuf:"varint,10,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
-	EndTimeMs     int64        `protobuf:"varint,11,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
-	Counts        *RoundCounts `protobuf:"bytes,12,opt,name=counts,proto3" json:"counts,omitempty"`
-	AbortReason   string       `protobuf:"bytes,13,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
+	EndPosition uint64       `protobuf:"varint,10,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	EndTimeMs   int64        `protobuf:"varint,11,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	Counts      *RoundCounts `protobuf:"bytes,12,opt,name=counts,proto3" json:"counts,omitempty"`
+	AbortReason string       `protobuf:"bytes,13,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
+	// Unset in a training round.
+	Query *Query `protobuf:"bytes,30,opt,name=query,proto3" json:"query,omitempty"`
+	// Set in a published training round that measured it. Only readers see it.
+	ClippedShare  *ClippedShare `protobuf:"bytes,31,opt,name=clipped_share,json=clippedShare,proto3" json:"clipped_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,6 +1456,158 @@ func (x *Round) GetAbortReason() string {
 	return ""
 }
 
+func (x *Round) GetQuery() *Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *Round) GetClippedShare() *ClippedShare {
+	if x != nil {
+		return x.ClippedShare
+	}
+	return nil
+}
+
+// Query makes a round sum a vector that each device computes from its records, in place of
+// an update. The round's version has the parent's tensors, and the sum in its metadata.
+type Query struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A name and a format version, such as "statistics/1" or "evaluation/1".
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// At most 128 KiB of JSON, which only devices and readers interpret.
+	Definition []byte `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	// The length of the vector, at most 32,768.
+	ValueCount uint32 `protobuf:"varint,3,opt,name=value_count,json=valueCount,proto3" json:"value_count,omitempty"`
+	// All later versions keep the result, and so devices receive it.
+	Persistent bool `protobuf:"varint,4,opt,name=persistent,proto3" json:"persistent,omitempty"`
+	// Set by the ledger: the position of the request.
+	Position      uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Query) Reset() {
+	*x = Query{}
+	mi := &file_fedfence_v1_study_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Query) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Query) ProtoMessage() {}
+
+func (x *Query) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Query.ProtoReflect.Descriptor instead.
+func (*Query) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Query) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Query) GetDefinition() []byte {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *Query) GetValueCount() uint32 {
+	if x != nil {
+		return x.ValueCount
+	}
+	return 0
+}
+
+func (x *Query) GetPersistent() bool {
+	if x != nil {
+		return x.Persistent
+	}
+	return false
+}
+
+func (x *Query) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+// ClippedShare is the part of a version's updates that reached the clip norm.
+type ClippedShare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 0 to 1.
+	Value float64 `protobuf:"fixed64,1,opt,name=value,proto3" json:"value,omitempty"`
+	// Half the width of the 95% interval. 0 without privacy.
+	Margin        float64 `protobuf:"fixed64,2,opt,name=margin,proto3" json:"margin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClippedShare) Reset() {
+	*x = ClippedShare{}
+	mi := &file_fedfence_v1_study_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClippedShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClippedShare) ProtoMessage() {}
+
+func (x *ClippedShare) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClippedShare.ProtoReflect.Descriptor instead.
+func (*ClippedShare) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ClippedShare) GetValue() float64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *ClippedShare) GetMargin() float64 {
+	if x != nil {
+		return x.Margin
+	}
+	return 0
+}
+
 // Version is one link of a study's model chain. Its parent is number - 1.
 type Version struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1444,7 +1638,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[11]
+	mi := &file_fedfence_v1_study_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1650,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[11]
+	mi := &file_fedfence_v1_study_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1663,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Version) GetStudyId() uint32 {
@@ -1602,7 +1796,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x11approval_position\x18\t \x01(\x04R\x10approvalPosition\x12(\n" +
 	"\x10approval_time_ms\x18\n" +
 	" \x01(\x03R\x0eapprovalTimeMs\x12\x1c\n" +
-	"\teditorial\x18\v \x01(\bR\teditorial\"\xcf\x03\n" +
+	"\teditorial\x18\v \x01(\bR\teditorial\"\xd6\x04\n" +
 	"\vRoundConfig\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\rR\n" +
 	"durationMs\x12\x1f\n" +
@@ -1615,7 +1809,10 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\rversion_limit\x18\x06 \x01(\x04R\fversionLimit\x12/\n" +
 	"\bfed_adam\x18\a \x01(\v2\x14.fedfence.v1.FedAdamR\afedAdam\x12,\n" +
 	"\x12max_scale_exponent\x18\b \x01(\rR\x10maxScaleExponent\x12'\n" +
-	"\x0fstatistic_count\x18\t \x01(\rR\x0estatisticCount\x120\n" +
+	"\x0fstatistic_count\x18\t \x01(\rR\x0estatisticCount\x12)\n" +
+	"\x10reports_clipping\x18\x1e \x01(\bR\x0freportsClipping\x120\n" +
+	"\x14target_clipped_share\x18\x1f \x01(\x01R\x12targetClippedShare\x12(\n" +
+	"\x10max_weight_share\x18  \x01(\x01R\x0emaxWeightShare\x120\n" +
 	"\x14device_learning_rate\x18( \x01(\x01R\x12deviceLearningRate\x12/\n" +
 	"\x13compensation_budget\x18) \x01(\x04R\x12compensationBudget\"l\n" +
 	"\aFedAdam\x12#\n" +
@@ -1634,7 +1831,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\vClusterInfo\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12\x1c\n" +
-	"\tbenchmark\x18\x03 \x01(\bR\tbenchmark\"\xd9\b\n" +
+	"\tbenchmark\x18\x03 \x01(\bR\tbenchmark\"\x92\t\n" +
 	"\x05Study\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1658,7 +1855,8 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"lastReview\x12#\n" +
 	"\rowner_revoked\x18\x12 \x01(\bR\fownerRevoked\x12&\n" +
 	"\x0fowner_expiry_ms\x18\x13 \x01(\x03R\rownerExpiryMs\x12+\n" +
-	"\x11benchmark_cluster\x18\x14 \x01(\bR\x10benchmarkCluster\x12?\n" +
+	"\x11benchmark_cluster\x18\x14 \x01(\bR\x10benchmarkCluster\x127\n" +
+	"\rpending_query\x18\x1e \x01(\v2\x12.fedfence.v1.QueryR\fpendingQuery\x12?\n" +
 	"\x0epending_config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\rpendingConfig\x129\n" +
 	"\vnext_config\x18) \x01(\v2\x18.fedfence.v1.RoundConfigR\n" +
 	"nextConfig\x12U\n" +
@@ -1676,7 +1874,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\arefused\x18\x06 \x03(\v2\x19.fedfence.v1.RefusalCountR\arefused\"8\n" +
 	"\fRefusalCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xe9\x03\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xd3\x04\n" +
 	"\x05Round\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -1692,7 +1890,23 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	" \x01(\x04R\vendPosition\x12\x1e\n" +
 	"\vend_time_ms\x18\v \x01(\x03R\tendTimeMs\x120\n" +
 	"\x06counts\x18\f \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\x12!\n" +
-	"\fabort_reason\x18\r \x01(\tR\vabortReason\"\xad\x04\n" +
+	"\fabort_reason\x18\r \x01(\tR\vabortReason\x12(\n" +
+	"\x05query\x18\x1e \x01(\v2\x12.fedfence.v1.QueryR\x05query\x12>\n" +
+	"\rclipped_share\x18\x1f \x01(\v2\x19.fedfence.v1.ClippedShareR\fclippedShare\"\x98\x01\n" +
+	"\x05Query\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1e\n" +
+	"\n" +
+	"definition\x18\x02 \x01(\fR\n" +
+	"definition\x12\x1f\n" +
+	"\vvalue_count\x18\x03 \x01(\rR\n" +
+	"valueCount\x12\x1e\n" +
+	"\n" +
+	"persistent\x18\x04 \x01(\bR\n" +
+	"persistent\x12\x1a\n" +
+	"\bposition\x18\x05 \x01(\x04R\bposition\"<\n" +
+	"\fClippedShare\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x16\n" +
+	"\x06margin\x18\x02 \x01(\x01R\x06margin\"\xad\x04\n" +
 	"\aVersion\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1752,7 +1966,7 @@ func file_fedfence_v1_study_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fedfence_v1_study_proto_goTypes = []any{
 	(StudyState)(0),      // 0: fedfence.v1.StudyState
 	(ReviewState)(0),     // 1: fedfence.v1.ReviewState
@@ -1769,8 +1983,10 @@ var file_fedfence_v1_study_proto_goTypes = []any{
 	(*RoundCounts)(nil),  // 12: fedfence.v1.RoundCounts
 	(*RefusalCount)(nil), // 13: fedfence.v1.RefusalCount
 	(*Round)(nil),        // 14: fedfence.v1.Round
-	(*Version)(nil),      // 15: fedfence.v1.Version
-	nil,                  // 16: fedfence.v1.Study.CompensationPaidEntry
+	(*Query)(nil),        // 15: fedfence.v1.Query
+	(*ClippedShare)(nil), // 16: fedfence.v1.ClippedShare
+	(*Version)(nil),      // 17: fedfence.v1.Version
+	nil,                  // 18: fedfence.v1.Study.CompensationPaidEntry
 }
 var file_fedfence_v1_study_proto_depIdxs = []int32{
 	4,  // 0: fedfence.v1.Terms.scope:type_name -> fedfence.v1.Scope
@@ -1785,19 +2001,22 @@ var file_fedfence_v1_study_proto_depIdxs = []int32{
 	1,  // 9: fedfence.v1.Study.review_state:type_name -> fedfence.v1.ReviewState
 	6,  // 10: fedfence.v1.Study.pending_terms:type_name -> fedfence.v1.Terms
 	9,  // 11: fedfence.v1.Study.last_review:type_name -> fedfence.v1.Review
-	7,  // 12: fedfence.v1.Study.pending_config:type_name -> fedfence.v1.RoundConfig
-	7,  // 13: fedfence.v1.Study.next_config:type_name -> fedfence.v1.RoundConfig
-	16, // 14: fedfence.v1.Study.compensation_paid:type_name -> fedfence.v1.Study.CompensationPaidEntry
-	13, // 15: fedfence.v1.RoundCounts.refused:type_name -> fedfence.v1.RefusalCount
-	3,  // 16: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
-	6,  // 17: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
-	12, // 18: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
-	7,  // 19: fedfence.v1.Version.config:type_name -> fedfence.v1.RoundConfig
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 12: fedfence.v1.Study.pending_query:type_name -> fedfence.v1.Query
+	7,  // 13: fedfence.v1.Study.pending_config:type_name -> fedfence.v1.RoundConfig
+	7,  // 14: fedfence.v1.Study.next_config:type_name -> fedfence.v1.RoundConfig
+	18, // 15: fedfence.v1.Study.compensation_paid:type_name -> fedfence.v1.Study.CompensationPaidEntry
+	13, // 16: fedfence.v1.RoundCounts.refused:type_name -> fedfence.v1.RefusalCount
+	3,  // 17: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
+	6,  // 18: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
+	12, // 19: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
+	15, // 20: fedfence.v1.Round.query:type_name -> fedfence.v1.Query
+	16, // 21: fedfence.v1.Round.clipped_share:type_name -> fedfence.v1.ClippedShare
+	7,  // 22: fedfence.v1.Version.config:type_name -> fedfence.v1.RoundConfig
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_study_proto_init() }
@@ -1805,14 +2024,14 @@ func file_fedfence_v1_study_proto_init() {
 	if File_fedfence_v1_study_proto != nil {
 		return
 	}
-	file_fedfence_v1_study_proto_msgTypes[11].OneofWrappers = []any{}
+	file_fedfence_v1_study_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_study_proto_rawDesc), len(file_fedfence_v1_study_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

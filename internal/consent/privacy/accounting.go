@@ -23,6 +23,8 @@ const (
 	MaxEpsilon = 100
 	// Sensitivity is the largest L2 norm of a private update, in quantization steps.
 	Sensitivity = math.MaxInt16
+	// MarginDeviations is the number of standard deviations within which 95% of the noise lies.
+	MarginDeviations = 1.96
 
 	unitsPerRho = 1e9
 )

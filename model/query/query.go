@@ -1,0 +1,133 @@
+// Package query defines federated statistics and evaluation: what a researcher asks, the
+// vector with which a device answers, and the estimates that the sum of those vectors gives.
+//
+// The servers only add vectors, and do not import this package. docs/device-protocol.md specifies the vectors.
+package query
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+// The kinds of query.
+const (
+	KindStatistics = "statistics/1"
+	KindEvaluation = "evaluation/1"
+)
+
+// Definition is a *Statistics or an *Evaluation.
+type Definition interface {
+	// GetKind returns KindStatistics or KindEvaluation.
+	GetKind() string
+	// CountValues returns the length of a device's vector.
+	CountValues() int
+
+	getRecordLimit() RecordLimit
+	validateFields() error
+	computeScale() float64
+	// fillReport takes the sums that follow the record count.
+	fillReport(report *Report, recordCount noisySum, sums []noisySum)
+}
+
+// EncodeDefinition returns the query that Client.RequestQuery takes.
+func EncodeDefinition(definition Definition) (*fedfencev1.Query, error) {
+	if err := definition.validateFields(); err != nil {
+		return nil, err
+	}
+	encoded, err := json.Marshal(definition)
+	if err != nil {
+		return nil, err
+	}
+	query := &fedfencev1.Query{Kind: definition.GetKind(), Definition: encoded, ValueCount: uint32(definition.CountValues())}
+	return query, tensor.ValidateQuery(query)
+}
+
+// ParseDefinition refuses an unknown kind or key, so that a device never answers a query that it understands only in part.
+func ParseDefinition(kind string, encoded []byte, valueCount int) (Definition, error) {
+	var definition Definition
+	switch kind {
+	case KindStatistics:
+		definition = new(Statistics)
+	case KindEvaluation:
+		definition = new(Evaluation)
+	default:
+		return nil, fmt.Errorf("query has the kind %q, expected %s or %s", kind, KindStatistics, KindEvaluation)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(definition); err != nil {
+		return nil, fmt.Errorf("query definition: %w", err)
+	}
+	if err := definition.validateFields(); err != nil {
+		return nil, fmt.Errorf("query definition: %w", err)
+	}
+	if count := definition.CountValues(); count != valueCount {
+		return nil, fmt.Errorf("query definition has %d values, expected %d", count, valueCount)
+	}
+	return definition, nil
+}
+
+// RecordLimit bounds the influence of one device, as a private study requires.
+type RecordLimit struct {
+	// MaxRecordCount is the most that a device's records count together. If it is positive, values are
+	// clamped to their ranges, and the vector is scaled to an L2 norm of at most 1. 0 means no limit.
+	MaxRecordCount uint32 `json:"max_records"`
+}
+
+func (l RecordLimit) getRecordLimit() RecordLimit { return l }
+
+func (l RecordLimit) isBounded() bool { return l.MaxRecordCount > 0 }
+
+// computeVectorScale returns the factor of all values, given the largest squared norm of one record's values.
+func (l RecordLimit) computeVectorScale(maxSquaredNorm int) float64 {
+	if !l.isBounded() {
+		return 1
+	}
+	return 1 / (float64(l.MaxRecordCount) * math.Sqrt(float64(maxSquaredNorm)))
+}
+
+// computeRecordWeight returns what each of a device's records counts.
+func (l RecordLimit) computeRecordWeight(recordCount int) float64 {
+	if !l.isBounded() {
+		return 1
+	}
+	return min(1, float64(l.MaxRecordCount)/float64(recordCount))
+}
+
+// Range is the expected interval of a number. The researcher chooses it without data.
+type Range struct {
+	Min float64 `json:"min,omitzero"`
+	Max float64 `json:"max,omitzero"`
+}
+
+// Validate returns an error unless the range has a positive, finite width.
+func (r Range) Validate() error {
+	if !(r.getRadius() > 0) || max(-r.Min, r.Max) > math.MaxFloat32 {
+		return fmt.Errorf("range is %v to %v, expected a minimum below the maximum, both within the range of float32", r.Min, r.Max)
+	}
+	return nil
+}
+
+func (r Range) getRadius() float64 { return (r.Max - r.Min) / 2 }
+
+// normalizeValue maps the range to [-1, 1].
+func (r Range) normalizeValue(value float64, limit RecordLimit) float64 {
+	if limit.isBounded() {
+		value = r.clampValue(value)
+	}
+	return (value-r.Min)/r.getRadius() - 1
+}
+
+func (r Range) clampValue(value float64) float64 { return max(r.Min, min(value, r.Max)) }
+
+func scaleValues(values []float64, factor float64) []float64 {
+	for i := range values {
+		values[i] *= factor
+	}
+	return values
+}

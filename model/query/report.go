@@ -1,0 +1,80 @@
+package query
+
+import (
+	"errors"
+	"math"
+
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+// Report is the result of a query. Statistics have Columns, and an evaluation has Metrics and perhaps Classes.
+type Report struct {
+	Kind             string `json:"kind"`
+	ContributorCount uint64 `json:"contributor_count"`
+	RecordLimit
+	RecordCount Estimate        `json:"record_count"`
+	Columns     []ColumnSummary `json:"columns,omitempty"`
+	Metrics     []NamedEstimate `json:"metrics,omitempty"`
+	Classes     []ClassSummary  `json:"classes,omitempty"`
+
+	standardization map[string]Standardization
+}
+
+// ParseReport returns the result in the file of a version that a query published.
+func ParseReport(file []byte) (*Report, error) {
+	metadata, err := tensor.ReadMetadata(file)
+	if err != nil {
+		return nil, err
+	}
+	encoded, ok := metadata[tensor.QueryResultKey]
+	if !ok {
+		return nil, errors.New("version is not the result of a query")
+	}
+	return parseResult(encoded)
+}
+
+func parseResult(encoded string) (*Report, error) {
+	result, err := tensor.ParseQueryResult(encoded)
+	if err != nil {
+		return nil, err
+	}
+	definition, err := ParseDefinition(result.Kind, result.Definition, len(result.Sums))
+	if err != nil {
+		return nil, err
+	}
+	sums, scale := make([]noisySum, len(result.Sums)), definition.computeScale()
+	for i, sum := range result.Sums {
+		sums[i] = noisySum{float64(sum) / scale, math.Pow(result.NoiseDeviation/scale, 2)}
+	}
+	report := &Report{Kind: result.Kind, ContributorCount: result.ContributorCount, RecordLimit: definition.getRecordLimit()}
+	report.RecordCount = sums[0].estimateCount()
+	definition.fillReport(report, sums[0], sums[1:])
+	return report, nil
+}
+
+// Standardization turns a column's value into a model's input: (value - Mean) / Scale.
+type Standardization struct{ Mean, Scale float64 }
+
+// newStandardization takes a variance of at least its standard error, so that noise cannot inflate an input.
+func newStandardization(mean float64, variance *Estimate, bounds Range) Standardization {
+	const minRelativeScale = 1e-6
+	scale := math.Sqrt(max(variance.Value, variance.Margin/privacy.MarginDeviations))
+	if scale < minRelativeScale*bounds.getRadius() {
+		scale = bounds.getRadius()
+	}
+	return Standardization{mean, scale}
+}
+
+// ParseStandardization returns, by column name, what the persistent statistics in a model's metadata give. It is empty without them.
+func ParseStandardization(metadata map[string]string) (map[string]Standardization, error) {
+	encoded, ok := metadata[tensor.PersistentResultKey]
+	if !ok {
+		return nil, nil
+	}
+	report, err := parseResult(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return report.standardization, nil
+}

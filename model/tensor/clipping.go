@@ -1,0 +1,67 @@
+package tensor
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
+)
+
+// journal/clipping.md derives these values.
+const (
+	// indicatorNormShare is the magnitude of the clipping indicator, in clip norms. It is positive in a clipped update.
+	indicatorNormShare = 0.25
+	// minClippedNormShare allows for rounding, which can leave a clipped update just below the clip norm.
+	minClippedNormShare = 0.99
+	// A version multiplies the clip norm by exp(rate * (share - target)). The rate is at most maxAdaptationRate,
+	// and low enough that the share's margin changes the exponent by at most maxAdaptationMargin.
+	maxAdaptationRate, maxAdaptationMargin = 0.5, 0.2
+)
+
+// EncodeUpdateWithIndicator is EncodeUpdate for a private round whose format has a clipping indicator.
+func (m *Model) EncodeUpdateWithIndicator(delta []float32, clipNorm float64) ([]byte, error) {
+	if err := m.checkUpdate(delta, clipNorm); err != nil {
+		return nil, err
+	}
+	values, indicator := m.selectWeights(delta), -indicatorNormShare*clipNorm
+	if isClipped := m.clipPrivateUpdate(values, delta, clipNorm*math.Sqrt(1-indicatorNormShare*indicatorNormShare)); isClipped {
+		indicator = -indicator
+	}
+	payload, _, err := quantizeValues(append(values, float32(indicator)), clipNorm, 0)
+	return payload, err
+}
+
+// EstimateClippedShare reads the noisy sum of the indicators. An update of zeros counts as half clipped.
+func (f UpdateFormat) EstimateClippedShare(sum Sum, contributorCount uint64) *fedfencev1.ClippedShare {
+	span := 2 * indicatorNormShare * MaxQuantized * float64(contributorCount)
+	return &fedfencev1.ClippedShare{
+		Value:  max(0, min(0.5+float64(sum[f.ParameterCount-1])/span, 1)),
+		Margin: privacy.MarginDeviations * float64(privacy.ComputeSigma(f.Charge)) / span,
+	}
+}
+
+// AdaptClipNorm returns the clip norm of the next round, or 0 if it stays. It is the geometric
+// rule of Andrew et al., "Differentially Private Learning with Adaptive Clipping" (2021).
+func AdaptClipNorm(config *fedfencev1.RoundConfig, share *fedfencev1.ClippedShare) float64 {
+	if config.GetTargetClippedShare() == 0 || share == nil {
+		return 0
+	}
+	rate := min(maxAdaptationRate, maxAdaptationMargin/share.GetMargin())
+	next := config.GetClipNorm() * math.Exp(rate*(share.GetValue()-config.GetTargetClippedShare()))
+	return max(math.SmallestNonzeroFloat32, min(next, math.MaxFloat32))
+}
+
+// ValidateShares names the first invalid one of target_clipped_share and max_weight_share.
+func ValidateShares(config *fedfencev1.RoundConfig, isPrivate bool) error {
+	switch target, weightShare := config.GetTargetClippedShare(), config.GetMaxWeightShare(); {
+	case !(target >= 0 && target < 1):
+		return fmt.Errorf("target_clipped_share is %g, expected at least 0 and less than 1", target)
+	case target > 0 && isPrivate && !config.GetReportsClipping():
+		return errors.New("target_clipped_share requires reports_clipping in a private study")
+	case !(weightShare >= 0 && weightShare <= 1):
+		return fmt.Errorf("max_weight_share is %g, expected 0 to 1", weightShare)
+	}
+	return nil
+}
