@@ -951,8 +951,15 @@ type Publish struct {
 	Charge uint64 `protobuf:"varint,10,opt,name=charge,proto3" json:"charge,omitempty"`
 	// The one that the sums used. Must be that of the study's RoundConfig.
 	MaxScaleExponent uint32 `protobuf:"varint,11,opt,name=max_scale_exponent,json=maxScaleExponent,proto3" json:"max_scale_exponent,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Query.position of the query that the sums answer. Must be that of the round, or 0 in a training round.
+	QueryPosition uint64        `protobuf:"varint,30,opt,name=query_position,json=queryPosition,proto3" json:"query_position,omitempty"`
+	ClippedShare  *ClippedShare `protobuf:"bytes,31,opt,name=clipped_share,json=clippedShare,proto3" json:"clipped_share,omitempty"`
+	// If positive, it replaces the study's clip_norm. It requires a target_clipped_share.
+	NextClipNorm float64 `protobuf:"fixed64,32,opt,name=next_clip_norm,json=nextClipNorm,proto3" json:"next_clip_norm,omitempty"`
+	// If positive, every higher weight counted as this one, also in total_weight.
+	WeightCap     uint32 `protobuf:"varint,33,opt,name=weight_cap,json=weightCap,proto3" json:"weight_cap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
@@ -1062,6 +1069,87 @@ func (x *Publish) GetMaxScaleExponent() uint32 {
 	return 0
 }
 
+func (x *Publish) GetQueryPosition() uint64 {
+	if x != nil {
+		return x.QueryPosition
+	}
+	return 0
+}
+
+func (x *Publish) GetClippedShare() *ClippedShare {
+	if x != nil {
+		return x.ClippedShare
+	}
+	return nil
+}
+
+func (x *Publish) GetNextClipNorm() float64 {
+	if x != nil {
+		return x.NextClipNorm
+	}
+	return 0
+}
+
+func (x *Publish) GetWeightCap() uint32 {
+	if x != nil {
+		return x.WeightCap
+	}
+	return 0
+}
+
+// RequestQuery sets Study.pending_query. A study has at most one, until its round is published or aborted.
+type RequestQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Query         *Query                 `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestQuery) Reset() {
+	*x = RequestQuery{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestQuery) ProtoMessage() {}
+
+func (x *RequestQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestQuery.ProtoReflect.Descriptor instead.
+func (*RequestQuery) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RequestQuery) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *RequestQuery) GetQuery() *Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
 type AbortRound struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
@@ -1075,7 +1163,7 @@ type AbortRound struct {
 
 func (x *AbortRound) Reset() {
 	*x = AbortRound{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[14]
+	mi := &file_fedfence_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1175,7 @@ func (x *AbortRound) String() string {
 func (*AbortRound) ProtoMessage() {}
 
 func (x *AbortRound) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[14]
+	mi := &file_fedfence_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1188,7 @@ func (x *AbortRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRound.ProtoReflect.Descriptor instead.
 func (*AbortRound) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AbortRound) GetStudyId() uint32 {
@@ -1153,7 +1241,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[15]
+	mi := &file_fedfence_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1253,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[15]
+	mi := &file_fedfence_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1266,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Restore) GetPreviousClusterId() []byte {
@@ -1216,7 +1304,7 @@ type RevokeCredential struct {
 
 func (x *RevokeCredential) Reset() {
 	*x = RevokeCredential{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[16]
+	mi := &file_fedfence_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1316,7 @@ func (x *RevokeCredential) String() string {
 func (*RevokeCredential) ProtoMessage() {}
 
 func (x *RevokeCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[16]
+	mi := &file_fedfence_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1329,7 @@ func (x *RevokeCredential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredential.ProtoReflect.Descriptor instead.
 func (*RevokeCredential) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokeCredential) GetSerialNumber() []byte {
@@ -1272,7 +1360,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[17]
+	mi := &file_fedfence_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1372,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[17]
+	mi := &file_fedfence_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1385,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Credential) GetSerialNumber() []byte {
@@ -1330,7 +1418,7 @@ type MarkBenchmarkCluster struct {
 
 func (x *MarkBenchmarkCluster) Reset() {
 	*x = MarkBenchmarkCluster{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[18]
+	mi := &file_fedfence_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1430,7 @@ func (x *MarkBenchmarkCluster) String() string {
 func (*MarkBenchmarkCluster) ProtoMessage() {}
 
 func (x *MarkBenchmarkCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[18]
+	mi := &file_fedfence_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1443,7 @@ func (x *MarkBenchmarkCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkBenchmarkCluster.ProtoReflect.Descriptor instead.
 func (*MarkBenchmarkCluster) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 // Command is one input of the ledger state machine. Repeating an accepted
@@ -1387,6 +1475,7 @@ type Command struct {
 	//	*Command_Review
 	//	*Command_RegisterCredential
 	//	*Command_MarkBenchmarkCluster
+	//	*Command_RequestQuery
 	//	*Command_Rollback
 	//	*Command_ExcludeMandates
 	//	*Command_KeyAuthorization
@@ -1401,7 +1490,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[19]
+	mi := &file_fedfence_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1502,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[19]
+	mi := &file_fedfence_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1515,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Command) GetRequestId() []byte {
@@ -1603,6 +1692,15 @@ func (x *Command) GetMarkBenchmarkCluster() *MarkBenchmarkCluster {
 	return nil
 }
 
+func (x *Command) GetRequestQuery() *RequestQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RequestQuery); ok {
+			return x.RequestQuery
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRollback() *Rollback {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Rollback); ok {
@@ -1718,6 +1816,10 @@ type Command_MarkBenchmarkCluster struct {
 	MarkBenchmarkCluster *MarkBenchmarkCluster `protobuf:"bytes,19,opt,name=mark_benchmark_cluster,json=markBenchmarkCluster,proto3,oneof"`
 }
 
+type Command_RequestQuery struct {
+	RequestQuery *RequestQuery `protobuf:"bytes,30,opt,name=request_query,json=requestQuery,proto3,oneof"`
+}
+
 type Command_Rollback struct {
 	Rollback *Rollback `protobuf:"bytes,40,opt,name=rollback,proto3,oneof"`
 }
@@ -1769,6 +1871,8 @@ func (*Command_RegisterCredential) isCommand_Kind() {}
 
 func (*Command_MarkBenchmarkCluster) isCommand_Kind() {}
 
+func (*Command_RequestQuery) isCommand_Kind() {}
+
 func (*Command_Rollback) isCommand_Kind() {}
 
 func (*Command_ExcludeMandates) isCommand_Kind() {}
@@ -1808,7 +1912,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[20]
+	mi := &file_fedfence_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1924,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[20]
+	mi := &file_fedfence_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1937,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -1924,7 +2028,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[21]
+	mi := &file_fedfence_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2040,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[21]
+	mi := &file_fedfence_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2053,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Rejection) GetReason() RejectionReason {
@@ -1998,7 +2102,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[22]
+	mi := &file_fedfence_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2114,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[22]
+	mi := &file_fedfence_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2127,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Result) GetRecord() *Record {
@@ -2106,7 +2210,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\tOpenRound\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\x04R\x05round\"\x8c\x03\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\"\xb8\x04\n" +
 	"\aPublish\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2120,7 +2224,15 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x06counts\x18\t \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\x12\x16\n" +
 	"\x06charge\x18\n" +
 	" \x01(\x04R\x06charge\x12,\n" +
-	"\x12max_scale_exponent\x18\v \x01(\rR\x10maxScaleExponent\"\x9d\x01\n" +
+	"\x12max_scale_exponent\x18\v \x01(\rR\x10maxScaleExponent\x12%\n" +
+	"\x0equery_position\x18\x1e \x01(\x04R\rqueryPosition\x12>\n" +
+	"\rclipped_share\x18\x1f \x01(\v2\x19.fedfence.v1.ClippedShareR\fclippedShare\x12$\n" +
+	"\x0enext_clip_norm\x18  \x01(\x01R\fnextClipNorm\x12\x1d\n" +
+	"\n" +
+	"weight_cap\x18! \x01(\rR\tweightCap\"S\n" +
+	"\fRequestQuery\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12(\n" +
+	"\x05query\x18\x02 \x01(\v2\x12.fedfence.v1.QueryR\x05query\"\x9d\x01\n" +
 	"\n" +
 	"AbortRound\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
@@ -2141,7 +2253,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\rserial_number\x18\x01 \x01(\fR\fserialNumber\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x1b\n" +
 	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\"\x16\n" +
-	"\x14MarkBenchmarkCluster\"\xb1\v\n" +
+	"\x14MarkBenchmarkCluster\"\xf3\v\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
@@ -2169,7 +2281,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x11revoke_credential\x18\x10 \x01(\v2\x1d.fedfence.v1.RevokeCredentialH\x00R\x10revokeCredential\x12-\n" +
 	"\x06review\x18\x11 \x01(\v2\x13.fedfence.v1.ReviewH\x00R\x06review\x12J\n" +
 	"\x13register_credential\x18\x12 \x01(\v2\x17.fedfence.v1.CredentialH\x00R\x12registerCredential\x12Y\n" +
-	"\x16mark_benchmark_cluster\x18\x13 \x01(\v2!.fedfence.v1.MarkBenchmarkClusterH\x00R\x14markBenchmarkCluster\x123\n" +
+	"\x16mark_benchmark_cluster\x18\x13 \x01(\v2!.fedfence.v1.MarkBenchmarkClusterH\x00R\x14markBenchmarkCluster\x12@\n" +
+	"\rrequest_query\x18\x1e \x01(\v2\x19.fedfence.v1.RequestQueryH\x00R\frequestQuery\x123\n" +
 	"\brollback\x18( \x01(\v2\x15.fedfence.v1.RollbackH\x00R\brollback\x12I\n" +
 	"\x10exclude_mandates\x18) \x01(\v2\x1c.fedfence.v1.ExcludeMandatesH\x00R\x0fexcludeMandates\x12I\n" +
 	"\x11key_authorization\x182 \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\x10keyAuthorization\x12@\n" +
@@ -2237,7 +2350,7 @@ func file_fedfence_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_fedfence_v1_record_proto_goTypes = []any{
 	(RejectionReason)(0),         // 0: fedfence.v1.RejectionReason
 	(*SignedPayload)(nil),        // 1: fedfence.v1.SignedPayload
@@ -2254,65 +2367,71 @@ var file_fedfence_v1_record_proto_goTypes = []any{
 	(*AcquireEpoch)(nil),         // 12: fedfence.v1.AcquireEpoch
 	(*OpenRound)(nil),            // 13: fedfence.v1.OpenRound
 	(*Publish)(nil),              // 14: fedfence.v1.Publish
-	(*AbortRound)(nil),           // 15: fedfence.v1.AbortRound
-	(*Restore)(nil),              // 16: fedfence.v1.Restore
-	(*RevokeCredential)(nil),     // 17: fedfence.v1.RevokeCredential
-	(*Credential)(nil),           // 18: fedfence.v1.Credential
-	(*MarkBenchmarkCluster)(nil), // 19: fedfence.v1.MarkBenchmarkCluster
-	(*Command)(nil),              // 20: fedfence.v1.Command
-	(*Record)(nil),               // 21: fedfence.v1.Record
-	(*Rejection)(nil),            // 22: fedfence.v1.Rejection
-	(*Result)(nil),               // 23: fedfence.v1.Result
-	(*Terms)(nil),                // 24: fedfence.v1.Terms
-	(*RoundConfig)(nil),          // 25: fedfence.v1.RoundConfig
-	(StudyState)(0),              // 26: fedfence.v1.StudyState
-	(*RoundCounts)(nil),          // 27: fedfence.v1.RoundCounts
-	(*Review)(nil),               // 28: fedfence.v1.Review
-	(*RotateSecret)(nil),         // 29: fedfence.v1.RotateSecret
+	(*RequestQuery)(nil),         // 15: fedfence.v1.RequestQuery
+	(*AbortRound)(nil),           // 16: fedfence.v1.AbortRound
+	(*Restore)(nil),              // 17: fedfence.v1.Restore
+	(*RevokeCredential)(nil),     // 18: fedfence.v1.RevokeCredential
+	(*Credential)(nil),           // 19: fedfence.v1.Credential
+	(*MarkBenchmarkCluster)(nil), // 20: fedfence.v1.MarkBenchmarkCluster
+	(*Command)(nil),              // 21: fedfence.v1.Command
+	(*Record)(nil),               // 22: fedfence.v1.Record
+	(*Rejection)(nil),            // 23: fedfence.v1.Rejection
+	(*Result)(nil),               // 24: fedfence.v1.Result
+	(*Terms)(nil),                // 25: fedfence.v1.Terms
+	(*RoundConfig)(nil),          // 26: fedfence.v1.RoundConfig
+	(StudyState)(0),              // 27: fedfence.v1.StudyState
+	(*RoundCounts)(nil),          // 28: fedfence.v1.RoundCounts
+	(*ClippedShare)(nil),         // 29: fedfence.v1.ClippedShare
+	(*Query)(nil),                // 30: fedfence.v1.Query
+	(*Review)(nil),               // 31: fedfence.v1.Review
+	(*RotateSecret)(nil),         // 32: fedfence.v1.RotateSecret
 }
 var file_fedfence_v1_record_proto_depIdxs = []int32{
-	24, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
-	25, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
+	25, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
+	26, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
 	6,  // 2: fedfence.v1.CreateStudy.model_holders:type_name -> fedfence.v1.ModelHolder
-	24, // 3: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
-	25, // 4: fedfence.v1.AmendTerms.config:type_name -> fedfence.v1.RoundConfig
-	26, // 5: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
+	25, // 3: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
+	26, // 4: fedfence.v1.AmendTerms.config:type_name -> fedfence.v1.RoundConfig
+	27, // 5: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
 	6,  // 6: fedfence.v1.Publish.model_holders:type_name -> fedfence.v1.ModelHolder
-	27, // 7: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
-	27, // 8: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
-	3,  // 9: fedfence.v1.Command.enroll:type_name -> fedfence.v1.Enroll
-	1,  // 10: fedfence.v1.Command.grant:type_name -> fedfence.v1.SignedPayload
-	1,  // 11: fedfence.v1.Command.revocation:type_name -> fedfence.v1.SignedPayload
-	4,  // 12: fedfence.v1.Command.registrar_revoke:type_name -> fedfence.v1.RegistrarRevoke
-	5,  // 13: fedfence.v1.Command.rotate_key:type_name -> fedfence.v1.RotateKey
-	7,  // 14: fedfence.v1.Command.create_study:type_name -> fedfence.v1.CreateStudy
-	8,  // 15: fedfence.v1.Command.amend_terms:type_name -> fedfence.v1.AmendTerms
-	11, // 16: fedfence.v1.Command.set_study_state:type_name -> fedfence.v1.SetStudyState
-	12, // 17: fedfence.v1.Command.acquire_epoch:type_name -> fedfence.v1.AcquireEpoch
-	13, // 18: fedfence.v1.Command.open_round:type_name -> fedfence.v1.OpenRound
-	14, // 19: fedfence.v1.Command.publish:type_name -> fedfence.v1.Publish
-	15, // 20: fedfence.v1.Command.abort_round:type_name -> fedfence.v1.AbortRound
-	16, // 21: fedfence.v1.Command.restore:type_name -> fedfence.v1.Restore
-	17, // 22: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
-	28, // 23: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
-	18, // 24: fedfence.v1.Command.register_credential:type_name -> fedfence.v1.Credential
-	19, // 25: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
-	9,  // 26: fedfence.v1.Command.rollback:type_name -> fedfence.v1.Rollback
-	10, // 27: fedfence.v1.Command.exclude_mandates:type_name -> fedfence.v1.ExcludeMandates
-	1,  // 28: fedfence.v1.Command.key_authorization:type_name -> fedfence.v1.SignedPayload
-	29, // 29: fedfence.v1.Command.rotate_secret:type_name -> fedfence.v1.RotateSecret
-	18, // 30: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
-	20, // 31: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
-	2,  // 32: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
-	2,  // 33: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
-	0,  // 34: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
-	21, // 35: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
-	22, // 36: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	28, // 7: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
+	29, // 8: fedfence.v1.Publish.clipped_share:type_name -> fedfence.v1.ClippedShare
+	30, // 9: fedfence.v1.RequestQuery.query:type_name -> fedfence.v1.Query
+	28, // 10: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
+	3,  // 11: fedfence.v1.Command.enroll:type_name -> fedfence.v1.Enroll
+	1,  // 12: fedfence.v1.Command.grant:type_name -> fedfence.v1.SignedPayload
+	1,  // 13: fedfence.v1.Command.revocation:type_name -> fedfence.v1.SignedPayload
+	4,  // 14: fedfence.v1.Command.registrar_revoke:type_name -> fedfence.v1.RegistrarRevoke
+	5,  // 15: fedfence.v1.Command.rotate_key:type_name -> fedfence.v1.RotateKey
+	7,  // 16: fedfence.v1.Command.create_study:type_name -> fedfence.v1.CreateStudy
+	8,  // 17: fedfence.v1.Command.amend_terms:type_name -> fedfence.v1.AmendTerms
+	11, // 18: fedfence.v1.Command.set_study_state:type_name -> fedfence.v1.SetStudyState
+	12, // 19: fedfence.v1.Command.acquire_epoch:type_name -> fedfence.v1.AcquireEpoch
+	13, // 20: fedfence.v1.Command.open_round:type_name -> fedfence.v1.OpenRound
+	14, // 21: fedfence.v1.Command.publish:type_name -> fedfence.v1.Publish
+	16, // 22: fedfence.v1.Command.abort_round:type_name -> fedfence.v1.AbortRound
+	17, // 23: fedfence.v1.Command.restore:type_name -> fedfence.v1.Restore
+	18, // 24: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
+	31, // 25: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
+	19, // 26: fedfence.v1.Command.register_credential:type_name -> fedfence.v1.Credential
+	20, // 27: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
+	15, // 28: fedfence.v1.Command.request_query:type_name -> fedfence.v1.RequestQuery
+	9,  // 29: fedfence.v1.Command.rollback:type_name -> fedfence.v1.Rollback
+	10, // 30: fedfence.v1.Command.exclude_mandates:type_name -> fedfence.v1.ExcludeMandates
+	1,  // 31: fedfence.v1.Command.key_authorization:type_name -> fedfence.v1.SignedPayload
+	32, // 32: fedfence.v1.Command.rotate_secret:type_name -> fedfence.v1.RotateSecret
+	19, // 33: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
+	21, // 34: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
+	2,  // 35: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
+	2,  // 36: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
+	0,  // 37: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
+	22, // 38: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
+	23, // 39: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_record_proto_init() }
@@ -2322,7 +2441,7 @@ func file_fedfence_v1_record_proto_init() {
 	}
 	file_fedfence_v1_node_trust_proto_init()
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_record_proto_msgTypes[19].OneofWrappers = []any{
+	file_fedfence_v1_record_proto_msgTypes[20].OneofWrappers = []any{
 		(*Command_Enroll)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Revocation)(nil),
@@ -2340,6 +2459,7 @@ func file_fedfence_v1_record_proto_init() {
 		(*Command_Review)(nil),
 		(*Command_RegisterCredential)(nil),
 		(*Command_MarkBenchmarkCluster)(nil),
+		(*Command_RequestQuery)(nil),
 		(*Command_Rollback)(nil),
 		(*Command_ExcludeMandates)(nil),
 		(*Command_KeyAuthorization)(nil),
@@ -2351,7 +2471,7 @@ func file_fedfence_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_record_proto_rawDesc), len(file_fedfence_v1_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
