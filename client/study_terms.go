@@ -88,11 +88,22 @@ func (c *Client) ReviewStudy(ctx context.Context, review *fedfencev1.Review, opt
 	return response.GetStudy(), err
 }
 
-// ApproveStudy approves the pending terms in study, unless they have been replaced
+// ApproveStudy approves the pending terms and configuration in study, unless they have been replaced
 // since. It requires the reviewer role.
 func (c *Client) ApproveStudy(ctx context.Context, study *fedfencev1.Study, options ...CallOption) (*fedfencev1.Study, error) {
-	hash := protocol.ComputeTermsHash(study.GetPendingTerms().GetDocument())
-	return c.ReviewStudy(ctx, &fedfencev1.Review{StudyId: study.GetId(), Decision: fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, TermsHash: hash[:]}, options...)
+	return c.ReviewStudy(ctx, NewApproval(study), options...)
+}
+
+// NewApproval returns the review that approves exactly what awaits review in study.
+func NewApproval(study *fedfencev1.Study) *fedfencev1.Review {
+	review := &fedfencev1.Review{
+		StudyId: study.GetId(), Decision: fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, Config: study.GetPendingConfig(),
+	}
+	if terms := study.GetPendingTerms(); terms != nil {
+		hash := protocol.ComputeTermsHash(terms.GetDocument())
+		review.TermsHash = hash[:]
+	}
+	return review
 }
 
 // MarkBenchmarkCluster lets aggregators disclose their noise, permanently. The

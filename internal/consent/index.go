@@ -68,6 +68,15 @@ func (x *Index) ContainsMandate(index uint32) bool {
 	return x.entries.getEntry(index).grantPosition != 0
 }
 
+// GetMandate returns the zero Mandate, which has expired, unless the mandate is active.
+func (x *Index) GetMandate(index uint32) Mandate {
+	e := x.entries.getEntry(index)
+	if e.grantPosition == 0 {
+		return Mandate{}
+	}
+	return Mandate{x.scopes[e.scopeID].Scope, e.grantPosition, e.expiryMs}
+}
+
 // IterateActiveMandates iterates over the active mandates in index order.
 func (x *Index) IterateActiveMandates() iter.Seq2[uint32, Mandate] {
 	return func(yield func(uint32, Mandate) bool) {

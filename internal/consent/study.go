@@ -1,6 +1,7 @@
 package consent
 
 import (
+	"cmp"
 	"errors"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -8,18 +9,24 @@ import (
 
 // The reasons for which a study opens no round.
 var (
-	ErrStudyClosed      = errors.New("study is closed")
-	ErrStudyNotApproved = errors.New("no reviewer has approved the study")
-	ErrStudySuspended   = errors.New("a reviewer has suspended the study")
-	ErrStudyPaused      = errors.New("study is paused")
-	ErrVersionLimit     = errors.New("study has reached its version_limit")
-	ErrOwnerCredential  = errors.New("the ledger knows no valid credential of the study's owner, who can resume the study with one")
+	ErrStudyClosed        = errors.New("study is closed")
+	ErrStudyNotApproved   = errors.New("no reviewer has approved the study")
+	ErrStudySuspended     = errors.New("a reviewer has suspended the study")
+	ErrStudyPaused        = errors.New("study is paused")
+	ErrVersionLimit       = errors.New("study has reached its version_limit")
+	ErrCompensationBudget = errors.New("the rest of the study's compensation_budget cannot pay a full round")
+	ErrOwnerCredential    = errors.New("the ledger knows no valid credential of the study's owner, who can resume the study with one")
 )
 
 // IsPublic reports whether patients may see the study, which is once it has terms in effect.
 func IsPublic(study *fedfencev1.Study) bool {
 	state := study.GetReviewState()
 	return state != fedfencev1.ReviewState_REVIEW_STATE_PENDING && state != fedfencev1.ReviewState_REVIEW_STATE_REJECTED
+}
+
+// GetApprovedConfig returns the configuration of the next round that the study opens.
+func GetApprovedConfig(study *fedfencev1.Study) *fedfencev1.RoundConfig {
+	return cmp.Or(study.GetNextConfig(), study.GetConfig())
 }
 
 // CheckAcceptsGrants returns the reason for which the study refuses grants, or nil.
@@ -48,6 +55,8 @@ func CheckOpensRounds(study *fedfencev1.Study, timeMs int64) error {
 		return ErrVersionLimit
 	case study.GetOwnerRevoked(), expiryMs != 0 && IsExpired(expiryMs, timeMs):
 		return ErrOwnerCredential
+	case !CanPay(study, study.GetTerms(), ComputeMaxRoundCost(study.GetConfig(), study.GetTerms())):
+		return ErrCompensationBudget
 	}
 	return nil
 }

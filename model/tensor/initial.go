@@ -61,12 +61,12 @@ func PrepareStudy(file []byte, config *fedfencev1.RoundConfig) (*InitialVersion,
 	}
 	complete := new(fedfencev1.RoundConfig)
 	proto.Merge(complete, config)
-	complete.MaxScaleExponent, complete.StatisticCount = chooseMaxScaleExponent(config), uint32(statisticCount)
+	complete.MaxScaleExponent, complete.StatisticCount = ChooseMaxScaleExponent(config), uint32(statisticCount)
 	return &InitialVersion{File: file, ParameterCount: count, Config: complete}, nil
 }
 
-// chooseMaxScaleExponent returns the largest exponent at which an update's multiplier
+// ChooseMaxScaleExponent returns the largest exponent at which an update's multiplier
 // fits the vector kernel's int32, and four cohorts fit in a Sum.
-func chooseMaxScaleExponent(config *fedfencev1.RoundConfig) uint32 {
+func ChooseMaxScaleExponent(config *fedfencev1.RoundConfig) uint32 {
 	return uint32(max(1, 31-bits.Len32(max(config.GetMaxWeight(), 1))-max(0, bits.Len32(config.GetCohortSize())-15)))
 }

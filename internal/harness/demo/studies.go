@@ -11,6 +11,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
@@ -147,6 +148,7 @@ func (d *demo) buildRequest(index int, plan studyPlan, memberCount int) (request
 		config.DurationMs *= sideRoundLength
 		epsilon, config.CohortSize, config.VersionLimit = sideEpsilon, sideCohortSize, (config.GetVersionLimit()+sideRoundLength-1)/sideRoundLength
 	}
+	config.CompensationBudget = config.GetVersionLimit() * consent.GetMaxContributorCount(config) * plan.compensationCents
 	if !d.options.WithoutPrivacy {
 		// Twice a patient's mean share of the versions leaves the last rounds enough contributors.
 		maxContributions := min(config.GetVersionLimit(), 1+2*config.GetVersionLimit()*uint64(config.GetCohortSize())/uint64(memberCount))

@@ -44,6 +44,9 @@ func appendModelReference(models []modelReference, record *fedfencev1.Record) []
 	} else if publish := record.GetCommand().GetPublish(); publish != nil {
 		model.studyID, model.version = publish.GetStudyId(), publish.GetParentVersion()+1
 		copy(model.hash[:], publish.GetModelHash())
+	} else if rollback := record.GetCommand().GetRollback(); rollback != nil {
+		model.studyID, model.version = rollback.GetStudyId(), record.GetVersion()
+		copy(model.hash[:], rollback.GetModelHash())
 	} else {
 		return models
 	}

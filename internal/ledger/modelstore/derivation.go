@@ -2,6 +2,7 @@ package modelstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -143,17 +144,27 @@ func DeriveModel(fileSystem vfs.FS, directory string, study *fedfencev1.Study, v
 	if err != nil {
 		return nil, err
 	}
-	derivation.ModelHash = version.GetModelHash()
+	// An amendment may have changed the study's configuration since the version's round.
+	study = proto.CloneOf(study)
+	derivation.ModelHash, study.Config = version.GetModelHash(), cmp.Or(version.GetConfig(), study.GetConfig())
 	return files.computeModel(derivation, parent, study, version.GetCharge())
 }
 
-// materializeModel computes a committed model from its derivation, and stores it. It returns
+// rebuildModel returns a version's model from other local files: a rollback's source, or a derivation and its parent.
+func (s *Store) rebuildModel(version *fedfencev1.Version) ([]byte, error) {
+	studyID := version.GetStudyId()
+	if version.SourceVersion != nil {
+		return s.ReadLocal(studyID, version.GetSourceVersion())
+	}
+	return DeriveModel(s.config.FS, s.config.Directory, s.findStudy(studyID), version,
+		func() ([]byte, error) { return s.ReadLocal(studyID, version.GetNumber()-1) })
+}
+
+// materializeModel rebuilds a committed model, and stores it. It returns
 // ErrMissing if it cannot compute the model, and the model with an error if it cannot store it.
 func (s *Store) materializeModel(model committedModel) ([]byte, error) {
 	data, err, _ := s.materializations.Do(model.path, func() (any, error) {
-		studyID := model.version.GetStudyId()
-		data, err := DeriveModel(s.config.FS, s.config.Directory, s.findStudy(studyID), model.version,
-			func() ([]byte, error) { return s.ReadLocal(studyID, model.version.GetNumber()-1) })
+		data, err := s.rebuildModel(model.version)
 		if err == nil {
 			return data, s.storeModel(model.path, data, func() error { return nil })
 		}

@@ -32,6 +32,12 @@ func parseRound(name string) (uint64, bool) {
 	return round, err == nil
 }
 
+// getRollbackPath names a copy of the source's file, because that file may be evicted while the rollback is the head.
+func (s *Store) getRollbackPath(version *fedfencev1.Version) string {
+	return s.config.FS.PathJoin(s.config.Directory, "studies", strconv.FormatUint(uint64(version.GetStudyId()), 10),
+		"rollbacks", fmt.Sprintf("%d-%x", version.GetNumber(), version.GetModelHash()))
+}
+
 func (s *Store) getInitialDirectory() string {
 	return s.config.FS.PathJoin(s.config.Directory, "initial")
 }
@@ -71,6 +77,8 @@ func (s *Store) listCommittedModels(study *fedfencev1.Study, firstNumber uint64,
 		path := s.getRoundPath(study.GetId(), version.GetRound(), version.GetModelHash())
 		if version.GetNumber() == 0 {
 			path = s.config.FS.PathJoin(s.getInitialDirectory(), formatInitialName(study.GetName(), version.GetModelHash()))
+		} else if version.SourceVersion != nil {
+			path = s.getRollbackPath(version)
 		}
 		models[i] = committedModel{version, path}
 	}

@@ -6,6 +6,7 @@
 //
 //	studies/STUDY/ROUND>>16/ROUND>>8&255/ROUND-HASH   candidates and models of rounds
 //	studies/.../ROUND-HASH-TERMHASH.derivation1       large candidates, as sums to apply to the parent
+//	studies/STUDY/rollbacks/VERSION-HASH              copies of the models that rollbacks name
 //	initial/NAMEHASH-HASH                             candidates and models of version 0
 //	temporary/                                        incomplete writes, removed by Open
 //	progress.json                                     where cleanup, repair and scrub resume

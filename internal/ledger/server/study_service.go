@@ -51,11 +51,7 @@ func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.Creat
 }
 
 func (s studyService) AmendTerms(ctx context.Context, request *fedfencev1.AmendTermsRequest) (response *fedfencev1.AmendTermsResponse, err error) {
-	amend := &fedfencev1.AmendTerms{StudyId: request.GetStudyId()}
-	terms, err := parseRequestedTerms(request.GetTerms())
-	if err == nil {
-		amend.Terms, err = consent.EncodeTerms(request.GetTerms().GetVersion(), terms)
-	}
+	amend, err := buildAmendment(request)
 	if err != nil {
 		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
 	}
@@ -74,6 +70,10 @@ func (s studyService) AmendTerms(ctx context.Context, request *fedfencev1.AmendT
 	}
 	if err := runInSlot(ctx, s.auditSlots, func() (err error) {
 		nowMs, _ := s.replica.GetLedgerTime()
+		if amend.Terms == nil {
+			response = &fedfencev1.AmendTermsResponse{CoveringCount: s.ledger.CountMandates(study, nowMs).GetCovering()}
+			return nil
+		}
 		response, err = s.ledger.CountAmendmentImpact(study.GetId(), amend.GetTerms(), nowMs)
 		return err
 	}); err != nil {
@@ -81,6 +81,18 @@ func (s studyService) AmendTerms(ctx context.Context, request *fedfencev1.AmendT
 	}
 	response.Study = study
 	return response, nil
+}
+
+func buildAmendment(request *fedfencev1.AmendTermsRequest) (*fedfencev1.AmendTerms, error) {
+	amend := &fedfencev1.AmendTerms{StudyId: request.GetStudyId(), Config: request.GetConfig()}
+	if request.GetTerms() == nil && amend.Config != nil {
+		return amend, nil
+	}
+	terms, err := parseRequestedTerms(request.GetTerms())
+	if err == nil {
+		amend.Terms, err = consent.EncodeTerms(request.GetTerms().GetVersion(), terms)
+	}
+	return amend, err
 }
 
 // checkAsCaller returns the error that commitAsCaller would, and changes nothing.

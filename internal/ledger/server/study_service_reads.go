@@ -60,7 +60,7 @@ func redactStudy(caller pki.Identity, study *fedfencev1.Study) *fedfencev1.Study
 		return nil
 	}
 	study = proto.CloneOf(study)
-	study.PendingTerms, study.LastReview = nil, nil
+	study.PendingTerms, study.PendingConfig, study.LastReview = nil, nil, nil
 	if terms := study.GetLastRound().GetTerms(); terms != nil {
 		terms.Document = nil // It would double the reply to a phone.
 	}

@@ -37,8 +37,8 @@ type transaction struct {
 	batchErr error
 	// accepted holds this entry's records, which the database does not have yet, by identity key.
 	accepted map[string]*fedfencev1.Record
-	// rejectedGrants likewise holds this entry's rows of rejectedGrantTable.
-	rejectedGrants map[string]fedfencev1.RejectionReason
+	// rejections likewise holds this entry's rows of rejectedGrantTable and rejectedCallTable.
+	rejections map[string]fedfencev1.RejectionReason
 	// ownsStudies is set once head.studies is no longer shared with the previous head.
 	ownsStudies bool
 	// completedBlock is set if a version completed a block of the audit index.
@@ -173,6 +173,8 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 	var err error
 	if c.grant != nil {
 		rejection, err = t.keepGrantRejected(c, rejection)
+	} else if c.isStudyCall() {
+		rejection, err = t.keepCallRejected(c, rejection)
 	}
 	if rejection != nil || err != nil {
 		return nil, rejection, err

@@ -25,8 +25,12 @@ const (
 // recordRow is a serialized record or a stub.
 type recordRow []byte
 
+// encodeStub returns the record of a rollback unchanged, because it has no manifest.
 func encodeStub(leaf []byte) (recordRow, error) {
 	record, err := recordRow(leaf).parseRecord()
+	if record.GetCommand().GetRollback() != nil {
+		return leaf, err
+	}
 	publish := record.GetCommand().GetPublish()
 	if err != nil || publish == nil || recordRow(leaf).isStub() {
 		return nil, newMalformedRowError(recordTable)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -53,14 +52,10 @@ func (l *Ledger) readAuditPage(ctx context.Context, patient protocol.PatientID, 
 	if err != nil {
 		return nil, err
 	}
-	for i, p := range summary.participations {
-		if len(encodedToken) > 0 {
-			summary.participations[i].isRetired = slices.Contains(token.retiredStudies, p.study.Id)
-		} else if p.isRetired {
-			token.retiredStudies = append(token.retiredStudies, p.study.Id)
-		}
-	}
 	return readSnapshot(l, func(reader snapshot) (*fedfencev1.GetAuditResponse, error) {
+		if err := token.state.restoreSummary(reader, &summary, token.position); err != nil {
+			return nil, err
+		}
 		a := newAudit(reader, patient, token.position, summary.TimeMs)
 		a.response.Cluster = summary.GetClusterInfo(nowMs)
 		if err := errors.Join(a.readKeyGeneration(), a.addRestoreNotice()); err != nil {
@@ -68,6 +63,9 @@ func (l *Ledger) readAuditPage(ctx context.Context, patient protocol.PatientID, 
 		}
 		if err := a.readWindow(ctx, token.windowStart, limits.windowSize); err != nil {
 			return nil, err
+		}
+		if len(encodedToken) == 0 && a.nextWindowStart != 0 && summary.ClusterVersion >= signedTermsVersion {
+			token.state = newFirstPageState(summary)
 		}
 		if len(token.cursors) == 0 {
 			if err := a.addStudies(summary.participations); err != nil {

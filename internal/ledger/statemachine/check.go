@@ -83,6 +83,10 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 		return cmp.Or(r.checkDocument(c), r.checkModelHolders(kind.CreateStudy.ModelHolders))
 	case *fedfencev1.Command_AmendTerms:
 		return r.checkAmendTerms(c, kind.AmendTerms)
+	case *fedfencev1.Command_Rollback:
+		return r.checkRollback(c.Actor, kind.Rollback)
+	case *fedfencev1.Command_ExcludeMandates:
+		return r.checkExclusion(c.Actor, kind.ExcludeMandates)
 	case *fedfencev1.Command_SetStudyState:
 		return r.checkOwner(c.Actor, kind.SetStudyState.StudyId)
 	case *fedfencev1.Command_AcquireEpoch:
@@ -238,6 +242,8 @@ func (r rules) checkPublish(actor string, publish *fedfencev1.Publish, manifest 
 		return newRejection(reasonInvalidArgument, "total_weight is %d, expected %d to %d", publish.TotalWeight, count, maxTotalWeight)
 	case publish.Charge != charge:
 		return newRejection(reasonInvalidArgument, "the noise was drawn for charge %d, but the terms of round %d have charge %d", publish.Charge, publish.Round, charge)
+	case !consent.CanPay(study, study.LastRound.Terms, count*study.LastRound.Terms.Scope.Compensation):
+		return newRejection(reasonInvalidArgument, "the compensation_budget of study %d cannot pay %d contributors", study.Id, count)
 	case publish.MaxScaleExponent != study.Config.MaxScaleExponent:
 		return newRejection(reasonInvalidArgument, "max_scale_exponent is %d, but study %d has %d", publish.MaxScaleExponent, study.Id, study.Config.MaxScaleExponent)
 	}
@@ -256,8 +262,9 @@ func (r rules) checkPublish(actor string, publish *fedfencev1.Publish, manifest 
 func (r rules) findUncoveredMandates(studyID uint32, manifest *roaring.Bitmap, timeMs int64) *roaring.Bitmap {
 	round, mandates := r.getStudy(studyID).LastRound, r.getMandates(studyID)
 	uncovered := mandates.active.FindUncovered(manifest, consent.ConvertRoundFromProto(round), timeMs)
-	// Retirement has removed these already. The fence checks the budget itself, so that it does not depend on that.
+	// Retirement has removed these already. The fence checks budgets and exclusions itself, so that it does not depend on that.
 	uncovered.Or(mandates.findExhausted(manifest, consent.GetPrivacy(round.Terms)))
+	uncovered.Or(mandates.findExcluded(manifest))
 	return uncovered
 }
 

@@ -12,7 +12,6 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -189,8 +188,11 @@ func (c *command) parseRequest(cluster protocol.ClusterID) (err error) {
 	case *fedfencev1.Command_CreateStudy:
 		return c.parseCreateStudy(kind.CreateStudy)
 	case *fedfencev1.Command_AmendTerms:
-		c.terms, err = parseTerms(kind.AmendTerms.GetTerms())
-		return err
+		return c.parseAmendment(kind.AmendTerms)
+	case *fedfencev1.Command_Rollback:
+		return validateModelHash(kind.Rollback.GetModelHash())
+	case *fedfencev1.Command_ExcludeMandates:
+		return validateExclusion(kind.ExcludeMandates)
 	case *fedfencev1.Command_SetStudyState:
 		return validateSetStudyState(kind.SetStudyState)
 	case *fedfencev1.Command_Publish:
@@ -240,29 +242,7 @@ func (c *command) parseCreateStudy(create *fedfencev1.CreateStudy) (err error) {
 	case config.MinContributorCount != c.terms.MinContributorCount:
 		return fmt.Errorf("config.min_contributor_count is %d, but terms.document has %d", config.MinContributorCount, c.terms.MinContributorCount)
 	}
-	return validateStudyTerms(c.terms, nil, config)
-}
-
-// addConfigDefaults returns a copy of config in which no field selects a default.
-func addConfigDefaults(config *fedfencev1.RoundConfig) *fedfencev1.RoundConfig {
-	complete := &fedfencev1.RoundConfig{MinContributorCount: protocol.DefaultMinContributorCount, MaxWeight: defaultMaxWeight}
-	proto.Merge(complete, config)
-	return complete
-}
-
-func validateRoundConfig(config *fedfencev1.RoundConfig) error {
-	switch {
-	case config.DurationMs == 0:
-		return errors.New("duration_ms is 0, expected a positive round duration")
-	case config.CohortSize < config.MinContributorCount || config.CohortSize > consent.MaxBitmapCardinality:
-		return fmt.Errorf("cohort_size is %d, expected min_contributor_count (%d) to %d",
-			config.CohortSize, config.MinContributorCount, consent.MaxBitmapCardinality)
-	case !(config.ClipNorm > 0 && config.ClipNorm <= math.MaxFloat32):
-		return fmt.Errorf("clip_norm is %g, expected a positive value within the range of float32", config.ClipNorm)
-	case config.MaxWeight > maxUpdateWeight:
-		return fmt.Errorf("max_weight is %d, above the limit of %d", config.MaxWeight, maxUpdateWeight)
-	}
-	return tensor.ValidateFedAdam(config.FedAdam)
+	return cmp.Or(validateStudyTerms(c.terms, nil, config), validateBudget(config, create.Terms))
 }
 
 func validateSetStudyState(set *fedfencev1.SetStudyState) error {

@@ -1,12 +1,14 @@
 package statemachine
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
 
@@ -26,7 +28,11 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 	case *fedfencev1.Command_CreateStudy:
 		record.StudyId = t.createStudy(c.Actor, kind.CreateStudy)
 	case *fedfencev1.Command_AmendTerms:
-		t.updateStudy(kind.AmendTerms.StudyId, func(study *fedfencev1.Study) { t.amendTerms(study, kind.AmendTerms.Terms) })
+		t.updateStudy(kind.AmendTerms.StudyId, func(study *fedfencev1.Study) { t.amendStudy(study, kind.AmendTerms) })
+	case *fedfencev1.Command_Rollback:
+		t.updateStudy(kind.Rollback.StudyId, func(study *fedfencev1.Study) { record.Version = t.rollBackStudy(study, kind.Rollback) })
+	case *fedfencev1.Command_ExcludeMandates:
+		t.updateStudy(kind.ExcludeMandates.StudyId, func(study *fedfencev1.Study) { t.excludePatients(study, kind.ExcludeMandates.Indexes, record) })
 	case *fedfencev1.Command_Review:
 		t.updateStudy(kind.Review.StudyId, func(study *fedfencev1.Study) { t.reviewStudy(study, kind.Review, record) })
 	case *fedfencev1.Command_SetStudyState:
@@ -79,7 +85,9 @@ func (t *transaction) changeConsent(c *command, record *fedfencev1.Record) {
 	if grant := c.grant; grant != nil {
 		event.isGrant, event.index = true, t.addMandate(grant)
 		record.Granted = &fedfencev1.MandateRef{StudyId: grant.Study, Index: event.index}
-		if t.getMandates(grant.Study).getSpent(event.index) > 0 {
+		if mandates := t.getMandates(grant.Study); mandates.getExclusion(event.index) != nil {
+			t.retireMandates(grant.Study, roaring.BitmapOf(event.index), record)
+		} else if mandates.getSpent(event.index) > 0 {
 			t.retireExhausted(grant.Study, roaring.BitmapOf(event.index), record)
 		}
 	}
@@ -118,7 +126,9 @@ func (t *transaction) createStudy(owner string, create *fedfencev1.CreateStudy) 
 	if len(study.Terms.Document) == 0 {
 		t.setTerms(study, study.Terms)
 	} else {
-		study.ReviewState, study.PendingTerms = reviewPending, study.Terms
+		study.ReviewState = reviewPending
+		study.Config.CompensationBudget = cmp.Or(study.Config.CompensationBudget, consent.DefaultCompensationBudget)
+		submitForReview(study, &fedfencev1.AmendTerms{Terms: study.Terms})
 		study.OwnerRevoked, study.OwnerExpiryMs = t.credentials.describeOwner(owner)
 	}
 	t.setStudy(study)
@@ -145,7 +155,7 @@ func (t *transaction) endRound(study *fedfencev1.Study, state fedfencev1.RoundSt
 	round := study.LastRound
 	round.State, round.Counts, round.EndPosition, round.EndTimeMs = state, counts, t.Position, t.TimeMs
 	t.setRound(round)
-	updateMinContributorCount(study)
+	activateConfig(study)
 }
 
 // setRound stores a round without the document of its terms, which termsTable holds once.
@@ -164,12 +174,13 @@ func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev
 		ModelHash: publish.ModelHash, ParentModelHash: round.ParentModelHash, OpenPosition: round.OpenPosition,
 		ContributorCount: uint32(manifest.GetCardinality()), TotalWeight: publish.TotalWeight, Charge: publish.Charge,
 	}
+	if t.ClusterVersion >= signedTermsVersion {
+		version.Config = study.Config
+	}
+	t.payContributors(study, round.Terms, version.ContributorCount)
 	t.addVersion(version, round.Terms.Scope.Compensation)
 	if version.Charge != 0 {
 		t.chargeManifest(version, manifest)
-	}
-	if study.HeadVersion%auditindex.BlockSize == 0 {
-		t.completedBlock = true
 	}
 }
 
@@ -177,4 +188,7 @@ func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev
 func (t *transaction) addVersion(version *fedfencev1.Version, compensation uint64) {
 	version.PinnedPosition, version.PublishTimeMs = t.Position, t.TimeMs
 	t.setRow(getVersionKey(version.StudyId, version.Number), versionRow{version, compensation}.appendValue(t.buffer[:0]))
+	if version.Number > 0 && version.Number%auditindex.BlockSize == 0 {
+		t.completedBlock = true
+	}
 }

@@ -57,14 +57,19 @@ func newGeneratedStudy(b testing.TB, commons *workload.Workload, group workload.
 	require.NoError(b, err)
 	g.applyCommands(g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
 		Name: group.Name, Terms: g.terms, ParameterCount: uint32(group.ParameterCount), ModelHash: g.drawBytes(32), ModelHolders: holders,
-		Config: &fedfencev1.RoundConfig{DurationMs: uint32(1000 * group.RoundSeconds), CohortSize: uint32(group.CohortSize), MinContributorCount: 1, ClipNorm: 1},
+		Config: &fedfencev1.RoundConfig{
+			DurationMs: uint32(1000 * group.RoundSeconds), CohortSize: uint32(group.CohortSize), MinContributorCount: 1, ClipNorm: 1,
+			CompensationBudget: consent.MaxCompensationBudget,
+		},
 	}}}), g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: 1}}}))
 	g.approveTerms(g.terms)
 	return g
 }
 
 func (g *generatedStudy) approveTerms(terms *fedfencev1.Terms) {
-	g.applyCommands(g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_Review{Review: &fedfencev1.Review{StudyId: 1, Decision: decisionApprove, TermsHash: terms.Hash}}}))
+	g.applyCommands(g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_Review{Review: &fedfencev1.Review{
+		StudyId: 1, Decision: decisionApprove, TermsHash: terms.Hash, Config: g.ledger.ListStudies()[0].PendingConfig,
+	}}}))
 }
 
 func (g *generatedStudy) openLedger() {

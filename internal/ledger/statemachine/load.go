@@ -69,7 +69,7 @@ func (s *store) loadTables() error {
 				summaries[shard] = grants[shard][i]
 			}
 			s.mandates[i].firstIndexes = buildFirstIndexes(summaries)
-			return s.mandates[i].loadSpent(s.db, entry.study)
+			return errors.Join(s.mandates[i].loadSpent(s.db, entry.study), s.mandates[i].loadExclusions(s.db, entry.study.Id))
 		})
 	}
 	return group.Wait()

@@ -28,6 +28,8 @@ type mandateTable struct {
 	firstIndexes []uint32
 	// spent is indexed by first index. Elements beyond its length are 0.
 	spent []uint64
+	// exclusions has the excluded patients, by first index.
+	exclusions map[uint32]*fedfencev1.Exclusion
 }
 
 // getSpent returns the sum of the charges of the mandate's patient, or 0 for an unknown mandate.
@@ -64,12 +66,18 @@ func (t *transaction) chargeManifest(version *fedfencev1.Version, manifest *roar
 		m.spent[m.firstIndexes[index]] += version.Charge
 		return true
 	})
-	for chunk := int(version.Number % spentStorePeriod); chunk*spentChunkLength < len(m.spent); chunk += spentStorePeriod {
+	t.storeSpent(version.StudyId, version.Number)
+}
+
+// storeSpent stores the chunks of a version. loadSpent relies on it for every version, also one that charges nothing.
+func (t *transaction) storeSpent(studyID uint32, versionNumber uint64) {
+	m := t.getMandates(studyID)
+	for chunk := int(versionNumber % spentStorePeriod); chunk*spentChunkLength < len(m.spent); chunk += spentStorePeriod {
 		t.buffer = t.buffer[:0]
 		for _, spent := range m.spent[chunk*spentChunkLength : min((chunk+1)*spentChunkLength, len(m.spent))] {
 			t.buffer = binary.AppendUvarint(t.buffer, spent)
 		}
-		t.setRow(spentTable.newKey().addUint32(version.StudyId).addUint32(uint32(chunk)), t.buffer)
+		t.setRow(spentTable.newKey().addUint32(studyID).addUint32(uint32(chunk)), t.buffer)
 	}
 }
 
@@ -86,6 +94,9 @@ func (m *mandateTable) loadSpent(reader pebble.Reader, study *fedfencev1.Study) 
 		var row versionRow
 		if err := readRequiredRow(reader, getVersionKey(study.Id, study.HeadVersion-age), row.parseValue); err != nil {
 			return err
+		}
+		if row.SourceVersion != nil {
+			continue
 		}
 		manifest, err := readManifest(reader, row.PinnedPosition)
 		if err != nil {

@@ -3,10 +3,10 @@ package statemachine
 import "slices"
 
 // An encoded page token is a format byte, position, windowStart, and the cursors. Before
-// that come pageTokenRetiredTag and the study ID for each of retiredStudies.
+// that may come pageTokenStateTag and a firstPageState.
 const (
 	pageTokenFormatVersion = 1
-	pageTokenRetiredTag    = 2
+	pageTokenStateTag      = 2
 	pageTokenHeaderSize    = 1 + 8 + 8
 	pageTokenCursorSize    = 4 + 4 + 8
 )
@@ -20,9 +20,8 @@ type pageToken struct {
 	// cursors holds the next contribution of each study that has one left, in
 	// study order. It is empty for the first page of a window.
 	cursors []contributionCursor
-	// retiredStudies are those whose active mandate was retired at position.
-	// The ledger forgets that when the mandate ends, and a later window may list it.
-	retiredStudies []uint32
+	// state is nil in an audit of one window, and at the initial cluster version, whose replicas cannot parse it.
+	state *firstPageState
 }
 
 type contributionCursor struct {
@@ -31,8 +30,8 @@ type contributionCursor struct {
 }
 
 func (t pageToken) encodeToken() (out []byte) {
-	for _, study := range t.retiredStudies {
-		out = bigEndian.AppendUint32(append(out, pageTokenRetiredTag), study)
+	if t.state != nil {
+		out = t.state.appendEncoding(append(out, pageTokenStateTag))
 	}
 	out = bigEndian.AppendUint64(bigEndian.AppendUint64(append(out, pageTokenFormatVersion), t.position), t.windowStart)
 	for _, cursor := range t.cursors {
@@ -48,8 +47,8 @@ func parsePageToken(data []byte, currentPosition uint64) (pageToken, error) {
 		return pageToken{position: currentPosition}, nil
 	}
 	var token pageToken
-	for ; len(data) > 4 && data[0] == pageTokenRetiredTag; data = data[1+4:] {
-		token.retiredStudies = append(token.retiredStudies, bigEndian.Uint32(data[1:]))
+	if data[0] == pageTokenStateTag {
+		token.state, data = parseFirstPageState(data[1:])
 	}
 	if len(data) < pageTokenHeaderSize || data[0] != pageTokenFormatVersion || (len(data)-pageTokenHeaderSize)%pageTokenCursorSize != 0 {
 		return pageToken{}, ErrInvalidPageToken

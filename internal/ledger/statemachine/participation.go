@@ -22,6 +22,7 @@ type participation struct {
 	spent uint64
 	// isRetired is set if the patient's last mandate is active, but retired.
 	isRetired bool
+	exclusion *fedfencev1.Exclusion
 }
 
 // summarizePatient returns once the database has every row of the summary's state.
@@ -43,12 +44,17 @@ func (l *Ledger) summarizePatient(ctx context.Context, patient protocol.PatientI
 
 func (r rules) describeParticipation(link studyLink) participation {
 	mandates := r.getMandates(link.study)
-	return participation{r.getStudy(link.study), link, mandates.getSpent(link.index), link.isActive && !mandates.active.ContainsMandate(link.index)}
+	return participation{
+		study: r.getStudy(link.study), link: link, spent: mandates.getSpent(link.index),
+		isRetired: link.isActive && !mandates.active.ContainsMandate(link.index), exclusion: mandates.getExclusion(link.index),
+	}
 }
 
 // getCoverage describes an active mandate of the patient.
 func (p participation) getCoverage(mandate consent.Mandate, timeMs int64) fedfencev1.Coverage {
 	switch {
+	case p.exclusion != nil:
+		return fedfencev1.Coverage_COVERAGE_EXCLUDED
 	case !consent.GetPrivacy(p.study.Terms).AllowsContribution(p.spent):
 		return fedfencev1.Coverage_COVERAGE_BUDGET_EXHAUSTED
 	case p.isRetired || !mandate.CoversRound(consent.NewFutureRound(p.study.Terms), timeMs):
@@ -70,6 +76,7 @@ func (a *audit) addStudies(participations []participation) error {
 		}
 		a.response.Studies = append(a.response.Studies, &fedfencev1.AuditStudy{
 			StudyId: p.study.Id, StudyName: p.study.Name, State: p.study.State, ReviewState: p.study.ReviewState, Terms: terms, Spent: p.spent,
+			Exclusion: p.exclusion,
 		})
 		for _, mandate := range study.mandates {
 			for len(terms) > 1 && terms[1].ApprovalPosition < mandate.GrantPosition {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -32,7 +33,9 @@ func validateReview(review *fedfencev1.Review) error {
 	hashSize := 0
 	switch decision := review.GetDecision(); decision {
 	case decisionApprove, decisionReject:
-		hashSize = len(protocol.Hash{})
+		if review.Config == nil || len(review.TermsHash) > 0 {
+			hashSize = len(protocol.Hash{})
+		}
 	case decisionSuspend, decisionReinstate:
 	default:
 		return fmt.Errorf("decision is %v, expected approve, reject, suspend or reinstate", decision)
@@ -64,10 +67,14 @@ func (r rules) checkReview(review *fedfencev1.Review) *fedfencev1.Rejection {
 
 func checkReviewedTerms(review *fedfencev1.Review, study *fedfencev1.Study) *fedfencev1.Rejection {
 	switch pending := study.PendingTerms; {
-	case pending == nil:
+	case pending == nil && len(review.TermsHash) > 0:
 		return newRejection(reasonTermsChanged, "study %d has no terms that await review", study.Id)
-	case !bytes.Equal(review.TermsHash, pending.Hash):
+	case !bytes.Equal(review.TermsHash, pending.GetHash()):
 		return newRejection(reasonTermsChanged, "terms_hash is %x, but the pending terms of study %d have %x: read them again", review.TermsHash, study.Id, pending.Hash)
+	case !proto.Equal(review.Config, study.PendingConfig):
+		return newRejection(reasonTermsChanged, "config differs from the pending_config of study %d: read it again", study.Id)
+	case review.Editorial && pending == nil:
+		return newRejection(reasonInvalidArgument, "editorial is set, but the amendment of study %d changes no terms", study.Id)
 	case review.Editorial && !consent.IsPublic(study):
 		return newRejection(reasonInvalidArgument, "editorial is set, but study %d has no earlier approved terms", study.Id)
 	case review.Editorial:
@@ -82,9 +89,13 @@ func (t *transaction) reviewStudy(study *fedfencev1.Study, review *fedfencev1.Re
 	study.LastReview = review
 	switch review.Decision {
 	case decisionApprove:
-		t.approveTerms(study, review.Editorial, record)
+		if study.PendingTerms != nil {
+			t.approveTerms(study, review.Editorial, record)
+		}
+		study.NextConfig, study.PendingConfig = cmp.Or(study.PendingConfig, study.NextConfig), nil
+		activateConfig(study)
 	case decisionReject:
-		if study.PendingTerms = nil; study.ReviewState == reviewPending {
+		if study.PendingTerms, study.PendingConfig = nil, nil; study.ReviewState == reviewPending {
 			study.ReviewState = reviewRejected
 		}
 	case decisionSuspend:
@@ -110,7 +121,6 @@ func (t *transaction) approveTerms(study *fedfencev1.Study, isEditorial bool, re
 	}
 	study.Title, study.PendingTerms = terms.Texts[0].Title, nil
 	t.setTerms(study, next)
-	updateMinContributorCount(study)
 }
 
 // findRetiredByNarrowing returns the mandates that would cover the narrower terms
@@ -123,11 +133,4 @@ func (r rules) findRetiredByNarrowing(study *fedfencev1.Study, next *fedfencev1.
 	retired := mandates.active.FindUncovered(covering, consent.NewFutureRound(study.Terms), r.TimeMs)
 	retired.Or(mandates.findExhausted(covering, consent.GetPrivacy(next)))
 	return retired
-}
-
-// updateMinContributorCount copies the count from the current terms, unless an open round still needs its own.
-func updateMinContributorCount(study *fedfencev1.Study) {
-	if study.LastRound.GetState() != roundOpen {
-		study.Config.MinContributorCount = cmp.Or(study.Terms.MinContributorCount, study.Config.MinContributorCount)
-	}
 }

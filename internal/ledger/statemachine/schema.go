@@ -26,8 +26,10 @@ const (
 	spentTable         table = 'f' // study, chunk number -> varints of mandateTable.spent
 	segmentTable       table = 'g' // study, block of versions -> segment.Reference
 	historyTable       table = 'h' // patient, position -> consentEvent
+	exclusionTable     table = 'i' // study, first index -> Exclusion
 	rejectedGrantTable table = 'j' // patient, write ID -> RejectionReason
 	patientKeyTable    table = 'k' // patient, key generation -> position, public key
+	rejectedCallTable  table = 'l' // hash of a study's command -> RejectionReason
 	mandateRowTable    table = 'm' // study, index -> mandateRow, until the mandate ends or is retired
 	roundTable         table = 'n' // study, number -> Round
 	revokedHolderTable table = 'o' // holder -> number of revocations by name

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
@@ -73,23 +72,6 @@ func (r rules) checkDocument(c *command) *fedfencev1.Rejection {
 	return nil
 }
 
-func (r rules) checkAmendTerms(c *command, amend *fedfencev1.AmendTerms) *fedfencev1.Rejection {
-	if rejection := r.checkOwner(c.Actor, amend.StudyId); rejection != nil {
-		return rejection
-	}
-	study := r.getStudy(amend.StudyId)
-	if expected := study.Terms.Version + 1; amend.Terms.Version != expected {
-		return newRejection(reasonInvalidArgument, "terms.version is %d, expected %d: read the current terms and amend those", amend.Terms.Version, expected)
-	}
-	if c.terms == nil {
-		return r.checkDocument(c)
-	}
-	if err := validateStudyTerms(c.terms, parseStoredTerms(study.Terms), study.Config); err != nil {
-		return newRejection(reasonInvalidArgument, "%v", err)
-	}
-	return nil
-}
-
 // checkSignedTerms requires a grant to name the current terms. Format 1 names none,
 // so it is valid only while the terms are those from before signed terms, or narrower.
 func checkSignedTerms(grant *protocol.Grant, terms *fedfencev1.Terms) *fedfencev1.Rejection {
@@ -101,17 +83,6 @@ func checkSignedTerms(grant *protocol.Grant, terms *fedfencev1.Terms) *fedfencev
 			grant.TermsHash, grant.Study, terms.Hash, terms.Version)
 	}
 	return nil
-}
-
-// amendTerms makes terms without a document current at once, as the initial cluster version does.
-func (t *transaction) amendTerms(study *fedfencev1.Study, terms *fedfencev1.Terms) {
-	if len(terms.Document) == 0 {
-		t.setTerms(study, terms)
-		return
-	}
-	if study.PendingTerms = terms; study.ReviewState == reviewRejected {
-		study.ReviewState = reviewPending
-	}
 }
 
 func (t *transaction) setTerms(study *fedfencev1.Study, terms *fedfencev1.Terms) {
@@ -144,38 +115,4 @@ func listTermsSince(reader pebble.Reader, study *fedfencev1.Study, grantPosition
 	}
 	slices.Reverse(list)
 	return list, nil
-}
-
-// CountAmendmentImpact returns the counts of an AmendTermsResponse at timeMs, for valid terms next.
-func (l *Ledger) CountAmendmentImpact(studyID uint32, next *fedfencev1.Terms, timeMs int64) (*fedfencev1.AmendTermsResponse, error) {
-	return readStore(l, func(s *store) (*fedfencev1.AmendTermsResponse, error) {
-		previous, covering := new(fedfencev1.Terms), roaring.New()
-		err := readRow(s.db, getTermsKey(studyID, next.Version-1), func(value []byte) error { return parseMessage(termsTable, value, previous) })
-		if errors.Is(err, ErrNotFound) {
-			return new(fedfencev1.AmendTermsResponse), nil // The study has never had terms in effect.
-		}
-		if err != nil {
-			return nil, err
-		}
-		round, timeMs := consent.NewFutureRound(previous), max(timeMs, s.head.Load().TimeMs)
-		// Scanning the in-memory index instead would block ApplyEntry.
-		err = scanMandates(s.db, mandateRowTable.newKey().addUint32(studyID), func(_, index uint32, mandate consent.Mandate) error {
-			if mandate.CoversRound(round, timeMs) {
-				covering.Add(index)
-			}
-			return nil
-		})
-		s.tableMutex.RLock()
-		exhaustedCount := s.mandates[studyID-1].findExhausted(covering, consent.GetPrivacy(next)).GetCardinality()
-		s.tableMutex.RUnlock()
-		countUncovered := func(isEditorial bool) uint32 {
-			if protocol.KeepsConsent(parseStoredTerms(previous), parseStoredTerms(next), isEditorial) {
-				return uint32(exhaustedCount)
-			}
-			return uint32(covering.GetCardinality())
-		}
-		return &fedfencev1.AmendTermsResponse{
-			CoveringCount: uint32(covering.GetCardinality()), UncoveredCount: countUncovered(false), EditorialUncoveredCount: countUncovered(true),
-		}, err
-	})
 }

@@ -90,7 +90,7 @@ func (m *machine) replayRecords(t require.TestingT) *Ledger {
 func listDerivedRows(t require.TestingT, l *Ledger) map[string]string {
 	rows := make(map[string]string)
 	require.NoError(t, scanRows(l.current.Load().db, metadataTable.newKey().getPrefixEnd(), nil, func(k key, value []byte) error {
-		if table(k[0]) != rejectedGrantTable {
+		if table(k[0]) != rejectedGrantTable && table(k[0]) != rejectedCallTable {
 			rows[string(k)] = string(value)
 		}
 		return nil

@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"errors"
+
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -17,7 +19,7 @@ func (t *transaction) raiseClusterVersion(version uint32) error {
 	t.ClusterVersion = version
 	for _, entry := range t.studies {
 		study := proto.CloneOf(entry.study)
-		if err := t.addDocuments(study); err != nil {
+		if err := errors.Join(t.addDocuments(study), t.addCompensationPaid(study)); err != nil {
 			return err
 		}
 		study.OwnerRevoked, study.OwnerExpiryMs = t.credentials.describeOwner(study.Owner)
@@ -43,6 +45,20 @@ func (t *transaction) addDocuments(study *fedfencev1.Study) error {
 		}
 	}
 	return nil
+}
+
+// addCompensationPaid sums what the study's versions paid, so that a later budget counts them.
+func (t *transaction) addCompensationPaid(study *fedfencev1.Study) error {
+	terms := new(fedfencev1.Terms)
+	return scanPrefix(t.store.db, versionTable.newKey().addUint32(study.Id), func(_ key, value []byte) error {
+		var row versionRow
+		err := row.parseValue(value)
+		if err == nil && row.TermsVersion != terms.Version {
+			err = readMessage(t.store.db, getTermsKey(study.Id, row.TermsVersion), terms)
+		}
+		t.payContributors(study, terms, row.GetContributorCount())
+		return err
+	})
 }
 
 // clearLaterFields removes the fields that the initial cluster version lacks. Its replicas

@@ -9,6 +9,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
@@ -176,9 +177,10 @@ func createStudy(ctx context.Context, researcher *client.Client, w *workload.Wor
 		Name:  formatStudyName(w.Seed, study),
 		Terms: terms,
 		Config: &fedfencev1.RoundConfig{
-			DurationMs: uint32(study.RoundSeconds.ConvertToDuration().Milliseconds()),
-			CohortSize: uint32(study.CohortSize),
-			ClipNorm:   ClipNorm,
+			DurationMs:         uint32(study.RoundSeconds.ConvertToDuration().Milliseconds()),
+			CohortSize:         uint32(study.CohortSize),
+			ClipNorm:           ClipNorm,
+			CompensationBudget: consent.MaxCompensationBudget,
 		},
 		Paused:       true,
 		InitialModel: model,

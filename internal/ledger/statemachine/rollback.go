@@ -1,0 +1,38 @@
+package statemachine
+
+import (
+	"fmt"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+)
+
+// checkRollback leaves the model's hash to the proposing replica, which has read the model. An auditor's replay checks it.
+func (r rules) checkRollback(actor string, rollback *fedfencev1.Rollback) *fedfencev1.Rejection {
+	if rejection := r.checkOwner(actor, rollback.StudyId); rejection != nil {
+		return rejection
+	}
+	study := r.getStudy(rollback.StudyId)
+	if rollback.SourceVersion >= study.HeadVersion {
+		return newRejection(reasonInvalidArgument, "source_version is %d, expected a version before the head of study %d, version %d",
+			rollback.SourceVersion, study.Id, study.HeadVersion)
+	}
+	return rejectInactiveStudy(study, consent.CheckAcceptsGrants(study))
+}
+
+// rollBackStudy returns the number of the new version. The open round's parent is no longer the head, so it ends.
+func (t *transaction) rollBackStudy(study *fedfencev1.Study, rollback *fedfencev1.Rollback) uint64 {
+	if study.LastRound.GetState() == roundOpen {
+		t.abortRound(study, fmt.Sprintf("the owner rolled the study back to version %d", rollback.SourceVersion), nil)
+	}
+	t.addVersion(&fedfencev1.Version{
+		StudyId: study.Id, Number: study.HeadVersion + 1, TermsVersion: study.Terms.Version,
+		ModelHash: rollback.ModelHash, ParentModelHash: study.HeadModelHash, SourceVersion: &rollback.SourceVersion,
+	}, 0)
+	study.HeadVersion, study.HeadModelHash = study.HeadVersion+1, rollback.ModelHash
+	if consent.GetPrivacy(study.Terms).IsPrivate() {
+		t.getMandates(study.Id).extendSpent()
+		t.storeSpent(study.Id, study.HeadVersion)
+	}
+	return study.HeadVersion
+}
