@@ -187,6 +187,7 @@ func (p *Participant[F]) participateInRound(ctx context.Context, mandate Mandate
 	if upload == nil {
 		return outcome, trainingErr
 	}
+	upload.Payload = selection.CompactPayload(upload.Payload, upload.ScaleExponent)
 	if err := p.Device.SignUpload(upload); err != nil {
 		return outcome, err
 	}

@@ -18,7 +18,7 @@ var ErrNoExamples = errors.New("trainer had no examples")
 type TrainingTask[F any] struct {
 	Study                uint32
 	Round, ParentVersion uint64
-	// Model is the parent version as a safetensors file.
+	// Model is the parent version as a safetensors file. The weights of a large model are rounded to 16 bits.
 	Model []byte
 	// Parameters are the values of all tensors of Model, in file order. The Trainer may modify them.
 	Parameters []float32
@@ -106,13 +106,14 @@ func (p *Participant[F]) trainInBackground(ctx context.Context, selection *Selec
 }
 
 func (p *Participant[F]) trainUpdate(ctx context.Context, selection *Selection, terms *protocol.Terms, deadline time.Time) (*protocol.Upload, error) {
-	model, err := tensor.ParseModel(selection.Model)
+	file := tensor.DecodeDownload(selection.Model)
+	model, err := tensor.ParseModel(file)
 	if err != nil {
 		return nil, fmt.Errorf("parse assigned model: %w", err)
 	}
 	task := &TrainingTask[F]{
 		Study: p.Study, Round: selection.Round, ParentVersion: selection.ParentVersion,
-		Model: selection.Model, Parameters: model.Parameters, Data: make(map[string]F), Columns: make(map[string][]string),
+		Model: file, Parameters: model.Parameters, Data: make(map[string]F), Columns: make(map[string][]string),
 		MaxWeight: selection.MaxWeight, Deadline: deadline,
 	}
 	for _, name := range selection.Scope.Fields {
@@ -140,6 +141,15 @@ func (p *Participant[F]) trainUpdate(ctx context.Context, selection *Selection, 
 		return nil, fmt.Errorf("quantize update: %w", err)
 	}
 	return upload, nil
+}
+
+// CompactPayload returns a payload of int16 values in the smallest encoding that the aggregator and the model allow.
+func (s *Selection) CompactPayload(plain []byte, scaleExponent uint8) []byte {
+	format := tensor.UpdateFormat{ParameterCount: int(s.ParameterCount)}
+	if !s.isV2 || !format.AllowsCompact() || tensor.RequestsExactTransfer(s.Model) {
+		return plain
+	}
+	return format.CompactPayload(plain, scaleExponent)
 }
 
 func (p *Participant[F]) readField(field protocol.Field) (values F, err error) {

@@ -109,10 +109,10 @@ func TestDownloadRoundsOnlyLargeWeightsThatFitHalfPrecision(t *testing.T) {
 	metadata = nil
 	file = buildFile(tensors[:1], parameters[:count])
 	require.Equal(t, file, EncodeDownload(file))
-	metadata = map[string]string{DownloadMetadataKey: "exact"}
+	metadata = map[string]string{TransferMetadataKey: "exact"}
 	file = buildFile(tensors, parameters)
 	require.Equal(t, file, EncodeDownload(file))
-	metadata[DownloadMetadataKey] = "f32"
+	metadata[TransferMetadataKey] = "f32"
 	_, err := PrepareStudy(buildFile(tensors, parameters), nil)
-	require.ErrorContains(t, err, `fedfence.download is "f32", expected "exact"`)
+	require.ErrorContains(t, err, `fedfence.transfer is "f32", expected "exact"`)
 }

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// DownloadMetadataKey, with the value "exact", makes devices download a model's weights without rounding.
-	DownloadMetadataKey = "fedfence.download"
-	exactDownload       = "exact"
+	// TransferMetadataKey, with the value "exact", turns off 16-bit downloads and compact payloads for a model.
+	TransferMetadataKey = "fedfence.transfer"
+	exactTransfer       = "exact"
 
 	// minRoundedValueCount leaves biases and scales exact, which are few and affect every output.
 	minRoundedValueCount = 4096
@@ -28,7 +28,7 @@ const (
 func EncodeDownload(file []byte) []byte {
 	file = RemoveOptimizerState(file)
 	content, _, err := splitFile(file)
-	if err != nil || content.countValues() < MinLargeParameterCount || content.metadata[DownloadMetadataKey] == exactDownload {
+	if err != nil || content.countValues() < MinLargeParameterCount || content.metadata[TransferMetadataKey] == exactTransfer {
 		return file
 	}
 	kinds, err := content.parseKinds()
@@ -41,6 +41,12 @@ func EncodeDownload(file []byte) []byte {
 		}
 	}
 	return content.encodeFile()
+}
+
+// RequestsExactTransfer reports whether a model file has TransferMetadataKey.
+func RequestsExactTransfer(file []byte) bool {
+	content, _, _ := splitFile(file) // An invalid file has no metadata.
+	return content.metadata[TransferMetadataKey] == exactTransfer
 }
 
 // DecodeDownload returns a result of EncodeDownload with the data types of its version.
@@ -81,8 +87,8 @@ func (t *storedTensor) roundToHalf() {
 }
 
 func (f modelFile) validateDownloadMetadata() error {
-	if value, isSet := f.metadata[DownloadMetadataKey]; isSet && value != exactDownload {
-		return fmt.Errorf("model metadata %s is %.40q, expected %q", DownloadMetadataKey, value, exactDownload)
+	if value, isSet := f.metadata[TransferMetadataKey]; isSet && value != exactTransfer {
+		return fmt.Errorf("model metadata %s is %.40q, expected %q", TransferMetadataKey, value, exactTransfer)
 	}
 	return nil
 }

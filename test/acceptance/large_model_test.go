@@ -51,5 +51,10 @@ func TestLargeModelGetsTheSmallUpdateOfTheOnlyDeviceWithExamples(t *testing.T) {
 	next, err := fleet.ReadModel(e.Context, e.Researcher, e.study, 1)
 	require.NoError(t, err)
 	weights := next.Parameters[:weightCount]
-	require.InEpsilonSlice(t, []float32{1e-5, 1e-5, 2500}, []float32{slices.Min(weights), slices.Max(weights), next.Parameters[weightCount]}, 1e-4)
+	require.InEpsilonSlice(t, []float32{1e-5, 1e-5}, []float32{slices.Min(weights), slices.Max(weights)}, 1.0/125)
+	var mean float64
+	for _, weight := range weights {
+		mean += float64(weight) / weightCount
+	}
+	require.InEpsilonSlice(t, []float32{1e-5, 2500}, []float32{float32(mean), next.Parameters[weightCount]}, 1e-4)
 }

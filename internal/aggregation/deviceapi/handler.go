@@ -3,6 +3,7 @@ package deviceapi
 import (
 	"context"
 
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -17,6 +18,7 @@ type Handler interface {
 	ScreenUploadV2(prefix []byte, bodySize int) *protocol.Refusal
 	HandleUpload(body []byte) *protocol.Refusal
 	HandleUploadV2(body []byte) *protocol.Refusal
+	HandleParsedUpload(header *protocol.Upload, payload *retention.Buffer) *protocol.Refusal
 }
 
 // route maps a path to methods of Handler. It has either those of a check-in or those of an upload.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/base/poller"
@@ -43,6 +44,8 @@ type Config struct {
 	TLS *tls.Config
 	// UploadBudgetBytes bounds the memory of the uploads that are being received.
 	UploadBudgetBytes int64
+	// Retention, if not nil, supplies that memory, so that the Handler can retain a payload without a copy.
+	Retention *retention.Store
 	// BallastBytes are allocated and never touched, which delays each garbage collection by as many.
 	// A TLS handshake leaves much garbage, and a higher GOGC would have no bound.
 	BallastBytes int64
@@ -91,6 +94,7 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 	defer runtime.KeepAlive(make([]byte, config.BallastBytes))
 	fileCount := min(fileLimit, maxConnectionCount+reservedFileCount)
 	connectionLimit := max(fileCount-reservedFileCount, fileCount/2)
+	config.Retention = cmp.Or(config.Retention, new(retention.Store))
 	s := &server{
 		Config: config, ctx: ctx, maxKeptCount: connectionLimit * 9 / 10,
 		uploadBudget:  admission.NewBudget(max(config.UploadBudgetBytes, maxUploadSize)),

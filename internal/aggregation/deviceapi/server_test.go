@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -56,6 +57,10 @@ func (mockHandler) HandleUpload(body []byte) *protocol.Refusal {
 		return &protocol.Refusal{Code: protocol.CodeBadSignature}
 	}
 	return nil
+}
+
+func (h mockHandler) HandleParsedUpload(_ *protocol.Upload, payload *retention.Buffer) *protocol.Refusal {
+	return h.HandleUpload(bytes.Join(payload.GetParts(), nil))
 }
 
 func (h mockHandler) CheckInV2(ctx context.Context, body []byte) (round.Selection, *protocol.Refusal) {

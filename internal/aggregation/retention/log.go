@@ -18,24 +18,27 @@ type Log struct {
 	blocks [][]byte
 	tail   []byte
 	// borrowed are the blocks that belong to the store's budget.
-	borrowed [][]byte
-	spill    *spillFile
+	borrowed   [][]byte
+	spill      *spillFile
+	readBuffer []byte
 }
 
 // NewLog returns an empty log.
 func (s *Store) NewLog() *Log { return &Log{store: s} }
 
-// AppendBytes adds data and returns its offset. After an error the log is still
+func (l *Log) getSize() int64 { return int64(len(l.blocks))*BlockSize + int64(len(l.tail)) }
+
+// appendBytes adds data and returns its offset. After an error the log is still
 // usable, and everything appended earlier is intact.
-func (l *Log) AppendBytes(data []byte) (offset int64, err error) {
-	offset = int64(len(l.blocks))*blockSize + int64(len(l.tail))
+func (l *Log) appendBytes(data []byte) (offset int64, err error) {
+	offset = l.getSize()
 	for len(data) > 0 {
 		if len(l.tail) == cap(l.tail) {
 			if err := l.startBlock(); err != nil {
 				return 0, err
 			}
 		}
-		count := min(len(data), blockSize-len(l.tail))
+		count := min(len(data), BlockSize-len(l.tail))
 		l.tail, data = append(l.tail, data[:count]...), data[count:]
 	}
 	return offset, nil
@@ -51,7 +54,7 @@ func (l *Log) startBlock() error {
 			l.blocks = append(l.blocks, l.tail)
 		}
 	case l.tail == nil:
-		next = make([]byte, 0, blockSize)
+		next = make([]byte, 0, BlockSize)
 	default:
 		if err := l.spillTail(); err != nil {
 			return fmt.Errorf("write retained updates to %s: %w", l.store.spillDirectory, err)
@@ -73,11 +76,11 @@ func (l *Log) spillTail() error {
 	return l.spill.writeBlock(len(l.blocks), l.tail)
 }
 
-// ReadAt fills buffer with the bytes at an offset that AppendBytes returned. It fails
+// readAt fills buffer with the bytes at an offset that appendBytes returned. It fails
 // rather than return bytes that changed on disk.
-func (l *Log) ReadAt(buffer []byte, offset int64) error {
+func (l *Log) readAt(buffer []byte, offset int64) error {
 	for len(buffer) > 0 {
-		index, block := int(offset/blockSize), l.tail
+		index, block := int(offset/BlockSize), l.tail
 		if index < len(l.blocks) {
 			block = l.blocks[index]
 		}
@@ -87,7 +90,7 @@ func (l *Log) ReadAt(buffer []byte, offset int64) error {
 				return fmt.Errorf("read block %d of retained updates: %w", index, err)
 			}
 		}
-		count := copy(buffer, block[offset%blockSize:])
+		count := copy(buffer, block[offset%BlockSize:])
 		buffer, offset = buffer[count:], offset+int64(count)
 	}
 	return nil
@@ -128,7 +131,7 @@ func createSpillFile(directory string) (*spillFile, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &spillFile{file: file, cipher: aead, sealed: make([]byte, blockSize+aead.Overhead())}, nil
+	return &spillFile{file: file, cipher: aead, sealed: make([]byte, BlockSize+aead.Overhead())}, nil
 }
 
 // getNonce derives the nonce from the slot. A slot is written again only after

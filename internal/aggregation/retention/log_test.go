@@ -14,7 +14,7 @@ import (
 func TestLogsReturnWhatWasAppendedWithinTheBudget(t *testing.T) {
 	directory := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
-		budgetBytes := int64(rapid.IntRange(0, 6).Draw(t, "budget_blocks")) * blockSize
+		budgetBytes := int64(rapid.IntRange(0, 6).Draw(t, "budget_blocks")) * BlockSize
 		store, err := NewStore(budgetBytes, directory)
 		require.NoError(t, err)
 		defer func() { require.NoError(t, store.Close()) }()
@@ -27,9 +27,9 @@ func TestLogsReturnWhatWasAppendedWithinTheBudget(t *testing.T) {
 				logs[i].ReleaseBlocks()
 				clear(expected[i])
 			}
-			data := make([]byte, rapid.SampledFrom([]int{1, 8192, blockSize - 1, blockSize, 2*blockSize + 7}).Draw(t, "size"))
+			data := make([]byte, rapid.SampledFrom([]int{1, 8192, BlockSize - 1, BlockSize, 2*BlockSize + 7}).Draw(t, "size"))
 			_, _ = random.Read(data)
-			offset, err := logs[i].AppendBytes(data)
+			offset, err := logs[i].appendBytes(data)
 			require.NoError(t, err)
 			expected[i][offset] = data
 			require.LessOrEqual(t, store.GetUsedBytes(), budgetBytes)
@@ -37,7 +37,7 @@ func TestLogsReturnWhatWasAppendedWithinTheBudget(t *testing.T) {
 		for i, log := range logs {
 			for offset, data := range expected[i] {
 				buffer := make([]byte, len(data))
-				require.NoError(t, log.ReadAt(buffer, offset))
+				require.NoError(t, log.readAt(buffer, offset))
 				require.True(t, bytes.Equal(data, buffer), "log %d differs at offset %d", i, offset)
 			}
 			log.ReleaseBlocks()
@@ -53,20 +53,20 @@ func TestSpilledBlocksAreUnlinkedEncryptedAndAuthenticated(t *testing.T) {
 	log := store.NewLog()
 	defer log.ReleaseBlocks()
 	plaintext := []byte("a patient's update")
-	_, err = log.AppendBytes(bytes.Repeat(plaintext, blockSize/8))
+	_, err = log.appendBytes(bytes.Repeat(plaintext, BlockSize/8))
 	require.NoError(t, err)
 
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
-	stored := make([]byte, blockSize)
+	stored := make([]byte, BlockSize)
 	_, err = log.spill.file.ReadAt(stored, 0)
 	require.NoError(t, err)
 	require.False(t, bytes.Contains(stored, plaintext))
 
 	_, err = log.spill.file.WriteAt([]byte{^stored[100]}, 100)
 	require.NoError(t, err)
-	require.ErrorContains(t, log.ReadAt(make([]byte, 10), 0), "authentication failed")
+	require.ErrorContains(t, log.readAt(make([]byte, 10), 0), "authentication failed")
 }
 
 func TestFailedAppendKeepsEarlierData(t *testing.T) {
@@ -75,17 +75,17 @@ func TestFailedAppendKeepsEarlierData(t *testing.T) {
 	require.NoError(t, err)
 	log := store.NewLog()
 	defer log.ReleaseBlocks()
-	firstOffset, err := log.AppendBytes([]byte("first"))
+	firstOffset, err := log.appendBytes([]byte("first"))
 	require.NoError(t, err)
-	_, err = log.AppendBytes(make([]byte, blockSize))
+	_, err = log.appendBytes(make([]byte, BlockSize))
 	require.ErrorIs(t, err, os.ErrNotExist)
 
 	require.NoError(t, os.Mkdir(directory, 0o700))
-	otherOffset, err := log.AppendBytes([]byte("other"))
+	otherOffset, err := log.appendBytes([]byte("other"))
 	require.NoError(t, err)
 	for offset, expected := range map[int64]string{firstOffset: "first", otherOffset: "other"} {
 		buffer := make([]byte, len(expected))
-		require.NoError(t, log.ReadAt(buffer, offset))
+		require.NoError(t, log.readAt(buffer, offset))
 		require.Equal(t, expected, string(buffer))
 	}
 }

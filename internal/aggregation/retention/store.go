@@ -9,12 +9,14 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
-// blockSize is the unit of allocation, encryption and disk I/O.
-const blockSize = 256 << 10
+// BlockSize is the unit of allocation, encryption and disk I/O. A payload can be summed in parts of this size.
+const BlockSize = 256 * tensor.CompactBlockSize
 
-// Store owns the memory budget that all rounds share. It is safe for concurrent use.
+// Store owns the memory budget that all rounds share. It is safe for concurrent use. The zero Store has no budget.
 type Store struct {
 	spillDirectory string
 	// region is mapped outside the Go heap. On the heap it would raise the
@@ -27,21 +29,21 @@ type Store struct {
 }
 
 // NewStore returns a store that holds budgetBytes in memory, plus at most two
-// blocks of 256 KiB per Log, and the rest in spillDirectory.
+// blocks per Log, and the rest in spillDirectory.
 func NewStore(budgetBytes int64, spillDirectory string) (*Store, error) {
 	store := &Store{spillDirectory: spillDirectory}
-	blockCount := int(budgetBytes / blockSize)
+	blockCount := int(budgetBytes / BlockSize)
 	if blockCount <= 0 {
 		return store, nil
 	}
 	var err error
-	store.region, err = unix.Mmap(-1, 0, blockCount*blockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	store.region, err = unix.Mmap(-1, 0, blockCount*BlockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
-		return nil, fmt.Errorf("map %d bytes for retained updates: %w", blockCount*blockSize, err)
+		return nil, fmt.Errorf("map %d bytes for retained updates: %w", blockCount*BlockSize, err)
 	}
 	adviseHugePages(store.region)
 	for i := blockCount; i > 0; i-- {
-		store.free = append(store.free, store.region[(i-1)*blockSize:(i-1)*blockSize:i*blockSize])
+		store.free = append(store.free, store.region[(i-1)*BlockSize:(i-1)*BlockSize:i*BlockSize])
 	}
 	return store, nil
 }
@@ -55,7 +57,7 @@ func (s *Store) allocateBlock() []byte {
 	}
 	block := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
-	return block
+	return block[:0]
 }
 
 func (s *Store) releaseBlocks(blocks [][]byte) {
@@ -68,7 +70,7 @@ func (s *Store) releaseBlocks(blocks [][]byte) {
 func (s *Store) GetUsedBytes() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return int64(len(s.region) - len(s.free)*blockSize)
+	return int64(len(s.region) - len(s.free)*BlockSize)
 }
 
 // Close unmaps the memory. Every Log must have been released.

@@ -155,15 +155,15 @@ func (a *Aggregator) loadTask(ctx context.Context, r *round) (*encodedTask, erro
 	if err != nil {
 		return nil, err
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.taskMutex.Lock()
+	defer r.taskMutex.Unlock()
 	if r.task.Load() == nil {
 		task := protocol.Task{
 			Round: r.info.GetNumber(), CloseTimeMs: r.info.GetCloseTimeMs(),
 			TermsVersion: r.info.GetTerms().GetVersion(), Scope: r.coverage.Scope,
 			ParentVersion: r.info.GetParentVersion(), ParentModelHash: protocol.Hash(r.info.GetParentModelHash()),
 			ParameterCount: uint32(r.parameterCount), ClipNorm: r.config.GetClipNorm(), MaxWeight: r.format.MaxWeight,
-			Charge: r.format.Charge, MaxScaleExponent: r.format.MaxScaleExponent, Model: tensor.RemoveOptimizerState(model),
+			Charge: r.format.Charge, MaxScaleExponent: r.format.MaxScaleExponent, Model: tensor.EncodeDownload(model),
 		}
 		copy(task.TermsHash[:], r.info.GetTerms().GetHash())
 		encoded := &encodedTask{v2: task.AppendV2(nil), getV1: sync.OnceValue(func() []byte { return task.Append(nil) })}

@@ -22,6 +22,8 @@ type round struct {
 	format         tensor.UpdateFormat
 	// task is nil until the first selection needs it.
 	task atomic.Pointer[encodedTask]
+	// taskMutex is held while task is encoded, which must not delay the consent stream.
+	taskMutex sync.Mutex
 
 	mu sync.Mutex
 	// closed is set by the first collection. The accepted set is final from then on.
@@ -43,12 +45,10 @@ type round struct {
 	totalWeight  uint64
 	// failure is the cause of a subtraction that could not be done, or of the round's end.
 	failure error
-	// payload is the buffer for reading a retained update.
-	payload []byte
 }
 
 type update struct {
-	offset        int64
+	entry         retention.Entry
 	weight        uint32
 	scaleExponent uint8
 	// digest tells a repeated upload from a different one.
@@ -65,7 +65,7 @@ func newRound(study *fedfencev1.Study, log *retention.Log) *round {
 }
 
 // addUpdate retains a verified update and adds it to the sum.
-func (r *round) addUpdate(upload *protocol.Upload, digest protocol.ID, timeMs int64) *protocol.Refusal {
+func (r *round) addUpdate(upload *protocol.Upload, payload *retention.Buffer, digest protocol.ID, timeMs int64) *protocol.Refusal {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed {
@@ -80,16 +80,16 @@ func (r *round) addUpdate(upload *protocol.Upload, digest protocol.ID, timeMs in
 	if r.failure != nil {
 		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator has lost its share of the round")
 	}
-	offset, err := r.log.AppendBytes(upload.Payload)
+	entry, err := r.log.RetainBuffer(payload)
 	if err != nil {
 		return newTemporaryRefusal(protocol.CodeOverloaded, "this aggregator has no space to retain the update")
 	}
 	if r.sum == nil {
 		r.sum = r.format.NewSum()
 	}
-	r.updates[upload.Mandate] = update{offset, upload.Weight, upload.ScaleExponent, digest}
+	r.updates[upload.Mandate] = update{entry, upload.Weight, upload.ScaleExponent, digest}
 	r.contributors.Add(upload.Mandate)
-	r.format.AddUpdate(r.sum, upload.Payload, upload.ScaleExponent, int64(upload.Weight))
+	r.format.AddParts(r.sum, payload.GetParts(), upload.ScaleExponent, int64(upload.Weight))
 	r.totalWeight += uint64(upload.Weight)
 	return nil
 }
@@ -114,14 +114,12 @@ func (r *round) subtractUpdate(sum tensor.Sum, mandate uint32) uint64 {
 	if r.failure != nil {
 		return 0
 	}
-	if r.payload == nil {
-		r.payload = make([]byte, r.format.GetPayloadSize())
-	}
 	retained := r.updates[mandate]
-	if r.failure = r.log.ReadAt(r.payload, retained.offset); r.failure != nil {
+	var parts [][]byte
+	if parts, r.failure = r.log.ReadEntry(retained.entry); r.failure != nil {
 		return 0
 	}
-	r.format.AddUpdate(sum, r.payload, retained.scaleExponent, -int64(retained.weight))
+	r.format.AddParts(sum, parts, retained.scaleExponent, -int64(retained.weight))
 	return uint64(retained.weight)
 }
 

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
+	"fmt"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -51,18 +53,23 @@ func (a *Aggregator) handleUpload(parse uploadParser, body []byte) *protocol.Ref
 	if err != nil {
 		return newRefusal(protocol.CodeMalformed, "%v", err)
 	}
-	return a.recordUploadRefusal(&upload, a.acceptUpload(&upload))
+	return a.HandleParsedUpload(&upload, retention.WrapBytes(upload.Payload))
 }
 
-func (a *Aggregator) acceptUpload(upload *protocol.Upload) *protocol.Refusal {
-	r, refusal := a.admitUpload(upload, len(upload.Payload))
+// HandleParsedUpload is HandleUpload for a payload that was received apart from its header. It ignores header.Payload.
+func (a *Aggregator) HandleParsedUpload(header *protocol.Upload, payload *retention.Buffer) *protocol.Refusal {
+	return a.recordUploadRefusal(header, a.acceptUpload(header, payload))
+}
+
+func (a *Aggregator) acceptUpload(upload *protocol.Upload, payload *retention.Buffer) *protocol.Refusal {
+	r, refusal := a.admitUpload(upload, payload.GetSize())
 	if refusal != nil {
 		return refusal
 	}
-	if !r.format.CheckNorm(upload.Payload, upload.ScaleExponent) {
+	if !r.format.CheckPartsNorm(payload.GetParts(), upload.ScaleExponent) {
 		return newRefusal(protocol.CodeNormExceeded, "the update's L2 norm exceeds the study's bound of %d steps", int64(tensor.MaxQuantized)<<upload.ScaleExponent)
 	}
-	signed := upload.SignedBytes(a.config.Cluster)
+	signed := upload.EncodeSignedMessage(a.config.Cluster, payload.ComputeHash())
 	if !a.config.Environment.VerifySignature(protocol.SignedMessage{Key: upload.Key, Message: signed, Signature: upload.Signature[:]}) {
 		return newRefusal(protocol.CodeBadSignature, "the signature does not match the update")
 	}
@@ -73,7 +80,7 @@ func (a *Aggregator) acceptUpload(upload *protocol.Upload) *protocol.Refusal {
 		return refusal
 	}
 	digest := sha256.Sum256(signed)
-	return r.addUpdate(upload, protocol.ID(digest[:]), timeMs)
+	return r.addUpdate(upload, payload, protocol.ID(digest[:]), timeMs)
 }
 
 // admitUpload makes every check that does not need the payload's content.
@@ -97,8 +104,8 @@ func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*rou
 		return nil, newRefusal(protocol.CodeWrongParent, "the parent model hash is not that of version %d", r.info.GetParentVersion())
 	case upload.TermsVersion != r.info.GetTerms().GetVersion():
 		return nil, newRefusal(protocol.CodeWrongTerms, "the update names terms version %d, but the round has %d", upload.TermsVersion, r.info.GetTerms().GetVersion())
-	case payloadSize != r.format.GetPayloadSize():
-		return nil, newRefusal(protocol.CodeWrongLength, "the payload has %d bytes, expected %d", payloadSize, r.format.GetPayloadSize())
+	case payloadSize != r.format.GetPayloadSize() && payloadSize != r.format.GetCompactPayloadSize():
+		return nil, refuseWrongLength(r.format, payloadSize)
 	case upload.Weight == 0 || upload.Weight > r.format.MaxWeight:
 		return nil, newRefusal(protocol.CodeBadWeight, "the weight is %d, expected 1 to %d", upload.Weight, r.format.MaxWeight)
 	case upload.ScaleExponent > r.format.MaxScaleExponent:
@@ -107,6 +114,14 @@ func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*rou
 		return nil, r.refuseNotCovered(timeMs)
 	}
 	return r, nil
+}
+
+func refuseWrongLength(format tensor.UpdateFormat, payloadSize int) *protocol.Refusal {
+	refusal := newRefusal(protocol.CodeWrongLength, "the payload has %d bytes, expected %d", payloadSize, format.GetPayloadSize())
+	if format.AllowsCompact() {
+		refusal.Message += fmt.Sprintf(", or %d if it is compact", format.GetCompactPayloadSize())
+	}
+	return refusal
 }
 
 func (a *Aggregator) hasValidTicket(upload *protocol.Upload, device protocol.ID) bool {

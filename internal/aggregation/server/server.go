@@ -99,7 +99,7 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	}
 	defer stopMetrics()
 
-	devicePort.Handler, devicePort.ReportLoad = s.aggregator, s.reportLoad
+	devicePort.Handler, devicePort.ReportLoad, devicePort.Retention = s.aggregator, s.reportLoad, store
 	// Each call of a publication would otherwise wait for a core behind a batch of device requests.
 	devicePort.HasUrgentWork = func() bool { return s.view.IsPublicationDue(time.Now()) }
 	peerServer := s.newPeerServer()

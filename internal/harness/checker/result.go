@@ -31,8 +31,8 @@ type Round struct {
 	// AttainableCount is the smaller of the cohort size and the supply, or 0 if the round has no minimum selection.
 	AttainableCount                       int
 	SelectedCount, FirstHalfSelectedCount int
-	// TransferBytes is the size of the parameters that selected devices downloaded, and of the included updates.
-	TransferBytes    int
+	// ParameterCount is 0 unless the round was published.
+	ParameterCount   int
 	ContributorCount int
 	// EligibleCount is the number of well-formed updates that were scheduled at
 	// least 100 ms before Close, and whose mandate covered the round until it ended.
@@ -91,7 +91,7 @@ func summarizeRound(r *round) Round {
 	if v := r.version; v != nil {
 		summary.Published, summary.Readable = history.ConvertLedgerTime(r.endTimeMs), v.firstRead
 		summary.ContributorCount = int(v.manifest.GetCardinality())
-		summary.TransferBytes = r.study.parameterCount * (float32Size*summary.SelectedCount + 2*summary.ContributorCount)
+		summary.ParameterCount = r.study.parameterCount
 		summary.IncludedEligibleCount = int(v.manifest.AndCardinality(&r.eligible))
 		summary.ExcludedCount = int(roaring.AndNot(&r.acceptedUncovered, v.manifest).GetCardinality())
 	}

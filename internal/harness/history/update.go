@@ -88,7 +88,22 @@ func SampleCoordinates(seed uint64, study uint32, round uint64, parameterCount i
 	return coordinates
 }
 
-// AttachPayload sets Values from the payload of an update that is not seeded.
+// ExpandPayload returns the int16 values of a plain or compact payload without statistics.
+// It shares no code with the servers' decoder.
+func ExpandPayload(payload []byte, parameterCount int) []byte {
+	const blockLength, stepSize = 128, 2
+	if len(payload) >= 2*parameterCount {
+		return payload
+	}
+	values := make([]byte, 0, 2*parameterCount)
+	for i := range parameterCount {
+		block := payload[i/blockLength*(stepSize+blockLength):]
+		values = binary.LittleEndian.AppendUint16(values, binary.LittleEndian.Uint16(block)*uint16(int8(block[stepSize+i%blockLength])))
+	}
+	return values
+}
+
+// AttachPayload sets Values from the int16 payload of an update that is not seeded.
 // Study and Round must be set. It keeps the whole payload, without copying it,
 // if the round's parent is version 0. Of those rounds exactly one is published,
 // however many are aborted, and shards agree on them without communication.

@@ -17,7 +17,7 @@ func newPublishedRound(closeMs, lagMs int64, includedCount int) checker.Round {
 	return checker.Round{
 		Close: convertMs(closeMs), Published: convertMs(closeMs + 1), Readable: convertMs(closeMs + lagMs), WasReachable: true,
 		ContributorCount: includedCount, EligibleCount: 100, IncludedEligibleCount: includedCount, ExcludedCount: 1,
-		AttainableCount: 200, FirstHalfSelectedCount: includedCount, TransferBytes: 15e6,
+		AttainableCount: 200, FirstHalfSelectedCount: includedCount, SelectedCount: 140, ParameterCount: 20_000,
 	}
 }
 

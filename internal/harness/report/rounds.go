@@ -8,6 +8,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/harness/checker"
 	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 const (
@@ -86,7 +87,9 @@ func (r *Report) countVersion(round checker.Round, isOnTime bool, phaseDuration 
 	r.ExcludedUpdateCount += round.ExcludedCount
 	if isOnTime {
 		r.OnTimeUpdateCount += round.ContributorCount
-		r.GoodputMegabitsPerSecond += float64(round.TransferBytes) * 8 / 1e6 / float64(phaseDuration)
+		downloadBytes, updateBytes := tensor.EstimateTransferSizes(round.ParameterCount)
+		transferBytes := downloadBytes*round.SelectedCount + updateBytes*round.ContributorCount
+		r.GoodputMegabitsPerSecond += float64(transferBytes) * 8 / 1e6 / float64(phaseDuration)
 	}
 }
 

@@ -34,13 +34,20 @@ class Model:
     metadata: dict[str, str]
 
 
-def parse_model(file: bytes) -> Model:
+def parse_header(file: bytes) -> tuple[dict[str, Any], dict[str, str], int]:
+    """Return the entries of the tensors, the metadata, and the offset of the data."""
     with report_malformed("safetensors model"):
         data_start = _LENGTH_SIZE + int.from_bytes(file[:_LENGTH_SIZE], "little")
         if data_start > len(file):
             raise InvalidDataError(f"header ends at byte {data_start}, but the file has {len(file)} bytes")
         header = json.loads(file[_LENGTH_SIZE:data_start])
         metadata = dict(header.pop(_METADATA_KEY, None) or {})
+    return header, metadata, data_start
+
+
+def parse_model(file: bytes) -> Model:
+    header, metadata, data_start = parse_header(file)
+    with report_malformed("safetensors model"):
         tensors, offset = {}, 0
         for name, entry in sorted(header.items(), key=lambda item: (item[1]["data_offsets"], item[0])):
             start, end = entry["data_offsets"]

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any, Protocol
 
 from fedfence.client import Client, Study
+from fedfence.compact import allows_compact_payload, compact_payload
 from fedfence.consent import MAX_CLOCK_OFFSET_MS, Mandate
 from fedfence.device import Device, Selection
 from fedfence.device_messages import Assignment, MandateSigner
@@ -208,7 +209,10 @@ class Participant:
                 # Otherwise a model that fails only on certain records would reveal them through the manifest.
                 _logger.warning("training failed, so the update is zeros", exc_info=True)
                 update, training_error = Update(bytes(2 * assignment.parameter_count)), error
-            body = signer.encode_upload(assignment, update.weight, update.payload, update.scale_exponent)
+            payload = update.payload
+            if allows_compact_payload(assignment):
+                payload = compact_payload(payload, assignment.parameter_count, update.scale_exponent)
+            body = signer.encode_upload(assignment, update.weight, payload, update.scale_exponent)
             self._device.upload_update(selection, body, check_cancellation)
             return Outcome(
                 assignment.round,

@@ -54,8 +54,10 @@ def train_update(
         "parent_version": assignment.parent_version,
         "remaining_seconds": selection.compute_training_deadline() - time.monotonic(),
     }
-    # The copies allow fit to train in place.
-    trained, example_count, metrics = client.fit([model.tensors[name].copy() for name in names], config)
+    # The copies allow fit to train in place. A float16 tensor is the rounded download of a float32 one.
+    arrays = [model.tensors[name] for name in names]
+    arrays = [array.astype("f4" if array.dtype == "<f2" else array.dtype) for array in arrays]
+    trained, example_count, metrics = client.fit(arrays, config)
     if example_count <= 0:
         raise NoExamplesError(f"fit reported {example_count} examples")
     if not isinstance(trained, Mapping):

@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -101,9 +101,9 @@ def quantize_delta(delta: _Vector, clip_norm: float, max_scale_exponent: int) ->
     scale, exponent, largest = _MAX_QUANTIZED / max(_compute_norm(delta), clip_norm), 0, max(delta.max(), -delta.min())
     while exponent < max_scale_exponent and 2 * scale * largest <= _MAX_QUANTIZED:
         scale, exponent = 2 * scale, exponent + 1
-    squared_bound, margin, generator = _MAX_QUANTIZED**2 * 4**exponent, 2.0**-15, np.random.default_rng()
-    quantized = np.empty(delta.size, "<i2")
-    while True:
+    quantized, generator = np.empty(delta.size, "<i2"), np.random.default_rng()
+
+    def round_values(scale: float) -> int:
         squared_norm = 0
         for start in range(0, delta.size, _CHUNK_LENGTH):
             chunk = delta[start : start + _CHUNK_LENGTH] * scale
@@ -113,8 +113,16 @@ def quantize_delta(delta: _Vector, clip_norm: float, max_scale_exponent: int) ->
             quantized[start : start + _CHUNK_LENGTH] = chunk
             # A chunk's sum is an integer below 2**53, so it is exact.
             squared_norm += int(_sum_squares(chunk))
-        if squared_norm <= squared_bound:
-            return quantized.tobytes(), exponent
+        return squared_norm
+
+    fit_norm_bound(scale, exponent, round_values)
+    return quantized.tobytes(), exponent
+
+
+def fit_norm_bound(scale: float, scale_exponent: int, round_values: Callable[[float], int]) -> None:
+    """Call `round_values` with decreasing scales until the squared norm that it returns is within the bound."""
+    squared_bound, margin = _MAX_QUANTIZED**2 * 4**scale_exponent, 2.0**-15
+    while (squared_norm := round_values(scale)) > squared_bound:
         # Rounding has lifted a clipped update above the bound.
         scale *= math.sqrt(squared_bound / squared_norm) * (1 - margin)
         margin *= 2

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/deviceapi"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/plan"
@@ -28,6 +29,7 @@ type floorRound struct {
 
 type study struct {
 	workload.Study
+	format    tensor.UpdateFormat
 	model     []byte
 	modelHash protocol.Hash
 
@@ -49,7 +51,8 @@ func newHandler(run *config.Run) (*handler, error) {
 		if err != nil {
 			return nil, err
 		}
-		h.studies = append(h.studies, &study{Study: definition, model: model, modelHash: sha256.Sum256(model)})
+		format := tensor.UpdateFormat{ParameterCount: definition.ParameterCount}
+		h.studies = append(h.studies, &study{Study: definition, format: format, model: model, modelHash: sha256.Sum256(model)})
 	}
 	return h, nil
 }
@@ -88,7 +91,7 @@ func (h *handler) getOpenRound(studyID uint32) (*study, *floorRound, *protocol.R
 		task := protocol.Task{
 			Round: number, CloseTimeMs: GetRound(h.run, s.Study, number).GetCloseTimeMs(), TermsVersion: 1, Scope: setup.GetScope(),
 			ParentVersion: number - 1, ParentModelHash: s.modelHash, ParameterCount: uint32(s.ParameterCount),
-			ClipNorm: setup.ClipNorm, MaxWeight: plan.MaxWeight, Model: s.model,
+			ClipNorm: setup.ClipNorm, MaxWeight: plan.MaxWeight, Model: tensor.EncodeDownload(s.model),
 		}
 		s.round = &floorRound{number: number, task: task.AppendV2(nil), sum: make(tensor.Sum, s.ParameterCount)}
 	}
@@ -112,6 +115,10 @@ func (h *handler) HandleUploadV2(body []byte) *protocol.Refusal {
 	if err != nil {
 		return newRefusal(protocol.CodeMalformed)
 	}
+	return h.HandleParsedUpload(&upload, retention.WrapBytes(upload.Payload))
+}
+
+func (h *handler) HandleParsedUpload(upload *protocol.Upload, payload *retention.Buffer) *protocol.Refusal {
 	s, r, refusal := h.getOpenRound(upload.Study)
 	switch {
 	case refusal != nil:
@@ -120,15 +127,15 @@ func (h *handler) HandleUploadV2(body []byte) *protocol.Refusal {
 		return newRefusal(protocol.CodeRoundClosed)
 	case upload.ParentModelHash != s.modelHash:
 		return newRefusal(protocol.CodeWrongParent)
-	case len(upload.Payload) != 2*s.ParameterCount:
+	case payload.GetSize() != s.format.GetCompactPayloadSize():
 		return newRefusal(protocol.CodeWrongLength)
 	case !h.verifier.VerifySignature(protocol.SignedMessage{
-		Key: upload.Key, Message: upload.SignedBytes(h.run.Cluster.ID), Signature: upload.Signature[:],
+		Key: upload.Key, Message: upload.EncodeSignedMessage(h.run.Cluster.ID, payload.ComputeHash()), Signature: upload.Signature[:],
 	}):
 		return newRefusal(protocol.CodeBadSignature)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.sum.AddUpdate(upload.Payload, int64(upload.Weight))
+	s.format.AddParts(r.sum, payload.GetParts(), 0, int64(upload.Weight))
 	return nil
 }

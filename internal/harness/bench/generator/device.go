@@ -9,6 +9,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -99,8 +100,8 @@ func (g *generator) checkInDevice(m *membership, pacer *client.Pacer, round uint
 		return errGeneratorFailed
 	}
 	event := history.CheckIn{Request: g.newRequest(scheduled), Study: m.study.created.ID, Round: round, Mandate: latest.index}
-	const float32Size = 4
-	event.LinkAllowance = simulatedDevice.link.ComputeAllowance(float32Size * m.study.ParameterCount)
+	downloadBytes, _ := tensor.EstimateTransferSizes(m.study.ParameterCount)
+	event.LinkAllowance = simulatedDevice.link.ComputeAllowance(downloadBytes)
 	// The call outlasts the timed phase for as long as its selection could count as one in it.
 	ctx, cancel := context.WithCancel(simulatedDevice.attachLink(g.drainContext))
 	defer cancel()

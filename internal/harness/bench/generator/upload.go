@@ -2,7 +2,6 @@ package generator
 
 import (
 	"context"
-	"encoding/binary"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/client"
@@ -71,6 +70,9 @@ func (p *participation) trainModel() error {
 	}
 	seed := p.plan.DeriveTrainingSeed(p.membership.study.Study, p.membership.patient.index)
 	p.trained, _, err = model.EncodeUpdate(train.ComputeSyntheticDelta(model.Parameters, seed), p.selection.ClipNorm, 0, p.selection.Charge != 0)
+	if err == nil {
+		p.trained = p.selection.CompactPayload(p.trained, 0)
+	}
 	return err
 }
 
@@ -83,9 +85,10 @@ func (p *participation) newUploadEvent(scheduled time.Time) *history.Upload {
 		Weight:   1,
 		Validity: validityByDefect[p.behavior.Defect],
 	}
-	event.LinkAllowance = p.simulatedDevice.link.ComputeAllowance(2 * int(p.selection.ParameterCount))
+	_, updateBytes := tensor.EstimateTransferSizes(int(p.selection.ParameterCount))
+	event.LinkAllowance = p.simulatedDevice.link.ComputeAllowance(updateBytes)
 	if p.trained != nil {
-		event.AttachPayload(uint64(p.run.Workload.Seed), p.selection.ParentVersion, p.trained)
+		event.AttachPayload(uint64(p.run.Workload.Seed), p.selection.ParentVersion, history.ExpandPayload(p.trained, int(p.selection.ParameterCount)))
 	}
 	return event
 }
@@ -116,6 +119,7 @@ func (p *participation) buildUpload() (*protocol.Upload, error) {
 		parameterCount := int(p.selection.ParameterCount)
 		payload = make([]byte, 2*parameterCount)
 		history.NewSeededUpdate(uint64(p.run.Workload.Seed), p.selection.Study, p.selection.Round, p.selection.Mandate, parameterCount).FillPayload(payload)
+		payload = p.selection.CompactPayload(payload, 0) // Seeded values of a large model are small enough to stay exact.
 	}
 	upload := p.selection.NewUpload(1, payload)
 	switch p.behavior.Defect {
@@ -124,8 +128,8 @@ func (p *participation) buildUpload() (*protocol.Upload, error) {
 	case plan.DefectLength:
 		upload.Payload = payload[:len(payload)-2]
 	case plan.DefectNorm:
-		// The magnitude of the smallest int16 alone exceeds the bound.
-		upload.Payload = append(binary.LittleEndian.AppendUint16(nil, 0x8000), payload[2:]...)
+		// In both encodings the first value becomes the smallest int16, whose magnitude alone exceeds the bound.
+		upload.Payload = append([]byte{0x00, 0x80, 1}, payload[min(3, len(payload)):]...)[:len(payload)]
 	}
 	err := p.simulatedDevice.device.SignUpload(upload)
 	if p.behavior.Defect == plan.DefectSignature {

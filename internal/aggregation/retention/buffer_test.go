@@ -1,0 +1,49 @@
+package retention
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBuffersAreRetainedWithoutACopyUntilTheBudgetIsUsedUp(t *testing.T) {
+	store, err := NewStore(7*BlockSize, t.TempDir())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	log, random := store.NewLog(), rand.NewChaCha8([32]byte{})
+	receivePayload := func() (*Buffer, []byte) {
+		buffer, payload := store.NewBuffer(), make([]byte, 2*BlockSize+7)
+		_, _ = random.Read(payload)
+		for part := range slices.Chunk(payload, BlockSize) {
+			copy(buffer.AppendPart(len(part)), part)
+		}
+		require.Equal(t, sha256.Sum256(payload), buffer.ComputeHash())
+		return buffer, payload
+	}
+	var entries []Entry
+	var expected [][]byte
+	for range 4 {
+		usedBytes := store.GetUsedBytes()
+		refused, _ := receivePayload()
+		refused.ReleaseBlocks()
+		require.Equal(t, usedBytes, store.GetUsedBytes())
+
+		buffer, payload := receivePayload()
+		entry, err := log.RetainBuffer(buffer)
+		require.NoError(t, err)
+		buffer.ReleaseBlocks()
+		entries, expected = append(entries, entry), append(expected, payload)
+	}
+	for i, entry := range entries {
+		parts, err := log.ReadEntry(entry)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected[i], bytes.Join(parts, nil)), "payload %d differs", i)
+		require.Equal(t, i < 2, entry.parts != nil)
+	}
+	log.ReleaseBlocks()
+	require.Zero(t, store.GetUsedBytes())
+}
