@@ -19,6 +19,8 @@ type Table struct {
 	firstLine int
 	// body is positioned at the first data row.
 	body scanner
+	// isSelected is nil unless SelectRows made the table.
+	isSelected func(Row) bool
 }
 
 // FindColumns returns the index of the column that each of names denotes: the one
@@ -67,10 +69,12 @@ func (t *Table) ForEachRow(handle func(Row) error) error {
 			return fmt.Errorf("line %d: row has %d cells, but line %d has %d (separator %q)", row.Line, len(row.cells), t.firstLine, minWidth, scanner.separator)
 		}
 		row.cells = append(row.cells, make([]string, max(0, width-len(row.cells)))...)
+		if structure.addRow(row); t.isSelected != nil && !t.isSelected(row) {
+			continue
+		}
 		if err := handle(row); err != nil {
 			return fmt.Errorf("line %d: %w", row.Line, err)
 		}
-		structure.addRow(row)
 	}
 	return structure.checkRows()
 }

@@ -46,6 +46,9 @@ type definition struct {
 	MinContributorCount wholeNumber `yaml:"min_contributors"`
 	ClipNorm            *float64    `yaml:"clip_norm"`
 	MaxWeight           wholeNumber `yaml:"max_weight"`
+	MaxWeightShare      float64     `yaml:"max_weight_share"`
+	ReportsClipping     bool        `yaml:"reports_clipping"`
+	TargetClippedShare  float64     `yaml:"target_clipped_share"`
 	Optimizer           optimizer   `yaml:",inline"`
 	Model               struct {
 		File             string `yaml:"file"`
@@ -204,6 +207,7 @@ func (f *File) buildRequest(studyModel []byte, studyAdam *fedfencev1.FedAdam) (*
 			DurationMs: uint32(time.Duration(d.Schedule.RoundDuration).Milliseconds()), VersionLimit: uint64(d.Schedule.VersionLimit),
 			CohortSize: uint32(d.CohortSize), MinContributorCount: uint32(d.MinContributorCount),
 			ClipNorm: d.getClipNorm(), MaxWeight: uint32(d.MaxWeight), FedAdam: fedAdam,
+			MaxWeightShare: d.MaxWeightShare, TargetClippedShare: d.TargetClippedShare, ReportsClipping: d.ReportsClipping && terms.GetPrivacy() != nil,
 		},
 	}, nil
 }

@@ -21,6 +21,7 @@ import (
 type termsDefinition struct {
 	Purpose      string            `yaml:"purpose"`
 	Fields       fieldColumns      `yaml:"fields"`
+	Eligibility  []string          `yaml:"eligibility"`
 	Compensation wholeNumber       `yaml:"compensation"`
 	Currency     string            `yaml:"currency"`
 	Privacy      privacyDefinition `yaml:"privacy"`
@@ -93,10 +94,31 @@ func (d termsDefinition) buildTerms(title string, minContributorCount uint32, sp
 	if terms.Fields, err = d.buildFields(spec); err != nil {
 		return nil, err
 	}
+	if terms.Criteria, err = d.buildCriteria(spec); err != nil {
+		return nil, fmt.Errorf("eligibility: %w", err)
+	}
 	if terms.Texts, err = d.buildTexts(title, terms.Fields); err != nil {
 		return nil, err
 	}
 	return consent.EncodeTerms(1, terms)
+}
+
+func (d termsDefinition) buildCriteria(spec *train.Spec) (criteria []protocol.Criterion, err error) {
+	for _, text := range d.Eligibility {
+		criterion, err := protocol.ParseCriterion(norm.NFC.String(text))
+		if err != nil {
+			return nil, err
+		}
+		// A misspelled category would show only after patients have signed.
+		if spec != nil {
+			isValue := func(category string) bool { return protocol.AreCellsEqual(category, criterion.Value) }
+			if categories := spec.Categories[criterion.Column]; criterion.Operator == "=" && categories != nil && !slices.ContainsFunc(categories, isValue) {
+				return nil, fmt.Errorf("%q names none of the column's categories %.40q", criterion, categories)
+			}
+		}
+		criteria = append(criteria, criterion)
+	}
+	return criteria, nil
 }
 
 // buildFields gives a field without columns those that spec reads, or else one with the field's name.

@@ -120,6 +120,6 @@ func appendSubject(table *Table, random *rand.Rand, beatCount int) {
 			}
 		}
 		values[len(values)-1] = float32(class)
-		table.appendRow(values)
+		table.appendRow(values, table.CountRows()+1)
 	}
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // Values of Definition.Task.
@@ -27,15 +29,19 @@ type Definition struct {
 	EpochCount   int     `json:"epochs" yaml:"epochs"`
 	// Seed determines the initial weights.
 	Seed uint64 `json:"seed" yaml:"seed"`
+	// HoldoutShare is the part of each device's records that only evaluation reads.
+	HoldoutShare float64 `json:"holdout" yaml:"holdout"`
 
 	// Preset is PresetBeats, which replaces all keys below.
 	Preset string `json:"preset" yaml:"preset"`
 	// SampleData is the path of a CSV file that supplies the columns, the
 	// classes and the statistics. Every device receives those.
+	// Without it, the columns are those under Ranges and Categories.
 	SampleData string `json:"sample_data" yaml:"sample_data"`
 	// Columns names the columns of a sample file without a header.
 	Columns []string `json:"columns" yaml:"columns"`
-	Label   string   `json:"label" yaml:"label"`
+	// Label is a column, or a comparison such as "num > 0", which has the classes false and true.
+	Label string `json:"label" yaml:"label"`
 	// Task is classification or regression. By default the label's values decide.
 	Task string `json:"task" yaml:"task"`
 	// Classes lists the values of Label. By default they are those of the sample.
@@ -46,6 +52,8 @@ type Definition struct {
 	// Categories lists the values of categorical features, by column name or
 	// pattern. By default a column of a few words has those of the sample.
 	Categories map[string][]string `json:"categories" yaml:"categories"`
+	// Ranges lists the expected minimum and maximum of numeric columns, by column name or pattern.
+	Ranges map[string][]float64 `json:"ranges" yaml:"ranges"`
 	// MissingValues lists codes such as -999 or UNK, by column name or pattern.
 	MissingValues MissingValues `json:"missing_values" yaml:"missing_values"`
 	// DecimalSeparator is "." or ",", for all files. By default the numbers of each file determine it.
@@ -80,6 +88,7 @@ func (d Definition) BuildInitialModel(directory string) (model []byte, fields []
 // BuildSpec returns the Spec that BuildInitialModel stores in the model.
 func (d Definition) BuildSpec(directory string) (*Spec, error) {
 	spec := &Spec{Version: specVersion, BatchSize: cmp.Or(d.BatchSize, 8), EpochCount: cmp.Or(d.EpochCount, 1), Preset: d.Preset, DecimalSeparator: d.DecimalSeparator}
+	spec.HoldoutShare = d.HoldoutShare
 	if err := validateDecimalSeparator(d.DecimalSeparator); err != nil {
 		return nil, err
 	}
@@ -108,13 +117,13 @@ func (d Definition) BuildSpec(directory string) (*Spec, error) {
 func (d Definition) describeData(spec *Spec, directory string) error {
 	switch {
 	case d.Preset != "" && (d.SampleData != "" || d.Label != "" || d.Task != "" || d.Fields != nil || d.Columns != nil || d.Classes != nil ||
-		d.Categories != nil || d.MissingValues != nil):
-		return errors.New("a preset defines the columns: remove sample_data, columns, label, task, classes, fields, categories and missing_values")
+		d.Categories != nil || d.Ranges != nil || d.MissingValues != nil):
+		return errors.New("a preset defines the columns: remove sample_data, columns, label, task, classes, fields, categories, ranges and missing_values")
 	case d.Preset != "":
 		describeBeats(spec)
 		return nil
-	case d.SampleData == "" || d.Label == "":
-		return fmt.Errorf("model needs sample_data and label, or preset: %s", PresetBeats)
+	case d.SampleData == "" && d.Ranges == nil && d.Categories == nil || d.Label == "":
+		return fmt.Errorf("model needs sample_data and label, or ranges and label, or preset: %s", PresetBeats)
 	case d.Task != "" && d.Task != taskClassification && d.Task != taskRegression:
 		return fmt.Errorf("task is %q, expected %s or %s", d.Task, taskClassification, taskRegression)
 	case d.Architecture == "logistic" && d.Task == taskRegression:
@@ -123,6 +132,9 @@ func (d Definition) describeData(spec *Spec, directory string) error {
 		return errors.New("regression has no classes: remove classes or task")
 	case d.Architecture == "logistic" || d.Classes != nil:
 		d.Task = taskClassification
+	}
+	if d.SampleData == "" {
+		return d.describeWithoutSample(spec)
 	}
 	path := d.SampleData
 	if !filepath.IsAbs(path) {
@@ -135,5 +147,21 @@ func (d Definition) describeData(spec *Spec, directory string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	return nil
+}
+
+// resolveThreshold replaces a Label that is a comparison with its column.
+func (d *Definition) resolveThreshold(spec *Spec) error {
+	if !strings.ContainsAny(d.Label, "<=>") {
+		return nil
+	}
+	threshold, err := protocol.ParseCriterion(csvfile.CleanText(d.Label))
+	if err != nil {
+		return fmt.Errorf("label: %w", err)
+	}
+	if d.Classes != nil || d.Task == taskRegression {
+		return fmt.Errorf("label %q has the classes false and true: remove classes and task", d.Label)
+	}
+	spec.LabelThreshold, d.Label, d.Task, d.Classes = &threshold, threshold.Column, taskClassification, booleanCategories
 	return nil
 }

@@ -21,7 +21,16 @@ func (d Definition) describeSample(spec *Spec, file *csvfile.File) error {
 	for _, name := range d.Columns {
 		columnOrder = append(columnOrder, csvfile.CleanText(name))
 	}
-	source, err := file.FindTable(append([]string{csvfile.CleanText(d.Label)}, columnOrder...), columnOrder)
+	findTable := func() (*csvfile.Table, error) {
+		return file.FindTable(append([]string{csvfile.CleanText(d.Label)}, columnOrder...), columnOrder)
+	}
+	// A column may have a name such as "BMI > 30".
+	if source, err := findTable(); err != nil || len(source.MatchColumns(d.Label)) == 0 {
+		if err := d.resolveThreshold(spec); err != nil {
+			return err
+		}
+	}
+	source, err := findTable()
 	if err != nil {
 		return err
 	}
@@ -31,7 +40,7 @@ func (d Definition) describeSample(spec *Spec, file *csvfile.File) error {
 	if err := d.describeValues(spec, source); err != nil {
 		return err
 	}
-	table, err := spec.loadTable(source)
+	table, err := spec.loadTable(source, nil)
 	if err != nil {
 		return d.explainDefaultFields(err)
 	}
@@ -52,7 +61,7 @@ func (d Definition) describeColumns(spec *Spec, source *csvfile.Table) error {
 		return err
 	}
 	label := source.Names[indexes[0]]
-	fieldByColumn, err := d.mapColumns(source)
+	fieldByColumn, err := d.mapColumns(source, label)
 	if err != nil {
 		return err
 	}
@@ -79,9 +88,11 @@ func (d Definition) describeColumns(spec *Spec, source *csvfile.Table) error {
 }
 
 // mapColumns returns the data field of each column that the model reads.
-func (d Definition) mapColumns(source *csvfile.Table) (map[string]string, error) {
+func (d Definition) mapColumns(source *csvfile.Table, label string) (map[string]string, error) {
 	if d.Fields == nil {
-		return deriveFields(slices.DeleteFunc(slices.Clone(source.Names), func(name string) bool { return name == "" }))
+		return deriveFields(slices.DeleteFunc(slices.Clone(source.Names), func(name string) bool {
+			return name == "" || name != label && d.SampleData != "" && isIdentifierName(name)
+		}))
 	}
 	return resolveFields(d.Fields, source)
 }
@@ -116,7 +127,7 @@ func deriveFields(names []string) (map[string]string, error) {
 	}
 	fieldByColumn := map[string]string{}
 	for _, name := range names {
-		field := strings.Join(fieldNamePattern.FindAllString(strings.ToLower(name), -1), "_")
+		field := joinWords(name)
 		// Patients read field names, so one that has lost letters is no substitute.
 		if field == "" || field[0] <= '9' || strings.ContainsFunc(name, isNonASCIILetter) {
 			return nil, fmt.Errorf("column %q is not usable as a field name, which is ASCII and begins with a letter: list the columns under fields", name)
@@ -124,6 +135,11 @@ func deriveFields(names []string) (map[string]string, error) {
 		fieldByColumn[name] = field
 	}
 	return fieldByColumn, nil
+}
+
+// joinWords returns the ASCII words and the numbers of name in lower case, joined by underscores.
+func joinWords(name string) string {
+	return strings.Join(fieldNamePattern.FindAllString(strings.ToLower(name), -1), "_")
 }
 
 func isNonASCIILetter(character rune) bool {

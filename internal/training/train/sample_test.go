@@ -103,8 +103,8 @@ func TestCategoricalFeaturesBecomeIndicators(t *testing.T) {
 	_, err = spec.LoadFile(writeFile(t, header+"true,X,never,1\n"))
 	require.ErrorContains(t, err, `line 2: column "sex": "X" is not one of the model's categories ["F" "M"]`)
 
-	_, err = buildSampleSpec(t, "name,y\nAn,0\nBinh,1\nChi,0\n", "")
-	require.ErrorContains(t, err, `line 2: column "name": "An" is not a number`)
+	_, err = buildSampleSpec(t, "doctor,y\nAn,0\nBinh,1\nChi,0\n", "")
+	require.ErrorContains(t, err, `line 2: column "doctor": "An" is not a number`)
 	require.Equal(t, []float32{0.5, 0.5, 0}, listMeans(t, "stage,y\nT1,0\nT2,1\n", "categories: {stage: [T1, T2, T3]}"))
 }
 

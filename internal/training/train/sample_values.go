@@ -55,11 +55,8 @@ func (s *Spec) collectValues(source *csvfile.Table) ([]distinctValues, error) {
 
 // describeValues sets the missing values, the classes and the categories of spec,
 // and replaces each categorical feature with its indicators.
-func (d Definition) describeValues(spec *Spec, source *csvfile.Table) (err error) {
-	if spec.MissingValues, err = resolveValues("missing_values", d.MissingValues, source, spec.listColumns()); err != nil {
-		return err
-	}
-	if spec.Categories, err = resolveValues("categories", d.Categories, source, spec.Features); err != nil {
+func (d Definition) describeValues(spec *Spec, source *csvfile.Table) error {
+	if err := d.resolveDeclarations(spec, source); err != nil {
 		return err
 	}
 	columns, err := spec.collectValues(source)
@@ -69,41 +66,69 @@ func (d Definition) describeValues(spec *Spec, source *csvfile.Table) (err error
 	if spec.Classes, err = d.listClasses(columns[len(spec.Features)]); err != nil {
 		return err
 	}
-	var features []Column
 	for i, feature := range spec.Features {
-		categories, isDeclared := spec.Categories[feature.Name]
-		if !isDeclared {
-			if categories, err = columns[i].inferCategories(); err != nil {
-				return d.explainDefaultFields(err)
-			}
-		} else if len(categories) < 2 || len(categories) > maxClassCount {
-			return fmt.Errorf("categories lists %d distinct values for column %q, expected 2 to %d", len(categories), feature.Name, maxClassCount)
+		if spec.Categories[feature.Name] != nil {
+			continue
+		}
+		categories, err := columns[i].inferCategories()
+		if err == nil && d.Fields == nil {
+			err = columns[i].checkNotIdentifier()
+		}
+		if err != nil {
+			return d.explainDefaultFields(err)
 		}
 		if categories != nil {
 			spec.Categories[feature.Name] = categories
 		}
-		features = append(features, expandFeature(feature, len(categories))...)
 	}
-	spec.Features = features
+	spec.expandCategories()
 	return nil
+}
+
+// resolveDeclarations sets the missing values, the categories and the ranges that the study file lists.
+func (d Definition) resolveDeclarations(spec *Spec, source *csvfile.Table) (err error) {
+	if spec.MissingValues, err = resolveValues("missing_values", d.MissingValues, source, spec.listColumns()); err != nil {
+		return err
+	}
+	if spec.Categories, err = resolveValues("categories", d.Categories, source, spec.Features); err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(spec.Categories)) {
+		if count := len(spec.Categories[name]); count < 2 || count > maxClassCount {
+			return fmt.Errorf("categories lists %d distinct values for column %q, expected 2 to %d", count, name, maxClassCount)
+		}
+	}
+	spec.Ranges, err = d.resolveRanges(spec, source)
+	return err
 }
 
 // resolveValues replaces the patterns under a key of the study file with those of columns that they match.
 func resolveValues(key string, valuesByPattern map[string][]string, source *csvfile.Table, columns []Column) (map[string][]string, error) {
-	valuesByColumn, isColumn := map[string][]string{}, map[string]bool{}
+	valuesByColumn := map[string][]string{}
+	return valuesByColumn, forEachMatch(key, valuesByPattern, source, columns, func(name string, values []string) error {
+		valuesByColumn[name] = normalizeClasses(slices.Concat(valuesByColumn[name], values))
+		return nil
+	})
+}
+
+// forEachMatch calls handle with each of columns that a pattern under a key of the study file matches, and the pattern's value.
+func forEachMatch[V any](key string, valueByPattern map[string]V, source *csvfile.Table, columns []Column, handle func(string, V) error) error {
+	isColumn := map[string]bool{}
 	for _, column := range columns {
 		isColumn[column.Name] = true
 	}
-	for _, pattern := range slices.Sorted(maps.Keys(valuesByPattern)) {
+	for _, pattern := range slices.Sorted(maps.Keys(valueByPattern)) {
 		names := slices.DeleteFunc(source.MatchColumns(pattern), func(name string) bool { return !isColumn[name] })
 		if len(names) == 0 {
-			return nil, fmt.Errorf("%s lists %q, which matches none of the model's columns to which it applies", key, pattern)
+			return fmt.Errorf("%s lists %q, which matches none of the model's columns to which it applies", key, pattern)
 		}
 		for _, name := range names {
-			valuesByColumn[name] = normalizeClasses(slices.Concat(valuesByColumn[name], valuesByPattern[pattern]))
+			if err := handle(name, valueByPattern[pattern]); err != nil {
+				return fmt.Errorf("%s: column %q: %w", key, name, err)
+			}
 		}
 	}
-	return valuesByColumn, nil
+	return nil
 }
 
 // inferCategories returns the categories of a column of words, or nil for a column
@@ -123,6 +148,15 @@ func (v distinctValues) inferCategories() ([]string, error) {
 			v.firstLines[first], v.column, first)
 	}
 	return values, v.checkSpellings("categories")
+}
+
+// expandCategories replaces each categorical feature with its indicators.
+func (s *Spec) expandCategories() {
+	var features []Column
+	for _, feature := range s.Features {
+		features = append(features, expandFeature(feature, len(s.Categories[feature.Name]))...)
+	}
+	s.Features = features
 }
 
 // expandFeature returns the inputs for one column: the number itself, one

@@ -7,6 +7,7 @@
 package train
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,7 +18,9 @@ import (
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -42,17 +45,23 @@ type Spec struct {
 	LearningRate float32 `json:"learning_rate"`
 	BatchSize    int     `json:"batch_size"`
 	EpochCount   int     `json:"epochs"`
+	// HoldoutShare is the part of a device's records that training leaves out, for evaluation.
+	HoldoutShare float64 `json:"holdout,omitempty"`
 	// Preset is PresetBeats or empty. A preset derives its inputs from the Features.
 	Preset string `json:"preset,omitempty"`
 	// Features are the inputs of the model, in order.
 	Features []Column `json:"features"`
 	Label    Column   `json:"label"`
+	// LabelThreshold, if set, turns a cell of Label into the class false or true.
+	LabelThreshold *protocol.Criterion `json:"label_threshold,omitempty"`
 	// Classes are the values of Label, in the order of the outputs. Empty selects regression.
 	Classes []string `json:"classes,omitempty"`
 	// ColumnOrder names the columns of a file without a header. Unused columns have an empty name.
 	ColumnOrder []string `json:"column_order"`
 	// Categories are the values of each categorical feature column.
 	Categories map[string][]string `json:"categories,omitempty"`
+	// Ranges are those that the study file declares for numeric columns.
+	Ranges map[string]query.Range `json:"ranges,omitempty"`
 	// MissingValues are each column's codes for a missing value, besides those of csvfile.IsMissing.
 	MissingValues map[string][]string `json:"missing_values,omitempty"`
 	// DecimalSeparator is "." or ",". If it is empty, the numbers of each file determine it.
@@ -92,19 +101,24 @@ func (c Column) standardizeValue(value float32) float32 {
 
 func isNaN(value float32) bool { return math.IsNaN(float64(value)) }
 
-// ParseSpec returns the Spec in the metadata of model, after checking it against the tensors.
-func ParseSpec(model *tensor.Model) (*Spec, error) {
-	encoded, ok := model.Metadata[specMetadataKey]
+// DecodeSpec returns the Spec in a model's metadata, with the means and scales of any federated statistics there.
+func DecodeSpec(metadata map[string]string) (*Spec, error) {
+	encoded, ok := metadata[specMetadataKey]
 	if !ok {
 		return nil, ErrNoSpec
 	}
 	spec := new(Spec)
-	err := json.Unmarshal([]byte(encoded), spec)
-	if err == nil {
-		err = spec.validateSpec()
-	}
-	if err != nil {
+	if err := cmp.Or(json.Unmarshal([]byte(encoded), spec), spec.applyStandardization(metadata), spec.validateSpec()); err != nil {
 		return nil, fmt.Errorf("model metadata %s: %w", specMetadataKey, err)
+	}
+	return spec, nil
+}
+
+// ParseSpec is DecodeSpec that also checks the Spec against the tensors of model.
+func ParseSpec(model *tensor.Model) (*Spec, error) {
+	spec, err := DecodeSpec(model.Metadata)
+	if err != nil {
+		return nil, err
 	}
 	if expected := spec.listTensors(); !reflect.DeepEqual(expected, model.Tensors) {
 		return nil, fmt.Errorf("model has the tensors %v, but its metadata describes %v", model.Tensors, expected)
@@ -124,6 +138,10 @@ func (s *Spec) validateSpec() error {
 		return fmt.Errorf("batch_size is %d, expected 1 to %d", s.BatchSize, maxBatchSize)
 	case s.EpochCount < 1 || s.EpochCount > maxEpochCount:
 		return fmt.Errorf("epochs is %d, expected 1 to %d", s.EpochCount, maxEpochCount)
+	case !(s.HoldoutShare >= 0 && s.HoldoutShare < 1):
+		return fmt.Errorf("holdout is %v, expected at least 0 and less than 1", s.HoldoutShare)
+	case s.LabelThreshold != nil && !slices.Equal(s.Classes, booleanCategories):
+		return fmt.Errorf("classes are %.40q, expected %q for a threshold", s.Classes, booleanCategories)
 	case len(s.Features) == 0:
 		return errors.New("model has no feature: fields must list a column besides the label")
 	case s.Preset != "" && s.Preset != PresetBeats:
@@ -158,8 +176,12 @@ func (s *Spec) DescribeTask() string {
 	if len(s.Classes) == 0 {
 		return fmt.Sprintf("regression of %q on %d features", s.Label.Name, len(s.Features))
 	}
+	label := s.Label.Name
+	if s.LabelThreshold != nil {
+		label = s.LabelThreshold.String()
+	}
 	return fmt.Sprintf("classification of %q by %d features, into %d classes: %.40q",
-		s.Label.Name, len(s.Features), len(s.Classes), s.Classes[:min(len(s.Classes), maxListedCount)])
+		label, len(s.Features), len(s.Classes), s.Classes[:min(len(s.Classes), maxListedCount)])
 }
 
 // ListFields returns the sorted data fields that training reads.

@@ -1,6 +1,9 @@
 package train
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // FieldValues are the columns of one data field, by name. A missing value is
 // NaN, and a class or a category is its index in the Spec's list. Callers must not modify them.
@@ -16,7 +19,7 @@ type Table struct {
 	// columns and values hold each column of the features once, followed by the label.
 	columns []Column
 	values  [][]float32
-	// lines are the line numbers of the rows of a loaded file.
+	// lines are the line numbers of the rows of a loaded file, or the numbers of generated rows.
 	lines []int
 	// recordStarts are the rows at which the column "record" of a beat table changes.
 	recordStarts []int
@@ -26,7 +29,8 @@ func newTable(columns []Column) *Table {
 	return &Table{columns: columns, values: make([][]float32, len(columns))}
 }
 
-func (t *Table) appendRow(values []float32) {
+func (t *Table) appendRow(values []float32, line int) {
+	t.lines = append(t.lines, line)
 	for i, value := range values {
 		t.values[i] = append(t.values[i], value)
 	}
@@ -38,10 +42,38 @@ func (t *Table) CountRows() int { return len(t.values[0]) }
 // SliceRows returns the rows from start up to end. The result aliases t.
 func (t *Table) SliceRows(start, end int) *Table {
 	slice := newTable(t.columns)
+	slice.lines = t.lines[start:end]
 	for i, values := range t.values {
 		slice.values[i] = values[start:end]
 	}
 	return slice
+}
+
+// selectRows returns a copy of the rows with the given indexes.
+func (t *Table) selectRows(rows []int) *Table {
+	selected, values := newTable(t.columns), make([]float32, len(t.columns))
+	for _, row := range rows {
+		for i := range values {
+			values[i] = t.values[i][row]
+		}
+		selected.appendRow(values, t.lines[row])
+	}
+	return selected
+}
+
+// selectHoldout returns the rows that are held out, or the others. With a share of 0, both are all rows. A row is held out if
+// the fractional part of offset + line * phi is below share. That spreads them evenly, and appending rows moves none.
+func (t *Table) selectHoldout(share, offset float64, isHeldOut bool) *Table {
+	if share == 0 {
+		return t
+	}
+	var rows []int
+	for row, line := range t.lines {
+		if _, fraction := math.Modf(offset + float64(line)*math.Phi); (fraction < share) == isHeldOut {
+			rows = append(rows, row)
+		}
+	}
+	return t.selectRows(rows)
 }
 
 // SplitRecords returns runs of rowCount consecutive rows, each within one

@@ -1,11 +1,14 @@
 package train
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // maxCodeDeviation is the number of the sample's standard deviations below its
@@ -16,29 +19,36 @@ const maxCodeDeviation = 6
 // names of each data field in the signed terms. Whatever s holds, no other column
 // is read: a model that names one is an error, and so is a file without a header,
 // in which the model's ColumnOrder could give a signed name to any column.
-func (s *Spec) LoadSignedFile(path string, signedColumns map[string][]string) (*Table, error) {
+func (s *Spec) LoadSignedFile(path string, signedColumns map[string][]string, criteria ...protocol.Criterion) (*Table, error) {
 	if err := s.CheckSignedColumns(signedColumns); err != nil {
 		return nil, err
 	}
-	return s.loadFile(path, nil, s.loadTable)
+	return s.loadFile(path, nil, func(source *csvfile.Table) (*Table, error) { return s.loadTable(source, criteria) })
 }
 
-// LoadFile reads the columns of s from a CSV file. The table has at least one row.
-func (s *Spec) LoadFile(path string) (*Table, error) {
+// LoadFile reads the columns of s from the rows of a CSV file that meet all criteria. The table has at least one row.
+func (s *Spec) LoadFile(path string, criteria ...protocol.Criterion) (*Table, error) {
 	return s.loadFile(path, s.ColumnOrder, func(source *csvfile.Table) (*Table, error) {
-		if s.Version == 1 {
-			source.Names = slices.Clone(source.Names)
-			for i, name := range source.Names {
-				source.Names[i] = csvfile.CollapseName(name)
-			}
-		}
-		table, err := s.loadTable(source)
+		table, err := s.loadTable(s.adaptNames(source), criteria)
 		if err != nil {
 			return nil, err
 		}
 		table.recordStarts, err = findRecordStarts(source, table.lines)
 		return table, err
 	})
+}
+
+// adaptNames returns source with the column names in the form of s.Version.
+func (s *Spec) adaptNames(source *csvfile.Table) *csvfile.Table {
+	if s.Version > 1 {
+		return source
+	}
+	adapted := *source
+	adapted.Names = nil
+	for _, name := range source.Names {
+		adapted.Names = append(adapted.Names, csvfile.CollapseName(name))
+	}
+	return &adapted
 }
 
 func (s *Spec) loadFile(path string, columnOrder []string, load func(*csvfile.Table) (*Table, error)) (_ *Table, err error) {
@@ -71,7 +81,11 @@ func listNames(columns []Column) []string {
 	return names
 }
 
-func (s *Spec) loadTable(source *csvfile.Table) (*Table, error) {
+func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion) (*Table, error) {
+	eligible, err := source.SelectRows(criteria)
+	if err != nil {
+		return nil, err
+	}
 	readers, err := s.newColumnReaders(source)
 	if err != nil {
 		return nil, err
@@ -83,7 +97,7 @@ func (s *Spec) loadTable(source *csvfile.Table) (*Table, error) {
 		}
 	}
 	table, values := newTable(s.listTableColumns()), make([]float32, len(readers))
-	err = forEachCell(source, readers, func(columnIndex int, cell string, line int) (err error) {
+	err = forEachCell(eligible, readers, func(columnIndex int, cell string, line int) (err error) {
 		values[columnIndex], err = readers[columnIndex].parseCell(cell, decimalSeparator)
 		if err == nil && columnIndex == len(values)-1 {
 			table.appendLabeledRow(values, line)
@@ -93,7 +107,9 @@ func (s *Spec) loadTable(source *csvfile.Table) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	if table.CountRows() == 0 {
+	if table.CountRows()+table.UnlabeledRowCount == 0 {
+		return nil, fmt.Errorf("no row meets the eligibility criteria %q", criteria)
+	} else if table.CountRows() == 0 {
 		return nil, fmt.Errorf("no row has a value in the label column %q", s.Label.Name)
 	}
 	return table, nil
@@ -110,8 +126,7 @@ func (t *Table) appendLabeledRow(values []float32, line int) {
 			t.MissingValueCount++
 		}
 	}
-	t.appendRow(values)
-	t.lines = append(t.lines, line)
+	t.appendRow(values, line)
 }
 
 // findRecordStarts returns the indexes in lines at which the column "record" changes, if source has it.
@@ -143,6 +158,8 @@ type columnReader struct {
 	categoriesKey string
 	// missingValues is nil if the study declares none for the column.
 	missingValues []string
+	// threshold is Spec.LabelThreshold for the label.
+	threshold *protocol.Criterion
 }
 
 // newColumnReaders returns a reader for each of listTableColumns.
@@ -160,7 +177,7 @@ func (s *Spec) newColumnReaders(source *csvfile.Table) ([]columnReader, error) {
 		}
 	}
 	label := &readers[len(readers)-1]
-	label.categories, label.categoriesKey = s.Classes, "classes"
+	label.categories, label.categoriesKey, label.threshold = s.Classes, "classes", s.LabelThreshold
 	return readers, nil
 }
 
@@ -183,7 +200,7 @@ func forEachCell(source *csvfile.Table, readers []columnReader, handle func(colu
 func listNumberColumns(readers []columnReader) []csvfile.NumberColumn {
 	var columns []csvfile.NumberColumn
 	for _, reader := range readers {
-		if len(reader.categories) == 0 {
+		if len(reader.categories) == 0 || reader.hasNumericThreshold() {
 			magnitude := math.Abs(float64(reader.Mean)) + float64(reader.Scale)
 			columns = append(columns, csvfile.NumberColumn{Index: reader.cellIndex, Magnitude: magnitude, IsMissing: reader.isMissing})
 		}
@@ -196,6 +213,9 @@ func (r *columnReader) isMissing(cell string) bool {
 }
 
 func (r *columnReader) parseCell(cell, decimalSeparator string) (float32, error) {
+	if r.threshold != nil && !r.isMissing(cell) {
+		return r.compareCell(cell, decimalSeparator)
+	}
 	// A listed category such as NA takes precedence over the marker of a missing value.
 	if len(r.categories) > 0 {
 		if index := slices.Index(r.categories, normalizeClass(cell)); index >= 0 {
@@ -208,6 +228,35 @@ func (r *columnReader) parseCell(cell, decimalSeparator string) (float32, error)
 	if len(r.categories) > 0 {
 		return 0, fmt.Errorf("%.40q is not one of the model's %s %.40q", cell, r.categoriesKey, r.categories[:min(len(r.categories), 20)])
 	}
+	return r.parseNumber(cell, decimalSeparator)
+}
+
+func (r *columnReader) hasNumericThreshold() bool {
+	return r.threshold != nil && csvfile.IsNumber(r.threshold.Value)
+}
+
+// compareCell returns the index in booleanCategories of whether cell meets the threshold.
+func (r *columnReader) compareCell(cell, decimalSeparator string) (float32, error) {
+	threshold := *r.threshold
+	if r.hasNumericThreshold() {
+		// Both numbers are rounded to float32, so that equal ones stay equal.
+		value, err := r.parseNumber(cell, decimalSeparator)
+		limit, limitErr := csvfile.ParseNumber(threshold.Value, csvfile.DecimalPoint)
+		if err := cmp.Or(err, limitErr); err != nil {
+			return 0, err
+		}
+		cell, threshold.Value = formatNumber(value), formatNumber(limit)
+	}
+	if threshold.MatchesCell(cell) {
+		return 1, nil
+	}
+	return 0, nil
+}
+
+// formatNumber returns the shortest decimal that rounds to value. That is the file's number, if it has at most 6 digits.
+func formatNumber(value float32) string { return strconv.FormatFloat(float64(value), 'g', -1, 32) }
+
+func (r *columnReader) parseNumber(cell, decimalSeparator string) (float32, error) {
 	value, err := csvfile.ParseNumber(cell, decimalSeparator)
 	isOutlier := r.Scale > 0 && value < min(0, r.Mean-maxCodeDeviation*r.Scale)
 	if isOutlier && r.missingValues == nil && missingCodePattern.MatchString(normalizeClass(cell)) {

@@ -127,7 +127,7 @@ func TestDefinitionErrors(t *testing.T) {
 		"does not list the label column":            func(d *Definition) { delete(d.Fields, "outcome") },
 		`lists "pulse", which matches none`:         func(d *Definition) { d.Fields["vitals"] = []string{"pulse"} },
 		`column "Age" is in both`:                   func(d *Definition) { d.Fields["vitals"] = []string{"a*"} },
-		`line 2: column "id": "p1" is not a number`: func(d *Definition) { d.Fields = nil },
+		`line 2: column "id": "p1" is not a number`: func(d *Definition) { d.Fields["vitals"] = []string{"id"} },
 		`line 2: column "diagnosis": "well" is not`: func(d *Definition) { d.Task = taskRegression },
 		"no such file":                              func(d *Definition) { d.SampleData += ".absent" },
 		"add a header row":                          func(d *Definition) { d.SampleData = writeFile(t, "p1,40,120,80,well\n") },

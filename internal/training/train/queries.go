@@ -1,0 +1,80 @@
+package train
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/vuong-health-commons/fedfence/model/query"
+)
+
+// ListStatisticsColumns describes each column of the model for federated statistics, without bins.
+func (s *Spec) ListStatisticsColumns() []query.Column {
+	var columns []query.Column
+	for _, column := range s.listTableColumns() {
+		described := query.Column{Name: column.Name, Categories: s.listCategories(column.Name)}
+		if len(described.Categories) == 0 {
+			described.Range = cmp.Or(s.Ranges[column.Name], column.assumeRange())
+		}
+		columns = append(columns, described)
+	}
+	return columns
+}
+
+// assumeRange is the inverse of assumeStandardization, rounded outward.
+func (c Column) assumeRange() query.Range {
+	mean, radius := float64(c.Mean), float64(c.Scale)*rangeDeviationCount/2
+	unit := math.Pow(10, math.Floor(math.Log10(radius)))
+	return query.Range{Min: unit * math.Floor((mean-radius)/unit), Max: unit * math.Ceil((mean+radius)/unit)}
+}
+
+// listCategories returns the classes of the label, the categories of a feature, or none for a numeric column.
+func (s *Spec) listCategories(name string) []string {
+	if name == s.Label.Name {
+		return s.Classes
+	}
+	return s.Categories[name]
+}
+
+// formatCells returns the named columns of a table in the form that query.Statistics takes.
+func (s *Spec) formatCells(table *Table, names []string) (map[string][]string, error) {
+	cellsByColumn, tableNames := map[string][]string{}, listNames(table.columns)
+	for _, name := range names {
+		index := slices.Index(tableNames, name)
+		if index < 0 {
+			return nil, fmt.Errorf("model does not read column %q", name)
+		}
+		cells, categories := make([]string, table.CountRows()), s.listCategories(name)
+		for row, value := range table.values[index] {
+			switch {
+			case isNaN(value):
+			case len(categories) > 0:
+				cells[row] = categories[int(value)]
+			default:
+				cells[row] = formatNumber(value)
+			}
+		}
+		cellsByColumn[name] = cells
+	}
+	return cellsByColumn, nil
+}
+
+// NewEvaluation asks for all that Metrics.Scores holds.
+func (s *Spec) NewEvaluation() *query.Evaluation {
+	newMetric := func(name string, maximum float64) query.Metric {
+		return query.Metric{Name: name, Range: query.Range{Max: maximum}}
+	}
+	// A range ends at four times the loss of a model that has learned nothing.
+	const maxLossRatio = 4
+	if len(s.Classes) == 0 {
+		return &query.Evaluation{Metrics: []query.Metric{newMetric(query.MetricSquaredError, maxLossRatio*math.Pow(float64(s.Label.Scale), 2))}}
+	}
+	evaluation := &query.Evaluation{Metrics: []query.Metric{
+		newMetric(query.MetricLoss, maxLossRatio*math.Log(float64(len(s.Classes)))), newMetric(query.MetricAccuracy, 1),
+	}}
+	if len(s.Classes) <= query.MaxClassCount {
+		evaluation.Classes = s.Classes
+	}
+	return evaluation
+}

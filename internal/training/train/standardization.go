@@ -1,0 +1,44 @@
+package train
+
+import (
+	"encoding/json"
+
+	"github.com/vuong-health-commons/fedfence/model/query"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+// applyStandardization replaces the mean and the scale of each numeric column for which a model's metadata has federated statistics.
+func (s *Spec) applyStandardization(metadata map[string]string) error {
+	standardization, err := query.ParseStandardization(metadata)
+	if err != nil || s.Preset != "" {
+		return err
+	}
+	updateColumn := func(column *Column) {
+		if found, ok := standardization[column.Name]; ok && len(s.listCategories(column.Name)) == 0 {
+			column.Mean, column.Scale = float32(found.Mean), float32(found.Scale)
+		}
+	}
+	for i := range s.Features {
+		updateColumn(&s.Features[i])
+	}
+	updateColumn(&s.Label)
+	return nil
+}
+
+// EmbedStandardization returns a version's file whose stored Spec equals that of ParseSpec, for programs that read
+// only the metadata key fedfence.spec. It returns file itself unless the model is built in and has federated statistics.
+func EmbedStandardization(file []byte) ([]byte, error) {
+	metadata, err := tensor.ReadMetadata(file)
+	if metadata[specMetadataKey] == "" || metadata[tensor.PersistentResultKey] == "" {
+		return file, err
+	}
+	spec, err := DecodeSpec(metadata)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := json.Marshal(spec)
+	if err != nil {
+		return nil, err
+	}
+	return tensor.UpdateMetadata(file, map[string]string{specMetadataKey: string(encoded)})
+}
