@@ -1,6 +1,7 @@
 package tensor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -33,6 +34,17 @@ func (m *Model) EncodeUpdateWithIndicator(delta []float32, clipNorm float64) ([]
 	return payload, err
 }
 
+// RevealsClipping reports whether aggregators count the clipped updates. That is so in the training
+// rounds without noise, except those of a study from cluster version 1, whose aggregators may not.
+func (f UpdateFormat) RevealsClipping() bool { return f.Charge == 0 && f.MaxScaleExponent > 0 }
+
+// MeasureNorm is CheckNorm for a payload that is split at multiples of CompactBlockSize.
+// isClipped reports that the payload has the clip norm, and is false unless f.RevealsClipping.
+func (f UpdateFormat) MeasureNorm(parts [][]byte, scaleExponent uint8) (isValid, isClipped bool) {
+	squaredNorm, bound := f.computeSquaredNorm(parts), computeMaxSquaredNorm(scaleExponent)
+	return squaredNorm <= bound, f.RevealsClipping() && float64(squaredNorm) >= minClippedNormShare*minClippedNormShare*float64(bound)
+}
+
 // EstimateClippedShare reads the noisy sum of the indicators. An update of zeros counts as half clipped.
 func (f UpdateFormat) EstimateClippedShare(sum Sum, contributorCount uint64) *fedfencev1.ClippedShare {
 	span := 2 * indicatorNormShare * MaxQuantized * float64(contributorCount)
@@ -51,6 +63,11 @@ func AdaptClipNorm(config *fedfencev1.RoundConfig, share *fedfencev1.ClippedShar
 	rate := min(maxAdaptationRate, maxAdaptationMargin/share.GetMargin())
 	next := config.GetClipNorm() * math.Exp(rate*(share.GetValue()-config.GetTargetClippedShare()))
 	return max(math.SmallestNonzeroFloat32, min(next, math.MaxFloat32))
+}
+
+// GetMaxWeightShare returns max_weight_share, or its default.
+func GetMaxWeightShare(config *fedfencev1.RoundConfig) float64 {
+	return cmp.Or(config.GetMaxWeightShare(), 0.1)
 }
 
 // ValidateShares names the first invalid one of target_clipped_share and max_weight_share.

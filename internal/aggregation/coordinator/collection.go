@@ -24,15 +24,15 @@ const (
 	// timeoutPerParameter allows for a sum that travels at 40 MB/s.
 	timeoutPerParameter = 200 * time.Nanosecond
 	// maxPassCount bounds the passes of one collection beyond one per aggregator that drops out.
-	maxPassCount = 4
+	maxPassCount = 5
 )
 
 // partialAggregate is the latest reply of one aggregator. Only the aggregator computes
 // its sum and the changes of that sum, so each sum stays tied to its contributors.
 type partialAggregate struct {
-	peer                             view.Peer
-	response                         *fedfencev1.CollectResponse
-	contributors, accepted, excluded *roaring.Bitmap
+	peer                                      view.Peer
+	response                                  *fedfencev1.CollectResponse
+	contributors, accepted, excluded, clipped *roaring.Bitmap
 	// terms are the replies whose sums add up to that of contributors: a whole one, and then differences.
 	terms []*fedfencev1.CollectResponse
 }
@@ -46,7 +46,7 @@ func parsePartial(previous partialAggregate, response *fedfencev1.CollectRespons
 	}
 	p := partialAggregate{
 		peer: previous.peer, response: response, contributors: parse(response.GetContributors()),
-		accepted: parse(response.GetAccepted()), excluded: parse(response.GetExcluded()),
+		accepted: parse(response.GetAccepted()), excluded: parse(response.GetExcluded()), clipped: parse(response.GetClipped()),
 	}
 	if response.GetIsDifference() {
 		p.terms = previous.terms
@@ -69,6 +69,8 @@ type collection struct {
 	surplus *roaring.Bitmap
 	// readyCount is the number of aggregators that were ready at the start.
 	readyCount int
+	// weightCap is that of every sum in partials, or 0.
+	weightCap uint32
 }
 
 func newCollection(environment Environment, study *fedfencev1.Study, presence view.Presence) *collection {
@@ -95,13 +97,18 @@ func (c *collection) countUnreachable() int {
 // pass fetches only bitmaps, to learn of the overlap without moving any sum twice.
 func (c *collection) collectShares(ctx context.Context) error {
 	bitmapsOnly := len(c.partials) > 1 && c.partials[0].response == nil
+	hasLoweredCap := false
 	for range maxPassCount + len(c.partials) {
 		stable, err := c.runPass(ctx, bitmapsOnly)
 		if err != nil {
 			return err
 		}
 		if isLimited := c.limitContributors(); !bitmapsOnly && stable && !isLimited {
-			return nil
+			// Each revocation can change the cap a little, so a collection lowers it only once.
+			if hasLoweredCap || !c.lowerWeightCap() {
+				return nil
+			}
+			hasLoweredCap = true
 		}
 		bitmapsOnly = false
 	}

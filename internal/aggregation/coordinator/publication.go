@@ -46,6 +46,7 @@ type publication struct {
 	study        *fedfencev1.Study
 	round        *fedfencev1.Round
 	collection   *collection
+	parentFile   []byte
 	parent       *tensor.Model
 	aggregate    *aggregate
 	attemptCount uint32
@@ -74,7 +75,8 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 	if err != nil {
 		return fmt.Errorf("fetch version %d: %w", p.round.GetParentVersion(), err)
 	}
-	if p.parent, err = tensor.ParseModel(file); err != nil {
+	p.parentFile = tensor.RemoveQueryResult(file)
+	if p.parent, err = tensor.ParseModel(p.parentFile); err != nil {
 		return fmt.Errorf("parse version %d: %w", p.round.GetParentVersion(), err)
 	}
 	if err := d.prepareNoise(study); err != nil {
@@ -144,7 +146,7 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		}
 		return nil, p.abortRound(ctx, reason, counts)
 	}
-	model, err := p.parent.ApplyAggregate(result.sum, result.totalWeight, result.format, p.study.GetConfig().GetFedAdam())
+	model, err := p.computeModel()
 	if err != nil {
 		return nil, p.abortRound(ctx, err.Error(), counts)
 	}
@@ -163,11 +165,14 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 	}
 	p.attemptCount++
 	counts.PublishAttempts = p.attemptCount
+	clippedShare := p.measureClippedShare()
 	return result.manifest, p.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
 		StudyId: p.studyID, Epoch: p.study.GetEpoch(), Round: p.round.GetNumber(), ParentVersion: p.round.GetParentVersion(),
 		ModelHash: modelHash[:], ModelHolders: holders,
 		Manifest: consent.MarshalBitmap(result.manifest), TotalWeight: result.totalWeight, Counts: counts,
 		Charge: p.noise.charge, MaxScaleExponent: p.study.GetConfig().GetMaxScaleExponent(),
+		QueryPosition: p.round.GetQuery().GetPosition(), WeightCap: p.collection.weightCap,
+		ClippedShare: clippedShare, NextClipNorm: tensor.AdaptClipNorm(p.study.GetConfig(), clippedShare),
 	}}})
 }
 

@@ -1,0 +1,32 @@
+package coordinator
+
+import (
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+// computeModel returns the file of the version that the current aggregate gives.
+func (p *publication) computeModel() ([]byte, error) {
+	a := p.aggregate
+	if query := p.round.GetQuery(); query != nil {
+		return tensor.AddQueryResult(p.parentFile, query, a.sum, a.totalWeight, a.format.Charge)
+	}
+	return p.parent.ApplyAggregate(a.sum, a.totalWeight, a.format, p.study.GetConfig().GetFedAdam())
+}
+
+// measureClippedShare returns nil for a query, for a study from cluster version 1, and
+// for a private round without indicators: an exact count there would bypass the noise.
+func (p *publication) measureClippedShare() *fedfencev1.ClippedShare {
+	format, contributorCount := p.aggregate.format, p.aggregate.manifest.GetCardinality()
+	switch {
+	case format.HasClippingIndicator:
+		return format.EstimateClippedShare(p.aggregate.sum, contributorCount)
+	case !format.RevealsClipping():
+		return nil
+	}
+	var clippedCount uint64
+	for _, partial := range p.collection.partials {
+		clippedCount += partial.clipped.AndCardinality(partial.contributors)
+	}
+	return &fedfencev1.ClippedShare{Value: float64(clippedCount) / float64(contributorCount)}
+}
