@@ -16,7 +16,7 @@ const (
 	maxDelayFraction   = 100
 	maxSeconds         = 7 * 24 * 3600
 	// maxParameterCount leaves room for the header in a model file of 64 MiB.
-	maxParameterCount = 16_000_000
+	maxParameterCount = 16_777_190
 	minRoundSeconds   = 0.1
 	// maxContributions exceeds the number of rounds of the longest run.
 	maxContributions     = 10_000_000
