@@ -28,7 +28,7 @@ func (p *Patient) GetAuditPage(ctx context.Context, pageSize uint32, pageToken [
 func sendAuditRequest[Response any](p *Patient, send func(*fedfencev1.SignedPayload) (*Response, error)) (*Response, error) {
 	for signatureCount := 1; ; signatureCount++ {
 		issuedAtMs := p.client.options.Now().UnixMilli() + p.clockOffsetMs.Load()
-		signed, err := Sign(&protocol.AuditRequest{Header: p.newHeader(), IssuedAtMs: issuedAtMs}, p.key)
+		signed, err := p.signPayload(&protocol.AuditRequest{Header: p.newHeader(), IssuedAtMs: issuedAtMs})
 		if err != nil {
 			return nil, err
 		}

@@ -43,12 +43,22 @@ func TestLinkedPatientKeepsOnlyThePairedKeysGrants(t *testing.T) {
 		return &fedfencev1.ListDeviceMandatesResponse{PatientKey: claimedKey.PublicKey(), Mandates: []*fedfencev1.DeviceMandate{{Grant: grant, Index: 5, Position: 9}}}
 	}
 
+	unauthorized, selfAuthorized := buildResponse(id, patientKey, otherKey, deviceKey), buildResponse(id, patientKey, otherKey, deviceKey)
+	authorization, err := client.Sign(&protocol.KeyAuthorization{Header: protocol.Header{Patient: id}, Key: otherKey.PublicKey()}, otherKey)
+	require.NoError(t, err)
+	selfAuthorized.KeyAuthorizations = []*fedfencev1.SignedPayload{authorization}
+	for _, signed := range []*fedfencev1.SignedPayload{unauthorized.Mandates[0].Grant, selfAuthorized.Mandates[0].Grant, authorization} {
+		signed.SignerKey = otherKey.PublicKey()
+	}
+
 	for name, response := range map[string]*fedfencev1.ListDeviceMandatesResponse{
-		"revoked":       {},
-		"rotated key":   buildResponse(id, otherKey, otherKey, deviceKey),
-		"other signer":  buildResponse(id, patientKey, otherKey, deviceKey),
-		"other device":  buildResponse(id, patientKey, patientKey, otherKey),
-		"other patient": buildResponse(protocol.NewID(), patientKey, patientKey, deviceKey),
+		"revoked":         {},
+		"rotated key":     buildResponse(id, otherKey, otherKey, deviceKey),
+		"other signer":    buildResponse(id, patientKey, otherKey, deviceKey),
+		"unauthorized":    unauthorized,
+		"self-authorized": selfAuthorized,
+		"other device":    buildResponse(id, patientKey, patientKey, otherKey),
+		"other patient":   buildResponse(protocol.NewID(), patientKey, patientKey, deviceKey),
 	} {
 		listed.Store(buildResponse(id, patientKey, patientKey, deviceKey))
 		_, err := linked.SyncMandates(t.Context())

@@ -48,6 +48,15 @@ func Sign(payload protocol.Payload, key protocol.Signer) (*fedfencev1.SignedPayl
 	return &fedfencev1.SignedPayload{Payload: data, Signature: signature}, nil
 }
 
+// signPayload is Sign with the patient's own key. Like newHeader, it needs no lock.
+func (p *Patient) signPayload(payload protocol.Payload) (*fedfencev1.SignedPayload, error) {
+	signed, err := Sign(payload, p.key)
+	if err == nil && p.state.UsesAuthorizedKey {
+		signed.SignerKey = p.key.PublicKey()
+	}
+	return signed, err
+}
+
 // newHeader needs no lock: the key generation of a Patient never changes.
 func (p *Patient) newHeader() protocol.Header {
 	return protocol.Header{Cluster: p.client.cluster.ID, Nonce: protocol.NewID(), Patient: p.id, KeyGeneration: p.state.KeyGeneration}
@@ -79,10 +88,10 @@ func NewGrantRequest(study *fedfencev1.Study, expiryMs int64, deviceKeys ...prot
 func (p *Patient) SignGrant(request GrantRequest) (*fedfencev1.SignedPayload, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	write, err := Sign(&protocol.Grant{
+	write, err := p.signPayload(&protocol.Grant{
 		Header: p.newHeader(), Study: request.Study, PreviousPosition: p.state.getPosition(request.Study),
 		TermsHash: request.Terms.computeHash(), Scope: request.Scope, ExpiryMs: request.ExpiryMs, DeviceKeys: request.DeviceKeys,
-	}, p.key)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +107,7 @@ func (p *Patient) SignGrant(request GrantRequest) (*fedfencev1.SignedPayload, er
 // for Send or WriteBatch. The patient's Participants stop before it returns.
 // Other devices are excluded only once the ledger acknowledges the revocation.
 func (p *Patient) SignRevocation(study uint32) (*fedfencev1.SignedPayload, error) {
-	write, err := Sign(&protocol.Revocation{Header: p.newHeader(), Study: study}, p.key)
+	write, err := p.signPayload(&protocol.Revocation{Header: p.newHeader(), Study: study})
 	if err != nil {
 		return nil, err
 	}

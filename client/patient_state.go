@@ -15,6 +15,8 @@ import (
 // key. It reveals the patient's studies, so store it as privately as the key.
 type PatientState struct {
 	KeyGeneration uint32 `json:"key_generation"`
+	// UsesAuthorizedKey is set if the key is not the patient key, but one that the patient authorized, such as a recovery code's.
+	UsesAuthorizedKey bool `json:"uses_authorized_key,omitempty"`
 	// AllStudiesPosition is the position of the latest known write that ended all mandates.
 	AllStudiesPosition uint64         `json:"all_studies_position"`
 	Studies            []StudyConsent `json:"studies,omitempty"`
@@ -121,11 +123,7 @@ func (p *Patient) recordParsedReceipt(write *fedfencev1.SignedPayload, payload p
 				state.removeUnacknowledged(outdated)
 			}
 		case *protocol.Revocation:
-			if payload.Study == protocol.AllStudies {
-				state.AllStudiesPosition = max(state.AllStudiesPosition, position)
-			} else {
-				state.advanceStudy(StudyConsent{Study: payload.Study, Position: position})
-			}
+			state.recordRevocation(payload.Study, position)
 		}
 	})
 }
@@ -231,6 +229,14 @@ func (s *PatientState) advanceStudy(consent StudyConsent) {
 		s.Studies = append(s.Studies, consent)
 	} else if consent.Position > s.Studies[index].Position {
 		s.Studies[index] = consent
+	}
+}
+
+func (s *PatientState) recordRevocation(study uint32, position uint64) {
+	if study == protocol.AllStudies {
+		s.AllStudiesPosition = max(s.AllStudiesPosition, position)
+	} else {
+		s.advanceStudy(StudyConsent{Study: study, Position: position})
 	}
 }
 

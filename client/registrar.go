@@ -39,6 +39,13 @@ func (c *Client) RotatePatientKey(ctx context.Context, id protocol.PatientID, ke
 		})
 }
 
+// DisablePatientKey ends all mandates, and disables the patient's keys, recovery codes and unused enrollment codes.
+// The patient continues with a code that IssueEnrollmentCode returns afterwards. It requires the registrar role.
+func (c *Client) DisablePatientKey(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.Receipt, error) {
+	response, err := c.RotatePatientKey(ctx, id, protocol.GetDisabledKey(), options...)
+	return response.GetReceipt(), err
+}
+
 // newRequestID returns the ID that makes all attempts of one call the same command.
 func newRequestID() []byte {
 	id := protocol.NewID()

@@ -47,9 +47,17 @@ func TestDocumentedVectors(t *testing.T) {
 		Round: 3, CloseTimeMs: mockTimeMs - 30_000, TermsVersion: 1, Scope: mockScope,
 		ParentVersion: 2, ParentModelHash: upload.ParentModelHash, ParameterCount: 2, ClipNorm: 1, MaxWeight: 100, TermsHash: termsHash, MaxScaleExponent: 24,
 	}
-	pairingCode, err := protocol.Pairing{Patient: header.Patient, KeyFingerprint: key.PublicKey().Fingerprint()}.MarshalText()
+	pairing := protocol.Pairing{Patient: header.Patient, KeyFingerprint: key.PublicKey().Fingerprint()}
+	require.Contains(t, compact, "pairing_code:"+pairing.FormatCode())
+	require.Contains(t, compact, "device_key_text:"+protocol.FormatDeviceKey(key.PublicKey()))
+	recoveryCode := protocol.RecoveryCode{Patient: header.Patient, KeyGeneration: 1, Secret: repeatByte(0x55)}
+	require.Contains(t, compact, recoveryCode.FormatCode())
+	recoveryKey, err := recoveryCode.DeriveKey()
 	require.NoError(t, err)
-	require.Contains(t, compact, "pairing_code:"+string(pairingCode))
+	deviceRevocation, err := (&protocol.Revocation{Header: header, Study: 7, GrantPosition: 9}).Marshal()
+	require.NoError(t, err)
+	authorization, err := (&protocol.KeyAuthorization{Header: header, Key: key.PublicKey()}).Marshal()
+	require.NoError(t, err)
 	p256Key, err := protocol.NewPrivateKey(protocol.P256, key.Seed())
 	require.NoError(t, err)
 	// ECDSA signatures are random, so the vector is verified and not reproduced.
@@ -62,6 +70,7 @@ func TestDocumentedVectors(t *testing.T) {
 		"grant": grant.GetPayload(), "grant_signature": grant.GetSignature(), "revocation": revocation.GetPayload(),
 		"audit_request": audit.GetPayload(), "check_in_body": checkIn.Append(nil), "upload_body": upload.Append(nil),
 		"assignment": task.AppendV2(assignment.AppendPrefixV2(nil)), "p256_public_key": p256Key.PublicKey(),
+		"device_revocation": deviceRevocation, "key_authorization": authorization, "recovery_public_key": recoveryKey.PublicKey(),
 		"mandate_request": protocol.EncodeMandateRequest(header.Cluster, header.Patient, key.PublicKey()),
 	} {
 		if expected := name + ":" + hex.EncodeToString(vector); !strings.Contains(compact, expected) {

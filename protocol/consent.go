@@ -29,7 +29,7 @@ type Header struct {
 	KeyGeneration uint32
 }
 
-// Payload is a *Grant, a *Revocation or an *AuditRequest.
+// Payload is a *Grant, a *Revocation, a *KeyAuthorization or an *AuditRequest.
 type Payload interface {
 	GetHeader() Header
 	// Marshal returns the bytes to sign, or an error that names an invalid field.
@@ -124,15 +124,27 @@ func (g *Grant) readFields(in *cryptobyte.String, hasTermsHash bool) bool {
 }
 
 // Revocation ends the patient's mandate for one study, or for AllStudies.
-// It has no precondition and no timestamp, so nothing can make it fail later.
+// The patient's own has no precondition and no timestamp, so nothing can make it fail later.
 type Revocation struct {
 	Header
 	Study uint32
+	// GrantPosition, unless 0, selects a device revocation: it ends only the mandate
+	// that was granted at this position, and one of that mandate's device keys signs it.
+	GrantPosition uint64
 }
+
+// IsByDevice reports whether r is a device revocation.
+func (r *Revocation) IsByDevice() bool { return r.GrantPosition != 0 }
 
 // Marshal implements Payload.
 func (r *Revocation) Marshal() ([]byte, error) {
-	return bigEndian.AppendUint32(r.startPayload(revocationTag), r.Study), nil
+	if !r.IsByDevice() {
+		return bigEndian.AppendUint32(r.startPayload(revocationTag), r.Study), nil
+	}
+	if r.Study == AllStudies {
+		return nil, errDeviceRevocation
+	}
+	return bigEndian.AppendUint64(bigEndian.AppendUint32(r.startPayload(deviceRevocationTag), r.Study), r.GrantPosition), nil
 }
 
 // AuditRequest authorizes reads of the patient's own audit.
@@ -179,6 +191,18 @@ func ParsePayload(data []byte) (Payload, error) {
 	case revocationTag:
 		revocation := &Revocation{Header: header}
 		payload, complete = revocation, in.ReadUint32(&revocation.Study)
+	case deviceRevocationTag:
+		revocation := &Revocation{Header: header}
+		payload, complete = revocation, in.ReadUint32(&revocation.Study) && in.ReadUint64(&revocation.GrantPosition)
+		if complete && (revocation.Study == AllStudies || !revocation.IsByDevice()) {
+			return nil, errDeviceRevocation
+		}
+	case keyAuthorizationTag:
+		authorization := &KeyAuthorization{Header: header}
+		payload, complete = authorization, readPrefixed(&in, &authorization.Key)
+		if err := authorization.Key.Validate(); complete && err != nil {
+			return nil, fmt.Errorf("authorized key: %w", err)
+		}
 	case auditRequestTag:
 		request := &AuditRequest{Header: header}
 		payload, complete = request, readInt64(&in, &request.IssuedAtMs)
@@ -200,6 +224,6 @@ func IsTermsGrant(payload []byte) bool {
 	return readPrefixed((*cryptobyte.String)(&payload), &tag) && string(tag) == grantTag
 }
 
-// ComputeWriteID returns the identity of a grant or revocation. It excludes the
+// ComputeWriteID returns the identity of a signed write. It excludes the
 // signature, because ECDSA signatures are malleable.
 func ComputeWriteID(payload []byte) Hash { return sha256.Sum256(payload) }

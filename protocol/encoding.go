@@ -10,12 +10,13 @@ var bigEndian = binary.BigEndian
 
 // Domain tags. The last element is the format version.
 const (
-	termsTag        = "fedfence/terms/1"
-	scopeGrantTag   = "fedfence/grant/1"
-	grantTag        = "fedfence/grant/2"
-	revocationTag   = "fedfence/revocation/1"
-	auditRequestTag = "fedfence/audit-request/1"
-	checkInTag      = "fedfence/check-in/1"
+	termsTag            = "fedfence/terms/1"
+	scopeGrantTag       = "fedfence/grant/1"
+	grantTag            = "fedfence/grant/2"
+	revocationTag       = "fedfence/revocation/1"
+	deviceRevocationTag = "fedfence/device-revocation/1"
+	auditRequestTag     = "fedfence/audit-request/1"
+	checkInTag          = "fedfence/check-in/1"
 )
 
 // startSigned returns the bytes with which every signed message begins.

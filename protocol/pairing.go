@@ -2,13 +2,17 @@ package protocol
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
 const (
-	mandateRequestTag    = "fedfence/mandate-request/1"
-	pairingFormatVersion = 1
+	mandateRequestTag = "fedfence/mandate-request/1"
+	// Format 1 has no checksum. Device files store it.
+	storedPairingVersion = 1
+	pairingCodeVersion   = 2
 	pairingSize          = 1 + 2*len(ID{})
 )
 
@@ -20,21 +24,39 @@ type Pairing struct {
 	KeyFingerprint ID
 }
 
-// MarshalText implements encoding.TextMarshaler.
-func (p Pairing) MarshalText() ([]byte, error) {
-	return fmt.Appendf(nil, "%02x%s%s", pairingFormatVersion, p.Patient, p.KeyFingerprint), nil
+func (p Pairing) encodeBody(version byte) []byte {
+	return slices.Concat([]byte{version}, p.Patient[:], p.KeyFingerprint[:])
 }
 
-// UnmarshalText implements encoding.TextUnmarshaler. It ignores case, white space and hyphens.
+// FormatCode returns the pairing code for a person to copy, which has a checksum.
+func (p Pairing) FormatCode() string {
+	return hex.EncodeToString(appendChecksum(p.encodeBody(pairingCodeVersion)))
+}
+
+// MarshalText implements encoding.TextMarshaler with format 1, which every release reads.
+func (p Pairing) MarshalText() ([]byte, error) {
+	return hex.AppendEncode(nil, p.encodeBody(storedPairingVersion)), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler for both formats. It ignores case, white space and hyphens.
 func (p *Pairing) UnmarshalText(text []byte) error {
 	digits := strings.Join(strings.Fields(strings.ReplaceAll(string(text), "-", " ")), "")
 	data, err := hex.DecodeString(digits)
-	if err != nil || len(data) != pairingSize || data[0] != pairingFormatVersion {
-		return fmt.Errorf("pairing code is malformed, expected %d hexadecimal digits that begin with %02x", 2*pairingSize, pairingFormatVersion)
+	isStored := len(data) == pairingSize && data[0] == storedPairingVersion
+	isCode := len(data) == pairingSize+checksumSize && data[0] == pairingCodeVersion
+	if err != nil || !isStored && !isCode {
+		return fmt.Errorf("pairing code is malformed, expected %d hexadecimal digits that begin with %02x",
+			2*(pairingSize+checksumSize), pairingCodeVersion)
+	}
+	if isCode && !hasChecksum(data) {
+		return errors.New("pairing code is mistyped: its checksum does not match")
 	}
 	p.Patient, p.KeyFingerprint = ID(data[1:]), ID(data[1+len(ID{}):])
 	return nil
 }
+
+// FormatDeviceKey returns the text that a patient enters in the portal: the key and its checksum in hexadecimal.
+func FormatDeviceKey(key PublicKey) string { return hex.EncodeToString(appendChecksum(key)) }
 
 // EncodeMandateRequest returns the bytes that a device signs to list the
 // patient's mandates that name it. deviceKey must have a known algorithm.

@@ -60,6 +60,21 @@ func Generate(cluster protocol.ClusterID, patient protocol.PatientID, algorithm 
 	return &Identity{FormatVersion: FormatVersion, ClusterID: cluster, PatientID: patient, PatientKey: Key{patientKey}, DeviceKey: Key{deviceKey}}, nil
 }
 
+// Recover returns an identity with the key of a recovery code that the ledger accepts, and a new Ed25519 device key.
+func Recover(ctx context.Context, c *client.Client, code protocol.RecoveryCode) (*Identity, error) {
+	patient, err := c.RecoverPatient(ctx, code)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := Generate(c.Cluster().ID, code.Patient, protocol.Ed25519)
+	if err != nil {
+		return nil, err
+	}
+	identity.State = patient.GetState()
+	identity.PatientKey.PrivateKey, err = code.DeriveKey()
+	return identity, err
+}
+
 // Load reads an identity file. To change the file, Lock it first.
 func Load(path string) (*Identity, error) {
 	identity := &Identity{path: path}
@@ -84,7 +99,8 @@ func (i *Identity) IsRegistered() bool { return i.State.KeyGeneration > 0 }
 // its mandates and positions: the restore ended the former and reuses the latter.
 func (i *Identity) BindCluster(cluster *protocol.Cluster) error {
 	if slices.Contains(cluster.PreviousIDs, i.ClusterID) {
-		i.ClusterID, i.StudyIDs, i.State = cluster.ID, nil, client.PatientState{KeyGeneration: i.State.KeyGeneration}
+		i.ClusterID, i.StudyIDs = cluster.ID, nil
+		i.State = client.PatientState{KeyGeneration: i.State.KeyGeneration, UsesAuthorizedKey: i.State.UsesAuthorizedKey}
 	}
 	if i.ClusterID != cluster.ID {
 		return fmt.Errorf("identity belongs to cluster %s, but the cluster file describes %s", i.ClusterID, cluster.ID)

@@ -33,6 +33,8 @@ type patientState struct {
 	Key               protocol.PublicKey
 	KeyGeneration     uint32
 	RevokeAllPosition uint64
+	// AuthorizedFingerprints are those of the keys that are authorized in KeyGeneration.
+	AuthorizedFingerprints []protocol.ID
 	// Studies is in ID order.
 	Studies []studyConsent
 }
@@ -42,6 +44,8 @@ type studyConsent struct {
 	Study, MandateIndex  uint32
 	Position             uint64
 	IsActive, WasGranted bool
+	// DeviceFingerprints are those of the last grant.
+	DeviceFingerprints []protocol.ID
 }
 
 // effect is what a record must state about its command.
@@ -84,7 +88,8 @@ func (s *state) applyEntry(entry Entry) (err error) {
 			return errors.New("patient is already enrolled")
 		}
 		s.Patients[entry.Patient], expected.keyGeneration = &patientState{Key: kind.Enroll.GetPublicKey(), KeyGeneration: 1}, 1
-	case *fedfencev1.Command_Grant, *fedfencev1.Command_Revocation, *fedfencev1.Command_RegistrarRevoke, *fedfencev1.Command_RotateKey:
+	case *fedfencev1.Command_Grant, *fedfencev1.Command_Revocation, *fedfencev1.Command_KeyAuthorization,
+		*fedfencev1.Command_RegistrarRevoke, *fedfencev1.Command_RotateKey:
 		expected, err = s.changeConsent(entry)
 	case *fedfencev1.Command_Restore:
 		for _, patient := range s.Patients {
@@ -141,7 +146,13 @@ func (s *state) changeConsent(entry Entry) (expected effect, err error) {
 	case uint64(entry.StudyID) > uint64(len(s.Studies)):
 		return expected, fmt.Errorf("study %d does not exist", entry.StudyID)
 	}
+	if err := s.checkSigner(patient, entry); err != nil {
+		return expected, err
+	}
 	switch payload := entry.Payload.(type) {
+	case *protocol.KeyAuthorization:
+		patient.AuthorizedFingerprints = append(patient.AuthorizedFingerprints, payload.Key.Fingerprint())
+		return expected, nil
 	case *protocol.Grant:
 		return s.applyGrant(patient, payload, position)
 	case *protocol.Revocation:
@@ -156,7 +167,7 @@ func (s *state) changeConsent(entry Entry) (expected effect, err error) {
 			return expected, fmt.Errorf("rotation is to key generation %d, expected %d", requested, patient.KeyGeneration+1)
 		}
 		patient.Key, patient.KeyGeneration = rotation.GetPublicKey(), patient.KeyGeneration+1
-		expected.keyGeneration = patient.KeyGeneration
+		expected.keyGeneration, patient.AuthorizedFingerprints = patient.KeyGeneration, nil
 	}
 	expected.ended = s.endMandates(patient, entry.StudyID, position)
 	return expected, nil
@@ -181,6 +192,7 @@ func (s *state) applyGrant(patient *patientState, grant *protocol.Grant, positio
 		mandate.FirstIndex = study.Mandates[last.MandateIndex].FirstIndex
 	}
 	last.MandateIndex, last.IsActive, last.WasGranted = uint32(len(study.Mandates)), true, true
+	last.DeviceFingerprints = listFingerprints(grant.DeviceKeys)
 	study.Mandates = append(study.Mandates, mandate)
 	study.Active.GrantMandate(last.MandateIndex, consent.Mandate{Scope: grant.Scope, GrantPosition: position, ExpiryMs: grant.ExpiryMs})
 	expected.granted = []mandateKey{{grant.Study, last.MandateIndex}}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -44,10 +45,8 @@ type Entry struct {
 
 // getSignedPayload returns nil unless the patient signed the record.
 func (e Entry) getSignedPayload() *fedfencev1.SignedPayload {
-	if grant := e.Record.GetCommand().GetGrant(); grant != nil {
-		return grant
-	}
-	return e.Record.GetCommand().GetRevocation()
+	command := e.Record.GetCommand()
+	return cmp.Or(command.GetGrant(), command.GetRevocation(), command.GetKeyAuthorization())
 }
 
 // IsRevocation reports whether the record is a revocation, a key rotation or a restore.

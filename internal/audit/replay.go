@@ -146,7 +146,7 @@ func (r *replay) replayBatch(batch []pendingRecord) error {
 			break
 		}
 		if signed := record.entry.getSignedPayload(); signed != nil {
-			key := r.state.Patients[record.entry.Patient].Key
+			key := r.state.getSigningKey(record.entry)
 			messages = append(messages, protocol.SignedMessage{Key: key, Message: signed.GetPayload(), Signature: signed.GetSignature()})
 			signedRecords = append(signedRecords, record)
 		}

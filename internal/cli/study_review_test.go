@@ -54,7 +54,7 @@ func TestStudyRunsOnlyUnderReview(t *testing.T) {
 	cli.requireFailure("permission_denied", "study", "reinstate", "1", asOwner)
 	require.Equal(t, "approved", decodeRemoteJSON[study.StudyRecord](cli, "study", "reinstate", "1", asReviewer).ReviewState)
 	cli.requireSuccess("ledger", "export", "--output", cli.getPath("export"))
-	require.EqualValues(t, 1, decodeAuditingJSON[display.DocumentRecord](cli, "verify", cli.getPath("export")).Replay.SignatureCount)
+	require.EqualValues(t, 2, decodeAuditingJSON[display.DocumentRecord](cli, "verify", cli.getPath("export")).Replay.SignatureCount)
 }
 
 // readerFunc is an io.Reader.

@@ -167,7 +167,7 @@ func TestAuditingCommands(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(cli.clusterDirectory, "cluster.json"), description, 0o600))
 	replay := decodeAuditingJSON[display.DocumentRecord](cli, append([]string{"verify", exportPath}, earlierArguments...)...).Replay
 	require.Equal(t, earned, 10*replay.ContributionCount)
-	require.EqualValues(t, 4, replay.SignatureCount)
+	require.EqualValues(t, 8, replay.SignatureCount, "3 grants, 1 revocation and 4 key authorizations")
 	rows, err := csv.NewReader(strings.NewReader(cli.requireSuccess("statement", "--export", exportPath))).ReadAll()
 	require.NoError(t, err)
 	require.Len(t, rows, 4)

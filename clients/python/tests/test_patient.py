@@ -1,3 +1,4 @@
+import hashlib
 import json
 import shutil
 import socket
@@ -172,17 +173,39 @@ def test_calls_fail_over_from_refusing_silent_and_wrong_servers(cluster, study, 
 
 def test_linked_device_follows_the_patients_mandates(cluster, study, patient, tmp_path):
     path = tmp_path / "device.json"
-    device_key = bytes.fromhex(prepare_device_file(path, algorithm="p256"))
-    patient.grant_consent(study, device_keys=[device_key])
+    key_text = prepare_device_file(path, algorithm="p256")
+    patient.grant_consent(study, device_keys=[bytes.fromhex(key_text[:-6])])
     prepare_device_file(path, pairing_code="01" + patient.id.hex() + bytes(16).hex())
     with pytest.raises(InvalidDataError, match="does not match the pairing code"):
         LinkedPatient(patient.client, path)
     fingerprint = compute_fingerprint(patient._identity.patient_key.public_key)
-    assert prepare_device_file(path, pairing_code=f"01 {patient.id.hex()} {fingerprint.hex()}") == device_key.hex()
+    assert prepare_device_file(path, pairing_code=f"01 {patient.id.hex()} {fingerprint.hex()}") == key_text
     linked = LinkedPatient(patient.client, path, sync_interval_seconds=0)
     assert linked.get_mandate(study.id) == patient.get_mandate(study.id) is not None
     patient.revoke_consent(study)
     assert linked.get_mandate(study.id) is None
+
+
+def test_recovered_patient_grants_and_linked_device_revokes(cluster, study, patient, tmp_path):
+    path, recovered_path = tmp_path / "device.json", tmp_path / "recovered.json"
+    body = b"\x02" + patient.id + compute_fingerprint(patient._identity.patient_key.public_key)
+    checksum = hashlib.sha256(body).digest()[:3]
+    with pytest.raises(InvalidDataError, match="mistyped"):
+        prepare_device_file(path, pairing_code=(body[:-1] + bytes([body[-1] ^ 1]) + checksum).hex())
+    prepare_device_file(path, pairing_code=(body + checksum).hex())
+    linked = LinkedPatient(cluster.build_client(), path)
+    cluster.run_command("patient", "recover", recovered_path, patient.create_recovery_code())
+    recovered = Patient(patient.client, recovered_path)
+    recovered.grant_consent(study, device_keys=[linked.device_key.public_key])
+    assert len(linked.sync_mandates()) == 1
+
+    with expect_lost_message(linked.client, is_delivered=False):
+        linked.revoke_mandates()
+    assert linked.get_mandate(study.id) is None
+    recovered.grant_consent(study, device_keys=[linked.device_key.public_key])
+    assert [receipt.ended_count for receipt in linked.revoke_mandates(study)] == [1]
+    cluster.run_command("patient", "revoke", recovered_path, "--all")
+    assert [revocation.kind for revocation in recovered.get_audit().revocations] == ["device", "patient"]
 
 
 def test_expiry_counts_from_ledger_time_and_survives_signing_again(study, patient, monkeypatch):

@@ -9,10 +9,17 @@ import pytest
 from conftest import ROOT
 
 from fedfence import Grant, InvalidDataError, PrivateKey, Scope
-from fedfence.consent import Header, Revocation, SignedPayload, encode_audit_request
+from fedfence.codes import encode_recovery_code, format_device_key, parse_pairing_code
+from fedfence.consent import (
+    Header,
+    Revocation,
+    SignedPayload,
+    encode_audit_request,
+    encode_device_revocation,
+    encode_key_authorization,
+)
 from fedfence.device_messages import MandateSigner, encode_mandate_request, parse_assignment
 from fedfence.keys import compute_fingerprint, verify_signature
-from fedfence.linked_patient import parse_pairing_code
 from fedfence.pacer import Appointment
 
 DOCUMENT = (ROOT / "docs/device-protocol.md").read_text(encoding="utf-8")
@@ -29,6 +36,8 @@ GRANT = Grant(HEADER, 7, 9, SCOPE, TIME_MS, (KEY.public_key,), TERMS_HASH)
 def test_encoded_bytes_equal_the_vectors():
     signer = MandateSigner(HEADER.cluster_id, KEY, study_id=7, mandate_index=5)
     payload = np.array([8192, -4096], "<i2").tobytes()
+    recovery_code, recovery_key = encode_recovery_code(HEADER.patient_id, 1, b"\x55" * 16)
+    assert f"`{recovery_code}`" in DOCUMENT
     actual = {
         "grant": GRANT.encode_bytes(),
         "grant_signature": KEY.sign_message(GRANT.encode_bytes()),
@@ -36,6 +45,10 @@ def test_encoded_bytes_equal_the_vectors():
         "audit_request": encode_audit_request(HEADER, TIME_MS),
         "check_in_body": signer.encode_check_in_v2(None, TERMS_HASH, b"\x88"),
         "upload_body": signer.encode_upload(parse_assignment(VECTORS["assignment"]), 2, payload, 1),
+        "device_revocation": encode_device_revocation(HEADER, 7, 9),
+        "key_authorization": encode_key_authorization(HEADER, KEY.public_key),
+        "device_key_text": bytes.fromhex(format_device_key(KEY.public_key)),
+        "recovery_public_key": recovery_key.public_key,
         "mandate_request": encode_mandate_request(HEADER.cluster_id, HEADER.patient_id, KEY.public_key),
         "p256_public_key": PrivateKey("p256", b"\x44" * 32).public_key,
     }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
@@ -22,13 +23,29 @@ func ReadLocalPortalAddress(directory string) (string, error) {
 	return strings.TrimSpace(string(content)), err
 }
 
+// CopyLocalPortalAddress copies the portal's address, if there is one, from a cluster directory to a backup, or back.
+func CopyLocalPortalAddress(sourceDirectory, targetDirectory string) error {
+	address, err := ReadLocalPortalAddress(sourceDirectory)
+	// The source can also be a cluster.json without its directory.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return writeLocalPortalAddress(targetDirectory, address)
+}
+
+func writeLocalPortalAddress(directory, address string) error {
+	return durable.WriteFile(filepath.Join(directory, portalAddressFileName), []byte(address+"\n"), 0o644)
+}
+
 // ListenForLocalPortal binds the address in the cluster directory, which it first chooses if there is none.
 func ListenForLocalPortal(directory string, ports *freeport.Pool) (net.Listener, error) {
 	path := filepath.Join(directory, portalAddressFileName)
 	address, err := ReadLocalPortalAddress(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		if address, err = ports.ReserveAddress(); err == nil {
-			err = durable.WriteFile(path, []byte(address+"\n"), 0o644)
+			err = writeLocalPortalAddress(directory, address)
 		}
 	}
 	if err != nil {

@@ -123,7 +123,7 @@ func (p *provenRecord) printText(writer io.Writer) {
 			grant.MandateIndex, command.FormatTime(grant.ExpiryMs), grant.Purpose, command.JoinValues(grant.Fields), command.FormatMoney(grant.Compensation, grant.Currency))
 	case version != nil:
 		fmt.Fprintf(writer, "Version:\t%d, SHA-256 %s\n", version.Version, version.ModelHash)
-	default:
+	case p.Kind != "key_authorization":
 		command.PrintSection(writer, "Last version that includes the patient", "STUDY\tVERSION", p.LastVersions, func(last LastVersionRecord) string {
 			if last.Version == 0 {
 				return fmt.Sprintf("%s\tnone", last.StudyName)

@@ -26,7 +26,11 @@ patients to studies: it needs the auditor's credential, and must be kept private
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			return command.RunWithClient(cmd, pki.RoleAuditor, func(ctx context.Context, auditor *client.Client) error {
 				return runBackupStages(cmd, "Backed up", func(startStage backup.StartStage) (*backup.Manifest, error) {
-					return backup.UpdateDirectory(ctx, arguments[0], auditor, startStage)
+					manifest, err := backup.UpdateDirectory(ctx, arguments[0], auditor, startStage)
+					if err != nil {
+						return nil, err
+					}
+					return manifest, command.CopyLocalPortalAddress(command.GetClusterDirectory(cmd), arguments[0])
 				})
 			})
 		},

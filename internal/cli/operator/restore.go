@@ -52,6 +52,9 @@ func runRestore(cmd *cobra.Command, backupDirectory string, options *initOptions
 	if err != nil {
 		return err
 	}
+	if err := command.CopyLocalPortalAddress(backupDirectory, restore.ClusterDirectory); err != nil {
+		return fmt.Errorf("the cluster is restored, but not the address of its portal: %w", err)
+	}
 	command.PrintPreview(cmd, func(writer io.Writer) {
 		fmt.Fprintf(writer, `Restored the ledger through %s. Every mandate is suspended.
 Everything after that is lost:

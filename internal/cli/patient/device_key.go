@@ -30,9 +30,11 @@ func newDeviceKeyCommand() *cobra.Command {
 			}); err != nil {
 				return err
 			}
-			key := hex.EncodeToString(device.DeviceKey.PublicKey())
-			return command.PrintResult(cmd, map[string]string{"device_key": key}, func(writer io.Writer) {
-				fmt.Fprintf(writer, "Device key: %s\n\nEnter it in the portal under \"Link a device\". Then run:\n  fedfence device link %s PAIRING_CODE\n", key, command.QuoteArgument(arguments[0]))
+			key := protocol.FormatDeviceKey(device.DeviceKey.PublicKey())
+			record := map[string]string{"device_key": hex.EncodeToString(device.DeviceKey.PublicKey()), "device_key_with_checksum": key}
+			return command.PrintResult(cmd, record, func(writer io.Writer) {
+				fmt.Fprintf(writer, "Device key: %s\n\nEnter it in the portal under \"Link a device\". Then run:\n", key)
+				fmt.Fprintf(writer, "  fedfence device link %s PAIRING_CODE\n", command.QuoteArgument(arguments[0]))
 			})
 		},
 	}

@@ -38,12 +38,9 @@ studies until interrupted. The studies must have built-in models.`,
 }
 
 func runLinkedDevice(cmd *cobra.Command, path string, config linkeddevice.Config) error {
-	device, err := identity.LoadDevice(path)
+	device, err := loadLinkedDevice(path)
 	if err != nil {
 		return err
-	}
-	if device.Pairing == nil {
-		return fmt.Errorf("%s is not linked to a patient: run 'fedfence device link'", path)
 	}
 	description, err := command.LoadCluster(cmd)
 	if err != nil {

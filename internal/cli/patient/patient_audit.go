@@ -50,6 +50,8 @@ type AuditRecord struct {
 	Revocations   []AuditRevocationRecord `json:"revocations"`
 	Contributions []contributionRecord    `json:"contributions"`
 	Studies       []auditStudyRecord      `json:"studies"`
+	// AuthorizedKeys are those of recovery codes.
+	AuthorizedKeys []authorizedKeyRecord `json:"authorized_keys"`
 	// The embedded totals are over all studies.
 	SpendingRecord
 	BenchmarkCluster bool             `json:"benchmark_cluster"`
@@ -84,6 +86,13 @@ type AuditRevocationRecord struct {
 	Ended    []display.MandateReference `json:"ended"`
 }
 
+type authorizedKeyRecord struct {
+	PublicKey     string `json:"public_key"`
+	KeyGeneration uint32 `json:"key_generation"`
+	Position      uint64 `json:"position"`
+	TimeMs        int64  `json:"time_ms"`
+}
+
 type contributionRecord struct {
 	display.MandateReference
 	Version        uint64 `json:"version"`
@@ -113,6 +122,9 @@ func NewAuditRecord(patient protocol.PatientID, audit *fedfencev1.GetAuditRespon
 				Kind: command.FormatEnum(r.GetKind(), "REVOCATION_KIND_"), StudyID: r.GetStudyId(), Position: r.GetPosition(),
 				TimeMs: r.GetTimeMs(), Ended: command.ConvertValues(r.GetEnded(), display.NewMandateReference),
 			}
+		}),
+		AuthorizedKeys: command.ConvertValues(audit.GetAuthorizedKeys(), func(k *fedfencev1.AuthorizedKey) authorizedKeyRecord {
+			return authorizedKeyRecord{hex.EncodeToString(k.GetPublicKey()), k.GetKeyGeneration(), k.GetPosition(), k.GetTimeMs()}
 		}),
 		Contributions: command.ConvertValues(audit.GetContributions(), func(c *fedfencev1.Contribution) contributionRecord {
 			return contributionRecord{
@@ -149,6 +161,9 @@ func (a AuditRecord) PrintText(writer io.Writer) {
 	}
 	command.PrintSection(writer, "Revocations", "STUDY\tBY\tPOSITION\tTIME\tMANDATES ENDED", a.Revocations, func(r AuditRevocationRecord) string {
 		return fmt.Sprintf("%s\t%s\t%d\t%s\t%d", getStudyName(r.StudyID), r.Kind, r.Position, command.FormatTime(r.TimeMs), len(r.Ended))
+	})
+	command.PrintSection(writer, "Recovery codes", "POSITION\tCREATED\tVALID", a.AuthorizedKeys, func(k authorizedKeyRecord) string {
+		return fmt.Sprintf("%d\t%s\t%t", k.Position, command.FormatTime(k.TimeMs), k.KeyGeneration == a.KeyGeneration)
 	})
 	command.PrintSection(writer, "Contributions", "STUDY\tMANDATE\tVERSION\tPINNED POSITION\tPUBLISHED\tEARNED", a.Contributions, func(c contributionRecord) string {
 		return fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s", getStudyName(c.StudyID), c.MandateIndex, c.Version, c.PinnedPosition,

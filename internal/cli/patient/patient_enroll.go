@@ -23,6 +23,8 @@ type RegistrationRecord struct {
 	receiptRecord
 	KeyGeneration uint32           `json:"key_generation"`
 	IdentityFile  command.UserText `json:"identity_file"`
+	// RecoveryCode is empty if the ledger did not acknowledge one.
+	RecoveryCode string `json:"recovery_code"`
 }
 
 func newPatientEnrollCommand() *cobra.Command {
@@ -40,6 +42,7 @@ register the patient key. If the ledger does not answer, repeat the command.`,
 			return command.PrintResult(cmd, record, func(writer io.Writer) {
 				fmt.Fprintf(writer, "Enrolled patient %s at position %d.\n%s holds the patient's keys. Keep it private, and back it up.\n",
 					record.PatientID, record.Position, record.IdentityFile)
+				printRecoveryCode(writer, record.RecoveryCode)
 			})
 		},
 	}
@@ -80,9 +83,15 @@ func registerKey(cmd *cobra.Command, path string, rotatedPatient *protocol.Patie
 		if err != nil {
 			return fmt.Errorf("%w\nThe keys in %s are not confirmed as registered. Repeating this command uses them again", err, path)
 		}
-		record = RegistrationRecord{newReceiptRecord(created.PatientID, receipt), created.State.KeyGeneration, command.UserText(path)}
+		record = RegistrationRecord{
+			receiptRecord: newReceiptRecord(created.PatientID, receipt),
+			KeyGeneration: created.State.KeyGeneration, IdentityFile: command.UserText(path),
+		}
 		return file.Save(created)
 	})
+	if err == nil {
+		record.RecoveryCode = createFirstRecoveryCode(cmd, path)
+	}
 	return record, err
 }
 

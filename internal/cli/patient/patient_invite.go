@@ -30,8 +30,9 @@ func newPatientInviteCommand() *cobra.Command {
 		Use:   "invite [--patient PATIENT_ID]",
 		Short: "Issue a one-time code for the patient portal (registrar)",
 		Long: `Issue a one-time code with which a patient enrolls in the portal. With --patient,
-the code replaces the key of an enrolled patient, for example after the loss of a
-phone. Whoever uses the code first becomes that patient, so give it only to them.`,
+as after the loss of a phone, it first disables that patient's keys and recovery codes
+and ends all mandates. The code then registers a new key.
+Whoever uses the code first becomes that patient, so give it only to them.`,
 		Args: command.RequireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			record, err := issueInvitation(cmd, patientID, expires, portalURL)
@@ -41,7 +42,7 @@ phone. Whoever uses the code first becomes that patient, so give it only to them
 			return command.PrintResult(cmd, record, record.printText)
 		},
 	}
-	cmd.Flags().StringVar(&patientID, PatientFlag, "", "replace the key of the patient with this `ID`")
+	cmd.Flags().StringVar(&patientID, PatientFlag, "", "disable and replace the key of the patient with this `ID`")
 	cmd.Flags().StringVar(&expires, "expires", "3d", "`time` at which the code ends, within 30 days: a date, an RFC 3339 time, or a duration")
 	cmd.Flags().StringVar(&portalURL, "portal-url", "", "`URL` of the portal, for the printed link (default: the portal of 'fedfence up')")
 	return cmd
@@ -73,6 +74,14 @@ func issueInvitation(cmd *cobra.Command, patientID, expires, portalURL string) (
 			return err
 		}
 		issued, err = exchange.IssueEnrollmentCode(ctx, rotatedPatient, expiry.Sub(now))
+		if err != nil || rotatedPatient == nil {
+			return err
+		}
+		// The first code shows that the ledger accepts the arguments. Disabling the key cancels it.
+		if _, err := exchange.DisablePatientKey(ctx, *rotatedPatient); err != nil {
+			return err
+		}
+		issued, err = exchange.IssueEnrollmentCode(ctx, rotatedPatient, expiry.Sub(now))
 		return err
 	}); err != nil {
 		return record, err
@@ -95,5 +104,5 @@ func (r InvitationRecord) printText(writer io.Writer) {
 		fmt.Fprintln(writer, "The code works once. Record whose patient ID this is: the ledger holds no names.")
 		return
 	}
-	fmt.Fprintf(writer, "The old key and its mandates stay in force until the code is used. To end the mandates now:\n  fedfence patient revoke --patient %s\n", r.PatientID)
+	fmt.Fprintln(writer, "The old key, its recovery codes and earlier codes no longer work, and all mandates have ended.")
 }

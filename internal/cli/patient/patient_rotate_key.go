@@ -29,6 +29,7 @@ patient keeps their audit history, and grants again with the new file.`,
 			return command.PrintResult(cmd, record, func(writer io.Writer) {
 				fmt.Fprintf(writer, "Rotated the key at position %d. Mandates ended: %d.\n%s holds key generation %d. Keep it private, and back it up.\n",
 					record.Position, len(record.Ended), record.IdentityFile, record.KeyGeneration)
+				printRecoveryCode(writer, record.RecoveryCode)
 			})
 		},
 	}

@@ -37,7 +37,7 @@ type patientRequest struct {
 // the generation that it names. Whether that generation is current is left to
 // the caller or the state machine.
 //
-// The key of a generation never changes, so a signature that is valid in stale
+// A generation never loses a key, so a signature that is valid in stale
 // local state is valid. A failure may be due to an enrollment that this replica
 // has not applied, so every failure is checked again after a read barrier.
 func (s *server) authenticatePayloads(ctx context.Context, payloads []*fedfencev1.SignedPayload) ([]*patientRequest, error) {
@@ -96,8 +96,7 @@ func (s *server) parsePayloads(requests []*patientRequest) []*patientRequest {
 func (s *server) verifySignatures(requests []*patientRequest) {
 	messages := make([]protocol.SignedMessage, len(requests))
 	for i, request := range requests {
-		header := request.payload.GetHeader()
-		key, err := s.ledger.GetPatientKey(header.Patient, header.KeyGeneration)
+		key, err := s.ledger.GetSigningKey(request.payload, request.signed.GetSignerKey())
 		request.rejection, request.readErr = nil, nil
 		if err != nil {
 			key, request.rejection = dummyKey, badSignature

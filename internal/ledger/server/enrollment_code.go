@@ -3,12 +3,9 @@ package server
 import (
 	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/base32"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -20,12 +17,6 @@ const (
 	// enrollmentMACSize allows a forgery once in 2^72 online attempts, and makes the text 48 characters long.
 	enrollmentMACSize    = 9
 	enrollmentGroupWidth = 6
-)
-
-// enrollmentEncoding is Crockford's Base32, which has no letter that resembles a digit.
-var (
-	enrollmentEncoding   = base32.NewEncoding("0123456789ABCDEFGHJKMNPQRSTVWXYZ").WithPadding(base32.NoPadding)
-	enrollmentNormalizer = strings.NewReplacer("O", "0", "I", "1", "L", "1")
 )
 
 // enrollmentCode is the right to create one key generation of one patient. The
@@ -56,18 +47,13 @@ func (c enrollmentCode) getExpiryMs() int64 { return int64(c.expirySeconds) * 10
 
 // formatText returns the registrar's name, a colon, and groups of Base32 digits.
 func (c enrollmentCode) formatText() string {
-	var groups []string
-	for group := range slices.Chunk(enrollmentEncoding.AppendEncode(nil, append(c.encodeBody(), c.mac...)), enrollmentGroupWidth) {
-		groups = append(groups, string(group))
-	}
-	return c.registrar + ":" + strings.Join(groups, "-")
+	return c.registrar + ":" + protocol.FormatBase32(append(c.encodeBody(), c.mac...), enrollmentGroupWidth)
 }
 
 // parseEnrollmentCode ignores case, white space, and punctuation among the digits. It does not check the MAC.
 func parseEnrollmentCode(text string) (enrollmentCode, error) {
 	registrar, digits, _ := strings.Cut(strings.Join(strings.Fields(text), ""), ":")
-	digits = strings.Join(strings.FieldsFunc(digits, unicode.IsPunct), "")
-	data, err := enrollmentEncoding.DecodeString(enrollmentNormalizer.Replace(strings.ToUpper(digits)))
+	data, err := protocol.ParseBase32(digits)
 	if err != nil || len(data) != enrollmentBodySize+enrollmentMACSize || data[0] != enrollmentCodeVersion {
 		return enrollmentCode{}, errors.New("code is malformed, expected the registrar's name, a colon, and 48 letters and digits")
 	}

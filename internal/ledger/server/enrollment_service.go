@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -56,13 +55,10 @@ func (s enrollmentService) RedeemEnrollmentCode(ctx context.Context, request *fe
 	}
 	key := s.deriveCodeKey(code.registrar)
 	generation := s.ledger.GetKeyGeneration(code.patient)
-	switch {
-	case code.isForGeneration(key, generation+1):
+	if code.isForGeneration(key, generation+1) {
 		generation, err = s.registerKey(ctx, code, generation+1, request.GetPublicKey())
-	case code.isForGeneration(key, generation):
-		err = s.checkRepetition(code.patient, generation, request.GetPublicKey())
-	default:
-		err = rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "code is mistyped, or is not a current code of this cluster")
+	} else {
+		err = s.checkOutdatedCode(code, generation, request.GetPublicKey())
 	}
 	if err != nil {
 		return nil, err
@@ -73,17 +69,15 @@ func (s enrollmentService) RedeemEnrollmentCode(ctx context.Context, request *fe
 // deriveCodeKey returns a key that changes whenever a credential of the
 // registrar is revoked, which cancels that registrar's unused codes.
 func (s enrollmentService) deriveCodeKey(registrar string) [32]byte {
-	revocationCount := s.ledger.CountRevocations(pki.Identity{Role: pki.RoleRegistrar, Name: registrar}.String())
-	return sha256.Sum256(fmt.Appendf(nil, "%x %d", s.enrollmentKey, revocationCount))
+	return s.deriveCodeKeyAt(s.countRegistrarRevocations(registrar))
 }
 
-// checkRepetition succeeds also after the code's expiry, so that a lost reply never loses a registered key.
-func (s enrollmentService) checkRepetition(patient protocol.PatientID, generation uint32, publicKey []byte) error {
-	registered, err := s.ledger.GetPatientKey(patient, generation)
-	if err == nil && !bytes.Equal(registered, publicKey) {
-		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_ALREADY_EXISTS, "code has been used with another key")
-	}
-	return err
+func (s enrollmentService) countRegistrarRevocations(registrar string) int {
+	return s.ledger.CountRevocations(pki.Identity{Role: pki.RoleRegistrar, Name: registrar}.String())
+}
+
+func (s enrollmentService) deriveCodeKeyAt(revocationCount int) [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "%x %d", s.enrollmentKey, revocationCount))
 }
 
 // registerKey returns the generation of the new key. Of concurrent calls for one
@@ -97,9 +91,7 @@ func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode,
 	}
 	command := &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: code.patient[:], PublicKey: publicKey}}}
 	if generation > 1 {
-		digest := sha256.Sum256(fmt.Appendf(nil, "fedfence key rotation %v %d", code.patient, generation))
-		command.RequestId = digest[:len(protocol.ID{})]
-		command.Kind = &fedfencev1.Command_RotateKey{RotateKey: &fedfencev1.RotateKey{PatientId: code.patient[:], PublicKey: publicKey, KeyGeneration: generation}}
+		command = code.buildRotation(generation, publicKey)
 	}
 	record, err := s.commitAsCaller(pki.AttachIdentity(ctx, pki.Identity{Role: pki.RoleRegistrar, Name: code.registrar}), command)
 	return record.GetKeyGeneration(), err

@@ -93,12 +93,16 @@ func buildConsentCommand(request *patientRequest) (*fedfencev1.Command, *fedfenc
 	if request.rejection != nil {
 		return nil, request.rejection
 	}
-	signed := &fedfencev1.SignedPayload{Payload: request.signed.GetPayload(), Signature: request.signed.GetSignature()}
+	signed := &fedfencev1.SignedPayload{
+		Payload: request.signed.GetPayload(), Signature: request.signed.GetSignature(), SignerKey: request.signed.GetSignerKey(),
+	}
 	switch request.payload.(type) {
 	case *protocol.Grant:
 		return &fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: signed}}, nil
 	case *protocol.Revocation:
 		return &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: signed}}, nil
+	case *protocol.KeyAuthorization:
+		return &fedfencev1.Command{Kind: &fedfencev1.Command_KeyAuthorization{KeyAuthorization: signed}}, nil
 	}
 	return nil, newRejection(reasonInvalidArgument, "payload is an audit request, expected a grant or a revocation")
 }

@@ -39,6 +39,8 @@ type transaction struct {
 	accepted map[string]*fedfencev1.Record
 	// rejections likewise holds this entry's rows of rejectedGrantTable and rejectedCallTable.
 	rejections map[string]fedfencev1.RejectionReason
+	// authorizationCounts counts this entry's rows of authorizedKeyTable, by patient and key generation.
+	authorizationCounts map[string]int
 	// ownsStudies is set once head.studies is no longer shared with the previous head.
 	ownsStudies bool
 	// completedBlock is set if a version completed a block of the audit index.
@@ -173,6 +175,8 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 	var err error
 	if c.grant != nil {
 		rejection, err = t.keepGrantRejected(c, rejection)
+	} else if c.authorizedKey != nil && rejection == nil {
+		rejection, err = t.checkAuthorizedKeyCount(c)
 	} else if c.isStudyCall() {
 		rejection, err = t.keepCallRejected(c, rejection)
 	}
@@ -232,7 +236,7 @@ func (t *transaction) findOriginalRecord(c *command) (*fedfencev1.Record, error)
 // change. A retry may have another signature, credential, or model holders.
 func isRepetition(message, original *fedfencev1.Command) bool {
 	switch {
-	case message.GetGrant() != nil || message.GetRevocation() != nil:
+	case message.GetGrant() != nil || message.GetRevocation() != nil || message.GetKeyAuthorization() != nil:
 		return true
 	case message.GetEnroll() != nil:
 		return bytes.Equal(message.GetEnroll().PublicKey, original.GetEnroll().GetPublicKey())

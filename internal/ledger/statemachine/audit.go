@@ -61,6 +61,11 @@ func (l *Ledger) readAuditPage(ctx context.Context, patient protocol.PatientID, 
 		if err := errors.Join(a.readKeyGeneration(), a.addRestoreNotice()); err != nil {
 			return nil, err
 		}
+		if len(encodedToken) == 0 {
+			if err := a.addKeys(); err != nil {
+				return nil, err
+			}
+		}
 		if err := a.readWindow(ctx, token.windowStart, limits.windowSize); err != nil {
 			return nil, err
 		}
@@ -242,6 +247,14 @@ func (a *audit) addRevocation(record *fedfencev1.Record, studyID uint32) (err er
 		kind = fedfencev1.RevocationKind_REVOCATION_KIND_REGISTRAR
 	case *fedfencev1.Command_RotateKey:
 		kind = fedfencev1.RevocationKind_REVOCATION_KIND_KEY_ROTATION
+		if protocol.PublicKey(record.Command.GetRotateKey().PublicKey).IsDisabled() {
+			kind = fedfencev1.RevocationKind_REVOCATION_KIND_KEY_DISABLED
+		}
+	case *fedfencev1.Command_Revocation:
+		var revocation *protocol.Revocation
+		if revocation, err = parseRecordedPayload[*protocol.Revocation](record.Command.GetRevocation()); err == nil && revocation.IsByDevice() {
+			kind = fedfencev1.RevocationKind_REVOCATION_KIND_DEVICE
+		}
 	case *fedfencev1.Command_Restore:
 		kind = fedfencev1.RevocationKind_REVOCATION_KIND_RESTORE
 		record.Ended, err = a.listSuspendedMandates(record.Position)

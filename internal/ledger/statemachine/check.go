@@ -66,7 +66,7 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 		if r.store.patients.getPatient(c.patient).getKeyGeneration() != 0 {
 			return newRejection(reasonAlreadyExists, "patient_id is already enrolled with another key: rotate the key instead")
 		}
-	case *fedfencev1.Command_Grant, *fedfencev1.Command_Revocation:
+	case *fedfencev1.Command_Grant, *fedfencev1.Command_Revocation, *fedfencev1.Command_KeyAuthorization:
 		return r.checkWrite(c)
 	case *fedfencev1.Command_RegistrarRevoke, *fedfencev1.Command_RotateKey:
 		generation := r.store.patients.getPatient(c.patient).getKeyGeneration()
@@ -138,6 +138,8 @@ func (r rules) checkWrite(c *command) *fedfencev1.Rejection {
 		return newRejection(reasonBadSignature, "no enrolled key matches the patient and key generation of the payload")
 	case c.keyGeneration < generation:
 		return newRejection(reasonStaleKeyGeneration, "key generation %d was replaced by a key rotation", c.keyGeneration)
+	case c.revokedGrantPosition != 0:
+		return r.checkDeviceRevocation(c)
 	case c.consentStudy == protocol.AllStudies:
 		return nil
 	case c.grant == nil || r.getStudy(c.consentStudy) == nil:

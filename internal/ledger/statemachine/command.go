@@ -47,6 +47,9 @@ type command struct {
 	consentStudy uint32
 	grant        *protocol.Grant
 	manifest     *roaring.Bitmap
+	// authorizedKey is set for a key authorization, and revokedGrantPosition for a device revocation.
+	authorizedKey        protocol.PublicKey
+	revokedGrantPosition uint64
 	// terms is the document of a new study or an amendment, if it has one.
 	terms *protocol.Terms
 }
@@ -58,7 +61,7 @@ func ValidateCommand(cluster protocol.ClusterID, message *fedfencev1.Command) *f
 	return rejection
 }
 
-// GetPatient returns the patient of an enrollment, grant, revocation or key rotation.
+// GetPatient returns the patient of an enrollment, grant, revocation, key authorization or key rotation.
 func GetPatient(message *fedfencev1.Command) (protocol.PatientID, bool) {
 	var patientID []byte
 	switch kind := message.GetKind().(type) {
@@ -72,6 +75,8 @@ func GetPatient(message *fedfencev1.Command) (protocol.PatientID, bool) {
 		return getSigner(kind.Grant)
 	case *fedfencev1.Command_Revocation:
 		return getSigner(kind.Revocation)
+	case *fedfencev1.Command_KeyAuthorization:
+		return getSigner(kind.KeyAuthorization)
 	}
 	patient, err := protocol.IDFromBytes(patientID)
 	return patient, err == nil
@@ -118,6 +123,8 @@ func (c *command) parseFields(cluster protocol.ClusterID) error {
 		return c.parseWrite(cluster, kind.Grant)
 	case *fedfencev1.Command_Revocation:
 		return c.parseWrite(cluster, kind.Revocation)
+	case *fedfencev1.Command_KeyAuthorization:
+		return c.parseWrite(cluster, kind.KeyAuthorization)
 	case *fedfencev1.Command_Enroll:
 		return c.parseEnroll(kind.Enroll)
 	}
@@ -149,13 +156,18 @@ func (c *command) parseWrite(cluster protocol.ClusterID, signed *fedfencev1.Sign
 	if grant, ok := payload.(*protocol.Grant); ok && c.GetGrant() != nil {
 		c.grant, c.consentStudy = grant, grant.Study
 	} else if revocation, ok := payload.(*protocol.Revocation); ok && c.GetRevocation() != nil {
-		c.consentStudy = revocation.Study
+		c.consentStudy, c.revokedGrantPosition = revocation.Study, revocation.GrantPosition
+	} else if authorization, ok := payload.(*protocol.KeyAuthorization); ok && c.GetKeyAuthorization() != nil {
+		c.authorizedKey = authorization.Key
 	} else {
 		return errors.New("domain tag of the payload does not match the kind of the command")
 	}
+	if c.revokedGrantPosition != 0 && len(signed.GetSignerKey()) == 0 {
+		return errors.New("signer_key is empty, expected the device key of a device revocation")
+	}
 	writeID := protocol.ComputeWriteID(signed.GetPayload())
 	c.identityKey = writeTable.newKey().addBytes(writeID[:])
-	c.patient, c.keyGeneration, c.endsMandates = header.Patient, header.KeyGeneration, true
+	c.patient, c.keyGeneration, c.endsMandates = header.Patient, header.KeyGeneration, c.authorizedKey == nil
 	return nil
 }
 

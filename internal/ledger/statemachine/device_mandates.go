@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -30,6 +31,10 @@ func (l *Ledger) ListDeviceMandates(ctx context.Context, patient protocol.Patien
 		}
 		if len(response.Mandates) > 0 {
 			response.PatientKey, err = l.GetPatientKey(patient, summary.keyGeneration)
+		}
+		hasSignerKey := func(mandate *fedfencev1.DeviceMandate) bool { return len(mandate.Grant.SignerKey) > 0 }
+		if err == nil && slices.ContainsFunc(response.Mandates, hasSignerKey) {
+			response.KeyAuthorizations, err = readKeyAuthorizations(s.db, patient, summary.keyGeneration)
 		}
 		return response, err
 	})

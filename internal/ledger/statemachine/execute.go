@@ -25,6 +25,8 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 		record.KeyGeneration = t.addPatientKey(c, kind.Enroll.PublicKey)
 	case *fedfencev1.Command_RotateKey:
 		record.KeyGeneration = t.addPatientKey(c, kind.RotateKey.PublicKey)
+	case *fedfencev1.Command_KeyAuthorization:
+		t.authorizeKey(c)
 	case *fedfencev1.Command_CreateStudy:
 		record.StudyId = t.createStudy(c.Actor, kind.CreateStudy)
 	case *fedfencev1.Command_AmendTerms:

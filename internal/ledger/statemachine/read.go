@@ -20,15 +20,19 @@ func (l *Ledger) GetPatientKey(patient protocol.PatientID, generation uint32) (p
 		case generation == currentGeneration:
 			return currentKey, nil
 		}
-		err = readRow(s.db, getPatientKeyKey(patient, generation), func(value []byte) error {
-			if len(value) < 8 {
-				return newMalformedRowError(patientKeyTable)
-			}
-			publicKey = bytes.Clone(value[8:])
-			return nil
-		})
-		return publicKey, err
+		return readPatientKey(s.db, patient, generation)
 	})
+}
+
+func readPatientKey(reader pebble.Reader, patient protocol.PatientID, generation uint32) (publicKey protocol.PublicKey, err error) {
+	err = readRow(reader, getPatientKeyKey(patient, generation), func(value []byte) error {
+		if len(value) < 8 {
+			return newMalformedRowError(patientKeyTable)
+		}
+		publicKey = bytes.Clone(value[8:])
+		return nil
+	})
+	return publicKey, err
 }
 
 // GetKeyGeneration returns the generation of the patient's current key, or 0 for an unknown patient.

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // DescribeConsentEvent returns the content of a receipt, without the record, for
-// the patient's grant or revocation at position. It returns ErrNotFound for
+// the patient's grant, revocation or key authorization at position. It returns ErrNotFound for
 // every other position, whatever its record is.
 func (l *Ledger) DescribeConsentEvent(ctx context.Context, patient protocol.PatientID, position uint64) (*fedfencev1.ReceiptContent, error) {
 	return readSnapshot(l, func(reader snapshot) (*fedfencev1.ReceiptContent, error) {
@@ -20,6 +21,11 @@ func (l *Ledger) DescribeConsentEvent(ctx context.Context, patient protocol.Pati
 			event, err = parseConsentEvent(value)
 			return err
 		})
+		if errors.Is(err, ErrNotFound) {
+			if err = findKeyAuthorization(reader, patient, position); err == nil {
+				return new(fedfencev1.ReceiptContent), l.WaitForPosition(ctx, position)
+			}
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -18,6 +18,7 @@ type table byte
 
 // The comments give the rest of the key, and the value. Integers are big-endian.
 const (
+	authorizedKeyTable table = '5' // patient, key generation, position -> AuthorizedKey
 	progressTable      table = 'a' // -> cluster version, applied index, term, position, time
 	membershipTable    table = 'b' // -> Membership
 	metadataTable      table = 'c' // -> Entry.Metadata

@@ -178,7 +178,7 @@ func TestRevocationOfARegistrarCancelsItsEnrollmentCodes(t *testing.T) {
 	}
 	require.ErrorContains(t, redeemCode(e.issueCredential(pki.RoleRegistrar, "clinic"), func() {
 		clustertest.RequireJSON[any](t, e.Directory, "credential", "revoke", "registrar", "clinic", "--yes")
-	}), "is not a current code")
+	}), "code was cancelled")
 	require.NoError(t, redeemCode(e.issueCredential(pki.RoleRegistrar, "clinic"), func() {}))
 }
 

@@ -20,8 +20,9 @@ from fedfence.keys import PrivateKey
 from fedfence.linked_patient import LinkedPatient, prepare_device_file
 from fedfence.model import load_model, save_model
 from fedfence.participant import Outcome, Participant
-from fedfence.patient import Patient, Receipt
+from fedfence.patient import Patient
 from fedfence.privacy import Privacy
+from fedfence.receipt import Receipt
 from fedfence.scope import Scope
 from fedfence.terms import Terms, Text
 from fedfence.training import FitClient

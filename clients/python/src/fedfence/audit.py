@@ -4,7 +4,7 @@ import time
 from dataclasses import dataclass
 
 from fedfence.client import Client
-from fedfence.consent import SignedPayload, encode_audit_request
+from fedfence.consent import encode_audit_request
 from fedfence.encoding import JsonObject, decode_base64, get_integer
 from fedfence.errors import InvalidDataError, RejectionError
 from fedfence.identity import Identity
@@ -50,7 +50,7 @@ class AuditStudy:
 @dataclass(frozen=True)
 class AuditRevocation:
     kind: str
-    """"patient", "registrar", "key_rotation" or "restore"."""
+    """"patient", "device", "registrar", "key_disabled", "key_rotation" or "restore"."""
     study_id: int
     """0 means all studies."""
     position: int
@@ -87,7 +87,7 @@ class Audit:
 
 
 def _call_at_time(client: Client, identity: Identity, procedure: str, request: JsonObject, time_ms: int) -> JsonObject:
-    signed = SignedPayload.sign_payload(encode_audit_request(identity.build_header(), time_ms), identity.patient_key)
+    signed = identity.sign_payload(encode_audit_request(identity.build_header(), time_ms))
     return client.call_ledger(procedure, request | {"signedRequest": signed.format_json()})
 
 

@@ -17,6 +17,8 @@ MAX_CLOCK_OFFSET_MS = 250
 _GRANT_TAG = "fedfence/grant/2"
 _SCOPE_GRANT_TAG = "fedfence/grant/1"
 _REVOCATION_TAG = "fedfence/revocation/1"
+_DEVICE_REVOCATION_TAG = "fedfence/device-revocation/1"
+_KEY_AUTHORIZATION_TAG = "fedfence/key-authorization/1"
 _AUDIT_REQUEST_TAG = "fedfence/audit-request/1"
 
 
@@ -76,6 +78,14 @@ class Revocation:
         return self.header.encode_bytes(_REVOCATION_TAG) + struct.pack(">I", self.study_id)
 
 
+def encode_device_revocation(header: Header, study_id: int, grant_position: int) -> bytes:
+    return header.encode_bytes(_DEVICE_REVOCATION_TAG) + struct.pack(">IQ", study_id, grant_position)
+
+
+def encode_key_authorization(header: Header, public_key: bytes) -> bytes:
+    return header.encode_bytes(_KEY_AUTHORIZATION_TAG) + encode_prefixed(public_key)
+
+
 def encode_audit_request(header: Header, issue_time_ms: int) -> bytes:
     return header.encode_bytes(_AUDIT_REQUEST_TAG) + struct.pack(">q", issue_time_ms)
 
@@ -96,17 +106,29 @@ class Mandate:
 class SignedPayload:
     payload: bytes
     signature: bytes
+    signer_key: bytes = b""
+    """Empty if the patient key signed."""
 
     @classmethod
-    def sign_payload(cls, payload: bytes, key: PrivateKey) -> "SignedPayload":
-        return cls(payload, key.sign_message(payload))
+    def sign_payload(cls, payload: bytes, key: PrivateKey, *, is_patient_key: bool = True) -> "SignedPayload":
+        return cls(payload, key.sign_message(payload), b"" if is_patient_key else key.public_key)
 
     @classmethod
     def parse_json(cls, message: JsonObject) -> "SignedPayload":
-        return cls(decode_base64(message["payload"]), decode_base64(message["signature"]))
+        signer_key = message.get("signerKey", message.get("signer_key", ""))
+        return cls(*map(decode_base64, (message["payload"], message["signature"], signer_key)))
 
     def format_json(self) -> JsonObject:
-        return {"payload": encode_base64(self.payload), "signature": encode_base64(self.signature)}
+        # The ledger accepts both spellings of a field, and identity files have this one.
+        signer = {"signer_key": encode_base64(self.signer_key)} if self.signer_key else {}
+        return {"payload": encode_base64(self.payload), "signature": encode_base64(self.signature)} | signer
+
+    def parse_authorized_key(self, patient_id: bytes) -> bytes | None:
+        """Return None unless the payload is a key authorization of the patient. It may be from before a restore."""
+        reader = Reader(self.payload)
+        if (reader.read_text(), *reader.read_struct("32x16s4x")) != (_KEY_AUTHORIZATION_TAG, patient_id):
+            return None
+        return reader.read_prefixed()
 
     def parse_write(self) -> Grant | Revocation:
         reader = Reader(self.payload)

@@ -28,6 +28,8 @@ class ConsentState:
     unacknowledged: list[SignedPayload] = field(default_factory=list)
     # The terms that the grants sign, with their study's round duration in milliseconds.
     round_ms_by_terms: dict[Terms, int] = field(default_factory=dict)
+    # Set if the identity's key is that of a recovery code.
+    uses_authorized_key: bool = False
 
     @classmethod
     def parse_json(cls, message: JsonObject) -> "ConsentState":
@@ -44,12 +46,14 @@ class ConsentState:
             Terms.parse_document(decode_base64(item["document"])): int(item["round_ms"])
             for item in message.get("terms", [])
         }
-        return cls(int(message["key_generation"]), int(message["all_studies_position"]), studies, unacknowledged, terms)
+        generation, position = int(message["key_generation"]), int(message["all_studies_position"])
+        return cls(generation, position, studies, unacknowledged, terms, bool(message.get("uses_authorized_key")))
 
     def format_json(self) -> JsonObject:
         hashes = {write.terms_hash for signed in self.list_writes() if isinstance(write := signed.parse_write(), Grant)}
         return {
             "key_generation": self.key_generation,
+            "uses_authorized_key": self.uses_authorized_key,
             "all_studies_position": self.all_studies_position,
             "studies": [
                 {"study": study_id, "mandate_index": consent.mandate_index, "position": consent.position}

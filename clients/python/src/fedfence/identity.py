@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from fedfence.client import Client
-from fedfence.consent import Header
+from fedfence.consent import Header, SignedPayload
 from fedfence.consent_state import ConsentState
 from fedfence.encoding import ID_SIZE, JsonObject, decode_id
 from fedfence.errors import InvalidDataError, report_malformed
@@ -49,7 +49,9 @@ class Identity:
             if identity.cluster_id in client.previous_cluster_ids:
                 # The restore from a backup ended every mandate.
                 identity.cluster_id, identity.study_ids = client.cluster_id, {}
-                identity.state = ConsentState(identity.state.key_generation)
+                identity.state = ConsentState(
+                    identity.state.key_generation, uses_authorized_key=identity.state.uses_authorized_key
+                )
             if identity.cluster_id != client.cluster_id:
                 raise InvalidDataError(f"cluster_id is {identity.cluster_id.hex()}, expected {client.cluster_id.hex()}")
             for write in identity.state.list_writes():
@@ -71,3 +73,6 @@ class Identity:
 
     def build_header(self) -> Header:
         return Header(self.cluster_id, self.patient_id, self.state.key_generation)
+
+    def sign_payload(self, payload: bytes) -> SignedPayload:
+        return SignedPayload.sign_payload(payload, self.patient_key, is_patient_key=not self.state.uses_authorized_key)

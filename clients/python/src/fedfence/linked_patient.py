@@ -1,32 +1,24 @@
 """A device whose patient signs elsewhere, such as in the portal."""
 
 import math
-import re
 import threading
 import time
 from contextlib import suppress
 from pathlib import Path
 
 from fedfence.client import Client, Study
-from fedfence.consent import Grant, Mandate, SignedPayload
-from fedfence.encoding import ID_SIZE, JsonObject, decode_base64, get_integer
-from fedfence.errors import InvalidDataError, UnavailableError, report_malformed
+from fedfence.codes import format_device_key, parse_pairing_code
+from fedfence.consent import ALL_STUDIES, Grant, Header, Mandate, SignedPayload, encode_device_revocation
+from fedfence.encoding import JsonObject, decode_base64, get_integer
+from fedfence.errors import InvalidDataError, RejectionError, UnavailableError, report_malformed
 from fedfence.files import FORMAT_VERSION, FilePath, lock_file, read_json_file, write_json_file
-from fedfence.keys import PrivateKey, compute_fingerprint
+from fedfence.keys import PrivateKey, compute_fingerprint, verify_signature
+from fedfence.receipt import Receipt, send_write
 from fedfence.spending import SpendingFile, list_device_mandates
 from fedfence.terms import Terms
 
 _VERSION_KEY = "device_format_version"
 _LOCK_TIMEOUT_SECONDS = 10.0
-
-
-def parse_pairing_code(code: str) -> tuple[bytes, bytes]:
-    """Return the patient ID and the fingerprint of the patient key."""
-    digits = re.sub(r"[\s-]", "", code)
-    if not re.fullmatch(r"01[0-9a-fA-F]{64}", digits):
-        raise InvalidDataError("pairing code is malformed, expected 66 hexadecimal digits that begin with 01")
-    data = bytes.fromhex(digits[2:])
-    return data[:ID_SIZE], data[ID_SIZE:]
 
 
 def prepare_device_file(device_file: FilePath, *, pairing_code: str | None = None, algorithm: str = "ed25519") -> str:
@@ -40,11 +32,11 @@ def prepare_device_file(device_file: FilePath, *, pairing_code: str | None = Non
             content = {_VERSION_KEY: FORMAT_VERSION, "device_key": PrivateKey.generate_random(algorithm).format_text()}
         key = PrivateKey.parse_text(content["device_key"])
         write_json_file(path, content | pairing)
-    return key.public_key.hex()
+    return format_device_key(key.public_key)
 
 
 class LinkedPatient:
-    """The mandates that name a linked device. It cannot grant, revoke or audit. It is safe for concurrent use."""
+    """The mandates that name a linked device. It cannot grant or audit. It is safe for concurrent use."""
 
     def __init__(self, client: Client, device_file: FilePath, *, sync_interval_seconds: float = 60.0) -> None:
         self.client = client
@@ -56,6 +48,8 @@ class LinkedPatient:
         self._sync_interval_seconds = sync_interval_seconds
         self._sync_time = -math.inf
         self._mandates: dict[int, Mandate] = {}
+        # Device revocations by grant position. They stop training before the ledger acknowledges them.
+        self._revocations: dict[int, SignedPayload] = {}
         # Keeps an older list from replacing a newer one.
         self._mutex = threading.Lock()
         self.sync_mandates()
@@ -71,7 +65,38 @@ class LinkedPatient:
             # The ledger still excludes a revoked mandate while this list is outdated.
             with suppress(UnavailableError):
                 self.sync_mandates()
-        return self._mandates.get(study_id)
+        mandate = self._mandates.get(study_id)
+        return None if mandate and mandate.position in self._revocations else mandate
+
+    def revoke_mandates(self, study: Study | str | int = ALL_STUDIES) -> list[Receipt]:
+        """End the mandates that name this device, for one study or for all. Training stops before anything is sent.
+
+        Each mandate ends for all of its devices, and only the patient can grant it again.
+        After an UnavailableError, some mandates may still be in force: repeat the call.
+        """
+        study_id = self.find_study_id(study)
+        receipts = []
+        writes = self._sign_revocations(study_id)
+        while True:
+            for signed in writes:
+                try:
+                    receipts.append(send_write(self.client, signed))
+                except RejectionError as error:
+                    # These mean that the mandate has ended. The next list has the one that superseded it, if any.
+                    if error.reason not in ("not_found", "stale_key_generation"):
+                        raise
+            self.sync_mandates()
+            if not (writes := self._sign_revocations(study_id)):
+                return receipts
+
+    def _sign_revocations(self, study_id: int) -> list[SignedPayload]:
+        mandates = [mandate for key, mandate in self._mandates.items() if study_id in (key, ALL_STUDIES)]
+        for mandate in mandates:
+            header = Header(self.client.cluster_id, self.id, mandate.grant.header.key_generation)
+            payload = encode_device_revocation(header, mandate.grant.study_id, mandate.position)
+            signed = SignedPayload.sign_payload(payload, self.device_key, is_patient_key=False)
+            self._revocations.setdefault(mandate.position, signed)
+        return [self._revocations[mandate.position] for mandate in mandates]
 
     def sync_mandates(self) -> list[Mandate]:
         """Fetch the active mandates that name this device, and check each against the paired key."""
@@ -81,18 +106,32 @@ class LinkedPatient:
             finally:
                 self._sync_time = time.monotonic()
             try:
-                mandates = [self._verify_mandate(item, response) for item in response.get("mandates", [])]
+                listed = response.get("mandates", [])
+                signers = self._verify_signers(response) if listed else {}
+                mandates = [self._verify_mandate(item, signers) for item in listed]
             except InvalidDataError:
                 self._mandates = {}
                 raise
             self._mandates = {mandate.grant.study_id: mandate for mandate in mandates}
         return mandates
 
-    def _verify_mandate(self, listed: JsonObject, response: JsonObject) -> Mandate:
+    def _verify_signers(self, response: JsonObject) -> dict[bytes, bytes]:
+        """Return the public key for each valid value of `signer_key`."""
         patient_key = decode_base64(response.get("patientKey", ""))
         if compute_fingerprint(patient_key) != self._key_fingerprint:
             raise InvalidDataError("patient's key does not match the pairing code: link the device again")
-        grant = SignedPayload.parse_json(listed["grant"]).verify_write(self.client.cluster_id, self.id, patient_key)
+        signers = {b"": patient_key}
+        for signed in map(SignedPayload.parse_json, response.get("keyAuthorizations", [])):
+            key, signer = signed.parse_authorized_key(self.id), signers.get(signed.signer_key)
+            if key and signer and verify_signature(signer, signed.payload, signed.signature):
+                signers[key] = key
+        return signers
+
+    def _verify_mandate(self, listed: JsonObject, signers: dict[bytes, bytes]) -> Mandate:
+        signed = SignedPayload.parse_json(listed["grant"])
+        if signed.signer_key not in signers:
+            raise InvalidDataError("listed grant has a signer_key that the patient has not authorized")
+        grant = signed.verify_write(self.client.cluster_id, self.id, signers[signed.signer_key])
         if not isinstance(grant, Grant) or self.device_key.public_key not in grant.device_keys:
             raise InvalidDataError("listed mandate is not a grant for this device")
         terms = Terms.parse_json(listed.get("signedTerms", {})) if grant.terms_hash else None

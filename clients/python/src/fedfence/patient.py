@@ -1,21 +1,23 @@
 """A patient's grants, revocations and audits."""
 
 import logging
+import secrets
 import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
 from datetime import datetime, timedelta
 from pathlib import Path
 
 from fedfence.audit import Audit, call_as_patient, fetch_audit, fetch_ledger_time
 from fedfence.client import Client, Study
-from fedfence.consent import ALL_STUDIES, Grant, Mandate, Revocation, SignedPayload
-from fedfence.encoding import get_integer
+from fedfence.codes import encode_recovery_code
+from fedfence.consent import ALL_STUDIES, Grant, Mandate, Revocation, SignedPayload, encode_key_authorization
+from fedfence.encoding import ID_SIZE
 from fedfence.enrollment import enroll_identity
 from fedfence.errors import InvalidDataError, RejectionError
 from fedfence.files import FilePath, lock_file
 from fedfence.identity import Identity
+from fedfence.receipt import Receipt, send_write
 from fedfence.spending import SpendingFile
 
 # A stuck process that holds the identity file's lock delays a revocation by this much.
@@ -23,18 +25,6 @@ _REVOCATION_LOCK_TIMEOUT_SECONDS = 1.0
 _DEFAULT_LIFETIME_MS = 365 * 24 * 3600 * 1000
 
 _logger = logging.getLogger("fedfence")
-
-
-@dataclass(frozen=True)
-class Receipt:
-    """The ledger's acknowledgement of a write."""
-
-    position: int
-    time_ms: int
-    mandate_index: int | None
-    """Set for a grant."""
-    ended_count: int
-    """Number of mandates that the write revoked or superseded."""
 
 
 class Patient:
@@ -124,7 +114,7 @@ class Patient:
             with self._update_identity(self.client.timeout_seconds) as identity:
                 position = max(identity.state.get_position(study.id), minimum_position)
                 grant = Grant(identity.build_header(), study.id, position, study.scope, expiry_ms, keys, terms_hash)
-                signed = SignedPayload.sign_payload(grant.encode_bytes(), identity.patient_key)
+                signed = identity.sign_payload(grant.encode_bytes())
                 identity.state.unacknowledged.append(signed)
                 identity.study_ids[study.name] = study.id
                 if study.terms:
@@ -150,7 +140,7 @@ class Patient:
         After an UnavailableError, consent may still be in force: call resend_revocations.
         """
         revocation = Revocation(self._identity.build_header(), self.find_study_id(study))
-        signed = SignedPayload.sign_payload(revocation.encode_bytes(), self._identity.patient_key)
+        signed = self._identity.sign_payload(revocation.encode_bytes())
         with self._mutex:
             self._pending_revocations.append(signed)
         self._save_revocation(signed, None)
@@ -163,6 +153,13 @@ class Patient:
         """Send the revocations that have no receipt, of one study or of all. Call it when the program starts."""
         writes = self._load_identity().state.list_unacknowledged_revocations(study_id)
         return [self._send_revocation(signed) for signed in writes]
+
+    def create_recovery_code(self) -> str:
+        """Return a new code for the portal or `fedfence patient recover`. Whoever has it can act as the patient."""
+        header = self._identity.build_header()
+        code, key = encode_recovery_code(self.id, header.key_generation, secrets.token_bytes(ID_SIZE))
+        send_write(self.client, self._identity.sign_payload(encode_key_authorization(header, key.public_key)))
+        return code
 
     def get_audit(self, *, page_size: int = 0) -> Audit:
         """Return the whole audit, read in pages of `page_size` contributions. 0 selects the ledger's default."""
@@ -191,18 +188,9 @@ class Patient:
             yield identity
             identity.save_file(self._path)
 
-    def _send_write(self, signed: SignedPayload) -> Receipt:
-        receipt = self.client.call_ledger("PatientService/Write", {"write": signed.format_json()})["receipt"]
-        return Receipt(
-            position=int(receipt["position"]),
-            time_ms=get_integer(receipt, "timeMs"),
-            mandate_index=get_integer(receipt["granted"], "index") if "granted" in receipt else None,
-            ended_count=len(receipt.get("ended", [])),
-        )
-
     def _send_grant(self, signed: SignedPayload) -> Receipt:
         try:
-            receipt = self._send_write(signed)
+            receipt = send_write(self.client, signed)
         except RejectionError:
             # A rejected grant that remains in the file is harmless, so the rejection matters more.
             with suppress(OSError), self._update_identity(self.client.timeout_seconds) as identity:
@@ -224,7 +212,7 @@ class Patient:
         return False
 
     def _send_revocation(self, signed: SignedPayload) -> Receipt:
-        receipt = self._send_write(signed)
+        receipt = send_write(self.client, signed)
         self._save_revocation(signed, receipt)
         return receipt
 

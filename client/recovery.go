@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// CreateRecoveryCode authorizes the key of a new recovery code, which the patient must keep apart from this device.
+// Earlier codes stay valid, and no mandate ends. It requires cluster version 2.
+func (p *Patient) CreateRecoveryCode(ctx context.Context, options ...CallOption) (protocol.RecoveryCode, *fedfencev1.Receipt, error) {
+	header := p.newHeader()
+	code := protocol.RecoveryCode{Patient: p.id, KeyGeneration: header.KeyGeneration, Secret: protocol.NewID()}
+	key, err := code.DeriveKey()
+	if err != nil {
+		return code, nil, err
+	}
+	write, err := p.signPayload(&protocol.KeyAuthorization{Header: header, Key: key.PublicKey()})
+	if err != nil {
+		return code, nil, err
+	}
+	receipt, err := p.Send(ctx, write, options...)
+	return code, receipt, err
+}
+
+// RecoverPatient returns a patient who signs with the key of a recovery code. It reads the audit, so that the next
+// grants name the current positions, and changes nothing in the ledger. Existing mandates stay with their devices.
+func (c *Client) RecoverPatient(ctx context.Context, code protocol.RecoveryCode, options ...CallOption) (*Patient, error) {
+	key, err := code.DeriveKey()
+	if err != nil {
+		return nil, err
+	}
+	p := &Patient{client: c, id: code.Patient, key: key, state: PatientState{KeyGeneration: code.KeyGeneration, UsesAuthorizedKey: true}}
+	audit, err := p.GetAudit(ctx, options...)
+	if err != nil {
+		return nil, err
+	}
+	for _, mandate := range audit.GetMandates() {
+		p.state.advanceStudy(StudyConsent{Study: mandate.GetMandate().GetStudyId(), Position: mandate.GetGrantPosition()})
+	}
+	for _, revocation := range audit.GetRevocations() {
+		p.state.recordRevocation(revocation.GetStudyId(), revocation.GetPosition())
+	}
+	return p, nil
+}

@@ -1,0 +1,44 @@
+"""The texts that a patient copies: device keys, pairing codes and recovery codes."""
+
+import base64
+import hashlib
+import re
+import struct
+import textwrap
+
+from fedfence.encoding import ID_SIZE, encode_prefixed
+from fedfence.errors import InvalidDataError
+from fedfence.keys import PrivateKey
+
+_CHECKSUM_SIZE = 3
+_RECOVERY_KEY_TAG = "fedfence/recovery-key/1"
+_RECOVERY_FORMAT_VERSION = 1
+_CROCKFORD_TABLE = str.maketrans("ABCDEFGHIJKLMNOPQRSTUVWXYZ234567", "0123456789ABCDEFGHJKMNPQRSTVWXYZ")
+
+
+def _append_checksum(data: bytes) -> bytes:
+    return data + hashlib.sha256(data).digest()[:_CHECKSUM_SIZE]
+
+
+def format_device_key(public_key: bytes) -> str:
+    return _append_checksum(public_key).hex()
+
+
+def parse_pairing_code(code: str) -> tuple[bytes, bytes]:
+    """Return the patient ID and the fingerprint of the patient key. Format 1 has no checksum."""
+    digits = re.sub(r"[\s-]", "", code).lower()
+    if not re.fullmatch(r"01[0-9a-f]{64}|02[0-9a-f]{70}", digits):
+        raise InvalidDataError("pairing code is malformed, expected 72 hexadecimal digits that begin with 02")
+    data = bytes.fromhex(digits)
+    body = data[: 1 + 2 * ID_SIZE]
+    if data not in (body, _append_checksum(body)):
+        raise InvalidDataError("pairing code is mistyped: its checksum does not match")
+    return body[1 : 1 + ID_SIZE], body[1 + ID_SIZE :]
+
+
+def encode_recovery_code(patient_id: bytes, key_generation: int, secret: bytes) -> tuple[str, PrivateKey]:
+    """Return the text of a recovery code, and its key. `secret` is 16 random bytes."""
+    body = struct.pack(">B16sI16s", _RECOVERY_FORMAT_VERSION, patient_id, key_generation, secret)
+    digits = base64.b32encode(_append_checksum(body)).decode().translate(_CROCKFORD_TABLE)
+    scalar = hashlib.sha256(encode_prefixed(_RECOVERY_KEY_TAG) + body)
+    return "-".join(textwrap.wrap(digits, 4)), PrivateKey.parse_text(f"p256:{scalar.hexdigest()}")

@@ -1,0 +1,48 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// checkSigner returns an error unless the signer_key of the entry's payload, if it has one, may sign that payload.
+func (s *state) checkSigner(patient *patientState, entry Entry) error {
+	signerKey := protocol.PublicKey(entry.getSignedPayload().GetSignerKey())
+	if len(signerKey) == 0 {
+		return nil
+	}
+	revocation, isRevocation := entry.Payload.(*protocol.Revocation)
+	if !isRevocation || !revocation.IsByDevice() {
+		if !slices.Contains(patient.AuthorizedFingerprints, signerKey.Fingerprint()) {
+			return fmt.Errorf("signer_key is not authorized in key generation %d", patient.KeyGeneration)
+		}
+		return nil
+	}
+	last := patient.getConsent(revocation.Study)
+	if !last.IsActive || last.Position != revocation.GrantPosition {
+		return fmt.Errorf("device revocation names position %d, which is not that of the active mandate", revocation.GrantPosition)
+	}
+	if !slices.Contains(last.DeviceFingerprints, signerKey.Fingerprint()) {
+		return errors.New("signer_key is not a device key of the revoked mandate")
+	}
+	return nil
+}
+
+// getSigningKey returns the key that must have signed the payload of an applied entry.
+func (s *state) getSigningKey(entry Entry) protocol.PublicKey {
+	if signerKey := entry.getSignedPayload().GetSignerKey(); len(signerKey) > 0 {
+		return signerKey
+	}
+	return s.Patients[entry.Patient].Key
+}
+
+func listFingerprints(keys []protocol.PublicKey) []protocol.ID {
+	fingerprints := make([]protocol.ID, len(keys))
+	for i, key := range keys {
+		fingerprints[i] = key.Fingerprint()
+	}
+	return fingerprints
+}

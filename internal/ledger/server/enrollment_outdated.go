@@ -1,0 +1,58 @@
+package server
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// outdatedCodeDepth bounds the earlier key generations, and the earlier code keys, that are tried for one code.
+const outdatedCodeDepth = 8
+
+// buildRotation returns the command that redeems the code. Its request ID shows that a code created the generation.
+func (c enrollmentCode) buildRotation(generation uint32, publicKey []byte) *fedfencev1.Command {
+	digest := sha256.Sum256(fmt.Appendf(nil, "fedfence key rotation %v %d", c.patient, generation))
+	return &fedfencev1.Command{RequestId: digest[:len(protocol.ID{})], Actor: c.registrar, Kind: &fedfencev1.Command_RotateKey{
+		RotateKey: &fedfencev1.RotateKey{PatientId: c.patient[:], PublicKey: publicKey, KeyGeneration: generation},
+	}}
+}
+
+// checkOutdatedCode names the reason why a code cannot create the generation after currentGeneration.
+// It returns nil for a repetition, also after the code's expiry, so that a lost reply never loses a registered key.
+func (s enrollmentService) checkOutdatedCode(code enrollmentCode, currentGeneration uint32, publicKey []byte) error {
+	generation := s.findCodeGeneration(code, currentGeneration+1)
+	if generation == 0 {
+		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "code is mistyped, or is not a current code of this cluster")
+	}
+	const reasonCancelled = fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED
+	if generation > currentGeneration {
+		return rejectRequest(reasonCancelled, "code was cancelled by the revocation of its registrar's credential")
+	}
+	registered, keyErr := s.ledger.GetPatientKey(code.patient, generation)
+	isByCode, err := s.ledger.IsRecorded(code.buildRotation(generation, registered))
+	switch err = errors.Join(keyErr, err); {
+	case err != nil || generation == currentGeneration && bytes.Equal(registered, publicKey) && !registered.IsDisabled():
+		return err
+	case generation == 1 || isByCode:
+		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_ALREADY_EXISTS, "code has been used with another key")
+	}
+	return rejectRequest(reasonCancelled, "code was cancelled by a later replacement of the patient's key")
+}
+
+// findCodeGeneration returns the key generation, at most maxGeneration, for which the code was issued, or 0.
+func (s enrollmentService) findCodeGeneration(code enrollmentCode, maxGeneration uint32) uint32 {
+	revocationCount := s.countRegistrarRevocations(code.registrar)
+	for keyAge := range min(revocationCount+1, outdatedCodeDepth) {
+		key := s.deriveCodeKeyAt(revocationCount - keyAge)
+		for generationAge := range min(maxGeneration, outdatedCodeDepth) {
+			if code.isForGeneration(key, maxGeneration-generationAge) {
+				return maxGeneration - generationAge
+			}
+		}
+	}
+	return 0
+}
