@@ -139,6 +139,7 @@ func (s *Selection) NewUpload(weight uint32, payload []byte) *protocol.Upload {
 	return &protocol.Upload{
 		Study: s.Study, Round: s.Round, ParentModelHash: s.ParentModelHash, TermsVersion: s.TermsVersion,
 		Mandate: s.Mandate, Weight: weight, Key: s.device.key.PublicKey(), Ticket: s.Ticket, Payload: payload, V2: s.isV2,
+		QueryKind: s.QueryKind,
 	}
 }
 

@@ -34,6 +34,10 @@ type Participant[F any] struct {
 	// It is called once per grant, before any check-in. Terms with criteria require it.
 	IsEligible func(*protocol.Terms) (bool, error)
 	Trainer    Trainer[F]
+	// ReadRecords and EvaluateModel answer rounds of statistics and of evaluation, under the same
+	// conditions as the Trainer. The device skips the rounds of one that is nil.
+	ReadRecords   RecordReader[F]
+	EvaluateModel ModelEvaluator[F]
 	// DisconnectWhileTraining closes the check-in's connection before training.
 	// That frees a socket, and costs the server another TLS handshake.
 	DisconnectWhileTraining bool
@@ -167,6 +171,10 @@ func (p *Participant[F]) participateInRound(ctx context.Context, mandate Mandate
 	if err != nil {
 		return outcome, err
 	}
+	compute, err := p.chooseComputation(selection, terms)
+	if err != nil {
+		return outcome, err
+	}
 	if p.DisconnectWhileTraining {
 		selection.Disconnect()
 	}
@@ -180,7 +188,7 @@ func (p *Participant[F]) participateInRound(ctx context.Context, mandate Mandate
 		}
 	}
 
-	upload, trainingErr := p.buildUpload(ctx, selection, terms)
+	upload, trainingErr := p.buildUpload(ctx, selection, terms, compute)
 	if ctx.Err() != nil {
 		return outcome, context.Cause(ctx)
 	}

@@ -45,15 +45,25 @@ func (p *Participant[F]) checkEligibility(mandate Mandate, signed *protocol.Term
 		}
 		return nil
 	}
-	spending, err := p.Patient.getSpending(p.Study)
-	if err != nil || (spending.EligiblePosition == mandate.Position && spending.Cluster == mandate.Grant.Cluster) {
-		return err
-	}
-	isEligible, err := p.IsEligible(signed)
+	isEligible, err := p.decideEligibility(mandate, signed)
 	if err == nil && !isEligible {
 		return ErrNotEligible
 	}
 	return err
+}
+
+// decideEligibility stores its result. Otherwise the round in which a device joins or leaves
+// would reveal when its records changed. Without criteria, a device may still wait for its first record.
+func (p *Participant[F]) decideEligibility(mandate Mandate, signed *protocol.Terms) (bool, error) {
+	grant := fmt.Sprintf("%s/%d", mandate.Grant.Cluster, mandate.Position)
+	if stored, err := p.Patient.getSpending(p.Study); err != nil || stored.EvaluatedGrant == grant {
+		return stored.IsEligible, err
+	}
+	isEligible, err := p.IsEligible(signed)
+	if err != nil || !isEligible && len(signed.Criteria) == 0 {
+		return false, err
+	}
+	return isEligible, p.Patient.updateSpending(p.Study, func(s *Spending) { s.EvaluatedGrant, s.IsEligible = grant, isEligible })
 }
 
 // checkAssignment returns the round's terms, if they are the signed ones or narrower.

@@ -18,8 +18,9 @@ type Spending struct {
 	// Unrecorded is the part of Spent that the ledger of Cluster lost in restores from backups.
 	Unrecorded uint64             `json:"unrecorded"`
 	Cluster    protocol.ClusterID `json:"cluster_id"`
-	// EligiblePosition is that of the latest grant under which the device has contributed.
-	EligiblePosition uint64 `json:"eligible_position"`
+	// EvaluatedGrant is the latest grant for which the device has decided IsEligible, as CLUSTER_ID/POSITION.
+	EvaluatedGrant string `json:"evaluated_grant"`
+	IsEligible     bool   `json:"eligible"`
 }
 
 // SpendingStore calls update on the stored Spending of a study, or on the zero
@@ -74,7 +75,7 @@ func (p *Participant[F]) chargeBudget(ctx context.Context, mandate Mandate, priv
 		if needsLedgerCount {
 			s.Spent = recorded + s.Unrecorded
 		}
-		s.Cluster, s.EligiblePosition = cluster, mandate.Position
+		s.Cluster = cluster
 		if privacy.AllowsContribution(s.Spent) {
 			s.Spent += privacy.Charge
 		} else {

@@ -27,6 +27,10 @@ type TrainingTask[F any] struct {
 	// Columns has the columns that the terms list for each field of Data. A study from cluster version 1 lists none.
 	Columns   map[string][]string
 	MaxWeight uint32
+	// Metadata is that of Model. query.ParseStandardization finds any federated means and scales in it.
+	Metadata map[string]string
+	// LearningRate, if positive, replaces the Trainer's own.
+	LearningRate float64
 	// Deadline is when the result becomes too late to upload.
 	Deadline time.Time
 }
@@ -55,27 +59,38 @@ func (f TrainerFunc[F]) Train(ctx context.Context, task *TrainingTask[F]) (Updat
 	return f(ctx, task)
 }
 
+// computation is the part of a round that depends on patient data: training, statistics or evaluation.
+type computation[F any] func(context.Context, *TrainingTask[F], *tensor.Model) (*protocol.Upload, error)
+
 // buildUpload returns the unsigned upload of a selection under terms that the mandate permits.
 // In a private study an error comes with an upload of zeros: otherwise a model
 // that fails only on certain records would reveal them through the manifest.
-func (p *Participant[F]) buildUpload(ctx context.Context, selection *Selection, terms *protocol.Terms) (*protocol.Upload, error) {
-	deadline := selection.GetDeadline()
+func (p *Participant[F]) buildUpload(ctx context.Context, selection *Selection, terms *protocol.Terms, compute computation[F]) (*protocol.Upload, error) {
+	// The computation of a private study can outlive this call, so it reads a copy of p.
+	deadline, snapshot := selection.GetDeadline(), *p
+	run := func(ctx context.Context) (*protocol.Upload, error) {
+		task, model, err := snapshot.buildTask(ctx, selection, terms, deadline)
+		if err != nil {
+			return nil, err
+		}
+		return compute(ctx, task, model)
+	}
 	if !terms.Privacy.IsPrivate() {
-		return p.trainUpdate(ctx, selection, terms, deadline)
+		return run(ctx)
 	}
 	// An update is smaller than its model, so the time of the download suffices for the upload.
 	deadline = deadline.Add(-time.Until(deadline)/10 - selection.ReceiveTime.Sub(selection.responseTime))
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	upload, err := p.trainInBackground(ctx, selection, terms, deadline)
+	upload, err := p.runInBackground(ctx, run)
 	if err != nil {
-		upload = selection.NewUpload(1, make([]byte, 2*selection.ParameterCount))
+		upload = selection.NewUpload(1, make([]byte, 2*selection.CountClippedValues()))
 	}
 	return upload, err
 }
 
-// trainInBackground returns when ctx ends, even if the Trainer ignores that or panics.
-func (p *Participant[F]) trainInBackground(ctx context.Context, selection *Selection, terms *protocol.Terms, deadline time.Time) (*protocol.Upload, error) {
+// runInBackground returns when ctx ends, even if run ignores that or panics.
+func (p *Participant[F]) runInBackground(ctx context.Context, run func(context.Context) (*protocol.Upload, error)) (*protocol.Upload, error) {
 	if p.trainerSlot == nil {
 		p.trainerSlot = make(chan struct{}, 1)
 	}
@@ -85,17 +100,17 @@ func (p *Participant[F]) trainInBackground(ctx context.Context, selection *Selec
 		return nil, errors.New("trainer is still running for an earlier round")
 	}
 	var upload *protocol.Upload
-	finished, snapshot := make(chan error, 1), *p
+	finished, slot := make(chan error, 1), p.trainerSlot
 	go func() {
 		var err error
 		defer func() {
 			if value := recover(); value != nil {
 				err = fmt.Errorf("trainer panicked: %v", value)
 			}
-			<-snapshot.trainerSlot
+			<-slot
 			finished <- err
 		}()
-		upload, err = snapshot.trainUpdate(ctx, selection, terms, deadline)
+		upload, err = run(ctx)
 	}()
 	select {
 	case err := <-finished:
@@ -105,38 +120,54 @@ func (p *Participant[F]) trainInBackground(ctx context.Context, selection *Selec
 	}
 }
 
-func (p *Participant[F]) trainUpdate(ctx context.Context, selection *Selection, terms *protocol.Terms, deadline time.Time) (*protocol.Upload, error) {
+func (p *Participant[F]) buildTask(
+	ctx context.Context, selection *Selection, terms *protocol.Terms, deadline time.Time,
+) (*TrainingTask[F], *tensor.Model, error) {
 	file := tensor.DecodeDownload(selection.Model)
 	model, err := tensor.ParseModel(file)
 	if err != nil {
-		return nil, fmt.Errorf("parse assigned model: %w", err)
+		return nil, nil, fmt.Errorf("parse assigned model: %w", err)
 	}
 	task := &TrainingTask[F]{
 		Study: p.Study, Round: selection.Round, ParentVersion: selection.ParentVersion,
 		Model: file, Parameters: model.Parameters, Data: make(map[string]F), Columns: make(map[string][]string),
-		MaxWeight: selection.MaxWeight, Deadline: deadline,
+		MaxWeight: selection.MaxWeight, Metadata: model.Metadata, LearningRate: selection.LearningRate, Deadline: deadline,
 	}
 	for _, name := range selection.Scope.Fields {
 		if ctx.Err() != nil {
-			return nil, context.Cause(ctx)
+			return nil, nil, context.Cause(ctx)
 		}
 		field, _ := terms.FindField(name)
 		task.Columns[name] = field.Columns
 		if task.Data[name], err = p.readField(field); err != nil {
-			return nil, fmt.Errorf("read field %s: %w", name, err)
+			return nil, nil, fmt.Errorf("read field %s: %w", name, err)
 		}
 	}
-	update, err := p.Trainer.Train(ctx, task)
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("train: %w", err)
-	case update.Weight == 0 && !slices.ContainsFunc(update.Delta, func(value float32) bool { return value != 0 }):
-		return nil, ErrNoExamples
-	case len(update.Delta) != int(selection.ParameterCount):
-		return nil, fmt.Errorf("trainer returned a delta of %d values, expected %d", len(update.Delta), selection.ParameterCount)
+	return task, model, nil
+}
+
+func newTraining[F any](trainer Trainer[F], selection *Selection) computation[F] {
+	return func(ctx context.Context, task *TrainingTask[F], model *tensor.Model) (*protocol.Upload, error) {
+		update, err := trainer.Train(ctx, task)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("train: %w", err)
+		case update.Weight == 0 && !slices.ContainsFunc(update.Delta, func(value float32) bool { return value != 0 }):
+			return nil, ErrNoExamples
+		case len(update.Delta) != int(selection.ParameterCount):
+			return nil, fmt.Errorf("trainer returned a delta of %d values, expected %d", len(update.Delta), selection.ParameterCount)
+		}
+		return selection.encodeUpdate(model, update)
 	}
-	upload := selection.NewUpload(max(1, min(update.Weight, selection.MaxWeight)), nil)
-	upload.Payload, upload.ScaleExponent, err = model.EncodeUpdate(update.Delta, selection.ClipNorm, selection.MaxScaleExponent, terms.Privacy.IsPrivate())
+}
+
+func (s *Selection) encodeUpdate(model *tensor.Model, update Update) (upload *protocol.Upload, err error) {
+	upload = s.NewUpload(max(1, min(update.Weight, s.MaxWeight)), nil)
+	if s.HasClippingIndicator {
+		upload.Payload, err = model.EncodeUpdateWithIndicator(update.Delta, s.ClipNorm)
+	} else {
+		upload.Payload, upload.ScaleExponent, err = model.EncodeUpdate(update.Delta, s.ClipNorm, s.MaxScaleExponent, s.Charge > 0)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("quantize update: %w", err)
 	}
@@ -145,7 +176,7 @@ func (p *Participant[F]) trainUpdate(ctx context.Context, selection *Selection, 
 
 // CompactPayload returns a payload of int16 values in the smallest encoding that the aggregator and the model allow.
 func (s *Selection) CompactPayload(plain []byte, scaleExponent uint8) []byte {
-	format := tensor.UpdateFormat{ParameterCount: int(s.ParameterCount)}
+	format := tensor.UpdateFormat{ParameterCount: s.CountClippedValues()}
 	if !s.isV2 || !format.AllowsCompact() || tensor.RequestsExactTransfer(s.Model) {
 		return plain
 	}

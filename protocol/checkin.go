@@ -107,14 +107,30 @@ type Task struct {
 	ParameterCount  uint32
 	ClipNorm        float64
 	MaxWeight       uint32
-	// TermsHash, Charge and MaxScaleExponent exist only in version 2.
+	// The fields from TermsHash to QueryDefinition exist only in version 2.
 	TermsHash Hash
 	// Charge is the privacy cost of a contribution, which determines the noise. It is 0 in a study without privacy.
 	Charge uint64
 	// MaxScaleExponent bounds the ScaleExponent of an Upload.
 	MaxScaleExponent uint8
+	// HasClippingIndicator adds a value to the payload, after those of the parameters.
+	HasClippingIndicator bool
+	// LearningRate, if positive, replaces that of the model or the training code.
+	LearningRate float64
+	// QueryKind is empty in a training round. Otherwise the device answers QueryDefinition with
+	// ParameterCount values, or uploads nothing if it does not know the kind.
+	QueryKind       string
+	QueryDefinition []byte
 	// Model is a safetensors file. In version 2 it lacks the optimizer's state, and so may not match ParentModelHash.
 	Model []byte
+}
+
+// CountClippedValues returns the number of values in a payload to which the norm bound applies.
+func (t *Task) CountClippedValues() int {
+	if t.HasClippingIndicator {
+		return int(t.ParameterCount) + 1
+	}
+	return int(t.ParameterCount)
 }
 
 // AppendPrefix appends the part of the response body that precedes the Task.

@@ -94,9 +94,9 @@ func ParseQueryResult(encoded string) (result QueryResult, err error) {
 	return result, nil
 }
 
-// AddQueryResult returns the version that a query publishes: the tensors of parent, with sum in the metadata.
+// addQueryResult returns the version that a query publishes: the tensors of parent, with sum in the metadata.
 // In a private round, sum must include the noise.
-func AddQueryResult(parent []byte, query *fedfencev1.Query, sum Sum, contributorCount, charge uint64) ([]byte, error) {
+func addQueryResult(parent []byte, query *fedfencev1.Query, sum Sum, contributorCount, charge uint64) ([]byte, error) {
 	result := QueryResult{Kind: query.GetKind(), Definition: query.GetDefinition(), ContributorCount: contributorCount}
 	result.Sums = make([]FixedWidthFloat, query.GetValueCount())
 	for i := range result.Sums {

@@ -56,12 +56,8 @@ func (f UpdateFormat) NewSum() Sum { return make(Sum, f.countValues()) }
 
 // CheckNorm reports whether a plain or compact payload has an L2 norm of at most ClipNorm.
 func (f UpdateFormat) CheckNorm(payload []byte, scaleExponent uint8) bool {
-	return f.CheckPartsNorm([][]byte{payload}, scaleExponent)
-}
-
-// CheckPartsNorm is CheckNorm for a payload that is split at multiples of CompactBlockSize.
-func (f UpdateFormat) CheckPartsNorm(parts [][]byte, scaleExponent uint8) bool {
-	return f.computeSquaredNorm(parts) <= computeMaxSquaredNorm(scaleExponent)
+	isValid, _ := f.MeasureNorm([][]byte{payload}, scaleExponent)
+	return isValid
 }
 
 func (f UpdateFormat) computeSquaredNorm(parts [][]byte) (squaredNorm uint64) {

@@ -730,7 +730,9 @@ type ModelDerivation struct {
 	TermHashes [][]byte `protobuf:"bytes,3,rep,name=term_hashes,json=termHashes,proto3" json:"term_hashes,omitempty"`
 	LastTerm   []byte   `protobuf:"bytes,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The replicas that have those earlier terms.
-	TermHolders   []*ModelHolder `protobuf:"bytes,5,rep,name=term_holders,json=termHolders,proto3" json:"term_holders,omitempty"`
+	TermHolders []*ModelHolder `protobuf:"bytes,5,rep,name=term_holders,json=termHolders,proto3" json:"term_holders,omitempty"`
+	// That of the round.
+	Query         *Query `protobuf:"bytes,30,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +798,13 @@ func (x *ModelDerivation) GetLastTerm() []byte {
 func (x *ModelDerivation) GetTermHolders() []*ModelHolder {
 	if x != nil {
 		return x.TermHolders
+	}
+	return nil
+}
+
+func (x *ModelDerivation) GetQuery() *Query {
+	if x != nil {
+		return x.Query
 	}
 	return nil
 }
@@ -903,7 +912,7 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\x05model\x18\x03 \x01(\fR\x05model\x12<\n" +
 	"\n" +
 	"derivation\x18\x04 \x01(\v2\x1c.fedfence.v1.ModelDerivationR\n" +
-	"derivation\"\xce\x01\n" +
+	"derivation\"\xf8\x01\n" +
 	"\x0fModelDerivation\x12\x1d\n" +
 	"\n" +
 	"model_hash\x18\x01 \x01(\fR\tmodelHash\x12!\n" +
@@ -911,7 +920,8 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\vterm_hashes\x18\x03 \x03(\fR\n" +
 	"termHashes\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\fR\blastTerm\x12;\n" +
-	"\fterm_holders\x18\x05 \x03(\v2\x18.fedfence.v1.ModelHolderR\vtermHolders\"F\n" +
+	"\fterm_holders\x18\x05 \x03(\v2\x18.fedfence.v1.ModelHolderR\vtermHolders\x12(\n" +
+	"\x05query\x18\x1e \x01(\v2\x12.fedfence.v1.QueryR\x05query\"F\n" +
 	"\x12StageModelResponse\x120\n" +
 	"\x06holder\x18\x01 \x01(\v2\x18.fedfence.v1.ModelHolderR\x06holder2\xee\x02\n" +
 	"\fRoundService\x12C\n" +
@@ -958,6 +968,7 @@ var file_fedfence_v1_round_service_proto_goTypes = []any{
 	(*Command)(nil),            // 18: fedfence.v1.Command
 	(*Rejection)(nil),          // 19: fedfence.v1.Rejection
 	(*ModelHolder)(nil),        // 20: fedfence.v1.ModelHolder
+	(*Query)(nil),              // 21: fedfence.v1.Query
 }
 var file_fedfence_v1_round_service_proto_depIdxs = []int32{
 	12, // 0: fedfence.v1.FollowResponse.studies:type_name -> fedfence.v1.Study
@@ -973,22 +984,23 @@ var file_fedfence_v1_round_service_proto_depIdxs = []int32{
 	19, // 10: fedfence.v1.HoldResponse.rejection:type_name -> fedfence.v1.Rejection
 	10, // 11: fedfence.v1.StageModelRequest.derivation:type_name -> fedfence.v1.ModelDerivation
 	20, // 12: fedfence.v1.ModelDerivation.term_holders:type_name -> fedfence.v1.ModelHolder
-	20, // 13: fedfence.v1.StageModelResponse.holder:type_name -> fedfence.v1.ModelHolder
-	0,  // 14: fedfence.v1.RoundService.Follow:input_type -> fedfence.v1.FollowRequest
-	3,  // 15: fedfence.v1.RoundService.Heartbeat:input_type -> fedfence.v1.HeartbeatRequest
-	5,  // 16: fedfence.v1.RoundService.Commit:input_type -> fedfence.v1.CommitRequest
-	7,  // 17: fedfence.v1.RoundService.Hold:input_type -> fedfence.v1.HoldRequest
-	9,  // 18: fedfence.v1.RoundService.StageModel:input_type -> fedfence.v1.StageModelRequest
-	2,  // 19: fedfence.v1.RoundService.Follow:output_type -> fedfence.v1.FollowResponse
-	4,  // 20: fedfence.v1.RoundService.Heartbeat:output_type -> fedfence.v1.HeartbeatResponse
-	6,  // 21: fedfence.v1.RoundService.Commit:output_type -> fedfence.v1.CommitResponse
-	8,  // 22: fedfence.v1.RoundService.Hold:output_type -> fedfence.v1.HoldResponse
-	11, // 23: fedfence.v1.RoundService.StageModel:output_type -> fedfence.v1.StageModelResponse
-	19, // [19:24] is the sub-list for method output_type
-	14, // [14:19] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	21, // 13: fedfence.v1.ModelDerivation.query:type_name -> fedfence.v1.Query
+	20, // 14: fedfence.v1.StageModelResponse.holder:type_name -> fedfence.v1.ModelHolder
+	0,  // 15: fedfence.v1.RoundService.Follow:input_type -> fedfence.v1.FollowRequest
+	3,  // 16: fedfence.v1.RoundService.Heartbeat:input_type -> fedfence.v1.HeartbeatRequest
+	5,  // 17: fedfence.v1.RoundService.Commit:input_type -> fedfence.v1.CommitRequest
+	7,  // 18: fedfence.v1.RoundService.Hold:input_type -> fedfence.v1.HoldRequest
+	9,  // 19: fedfence.v1.RoundService.StageModel:input_type -> fedfence.v1.StageModelRequest
+	2,  // 20: fedfence.v1.RoundService.Follow:output_type -> fedfence.v1.FollowResponse
+	4,  // 21: fedfence.v1.RoundService.Heartbeat:output_type -> fedfence.v1.HeartbeatResponse
+	6,  // 22: fedfence.v1.RoundService.Commit:output_type -> fedfence.v1.CommitResponse
+	8,  // 23: fedfence.v1.RoundService.Hold:output_type -> fedfence.v1.HoldResponse
+	11, // 24: fedfence.v1.RoundService.StageModel:output_type -> fedfence.v1.StageModelResponse
+	20, // [20:25] is the sub-list for method output_type
+	15, // [15:20] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_round_service_proto_init() }

@@ -541,7 +541,7 @@ type RoundConfig struct {
 	// If positive, each version moves clip_norm toward the value that clips this share of the updates.
 	TargetClippedShare float64 `protobuf:"fixed64,31,opt,name=target_clipped_share,json=targetClippedShare,proto3" json:"target_clipped_share,omitempty"`
 	// The largest weights of a round are lowered until none exceeds both this share of their
-	// total and three times their mean. In a request, 0 selects 0.1 if max_weight is above 1.
+	// total and three times their mean. 0 selects 0.1.
 	MaxWeightShare float64 `protobuf:"fixed64,32,opt,name=max_weight_share,json=maxWeightShare,proto3" json:"max_weight_share,omitempty"`
 	// The learning rate that devices train with. 0 leaves it to the model or the training code.
 	DeviceLearningRate float64 `protobuf:"fixed64,40,opt,name=device_learning_rate,json=deviceLearningRate,proto3" json:"device_learning_rate,omitempty"`

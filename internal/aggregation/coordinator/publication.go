@@ -46,8 +46,7 @@ type publication struct {
 	study        *fedfencev1.Study
 	round        *fedfencev1.Round
 	collection   *collection
-	parentFile   []byte
-	parent       *tensor.Model
+	parent       *tensor.Parent
 	aggregate    *aggregate
 	attemptCount uint32
 	// holdsLate is set once a retry has outlasted the longest hold. The hold then begins just before staging.
@@ -75,8 +74,7 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 	if err != nil {
 		return fmt.Errorf("fetch version %d: %w", p.round.GetParentVersion(), err)
 	}
-	p.parentFile = tensor.RemoveQueryResult(file)
-	if p.parent, err = tensor.ParseModel(p.parentFile); err != nil {
+	if p.parent, err = tensor.ParseParent(file); err != nil {
 		return fmt.Errorf("parse version %d: %w", p.round.GetParentVersion(), err)
 	}
 	if err := d.prepareNoise(study); err != nil {
@@ -146,7 +144,7 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		}
 		return nil, p.abortRound(ctx, reason, counts)
 	}
-	model, err := p.computeModel()
+	model, err := p.parent.ComputeChild(p.round.GetQuery(), result.sum, result.totalWeight, result.format, p.study.GetConfig().GetFedAdam())
 	if err != nil {
 		return nil, p.abortRound(ctx, err.Error(), counts)
 	}

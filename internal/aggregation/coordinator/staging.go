@@ -28,6 +28,7 @@ func (p *publication) stageModel(ctx context.Context, model, modelHash []byte) (
 		p.termHashes = append(p.termHashes, hash[:])
 		request.Derivation = &fedfencev1.ModelDerivation{
 			ModelHash: modelHash, TotalWeight: a.totalWeight, TermHashes: slices.Clip(p.termHashes), LastTerm: packed, TermHolders: p.holders,
+			Query: p.round.GetQuery(),
 		}
 	}
 	var err error

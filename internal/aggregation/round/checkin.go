@@ -162,8 +162,12 @@ func (a *Aggregator) loadTask(ctx context.Context, r *round) (*encodedTask, erro
 			Round: r.info.GetNumber(), CloseTimeMs: r.info.GetCloseTimeMs(),
 			TermsVersion: r.info.GetTerms().GetVersion(), Scope: r.coverage.Scope,
 			ParentVersion: r.info.GetParentVersion(), ParentModelHash: protocol.Hash(r.info.GetParentModelHash()),
-			ParameterCount: uint32(r.parameterCount), ClipNorm: r.config.GetClipNorm(), MaxWeight: r.format.MaxWeight,
-			Charge: r.format.Charge, MaxScaleExponent: r.format.MaxScaleExponent, Model: tensor.EncodeDownload(model),
+			ParameterCount: uint32(r.parameterCount), ClipNorm: r.format.ClipNorm, MaxWeight: r.format.MaxWeight,
+			Charge: r.format.Charge, MaxScaleExponent: r.format.MaxScaleExponent, HasClippingIndicator: r.format.HasClippingIndicator,
+			LearningRate: r.config.GetDeviceLearningRate(), Model: tensor.EncodeDownload(tensor.RemoveQueryResult(model)),
+		}
+		if query := r.info.GetQuery(); query != nil {
+			task.QueryKind, task.QueryDefinition, task.ParameterCount = query.GetKind(), query.GetDefinition(), query.GetValueCount()
 		}
 		copy(task.TermsHash[:], r.info.GetTerms().GetHash())
 		encoded := &encodedTask{v2: task.AppendV2(nil), getV1: sync.OnceValue(func() []byte { return task.Append(nil) })}

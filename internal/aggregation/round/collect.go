@@ -1,8 +1,10 @@
 package round
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -50,10 +52,11 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 		Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),
 		Excluded: consent.MarshalBitmap(r.excluded),
 		Selected: consent.MarshalBitmap(r.selected),
+		Clipped:  consent.MarshalBitmap(r.clipped),
 		Refused:  r.listRefusedLocked(), ProcessId: a.config.ProcessID,
 	}
 	if !request.GetBitmapsOnly() {
-		r.fillSum(response, roaring.AndNot(r.contributors, omitted), base, request.GetAcceptsPackedSum())
+		r.fillSum(response, roaring.AndNot(r.contributors, omitted), base, request)
 	}
 	if r.failure != nil {
 		return nil, r.failure
@@ -63,7 +66,7 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 
 // fillSum sets the contributors, sum and total weight of response. It leaves the round's
 // sum as it is, because a later request may need the omitted updates again.
-func (r *round) fillSum(response *fedfencev1.CollectResponse, contributors, base *roaring.Bitmap, isPacked bool) {
+func (r *round) fillSum(response *fedfencev1.CollectResponse, contributors, base *roaring.Bitmap, request *fedfencev1.CollectRequest) {
 	if contributors.IsEmpty() {
 		return
 	}
@@ -73,21 +76,42 @@ func (r *round) fillSum(response *fedfencev1.CollectResponse, contributors, base
 	for mandate := range roaring.Values(removed) {
 		response.TotalWeight -= uint64(r.updates[mandate].weight)
 	}
+	weightCap, isPacked := cmp.Or(request.GetWeightCap(), math.MaxUint32), request.GetAcceptsPackedSum()
+	capped := r.countWeights(response, contributors, weightCap)
 	response.IsDifference = isPacked && roaring.AndNot(contributors, base).IsEmpty() && roaring.AndNot(base, roaring.Or(r.contributors, r.excluded)).IsEmpty()
 	if response.GetIsDifference() {
 		if removed = roaring.AndNot(base, contributors); removed.IsEmpty() {
 			return
 		}
-		sum = r.format.NewSum()
-	} else if !removed.IsEmpty() {
+		sum, capped = r.format.NewSum(), nil
+	} else if !removed.IsEmpty() || len(capped) > 0 {
 		sum = slices.Clone(sum)
 	}
 	for mandate := range roaring.Values(removed) {
-		r.subtractUpdate(sum, mandate)
+		r.subtractUpdate(sum, mandate, min(r.updates[mandate].weight, weightCap))
+	}
+	for _, mandate := range capped {
+		r.subtractUpdate(sum, mandate, r.updates[mandate].weight-weightCap)
 	}
 	if isPacked {
 		response.PackedSum = sum.PackValues()
 	} else {
 		response.Sum = sum.AppendEncoding(nil)
 	}
+}
+
+// countWeights sets the weight counts of response, and applies weightCap to its total weight. It returns the contributors above the cap.
+func (r *round) countWeights(response *fedfencev1.CollectResponse, contributors *roaring.Bitmap, weightCap uint32) (capped []uint32) {
+	if r.format.MaxWeight <= 1 {
+		return nil
+	}
+	response.WeightCounts = make(map[uint32]uint32)
+	for mandate := range roaring.Values(contributors) {
+		weight := r.updates[mandate].weight
+		if response.WeightCounts[weight]++; weight > weightCap {
+			capped = append(capped, mandate)
+			response.TotalWeight -= uint64(weight - weightCap)
+		}
+	}
+	return capped
 }

@@ -41,6 +41,7 @@ type round struct {
 	log          *retention.Log
 	contributors *roaring.Bitmap
 	excluded     *roaring.Bitmap
+	clipped      *roaring.Bitmap
 	sum          tensor.Sum
 	totalWeight  uint64
 	// failure is the cause of a subtraction that could not be done, or of the round's end.
@@ -60,12 +61,12 @@ func newRound(study *fedfencev1.Study, log *retention.Log) *round {
 		info: study.GetLastRound(), config: study.GetConfig(), coverage: consent.ConvertRoundFromProto(study.GetLastRound()),
 		parameterCount: int(study.GetParameterCount()), selected: roaring.New(), refused: make(map[protocol.RefusalCode]*roaring.Bitmap),
 		format:  tensor.NewRoundFormat(study),
-		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(),
+		updates: make(map[uint32]update), log: log, contributors: roaring.New(), excluded: roaring.New(), clipped: roaring.New(),
 	}
 }
 
 // addUpdate retains a verified update and adds it to the sum.
-func (r *round) addUpdate(upload *protocol.Upload, payload *retention.Buffer, digest protocol.ID, timeMs int64) *protocol.Refusal {
+func (r *round) addUpdate(upload *protocol.Upload, payload *retention.Buffer, digest protocol.ID, isClipped bool, timeMs int64) *protocol.Refusal {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed {
@@ -89,6 +90,9 @@ func (r *round) addUpdate(upload *protocol.Upload, payload *retention.Buffer, di
 	}
 	r.updates[upload.Mandate] = update{entry, upload.Weight, upload.ScaleExponent, digest}
 	r.contributors.Add(upload.Mandate)
+	if isClipped {
+		r.clipped.Add(upload.Mandate)
+	}
 	r.format.AddParts(r.sum, payload.GetParts(), upload.ScaleExponent, int64(upload.Weight))
 	r.totalWeight += uint64(upload.Weight)
 	return nil
@@ -104,23 +108,22 @@ func (r *round) excludeUpdate(mandate uint32) {
 func (r *round) excludeUpdateLocked(mandate uint32) {
 	if r.contributors.CheckedRemove(mandate) {
 		r.excluded.Add(mandate)
-		r.totalWeight -= r.subtractUpdate(r.sum, mandate)
+		weight := r.updates[mandate].weight
+		r.subtractUpdate(r.sum, mandate, weight)
+		r.totalWeight -= uint64(weight)
 	}
 }
 
-// subtractUpdate subtracts a retained update from sum and returns its weight. If the
-// update cannot be read, the round fails.
-func (r *round) subtractUpdate(sum tensor.Sum, mandate uint32) uint64 {
+// subtractUpdate subtracts weight times a retained update from sum. If the update cannot be read, the round fails.
+func (r *round) subtractUpdate(sum tensor.Sum, mandate, weight uint32) {
 	if r.failure != nil {
-		return 0
+		return
 	}
 	retained := r.updates[mandate]
 	var parts [][]byte
-	if parts, r.failure = r.log.ReadEntry(retained.entry); r.failure != nil {
-		return 0
+	if parts, r.failure = r.log.ReadEntry(retained.entry); r.failure == nil {
+		r.format.AddParts(sum, parts, retained.scaleExponent, -int64(weight))
 	}
-	r.format.AddParts(sum, parts, retained.scaleExponent, -int64(retained.weight))
-	return uint64(retained.weight)
 }
 
 func (r *round) isClosed() bool {

@@ -66,9 +66,11 @@ func (a *Aggregator) acceptUpload(upload *protocol.Upload, payload *retention.Bu
 	if refusal != nil {
 		return refusal
 	}
-	if !r.format.CheckPartsNorm(payload.GetParts(), upload.ScaleExponent) {
+	isValid, isClipped := r.format.MeasureNorm(payload.GetParts(), upload.ScaleExponent)
+	if !isValid {
 		return newRefusal(protocol.CodeNormExceeded, "the update's L2 norm exceeds the study's bound of %d steps", int64(tensor.MaxQuantized)<<upload.ScaleExponent)
 	}
+	upload.QueryKind = r.info.GetQuery().GetKind()
 	signed := upload.EncodeSignedMessage(a.config.Cluster, payload.ComputeHash())
 	if !a.config.Environment.VerifySignature(protocol.SignedMessage{Key: upload.Key, Message: signed, Signature: upload.Signature[:]}) {
 		return newRefusal(protocol.CodeBadSignature, "the signature does not match the update")
@@ -80,7 +82,7 @@ func (a *Aggregator) acceptUpload(upload *protocol.Upload, payload *retention.Bu
 		return refusal
 	}
 	digest := sha256.Sum256(signed)
-	return r.addUpdate(upload, payload, protocol.ID(digest[:]), timeMs)
+	return r.addUpdate(upload, payload, protocol.ID(digest[:]), isClipped, timeMs)
 }
 
 // admitUpload makes every check that does not need the payload's content.

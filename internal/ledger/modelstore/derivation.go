@@ -76,6 +76,9 @@ func (f derivationFiles) computeModel(derivation *fedfencev1.ModelDerivation, pa
 		return nil, err
 	}
 	format := tensor.NewUpdateFormat(study.GetConfig(), int(study.GetParameterCount()), charge)
+	if query := derivation.GetQuery(); query != nil {
+		format = tensor.NewQueryFormat(int(query.GetValueCount()), charge)
+	}
 	sum := format.NewSum()
 	for _, path := range paths {
 		earlier, err := f.readDerivation(path)
@@ -83,11 +86,11 @@ func (f derivationFiles) computeModel(derivation *fedfencev1.ModelDerivation, pa
 			return nil, fmt.Errorf("read %s: %w", path, err)
 		}
 	}
-	parent, err := tensor.ParseModel(parentFile)
+	parent, err := tensor.ParseParent(parentFile)
 	if err = errors.Join(err, sum.AddPacked(derivation.GetLastTerm(), 1)); err != nil {
 		return nil, err
 	}
-	model, err := parent.ApplyAggregate(sum, derivation.GetTotalWeight(), format, study.GetConfig().GetFedAdam())
+	model, err := parent.ComputeChild(derivation.GetQuery(), sum, derivation.GetTotalWeight(), format, study.GetConfig().GetFedAdam())
 	if hash := sha256.Sum256(model); err == nil && !bytes.Equal(hash[:], derivation.GetModelHash()) {
 		return nil, fmt.Errorf("derived model has the hash %x, expected %x", hash, derivation.GetModelHash())
 	}

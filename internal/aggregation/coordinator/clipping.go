@@ -2,17 +2,7 @@ package coordinator
 
 import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
-
-// computeModel returns the file of the version that the current aggregate gives.
-func (p *publication) computeModel() ([]byte, error) {
-	a := p.aggregate
-	if query := p.round.GetQuery(); query != nil {
-		return tensor.AddQueryResult(p.parentFile, query, a.sum, a.totalWeight, a.format.Charge)
-	}
-	return p.parent.ApplyAggregate(a.sum, a.totalWeight, a.format, p.study.GetConfig().GetFedAdam())
-}
 
 // measureClippedShare returns nil for a query, for a study from cluster version 1, and
 // for a private round without indicators: an exact count there would bypass the noise.
