@@ -110,10 +110,11 @@ func TestEachRejectionNamesItsCauseAndChangesNothing(t *testing.T) {
 	otherKey, err := protocol.NewPrivateKey(protocol.Ed25519, [32]byte{1})
 	require.NoError(t, err)
 	var m *machine
-	// The ledger never gives these reasons: REQUEST_EXPIRED concerns audit requests.
+	// The ledger never gives these reasons: REQUEST_EXPIRED concerns audit requests, and CODE_CANCELLED enrollment codes.
 	untested := maps.Clone(fedfencev1.RejectionReason_name)
 	delete(untested, int32(fedfencev1.RejectionReason_REJECTION_REASON_UNSPECIFIED))
 	delete(untested, int32(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED))
+	delete(untested, int32(fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED))
 	// The tests of signed terms, credentials and the cluster version have these.
 	for _, reason := range []fedfencev1.RejectionReason{reasonTermsChanged, reasonCredentialRevoked, reasonClusterVersion} {
 		delete(untested, int32(reason))

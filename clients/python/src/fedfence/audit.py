@@ -32,7 +32,7 @@ class AuditMandate:
     terms_version: int
     """The signed terms, as a key of the AuditStudy's `terms`."""
     coverage: str
-    """"covering", "signature_required" or "budget_exhausted". Empty unless the mandate is active."""
+    """"covering", "signature_required", "budget_exhausted" or "excluded". Empty unless the mandate is active."""
 
 
 @dataclass(frozen=True)
