@@ -65,11 +65,13 @@ func (p *Pacer) SetAppointment(appointment protocol.Appointment, replyTime time.
 
 // ScheduleStart gives a device that starts without an appointment a random time within
 // roundDuration, so that devices that start together do not arrive together. A low mandate
-// index waits less: few devices have one, and a small study then starts at once.
+// index waits less: few devices have one, and a small study then starts at once. In a study of a few
+// thousand, which may need every patient, a new device comes in the first half of the first round that it covers.
 func (p *Pacer) ScheduleStart(now time.Time, mandateIndex uint32, roundDuration time.Duration) {
-	const spreadPerMandate = 20 * time.Millisecond
+	const shortSpreadPerMandate, longSpreadPerMandate = 20 * time.Millisecond, time.Millisecond
 	p.appointment.RoundMs = uint32(roundDuration.Milliseconds())
-	p.postponeCheckIn(now.Add(rand.N(min(p.getRoundDuration(), (time.Duration(mandateIndex)+1)*spreadPerMandate))))
+	round, mandateCount := p.getRoundDuration(), time.Duration(mandateIndex)+1
+	p.postponeCheckIn(now.Add(rand.N(max(min(round/4, mandateCount*shortSpreadPerMandate), min(round, mandateCount*longSpreadPerMandate)))))
 }
 
 func (p *Pacer) getRoundDuration() time.Duration {
@@ -78,14 +80,29 @@ func (p *Pacer) getRoundDuration() time.Duration {
 
 // MissAppointment moves the check-in to a random time within one round after now. It
 // keeps an appointment's offset, which is random too, but in the part of a round that selects.
-// A standby appointment is replaced by its fallback instead.
+// A standby appointment moves likewise until the round of its fallback, so that absent devices do not deplete the standby.
 func (p *Pacer) MissAppointment(now time.Time) {
+	if p.appointment.FallbackMs > 0 {
+		p.postponeToNextRound(now)
+		if p.checkInTime.Sub(p.appointmentTime)+p.getRoundDuration()/2 < convertMilliseconds(p.appointment.FallbackMs) {
+			return
+		}
+	}
+	p.abandonAppointment(now)
+}
+
+// abandonAppointment replaces a standby appointment by its fallback, and moves any other to the next round.
+func (p *Pacer) abandonAppointment(now time.Time) {
 	if fallback := p.appointment; fallback.FallbackMs > 0 {
 		fallback.DelayMs, fallback.FallbackMs, fallback.StandbyToken = fallback.FallbackMs, 0, nil
 		if p.SetAppointment(fallback, p.appointmentTime); now.Before(p.appointmentTime) {
 			return
 		}
 	}
+	p.postponeToNextRound(now)
+}
+
+func (p *Pacer) postponeToNextRound(now time.Time) {
 	round := p.getRoundDuration()
 	elapsed := rand.N(round)
 	if !p.appointmentTime.IsZero() && !now.Before(p.appointmentTime) {
@@ -150,7 +167,7 @@ func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex
 	case p.appointment.FallbackMs == 0 && errors.As(err, new(*UnavailableError)) && ctx.Err() == nil:
 		p.backOffAfterFailure(now)
 	default:
-		p.MissAppointment(now)
+		p.abandonAppointment(now)
 	}
 	return selection, err
 }

@@ -14,7 +14,7 @@ type Appointment struct {
 	DelayMs uint32 `json:"delay_ms"`
 	// WindowMs is how much later the check-in may be. After that, the appointment is missed.
 	WindowMs uint32 `json:"window_ms"`
-	// RoundMs is the study's round duration. It bounds the random wait after a missed appointment.
+	// RoundMs is the interval at which to repeat a missed appointment. It is about the study's round duration.
 	RoundMs uint32 `json:"round_ms"`
 	// Aggregator is the name of the server to try first. If it is empty or unknown, any will do.
 	Aggregator string `json:"aggregator,omitempty"`

@@ -123,7 +123,7 @@ func (c *collection) limitContributors() bool {
 		remaining.Or(p.accepted)
 	}
 	remaining.AndNot(roaring.Or(c.uncovered, c.surplus))
-	limit := (101*uint64(c.study.GetConfig().GetCohortSize()) + 99) / 100
+	limit := consent.GetMaxContributorCount(c.study.GetConfig())
 	if remaining.GetCardinality() <= limit {
 		return false
 	}

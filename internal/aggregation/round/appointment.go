@@ -55,12 +55,18 @@ func (a *Aggregator) DeclinesToken(encrypted []byte) bool {
 	if isFirst && !study.GetBenchmarkCluster() || isSecret && !token.IsCurrent(timeMs, study.GetConfig().GetDurationMs()) {
 		return false
 	}
-	if !fresh || r == nil {
+	if !fresh || study == nil {
 		return token.IsStandby || !a.meter.AdmitsHandshake(timeMs)
 	}
 	s, plan := a.getPlan(study, timeMs)
-	selectedCount, isFull := r.getQuotaStatus(math.MaxUint32)
-	return token.IsStandby && (isFull || !s.NeedsStandby(timeMs)) || int(selectedCount) >= plan.guaranteedCount && !a.meter.AdmitsHandshake(timeMs)
+	selectedCount, isFull := uint32(math.MaxInt32), true
+	if r != nil {
+		selectedCount, isFull = r.getQuotaStatus(math.MaxUint32)
+	}
+	if token.IsStandby && (!plan.isRunning || !s.NeedsStandby(token, isFull, timeMs)) {
+		return true
+	}
+	return int(selectedCount) >= plan.guaranteedCount && !a.meter.AdmitsHandshake(timeMs)
 }
 
 // parseProof returns the booking that an aggregator gave to this patient in proof, or else the zero Booking.

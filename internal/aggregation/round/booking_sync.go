@@ -14,10 +14,8 @@ import (
 const (
 	// maxSyncRecordCount bounds one message, so that a restarted aggregator catches up in short steps.
 	maxSyncRecordCount = 20_000
-	// A study's bookings are sent after syncIntervalMs, or once their number is the cohort size
-	// divided by syncCohortDivisor. That bounds by how much aggregators together overfill a round.
+	// A study's bookings are sent after syncIntervalMs, or earlier by schedule.SyncCohortDivisor.
 	syncIntervalMs     = 250
-	syncCohortDivisor  = 32
 	minSyncRecordCount = 8
 )
 
@@ -91,7 +89,7 @@ func (b *BookingSync) StartCalls() (calls []SyncCall) {
 
 func (l *syncLink) isDue(studies []syncStudy, timeMs int64) bool {
 	hasManyChanges := func(s syncStudy) bool {
-		return s.CountChanges(l.sent[s.id]) >= min(max(s.cohortSize/syncCohortDivisor, minSyncRecordCount), maxSyncRecordCount)
+		return s.CountChanges(l.sent[s.id]) >= min(max(s.cohortSize/schedule.SyncCohortDivisor, minSyncRecordCount), maxSyncRecordCount)
 	}
 	return !l.isCalling && (timeMs >= l.nextCallMs || !l.hasFailed && (l.isBehind || slices.ContainsFunc(studies, hasManyChanges)))
 }

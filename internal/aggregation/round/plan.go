@@ -10,18 +10,15 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
 	// planLifetimeMs is how long a plan applies while its study does not change.
 	planLifetimeMs = 250
-	// overdueOpenMs is the predicted wait for a round that should have opened.
-	overdueOpenMs = planLifetimeMs
 	// minCohortFactor times a study's minimum contributor count is the least that a shortage leaves it, to allow for dropout.
 	minCohortFactor = 3
-	// bytesPerParameter is the size of a float32 in the model and an int16 in the update.
-	bytesPerParameter = 6
 )
 
 // studySchedule is one study's appointments, with the plan that they follow.
@@ -30,9 +27,8 @@ type studySchedule struct {
 	plan atomic.Pointer[studyPlan]
 
 	// mu serializes the replacement of plan.
-	mu sync.Mutex
-	// openDelaysMs holds the latest times from a round's close to the next one's open.
-	openDelaysMs     []int64
+	mu               sync.Mutex
+	predictor        schedule.Predictor
 	hasFirstBookings bool
 }
 
@@ -49,7 +45,8 @@ type studyPlan struct {
 }
 
 func (p *studyPlan) getDemand() schedule.Demand {
-	return schedule.Demand{Timing: p.Timing, DeviceCount: min(p.CohortSize, p.coveredCount), TransferBytes: bytesPerParameter * int(p.study.GetParameterCount())}
+	downloadBytes, updateBytes := tensor.EstimateTransferSizes(int(p.study.GetParameterCount()))
+	return schedule.Demand{Timing: p.Timing, DeviceCount: min(p.CohortSize, p.coveredCount), TransferBytes: downloadBytes + updateBytes}
 }
 
 func (a *Aggregator) findSchedule(studyID uint32) *studySchedule {
@@ -127,10 +124,10 @@ func (a *Aggregator) getPlan(study *fedfencev1.Study, timeMs int64) (*schedule.S
 	}
 	p := &studyPlan{
 		Plan:  schedule.Plan{Timing: s.predictTiming(study, timeMs), CohortSize: int(study.GetConfig().GetCohortSize()), Capacity: schedule.Unlimited},
-		study: study, coveredCount: s.GetStatus().CoveredCount, expiryMs: timeMs + planLifetimeMs,
+		study: study, coveredCount: s.GetStatus().CoveredCount,
 		isRunning: study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN || consent.CheckOpensRounds(study, timeMs) == nil,
 	}
-	if p.isRunning {
+	if p.expiryMs = min(timeMs+planLifetimeMs, p.NextOpenMs); p.isRunning {
 		a.allocateCapacity(p)
 		if study.GetBenchmarkCluster() && p.Round <= 1 && !s.hasFirstBookings {
 			s.hasFirstBookings = true
@@ -145,30 +142,13 @@ func (a *Aggregator) getPlan(study *fedfencev1.Study, timeMs int64) (*schedule.S
 	return s.Schedule, p
 }
 
-// predictTiming errs on the early side: an early device is told to wait, but a late one is lost to its round.
 func (s *studySchedule) predictTiming(study *fedfencev1.Study, timeMs int64) schedule.Timing {
-	const maxDelayCount = 3
 	round := study.GetLastRound()
-	if p := s.plan.Load(); p != nil && p.Round > 0 && round.GetNumber() == uint64(p.Round)+1 {
-		delayMs := round.GetOpenTimeMs() - p.study.GetLastRound().GetCloseTimeMs()
-		s.openDelaysMs = append(s.openDelaysMs[max(len(s.openDelaysMs)+1-maxDelayCount, 0):], max(delayMs, 0))
+	times := schedule.RoundTimes{
+		Number: uint32(round.GetNumber()), OpenMs: round.GetOpenTimeMs(), CloseMs: round.GetCloseTimeMs(),
+		IsOpen: round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN,
 	}
-	var delayMs int64
-	if len(s.openDelaysMs) > 1 {
-		delayMs = slices.Min(s.openDelaysMs)
-	}
-	durationMs := int64(study.GetConfig().GetDurationMs())
-	timing := schedule.Timing{
-		Round: uint32(round.GetNumber()), OpenMs: round.GetOpenTimeMs(), NextOpenMs: study.GetStartTimeMs(),
-		DurationMs: durationMs, PeriodMs: durationMs + min(delayMs, durationMs),
-	}
-	if round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
-		timing.NextOpenMs = max(timing.NextOpenMs, round.GetCloseTimeMs()+timing.PeriodMs-durationMs)
-	}
-	if timing.NextOpenMs <= timeMs {
-		timing.NextOpenMs = timeMs + overdueOpenMs
-	}
-	return timing
+	return s.predictor.PredictTiming(times, study.GetStartTimeMs(), int64(study.GetConfig().GetDurationMs()), timeMs)
 }
 
 func (a *Aggregator) allocateCapacity(p *studyPlan) {

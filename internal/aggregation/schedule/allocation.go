@@ -11,6 +11,8 @@ const (
 	minSaturatedFraction    = 0.1
 	minSaturatedTime        = time.Second
 	sufficientSaturatedTime = 5 * time.Second
+	// overbookingFactor is the cost of a round with its standby devices, relative to that of its cohort.
+	overbookingFactor = 1.18
 	// probeFactor books slightly above a limit, so that a resource stays saturated while the shortage lasts.
 	probeFactor = 1.05
 	// assumedConnectionRate per second is what an aggregator with four cores can accept. It applies before any measurement.

@@ -16,8 +16,10 @@ const (
 	// flagLateInFirstHalf and flagLateInSecondHalf mark a check-in that missed its appointment.
 	flagLateInFirstHalf
 	flagLateInSecondHalf
-	// flagUnreliable marks a mandate whose coverage may end before Booking.TimeMs.
-	flagUnreliable
+	// flagExpiresFirst marks a mandate whose coverage ends before Booking.TimeMs.
+	flagExpiresFirst
+	// flagMayExhaustBudget marks a selection that may be the last that the patient's budget allows.
+	flagMayExhaustBudget
 )
 
 // Booking is one patient's next appointment in one study. Copies at aggregators,
@@ -32,6 +34,8 @@ type Booking struct {
 	Flags    Flags
 	// StandbyLead, if not 0, is how long before TimeMs the patient is on standby, in leadUnitCount-ths of a round.
 	StandbyLead uint16
+	// SelectionCount is the number of rounds that have selected the patient. It saturates.
+	SelectionCount uint16
 }
 
 // supersedes orders concurrent bookings so that a patient who checks in at several
@@ -46,10 +50,12 @@ func (b Booking) supersedes(other Booking) bool {
 // RecordSize is the size of an encoded patient index and Booking.
 const RecordSize = 20
 
+const timeBitCount = 48
+
 // AppendRecord appends the encoding of a patient's booking.
 func AppendRecord(out []byte, patient uint32, b Booking) []byte {
 	out = binary.BigEndian.AppendUint32(out, patient)
-	out = binary.BigEndian.AppendUint64(out, uint64(b.TimeMs))
+	out = binary.BigEndian.AppendUint64(out, uint64(b.SelectionCount)<<timeBitCount|uint64(b.TimeMs))
 	out = binary.BigEndian.AppendUint32(out, b.Round)
 	return binary.BigEndian.AppendUint16(append(out, b.Revision, byte(b.Flags)), b.StandbyLead)
 }
@@ -57,7 +63,8 @@ func AppendRecord(out []byte, patient uint32, b Booking) []byte {
 // ParseRecord is the inverse of AppendRecord.
 func ParseRecord(record [RecordSize]byte) (patient uint32, b Booking) {
 	return binary.BigEndian.Uint32(record[:]), Booking{
-		TimeMs: int64(binary.BigEndian.Uint64(record[4:])), Round: binary.BigEndian.Uint32(record[12:]),
+		SelectionCount: binary.BigEndian.Uint16(record[4:]),
+		TimeMs:         int64(binary.BigEndian.Uint64(record[4:]) % (1 << timeBitCount)), Round: binary.BigEndian.Uint32(record[12:]),
 		Revision: record[16], Flags: Flags(record[17]), StandbyLead: binary.BigEndian.Uint16(record[18:]),
 	}
 }

@@ -18,8 +18,8 @@ type counts struct {
 	missed int
 	// standby has the standby appointments of the same patients by slot.
 	standby slotCounts
-	// bins divides booked[0] by time.
-	bins [binCount]int
+	// bins and standbyBins divide booked[0] and standby[0] by time.
+	bins, standbyBins [binCount]int
 	// selected, attended and late count the check-ins of the latest round by their flags.
 	selected, attended int
 	late               [2]int
@@ -37,21 +37,26 @@ func (c *counts) addEntry(e entry, sign int) {
 		c.late[0] += countFlag(flagLateInFirstHalf)
 		c.late[1] += countFlag(flagLateInSecondHalf)
 	}
-	if e.TimeMs == 0 || !e.isCovered || e.expiresFirst || e.Flags&flagUnreliable != 0 {
+	if e.TimeMs == 0 || !e.isCovered || e.expiresFirst || e.Flags&flagExpiresFirst != 0 {
 		return
 	}
-	if e.StandbyLead != 0 {
-		c.standby.addCount(max(c.findSlot(c.getStandbyTime(e.Booking)), 0), sign)
-	}
-	slot := c.findSlot(e.TimeMs)
-	switch slot {
-	case missedSlot:
+	if c.findSlot(e.TimeMs) == missedSlot {
 		c.missed += sign
-		return
-	case 0:
-		c.bins[min((e.TimeMs-c.OpenMs)*binCount/c.DurationMs, binCount-1)] += sign
 	}
-	c.booked.addCount(slot, sign)
+	addAppointment := func(timeMs int64, slots *slotCounts, bins *[binCount]int) {
+		slot := c.findSlot(timeMs)
+		// A budget runs out at publication, when it is too late to replace the patient in the next round.
+		mayBeExhausted := e.Round == c.Round && e.Flags&flagMayExhaustBudget != 0
+		if slot == missedSlot || slot == 0 && e.hasNewMandate || slot == 1 && mayBeExhausted {
+			return
+		}
+		if slots.addCount(slot, sign); slot == 0 {
+			bins[min((timeMs-c.OpenMs)*binCount/c.DurationMs, binCount-1)] += sign
+		}
+	}
+	if addAppointment(e.TimeMs, &c.booked, &c.bins); e.StandbyLead != 0 {
+		addAppointment(c.getStandbyTime(e.Booking), &c.standby, &c.standbyBins)
+	}
 }
 
 // slotCounts holds a number for each slot from 0.
@@ -72,12 +77,11 @@ func (c *slotCounts) getCount(slot int) int {
 	return 0
 }
 
-// countAbsent returns the number of appointments in the latest round that are due at nowMs and not yet kept.
-func (c *counts) countAbsent(nowMs int64) float64 {
+// countDue returns the number of appointments in bins that are due at nowMs.
+func (c *counts) countDue(bins *[binCount]int, nowMs int64) (dueCount float64) {
 	position := float64(nowMs-c.OpenMs) * binCount / float64(c.DurationMs)
-	absent := 0.0
 	for bin := 0; bin < binCount && float64(bin) < position; bin++ {
-		absent += float64(c.bins[bin]) * min(position-float64(bin), 1)
+		dueCount += float64(bins[bin]) * min(position-float64(bin), 1)
 	}
-	return absent
+	return dueCount
 }

@@ -75,16 +75,16 @@ func (f *FirstAppointments) getBooking(mandateIndex uint32, draw Draw) Booking {
 		return Booking{TimeMs: f.timing.getUncontendedTime(f.enrolledCount, draw.Time)}
 	}
 	index, plan := int(f.ranks[mandateIndex]), Plan{Timing: f.timing, CohortSize: f.cohortSize}
-	slot, firstStandbyEnd := 1+index/f.cohortSize, f.cohortSize+plan.getStandbyLimit(1, initialAttendance)
-	b := Booking{TimeMs: f.timing.getWindowTime(slot, draw.Time)}
+	slot, firstStandbyEnd := 1+index/f.cohortSize, f.cohortSize+plan.getStandbyLimit(1, initialAttendance, 0)
+	b := Booking{TimeMs: plan.getTurnTime(slot, draw.Time)}
 	switch {
 	case slot == 1:
 	case index < firstStandbyEnd:
-		if plan.AssumedLoad = f.AssumedLoad; index < f.cohortSize+plan.getStandbyLimit(1, initialAttendance) {
-			f.timing.setStandbyTime(&b, 1, draw)
+		if plan.AssumedLoad = f.AssumedLoad; index < f.cohortSize+plan.getStandbyLimit(1, initialAttendance, 0) {
+			plan.setStandbyTime(&b, 1, draw)
 		}
-	case index < max((slot-1)*f.cohortSize, firstStandbyEnd)+plan.getStandbyLimit(slot-1, initialAttendance):
-		f.timing.setStandbyTime(&b, slot-1, draw)
+	case index < max((slot-1)*f.cohortSize, firstStandbyEnd)+plan.getStandbyLimit(slot-1, initialAttendance, 0):
+		plan.setStandbyTime(&b, slot-1, draw)
 	}
 	return b
 }

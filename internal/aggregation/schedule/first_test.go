@@ -27,7 +27,7 @@ func TestFirstCohortIsSpreadOverAllMandateIndexes(t *testing.T) {
 
 func TestAlignedStudiesHaveFewerDevicesOnFirstStandby(t *testing.T) {
 	// Each study asks for 750 check-ins per second.
-	for studyCount, expectedCount := range map[int]int{1: 3450, 4: 1500, 20: 540} {
+	for studyCount, expectedCount := range map[int]int{1: 3450, 4: 1500, 20: 571} {
 		demands := slices.Repeat([]Demand{newDemand(3000, 0)}, studyCount)
 		first := NewFirstAppointments(new(protocol.Cluster), 1, 3000, 10_000, 9000)
 		first.AssumedLoad = AllocateCapacity(demands[0], 0, demands, make([]Server, 1)).AssumedLoad

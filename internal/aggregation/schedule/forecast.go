@@ -3,41 +3,45 @@ package schedule
 import "math"
 
 const (
-	// overbookingFactor times the cohort size is the expected number of devices that come, those on standby
-	// included. The excess covers chance, and revocations that begin after the last booking.
-	overbookingFactor = 1.18
 	// rebookingFactor times the cohort size may have their turn in the next round if the excess has waited.
 	// An error in the forecast of such devices then delays none of them.
 	rebookingFactor = 1.05
 	// lateTopUpFraction of the devices that a round will still select are counted on to top up the next.
 	// Top-ups then happen late in the window, when the forecast is most accurate.
 	lateTopUpFraction = 0.3
-	// shortRoundFactor times the cohort size is the forecast below which a round admits late and new devices.
-	shortRoundFactor = 1.02
+	// A forecast's lower bound is deviationCount standard deviations, and then stormAllowance of it, below its mean.
+	deviationCount, stormAllowance = 3, 0.02
+	// minAbsence keeps a variance in the forecast when every device has attended so far.
+	minAbsence = 0.05
 	// headFraction is the part of a window for devices that waited. A cohort fills after it.
 	headFraction = 0.7
 
 	// initialAttendance is assumed before a study's first round.
 	initialAttendance = 1
 	// initialWeight is the number of appointments as which initialAttendance counts.
-	initialWeight = 10
+	initialWeight = 2
 	minAttendance = 0.05
 	// replicationDelayMs is the mean age of an aggregator's knowledge of all check-ins.
 	replicationDelayMs = 100
+	// returnPriorCount devices that never return are added to the measured ones.
+	returnPriorCount = 10
 	// lateForecastFraction discounts the forecast of late devices, because too high a forecast leaves a round short.
-	lateForecastFraction = 0.8
+	lateForecastFraction = 0.9
 )
 
 // history is what a Schedule has measured in earlier rounds.
 type history struct {
 	// attendance counts as weight appointments in the estimate for the latest round.
 	attendance, weight float64
+	// endedCount mandates have ended during the latest round, and the fraction attrition of all during the one before.
+	endedCount int
+	attrition  float64
 	// latencyMs is the smoothed time from an appointment to its check-in at this aggregator.
 	latencyMs float64
 	// missedCount is the number of missed appointments when the latest round opened.
 	missedCount int
-	// lateForecasts has the number of late devices expected in each half of the latest round.
-	lateForecasts [2]float64
+	// returnFractions has the part of those devices that is expected in each half of a round.
+	returnFractions [2]float64
 }
 
 func (h *history) recordLatency(latencyMs int64) {
@@ -52,30 +56,57 @@ func (h *history) recordRound(ended *counts, missedCount int) {
 		h.weight = max(float64(ended.attended)/2, initialWeight)
 	}
 	for half, lateCount := range ended.late {
-		h.lateForecasts[half] = lateForecastFraction * float64(lateCount) * min(float64(missedCount)/float64(max(h.missedCount, 1)), 1)
+		h.returnFractions[half] = lateForecastFraction * min(float64(lateCount)/float64(h.missedCount+returnPriorCount), 1)
 	}
 	h.missedCount = missedCount
+	h.attrition, h.endedCount = h.getEndedFraction(ended.covered), 0
+}
+
+func (h *history) getEndedFraction(coveredCount int) float64 {
+	return float64(h.endedCount) / float64(max(coveredCount+h.endedCount, 1))
+}
+
+// estimateAttrition returns the fraction of the mandates that end during a round.
+func (s *Schedule) estimateAttrition() float64 {
+	return max(s.history.attrition, s.history.getEndedFraction(s.counts.covered))
 }
 
 func (h *history) estimateAttendance(attendedCount, absentCount float64) float64 {
 	return max((attendedCount+h.attendance*h.weight)/(attendedCount+absentCount+h.weight), minAttendance)
 }
 
-// forecastArrivals returns the attendance, and the number of devices that will still keep an appointment in the latest round.
-func (s *Schedule) forecastArrivals(nowMs int64) (attendance, remainingCount float64) {
-	absentCount := s.counts.countAbsent(nowMs)
-	// By Little's law, this many of the devices that seem absent are still connecting, or have checked in at another aggregator.
-	connectingCount := 0.0
-	if elapsedMs := nowMs - s.counts.OpenMs - s.counts.scaleDuration(windowStart); elapsedMs > 0 && elapsedMs < s.counts.scaleDuration(s.counts.getWindowLength()) {
-		connectingCount = min((s.history.latencyMs+replicationDelayMs)*float64(s.counts.attended)/float64(elapsedMs), absentCount)
-	}
-	attendance = s.history.estimateAttendance(float64(s.counts.attended)+connectingCount, absentCount-connectingCount)
-	return attendance, connectingCount + attendance*(float64(s.counts.booked.getCount(0))-absentCount)
+// forecast describes the devices that have their turn in the latest round.
+type forecast struct {
+	// attendance is estimated from sampleCount devices that came.
+	attendance, sampleCount float64
+	// remainingCount of them are still expected, and lateCount that missed an earlier round.
+	remainingCount, lateCount float64
 }
 
-func (s *Schedule) forecastRemaining(nowMs int64) float64 {
-	_, remainingCount := s.forecastArrivals(nowMs)
-	return remainingCount
+// getLowerBound returns the number of devices that come almost certainly if meanCount are expected.
+func (f forecast) getLowerBound(meanCount float64) float64 {
+	variance := (1 - f.attendance + minAbsence + 1/f.sampleCount) * meanCount * (1 + meanCount/f.sampleCount)
+	return max((1-stormAllowance)*meanCount-deviationCount*math.Sqrt(max(variance, 0)), 0)
+}
+
+func (s *Schedule) forecastArrivals(nowMs int64) forecast {
+	c := &s.counts
+	absentCount, attendedCount := c.countDue(&c.bins, nowMs), float64(c.attended)
+	// By Little's law, this many of the devices that seem absent are still connecting, or have checked in at another aggregator.
+	connectingCount := 0.0
+	elapsedMs := nowMs - c.OpenMs - c.scaleDuration(windowStart)
+	turnsMs := c.scaleDuration(c.getWindowLength() * s.plan.getTurnFraction())
+	if elapsedMs > 0 && elapsedMs < turnsMs {
+		rate := attendedCount / float64(elapsedMs)
+		unreplicatedCount := min(replicationDelayMs*rate, float64(s.plan.CohortSize)/SyncCohortDivisor)
+		connectingCount = min(s.history.latencyMs*rate+unreplicatedCount, absentCount)
+	}
+	attendance := s.history.estimateAttendance(attendedCount+connectingCount, absentCount-connectingCount)
+	return forecast{
+		attendance: attendance, sampleCount: attendedCount + s.history.weight,
+		remainingCount: connectingCount + attendance*(float64(c.booked.getCount(0))-absentCount),
+		lateCount:      s.forecastLate(0, c.OpenMs, c.OpenMs+c.scaleDuration(windowStart)+turnsMs, nowMs),
+	}
 }
 
 // getTurnCount returns the number of patients that a round can select.
@@ -86,14 +117,14 @@ func (s *Schedule) fitsAllPatients() bool { return s.counts.covered <= s.getTurn
 // getLateAdmissionFraction returns the part of late and new devices that the latest round needs.
 // Admitting the first to come instead would favor those that poll.
 func (s *Schedule) getLateAdmissionFraction(nowMs int64) float64 {
-	c := &s.counts
-	shortage := shortRoundFactor*float64(s.plan.CohortSize) - float64(c.selected) - s.forecastRemaining(nowMs)
-	return shortage / max(s.forecastLate(0, c.OpenMs, c.OpenMs+c.scaleDuration(windowStart+c.getWindowLength()), nowMs), 1)
+	c, f := &s.counts, s.forecastArrivals(nowMs)
+	shortage := float64(s.plan.CohortSize-c.selected) - f.getLowerBound(f.remainingCount)
+	return shortage / max(f.getLowerBound(f.lateCount), 1)
 }
 
 // forecastLate returns the number of late devices still to come in one half of the latest round, between startMs and endMs.
 func (s *Schedule) forecastLate(half int, startMs, endMs, nowMs int64) float64 {
-	total, remainingFraction := s.history.lateForecasts[half], float64(endMs-nowMs)/float64(max(endMs-startMs, 1))
+	total, remainingFraction := s.history.returnFractions[half]*float64(s.history.missedCount), float64(endMs-nowMs)/float64(max(endMs-startMs, 1))
 	return max(min(total-float64(s.counts.late[half]), total*remainingFraction), 0)
 }
 
@@ -114,18 +145,20 @@ func (s *Schedule) chooseTime(b *Booking, hasWaited bool, draw Draw, nowMs int64
 		b.TimeMs = s.plan.getWindowTime(s.findVacancy(s.getTurnCount(), reservedCount), draw.Time)
 		return
 	}
-	attendance, remainingCount := s.forecastArrivals(nowMs)
-	nextLimit := float64(s.plan.CohortSize) / attendance
+	f := s.forecastArrivals(nowMs)
+	// The devices that miss this round are part of the next one.
+	nextLateCount := s.history.returnFractions[0] * (float64(c.missed+c.booked.getCount(0)) - f.lateCount - f.remainingCount)
+	nextLimit := max((float64(s.plan.CohortSize)-max(nextLateCount, 0))/f.attendance, float64(s.plan.CohortSize))
 	var slot int
 	if hasWaited {
 		slot = s.findVacancy(int(math.Ceil(rebookingFactor*nextLimit)), 0)
 	} else {
-		slot = s.findVacancy(int(math.Round(nextLimit)), s.forecastReserve(remainingCount, nowMs))
+		slot = s.findVacancy(int(math.Round(nextLimit)), s.forecastReserve(f.remainingCount, nowMs))
 	}
-	if b.TimeMs = s.plan.getWindowTime(slot, draw.Time); hasWaited && slot == 1 {
-		b.TimeMs = s.plan.getWindowTime(slot, draw.Time*headFraction)
+	if b.TimeMs = s.plan.getTurnTime(slot, draw.Time); hasWaited && slot == 1 {
+		b.TimeMs = s.plan.getTurnTime(slot, draw.Time*headFraction)
 	}
-	s.addStandby(b, slot, attendance, draw)
+	s.addStandby(b, slot, f.attendance, draw)
 }
 
 // forecastReserve returns the number of vacancies to leave for the devices that will still come during the latest round.

@@ -8,6 +8,10 @@ import (
 // maxLoggedCount bounds the change log. A reader that falls behind it reads all entries again.
 const maxLoggedCount = 1 << 17
 
+// SyncCohortDivisor divides a cohort size into the number of changes at which an aggregator
+// sends them at once. That bounds by how much aggregators together overfill a round.
+const SyncCohortDivisor = 32
+
 // changeLog lists the patients whose bookings changed, oldest first.
 type changeLog struct {
 	// start is the sequence number of patients[0]. The first is 1.
@@ -88,7 +92,7 @@ func (s *Schedule) mergeBooking(patient uint32, booking Booking) bool {
 	if !booking.supersedes(e.Booking) {
 		return false
 	}
-	s.replaceEntry(e, entry{Booking: booking, isCovered: e.isCovered})
+	s.replaceEntry(e, e.replaceBooking(booking))
 	s.changeCount++
 	return true
 }

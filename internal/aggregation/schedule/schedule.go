@@ -39,6 +39,12 @@ type Coverage = iter.Seq2[uint32, int64]
 type entry struct {
 	Booking
 	isCovered, expiresFirst bool
+	// hasNewMandate is set if the grant followed the latest round's open, so that it covers only later rounds.
+	hasNewMandate bool
+}
+
+func (e *entry) replaceBooking(b Booking) entry {
+	return entry{Booking: b, isCovered: e.isCovered, hasNewMandate: e.hasNewMandate}
 }
 
 // Schedule holds the appointments of one study. A patient's index is that of
@@ -85,7 +91,8 @@ func (s *Schedule) recountEntries(nowMs int64) {
 	previous := s.counts
 	s.counts, s.isCounted, s.fullThroughSlot = counts{Timing: s.plan.Timing}, true, 0
 	for i := range s.entries {
-		s.entries[i].isCovered = false
+		e := &s.entries[i]
+		e.isCovered, e.hasNewMandate = false, e.hasNewMandate && previous.Round == s.counts.Round
 	}
 	for patient, endMs := range s.coverage {
 		s.getEntry(patient).setCoverage(endMs, nowMs)
@@ -129,6 +136,9 @@ func (s *Schedule) SetCoverage(patient uint32, endMs int64) {
 	e := s.getEntry(patient)
 	next := *e
 	next.setCoverage(endMs, 0)
+	if next.hasNewMandate = next.isCovered; e.isCovered && !next.isCovered {
+		s.history.endedCount++
+	}
 	s.replaceEntry(e, next)
 }
 
@@ -185,16 +195,21 @@ func (s *Schedule) CheckAppointment(patient uint32, presented Booking, draw Draw
 	case s.fitsAllPatients():
 		// Nobody competes, so an early device takes nothing from another.
 		return Admit, b
-	case b.TimeMs > nowMs:
-		if standbyMs := c.getStandbyTime(b); standbyMs <= nowMs && c.findSlot(standbyMs) == 0 && s.needsStandby(nowMs) {
-			return Admit, b
-		}
+	case c.getStandbyTime(b) > nowMs:
 		return NotDue, b
-	case nowMs < c.OpenMs+c.scaleDuration(selectionEnd) && (c.findSlot(b.TimeMs) == 0 || draw.Admission < s.getLateAdmissionFraction(nowMs)):
+	case nowMs < c.OpenMs+c.scaleDuration(selectionEnd) && s.admitsDevice(b, draw, nowMs):
 		return Admit, b
 	default:
 		return Rebook, b
 	}
+}
+
+// admitsDevice judges a device whose turn or standby appointment is due.
+func (s *Schedule) admitsDevice(b Booking, draw Draw, nowMs int64) bool {
+	if b.TimeMs > nowMs {
+		return s.admitsStandby(s.forecastArrivals(nowMs), nowMs)
+	}
+	return s.counts.findSlot(b.TimeMs) == 0 || draw.Admission < s.getLateAdmissionFraction(nowMs)
 }
 
 // Visit is a check-in that needs a new appointment.
@@ -214,36 +229,52 @@ func (s *Schedule) BookNext(visit Visit, nowMs int64) Booking {
 	defer s.mu.Unlock()
 	e, c := s.getEntry(visit.Patient), &s.counts
 	previous := e.Booking
-	next := Booking{Round: c.Round}
+	next := Booking{Round: c.Round, SelectionCount: previous.SelectionCount}
 	if previous.Round == c.Round {
-		next.Revision, next.Flags = previous.Revision+1, previous.Flags&^flagUnreliable
+		next.Revision, next.Flags = previous.Revision+1, previous.Flags&^flagExpiresFirst
 	}
-	if previous.TimeMs > nowMs && (!visit.IsSelected || next.Flags&flagSelected != 0) {
+	isNewSelection := visit.IsSelected && next.Flags&flagSelected == 0
+	if c.getStandbyTime(previous) > nowMs && !isNewSelection {
 		return previous
 	}
-	switch slot := c.findSlot(previous.TimeMs); {
-	case slot > 0 || previous.TimeMs == 0:
-	case nowMs > c.OpenMs+c.scaleDuration(attendanceEnd):
-		next.Flags |= flagLateInSecondHalf
-	case slot == missedSlot:
-		next.Flags |= flagLateInFirstHalf
-	default:
-		next.Flags |= flagAttended
-		s.history.recordLatency(max(nowMs-previous.TimeMs, 0))
+	if !e.hasNewMandate {
+		next.Flags |= s.recordArrival(previous, nowMs)
 	}
-	if visit.IsSelected {
+	if isNewSelection {
 		next.Flags |= flagSelected
+		next.SelectionCount = min(next.SelectionCount, math.MaxUint16-1) + 1
+		if visit.ContributionLimit > 0 && int(next.SelectionCount) >= visit.ContributionLimit {
+			next.Flags |= flagMayExhaustBudget
+		}
 	}
 	// The forecast must see this check-in, and not the appointment that it ends.
-	s.replaceEntry(e, entry{Booking: next, isCovered: e.isCovered})
-	s.chooseTime(&next, !visit.IsSelected && previous.TimeMs != 0, visit.Draw, nowMs)
-	// Only the ledger knows whose budget this contribution exhausts, but the counts need only how many.
-	mayBeLast := visit.IsSelected && visit.ContributionLimit > 0 && visit.Draw.Budget*float64(visit.ContributionLimit) < 1
-	if mayBeLast || visit.CoverageEndMs <= next.TimeMs {
-		next.Flags |= flagUnreliable
+	s.replaceEntry(e, e.replaceBooking(next))
+	if previous.TimeMs <= nowMs || isNewSelection || s.fitsAllPatients() {
+		s.chooseTime(&next, !visit.IsSelected && previous.TimeMs != 0, visit.Draw, nowMs)
+	} else if next.TimeMs = previous.TimeMs; c.findSlot(next.TimeMs) > 1 && s.lacksStandby(1, s.forecastArrivals(nowMs).attendance) {
+		// A standby device that was not selected keeps its turn.
+		s.plan.setStandbyTime(&next, 1, visit.Draw)
 	}
-	s.replaceEntry(e, entry{Booking: next, isCovered: e.isCovered})
+	if visit.CoverageEndMs <= next.TimeMs {
+		next.Flags |= flagExpiresFirst
+	}
+	s.replaceEntry(e, e.replaceBooking(next))
 	s.changes.addPatient(visit.Patient)
 	s.changeCount++
 	return next
+}
+
+// recordArrival returns the flag that tells whether a check-in at nowMs kept the turn of b.
+func (s *Schedule) recordArrival(b Booking, nowMs int64) Flags {
+	c := &s.counts
+	switch slot := c.findSlot(b.TimeMs); {
+	case slot > 0 || b.TimeMs == 0:
+		return 0
+	case nowMs > c.OpenMs+c.scaleDuration(attendanceEnd):
+		return flagLateInSecondHalf
+	case slot == missedSlot:
+		return flagLateInFirstHalf
+	}
+	s.history.recordLatency(max(nowMs-b.TimeMs, 0))
+	return flagAttended
 }

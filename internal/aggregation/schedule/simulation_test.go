@@ -1,11 +1,14 @@
 package schedule
 
 import (
+	"cmp"
 	"container/heap"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"time"
 
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -20,21 +23,32 @@ type scenario struct {
 	patientCount, cohortSize, roundCount int
 	// availability is the probability that a device is online for a round.
 	availability float64
-	// contributionLimit is 0 for none.
+	// durationMs is 0 for testDurationMs, in which every tenth device has a slow link.
+	durationMs int64
+	// Each check-in is up to maxLagMs late, and each round opens up to maxOpenDelayMs after the last one closed.
+	maxLagMs, maxOpenDelayMs int64
+	// contributionLimit is 0 for none. Unless isDropoutFree is set, 70% of the selections count toward it.
 	contributionLimit int
+	isDropoutFree     bool
+	// With regrants, a patient grants again a tenth of a round after revoking.
+	regrants bool
 	// From stormRound on, these fractions of all and of selected patients revoke in each round.
 	stormRound                           int
 	stormFraction, selectedStormFraction float64
 	// The first pollerCount devices check in at every aggregator ten times a second.
 	pollerCount int
+	assumedLoad float64
 	// onOpen runs before each round opens.
 	onOpen func(e *exchange, round int)
 }
 
 type device struct {
-	proof             Booking
-	checkInMs         int64
-	fallbackMs        int64
+	pacer client.Pacer
+	proof Booking
+	token Token
+	// checkInMs is the time of the next check-in, and turnMs that of the device's turn.
+	checkInMs, turnMs int64
+	grantRound        int
 	hasEnded          bool
 	selectedRound     int
 	selectedCount     int
@@ -74,6 +88,10 @@ type exchange struct {
 	schedules [3]*Schedule
 	// sent and received are the cursors between schedules[0] and each other schedule.
 	sent, received [3]Cursor
+	nextSyncMs     [3]int64
+	predictor      Predictor
+	round          RoundTimes
+	planExpiryMs   int64
 	isDown         bool
 	// rounds[0] is the time before the first round.
 	rounds     []roundResult
@@ -81,21 +99,27 @@ type exchange struct {
 }
 
 func runScenario(s scenario, seed uint64) *exchange {
+	if s.durationMs == 0 {
+		s.maxOpenDelayMs = 200
+	}
 	e := &exchange{
 		scenario: s, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), key: NewKey([32]byte{byte(seed)}), nowMs: testStartMs - 1000,
 		devices: make([]device, s.patientCount), rounds: make([]roundResult, 1),
-		plan: Plan{Timing{NextOpenMs: testStartMs, DurationMs: testDurationMs, PeriodMs: testDurationMs}, s.cohortSize, Unlimited, 0},
+		plan: Plan{CohortSize: s.cohortSize, Capacity: Unlimited, AssumedLoad: s.assumedLoad},
 	}
+	e.plan.Timing = e.predictor.PredictTiming(e.round, testStartMs, cmp.Or(s.durationMs, testDurationMs), e.nowMs)
 	e.restartSchedules()
 	for _, patient := range e.random.Perm(s.patientCount) {
 		e.sendCheckIn(uint32(patient), e.schedules[0])
 	}
-	e.repeatEvent(250, e.syncSchedules)
+	e.repeatEvent(25, e.syncSchedules)
 	e.repeatEvent(100, e.pollAggregators)
 	e.addEvent(testStartMs, e.openRound)
 	for len(e.rounds) <= s.roundCount+1 {
 		next := heap.Pop(&e.events).(event)
-		e.nowMs = next.timeMs
+		if e.nowMs = next.timeMs; e.nowMs >= e.planExpiryMs {
+			e.updatePlan()
+		}
 		next.run()
 	}
 	e.rounds = e.rounds[:s.roundCount+1]
@@ -134,6 +158,10 @@ func copyChanges(from, to *Schedule, cursor *Cursor, isRelayed bool) {
 
 func (e *exchange) syncSchedules() {
 	for i := 1; i < len(e.schedules); i++ {
+		if e.nowMs < e.nextSyncMs[i] && e.schedules[i].CountChanges(e.sent[i]) < max(e.cohortSize/SyncCohortDivisor, 8) {
+			continue
+		}
+		e.nextSyncMs[i] = e.nowMs + 250
 		copyChanges(e.schedules[i], e.schedules[0], &e.sent[i], true)
 		copyChanges(e.schedules[0], e.schedules[i], &e.received[i], false)
 	}
@@ -142,32 +170,54 @@ func (e *exchange) syncSchedules() {
 func (e *exchange) openRound() {
 	round := len(e.rounds)
 	for patient := range e.devices {
-		if d := &e.devices[patient]; round > 1 && d.selectedRound == round-1 && e.random.Float64() < 0.7 {
+		if d := &e.devices[patient]; round > 1 && d.selectedRound == round-1 && (e.isDropoutFree || e.random.Float64() < 0.7) {
 			if d.contributionCount++; d.contributionCount == e.contributionLimit {
 				e.endMandate(uint32(patient))
 			}
 		}
 		if round >= e.stormRound && e.random.Float64() < e.stormFraction {
-			e.addEvent(e.nowMs+e.random.Int64N(testDurationMs), func() { e.endMandate(uint32(patient)) })
+			e.addEvent(e.nowMs+e.random.Int64N(e.plan.DurationMs), func() { e.revokeMandate(uint32(patient)) })
 		}
 	}
 	e.rounds = append(e.rounds, roundResult{})
-	e.plan.Round, e.plan.OpenMs, e.plan.NextOpenMs = uint32(round), e.nowMs, e.nowMs+testDurationMs
+	e.round = RoundTimes{uint32(round), e.nowMs, e.nowMs + e.plan.DurationMs, true}
 	if e.onOpen != nil {
 		e.onOpen(e, round)
 	}
+	e.updatePlan()
+	e.addEvent(e.nowMs+e.plan.DurationMs/4, e.measureSupply)
+	e.addEvent(e.round.CloseMs+e.random.Int64N(e.maxOpenDelayMs+1), e.openRound)
+}
+
+func (e *exchange) updatePlan() {
+	e.plan.Timing = e.predictor.PredictTiming(e.round, testStartMs, e.plan.DurationMs, e.nowMs)
+	e.planExpiryMs = e.plan.NextOpenMs
 	for _, s := range e.schedules {
 		s.SetPlan(e.plan, e.nowMs)
 	}
-	e.addEvent(e.nowMs+testDurationMs/4, e.measureSupply)
-	// The plan does not know of the time that publication takes.
-	e.addEvent(e.plan.NextOpenMs+e.random.Int64N(200), e.openRound)
+}
+
+func (e *exchange) coversRound(patient uint32) bool {
+	return !e.devices[patient].hasEnded && e.devices[patient].grantRound < int(e.round.Number)
+}
+
+func (e *exchange) revokeMandate(patient uint32) {
+	d := &e.devices[patient]
+	if e.regrants && !d.hasEnded {
+		e.addEvent(e.nowMs+e.plan.DurationMs/10, func() {
+			d.hasEnded, d.grantRound = false, int(e.round.Number)
+			for _, s := range e.schedules {
+				s.SetCoverage(patient, neverMs)
+			}
+		})
+	}
+	e.endMandate(patient)
 }
 
 func (e *exchange) measureSupply() {
 	drawnCount := min(int(math.Ceil(1.25*float64(e.cohortSize)/e.availability)), e.patientCount)
 	for _, patient := range e.random.Perm(e.patientCount)[:drawnCount] {
-		if !e.devices[patient].hasEnded && e.isOnline(uint32(patient)) {
+		if e.coversRound(uint32(patient)) && e.isOnline(uint32(patient)) {
 			e.rounds[e.plan.Round].supply++
 		}
 	}
@@ -181,7 +231,11 @@ func (e *exchange) endMandate(patient uint32) {
 }
 
 func (e *exchange) isOnline(patient uint32) bool {
-	return e.key.ComputeDraw(getDeviceID(^patient), e.plan.Round).Time < e.availability
+	round := e.round.Number
+	if e.nowMs >= e.round.CloseMs {
+		round++
+	}
+	return e.key.ComputeDraw(getDeviceID(^patient), round).Admission < e.availability
 }
 
 func (e *exchange) pollAggregators() {
@@ -194,31 +248,48 @@ func (e *exchange) pollAggregators() {
 	}
 }
 
-// planCheckIn delays every tenth device by a slow link.
-func (e *exchange) planCheckIn(patient uint32, timeMs int64) {
-	d, latencyMs := &e.devices[patient], int64(240)
-	if patient%10 == 9 {
-		latencyMs *= 10
+// planCheckIn follows the device's pacer.
+func (e *exchange) planCheckIn(patient uint32) {
+	d, latencyMs := &e.devices[patient], e.random.Int64N(e.maxLagMs+1)
+	if e.durationMs == 0 {
+		if latencyMs = 240; patient%10 == 9 {
+			latencyMs *= 10
+		}
 	}
+	timeMs := d.pacer.GetCheckInTime(time.UnixMilli(e.nowMs)).UnixMilli()
 	if d.checkInMs == timeMs {
 		return
 	}
 	d.checkInMs = timeMs
 	e.addEvent(timeMs+latencyMs, func() {
-		s := e.schedules[e.random.IntN(len(e.schedules))]
-		switch isOffline := e.isDown || !e.isOnline(patient); {
-		case d.checkInMs != timeMs || d.hasEnded:
-		case d.fallbackMs > timeMs && (isOffline || !s.NeedsStandby(e.nowMs)):
-			if !isOffline {
-				e.rounds[e.plan.Round].declinedCount++
-			}
-			e.planCheckIn(patient, d.fallbackMs)
-		case isOffline:
-			e.planCheckIn(patient, timeMs+testDurationMs)
-		default:
-			e.sendCheckIn(patient, s)
+		if d.checkInMs == timeMs {
+			e.keepAppointment(patient)
 		}
 	})
+}
+
+func (e *exchange) keepAppointment(patient uint32) {
+	d, s := &e.devices[patient], e.schedules[e.random.IntN(len(e.schedules))]
+	switch {
+	case e.isDown || !e.isOnline(patient) || d.hasEnded && e.regrants:
+		d.pacer.MissAppointment(time.UnixMilli(e.nowMs))
+		e.planCheckIn(patient)
+	case d.hasEnded:
+	case d.turnMs > e.nowMs && !s.NeedsStandby(d.token, false, e.nowMs):
+		e.rounds[e.plan.Round].declinedCount++
+		e.setAppointment(patient, Booking{TimeMs: d.turnMs})
+	default:
+		e.sendCheckIn(patient, s)
+	}
+}
+
+func (e *exchange) setAppointment(patient uint32, booking Booking) {
+	d, appointment := &e.devices[patient], e.plan.NewAppointment(booking, e.nowMs, "")
+	e.key.AddToken(&appointment, 1, patient, booking)
+	d.token, _ = e.key.ParseToken(appointment.StandbyToken)
+	d.turnMs = booking.TimeMs
+	d.pacer.SetAppointment(appointment, time.UnixMilli(e.nowMs))
+	e.planCheckIn(patient)
 }
 
 func getDeviceID(patient uint32) (id protocol.ID) {
@@ -232,15 +303,15 @@ func (e *exchange) sendCheckIn(patient uint32, s *Schedule) {
 	result.checkInCount++
 	draw := e.key.ComputeDraw(getDeviceID(patient), e.plan.Round)
 	verdict, booking := s.CheckAppointment(patient, d.proof, draw, e.nowMs)
-	isSelected := verdict == Admit && round > 0 && e.nowMs < e.plan.NextOpenMs && result.selectedCount < e.cohortSize
+	isSelected := verdict == Admit && e.coversRound(patient) && e.nowMs < e.round.CloseMs && result.selectedCount < e.cohortSize
 	if isSelected && d.selectedRound != round {
 		d.selectedRound = round
 		d.selectedCount++
-		if result.selectedCount++; e.nowMs < e.plan.OpenMs+testDurationMs/2 {
+		if result.selectedCount++; e.nowMs < e.plan.OpenMs+e.plan.DurationMs/2 {
 			result.firstHalfCount++
 		}
 		if round >= e.stormRound && e.random.Float64() < e.selectedStormFraction {
-			e.addEvent(e.nowMs+e.random.Int64N(testDurationMs/2), func() { e.endMandate(patient) })
+			e.addEvent(e.nowMs+e.random.Int64N(e.plan.DurationMs/2), func() { e.revokeMandate(patient) })
 		}
 		if e.nowMs < d.checkInMs {
 			e.earlyCount++
@@ -253,6 +324,5 @@ func (e *exchange) sendCheckIn(patient uint32, s *Schedule) {
 	if int(patient) >= e.pollerCount {
 		d.proof = booking
 	}
-	d.fallbackMs = booking.TimeMs
-	e.planCheckIn(patient, booking.TimeMs-int64(e.plan.NewAppointment(booking, e.nowMs, "").FallbackMs))
+	e.setAppointment(patient, booking)
 }

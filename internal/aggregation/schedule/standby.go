@@ -1,24 +1,29 @@
 package schedule
 
-import (
-	"crypto/aes"
-	"encoding/binary"
-	"math"
-
-	"github.com/vuong-health-commons/fedfence/protocol"
-)
+import "math"
 
 // A round's overbooking consists of standby devices, whose own turn is in a later round. One that is
 // not needed therefore needs no new appointment, and can be declined without a TLS handshake.
 const (
-	// firstStandbyFactor times the cohort size are on standby for a study's first round,
-	// whose attendance is unknown. The round then fills if half of the devices are online.
-	firstStandbyFactor = 1.15
-	// Standby appointments lie in this part of a window. They begin once attendance can be estimated.
-	firstStandbyStart, standbyStart, standbyEnd = 0.1, 0.5, 1.05
-	// stormAllowance is the part of a window's remaining devices that may revoke before they come.
-	stormAllowance = 0.02
-	leadUnitCount  = 4096
+	// minAttrition of a round's patients may lose their coverage after the last booking, with no earlier sign of a storm.
+	// That fraction keeps a round within 1.25 cohorts, with what concurrent aggregators add.
+	// During a storm the allowance is attritionFactor times the measured fraction, up to maxAttrition.
+	minAttrition, attritionFactor, maxAttrition = 0.16, 2, 0.75
+	// minSpareCount devices, or a second cohort if that is less, cover the variance of a small cohort's arrivals.
+	minSpareCount = 90
+	// absenceStandbyCount times the fraction of absent devices is added to that, for cohorts of a few devices.
+	absenceStandbyCount = 16
+
+	// Attendance is unknown before a study's first round. Its standby suffices for usualFirstAttendance, and for
+	// minFirstAttendance if all studies' connections then stay below idleLoad of assumedConnectionRate.
+	usualFirstAttendance, minFirstAttendance, idleLoad = 1 / 2.15, 0.1, 0.25
+
+	// Standby appointments lie in this part of a window. In a small cohort, patients whose turn is not in
+	// the next round come after distantStandbyStart, which keeps the order of the queue.
+	firstStandbyStart, standbyStart, distantStandbyStart, standbyEnd = 0.1, 0.5, 0.75, 1.075
+	// laterStandbyWeight discounts the standby and late devices that are still to come.
+	laterStandbyWeight = 0.5
+	leadUnitCount      = 1024
 )
 
 // getStandbyTime returns b.TimeMs if b has no standby appointment.
@@ -27,84 +32,81 @@ func (t Timing) getStandbyTime(b Booking) int64 {
 }
 
 // setStandbyTime reports false if slot is too long before b.TimeMs.
-func (t Timing) setStandbyTime(b *Booking, slot int, draw Draw) bool {
+func (p Plan) setStandbyTime(b *Booking, slot int, draw Draw) bool {
 	start := standbyStart
-	if t.Round == 0 && slot == 1 {
+	switch isSmallCohort := p.getTurnFraction() < 1; {
+	case p.Round == 0 && slot == 1:
 		start = firstStandbyStart
+	case isSmallCohort && p.findSlot(b.TimeMs) > slot+1:
+		start = distantStandbyStart
 	}
-	leadMs := b.TimeMs - t.getWindowTime(slot, start+draw.Time*(standbyEnd-start))
-	lead := leadMs * leadUnitCount / t.DurationMs
-	if lead > math.MaxUint16 || leadMs > maxDelayMs {
+	leadMs := b.TimeMs - p.getWindowTime(slot, start+draw.Time*(standbyEnd-start))
+	lead := leadMs*leadUnitCount/p.DurationMs + 1
+	if leadMs <= 0 || lead > math.MaxUint16 || leadMs > maxDelayMs {
 		return false
 	}
 	b.StandbyLead = uint16(lead)
 	return true
 }
 
-func (p Plan) getStandbyLimit(slot int, attendance float64) int {
+// getSpareCount returns the number of devices beyond the cohort that are expected to be online at their appointments.
+func (p Plan) getSpareCount(attrition float64) float64 {
+	cohortSize := float64(p.CohortSize)
+	attrition = min(max(attritionFactor*attrition, minAttrition), maxAttrition)
+	return max(cohortSize*attrition/(1-attrition), min(minSpareCount, cohortSize))
+}
+
+// getTurnFraction returns the part of a window that holds the turns. It is smaller in
+// a small cohort, whose many standby devices would otherwise displace the last turns.
+func (p Plan) getTurnFraction() float64 {
+	return max(min(float64(p.CohortSize)*minAttrition/(1-minAttrition)/p.getSpareCount(0), 1), standbyStart)
+}
+
+// getTurnTime returns the time at fraction of the turns of a positive slot.
+func (p Plan) getTurnTime(slot int, fraction float64) int64 {
+	return p.getWindowTime(slot, fraction*p.getTurnFraction())
+}
+
+func (p Plan) getStandbyLimit(slot int, attendance, attrition float64) int {
+	cohortSize := float64(p.CohortSize)
+	limit := (p.getSpareCount(attrition) + absenceStandbyCount*(1-attendance)) / attendance
 	if p.Round == 0 && slot == 1 {
 		// Standby devices get only the connections that the cohorts leave unused.
-		return int(max(min(firstStandbyFactor, 1/p.AssumedLoad-1), overbookingFactor-1) * float64(p.CohortSize))
+		usualFactor := min(1/usualFirstAttendance, 1/p.AssumedLoad)
+		idleFactor := min((1+limit/cohortSize)/minFirstAttendance, idleLoad/p.AssumedLoad)
+		limit = max(limit, (max(usualFactor, idleFactor)-1)*cohortSize)
 	}
-	return int(math.Ceil((overbookingFactor - 1) * float64(p.CohortSize) / attendance))
+	return int(math.Round(limit))
+}
+
+func (s *Schedule) lacksStandby(slot int, attendance float64) bool {
+	limit := s.plan.getStandbyLimit(slot, attendance, s.estimateAttrition())
+	return s.plan.Capacity >= s.plan.CohortSize && s.counts.standby.getCount(slot) < limit
 }
 
 // addStandby puts a patient whose turn is in slot on standby, for the next round or for the one before that turn.
 func (s *Schedule) addStandby(b *Booking, slot int, attendance float64, draw Draw) {
 	for _, earlier := range [...]int{1, slot - 1} {
-		if slot > 1 && s.counts.standby.getCount(earlier) < s.plan.getStandbyLimit(earlier, attendance) && s.plan.setStandbyTime(b, earlier, draw) {
+		if slot > 1 && s.lacksStandby(earlier, attendance) && s.plan.setStandbyTime(b, earlier, draw) {
 			return
 		}
 	}
 }
 
-// NeedsStandby reports whether the latest round would admit a standby device.
-func (s *Schedule) NeedsStandby(nowMs int64) bool {
+// NeedsStandby reports whether the check-in of a standby device is of use: the latest round
+// would admit it, or the next round would invite it. isFull is set if the latest round selects no more.
+func (s *Schedule) NeedsStandby(token Token, isFull bool, nowMs int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.needsStandby(nowMs)
+	f := s.forecastArrivals(nowMs)
+	isEarly := nowMs >= s.counts.OpenMs+s.counts.scaleDuration(selectionEnd)
+	return isEarly || !isFull && s.admitsStandby(f, nowMs) || token.HasDistantTurn && s.lacksStandby(1, f.attendance)
 }
 
-func (s *Schedule) needsStandby(nowMs int64) bool {
+// admitsStandby is true as late as is safe, so that a standby device rarely displaces one at its turn.
+func (s *Schedule) admitsStandby(f forecast, nowMs int64) bool {
 	c := &s.counts
-	return nowMs < c.OpenMs+c.scaleDuration(selectionEnd) && float64(c.selected)+(1-stormAllowance)*s.forecastRemaining(nowMs) < float64(s.getTurnCount())
-}
-
-// Token is the content of the value with which an appointment's handshake can be declined.
-type Token struct {
-	StudyID   uint32
-	IsStandby bool
-	// timeMs is the appointment's time modulo 2^32, with a nonce in the bits of tokenNonceMask.
-	timeMs uint32
-}
-
-const tokenNonceMask = 1<<8 - 1
-
-// IsCurrent reports whether nowMs is near the token's appointment. An observer who could
-// replay a token later would learn the times of the study's rounds from the replies.
-func (t Token) IsCurrent(nowMs int64, durationMs uint32) bool {
-	ageMs := int64(int32(uint32(nowMs) - t.timeMs))
-	return max(ageMs, -ageMs) <= int64(durationMs/4)+tokenNonceMask
-}
-
-// AddToken encrypts a Token into the appointment, with the patient as a further nonce, and 31 zero bits as a check.
-func (k Key) AddToken(appointment *protocol.Appointment, studyID, patient uint32, b Booking) {
-	timeMs := (uint32(b.TimeMs)-appointment.FallbackMs)&^tokenNonceMask | appointment.DelayMs&tokenNonceMask
-	token := make([]byte, aes.BlockSize)
-	for i, number := range [...]uint32{studyID, patient, timeMs, min(appointment.FallbackMs, 1)} {
-		binary.BigEndian.PutUint32(token[4*i:], number)
-	}
-	k.block.Encrypt(token, token)
-	appointment.StandbyToken = token
-}
-
-// ParseToken is the inverse of AddToken.
-func (k Key) ParseToken(encrypted []byte) (Token, bool) {
-	if len(encrypted) != aes.BlockSize {
-		return Token{}, false
-	}
-	var plain [aes.BlockSize]byte
-	k.block.Decrypt(plain[:], encrypted)
-	kind := binary.BigEndian.Uint32(plain[12:])
-	return Token{binary.BigEndian.Uint32(plain[:]), kind == 1, binary.BigEndian.Uint32(plain[8:])}, kind <= 1
+	// The appointments in a bin may all lie at its start.
+	laterCount := f.attendance * (float64(c.standby.getCount(0)) - c.countDue(&c.standbyBins, nowMs+c.DurationMs/binCount))
+	return float64(c.selected)+f.getLowerBound(f.remainingCount+laterStandbyWeight*(laterCount+f.lateCount)) < float64(s.getTurnCount())
 }

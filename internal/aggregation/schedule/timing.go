@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
@@ -13,10 +14,6 @@ import (
 const (
 	// windowStart allows for a round that opens later than predicted.
 	windowStart = 0.02
-	// minWindowLength leaves a device on a slow link time to be selected in the first half.
-	minWindowLength = 0.40
-	// slotLead is how long before a round opens an appointment counts as one of that round.
-	slotLead = 0.55
 	// attendanceEnd ends the part of a round in which a device counts as present.
 	attendanceEnd = 0.5
 	// selectionEnd leaves a selected device time to train.
@@ -34,23 +31,32 @@ type Timing struct {
 	OpenMs     int64
 	NextOpenMs int64
 	DurationMs int64
-	// PeriodMs is DurationMs plus the usual time from a close to the next open.
+	// PeriodMs is DurationMs plus the shortest recent time from a close to the next open.
 	PeriodMs int64
+	// UsualPeriodMs is the same with the median time, or 0 before the first measurement.
+	UsualPeriodMs int64
 }
 
 func (t Timing) scaleDuration(fraction float64) int64 { return int64(fraction * float64(t.DurationMs)) }
 
-// getWindowLength is relatively longer in a long round, where the seconds for a slow link weigh less.
+// getLastArrivalMs returns the time from a round's open to its last appointment. The margin before attendanceEnd
+// absorbs delays that do not depend on the round's duration: a busy device or server, a retry, and a slow link.
+func (t Timing) getLastArrivalMs() int64 {
+	const busyDelayMs, slowLinkDelayMs = 500, 2000
+	marginMs := max(min(t.DurationMs/4, busyDelayMs), min(t.DurationMs/20, slowLinkDelayMs), t.DurationMs/100)
+	return t.scaleDuration(attendanceEnd) - marginMs
+}
+
 func (t Timing) getWindowLength() float64 {
-	const maxWindowLength, slowLinkMs = 0.455, 2000
-	return max(minWindowLength, maxWindowLength-slowLinkMs/float64(t.DurationMs))
+	return (float64(t.getLastArrivalMs())/float64(t.DurationMs) - windowStart) / standbyEnd
 }
 
 // missedSlot holds the times before the latest round.
 const missedSlot = -1
 
+// findSlot assigns a time after a round's last appointment to the next round.
 func (t Timing) findSlot(timeMs int64) int {
-	sinceStartMs := timeMs - t.NextOpenMs + t.scaleDuration(slotLead)
+	sinceStartMs := timeMs - (t.NextOpenMs - t.PeriodMs + t.getLastArrivalMs() + 1)
 	switch {
 	case sinceStartMs >= 0:
 		return 1 + int(sinceStartMs/t.PeriodMs)
@@ -85,8 +91,18 @@ func (t Timing) NewAppointment(b Booking, nowMs int64, aggregator string) protoc
 	}
 	return protocol.Appointment{
 		DelayMs: uint32(min(max(timeMs-nowMs, 0)+1, maxDelayMs)), WindowMs: uint32(max(t.scaleDuration(selectionEnd-attendanceEnd), 1)),
-		RoundMs: uint32(t.DurationMs), Aggregator: aggregator, FallbackMs: uint32(b.TimeMs - timeMs),
+		RoundMs:    uint32((t.getRepeatIntervalMs(timeMs) + t.getRepeatIntervalMs(b.TimeMs)) / 2),
+		Aggregator: aggregator, FallbackMs: uint32(b.TimeMs - timeMs),
 	}
+}
+
+// getRepeatIntervalMs returns the interval at which a device repeats a missed appointment at timeMs. Errors in the
+// period add up with each repetition, so the interval moves the appointment toward the middle of the round's first half.
+func (t Timing) getRepeatIntervalMs(timeMs int64) int64 {
+	const assumedOpenDelayMs, repetitionCount = 30, 10
+	periodMs := cmp.Or(t.UsualPeriodMs, t.DurationMs+min(assumedOpenDelayMs, t.DurationMs/20))
+	offsetMs := min(max(timeMs-t.NextOpenMs, 0)%t.PeriodMs, t.scaleDuration(attendanceEnd))
+	return periodMs + (t.scaleDuration(attendanceEnd/2)-offsetMs)/repetitionCount
 }
 
 // Key is a pseudorandom function that orders the devices of a round. It is safe for concurrent use.
@@ -105,8 +121,8 @@ func NewKey(secret [32]byte) Key {
 type Draw struct {
 	// Time selects the time within a window, and Server the aggregator.
 	Time, Server float64
-	// Admission selects the late devices that a short round takes, and Budget those whose budget is assumed to end.
-	Admission, Budget float64
+	// Admission selects the late devices that a short round takes.
+	Admission float64
 }
 
 // ComputeDraw returns the draw of a device during a round. Repeating a check-in repeats the draw.
@@ -114,5 +130,5 @@ func (k Key) ComputeDraw(device protocol.ID, round uint32) Draw {
 	binary.BigEndian.PutUint32(device[:], binary.BigEndian.Uint32(device[:])^round)
 	k.block.Encrypt(device[:], device[:])
 	readNumber := func(index int) float64 { return float64(binary.BigEndian.Uint32(device[4*index:])) / (1 << 32) }
-	return Draw{readNumber(0), readNumber(1), readNumber(2), readNumber(3)}
+	return Draw{readNumber(0), readNumber(1), readNumber(2)}
 }

@@ -1,0 +1,43 @@
+package schedule
+
+import (
+	"flag"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+)
+
+var seedCount = flag.Uint64("seed-count", 150, "number of random workloads")
+
+// drawScenario returns a workload within the bounds that docs/traffic.md states.
+func drawScenario(seed uint64) scenario {
+	random := rand.New(rand.NewPCG(seed, 1))
+	drawLogUniform := func(low, high float64) float64 { return low * math.Pow(high/low, random.Float64()) }
+	s := scenario{cohortSize: int(drawLogUniform(5, 3000)), roundCount: 12, availability: 1, durationMs: int64(drawLogUniform(1000, 60_000))}
+	s.patientCount = int(float64(s.cohortSize) * drawLogUniform(0.7, 15))
+	s.maxLagMs, s.maxOpenDelayMs = int64(drawLogUniform(2, 200)), int64(drawLogUniform(10, 300))
+	if random.IntN(2) == 0 {
+		s.availability = 0.15 + 0.85*random.Float64()
+		// An offline device cannot learn that rounds opened late.
+		s.maxOpenDelayMs = min(s.maxOpenDelayMs, 50+s.durationMs/50)
+	}
+	switch s.stormRound = 1 + random.IntN(6); random.IntN(5) {
+	case 0:
+		s.contributionLimit, s.isDropoutFree = 1+random.IntN(4), random.IntN(2) == 0
+	case 1:
+		s.stormFraction, s.regrants = 0.18*s.availability*random.Float64(), random.IntN(2) == 0
+	case 2:
+		s.selectedStormFraction = 0.6 * random.Float64()
+	}
+	return s
+}
+
+func TestCohortsFillInRandomWorkloads(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			requireFullCohorts(t, runScenario(drawScenario(seed), seed), 1)
+		})
+	}
+}

@@ -1,0 +1,65 @@
+package schedule
+
+import (
+	"crypto/aes"
+	"encoding/binary"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Token is the content of the value with which an appointment's handshake can be declined.
+type Token struct {
+	StudyID   uint32
+	IsStandby bool
+	// HasDistantTurn is set for a standby device whose turn is after the next round.
+	HasDistantTurn bool
+	// timeMs is the appointment's time modulo 2^32, with a nonce in the bits of tokenNonceMask.
+	timeMs uint32
+}
+
+const tokenNonceMask = 1<<8 - 1
+
+// Kinds of appointments in an encrypted Token.
+const (
+	turnKind uint32 = iota
+	standbyKind
+	distantStandbyKind
+)
+
+// IsCurrent reports whether nowMs is near the token's appointment. An observer who could
+// replay a token later would learn the times of the study's rounds from the replies.
+func (t Token) IsCurrent(nowMs int64, durationMs uint32) bool {
+	ageMs := int64(int32(uint32(nowMs) - t.timeMs))
+	return max(ageMs, -ageMs) <= int64(durationMs/4)+tokenNonceMask
+}
+
+// AddToken encrypts a Token into the appointment, with the patient as a further nonce, and 30 zero bits as a check.
+func (k Key) AddToken(appointment *protocol.Appointment, studyID, patient uint32, b Booking) {
+	timeMs := (uint32(b.TimeMs)-appointment.FallbackMs)&^tokenNonceMask | appointment.DelayMs&tokenNonceMask
+	kind := turnKind
+	if 2*int64(appointment.FallbackMs) > 3*int64(appointment.RoundMs) {
+		kind = distantStandbyKind
+	} else if appointment.FallbackMs > 0 {
+		kind = standbyKind
+	}
+	token := make([]byte, aes.BlockSize)
+	for i, number := range [...]uint32{studyID, patient, timeMs, kind} {
+		binary.BigEndian.PutUint32(token[4*i:], number)
+	}
+	k.block.Encrypt(token, token)
+	appointment.StandbyToken = token
+}
+
+// ParseToken is the inverse of AddToken.
+func (k Key) ParseToken(encrypted []byte) (Token, bool) {
+	if len(encrypted) != aes.BlockSize {
+		return Token{}, false
+	}
+	var plain [aes.BlockSize]byte
+	k.block.Decrypt(plain[:], encrypted)
+	kind := binary.BigEndian.Uint32(plain[12:])
+	return Token{
+		StudyID: binary.BigEndian.Uint32(plain[:]), IsStandby: kind != turnKind, HasDistantTurn: kind == distantStandbyKind,
+		timeMs: binary.BigEndian.Uint32(plain[8:]),
+	}, kind <= distantStandbyKind
+}
