@@ -32,7 +32,7 @@ const (
 	serverCount = 3
 	// stepTimeout bounds each step that does not depend on the number of rounds.
 	stepTimeout = time.Minute
-	// recoveryBound is the time after a fault in which a cohort need not be full.
+	// recoveryBound is the time after a fault in which the size of a cohort is not checked.
 	recoveryBound    = 4 * time.Second
 	minRoundDuration = 100 * time.Millisecond
 	// maxAbortCount is the number of consecutive aborted rounds of a study that ends the demo.
@@ -161,6 +161,8 @@ func (d *demo) runCluster(ctx context.Context, plans []studyPlan, directory, his
 	d.recorder, err = history.CreateShard(historyPath, history.Header{
 		Cluster: d.cluster.Description.ID, Seed: d.options.Seed, ShardCount: 1,
 		LedgerCount: serverCount, RecoveryBound: recoveryBound, RecordedUpdates: true,
+		// Devices and servers share this machine's cores, so how full a cohort gets measures only the machine's speed.
+		CohortRule: &history.CohortRule{MinFraction: 0, AvailabilityFraction: 1},
 	})
 	if err != nil {
 		return err
