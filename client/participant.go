@@ -58,8 +58,9 @@ type Participant[F any] struct {
 
 // Outcome describes one participation, also after an error.
 type Outcome struct {
-	// Round is 0 unless the device was selected.
-	Round uint64
+	// Round is 0 unless the device was selected. ParentVersion and QueryKind are then those of the round.
+	Round, ParentVersion uint64
+	QueryKind            string
 	// Upload is the signed update, or nil if none was sent.
 	Upload *protocol.Upload
 	// Uploaded reports that an aggregator accepted the update.
@@ -160,7 +161,7 @@ func (p *Participant[F]) participateInRound(ctx context.Context, mandate Mandate
 		return outcome, err
 	}
 	defer selection.Disconnect()
-	outcome.Round = selection.Round
+	outcome.Round, outcome.ParentVersion, outcome.QueryKind = selection.Round, selection.ParentVersion, selection.QueryKind
 
 	expiryMs := mandate.Grant.ExpiryMs
 	p.expiryTime, p.expiryPosition = selection.convertLedgerTime(expiryMs-consent.MaxClockOffsetMs), mandate.Position

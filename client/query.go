@@ -23,27 +23,15 @@ func (p *Participant[F]) chooseComputation(selection *Selection, terms *protocol
 		return nil, fmt.Errorf("%w: %w", ErrUnsupportedQuery, err)
 	}
 	if statistics, ok := definition.(*query.Statistics); ok && p.ReadRecords != nil {
-		return newStatistics(p.ReadRecords, selection, statistics), checkSignedColumns(terms, statistics.ListColumnNames())
+		if err := statistics.CheckSignedColumns(terms); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNotPermitted, err)
+		}
+		return newStatistics(p.ReadRecords, selection, statistics), nil
 	}
 	if evaluation, ok := definition.(*query.Evaluation); ok && p.EvaluateModel != nil {
 		return newEvaluation(p.EvaluateModel, selection, evaluation), nil
 	}
 	return nil, fmt.Errorf("%w: it is of kind %s, and the participant lacks ReadRecords or EvaluateModel", ErrUnsupportedQuery, selection.QueryKind)
-}
-
-func checkSignedColumns(terms *protocol.Terms, columns []string) error {
-	isSigned := make(map[string]bool)
-	for _, field := range terms.Fields {
-		for _, column := range field.Columns {
-			isSigned[column] = true
-		}
-	}
-	for _, column := range columns {
-		if !isSigned[column] {
-			return fmt.Errorf("%w: its query names the column %q, which the terms do not list", ErrNotPermitted, column)
-		}
-	}
-	return nil
 }
 
 // RecordReader returns one cell per eligible record for each of columns, all of which the round's

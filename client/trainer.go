@@ -25,7 +25,9 @@ type TrainingTask[F any] struct {
 	// Data has exactly the fields that the round asks for. The mandate permits all of them.
 	Data map[string]F
 	// Columns has the columns that the terms list for each field of Data. A study from cluster version 1 lists none.
-	Columns   map[string][]string
+	Columns map[string][]string
+	// Criteria are those of the terms. Use only the records that meet all of them.
+	Criteria  []protocol.Criterion
 	MaxWeight uint32
 	// Metadata is that of Model. query.ParseStandardization finds any federated means and scales in it.
 	Metadata map[string]string
@@ -131,7 +133,8 @@ func (p *Participant[F]) buildTask(
 	task := &TrainingTask[F]{
 		Study: p.Study, Round: selection.Round, ParentVersion: selection.ParentVersion,
 		Model: file, Parameters: model.Parameters, Data: make(map[string]F), Columns: make(map[string][]string),
-		MaxWeight: selection.MaxWeight, Metadata: model.Metadata, LearningRate: selection.LearningRate, Deadline: deadline,
+		Criteria: terms.Criteria, MaxWeight: selection.MaxWeight, Metadata: model.Metadata,
+		LearningRate: selection.LearningRate, Deadline: deadline,
 	}
 	for _, name := range selection.Scope.Fields {
 		if ctx.Err() != nil {

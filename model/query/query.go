@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"strings"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
@@ -19,6 +20,12 @@ const (
 	KindStatistics = "statistics/1"
 	KindEvaluation = "evaluation/1"
 )
+
+// FormatKind returns a kind without its version.
+func FormatKind(kind string) string {
+	name, _, _ := strings.Cut(kind, "/")
+	return name
+}
 
 // Definition is a *Statistics or an *Evaluation.
 type Definition interface {

@@ -78,3 +78,26 @@ func ParseStandardization(metadata map[string]string) (map[string]Standardizatio
 	}
 	return report.standardization, nil
 }
+
+// ListEstimates returns all numbers of the report, each with a name that needs no context.
+func (r *Report) ListEstimates() []NamedEstimate {
+	estimates := append([]NamedEstimate{{"records", &r.RecordCount}}, r.Metrics...)
+	addEstimates := func(prefix string, added ...NamedEstimate) {
+		for _, estimate := range added {
+			estimates = append(estimates, NamedEstimate{prefix + estimate.Name, estimate.Estimate})
+		}
+	}
+	for _, column := range r.Columns {
+		if column.Mean != nil {
+			addEstimates(column.Name+": ", NamedEstimate{"mean", column.Mean}, NamedEstimate{"deviation", column.Deviation})
+		}
+		addEstimates(column.Name+": ", column.Bins...)
+		addEstimates(column.Name+": ", NamedEstimate{"(missing)", &column.MissingCount})
+	}
+	for _, class := range r.Classes {
+		prefix := "class " + class.Name + ": "
+		addEstimates(prefix, NamedEstimate{"precision", class.Precision}, NamedEstimate{"recall", class.Recall}, NamedEstimate{"F1", class.F1})
+		addEstimates(prefix+"predicted as ", class.Predictions...)
+	}
+	return estimates
+}

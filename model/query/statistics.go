@@ -60,6 +60,22 @@ func (s *Statistics) ListColumnNames() []string {
 	return names
 }
 
+// CheckSignedColumns returns an error unless terms list every column of s.
+func (s *Statistics) CheckSignedColumns(terms *protocol.Terms) error {
+	isSigned := make(map[string]bool)
+	for _, field := range terms.Fields {
+		for _, name := range field.Columns {
+			isSigned[name] = true
+		}
+	}
+	for _, column := range s.Columns {
+		if !isSigned[column.Name] {
+			return fmt.Errorf("query names the column %q, which the terms do not list", column.Name)
+		}
+	}
+	return nil
+}
+
 func (s *Statistics) validateFields() error {
 	if len(s.Columns) == 0 {
 		return errors.New("statistics have no column")

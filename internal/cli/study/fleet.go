@@ -1,8 +1,6 @@
 package study
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -16,7 +14,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
-	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -26,10 +24,11 @@ const (
 )
 
 type fleetFlags struct {
-	study, dataPath, testDataPath, algorithm string
-	deviceCount                              int
-	versionCount                             uint64
-	config                                   fleet.Config
+	study, dataPath, testDataPath, subjectColumn, algorithm string
+	awaitsQueries                                           bool
+	deviceCount                                             int
+	versionCount                                            uint64
+	config                                                  fleet.Config
 }
 
 func NewFleetCommand() *cobra.Command {
@@ -48,6 +47,8 @@ credentials in the cluster directory, and prints a line per round.`,
 	set.StringVar(&flags.study, "study", "", "`name` or ID of the study (required)")
 	set.StringVar(&flags.dataPath, "data", "", "CSV `file` whose rows are divided among the devices (default: synthetic ECG beats)")
 	set.StringVar(&flags.testDataPath, "test-data", "", "CSV `file` on which each version is scored")
+	set.StringVar(&flags.subjectColumn, "subject", "", "`column` of --data that identifies the patient: each of its values gets one device")
+	set.BoolVar(&flags.awaitsQueries, "wait", false, "also run while the study is paused or at its version limit, for statistics and evaluation")
 	set.IntVar(&flags.deviceCount, "devices", 0, "number of devices (default: enough for the cohort and the data)")
 	set.Uint64Var(&flags.versionCount, "versions", 0, "stop after this many versions (default: run until interrupted)")
 	set.Float64Var(&flags.config.DropoutFraction, "dropout", 0, "`fraction` of selected devices that never upload")
@@ -61,6 +62,8 @@ func (f *fleetFlags) validateFlags() (err error) {
 	switch {
 	case f.study == "":
 		return errors.New("--study is required: 'fedfence study list' shows the studies")
+	case f.subjectColumn != "" && (f.dataPath == "" || f.deviceCount != 0):
+		return errors.New("--subject requires --data, and excludes --devices")
 	case f.deviceCount < 0 || f.deviceCount > maxFleetSize:
 		return fmt.Errorf("--devices is %d, expected 1 to %d", f.deviceCount, maxFleetSize)
 	case !(f.config.DropoutFraction >= 0 && f.config.DropoutFraction < 1):
@@ -118,15 +121,7 @@ func runFleet(cmd *cobra.Command, flags fleetFlags) error {
 		cmd.Printf("They do not fill the cohort of %d, so a version has %.1f times the planned noise.\n", cohortSize, float64(cohortSize)/float64(flags.deviceCount))
 	}
 	err = devices.RunTraining(cmd.Context(), func(result *fleet.RoundResult) error {
-		line := result.FormatCounts()
-		if result.Metrics != nil {
-			name, value := result.Metrics.ComputeSummary()
-			line += fmt.Sprintf("  %s %.3f", name, value)
-		}
-		if result.FailureCount > 0 {
-			line += fmt.Sprintf("  (%d devices failed, one with: %v)", result.FailureCount, result.FirstFailure)
-		}
-		_, err := fmt.Fprintln(cmd.OutOrStdout(), command.UserText(line))
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), command.UserText(formatRoundResult(result)))
 		return err
 	})
 	if cmd.Context().Err() != nil {
@@ -139,55 +134,19 @@ func runFleet(cmd *cobra.Command, flags fleetFlags) error {
 	return err
 }
 
-// loadStudy reads the study's model and the data files, and sets the number of devices if it is unset.
-func (f *fleetFlags) loadStudy(cmd *cobra.Command) (study fleet.Study, err error) {
-	ctx, cancel := context.WithTimeout(cmd.Context(), fleetSetupTimeout)
-	defer cancel()
-	study.VersionCount = f.versionCount
-	described, err := f.config.Reader.DescribeStudy(ctx, f.study)
-	if err != nil {
-		return study, err
+func formatRoundResult(result *fleet.RoundResult) string {
+	line := result.FormatCounts()
+	if share := result.Round.GetClippedShare(); share != nil {
+		line += "  clipped " + formatShare(convertShare(share))
 	}
-	study.Study = described.GetStudy()
-	if err := consent.CheckOpensRounds(study.Study, described.GetCluster().GetTimeMs()); err != nil {
-		return study, fmt.Errorf("study %s opens no rounds: %w", study.GetName(), err)
+	if kind := result.Round.GetQuery().GetKind(); kind != "" {
+		line += "  (" + query.FormatKind(kind) + ")"
+	} else if result.Metrics != nil {
+		name, value := result.Metrics.ComputeSummary()
+		line += fmt.Sprintf("  %s %.3f", name, value)
 	}
-	model, err := fleet.ReadModel(ctx, f.config.Reader, study.Study, 0)
-	if err != nil {
-		return study, err
+	if result.FailureCount > 0 {
+		line += fmt.Sprintf("  (%d devices failed, one with: %v)", result.FailureCount, result.FirstFailure)
 	}
-	if study.Spec, err = train.ParseSpec(model); err != nil {
-		return study, fmt.Errorf("simulated devices cannot train study %s: %w", study.GetName(), err)
-	}
-	if err := study.CheckTerms(); err != nil {
-		return study, err
-	}
-	cmd.Printf("Model: %s.\n", study.Spec.DescribeTask())
-	if f.testDataPath != "" {
-		table, err := study.Spec.LoadFile(f.testDataPath)
-		if err != nil {
-			return study, err
-		}
-		study.Evaluator = study.Spec.NewEvaluator(table)
-	}
-	study.ReadTable, err = f.loadData(cmd, study)
-	return study, err
-}
-
-func (f *fleetFlags) loadData(cmd *cobra.Command, study fleet.Study) (func(deviceIndex int) *train.Table, error) {
-	if f.dataPath == "" {
-		if study.Spec.Preset != train.PresetBeats {
-			return nil, fmt.Errorf("--data is required, because the model of study %s does not read ECG beats", study.GetName())
-		}
-		cmd.Println("Data: synthetic ECG beats (--data takes real ones).")
-		f.deviceCount = cmp.Or(f.deviceCount, 2*int(study.GetConfig().GetCohortSize()))
-		return fleet.GenerateBeats(f.config.Seed), nil
-	}
-	table, err := study.Spec.LoadFile(f.dataPath)
-	if err != nil {
-		return nil, err
-	}
-	cmd.Printf("Data: %d rows, with %d missing values. %d rows without a label are left out.\n", table.CountRows(), table.MissingValueCount, table.UnlabeledRowCount)
-	f.deviceCount = cmp.Or(f.deviceCount, fleet.ChooseDeviceCount(study.GetConfig(), table.CountRows()))
-	return fleet.PartitionTable(table, f.deviceCount), nil
+	return line
 }

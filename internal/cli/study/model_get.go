@@ -16,6 +16,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
@@ -33,7 +34,7 @@ type ModelRecord struct {
 	TotalWeight      uint64           `json:"total_weight"`
 	Manifest         []uint32         `json:"manifest"`
 	File             command.UserText `json:"file"`
-	// FileHash differs from ModelHash if the optimizer state was removed.
+	// FileHash differs from ModelHash if the optimizer state was removed, or federated means and scales were written into the spec.
 	FileHash string `json:"file_hash"`
 }
 
@@ -98,7 +99,9 @@ func downloadModel(ctx context.Context, exchange *client.Client, nameOrID string
 	file := model.GetModel()
 	// A version of a study from cluster version 1 must still equal the file that was saved then.
 	if !keepsOptimizerState && study.GetConfig().GetMaxScaleExponent() > 0 {
-		file = tensor.RemoveOptimizerState(file)
+		if file, err = train.EmbedStandardization(tensor.RemoveOptimizerState(file)); err != nil {
+			return ModelRecord{}, nil, err
+		}
 	}
 	return ModelRecord{
 		StudyID: study.GetId(), Version: version.GetNumber(), Round: version.GetRound(), TermsVersion: version.GetTermsVersion(),

@@ -68,11 +68,12 @@ type Study struct {
 	// Study is the state before the fleet's first round.
 	*fedfencev1.Study
 	Spec *train.Spec
-	// ReadTable returns the data of a device. It is called concurrently, once per participation.
+	// ReadTable returns the eligible rows of a device. It is called concurrently, for each participation.
 	ReadTable func(deviceIndex int) *train.Table
 	// VersionCount, unless it is 0, is the number of versions after which the
-	// fleet leaves the study. It also leaves at the study's version limit.
-	VersionCount uint64
+	// fleet leaves the study. It also leaves at the study's version limit, unless AwaitsQueries is set.
+	VersionCount  uint64
+	AwaitsQueries bool
 	// Evaluator, if set, scores each published version.
 	Evaluator *train.Evaluator
 }
@@ -83,11 +84,9 @@ func (s Study) CheckTerms() error {
 	if err != nil {
 		return err
 	}
-	signedColumns, modelColumns := map[string][]string{}, s.Spec.ListFieldColumns()
+	signedColumns := map[string][]string{}
 	for _, field := range terms.Fields {
-		if signedColumns[field.Name] = field.Columns; len(field.Columns) == 0 {
-			signedColumns[field.Name] = modelColumns[field.Name]
-		}
+		signedColumns[field.Name] = field.Columns
 	}
 	if err := s.Spec.CheckSignedColumns(signedColumns); err != nil {
 		return fmt.Errorf("study %s: %w", s.GetName(), err)

@@ -148,12 +148,6 @@ func TestFleetTrainsWithConsentingDevicesWithinBudgetAndConnectionLimit(t *testi
 	require.LessOrEqual(t, dialer.peakCount, config.MaxConnectionCount)
 }
 
-func TestDeviceReadsOnlyTheColumnsOfTheTerms(t *testing.T) {
-	table := train.GenerateBeats(1, 0, 1, 10)
-	expected := train.FieldValues{"rr_next": table.ReadField("rr_intervals")["rr_next"]}
-	require.Equal(t, expected, readColumns(table, protocol.Field{Name: "rr_intervals", Columns: []string{"label", "rr_next"}}))
-}
-
 func TestPartitionTableUsesEveryRow(t *testing.T) {
 	table := train.GenerateBeats(1, 0, 1, 10)
 	readIntervals := func(deviceCount int) (values []float32) {

@@ -55,8 +55,9 @@ func (f *Fleet) readVersion(ctx context.Context, result *RoundResult) (err error
 	if err != nil {
 		return err
 	}
-	result.Metrics = new(study.Evaluator.EvaluateParameters(model.Parameters))
-	return nil
+	metrics, err := study.Evaluator.EvaluateModel(model)
+	result.Metrics = &metrics
+	return err
 }
 
 // ReadModel downloads and parses one version of a study's model.

@@ -91,7 +91,8 @@ func (f *Fleet) followRounds(ctx context.Context, results chan<- *RoundResult) e
 		if notice.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
 			return nil
 		}
-		if study.publishedCount++; study.publishedCount == study.VersionCount || notice.GetParentVersion()+1 == study.GetConfig().GetVersionLimit() {
+		isAtLimit := !study.AwaitsQueries && notice.GetParentVersion()+1 == study.GetConfig().GetVersionLimit()
+		if study.publishedCount++; study.publishedCount == study.VersionCount || isAtLimit {
 			study.stopMembers()
 			delete(unfinished, study.GetId())
 		}

@@ -3,7 +3,9 @@
 package linkeddevice
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,7 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
 	"github.com/vuong-health-commons/fedfence/internal/training/train"
-	"github.com/vuong-health-commons/fedfence/model/tensor"
+	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -59,8 +61,8 @@ func RunTraining(ctx context.Context, exchange *client.Client, config Config) er
 	r.reportProgress("Waiting for the mandates of patient %s.", config.Pairing.Patient)
 	// runningStudies has the ID of each study that has a participant.
 	var runningStudies sync.Map
-	// exhaustedPositions has the position of each mandate whose budget is spent.
-	var exhaustedPositions sync.Map
+	// finishedPositions has the position of each mandate whose budget is spent, or for which the device is not eligible.
+	var finishedPositions sync.Map
 	for {
 		syncCtx, cancelSync := context.WithTimeout(ctx, syncTimeout)
 		mandates, err := r.patient.SyncMandates(syncCtx)
@@ -72,14 +74,14 @@ func RunTraining(ctx context.Context, exchange *client.Client, config Config) er
 		}
 		for _, mandate := range mandates {
 			study := mandate.Grant.Study
-			if _, isExhausted := exhaustedPositions.Load(mandate.Position); isExhausted {
+			if _, isFinished := finishedPositions.Load(mandate.Position); isFinished {
 				continue
 			}
 			if _, isRunning := runningStudies.LoadOrStore(study, nil); !isRunning {
 				participants.Go(func() {
 					defer runningStudies.Delete(study)
-					if errors.Is(r.trainStudy(ctx, study), client.ErrBudgetExhausted) {
-						exhaustedPositions.Store(mandate.Position, nil)
+					if isFinal(r.trainStudy(ctx, study), mandate) {
+						finishedPositions.Store(mandate.Position, nil)
 					}
 				})
 			}
@@ -88,6 +90,12 @@ func RunTraining(ctx context.Context, exchange *client.Client, config Config) er
 			return nil
 		}
 	}
+}
+
+// isFinal reports whether the error of a participant lasts as long as its mandate.
+func isFinal(err error, mandate client.Mandate) bool {
+	terms, parseErr := protocol.ParseTerms(mandate.Terms)
+	return errors.Is(err, client.ErrBudgetExhausted) || errors.Is(err, client.ErrNotEligible) && parseErr == nil && len(terms.Criteria) > 0
 }
 
 func (r *runner) reportProgress(format string, arguments ...any) {
@@ -99,19 +107,20 @@ func (r *runner) reportProgress(format string, arguments ...any) {
 func (r *runner) trainStudy(ctx context.Context, study uint32) error {
 	r.reportProgress("study %d: received a mandate", study)
 	participant := client.Participant[struct{}]{
-		Patient: r.patient.Patient, Device: r.device, Study: study,
-		// The model says how to encode the signed columns, so computeUpdate reads them.
-		ReadField:  func(string) (struct{}, error) { return struct{}{}, nil },
-		Trainer:    client.TrainerFunc[struct{}](r.computeUpdate),
-		IsEligible: r.hasRecords,
+		Patient: r.patient.Patient, Device: r.device, Study: study, IsEligible: r.hasEligibleRecord,
 		OnOutcome: func(outcome client.Outcome, err error) {
 			if err == nil {
-				r.reportProgress("study %d: update accepted in round %d", study, outcome.Round)
+				r.reportProgress("study %d: %s accepted in round %d", study, cmp.Or(query.FormatKind(outcome.QueryKind), "update"), outcome.Round)
 			} else if ctx.Err() == nil {
 				r.reportProgress("study %d: no update: %v", study, err)
 			}
 		},
 	}
+	train.Device{
+		ReadTable: r.loadTable, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+		// Every patient's file begins at the same line.
+		HoldoutOffset: float64(binary.BigEndian.Uint32(r.Pairing.Patient[:])) / (1 << 32),
+	}.ServeRounds(&participant)
 	err := participant.Run(ctx)
 	if ctx.Err() == nil {
 		r.reportProgress("study %d: stopped: %v", study, err)
@@ -119,71 +128,25 @@ func (r *runner) trainStudy(ctx context.Context, study uint32) error {
 	return err
 }
 
-func (r *runner) computeUpdate(_ context.Context, task *client.TrainingTask[struct{}]) (client.Update, error) {
-	model, err := tensor.ParseModel(task.Model)
-	if err != nil {
-		return client.Update{}, err
-	}
-	spec, err := train.ParseSpec(model)
-	if err != nil {
-		return client.Update{}, err
-	}
-	for _, field := range spec.ListFields() {
-		if _, isPermitted := task.Data[field]; !isPermitted {
-			return client.Update{}, fmt.Errorf("model reads the data field %q, which the round does not ask for", field)
-		}
-	}
-	table, err := r.loadTable(spec, task.Columns)
-	if err != nil {
-		return client.Update{}, err
-	}
-	data := make(map[string]train.FieldValues)
-	for field := range task.Data {
-		data[field] = table.ReadField(field)
-	}
-	delta, rowCount, err := spec.ComputeDelta(task.Parameters, data, rand.New(rand.NewPCG(rand.Uint64(), 0)))
-	return client.Update{Delta: delta, Weight: uint32(rowCount)}, err
-}
-
-// hasRecords reports whether the data file has a row. It is an error if a signed column is missing.
-func (r *runner) hasRecords(terms *protocol.Terms) (hasRow bool, err error) {
-	if len(terms.Criteria) > 0 {
-		return false, errors.New("terms have eligibility criteria, which this command cannot evaluate")
-	}
-	var columns []string
-	for _, field := range terms.Fields {
-		columns = append(columns, field.Columns...)
-	}
-	if r.DataPath == "" || len(columns) == 0 {
-		return true, nil
-	}
-	file, err := csvfile.ReadFile(r.DataPath)
-	if err != nil {
-		return false, err
-	}
-	table, err := file.FindTable(columns, nil)
-	if err != nil {
-		return false, err
-	}
-	if _, err := table.FindColumns(columns); err != nil {
-		return false, err
-	}
-	err = table.ForEachRow(func(csvfile.Row) error {
-		hasRow = true
-		return nil
-	})
-	return hasRow, err
-}
-
-func (r *runner) loadTable(spec *train.Spec, signedColumns map[string][]string) (*train.Table, error) {
+func (r *runner) hasEligibleRecord(terms *protocol.Terms) (bool, error) {
 	if r.DataPath != "" {
-		for _, columns := range signedColumns {
+		return csvfile.HasEligibleRow(r.DataPath, terms)
+	}
+	if len(terms.Criteria) > 0 {
+		return false, errors.New("terms have eligibility criteria, so the device needs a data file")
+	}
+	return true, nil
+}
+
+func (r *runner) loadTable(spec *train.Spec, task *train.Task) (*train.Table, error) {
+	if r.DataPath != "" {
+		for _, columns := range task.Columns {
 			if len(columns) > 0 {
-				return spec.LoadSignedFile(r.DataPath, signedColumns)
+				return spec.LoadSignedFile(r.DataPath, task.Columns, task.Criteria...)
 			}
 		}
 		// The terms of a study from cluster version 1 list no columns.
-		return spec.LoadFile(r.DataPath)
+		return spec.LoadFile(r.DataPath, task.Criteria...)
 	}
 	if spec.Preset != train.PresetBeats {
 		return nil, errors.New("model does not read ECG beats, so it needs a data file")

@@ -1,6 +1,7 @@
 package train
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -54,6 +55,13 @@ func (s *Spec) countParameters() (count int) {
 		count += shape.outputSize * (1 + shape.inputSize)
 	}
 	return count
+}
+
+func (s *Spec) checkParameterCount(parameters []float32) error {
+	if len(parameters) != s.countParameters() {
+		return fmt.Errorf("model has %d parameters, expected %d", len(parameters), s.countParameters())
+	}
+	return nil
 }
 
 // layer aliases a part of a parameter vector.

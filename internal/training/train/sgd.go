@@ -37,8 +37,8 @@ func (s *Spec) buildExamples(columns [][]float32) examples {
 // the values of one Table. It returns the change of the parameters and the
 // number of rows. It fails if data lacks a field that the model reads.
 func (s *Spec) ComputeDelta(parameters []float32, data map[string]FieldValues, random *rand.Rand) (delta []float32, rowCount int, err error) {
-	if len(parameters) != s.countParameters() {
-		return nil, 0, fmt.Errorf("model has %d parameters, expected %d", len(parameters), s.countParameters())
+	if err := s.checkParameterCount(parameters); err != nil {
+		return nil, 0, err
 	}
 	var columns [][]float32
 	for _, column := range s.listColumns() {

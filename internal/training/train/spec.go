@@ -201,6 +201,7 @@ func (s *Spec) ListFieldColumns() map[string][]string {
 }
 
 // CheckSignedColumns returns an error unless signedColumns lists every column of the model under its field.
+// A field without columns is from cluster version 1, and permits those that the model names.
 func (s *Spec) CheckSignedColumns(signedColumns map[string][]string) error {
 	isSigned := map[Column]bool{}
 	for field, names := range signedColumns {
@@ -209,8 +210,8 @@ func (s *Spec) CheckSignedColumns(signedColumns map[string][]string) error {
 		}
 	}
 	for _, column := range s.listColumns() {
-		if !isSigned[Column{Name: column.Name, Field: column.Field}] {
-			return fmt.Errorf("model reads column %q as field %q, for which the terms list the columns %.40q", column.Name, column.Field, signedColumns[column.Field])
+		if names, isListed := signedColumns[column.Field]; !isListed || len(names) > 0 && !isSigned[Column{Name: column.Name, Field: column.Field}] {
+			return fmt.Errorf("model reads column %q as field %q, for which the terms list the columns %.40q", column.Name, column.Field, names)
 		}
 	}
 	return nil

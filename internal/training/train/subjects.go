@@ -17,6 +17,10 @@ func (s *Spec) LoadSubjects(path, subjectColumn string, criteria ...protocol.Cri
 		if err != nil {
 			return nil, err
 		}
+		isSubject := func(feature Column) bool { return csvfile.FoldName(feature.Name) == csvfile.FoldName(subjectColumn) }
+		if slices.ContainsFunc(s.Features, isSubject) {
+			return nil, fmt.Errorf("subject column %q is a feature of the model: leave it out of fields", subjectColumn)
+		}
 		table, err := s.loadTable(s.adaptNames(source), criteria)
 		if err != nil {
 			return nil, err
