@@ -107,10 +107,10 @@ func startEtcdMembers(s *system, executable, directory string) (_ []string, err 
 		peers = append(peers, fmt.Sprintf("member-%d=https://%s", i, address))
 	}
 	processIDs, credentialPath := map[string]int{}, filepath.Join(directory, credentialFileName)
-	s.readUsage = func() (usages map[string]cluster.Usage, err error) {
-		usages = map[string]cluster.Usage{}
+	s.readUsage = func() (usages map[string]localcluster.Usage, err error) {
+		usages = map[string]localcluster.Usage{}
 		for name, id := range processIDs {
-			if usages[name], err = cluster.ReadUsage(id); err != nil {
+			if usages[name], err = localcluster.ReadUsage(id); err != nil {
 				return nil, err
 			}
 		}
@@ -127,7 +127,7 @@ func startEtcdMembers(s *system, executable, directory string) (_ []string, err 
 			"--initial-cluster", strings.Join(peers, ","), "--logger", "zap", "--log-level", "fatal")
 		command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", replicaCores))
 		command.Stderr = os.Stderr
-		if err := cluster.StartChild(command); err != nil {
+		if err := localcluster.StartChild(command); err != nil {
 			return nil, err
 		}
 		processIDs[name] = command.Process.Pid

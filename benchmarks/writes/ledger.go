@@ -22,7 +22,7 @@ import (
 
 // startLedger gives each writer its own HTTP/1.1 connection over TLS.
 func startLedger(ctx context.Context, s *system, o options, directory string) error {
-	servers, err := cluster.StartNodes(ctx, cluster.Options{
+	servers, err := localcluster.StartNodes(ctx, localcluster.Options{
 		Executable: o.fedfencePath, Directory: filepath.Join(directory, "cluster"),
 		LedgerCount: replicaCount, AggregatorCount: 1, GatewayCount: o.gatewayCount,
 		GOMAXPROCS: max(1, replicaCount*replicaCores/(replicaCount+max(0, o.gatewayCount))),
@@ -71,7 +71,7 @@ func startLedger(ctx context.Context, s *system, o options, directory string) er
 	return nil
 }
 
-func newRoleClient(servers *cluster.Cluster, role pki.Role) (*client.Client, error) {
+func newRoleClient(servers *localcluster.Cluster, role pki.Role) (*client.Client, error) {
 	credential, err := client.LoadCredential(provision.GetCredentialPath(servers.Directory, role))
 	if err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func newRoleClient(servers *cluster.Cluster, role pki.Role) (*client.Client, err
 	return client.New(servers.Description, client.Options{Credential: credential, AttemptTimeout: time.Minute})
 }
 
-func createStudy(ctx context.Context, servers *cluster.Cluster) (*fedfencev1.Study, error) {
+func createStudy(ctx context.Context, servers *localcluster.Cluster) (*fedfencev1.Study, error) {
 	researcher, err := newRoleClient(servers, pki.RoleResearcher)
 	if err != nil {
 		return nil, err
@@ -116,7 +116,7 @@ func createStudy(ctx context.Context, servers *cluster.Cluster) (*fedfencev1.Stu
 
 // prepareRevocations enrolls patientCount patients with one mandate each, and returns their signed revocations.
 // Every fourth patient has revoked an earlier mandate of the study.
-func prepareRevocations(ctx context.Context, servers *cluster.Cluster, patientCount int) ([]*fedfencev1.SignedPayload, error) {
+func prepareRevocations(ctx context.Context, servers *localcluster.Cluster, patientCount int) ([]*fedfencev1.SignedPayload, error) {
 	const batchSize, concurrentBatchCount = 1000, 16
 	study, err := createStudy(ctx, servers)
 	if err != nil {

@@ -41,7 +41,7 @@ type writeFunc func(ctx context.Context, writeIndex int) error
 type system struct {
 	writers []writeFunc
 	// readUsage returns the usage of each server process so far.
-	readUsage func() (map[string]cluster.Usage, error)
+	readUsage func() (map[string]localcluster.Usage, error)
 	// cleanups run in reverse order, also after a failed start.
 	cleanups []func()
 }
