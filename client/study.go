@@ -143,23 +143,33 @@ func encodeVersionNumber(number uint64) *uint64 {
 // ListVersions returns a study's versions from firstNumber through the head, without manifests.
 func (c *Client) ListVersions(ctx context.Context, study uint32, firstNumber uint64, options ...CallOption) ([]*fedfencev1.Version, error) {
 	return collectPages(firstNumber, func(firstNumber uint64) ([]*fedfencev1.Version, error) {
-		response, err := callLedger(ctx, c, call{operation: "ListVersions"}, options,
-			func(ctx context.Context, services *controlServices) (*fedfencev1.ListVersionsResponse, error) {
-				return services.study.ListVersions(ctx, &fedfencev1.ListVersionsRequest{StudyId: study, FirstNumber: firstNumber, Limit: listPageLength})
-			})
-		return response.GetVersions(), err
+		return c.ListVersionPage(ctx, &fedfencev1.ListVersionsRequest{StudyId: study, FirstNumber: firstNumber, Limit: listPageLength}, options...)
 	})
+}
+
+// ListVersionPage is ListVersions for at most request.Limit versions.
+func (c *Client) ListVersionPage(ctx context.Context, request *fedfencev1.ListVersionsRequest, options ...CallOption) ([]*fedfencev1.Version, error) {
+	response, err := callLedger(ctx, c, call{operation: "ListVersions"}, options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.ListVersionsResponse, error) {
+			return services.study.ListVersions(ctx, request)
+		})
+	return response.GetVersions(), err
 }
 
 // ListRounds returns a study's rounds from firstNumber through the latest.
 func (c *Client) ListRounds(ctx context.Context, study uint32, firstNumber uint64, options ...CallOption) ([]*fedfencev1.Round, error) {
 	return collectPages(firstNumber, func(firstNumber uint64) ([]*fedfencev1.Round, error) {
-		response, err := callLedger(ctx, c, call{operation: "ListRounds"}, options,
-			func(ctx context.Context, services *controlServices) (*fedfencev1.ListRoundsResponse, error) {
-				return services.study.ListRounds(ctx, &fedfencev1.ListRoundsRequest{StudyId: study, FirstNumber: firstNumber, Limit: listPageLength})
-			})
-		return response.GetRounds(), err
+		return c.ListRoundPage(ctx, &fedfencev1.ListRoundsRequest{StudyId: study, FirstNumber: firstNumber, Limit: listPageLength}, options...)
 	})
+}
+
+// ListRoundPage is ListRounds for at most request.Limit rounds.
+func (c *Client) ListRoundPage(ctx context.Context, request *fedfencev1.ListRoundsRequest, options ...CallOption) ([]*fedfencev1.Round, error) {
+	response, err := callLedger(ctx, c, call{operation: "ListRounds"}, options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.ListRoundsResponse, error) {
+			return services.study.ListRounds(ctx, request)
+		})
+	return response.GetRounds(), err
 }
 
 func collectPages[T interface{ GetNumber() uint64 }](firstNumber uint64, getPage func(firstNumber uint64) ([]T, error)) ([]T, error) {

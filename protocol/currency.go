@@ -1,6 +1,11 @@
 package protocol
 
-import "maps"
+import (
+	"fmt"
+	"maps"
+
+	"golang.org/x/text/currency"
+)
 
 const defaultCurrencyScale = 2
 
@@ -22,3 +27,17 @@ func GetCurrencyScale(code string) int {
 
 // ListCurrencyScales returns the scale of every currency whose scale is not 2.
 func ListCurrencyScales() map[string]int { return maps.Clone(currencyScales) }
+
+// FormatMoney formats an amount of minor units, such as 125 USD as "1.25 USD".
+func FormatMoney(minorUnits uint64, code string) string {
+	unit, err := currency.ParseISO(code)
+	if err != nil {
+		return fmt.Sprintf("%d minor units of %s", minorUnits, code)
+	}
+	scale := GetCurrencyScale(unit.String())
+	digits := fmt.Sprintf("%0*d", scale+1, minorUnits)
+	if scale > 0 {
+		digits = digits[:len(digits)-scale] + "." + digits[len(digits)-scale:]
+	}
+	return digits + " " + unit.String()
+}

@@ -8,6 +8,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // publishVersion checks the chain link, the noise, and the manifest at the position that the version pins.
@@ -20,7 +21,7 @@ func (s *state) publishVersion(study *studyState, actor string, publish *fedfenc
 	if err := compareField("charge", publish.GetCharge(), round.Terms.Privacy.Charge); err != nil {
 		return err
 	}
-	study.HeadVersion++
+	study.HeadVersion, study.ModelHashes = study.HeadVersion+1, append(study.ModelHashes, protocol.Hash(publish.GetModelHash()))
 	err := study.checkManifest(manifest, round, s.TimeMs)
 	if err == nil {
 		err = study.chargeContributors(manifest, round)
@@ -33,7 +34,7 @@ func (s *state) publishVersion(study *studyState, actor string, publish *fedfenc
 	if s.statement != nil {
 		s.statement.AddManifest(study.ID, manifest, s.TimeMs, round.Terms.GetScope())
 	}
-	return nil
+	return study.payContributors(round, manifest.GetCardinality())
 }
 
 func (study *studyState) checkManifest(manifest *roaring.Bitmap, round *roundState, timeMs int64) error {
@@ -60,6 +61,9 @@ func (study *studyState) chargeContributors(manifest *roaring.Bitmap, round *rou
 		mandate := &study.Mandates[index]
 		if mandate.GrantPosition < round.ConsentPosition {
 			return fmt.Errorf("includes mandate %d, whose patient has not signed the terms approved at position %d", index, round.ConsentPosition)
+		}
+		if position := study.Mandates[mandate.FirstIndex].ExclusionPosition; position != 0 {
+			return fmt.Errorf("includes mandate %d, whose patient was excluded at position %d", index, position)
 		}
 		spent := &study.Mandates[mandate.FirstIndex].Spent
 		if *spent += limits.Charge; limits.IsPrivate() && *spent > limits.Budget {

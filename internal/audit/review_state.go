@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -41,6 +42,10 @@ func (r *ReviewState) submitTerms(document []byte, version uint32) error {
 }
 
 func (r *ReviewState) amendTerms(message *fedfencev1.Terms, formatVersion uint32) error {
+	if message == nil {
+		r.PendingTerms = nil
+		return nil
+	}
 	if r.Terms != nil {
 		if err := compareField("terms.version", message.GetVersion(), r.Terms.Version+1); err != nil {
 			return err
@@ -52,26 +57,29 @@ func (r *ReviewState) amendTerms(message *fedfencev1.Terms, formatVersion uint32
 	return r.submitTerms(message.GetDocument(), message.GetVersion())
 }
 
-func (r *ReviewState) applyReview(review *fedfencev1.Review, position uint64) error {
+func (study *studyState) applyReview(review *fedfencev1.Review, position uint64) error {
 	switch review.GetDecision() {
 	case fedfencev1.ReviewDecision_REVIEW_DECISION_SUSPEND:
-		r.SuspendPosition = position
+		study.SuspendPosition, study.Round = position, nil
 		return nil
 	case fedfencev1.ReviewDecision_REVIEW_DECISION_REINSTATE:
-		r.SuspendPosition = 0
+		study.SuspendPosition = 0
 		return nil
 	}
-	pending := r.PendingTerms
-	if pending == nil || string(review.GetTermsHash()) != string(pending.Hash[:]) {
+	previous, pending := study.Terms, study.PendingTerms
+	isConfigOnly := pending == nil && study.PendingConfig != nil && len(review.GetTermsHash()) == 0
+	if !isConfigOnly && (pending == nil || string(review.GetTermsHash()) != string(pending.Hash[:])) {
 		return fmt.Errorf("review names the terms %x, which are not pending", review.GetTermsHash())
 	}
-	if r.PendingTerms = nil; review.GetDecision() == fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE {
-		if r.Terms == nil || !protocol.KeepsConsent(r.Terms.Terms, pending.Terms, review.GetEditorial()) {
-			r.ConsentPosition = position
-		}
-		r.Terms = pending
+	if study.PendingTerms = nil; review.GetDecision() == fedfencev1.ReviewDecision_REVIEW_DECISION_REJECT {
+		study.PendingConfig = nil
+		return nil
 	}
-	return nil
+	if pending != nil && (previous == nil || !protocol.KeepsConsent(previous.Terms, pending.Terms, review.GetEditorial())) {
+		study.ConsentPosition = position
+	}
+	study.Terms = cmp.Or(pending, previous)
+	return study.approveConfig(review.GetConfig(), previous == nil || previous.Currency != study.Terms.Currency)
 }
 
 // checkApproval returns an error unless the study may take grants and open rounds.

@@ -7,11 +7,13 @@ import (
 	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 type studyState struct {
 	ReviewState
+	ConfigState
 	ID          uint32
 	Name, Owner string
 	State       fedfencev1.StudyState
@@ -19,6 +21,8 @@ type studyState struct {
 	Coordinator string
 	HeadVersion uint64
 	RoundNumber uint64
+	// ModelHashes is indexed by version.
+	ModelHashes []protocol.Hash
 	// Round is nil unless a round is open.
 	Round *roundState
 	// Mandates is indexed by mandate index.
@@ -30,6 +34,8 @@ type studyState struct {
 type roundState struct {
 	Terms                         *protocol.Terms
 	ConsentPosition, OpenPosition uint64
+	// CompensationBudget is 0 for no limit.
+	CompensationBudget uint64
 }
 
 type mandateState struct {
@@ -42,6 +48,8 @@ type mandateState struct {
 	// FirstIndex is that of the patient's first mandate in the study, whose spent sums the charges of all of them.
 	FirstIndex uint32
 	Spent      uint64
+	// ExclusionPosition is set in the first mandate of an excluded patient.
+	ExclusionPosition uint64
 }
 
 // createStudy returns the new study's ID.
@@ -54,7 +62,10 @@ func (s *state) createStudy(owner string, create *fedfencev1.CreateStudy) (uint3
 		study.State = fedfencev1.StudyState_STUDY_STATE_PAUSED
 	}
 	s.Studies = append(s.Studies, study)
+	study.Config = summarizeConfig(create.GetConfig(), consent.DefaultCompensationBudget)
+	study.ModelHashes = []protocol.Hash{protocol.Hash(create.GetModelHash())}
 	if s.FormatVersion < reviewFormatVersion {
+		study.Config.CompensationBudget = 0
 		return study.ID, study.setScopeTerms(create.GetTerms(), 1, create.GetTitle(), create.GetConfig().GetMinContributorCount())
 	}
 	return study.ID, study.submitTerms(create.GetTerms().GetDocument(), 1)
@@ -66,14 +77,21 @@ func (s *state) changeStudy(record *fedfencev1.Record) error {
 	switch kind := command.GetKind().(type) {
 	case *fedfencev1.Command_AmendTerms:
 		return s.updateStudy(kind.AmendTerms.GetStudyId(), func(study *studyState) error {
+			if s.FormatVersion >= reviewFormatVersion {
+				study.PendingConfig = summarizeConfig(kind.AmendTerms.GetConfig(), study.Config.CompensationBudget)
+			}
 			return cmp.Or(study.checkOwner(actor), study.amendTerms(kind.AmendTerms.GetTerms(), s.FormatVersion))
 		})
 	case *fedfencev1.Command_Review:
-		return s.updateStudy(kind.Review.GetStudyId(), func(study *studyState) error {
-			if kind.Review.GetDecision() == fedfencev1.ReviewDecision_REVIEW_DECISION_SUSPEND {
-				study.Round = nil
-			}
-			return study.applyReview(kind.Review, record.GetPosition())
+		return s.updateStudy(kind.Review.GetStudyId(), func(study *studyState) error { return study.applyReview(kind.Review, record.GetPosition()) })
+	case *fedfencev1.Command_Rollback:
+		return s.updateStudy(kind.Rollback.GetStudyId(), func(study *studyState) error {
+			s.Summary.VersionCount++
+			return cmp.Or(study.checkOwner(actor), study.rollBackStudy(kind.Rollback, record.GetVersion()))
+		})
+	case *fedfencev1.Command_ExcludeMandates:
+		return s.updateStudy(kind.ExcludeMandates.GetStudyId(), func(study *studyState) error {
+			return cmp.Or(study.checkOwner(actor), study.excludePatients(kind.ExcludeMandates.GetIndexes(), record.GetPosition()))
 		})
 	case *fedfencev1.Command_SetStudyState:
 		return s.updateStudy(kind.SetStudyState.GetStudyId(), func(study *studyState) error {
@@ -137,7 +155,10 @@ func (study *studyState) openRound(actor string, open *fedfencev1.OpenRound, pos
 		return err
 	}
 	study.RoundNumber++
-	study.Round = &roundState{study.Terms.Terms, study.ConsentPosition, position}
+	study.Round = &roundState{study.Terms.Terms, study.ConsentPosition, position, study.Config.CompensationBudget}
+	if err := study.checkPayment(study.Round, study.Config.MaxContributorCount); err != nil {
+		return fmt.Errorf("round %d opens although its %w", study.RoundNumber, err)
+	}
 	return cmp.Or(study.checkRound(actor, open.GetEpoch(), open.GetRound()), compareField("state", study.State, fedfencev1.StudyState_STUDY_STATE_ACTIVE))
 }
 

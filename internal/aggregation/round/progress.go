@@ -17,12 +17,23 @@ func (a *Aggregator) GetProgress(request *fedfencev1.GetProgressRequest) *fedfen
 	if r == nil || r.info.GetNumber() != request.GetRound() {
 		return new(fedfencev1.GetProgressResponse)
 	}
+	capacity := a.getReducedCapacity(request.GetStudyId())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return &fedfencev1.GetProgressResponse{
 		Selected: consent.MarshalBitmap(r.selected), Accepted: consent.MarshalBitmap(roaring.Or(r.contributors, r.excluded)),
-		Excluded: consent.MarshalBitmap(r.excluded), Refused: r.listRefusedLocked(),
+		Excluded: consent.MarshalBitmap(r.excluded), Refused: r.listRefusedLocked(), CohortCapacity: capacity,
 	}
+}
+
+// getReducedCapacity returns the devices per round that all aggregators can serve for a study, or 0 if they can serve its whole cohort.
+func (a *Aggregator) getReducedCapacity(studyID uint32) uint32 {
+	if s := a.findSchedule(studyID); s != nil {
+		if p := s.plan.Load(); p != nil && p.Capacity < p.getDemand().DeviceCount {
+			return uint32(max(p.Capacity, 1))
+		}
+	}
+	return 0
 }
 
 func (r *round) listRefusedLocked() (refused []*fedfencev1.RefusedUploads) {

@@ -25,6 +25,13 @@ type auditStudyRecord struct {
 	SignedTerms []display.TermsRecord `json:"signed_terms"`
 	// Amendments are those since the patient's first grant.
 	Amendments []auditAmendmentRecord `json:"amendments"`
+	// Exclusion is nil unless the study's owner has excluded the patient.
+	Exclusion *exclusionRecord `json:"exclusion"`
+}
+
+type exclusionRecord struct {
+	Position uint64 `json:"position"`
+	TimeMs   int64  `json:"time_ms"`
 }
 
 type SpendingRecord struct {
@@ -50,6 +57,9 @@ func newAuditStudyRecord(study *fedfencev1.AuditStudy) auditStudyRecord {
 		StudyID: study.GetStudyId(), StudyName: command.UserText(study.GetStudyName()), State: command.FormatEnum(study.GetState(), "STUDY_STATE_"),
 		ReviewState: display.FormatReviewState(study.GetReviewState()), SpendingRecord: newSpendingRecord(study.GetSpent()),
 		SignedTerms: []display.TermsRecord{}, Amendments: []auditAmendmentRecord{},
+	}
+	if exclusion := study.GetExclusion(); exclusion != nil {
+		record.Exclusion = &exclusionRecord{exclusion.GetPosition(), exclusion.GetTimeMs()}
 	}
 	if versions := study.GetTerms(); len(versions) > 0 {
 		record.Privacy = display.NewPrivacyRecord(consent.GetPrivacy(versions[len(versions)-1]))
@@ -78,6 +88,9 @@ func (s *auditStudyRecord) addTerms(study *fedfencev1.AuditStudy, mandates []Aud
 }
 
 func (s *auditStudyRecord) printTerms(writer io.Writer, language string) {
+	if e := s.Exclusion; e != nil {
+		fmt.Fprintf(writer, "\nThe researcher excluded you from %s at position %d, %s.\n", s.StudyName, e.Position, command.FormatTime(e.TimeMs))
+	}
 	for _, terms := range s.SignedTerms {
 		fmt.Fprintf(writer, "\nTerms of a mandate for %s:\n", s.StudyName)
 		terms.PrintText(writer, language)

@@ -2,6 +2,7 @@
 package study
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -21,7 +22,8 @@ func NewStudyCommand() *cobra.Command {
 	cmd := command.NewGroupCommand("study", "Create, review, inspect and manage studies",
 		newStudyCreateCommand(), newStudyListCommand(), newStudyShowCommand(), newStudyAmendCommand(),
 		newStudyApproveCommand(), newStudyRejectCommand(), newStudySuspendCommand(), newStudyReinstateCommand(),
-		newStudyPauseCommand(), newStudyResumeCommand(), newStudyCloseCommand(), newStudyDashboardCommand())
+		newStudyPauseCommand(), newStudyResumeCommand(), newStudyCloseCommand(),
+		newStudyRollbackCommand(), newStudyExcludeCommand(), newStudyDashboardCommand())
 	command.AddCredentialFlag(cmd, pki.RoleResearcher)
 	return command.AddRemoteFlags(cmd)
 }
@@ -42,20 +44,32 @@ type StudyRecord struct {
 	MaxWeight       uint32              `json:"max_weight"`
 	ServerOptimizer string              `json:"server_optimizer"`
 	FedAdam         *fedAdamRecord      `json:"fedadam"`
-	ParameterCount  uint32              `json:"parameter_count"`
-	HeadVersion     uint64              `json:"head_version"`
-	HeadModelHash   string              `json:"head_model_hash"`
-	LastRound       *roundRecord        `json:"last_round"`
-	ReviewState     string              `json:"review_state"`
-	// PendingTerms and LastReview are nil for a caller who is not one of the study's readers.
-	PendingTerms     *display.TermsRecord `json:"pending_terms"`
-	LastReview       *ReviewRecord        `json:"last_review"`
-	OwnerRevoked     bool                 `json:"owner_revoked"`
-	OwnerExpiryMs    int64                `json:"owner_expiry_ms"`
-	BenchmarkCluster bool                 `json:"benchmark_cluster"`
+	// DeviceLearningRate is 0 if devices use that of the model or of their code.
+	DeviceLearningRate float64 `json:"device_learning_rate"`
+	// CompensationBudget is 0 for no limit. Both amounts are in the currency of Terms.
+	CompensationBudget   uint64 `json:"compensation_budget"`
+	CompensationPaid     uint64 `json:"compensation_paid"`
+	ExcludedPatientCount uint32 `json:"excluded_patient_count"`
+	// NextChanges are approved, and apply once the open round ends.
+	NextChanges    []display.ChangeRecord `json:"next_config_changes"`
+	ParameterCount uint32                 `json:"parameter_count"`
+	HeadVersion    uint64                 `json:"head_version"`
+	HeadModelHash  string                 `json:"head_model_hash"`
+	LastRound      *roundRecord           `json:"last_round"`
+	ReviewState    string                 `json:"review_state"`
+	// PendingTerms, PendingChanges and LastReview are empty for a caller who is not one of the study's readers.
+	PendingTerms *display.TermsRecord `json:"pending_terms"`
+	// PendingHash identifies all that awaits review.
+	PendingHash      string                 `json:"pending_hash"`
+	PendingChanges   []display.ChangeRecord `json:"pending_config_changes"`
+	LastReview       *ReviewRecord          `json:"last_review"`
+	OwnerRevoked     bool                   `json:"owner_revoked"`
+	OwnerExpiryMs    int64                  `json:"owner_expiry_ms"`
+	BenchmarkCluster bool                   `json:"benchmark_cluster"`
 
 	// isPublic tells whether Terms are in effect.
 	isPublic bool
+	source   *fedfencev1.Study
 }
 
 type ReviewRecord struct {
@@ -84,6 +98,10 @@ func parseStudyRecord(study *fedfencev1.Study) (StudyRecord, error) {
 		RoundDurationMs: config.GetDurationMs(), VersionLimit: config.GetVersionLimit(), CohortSize: config.GetCohortSize(),
 		MinContributors: config.GetMinContributorCount(), ClipNorm: config.GetClipNorm(), MaxWeight: config.GetMaxWeight(),
 		ParameterCount: study.GetParameterCount(), HeadVersion: study.GetHeadVersion(), HeadModelHash: hex.EncodeToString(study.GetHeadModelHash()),
+		DeviceLearningRate: config.GetDeviceLearningRate(), ExcludedPatientCount: study.GetExcludedPatientCount(), source: study,
+		CompensationBudget: config.GetCompensationBudget(), CompensationPaid: consent.GetCompensationPaid(study, study.GetTerms()),
+		NextChanges:    listConfigChanges(config, study.GetNextConfig(), terms.Currency, terms.Currency),
+		PendingChanges: listAmendedKeys(study, study.GetPendingTerms(), study.GetPendingConfig()), PendingHash: computePendingHash(study),
 	}
 	record.ServerOptimizer = tensor.FedAvgName
 	if adam := config.GetFedAdam(); adam != nil {
@@ -117,19 +135,32 @@ func (s StudyRecord) printText(writer io.Writer, language string) {
 	if s.isPublic {
 		s.Terms.PrintText(writer, language)
 	}
-	s.printPendingTerms(writer)
+	s.printPendingAmendment(writer)
 	display.PrintBenchmarkNotice(writer, s.BenchmarkCluster)
 }
 
-func (s StudyRecord) printPendingTerms(writer io.Writer) {
-	if s.PendingTerms == nil {
+// printPendingAmendment prints all that an approval would put into effect.
+func (s StudyRecord) printPendingAmendment(writer io.Writer) {
+	changes := s.PendingChanges
+	if s.PendingTerms != nil {
+		fmt.Fprintln(writer, "\nTerms that await review:")
+		s.PendingTerms.PrintAllLanguages(writer)
+		if s.isPublic {
+			changes = append(display.ListChanges(s.Terms, *s.PendingTerms), changes...)
+		}
+	} else if s.source.GetPendingConfig() == nil {
 		return
 	}
-	fmt.Fprintln(writer, "\nTerms that await review:")
-	s.PendingTerms.PrintAllLanguages(writer)
-	if s.isPublic {
+	config, terms := cmp.Or(s.source.GetPendingConfig(), consent.GetApprovedConfig(s.source)), cmp.Or(s.source.GetPendingTerms(), s.source.GetTerms())
+	currency := terms.GetScope().GetCurrency()
+	fmt.Fprintf(writer, "\nCompensation budget once approved: %s. A round pays up to %s.\n",
+		formatBudget(config.GetCompensationBudget(), currency), command.FormatMoney(consent.ComputeMaxRoundCost(config, terms), currency))
+	if len(changes) > 0 {
 		fmt.Fprintf(writer, "\nChanges from version %d:\n", s.Terms.Version)
-		display.PrintChanges(writer, display.ListChanges(s.Terms, *s.PendingTerms))
+		display.PrintChanges(writer, changes)
+	}
+	if s.source.GetPendingConfig() != nil {
+		fmt.Fprintf(writer, "\nHash of the pending terms and configuration: %s\n", s.PendingHash)
 	}
 }
 
@@ -156,6 +187,17 @@ func (s StudyRecord) printSettings(writer io.Writer) {
 	fmt.Fprintf(writer, "\nHead:\tversion %d, SHA-256 %s\n", s.HeadVersion, s.HeadModelHash)
 	if s.VersionLimit > 0 {
 		fmt.Fprintf(writer, "Version limit:\t%d\n", s.VersionLimit)
+	}
+	if s.DeviceLearningRate > 0 {
+		fmt.Fprintf(writer, "Devices:\tlearning rate %v\n", s.DeviceLearningRate)
+	}
+	fmt.Fprintf(writer, "Paid:\t%s (budget: %s)\n",
+		command.FormatMoney(s.CompensationPaid, s.Terms.Currency), formatBudget(s.CompensationBudget, s.Terms.Currency))
+	if s.ExcludedPatientCount > 0 {
+		fmt.Fprintf(writer, "Excluded patients:\t%d\n", s.ExcludedPatientCount)
+	}
+	for _, change := range s.NextChanges {
+		fmt.Fprintf(writer, "From the next round:\t%s %s\n", change.Key, change.New)
 	}
 	if round := s.LastRound; round != nil {
 		fmt.Fprintf(writer, "Last round:\t%d, %s, deadline %s\n", round.Number, round.formatState(), command.FormatTime(round.CloseTimeMs))

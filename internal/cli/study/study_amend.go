@@ -26,7 +26,7 @@ type AmendmentRecord struct {
 	UncoveredCount          uint32                 `json:"uncovered_count"`
 	EditorialUncoveredCount uint32                 `json:"editorial_uncovered_count"`
 	Submitted               bool                   `json:"submitted"`
-	// Applied is set once the terms are approved.
+	// Applied is set once the amendment is approved.
 	Applied bool `json:"applied"`
 }
 
@@ -34,11 +34,12 @@ func newStudyAmendCommand() *cobra.Command {
 	var isDryRun, isEditorial bool
 	cmd := &cobra.Command{
 		Use:   "amend STUDY.yaml",
-		Short: "Submit new terms for a study",
-		Long: `Submit the terms, title and min_contributors in STUDY.yaml for review. Any other
-change in the file is an error. The command first shows each change, and how many
-mandates would stop covering the study. Those patients contribute again only after
-a new grant. An open round keeps its terms.`,
+		Short: "Submit new terms or a new configuration for a study",
+		Long: `Submit the changes in STUDY.yaml for review. The command first shows each change, and
+how many mandates would stop covering the study. Those patients contribute again only
+after a new grant. A change of the schedule, cohort size, learning rates, clip norm or
+compensation budget ends no mandate. An open round keeps its terms and configuration.
+The model, the kind of server optimizer and whether the study is private cannot change.`,
 		Args: command.RequireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			return amendStudy(cmd, arguments[0], isDryRun, isEditorial)
@@ -51,16 +52,16 @@ a new grant. An open round keeps its terms.`,
 }
 
 func amendStudy(cmd *cobra.Command, path string, isDryRun, isEditorial bool) error {
-	if isEditorial && findLocalReviewer(cmd) == "" {
+	if isEditorial && findLocalCredential(cmd, pki.RoleReviewer) == "" {
 		return errors.New("--editorial needs the reviewer's credential in the cluster directory: omit it, and ask the reviewer for 'fedfence study approve --editorial'")
 	}
 	file, err := studyfile.LoadFile(path)
 	if err != nil {
 		return err
 	}
-	request := &fedfencev1.AmendTermsRequest{DryRun: true}
-	record, err := command.FetchWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) (AmendmentRecord, error) {
-		return previewAmendment(ctx, exchange, file, request)
+	var record AmendmentRecord
+	request, err := command.FetchWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) (*fedfencev1.AmendTermsRequest, error) {
+		return record.previewAmendment(ctx, exchange, file)
 	})
 	if err != nil {
 		return err
@@ -69,7 +70,7 @@ func amendStudy(cmd *cobra.Command, path string, isDryRun, isEditorial bool) err
 		return command.PrintResult(cmd, record, record.printText)
 	}
 	command.PrintPreview(cmd, record.printText)
-	if err := command.ConfirmAction(cmd, "Amend the terms?"); err != nil {
+	if err := command.ConfirmAction(cmd, "Amend the study?"); err != nil {
 		return err
 	}
 	// The terms version in the request makes it fail if other terms were approved meanwhile.
@@ -83,45 +84,67 @@ func amendStudy(cmd *cobra.Command, path string, isDryRun, isEditorial bool) err
 	if err != nil {
 		return err
 	}
-	record.Submitted, record.Applied = true, study.GetTerms().GetVersion() == record.Terms.Version
+	record.Submitted, record.Applied = true, study.GetPendingTerms() == nil && study.GetPendingConfig() == nil
 	return command.PrintResult(cmd, record, func(writer io.Writer) {
+		subject := "The configuration"
+		if request.GetTerms() != nil {
+			subject = fmt.Sprint("Terms version ", record.Terms.Version)
+		}
 		if record.Applied {
-			fmt.Fprintf(writer, "Terms version %d applies from the next round.\n", record.Terms.Version)
+			fmt.Fprintln(writer, subject, "applies from the next round.")
 		} else {
-			fmt.Fprintf(writer, "Terms version %d awaits review.\n", record.Terms.Version)
+			fmt.Fprintln(writer, subject, "awaits review.")
 		}
 	})
 }
 
-// previewAmendment completes request, which is a dry run, from file and sends it.
-func previewAmendment(ctx context.Context, exchange *client.Client, file *studyfile.File, request *fedfencev1.AmendTermsRequest) (record AmendmentRecord, err error) {
+// previewAmendment fills the record from a dry run of the amendment in file, and returns that request.
+func (a *AmendmentRecord) previewAmendment(ctx context.Context, exchange *client.Client, file *studyfile.File) (*fedfencev1.AmendTermsRequest, error) {
 	study, err := exchange.FindStudy(ctx, file.GetStudyName())
 	if err != nil {
-		return record, err
+		return nil, err
 	}
 	initial, err := exchange.GetModel(ctx, study.GetId(), 0)
 	if err != nil {
-		return record, err
+		return nil, err
 	}
-	if request.Terms, err = file.BuildAmendment(study, initial.GetModel()); err != nil {
-		return record, err
+	request, err := file.BuildAmendment(study, initial.GetModel())
+	if err != nil {
+		return nil, err
 	}
-	if !proto.Equal(request.Terms.GetPrivacy(), study.GetTerms().GetPrivacy()) {
-		if err := checkUtility(ctx, exchange, request.Terms, study.GetConfig(), initial.GetModel()); err != nil {
-			return record, err
+	hasSmallerCohort := request.GetConfig().GetCohortSize() < consent.GetApprovedConfig(study).GetCohortSize()
+	if hasSmallerCohort || !proto.Equal(request.GetTerms().GetPrivacy(), study.GetTerms().GetPrivacy()) {
+		if err := checkUtility(ctx, exchange, request.GetTerms(), request.GetConfig(), initial.GetModel()); err != nil {
+			return nil, err
 		}
 	}
+	if err := a.extractChanges(study, request); err != nil {
+		return nil, err
+	}
+	request.DryRun = true
+	_, err = a.sendRequest(ctx, exchange, request)
+	return request, err
+}
+
+// extractChanges lists the changes of request, and removes its terms or its configuration if they have none.
+func (a *AmendmentRecord) extractChanges(study *fedfencev1.Study, request *fedfencev1.AmendTermsRequest) error {
 	current, currentErr := display.ParseStudyTermsRecord(study)
-	next, nextErr := display.ParseTermsRecord(request.Terms)
+	next, nextErr := display.ParseTermsRecord(request.GetTerms())
 	if err := errors.Join(currentErr, nextErr); err != nil {
-		return record, err
+		return err
 	}
-	request.StudyId, record = study.GetId(), AmendmentRecord{StudyID: study.GetId(), Terms: next, Changes: display.ListChanges(current, next)}
-	if len(record.Changes) == 0 && consent.IsPublic(study) {
-		return record, fmt.Errorf("the file's terms equal the study's current terms, version %d", current.Version)
+	termsChanges, configChanges := display.ListChanges(current, next), listAmendedKeys(study, request.GetTerms(), request.GetConfig())
+	*a = AmendmentRecord{StudyID: study.GetId(), Terms: next, Changes: append(termsChanges, configChanges...)}
+	if len(termsChanges) == 0 && consent.IsPublic(study) {
+		a.Terms, request.Terms = current, nil
 	}
-	_, err = record.sendRequest(ctx, exchange, request)
-	return record, err
+	if len(configChanges) == 0 {
+		request.Config = nil
+	}
+	if request.GetTerms() == nil && request.GetConfig() == nil {
+		return fmt.Errorf("the file's terms equal the study's current terms, version %d, and its configuration is unchanged", current.Version)
+	}
+	return nil
 }
 
 // sendRequest takes the counts of mandates from the response.
@@ -132,7 +155,7 @@ func (a *AmendmentRecord) sendRequest(ctx context.Context, exchange *client.Clie
 }
 
 func (a *AmendmentRecord) printText(writer io.Writer) {
-	fmt.Fprintf(writer, "Changes in terms version %d:\n", a.Terms.Version)
+	fmt.Fprintln(writer, "Changes:")
 	display.PrintChanges(writer, a.Changes)
 	fmt.Fprintf(writer, "\nMandates that would stop covering the study: %d of %d.\n", a.UncoveredCount, a.CoveringCount)
 	if a.EditorialUncoveredCount != a.UncoveredCount {

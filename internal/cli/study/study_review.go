@@ -2,7 +2,6 @@ package study
 
 import (
 	"context"
-	"encoding/hex"
 	"fmt"
 	"io"
 	"os"
@@ -21,8 +20,9 @@ const termsHashFlag = "terms-hash"
 
 func newStudyApproveCommand() *cobra.Command {
 	review := &fedfencev1.Review{Decision: fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE}
-	cmd := newReviewCommand("approve", "Put a study's pending terms into effect (reviewer)", review, "Approve these terms?")
-	cmd.Long = `Show the terms of a new study or of an amendment, in every language, and approve exactly those.
+	cmd := newReviewCommand("approve", "Put a study's pending terms and configuration into effect (reviewer)", review, "Approve these terms?")
+	cmd.Long = `Show the terms of a new study or of an amendment, in every language, with the compensation
+budget and each change of the configuration, and approve exactly those.
 Patients keep contributing only if an amendment narrows the terms. A change of text needs their
 signature again, unless --editorial states that it does not change the meaning.`
 	addEditorialFlag(cmd, &review.Editorial)
@@ -59,7 +59,8 @@ func newReviewCommand(name, short string, review *fedfencev1.Review, question st
 				return reviewer.FindStudy(ctx, arguments[0])
 			})
 			if err == nil && question != "" {
-				review.TermsHash, err = confirmPendingTerms(cmd, study, question)
+				pending := client.NewApproval(study)
+				review.TermsHash, review.Config, err = pending.GetTermsHash(), pending.GetConfig(), confirmPendingAmendment(cmd, study, question)
 			}
 			if err != nil {
 				return err
@@ -79,36 +80,32 @@ func newReviewCommand(name, short string, review *fedfencev1.Review, question st
 	command.AddCredentialFlag(cmd, pki.RoleReviewer)
 	command.AddYesFlag(cmd)
 	if question != "" {
-		cmd.Flags().String(termsHashFlag, "", "fail unless the pending terms have this `hash`, from an earlier reading")
+		cmd.Flags().String(termsHashFlag, "", "fail unless what awaits review has this `hash`, from an earlier reading")
 	}
 	return cmd
 }
 
-// confirmPendingTerms returns the hash of the terms that it showed.
-func confirmPendingTerms(cmd *cobra.Command, study *fedfencev1.Study, question string) ([]byte, error) {
+func confirmPendingAmendment(cmd *cobra.Command, study *fedfencev1.Study, question string) error {
 	record, err := parseStudyRecord(study)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if record.PendingTerms == nil {
-		return nil, fmt.Errorf("study %s has no pending terms: its owner submits them with 'fedfence study amend'", record.Name)
+	if record.PendingHash == "" {
+		return fmt.Errorf("study %s has no pending terms: its owner submits them with 'fedfence study amend'", record.Name)
 	}
-	if expected := command.GetFlag(cmd, termsHashFlag); cmd.Flags().Changed(termsHashFlag) && !strings.EqualFold(expected, record.PendingTerms.Hash) {
-		return nil, fmt.Errorf("the pending terms have the hash %s, but --%s is %q", record.PendingTerms.Hash, termsHashFlag, expected)
+	if expected := command.GetFlag(cmd, termsHashFlag); cmd.Flags().Changed(termsHashFlag) && !strings.EqualFold(expected, record.PendingHash) {
+		return fmt.Errorf("the pending terms have the hash %s, but --%s is %q", record.PendingHash, termsHashFlag, expected)
 	}
 	command.PrintPreview(cmd, func(writer io.Writer) {
 		record.printSettings(writer)
-		record.printPendingTerms(writer)
+		record.printPendingAmendment(writer)
 	})
-	if err := command.ConfirmAction(cmd, question); err != nil {
-		return nil, err
-	}
-	return hex.DecodeString(record.PendingTerms.Hash)
+	return command.ConfirmAction(cmd, question)
 }
 
-// findLocalReviewer returns the path of the reviewer's credential in the cluster directory, or "" if there is none.
-func findLocalReviewer(cmd *cobra.Command) string {
-	path := provision.GetCredentialPath(command.GetClusterDirectory(cmd), pki.RoleReviewer)
+// findLocalCredential returns the path of a role's credential in the cluster directory, or "" if there is none.
+func findLocalCredential(cmd *cobra.Command, role pki.Role) string {
+	path := provision.GetCredentialPath(command.GetClusterDirectory(cmd), role)
 	if _, err := os.Stat(path); err != nil {
 		return ""
 	}
@@ -118,7 +115,7 @@ func findLocalReviewer(cmd *cobra.Command) string {
 // approveLocally approves the submitted terms of study if the cluster directory holds the reviewer's
 // credential. It says on standard error whether it did, and returns the study's state afterwards.
 func approveLocally(cmd *cobra.Command, study *fedfencev1.Study, submitted *fedfencev1.Terms, isEditorial bool) (*fedfencev1.Study, error) {
-	path, pendingNotice := findLocalReviewer(cmd), fmt.Sprintf("The terms take effect once a reviewer runs 'fedfence study approve %s'", study.GetName())
+	path, pendingNotice := findLocalCredential(cmd, pki.RoleReviewer), fmt.Sprintf("The terms take effect once a reviewer runs 'fedfence study approve %s'", study.GetName())
 	if path == "" {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Submitted for review. %s.\n", pendingNotice)
 		return study, nil
@@ -126,6 +123,7 @@ func approveLocally(cmd *cobra.Command, study *fedfencev1.Study, submitted *fedf
 	if err := command.RunWithCredential(cmd, path, func(ctx context.Context, reviewer *client.Client) (err error) {
 		study, err = reviewer.ReviewStudy(ctx, &fedfencev1.Review{
 			StudyId: study.GetId(), Decision: fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, TermsHash: submitted.GetHash(), Editorial: isEditorial,
+			Config: study.GetPendingConfig(),
 		})
 		return err
 	}); err != nil {

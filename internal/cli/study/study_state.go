@@ -14,13 +14,20 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
-func setStudyState(cmd *cobra.Command, nameOrID string, state fedfencev1.StudyState, startTimeMs int64) error {
+// runAsOwner calls run with the researcher's client and the named study.
+func runAsOwner(cmd *cobra.Command, nameOrID string, run func(context.Context, *client.Client, *fedfencev1.Study) error) error {
 	return command.RunWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) error {
 		study, err := exchange.FindStudy(ctx, nameOrID)
 		if err != nil {
 			return err
 		}
-		if study, err = exchange.SetStudyState(ctx, study.GetId(), state, startTimeMs); err != nil {
+		return run(ctx, exchange, study)
+	})
+}
+
+func setStudyState(cmd *cobra.Command, nameOrID string, state fedfencev1.StudyState, startTimeMs int64) error {
+	return runAsOwner(cmd, nameOrID, func(ctx context.Context, owner *client.Client, study *fedfencev1.Study) (err error) {
+		if study, err = owner.SetStudyState(ctx, study.GetId(), state, startTimeMs); err != nil {
 			return err
 		}
 		return printStudy(cmd, study, func(writer io.Writer, record StudyRecord) {

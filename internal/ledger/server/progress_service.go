@@ -1,50 +1,107 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/consent/diagnosis"
 	"github.com/vuong-health-commons/fedfence/internal/consent/roundcount"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
-// progressTimeout is the wait for one aggregator.
-const progressTimeout = time.Second
+const (
+	// progressTimeout is the wait for one aggregator.
+	progressTimeout = time.Second
+	// aggregatorTimeoutMs without a heartbeat make an aggregator count as not ready.
+	aggregatorTimeoutMs = 2000
+	// countLifetimeFactor times the duration of a count is how long it is reused, so polling a study costs at most 1% of a core.
+	countLifetimeFactor = 100
+)
 
-type progressService struct{ *server }
+type progressService struct {
+	*server
+	// mandateCounts maps a study ID to its cachedCounts.
+	mandateCounts sync.Map
+}
 
-func (s progressService) GetRoundProgress(ctx context.Context, request *fedfencev1.GetRoundProgressRequest) (*fedfencev1.GetRoundProgressResponse, error) {
-	study, err := studyService(s).readAuthorizedStudy(ctx, request.GetStudyId())
+type cachedCounts struct {
+	counts *fedfencev1.MandateCounts
+	expiry time.Time
+}
+
+func (s *progressService) GetRoundProgress(ctx context.Context, request *fedfencev1.GetRoundProgressRequest) (*fedfencev1.GetRoundProgressResponse, error) {
+	study, err := studyService{s.server}.readAuthorizedStudy(ctx, request.GetStudyId())
 	if err != nil {
 		return nil, err
 	}
-	response := &fedfencev1.GetRoundProgressResponse{Study: study}
+	aggregators, err := s.listAggregators(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response, endedNumber := &fedfencev1.GetRoundProgressResponse{Study: study}, study.GetLastRound().GetNumber()
+	for _, presence := range aggregators {
+		if presence.GetAgeMs() < aggregatorTimeoutMs {
+			response.ReadyAggregatorCount++
+		}
+	}
 	if study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
-		heartbeat, err := s.replica.SendHeartbeat(ctx, new(fedfencev1.HeartbeatRequest))
-		if err != nil {
-			return nil, err
-		}
-		response.UploadsWithheld = getCaller(ctx).Role == pki.RoleResearcher && study.GetLastRound().GetTerms().GetPrivacy().GetCharge() > 0
-		tally := roundcount.NewTally()
-		for _, share := range s.fetchShares(ctx, heartbeat.GetAggregators(), study.GetLastRound()) {
-			if share != nil && response.UploadsWithheld {
-				share = &fedfencev1.GetProgressResponse{Selected: share.GetSelected()}
-			}
-			if share == nil || tally.AddShare(share) != nil {
-				response.UnreachableAggregatorCount++
-			}
-		}
-		response.Counts = tally.CountMandates()
+		s.addRoundCounts(ctx, response, aggregators)
+		endedNumber--
 	}
 	response.TimeMs, _ = s.replica.GetLedgerTime()
-	return response, nil
+	return response, runInSlot(ctx, s.auditSlots, func() error {
+		rounds, err := s.ledger.ListRounds(study.GetId(), endedNumber, 1)
+		response.Mandates = s.countMandates(study, response.GetTimeMs())
+		response.Diagnostics = diagnosis.DiagnoseStudy(response, cmp.Or(rounds...))
+		return err
+	})
+}
+
+// listAggregators waits while a new leader has had no time to receive any heartbeat.
+func (s *progressService) listAggregators(ctx context.Context) ([]*fedfencev1.AggregatorPresence, error) {
+	for {
+		heartbeat, err := s.replica.SendHeartbeat(ctx, new(fedfencev1.HeartbeatRequest))
+		if err != nil || len(heartbeat.GetAggregators()) > 0 || heartbeat.GetLeaderTenureMs() >= aggregatorTimeoutMs {
+			return heartbeat.GetAggregators(), err
+		}
+		if err := timeutil.Sleep(ctx, progressTimeout/4); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *progressService) countMandates(study *fedfencev1.Study, timeMs int64) *fedfencev1.MandateCounts {
+	start := time.Now()
+	if cached, found := s.mandateCounts.Load(study.GetId()); found && start.Before(cached.(cachedCounts).expiry) {
+		return cached.(cachedCounts).counts
+	}
+	counts := s.ledger.CountMandates(study, timeMs)
+	s.mandateCounts.Store(study.GetId(), cachedCounts{counts, start.Add(min(countLifetimeFactor*time.Since(start), shortTimeout))})
+	return counts
+}
+
+func (s *progressService) addRoundCounts(ctx context.Context, response *fedfencev1.GetRoundProgressResponse, aggregators []*fedfencev1.AggregatorPresence) {
+	round, tally := response.GetStudy().GetLastRound(), roundcount.NewTally()
+	response.UploadsWithheld = getCaller(ctx).Role == pki.RoleResearcher && round.GetTerms().GetPrivacy().GetCharge() > 0
+	for _, share := range s.fetchShares(ctx, aggregators, round) {
+		response.CohortCapacity = max(response.GetCohortCapacity(), share.GetCohortCapacity())
+		if share != nil && response.UploadsWithheld {
+			share = &fedfencev1.GetProgressResponse{Selected: share.GetSelected()}
+		}
+		if share == nil || tally.AddShare(share) != nil {
+			response.UnreachableAggregatorCount++
+		}
+	}
+	response.Counts = tally.CountMandates()
 }
 
 // fetchShares returns nil for each aggregator that does not answer.
-func (s progressService) fetchShares(ctx context.Context, aggregators []*fedfencev1.AggregatorPresence, round *fedfencev1.Round) []*fedfencev1.GetProgressResponse {
+func (s *progressService) fetchShares(ctx context.Context, aggregators []*fedfencev1.AggregatorPresence, round *fedfencev1.Round) []*fedfencev1.GetProgressResponse {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	request := &fedfencev1.GetProgressRequest{StudyId: round.GetStudyId(), Round: round.GetNumber()}

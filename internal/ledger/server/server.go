@@ -109,7 +109,7 @@ func (s *server) newHandler() http.Handler {
 	mux.Handle(fedfencev1connect.NewRegistrarServiceHandler(registrarService{s}, options))
 	mux.Handle(fedfencev1connect.NewEnrollmentServiceHandler(enrollmentService{s}, options))
 	mux.Handle(fedfencev1connect.NewDeviceServiceHandler(deviceService{s}, options))
-	mux.Handle(fedfencev1connect.NewProgressServiceHandler(progressService{s}, options))
+	mux.Handle(fedfencev1connect.NewProgressServiceHandler(&progressService{server: s}, options))
 	mux.Handle(fedfencev1connect.NewStudyServiceHandler(studyService{s}, options))
 	mux.Handle(fedfencev1connect.NewRoundServiceHandler(roundService{s}, options))
 	mux.Handle(fedfencev1connect.NewOperatorServiceHandler(operatorService{s}, options))

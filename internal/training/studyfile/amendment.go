@@ -1,33 +1,41 @@
 package studyfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
-
-	"google.golang.org/protobuf/proto"
+	"strconv"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 )
 
-// BuildAmendment returns the next version of the terms of study, whose version 0 is initialModel. It refuses
-// a file that differs from the study in anything but its terms. The file may omit the key model.
-func (f *File) BuildAmendment(study *fedfencev1.Study, initialModel []byte) (*fedfencev1.Terms, error) {
+// BuildAmendment returns the request that gives study the file's terms and configuration. It refuses a file
+// whose model differs from initialModel, the study's version 0, in more than its learning rate. The file may omit the key model.
+func (f *File) BuildAmendment(study *fedfencev1.Study, initialModel []byte) (*fedfencev1.AmendTermsRequest, error) {
 	if err := f.checkPrivacyKind(study); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.path, err)
 	}
-	request, err := f.buildRequest(initialModel, study.GetConfig().GetFedAdam())
-	if err == nil {
-		err = f.checkUnchangedKeys(request, study, initialModel)
-	}
-	if err != nil {
+	approved := consent.GetApprovedConfig(study)
+	request, err := f.buildRequest(initialModel, approved.GetFedAdam())
+	if err = cmp.Or(err, f.checkPausedKey(study)); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.path, err)
 	}
-	request.Terms.Version = study.GetTerms().GetVersion() + 1
-	return request.Terms, nil
+	learningRate, err := compareModels(request.GetInitialModel(), initialModel)
+	if err != nil {
+		return nil, fmt.Errorf("%s: model cannot be amended, but %w: create a new study, or omit the key model to keep the study's", f.path, err)
+	}
+	if reflect.ValueOf(f.definition.Model).IsZero() {
+		learningRate = approved.GetDeviceLearningRate()
+	}
+	terms, config := request.GetTerms(), request.GetConfig()
+	terms.Version = study.GetTerms().GetVersion() + 1
+	config.DeviceLearningRate = cmp.Or(config.GetDeviceLearningRate(), learningRate)
+	config.CompensationBudget = cmp.Or(config.GetCompensationBudget(), approved.GetCompensationBudget())
+	return &fedfencev1.AmendTermsRequest{StudyId: study.GetId(), Terms: terms, Config: config}, nil
 }
 
 func (f *File) checkPrivacyKind(study *fedfencev1.Study) error {
@@ -40,45 +48,35 @@ func (f *File) checkPrivacyKind(study *fedfencev1.Study) error {
 	return nil
 }
 
-func (f *File) checkUnchangedKeys(request *fedfencev1.CreateStudyRequest, study *fedfencev1.Study, initialModel []byte) error {
-	if err := compareModels(request.GetInitialModel(), initialModel); err != nil {
-		return fmt.Errorf("model cannot be amended, but %w: create a new study, or omit the key model to keep the study's", err)
-	}
+func (f *File) checkPausedKey(study *fedfencev1.Study) error {
 	if isPaused := f.definition.Paused; isPaused != nil && *isPaused != (study.GetState() == fedfencev1.StudyState_STUDY_STATE_PAUSED) {
 		return fmt.Errorf("paused is %t, which is not the study's state: remove the key, or run 'fedfence study pause' or 'resume'", *isPaused)
-	}
-	actual, expected := request.GetConfig(), study.GetConfig()
-	if changed := selectKeys(map[string]bool{
-		"schedule.round_duration": actual.GetDurationMs() != expected.GetDurationMs(),
-		"schedule.version_limit":  actual.GetVersionLimit() != expected.GetVersionLimit(),
-		"cohort_size":             actual.GetCohortSize() != expected.GetCohortSize(),
-		"clip_norm":               actual.GetClipNorm() != expected.GetClipNorm(),
-		"max_weight":              actual.GetMaxWeight() != expected.GetMaxWeight(),
-		"server_optimizer":        !proto.Equal(actual.GetFedAdam(), expected.GetFedAdam()),
-	}); len(changed) > 0 {
-		return fmt.Errorf("only terms, title and min_contributors can be amended, but these keys differ from 'fedfence study show %s': %s",
-			study.GetName(), strings.Join(changed, ", "))
 	}
 	return nil
 }
 
 // compareModels compares content, because the release that created the study may have encoded it otherwise.
-func compareModels(actualFile, expectedFile []byte) error {
+// It returns the learning rate of a built-in model in actualFile if that differs, and otherwise 0.
+func compareModels(actualFile, expectedFile []byte) (learningRate float64, err error) {
 	actual, actualSpec, actualErr := parseModel(actualFile)
 	expected, expectedSpec, expectedErr := parseModel(expectedFile)
 	if err := errors.Join(actualErr, expectedErr); err != nil {
-		return err
+		return 0, err
 	}
 	if actualSpec != nil && expectedSpec != nil {
-		actualSpec.Version = expectedSpec.Version
+		if actualSpec.LearningRate != expectedSpec.LearningRate {
+			// Through its shortest decimal form, the float32 0.1 becomes 0.1 and not 0.10000000149.
+			learningRate, err = strconv.ParseFloat(fmt.Sprint(actualSpec.LearningRate), 64)
+		}
+		actualSpec.Version, actualSpec.LearningRate = expectedSpec.Version, expectedSpec.LearningRate
 	}
 	switch {
 	case !reflect.DeepEqual(actualSpec, expectedSpec):
-		return errors.New("its columns, their statistics or its hyperparameters differ from those of version 0")
+		return 0, errors.New("its columns, their statistics or its hyperparameters differ from those of version 0")
 	case !reflect.DeepEqual(actual.Tensors, expected.Tensors) || !slices.Equal(actual.Parameters, expected.Parameters):
-		return errors.New("its tensors differ from those of version 0")
+		return 0, errors.New("its tensors differ from those of version 0")
 	case actualSpec == nil && !maps.Equal(actual.Metadata, expected.Metadata):
-		return errors.New("its metadata differs from that of version 0")
+		return 0, errors.New("its metadata differs from that of version 0")
 	}
-	return nil
+	return learningRate, err
 }

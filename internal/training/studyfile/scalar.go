@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 )
 
 // wholeNumber is a decimal integer. The decoder's own integers would truncate
@@ -15,12 +17,26 @@ import (
 type wholeNumber uint32
 
 func (n *wholeNumber) UnmarshalYAML(node *yaml.Node) error {
-	value, err := strconv.ParseUint(strings.ReplaceAll(node.Value, "_", ""), 10, 32)
-	if err != nil {
-		return fmt.Errorf("line %d: value is %q, expected a whole number from 0 to %d", node.Line, node.Value, uint32(math.MaxUint32))
-	}
+	value, err := parseWholeNumber(node, 0, math.MaxUint32)
 	*n = wholeNumber(value)
-	return nil
+	return err
+}
+
+// budgetAmount is a compensation budget in minor units. It is 0 only if the key is absent.
+type budgetAmount uint64
+
+func (a *budgetAmount) UnmarshalYAML(node *yaml.Node) error {
+	value, err := parseWholeNumber(node, 1, consent.MaxCompensationBudget)
+	*a = budgetAmount(value)
+	return err
+}
+
+func parseWholeNumber(node *yaml.Node, minimum, maximum uint64) (uint64, error) {
+	value, err := strconv.ParseUint(strings.ReplaceAll(node.Value, "_", ""), 10, 64)
+	if err != nil || value < minimum || value > maximum {
+		return 0, fmt.Errorf("line %d: value is %q, expected a whole number from %d to %d", node.Line, node.Value, minimum, maximum)
+	}
+	return value, nil
 }
 
 // duration has a unit, and fits a 32-bit count of milliseconds.

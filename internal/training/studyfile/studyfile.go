@@ -42,14 +42,16 @@ type definition struct {
 		RoundDuration duration    `yaml:"round_duration"`
 		VersionLimit  wholeNumber `yaml:"version_limit"`
 	} `yaml:"schedule"`
-	CohortSize          wholeNumber `yaml:"cohort_size"`
-	MinContributorCount wholeNumber `yaml:"min_contributors"`
-	ClipNorm            *float64    `yaml:"clip_norm"`
-	MaxWeight           wholeNumber `yaml:"max_weight"`
-	MaxWeightShare      float64     `yaml:"max_weight_share"`
-	ReportsClipping     bool        `yaml:"reports_clipping"`
-	TargetClippedShare  float64     `yaml:"target_clipped_share"`
-	Optimizer           optimizer   `yaml:",inline"`
+	CohortSize          wholeNumber  `yaml:"cohort_size"`
+	MinContributorCount wholeNumber  `yaml:"min_contributors"`
+	ClipNorm            *float64     `yaml:"clip_norm"`
+	MaxWeight           wholeNumber  `yaml:"max_weight"`
+	MaxWeightShare      float64      `yaml:"max_weight_share"`
+	ReportsClipping     bool         `yaml:"reports_clipping"`
+	TargetClippedShare  float64      `yaml:"target_clipped_share"`
+	DeviceLearningRate  float64      `yaml:"device_learning_rate"`
+	CompensationBudget  budgetAmount `yaml:"compensation_budget"`
+	Optimizer           optimizer    `yaml:",inline"`
 	Model               struct {
 		File             string `yaml:"file"`
 		train.Definition `yaml:",inline"`
@@ -207,6 +209,7 @@ func (f *File) buildRequest(studyModel []byte, studyAdam *fedfencev1.FedAdam) (*
 			DurationMs: uint32(time.Duration(d.Schedule.RoundDuration).Milliseconds()), VersionLimit: uint64(d.Schedule.VersionLimit),
 			CohortSize: uint32(d.CohortSize), MinContributorCount: uint32(d.MinContributorCount),
 			ClipNorm: d.getClipNorm(), MaxWeight: uint32(d.MaxWeight), FedAdam: fedAdam,
+			DeviceLearningRate: d.DeviceLearningRate, CompensationBudget: uint64(d.CompensationBudget),
 			MaxWeightShare: d.MaxWeightShare, TargetClippedShare: d.TargetClippedShare, ReportsClipping: d.ReportsClipping && terms.GetPrivacy() != nil,
 		},
 	}, nil

@@ -95,12 +95,10 @@ func TestAmendmentAppliesOrRefusesEveryChange(t *testing.T) {
 		{builtIn, "010", "11", "compensation", ""},
 		{builtIn, "model:\n  " + tableModel, "min_contributors: 30", "min_contributor_count", ""},
 		{builtIn, `"pulse_*"`, "pulse_min", "", "model cannot be amended, but its columns"},
-		{builtIn, "label:", "learning_rate: 0.7, label:", "", "model cannot be amended"},
+		{builtIn, "label:", "epochs: 2, label:", "", "model cannot be amended"},
 		{builtIn, "[pulse, motion]", "{pulse: [pulse_min], motion: [stage]}", "", `model reads column "pulse_max"`},
 		{validDefinition, "initial.safetensors", "other.safetensors", "", "its tensors differ"},
 		{validDefinition, "initial.safetensors", "frozen.safetensors", "", "its metadata differs"},
-		{builtIn, "fedadam", "fedavg", "", ": server_optimizer"},
-		{validDefinition, "1_000\nclip_norm: 0.5", "900\nclip_norm: 1", "", ": clip_norm, cohort_size"},
 		{validDefinition, "model:", "paused: true\nmodel:", "", "paused is true"},
 		{validDefinition, "schedule:", "  privacy: none\nschedule:", "", "a private study stays private"},
 	} {
@@ -121,7 +119,7 @@ func TestAmendmentAppliesOrRefusesEveryChange(t *testing.T) {
 			continue
 		}
 		previous, previousErr := protocol.ParseTerms(request.GetTerms().GetDocument())
-		next, nextErr := protocol.ParseTerms(amended.GetDocument())
+		next, nextErr := protocol.ParseTerms(amended.GetTerms().GetDocument())
 		require.NoError(t, errors.Join(err, previousErr, nextErr))
 		differences := protocol.ListDifferences(previous, next)
 		require.Len(t, differences, 1)

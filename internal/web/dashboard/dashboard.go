@@ -6,13 +6,14 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
 	"embed"
-	"encoding/json"
 	"fmt"
 	"io/fs"
+	"math"
 	"net/http"
 	"strconv"
 	"time"
@@ -22,13 +23,15 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/consent/diagnosis"
 	"github.com/vuong-health-commons/fedfence/internal/web"
 )
 
 const (
 	stateTimeout = 5 * time.Second
 	modelTimeout = 2 * time.Minute
-	maxRowCount  = 1000
+	// pageLength equals PAGE_LENGTH in pager.js.
+	pageLength = 10
 )
 
 //go:embed static
@@ -57,6 +60,7 @@ func New(reader *client.Client, studyID uint32, evaluate Evaluator) (*Dashboard,
 	mux.Handle("GET /", http.FileServerFS(staticFiles))
 	mux.Handle("GET /shared/{name}", http.FileServerFS(web.SharedFiles))
 	mux.Handle("GET /api/state", d.newAPIHandler(stateTimeout, d.serveState))
+	mux.Handle("GET /api/public-progress", d.newAPIHandler(stateTimeout, d.servePublicProgress))
 	mux.Handle("GET /api/models/{version}", d.newAPIHandler(modelTimeout, d.serveModel))
 	d.Handler = web.NewHandler(mux)
 	return d, nil
@@ -90,9 +94,27 @@ func parseNumber(writer http.ResponseWriter, name, text string, limit uint64) (u
 	return number, true
 }
 
-// serveState returns the open round, the latest rounds and versions, and the metrics.
+// parseLastNumber returns the query parameter with the given name, or the largest number if it is absent.
+func parseLastNumber(writer http.ResponseWriter, request *http.Request, name string) (uint64, bool) {
+	if !request.URL.Query().Has(name) {
+		return math.MaxUint64, true
+	}
+	return parseNumber(writer, name, request.URL.Query().Get(name), math.MaxUint64)
+}
+
+// computePage returns the first number and the length of the page that ends at last, in a list that begins at lowest.
+func computePage(lowest, last uint64) (uint64, uint32) {
+	first := max(lowest, last-min(last, pageLength-1))
+	return first, uint32(max(last, first) - first + 1)
+}
+
+// serveState returns the study's progress, the metrics, and the pages that end at the query's version and round.
 func (d *Dashboard) serveState(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-	rowCount, ok := parseNumber(writer, "rows", request.URL.Query().Get("rows"), maxRowCount)
+	lastVersion, ok := parseLastNumber(writer, request, "version")
+	if !ok {
+		return nil
+	}
+	lastRound, ok := parseLastNumber(writer, request, "round")
 	if !ok {
 		return nil
 	}
@@ -100,27 +122,44 @@ func (d *Dashboard) serveState(ctx context.Context, writer http.ResponseWriter, 
 	if err != nil {
 		return err
 	}
-	lastRound, head := progress.GetStudy().GetLastRound().GetNumber(), progress.GetStudy().GetHeadVersion()
-	rounds, err := d.reader.ListRounds(ctx, d.studyID, lastRound-min(lastRound, rowCount))
-	if err != nil {
+	endedCount := progress.GetStudy().GetLastRound().GetNumber()
+	if progress.GetCounts() != nil {
+		endedCount--
+	}
+	first, limit := computePage(1, min(lastRound, endedCount))
+	rounds, roundsErr := d.reader.ListRoundPage(ctx, &fedfencev1.ListRoundsRequest{StudyId: d.studyID, FirstNumber: first, Limit: limit})
+	first, limit = computePage(0, min(lastVersion, progress.GetStudy().GetHeadVersion()))
+	versions, err := d.reader.ListVersionPage(ctx, &fedfencev1.ListVersionsRequest{StudyId: d.studyID, FirstNumber: first, Limit: limit})
+	if err = cmp.Or(roundsErr, err); err != nil {
 		return err
 	}
-	versions, err := d.reader.ListVersions(ctx, d.studyID, head-min(head, rowCount))
-	if err != nil {
-		return err
-	}
-	state := map[string]any{"evaluation": d.series.getReport()}
-	for key, message := range map[string]proto.Message{
-		"progress": progress, "rounds": &fedfencev1.ListRoundsResponse{Rounds: rounds}, "versions": &fedfencev1.ListVersionsResponse{Versions: versions},
-	} {
-		encoded, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message)
-		if err != nil {
-			return err
-		}
-		state[key] = json.RawMessage(encoded)
-	}
-	web.WriteJSON(writer, http.StatusOK, state)
+	web.WriteJSON(writer, http.StatusOK, map[string]any{
+		"evaluation": d.series.getReport(), "progress": protoJSON{progress}, "endedRoundCount": endedCount,
+		"rounds":   protoJSON{&fedfencev1.ListRoundsResponse{Rounds: rounds}},
+		"versions": protoJSON{&fedfencev1.ListVersionsResponse{Versions: versions}},
+	})
 	return nil
+}
+
+// servePublicProgress returns what the page can still show once its credential is revoked or has expired.
+func (d *Dashboard) servePublicProgress(ctx context.Context, writer http.ResponseWriter, _ *http.Request) error {
+	public, err := client.New(d.reader.Cluster(), client.Options{})
+	if err != nil {
+		return err
+	}
+	defer public.Close()
+	described, err := public.DescribeStudy(ctx, fmt.Sprint(d.studyID))
+	if err == nil {
+		web.WriteJSON(writer, http.StatusOK, protoJSON{diagnosis.DiagnosePublicStudy(described)})
+	}
+	return err
+}
+
+// protoJSON gives a message its Protobuf JSON encoding, with zero values, inside another value.
+type protoJSON struct{ proto.Message }
+
+func (p protoJSON) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(p.Message)
 }
 
 func (d *Dashboard) serveModel(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {

@@ -1,5 +1,6 @@
 // Polls the dashboard's server, and renders the study.
 
+import { Pager } from './pager.js';
 import { createPlot, formatMetric } from './plot.js';
 import { formatCount, renderEndedRounds, renderLiveRound } from './rounds.js';
 import { decodeBase64, encodeHex } from './shared/bytes.js';
@@ -7,10 +8,11 @@ import { createButton, createElement, createTable, createUserText, renderInto, s
 import { formatEpsilon } from './shared/privacy.js';
 
 const POLL_INTERVAL_MS = 1_000;
-const MAX_ROW_COUNT = 1_000;
 const REVIEW_DESCRIPTIONS = { UNSPECIFIED: 'never reviewed', PENDING: 'awaiting review', APPROVED: 'approved', REJECTED: 'rejected', SUSPENDED: 'suspended by the reviewer' };
 
-let rowCount = 10;
+const pagers = { version: new Pager('version', 0, showSelectedPages), round: new Pager('round', 1, showSelectedPages) };
+let isPageRequested = true;
+let refreshCount = 0;
 let selectedMetric;
 let downloadError;
 
@@ -82,35 +84,77 @@ function createHash(base64) {
 }
 
 function renderVersions(study, versions) {
-  const formatIfTrained = (formatCell) => (version) => (version.number === '0' ? '–' : formatCell(version));
+  const formatIfTrained = (formatCell) => (version) => (version.round === '0' ? '–' : formatCell(version));
   renderInto('versions', createTable([
     ['Version', ({ number }) => number],
     ['Published', ({ publishTimeMs }) => new Date(Number(publishTimeMs)).toLocaleString('en', { dateStyle: 'medium', timeStyle: 'medium', hourCycle: 'h23' })],
-    ['Round', formatIfTrained(({ round }) => round), 'number'],
+    ['Round', ({ round, sourceVersion }) => (sourceVersion ? `Rollback to version ${sourceVersion}` : Number(round) || '–'), 'number'],
     ['Contributors', formatIfTrained(({ contributorCount }) => formatCount(contributorCount)), 'number'],
     ['Open position', formatIfTrained(({ openPosition }) => openPosition), 'number'],
     ['Pinned position', ({ pinnedPosition }) => pinnedPosition, 'number'],
     ['SHA-256', ({ modelHash }) => createHash(modelHash)],
     ['Parent', ({ parentModelHash }) => createHash(parentModelHash)],
     ['Model', ({ number }) => createButton(`download-${number}`, 'link', 'Download', () => downloadModel(study, number), { 'aria-label': `Download version ${number}` })],
-  ], versions.slice(-rowCount).reverse()));
+  ], versions.toReversed()));
+}
+
+function renderProgress(progress) {
+  renderHeader(progress.study);
+  renderLiveRound(progress);
+  renderInto('diagnostics', progress.diagnostics.map(({ message, blocking }) =>
+    createElement('p', { class: `banner ${blocking ? 'error' : 'warning'}` }, blocking && createElement('strong', {}, 'Not publishing. '), message)));
+}
+
+/**
+ * Reports whether the pointer or the keyboard focus is in the tables. While it is, the
+ * parts above them keep their heights, so that their changes move no row.
+ */
+function updateLayoutLock() {
+  const isLocked = document.querySelector('#history:hover, #history :focus-visible') !== null;
+  for (const element of document.querySelectorAll('#header, #overview')) {
+    element.style.height = isLocked && document.querySelector('#versions table') ? `${element.getBoundingClientRect().height}px` : '';
+  }
+  return isLocked;
+}
+
+function renderState({ progress, evaluation, endedRoundCount, versions: { versions }, rounds: { rounds } }, keepsRows) {
+  renderProgress(progress);
+  renderEvaluation(evaluation);
+  if (!keepsRows) {
+    renderVersions(progress.study, versions);
+    renderEndedRounds(rounds);
+    isPageRequested = false;
+  }
+  pagers.version.updateControls(progress.study.headVersion, keepsRows ? undefined : versions.at(-1).number);
+  pagers.round.updateControls(endedRoundCount, keepsRows ? undefined : rounds.at(-1)?.number);
+}
+
+/** Returns { state }, or else { message } with any progress that needs no credential. */
+async function fetchState() {
+  const selections = Object.entries(pagers).map(([name, { selectedNumber }]) => [name, selectedNumber]);
+  const query = new URLSearchParams(selections.filter(([, number]) => number !== undefined));
+  try {
+    return { state: await (await fetchAuthorized(`/api/state?${query}`)).json() };
+  } catch (error) {
+    const progress = await fetchAuthorized('/api/public-progress').then((response) => response.json()).catch(() => undefined);
+    return { message: `This page is not up to date. Still trying. Cause: ${error.message}`, progress };
+  }
 }
 
 async function refreshPage() {
-  let message;
-  try {
-    const { progress, evaluation, versions, rounds } = await (await fetchAuthorized(`/api/state?rows=${rowCount}`)).json();
-    renderHeader(progress.study);
-    renderLiveRound(progress);
-    renderEvaluation(evaluation);
-    renderVersions(progress.study, versions.versions);
-    renderEndedRounds(rounds.rounds, rowCount);
-    renderInto('paging', rowCount < Math.min(progress.study.lastRound?.number ?? 0, MAX_ROW_COUNT) &&
-      createButton('show-more', '', 'Show older rounds and versions', () => { rowCount = Math.min(10 * rowCount, MAX_ROW_COUNT); }));
-  } catch (error) {
-    message = `This page is not up to date. Still trying. Cause: ${error.message}`;
-  }
+  const refreshNumber = ++refreshCount;
+  const { state, progress, message } = await fetchState();
+  if (refreshNumber !== refreshCount) return;
+  const isLocked = updateLayoutLock();
+  if (state) renderState(state, isLocked && !isPageRequested);
+  else if (progress) renderProgress(progress);
+  else for (const id of ['diagnostics', 'live-round']) renderInto(id);
   renderInto('status', [message, downloadError].map((text) => text && createElement('p', { class: 'banner warning' }, text)));
+}
+
+function showSelectedPages() {
+  isPageRequested = true;
+  refreshPage();
 }
 
 await refreshPage();

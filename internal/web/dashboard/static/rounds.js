@@ -2,6 +2,7 @@
 
 import { createElement, createTable, renderInto } from './shared/dom.js';
 
+const PUBLICATION_TIME_MS = 5_000;
 const REFUSAL_DESCRIPTIONS = {
   not_covered: 'consent ended before the upload',
   round_closed: 'uploaded after the deadline',
@@ -26,7 +27,7 @@ function classifyDevices(counts, isBeforeDeadline) {
   const reasons = [
     [silentCount, isBeforeDeadline ? 'training: no upload yet' : 'dropped: no upload by the deadline'],
     ...counts.refused.map(({ code, count }) => [count, `dropped: ${REFUSAL_DESCRIPTIONS[code] ?? code}`]),
-    [counts.excluded - counts.expired, 'excluded: consent revoked or replaced'],
+    [counts.excluded - counts.expired, 'excluded: consent revoked or replaced, or patient excluded'],
     [counts.expired, 'excluded: consent expired'],
   ].filter(([count]) => count > 0);
   return { ...counts, dropped: refusedCount + (isBeforeDeadline ? 0 : silentCount), reasons };
@@ -36,29 +37,26 @@ function createReasonList({ reasons }) {
   return createElement('ul', {}, reasons.map(([count, reason]) => createElement('li', {}, createElement('strong', {}, formatCount(count)), ` ${reason}`)));
 }
 
-function describeIdleStudy(study, timeMs) {
-  if (study.state === 'STUDY_STATE_CLOSED') return 'The study is closed.';
-  if (study.reviewState === 'REVIEW_STATE_PENDING') return 'The study awaits a reviewer’s approval. Patients do not see it yet.';
-  if (study.reviewState === 'REVIEW_STATE_REJECTED') return 'The reviewer rejected the study. Amend its terms for another review.';
-  if (study.reviewState === 'REVIEW_STATE_SUSPENDED') return 'The reviewer has suspended the study.';
-  if (study.ownerRevoked || (Number(study.ownerExpiryMs) || Infinity) <= timeMs) return 'The study’s owner has no valid credential.';
-  if (study.state === 'STUDY_STATE_PAUSED') return 'The study is paused.';
-  if (Number(study.config.versionLimit) > 0 && Number(study.headVersion) >= Number(study.config.versionLimit)) return 'The study has reached its version limit.';
-  return Number(study.startTimeMs) > timeMs ? `The next round opens at ${new Date(Number(study.startTimeMs)).toLocaleString()}.` : 'The next round is about to open.';
+/** Only a round that is on time, in a study that nothing blocks, gets the color of success. */
+function createRoundBadge(remainingMs, diagnostics) {
+  const isBlocked = diagnostics.some(({ blocking }) => blocking);
+  const seconds = formatSeconds(Math.ceil(Math.abs(remainingMs) / 1000));
+  const isLate = remainingMs <= (isBlocked ? 0 : -PUBLICATION_TIME_MS);
+  const text = remainingMs > 0 ? `Closes in ${seconds}` : isLate ? `Closed ${seconds} ago, not published` : 'Publishing';
+  return createElement('span', { class: `badge ${isLate ? 'error' : isBlocked ? 'warning' : 'success'}` }, text);
 }
 
-export function renderLiveRound({ study, counts, timeMs, unreachableAggregatorCount, uploadsWithheld }) {
+export function renderLiveRound({ study, counts, timeMs, unreachableAggregatorCount, uploadsWithheld, mandates, diagnostics }) {
+  const round = study.lastRound;
+  const supply = mandates && createElement('p', { class: 'muted' }, `Patients who can contribute: ${formatCount(mandates.covering)}`);
   if (!counts) {
-    renderInto('live-round', createElement('h2', {}, 'No open round'), createElement('p', { class: 'muted' }, describeIdleStudy(study, Number(timeMs))));
+    renderInto('live-round', createElement('h2', {}, round?.state === 'ROUND_STATE_OPEN' ? `Round ${round.number}` : 'No open round'), supply);
     return;
   }
-  const round = study.lastRound;
   const remainingMs = round.closeTimeMs - timeMs;
   const devices = classifyDevices(counts, remainingMs > 0);
   renderInto('live-round',
-    createElement('div', { class: 'row spread' },
-      createElement('h2', {}, `Round ${round.number}`),
-      createElement('span', { class: 'badge success' }, remainingMs > 0 ? `Closes in ${formatSeconds(Math.ceil(remainingMs / 1000))}` : 'Publishing')),
+    createElement('div', { class: 'row spread' }, createElement('h2', {}, `Round ${round.number}`), createRoundBadge(remainingMs, diagnostics)),
     createElement('progress', { max: round.closeTimeMs - round.openTimeMs, value: timeMs - round.openTimeMs, 'aria-label': 'Elapsed part of the round' }),
     createElement('dl', { class: 'counts' }, (uploadsWithheld ? ['Selected'] : ['Selected', 'Accepted', 'Dropped', 'Excluded']).map((label) =>
       createElement('div', {}, createElement('dt', {}, label), createElement('dd', { id: `live-${label.toLowerCase()}` }, formatCount(devices[label.toLowerCase()]))))),
@@ -66,11 +64,12 @@ export function renderLiveRound({ study, counts, timeMs, unreachableAggregatorCo
     unreachableAggregatorCount > 0 && createElement('p', { class: 'banner warning' }, `Aggregators that did not answer: ${unreachableAggregatorCount}. Their devices are not counted.`),
     createElement('p', { class: 'muted' },
       `Parent version ${round.parentVersion} · Terms version ${round.terms.version} · Open position ${round.openPosition}`, createElement('br'),
-      `Cohort size ${formatCount(study.config.cohortSize)} · Minimum contributors ${formatCount(study.config.minContributorCount)}`));
+      `Cohort size ${formatCount(study.config.cohortSize)} · Minimum contributors ${formatCount(study.config.minContributorCount)}`),
+    supply);
 }
 
-export function renderEndedRounds(rounds, rowCount) {
-  const rows = rounds.filter(({ state }) => state !== 'ROUND_STATE_OPEN').slice(-rowCount).reverse()
+export function renderEndedRounds(rounds) {
+  const rows = rounds.filter(({ state }) => state !== 'ROUND_STATE_OPEN').reverse()
     .map((round) => ({ ...round, devices: round.counts && classifyDevices(round.counts, false) }));
   const createCountColumn = (heading) => [heading, ({ devices }) => (devices ? formatCount(devices[heading.toLowerCase()]) : '–'), 'number'];
   renderInto('rounds', rows.length === 0 ? createElement('p', { class: 'muted' }, 'No round has ended.') : createTable([

@@ -1,0 +1,30 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// rollBackStudy appends the version of a rollback record, and ends the open round.
+func (study *studyState) rollBackStudy(rollback *fedfencev1.Rollback, version uint64) error {
+	source, hash := rollback.GetSourceVersion(), protocol.Hash(rollback.GetModelHash())
+	if source >= study.HeadVersion || hash != study.ModelHashes[source] {
+		return fmt.Errorf("rollback has the model %x, which is not that of an earlier version %d", hash, source)
+	}
+	study.Round, study.HeadVersion, study.ModelHashes = nil, study.HeadVersion+1, append(study.ModelHashes, hash)
+	return cmp.Or(study.checkApproval(), compareField("version", version, study.HeadVersion))
+}
+
+func (study *studyState) excludePatients(indexes []uint32, position uint64) error {
+	for _, index := range indexes {
+		if uint64(index) >= uint64(len(study.Mandates)) {
+			return fmt.Errorf("exclusion names mandate %d, which was never granted", index)
+		}
+		first := &study.Mandates[study.Mandates[index].FirstIndex]
+		first.ExclusionPosition = cmp.Or(first.ExclusionPosition, position)
+	}
+	return nil
+}
