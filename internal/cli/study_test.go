@@ -28,7 +28,7 @@ func TestStudyAndModelCommands(t *testing.T) {
 	cli.requireSuccess("patient", "enroll", cli.getPath("patient.json"))
 	cli.requireSuccess("patient", "grant", cli.getPath("patient.json"), "dose-response", "--yes")
 	cli.requireFailure("equal the study's current terms", "study", "amend", cli.writeStudy())
-	cli.requireFailure("dose-response': cohort_size", "study", "amend", cli.writeStudy("cohort_size: 10", "cohort_size: 11"))
+	cli.requireFailure("cannot set or unset fed_adam", "study", "amend", cli.writeStudy("cohort_size:", "server_optimizer: fedadam\ncohort_size:"))
 	raised := decodeRemoteJSON[study.AmendmentRecord](cli, "study", "amend", cli.writeStudy("compensation: 10", "compensation: 11"), "--dry-run")
 	require.Equal(t, study.AmendmentRecord{StudyID: 1, Terms: raised.Terms, Changes: []display.ChangeRecord{{Key: "compensation", Old: "0.10 USD", New: "0.11 USD", Kind: protocol.DifferenceNarrowing}}, CoveringCount: 1}, raised)
 	widened := cli.writeStudy("[dose, response]", "[dose, response, weight]")
