@@ -3,9 +3,10 @@
 import http.client
 import socket
 import ssl
+import threading
 import time
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import cast
 
 from fedfence.server_list import SERVER_LIST_HEADER, Server, ServerDirectory
@@ -15,6 +16,10 @@ _ROUND_TRIPS_PER_TIMEOUT = 3
 # 64 kbit/s, less a fifth for packet headers.
 _MIN_BYTES_PER_SECOND = 6400
 _MAX_RECORD_SIZE = 16 << 10
+
+
+class HandshakeDeclinedError(Exception):
+    """An aggregator ended a handshake that offered a standby token."""
 
 
 @dataclass
@@ -27,6 +32,19 @@ class Link:
     tls_session: ssl.SSLSession | None = None
     # The longest step of the latest connection set-up.
     round_trip_seconds: float = 0.0
+    _alpn_lock: threading.Lock = field(default_factory=threading.Lock)
+
+    def wrap_socket(self, tcp_socket: socket.socket, standby_token: bytes) -> ssl.SSLSocket:
+        """Return a TLS socket before its handshake. It copies the context's ALPN names when it is created."""
+        with self._alpn_lock:
+            standby_names = [f"standby/{standby_token.hex()}"] if standby_token else []
+            self.tls_context.set_alpn_protocols(["http/1.1", *standby_names])
+            return self.tls_context.wrap_socket(
+                tcp_socket,
+                server_hostname=f"{self.role}.fedfence.internal",
+                session=self.tls_session,
+                do_handshake_on_connect=False,
+            )
 
 
 class Connection(http.client.HTTPConnection):
@@ -39,6 +57,8 @@ class Connection(http.client.HTTPConnection):
         self.timeout_seconds = 0.0
         # On the monotonic clock: the end of the latest step, and the start of the latest response.
         self.progress_time = self.response_time = time.monotonic()
+        # The next handshake offers this token, if it is not empty.
+        self.standby_token = b""
         self._link = link
         self.has_connected = self.is_congested = self._is_aborted = False
 
@@ -49,10 +69,14 @@ class Connection(http.client.HTTPConnection):
         dial_time = self.progress_time = time.monotonic()
         link.round_trip_seconds = max(link.round_trip_seconds, dial_time - start_time)
         self.sock.settimeout(self._compute_timeout(0))
-        server_name = f"{link.role}.fedfence.internal"
+        standby_token, self.standby_token = self.standby_token, b""
         try:
-            self.sock = link.tls_context.wrap_socket(self.sock, server_hostname=server_name, session=link.tls_session)
+            self.sock = link.wrap_socket(self.sock, standby_token)
+            self.sock.do_handshake()
         except OSError as error:
+            self.close()
+            if standby_token and isinstance(error, ConnectionResetError | ssl.SSLEOFError | ssl.SSLZeroReturnError):
+                raise HandshakeDeclinedError from error
             # A lost SYN delays the dial by 1 s, and an overloaded server closes connections that have waited.
             dial_seconds = dial_time - start_time
             was_queued = time.monotonic() - dial_time >= dial_seconds + 0.25

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from http import HTTPStatus
 
-from fedfence.connection import Connection
+from fedfence.connection import Connection, HandshakeDeclinedError
 from fedfence.device_messages import Assignment, MandateSigner, parse_assignment
 from fedfence.encoding import decode_base64
 from fedfence.errors import InvalidDataError, RefusalError, UnavailableError
@@ -53,6 +53,7 @@ class Device:
         pacer, appointment = self.pacer, self.pacer.appointment
 
         def send_check_in(connection: Connection, api_version: int = 2) -> Selection:
+            connection.standby_token = pacer.take_standby_token()
             if api_version == 1:
                 request = signer.encode_check_in(self._token)
             else:
@@ -81,11 +82,15 @@ class Device:
             return self._aggregators.retry_request(
                 send_check_in,
                 deadline,
-                retry_budget=_CHECK_IN_RETRY_BUDGET,
+                # A standby device's turn is later anyway, so a retry would only add to an overload.
+                retry_budget=1 if appointment.fallback_ms else _CHECK_IN_RETRY_BUDGET,
                 first_server_name=appointment.aggregator,
                 keep_connection=True,
                 check_cancellation=check_cancellation,
             )
+        except HandshakeDeclinedError:
+            pacer.record_declined_handshake()
+            raise RefusalError("not_due", "the aggregator declined the appointment's handshake") from None
         except UnavailableError:
             pacer.record_failure()
             self._discover_aggregators()
@@ -136,9 +141,14 @@ def _parse_refusal(status: int, body: bytes) -> tuple[RefusalError, Appointment 
         refusal = RefusalError(content["code"], content["message"], int(content.get("retry_after_ms", 0)))
         if (item := content.get("appointment")) is None:
             return refusal, None
-        proof = decode_base64(item.get("proof", ""))
         return refusal, Appointment(
-            item["delay_ms"], item["window_ms"], item["round_ms"], item.get("aggregator", ""), proof
+            delay_ms=item["delay_ms"],
+            window_ms=item["window_ms"],
+            round_ms=item["round_ms"],
+            aggregator=item.get("aggregator", ""),
+            proof=decode_base64(item.get("proof", "")),
+            fallback_ms=item.get("fallback_ms", 0),
+            standby_token=decode_base64(item.get("standby_token", "")),
         )
     except (KeyError, TypeError, ValueError):
         raise RetryableError(f"response has HTTP status {status} and a body that is not a refusal") from None

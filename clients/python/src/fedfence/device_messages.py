@@ -44,10 +44,8 @@ def parse_assignment(body: bytes, api_version: int = 2) -> Assignment:
     appointment, terms_document, terms_hash, charge, max_scale_exponent = None, b"", b"", 0, 0
     if api_version > 1:
         delay_ms, window_ms, round_ms = reader.read_struct("III")
-        appointment = Appointment(delay_ms, window_ms, round_ms, reader.read_text(), reader.read_prefixed())
-        # The fallback and the standby token are optional to use.
-        reader.read_struct("I")
-        reader.read_prefixed()
+        aggregator, proof, (fallback_ms,) = reader.read_text(), reader.read_prefixed(), reader.read_struct("I")
+        appointment = Appointment(delay_ms, window_ms, round_ms, aggregator, proof, fallback_ms, reader.read_prefixed())
         terms_document = reader.read_bytes(reader.read_struct("I")[0])
         terms_hash, charge, max_scale_exponent, model_hash = reader.read_struct("32sQB32s")
     round_number, close_time_ms, terms_version = reader.read_struct("QqI")

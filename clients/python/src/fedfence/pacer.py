@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 
 _DEFAULT_ROUND_MS = 10_000
 _START_SPREAD_MS_PER_MANDATE = 20
+_MAX_DECLINED_ROUND_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -15,6 +16,9 @@ class Appointment:
     round_ms: int = 0
     aggregator: str = ""
     proof: bytes = field(default=b"", repr=False)
+    # Positive in a standby appointment: the device's own turn is this much later.
+    fallback_ms: int = 0
+    standby_token: bytes = field(default=b"", repr=False)
 
 
 @dataclass
@@ -42,12 +46,31 @@ class Pacer:
         self.check_in_time = now + (delay_ms or random.uniform(0, self.appointment.round_ms)) / 1000
         return self.check_in_time
 
+    def take_standby_token(self) -> bytes:
+        """Return the token only once, because a second use would link two connections."""
+        token, self.appointment = self.appointment.standby_token, replace(self.appointment, standby_token=b"")
+        return token
+
+    def miss_appointment(self, max_round_count: int = 1) -> float:
+        """Return the new time: a standby appointment's fallback, or else one within `max_round_count` rounds."""
+        if (fallback_ms := self.appointment.fallback_ms) and (standby_time := self.appointment_time) is not None:
+            fallback = replace(self.appointment, delay_ms=fallback_ms, fallback_ms=0, standby_token=b"")
+            self.set_appointment(fallback, standby_time)
+            if (fallback_time := standby_time + fallback_ms / 1000) > time.monotonic():
+                return fallback_time
+        round_ms = self.appointment.round_ms or _DEFAULT_ROUND_MS
+        self.check_in_time = self.postpone_check_in() + random.randrange(max_round_count) * round_ms / 1000
+        return self.check_in_time
+
+    def record_declined_handshake(self) -> None:
+        self.miss_appointment(_MAX_DECLINED_ROUND_COUNT)
+
     def record_failure(self) -> None:
         """Continue a call's backoff over rounds, below the appointment's own delay."""
-        check_in_time, round_ms = self.postpone_check_in(), self.appointment.round_ms or _DEFAULT_ROUND_MS
-        bound = min(4**self.failure_count, max(self.appointment.delay_ms // round_ms, 1))
-        self.check_in_time = check_in_time + random.randrange(bound) * round_ms / 1000
-        self.failure_count += 1
+        appointment = self.appointment
+        delay_round_count = appointment.delay_ms // (appointment.round_ms or _DEFAULT_ROUND_MS)
+        self.miss_appointment(min(4**self.failure_count, max(delay_round_count, 1)))
+        self.failure_count += not appointment.fallback_ms
 
     def get_check_in_time(self, mandate_index: int, round_ms: int) -> float:
         if self.check_in_time is None:
@@ -56,5 +79,5 @@ class Pacer:
             spread_ms = min(self.appointment.round_ms, (mandate_index + 1) * _START_SPREAD_MS_PER_MANDATE)
             return self.postpone_check_in(random.uniform(1, spread_ms))
         if 0 < self.appointment.window_ms < 1000 * (time.monotonic() - self.check_in_time):
-            return self.postpone_check_in()
+            return self.miss_appointment()
         return self.check_in_time
