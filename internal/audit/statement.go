@@ -7,14 +7,13 @@ import (
 	"io"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
-	"strings"
-	"unicode"
+	"unicode/utf8"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/spreadsheet"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -105,31 +104,22 @@ func (s *Statement) ListLines() []*StatementLine {
 	})
 }
 
-// WriteCSV writes a header and the lines.
+// WriteCSV writes a header and the lines. A byte order mark precedes them unless they are ASCII, which every program reads alike.
 func WriteCSV(destination io.Writer, lines []*StatementLine) error {
+	if slices.ContainsFunc(lines, func(line *StatementLine) bool { return utf8.RuneCountInString(line.StudyTitle) < len(line.StudyTitle) }) {
+		if _, err := io.WriteString(destination, spreadsheet.ByteOrderMark); err != nil {
+			return err
+		}
+	}
 	writer := csv.NewWriter(destination)
 	// Error reports the first failed write.
 	_ = writer.Write([]string{"patient_id", "study_id", "study_name", "study_title", "mandate_index", "contribution_count", "amount", "currency"})
 	for _, line := range lines {
 		_ = writer.Write([]string{
-			line.PatientID, fmt.Sprint(line.StudyID), escapeCell(line.StudyName), escapeCell(line.StudyTitle),
-			fmt.Sprint(line.MandateIndex), fmt.Sprint(line.ContributionCount), fmt.Sprint(line.Amount), escapeCell(line.Currency),
+			line.PatientID, fmt.Sprint(line.StudyID), spreadsheet.EscapeCell(line.StudyName), spreadsheet.EscapeCell(line.StudyTitle),
+			fmt.Sprint(line.MandateIndex), fmt.Sprint(line.ContributionCount), fmt.Sprint(line.Amount), spreadsheet.EscapeCell(line.Currency),
 		})
 	}
 	writer.Flush()
 	return writer.Error()
-}
-
-// formulaPattern also matches after a semicolon, where a spreadsheet in many locales begins a cell.
-var formulaPattern = regexp.MustCompile(`(^|;)([\pZ"]*[-=+@＝＋－＠])`)
-
-// escapeCell returns one line that neither a spreadsheet nor a terminal acts on.
-func escapeCell(text string) string {
-	text = strings.Map(func(character rune) rune {
-		if unicode.IsGraphic(character) {
-			return character
-		}
-		return ' '
-	}, text)
-	return formulaPattern.ReplaceAllString(text, "$1'$2")
 }

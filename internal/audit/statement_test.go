@@ -62,3 +62,12 @@ func TestFormulaStaysTextInCSV(t *testing.T) {
 		require.Equal(t, [][]string{{"", "1", "heart", expected, "2", "3", "1152921504606846976", "VND"}}, rows[1:])
 	}
 }
+
+func TestByteOrderMarkPrecedesOnlyTextBeyondASCII(t *testing.T) {
+	for title, expectedPrefix := range map[string]string{"Rối loạn nhịp tim": "\xef\xbb\xbfpatient_id,", "Arrhythmia": "patient_id,"} {
+		var output strings.Builder
+		require.NoError(t, WriteCSV(&output, []*StatementLine{{StudyTitle: "Sleep"}, {StudyTitle: title}}))
+		require.True(t, strings.HasPrefix(output.String(), expectedPrefix), output.String())
+		require.Contains(t, output.String(), title)
+	}
+}
