@@ -1,0 +1,103 @@
+package accesslog
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+func newEntry(timeMs int64) *fedfencev1.Access {
+	return &fedfencev1.Access{TimeMs: timeMs, Reader: "patient", Resource: "audit", PatientId: fmt.Sprintf("%032x", timeMs)}
+}
+
+// readTimes returns the times of all pages' entries, and the sums of their other fields.
+func readTimes(t testing.TB, log *Log, request *fedfencev1.ListAccessesRequest) (times []int64, retainedFromMs int64, damagedCount uint32) {
+	for isFirst := true; isFirst || len(request.PageToken) > 0; isFirst = false {
+		page, err := log.ReadPage(request)
+		require.NoError(t, err)
+		for _, entry := range page.Accesses {
+			times = append(times, entry.TimeMs)
+		}
+		request.PageToken, retainedFromMs, damagedCount = page.NextPageToken, retainedFromMs+page.RetainedFromMs, damagedCount+page.DamagedLineCount
+	}
+	return times, retainedFromMs, damagedCount
+}
+
+func TestSizeLimitDeletesTheOldestEntriesAndSaysSo(t *testing.T) {
+	const maxBytes, entryCount = 128 << 10, 1500
+	log := New(t.TempDir(), maxBytes)
+	for timeMs := range int64(entryCount) {
+		require.NoError(t, log.AppendEntry(newEntry(timeMs)))
+	}
+	require.NoError(t, log.Close())
+	paths, err := filepath.Glob(filepath.Join(log.directory, "*"))
+	require.NoError(t, err)
+	var sizeBytes int64
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		sizeBytes += info.Size()
+	}
+	require.InEpsilon(t, maxBytes, sizeBytes, 0.04)
+	times, retainedFromMs, _ := readTimes(t, log, new(fedfencev1.ListAccessesRequest))
+	require.IsIncreasing(t, times)
+	require.Len(t, times, entryCount-int(retainedFromMs))
+}
+
+func TestPagesHaveEachEntryOfConcurrentWritersOnce(t *testing.T) {
+	const writerCount, entryCount = 4, 30_000
+	log := New(t.TempDir(), 1<<30)
+	defer log.Close()
+	var group errgroup.Group
+	for first := range int64(writerCount) {
+		group.Go(func() (err error) {
+			for timeMs := first; timeMs < entryCount && err == nil; timeMs += writerCount {
+				err = errors.Join(log.AppendEntry(newEntry(timeMs)), log.WriteEntries())
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	times, _, _ := readTimes(t, log, new(fedfencev1.ListAccessesRequest))
+	require.Len(t, times, entryCount)
+	require.IsIncreasing(t, slices.Sorted(slices.Values(times)))
+	times, _, _ = readTimes(t, log, &fedfencev1.ListAccessesRequest{FromMs: 5, ToMs: 7})
+	require.ElementsMatch(t, []int64{5, 6}, times)
+}
+
+func TestLineThatACrashCutShortDamagesNoOther(t *testing.T) {
+	log := New(t.TempDir(), 1<<20)
+	require.NoError(t, os.WriteFile(log.getPath(1), []byte(`{"time_ms":"1"}`+"\n"+`{"time_ms":"2`), 0o600))
+	require.NoError(t, errors.Join(log.AppendEntry(newEntry(3)), log.Close()))
+	times, _, damagedCount := readTimes(t, log, new(fedfencev1.ListAccessesRequest))
+	require.Equal(t, []int64{1, 3}, times)
+	require.EqualValues(t, 1, damagedCount)
+	_, err := log.ReadPage(&fedfencev1.ListAccessesRequest{PageToken: []byte{1}})
+	require.ErrorIs(t, err, ErrInvalidPageToken)
+}
+
+func BenchmarkAppendEntry(b *testing.B) {
+	for name, entriesPerWrite := range map[string]int{"patient": 5000, "staff": 1} {
+		b.Run(name, func(b *testing.B) {
+			log, entry := New(b.TempDir(), 256<<20), newEntry(1_800_000_000_000)
+			defer log.Close()
+			for i := 0; b.Loop(); i++ {
+				err := log.AppendEntry(entry)
+				if i%entriesPerWrite == 0 {
+					err = errors.Join(err, log.WriteEntries())
+				}
+				if err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
