@@ -1,0 +1,82 @@
+package invitation
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func writeFile(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "file.csv")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+func issueCodes(patients []protocol.PatientID) ([]Invitation, error) {
+	return slices.Repeat([]Invitation{{Code: "code", Expires: "2030-01-01T00:00:00Z"}}, len(patients)), nil
+}
+
+// completeText returns the output for a list that continues earlierOutput.
+func completeText(t *testing.T, listText, earlierOutput string) (string, error) {
+	list, err := ReadList(writeFile(t, listText), "mrn")
+	require.NoError(t, err)
+	path := writeFile(t, earlierOutput)
+	_, err = list.CompleteOutput(path, issueCodes, func(int) {})
+	data, readErr := os.ReadFile(path)
+	require.NoError(t, readErr)
+	return string(data), err
+}
+
+func TestInterruptedOutputKeepsItsWholeRows(t *testing.T) {
+	const list = "mrn,name\n01,\"Vũ\nLan\"\n02,An\n"
+	whole, err := completeText(t, list, "")
+	require.NoError(t, err)
+	firstRowEnd := strings.Index(whole, "\n02,")
+	for size, keptSize := range map[int]int{2: 2, firstRowEnd - 1: 0, firstRowEnd: firstRowEnd, len(whole) - 2: firstRowEnd, len(whole): len(whole)} {
+		resumed, err := completeText(t, list, whole[:size])
+		require.NoError(t, err)
+		require.Len(t, resumed, len(whole))
+		require.Equal(t, whole[:keptSize], resumed[:keptSize])
+	}
+	extended, err := completeText(t, "mrn,name\n00,Bình\n02,An\n01,Lan\n", whole)
+	require.NoError(t, err)
+	require.Regexp(t, "^00,Bình,[^\n]*\n$", strings.TrimPrefix(extended, whole))
+}
+
+func TestForeignOutputIsRefusedAndUnchanged(t *testing.T) {
+	const list = "mrn\n01\n"
+	withoutLeadingZero, err := completeText(t, "mrn\n1\n", "")
+	require.NoError(t, err)
+	for output, expected := range map[string]string{list: "line 1 differs", withoutLeadingZero + "2,": `line 2 has "1"`} {
+		unchanged, err := completeText(t, list, output)
+		require.ErrorContains(t, err, expected)
+		require.Equal(t, output, unchanged)
+	}
+}
+
+func TestFormulaStaysTextAndPhoneNumberStaysIntact(t *testing.T) {
+	output, err := completeText(t, "mrn,=name,phone\n1,=HYPERLINK(A1),+84 (90) 123-4567\n", "")
+	require.NoError(t, err)
+	require.Regexp(t, "^\uFEFFmrn,'=name,phone,.*\n1,'=HYPERLINK\\(A1\\),\\+84 \\(90\\) 123-4567,", output)
+}
+
+func TestBadListNamesItsLine(t *testing.T) {
+	id := protocol.NewID().String()
+	for text, expected := range map[string]string{
+		"mrn,name\n1,An\n1,Lan\n":                               `line 3: column "mrn" is "1", as on line 2`,
+		"mrn,name\n,An\n":                                       `line 2: column "mrn" is empty`,
+		"mrn,name\n1,V\xf9\n":                                   "line 2: cell 2 is not UTF-8",
+		"id,name\n1,An\n":                                       `no header names the column "mrn"`,
+		"mrn,fedfence_patient_id\n1,1.2E+31\n":                  "line 2: column \"fedfence_patient_id\" is \"1.2E+31\"",
+		"mrn,fedfence_patient_id\n1," + id + "\n2," + id + "\n": id + ", as on line 2",
+	} {
+		_, err := ReadList(writeFile(t, text), "mrn")
+		require.ErrorContains(t, err, expected)
+	}
+}

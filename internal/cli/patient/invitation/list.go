@@ -1,0 +1,111 @@
+// Package invitation adds an enrollment code to each row of a registrar's CSV file.
+// Only random patient IDs leave the machine: no cell of the file does.
+package invitation
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/spreadsheet"
+	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const patientIDColumn = "fedfence_patient_id"
+
+// addedColumns follow the input's columns in the output.
+var addedColumns = []string{patientIDColumn, "fedfence_code", "fedfence_link", "fedfence_expires", "fedfence_status"}
+
+// phonePattern matches text that can call no function of a spreadsheet, and that an apostrophe would spoil for an SMS gateway.
+var phonePattern = regexp.MustCompile(`^[-+]?[0-9 ().-]*$`)
+
+// List is a validated input file.
+type List struct {
+	// header and the rows' cells are escaped for the output, and lack addedColumns.
+	header []string
+	rows   []row
+	// keyIndex is that of the registrar's identifier among the cells.
+	keyIndex int
+}
+
+type row struct {
+	cells   []string
+	patient protocol.PatientID
+}
+
+// ReadList reads the CSV file at path, in which keyColumn identifies each patient. If the
+// file is an earlier output, its patients keep their IDs.
+func ReadList(path, keyColumn string) (*List, error) {
+	file, err := csvfile.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	table, err := file.FindTable([]string{keyColumn}, nil)
+	if err != nil {
+		return nil, err
+	}
+	keyIndexes, err := table.FindColumns([]string{keyColumn})
+	if err != nil {
+		return nil, err
+	}
+	list := new(List)
+	var copiedIndexes []int
+	for index, name := range table.Names {
+		if !slices.Contains(addedColumns, name) {
+			list.header, copiedIndexes = append(list.header, escapeCell(name)), append(copiedIndexes, index)
+		}
+	}
+	if list.keyIndex = slices.Index(copiedIndexes, keyIndexes[0]); list.keyIndex < 0 {
+		return nil, fmt.Errorf("column %q is one that this command writes, expected your own identifier of each patient", keyColumn)
+	}
+	lineByKey, patientIndex := make(map[string]int), slices.Index(table.Names, patientIDColumn)
+	lineByPatient := make(map[protocol.PatientID]int)
+	return list, table.ForEachRow(func(source csvfile.Row) error {
+		parsed, err := parseRow(source, copiedIndexes, patientIndex)
+		if err != nil {
+			return err
+		}
+		key := parsed.cells[list.keyIndex]
+		switch {
+		case key == "":
+			return fmt.Errorf("column %q is empty", keyColumn)
+		case lineByKey[key] != 0:
+			return fmt.Errorf("column %q is %.40q, as on line %d: remove one of the rows", keyColumn, key, lineByKey[key])
+		case lineByPatient[parsed.patient] != 0:
+			return fmt.Errorf("column %q is %v, as on line %d", patientIDColumn, parsed.patient, lineByPatient[parsed.patient])
+		}
+		list.rows, lineByKey[key], lineByPatient[parsed.patient] = append(list.rows, parsed), source.Line, source.Line
+		return nil
+	})
+}
+
+// parseRow draws a patient ID unless the cell at patientIndex, which may be -1, has one.
+func parseRow(source csvfile.Row, copiedIndexes []int, patientIndex int) (row, error) {
+	parsed := row{cells: make([]string, len(copiedIndexes)), patient: protocol.NewID()}
+	for i, index := range copiedIndexes {
+		cell, err := source.ReadCell(index)
+		if err != nil {
+			return parsed, err
+		}
+		parsed.cells[i] = escapeCell(cell)
+	}
+	if patientIndex < 0 {
+		return parsed, nil
+	}
+	text, err := source.ReadCell(patientIndex)
+	if text != "" && parsed.patient.UnmarshalText([]byte(text)) != nil {
+		err = fmt.Errorf("column %q is %.40q, expected 32 hexadecimal digits", patientIDColumn, text)
+	}
+	return parsed, err
+}
+
+func escapeCell(text string) string {
+	if phonePattern.MatchString(text) {
+		return text
+	}
+	return spreadsheet.EscapeCell(text)
+}
+
+// CountRows returns the number of patients.
+func (l *List) CountRows() int { return len(l.rows) }
