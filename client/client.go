@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
@@ -123,11 +122,12 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 	}
 	c := &Client{cluster: cluster, options: options}
 	ledgerTLS, aggregatorTLS := newTLSConfig(roots, protocol.LedgerServerName), newTLSConfig(roots, protocol.AggregatorServerName)
+	ledgerTLS.VerifyConnection, aggregatorTLS.VerifyConnection = c.directory.refuseRevokedNode, c.directory.refuseRevokedNode
 	if options.Credential != nil {
 		ledgerTLS.Certificates = []tls.Certificate{*options.Credential}
 	}
 	ledgerLink, aggregatorLink := &link{isPooled: true}, &link{isPooled: true}
-	c.directory.clusterFile, c.directory.cachePath = cluster.ListServers(), options.ServerListPath
+	c.directory.cluster, c.directory.cachePath = cluster, options.ServerListPath
 	c.directory.newLedger = func(ledger protocol.Server) *server {
 		return &server{
 			Server: ledger, services: newControlServices(c, ledger.Address), tls: ledgerTLS, pooledLink: ledgerLink,
@@ -147,9 +147,4 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 func (c *Client) Cluster() *protocol.Cluster { return c.cluster }
 
 // Close closes the pooled connections that no call is using.
-func (c *Client) Close() {
-	servers := c.directory.current.Load()
-	for _, target := range slices.Concat(servers.ledgers.listAll(), servers.aggregators.listAll()) {
-		target.pool.closeIdleConnections()
-	}
-}
+func (c *Client) Close() { c.directory.current.Load().closeIdleConnections() }

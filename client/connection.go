@@ -32,18 +32,11 @@ func newTLSConfig(roots *x509.CertPool, serverName string) *tls.Config {
 // link is what a Patient, a Device or a pool remembers of its path to the servers of
 // one role. They share a server name and ticket keys, so one TLS session resumes at any of them.
 type link struct {
-	session atomic.Pointer[tls.ClientSessionState]
+	session atomic.Pointer[savedSession]
 	// roundTrip is the longest step of the latest connection set-up, which includes the server's queue.
 	roundTrip atomic.Int64
 	isPooled  bool
 }
-
-func (l *link) Get(string) (*tls.ClientSessionState, bool) {
-	session := l.session.Load()
-	return session, session != nil
-}
-
-func (l *link) Put(_ string, session *tls.ClientSessionState) { l.session.Store(session) }
 
 func (l *link) getRoundTrip() time.Duration { return time.Duration(l.roundTrip.Load()) }
 
@@ -87,7 +80,7 @@ func (c *Client) dialTLS(attempt *attemptContext) (*connection, error) {
 	dialDuration := time.Since(startTime)
 	attempt.link.roundTrip.Store(int64(max(dialDuration, attempt.link.getRoundTrip())))
 	config := attempt.server.tls.Clone()
-	config.ClientSessionCache = attempt.link
+	config.ClientSessionCache = sessionCache{attempt.link, len(c.directory.current.Load().revoked.names)}
 	if len(attempt.standbyToken) > 0 {
 		config.NextProtos = append(slices.Clip(config.NextProtos), protocol.FormatStandbyProtocol(attempt.standbyToken))
 	}

@@ -33,6 +33,7 @@ type controlServices struct {
 	auditor    fedfencev1connect.AuditorServiceClient
 	receipt    fedfencev1connect.ReceiptServiceClient
 	operator   fedfencev1connect.OperatorServiceClient
+	security   fedfencev1connect.SecurityServiceClient
 }
 
 func newControlServices(c *Client, address string) *controlServices {
@@ -47,6 +48,7 @@ func newControlServices(c *Client, address string) *controlServices {
 		study:      fedfencev1connect.NewStudyServiceClient(httpClient, baseURL, options),
 		auditor:    fedfencev1connect.NewAuditorServiceClient(httpClient, baseURL, options),
 		receipt:    fedfencev1connect.NewReceiptServiceClient(httpClient, baseURL, options),
+		security:   fedfencev1connect.NewSecurityServiceClient(httpClient, baseURL, options),
 		operator:   fedfencev1connect.NewOperatorServiceClient(httpClient, baseURL, options),
 	}
 }

@@ -22,6 +22,21 @@ func (c *Client) IssueEnrollmentCode(ctx context.Context, patient *protocol.Pati
 		})
 }
 
+// IssueEnrollmentCodes returns a one-time code for each of up to 1,000 patients, and "" for one who
+// is enrolled. A new patient's ID comes from protocol.NewID. It requires the registrar role.
+func (c *Client) IssueEnrollmentCodes(
+	ctx context.Context, patients []protocol.PatientID, lifetime time.Duration, options ...CallOption,
+) (*fedfencev1.IssueEnrollmentCodesResponse, error) {
+	request := &fedfencev1.IssueEnrollmentCodesRequest{LifetimeMs: lifetime.Milliseconds()}
+	for _, patient := range patients {
+		request.PatientIds = append(request.PatientIds, patient[:])
+	}
+	return callLedger(ctx, c, call{operation: "IssueEnrollmentCodes"}, options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.IssueEnrollmentCodesResponse, error) {
+			return services.enrollment.IssueEnrollmentCodes(ctx, request)
+		})
+}
+
 // RedeemEnrollmentCode registers key as the patient key that code allows. Store
 // the private key first. Repeating the call with the same key changes nothing.
 func (c *Client) RedeemEnrollmentCode(ctx context.Context, code string, key protocol.PublicKey, options ...CallOption) (*fedfencev1.RedeemEnrollmentCodeResponse, error) {

@@ -45,6 +45,7 @@ type middleware func(server string, writer http.ResponseWriter, request *http.Re
 // mockExchange is three ledger servers and two aggregators on loopback that share one state.
 type mockExchange struct {
 	cluster    *protocol.Cluster
+	directory  string
 	servers    map[string]*httptest.Server
 	middleware atomic.Pointer[middleware]
 	// These count for the sockets of the clients from newClient.
@@ -70,7 +71,7 @@ func startMockExchange(t testing.TB) *mockExchange {
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{2}}}, []float32{1, 2}, nil)
 	require.NoError(t, err)
 	m := &mockExchange{
-		cluster: nodes.Description, servers: map[string]*httptest.Server{}, token: protocol.MAC{1},
+		cluster: nodes.Description, directory: nodes.Directory, servers: map[string]*httptest.Server{}, token: protocol.MAC{1},
 		positions: map[uint32]uint64{}, receipts: map[protocol.Hash]*fedfencev1.Receipt{},
 		task: protocol.Task{
 			Round: 7, CloseTimeMs: mockTimeMs + 60_000, TermsVersion: 1, Scope: mockScope, ParentModelHash: sha256.Sum256(model),

@@ -22,7 +22,16 @@ func (c *Client) EnrollPatient(ctx context.Context, id protocol.PatientID, key p
 
 // RevokePatient ends all mandates of a patient who cannot sign. It requires the registrar role.
 func (c *Client) RevokePatient(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.Receipt, error) {
-	request := &fedfencev1.RevokePatientRequest{RequestId: newRequestID(), PatientId: id[:]}
+	return c.revokePatient(ctx, &fedfencev1.RevokePatientRequest{RequestId: newRequestID(), PatientId: id[:]}, options)
+}
+
+// CloseAccount ends all mandates of a patient, and makes the ledger reject every later grant. It
+// cannot be undone. The patient's keys still read the audit. It requires the registrar role.
+func (c *Client) CloseAccount(ctx context.Context, id protocol.PatientID, options ...CallOption) (*fedfencev1.Receipt, error) {
+	return c.revokePatient(ctx, &fedfencev1.RevokePatientRequest{RequestId: newRequestID(), PatientId: id[:], ClosesAccount: true}, options)
+}
+
+func (c *Client) revokePatient(ctx context.Context, request *fedfencev1.RevokePatientRequest, options []CallOption) (*fedfencev1.Receipt, error) {
 	response, err := callLedger(ctx, c, call{operation: "RevokePatient", isConsentWrite: true}, options,
 		func(ctx context.Context, services *controlServices) (*fedfencev1.RevokePatientResponse, error) {
 			return services.registrar.RevokePatient(ctx, request)

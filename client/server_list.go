@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,11 +74,18 @@ type serverSet struct {
 	list                 protocol.ServerList
 	tag                  string
 	ledgers, aggregators serverGroup
+	revoked              revokedNodes
+}
+
+func (s *serverSet) closeIdleConnections() {
+	for _, target := range slices.Concat(s.ledgers.listAll(), s.aggregators.listAll()) {
+		target.pool.closeIdleConnections()
+	}
 }
 
 // serverDirectory follows the server list that responses carry.
 type serverDirectory struct {
-	clusterFile              protocol.ServerList
+	cluster                  *protocol.Cluster
 	cachePath                string
 	newLedger, newAggregator func(protocol.Server) *server
 
@@ -95,17 +103,33 @@ func (d *serverDirectory) loadServers() {
 	cached, _ := os.ReadFile(d.cachePath)
 	list, err := protocol.ParseServerList(string(cached))
 	if err != nil {
-		list = d.clusterFile
+		list = d.cluster.ListServers()
 	}
-	d.adoptList(list, protocol.ComputeServerListTag(list.EncodeHeader()))
+	revoked := revokedNodes{names: d.cluster.RevokedNodes}.addRevocations(d.cluster, list.Revocations)
+	d.adoptList(list, protocol.ComputeServerListTag(list.EncodeHeader()), revoked)
 }
 
-func (d *serverDirectory) adoptList(list protocol.ServerList, tag string) {
+func (d *serverDirectory) adoptList(list protocol.ServerList, tag string, revoked revokedNodes) {
 	previous := d.current.Load()
+	if len(revoked.names) > len(previous.revoked.names) {
+		// Any open connection may lead to the revoked node, and none is reused for a new server.
+		previous.closeIdleConnections()
+		previous = new(serverSet)
+	}
+	list, clusterFile := list.OmitServers(revoked.names...), d.cluster.ListServers().OmitServers(revoked.names...)
+	list.Revocations = revoked.learned
+	// A call needs a server to try, and another node may have taken over the address of a revoked one.
+	voters := slices.DeleteFunc(clusterFile.Ledgers, func(s protocol.Server) bool { return protocol.IsGateway(s.Name) })
+	if len(voters) == 0 {
+		voters = d.cluster.Ledgers
+	}
+	if len(clusterFile.Aggregators) == 0 {
+		clusterFile.Aggregators = d.cluster.Aggregators
+	}
 	d.current.Store(&serverSet{
-		list: list, tag: tag,
-		ledgers:     previous.ledgers.replaceServers(list.Ledgers, d.clusterFile.Ledgers, d.newLedger),
-		aggregators: previous.aggregators.replaceServers(list.Aggregators, d.clusterFile.Aggregators, d.newAggregator),
+		list: list, tag: tag, revoked: revoked,
+		ledgers:     previous.ledgers.replaceServers(list.Ledgers, voters, d.newLedger),
+		aggregators: previous.aggregators.replaceServers(list.Aggregators, clusterFile.Aggregators, d.newAggregator),
 	})
 }
 
@@ -116,20 +140,25 @@ func (d *serverDirectory) learnServers(sender *server, encoded string) {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	tag := protocol.ComputeServerListTag(encoded)
-	if tag == d.current.Load().tag {
+	tag, current := protocol.ComputeServerListTag(encoded), d.current.Load()
+	if tag == current.tag {
 		return
 	}
 	list, err := protocol.ParseServerList(encoded)
+	revoked := current.revoked.addRevocations(d.cluster, list.Revocations)
 	// A client that reached the sender at an unlisted address uses a proxy, and may not reach the listed ones.
-	if err != nil || !slices.ContainsFunc(slices.Concat(list.Ledgers, list.Aggregators), func(s protocol.Server) bool { return s.Address == sender.Address }) {
-		return
+	isSender := func(s protocol.Server) bool { return s.Address == sender.Address }
+	if err != nil || !slices.ContainsFunc(slices.Concat(list.Ledgers, list.Aggregators), isSender) {
+		if len(revoked.names) == len(current.revoked.names) {
+			return
+		}
+		list, tag = current.list, current.tag
 	}
-	d.adoptList(list, tag)
+	d.adoptList(list, tag, revoked)
 	if d.cachePath == "" {
 		return
 	}
-	if err := durable.WriteFile(d.cachePath, []byte(encoded), 0o600); err != nil {
+	if err := durable.WriteFile(d.cachePath, []byte(strings.Join(d.current.Load().list.EncodeEntries(), ",")), 0o600); err != nil {
 		slog.Warn("the server list was not cached", "error", err)
 	}
 }

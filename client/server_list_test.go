@@ -12,7 +12,8 @@ func newTestDirectory(t *testing.T, clusterFile string) *serverDirectory {
 	list, err := protocol.ParseServerList(clusterFile)
 	require.NoError(t, err)
 	newServer := func(entry protocol.Server) *server { return &server{Server: entry} }
-	directory := &serverDirectory{clusterFile: list, newLedger: newServer, newAggregator: newServer}
+	directory := &serverDirectory{cluster: &protocol.Cluster{Ledgers: list.Ledgers, Aggregators: list.Aggregators},
+		newLedger: newServer, newAggregator: newServer}
 	directory.loadServers()
 	return directory
 }

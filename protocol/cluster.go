@@ -3,7 +3,6 @@ package protocol
 import (
 	"crypto/x509"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 )
@@ -23,12 +22,22 @@ type Cluster struct {
 	CACertificate string `json:"ca_certificate"`
 	// CheckpointKey verifies the ledger's checkpoints. It is a signed-note verifier key.
 	CheckpointKey string `json:"checkpoint_key"`
+	// RetiredCheckpointKeys preceded CheckpointKey, oldest first.
+	RetiredCheckpointKeys []RetiredKey `json:"retired_checkpoint_keys,omitempty"`
+	// RevokedNodes names the nodes whose certificates a client must refuse. The server list adds later ones.
+	RevokedNodes []string `json:"revoked_nodes,omitempty"`
 	// Ledgers serve the control API.
 	Ledgers []Server `json:"ledgers"`
 	// Gateways are ledger replicas that never vote. Patients' calls prefer them.
 	Gateways []Server `json:"gateways,omitempty"`
 	// Aggregators serve the device API.
 	Aggregators []Server `json:"aggregators"`
+}
+
+// RetiredKey is a checkpoint key that a rotation replaced. It signed no tree above MaxTreeSize.
+type RetiredKey struct {
+	Key         string `json:"key"`
+	MaxTreeSize uint64 `json:"max_tree_size"`
 }
 
 // Server is a node and the host:port on which it serves clients.
@@ -59,10 +68,12 @@ func LoadCluster(path string) (*Cluster, error) {
 
 // NewCertPool returns a pool that holds only the cluster's CA certificate.
 func (c *Cluster) NewCertPool() (*x509.CertPool, error) {
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM([]byte(c.CACertificate)) {
-		return nil, errors.New("ca_certificate in the cluster file is not a PEM certificate")
+	authority, err := c.ParseAuthority()
+	if err != nil {
+		return nil, err
 	}
+	pool := x509.NewCertPool()
+	pool.AddCert(authority)
 	return pool, nil
 }
 

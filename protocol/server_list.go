@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -28,6 +29,8 @@ func IsGateway(name string) bool { return strings.HasPrefix(name, GatewayNamePre
 // ServerList holds the servers of a cluster. Ledgers includes the gateways.
 type ServerList struct {
 	Ledgers, Aggregators []Server
+	// Revocations are unverified after ParseServerList.
+	Revocations []NodeRevocation
 }
 
 // ListServers returns the servers of the cluster file.
@@ -35,9 +38,8 @@ func (c *Cluster) ListServers() ServerList {
 	return ServerList{Ledgers: slices.Concat(c.Ledgers, c.Gateways), Aggregators: c.Aggregators}
 }
 
-// EncodeHeader returns entries of the form "ROLE NAME ADDRESS", separated by commas: the sorted
-// ledgers, and then as many of the sorted aggregators as fit in MaxServerListSize.
-func (l ServerList) EncodeHeader() string {
+// EncodeEntries returns the sorted ledgers as "ledger NAME ADDRESS", the revocations as "revoked NAME SIGNATURE", and the sorted aggregators.
+func (l ServerList) EncodeEntries() []string {
 	encodeEntries := func(role string, servers []Server) (entries []string) {
 		for _, server := range servers {
 			entries = append(entries, role+" "+server.Name+" "+server.Address)
@@ -45,7 +47,16 @@ func (l ServerList) EncodeHeader() string {
 		slices.Sort(entries)
 		return entries
 	}
-	encoded := strings.Join(append(encodeEntries("ledger", l.Ledgers), encodeEntries("aggregator", l.Aggregators)...), ",")
+	entries := encodeEntries("ledger", l.Ledgers)
+	for _, revocation := range l.Revocations {
+		entries = append(entries, "revoked "+revocation.Name+" "+base64.StdEncoding.EncodeToString(revocation.Signature))
+	}
+	return append(entries, encodeEntries("aggregator", l.Aggregators)...)
+}
+
+// EncodeHeader returns as many entries as fit in MaxServerListSize, separated by commas.
+func (l ServerList) EncodeHeader() string {
+	encoded := strings.Join(l.EncodeEntries(), ",")
 	if len(encoded) > MaxServerListSize {
 		return encoded[:max(0, strings.LastIndexByte(encoded[:MaxServerListSize], ','))]
 	}
@@ -60,6 +71,9 @@ func ParseServerList(encoded string) (list ServerList, err error) {
 			return list, fmt.Errorf("server list has the entry %.100q, expected ROLE NAME ADDRESS", entry)
 		case fields[0] == "ledger":
 			list.Ledgers = append(list.Ledgers, Server{Name: fields[1], Address: fields[2]})
+		case fields[0] == "revoked":
+			signature, _ := base64.StdEncoding.DecodeString(fields[2]) // A malformed signature fails verification.
+			list.Revocations = append(list.Revocations, NodeRevocation{Name: fields[1], Signature: signature})
 		case fields[0] == "aggregator":
 			list.Aggregators = append(list.Aggregators, Server{Name: fields[1], Address: fields[2]})
 		}

@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: "A round is unpublished {{ $value | humanizeDuration }} after its deadline."
 
+      - alert: FedfenceStudyAborting
+        # A replica without a majority has not heard of later rounds.
+        expr: max by (study) (fedfence_ledger_consecutive_aborted_rounds and on (instance) fedfence_ledger_has_quorum == 1) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "Study {{ $labels.study }} has aborted its last {{ $value }} rounds."
+
       - alert: FedfenceCohortsReduced
         # The ratio rises for a moment whenever the aggregators test for more capacity.
         expr: min(avg_over_time(fedfence_aggregator_cohort_capacity_ratio[10m])) < 0.95
@@ -79,3 +86,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+
+      - alert: FedfenceBackupOld
+        # Each backup reports to one replica, which may restart or stop. The value is 0 before the first.
+        expr: time() - max(max_over_time(fedfence_ledger_backup_timestamp_seconds[1h])) > 1800
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: No backup has completed for an hour, or none has ever.
+
+      - alert: FedfenceAccessLogFailing
+        expr: increase(fedfence_ledger_access_log_errors_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its access log, and refuses the reads of staff."
+
+      - alert: FedfenceSecretOutdated
+        expr: fedfence_secret_generation < on (role) group_left max by (role) (fedfence_secret_generation)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the current secret of its role."

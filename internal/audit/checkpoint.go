@@ -4,8 +4,6 @@
 package audit
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -25,7 +23,7 @@ type Checkpoint struct {
 
 // SignCheckpoint returns a c2sp.org/tlog-checkpoint note. Its origin is the signer's name.
 func SignCheckpoint(signer note.Signer, checkpoint Checkpoint) ([]byte, error) {
-	return note.Sign(&note.Note{Text: formatCheckpoint(signer.Name(), checkpoint)}, signer)
+	return note.Sign(&note.Note{Text: formatCheckpoint(signer.Name(), checkpoint)}, listSigners(signer)...)
 }
 
 func formatCheckpoint(origin string, checkpoint Checkpoint) string {
@@ -37,46 +35,38 @@ type Verifier struct {
 	cluster protocol.ClusterID
 	// firstCluster began the ledger. It differs from cluster after a restore.
 	firstCluster protocol.ClusterID
-	key          note.Verifier
+	keys         *keyring
 }
 
-// NewVerifier trusts only the IDs and the checkpoint key in description.
+// NewVerifier trusts only the IDs, the checkpoint keys and the certificate authority in description.
 func NewVerifier(description *protocol.Cluster) (*Verifier, error) {
-	key, err := note.NewVerifier(description.CheckpointKey)
+	keys, err := newKeyring(description)
 	if err != nil {
-		return nil, fmt.Errorf("checkpoint_key in the cluster file: %w", err)
+		return nil, err
 	}
 	clusters := slices.Concat(description.PreviousIDs, []protocol.ClusterID{description.ID})
-	return &Verifier{cluster: description.ID, firstCluster: clusters[0], key: key}, nil
-}
-
-// openNote returns the text of a note that the cluster's key signed.
-func (v *Verifier) openNote(description string, signed []byte) (string, error) {
-	opened, err := note.Open(signed, note.VerifierList(v.key))
-	if _, ok := errors.AsType[*note.UnverifiedNoteError](err); ok {
-		origin, _, _ := bytes.Cut(signed, []byte("\n"))
-		return "", fmt.Errorf("%s of %.80q is not signed by the checkpoint key of cluster %v: is this the right cluster file?", description, origin, v.cluster)
-	}
-	if err != nil {
-		return "", fmt.Errorf("%s: %w", description, err)
-	}
-	return opened.Text, nil
+	return &Verifier{cluster: description.ID, firstCluster: clusters[0], keys: keys}, nil
 }
 
 // OpenCheckpoint verifies and parses a signed checkpoint.
 func (v *Verifier) OpenCheckpoint(signed []byte) (Checkpoint, error) {
-	text, err := v.openNote("checkpoint", signed)
+	checkpoint, _, err := v.openCheckpoint(signed)
+	return checkpoint, err
+}
+
+func (v *Verifier) openCheckpoint(signed []byte) (Checkpoint, checkpointKey, error) {
+	text, key, err := v.keys.openNote(signed)
 	if err != nil {
-		return Checkpoint{}, err
+		return Checkpoint{}, key, err
 	}
 	if lines := strings.Split(text, "\n"); len(lines) == 4 {
 		size, sizeErr := strconv.ParseUint(lines[1], 10, 62)
 		root, rootErr := tlog.ParseHash(lines[2])
-		if checkpoint := (Checkpoint{size, root}); sizeErr == nil && rootErr == nil && formatCheckpoint(v.key.Name(), checkpoint) == text {
-			return checkpoint, nil
+		if checkpoint := (Checkpoint{size, root}); sizeErr == nil && rootErr == nil && formatCheckpoint(key.Name(), checkpoint) == text {
+			return checkpoint, key, key.checkTreeSize(size)
 		}
 	}
-	return Checkpoint{}, fmt.Errorf("signed note is not a checkpoint: expected three lines with origin %s, a size and a root hash", v.key.Name())
+	return Checkpoint{}, key, fmt.Errorf("signed note is not a checkpoint: expected three lines with origin %s, a size and a root hash", key.Name())
 }
 
 // CheckConsistency verifies that the tree of later begins with that of earlier.

@@ -20,6 +20,7 @@ type state struct {
 	FormatVersion   uint32
 	RestorePosition uint64
 	Credentials     credentialState
+	Nodes           nodeState
 	Patients        map[protocol.PatientID]*patientState
 	// Studies is indexed by study ID minus 1.
 	Studies []*studyState
@@ -33,6 +34,7 @@ type patientState struct {
 	Key               protocol.PublicKey
 	KeyGeneration     uint32
 	RevokeAllPosition uint64
+	IsClosed          bool
 	// AuthorizedFingerprints are those of the keys that are authorized in KeyGeneration.
 	AuthorizedFingerprints []protocol.ID
 	// Studies is in ID order.
@@ -97,6 +99,9 @@ func (s *state) applyEntry(entry Entry) (err error) {
 		}
 		s.Cluster, s.RestorePosition = protocol.ClusterID(kind.Restore.GetClusterId()), record.GetPosition()
 		s.Summary.RestoreCount++
+		s.Nodes = nodeState{}
+	case *fedfencev1.Command_RotateSecret:
+		err = s.Nodes.rotateSecret(kind.RotateSecret)
 	case *fedfencev1.Command_CreateStudy:
 		expected.studyID, err = s.createStudy(record.GetCommand().GetActor(), kind.CreateStudy)
 	case *fedfencev1.Command_RegisterCredential:
@@ -106,7 +111,7 @@ func (s *state) applyEntry(entry Entry) (err error) {
 	case *fedfencev1.Command_MarkBenchmarkCluster:
 		s.Summary.IsBenchmarkCluster, err = true, compareField("position of the benchmark mark", record.GetPosition(), 1)
 	default:
-		err = s.changeStudy(record)
+		err = cmp.Or(s.Nodes.checkCoordinator(record.GetCommand()), s.changeStudy(record))
 	}
 	if err != nil {
 		return err
@@ -169,11 +174,15 @@ func (s *state) changeConsent(entry Entry) (expected effect, err error) {
 		patient.Key, patient.KeyGeneration = rotation.GetPublicKey(), patient.KeyGeneration+1
 		expected.keyGeneration, patient.AuthorizedFingerprints = patient.KeyGeneration, nil
 	}
+	patient.IsClosed = patient.IsClosed || entry.Record.GetCommand().GetRegistrarRevoke().GetClosesAccount()
 	expected.ended = s.endMandates(patient, entry.StudyID, position)
 	return expected, nil
 }
 
 func (s *state) applyGrant(patient *patientState, grant *protocol.Grant, position uint64) (expected effect, err error) {
+	if patient.IsClosed {
+		return expected, errors.New("grant follows the closure of the patient's account")
+	}
 	study, last := s.Studies[grant.Study-1], patient.getConsent(grant.Study)
 	previousPosition := max(last.Position, patient.RevokeAllPosition)
 	isFirstAfterRestore := grant.PreviousPosition == 0 && previousPosition == s.RestorePosition

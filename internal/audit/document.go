@@ -21,7 +21,12 @@ type Document struct {
 	Receipt *Receipt
 	// records is the unread rest of an export.
 	records *bufio.Reader
+	key     checkpointKey
 }
+
+// HasRetiredKey reports whether a rotation has replaced the key that signed the document. Whoever
+// stole that key can sign any tree up to its last size, so only consistency with a later checkpoint is proof.
+func (d *Document) HasRetiredKey() bool { return d.key.isRetired }
 
 // IsExport reports whether ReplayExport accepts the document.
 func (d *Document) IsExport() bool { return d.records != nil }
@@ -34,7 +39,7 @@ func (v *Verifier) OpenDocument(source io.Reader) (document *Document, err error
 	// A read error recurs below.
 	if prefix, _ := reader.Peek(len(exportHeaderPrefix)); string(prefix) == exportHeaderPrefix {
 		document.records = reader
-		document.Checkpoint, err = v.readExportHeader(reader)
+		document.Checkpoint, document.key, err = v.readExportHeader(reader)
 		return document, err
 	}
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)), maxTextBytes+1))
@@ -52,10 +57,10 @@ func (v *Verifier) OpenDocument(source io.Reader) (document *Document, err error
 	switch text = bytes.Join(lines, nil); {
 	case bytes.HasPrefix(text, []byte(receiptHeaderPrefix)):
 		if document.Receipt, err = v.OpenReceipt(text); err == nil {
-			document.Checkpoint = document.Receipt.Checkpoint
+			document.Checkpoint, document.key = document.Receipt.Checkpoint, document.Receipt.key
 		}
 	case bytes.HasPrefix(text, []byte("fedfence/")):
-		document.Checkpoint, err = v.OpenCheckpoint(text)
+		document.Checkpoint, document.key, err = v.openCheckpoint(text)
 	default:
 		err = errors.New("file is not a receipt, a checkpoint or a ledger export")
 	}

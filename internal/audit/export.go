@@ -89,15 +89,15 @@ func compareRoots(actual, expected Checkpoint) error {
 	return nil
 }
 
-func (v *Verifier) readExportHeader(reader *bufio.Reader) (Checkpoint, error) {
+func (v *Verifier) readExportHeader(reader *bufio.Reader) (Checkpoint, checkpointKey, error) {
 	if line, _ := reader.ReadSlice('\n'); string(line) != exportHeader {
-		return Checkpoint{}, fmt.Errorf("export begins with %.40q, expected %q", line, exportHeader)
+		return Checkpoint{}, checkpointKey{}, fmt.Errorf("export begins with %.40q, expected %q", line, exportHeader)
 	}
 	signed, err := readFrame(reader, 0)
 	if err != nil {
-		return Checkpoint{}, fmt.Errorf("checkpoint: %w", err)
+		return Checkpoint{}, checkpointKey{}, fmt.Errorf("checkpoint: %w", err)
 	}
-	return v.OpenCheckpoint(signed)
+	return v.openCheckpoint(signed)
 }
 
 // readFrame returns a frame's bytes, and the trailerSize bytes after them.

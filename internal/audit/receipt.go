@@ -66,6 +66,7 @@ type Receipt struct {
 	Terms *protocol.Terms
 	// LastVersions is signed by the ledger. Only a replay can prove it.
 	LastVersions []*fedfencev1.LastVersion
+	key          checkpointKey
 }
 
 // OpenReceipt verifies and parses a receipt.
@@ -74,11 +75,11 @@ func (v *Verifier) OpenReceipt(data []byte) (*Receipt, error) {
 	if err != nil {
 		return nil, fmt.Errorf("receipt is malformed: %w", err)
 	}
-	checkpoint, err := v.OpenCheckpoint(signedCheckpoint)
+	checkpoint, key, err := v.openCheckpoint(signedCheckpoint)
 	if err != nil {
 		return nil, err
 	}
-	content, err := v.openContent(extra)
+	content, err := openContent(key, extra)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +90,7 @@ func (v *Verifier) OpenReceipt(data []byte) (*Receipt, error) {
 	if err != nil {
 		return nil, &PositionError{Position: index + 1, Err: err}
 	}
-	receipt := &Receipt{Checkpoint: checkpoint, Entry: entry, StudyName: content.GetStudyName(), LastVersions: content.GetLastVersions()}
+	receipt := &Receipt{Checkpoint: checkpoint, Entry: entry, StudyName: content.GetStudyName(), LastVersions: content.GetLastVersions(), key: key}
 	if grant, isGrant := entry.Payload.(*protocol.Grant); isGrant && grant.TermsHash != (protocol.Hash{}) {
 		if hash := protocol.ComputeTermsHash(content.GetTerms()); hash != grant.TermsHash {
 			return nil, fmt.Errorf("receipt holds terms with the hash %x, but its grant signs %x", hash, grant.TermsHash)
@@ -124,14 +125,14 @@ func splitReceipt(data []byte) (extra []byte, index uint64, proof tlog.RecordPro
 	return extra, index, proof, signedCheckpoint, nil
 }
 
-func (v *Verifier) openContent(signed []byte) (*fedfencev1.ReceiptContent, error) {
-	text, err := v.openNote("extra line", signed)
+func openContent(key note.Verifier, signed []byte) (*fedfencev1.ReceiptContent, error) {
+	opened, err := note.Open(signed, note.VerifierList(key))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("extra line is not signed by the checkpoint key: %w", err)
 	}
-	encoded, hasHeader := strings.CutPrefix(text, contentHeader)
+	encoded, hasHeader := strings.CutPrefix(opened.Text, contentHeader)
 	if !hasHeader {
-		return nil, fmt.Errorf("extra line begins with %.40q, expected %q", text, contentHeader)
+		return nil, fmt.Errorf("extra line begins with %.40q, expected %q", opened.Text, contentHeader)
 	}
 	data, err := base64.StdEncoding.DecodeString(encoded)
 	content := new(fedfencev1.ReceiptContent)

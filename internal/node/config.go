@@ -3,8 +3,6 @@
 package node
 
 import (
-	"crypto/hkdf"
-	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -15,7 +13,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"golang.org/x/mod/sumdb/note"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
@@ -41,6 +38,8 @@ const (
 	SettingsFormatVersion = 1
 	// SecretSize is the length of Settings.Secret in bytes.
 	SecretSize = 32
+	// defaultAccessLogMiB holds about 2 million entries.
+	defaultAccessLogMiB = 256
 )
 
 // Settings is the content of node.json. The node's role and name are in its credential.
@@ -52,8 +51,14 @@ type Settings struct {
 	PeerAddress string `json:"peer_address,omitempty"`
 	// Secret is shared by all nodes of one role.
 	Secret []byte `json:"secret"`
+	// SecretGeneration counts the rotations of Secret. The node writes it, and the keys below, when it learns of one.
+	SecretGeneration uint32 `json:"secret_generation,omitempty"`
 	// CheckpointSigningKey is the signed-note key that all ledgers share.
 	CheckpointSigningKey string `json:"checkpoint_signing_key,omitempty"`
+	// CheckpointCertificate certifies that key after a rotation.
+	CheckpointCertificate []byte `json:"checkpoint_certificate,omitempty"`
+	// RevokedNodes are refused from the start, before the node has reached the ledger.
+	RevokedNodes []string `json:"revoked_nodes,omitempty"`
 }
 
 // Config is the configuration of a running node. Callers may change its fields
@@ -73,11 +78,9 @@ type Config struct {
 	NoiseSeedPath string
 	// ObjectStorePath is the file, usually absent, that names a ledger's object store.
 	ObjectStorePath string
-	Cluster         *protocol.Cluster
-	// Secret is shared by all nodes of the role. Use it only through DeriveKey.
-	Secret []byte
-	// CheckpointSigner is nil on aggregators. Its name is the origin of the ledger's checkpoints.
-	CheckpointSigner note.Signer
+	// AccessLogBytes bounds a ledger's access log of each role.
+	AccessLogBytes int64
+	Cluster        *protocol.Cluster
 	// Routes maps a peer's advertised address to the address to dial instead.
 	Routes map[string]string
 	// ClockOffset is added to the wall clock, to test clock faults.
@@ -91,6 +94,7 @@ type Config struct {
 
 	credential *credentialFile
 	roots      *x509.CertPool
+	trust      *trustState
 }
 
 // LoadSettings reads node.json from a node directory.
@@ -106,6 +110,11 @@ func LoadSettings(directory string) (*Settings, error) {
 		return nil, fmt.Errorf("%s has a secret of %d bytes, expected %d", path, len(settings.Secret), SecretSize)
 	}
 	return settings, nil
+}
+
+// SaveSettings atomically replaces node.json in a node directory.
+func SaveSettings(directory string, settings *Settings) error {
+	return jsonfile.WriteValue(filepath.Join(directory, SettingsFileName), settings, 0o600)
 }
 
 // LoadConfig reads a node directory. It changes nothing on disk.
@@ -133,16 +142,18 @@ func LoadConfig(directory string) (*Config, error) {
 		DataDirectory:     filepath.Join(directory, DataDirectoryName),
 		NoiseSeedPath:     filepath.Join(directory, NoiseSeedFileName),
 		ObjectStorePath:   filepath.Join(directory, ObjectStoreFileName),
+		AccessLogBytes:    defaultAccessLogMiB << 20,
 		Cluster:           cluster,
-		Secret:            settings.Secret,
 		Routes:            map[string]string{},
 		Metrics:           prometheus.NewRegistry(),
 		Logger:            slog.With("node", identity.Name),
 		credential:        newCredentialFile(credentialPath, credential),
+		trust:             &trustState{directory: directory},
 	}
 	if err := config.parseSettings(settings); err != nil {
 		return nil, fmt.Errorf("node directory %s: %w", directory, err)
 	}
+	config.Metrics.MustRegister(config.newGenerationGauge())
 	config.Metrics.MustRegister(config.newExpiryGauge(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return config, nil
 }
@@ -157,9 +168,6 @@ func (c *Config) parseSettings(settings *Settings) (err error) {
 	}
 	switch c.Role {
 	case pki.RoleLedger:
-		if c.CheckpointSigner, err = note.NewSigner(settings.CheckpointSigningKey); err != nil {
-			return fmt.Errorf("checkpoint_signing_key: %w", err)
-		}
 	case pki.RoleAggregator:
 		if _, err := ParseHost(c.PeerAddress); err != nil {
 			return fmt.Errorf("peer_address: %w", err)
@@ -168,7 +176,8 @@ func (c *Config) parseSettings(settings *Settings) (err error) {
 		return fmt.Errorf("credential has role %s, expected ledger or aggregator", c.Role)
 	}
 	_, err = ParseHost(c.Address)
-	return err
+	c.trust.revokeNodes(settings.RevokedNodes)
+	return errors.Join(err, c.useSecrets(settings))
 }
 
 // ListLedgerMembers returns the names and addresses of the cluster file's ledgers.
@@ -182,13 +191,4 @@ func (c *Config) ListLedgerMembers() (members []*fedfencev1.Member) {
 // ReadClock returns the node's wall clock.
 func (c *Config) ReadClock() time.Time {
 	return time.Now().Add(c.ClockOffset)
-}
-
-// DeriveKey returns a key that is equal on all nodes of the role and independent for each label.
-func (c *Config) DeriveKey(label string) [32]byte {
-	key, err := hkdf.Key(sha256.New, c.Secret, c.Cluster.ID[:], label, 32)
-	if err != nil {
-		panic(err) // Only for lengths that LoadConfig and the constant above exclude.
-	}
-	return [32]byte(key)
 }

@@ -30,17 +30,17 @@ func loadWithFlags(t *testing.T, role pki.Role, arguments ...string) (*node.Conf
 
 func TestKeysAreSharedWithinOneRole(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 3, 2)
-	key := cluster.Aggregators[0].DeriveKey("ticket")
-	require.Equal(t, key, cluster.Aggregators[1].DeriveKey("ticket"))
-	require.Equal(t, key, cluster.AddNode(t, pki.RoleAggregator).DeriveKey("ticket"))
-	require.NotEqual(t, key, cluster.Aggregators[0].DeriveKey("token"))
-	require.NotEqual(t, key, cluster.Ledgers[0].DeriveKey("ticket"))
-	require.Nil(t, cluster.Aggregators[0].CheckpointSigner)
+	key := cluster.Aggregators[0].GetSecrets().DeriveKey("ticket")
+	require.Equal(t, key, cluster.Aggregators[1].GetSecrets().DeriveKey("ticket"))
+	require.Equal(t, key, cluster.AddNode(t, pki.RoleAggregator).GetSecrets().DeriveKey("ticket"))
+	require.NotEqual(t, key, cluster.Aggregators[0].GetSecrets().DeriveKey("token"))
+	require.NotEqual(t, key, cluster.Ledgers[0].GetSecrets().DeriveKey("ticket"))
+	require.Nil(t, cluster.Aggregators[0].GetSecrets().CheckpointSigner)
 
 	verifier, err := note.NewVerifier(cluster.Description.CheckpointKey)
 	require.NoError(t, err)
 	for _, ledger := range append(cluster.Ledgers, cluster.AddNode(t, pki.RoleLedger)) {
-		signed, err := note.Sign(&note.Note{Text: "checkpoint\n"}, ledger.CheckpointSigner)
+		signed, err := note.Sign(&note.Note{Text: "checkpoint\n"}, ledger.GetSecrets().CheckpointSigner)
 		require.NoError(t, err)
 		_, err = note.Open(signed, note.VerifierList(verifier))
 		require.NoError(t, err)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -20,6 +21,7 @@ type Flags struct {
 	peerListenAddress string
 	metricsAddress    string
 	noiseSeedPath     string
+	accessLogMiB      uint32
 	routes            []string
 	clockOffset       time.Duration
 }
@@ -34,6 +36,8 @@ func AddFlags(set *pflag.FlagSet, role pki.Role) *Flags {
 		set.StringVar(&flags.peerListenAddress, "peer-listen", "", "`host:port` to bind for other aggregators (default: the advertised peer address)")
 		set.StringVar(&flags.noiseSeedPath, "noise-seed-file", "",
 			"`file` to which the noise seeds of a benchmark cluster are appended; no other cluster writes it (default: "+NoiseSeedFileName+" in the node directory)")
+	} else {
+		set.Uint32Var(&flags.accessLogMiB, "access-log-mib", defaultAccessLogMiB, "`size` limit of the access log, for each role of readers")
 	}
 	set.StringVar(&flags.metricsAddress, "metrics-address", "",
 		"`host:port` for /metrics, /healthz, /readyz and /debug/pprof/ over plain HTTP; the host defaults to loopback (default: disabled)")
@@ -68,6 +72,9 @@ func (f *Flags) LoadConfig() (*Config, error) {
 	config.ListenAddress = cmp.Or(f.listenAddress, config.ListenAddress)
 	config.PeerListenAddress = cmp.Or(f.peerListenAddress, config.PeerListenAddress)
 	config.NoiseSeedPath = cmp.Or(f.noiseSeedPath, config.NoiseSeedPath)
+	if config.AccessLogBytes = int64(f.accessLogMiB) << 20; f.role == pki.RoleLedger && f.accessLogMiB == 0 {
+		return nil, errors.New("--access-log-mib is 0, expected at least 1")
+	}
 	config.MetricsAddress = f.metricsAddress
 	config.ClockOffset = f.clockOffset
 	return config, nil

@@ -52,18 +52,19 @@ func ParseHost(address string) (string, error) {
 // and verified if given. Any node of the role can resume the sessions of the others.
 func (c *Config) NewServerTLSConfig() *tls.Config {
 	config := &tls.Config{
-		MinVersion:     tls.VersionTLS13,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.GetCredential(), nil },
-		ClientAuth:     tls.VerifyClientCertIfGiven,
-		ClientCAs:      c.roots,
-		Time:           c.ReadClock,
+		MinVersion:       tls.VersionTLS13,
+		GetCertificate:   func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.GetCredential(), nil },
+		ClientAuth:       tls.VerifyClientCertIfGiven,
+		ClientCAs:        c.roots,
+		Time:             c.ReadClock,
+		VerifyConnection: c.refuseRevokedPeer,
 	}
 	c.useRotatingTicketKeys(config)
 	return config
 }
 
 // DialPeer opens a mutual TLS connection to a node of the given role, through
-// Routes. If alpn is not empty, the peer must select one of its protocols.
+// Routes. If alpn is not empty, the peer must select one of its protocols. The peer's revocation closes it.
 func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, alpn ...string) (*tls.Conn, error) {
 	if role.GetServerName() == "" {
 		return nil, fmt.Errorf("dial %s: role is %q, expected ledger or aggregator", address, role)
@@ -83,13 +84,15 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 	if len(alpn) > 0 {
 		offered = append(offered, httpserver.NodeALPN)
 	}
-	tlsConnection := tls.Client(netconn.UseRawCalls(socket), &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{*c.GetCredential()},
-		RootCAs:      c.roots,
-		ServerName:   role.GetServerName(),
-		NextProtos:   offered,
-		Time:         c.ReadClock,
+	revocable := &revocableSocket{Conn: netconn.UseRawCalls(socket), stopWatching: func() {}}
+	tlsConnection := tls.Client(revocable, &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		Certificates:     []tls.Certificate{*c.GetCredential()},
+		RootCAs:          c.roots,
+		ServerName:       role.GetServerName(),
+		NextProtos:       offered,
+		Time:             c.ReadClock,
+		VerifyConnection: c.refuseRevokedPeer,
 		// Peer connections are long-lived, so small initial records only add system calls.
 		DynamicRecordSizingDisabled: true,
 	})
@@ -101,6 +104,8 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 		_ = tlsConnection.Close()
 		return nil, fmt.Errorf("dial %s at %s: peer selected none of the protocols %q", role, address, alpn)
 	}
+	peer, _ := pki.GetPeerIdentity(new(tlsConnection.ConnectionState()))
+	revocable.stopWatching = c.AfterRevocation(peer, func() { _ = socket.Close() })
 	return tlsConnection, nil
 }
 

@@ -14,12 +14,15 @@ const (
 	serverListLifetime = 5 * time.Second
 	// minLeaderTenureMs is the time that a new leader needs to hear of every running aggregator.
 	minLeaderTenureMs = 2000
+	// maxListedRevocationCount of the latest revocations take half of protocol.MaxServerListSize.
+	maxListedRevocationCount = 30
 )
 
 // ServerListSource holds the server list that a node advertises to clients. The zero
 // value and nil advertise nothing. It is safe for concurrent use.
 type ServerListSource struct {
 	current atomic.Pointer[confirmedServerList]
+	trust   atomic.Pointer[fedfencev1.NodeTrust]
 }
 
 type confirmedServerList struct {
@@ -41,6 +44,11 @@ func (s *ServerListSource) ConfirmList(reply *fedfencev1.HeartbeatResponse) {
 	}
 	for _, presence := range reply.GetAggregators() {
 		list.Aggregators = append(list.Aggregators, protocol.Server{Name: presence.GetName(), Address: presence.GetDeviceAddress()})
+	}
+	revocations := s.trust.Load().GetRevocations()
+	for _, revocation := range revocations[max(0, len(revocations)-maxListedRevocationCount):] {
+		list.Revocations = append(list.Revocations, protocol.NodeRevocation{Name: revocation.GetName(), Signature: revocation.GetSignature()})
+		list = list.OmitServers(revocation.GetName())
 	}
 	encoded := list.EncodeHeader()
 	s.current.Store(&confirmedServerList{encoded, protocol.ComputeServerListTag(encoded), time.Now()})

@@ -16,16 +16,18 @@ const (
 
 // ticketKeys are the session ticket keys of one period. Nodes of a role derive the same ones without coordination.
 type ticketKeys struct {
-	period int64
-	holder tls.Config
+	period  int64
+	secrets *Secrets
+	holder  tls.Config
 }
 
 // useRotatingTicketKeys makes config encrypt its session tickets under the key of the current period.
+// A rotation of the role's secret ends all earlier sessions: whoever has a ticket key can forge a session of any role.
 func (c *Config) useRotatingTicketKeys(config *tls.Config) {
 	var cached atomic.Pointer[ticketKeys]
 	getHolder := func() *tls.Config {
 		period, keys := c.ReadClock().Unix()/int64(ticketKeyPeriod.Seconds()), cached.Load()
-		if keys == nil || keys.period != period {
+		if keys == nil || keys.period != period || keys.secrets != c.GetSecrets() {
 			keys = c.deriveTicketKeys(period)
 			cached.Store(keys)
 		}
@@ -40,15 +42,15 @@ func (c *Config) useRotatingTicketKeys(config *tls.Config) {
 }
 
 func (c *Config) deriveTicketKeys(period int64) *ticketKeys {
+	keys := &ticketKeys{period: period, secrets: c.GetSecrets()}
 	deriveKey := func(period int64) [32]byte {
-		return c.DeriveKey("fedfence TLS session ticket v2 " + strconv.FormatInt(period, 10))
+		return keys.secrets.DeriveKey("fedfence TLS session ticket v2 " + strconv.FormatInt(period, 10))
 	}
 	// The first key encrypts. The second is that of a node whose clock is ahead.
 	secrets := [][32]byte{deriveKey(period), deriveKey(period + 1)}
 	for age := range int64(earlierTicketKeyCount) {
 		secrets = append(secrets, deriveKey(period-1-age))
 	}
-	keys := &ticketKeys{period: period}
 	keys.holder.SetSessionTicketKeys(secrets)
 	return keys
 }

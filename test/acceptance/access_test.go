@@ -34,6 +34,8 @@ var (
 		"RegistrarService": {pki.RoleRegistrar}, "OperatorService": {pki.RoleOperator}, "AuditorService": {pki.RoleAuditor},
 		"RoundService": {pki.RoleAggregator}, "AggregatorService": {pki.RoleAggregator}, "ModelTransferService": {pki.RoleLedger},
 		"EnrollmentService": {pki.RoleRegistrar}, "RedeemEnrollmentCode": allRoles, "DeviceService": allRoles,
+		"SecurityService": {pki.RoleOperator}, "ReportBackup": {pki.RoleAuditor},
+		"ListAccesses": {pki.RoleAuditor, pki.RoleOperator}, "ListMemberNames": {pki.RoleAuditor, pki.RoleOperator},
 		"ProgressService": readers, "GetProgress": {pki.RoleLedger, pki.RoleAggregator}, "ReceiptService": allRoles, "GetVersionReceipt": readers,
 	}
 )

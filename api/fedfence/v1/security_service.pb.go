@@ -481,6 +481,86 @@ func (x *ListAccessesResponse) GetDamagedLineCount() uint32 {
 	return 0
 }
 
+type ListMemberNamesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMemberNamesRequest) Reset() {
+	*x = ListMemberNamesRequest{}
+	mi := &file_fedfence_v1_security_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMemberNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMemberNamesRequest) ProtoMessage() {}
+
+func (x *ListMemberNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_security_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMemberNamesRequest.ProtoReflect.Descriptor instead.
+func (*ListMemberNamesRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_security_service_proto_rawDescGZIP(), []int{7}
+}
+
+type ListMemberNamesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMemberNamesResponse) Reset() {
+	*x = ListMemberNamesResponse{}
+	mi := &file_fedfence_v1_security_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMemberNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMemberNamesResponse) ProtoMessage() {}
+
+func (x *ListMemberNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_security_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMemberNamesResponse.ProtoReflect.Descriptor instead.
+func (*ListMemberNamesResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_security_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListMemberNamesResponse) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type ReportBackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -489,7 +569,7 @@ type ReportBackupRequest struct {
 
 func (x *ReportBackupRequest) Reset() {
 	*x = ReportBackupRequest{}
-	mi := &file_fedfence_v1_security_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_security_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +581,7 @@ func (x *ReportBackupRequest) String() string {
 func (*ReportBackupRequest) ProtoMessage() {}
 
 func (x *ReportBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_security_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_security_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +594,7 @@ func (x *ReportBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReportBackupRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_security_service_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_security_service_proto_rawDescGZIP(), []int{9}
 }
 
 type ReportBackupResponse struct {
@@ -525,7 +605,7 @@ type ReportBackupResponse struct {
 
 func (x *ReportBackupResponse) Reset() {
 	*x = ReportBackupResponse{}
-	mi := &file_fedfence_v1_security_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_security_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +617,7 @@ func (x *ReportBackupResponse) String() string {
 func (*ReportBackupResponse) ProtoMessage() {}
 
 func (x *ReportBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_security_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_security_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +630,7 @@ func (x *ReportBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReportBackupResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_security_service_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_security_service_proto_rawDescGZIP(), []int{10}
 }
 
 var File_fedfence_v1_security_service_proto protoreflect.FileDescriptor
@@ -592,13 +672,17 @@ const file_fedfence_v1_security_service_proto_rawDesc = "" +
 	"\baccesses\x18\x01 \x03(\v2\x13.fedfence.v1.AccessR\baccesses\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12(\n" +
 	"\x10retained_from_ms\x18\x03 \x01(\x03R\x0eretainedFromMs\x12,\n" +
-	"\x12damaged_line_count\x18\x04 \x01(\rR\x10damagedLineCount\"\x15\n" +
+	"\x12damaged_line_count\x18\x04 \x01(\rR\x10damagedLineCount\"\x18\n" +
+	"\x16ListMemberNamesRequest\"/\n" +
+	"\x17ListMemberNamesResponse\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x15\n" +
 	"\x13ReportBackupRequest\"\x16\n" +
-	"\x14ReportBackupResponse2\xe5\x02\n" +
+	"\x14ReportBackupResponse2\xc3\x03\n" +
 	"\x0fSecurityService\x12S\n" +
 	"\fRotateSecret\x12 .fedfence.v1.RotateSecretRequest\x1a!.fedfence.v1.RotateSecretResponse\x12S\n" +
 	"\fGetNodeTrust\x12 .fedfence.v1.GetNodeTrustRequest\x1a!.fedfence.v1.GetNodeTrustResponse\x12S\n" +
-	"\fListAccesses\x12 .fedfence.v1.ListAccessesRequest\x1a!.fedfence.v1.ListAccessesResponse\x12S\n" +
+	"\fListAccesses\x12 .fedfence.v1.ListAccessesRequest\x1a!.fedfence.v1.ListAccessesResponse\x12\\\n" +
+	"\x0fListMemberNames\x12#.fedfence.v1.ListMemberNamesRequest\x1a$.fedfence.v1.ListMemberNamesResponse\x12S\n" +
 	"\fReportBackup\x12 .fedfence.v1.ReportBackupRequest\x1a!.fedfence.v1.ReportBackupResponseB\xb9\x01\n" +
 	"\x0fcom.fedfence.v1B\x14SecurityServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
@@ -614,34 +698,38 @@ func file_fedfence_v1_security_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_security_service_proto_rawDescData
 }
 
-var file_fedfence_v1_security_service_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fedfence_v1_security_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fedfence_v1_security_service_proto_goTypes = []any{
-	(*RotateSecretRequest)(nil),  // 0: fedfence.v1.RotateSecretRequest
-	(*RotateSecretResponse)(nil), // 1: fedfence.v1.RotateSecretResponse
-	(*GetNodeTrustRequest)(nil),  // 2: fedfence.v1.GetNodeTrustRequest
-	(*GetNodeTrustResponse)(nil), // 3: fedfence.v1.GetNodeTrustResponse
-	(*Access)(nil),               // 4: fedfence.v1.Access
-	(*ListAccessesRequest)(nil),  // 5: fedfence.v1.ListAccessesRequest
-	(*ListAccessesResponse)(nil), // 6: fedfence.v1.ListAccessesResponse
-	(*ReportBackupRequest)(nil),  // 7: fedfence.v1.ReportBackupRequest
-	(*ReportBackupResponse)(nil), // 8: fedfence.v1.ReportBackupResponse
-	(*SignedPayload)(nil),        // 9: fedfence.v1.SignedPayload
-	(*NodeTrust)(nil),            // 10: fedfence.v1.NodeTrust
+	(*RotateSecretRequest)(nil),     // 0: fedfence.v1.RotateSecretRequest
+	(*RotateSecretResponse)(nil),    // 1: fedfence.v1.RotateSecretResponse
+	(*GetNodeTrustRequest)(nil),     // 2: fedfence.v1.GetNodeTrustRequest
+	(*GetNodeTrustResponse)(nil),    // 3: fedfence.v1.GetNodeTrustResponse
+	(*Access)(nil),                  // 4: fedfence.v1.Access
+	(*ListAccessesRequest)(nil),     // 5: fedfence.v1.ListAccessesRequest
+	(*ListAccessesResponse)(nil),    // 6: fedfence.v1.ListAccessesResponse
+	(*ListMemberNamesRequest)(nil),  // 7: fedfence.v1.ListMemberNamesRequest
+	(*ListMemberNamesResponse)(nil), // 8: fedfence.v1.ListMemberNamesResponse
+	(*ReportBackupRequest)(nil),     // 9: fedfence.v1.ReportBackupRequest
+	(*ReportBackupResponse)(nil),    // 10: fedfence.v1.ReportBackupResponse
+	(*SignedPayload)(nil),           // 11: fedfence.v1.SignedPayload
+	(*NodeTrust)(nil),               // 12: fedfence.v1.NodeTrust
 }
 var file_fedfence_v1_security_service_proto_depIdxs = []int32{
-	9,  // 0: fedfence.v1.RotateSecretRequest.rotation:type_name -> fedfence.v1.SignedPayload
-	10, // 1: fedfence.v1.GetNodeTrustResponse.trust:type_name -> fedfence.v1.NodeTrust
+	11, // 0: fedfence.v1.RotateSecretRequest.rotation:type_name -> fedfence.v1.SignedPayload
+	12, // 1: fedfence.v1.GetNodeTrustResponse.trust:type_name -> fedfence.v1.NodeTrust
 	4,  // 2: fedfence.v1.ListAccessesResponse.accesses:type_name -> fedfence.v1.Access
 	0,  // 3: fedfence.v1.SecurityService.RotateSecret:input_type -> fedfence.v1.RotateSecretRequest
 	2,  // 4: fedfence.v1.SecurityService.GetNodeTrust:input_type -> fedfence.v1.GetNodeTrustRequest
 	5,  // 5: fedfence.v1.SecurityService.ListAccesses:input_type -> fedfence.v1.ListAccessesRequest
-	7,  // 6: fedfence.v1.SecurityService.ReportBackup:input_type -> fedfence.v1.ReportBackupRequest
-	1,  // 7: fedfence.v1.SecurityService.RotateSecret:output_type -> fedfence.v1.RotateSecretResponse
-	3,  // 8: fedfence.v1.SecurityService.GetNodeTrust:output_type -> fedfence.v1.GetNodeTrustResponse
-	6,  // 9: fedfence.v1.SecurityService.ListAccesses:output_type -> fedfence.v1.ListAccessesResponse
-	8,  // 10: fedfence.v1.SecurityService.ReportBackup:output_type -> fedfence.v1.ReportBackupResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
+	7,  // 6: fedfence.v1.SecurityService.ListMemberNames:input_type -> fedfence.v1.ListMemberNamesRequest
+	9,  // 7: fedfence.v1.SecurityService.ReportBackup:input_type -> fedfence.v1.ReportBackupRequest
+	1,  // 8: fedfence.v1.SecurityService.RotateSecret:output_type -> fedfence.v1.RotateSecretResponse
+	3,  // 9: fedfence.v1.SecurityService.GetNodeTrust:output_type -> fedfence.v1.GetNodeTrustResponse
+	6,  // 10: fedfence.v1.SecurityService.ListAccesses:output_type -> fedfence.v1.ListAccessesResponse
+	8,  // 11: fedfence.v1.SecurityService.ListMemberNames:output_type -> fedfence.v1.ListMemberNamesResponse
+	10, // 12: fedfence.v1.SecurityService.ReportBackup:output_type -> fedfence.v1.ReportBackupResponse
+	8,  // [8:13] is the sub-list for method output_type
+	3,  // [3:8] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -660,7 +748,7 @@ func file_fedfence_v1_security_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_security_service_proto_rawDesc), len(file_fedfence_v1_security_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -57,9 +57,10 @@ type Aggregator struct {
 	macs     *authenticator
 	draining atomic.Bool
 
-	scheduleKey, benchmarkKey schedule.Key
-	meter                     schedule.Meter
-	overloadRefusals          refusalCounter
+	scheduleKey      *rotatingScheduleKey
+	benchmarkKey     schedule.Key
+	meter            schedule.Meter
+	overloadRefusals refusalCounter
 	// isInSnapshot belongs to ApplyChanges.
 	isInSnapshot bool
 
@@ -75,7 +76,7 @@ type Aggregator struct {
 // New returns an aggregator without rounds.
 func New(config Config) *Aggregator {
 	return &Aggregator{
-		config: config, macs: newAuthenticator(config.MACKey, config.Cluster), scheduleKey: schedule.NewKey(config.ScheduleKey),
+		config: config, macs: newAuthenticator(config.MACKey, config.Cluster), scheduleKey: newRotatingScheduleKey(config.ScheduleKey),
 		benchmarkKey: schedule.NewBenchmarkKey(config.Cluster),
 		rounds:       make(map[uint32]*round), schedules: make(map[uint32]*studySchedule), knownQuotas: make(map[uint32]*fedfencev1.SavedQuota),
 	}

@@ -23,12 +23,12 @@ const (
 func (s *server) runHeartbeats(ctx context.Context) {
 	failing := false
 	for {
-		request := &fedfencev1.HeartbeatRequest{KnownPosition: s.view.GetPosition()}
+		request := &fedfencev1.HeartbeatRequest{KnownPosition: s.view.GetPosition(), NodeTrustPosition: s.config.GetTrustPosition()}
 		// An aggregator whose view is stale can neither admit nor coordinate, so it does not claim to be ready.
 		if _, fresh := s.view.GetTime(time.Now()); fresh {
 			request.Presence = &fedfencev1.AggregatorPresence{
 				Name: s.config.Name, PeerAddress: s.config.PeerAddress, DeviceAddress: s.config.Address,
-				DeclinesCoordination: s.coordinator.DeclinesCoordination(),
+				DeclinesCoordination: s.coordinator.DeclinesCoordination(), SecretGeneration: s.config.GetSecrets().Generation,
 			}
 			request.Presence.CpuLimit, request.Presence.LinkLimit = s.aggregator.GetResourceLimits()
 		}
@@ -36,6 +36,7 @@ func (s *server) runHeartbeats(ctx context.Context) {
 		response, err := s.ledger.sendHeartbeat(ctx, request)
 		delay := retryDelay
 		if err == nil {
+			s.applyTrust(response.GetNodeTrust())
 			s.view.ConfirmFreshness(response, requestedAt, time.Now())
 			s.config.ServerList.ConfirmList(response)
 			if request.Presence != nil {

@@ -85,13 +85,13 @@ func (s *server) newPeerServer() *httpserver.Server {
 		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxPeerRequestBytes))
 	errorWriter := connect.NewErrorWriter()
 	return httpserver.New(httpserver.Config{
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		Handler: s.config.RefuseRevokedNodes(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if identity, _ := pki.GetPeerIdentity(request.TLS); !isCallPermitted(identity.Role, request.URL.Path) {
 				_ = errorWriter.Write(writer, request, connect.NewError(connect.CodePermissionDenied, errors.New("this call requires the aggregator role")))
 				return
 			}
 			handler.ServeHTTP(writer, request)
-		}),
+		})),
 		TLS: s.config.NewServerTLSConfig(), MaxConnectionCount: maxPeerConnectionCount, Logger: s.config.Logger,
 	})
 }

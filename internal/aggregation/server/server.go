@@ -58,9 +58,10 @@ func newServer(config *node.Config, store *retention.Store, files *stateFiles) *
 	s := &server{config: config, files: files, view: view.New(), ledger: newLedgerLink(config.NewPeerClient(pki.RoleLedger), config.Cluster.Ledgers)}
 	s.peers = &peerClients{localName: config.Name, local: peerService{s}, httpClient: config.NewPeerClient(pki.RoleAggregator)}
 	environment := &environment{server: s}
+	macKey, scheduleKey := deriveKeys(config.GetSecrets())
 	s.aggregator = round.New(round.Config{
-		Cluster: config.Cluster.ID, MACKey: config.DeriveKey("fedfence device MAC v1"), ProcessID: rand.Uint64(),
-		ScheduleKey: config.DeriveKey("fedfence schedule v1"), HasSavedState: files.existedAtStart,
+		Cluster: config.Cluster.ID, MACKey: macKey, ProcessID: rand.Uint64(),
+		ScheduleKey: scheduleKey, HasSavedState: files.existedAtStart,
 		View: s.view, Retention: store, Environment: savingEnvironment{environment},
 	})
 	s.coordinator = coordinator.New(coordinator.Config{Name: config.Name, View: s.view, Environment: environment, Logger: config.Logger})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // NoRole is the role of patients and of public calls, which need no credential.
@@ -45,16 +46,25 @@ func FetchWithClient[Result any](cmd *cobra.Command, role pki.Role, fetch func(c
 
 // RunWithCredential is runWithClient with the credential at credentialPath, or with none if that is empty.
 func RunWithCredential(cmd *cobra.Command, credentialPath string, run func(context.Context, *client.Client) error) error {
+	description, err := LoadCluster(cmd)
+	if err != nil {
+		return err
+	}
+	return runWithServers(cmd, description, credentialPath, run)
+}
+
+// RunWithCluster is RunWithClient with description in place of the cluster file.
+func RunWithCluster(cmd *cobra.Command, description *protocol.Cluster, role pki.Role, run func(context.Context, *client.Client) error) error {
+	return runWithServers(cmd, description, getCredentialPath(cmd, role), run)
+}
+
+func runWithServers(cmd *cobra.Command, description *protocol.Cluster, credentialPath string, run func(context.Context, *client.Client) error) error {
 	timeout, err := GetRetryTimeout(cmd)
 	if err != nil {
 		return err
 	}
 	ctx, observeAttempt, cancel := limitRetries(cmd.Context(), timeout)
 	defer cancel(nil)
-	description, err := LoadCluster(cmd)
-	if err != nil {
-		return err
-	}
 	options := client.Options{Connections: client.Pooled, Observer: observeAttempt}
 	if credentialPath != "" {
 		credential, err := LoadCredentialFile(cmd, credentialPath)
@@ -104,7 +114,7 @@ func FetchLedgerTime(ctx context.Context, exchange *client.Client) (time.Time, e
 
 // ParseLedgerTime returns the value of a flag of the form that parseTime accepts. A duration starts at ledger time.
 func ParseLedgerTime(cmd *cobra.Command, flagName string) (time.Time, error) {
-	if parsed, isAbsolute := parseAbsoluteTime(GetFlag(cmd, flagName)); isAbsolute {
+	if parsed, isAbsolute := ParseAbsoluteTime(GetFlag(cmd, flagName)); isAbsolute {
 		return parsed, nil
 	}
 	if _, err := ParseTime(flagName, GetFlag(cmd, flagName), time.Time{}); err != nil {

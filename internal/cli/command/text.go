@@ -69,8 +69,8 @@ func FormatExactTime(timeMs int64) string {
 	return time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano)
 }
 
-// parseAbsoluteTime accepts a date or an RFC 3339 time.
-func parseAbsoluteTime(value string) (time.Time, bool) {
+// ParseAbsoluteTime accepts a date, which means midnight UTC, or an RFC 3339 time.
+func ParseAbsoluteTime(value string) (time.Time, bool) {
 	for _, layout := range []string{time.DateOnly, time.RFC3339} {
 		if parsed, err := time.Parse(layout, value); err == nil {
 			return parsed, true
@@ -81,7 +81,7 @@ func parseAbsoluteTime(value string) (time.Time, bool) {
 
 // ParseTime accepts an absolute time, or a duration from now such as 90d or 12h.
 func ParseTime(flagName, value string, now time.Time) (time.Time, error) {
-	if parsed, isAbsolute := parseAbsoluteTime(value); isAbsolute {
+	if parsed, isAbsolute := ParseAbsoluteTime(value); isAbsolute {
 		return parsed, nil
 	}
 	if digits, hasUnit := strings.CutSuffix(value, "d"); hasUnit {

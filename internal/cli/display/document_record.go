@@ -22,6 +22,8 @@ type DocumentRecord struct {
 	RootHash string           `json:"root_hash"`
 	Receipt  *provenRecord    `json:"receipt"`
 	Replay   *audit.Summary   `json:"replay"`
+	// HasRetiredKey is set if a rotation has replaced the key that signed the file.
+	HasRetiredKey bool `json:"retired_key"`
 }
 
 type provenRecord struct {
@@ -58,6 +60,7 @@ type ProvenVersion struct {
 
 func NewDocumentRecord(path command.UserText, document *audit.Document) DocumentRecord {
 	record := DocumentRecord{File: path, Type: "checkpoint", TreeSize: document.Checkpoint.Size, RootHash: hex.EncodeToString(document.Checkpoint.Root[:])}
+	record.HasRetiredKey = document.HasRetiredKey()
 	if document.IsExport() {
 		record.Type = "export"
 	} else if document.Receipt != nil {
@@ -76,6 +79,9 @@ func newProvenRecord(receipt *audit.Receipt) *provenRecord {
 		LastVersions: command.ConvertValues(receipt.LastVersions, func(last *fedfencev1.LastVersion) LastVersionRecord {
 			return LastVersionRecord{last.GetStudyId(), command.UserText(last.GetStudyName()), last.GetVersion()}
 		}),
+	}
+	if signed.GetRegistrarRevoke().GetClosesAccount() {
+		proven.Kind = "account_closure"
 	}
 	if receipt.Patient != (protocol.PatientID{}) {
 		proven.PatientID = receipt.Patient.String()
@@ -96,6 +102,9 @@ func newProvenRecord(receipt *audit.Receipt) *provenRecord {
 func PrintDocument(cmd *cobra.Command, record DocumentRecord) error {
 	return command.PrintResult(cmd, record, func(writer io.Writer) {
 		fmt.Fprintf(writer, "File:\t%s (%s)\nCheckpoint:\t%d records, root hash %s\n", record.File, record.Type, record.TreeSize, record.RootHash)
+		if record.HasRetiredKey {
+			fmt.Fprintln(writer, "Key:\tretired, and possibly stolen. 'fedfence ledger checkpoint --since FILE' proves the file with the current key")
+		}
 		if replay := record.Replay; replay != nil {
 			fmt.Fprintf(writer, "Verified:\t%d signatures, %d versions, %d contributions\n", replay.SignatureCount, replay.VersionCount, replay.ContributionCount)
 			if replay.RestoreCount > 0 {

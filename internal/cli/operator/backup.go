@@ -30,6 +30,9 @@ patients to studies: it needs the auditor's credential, and must be kept private
 					if err != nil {
 						return nil, err
 					}
+					if err := auditor.ReportBackup(ctx, client.MaxAttempts(2*len(auditor.Cluster().Ledgers))); err != nil {
+						fmt.Fprintln(cmd.ErrOrStderr(), "warning: the backup is complete, but no replica's metrics show it:", command.UserText(err.Error()))
+					}
 					return manifest, command.CopyLocalPortalAddress(command.GetClusterDirectory(cmd), arguments[0])
 				})
 			})

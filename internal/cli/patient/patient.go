@@ -21,7 +21,8 @@ const PatientFlag = "patient"
 
 func NewPatientCommand() *cobra.Command {
 	cmd := command.NewGroupCommand("patient", "Enroll patients, and grant, revoke and audit their consent",
-		newPatientInviteCommand(), newPatientEnrollCommand(), newPatientGrantCommand(), newPatientRevokeCommand(), newPatientAuditCommand(),
+		newPatientInviteCommand(), newPatientInviteAllCommand(), newPatientCloseCommand(),
+		newPatientEnrollCommand(), newPatientGrantCommand(), newPatientRevokeCommand(), newPatientAuditCommand(),
 		newPatientReceiptCommand(), newPatientFHIRCommand(), newPatientRotateKeyCommand(),
 		newPatientRecoveryCodeCommand(), newPatientRecoverCommand())
 	command.AddCredentialFlag(cmd, pki.RoleRegistrar)

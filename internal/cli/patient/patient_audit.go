@@ -50,6 +50,8 @@ type AuditRecord struct {
 	Revocations   []AuditRevocationRecord `json:"revocations"`
 	Contributions []contributionRecord    `json:"contributions"`
 	Studies       []auditStudyRecord      `json:"studies"`
+	// ClosureTimeMs is 0 for an open account.
+	ClosureTimeMs int64 `json:"closure_time_ms"`
 	// AuthorizedKeys are those of recovery codes.
 	AuthorizedKeys []authorizedKeyRecord `json:"authorized_keys"`
 	// The embedded totals are over all studies.
@@ -108,6 +110,7 @@ func NewAuditRecord(patient protocol.PatientID, audit *fedfencev1.GetAuditRespon
 	record := AuditRecord{
 		BenchmarkCluster: audit.GetCluster().GetBenchmark(), Studies: command.ConvertValues(audit.GetStudies(), newAuditStudyRecord),
 		PatientID: patient, Position: audit.GetPosition(), KeyGeneration: audit.GetKeyGeneration(), Notice: command.UserText(audit.GetNotice()),
+		ClosureTimeMs: audit.GetClosureTimeMs(),
 		Mandates: command.ConvertValues(audit.GetMandates(), func(m *fedfencev1.AuditMandate) AuditMandateRecord {
 			return AuditMandateRecord{
 				MandateReference: display.NewMandateReference(m.GetMandate()), StudyName: command.UserText(m.GetStudyName()),
@@ -147,6 +150,9 @@ func (a AuditRecord) PrintText(writer io.Writer) {
 	getStudyName := func(id uint32) command.UserText { return cmp.Or(studyNames[id], command.UserText(fmt.Sprint(id))) }
 
 	fmt.Fprintf(writer, "Audit of patient %s, key generation %d, complete through position %d\n", a.PatientID, a.KeyGeneration, a.Position)
+	if a.ClosureTimeMs != 0 {
+		fmt.Fprintf(writer, "The account was closed at %s, and can grant no mandate.\n", command.FormatTime(a.ClosureTimeMs))
+	}
 	command.PrintSection(writer, "Mandates", "STUDY\tMANDATE\tSTATE\tPOSITION\tEXPIRES\tCONTRIBUTIONS\tEARNED\tTERMS\tPURPOSE\tDATA FIELDS", a.Mandates, func(m AuditMandateRecord) string {
 		return fmt.Sprintf("%s\t%d\t%s\t%d\t%s\t%d\t%s\t%d\t%s\t%s", m.StudyName, m.MandateIndex, m.State, m.GrantPosition, command.FormatTime(m.ExpiryMs),
 			m.ContributionCount, command.FormatMoney(m.Earned, m.Currency), m.TermsVersion, command.UserText(m.Purpose), command.JoinValues(m.Fields))

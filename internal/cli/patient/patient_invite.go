@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/url"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +23,7 @@ type InvitationRecord struct {
 }
 
 func newPatientInviteCommand() *cobra.Command {
-	var patientID, expires, portalURL string
+	var patientID string
 	cmd := &cobra.Command{
 		Use:   "invite [--patient PATIENT_ID]",
 		Short: "Issue a one-time code for the patient portal (registrar)",
@@ -35,7 +33,7 @@ and ends all mandates. The code then registers a new key.
 Whoever uses the code first becomes that patient, so give it only to them.`,
 		Args: command.RequireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			record, err := issueInvitation(cmd, patientID, expires, portalURL)
+			record, err := issueInvitation(cmd, patientID)
 			if err != nil {
 				return err
 			}
@@ -43,12 +41,11 @@ Whoever uses the code first becomes that patient, so give it only to them.`,
 		},
 	}
 	cmd.Flags().StringVar(&patientID, PatientFlag, "", "disable and replace the key of the patient with this `ID`")
-	cmd.Flags().StringVar(&expires, "expires", "3d", "`time` at which the code ends, within 30 days: a date, an RFC 3339 time, or a duration")
-	cmd.Flags().StringVar(&portalURL, "portal-url", "", "`URL` of the portal, for the printed link (default: the portal of 'fedfence up')")
+	addInvitationFlags(cmd, "3d")
 	return cmd
 }
 
-func issueInvitation(cmd *cobra.Command, patientID, expires, portalURL string) (record InvitationRecord, err error) {
+func issueInvitation(cmd *cobra.Command, patientID string) (record InvitationRecord, err error) {
 	var rotatedPatient *protocol.PatientID
 	if cmd.Flags().Changed(PatientFlag) {
 		id, err := parsePatientID(patientID)
@@ -57,23 +54,17 @@ func issueInvitation(cmd *cobra.Command, patientID, expires, portalURL string) (
 		}
 		rotatedPatient = &id
 	}
-	if address, err := command.ReadLocalPortalAddress(command.GetClusterDirectory(cmd)); portalURL == "" && err == nil {
-		portalURL = "http://" + address
-	}
-	if parsed, err := url.Parse(portalURL); portalURL != "" && (err != nil || parsed.Host == "") {
-		return record, fmt.Errorf("--portal-url is %q, expected a URL such as https://consent.example.org", portalURL)
+	portalURL, err := getPortalURL(cmd)
+	if err != nil {
+		return record, err
 	}
 	var issued *fedfencev1.IssueEnrollmentCodeResponse
 	if err := command.RunWithClient(cmd, pki.RoleRegistrar, func(ctx context.Context, exchange *client.Client) error {
-		now, err := command.FetchLedgerTime(ctx, exchange)
+		lifetime, err := fetchCodeLifetime(ctx, cmd, exchange)
 		if err != nil {
 			return err
 		}
-		expiry, err := command.ParseTime(command.ExpiresFlag, expires, now)
-		if err != nil {
-			return err
-		}
-		issued, err = exchange.IssueEnrollmentCode(ctx, rotatedPatient, expiry.Sub(now))
+		issued, err = exchange.IssueEnrollmentCode(ctx, rotatedPatient, lifetime)
 		if err != nil || rotatedPatient == nil {
 			return err
 		}
@@ -81,15 +72,13 @@ func issueInvitation(cmd *cobra.Command, patientID, expires, portalURL string) (
 		if _, err := exchange.DisablePatientKey(ctx, *rotatedPatient); err != nil {
 			return err
 		}
-		issued, err = exchange.IssueEnrollmentCode(ctx, rotatedPatient, expiry.Sub(now))
+		issued, err = exchange.IssueEnrollmentCode(ctx, rotatedPatient, lifetime)
 		return err
 	}); err != nil {
 		return record, err
 	}
 	record = InvitationRecord{Code: issued.GetCode(), KeyGeneration: issued.GetKeyGeneration(), ExpiryMs: issued.GetExpiryMs()}
-	if portalURL != "" {
-		record.Link = strings.TrimSuffix(portalURL, "/") + "/#code=" + record.Code
-	}
+	record.Link = formatCodeLink(portalURL, record.Code)
 	record.PatientID, err = protocol.IDFromBytes(issued.GetPatientId())
 	return record, err
 }

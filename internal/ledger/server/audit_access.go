@@ -15,9 +15,20 @@ const maxAuditsPerPatient = 8
 
 var errAuditShare = newUnavailableError("the patient has too many audits in progress")
 
-// runAudit calls read in an audit slot, with the patient whose history the caller may read.
-// The caller must discard what read produced if runAudit returns an error.
-func (s *server) runAudit(ctx context.Context, request *fedfencev1.GetAuditRequest, read func(protocol.PatientID) error) error {
+// runAudit calls read in an audit slot, with the patient whose history the caller may read, and logs the read
+// of resource. The caller must discard what read produced if runAudit returns an error.
+func (s *server) runAudit(ctx context.Context, request *fedfencev1.GetAuditRequest, resource string, read func(protocol.PatientID) error) error {
+	var subject protocol.PatientID
+	if err := s.runAuthorizedRead(ctx, request, func(patient protocol.PatientID) error {
+		subject = patient
+		return read(patient)
+	}); err != nil {
+		return err
+	}
+	return s.recordAudit(ctx, request, resource, subject)
+}
+
+func (s *server) runAuthorizedRead(ctx context.Context, request *fedfencev1.GetAuditRequest, read func(protocol.PatientID) error) error {
 	switch subject := request.GetSubject().(type) {
 	case *fedfencev1.GetAuditRequest_SignedRequest:
 		signed, err := s.authorizeSignedAudit(ctx, subject.SignedRequest)

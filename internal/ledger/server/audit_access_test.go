@@ -46,7 +46,7 @@ func newSignedAuditRequest(patient testPatient) *fedfencev1.GetAuditRequest {
 func TestAuditIsRefusedIfKeyIsRotatedAfterAuthorization(t *testing.T) {
 	s, patient := startSingleReplica(t)
 	isRotated := false
-	err := s.runAudit(t.Context(), newSignedAuditRequest(patient), func(id protocol.PatientID) error {
+	err := s.runAuthorizedRead(t.Context(), newSignedAuditRequest(patient), func(id protocol.PatientID) error {
 		_, err := registrarService{s}.RotatePatientKey(patient.c.ctx, &fedfencev1.RotatePatientKeyRequest{
 			RequestId: newRequestID(), PatientId: id[:], PublicKey: patient.c.newPatient(protocol.Ed25519).key.PublicKey(),
 		})

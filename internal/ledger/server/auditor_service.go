@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const exportMessageBytes = 256 << 10
@@ -17,6 +18,12 @@ func (s auditorService) ExportRecords(ctx context.Context, request *fedfencev1.E
 		return err
 	}
 	endPosition := s.ledger.GetState().Position
+	access := &fedfencev1.Access{Resource: protocol.ResourceExport, FirstPosition: request.GetAfterPosition() + 1, LastPosition: endPosition}
+	if request.GetAfterPosition() < endPosition {
+		if err := s.recordAccess(ctx, access); err != nil {
+			return err
+		}
+	}
 	for position := request.GetAfterPosition(); position < endPosition; {
 		if err := ctx.Err(); err != nil {
 			return err

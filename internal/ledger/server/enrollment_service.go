@@ -19,18 +19,13 @@ const (
 type enrollmentService struct{ *server }
 
 func (s enrollmentService) IssueEnrollmentCode(ctx context.Context, request *fedfencev1.IssueEnrollmentCodeRequest) (*fedfencev1.IssueEnrollmentCodeResponse, error) {
-	lifetimeMs := request.GetLifetimeMs()
-	if lifetimeMs < minCodeLifetimeMs || lifetimeMs > maxCodeLifetimeMs {
-		return nil, rejectRequest(reasonInvalidArgument, "lifetime_ms is %d, expected %d (1 s) to %d (30 days)", lifetimeMs, minCodeLifetimeMs, maxCodeLifetimeMs)
-	}
-	if err := s.awaitBarrier(ctx); err != nil {
+	code, err := s.newCallerCode(ctx, request.GetLifetimeMs())
+	if err != nil {
 		return nil, err
 	}
-	nowMs, _ := s.replica.GetLedgerTime()
-	code := enrollmentCode{registrar: getCaller(ctx).Name, expirySeconds: uint32((nowMs + lifetimeMs + 999) / 1000), patient: protocol.NewID()}
+	code.patient = protocol.NewID()
 	var currentGeneration uint32
 	if len(request.GetPatientId()) > 0 {
-		var err error
 		if code.patient, err = protocol.IDFromBytes(request.GetPatientId()); err != nil {
 			return nil, rejectRequest(reasonInvalidArgument, "patient_id: %v", err)
 		}
@@ -50,7 +45,7 @@ func (s enrollmentService) RedeemEnrollmentCode(ctx context.Context, request *fe
 	if err != nil {
 		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
 	}
-	if err := s.awaitBarrier(ctx); err != nil {
+	if err := s.awaitSecrets(ctx); err != nil {
 		return nil, err
 	}
 	key := s.deriveCodeKey(code.registrar)
@@ -77,7 +72,7 @@ func (s enrollmentService) countRegistrarRevocations(registrar string) int {
 }
 
 func (s enrollmentService) deriveCodeKeyAt(revocationCount int) [32]byte {
-	return sha256.Sum256(fmt.Appendf(nil, "%x %d", s.enrollmentKey, revocationCount))
+	return sha256.Sum256(fmt.Appendf(nil, "%x %d", s.node.GetSecrets().DeriveKey("fedfence enrollment code v1"), revocationCount))
 }
 
 // registerKey returns the generation of the new key. Of concurrent calls for one

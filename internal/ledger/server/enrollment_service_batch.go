@@ -13,7 +13,7 @@ func (s enrollmentService) newCallerCode(ctx context.Context, lifetimeMs int64) 
 		return enrollmentCode{}, rejectRequest(reasonInvalidArgument,
 			"lifetime_ms is %d, expected %d (1 s) to %d (30 days)", lifetimeMs, minCodeLifetimeMs, maxCodeLifetimeMs)
 	}
-	err := s.awaitBarrier(ctx)
+	err := s.awaitSecrets(ctx)
 	nowMs, _ := s.replica.GetLedgerTime()
 	return enrollmentCode{registrar: getCaller(ctx).Name, expirySeconds: uint32((nowMs + lifetimeMs + 999) / 1000)}, err
 }

@@ -8,10 +8,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// metrics have no label for a patient or a study, so they reveal no membership.
+// metrics have no label for a patient, so they reveal no membership.
 type metrics struct {
-	writeSeconds  prometheus.Histogram
-	delayedWrites prometheus.Counter
+	writeSeconds    prometheus.Histogram
+	delayedWrites   prometheus.Counter
+	accessLogErrors prometheus.Counter
+	backupTime      prometheus.Gauge
 }
 
 func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory string) {
@@ -42,7 +44,14 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 		func() float64 { return float64(s.segments.GetRepairCount()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "model_repairs_total", Help: "Model files fetched from other replicas."},
 		func() float64 { return float64(s.models.GetRepairCount()) })
+	registry.MustRegister(abortCollector{s.ledger})
 	s.metrics = &metrics{
+		accessLogErrors: factory.NewCounter(prometheus.CounterOpts{
+			Name: "access_log_errors_total", Help: "Failed writes of the access log, and entries that its buffer had no room for.",
+		}),
+		backupTime: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "backup_timestamp_seconds", Help: "Unix time at which a backup last reported its completion to this process, or 0.",
+		}),
 		writeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "consent_write_seconds", Help: "Time from the arrival of a single grant or revocation to its acknowledgement.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 15),

@@ -10,6 +10,7 @@ type operatorService struct{ *server }
 
 func (s operatorService) GetReplicaStatus(context.Context, *fedfencev1.GetReplicaStatusRequest) (*fedfencev1.GetReplicaStatusResponse, error) {
 	status := s.replica.GetStatus()
+	status.SecretGeneration = s.node.GetSecrets().Generation
 	status.MissingModelCount = s.countMissingModels()
 	counts := s.countSegmentCopies()
 	status.SegmentCount, status.LocalSegmentCount, status.UploadedSegmentCount, status.MissingSegmentCount = counts.Total, counts.Local, counts.Uploaded, counts.Missing

@@ -120,7 +120,7 @@ func newReceipt(record *fedfencev1.Record) *fedfencev1.Receipt {
 
 func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
 	var audit *fedfencev1.GetAuditResponse
-	err := s.runAudit(ctx, request, func(patient protocol.PatientID) (err error) {
+	err := s.runAudit(ctx, request, protocol.ResourceAudit, func(patient protocol.PatientID) (err error) {
 		nowMs, _ := s.replica.GetLedgerTime()
 		audit, err = s.ledger.GetAudit(ctx, patient, nowMs, request.GetPageSize(), request.GetPageToken())
 		if errors.Is(err, statemachine.ErrNotFound) {

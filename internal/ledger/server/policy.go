@@ -106,10 +106,11 @@ var policies = map[string]policy{
 	rpc.OperatorServiceMarkBenchmarkClusterProcedure:   {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.OperatorServiceListRevokedCredentialsProcedure: {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
-	rpc.SecurityServiceRotateSecretProcedure: {roles: operators, maxRequestBytes: batchRequestBytes, timeout: shortTimeout},
-	rpc.SecurityServiceGetNodeTrustProcedure: {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.SecurityServiceListAccessesProcedure: {roles: logReaders, maxRequestBytes: smallRequestBytes, timeout: longTimeout, maxConcurrentPerRole: 2},
-	rpc.SecurityServiceReportBackupProcedure: {roles: auditors, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.SecurityServiceRotateSecretProcedure:    {roles: operators, maxRequestBytes: batchRequestBytes, timeout: shortTimeout},
+	rpc.SecurityServiceGetNodeTrustProcedure:    {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.SecurityServiceListAccessesProcedure:    {roles: logReaders, maxRequestBytes: smallRequestBytes, timeout: longTimeout, maxConcurrentPerRole: 2},
+	rpc.SecurityServiceListMemberNamesProcedure: {roles: logReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.SecurityServiceReportBackupProcedure:    {roles: auditors, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
 	rpc.ReceiptServiceGetReceiptProcedure:        {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.ReceiptServiceGetVersionReceiptProcedure: {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 16},

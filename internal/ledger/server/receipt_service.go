@@ -23,7 +23,7 @@ func (s receiptService) GetReceipt(ctx context.Context, request *fedfencev1.GetR
 		auditRequest.Subject = &fedfencev1.GetAuditRequest_PatientId{PatientId: subject.PatientId}
 	}
 	response := new(fedfencev1.GetReceiptResponse)
-	err := s.runAudit(ctx, auditRequest, func(patient protocol.PatientID) error {
+	err := s.runAudit(ctx, auditRequest, protocol.ResourceReceipt, func(patient protocol.PatientID) error {
 		content, err := s.ledger.DescribeConsentEvent(ctx, patient, request.GetPosition())
 		if errors.Is(err, statemachine.ErrNotFound) {
 			return rejectRequest(reasonNotFound, "position %d is not a grant or revocation of this patient", request.GetPosition())
@@ -43,6 +43,9 @@ func (s receiptService) GetReceipt(ctx context.Context, request *fedfencev1.GetR
 
 func (s receiptService) GetVersionReceipt(ctx context.Context, request *fedfencev1.GetVersionReceiptRequest) (*fedfencev1.GetVersionReceiptResponse, error) {
 	number, err := studyService(s).resolveVersion(ctx, request.GetStudyId(), request.Number)
+	if err == nil {
+		err = s.recordVersionAccess(ctx, protocol.ResourceManifest, request.GetStudyId(), number)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +68,12 @@ func (s receiptService) issueReceipt(position uint64, content *fedfencev1.Receip
 		return "", err
 	}
 	content.Record = leaves[0]
-	receipt, err := audit.IssueReceipt(s.checkpointSigner, s.ledger, position, s.ledger.GetState().Position, content)
+	size := s.ledger.GetState().Position
+	secrets, err := s.getSecrets()
+	if err != nil {
+		return "", err
+	}
+	receipt, err := audit.IssueReceipt(secrets.CheckpointSigner, s.ledger, position, size, content)
 	return string(receipt), err
 }
 
@@ -76,7 +84,11 @@ func (s receiptService) GetCheckpoint(ctx context.Context, request *fedfencev1.G
 	response := new(fedfencev1.GetCheckpointResponse)
 	return response, runInSlot(ctx, s.auditSlots, func() error {
 		size, earlierSize := s.ledger.GetState().Position, request.GetEarlierSize()
-		checkpoint, err := audit.SignTree(s.checkpointSigner, s.ledger, size)
+		secrets, err := s.getSecrets()
+		if err != nil {
+			return err
+		}
+		checkpoint, err := audit.SignTree(secrets.CheckpointSigner, s.ledger, size)
 		response.Checkpoint = string(checkpoint)
 		if err != nil || earlierSize == 0 || earlierSize >= size {
 			return err

@@ -31,7 +31,9 @@ func (s registrarService) EnrollPatients(ctx context.Context, request *fedfencev
 func (s registrarService) RevokePatient(ctx context.Context, request *fedfencev1.RevokePatientRequest) (*fedfencev1.RevokePatientResponse, error) {
 	record, err := s.commitAsCaller(ctx, &fedfencev1.Command{
 		RequestId: request.GetRequestId(),
-		Kind:      &fedfencev1.Command_RegistrarRevoke{RegistrarRevoke: &fedfencev1.RegistrarRevoke{PatientId: request.GetPatientId()}},
+		Kind: &fedfencev1.Command_RegistrarRevoke{RegistrarRevoke: &fedfencev1.RegistrarRevoke{
+			PatientId: request.GetPatientId(), ClosesAccount: request.GetClosesAccount(),
+		}},
 	})
 	if err != nil {
 		return nil, err

@@ -53,6 +53,7 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 	if err != nil {
 		return err
 	}
+	defer s.closeAccessLogs()
 	defer s.peerClient.CloseIdleConnections()
 	defer s.aggregatorClient.CloseIdleConnections()
 	// Loading the state takes seconds. Until now, clients were refused at once and tried another replica.
@@ -78,6 +79,8 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 	var maintenance sync.WaitGroup
 	maintenance.Go(func() { (&modelMaintainer{server: s, hasHeadModels: &hasHeadModels}).runUntilDone(draining) })
 	maintenance.Go(func() { s.refreshServerList(draining, &config.ServerList) })
+	maintenance.Go(func() { s.followTrust(draining) })
+	maintenance.Go(func() { s.syncAccessLogs(draining) })
 	s.logger.Info("ledger is listening", "address", listener.Addr().String())
 
 	select {
@@ -115,10 +118,11 @@ func startReplica(config *node.Config, hasHeadModels func() bool) (*replica.Repl
 
 func newServer(draining context.Context, config *node.Config, r *replica.Replica) (*server, error) {
 	s := &server{
-		name: config.Name, cluster: config.Cluster.ID, logger: config.Logger, checkpointSigner: config.CheckpointSigner,
+		name: config.Name, cluster: config.Cluster.ID, logger: config.Logger, node: config, accessLogs: newAccessLogs(config),
 		seeds: config.ListLedgerMembers(), replica: r, ledger: r.GetLedger(), peerClient: config.NewPeerClient(pki.RoleLedger), draining: draining,
-		aggregatorClient: config.NewPeerClient(pki.RoleAggregator), enrollmentKey: config.DeriveKey("fedfence enrollment code v1"),
+		aggregatorClient: config.NewPeerClient(pki.RoleAggregator),
 	}
+	s.applyTrust()
 	var err error
 	if s.objects, err = objectstore.LoadStore(config.ObjectStorePath, config.Cluster.ID); err != nil {
 		return nil, err
@@ -159,11 +163,13 @@ func (s *server) newHTTPServer(ctx context.Context, config *node.Config) (*https
 		return nil, err
 	}
 	return httpserver.New(httpserver.Config{
-		Handler: config.ServerList.WrapHandler(s.newHandler()), TLS: config.NewServerTLSConfig(), CPUGate: s.cpuGate, StallTimeout: config.StallTimeout, Logger: s.logger,
+		Handler: config.RefuseRevokedNodes(config.ServerList.WrapHandler(s.newHandler())),
+		TLS:     config.NewServerTLSConfig(), CPUGate: s.cpuGate, StallTimeout: config.StallTimeout, Logger: s.logger,
 		// Half of the file descriptors are left to storage and to peers.
 		MaxConnectionCount: min(fileLimit/2, maxConnectionCount),
 		NodeProtocols: map[string]func(*tls.Conn, pki.Identity){replica.ALPN: func(conn *tls.Conn, identity pki.Identity) {
 			if identity.Role == pki.RoleLedger {
+				defer config.AfterRevocation(identity, func() { _ = conn.NetConn().Close() })()
 				s.replica.ServePeer(conn, identity.Name)
 			}
 		}},

@@ -16,18 +16,19 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/accesslog"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -52,12 +53,11 @@ type server struct {
 	metrics        *metrics
 	// seeds are the members that the cluster file lists.
 	seeds []*fedfencev1.Member
-	// checkpointSigner signs checkpoints and receipts.
-	checkpointSigner note.Signer
+	// node has the secrets, which getSecrets brings up to date.
+	node       *node.Config
+	accessLogs map[pki.Role]*accesslog.Log
 
 	aggregatorClient *http.Client
-	// enrollmentKey authenticates enrollment codes. All replicas have the same.
-	enrollmentKey [32]byte
 
 	verifier      *signatureVerifier
 	writeLimiter  *writeLimiter
@@ -113,6 +113,7 @@ func (s *server) newHandler() http.Handler {
 	mux.Handle(fedfencev1connect.NewStudyServiceHandler(studyService{s}, options))
 	mux.Handle(fedfencev1connect.NewRoundServiceHandler(roundService{s}, options))
 	mux.Handle(fedfencev1connect.NewOperatorServiceHandler(operatorService{s}, options))
+	mux.Handle(fedfencev1connect.NewSecurityServiceHandler(securityService{s}, options))
 	mux.Handle(fedfencev1connect.NewAuditorServiceHandler(auditorService{s}, options))
 	mux.Handle(fedfencev1connect.NewReceiptServiceHandler(receiptService{s}, options))
 	mux.Handle(fedfencev1connect.NewModelTransferServiceHandler(modelTransferService{s}, options))

@@ -14,6 +14,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -123,7 +124,7 @@ func (s studyService) GetVersion(ctx context.Context, request *fedfencev1.GetVer
 	if err != nil {
 		return nil, err
 	}
-	return &fedfencev1.GetVersionResponse{Version: version}, nil
+	return &fedfencev1.GetVersionResponse{Version: version}, s.recordVersionAccess(ctx, protocol.ResourceManifest, request.GetStudyId(), number)
 }
 
 func (s studyService) GetModel(ctx context.Context, request *fedfencev1.GetModelRequest) (*fedfencev1.GetModelResponse, error) {
@@ -140,7 +141,8 @@ func (s studyService) GetModel(ctx context.Context, request *fedfencev1.GetModel
 	if err != nil {
 		return nil, err
 	}
-	return &fedfencev1.GetModelResponse{Version: number, ModelHash: hash, Model: model}, nil
+	response := &fedfencev1.GetModelResponse{Version: number, ModelHash: hash, Model: model}
+	return response, s.recordVersionAccess(ctx, protocol.ResourceModel, studyID, number)
 }
 
 // listRequest is a ListVersionsRequest or a ListRoundsRequest.

@@ -77,7 +77,7 @@ func (l *Ledger) ApplyEntry(entry Entry) ([]*fedfencev1.Result, error) {
 	}
 	s.head.Store(t.head)
 	close(previous.superseded)
-	if t.ownsStudies {
+	if t.ownsStudies || t.NodeTrust != previous.NodeTrust {
 		l.announceStudyChange()
 	}
 	if t.completedBlock || t.ClusterVersion != previous.ClusterVersion {

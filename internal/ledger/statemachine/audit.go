@@ -57,7 +57,7 @@ func (l *Ledger) readAuditPage(ctx context.Context, patient protocol.PatientID, 
 			return nil, err
 		}
 		a := newAudit(reader, patient, token.position, summary.TimeMs)
-		a.response.Cluster = summary.GetClusterInfo(nowMs)
+		a.response.Cluster, a.response.ClosureTimeMs = summary.GetClusterInfo(nowMs), summary.closureTimeMs
 		if err := errors.Join(a.readKeyGeneration(), a.addRestoreNotice()); err != nil {
 			return nil, err
 		}
@@ -245,6 +245,9 @@ func (a *audit) addRevocation(record *fedfencev1.Record, studyID uint32) (err er
 	switch record.Command.GetKind().(type) {
 	case *fedfencev1.Command_RegistrarRevoke:
 		kind = fedfencev1.RevocationKind_REVOCATION_KIND_REGISTRAR
+		if record.Command.GetRegistrarRevoke().GetClosesAccount() {
+			kind = fedfencev1.RevocationKind_REVOCATION_KIND_ACCOUNT_CLOSURE
+		}
 	case *fedfencev1.Command_RotateKey:
 		kind = fedfencev1.RevocationKind_REVOCATION_KIND_KEY_ROTATION
 		if protocol.PublicKey(record.Command.GetRotateKey().PublicKey).IsDisabled() {

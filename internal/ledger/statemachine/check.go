@@ -61,6 +61,9 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 	if c.Credential != nil && r.credentials.isRevoked(c.Credential) {
 		return newRejection(reasonCredentialRevoked, "the credential with serial number %x is revoked", c.Credential.SerialNumber)
 	}
+	if rejection := r.checkNodeTrust(c); rejection != nil {
+		return rejection
+	}
 	switch kind := c.Kind.(type) {
 	case *fedfencev1.Command_Enroll:
 		if r.store.patients.getPatient(c.patient).getKeyGeneration() != 0 {
@@ -144,6 +147,9 @@ func (r rules) checkWrite(c *command) *fedfencev1.Rejection {
 		return nil
 	case c.grant == nil || r.getStudy(c.consentStudy) == nil:
 		return r.checkStudyExists(c.consentStudy)
+	}
+	if rejection := r.checkAccountOpen(c.patient); rejection != nil {
+		return rejection
 	}
 	study := r.getStudy(c.consentStudy)
 	if rejection := cmp.Or(rejectInactiveStudy(study, consent.CheckAcceptsGrants(study)), checkSignedTerms(c.grant, study.Terms)); rejection != nil {

@@ -105,6 +105,8 @@ func (c *command) parseFields(cluster protocol.ClusterID) error {
 	sizeLimit := maxCommandBytes
 	if c.GetPublish() != nil {
 		sizeLimit = maxPublishBytes
+	} else if c.GetRotateSecret() != nil {
+		sizeLimit = maxRotationBytes
 	} else if len(cmp.Or(c.GetCreateStudy().GetTerms(), c.GetAmendTerms().GetTerms()).GetDocument()) > 0 {
 		sizeLimit = maxTermsBytes
 	}
@@ -218,6 +220,8 @@ func (c *command) parseRequest(cluster protocol.ClusterID) (err error) {
 		return validateRestore(cluster, kind.Restore)
 	case *fedfencev1.Command_RevokeCredential:
 		return validateRevokeCredential(kind.RevokeCredential)
+	case *fedfencev1.Command_RotateSecret:
+		return validateRotateSecret(kind.RotateSecret)
 	case *fedfencev1.Command_RegisterCredential:
 		return validateCredential(kind.RegisterCredential)
 	case *fedfencev1.Command_Review:

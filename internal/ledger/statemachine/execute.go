@@ -55,6 +55,13 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 		t.updateStudy(kind.AbortRound.StudyId, func(study *fedfencev1.Study) { t.abortRound(study, kind.AbortRound.Reason, kind.AbortRound.Counts) })
 	case *fedfencev1.Command_Restore:
 		t.suspendMandates()
+		t.resetNodeTrust()
+	case *fedfencev1.Command_RegistrarRevoke:
+		if kind.RegistrarRevoke.ClosesAccount {
+			t.closeAccount(c.patient)
+		}
+	case *fedfencev1.Command_RotateSecret:
+		t.rotateSecret(kind.RotateSecret)
 	case *fedfencev1.Command_RevokeCredential:
 		t.revokeCredential(kind.RevokeCredential)
 	case *fedfencev1.Command_RegisterCredential:

@@ -79,6 +79,8 @@ type State struct {
 	// ClusterVersion is at least 1.
 	ClusterVersion uint32
 	IsBenchmark    bool
+	// NodeTrust is nil before the first rotation of a secret. It must not be modified.
+	NodeTrust *fedfencev1.NodeTrust
 }
 
 // GetClusterInfo describes the ledger at nowMs or at ledger time, whichever is later.
@@ -224,7 +226,7 @@ func (l *Ledger) WaitForPosition(ctx context.Context, position uint64) error {
 }
 
 // WatchStudies returns a channel that is closed once the next change of a study,
-// or of its round, is readable.
+// of its round, or of State.NodeTrust is readable.
 func (l *Ledger) WatchStudies() <-chan struct{} { return *l.studiesChanged.Load() }
 
 func (l *Ledger) announceStudyChange() { close(*l.studiesChanged.Swap(new(make(chan struct{})))) }

@@ -41,6 +41,9 @@ func (s *store) loadTables() error {
 	if h.credentials, err = loadCredentials(s.db); err != nil {
 		return err
 	}
+	if h.NodeTrust, err = loadNodeTrust(s.db); err != nil {
+		return err
+	}
 	s.head.Store(h)
 	s.patients.keys = &s.keys
 	s.tableHead, s.mandates = h, make([]mandateTable, len(h.studies))
@@ -59,6 +62,7 @@ func (s *store) loadTables() error {
 	group.Go(func() error { return s.loadFrontier(state.Position) })
 	group.Go(s.loadRestorePosition)
 	group.Go(s.loadRejectedGrants)
+	group.Go(s.loadClosures)
 	if err := group.Wait(); err != nil {
 		return err
 	}

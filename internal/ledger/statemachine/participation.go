@@ -12,6 +12,7 @@ import (
 type patientSummary struct {
 	State
 	keyGeneration uint32
+	closureTimeMs int64
 	// participations has each study to which the patient ever granted a mandate, in ID order.
 	participations []participation
 }
@@ -30,7 +31,7 @@ type participation struct {
 func (l *Ledger) summarizePatient(ctx context.Context, patient protocol.PatientID, nowMs int64) (patientSummary, error) {
 	r := l.lockRules()
 	entry := r.store.patients.getPatient(patient)
-	summary := patientSummary{State: r.State, keyGeneration: entry.getKeyGeneration()}
+	summary := patientSummary{State: r.State, keyGeneration: entry.getKeyGeneration(), closureTimeMs: r.store.closureTimes[patient]}
 	summary.TimeMs = max(summary.TimeMs, nowMs)
 	for link := range entry.iterateLinks() {
 		if link.hasGrant {

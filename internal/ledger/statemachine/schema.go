@@ -44,6 +44,8 @@ const (
 	writeTable         table = 'w' // write ID -> position
 	restoreTable       table = 'x' // -> position of the last restore
 	credentialTable    table = 'y' // serial number of a revoked certificate -> holder
+	nodeTrustTable     table = 'z' // -> NodeTrust
+	closureTable       table = '6' // patient -> time at which the account was closed
 )
 
 var bigEndian = binary.BigEndian

@@ -57,6 +57,8 @@ type store struct {
 	restorePosition uint64
 	// hasRejectedGrant holds the patients with a row in rejectedGrantTable.
 	hasRejectedGrant map[protocol.PatientID]bool
+	// closureTimes has the ledger time at which each closed account was closed.
+	closureTimes map[protocol.PatientID]int64
 
 	// keys, too, can be one entry ahead of head.
 	keys keyTable

@@ -10,7 +10,6 @@ import (
 	"strconv"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
-	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -93,7 +92,8 @@ func appendServer(directory string, cluster *protocol.Cluster, planned Node) str
 	for index := len(*servers); ; index++ {
 		name := prefix + strconv.Itoa(index)
 		_, err := os.Lstat(GetNodePath(directory, name))
-		if err != nil && !slices.ContainsFunc(*servers, func(server protocol.Server) bool { return server.Name == name }) {
+		isListed := slices.ContainsFunc(*servers, func(server protocol.Server) bool { return server.Name == name })
+		if err != nil && !isListed && !slices.Contains(cluster.RevokedNodes, name) {
 			*servers = append(*servers, protocol.Server{Name: name, Address: planned.Address})
 			return name
 		}
@@ -120,7 +120,7 @@ func writeNode(directory, name string, planned Node, settings node.Settings, sig
 		return err
 	}
 	return errors.Join(
-		jsonfile.WriteValue(filepath.Join(nodeDirectory, node.SettingsFileName), settings, secretFileMode),
+		node.SaveSettings(nodeDirectory, &settings),
 		writeClusterFile(nodeDirectory, cluster),
 	)
 }

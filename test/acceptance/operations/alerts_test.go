@@ -5,12 +5,14 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 )
 
@@ -57,4 +59,29 @@ func TestNodesLogOneJSONObjectPerLine(t *testing.T) {
 			require.Equal(t, name, record.Node, line)
 		}
 	}
+}
+
+func (e *exchange) waitForMetric(name, linePattern string) {
+	pattern := regexp.MustCompile("(?m)^" + linePattern + "$")
+	e.WaitUntil(name+" exports "+linePattern, func() bool { return pattern.MatchString(e.readMetrics(name)) })
+}
+
+func TestAlertRulesPassTheirUnitTests(t *testing.T) {
+	command := exec.CommandContext(t.Context(), testprogram.RequireProgram(t, "promtool"), "test", "rules", "testdata/alerts_test.yml")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func TestMetricsFollowAbortsAndBackups(t *testing.T) {
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	e.createStudy(e.Researcher, "study")
+	patients := e.enrollPatients(1)
+	e.changeConsent(new(eventLog), patients[0], false)
+	e.waitForMetric("ledger-0", `fedfence_ledger_consecutive_aborted_rounds\{study="study"\} ([3-9]|10)`)
+	e.startLoad(new(eventLog), patients, nil)
+	e.waitForMetric("ledger-0", `fedfence_ledger_consecutive_aborted_rounds\{study="study"\} 0`)
+
+	e.waitForMetric("ledger-0", "fedfence_ledger_backup_timestamp_seconds 0")
+	e.createBackup(t.TempDir())
+	e.waitForMetric("ledger-0", `fedfence_ledger_backup_timestamp_seconds \S+e\+09`)
 }

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,4 +70,11 @@ func (e *exchange) exportRecords() (records []*fedfencev1.Record) {
 		return nil
 	}))
 	return records
+}
+
+// startProcess runs a command that has the test's context, until the test ends.
+func startProcess(t *testing.T, command *exec.Cmd) {
+	command.Stderr = t.Output()
+	require.NoError(t, localcluster.StartChild(command))
+	t.Cleanup(func() { _ = command.Wait() })
 }

@@ -42,6 +42,9 @@ const (
 	// SecurityServiceListAccessesProcedure is the fully-qualified name of the SecurityService's
 	// ListAccesses RPC.
 	SecurityServiceListAccessesProcedure = "/fedfence.v1.SecurityService/ListAccesses"
+	// SecurityServiceListMemberNamesProcedure is the fully-qualified name of the SecurityService's
+	// ListMemberNames RPC.
+	SecurityServiceListMemberNamesProcedure = "/fedfence.v1.SecurityService/ListMemberNames"
 	// SecurityServiceReportBackupProcedure is the fully-qualified name of the SecurityService's
 	// ReportBackup RPC.
 	SecurityServiceReportBackupProcedure = "/fedfence.v1.SecurityService/ReportBackup"
@@ -55,6 +58,8 @@ type SecurityServiceClient interface {
 	GetNodeTrust(context.Context, *v1.GetNodeTrustRequest) (*v1.GetNodeTrustResponse, error)
 	// ListAccesses reads the called replica's access log, oldest first. Roles: auditor, and operator, who gets no patient IDs.
 	ListAccesses(context.Context, *v1.ListAccessesRequest) (*v1.ListAccessesResponse, error)
+	// ListMemberNames names the replicas and gateways, each of which has an access log. Roles: auditor, operator.
+	ListMemberNames(context.Context, *v1.ListMemberNamesRequest) (*v1.ListMemberNamesResponse, error)
 	// ReportBackup sets the called replica's metric of the last complete backup. Role: auditor.
 	ReportBackup(context.Context, *v1.ReportBackupRequest) (*v1.ReportBackupResponse, error)
 }
@@ -88,6 +93,12 @@ func NewSecurityServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(securityServiceMethods.ByName("ListAccesses")),
 			connect.WithClientOptions(opts...),
 		),
+		listMemberNames: connect.NewClient[v1.ListMemberNamesRequest, v1.ListMemberNamesResponse](
+			httpClient,
+			baseURL+SecurityServiceListMemberNamesProcedure,
+			connect.WithSchema(securityServiceMethods.ByName("ListMemberNames")),
+			connect.WithClientOptions(opts...),
+		),
 		reportBackup: connect.NewClient[v1.ReportBackupRequest, v1.ReportBackupResponse](
 			httpClient,
 			baseURL+SecurityServiceReportBackupProcedure,
@@ -99,10 +110,11 @@ func NewSecurityServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // securityServiceClient implements SecurityServiceClient.
 type securityServiceClient struct {
-	rotateSecret *connect.Client[v1.RotateSecretRequest, v1.RotateSecretResponse]
-	getNodeTrust *connect.Client[v1.GetNodeTrustRequest, v1.GetNodeTrustResponse]
-	listAccesses *connect.Client[v1.ListAccessesRequest, v1.ListAccessesResponse]
-	reportBackup *connect.Client[v1.ReportBackupRequest, v1.ReportBackupResponse]
+	rotateSecret    *connect.Client[v1.RotateSecretRequest, v1.RotateSecretResponse]
+	getNodeTrust    *connect.Client[v1.GetNodeTrustRequest, v1.GetNodeTrustResponse]
+	listAccesses    *connect.Client[v1.ListAccessesRequest, v1.ListAccessesResponse]
+	listMemberNames *connect.Client[v1.ListMemberNamesRequest, v1.ListMemberNamesResponse]
+	reportBackup    *connect.Client[v1.ReportBackupRequest, v1.ReportBackupResponse]
 }
 
 // RotateSecret calls fedfence.v1.SecurityService.RotateSecret.
@@ -132,6 +144,15 @@ func (c *securityServiceClient) ListAccesses(ctx context.Context, req *v1.ListAc
 	return nil, err
 }
 
+// ListMemberNames calls fedfence.v1.SecurityService.ListMemberNames.
+func (c *securityServiceClient) ListMemberNames(ctx context.Context, req *v1.ListMemberNamesRequest) (*v1.ListMemberNamesResponse, error) {
+	response, err := c.listMemberNames.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ReportBackup calls fedfence.v1.SecurityService.ReportBackup.
 func (c *securityServiceClient) ReportBackup(ctx context.Context, req *v1.ReportBackupRequest) (*v1.ReportBackupResponse, error) {
 	response, err := c.reportBackup.CallUnary(ctx, connect.NewRequest(req))
@@ -149,6 +170,8 @@ type SecurityServiceHandler interface {
 	GetNodeTrust(context.Context, *v1.GetNodeTrustRequest) (*v1.GetNodeTrustResponse, error)
 	// ListAccesses reads the called replica's access log, oldest first. Roles: auditor, and operator, who gets no patient IDs.
 	ListAccesses(context.Context, *v1.ListAccessesRequest) (*v1.ListAccessesResponse, error)
+	// ListMemberNames names the replicas and gateways, each of which has an access log. Roles: auditor, operator.
+	ListMemberNames(context.Context, *v1.ListMemberNamesRequest) (*v1.ListMemberNamesResponse, error)
 	// ReportBackup sets the called replica's metric of the last complete backup. Role: auditor.
 	ReportBackup(context.Context, *v1.ReportBackupRequest) (*v1.ReportBackupResponse, error)
 }
@@ -178,6 +201,12 @@ func NewSecurityServiceHandler(svc SecurityServiceHandler, opts ...connect.Handl
 		connect.WithSchema(securityServiceMethods.ByName("ListAccesses")),
 		connect.WithHandlerOptions(opts...),
 	)
+	securityServiceListMemberNamesHandler := connect.NewUnaryHandlerSimple(
+		SecurityServiceListMemberNamesProcedure,
+		svc.ListMemberNames,
+		connect.WithSchema(securityServiceMethods.ByName("ListMemberNames")),
+		connect.WithHandlerOptions(opts...),
+	)
 	securityServiceReportBackupHandler := connect.NewUnaryHandlerSimple(
 		SecurityServiceReportBackupProcedure,
 		svc.ReportBackup,
@@ -192,6 +221,8 @@ func NewSecurityServiceHandler(svc SecurityServiceHandler, opts ...connect.Handl
 			securityServiceGetNodeTrustHandler.ServeHTTP(w, r)
 		case SecurityServiceListAccessesProcedure:
 			securityServiceListAccessesHandler.ServeHTTP(w, r)
+		case SecurityServiceListMemberNamesProcedure:
+			securityServiceListMemberNamesHandler.ServeHTTP(w, r)
 		case SecurityServiceReportBackupProcedure:
 			securityServiceReportBackupHandler.ServeHTTP(w, r)
 		default:
@@ -213,6 +244,10 @@ func (UnimplementedSecurityServiceHandler) GetNodeTrust(context.Context, *v1.Get
 
 func (UnimplementedSecurityServiceHandler) ListAccesses(context.Context, *v1.ListAccessesRequest) (*v1.ListAccessesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.SecurityService.ListAccesses is not implemented"))
+}
+
+func (UnimplementedSecurityServiceHandler) ListMemberNames(context.Context, *v1.ListMemberNamesRequest) (*v1.ListMemberNamesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.SecurityService.ListMemberNames is not implemented"))
 }
 
 func (UnimplementedSecurityServiceHandler) ReportBackup(context.Context, *v1.ReportBackupRequest) (*v1.ReportBackupResponse, error) {

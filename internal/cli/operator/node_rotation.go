@@ -1,0 +1,179 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/audit"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+)
+
+const (
+	// adoptionTimeout spans many heartbeats. A node that takes longer is down or cut off.
+	adoptionTimeout      = 5 * time.Second
+	adoptionPollInterval = 100 * time.Millisecond
+)
+
+// rotation replaces the secret of target's role, and revokes target if it has a name. Repeating it after an interruption is safe.
+type rotation struct {
+	exchange  *client.Client
+	directory string
+	target    pki.Identity
+
+	record RotationRecord
+	trust  *fedfencev1.NodeTrust
+}
+
+// RotationRecord is the output of 'node revoke' and 'node rotate-secret'.
+type RotationRecord struct {
+	RevokedNode string   `json:"revoked_node"`
+	Role        pki.Role `json:"role"`
+	Generation  uint32   `json:"generation"`
+	Position    uint64   `json:"position"`
+	// AdoptedNodes use the new secret. PendingNodes adopt it once they reach a ledger majority.
+	AdoptedNodes []command.UserText `json:"adopted_nodes"`
+	PendingNodes []command.UserText `json:"pending_nodes"`
+}
+
+func (r *rotation) commitRotation(ctx context.Context) (err error) {
+	if r.trust, err = r.exchange.GetNodeTrust(ctx); err != nil {
+		return err
+	}
+	status, err := r.exchange.GetClusterStatus(ctx)
+	if err != nil {
+		return err
+	}
+	prepared, err := provision.PrepareRotation(r.directory, r.trust, r.target.Role, r.target.Name)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(command.ConvertValues(r.listRemainingNodes(status), prepared.CheckRecipient)...); err != nil {
+		return err
+	}
+	// A voter goes first, because the leader refuses a removal that would leave no majority.
+	if err := r.removeMember(ctx); err != nil {
+		return err
+	}
+	r.record = RotationRecord{RevokedNode: r.target.Name, Role: r.target.Role, Generation: prepared.Command.GetGeneration()}
+	if r.record.Position, err = r.exchange.RotateSecret(ctx, prepared.Signed); err != nil {
+		return err
+	}
+	// A gateway may have joined again meanwhile.
+	if err := errors.Join(r.saveResult(ctx, prepared), r.removeMember(ctx)); err != nil {
+		return fmt.Errorf("%w\nThe rotation is committed. Run the command again to finish", err)
+	}
+	return nil
+}
+
+// removeMember succeeds if the target is no member afterwards. The ledger refuses to remove a non-member, also in a retry.
+func (r *rotation) removeMember(ctx context.Context) error {
+	removalErr := r.exchange.RemoveMember(ctx, r.target.Name)
+	names, err := r.exchange.ListMemberNames(ctx)
+	if slices.Contains(names, r.target.Name) {
+		return removalErr
+	}
+	return err
+}
+
+// saveResult also takes over the rotations that other copies of the cluster directory have made.
+func (r *rotation) saveResult(ctx context.Context, prepared *provision.Rotation) (err error) {
+	if r.trust, err = r.exchange.GetNodeTrust(ctx); err != nil {
+		return err
+	}
+	description := *r.exchange.Cluster()
+	for _, name := range node.ListRevokedNames(r.trust) {
+		description.RevokeNode(name)
+	}
+	if err := audit.UpdateCheckpointKeys(&description, r.trust.GetCheckpointKeys()); err != nil {
+		return err
+	}
+	return prepared.SaveResult(&description, r.trust)
+}
+
+// listRemainingNodes returns the nodes of the role that the ledger or the cluster file knows, except the revoked ones.
+func (r *rotation) listRemainingNodes(status *fedfencev1.GetClusterStatusResponse) []string {
+	servers := r.exchange.Cluster().ListServers()
+	names, listed := command.ConvertValues(status.GetMembers(), (*fedfencev1.Member).GetName), servers.Ledgers
+	if r.target.Role == pki.RoleAggregator {
+		names, listed = command.ConvertValues(status.GetAggregators(), (*fedfencev1.AggregatorPresence).GetName), servers.Aggregators
+	}
+	for _, server := range listed {
+		names = append(names, server.Name)
+	}
+	revokedNames := append(node.ListRevokedNames(r.trust), r.target.Name)
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return slices.Contains(revokedNames, name) })
+}
+
+func (r *rotation) awaitAdoption(ctx context.Context) (RotationRecord, error) {
+	for deadline := time.Now().Add(adoptionTimeout); ; {
+		status, err := r.exchange.GetClusterStatus(ctx)
+		if err != nil {
+			return r.record, err
+		}
+		names := r.listRemainingNodes(status)
+		r.record.AdoptedNodes, r.record.PendingNodes = []command.UserText{}, []command.UserText{}
+		for i, generation := range r.fetchGenerations(ctx, status, names) {
+			if generation >= r.record.Generation {
+				r.record.AdoptedNodes = append(r.record.AdoptedNodes, command.UserText(names[i]))
+			} else {
+				r.record.PendingNodes = append(r.record.PendingNodes, command.UserText(names[i]))
+			}
+		}
+		if len(r.record.PendingNodes) == 0 || time.Now().After(deadline) || timeutil.Sleep(ctx, adoptionPollInterval) != nil {
+			return r.record, nil
+		}
+	}
+}
+
+// fetchGenerations returns 0 for a node that does not answer.
+func (r *rotation) fetchGenerations(ctx context.Context, status *fedfencev1.GetClusterStatusResponse, names []string) []uint32 {
+	generations := make([]uint32, len(names))
+	var group sync.WaitGroup
+	for i, name := range names {
+		for _, presence := range status.GetAggregators() {
+			if presence.GetName() == name {
+				generations[i] = presence.GetSecretGeneration()
+			}
+		}
+		if r.target.Role == pki.RoleLedger {
+			group.Go(func() {
+				replica, _ := getReplicaStatus(ctx, r.exchange, name)
+				generations[i] = replica.GetSecretGeneration()
+			})
+		}
+	}
+	group.Wait()
+	return generations
+}
+
+func (r RotationRecord) printText(writer io.Writer) {
+	if r.RevokedNode != "" {
+		fmt.Fprintf(writer, "Revoked:\t%s\n", r.RevokedNode)
+	}
+	fmt.Fprintf(writer, "Secret:\tgeneration %d of the %s role, from position %d\n", r.Generation, r.Role, r.Position)
+	fmt.Fprintf(writer, "In use at:\t%s\n", command.JoinValues(r.AdoptedNodes))
+	if len(r.PendingNodes) > 0 {
+		fmt.Fprintf(writer, "NOT yet at:\t%s, until they reach a ledger majority\n", command.JoinValues(r.PendingNodes))
+	}
+	if r.RevokedNode != "" || r.Role == pki.RoleLedger {
+		fmt.Fprintln(writer, "\nDistribute the new cluster.json, and back up the cluster directory.")
+	}
+	if r.Role == pki.RoleLedger {
+		fmt.Fprintln(writer, "Unused enrollment codes are cancelled: 'fedfence patient invite-all' renews those of a file.")
+	}
+	if r.RevokedNode != "" {
+		fmt.Fprintln(writer, "docs/node-revocation.md has the remaining steps, and says what a thief keeps.")
+	}
+}

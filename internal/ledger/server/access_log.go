@@ -1,0 +1,138 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/accesslog"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	accessLogDirectoryName = "access-log"
+	accessLogSyncInterval  = time.Second
+)
+
+var errAccessLog = newUnavailableError("replica cannot write its access log")
+
+// newAccessLogs returns one log for each role that reads.
+func newAccessLogs(config *node.Config) map[pki.Role]*accesslog.Log {
+	logs := make(map[pki.Role]*accesslog.Log)
+	for _, role := range append([]pki.Role{protocol.PatientReader, pki.RoleAggregator}, pki.ClientRoles...) {
+		logs[role] = accesslog.New(filepath.Join(config.DataDirectory, accessLogDirectoryName, string(role)), config.AccessLogBytes)
+	}
+	return logs
+}
+
+// recordAccess completes and logs the caller's read. The caller may have the data only if it returns nil:
+// a person's entry must first reach the operating system. Aggregators never wait, so no disk delays a round.
+func (s *server) recordAccess(ctx context.Context, access *fedfencev1.Access) error {
+	caller := getCaller(ctx)
+	credential, _ := ctx.Value(credentialKey{}).(*fedfencev1.Credential)
+	access.Reader, access.SerialNumber = caller.String(), fmt.Sprintf("%x", credential.GetSerialNumber())
+	err := s.appendAccess(caller.Role, access)
+	if caller.Role != pki.RoleAggregator && (err != nil || s.accessLogs[caller.Role].WriteEntries() != nil) {
+		return errAccessLog
+	}
+	return nil
+}
+
+// recordAudit logs a read of a patient's data. A patient's own read is never refused for the log.
+func (s *server) recordAudit(ctx context.Context, request *fedfencev1.GetAuditRequest, resource string, patient protocol.PatientID) error {
+	access := &fedfencev1.Access{Reader: protocol.PatientReader, Resource: resource, PatientId: patient.String()}
+	if request.GetSignedRequest() == nil {
+		return s.recordAccess(ctx, access)
+	}
+	_ = s.appendAccess(protocol.PatientReader, access)
+	return nil
+}
+
+func (s *server) recordVersionAccess(ctx context.Context, resource string, studyID uint32, version uint64) error {
+	return s.recordAccess(ctx, &fedfencev1.Access{Resource: resource, StudyId: studyID, Version: version})
+}
+
+func (s *server) appendAccess(role pki.Role, access *fedfencev1.Access) error {
+	access.TimeMs, _ = s.replica.GetLedgerTime()
+	err := s.accessLogs[role].AppendEntry(access)
+	if err != nil {
+		s.metrics.accessLogErrors.Inc()
+	}
+	return err
+}
+
+// syncAccessLogs runs until ctx ends.
+func (s *server) syncAccessLogs(ctx context.Context) {
+	for wasFailing := false; timeutil.Sleep(ctx, accessLogSyncInterval) == nil; {
+		var err error
+		for _, log := range s.accessLogs {
+			err = errors.Join(err, log.SyncEntries())
+		}
+		if err != nil {
+			s.metrics.accessLogErrors.Inc()
+		}
+		if err != nil && !wasFailing {
+			s.logger.Error("cannot write the access log", "error", err)
+		}
+		wasFailing = err != nil
+	}
+}
+
+func (s *server) closeAccessLogs() {
+	for role, log := range s.accessLogs {
+		if err := log.Close(); err != nil {
+			s.logger.Error("entries of the access log are lost", "role", role, "error", err)
+		}
+	}
+}
+
+func (s securityService) ListMemberNames(ctx context.Context, _ *fedfencev1.ListMemberNamesRequest) (*fedfencev1.ListMemberNamesResponse, error) {
+	response := new(fedfencev1.ListMemberNamesResponse)
+	err := s.awaitBarrier(ctx)
+	for _, member := range s.ledger.GetState().Membership.GetMembers() {
+		response.Names = append(response.Names, member.GetName())
+	}
+	return response, err
+}
+
+func (s securityService) ListAccesses(ctx context.Context, request *fedfencev1.ListAccessesRequest) (*fedfencev1.ListAccessesResponse, error) {
+	log, callerRole := s.accessLogs[pki.Role(request.GetRole())], getCaller(ctx).Role
+	if log == nil {
+		return nil, rejectRequest(reasonInvalidArgument,
+			"role is %.40q, expected one of %v", request.GetRole(), slices.Sorted(maps.Keys(s.accessLogs)))
+	}
+	if request.GetPatientId() != "" {
+		if err := requireRole("a search by patient_id", callerRole, pki.RoleAuditor); err != nil {
+			return nil, err
+		}
+	}
+	// The barrier is for the caller's credential, which may be revoked.
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	var page *fedfencev1.ListAccessesResponse
+	err := runInSlot(ctx, s.auditSlots, func() (err error) {
+		page, err = log.ReadPage(request)
+		return err
+	})
+	if errors.Is(err, accesslog.ErrInvalidPageToken) {
+		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
+	}
+	if err != nil || len(page.GetAccesses()) == 0 {
+		return page, err
+	}
+	if callerRole != pki.RoleAuditor {
+		for _, access := range page.GetAccesses() {
+			access.PatientId = ""
+		}
+	}
+	return page, s.recordAccess(ctx, &fedfencev1.Access{Resource: protocol.ResourceAccessLog})
+}

@@ -1,0 +1,35 @@
+package statemachine
+
+import (
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// checkAccountOpen applies only to a grant. A closed account's keys can still be replaced, because they read its audit.
+func (r rules) checkAccountOpen(patient protocol.PatientID) *fedfencev1.Rejection {
+	if _, isClosed := r.store.closureTimes[patient]; isClosed {
+		return newRejection(fedfencev1.RejectionReason_REJECTION_REASON_ACCOUNT_CLOSED,
+			"the account is closed, and can grant no mandate: the registrar can open a new one")
+	}
+	return nil
+}
+
+// closeAccount keeps the time of the first closure.
+func (t *transaction) closeAccount(patient protocol.PatientID) {
+	if _, isClosed := t.store.closureTimes[patient]; !isClosed {
+		timeMs := max(t.TimeMs, 1) // An audit has 0 for an open account.
+		t.store.closureTimes[patient] = timeMs
+		t.setRow(closureTable.newKey().addBytes(patient[:]), bigEndian.AppendUint64(t.buffer[:0], uint64(timeMs)))
+	}
+}
+
+func (s *store) loadClosures() error {
+	s.closureTimes = make(map[protocol.PatientID]int64)
+	return scanPrefix(s.db, closureTable.newKey(), func(k key, value []byte) error {
+		if len(k) != 1+patientIDSize || len(value) != 8 {
+			return newMalformedRowError(closureTable)
+		}
+		s.closureTimes[protocol.PatientID(k[1:])] = int64(bigEndian.Uint64(value))
+		return nil
+	})
+}

@@ -1,0 +1,102 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// Rotation is a role's next secret. It has no effect until the ledger commits Signed.
+type Rotation struct {
+	// Signed holds Command, with the signature of the certificate authority.
+	Signed  *fedfencev1.SignedPayload
+	Command *fedfencev1.RotateSecret
+
+	directory string
+	secret    *pki.RoleSecret
+}
+
+// PrepareRotation draws the secret that follows trust's, and encrypts it to each unexpired certificate of the role
+// that the cluster directory has issued, except those of revoked nodes. It also revokes revokedName, unless that is empty.
+func PrepareRotation(directory string, trust *fedfencev1.NodeTrust, role pki.Role, revokedName string) (*Rotation, error) {
+	signer, cluster, err := loadIssuer(directory)
+	if err != nil {
+		return nil, err
+	}
+	generation := node.FindRotation(trust, role).GetGeneration() + 1
+	r := &Rotation{
+		Signed: new(fedfencev1.SignedPayload), Command: &fedfencev1.RotateSecret{Role: string(role), Generation: generation},
+		directory: directory, secret: &pki.RoleSecret{Cluster: cluster.ID, Role: role, Generation: generation, Value: generateSecret()},
+	}
+	revokedNames := node.ListRevokedNames(trust)
+	var revocationErr, certificateErr, encodeErr error
+	if revokedName != "" && !slices.Contains(revokedNames, revokedName) {
+		r.Command.Revocation = &fedfencev1.NodeRevocation{Name: revokedName}
+		r.Command.Revocation.Signature, revocationErr = signer.SignMessage(protocol.NodeRevocation{Name: revokedName}.SignedBytes(cluster.ID))
+	}
+	if role == pki.RoleLedger {
+		r.Command.CheckpointCertificate, certificateErr = signer.CertifyCheckpointKey(r.secret)
+	}
+	sealErr := r.sealSecret(append(revokedNames, revokedName))
+	r.Signed.Payload, encodeErr = proto.Marshal(r.Command)
+	r.Signed.Signature, err = signer.SignMessage(append([]byte(pki.RotationDomain), r.Signed.Payload...))
+	return r, errors.Join(revocationErr, certificateErr, sealErr, encodeErr, err)
+}
+
+func (r *Rotation) sealSecret(revokedNames []string) error {
+	certificates, err := ListCertificates(r.directory)
+	if err != nil {
+		return err
+	}
+	for _, certificate := range certificates {
+		if certificate.Role != r.secret.Role || slices.Contains(revokedNames, certificate.Name) || time.Now().After(certificate.NotAfter) {
+			continue
+		}
+		ciphertext, err := r.secret.SealValue(certificate.Certificate)
+		if err != nil {
+			return err
+		}
+		r.Command.SealedSecrets = append(r.Command.SealedSecrets, &fedfencev1.SealedSecret{NodeName: certificate.Name, Ciphertext: ciphertext})
+	}
+	return nil
+}
+
+// CheckRecipient returns an error unless the secret is encrypted to a certificate of the named node.
+func (r *Rotation) CheckRecipient(name string) error {
+	if !slices.ContainsFunc(r.Command.SealedSecrets, func(sealed *fedfencev1.SealedSecret) bool { return sealed.NodeName == name }) {
+		return fmt.Errorf("%s has no unexpired certificate of node %s: use the copy of the cluster directory that added it",
+			getCertificateDirectory(r.directory), name)
+	}
+	return nil
+}
+
+// SaveResult writes a committed rotation to the cluster directory: cluster as its cluster file, and the
+// secret and trust's revocations to each node directory, from which replaced and added nodes start.
+func (r *Rotation) SaveResult(cluster *protocol.Cluster, trust *fedfencev1.NodeTrust) error {
+	for _, server := range slices.Concat(cluster.Ledgers, cluster.Gateways, cluster.Aggregators) {
+		nodeDirectory := GetNodePath(r.directory, server.Name)
+		settings, err := node.LoadSettings(nodeDirectory)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // The directory was moved to the node's machine.
+		} else if err != nil {
+			return err
+		}
+		settings.AddRevokedNodes(trust)
+		if slices.Contains(cluster.Aggregators, server) == (r.secret.Role == pki.RoleAggregator) {
+			settings.SetSecret(r.secret, r.Command.CheckpointCertificate)
+		}
+		if err := node.SaveSettings(nodeDirectory, settings); err != nil {
+			return err
+		}
+	}
+	return writeClusterFile(r.directory, cluster)
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// trustState holds the node's secrets and the names of the revoked nodes.
+type trustState struct {
+	// directory is the node directory.
+	directory    string
+	applyMutex   sync.Mutex
+	secrets      atomic.Pointer[Secrets]
+	revokedNames atomic.Pointer[[]string]
+	// lifetimes maps a node's name to its *peerLifetime.
+	lifetimes sync.Map
+}
+
+// peerLifetime ends when its node is revoked.
+type peerLifetime struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+func (t *trustState) getLifetime(name string) *peerLifetime {
+	lifetime, exists := t.lifetimes.Load(name)
+	if !exists {
+		created := new(peerLifetime)
+		created.Context, created.cancel = context.WithCancel(context.Background())
+		lifetime, _ = t.lifetimes.LoadOrStore(name, created)
+	}
+	return lifetime.(*peerLifetime)
+}
+
+// revokeNodes must not be called concurrently.
+func (t *trustState) revokeNodes(names []string) {
+	if known := t.revokedNames.Load(); known != nil {
+		names = mergeNames(*known, names)
+	}
+	t.revokedNames.Store(&names)
+	for _, name := range names {
+		t.getLifetime(name).cancel()
+	}
+}
+
+func mergeNames(first, second []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+}
+
+// refuseRevokedPeer is a tls.Config.VerifyConnection, which also runs for a resumed session.
+func (c *Config) refuseRevokedPeer(state tls.ConnectionState) error {
+	return protocol.CheckNodeCertificate(state.PeerCertificates, *c.trust.revokedNames.Load())
+}
+
+// AfterRevocation calls end in its own goroutine once the node peer is revoked, unless stop is called first.
+func (c *Config) AfterRevocation(peer pki.Identity, end func()) (stop func()) {
+	stopWaiting := context.AfterFunc(c.trust.getLifetime(peer.Name).Context, end)
+	return func() { stopWaiting() }
+}
+
+// RefuseRevokedNodes aborts the calls and streams of a revoked node on connections that it opened before.
+func (c *Config) RefuseRevokedNodes(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		peer, _ := pki.GetPeerIdentity(request.TLS)
+		if peer.Role.GetServerName() == "" {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		lifetime := c.trust.getLifetime(peer.Name)
+		if lifetime.Err() == nil {
+			ctx, cancel := context.WithCancel(request.Context())
+			defer cancel()
+			defer c.AfterRevocation(peer, cancel)()
+			next.ServeHTTP(writer, request.WithContext(ctx))
+		}
+		if lifetime.Err() != nil {
+			panic(http.ErrAbortHandler)
+		}
+	})
+}
+
+// revocableSocket stops waiting for its peer's revocation when it is closed.
+type revocableSocket struct {
+	net.Conn
+	stopWatching func()
+}
+
+func (s *revocableSocket) Close() error {
+	s.stopWatching()
+	return s.Conn.Close()
+}

@@ -1,0 +1,55 @@
+package operations
+
+import (
+	"encoding/csv"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func readCSV(t *testing.T, path string) [][]string {
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	rows, err := csv.NewReader(file).ReadAll()
+	require.NoError(t, err)
+	return rows
+}
+
+func TestInvitedPatientsEnrollAndTheOthersGetNewCodes(t *testing.T) {
+	const patientCount, idIndex, codeIndex, linkIndex = 2500, 2, 3, 4
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	listPath, list := filepath.Join(t.TempDir(), "patients.csv"), []byte("Mã BN;Họ tên\r\n")
+	for i := range patientCount {
+		list = fmt.Appendf(list, "%06d;Nguyễn Thị Ánh\r\n", i)
+	}
+	require.NoError(t, os.WriteFile(listPath, list, 0o600))
+	outputPath := e.saveOutput("patient", "invite-all", listPath, "--id-column", "Mã BN", "--portal-url", "https://consent.example")
+	rows := readCSV(t, outputPath)
+	require.Len(t, rows, 1+patientCount)
+	require.Equal(t, []string{"002499", "Nguyễn Thị Ánh"}, rows[patientCount][:idIndex])
+	require.Equal(t, "https://consent.example/#code="+rows[1][codeIndex], rows[1][linkIndex])
+	require.Empty(t, e.exportRecords())
+	redeemCode := func(row []string) {
+		key, err := protocol.GenerateKey(protocol.Ed25519)
+		require.NoError(t, err)
+		enrolled, err := e.Public.RedeemEnrollmentCode(e.Context, row[codeIndex], key.PublicKey())
+		require.NoError(t, err)
+		require.Equal(t, row[idIndex], fmt.Sprintf("%x", enrolled.GetPatientId()))
+	}
+	redeemCode(rows[patientCount])
+
+	clustertest.RequireOutput(t, e.Directory, "node", "rotate-secret", "ledger", "--yes")
+	renewed := readCSV(t, e.saveOutput("patient", "invite-all", outputPath, "--id-column", "Mã BN"))
+	require.Equal(t, rows[0], renewed[0])
+	require.Equal(t, []string{rows[patientCount][idIndex], "", "", "", "enrolled"}, renewed[patientCount][idIndex:])
+	require.Equal(t, rows[1][idIndex], renewed[1][idIndex])
+	redeemCode(renewed[1])
+}

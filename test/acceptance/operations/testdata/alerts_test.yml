@@ -1,0 +1,53 @@
+rule_files: [../../../../deploy/prometheus/alerts.yml]
+tests:
+  - name: three aborts fire, and a publication ends the alert although a cut-off replica lags
+    interval: 1m
+    input_series:
+      - {series: 'fedfence_ledger_consecutive_aborted_rounds{instance="a",study="heart"}', values: 1 2 3 0}
+      - {series: 'fedfence_ledger_consecutive_aborted_rounds{instance="b",study="heart"}', values: 1 2 3 3}
+      - {series: 'fedfence_ledger_consecutive_aborted_rounds{instance="a",study="sleep"}', values: 1 0 1 0}
+      - {series: 'fedfence_ledger_has_quorum{instance="a"}', values: 1 1 1 1}
+      - {series: 'fedfence_ledger_has_quorum{instance="b"}', values: 1 1 1 0}
+    alert_rule_test:
+      - {alertname: FedfenceStudyAborting, eval_time: 1m}
+      - alertname: FedfenceStudyAborting
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, study: heart}
+            exp_annotations: {summary: Study heart has aborted its last 3 rounds.}
+      - {alertname: FedfenceStudyAborting, eval_time: 3m}
+
+  - name: a backup counts for an hour, also after its replica restarts
+    interval: 1m
+    input_series:
+      - {series: 'fedfence_ledger_backup_timestamp_seconds{instance="a"}', values: 0x29 1800x4 0x100}
+      - {series: 'fedfence_ledger_backup_timestamp_seconds{instance="b"}', values: 0x119 7200x10}
+    alert_rule_test:
+      - {alertname: FedfenceBackupOld, eval_time: 89m}
+      - alertname: FedfenceBackupOld
+        eval_time: 92m
+        exp_alerts: &backup_alerts
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No backup has completed for an hour, or none has ever."}
+      - {alertname: FedfenceBackupOld, eval_time: 119m, exp_alerts: *backup_alerts}
+      - {alertname: FedfenceBackupOld, eval_time: 121m}
+
+  - name: a node with an earlier secret than its role, and a failing access log
+    interval: 1m
+    input_series:
+      - {series: 'fedfence_secret_generation{instance="a",role="ledger"}', values: 2x10}
+      - {series: 'fedfence_secret_generation{instance="b",role="ledger"}', values: 1x10}
+      - {series: 'fedfence_secret_generation{instance="c",role="aggregator"}', values: 0x10}
+      - {series: 'fedfence_ledger_access_log_errors_total{instance="a"}', values: 0+60x10}
+      - {series: 'fedfence_ledger_access_log_errors_total{instance="b"}', values: 7x10}
+    alert_rule_test:
+      - alertname: FedfenceSecretOutdated
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b, role: ledger}
+            exp_annotations: {summary: b lacks the current secret of its role.}
+      - alertname: FedfenceAccessLogFailing
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a cannot write its access log, and refuses the reads of staff."}
