@@ -46,13 +46,16 @@ func TestClientRefusesARevokedNodeUnderAnyNameAndAfterARestart(t *testing.T) {
 	list := m.cluster.ListServers()
 	list.Revocations = []protocol.NodeRevocation{{Name: "aggregator-0", Signature: revocation.Signature}, revocation}
 	m.advertiseList(list)
-	require.Equal(t, []bool{false, false, true}, []bool{isResumed(), isResumed(), isResumed()})
+	// The first response ends both its connection and its session.
+	require.Equal(t, []bool{false, false}, []bool{isResumed(), isResumed()})
+	require.EqualValues(t, 2, m.dialCount.Load())
 	require.Equal(t, []protocol.NodeRevocation{revocation}, exchange.ListServers().Revocations)
 
 	// A later list omits the revocation, and has the node's address under another name.
 	m.advertiseList(protocol.ServerList{Aggregators: []protocol.Server{list.Aggregators[0], {Name: "renamed", Address: list.Aggregators[1].Address}}})
 	require.NoError(t, checkInAt("aggregator-0"))
-	require.ErrorContains(t, checkInAt("renamed"), "node aggregator-1 is revoked")
-	device = m.newClient(t, options).NewDevice(key)
-	require.ErrorContains(t, checkInAt("renamed"), "node aggregator-1 is revoked")
+	// The mock servers have not rotated their ticket keys, so these devices have no session.
+	for _, device = range []*client.Device{exchange.NewDevice(key), m.newClient(t, options).NewDevice(key)} {
+		require.ErrorContains(t, checkInAt("renamed"), "node aggregator-1 is revoked")
+	}
 }
