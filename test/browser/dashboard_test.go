@@ -105,7 +105,7 @@ model: {architecture: logistic, preset: ecg_beats}`)
 
 	state := evaluateScript[string](p, "fetch('/api/state', { headers: { Authorization: `Bearer ${location.hash.slice(7)}` } }).then((response) => response.text())")
 	require.Contains(t, state, `"selected":7`)
-	require.NotRegexp(t, `(?i)patient_?id|index|manifest|key`, state)
+	require.NotRegexp(t, `(?i)patient|mandate|key`, strings.NewReplacer(`"mandates":{"covering"`, "", `"excludedPatientCount"`, "").Replace(state))
 	origin, _, _ := strings.Cut(url, "/#")
 	for _, path := range []string{"/api/state", "/api/models/0"} {
 		response, err := http.Get(origin + path)

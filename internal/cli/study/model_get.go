@@ -34,6 +34,8 @@ type ModelRecord struct {
 	TotalWeight      uint64           `json:"total_weight"`
 	Manifest         []uint32         `json:"manifest"`
 	File             command.UserText `json:"file"`
+	// SourceVersion is nil unless the version is a rollback.
+	SourceVersion *uint64 `json:"source_version"`
 	// FileHash differs from ModelHash if the optimizer state was removed, or federated means and scales were written into the spec.
 	FileHash string `json:"file_hash"`
 }
@@ -62,6 +64,9 @@ func newModelGetCommand() *cobra.Command {
 				return command.PrintResult(cmd, record, func(writer io.Writer) {
 					fmt.Fprintf(writer, "File:\t%s\nVersion:\t%d\nSHA-256:\t%s\nPinned position:\t%d\nContributors:\t%d\n",
 						record.File, record.Version, record.FileHash, record.PinnedPosition, record.ContributorCount)
+					if record.SourceVersion != nil {
+						fmt.Fprintf(writer, "Rollback to version:\t%d\n", *record.SourceVersion)
+					}
 					if record.FileHash != record.ModelHash {
 						fmt.Fprintf(writer, "Hash in the ledger:\t%s (of the file that --optimizer-state saves)\n", record.ModelHash)
 					}
@@ -105,7 +110,8 @@ func downloadModel(ctx context.Context, exchange *client.Client, nameOrID string
 	}
 	return ModelRecord{
 		StudyID: study.GetId(), Version: version.GetNumber(), Round: version.GetRound(), TermsVersion: version.GetTermsVersion(),
-		ModelHash: hex.EncodeToString(version.GetModelHash()), ParentModelHash: hex.EncodeToString(version.GetParentModelHash()),
+		SourceVersion: version.SourceVersion,
+		ModelHash:     hex.EncodeToString(version.GetModelHash()), ParentModelHash: hex.EncodeToString(version.GetParentModelHash()),
 		OpenPosition: version.GetOpenPosition(), PinnedPosition: version.GetPinnedPosition(), PublishTimeMs: version.GetPublishTimeMs(),
 		ContributorCount: version.GetContributorCount(), TotalWeight: version.GetTotalWeight(), Manifest: append([]uint32{}, manifest.ToArray()...),
 		File: command.UserText(fmt.Sprintf("%s-v%d.safetensors", study.GetName(), version.GetNumber())), FileHash: fmt.Sprintf("%x", sha256.Sum256(file)),

@@ -32,7 +32,7 @@ func newStudyListCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				studies = slices.DeleteFunc(studies, func(study *fedfencev1.Study) bool { return isPendingOnly && study.GetPendingTerms() == nil })
+				studies = slices.DeleteFunc(studies, func(study *fedfencev1.Study) bool { return isPendingOnly && computePendingHash(study) == "" })
 				records, err := command.ParseValues(studies, parseStudyRecord)
 				if err != nil {
 					return err
@@ -48,6 +48,6 @@ func newStudyListCommand() *cobra.Command {
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&isPendingOnly, "pending", false, "list only studies with terms that await review (reviewer)")
+	cmd.Flags().BoolVar(&isPendingOnly, "pending", false, "list only studies that await review, or whose amendment does (reviewer)")
 	return cmd
 }

@@ -53,14 +53,14 @@ func (r *round) getMaxScaleExponent() uint8 {
 	if r.terms.charge != 0 {
 		return 0
 	}
-	return uint8(r.study.config.GetMaxScaleExponent())
+	return uint8(r.config.GetMaxScaleExponent())
 }
 
 func (r *round) getMaxWeight() uint32 {
 	if r.terms.charge != 0 {
 		return 1
 	}
-	return max(1, r.study.config.GetMaxWeight())
+	return max(1, r.config.GetMaxWeight())
 }
 
 func isWithinNormBound(payload []byte, scaleExponent uint8) bool {
@@ -108,12 +108,12 @@ func regenerateSums(seed uint64, studies []*study) {
 	var mergeMutex sync.Mutex
 	for _, s := range studies {
 		var designated *version
-		for _, v := range s.versions[1:] {
+		for _, v := range s.listTrainedVersions() {
 			if designated == nil || v.round.acceptedUncovered.GetCardinality() > designated.round.acceptedUncovered.GetCardinality() {
 				designated = v
 			}
 		}
-		for _, v := range s.versions[1:] {
+		for _, v := range s.listTrainedVersions() {
 			v.allocateSums(v == designated)
 			for updates := range slices.Chunk(v.seededUpdates, updatesPerTask) {
 				group.Go(func() error {

@@ -81,7 +81,7 @@ func CheckHistory(h *history.History) (*Result, error) {
 		for _, r := range s.rounds {
 			c.checkSelection(r, windows)
 		}
-		for _, v := range s.versions[1:] {
+		for _, v := range s.listTrainedVersions() {
 			c.checkContributors(v.round)
 			c.checkPublisherHadMajority(v)
 		}

@@ -150,6 +150,15 @@ func TestEachFaultIsCaught(t *testing.T) {
 		"round of a suspended study": {func(b *behavior) {
 			b.beforeOpen = func(f *fixture) { f.commitReview(openMs, fedfencev1.ReviewDecision_REVIEW_DECISION_SUSPEND, b.terms) }
 		}, nil, Coverage, "suspended or not approved"},
+		"excluded patient": {func(b *behavior) {
+			exclusion := &fedfencev1.ExcludeMandates{StudyId: 1, Indexes: []uint32{1}}
+			b.beforeOpen = func(f *fixture) {
+				f.commitCommand(openMs, &fedfencev1.Command{Kind: &fedfencev1.Command_ExcludeMandates{ExcludeMandates: exclusion}})
+			}
+		}, nil, Coverage, "mandate 1, which belongs to an excluded patient"},
+		"rollback to another model": {nil, func(f *fixture) {
+			f.commitCommand(readMs, &fedfencev1.Command{Kind: &fedfencev1.Command_Rollback{Rollback: &fedfencev1.Rollback{StudyId: 1}}})
+		}, VersionChain, "lacks the model of version 0"},
 		"no version": {nil, func(f *fixture) { f.removeEvent(getLastEvent[*history.LedgerRecord](f)) }, Progress, "published no version"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -12,6 +12,12 @@ type member struct {
 	// spent is the sum of the charges of the versions that include the patient.
 	spent             uint64
 	contributionCount uint32
+	// exclusionPosition is 0 unless the study's owner has excluded the patient.
+	exclusionPosition position
+}
+
+func (m *member) isExcludedAt(at position) bool {
+	return m.exclusionPosition != 0 && m.exclusionPosition <= at
 }
 
 // registerMember returns the index in s.members of a patient who grants, and adds the patient at the first grant.

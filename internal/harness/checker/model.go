@@ -66,8 +66,8 @@ func (m *model) hasValue(coordinate int, expected float64) bool {
 
 // isOptimizerStep reports whether one coordinate of child, with its optimizer
 // state, follows from parent and the mean update by the formulas of docs/training.md.
-func (s *study) isOptimizerStep(parent, child *model, coordinate int, mean float64) bool {
-	adam := s.config.GetFedAdam()
+func (r *round) isOptimizerStep(parent, child *model, coordinate int, mean float64) bool {
+	s, adam := r.study, r.config.GetFedAdam()
 	if adam == nil {
 		return child.hasValue(coordinate, parent.getValue(coordinate)+mean)
 	}
@@ -101,6 +101,8 @@ func (c *checker) observeModel(read *history.ModelRead) {
 	var err error
 	if s.lastModel, err = parseModel(read.Model, v.number, s.countStoredValues()); err != nil {
 		c.addViolation(ExactAggregate, "model of version %d of study %d: %v", v.number, s.id, err)
+	} else if v.sourceVersion != nil {
+		v.isModelChecked = true
 	} else if s.isDeclared && parent != nil && parent.version+1 == v.number {
 		v.isModelChecked = true
 		c.checkAggregate(v, parent, s.lastModel)
@@ -133,7 +135,7 @@ func (c *checker) checkAggregate(v *version, parent, child *model) {
 func (c *checker) findModelDifference(v *version, parent, child *model, noise []int64) string {
 	s := v.round.study
 	sampled := history.SampleCoordinates(c.run.Seed, s.id, v.round.number, s.parameterCount)
-	step := math.Ldexp(s.config.GetClipNorm()/history.MaxNorm, -int(v.round.getMaxScaleExponent()))
+	step := math.Ldexp(v.round.config.GetClipNorm()/history.MaxNorm, -int(v.round.getMaxScaleExponent()))
 	mismatchCount, firstMismatch := 0, 0
 	for i, sum := range v.sums {
 		coordinate := i
@@ -142,7 +144,7 @@ func (c *checker) findModelDifference(v *version, parent, child *model, noise []
 		}
 		// Each explicit conversion rounds, which forbids a fused multiply-add.
 		mean := float64(float64(float64(sum+noise[coordinate])*step) / float64(v.weightSum))
-		if !s.isOptimizerStep(parent, child, coordinate, mean) {
+		if !v.round.isOptimizerStep(parent, child, coordinate, mean) {
 			if mismatchCount++; mismatchCount == 1 {
 				firstMismatch = coordinate
 			}

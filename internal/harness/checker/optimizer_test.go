@@ -13,6 +13,7 @@ import (
 func TestFedAdamStepDetectsAnyChangedValue(t *testing.T) {
 	s := &study{parameterCount: 1, config: &fedfencev1.RoundConfig{ClipNorm: tensor.MaxQuantized, FedAdam: tensor.NewFedAdam()}}
 	s.config.FedAdam.Beta1 = 0.9
+	r := &round{study: s, config: s.config}
 	file, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{1}}}, []float32{1}, nil)
 	require.NoError(t, err)
 	initial, err := tensor.PrepareStudy(file, s.config)
@@ -27,12 +28,12 @@ func TestFedAdamStepDetectsAnyChangedValue(t *testing.T) {
 		require.NoError(t, err)
 		child, err := parseModel(file, parent.version+1, s.countStoredValues())
 		require.NoError(t, err)
-		require.True(t, s.isOptimizerStep(parent, child, 0, float64(mean)))
-		require.False(t, s.isOptimizerStep(parent, child, 0, float64(mean+1)))
+		require.True(t, r.isOptimizerStep(parent, child, 0, float64(mean)))
+		require.False(t, r.isOptimizerStep(parent, child, 0, float64(mean+1)))
 		for coordinate := range s.countStoredValues() {
 			changed := &model{data: bytes.Clone(child.data)}
 			changed.data[float32Size*coordinate] ^= 1
-			require.False(t, s.isOptimizerStep(parent, changed, 0, float64(mean)), "coordinate %d", coordinate)
+			require.False(t, r.isOptimizerStep(parent, changed, 0, float64(mean)), "coordinate %d", coordinate)
 		}
 	}
 }

@@ -38,17 +38,32 @@ func (l *ledger) submitTerms(s *study, record *fedfencev1.Record, message *fedfe
 	}
 }
 
+func (l *ledger) submitAmendment(s *study, record *fedfencev1.Record, amend *fedfencev1.AmendTerms) {
+	if s.pendingTerms, s.pendingConfig = nil, amend.GetConfig(); amend.GetTerms() != nil {
+		l.submitTerms(s, record, amend.GetTerms())
+	}
+}
+
+func (l *ledger) abortOpenRound(s *study) {
+	if r := s.getRound(uint64(len(s.rounds))); r != nil && r.endPosition == maxPosition {
+		r.endPosition, r.endTimeMs = l.getLastPosition(), l.timeMs
+	}
+}
+
 func (l *ledger) applyReview(s *study, review *fedfencev1.Review) {
 	switch review.GetDecision() {
 	case fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE:
-		l.approveTerms(s, review)
+		if s.pendingTerms != nil || s.pendingConfig == nil {
+			l.approveTerms(s, review)
+		}
+		if s.pendingConfig != nil {
+			s.config, s.pendingConfig = review.GetConfig(), nil
+		}
 	case fedfencev1.ReviewDecision_REVIEW_DECISION_REJECT:
-		s.pendingTerms = nil
+		s.pendingTerms, s.pendingConfig = nil, nil
 	case fedfencev1.ReviewDecision_REVIEW_DECISION_SUSPEND:
 		s.isSuspended = true
-		if r := s.getRound(uint64(len(s.rounds))); r != nil && r.endPosition == maxPosition {
-			r.endPosition, r.endTimeMs = l.getLastPosition(), l.timeMs
-		}
+		l.abortOpenRound(s)
 	case fedfencev1.ReviewDecision_REVIEW_DECISION_REINSTATE:
 		s.isSuspended = false
 	}

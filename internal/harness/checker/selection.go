@@ -26,7 +26,7 @@ func (c *checker) checkSelection(r *round, recoveryWindows history.Intervals) {
 	if recoveryWindows.OverlapsRange(history.ConvertLedgerTime(r.openTimeMs), r.getCloseTime()) {
 		return
 	}
-	cohortSize, selectedCount := uint64(r.study.config.GetCohortSize()), r.selected.GetCardinality()
+	cohortSize, selectedCount := uint64(r.config.GetCohortSize()), r.selected.GetCardinality()
 	if limit := (maxSelectionPercent*cohortSize + 99) / 100; selectedCount > limit {
 		c.addViolation(CohortSelection, "%v selected %d devices, expected at most %d for cohort_size %d", r, selectedCount, limit, cohortSize)
 	}
@@ -51,7 +51,7 @@ func (c *checker) checkSelection(r *round, recoveryWindows history.Intervals) {
 func (c *checker) countSupply(r *round, availabilityFraction float64) (supply uint64) {
 	const overbookingFactor = 1.25
 	s := r.study
-	drawCount := int(min(float64(r.memberCount), math.Ceil(overbookingFactor*float64(s.config.GetCohortSize())/availabilityFraction)))
+	drawCount := int(min(float64(r.memberCount), math.Ceil(overbookingFactor*float64(r.config.GetCohortSize())/availabilityFraction)))
 	if drawCount <= 0 {
 		return 0
 	}

@@ -21,7 +21,8 @@ func newOpenRound(memberCount int) (*checker, *round) {
 		s.mandates = append(s.mandates, mandate{expiryMs: expiryMs, memberIndex: index, signsTerms: true})
 	}
 	return c, &round{
-		study: s, terms: new(terms), openPosition: 1, memberCount: memberCount, exhaustedMembers: roaring.New(), permittedScopes: map[uint32]bool{0: true},
+		study: s, config: s.config, terms: new(terms),
+		openPosition: 1, memberCount: memberCount, exhaustedMembers: roaring.New(), permittedScopes: map[uint32]bool{0: true},
 	}
 }
 

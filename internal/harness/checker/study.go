@@ -11,11 +11,12 @@ import (
 )
 
 type study struct {
-	id             uint32
-	isDeclared     bool
-	config         *fedfencev1.RoundConfig
-	parameterCount int
-	title          string
+	id         uint32
+	isDeclared bool
+	// config is that of the next round. pendingConfig is nil unless an amendment changes it.
+	config, pendingConfig *fedfencev1.RoundConfig
+	parameterCount        int
+	title                 string
 	studyReview
 	epoch    uint64
 	mandates []mandate
@@ -36,6 +37,7 @@ type round struct {
 	study         *study
 	number        uint64
 	terms         *terms
+	config        *fedfencev1.RoundConfig
 	parentVersion uint64
 	openPosition  position
 	openTimeMs    int64
@@ -65,6 +67,8 @@ type version struct {
 	manifest    *roaring.Bitmap
 	totalWeight uint64
 	publisher   string
+	// sourceVersion is set in a rollback, whose round has the number 0 and lasts for one position.
+	sourceVersion *uint64
 	versionEvidence
 	aggregate
 }
@@ -76,7 +80,7 @@ func (v *version) String() string {
 }
 
 func (r *round) getCloseTime() history.Time {
-	return history.ConvertLedgerTime(r.openTimeMs + int64(r.study.config.GetDurationMs()))
+	return history.ConvertLedgerTime(r.openTimeMs + int64(r.config.GetDurationMs()))
 }
 
 // getRound returns nil if the study is nil or has no such round.
@@ -124,6 +128,8 @@ func (l *ledger) findCoverageGap(r *round, index uint32, at position, timeMs int
 		return "does not permit the round's terms"
 	case !m.signsTerms || m.grantPosition < r.terms.consentPosition:
 		return "signs neither the round's terms nor wider ones"
+	case r.study.members[m.memberIndex].isExcludedAt(at):
+		return "belongs to an excluded patient"
 	case r.exhaustedMembers.Contains(m.memberIndex):
 		return "has exhausted its privacy budget"
 	}
@@ -136,8 +142,12 @@ func (l *ledger) applyStudyRecord(record *fedfencev1.Record) {
 		l.applyCreateStudy(record, command.CreateStudy)
 	case *fedfencev1.Command_AmendTerms:
 		if s := l.requireStudy(command.AmendTerms.GetStudyId()); s != nil {
-			l.submitTerms(s, record, command.AmendTerms.GetTerms())
+			l.submitAmendment(s, record, command.AmendTerms)
 		}
+	case *fedfencev1.Command_Rollback:
+		l.applyRollback(command.Rollback)
+	case *fedfencev1.Command_ExcludeMandates:
+		l.applyExclusion(command.ExcludeMandates)
 	case *fedfencev1.Command_Review:
 		if s := l.requireStudy(command.Review.GetStudyId()); s != nil {
 			l.applyReview(s, command.Review)
@@ -211,7 +221,7 @@ func (l *ledger) applyOpenRound(open *fedfencev1.OpenRound) {
 		return
 	}
 	s.rounds = append(s.rounds, &round{
-		study: s, number: open.GetRound(), terms: s.terms, parentVersion: uint64(len(s.versions) - 1),
+		study: s, number: open.GetRound(), terms: s.terms, config: s.config, parentVersion: uint64(len(s.versions) - 1),
 		openPosition: l.getLastPosition(), openTimeMs: l.timeMs, endPosition: maxPosition, permittedScopes: make(map[uint32]bool),
 		memberCount: len(s.members), exhaustedMembers: s.findExhaustedMembers(),
 	})

@@ -145,7 +145,7 @@ func (c *checker) checkFences(studies []*study) int {
 	for _, s := range studies {
 		// lastAbsence is the latest time at which a read shows that the version did not exist.
 		var lastAbsence history.Time
-		for _, v := range s.versions[1:] {
+		for _, v := range s.listTrainedVersions() {
 			r := v.round
 			if later := revocations.findEarliestAfter(r.endPosition); later.time < r.getCloseTime() {
 				c.addViolation(RevocationFence, "%v is pinned at position %d, before the revocation at position %d, which was acknowledged %v before the round closed",

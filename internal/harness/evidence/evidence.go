@@ -99,6 +99,8 @@ func (c *collector) exportRecords(ctx context.Context, position uint64) (uint64,
 			c.revokers.offerWrite(command.Revocation)
 		case *fedfencev1.Command_Publish:
 			c.headVersions[command.Publish.GetStudyId()]++
+		case *fedfencev1.Command_Rollback:
+			c.headVersions[command.Rollback.GetStudyId()]++
 		}
 		return nil
 	})

@@ -70,6 +70,9 @@ func readManifest(reader pebble.Reader, pinnedPosition uint64) (*roaring.Bitmap,
 		return nil, err
 	}
 	manifest := roaring.New()
+	if record.Command.GetRollback() != nil {
+		return manifest, nil
+	}
 	if _, err := manifest.FromBuffer(record.Command.GetPublish().GetManifest()); err != nil {
 		return nil, newMalformedRowError(recordTable)
 	}

@@ -1,0 +1,53 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+)
+
+func TestReplayNamesViolationsOfConfigRollbackAndExclusion(t *testing.T) {
+	f := newPrivateFixture(t)
+	f.commitCommand("regrant 3", f.signGrant(f.patients[3], f.positions["grant 3"], newScope(5, "USD"), distantExpiryMs))
+	// The study has paid 30, and a round costs up to 10.
+	config := &fedfencev1.RoundConfig{DurationMs: 5, CohortSize: 1, ClipNorm: 2, CompensationBudget: 40}
+	f.commitCommand("submit", &fedfencev1.Command{Kind: &fedfencev1.Command_AmendTerms{
+		AmendTerms: &fedfencev1.AmendTerms{StudyId: fixtureStudyID, Config: config},
+	}})
+	f.commitCommand("approve config", &fedfencev1.Command{Kind: &fedfencev1.Command_Review{Review: client.NewApproval(f.getStudy())}})
+	f.openRound("open aborted")
+	f.commitCommand("rollback", &fedfencev1.Command{Kind: &fedfencev1.Command_Rollback{
+		Rollback: &fedfencev1.Rollback{StudyId: fixtureStudyID, ModelHash: make([]byte, 32)},
+	}})
+	f.commitCommand("exclude", &fedfencev1.Command{Kind: &fedfencev1.Command_ExcludeMandates{
+		ExcludeMandates: &fedfencev1.ExcludeMandates{StudyId: fixtureStudyID, Indexes: []uint32{0}, Reason: "test"},
+	}})
+	f.openRound("open 5")
+	f.publishVersion("version 5", 7)
+	f.reviewStudy("last", suspend, false)
+	_, err := f.replayExport(f.writeExport(f.listLeaves()), ReplayOptions{})
+	require.NoError(t, err)
+
+	type record = fedfencev1.Record
+	for _, test := range []struct {
+		name, faultName string
+		alter           func(*record)
+		expected        string
+	}{
+		{"create", "approve", func(r *record) { r.Command.GetCreateStudy().Config.CompensationBudget = 1e9 }, "compensation_budget 1000000000"},
+		{"submit", "approve config", func(r *record) { r.Command.GetAmendTerms().Config.ClipNorm++ }, "does not name the submitted"},
+		{"rollback", "rollback", func(r *record) { r.Command.GetRollback().ModelHash[0]++ }, "not that of an earlier version 0"},
+		{"rollback", "rollback", func(r *record) { r.Version++ }, "version is 5, expected 4"},
+		{"exclude", "exclude", func(r *record) { r.Command.Actor = "other" }, "actor is other"},
+		{"exclude", "version 5", func(r *record) { r.Command.GetExcludeMandates().Indexes[0] = 3 }, "mandate 7, whose patient was excluded"},
+		{"last", "last", func(r *record) {
+			open := &fedfencev1.OpenRound{StudyId: fixtureStudyID, Epoch: 1, Round: f.getStudy().GetLastRound().GetNumber() + 1}
+			r.Command.Kind = &fedfencev1.Command_OpenRound{OpenRound: open}
+		}, "total paid to 45, above the compensation budget of 40"},
+	} {
+		f.requireFault(f.forgeExport(f.alterLeaves(test.name, test.alter)), f.positions[test.faultName], test.expected)
+	}
+}

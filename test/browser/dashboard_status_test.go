@@ -1,0 +1,115 @@
+package browser
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+)
+
+// uploadZeros ignores a refusal, after which the caller tries again.
+func (m studyMember) uploadZeros(ctx context.Context) {
+	if selection, err := m.device.CheckIn(ctx, 1, m.mandateIndex); err == nil {
+		defer selection.Disconnect()
+		if upload := selection.NewUpload(1, make([]byte, 2*selection.ParameterCount)); m.device.SignUpload(upload) == nil {
+			_ = selection.Upload(ctx, upload)
+		}
+	}
+}
+
+// startStudyWithVersion returns a cluster whose study "heart" has published a version.
+func startStudyWithVersion(t *testing.T) *exchange {
+	e := startExchange(t, 1)
+	e.createStudy("heart", heartTitle, `terms: {purpose: research, currency: USD, compensation: 5, description: Test., privacy: none}
+schedule: {round_duration: 1s, version_limit: 2000}
+model: {architecture: logistic, preset: ecg_beats}`)
+	study, err := e.Public.GetStudy(e.Context, 1)
+	require.NoError(t, err)
+	members := make([]studyMember, study.GetConfig().GetMinContributorCount())
+	for index := range members {
+		members[index] = addStudyMember(e.Context, t, e.Registrar, study, time.Now().Add(time.Hour))
+	}
+	e.WaitUntil("the first version", func() bool {
+		var devices sync.WaitGroup
+		for _, member := range members {
+			devices.Go(func() { member.uploadZeros(e.Context) })
+		}
+		devices.Wait()
+		study, err := e.Public.GetStudy(e.Context, 1)
+		return err == nil && study.GetHeadVersion() > 0
+	})
+	return e
+}
+
+func (e *exchange) rollBackStudy() uint64 {
+	version, err := e.Researcher.RollBackStudy(e.Context, 1, 0)
+	require.NoError(e.T, err)
+	return version.GetNumber()
+}
+
+func TestDashboardReachesEveryVersionAndKeepsItsRowsInPlace(t *testing.T) {
+	t.Parallel()
+	e := startStudyWithVersion(t)
+	for head := uint64(0); head < 1300; {
+		head = e.rollBackStudy()
+	}
+	p := openPage(t, e.startProcess("study", "dashboard", "heart").waitForOutput("Dashboard: "))
+	p.waitForText("#versions", "1300")
+	p.checkLayout("dashboard-versions")
+	p.pressButtons("#version-older")
+	p.waitUntil("document.getElementById('download-1281') !== null")
+	p.typeText("#version-number", "1")
+	p.pressButtons("#version-go", "#download-1")
+	p.waitForDownload("heart-v1.safetensors")
+	p.pressButtons("#version-newest")
+	p.waitUntil("document.getElementById('download-1300') !== null")
+
+	p.focusWithTab("#download-1300")
+	const describeRows = "JSON.stringify([versions.innerText, versions.getBoundingClientRect().top + scrollY])"
+	rows := evaluateScript[string](p, describeRows)
+	e.runCommand("study", "pause", "heart")
+	e.rollBackStudy()
+	p.waitForText("#download-head", "1301")
+	require.Equal(t, rows, evaluateScript[string](p, describeRows))
+	p.focusWithTab("#download-head")
+	p.waitUntil("document.getElementById('download-1301') !== null")
+}
+
+func TestDashboardSaysWhyNothingIsPublished(t *testing.T) {
+	t.Parallel()
+	e := startStudyWithVersion(t)
+	p := openPage(t, e.startProcess("study", "dashboard", "heart").waitForOutput("Dashboard: "))
+	p.waitForText("#diagnostics", "Updates accepted: 0.")
+	for _, name := range e.ListNodes(pki.RoleAggregator) {
+		require.NoError(t, e.KillNode(name))
+	}
+	p.waitForText("#diagnostics", "Not publishing. No aggregator is running")
+	require.Zero(t, p.countElements(".success"))
+
+	study, err := e.Public.GetStudy(e.Context, 1)
+	require.NoError(t, err)
+	terms, err := client.ParseStudyTerms(study)
+	require.NoError(t, err)
+	terms.Purpose = "marketing"
+	amended, err := client.EncodeTerms(2, terms)
+	require.NoError(t, err)
+	_, err = e.Researcher.AmendTerms(e.Context, &fedfencev1.AmendTermsRequest{StudyId: 1, Terms: amended})
+	require.NoError(t, err)
+	p.waitForText("#diagnostics", "An amendment awaits review.")
+	e.runCommand("study", "approve", "heart", "--yes")
+	p.waitForText("#diagnostics", fmt.Sprint("once they sign the amended terms: ", terms.MinContributorCount))
+	require.Contains(t, p.getText("#diagnostics"), "Too few patients can contribute: 0")
+	p.checkLayout("dashboard-blocked")
+	e.runCommand("study", "suspend", "heart")
+	p.waitForText("#diagnostics", "The reviewer has suspended the study.")
+	e.runCommand("credential", "revoke", "researcher", study.GetOwner(), "--yes")
+	p.waitForText("#diagnostics", "The owner's credential is revoked.")
+	p.checkLayout("dashboard-revoked")
+}
