@@ -3,7 +3,6 @@ package browser
 import (
 	"context"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
@@ -32,16 +31,9 @@ schedule: {round_duration: 1s, version_limit: 2000}
 model: {architecture: logistic, preset: ecg_beats}`)
 	study, err := e.Public.GetStudy(e.Context, 1)
 	require.NoError(t, err)
-	members := make([]studyMember, study.GetConfig().GetMinContributorCount())
-	for index := range members {
-		members[index] = addStudyMember(e.Context, t, e.Registrar, study, time.Now().Add(time.Hour))
-	}
+	member := addStudyMember(e.Context, t, e.Registrar, study, time.Now().Add(time.Hour))
 	e.WaitUntil("the first version", func() bool {
-		var devices sync.WaitGroup
-		for _, member := range members {
-			devices.Go(func() { member.uploadZeros(e.Context) })
-		}
-		devices.Wait()
+		member.uploadZeros(e.Context)
 		study, err := e.Public.GetStudy(e.Context, 1)
 		return err == nil && study.GetHeadVersion() > 0
 	})

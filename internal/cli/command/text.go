@@ -10,8 +10,6 @@ import (
 	"unicode"
 	"unicode/utf16"
 
-	"golang.org/x/text/currency"
-
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -95,18 +93,9 @@ func ParseTime(flagName, value string, now time.Time) (time.Time, error) {
 	return time.Time{}, fmt.Errorf("--%s is %q, expected a date (2030-01-31), an RFC 3339 time, or a duration (90d, 12h)", flagName, value)
 }
 
-// FormatMoney formats an amount of minor units, such as 125 USD as "1.25 USD".
+// FormatMoney is protocol.FormatMoney for a terminal.
 func FormatMoney(minorUnits uint64, code string) string {
-	unit, err := currency.ParseISO(code)
-	if err != nil {
-		return fmt.Sprintf("%d minor units of %s", minorUnits, UserText(code))
-	}
-	scale := protocol.GetCurrencyScale(unit.String())
-	digits := fmt.Sprintf("%0*d", scale+1, minorUnits)
-	if scale > 0 {
-		digits = digits[:len(digits)-scale] + "." + digits[len(digits)-scale:]
-	}
-	return digits + " " + unit.String()
+	return fmt.Sprint(UserText(protocol.FormatMoney(minorUnits, code)))
 }
 
 // FormatEnum returns the name of a Protobuf enum value without its prefix, in lower case.

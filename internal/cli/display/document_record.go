@@ -93,6 +93,8 @@ func newProvenRecord(receipt *audit.Receipt) *provenRecord {
 		}
 	} else if publish := signed.GetPublish(); publish != nil {
 		proven.Published = &ProvenVersion{publish.GetStudyId(), publish.GetParentVersion() + 1, hex.EncodeToString(publish.GetModelHash())}
+	} else if rollback := signed.GetRollback(); rollback != nil {
+		proven.Published = &ProvenVersion{rollback.GetStudyId(), record.GetVersion(), hex.EncodeToString(rollback.GetModelHash())}
 	} else if create := signed.GetCreateStudy(); create != nil {
 		proven.Published = &ProvenVersion{record.GetStudyId(), 0, hex.EncodeToString(create.GetModelHash())}
 	}

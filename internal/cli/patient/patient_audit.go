@@ -161,6 +161,8 @@ func (a AuditRecord) PrintText(writer io.Writer) {
 		switch m.Coverage {
 		case "signature_required":
 			fmt.Fprintf(writer, "Not contributing to %s until you sign again: its terms have changed.\n", m.StudyName)
+		case "excluded":
+			fmt.Fprintf(writer, "Not contributing to %s: you are excluded, also if you sign again. You keep what you earned.\n", m.StudyName)
 		case "budget_exhausted":
 			fmt.Fprintf(writer, "Not contributing to %s: your privacy budget is spent.\n", m.StudyName)
 		}
