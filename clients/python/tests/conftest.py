@@ -92,10 +92,7 @@ class Cluster:
         return self.run_command("model", "get", study.id, "--version", number, "--output", path, "--optimizer-state")
 
 
-@pytest.fixture(scope="session")
-def cluster(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("cluster")
-    started = Cluster(build_program("./cmd/fedfence", directory), directory)
+def run_cluster(started):
     command = [started.binary, "up", "--cluster", started.cluster_file.parent, "--aggregators=2"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
@@ -103,6 +100,18 @@ def cluster(tmp_path_factory):
             yield started
         finally:
             process.terminate()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("cluster")
+    yield from run_cluster(Cluster(build_program("./cmd/fedfence", directory), directory))
+
+
+@pytest.fixture
+def own_cluster(cluster, tmp_path):
+    """A cluster that no other test uses."""
+    yield from run_cluster(Cluster(cluster.binary, tmp_path))
 
 
 @pytest.fixture

@@ -50,7 +50,7 @@ class AuditStudy:
 @dataclass(frozen=True)
 class AuditRevocation:
     kind: str
-    """"patient", "device", "registrar", "key_disabled", "key_rotation" or "restore"."""
+    """"patient", "device", "registrar", "key_disabled", "key_rotation", "account_closure" or "restore"."""
     study_id: int
     """0 means all studies."""
     position: int
@@ -79,6 +79,8 @@ class Audit:
     notice: str
     studies: dict[int, AuditStudy]
     """By study ID."""
+    closure_time_ms: int = 0
+    """When the registrar closed the account, or 0."""
 
     @property
     def spent_epsilon(self) -> float:
@@ -126,6 +128,7 @@ def fetch_audit(client: Client, identity: Identity, page_size: int = 0) -> Audit
         revocations=[_parse_revocation(item) for page in pages for item in page.get("revocations", [])],
         contributions=sorted(contributions, key=lambda contribution: -contribution.pinned_position),
         notice=pages[0]["notice"],
+        closure_time_ms=get_integer(pages[0], "closureTimeMs"),
         studies={item["studyId"]: _parse_study(item) for page in pages[::-1] for item in page.get("studies", [])},
     )
 

@@ -12,6 +12,7 @@ from fedfence.connection import Connection, Link
 from fedfence.encoding import JsonObject, Reader, decode_base64, decode_id, get_integer
 from fedfence.errors import InvalidDataError, RejectionError, UnavailableError, report_malformed
 from fedfence.files import FilePath, read_json_file
+from fedfence.revoked_nodes import RevokedNodes
 from fedfence.scope import Scope
 from fedfence.server_list import Server, ServerDirectory
 from fedfence.terms import Terms
@@ -28,6 +29,7 @@ _REJECTION_REASONS = {
     8: "study_not_active",
     16: "request_expired",
     17: "terms_changed",
+    60: "account_closed",
 }
 _DISCOVERY_ATTEMPT_COUNT = 3
 _CONSENT_WRITES = {"PatientService/Write", "RegistrarService/RevokePatient", "RegistrarService/RotatePatientKey"}
@@ -90,7 +92,8 @@ class Client:
             self.previous_cluster_ids = [decode_id(text) for text in cluster.get("previous_ids", [])]
             cluster["ledgers"] += cluster.get("gateways", [])
             cache_path = Path(server_list_file) if server_list_file else None
-            self.directory = ServerDirectory(list_servers("ledger") + list_servers("aggregator"), cache_path)
+            revoked = RevokedNodes(self.cluster_id, cluster["ca_certificate"], cluster.get("revoked_nodes", []))
+            self.directory = ServerDirectory(list_servers("ledger") + list_servers("aggregator"), cache_path, revoked)
             self.ledgers = build_group("ledger", credential_file)
             self.aggregators = build_group("aggregator", None)
 

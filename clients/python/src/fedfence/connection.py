@@ -29,7 +29,8 @@ class Link:
     role: str
     directory: ServerDirectory
     tls_context: ssl.SSLContext
-    tls_session: ssl.SSLSession | None = None
+    # By the count of revoked nodes when the connection began. Such a node could resume an earlier session.
+    tls_sessions: dict[int, ssl.SSLSession] = field(default_factory=dict)
     # The longest step of the latest connection set-up.
     round_trip_seconds: float = 0.0
     _alpn_lock: threading.Lock = field(default_factory=threading.Lock)
@@ -42,7 +43,7 @@ class Link:
             return self.tls_context.wrap_socket(
                 tcp_socket,
                 server_hostname=f"{self.role}.fedfence.internal",
-                session=self.tls_session,
+                session=self.tls_sessions.get(len(self.directory.revoked.names)),
                 do_handshake_on_connect=False,
             )
 
@@ -60,11 +61,12 @@ class Connection(http.client.HTTPConnection):
         # The next handshake offers this token, if it is not empty.
         self.standby_token = b""
         self._link = link
+        self._revoked_count = 0
         self.has_connected = self.is_congested = self._is_aborted = False
 
     def connect(self) -> None:
         link, start_time = self._link, time.monotonic()
-        self.timeout = self._compute_timeout(0)
+        self.timeout, self._revoked_count = self._compute_timeout(0), len(link.directory.revoked.names)
         super().connect()
         dial_time = self.progress_time = time.monotonic()
         link.round_trip_seconds = max(link.round_trip_seconds, dial_time - start_time)
@@ -73,6 +75,7 @@ class Connection(http.client.HTTPConnection):
         try:
             self.sock = link.wrap_socket(self.sock, standby_token)
             self.sock.do_handshake()
+            link.directory.revoked.check_peer(self.sock)
         except OSError as error:
             self.close()
             if standby_token and isinstance(error, ConnectionResetError | ssl.SSLEOFError | ssl.SSLZeroReturnError):
@@ -95,6 +98,8 @@ class Connection(http.client.HTTPConnection):
 
     def post_request(self, path: str, body: bytes, headers: dict[str, str]) -> tuple[int, bytes]:
         """Return the status and the body of the response."""
+        if self._revoked_count != len(self._link.directory.revoked.names):
+            self.close()
         if self.sock is not None:
             try:
                 return self._exchange_messages(path, body, headers)
@@ -128,7 +133,7 @@ class Connection(http.client.HTTPConnection):
         with self.getresponse() as response:
             self.response_time = time.monotonic()
             if (session := tls_socket.session) is not None and session.has_ticket:
-                self._link.tls_session = session
+                self._link.tls_sessions[self._revoked_count] = session
             self._link.directory.learn_servers(self.server, response.headers.get(SERVER_LIST_HEADER, ""))
             body = response.read(_MAX_RESPONSE_SIZE)
             if response.length or len(body) == _MAX_RESPONSE_SIZE:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fedfence.files import write_file
+from fedfence.revoked_nodes import RevokedNodes
 
 SERVER_LIST_HEADER = "Fedfence-Servers"
 
@@ -27,14 +28,16 @@ class Server:
 def _parse_servers(encoded: str) -> list[Server]:
     """Return no server if `encoded` is malformed."""
     try:
-        return [Server(*entry.split()) for entry in encoded.split(",")]
+        return [Server(*entry.split()) for entry in encoded.split(",") if not entry.startswith("revoked ")]
     except TypeError:
         return []
 
 
-def _encode_servers(servers: list[Server]) -> str:
-    entries = sorted((server.role != "ledger", f"{server.role} {server.name} {server.address}") for server in servers)
-    return ",".join(entry for _, entry in entries)
+def _encode_list(servers: list[Server], revoked: RevokedNodes) -> str:
+    def list_entries(role: str) -> list[str]:
+        return sorted(f"{role} {server.name} {server.address}" for server in servers if server.role == role)
+
+    return ",".join(list_entries("ledger") + revoked.entries + list_entries("aggregator"))
 
 
 def _compute_tag(encoded: str) -> str:
@@ -44,14 +47,18 @@ def _compute_tag(encoded: str) -> str:
 class ServerDirectory:
     """Follows the server list that responses carry, and keeps it in `cache_path`, if set."""
 
-    def __init__(self, cluster_file_servers: list[Server], cache_path: Path | None) -> None:
+    def __init__(
+        self, cluster_file_servers: list[Server], cache_path: Path | None, revoked: RevokedNodes | None = None
+    ) -> None:
+        self.revoked = revoked = revoked or RevokedNodes(b"", "", [])
         self._cluster_file_servers = servers = cluster_file_servers
         self._cache_path = cache_path
         if cache_path:
             with suppress(OSError, ValueError):
-                servers = _parse_servers(cache_path.read_text()) or servers
+                servers = _parse_servers(cached := cache_path.read_text()) or servers
+                revoked.learn_revocations(cached)
         # One attribute, so that threads see a list together with its tag.
-        self._current = servers, _compute_tag(_encode_servers(servers))
+        self._current = servers, _compute_tag(_encode_list(servers, revoked))
         self._is_outage_new = False
         self._discovery_time = 0.0
 
@@ -68,21 +75,24 @@ class ServerDirectory:
         gateways = [server for server in listed if server.name.startswith("gateway-")]
         others = [server for server in listed if server not in gateways]
         fallbacks = [server for server in shuffle_servers(self._cluster_file_servers) if server not in listed]
-        return gateways[:_GATEWAY_ATTEMPT_COUNT] + others + gateways[_GATEWAY_ATTEMPT_COUNT:] + fallbacks
+        ordered = gateways[:_GATEWAY_ATTEMPT_COUNT] + others + gateways[_GATEWAY_ATTEMPT_COUNT:] + fallbacks
+        # A call needs a server to try, and another node may have taken over the address of a revoked one.
+        return [server for server in ordered if server.name not in self.revoked.names] or ordered
 
     def learn_servers(self, sender: Server, encoded: str) -> None:
         """Take the header of a response from `sender`, which TLS has authenticated."""
         self._is_outage_new |= sender.role == "aggregator"
         if not encoded:
             return
-        servers = _parse_servers(encoded)
-        if all(server.address != sender.address for server in servers):
-            # A client that reached the sender at an unlisted address uses a proxy, and may not reach the listed ones.
+        servers, has_new_revocation = _parse_servers(encoded), self.revoked.learn_revocations(encoded)
+        # A client that reached the sender at an unlisted address uses a proxy, and may not reach the listed ones.
+        if any(server.address == sender.address for server in servers):
+            self._current = servers, _compute_tag(encoded)
+        elif not has_new_revocation:
             return
         if self._cache_path:
             with suppress(OSError):
-                write_file(self._cache_path, encoded.encode())
-        self._current = servers, _compute_tag(encoded)
+                write_file(self._cache_path, _encode_list(self._current[0], self.revoked).encode())
 
     def is_discovery_due(self) -> bool:
         """Return True at once if no aggregator has ever answered, and otherwise after a random delay."""

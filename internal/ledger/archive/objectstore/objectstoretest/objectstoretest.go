@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -21,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 )
 
@@ -64,9 +64,7 @@ func (m *MemoryStore) WriteObject(_ context.Context, data []byte) error {
 // ends, and returns its settings and a client. It skips the test if weed is not in PATH,
 // unless FEDFENCE_REQUIRE_DEPENDENCIES is set.
 func StartSeaweedFS(t *testing.T) (objectstore.Settings, *minio.Client) {
-	if _, err := exec.LookPath("weed"); err != nil && os.Getenv("FEDFENCE_REQUIRE_DEPENDENCIES") == "" {
-		t.Skip("weed, the SeaweedFS server, is not in PATH")
-	}
+	testprogram.RequireProgram(t, "weed")
 	settings := objectstore.Settings{FormatVersion: objectstore.SettingsFormatVersion, Bucket: "history", AccessKeyID: "test-key", SecretAccessKey: "test-secret"}
 	directory := t.TempDir()
 	command := exec.CommandContext(t.Context(), "weed", "-logtostderr", "server", "-s3", "-dir="+directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1",

@@ -1,0 +1,50 @@
+"""The nodes whose certificates a client must refuse."""
+
+import base64
+import ssl
+import threading
+from contextlib import suppress
+from typing import cast
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+
+
+class RevokedNodes:
+    """A set that only grows, so that no server can make a client trust a node again. It is safe for concurrent use."""
+
+    def __init__(self, cluster_id: bytes, ca_certificate: str, names: list[str]) -> None:
+        self.names = frozenset(names)
+        # The verified entries of server lists.
+        self.entries: list[str] = []
+        self._cluster_id = cluster_id
+        self._ca_certificate = ca_certificate.encode()
+        self._lock = threading.Lock()
+
+    def learn_revocations(self, server_list: str) -> bool:
+        """Add those that the certificate authority signed, and return whether any was new."""
+        with self._lock:
+            previous_names = self.names
+            for entry in server_list.split(","):
+                with suppress(ValueError, InvalidSignature):
+                    kind, name, signature = entry.split()
+                    if kind == "revoked" and name not in self.names:
+                        self._verify_signature(name, base64.b64decode(signature))
+                        self.names, self.entries = self.names | {name}, [*self.entries, entry]
+            return self.names != previous_names
+
+    def check_peer(self, tls_socket: ssl.SSLSocket) -> None:
+        """Raise ssl.SSLError if the peer is revoked. The name in its certificate decides, at any address."""
+        if not self.names:
+            return
+        certificate = x509.load_der_x509_certificate(tls_socket.getpeercert(binary_form=True) or b"")
+        name = str(certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)[0].value)
+        if name in self.names:
+            raise ssl.SSLError(f"the credential of node {name} is revoked")
+
+    def _verify_signature(self, name: str, signature: bytes) -> None:
+        message = f"fedfence/node-revocation/1 {self._cluster_id.hex()} {name}".encode()
+        key = cast(ec.EllipticCurvePublicKey, x509.load_pem_x509_certificate(self._ca_certificate).public_key())
+        key.verify(signature, message, ec.ECDSA(hashes.SHA256()))
