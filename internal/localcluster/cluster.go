@@ -44,8 +44,12 @@ type Options struct {
 	// RestartOnExit restarts a node that exits unexpectedly after StartNodes has
 	// returned, instead of reporting the exit through GetError.
 	RestartOnExit bool
+	// OnRestart, if set, receives the description of each exit that RestartOnExit handles.
+	OnRestart func(name string, exit error)
 	// LedgerArguments and AggregatorArguments are appended to the nodes' command lines.
 	LedgerArguments, AggregatorArguments []string
+	// NodeArguments holds further arguments by node name.
+	NodeArguments map[string][]string
 	// Environment holds KEY=VALUE entries to add to the nodes' environment.
 	Environment []string
 }
@@ -202,7 +206,7 @@ func (c *Cluster) StopNodes() error {
 		for _, names := range [][]string{append(c.ListNodes(pki.RoleAggregator), c.ListGateways()...), c.ListNodes(pki.RoleLedger)} {
 			var group sync.WaitGroup
 			for _, name := range names {
-				group.Go(func() { _ = c.TerminateNode(name) }) // Fails only for an unknown name.
+				group.Go(func() { _ = c.TerminateNode(name) }) // The node is down in any case.
 			}
 			group.Wait()
 		}

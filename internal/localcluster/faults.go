@@ -37,10 +37,13 @@ func (c *Cluster) KillNode(name string) error {
 	})
 }
 
-// TerminateNode is KillNode with SIGTERM first, so that the node can drain.
+// TerminateNode is KillNode with SIGTERM first, so that the node can drain. It fails if SIGKILL was needed.
 func (c *Cluster) TerminateNode(name string) error {
 	return c.runOperation("terminate", name, func(s *supervisor) error {
-		s.stopProcess(syscall.SIGTERM)
+		start := time.Now()
+		if s.stopProcess(syscall.SIGTERM); time.Since(start) >= terminationTimeout {
+			return fmt.Errorf("no exit within %s of SIGTERM", terminationTimeout)
+		}
 		return nil
 	})
 }

@@ -90,7 +90,7 @@ func (s *supervisor) newCommand() *exec.Cmd {
 	if s.role == pki.RoleAggregator {
 		roleArguments = options.AggregatorArguments
 	}
-	command := exec.Command(cmp.Or(s.executable, options.Executable), slices.Concat(arguments, s.routeArguments, roleArguments)...)
+	command := exec.Command(cmp.Or(s.executable, options.Executable), slices.Concat(arguments, s.routeArguments, roleArguments, options.NodeArguments[s.name])...)
 	command.Env = append(os.Environ(), options.Environment...)
 	if options.GOMAXPROCS > 0 {
 		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(options.GOMAXPROCS))
@@ -138,10 +138,13 @@ func (s *supervisor) watchProcess(p *process, operationCount int) {
 	switch {
 	case needsRestart:
 		slog.Warn("node exited, restarting", "node", s.name, "status", state.String(), "log", s.cluster.GetLogPath(s.name))
+		if notify := s.cluster.options.OnRestart; notify != nil {
+			notify(s.name, s.describeExit("exited unexpectedly", state))
+		}
 	case !isExpected:
-		s.recordExit("exited unexpectedly", state)
+		s.cluster.recordFailure(s.describeExit("exited unexpectedly", state))
 	case state.ExitCode() > 0 && state.ExitCode() != InterruptedExitCode:
-		s.recordExit("failed during shutdown", state)
+		s.cluster.recordFailure(s.describeExit("failed during shutdown", state))
 	}
 	close(p.exited)
 	if needsRestart {
@@ -149,9 +152,9 @@ func (s *supervisor) watchProcess(p *process, operationCount int) {
 	}
 }
 
-func (s *supervisor) recordExit(event string, state *os.ProcessState) {
-	s.cluster.recordFailure(fmt.Errorf("%s %s (%s); %s ends with:\n%s",
-		s.name, event, state, s.cluster.GetLogPath(s.name), ReadLogTail(s.cluster.GetLogPath(s.name), errorLogLineCount)))
+func (s *supervisor) describeExit(event string, state *os.ProcessState) error {
+	return fmt.Errorf("%s %s (%s); %s ends with:\n%s",
+		s.name, event, state, s.cluster.GetLogPath(s.name), ReadLogTail(s.cluster.GetLogPath(s.name), errorLogLineCount))
 }
 
 func (s *supervisor) restartAfterBackoff(uptime time.Duration, operationCount int) {

@@ -1,24 +1,18 @@
-// Package faults runs a cluster of fedfence processes on loopback, and injects
-// process, disk, network and clock faults.
+// Package faults schedules process, disk, network and clock faults on a local cluster, and records them in the trace.
 package faults
 
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
 )
@@ -26,182 +20,133 @@ import (
 const (
 	aggregatorCount = 3
 	recoveryTimeout = time.Minute
-	logTailBytes    = 500
 )
 
 // Cluster is a running cluster whose nodes reach each other through proxies.
 type Cluster struct {
-	// Directory is the cluster directory.
-	Directory string
+	*localcluster.Cluster
 
 	trace                *trace.Trace
 	program              string
 	ledgers, aggregators []*node
-	network              *network
-	ports                freeport.Pool
 	operator             *client.Client
+	// corruptedNames has a key for each node that may exit, because its files were corrupted.
+	corruptedNames sync.Map
+	// heals ends the network faults that are in effect.
+	heals []func()
 }
 
 type node struct {
-	Name        string `json:"name"`
-	Role        string `json:"role"`
-	Address     string `json:"address"`
-	PeerAddress string `json:"peer_address"`
-	Directory   string `json:"directory"`
-	arguments   []string
-
-	mutex sync.Mutex
-	// process is nil while the node is meant to be down.
-	process *os.Process
-	exited  chan struct{}
-	// mayExit is set once the node's files were corrupted.
-	mayExit bool
+	Name      string
+	isStopped bool
 }
 
 // StartCluster creates a cluster in directory, which must not exist. The caller must call KillNodesAndCheckLogs.
-func StartCluster(ctx context.Context, t *trace.Trace, program, directory string, ledgerCount int) (*Cluster, error) {
-	c := &Cluster{Directory: directory, trace: t, program: program, network: newNetwork()}
-	if err := c.startNodes(ctx, ledgerCount); err != nil {
+func StartCluster(ctx context.Context, t *trace.Trace, program, directory string, ledgerCount int) (_ *Cluster, err error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	c := &Cluster{trace: t, program: program}
+	c.Cluster, err = localcluster.StartNodes(ctx, localcluster.Options{
+		Executable: program, Directory: directory, LedgerCount: ledgerCount, AggregatorCount: aggregatorCount,
+		Proxies: true, RestartOnExit: true, OnRestart: c.recordExit,
+		// With no memory budget, the first aggregator retains its updates on disk.
+		NodeArguments: map[string][]string{"aggregator-0": {"--memory-budget-mib", "0"}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.ledgers, c.aggregators = c.newNodes(pki.RoleLedger), c.newNodes(pki.RoleAggregator)
+	if err = c.connectOperator(); err == nil {
+		err = c.waitForRecovery(ctx)
+	}
+	if err != nil {
 		c.KillNodesAndCheckLogs()
 		return nil, err
 	}
 	return c, nil
 }
 
-func (c *Cluster) startNodes(ctx context.Context, ledgerCount int) error {
-	addresses := make([]string, ledgerCount+2*aggregatorCount)
-	for i := range addresses {
-		var err error
-		if addresses[i], err = c.ports.ReserveAddress(); err != nil {
-			return err
-		}
+func (c *Cluster) newNodes(role pki.Role) (nodes []*node) {
+	for _, name := range c.ListNodes(role) {
+		nodes = append(nodes, &node{Name: name})
 	}
-	arguments := []string{"init", "--json", "--cluster", c.Directory}
-	for _, address := range addresses[:ledgerCount] {
-		arguments = append(arguments, "--ledger-address", address)
+	return nodes
+}
+
+func (c *Cluster) connectOperator() error {
+	credential, err := c.LoadCredential(pki.RoleOperator)
+	if err == nil {
+		c.operator, err = client.New(c.Description, client.Options{Credential: &credential})
 	}
-	for pair := range slices.Chunk(addresses[ledgerCount:], 2) {
-		arguments = append(arguments, "--aggregator-address", strings.Join(pair, ","))
+	return err
+}
+
+func (c *Cluster) recordExit(name string, exit error) {
+	if _, isCorrupted := c.corruptedNames.Load(name); !isCorrupted {
+		c.recordError(exit)
 	}
-	command := exec.CommandContext(ctx, c.program, arguments...)
-	command.Stderr = os.Stderr
-	output, err := command.Output()
+}
+
+func (c *Cluster) recordError(err error) {
 	if err != nil {
-		return fmt.Errorf("run %s init: %w", c.program, err)
+		c.trace.AddIncident("%v", err)
 	}
-	var created struct{ Nodes []*node }
-	if err := json.Unmarshal(output, &created); err != nil {
-		return err
-	}
-	c.ledgers, c.aggregators = created.Nodes[:ledgerCount:ledgerCount], created.Nodes[ledgerCount:]
-	description, err := protocol.LoadCluster(filepath.Join(c.Directory, "cluster.json"))
-	if err != nil {
-		return err
-	}
-	credential, err := client.LoadCredential(filepath.Join(c.Directory, "credentials", "operator.pem"))
-	if err != nil {
-		return err
-	}
-	if c.operator, err = client.New(description, client.Options{Credential: credential}); err != nil {
-		return err
-	}
-	for _, n := range created.Nodes {
-		if n.arguments, err = c.network.addRoutes(n, created.Nodes); err != nil {
-			return err
-		}
-	}
-	// With no memory budget, the first aggregator retains its updates on disk.
-	c.aggregators[0].arguments = append(c.aggregators[0].arguments, "--memory-budget-mib", "0")
-	c.startStoppedNodes(created.Nodes...)
-	return c.waitForRecovery(ctx)
 }
 
 func (c *Cluster) getNodes() []*node { return slices.Concat(c.ledgers, c.aggregators) }
 
-func (n *node) getLogPath() string { return filepath.Join(n.Directory, "output.log") }
-
-// readLogTail returns the end of the node's log, which a test deletes with its temporary directory.
-func (n *node) readLogTail() []byte {
-	output, _ := os.ReadFile(n.getLogPath())
-	return output[max(0, len(output)-logTailBytes):]
-}
-
-func (c *Cluster) startStoppedNodes(nodes ...*node) {
+func listNames(nodes []*node) (names []string) {
 	for _, n := range nodes {
-		c.startWithArguments(n)
+		names = append(names, n.Name)
 	}
+	return names
 }
 
-func (c *Cluster) startWithArguments(n *node, arguments ...string) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.process == nil {
-		c.startNodeLocked(n, arguments)
-	}
-}
+func (c *Cluster) startStoppedNodes(nodes ...*node) { c.startWithClockOffset(0, nodes...) }
 
-// startNodeLocked restarts the node if it exits by itself, as a service manager does.
-func (c *Cluster) startNodeLocked(n *node, arguments []string) {
-	command := exec.Command(c.program, slices.Concat([]string{n.Role, "--node", n.Directory}, n.arguments, arguments)...)
-	logFile, err := os.OpenFile(n.getLogPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err == nil {
-		defer logFile.Close()
-		command.Stdout, command.Stderr = logFile, logFile
-		err = command.Start()
-	}
-	if n.process = command.Process; err != nil {
-		c.trace.AddIncident("start %s: %v", n.Name, err)
-		return
-	}
-	exited := make(chan struct{})
-	n.exited = exited
-	go func() {
-		err := command.Wait()
-		close(exited)
-		time.Sleep(200 * time.Millisecond)
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		if n.process == command.Process {
-			if !n.mayExit {
-				c.trace.AddIncident("%s exited by itself (%v); %s ends with %q", n.Name, err, n.getLogPath(), n.readLogTail())
-			}
-			c.startNodeLocked(n, arguments)
+func (c *Cluster) startWithClockOffset(offset time.Duration, nodes ...*node) {
+	for _, n := range nodes {
+		if n.isStopped {
+			n.isStopped = false
+			c.recordError(c.RestartWithClockOffset(n.Name, offset))
 		}
-	}()
+	}
 }
 
-// stopNodes sends signal to all nodes at once, and waits until they have exited.
-func (c *Cluster) stopNodes(signal syscall.Signal, nodes ...*node) {
+// stopNodes calls stop for all nodes at once, and waits until they have exited.
+func (c *Cluster) stopNodes(stop func(name string) error, nodes ...*node) {
 	var waiters sync.WaitGroup
 	for _, n := range nodes {
-		waiters.Go(func() {
-			n.mutex.Lock()
-			defer n.mutex.Unlock()
-			if n.process == nil {
-				return
-			}
-			_ = n.process.Signal(signal)
-			select {
-			case <-n.exited:
-			case <-time.After(recoveryTimeout):
-				c.trace.AddIncident("%s did not exit within %v of signal %q", n.Name, recoveryTimeout, signal)
-				_ = n.process.Kill()
-				<-n.exited
-			}
-			n.process = nil
-		})
+		n.isStopped = true
+		waiters.Go(func() { c.recordError(stop(n.Name)) })
 	}
 	waiters.Wait()
 }
 
-func sendSignal(signal syscall.Signal, nodes ...*node) {
+func signalNodes(signal func(name string) error, nodes ...*node) {
 	for _, n := range nodes {
-		n.mutex.Lock()
-		if n.process != nil {
-			_ = n.process.Signal(signal)
-		}
-		n.mutex.Unlock()
+		_ = signal(n.Name) // It fails if the node is down.
 	}
+}
+
+// blockTraffic stalls what senders send to receivers, until healNetwork.
+func (c *Cluster) blockTraffic(senders, receivers []*node) {
+	heal, err := c.BlockTraffic(listNames(senders), listNames(receivers))
+	if c.recordError(err); err == nil {
+		c.heals = append(c.heals, heal)
+	}
+}
+
+func (c *Cluster) partitionNodes(a, b []*node) {
+	c.blockTraffic(a, b)
+	c.blockTraffic(b, a)
+}
+
+func (c *Cluster) healNetwork() {
+	for _, heal := range c.heals {
+		heal()
+	}
+	c.heals = nil
 }
 
 // waitForRecovery waits until every replica serves as a voter, and moves the leader to c.ledgers[0].
@@ -233,16 +178,13 @@ func (c *Cluster) waitForRecovery(ctx context.Context) error {
 
 // KillNodesAndCheckLogs kills the nodes, and records an incident for each log that holds a patient ID.
 func (c *Cluster) KillNodesAndCheckLogs() {
-	c.stopNodes(syscall.SIGKILL, c.getNodes()...)
-	c.network.close()
-	c.ports.ReleaseAddresses()
+	c.stopNodes(c.KillNode, c.getNodes()...)
+	c.recordError(c.StopNodes())
 	for _, n := range c.getNodes() {
-		output, err := os.ReadFile(n.getLogPath())
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
-			c.trace.AddIncident("%v", err)
-		}
+		output, err := os.ReadFile(c.GetLogPath(n.Name))
+		c.recordError(err)
 		if slices.ContainsFunc(c.trace.Patients, func(id protocol.PatientID) bool { return bytes.Contains(output, []byte(id.String())) }) {
-			c.trace.AddIncident("%s holds a patient ID", n.getLogPath())
+			c.trace.AddIncident("%s holds a patient ID", c.GetLogPath(n.Name))
 		}
 	}
 }

@@ -10,31 +10,24 @@ import (
 
 // The functions of this file require that the node is stopped.
 
-func (n *node) getDataPath() string   { return filepath.Join(n.Directory, "data") }
-func (n *node) getBackupPath() string { return filepath.Join(n.Directory, "backup") }
+func (c *Cluster) getBackupPath(n *node) string { return c.GetDataDirectory(n.Name) + "-backup" }
 
 func keepData(*node) error { return nil }
 
-func wipeData(n *node) error {
-	return errors.Join(os.RemoveAll(n.getDataPath()), os.Mkdir(n.getDataPath(), 0o700))
-}
+func (c *Cluster) wipeData(n *node) error { return c.WipeNode(n.Name) }
 
 // backUpData omits the ballast file, which is large and holds no data.
-func backUpData(n *node) error {
-	return errors.Join(os.RemoveAll(filepath.Join(n.getDataPath(), "ballast")), os.RemoveAll(n.getBackupPath()),
-		os.CopyFS(n.getBackupPath(), os.DirFS(n.getDataPath())))
+func (c *Cluster) backUpData(n *node) error {
+	return errors.Join(os.RemoveAll(filepath.Join(c.GetDataDirectory(n.Name), "ballast")), os.RemoveAll(c.getBackupPath(n)),
+		c.CopyData(n.Name, c.getBackupPath(n)))
 }
 
-func restoreData(n *node) error {
-	return errors.Join(os.RemoveAll(n.getDataPath()), os.Rename(n.getBackupPath(), n.getDataPath()))
-}
+func (c *Cluster) restoreData(n *node) error { return c.RestoreData(n.Name, c.getBackupPath(n)) }
 
 // corruptData inverts one byte in every file below a subdirectory of the data directory.
-func corruptData(n *node, subdirectory string, random *rand.Rand) error {
-	n.mutex.Lock()
-	n.mayExit = true
-	n.mutex.Unlock()
-	return filepath.WalkDir(filepath.Join(n.getDataPath(), subdirectory), func(path string, entry fs.DirEntry, err error) error {
+func (c *Cluster) corruptData(n *node, subdirectory string, random *rand.Rand) error {
+	c.corruptedNames.Store(n.Name, true)
+	return filepath.WalkDir(filepath.Join(c.GetDataDirectory(n.Name), subdirectory), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}

@@ -16,14 +16,14 @@ var recoveryScenarios = []scenario{
 		f.interruptRecovery(func(*node) { f.restartWithChange(keepData, f.ledgers[0]) })
 	}},
 	{"recovery-with-second-wipe", func(f *injection) {
-		f.interruptRecovery(func(recovering *node) { f.restartWithChange(wipeData, recovering) })
+		f.interruptRecovery(func(recovering *node) { f.restartWithChange(f.wipeData, recovering) })
 	}},
 	{"recovery-with-copied-disk-and-partition", func(f *injection) {
 		f.interruptRecovery(func(*node) {
 			// The copy loses no data, but looks like a rollback. Two removals would let the minority commit.
-			f.restartWithChange(func(n *node) error { return errors.Join(backUpData(n), restoreData(n)) }, f.ledgers[len(f.ledgers)-2])
+			f.restartWithChange(func(n *node) error { return errors.Join(f.backUpData(n), f.restoreData(n)) }, f.ledgers[len(f.ledgers)-2])
 			f.sleepDuringRecovery()
-			f.network.partitionNodes(f.minority, f.listOtherReplicas(f.minority))
+			f.partitionNodes(f.minority, f.listOtherReplicas(f.minority))
 			f.sustainFaultFor(3*time.Second, f.minority, false)
 		})
 	}},
@@ -37,7 +37,7 @@ func (f *injection) sleepDuringRecovery() {
 // interruptRecovery wipes a follower, and calls injectSecondFault while it rejoins.
 func (f *injection) interruptRecovery(injectSecondFault func(recovering *node)) {
 	recovering := f.ledgers[len(f.ledgers)-1]
-	f.restartWithChange(wipeData, recovering)
+	f.restartWithChange(f.wipeData, recovering)
 	f.sleepDuringRecovery()
 	begin := f.trace.GetElapsedTime()
 	injectSecondFault(recovering)
@@ -54,7 +54,7 @@ func (f *injection) replaceEveryDisk() {
 		}
 		f.killNodes(group...)
 		_ = f.checkSafeToStop(f.listOtherReplicas(group)[:len(f.majority)-len(group)], len(group), 0)
-		f.restartWithChange(wipeData, group...)
+		f.restartWithChange(f.wipeData, group...)
 	}
 	f.recordFault(trace.Fault{Begin: begin})
 }
@@ -62,9 +62,7 @@ func (f *injection) replaceEveryDisk() {
 // checkSafeToStop records the command's verdict on nodes, while stoppedCount other replicas are down.
 func (f *injection) checkSafeToStop(nodes []*node, stoppedCount int, wait time.Duration) error {
 	arguments := []string{"member", "safe-to-stop", "--cluster", f.Directory, "--wait", wait.String()}
-	for _, n := range nodes {
-		arguments = append(arguments, n.Name)
-	}
+	arguments = append(arguments, listNames(nodes)...)
 	output, err := exec.Command(f.program, arguments...).CombinedOutput()
 	trace.AppendEvent(f.trace, &f.trace.StopChecks, trace.StopCheck{
 		Reply: f.trace.GetElapsedTime(), ReplicaCount: len(f.ledgers), RemainingCount: len(f.ledgers) - stoppedCount - len(nodes), IsSafe: err == nil,

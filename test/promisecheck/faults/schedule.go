@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
@@ -53,10 +52,10 @@ var scenarios = []scenario{
 		// A replica that still recovers does not count toward a majority.
 		f.recordFault(trace.Fault{Begin: begin, NoMajority: true})
 	}},
-	{"terminate-leader-and-aggregator", func(f *injection) { f.stopNodes(syscall.SIGTERM, f.ledgers[0], f.aggregators[0]); f.sustainFault(nil) }},
-	{"pause-minority", func(f *injection) { sendSignal(syscall.SIGSTOP, f.minority...); f.sustainFault(nil) }},
+	{"terminate-leader-and-aggregator", func(f *injection) { f.stopNodes(f.TerminateNode, f.ledgers[0], f.aggregators[0]); f.sustainFault(nil) }},
+	{"pause-minority", func(f *injection) { signalNodes(f.PauseNode, f.minority...); f.sustainFault(nil) }},
 	{"pause-majority", func(f *injection) {
-		sendSignal(syscall.SIGSTOP, f.listOtherReplicas(f.minority)...)
+		signalNodes(f.PauseNode, f.listOtherReplicas(f.minority)...)
 		f.sustainMajorityLoss()
 	}},
 	{"kill-aggregator", func(f *injection) { f.killNodes(f.aggregators[0]); f.sustainFault(nil) }},
@@ -65,50 +64,50 @@ var scenarios = []scenario{
 		f.startStoppedNodes(f.aggregators...)
 		f.sustainFault(nil)
 	}},
-	{"pause-aggregator", func(f *injection) { sendSignal(syscall.SIGSTOP, f.aggregators[0]); f.sustainFault(nil) }},
+	{"pause-aggregator", func(f *injection) { signalNodes(f.PauseNode, f.aggregators[0]); f.sustainFault(nil) }},
 	{"partition-minority", func(f *injection) {
 		isolated := slices.Concat(f.minority, f.aggregators[:1])
-		f.network.partitionNodes(isolated, slices.Concat(f.listOtherReplicas(f.minority), f.aggregators[1:]))
+		f.partitionNodes(isolated, slices.Concat(f.listOtherReplicas(f.minority), f.aggregators[1:]))
 		f.sustainFault(isolated)
 	}},
-	{"partition-all-replicas", func(f *injection) { f.network.partitionNodes(f.ledgers, f.ledgers); f.sustainMajorityLoss() }},
+	{"partition-all-replicas", func(f *injection) { f.partitionNodes(f.ledgers, f.ledgers); f.sustainMajorityLoss() }},
 	{"partition-leader-inbound", func(f *injection) {
-		f.network.blockTraffic(f.ledgers[1:], f.ledgers[:1])
+		f.blockTraffic(f.ledgers[1:], f.ledgers[:1])
 		f.sustainFault(f.ledgers[:1])
 	}},
 	{"partition-leader-outbound", func(f *injection) {
-		f.network.blockTraffic(f.ledgers[:1], f.ledgers[1:])
+		f.blockTraffic(f.ledgers[:1], f.ledgers[1:])
 		f.sustainFault(f.ledgers[:1])
 	}},
-	{"partition-all-but-one-link", func(f *injection) { f.network.partitionNodes(f.ledgers[:1], f.ledgers[2:]); f.sustainFault(nil) }},
+	{"partition-all-but-one-link", func(f *injection) { f.partitionNodes(f.ledgers[:1], f.ledgers[2:]); f.sustainFault(nil) }},
 	{"partition-aggregator-from-ledger", func(f *injection) {
-		f.network.partitionNodes(f.aggregators[:1], f.ledgers)
+		f.partitionNodes(f.aggregators[:1], f.ledgers)
 		f.sustainFault(f.aggregators[:1])
 	}},
 	{"partition-aggregators", func(f *injection) {
-		f.network.partitionNodes(f.aggregators[:1], f.aggregators[1:])
+		f.partitionNodes(f.aggregators[:1], f.aggregators[1:])
 		f.sustainFault(nil)
 	}},
-	{"wipe-minority", func(f *injection) { f.restartWithChange(wipeData, f.anyMinority...); f.sustainFault(nil) }},
+	{"wipe-minority", func(f *injection) { f.restartWithChange(f.wipeData, f.anyMinority...); f.sustainFault(nil) }},
 	{"wipe-then-kill-all", func(f *injection) {
-		f.restartWithChange(wipeData, f.anyMinority[0])
+		f.restartWithChange(f.wipeData, f.anyMinority[0])
 		time.Sleep(time.Duration(f.random.IntN(1500)) * time.Millisecond)
 		f.killNodes(f.ledgers...)
 		f.sustainMajorityLoss()
 	}},
 	{"roll-back-minority", func(f *injection) {
-		f.restartWithChange(backUpData, f.anyMinority...)
+		f.restartWithChange(f.backUpData, f.anyMinority...)
 		f.waitForAllVoters()
 		f.sustainFault(nil)
-		f.restartWithChange(restoreData, f.anyMinority...)
+		f.restartWithChange(f.restoreData, f.anyMinority...)
 	}},
-	{"roll-back-with-stale-peers", func(f *injection) { f.loseDiskWithStalePeers(restoreData) }},
-	{"wipe-with-stale-peers", func(f *injection) { f.loseDiskWithStalePeers(wipeData) }},
+	{"roll-back-with-stale-peers", func(f *injection) { f.loseDiskWithStalePeers(f.restoreData) }},
+	{"wipe-with-stale-peers", func(f *injection) { f.loseDiskWithStalePeers(f.wipeData) }},
 	{"corrupt-models", func(f *injection) { f.corruptReplica("models") }},
 	{"corrupt-raft-log", func(f *injection) { f.corruptReplica("raft") }},
 	{"corrupt-state", func(f *injection) { f.corruptReplica("state") }},
-	{"clock-ahead", func(f *injection) { f.offsetClocks("1h") }},
-	{"clock-behind", func(f *injection) { f.offsetClocks("-1h") }},
+	{"clock-ahead", func(f *injection) { f.offsetClocks(time.Hour) }},
+	{"clock-behind", func(f *injection) { f.offsetClocks(-time.Hour) }},
 }
 
 // aggregatorFaultPattern matches the names of the scenarios that stop, pause or disconnect an aggregator.
@@ -137,8 +136,8 @@ func (c *Cluster) InjectFaults(ctx context.Context, seed uint64, passCount int, 
 			}
 			begin := c.trace.GetElapsedTime()
 			next.inject(f)
-			c.network.blocked.Clear()
-			sendSignal(syscall.SIGCONT, c.getNodes()...)
+			c.healNetwork()
+			signalNodes(c.ResumeNode, c.getNodes()...)
 			c.startStoppedNodes(c.getNodes()...)
 			err := errors.Join(f.err, c.waitForRecovery(ctx))
 			if aggregatorFaultPattern.MatchString(next.name) {
@@ -156,7 +155,7 @@ func shuffleElements[Element any](random *rand.Rand, elements []Element) {
 	random.Shuffle(len(elements), func(i, j int) { elements[i], elements[j] = elements[j], elements[i] })
 }
 
-func (f *injection) killNodes(nodes ...*node) { f.stopNodes(syscall.SIGKILL, nodes...) }
+func (f *injection) killNodes(nodes ...*node) { f.stopNodes(f.KillNode, nodes...) }
 
 // listOtherReplicas returns the replicas that are not among nodes.
 func (f *injection) listOtherReplicas(nodes []*node) []*node {
@@ -183,7 +182,7 @@ func (f *injection) selectDuration() time.Duration {
 }
 
 func (f *injection) sustainFaultFor(duration time.Duration, isolated []*node, noMajority bool) {
-	// SIGSTOP takes effect asynchronously.
+	// Messages that were sent before the fault can still arrive.
 	time.Sleep(200 * time.Millisecond)
 	fault := trace.Fault{Begin: f.trace.GetElapsedTime(), NoMajority: noMajority}
 	for _, n := range isolated {
@@ -212,7 +211,7 @@ func (f *injection) restartWithChange(change func(*node) error, nodes ...*node) 
 // are a majority by count, and must not serve.
 func (f *injection) loseDiskWithStalePeers(loseData func(*node) error) {
 	target, stale := f.majority[0], f.listOtherReplicas(f.majority)
-	f.restartWithChange(backUpData, target)
+	f.restartWithChange(f.backUpData, target)
 	f.waitForAllVoters()
 	f.killNodes(stale...)
 	f.sustainFault(nil)
@@ -227,27 +226,29 @@ func (f *injection) loseDiskWithStalePeers(loseData func(*node) error) {
 // recovery. It wipes or rolls back each of diskTargets once.
 func (f *injection) overlapFaults(diskTargets []*node) {
 	begin, nodes := f.trace.GetElapsedTime(), f.getNodes()
-	f.restartWithChange(backUpData, diskTargets...)
+	f.restartWithChange(f.backUpData, diskTargets...)
 	for range 50 {
 		// Half of the steps choose among the replicas only.
 		candidates := selectRandomElement(f.random, [][]*node{f.ledgers, nodes})
 		target := selectRandomElement(f.random, candidates)
 		switch percent := f.random.IntN(100); {
 		case percent < 10 && len(diskTargets) > 0:
-			f.restartWithChange(selectRandomElement(f.random, []func(*node) error{wipeData, restoreData}), diskTargets[0])
+			f.restartWithChange(selectRandomElement(f.random, []func(*node) error{f.wipeData, f.restoreData}), diskTargets[0])
 			diskTargets = diskTargets[1:]
 		case percent < 40:
 			f.restartWithChange(keepData, target)
 		case percent < 50:
-			sendSignal(syscall.SIGSTOP, target)
+			signalNodes(f.PauseNode, target)
 		case percent < 60:
-			f.network.blockTraffic([]*node{target}, []*node{selectRandomElement(f.random, nodes)})
+			if receiver := selectRandomElement(f.random, nodes); receiver != target {
+				f.blockTraffic([]*node{target}, []*node{receiver})
+			}
 		case percent < 70:
-			f.network.partitionNodes([]*node{target}, nodes)
+			f.partitionNodes([]*node{target}, nodes)
 		case percent < 85:
-			sendSignal(syscall.SIGCONT, nodes...)
+			signalNodes(f.ResumeNode, nodes...)
 		default:
-			f.network.blocked.Clear()
+			f.healNetwork()
 		}
 		time.Sleep(time.Duration(f.random.IntN(600)) * time.Millisecond)
 	}
@@ -260,18 +261,16 @@ func selectRandomElement[Element any](random *rand.Rand, elements []Element) Ele
 }
 
 func (f *injection) corruptReplica(subdirectory string) {
-	f.restartWithChange(func(n *node) error { return corruptData(n, subdirectory, f.random) }, f.anyMinority[0])
+	f.restartWithChange(func(n *node) error { return f.corruptData(n, subdirectory, f.random) }, f.anyMinority[0])
 	f.sustainFault(nil)
 }
 
 // offsetClocks gives a minority and one aggregator a wrong clock, and then
 // forces elections, so that a replica with a wrong clock is likely to lead.
-func (f *injection) offsetClocks(offset string) {
+func (f *injection) offsetClocks(offset time.Duration) {
 	targets := slices.Concat(f.anyMinority, f.aggregators[:1])
 	f.killNodes(targets...)
-	for _, n := range targets {
-		f.startWithArguments(n, "--clock-offset="+offset)
-	}
+	f.startWithClockOffset(offset, targets...)
 	for range 4 {
 		if f.waitForAllVoters(); slices.Contains(targets, f.ledgers[0]) {
 			break
