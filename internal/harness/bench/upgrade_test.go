@@ -24,7 +24,12 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const upgradeWorkload = "testdata/upgrade.json"
+const (
+	upgradeWorkload = "testdata/upgrade.json"
+	// Released aggregators give no appointments, so every device checks in during every round.
+	// Those connections exceed the file descriptors of one generator process.
+	upgradeShardCount = 4
+)
 
 var releasedBinary = flag.String("released-binary", "", "absolute path of the fedfence binary from which TestRollingUpgradeUnderLoad upgrades")
 
@@ -67,22 +72,35 @@ func runRollingUpgrade(t *testing.T, clientBinary string, workloadArguments ...s
 	servers := clustertest.StartCluster(t, localcluster.Options{Executable: *releasedBinary, AggregatorCount: 3})
 	getPath := func(name string) string { return filepath.Join(servers.Directory, name) }
 	runStep := func(binary, name string, arguments ...string) error {
-		return runCommand(t.Context(), binary, slices.Concat([]string{"bench", name, "--cluster", servers.Directory}, workloadArguments, arguments)...)
+		step := []string{"bench", name, "--cluster", servers.Directory, "--shard-count", strconv.Itoa(upgradeShardCount)}
+		return runCommand(t.Context(), binary, slices.Concat(step, workloadArguments, arguments)...)
+	}
+	runShards := func(binary, name string, listArguments func(index string) []string) error {
+		var shards errgroup.Group
+		for i := range upgradeShardCount {
+			index := strconv.Itoa(i)
+			shards.Go(func() error {
+				return runStep(binary, name, append(listArguments(index), "--shard-index", index, "--state", getPath(index+".state"))...)
+			})
+		}
+		return shards.Wait()
 	}
 	patients := startReleasedDevices(t, servers)
-	require.NoError(t, runStep(*releasedBinary, "setup", "--state", getPath("state")))
+	require.NoError(t, runShards(*releasedBinary, "setup", func(string) []string { return nil }))
 	start := "--start-time-ms=" + strconv.FormatInt(time.Now().Add(2*time.Second).UnixMilli(), 10)
 	var load errgroup.Group
 	load.Go(func() error {
-		return runStep(clientBinary, "shard", start, "--state", getPath("state"), "--history", getPath("0"))
+		return runShards(clientBinary, "shard", func(index string) []string { return []string{start, "--history", getPath(index + ".history")} })
 	})
 	require.NoError(t, jsonfile.WriteValue(getPath("faults"), upgradeNodes(t, servers), 0o600))
 	// A version that is published after this time is from a round that opened after the upgrade.
 	upgradedTime := time.Now().Add(3 * time.Second)
 	require.NoError(t, load.Wait())
-	require.NoError(t, runStep(clientBinary, "collect", start, "--faults", getPath("faults"), "--history", getPath("1")))
+	require.NoError(t, runStep(clientBinary, "collect", start, "--faults", getPath("faults"), "--history", getPath("ledger.history")))
 
-	h, err := history.OpenShards(getPath("0"), getPath("1"))
+	historyPaths, err := filepath.Glob(getPath("*.history"))
+	require.NoError(t, err)
+	h, err := history.OpenShards(historyPaths...)
 	require.NoError(t, err)
 	versionCounts := make(map[uint32]int)
 	require.NoError(t, h.ScanEvents(history.LedgerSection, func(_ *history.Shard, event history.Event) {
