@@ -44,3 +44,15 @@ The price is that one device can corrupt the statistics of a study without priva
 | **Widen only the 16-bit floats** | Every value is kept exactly, and NumPy reads every tensor. |
 
 A PyTorch model with F16, BF16, F32, F64, I64 and BOOL tensors went through `study create`, a FedAdam round and `model get`, and `load_state_dict` accepted the result.
+
+## Both builds with PyTorch devices
+
+The same script ran against a cluster of each build, with that build's Python library.
+
+| Case | Expected | `116244a` | `4f95e18` |
+| --- | --- | --- | --- |
+| Accuracy with batch normalization on 13 unstandardized synthetic features, five devices, 15 rounds | 91.85%, as plain FedAvg | 48.6% | 91.85% |
+| A delta of 0.6, and two devices without examples | 0.6 | 0.3 | 0.6 |
+| A weight of 0.5 beside a counter of 500, as PyTorch tensors | 0.5 | 0.001 | 0.5 |
+| Days of a grant, with a clock that is a year ahead | 30 | 395 | 30 |
+| A grant and a revocation at a round trip of 3 s | Receipts | Timeout | Receipts |
