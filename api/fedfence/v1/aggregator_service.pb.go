@@ -389,11 +389,14 @@ func (x *BookingCursor) GetUnreadCount() uint32 {
 type StudyBookings struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	// Records of 20 bytes, big-endian: the patient's first mandate index (4), the time
-	// (8), the round of the booking (4), the revision (1), flags (1) and the standby lead (2).
+	// Records of 20 bytes, big-endian: the patient's first mandate index (4), the number of selections (2),
+	// the time (6), the round of the booking (4), the revision (1), flags (1) and the standby lead (2).
 	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
 	// The caller's progress through the coordinator's bookings: in a request before, and in a response after the call.
-	Cursor        *BookingCursor `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor *BookingCursor `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// In a request, the latest round whose limits the caller knows. In a response, the limits of a later round, if any.
+	// A successor can then continue a round whose coordinator stops before another aggregator has asked for quota.
+	Quota         *SavedQuota `protobuf:"bytes,4,opt,name=quota,proto3" json:"quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +448,13 @@ func (x *StudyBookings) GetRecords() []byte {
 func (x *StudyBookings) GetCursor() *BookingCursor {
 	if x != nil {
 		return x.Cursor
+	}
+	return nil
+}
+
+func (x *StudyBookings) GetQuota() *SavedQuota {
+	if x != nil {
+		return x.Quota
 	}
 	return nil
 }
@@ -1120,11 +1130,12 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\x06limits\x18\x02 \x03(\v2\x17.fedfence.v1.QuotaLimitR\x06limits\"N\n" +
 	"\rBookingCursor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
-	"\funread_count\x18\x02 \x01(\rR\vunreadCount\"x\n" +
+	"\funread_count\x18\x02 \x01(\rR\vunreadCount\"\xa7\x01\n" +
 	"\rStudyBookings\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x122\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x1a.fedfence.v1.BookingCursorR\x06cursor\"j\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x1a.fedfence.v1.BookingCursorR\x06cursor\x12-\n" +
+	"\x05quota\x18\x04 \x01(\v2\x17.fedfence.v1.SavedQuotaR\x05quota\"j\n" +
 	"\x13SyncBookingsRequest\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x04R\tprocessId\x124\n" +
@@ -1226,27 +1237,28 @@ var file_fedfence_v1_aggregator_service_proto_depIdxs = []int32{
 	1,  // 2: fedfence.v1.RequestQuotaResponse.limits:type_name -> fedfence.v1.QuotaLimit
 	1,  // 3: fedfence.v1.SavedQuota.limits:type_name -> fedfence.v1.QuotaLimit
 	5,  // 4: fedfence.v1.StudyBookings.cursor:type_name -> fedfence.v1.BookingCursor
-	6,  // 5: fedfence.v1.SyncBookingsRequest.studies:type_name -> fedfence.v1.StudyBookings
-	6,  // 6: fedfence.v1.SyncBookingsResponse.studies:type_name -> fedfence.v1.StudyBookings
-	0,  // 7: fedfence.v1.ReturnQuotaResponse.usage:type_name -> fedfence.v1.QuotaUsage
-	13, // 8: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	16, // 9: fedfence.v1.CollectResponse.weight_counts:type_name -> fedfence.v1.CollectResponse.WeightCountsEntry
-	13, // 10: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	2,  // 11: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
-	9,  // 12: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
-	7,  // 13: fedfence.v1.AggregatorService.SyncBookings:input_type -> fedfence.v1.SyncBookingsRequest
-	11, // 14: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
-	14, // 15: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
-	3,  // 16: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
-	10, // 17: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
-	8,  // 18: fedfence.v1.AggregatorService.SyncBookings:output_type -> fedfence.v1.SyncBookingsResponse
-	12, // 19: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
-	15, // 20: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 5: fedfence.v1.StudyBookings.quota:type_name -> fedfence.v1.SavedQuota
+	6,  // 6: fedfence.v1.SyncBookingsRequest.studies:type_name -> fedfence.v1.StudyBookings
+	6,  // 7: fedfence.v1.SyncBookingsResponse.studies:type_name -> fedfence.v1.StudyBookings
+	0,  // 8: fedfence.v1.ReturnQuotaResponse.usage:type_name -> fedfence.v1.QuotaUsage
+	13, // 9: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	16, // 10: fedfence.v1.CollectResponse.weight_counts:type_name -> fedfence.v1.CollectResponse.WeightCountsEntry
+	13, // 11: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	2,  // 12: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
+	9,  // 13: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
+	7,  // 14: fedfence.v1.AggregatorService.SyncBookings:input_type -> fedfence.v1.SyncBookingsRequest
+	11, // 15: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
+	14, // 16: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
+	3,  // 17: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
+	10, // 18: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
+	8,  // 19: fedfence.v1.AggregatorService.SyncBookings:output_type -> fedfence.v1.SyncBookingsResponse
+	12, // 20: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
+	15, // 21: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_aggregator_service_proto_init() }

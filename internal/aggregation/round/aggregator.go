@@ -61,8 +61,8 @@ type Aggregator struct {
 	benchmarkKey     schedule.Key
 	meter            schedule.Meter
 	overloadRefusals refusalCounter
-	// isInSnapshot belongs to ApplyChanges.
-	isInSnapshot bool
+	// isInSnapshot and hasChangedStudies belong to ApplyChanges.
+	isInSnapshot, hasChangedStudies bool
 
 	mu sync.RWMutex
 	// rounds holds the open round of each study.
@@ -95,7 +95,9 @@ func (a *Aggregator) ApplyChanges(message *fedfencev1.FollowResponse) error {
 		}
 	}
 	a.updateCoverage(message)
-	if message.Position != nil {
+	a.hasChangedStudies = a.hasChangedStudies || message.GetSnapshotStart() || len(message.GetStudies()) > 0
+	if message.Position != nil && (a.hasChangedStudies || a.startPosition == 0) {
+		a.hasChangedStudies = false
 		a.discardEndedRounds()
 	}
 	return nil

@@ -105,6 +105,26 @@ func TestProofRestoresOnlyItsOwnAppointment(t *testing.T) {
 	}
 }
 
+func listGrantedLimits(*fedfencev1.ReturnQuotaRequest) []*fedfencev1.QuotaLimit {
+	return []*fedfencev1.QuotaLimit{{ProcessId: 9, SelectedLimit: 1}}
+}
+
+func TestAggregatorLearnsTheLimitsBeforeItsFirstSelection(t *testing.T) {
+	f, coordinator := newSmallFixture(t), newSmallFixture(t)
+	f.openContendedRound(1)
+	coordinator.openContendedRound(1)
+	bookingSync := f.NewBookingSync("successor")
+	for _, expectsLimits := range []bool{true, false} {
+		f.advanceTime(syncIntervalMs * time.Millisecond)
+		call := bookingSync.StartCalls()[0]
+		response, err := coordinator.SyncBookings(call.Request, listGrantedLimits)
+		require.NoError(t, err)
+		require.Equal(t, expectsLimits, response.GetStudies()[0].GetQuota() != nil)
+		require.NoError(t, bookingSync.FinishCall(call, response))
+		require.Len(t, f.ReturnQuota(&fedfencev1.ReturnQuotaRequest{StudyId: 1, Round: 1}).GetUsage().GetKnownLimits(), 1)
+	}
+}
+
 func TestBookingsReachEveryAggregatorThroughARestartedCoordinator(t *testing.T) {
 	source, appointment := newBookedFixture(t)
 	other := newSmallFixture(t)
@@ -114,7 +134,7 @@ func TestBookingsReachEveryAggregatorThroughARestartedCoordinator(t *testing.T) 
 		f.advanceTime(syncIntervalMs * time.Millisecond)
 		calls := syncs[f].StartCalls()
 		require.Len(t, calls, 1)
-		response, err := coordinator.SyncBookings(calls[0].Request)
+		response, err := coordinator.SyncBookings(calls[0].Request, listGrantedLimits)
 		require.NoError(t, err)
 		require.NoError(t, syncs[f].FinishCall(calls[0], response))
 	}

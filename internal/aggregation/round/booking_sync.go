@@ -81,7 +81,7 @@ func (b *BookingSync) StartCalls() (calls []SyncCall) {
 		}
 		if link := b.links[coordinator]; link.isDue(studies[coordinator], timeMs) {
 			link.isCalling, link.nextCallMs = true, timeMs+syncIntervalMs
-			calls = append(calls, link.newCall(coordinator, studies[coordinator]))
+			calls = append(calls, link.newCall(b.aggregator, coordinator, studies[coordinator]))
 		}
 	}
 	return calls
@@ -94,7 +94,7 @@ func (l *syncLink) isDue(studies []syncStudy, timeMs int64) bool {
 	return !l.isCalling && (timeMs >= l.nextCallMs || !l.hasFailed && (l.isBehind || slices.ContainsFunc(studies, hasManyChanges)))
 }
 
-func (l *syncLink) newCall(coordinator string, studies []syncStudy) SyncCall {
+func (l *syncLink) newCall(a *Aggregator, coordinator string, studies []syncStudy) SyncCall {
 	call := SyncCall{coordinator, &fedfencev1.SyncBookingsRequest{ProcessId: l.processID}, make(map[uint32]schedule.Cursor)}
 	remainingCount := maxSyncRecordCount
 	if l.hasFailed {
@@ -102,6 +102,7 @@ func (l *syncLink) newCall(coordinator string, studies []syncStudy) SyncCall {
 	}
 	for _, s := range studies {
 		bookings := &fedfencev1.StudyBookings{StudyId: s.id, Cursor: convertCursorToProto(l.received[s.id])}
+		bookings.Quota = &fedfencev1.SavedQuota{Round: a.getKnownQuotaRound(s.id)}
 		bookings.Records, call.sent[s.id] = s.ReadChanges(l.sent[s.id], remainingCount)
 		remainingCount -= len(bookings.Records) / schedule.RecordSize
 		call.Request.Studies = append(call.Request.Studies, bookings)
@@ -115,6 +116,7 @@ func (b *BookingSync) FinishCall(call SyncCall, response *fedfencev1.SyncBooking
 	recordCount := 0
 	for _, bookings := range response.GetStudies() {
 		errs = append(errs, b.aggregator.GetSchedule(bookings.GetStudyId()).MergeRecords(bookings.GetRecords(), false))
+		b.aggregator.addKnownQuota(bookings.GetStudyId(), bookings.GetQuota())
 		recordCount += len(bookings.GetRecords()) / schedule.RecordSize
 	}
 	b.mu.Lock()
@@ -137,12 +139,15 @@ func (b *BookingSync) FinishCall(call SyncCall, response *fedfencev1.SyncBooking
 	return errors.Join(errs...)
 }
 
-// SyncBookings answers another aggregator's SyncCall.
-func (a *Aggregator) SyncBookings(request *fedfencev1.SyncBookingsRequest) (*fedfencev1.SyncBookingsResponse, error) {
+// SyncBookings answers another aggregator's SyncCall. listLimits returns the limits that this aggregator has granted in a round.
+func (a *Aggregator) SyncBookings(
+	request *fedfencev1.SyncBookingsRequest, listLimits func(*fedfencev1.ReturnQuotaRequest) []*fedfencev1.QuotaLimit,
+) (*fedfencev1.SyncBookingsResponse, error) {
 	response := &fedfencev1.SyncBookingsResponse{ProcessId: a.config.ProcessID}
 	remainingCount := maxSyncRecordCount
 	for _, bookings := range request.GetStudies() {
-		if a.config.View.GetStudy(bookings.GetStudyId()) == nil {
+		study := a.config.View.GetStudy(bookings.GetStudyId())
+		if study == nil {
 			continue
 		}
 		s := a.GetSchedule(bookings.GetStudyId())
@@ -155,7 +160,13 @@ func (a *Aggregator) SyncBookings(request *fedfencev1.SyncBookingsRequest) (*fed
 		}
 		records, cursor := s.ReadChanges(cursor, remainingCount)
 		remainingCount -= len(records) / schedule.RecordSize
-		response.Studies = append(response.Studies, &fedfencev1.StudyBookings{StudyId: bookings.GetStudyId(), Records: records, Cursor: convertCursorToProto(cursor)})
+		reply := &fedfencev1.StudyBookings{StudyId: study.GetId(), Records: records, Cursor: convertCursorToProto(cursor)}
+		if round := study.GetLastRound().GetNumber(); round > bookings.GetQuota().GetRound() {
+			if limits := listLimits(&fedfencev1.ReturnQuotaRequest{StudyId: study.GetId(), Round: round}); len(limits) > 0 {
+				reply.Quota = &fedfencev1.SavedQuota{Round: round, Limits: limits}
+			}
+		}
+		response.Studies = append(response.Studies, reply)
 	}
 	return response, nil
 }

@@ -16,7 +16,8 @@ import (
 
 const (
 	// planLifetimeMs is how long a plan applies while its study does not change.
-	planLifetimeMs = 250
+	planLifetimeMs    = 250
+	maxLoadLifetimeMs = 10_000
 	// minCohortFactor times a study's minimum contributor count is the least that a shortage leaves it, to allow for dropout.
 	minCohortFactor = 3
 )
@@ -30,6 +31,9 @@ type studySchedule struct {
 	mu               sync.Mutex
 	predictor        schedule.Predictor
 	hasFirstBookings bool
+	// load outlives a plan, because computing it reads every other study.
+	load         schedule.Load
+	loadExpiryMs int64
 }
 
 // studyPlan is immutable.
@@ -70,6 +74,17 @@ func (a *Aggregator) getOrAddSchedule(studyID uint32) *studySchedule {
 // GetSchedule returns a study's appointments, so that the caller can save and restore them.
 func (a *Aggregator) GetSchedule(studyID uint32) *schedule.Schedule {
 	return a.getOrAddSchedule(studyID).Schedule
+}
+
+// DiscardSchedule frees the appointments and the quota of a closed study without an open round.
+func (a *Aggregator) DiscardSchedule(study *fedfencev1.Study) {
+	timeMs, _ := a.config.View.GetTime(a.config.Environment.ReadClock())
+	// The plan stays, because it paces the devices that still check in.
+	s, _ := a.getPlan(study, timeMs)
+	s.Close()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.knownQuotas, study.GetId())
 }
 
 // listSchedules returns the schedules in the order of their study IDs.
@@ -128,7 +143,7 @@ func (a *Aggregator) getPlan(study *fedfencev1.Study, timeMs int64) (*schedule.S
 		isRunning: study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN || consent.CheckOpensRounds(study, timeMs) == nil,
 	}
 	if p.expiryMs = min(timeMs+planLifetimeMs, p.NextOpenMs); p.isRunning {
-		a.allocateCapacity(p)
+		a.allocateCapacity(s, p, timeMs)
 		if study.GetBenchmarkCluster() && p.Round <= 1 && !s.hasFirstBookings {
 			s.hasFirstBookings = true
 			a.addFirstBookings(s, study)
@@ -151,7 +166,7 @@ func (s *studySchedule) predictTiming(study *fedfencev1.Study, timeMs int64) sch
 	return s.predictor.PredictTiming(times, study.GetStartTimeMs(), int64(study.GetConfig().GetDurationMs()), timeMs)
 }
 
-func (a *Aggregator) allocateCapacity(p *studyPlan) {
+func (a *Aggregator) allocateCapacity(s *studySchedule, p *studyPlan, timeMs int64) {
 	convertLimit := func(limit *fedfencev1.ResourceLimit) schedule.Limit {
 		return schedule.Limit{
 			Rate: limit.GetRate(), Saturated: time.Duration(limit.GetSaturatedMs()) * time.Millisecond,
@@ -164,17 +179,24 @@ func (a *Aggregator) allocateCapacity(p *studyPlan) {
 		servers = append(servers, schedule.Server{Name: peer.Name, CPU: convertLimit(peer.CPULimit), Link: convertLimit(peer.LinkLimit)})
 		hasLimit = hasLimit || peer.CPULimit != nil || peer.LinkLimit != nil
 	}
-	demands := []schedule.Demand{p.getDemand()}
-	if hasLimit || p.Round == 0 {
-		for _, s := range a.listSchedules() {
-			if other := s.plan.Load(); other != nil && other.isRunning && other.study.GetId() != p.study.GetId() {
-				demands = append(demands, other.getDemand())
-			}
-		}
+	if (hasLimit || p.Round == 0) && (timeMs >= s.loadExpiryMs || s.load == schedule.Load{}) {
+		s.load, s.loadExpiryMs = a.computeLoad(p), timeMs+min(p.DurationMs/2, maxLoadLifetimeMs)
 	}
 	minCount := minCohortFactor * int(p.study.GetConfig().GetMinContributorCount())
-	p.allocation = schedule.AllocateCapacity(demands[0], minCount, demands, servers)
+	p.allocation = schedule.AllocateCapacity(p.getDemand(), minCount, s.load, servers)
 	p.Capacity, p.AssumedLoad, p.guaranteedCount = p.allocation.Capacity, p.allocation.AssumedLoad, minCount/max(len(servers), 1)+1
+}
+
+func (a *Aggregator) computeLoad(p *studyPlan) schedule.Load {
+	a.mu.RLock()
+	demands := append(make([]schedule.Demand, 0, len(a.schedules)), p.getDemand())
+	for studyID, s := range a.schedules {
+		if other := s.plan.Load(); other != nil && other.isRunning && studyID != p.study.GetId() {
+			demands = append(demands, other.getDemand())
+		}
+	}
+	a.mu.RUnlock()
+	return schedule.ComputeLoad(demands[0], demands)
 }
 
 // addFirstBookings adds the appointments that a benchmark's devices have without a check-in.

@@ -67,6 +67,24 @@ func (a *Aggregator) SetKnownQuota(studyID uint32, known *fedfencev1.SavedQuota)
 	a.knownQuotas[studyID] = known
 }
 
+// addKnownQuota is SetKnownQuota for limits that may be older than those known of the same round. known may be nil.
+func (a *Aggregator) addKnownQuota(studyID uint32, known *fedfencev1.SavedQuota) {
+	if known == nil {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if known.GetRound() > a.knownQuotas[studyID].GetRound() {
+		a.knownQuotas[studyID] = known
+	}
+}
+
+func (a *Aggregator) getKnownQuotaRound(studyID uint32) uint64 {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.knownQuotas[studyID].GetRound()
+}
+
 // ReturnQuota gives up the unused quota of a round and reports the used quota.
 func (a *Aggregator) ReturnQuota(request *fedfencev1.ReturnQuotaRequest) *fedfencev1.ReturnQuotaResponse {
 	usage := &fedfencev1.QuotaUsage{ProcessId: a.config.ProcessID}

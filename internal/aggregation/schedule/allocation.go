@@ -36,11 +36,6 @@ type Demand struct {
 	TransferBytes int
 }
 
-func (d Demand) isWindowOpen(timeMs int64) bool {
-	sinceStartMs := (timeMs - d.getWindowTime(1, 0)) % d.PeriodMs
-	return (sinceStartMs+d.PeriodMs)%d.PeriodMs < d.scaleDuration(d.getWindowLength())
-}
-
 // getUsableRate returns the rate that a study with the given round duration may plan with. Appointments stay
 // below the limit, so only booking above it can show that capacity has returned: the rate doubles in
 // the first round without saturation, and is 16 times the limit after the second.
@@ -63,29 +58,41 @@ type Allocation struct {
 	bounds []float64
 }
 
-// AllocateCapacity returns the share of study, which is one of demands. Studies whose check-ins overlap
-// get the same fraction of their cohorts, and the study gets at least minCount devices per round.
-func AllocateCapacity(study Demand, minCount int, demands []Demand, servers []Server) Allocation {
-	var checkInRate, cpuRate, linkRate float64
-	for i := range windowSampleCount {
-		timeMs := study.getWindowTime(1, (float64(i)+0.5)/windowSampleCount)
-		for _, d := range demands {
-			if d.isWindowOpen(timeMs) {
-				deviceRate := 1000 * float64(d.DeviceCount) / float64(d.scaleDuration(d.getWindowLength())) / windowSampleCount
-				checkInRate += deviceRate
-				cpuRate += deviceRate * getCPUCost(1, d.TransferBytes)
-				linkRate += deviceRate * float64(connectionBytes+d.TransferBytes)
+// Load is what all studies need per second during one study's window, if their cohorts are full.
+type Load struct{ checkInRate, cpuRate, linkRate float64 }
+
+// ComputeLoad returns the load during the window of study, which is one of demands.
+func ComputeLoad(study Demand, demands []Demand) (load Load) {
+	var timesMs [windowSampleCount]int64
+	for i := range timesMs {
+		timesMs[i] = study.getWindowTime(1, (float64(i)+0.5)/windowSampleCount)
+	}
+	for _, d := range demands {
+		startMs, lengthMs, overlapCount := d.getWindowTime(1, 0), max(d.scaleDuration(d.getWindowLength()), 1), 0
+		for _, timeMs := range timesMs {
+			if ((timeMs-startMs)%d.PeriodMs+d.PeriodMs)%d.PeriodMs < lengthMs {
+				overlapCount++
 			}
 		}
+		deviceRate := 1000 * float64(d.DeviceCount*overlapCount) / float64(lengthMs) / windowSampleCount
+		load.checkInRate += deviceRate
+		load.cpuRate += deviceRate * getCPUCost(1, d.TransferBytes)
+		load.linkRate += deviceRate * float64(connectionBytes+d.TransferBytes)
 	}
+	return load
+}
+
+// AllocateCapacity returns the share of study under its load. Studies whose check-ins overlap
+// get the same fraction of their cohorts, and the study gets at least minCount devices per round.
+func AllocateCapacity(study Demand, minCount int, load Load, servers []Server) Allocation {
 	// fractions holds the part of the whole demand that each server could serve alone.
 	fractions := make([]float64, len(servers))
 	duration, total := time.Duration(study.DurationMs)*time.Millisecond, 0.0
 	for i, server := range servers {
-		fractions[i] = min(server.CPU.getUsableRate(duration)/cpuRate, server.Link.getUsableRate(duration)/linkRate)
+		fractions[i] = min(server.CPU.getUsableRate(duration)/load.cpuRate, server.Link.getUsableRate(duration)/load.linkRate)
 		total += fractions[i]
 	}
-	a := Allocation{Capacity: Unlimited, AssumedLoad: checkInRate / assumedConnectionRate / float64(max(len(servers), 1))}
+	a := Allocation{Capacity: Unlimited, AssumedLoad: load.checkInRate / assumedConnectionRate / float64(max(len(servers), 1))}
 	if len(servers) > 0 && total < overbookingFactor {
 		a.Capacity = max(int(total*float64(study.DeviceCount)), minCount)
 	}

@@ -28,27 +28,27 @@ func TestShortageShrinksOverlappingCohortsEqually(t *testing.T) {
 	demands := []Demand{newDemand(6000, 0), newDemand(2000, 0), newDemand(100, 0), newDemand(1000, 5000)}
 	servers := []Server{newSaturatedServer("a", 300), newSaturatedServer("b", 105)}
 	for i, expected := range []int{1200, 400, 60, Unlimited} {
-		require.InDelta(t, expected, AllocateCapacity(demands[i], 60, demands, servers).Capacity, 1)
+		require.InDelta(t, expected, AllocateCapacity(demands[i], 60, ComputeLoad(demands[i], demands), servers).Capacity, 1)
 	}
 }
 
 func TestBriefOrPastSaturationReducesNoCohort(t *testing.T) {
 	demands := []Demand{newDemand(4000, 0)}
 	for _, limit := range []Limit{{Rate: 100, Saturated: 500 * time.Millisecond}, {Rate: 100, Saturated: time.Minute, Unsaturated: 20 * time.Second}} {
-		require.Equal(t, Unlimited, AllocateCapacity(demands[0], 1, demands, []Server{{Name: "a", CPU: limit}}).Capacity)
+		require.Equal(t, Unlimited, AllocateCapacity(demands[0], 1, ComputeLoad(demands[0], demands), []Server{{Name: "a", CPU: limit}}).Capacity)
 	}
 }
 
 func TestSlowAggregatorGetsFewerDevices(t *testing.T) {
 	demands := []Demand{newDemand(4000, 0)}
-	allocation := AllocateCapacity(demands[0], 1, demands, []Server{{Name: "a"}, newSaturatedServer("slow", 118), {Name: "c"}})
+	allocation := AllocateCapacity(demands[0], 1, ComputeLoad(demands[0], demands), []Server{{Name: "a"}, newSaturatedServer("slow", 118), {Name: "c"}})
 	require.Equal(t, Unlimited, allocation.Capacity)
 	counts := make(map[string]int)
 	for i := range 1000 {
 		counts[allocation.ChooseServer(Draw{Server: (float64(i) + 0.5) / 1000})]++
 	}
 	require.Equal(t, map[string]int{"a": 450, "slow": 100, "c": 450}, counts)
-	require.NotEmpty(t, AllocateCapacity(newDemand(0, 0), 1, nil, []Server{newSaturatedServer("a", 1)}).ChooseServer(Draw{Server: 0.5}))
+	require.NotEmpty(t, AllocateCapacity(newDemand(0, 0), 1, Load{}, []Server{newSaturatedServer("a", 1)}).ChooseServer(Draw{Server: 0.5}))
 }
 
 func TestStallDoesNotLowerTheCPUCapacity(t *testing.T) {

@@ -30,7 +30,7 @@ func TestAlignedStudiesHaveFewerDevicesOnFirstStandby(t *testing.T) {
 	for studyCount, expectedCount := range map[int]int{1: 3450, 4: 1500, 20: 571} {
 		demands := slices.Repeat([]Demand{newDemand(3000, 0)}, studyCount)
 		first := NewFirstAppointments(new(protocol.Cluster), 1, 3000, 10_000, 9000)
-		first.AssumedLoad = AllocateCapacity(demands[0], 0, demands, make([]Server, 1)).AssumedLoad
+		first.AssumedLoad = AllocateCapacity(demands[0], 0, ComputeLoad(demands[0], demands), make([]Server, 1)).AssumedLoad
 		count := 0
 		for index := range uint32(9000) {
 			if booking := first.getBooking(index, Draw{}); booking.StandbyLead != 0 && first.timing.getStandbyTime(booking) < 10_000 {

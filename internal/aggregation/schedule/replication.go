@@ -78,6 +78,9 @@ func (s *Schedule) MergeRecords(records []byte, isRelayed bool) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.isClosed {
+		return nil
+	}
 	for record := range slices.Chunk(records, RecordSize) {
 		if patient, booking := ParseRecord([RecordSize]byte(record)); s.mergeBooking(patient, booking) && isRelayed {
 			s.changes.addPatient(patient)

@@ -58,7 +58,9 @@ type Schedule struct {
 	counts  counts
 	// isCounted is false until SetPlan has read the coverage.
 	isCounted bool
-	history   history
+	// isClosed is set once the study selects no more.
+	isClosed bool
+	history  history
 	// fullThroughSlot caches that the slots from 2 to it have no vacancy.
 	fullThroughSlot int
 	changes         changeLog
@@ -133,6 +135,9 @@ func (s *Schedule) replaceEntry(e *entry, next entry) {
 func (s *Schedule) SetCoverage(patient uint32, endMs int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.isClosed {
+		return
+	}
 	e := s.getEntry(patient)
 	next := *e
 	next.setCoverage(endMs, 0)
@@ -146,9 +151,16 @@ func (s *Schedule) SetCoverage(patient uint32, endMs int64) {
 func (s *Schedule) ReloadCoverage(nowMs int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.isCounted {
+	if s.isCounted && !s.isClosed {
 		s.recountEntries(nowMs)
 	}
+}
+
+// Close frees the bookings of a study that has ended for good. Its Status keeps the last CoveredCount.
+func (s *Schedule) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isClosed, s.entries, s.changes = true, nil, changeLog{start: s.changes.getEnd()}
 }
 
 // Status describes a Schedule.

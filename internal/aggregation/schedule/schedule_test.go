@@ -156,3 +156,20 @@ func TestReaderBehindTheChangeLogConverges(t *testing.T) {
 	all, _ := source.ReadChanges(Cursor{}, math.MaxInt)
 	require.ErrorContains(t, reader.MergeRecords(slices.Delete(all, 0, 1), false), "expected a multiple of 20")
 }
+
+func TestSlowPublicationCausesFewEarlyCheckIns(t *testing.T) {
+	e := runScenario(scenario{patientCount: 5, cohortSize: 5, roundCount: 40, availability: 1, durationMs: 10_000, maxOpenDelayMs: 800}, 1)
+	requireFullCohorts(t, e, 1)
+	require.Less(t, e.getCheckInRatio(5), 1.15)
+}
+
+func TestCohortsFillAfterAChangeOfTheRoundDuration(t *testing.T) {
+	for _, durationMs := range []int64{testDurationMs / 4, testDurationMs * 4} {
+		e := runScenario(scenario{patientCount: 4000, cohortSize: 500, roundCount: 30, availability: 1, onOpen: func(e *exchange, round int) {
+			if round == 4 {
+				e.durationMs, e.plan.DurationMs, e.round.CloseMs = durationMs, durationMs, e.nowMs+durationMs
+			}
+		}}, 1)
+		requireFullCohorts(t, e, 6)
+	}
+}

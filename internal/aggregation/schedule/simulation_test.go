@@ -317,7 +317,7 @@ func (e *exchange) sendCheckIn(patient uint32, s *Schedule) {
 			e.earlyCount++
 		}
 	}
-	if verdict == Admit || verdict == Rebook {
+	if verdict != NotDue {
 		booking = s.BookNext(Visit{patient, isSelected, neverMs, e.contributionLimit, draw}, e.nowMs)
 	}
 	// A polling device hides its proof, to use any aggregator's stale entry.

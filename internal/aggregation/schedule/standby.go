@@ -107,6 +107,9 @@ func (s *Schedule) NeedsStandby(token Token, isFull bool, nowMs int64) bool {
 func (s *Schedule) admitsStandby(f forecast, nowMs int64) bool {
 	c := &s.counts
 	// The appointments in a bin may all lie at its start.
-	laterCount := f.attendance * (float64(c.standby.getCount(0)) - c.countDue(&c.standbyBins, nowMs+c.DurationMs/binCount))
+	standbyCount := float64(c.standby.getCount(0))
+	laterFraction := 1 - c.countDue(&c.standbyBins, nowMs+c.DurationMs/binCount)/max(standbyCount, 1)
+	// The first round's further standby is not counted on: see FirstAppointments.AssumedLoad.
+	laterCount := laterFraction * min(f.attendance*standbyCount, s.plan.getSpareCount(0))
 	return float64(c.selected)+f.getLowerBound(f.remainingCount+laterStandbyWeight*(laterCount+f.lateCount)) < float64(s.getTurnCount())
 }

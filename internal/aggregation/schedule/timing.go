@@ -76,8 +76,11 @@ func (t Timing) getWindowTime(slot int, fraction float64) int64 {
 // patients. Their order decides nothing, so a small study needs no more than a moment.
 func (t Timing) getUncontendedTime(patientCount int, fraction float64) int64 {
 	const minStartMs, gapMs = 100, 5
-	lengthMs := min(int64(patientCount)*gapMs, t.scaleDuration(t.getWindowLength()))
-	return t.NextOpenMs + min(t.scaleDuration(windowStart), minStartMs+lengthMs/20) + int64(fraction*float64(lengthMs))
+	windowMs := t.scaleDuration(t.getWindowLength())
+	lengthMs := min(int64(patientCount)*gapMs, windowMs)
+	// The time to publish a large model varies by more than minStartMs, and an early device must connect again.
+	varianceMs := min(2*max(t.UsualPeriodMs-t.DurationMs, 0), (windowMs-lengthMs)/2)
+	return t.NextOpenMs + min(t.scaleDuration(windowStart), minStartMs+lengthMs/20) + varianceMs + int64(fraction*float64(lengthMs))
 }
 
 // maxDelayMs keeps a delay within its 32 bits. A device that comes early only gets its appointment again.

@@ -54,7 +54,7 @@ func (s peerService) ReturnQuota(_ context.Context, request *fedfencev1.ReturnQu
 }
 
 func (s peerService) SyncBookings(_ context.Context, request *fedfencev1.SyncBookingsRequest) (*fedfencev1.SyncBookingsResponse, error) {
-	response, err := s.aggregator.SyncBookings(request)
+	response, err := s.aggregator.SyncBookings(request, s.coordinator.ListGrantedLimits)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}

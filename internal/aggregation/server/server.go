@@ -52,19 +52,20 @@ type server struct {
 	ledger      *ledgerLink
 	peers       *peerClients
 	files       *stateFiles
+	environment *environment
 }
 
 func newServer(config *node.Config, store *retention.Store, files *stateFiles) *server {
 	s := &server{config: config, files: files, view: view.New(), ledger: newLedgerLink(config.NewPeerClient(pki.RoleLedger), config.Cluster.Ledgers)}
 	s.peers = &peerClients{localName: config.Name, local: peerService{s}, httpClient: config.NewPeerClient(pki.RoleAggregator)}
-	environment := &environment{server: s}
+	s.environment = &environment{server: s}
 	macKey, scheduleKey := deriveKeys(config.GetSecrets())
 	s.aggregator = round.New(round.Config{
 		Cluster: config.Cluster.ID, MACKey: macKey, ProcessID: rand.Uint64(),
 		ScheduleKey: scheduleKey, HasSavedState: files.existedAtStart,
-		View: s.view, Retention: store, Environment: savingEnvironment{environment},
+		View: s.view, Retention: store, Environment: savingEnvironment{s.environment},
 	})
-	s.coordinator = coordinator.New(coordinator.Config{Name: config.Name, View: s.view, Environment: environment, Logger: config.Logger})
+	s.coordinator = coordinator.New(coordinator.Config{Name: config.Name, View: s.view, Environment: s.environment, Logger: config.Logger})
 	return s
 }
 
@@ -149,7 +150,7 @@ func (s *server) runDrivers(ctx context.Context, tasks *errgroup.Group) {
 		for _, studyID := range s.view.ListStudyIDs() {
 			if !started[studyID] {
 				started[studyID] = true
-				tasks.Go(func() error { s.runDriver(ctx, s.coordinator.NewDriver(studyID)); return nil })
+				tasks.Go(func() error { s.runDriver(ctx, studyID); return nil })
 			}
 		}
 		select {
@@ -160,11 +161,11 @@ func (s *server) runDrivers(ctx context.Context, tasks *errgroup.Group) {
 	}
 }
 
-func (s *server) runDriver(ctx context.Context, driver *coordinator.Driver) {
-	timer := time.NewTimer(coordinator.UntilViewChanges)
+func (s *server) runDriver(ctx context.Context, studyID uint32) {
+	driver, timer := s.coordinator.NewDriver(studyID), time.NewTimer(coordinator.UntilViewChanges)
 	defer timer.Stop()
 	for {
-		changed := s.view.WatchChanges()
+		changed := s.view.WatchStudy(studyID)
 		timer.Reset(driver.RunStep(ctx))
 		select {
 		case <-changed:

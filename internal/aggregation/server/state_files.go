@@ -110,12 +110,15 @@ func (s *server) restoreFile(name string) error {
 	return nil
 }
 
-// runBookingSaves saves changed bookings until ctx ends, and then once more.
+// runBookingSaves saves changed bookings until ctx ends, and then once more. It also discards closed studies.
 func (s *server) runBookingSaves(ctx context.Context) {
-	savedCounts := make(map[uint32]uint64)
+	savedCounts, isDiscarded := make(map[uint32]uint64), make(map[uint32]bool)
 	for isLast := false; !isLast; {
 		isLast = timeutil.Sleep(ctx, saveInterval) != nil
 		for _, studyID := range s.view.ListStudyIDs() {
+			if isDiscarded[studyID] = isDiscarded[studyID] || s.discardClosedStudy(studyID); isDiscarded[studyID] {
+				continue
+			}
 			bookings := s.aggregator.GetSchedule(studyID)
 			status := bookings.GetStatus()
 			if changeCount := status.ChangeCount - savedCounts[studyID]; changeCount == 0 || !isLast && changeCount <= uint64(status.CoveredCount/saveDivisor) {
@@ -127,6 +130,22 @@ func (s *server) runBookingSaves(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// discardClosedStudy frees the memory and the files of a study if it is closed and its last round has ended.
+func (s *server) discardClosedStudy(studyID uint32) (isDiscarded bool) {
+	study := s.view.GetStudy(studyID)
+	if study.GetState() != fedfencev1.StudyState_STUDY_STATE_CLOSED || study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
+		return false
+	}
+	s.aggregator.DiscardSchedule(study)
+	s.environment.models.Delete(studyID)
+	for _, format := range []string{bookingsFile, quotaFile} {
+		if err := os.Remove(s.files.getPath(format, studyID)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.config.Logger.Warn("file of a closed study not removed", "study_id", studyID, "error", err)
+		}
+	}
+	return true
 }
 
 // saveBookings does not fsync, which would delay the log of a replica on the same disk.

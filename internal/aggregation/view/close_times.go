@@ -23,12 +23,13 @@ func (v *View) IsPublicationDue(now time.Time) bool {
 	return index < len(closeTimesMs) && closeTimesMs[index] <= timeMs+publicationLeadMs
 }
 
-func (s *state) indexCloseTimes() {
-	s.closeTimesMs = s.closeTimesMs[:0]
-	for _, study := range s.studies {
-		if round := study.info.GetLastRound(); round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
-			s.closeTimesMs = append(s.closeTimesMs, round.GetCloseTimeMs())
-		}
+func (s *state) replaceCloseTime(previous, next *fedfencev1.Round) {
+	if previous.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
+		index, _ := slices.BinarySearch(s.closeTimesMs, previous.GetCloseTimeMs())
+		s.closeTimesMs = slices.Delete(s.closeTimesMs, index, index+1)
 	}
-	slices.Sort(s.closeTimesMs)
+	if next.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
+		index, _ := slices.BinarySearch(s.closeTimesMs, next.GetCloseTimeMs())
+		s.closeTimesMs = slices.Insert(s.closeTimesMs, index, next.GetCloseTimeMs())
+	}
 }

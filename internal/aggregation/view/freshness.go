@@ -54,7 +54,7 @@ func (v *View) ConfirmFreshness(reply *fedfencev1.HeartbeatResponse, requestedAt
 	}
 	v.clock.addSample(reply, requestedAt, repliedAt)
 	v.presence = v.presence.mergeHeartbeat(reply)
-	v.notifyWatchers()
+	v.notifyWatchers(true)
 }
 
 // GetConfirmedAt returns a moment such that the view has every write that was

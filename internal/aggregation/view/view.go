@@ -31,7 +31,7 @@ type View struct {
 	freshness
 	clock    ledgerClock
 	presence Presence
-	changed  chan struct{}
+	watchers
 }
 
 type state struct {
@@ -63,7 +63,7 @@ func (s *state) getOrAddStudy(id uint32) *study {
 // New returns an empty view, which is not fresh.
 func New() *View {
 	initial := newState()
-	return &View{current: initial, pending: initial, changed: make(chan struct{})}
+	return &View{current: initial, pending: initial, watchers: watchers{changed: make(chan struct{}), studyChanged: make(map[uint32]chan struct{})}}
 }
 
 // StartStream discards a partly received snapshot, and returns the
@@ -89,6 +89,9 @@ func (v *View) ApplyMessage(message *fedfencev1.FollowResponse) error {
 		}
 		return fmt.Errorf("stream moved back from position %d to %d", v.current.position, message.GetPosition())
 	}
+	for _, info := range message.GetStudies() {
+		v.changedStudyIDs = append(v.changedStudyIDs, info.GetId())
+	}
 	if err := v.pending.applyMessage(message); err != nil {
 		return err
 	}
@@ -98,18 +101,15 @@ func (v *View) ApplyMessage(message *fedfencev1.FollowResponse) error {
 	v.pending.position, v.pending.complete = message.GetPosition(), true
 	replaced := v.current != v.pending
 	v.current = v.pending
-	if confirmed := v.advancePosition(v.current.position); confirmed || replaced || len(message.GetStudies()) > 0 {
-		v.notifyWatchers()
-	}
+	v.notifyWatchers(v.advancePosition(v.current.position) || replaced)
 	return nil
 }
 
 func (s *state) applyMessage(message *fedfencev1.FollowResponse) error {
 	for _, info := range message.GetStudies() {
-		s.getOrAddStudy(info.GetId()).setInfo(info)
-	}
-	if len(message.GetStudies()) > 0 {
-		s.indexCloseTimes()
+		study := s.getOrAddStudy(info.GetId())
+		s.replaceCloseTime(study.info.GetLastRound(), info.GetLastRound())
+		study.setInfo(info)
 	}
 	scopes := make([]protocol.Scope, len(message.GetScopes()))
 	for i, scope := range message.GetScopes() {
@@ -133,19 +133,6 @@ func (s *state) applyMessage(message *fedfencev1.FollowResponse) error {
 		study.devices.removeMandate(mandate.GetIndex())
 	}
 	return nil
-}
-
-func (v *View) notifyWatchers() {
-	close(v.changed)
-	v.changed = make(chan struct{})
-}
-
-// WatchChanges returns a channel that is closed at the next change of a study, of
-// freshness or of presence. Grants and revocations alone do not close it.
-func (v *View) WatchChanges() <-chan struct{} {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	return v.changed
 }
 
 // GetPosition returns the ledger position through which the view is complete.

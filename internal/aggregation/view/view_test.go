@@ -166,3 +166,22 @@ func TestPublicationIsDueAroundTheCloseOfAnOpenRound(t *testing.T) {
 	require.False(t, isDue(2000))
 	require.True(t, isDue(3000))
 }
+
+func TestStudyWatcherIgnoresOtherStudies(t *testing.T) {
+	isClosed := func(changed <-chan struct{}) bool {
+		select {
+		case <-changed:
+			return true
+		default:
+			return false
+		}
+	}
+	v := New()
+	first, second, all := v.WatchStudy(1), v.WatchStudy(2), v.WatchChanges()
+	require.NoError(t, v.ApplyMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{{Id: 1}}}))
+	require.False(t, isClosed(first), "the change has no position yet")
+	advanceToPosition(t, v, 10)
+	require.Equal(t, []bool{true, false, true}, []bool{isClosed(first), isClosed(second), isClosed(all)})
+	v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{}, start, start)
+	require.True(t, isClosed(second))
+}

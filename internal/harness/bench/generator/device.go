@@ -23,7 +23,7 @@ func (g *generator) startInitialDevices() {
 	}
 	var group sync.WaitGroup
 	for i, s := range g.population.studies {
-		allocation := schedule.AllocateCapacity(demands[i], 0, demands, make([]schedule.Server, len(g.run.Cluster.Aggregators)))
+		allocation := schedule.AllocateCapacity(demands[i], 0, schedule.ComputeLoad(demands[i], demands), make([]schedule.Server, len(g.run.Cluster.Aggregators)))
 		group.Go(func() { g.startStudyDevices(s, allocation.AssumedLoad) })
 	}
 	group.Wait()
