@@ -148,6 +148,8 @@ func (a *Assignment) AppendPrefixV2(out []byte) []byte {
 // AppendV2 is Append for version 2. It hashes Model.
 func (t *Task) AppendV2(out []byte) []byte {
 	out = append(bigEndian.AppendUint64(append(out, t.TermsHash[:]...), t.Charge), t.MaxScaleExponent)
+	out = bigEndian.AppendUint64(append(out, byte(t.CountClippedValues()-int(t.ParameterCount))), math.Float64bits(t.LearningRate))
+	out = append(bigEndian.AppendUint32(appendPrefixed(out, t.QueryKind), uint32(len(t.QueryDefinition))), t.QueryDefinition...)
 	modelHash := sha256.Sum256(t.Model)
 	return t.Append(append(out, modelHash[:]...))
 }
@@ -176,7 +178,20 @@ func ParseAssignmentV2(body []byte) (*Assignment, error) { return parseAssignmen
 func (a *Assignment) readV2Fields(in *cryptobyte.String, modelHash *Hash) bool {
 	var termsSize uint32
 	return readAppointment(in, &a.Appointment) && in.ReadUint32(&termsSize) && in.ReadBytes(&a.Terms, int(termsSize)) &&
-		in.CopyBytes(a.TermsHash[:]) && in.ReadUint64(&a.Charge) && in.ReadUint8(&a.MaxScaleExponent) && in.CopyBytes(modelHash[:])
+		in.CopyBytes(a.TermsHash[:]) && in.ReadUint64(&a.Charge) && in.ReadUint8(&a.MaxScaleExponent) &&
+		a.readComputation(in) && in.CopyBytes(modelHash[:])
+}
+
+// readComputation reads the fields from HasClippingIndicator to QueryDefinition.
+func (t *Task) readComputation(in *cryptobyte.String) bool {
+	var indicatorCount uint8
+	var kind []byte
+	var rateBits uint64
+	var definitionSize uint32
+	ok := in.ReadUint8(&indicatorCount) && in.ReadUint64(&rateBits) && readPrefixed(in, &kind) && in.ReadUint32(&definitionSize) &&
+		(definitionSize == 0 || in.ReadBytes(&t.QueryDefinition, int(definitionSize)))
+	t.HasClippingIndicator, t.LearningRate, t.QueryKind = indicatorCount == 1, math.Float64frombits(rateBits), string(kind)
+	return ok && indicatorCount <= 1
 }
 
 func parseAssignment(body []byte, v2 bool) (*Assignment, error) {

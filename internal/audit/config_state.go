@@ -31,6 +31,9 @@ func summarizeConfig(config *fedfencev1.RoundConfig, defaultBudget uint64) *conf
 		return nil
 	}
 	config.MinContributorCount, config.MaxScaleExponent, config.StatisticCount = 0, 0, 0
+	if config.GetTargetClippedShare() > 0 {
+		config.ClipNorm = 0 // Each version changes it.
+	}
 	config.MaxWeight, config.CompensationBudget = max(config.GetMaxWeight(), 1), cmp.Or(config.GetCompensationBudget(), defaultBudget)
 	encoding, _ := proto.MarshalOptions{Deterministic: true}.Marshal(config) // A message that was parsed is valid.
 	return &configSummary{string(encoding), config.GetCompensationBudget(), consent.GetMaxContributorCount(config)}

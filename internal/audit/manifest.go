@@ -18,7 +18,8 @@ func (s *state) publishVersion(study *studyState, actor string, publish *fedfenc
 	if err := cmp.Or(roundErr, manifestErr, compareField("parent_version", publish.GetParentVersion(), study.HeadVersion)); err != nil {
 		return err
 	}
-	if err := compareField("charge", publish.GetCharge(), round.Terms.Privacy.Charge); err != nil {
+	if err := cmp.Or(compareField("charge", publish.GetCharge(), round.Terms.Privacy.Charge),
+		compareField("query_position", publish.GetQueryPosition(), round.QueryPosition)); err != nil {
 		return err
 	}
 	study.HeadVersion, study.ModelHashes = study.HeadVersion+1, append(study.ModelHashes, protocol.Hash(publish.GetModelHash()))

@@ -23,6 +23,8 @@ type studyState struct {
 	RoundNumber uint64
 	// ModelHashes is indexed by version.
 	ModelHashes []protocol.Hash
+	// QueryPosition is that of the query that the next round answers, or 0.
+	QueryPosition uint64
 	// Round is nil unless a round is open.
 	Round *roundState
 	// Mandates is indexed by mandate index.
@@ -36,6 +38,8 @@ type roundState struct {
 	ConsentPosition, OpenPosition uint64
 	// CompensationBudget is 0 for no limit.
 	CompensationBudget uint64
+	// QueryPosition is 0 in a training round.
+	QueryPosition uint64
 }
 
 type mandateState struct {
@@ -92,6 +96,11 @@ func (s *state) changeStudy(record *fedfencev1.Record) error {
 	case *fedfencev1.Command_ExcludeMandates:
 		return s.updateStudy(kind.ExcludeMandates.GetStudyId(), func(study *studyState) error {
 			return cmp.Or(study.checkOwner(actor), study.excludePatients(kind.ExcludeMandates.GetIndexes(), record.GetPosition()))
+		})
+	case *fedfencev1.Command_RequestQuery:
+		return s.updateStudy(kind.RequestQuery.GetStudyId(), func(study *studyState) error {
+			study.QueryPosition = record.GetPosition()
+			return study.checkOwner(actor)
 		})
 	case *fedfencev1.Command_SetStudyState:
 		return s.updateStudy(kind.SetStudyState.GetStudyId(), func(study *studyState) error {
@@ -155,11 +164,16 @@ func (study *studyState) openRound(actor string, open *fedfencev1.OpenRound, pos
 		return err
 	}
 	study.RoundNumber++
-	study.Round = &roundState{study.Terms.Terms, study.ConsentPosition, position, study.Config.CompensationBudget}
+	study.Round = &roundState{study.Terms.Terms, study.ConsentPosition, position, study.Config.CompensationBudget, study.QueryPosition}
+	study.QueryPosition = 0
 	if err := study.checkPayment(study.Round, study.Config.MaxContributorCount); err != nil {
 		return fmt.Errorf("round %d opens although its %w", study.RoundNumber, err)
 	}
-	return cmp.Or(study.checkRound(actor, open.GetEpoch(), open.GetRound()), compareField("state", study.State, fedfencev1.StudyState_STUDY_STATE_ACTIVE))
+	expectedState := fedfencev1.StudyState_STUDY_STATE_ACTIVE
+	if study.Round.QueryPosition != 0 && study.State == fedfencev1.StudyState_STUDY_STATE_PAUSED {
+		expectedState = study.State
+	}
+	return cmp.Or(study.checkRound(actor, open.GetEpoch(), open.GetRound()), compareField("state", study.State, expectedState))
 }
 
 // endRound returns the round that was open.

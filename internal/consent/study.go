@@ -48,10 +48,11 @@ func CheckOpensRounds(study *fedfencev1.Study, timeMs int64) error {
 	if err := CheckAcceptsGrants(study); err != nil {
 		return err
 	}
+	isTraining := study.GetPendingQuery() == nil
 	switch limit, expiryMs := study.GetConfig().GetVersionLimit(), study.GetOwnerExpiryMs(); {
-	case study.GetState() != fedfencev1.StudyState_STUDY_STATE_ACTIVE:
+	case isTraining && study.GetState() != fedfencev1.StudyState_STUDY_STATE_ACTIVE:
 		return ErrStudyPaused
-	case limit != 0 && study.GetHeadVersion() >= limit:
+	case isTraining && limit != 0 && study.GetHeadVersion() >= limit:
 		return ErrVersionLimit
 	case study.GetOwnerRevoked(), expiryMs != 0 && IsExpired(expiryMs, timeMs):
 		return ErrOwnerCredential

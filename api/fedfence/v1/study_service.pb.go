@@ -312,6 +312,111 @@ func (x *AmendTermsResponse) GetEditorialUncoveredCount() uint32 {
 	return 0
 }
 
+type RequestQueryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	StudyId       uint32                 `protobuf:"varint,2,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Query         *Query                 `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestQueryRequest) Reset() {
+	*x = RequestQueryRequest{}
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestQueryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestQueryRequest) ProtoMessage() {}
+
+func (x *RequestQueryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestQueryRequest.ProtoReflect.Descriptor instead.
+func (*RequestQueryRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RequestQueryRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *RequestQueryRequest) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *RequestQueryRequest) GetQuery() *Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+type RequestQueryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Query.position in the round that answers the query.
+	Position      uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestQueryResponse) Reset() {
+	*x = RequestQueryResponse{}
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestQueryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestQueryResponse) ProtoMessage() {}
+
+func (x *RequestQueryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestQueryResponse.ProtoReflect.Descriptor instead.
+func (*RequestQueryResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RequestQueryResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type ReviewStudyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -322,7 +427,7 @@ type ReviewStudyRequest struct {
 
 func (x *ReviewStudyRequest) Reset() {
 	*x = ReviewStudyRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +439,7 @@ func (x *ReviewStudyRequest) String() string {
 func (*ReviewStudyRequest) ProtoMessage() {}
 
 func (x *ReviewStudyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +452,7 @@ func (x *ReviewStudyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviewStudyRequest.ProtoReflect.Descriptor instead.
 func (*ReviewStudyRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReviewStudyRequest) GetRequestId() []byte {
@@ -373,7 +478,7 @@ type ReviewStudyResponse struct {
 
 func (x *ReviewStudyResponse) Reset() {
 	*x = ReviewStudyResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +490,7 @@ func (x *ReviewStudyResponse) String() string {
 func (*ReviewStudyResponse) ProtoMessage() {}
 
 func (x *ReviewStudyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +503,7 @@ func (x *ReviewStudyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviewStudyResponse.ProtoReflect.Descriptor instead.
 func (*ReviewStudyResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReviewStudyResponse) GetStudy() *Study {
@@ -418,7 +523,7 @@ type ListTermsRequest struct {
 
 func (x *ListTermsRequest) Reset() {
 	*x = ListTermsRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +535,7 @@ func (x *ListTermsRequest) String() string {
 func (*ListTermsRequest) ProtoMessage() {}
 
 func (x *ListTermsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +548,7 @@ func (x *ListTermsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTermsRequest.ProtoReflect.Descriptor instead.
 func (*ListTermsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListTermsRequest) GetStudyId() uint32 {
@@ -470,7 +575,7 @@ type ListTermsResponse struct {
 
 func (x *ListTermsResponse) Reset() {
 	*x = ListTermsResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +587,7 @@ func (x *ListTermsResponse) String() string {
 func (*ListTermsResponse) ProtoMessage() {}
 
 func (x *ListTermsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +600,7 @@ func (x *ListTermsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTermsResponse.ProtoReflect.Descriptor instead.
 func (*ListTermsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListTermsResponse) GetTerms() []*Terms {
@@ -513,7 +618,7 @@ type GetClusterInfoRequest struct {
 
 func (x *GetClusterInfoRequest) Reset() {
 	*x = GetClusterInfoRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +630,7 @@ func (x *GetClusterInfoRequest) String() string {
 func (*GetClusterInfoRequest) ProtoMessage() {}
 
 func (x *GetClusterInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +643,7 @@ func (x *GetClusterInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterInfoRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterInfoRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{10}
 }
 
 type GetClusterInfoResponse struct {
@@ -550,7 +655,7 @@ type GetClusterInfoResponse struct {
 
 func (x *GetClusterInfoResponse) Reset() {
 	*x = GetClusterInfoResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +667,7 @@ func (x *GetClusterInfoResponse) String() string {
 func (*GetClusterInfoResponse) ProtoMessage() {}
 
 func (x *GetClusterInfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +680,7 @@ func (x *GetClusterInfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterInfoResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterInfoResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetClusterInfoResponse) GetCluster() *ClusterInfo {
@@ -598,7 +703,7 @@ type SetStudyStateRequest struct {
 
 func (x *SetStudyStateRequest) Reset() {
 	*x = SetStudyStateRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +715,7 @@ func (x *SetStudyStateRequest) String() string {
 func (*SetStudyStateRequest) ProtoMessage() {}
 
 func (x *SetStudyStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +728,7 @@ func (x *SetStudyStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyStateRequest.ProtoReflect.Descriptor instead.
 func (*SetStudyStateRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetStudyStateRequest) GetRequestId() []byte {
@@ -663,7 +768,7 @@ type SetStudyStateResponse struct {
 
 func (x *SetStudyStateResponse) Reset() {
 	*x = SetStudyStateResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +780,7 @@ func (x *SetStudyStateResponse) String() string {
 func (*SetStudyStateResponse) ProtoMessage() {}
 
 func (x *SetStudyStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +793,7 @@ func (x *SetStudyStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStudyStateResponse.ProtoReflect.Descriptor instead.
 func (*SetStudyStateResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetStudyStateResponse) GetStudy() *Study {
@@ -710,7 +815,7 @@ type RollBackStudyRequest struct {
 
 func (x *RollBackStudyRequest) Reset() {
 	*x = RollBackStudyRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +827,7 @@ func (x *RollBackStudyRequest) String() string {
 func (*RollBackStudyRequest) ProtoMessage() {}
 
 func (x *RollBackStudyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +840,7 @@ func (x *RollBackStudyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBackStudyRequest.ProtoReflect.Descriptor instead.
 func (*RollBackStudyRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RollBackStudyRequest) GetRequestId() []byte {
@@ -769,7 +874,7 @@ type RollBackStudyResponse struct {
 
 func (x *RollBackStudyResponse) Reset() {
 	*x = RollBackStudyResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +886,7 @@ func (x *RollBackStudyResponse) String() string {
 func (*RollBackStudyResponse) ProtoMessage() {}
 
 func (x *RollBackStudyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +899,7 @@ func (x *RollBackStudyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBackStudyResponse.ProtoReflect.Descriptor instead.
 func (*RollBackStudyResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RollBackStudyResponse) GetVersion() *Version {
@@ -816,7 +921,7 @@ type ExcludeMandatesRequest struct {
 
 func (x *ExcludeMandatesRequest) Reset() {
 	*x = ExcludeMandatesRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +933,7 @@ func (x *ExcludeMandatesRequest) String() string {
 func (*ExcludeMandatesRequest) ProtoMessage() {}
 
 func (x *ExcludeMandatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +946,7 @@ func (x *ExcludeMandatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcludeMandatesRequest.ProtoReflect.Descriptor instead.
 func (*ExcludeMandatesRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{14}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExcludeMandatesRequest) GetRequestId() []byte {
@@ -882,7 +987,7 @@ type ExcludeMandatesResponse struct {
 
 func (x *ExcludeMandatesResponse) Reset() {
 	*x = ExcludeMandatesResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +999,7 @@ func (x *ExcludeMandatesResponse) String() string {
 func (*ExcludeMandatesResponse) ProtoMessage() {}
 
 func (x *ExcludeMandatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1012,7 @@ func (x *ExcludeMandatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcludeMandatesResponse.ProtoReflect.Descriptor instead.
 func (*ExcludeMandatesResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{15}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExcludeMandatesResponse) GetPosition() uint64 {
@@ -925,7 +1030,7 @@ type ListStudiesRequest struct {
 
 func (x *ListStudiesRequest) Reset() {
 	*x = ListStudiesRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[16]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1042,7 @@ func (x *ListStudiesRequest) String() string {
 func (*ListStudiesRequest) ProtoMessage() {}
 
 func (x *ListStudiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[16]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1055,7 @@ func (x *ListStudiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesRequest.ProtoReflect.Descriptor instead.
 func (*ListStudiesRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{16}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{18}
 }
 
 type ListStudiesResponse struct {
@@ -963,7 +1068,7 @@ type ListStudiesResponse struct {
 
 func (x *ListStudiesResponse) Reset() {
 	*x = ListStudiesResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[17]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1080,7 @@ func (x *ListStudiesResponse) String() string {
 func (*ListStudiesResponse) ProtoMessage() {}
 
 func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[17]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1093,7 @@ func (x *ListStudiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStudiesResponse.ProtoReflect.Descriptor instead.
 func (*ListStudiesResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{17}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListStudiesResponse) GetStudies() []*Study {
@@ -1018,7 +1123,7 @@ type GetStudyRequest struct {
 
 func (x *GetStudyRequest) Reset() {
 	*x = GetStudyRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[18]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1135,7 @@ func (x *GetStudyRequest) String() string {
 func (*GetStudyRequest) ProtoMessage() {}
 
 func (x *GetStudyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[18]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1148,7 @@ func (x *GetStudyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudyRequest.ProtoReflect.Descriptor instead.
 func (*GetStudyRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{18}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStudyRequest) GetStudy() isGetStudyRequest_Study {
@@ -1097,7 +1202,7 @@ type GetStudyResponse struct {
 
 func (x *GetStudyResponse) Reset() {
 	*x = GetStudyResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[19]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1214,7 @@ func (x *GetStudyResponse) String() string {
 func (*GetStudyResponse) ProtoMessage() {}
 
 func (x *GetStudyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[19]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1227,7 @@ func (x *GetStudyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStudyResponse.ProtoReflect.Descriptor instead.
 func (*GetStudyResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{19}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStudyResponse) GetStudy() *Study {
@@ -1150,7 +1255,7 @@ type GetVersionRequest struct {
 
 func (x *GetVersionRequest) Reset() {
 	*x = GetVersionRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[20]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1267,7 @@ func (x *GetVersionRequest) String() string {
 func (*GetVersionRequest) ProtoMessage() {}
 
 func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[20]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1280,7 @@ func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{20}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetVersionRequest) GetStudyId() uint32 {
@@ -1201,7 +1306,7 @@ type GetVersionResponse struct {
 
 func (x *GetVersionResponse) Reset() {
 	*x = GetVersionResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[21]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1318,7 @@ func (x *GetVersionResponse) String() string {
 func (*GetVersionResponse) ProtoMessage() {}
 
 func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[21]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1331,7 @@ func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionResponse.ProtoReflect.Descriptor instead.
 func (*GetVersionResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{21}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetVersionResponse) GetVersion() *Version {
@@ -1248,7 +1353,7 @@ type ListVersionsRequest struct {
 
 func (x *ListVersionsRequest) Reset() {
 	*x = ListVersionsRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[22]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1365,7 @@ func (x *ListVersionsRequest) String() string {
 func (*ListVersionsRequest) ProtoMessage() {}
 
 func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[22]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1378,7 @@ func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{22}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListVersionsRequest) GetStudyId() uint32 {
@@ -1306,7 +1411,7 @@ type ListVersionsResponse struct {
 
 func (x *ListVersionsResponse) Reset() {
 	*x = ListVersionsResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[23]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1423,7 @@ func (x *ListVersionsResponse) String() string {
 func (*ListVersionsResponse) ProtoMessage() {}
 
 func (x *ListVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[23]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1436,7 @@ func (x *ListVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsResponse.ProtoReflect.Descriptor instead.
 func (*ListVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{23}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListVersionsResponse) GetVersions() []*Version {
@@ -1352,7 +1457,7 @@ type GetModelRequest struct {
 
 func (x *GetModelRequest) Reset() {
 	*x = GetModelRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[24]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1469,7 @@ func (x *GetModelRequest) String() string {
 func (*GetModelRequest) ProtoMessage() {}
 
 func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[24]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1482,7 @@ func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelRequest.ProtoReflect.Descriptor instead.
 func (*GetModelRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{24}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetModelRequest) GetStudyId() uint32 {
@@ -1405,7 +1510,7 @@ type GetModelResponse struct {
 
 func (x *GetModelResponse) Reset() {
 	*x = GetModelResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[25]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1522,7 @@ func (x *GetModelResponse) String() string {
 func (*GetModelResponse) ProtoMessage() {}
 
 func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[25]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1535,7 @@ func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelResponse.ProtoReflect.Descriptor instead.
 func (*GetModelResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{25}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetModelResponse) GetVersion() uint64 {
@@ -1466,7 +1571,7 @@ type ListRoundsRequest struct {
 
 func (x *ListRoundsRequest) Reset() {
 	*x = ListRoundsRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[26]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1583,7 @@ func (x *ListRoundsRequest) String() string {
 func (*ListRoundsRequest) ProtoMessage() {}
 
 func (x *ListRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[26]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1596,7 @@ func (x *ListRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoundsRequest.ProtoReflect.Descriptor instead.
 func (*ListRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{26}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListRoundsRequest) GetStudyId() uint32 {
@@ -1524,7 +1629,7 @@ type ListRoundsResponse struct {
 
 func (x *ListRoundsResponse) Reset() {
 	*x = ListRoundsResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[27]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1641,7 @@ func (x *ListRoundsResponse) String() string {
 func (*ListRoundsResponse) ProtoMessage() {}
 
 func (x *ListRoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[27]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1654,7 @@ func (x *ListRoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoundsResponse.ProtoReflect.Descriptor instead.
 func (*ListRoundsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{27}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListRoundsResponse) GetRounds() []*Round {
@@ -1568,7 +1673,7 @@ type WatchRoundsRequest struct {
 
 func (x *WatchRoundsRequest) Reset() {
 	*x = WatchRoundsRequest{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[28]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1685,7 @@ func (x *WatchRoundsRequest) String() string {
 func (*WatchRoundsRequest) ProtoMessage() {}
 
 func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[28]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1698,7 @@ func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{28}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchRoundsRequest) GetAfterPosition() uint64 {
@@ -1614,7 +1719,7 @@ type WatchRoundsResponse struct {
 
 func (x *WatchRoundsResponse) Reset() {
 	*x = WatchRoundsResponse{}
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[29]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1731,7 @@ func (x *WatchRoundsResponse) String() string {
 func (*WatchRoundsResponse) ProtoMessage() {}
 
 func (x *WatchRoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_service_proto_msgTypes[29]
+	mi := &file_fedfence_v1_study_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1744,7 @@ func (x *WatchRoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoundsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{29}
+	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchRoundsResponse) GetRounds() []*Round {
@@ -1683,7 +1788,14 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\x12%\n" +
 	"\x0ecovering_count\x18\x02 \x01(\rR\rcoveringCount\x12'\n" +
 	"\x0funcovered_count\x18\x03 \x01(\rR\x0euncoveredCount\x12:\n" +
-	"\x19editorial_uncovered_count\x18\x04 \x01(\rR\x17editorialUncoveredCount\"`\n" +
+	"\x19editorial_uncovered_count\x18\x04 \x01(\rR\x17editorialUncoveredCount\"y\n" +
+	"\x13RequestQueryRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\fR\trequestId\x12\x19\n" +
+	"\bstudy_id\x18\x02 \x01(\rR\astudyId\x12(\n" +
+	"\x05query\x18\x03 \x01(\v2\x12.fedfence.v1.QueryR\x05query\"2\n" +
+	"\x14RequestQueryResponse\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"`\n" +
 	"\x12ReviewStudyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12+\n" +
@@ -1764,14 +1876,16 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\"]\n" +
 	"\x13WatchRoundsResponse\x12*\n" +
 	"\x06rounds\x18\x01 \x03(\v2\x12.fedfence.v1.RoundR\x06rounds\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition2\xe1\t\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition2\xb6\n" +
+	"\n" +
 	"\fStudyService\x12P\n" +
 	"\vCreateStudy\x12\x1f.fedfence.v1.CreateStudyRequest\x1a .fedfence.v1.CreateStudyResponse\x12M\n" +
 	"\n" +
 	"AmendTerms\x12\x1e.fedfence.v1.AmendTermsRequest\x1a\x1f.fedfence.v1.AmendTermsResponse\x12V\n" +
 	"\rSetStudyState\x12!.fedfence.v1.SetStudyStateRequest\x1a\".fedfence.v1.SetStudyStateResponse\x12V\n" +
 	"\rRollBackStudy\x12!.fedfence.v1.RollBackStudyRequest\x1a\".fedfence.v1.RollBackStudyResponse\x12\\\n" +
-	"\x0fExcludeMandates\x12#.fedfence.v1.ExcludeMandatesRequest\x1a$.fedfence.v1.ExcludeMandatesResponse\x12P\n" +
+	"\x0fExcludeMandates\x12#.fedfence.v1.ExcludeMandatesRequest\x1a$.fedfence.v1.ExcludeMandatesResponse\x12S\n" +
+	"\fRequestQuery\x12 .fedfence.v1.RequestQueryRequest\x1a!.fedfence.v1.RequestQueryResponse\x12P\n" +
 	"\vReviewStudy\x12\x1f.fedfence.v1.ReviewStudyRequest\x1a .fedfence.v1.ReviewStudyResponse\x12P\n" +
 	"\vListStudies\x12\x1f.fedfence.v1.ListStudiesRequest\x1a .fedfence.v1.ListStudiesResponse\x12G\n" +
 	"\bGetStudy\x12\x1c.fedfence.v1.GetStudyRequest\x1a\x1d.fedfence.v1.GetStudyResponse\x12J\n" +
@@ -1798,104 +1912,110 @@ func file_fedfence_v1_study_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_study_service_proto_rawDescData
 }
 
-var file_fedfence_v1_study_service_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_fedfence_v1_study_service_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_fedfence_v1_study_service_proto_goTypes = []any{
 	(*CreateStudyRequest)(nil),      // 0: fedfence.v1.CreateStudyRequest
 	(*CreateStudyResponse)(nil),     // 1: fedfence.v1.CreateStudyResponse
 	(*AmendTermsRequest)(nil),       // 2: fedfence.v1.AmendTermsRequest
 	(*AmendTermsResponse)(nil),      // 3: fedfence.v1.AmendTermsResponse
-	(*ReviewStudyRequest)(nil),      // 4: fedfence.v1.ReviewStudyRequest
-	(*ReviewStudyResponse)(nil),     // 5: fedfence.v1.ReviewStudyResponse
-	(*ListTermsRequest)(nil),        // 6: fedfence.v1.ListTermsRequest
-	(*ListTermsResponse)(nil),       // 7: fedfence.v1.ListTermsResponse
-	(*GetClusterInfoRequest)(nil),   // 8: fedfence.v1.GetClusterInfoRequest
-	(*GetClusterInfoResponse)(nil),  // 9: fedfence.v1.GetClusterInfoResponse
-	(*SetStudyStateRequest)(nil),    // 10: fedfence.v1.SetStudyStateRequest
-	(*SetStudyStateResponse)(nil),   // 11: fedfence.v1.SetStudyStateResponse
-	(*RollBackStudyRequest)(nil),    // 12: fedfence.v1.RollBackStudyRequest
-	(*RollBackStudyResponse)(nil),   // 13: fedfence.v1.RollBackStudyResponse
-	(*ExcludeMandatesRequest)(nil),  // 14: fedfence.v1.ExcludeMandatesRequest
-	(*ExcludeMandatesResponse)(nil), // 15: fedfence.v1.ExcludeMandatesResponse
-	(*ListStudiesRequest)(nil),      // 16: fedfence.v1.ListStudiesRequest
-	(*ListStudiesResponse)(nil),     // 17: fedfence.v1.ListStudiesResponse
-	(*GetStudyRequest)(nil),         // 18: fedfence.v1.GetStudyRequest
-	(*GetStudyResponse)(nil),        // 19: fedfence.v1.GetStudyResponse
-	(*GetVersionRequest)(nil),       // 20: fedfence.v1.GetVersionRequest
-	(*GetVersionResponse)(nil),      // 21: fedfence.v1.GetVersionResponse
-	(*ListVersionsRequest)(nil),     // 22: fedfence.v1.ListVersionsRequest
-	(*ListVersionsResponse)(nil),    // 23: fedfence.v1.ListVersionsResponse
-	(*GetModelRequest)(nil),         // 24: fedfence.v1.GetModelRequest
-	(*GetModelResponse)(nil),        // 25: fedfence.v1.GetModelResponse
-	(*ListRoundsRequest)(nil),       // 26: fedfence.v1.ListRoundsRequest
-	(*ListRoundsResponse)(nil),      // 27: fedfence.v1.ListRoundsResponse
-	(*WatchRoundsRequest)(nil),      // 28: fedfence.v1.WatchRoundsRequest
-	(*WatchRoundsResponse)(nil),     // 29: fedfence.v1.WatchRoundsResponse
-	(*Terms)(nil),                   // 30: fedfence.v1.Terms
-	(*RoundConfig)(nil),             // 31: fedfence.v1.RoundConfig
-	(*Study)(nil),                   // 32: fedfence.v1.Study
-	(*Review)(nil),                  // 33: fedfence.v1.Review
-	(*ClusterInfo)(nil),             // 34: fedfence.v1.ClusterInfo
-	(StudyState)(0),                 // 35: fedfence.v1.StudyState
-	(*Version)(nil),                 // 36: fedfence.v1.Version
-	(*Round)(nil),                   // 37: fedfence.v1.Round
+	(*RequestQueryRequest)(nil),     // 4: fedfence.v1.RequestQueryRequest
+	(*RequestQueryResponse)(nil),    // 5: fedfence.v1.RequestQueryResponse
+	(*ReviewStudyRequest)(nil),      // 6: fedfence.v1.ReviewStudyRequest
+	(*ReviewStudyResponse)(nil),     // 7: fedfence.v1.ReviewStudyResponse
+	(*ListTermsRequest)(nil),        // 8: fedfence.v1.ListTermsRequest
+	(*ListTermsResponse)(nil),       // 9: fedfence.v1.ListTermsResponse
+	(*GetClusterInfoRequest)(nil),   // 10: fedfence.v1.GetClusterInfoRequest
+	(*GetClusterInfoResponse)(nil),  // 11: fedfence.v1.GetClusterInfoResponse
+	(*SetStudyStateRequest)(nil),    // 12: fedfence.v1.SetStudyStateRequest
+	(*SetStudyStateResponse)(nil),   // 13: fedfence.v1.SetStudyStateResponse
+	(*RollBackStudyRequest)(nil),    // 14: fedfence.v1.RollBackStudyRequest
+	(*RollBackStudyResponse)(nil),   // 15: fedfence.v1.RollBackStudyResponse
+	(*ExcludeMandatesRequest)(nil),  // 16: fedfence.v1.ExcludeMandatesRequest
+	(*ExcludeMandatesResponse)(nil), // 17: fedfence.v1.ExcludeMandatesResponse
+	(*ListStudiesRequest)(nil),      // 18: fedfence.v1.ListStudiesRequest
+	(*ListStudiesResponse)(nil),     // 19: fedfence.v1.ListStudiesResponse
+	(*GetStudyRequest)(nil),         // 20: fedfence.v1.GetStudyRequest
+	(*GetStudyResponse)(nil),        // 21: fedfence.v1.GetStudyResponse
+	(*GetVersionRequest)(nil),       // 22: fedfence.v1.GetVersionRequest
+	(*GetVersionResponse)(nil),      // 23: fedfence.v1.GetVersionResponse
+	(*ListVersionsRequest)(nil),     // 24: fedfence.v1.ListVersionsRequest
+	(*ListVersionsResponse)(nil),    // 25: fedfence.v1.ListVersionsResponse
+	(*GetModelRequest)(nil),         // 26: fedfence.v1.GetModelRequest
+	(*GetModelResponse)(nil),        // 27: fedfence.v1.GetModelResponse
+	(*ListRoundsRequest)(nil),       // 28: fedfence.v1.ListRoundsRequest
+	(*ListRoundsResponse)(nil),      // 29: fedfence.v1.ListRoundsResponse
+	(*WatchRoundsRequest)(nil),      // 30: fedfence.v1.WatchRoundsRequest
+	(*WatchRoundsResponse)(nil),     // 31: fedfence.v1.WatchRoundsResponse
+	(*Terms)(nil),                   // 32: fedfence.v1.Terms
+	(*RoundConfig)(nil),             // 33: fedfence.v1.RoundConfig
+	(*Study)(nil),                   // 34: fedfence.v1.Study
+	(*Query)(nil),                   // 35: fedfence.v1.Query
+	(*Review)(nil),                  // 36: fedfence.v1.Review
+	(*ClusterInfo)(nil),             // 37: fedfence.v1.ClusterInfo
+	(StudyState)(0),                 // 38: fedfence.v1.StudyState
+	(*Version)(nil),                 // 39: fedfence.v1.Version
+	(*Round)(nil),                   // 40: fedfence.v1.Round
 }
 var file_fedfence_v1_study_service_proto_depIdxs = []int32{
-	30, // 0: fedfence.v1.CreateStudyRequest.terms:type_name -> fedfence.v1.Terms
-	31, // 1: fedfence.v1.CreateStudyRequest.config:type_name -> fedfence.v1.RoundConfig
-	32, // 2: fedfence.v1.CreateStudyResponse.study:type_name -> fedfence.v1.Study
-	30, // 3: fedfence.v1.AmendTermsRequest.terms:type_name -> fedfence.v1.Terms
-	31, // 4: fedfence.v1.AmendTermsRequest.config:type_name -> fedfence.v1.RoundConfig
-	32, // 5: fedfence.v1.AmendTermsResponse.study:type_name -> fedfence.v1.Study
-	33, // 6: fedfence.v1.ReviewStudyRequest.review:type_name -> fedfence.v1.Review
-	32, // 7: fedfence.v1.ReviewStudyResponse.study:type_name -> fedfence.v1.Study
-	30, // 8: fedfence.v1.ListTermsResponse.terms:type_name -> fedfence.v1.Terms
-	34, // 9: fedfence.v1.GetClusterInfoResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	35, // 10: fedfence.v1.SetStudyStateRequest.state:type_name -> fedfence.v1.StudyState
-	32, // 11: fedfence.v1.SetStudyStateResponse.study:type_name -> fedfence.v1.Study
-	36, // 12: fedfence.v1.RollBackStudyResponse.version:type_name -> fedfence.v1.Version
-	32, // 13: fedfence.v1.ListStudiesResponse.studies:type_name -> fedfence.v1.Study
-	34, // 14: fedfence.v1.ListStudiesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	32, // 15: fedfence.v1.GetStudyResponse.study:type_name -> fedfence.v1.Study
-	34, // 16: fedfence.v1.GetStudyResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	36, // 17: fedfence.v1.GetVersionResponse.version:type_name -> fedfence.v1.Version
-	36, // 18: fedfence.v1.ListVersionsResponse.versions:type_name -> fedfence.v1.Version
-	37, // 19: fedfence.v1.ListRoundsResponse.rounds:type_name -> fedfence.v1.Round
-	37, // 20: fedfence.v1.WatchRoundsResponse.rounds:type_name -> fedfence.v1.Round
-	0,  // 21: fedfence.v1.StudyService.CreateStudy:input_type -> fedfence.v1.CreateStudyRequest
-	2,  // 22: fedfence.v1.StudyService.AmendTerms:input_type -> fedfence.v1.AmendTermsRequest
-	10, // 23: fedfence.v1.StudyService.SetStudyState:input_type -> fedfence.v1.SetStudyStateRequest
-	12, // 24: fedfence.v1.StudyService.RollBackStudy:input_type -> fedfence.v1.RollBackStudyRequest
-	14, // 25: fedfence.v1.StudyService.ExcludeMandates:input_type -> fedfence.v1.ExcludeMandatesRequest
-	4,  // 26: fedfence.v1.StudyService.ReviewStudy:input_type -> fedfence.v1.ReviewStudyRequest
-	16, // 27: fedfence.v1.StudyService.ListStudies:input_type -> fedfence.v1.ListStudiesRequest
-	18, // 28: fedfence.v1.StudyService.GetStudy:input_type -> fedfence.v1.GetStudyRequest
-	6,  // 29: fedfence.v1.StudyService.ListTerms:input_type -> fedfence.v1.ListTermsRequest
-	8,  // 30: fedfence.v1.StudyService.GetClusterInfo:input_type -> fedfence.v1.GetClusterInfoRequest
-	20, // 31: fedfence.v1.StudyService.GetVersion:input_type -> fedfence.v1.GetVersionRequest
-	22, // 32: fedfence.v1.StudyService.ListVersions:input_type -> fedfence.v1.ListVersionsRequest
-	24, // 33: fedfence.v1.StudyService.GetModel:input_type -> fedfence.v1.GetModelRequest
-	26, // 34: fedfence.v1.StudyService.ListRounds:input_type -> fedfence.v1.ListRoundsRequest
-	28, // 35: fedfence.v1.StudyService.WatchRounds:input_type -> fedfence.v1.WatchRoundsRequest
-	1,  // 36: fedfence.v1.StudyService.CreateStudy:output_type -> fedfence.v1.CreateStudyResponse
-	3,  // 37: fedfence.v1.StudyService.AmendTerms:output_type -> fedfence.v1.AmendTermsResponse
-	11, // 38: fedfence.v1.StudyService.SetStudyState:output_type -> fedfence.v1.SetStudyStateResponse
-	13, // 39: fedfence.v1.StudyService.RollBackStudy:output_type -> fedfence.v1.RollBackStudyResponse
-	15, // 40: fedfence.v1.StudyService.ExcludeMandates:output_type -> fedfence.v1.ExcludeMandatesResponse
-	5,  // 41: fedfence.v1.StudyService.ReviewStudy:output_type -> fedfence.v1.ReviewStudyResponse
-	17, // 42: fedfence.v1.StudyService.ListStudies:output_type -> fedfence.v1.ListStudiesResponse
-	19, // 43: fedfence.v1.StudyService.GetStudy:output_type -> fedfence.v1.GetStudyResponse
-	7,  // 44: fedfence.v1.StudyService.ListTerms:output_type -> fedfence.v1.ListTermsResponse
-	9,  // 45: fedfence.v1.StudyService.GetClusterInfo:output_type -> fedfence.v1.GetClusterInfoResponse
-	21, // 46: fedfence.v1.StudyService.GetVersion:output_type -> fedfence.v1.GetVersionResponse
-	23, // 47: fedfence.v1.StudyService.ListVersions:output_type -> fedfence.v1.ListVersionsResponse
-	25, // 48: fedfence.v1.StudyService.GetModel:output_type -> fedfence.v1.GetModelResponse
-	27, // 49: fedfence.v1.StudyService.ListRounds:output_type -> fedfence.v1.ListRoundsResponse
-	29, // 50: fedfence.v1.StudyService.WatchRounds:output_type -> fedfence.v1.WatchRoundsResponse
-	36, // [36:51] is the sub-list for method output_type
-	21, // [21:36] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	32, // 0: fedfence.v1.CreateStudyRequest.terms:type_name -> fedfence.v1.Terms
+	33, // 1: fedfence.v1.CreateStudyRequest.config:type_name -> fedfence.v1.RoundConfig
+	34, // 2: fedfence.v1.CreateStudyResponse.study:type_name -> fedfence.v1.Study
+	32, // 3: fedfence.v1.AmendTermsRequest.terms:type_name -> fedfence.v1.Terms
+	33, // 4: fedfence.v1.AmendTermsRequest.config:type_name -> fedfence.v1.RoundConfig
+	34, // 5: fedfence.v1.AmendTermsResponse.study:type_name -> fedfence.v1.Study
+	35, // 6: fedfence.v1.RequestQueryRequest.query:type_name -> fedfence.v1.Query
+	36, // 7: fedfence.v1.ReviewStudyRequest.review:type_name -> fedfence.v1.Review
+	34, // 8: fedfence.v1.ReviewStudyResponse.study:type_name -> fedfence.v1.Study
+	32, // 9: fedfence.v1.ListTermsResponse.terms:type_name -> fedfence.v1.Terms
+	37, // 10: fedfence.v1.GetClusterInfoResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	38, // 11: fedfence.v1.SetStudyStateRequest.state:type_name -> fedfence.v1.StudyState
+	34, // 12: fedfence.v1.SetStudyStateResponse.study:type_name -> fedfence.v1.Study
+	39, // 13: fedfence.v1.RollBackStudyResponse.version:type_name -> fedfence.v1.Version
+	34, // 14: fedfence.v1.ListStudiesResponse.studies:type_name -> fedfence.v1.Study
+	37, // 15: fedfence.v1.ListStudiesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	34, // 16: fedfence.v1.GetStudyResponse.study:type_name -> fedfence.v1.Study
+	37, // 17: fedfence.v1.GetStudyResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	39, // 18: fedfence.v1.GetVersionResponse.version:type_name -> fedfence.v1.Version
+	39, // 19: fedfence.v1.ListVersionsResponse.versions:type_name -> fedfence.v1.Version
+	40, // 20: fedfence.v1.ListRoundsResponse.rounds:type_name -> fedfence.v1.Round
+	40, // 21: fedfence.v1.WatchRoundsResponse.rounds:type_name -> fedfence.v1.Round
+	0,  // 22: fedfence.v1.StudyService.CreateStudy:input_type -> fedfence.v1.CreateStudyRequest
+	2,  // 23: fedfence.v1.StudyService.AmendTerms:input_type -> fedfence.v1.AmendTermsRequest
+	12, // 24: fedfence.v1.StudyService.SetStudyState:input_type -> fedfence.v1.SetStudyStateRequest
+	14, // 25: fedfence.v1.StudyService.RollBackStudy:input_type -> fedfence.v1.RollBackStudyRequest
+	16, // 26: fedfence.v1.StudyService.ExcludeMandates:input_type -> fedfence.v1.ExcludeMandatesRequest
+	4,  // 27: fedfence.v1.StudyService.RequestQuery:input_type -> fedfence.v1.RequestQueryRequest
+	6,  // 28: fedfence.v1.StudyService.ReviewStudy:input_type -> fedfence.v1.ReviewStudyRequest
+	18, // 29: fedfence.v1.StudyService.ListStudies:input_type -> fedfence.v1.ListStudiesRequest
+	20, // 30: fedfence.v1.StudyService.GetStudy:input_type -> fedfence.v1.GetStudyRequest
+	8,  // 31: fedfence.v1.StudyService.ListTerms:input_type -> fedfence.v1.ListTermsRequest
+	10, // 32: fedfence.v1.StudyService.GetClusterInfo:input_type -> fedfence.v1.GetClusterInfoRequest
+	22, // 33: fedfence.v1.StudyService.GetVersion:input_type -> fedfence.v1.GetVersionRequest
+	24, // 34: fedfence.v1.StudyService.ListVersions:input_type -> fedfence.v1.ListVersionsRequest
+	26, // 35: fedfence.v1.StudyService.GetModel:input_type -> fedfence.v1.GetModelRequest
+	28, // 36: fedfence.v1.StudyService.ListRounds:input_type -> fedfence.v1.ListRoundsRequest
+	30, // 37: fedfence.v1.StudyService.WatchRounds:input_type -> fedfence.v1.WatchRoundsRequest
+	1,  // 38: fedfence.v1.StudyService.CreateStudy:output_type -> fedfence.v1.CreateStudyResponse
+	3,  // 39: fedfence.v1.StudyService.AmendTerms:output_type -> fedfence.v1.AmendTermsResponse
+	13, // 40: fedfence.v1.StudyService.SetStudyState:output_type -> fedfence.v1.SetStudyStateResponse
+	15, // 41: fedfence.v1.StudyService.RollBackStudy:output_type -> fedfence.v1.RollBackStudyResponse
+	17, // 42: fedfence.v1.StudyService.ExcludeMandates:output_type -> fedfence.v1.ExcludeMandatesResponse
+	5,  // 43: fedfence.v1.StudyService.RequestQuery:output_type -> fedfence.v1.RequestQueryResponse
+	7,  // 44: fedfence.v1.StudyService.ReviewStudy:output_type -> fedfence.v1.ReviewStudyResponse
+	19, // 45: fedfence.v1.StudyService.ListStudies:output_type -> fedfence.v1.ListStudiesResponse
+	21, // 46: fedfence.v1.StudyService.GetStudy:output_type -> fedfence.v1.GetStudyResponse
+	9,  // 47: fedfence.v1.StudyService.ListTerms:output_type -> fedfence.v1.ListTermsResponse
+	11, // 48: fedfence.v1.StudyService.GetClusterInfo:output_type -> fedfence.v1.GetClusterInfoResponse
+	23, // 49: fedfence.v1.StudyService.GetVersion:output_type -> fedfence.v1.GetVersionResponse
+	25, // 50: fedfence.v1.StudyService.ListVersions:output_type -> fedfence.v1.ListVersionsResponse
+	27, // 51: fedfence.v1.StudyService.GetModel:output_type -> fedfence.v1.GetModelResponse
+	29, // 52: fedfence.v1.StudyService.ListRounds:output_type -> fedfence.v1.ListRoundsResponse
+	31, // 53: fedfence.v1.StudyService.WatchRounds:output_type -> fedfence.v1.WatchRoundsResponse
+	38, // [38:54] is the sub-list for method output_type
+	22, // [22:38] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_study_service_proto_init() }
@@ -1904,19 +2024,19 @@ func file_fedfence_v1_study_service_proto_init() {
 		return
 	}
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_study_service_proto_msgTypes[18].OneofWrappers = []any{
+	file_fedfence_v1_study_service_proto_msgTypes[20].OneofWrappers = []any{
 		(*GetStudyRequest_Id)(nil),
 		(*GetStudyRequest_Name)(nil),
 	}
-	file_fedfence_v1_study_service_proto_msgTypes[20].OneofWrappers = []any{}
-	file_fedfence_v1_study_service_proto_msgTypes[24].OneofWrappers = []any{}
+	file_fedfence_v1_study_service_proto_msgTypes[22].OneofWrappers = []any{}
+	file_fedfence_v1_study_service_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_study_service_proto_rawDesc), len(file_fedfence_v1_study_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

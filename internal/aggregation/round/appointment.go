@@ -98,7 +98,8 @@ func (p *studyPlan) newUnbookedAppointment(timeMs int64) protocol.Appointment {
 	const returnGapMs, maxIdleMs = 2, 60_000
 	spreadMs := max(2*returnGapMs*int64(p.coveredCount), retryJitterMs)
 	if !p.isRunning {
-		return p.NewAppointment(schedule.Booking{TimeMs: timeMs + minRetryMs + rand.Int64N(max(min(p.DurationMs, maxIdleMs), spreadMs))}, timeMs, "")
+		// A query opens a single round, which every device must reach in time to answer.
+		return p.NewAppointment(schedule.Booking{TimeMs: timeMs + minRetryMs + rand.Int64N(max(min(p.DurationMs/2, maxIdleMs), spreadMs))}, timeMs, "")
 	}
 	laterRoundCount := max(p.coveredCount/max(p.CohortSize, 1)-1, 0)
 	return p.NewAppointment(schedule.Booking{TimeMs: p.NextOpenMs + int64(laterRoundCount)*p.PeriodMs + rand.Int64N(min(p.DurationMs/4, spreadMs)+1)}, timeMs, "")

@@ -15,6 +15,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/cli/display"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
@@ -22,6 +23,7 @@ func NewStudyCommand() *cobra.Command {
 	cmd := command.NewGroupCommand("study", "Create, review, inspect and manage studies",
 		newStudyCreateCommand(), newStudyListCommand(), newStudyShowCommand(), newStudyAmendCommand(),
 		newStudyApproveCommand(), newStudyRejectCommand(), newStudySuspendCommand(), newStudyReinstateCommand(),
+		newStudyStatisticsCommand(), newStudyEvaluateCommand(), newStudyResultsCommand(),
 		newStudyPauseCommand(), newStudyResumeCommand(), newStudyCloseCommand(),
 		newStudyRollbackCommand(), newStudyExcludeCommand(), newStudyDashboardCommand())
 	command.AddCredentialFlag(cmd, pki.RoleResearcher)
@@ -29,21 +31,23 @@ func NewStudyCommand() *cobra.Command {
 }
 
 type StudyRecord struct {
-	ID              uint32              `json:"id"`
-	Name            command.UserText    `json:"name"`
-	Title           command.UserText    `json:"title"`
-	Owner           command.UserText    `json:"owner"`
-	State           string              `json:"state"`
-	StartTimeMs     int64               `json:"start_time_ms"`
-	Terms           display.TermsRecord `json:"terms"`
-	RoundDurationMs uint32              `json:"round_duration_ms"`
-	VersionLimit    uint64              `json:"version_limit"`
-	CohortSize      uint32              `json:"cohort_size"`
-	MinContributors uint32              `json:"min_contributors"`
-	ClipNorm        float64             `json:"clip_norm"`
-	MaxWeight       uint32              `json:"max_weight"`
-	ServerOptimizer string              `json:"server_optimizer"`
-	FedAdam         *fedAdamRecord      `json:"fedadam"`
+	ID                 uint32              `json:"id"`
+	Name               command.UserText    `json:"name"`
+	Title              command.UserText    `json:"title"`
+	Owner              command.UserText    `json:"owner"`
+	State              string              `json:"state"`
+	StartTimeMs        int64               `json:"start_time_ms"`
+	Terms              display.TermsRecord `json:"terms"`
+	RoundDurationMs    uint32              `json:"round_duration_ms"`
+	VersionLimit       uint64              `json:"version_limit"`
+	CohortSize         uint32              `json:"cohort_size"`
+	MinContributors    uint32              `json:"min_contributors"`
+	ClipNorm           float64             `json:"clip_norm"`
+	MaxWeight          uint32              `json:"max_weight"`
+	MaxWeightShare     float64             `json:"max_weight_share"`
+	TargetClippedShare float64             `json:"target_clipped_share"`
+	ServerOptimizer    string              `json:"server_optimizer"`
+	FedAdam            *fedAdamRecord      `json:"fedadam"`
 	// DeviceLearningRate is 0 if devices use that of the model or of their code.
 	DeviceLearningRate float64 `json:"device_learning_rate"`
 	// CompensationBudget is 0 for no limit. Both amounts are in the currency of Terms.
@@ -97,6 +101,7 @@ func parseStudyRecord(study *fedfencev1.Study) (StudyRecord, error) {
 		OwnerRevoked: study.GetOwnerRevoked(), OwnerExpiryMs: study.GetOwnerExpiryMs(), BenchmarkCluster: study.GetBenchmarkCluster(),
 		RoundDurationMs: config.GetDurationMs(), VersionLimit: config.GetVersionLimit(), CohortSize: config.GetCohortSize(),
 		MinContributors: config.GetMinContributorCount(), ClipNorm: config.GetClipNorm(), MaxWeight: config.GetMaxWeight(),
+		MaxWeightShare: tensor.GetMaxWeightShare(config), TargetClippedShare: config.GetTargetClippedShare(),
 		ParameterCount: study.GetParameterCount(), HeadVersion: study.GetHeadVersion(), HeadModelHash: hex.EncodeToString(study.GetHeadModelHash()),
 		DeviceLearningRate: config.GetDeviceLearningRate(), ExcludedPatientCount: study.GetExcludedPatientCount(), source: study,
 		CompensationBudget: config.GetCompensationBudget(), CompensationPaid: consent.GetCompensationPaid(study, study.GetTerms()),
@@ -180,6 +185,9 @@ func (s StudyRecord) printSettings(writer io.Writer) {
 	}
 	fmt.Fprintf(writer, "Rounds:\t%s each, %d devices, at least %d contributors\n", time.Duration(s.RoundDurationMs)*time.Millisecond, s.CohortSize, s.MinContributors)
 	fmt.Fprintf(writer, "Updates:\t%d parameters, clip norm %v, weight at most %d\n", s.ParameterCount, s.ClipNorm, s.MaxWeight)
+	if s.TargetClippedShare > 0 {
+		fmt.Fprintf(writer, "\tThe clip norm adapts, toward a clipped share of %v.\n", s.TargetClippedShare)
+	}
 	fmt.Fprintf(writer, "Optimizer:\t%s", s.ServerOptimizer)
 	if adam := s.FedAdam; adam != nil {
 		fmt.Fprintf(writer, ", learning rate %v, beta1 %v, beta2 %v, tau %v", adam.LearningRate, adam.Beta1, adam.Beta2, adam.Tau)
@@ -218,6 +226,9 @@ type roundRecord struct {
 	AcceptedCount uint32           `json:"accepted_count"`
 	ExcludedCount uint32           `json:"excluded_count"`
 	AbortReason   command.UserText `json:"abort_reason"`
+	// Kind is training, statistics or evaluation.
+	Kind         string          `json:"kind"`
+	ClippedShare *query.Estimate `json:"clipped_share"`
 }
 
 func newRoundRecord(round *fedfencev1.Round) roundRecord {
@@ -227,7 +238,8 @@ func newRoundRecord(round *fedfencev1.Round) roundRecord {
 		ParentVersion: round.GetParentVersion(), OpenPosition: round.GetOpenPosition(), OpenTimeMs: round.GetOpenTimeMs(),
 		CloseTimeMs: round.GetCloseTimeMs(), EndPosition: round.GetEndPosition(), EndTimeMs: round.GetEndTimeMs(),
 		SelectedCount: counts.GetSelected(), AcceptedCount: counts.GetAccepted(), ExcludedCount: counts.GetExcluded(),
-		AbortReason: command.UserText(round.GetAbortReason()),
+		AbortReason: command.UserText(round.GetAbortReason()), ClippedShare: convertShare(round.GetClippedShare()),
+		Kind: cmp.Or(query.FormatKind(round.GetQuery().GetKind()), "training"),
 	}
 }
 

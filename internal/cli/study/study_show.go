@@ -115,12 +115,13 @@ func (s StudyHistoryRecord) printText(writer io.Writer, language string) {
 	if s.Rounds == nil {
 		return
 	}
-	fmt.Fprintln(writer, "\nROUND\tDEADLINE\tSELECTED\tACCEPTED\tEXCLUDED\tRESULT")
+	fmt.Fprintln(writer, "\nROUND\tDEADLINE\tSELECTED\tACCEPTED\tEXCLUDED\tKIND\tCLIPPED\tRESULT")
 	for _, round := range s.Rounds {
 		counts := fmt.Sprintf("%d\t%d\t%d", round.SelectedCount, round.AcceptedCount, round.ExcludedCount)
 		if round.EndPosition == 0 {
 			counts = "-\t-\t-"
 		}
-		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\n", round.Number, command.FormatTime(round.CloseTimeMs), counts, round.formatState())
+		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%s\t%s\n",
+			round.Number, command.FormatTime(round.CloseTimeMs), counts, round.Kind, formatShare(round.ClippedShare), round.formatState())
 	}
 }

@@ -83,12 +83,13 @@ func (d *diagnostics) checkLimits(study *fedfencev1.Study, timeMs int64) {
 	} else if expiryMs := study.GetOwnerExpiryMs(); expiryMs != 0 && consent.IsExpired(expiryMs, timeMs) {
 		d.addBlocking("owner_credential", "The owner's credential expired at %s. An operator can renew it.", formatTime(expiryMs))
 	}
-	if study.GetState() == fedfencev1.StudyState_STUDY_STATE_PAUSED {
+	isTraining := study.GetPendingQuery() == nil
+	if isTraining && study.GetState() == fedfencev1.StudyState_STUDY_STATE_PAUSED {
 		d.addBlocking("paused", "The study is paused. 'fedfence study resume' continues it.")
 	} else if timeMs < study.GetStartTimeMs() {
 		d.addBlocking("start_time", "No round opens before %s.", formatTime(study.GetStartTimeMs()))
 	}
-	if limit := consent.GetApprovedConfig(study).GetVersionLimit(); limit != 0 && study.GetHeadVersion() >= limit {
+	if limit := consent.GetApprovedConfig(study).GetVersionLimit(); isTraining && limit != 0 && study.GetHeadVersion() >= limit {
 		d.addBlocking("version_limit", "The study has reached its version limit of %d. Amend schedule.version_limit to continue.", limit)
 	}
 	if cost := consent.ComputeMaxRoundCost(config, terms); study.GetNextConfig() == nil && !consent.CanPay(study, terms, cost) {

@@ -79,6 +79,7 @@ var policies = map[string]policy{
 	rpc.StudyServiceSetStudyStateProcedure:   {roles: researchers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.StudyServiceRollBackStudyProcedure:   {roles: researchers, maxRequestBytes: smallRequestBytes, timeout: transferTimeout, maxConcurrentPerRole: 2},
 	rpc.StudyServiceExcludeMandatesProcedure: {roles: researchers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 2},
+	rpc.StudyServiceRequestQueryProcedure:    {roles: researchers, maxRequestBytes: termsRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 2},
 	rpc.StudyServiceReviewStudyProcedure:     {roles: reviewers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.StudyServiceGetClusterInfoProcedure:  {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.StudyServiceListTermsProcedure:       {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},

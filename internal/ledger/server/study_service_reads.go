@@ -62,8 +62,12 @@ func redactStudy(caller pki.Identity, study *fedfencev1.Study) *fedfencev1.Study
 	}
 	study = proto.CloneOf(study)
 	study.PendingTerms, study.PendingConfig, study.LastReview = nil, nil, nil
-	if terms := study.GetLastRound().GetTerms(); terms != nil {
-		terms.Document = nil // It would double the reply to a phone.
+	study.PendingQuery = nil
+	if round := study.GetLastRound(); round != nil {
+		if round.ClippedShare = nil; round.Query != nil {
+			round.Query.Definition = nil
+		}
+		round.Terms.Document = nil // It would double the reply to a phone.
 	}
 	return study
 }

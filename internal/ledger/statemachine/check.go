@@ -86,6 +86,8 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 		return cmp.Or(r.checkDocument(c), r.checkModelHolders(kind.CreateStudy.ModelHolders))
 	case *fedfencev1.Command_AmendTerms:
 		return r.checkAmendTerms(c, kind.AmendTerms)
+	case *fedfencev1.Command_RequestQuery:
+		return r.checkQueryRequest(c.Actor, kind.RequestQuery)
 	case *fedfencev1.Command_Rollback:
 		return r.checkRollback(c.Actor, kind.Rollback)
 	case *fedfencev1.Command_ExcludeMandates:
@@ -255,7 +257,7 @@ func (r rules) checkPublish(actor string, publish *fedfencev1.Publish, manifest 
 	case publish.MaxScaleExponent != study.Config.MaxScaleExponent:
 		return newRejection(reasonInvalidArgument, "max_scale_exponent is %d, but study %d has %d", publish.MaxScaleExponent, study.Id, study.Config.MaxScaleExponent)
 	}
-	if rejection := r.checkClock(); rejection != nil {
+	if rejection := cmp.Or(checkRoundKind(study, publish), r.checkClock()); rejection != nil {
 		return rejection
 	}
 	if uncovered := r.findUncoveredMandates(study.Id, manifest, r.TimeMs); !uncovered.IsEmpty() {

@@ -12,6 +12,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -107,7 +108,7 @@ func (c *command) parseFields(cluster protocol.ClusterID) error {
 		sizeLimit = maxPublishBytes
 	} else if c.GetRotateSecret() != nil {
 		sizeLimit = maxRotationBytes
-	} else if len(cmp.Or(c.GetCreateStudy().GetTerms(), c.GetAmendTerms().GetTerms()).GetDocument()) > 0 {
+	} else if len(cmp.Or(c.GetCreateStudy().GetTerms(), c.GetAmendTerms().GetTerms()).GetDocument()) > 0 || c.GetRequestQuery() != nil {
 		sizeLimit = maxTermsBytes
 	}
 	if size := proto.Size(c.recorded); size > sizeLimit {
@@ -203,6 +204,8 @@ func (c *command) parseRequest(cluster protocol.ClusterID) (err error) {
 		return c.parseCreateStudy(kind.CreateStudy)
 	case *fedfencev1.Command_AmendTerms:
 		return c.parseAmendment(kind.AmendTerms)
+	case *fedfencev1.Command_RequestQuery:
+		return tensor.ValidateQuery(kind.RequestQuery.GetQuery())
 	case *fedfencev1.Command_Rollback:
 		return validateModelHash(kind.Rollback.GetModelHash())
 	case *fedfencev1.Command_ExcludeMandates:

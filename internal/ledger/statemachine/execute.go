@@ -31,6 +31,8 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 		record.StudyId = t.createStudy(c.Actor, kind.CreateStudy)
 	case *fedfencev1.Command_AmendTerms:
 		t.updateStudy(kind.AmendTerms.StudyId, func(study *fedfencev1.Study) { t.amendStudy(study, kind.AmendTerms) })
+	case *fedfencev1.Command_RequestQuery:
+		t.updateStudy(kind.RequestQuery.StudyId, func(study *fedfencev1.Study) { t.requestQuery(study, kind.RequestQuery.Query) })
 	case *fedfencev1.Command_Rollback:
 		t.updateStudy(kind.Rollback.StudyId, func(study *fedfencev1.Study) { record.Version = t.rollBackStudy(study, kind.Rollback) })
 	case *fedfencev1.Command_ExcludeMandates:
@@ -48,6 +50,7 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 	case *fedfencev1.Command_Publish:
 		t.updateStudy(kind.Publish.StudyId, func(study *fedfencev1.Study) {
 			t.publishVersion(study, kind.Publish, c.manifest)
+			recordClipping(study, kind.Publish)
 			t.endRound(study, roundPublished, kind.Publish.Counts)
 		})
 		t.retireExhausted(kind.Publish.StudyId, c.manifest, record)
@@ -149,7 +152,7 @@ func (t *transaction) createStudy(owner string, create *fedfencev1.CreateStudy) 
 func (t *transaction) openRound(study *fedfencev1.Study) {
 	study.LastRound = &fedfencev1.Round{
 		StudyId: study.Id, Number: study.LastRound.GetNumber() + 1, State: roundOpen, Terms: study.Terms,
-		ParentVersion: study.HeadVersion, ParentModelHash: study.HeadModelHash,
+		ParentVersion: study.HeadVersion, ParentModelHash: study.HeadModelHash, Query: study.PendingQuery,
 		OpenPosition: t.Position, OpenTimeMs: t.TimeMs, CloseTimeMs: t.TimeMs + int64(study.Config.DurationMs),
 	}
 	t.setRound(study.LastRound)
@@ -164,6 +167,9 @@ func (t *transaction) endRound(study *fedfencev1.Study, state fedfencev1.RoundSt
 	round := study.LastRound
 	round.State, round.Counts, round.EndPosition, round.EndTimeMs = state, counts, t.Position, t.TimeMs
 	t.setRound(round)
+	if round.Query != nil {
+		study.PendingQuery = nil
+	}
 	activateConfig(study)
 }
 

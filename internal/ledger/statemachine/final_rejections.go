@@ -37,7 +37,7 @@ func (t *transaction) keepGrantRejected(c *command, rejection *fedfencev1.Reject
 func (c *command) isStudyCall() bool {
 	switch c.Kind.(type) {
 	case *fedfencev1.Command_CreateStudy, *fedfencev1.Command_AmendTerms, *fedfencev1.Command_SetStudyState,
-		*fedfencev1.Command_Review, *fedfencev1.Command_Rollback, *fedfencev1.Command_ExcludeMandates:
+		*fedfencev1.Command_Review, *fedfencev1.Command_Rollback, *fedfencev1.Command_ExcludeMandates, *fedfencev1.Command_RequestQuery:
 		return true
 	}
 	return false

@@ -11,6 +11,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -61,7 +62,7 @@ func validateStudyTerms(terms, current *protocol.Terms, config *fedfencev1.Round
 	case terms.Privacy.IsPrivate() && config.MaxWeight != 1:
 		return fmt.Errorf("max_weight is %d, expected 0 or 1 in a private study", config.MaxWeight)
 	}
-	return nil
+	return tensor.ValidateShares(config, terms.Privacy.IsPrivate())
 }
 
 // checkDocument allows terms without a document only at the initial cluster version.

@@ -70,7 +70,7 @@ func LoadFile(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := definition{MinContributorCount: protocol.DefaultMinContributorCount, MaxWeight: defaultMaxWeight}
+	d := definition{MinContributorCount: protocol.DefaultMinContributorCount, MaxWeight: defaultMaxWeight, ReportsClipping: true}
 	if err = d.decodeYAML(data); err == nil {
 		err = d.validateParameters()
 	}

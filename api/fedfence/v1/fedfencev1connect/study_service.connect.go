@@ -47,6 +47,9 @@ const (
 	// StudyServiceExcludeMandatesProcedure is the fully-qualified name of the StudyService's
 	// ExcludeMandates RPC.
 	StudyServiceExcludeMandatesProcedure = "/fedfence.v1.StudyService/ExcludeMandates"
+	// StudyServiceRequestQueryProcedure is the fully-qualified name of the StudyService's RequestQuery
+	// RPC.
+	StudyServiceRequestQueryProcedure = "/fedfence.v1.StudyService/RequestQuery"
 	// StudyServiceReviewStudyProcedure is the fully-qualified name of the StudyService's ReviewStudy
 	// RPC.
 	StudyServiceReviewStudyProcedure = "/fedfence.v1.StudyService/ReviewStudy"
@@ -86,6 +89,8 @@ type StudyServiceClient interface {
 	RollBackStudy(context.Context, *v1.RollBackStudyRequest) (*v1.RollBackStudyResponse, error)
 	// Role: the owning researcher. See the command ExcludeMandates.
 	ExcludeMandates(context.Context, *v1.ExcludeMandatesRequest) (*v1.ExcludeMandatesResponse, error)
+	// Role: the owning researcher. See Query.
+	RequestQuery(context.Context, *v1.RequestQueryRequest) (*v1.RequestQueryResponse, error)
 	// Role: reviewer.
 	ReviewStudy(context.Context, *v1.ReviewStudyRequest) (*v1.ReviewStudyResponse, error)
 	// Public: patients read the terms before they grant. Only readers see a study before its approval.
@@ -149,6 +154,12 @@ func NewStudyServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+StudyServiceExcludeMandatesProcedure,
 			connect.WithSchema(studyServiceMethods.ByName("ExcludeMandates")),
+			connect.WithClientOptions(opts...),
+		),
+		requestQuery: connect.NewClient[v1.RequestQueryRequest, v1.RequestQueryResponse](
+			httpClient,
+			baseURL+StudyServiceRequestQueryProcedure,
+			connect.WithSchema(studyServiceMethods.ByName("RequestQuery")),
 			connect.WithClientOptions(opts...),
 		),
 		reviewStudy: connect.NewClient[v1.ReviewStudyRequest, v1.ReviewStudyResponse](
@@ -221,6 +232,7 @@ type studyServiceClient struct {
 	setStudyState   *connect.Client[v1.SetStudyStateRequest, v1.SetStudyStateResponse]
 	rollBackStudy   *connect.Client[v1.RollBackStudyRequest, v1.RollBackStudyResponse]
 	excludeMandates *connect.Client[v1.ExcludeMandatesRequest, v1.ExcludeMandatesResponse]
+	requestQuery    *connect.Client[v1.RequestQueryRequest, v1.RequestQueryResponse]
 	reviewStudy     *connect.Client[v1.ReviewStudyRequest, v1.ReviewStudyResponse]
 	listStudies     *connect.Client[v1.ListStudiesRequest, v1.ListStudiesResponse]
 	getStudy        *connect.Client[v1.GetStudyRequest, v1.GetStudyResponse]
@@ -272,6 +284,15 @@ func (c *studyServiceClient) RollBackStudy(ctx context.Context, req *v1.RollBack
 // ExcludeMandates calls fedfence.v1.StudyService.ExcludeMandates.
 func (c *studyServiceClient) ExcludeMandates(ctx context.Context, req *v1.ExcludeMandatesRequest) (*v1.ExcludeMandatesResponse, error) {
 	response, err := c.excludeMandates.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RequestQuery calls fedfence.v1.StudyService.RequestQuery.
+func (c *studyServiceClient) RequestQuery(ctx context.Context, req *v1.RequestQueryRequest) (*v1.RequestQueryResponse, error) {
+	response, err := c.requestQuery.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -376,6 +397,8 @@ type StudyServiceHandler interface {
 	RollBackStudy(context.Context, *v1.RollBackStudyRequest) (*v1.RollBackStudyResponse, error)
 	// Role: the owning researcher. See the command ExcludeMandates.
 	ExcludeMandates(context.Context, *v1.ExcludeMandatesRequest) (*v1.ExcludeMandatesResponse, error)
+	// Role: the owning researcher. See Query.
+	RequestQuery(context.Context, *v1.RequestQueryRequest) (*v1.RequestQueryResponse, error)
 	// Role: reviewer.
 	ReviewStudy(context.Context, *v1.ReviewStudyRequest) (*v1.ReviewStudyResponse, error)
 	// Public: patients read the terms before they grant. Only readers see a study before its approval.
@@ -435,6 +458,12 @@ func NewStudyServiceHandler(svc StudyServiceHandler, opts ...connect.HandlerOpti
 		StudyServiceExcludeMandatesProcedure,
 		svc.ExcludeMandates,
 		connect.WithSchema(studyServiceMethods.ByName("ExcludeMandates")),
+		connect.WithHandlerOptions(opts...),
+	)
+	studyServiceRequestQueryHandler := connect.NewUnaryHandlerSimple(
+		StudyServiceRequestQueryProcedure,
+		svc.RequestQuery,
+		connect.WithSchema(studyServiceMethods.ByName("RequestQuery")),
 		connect.WithHandlerOptions(opts...),
 	)
 	studyServiceReviewStudyHandler := connect.NewUnaryHandlerSimple(
@@ -509,6 +538,8 @@ func NewStudyServiceHandler(svc StudyServiceHandler, opts ...connect.HandlerOpti
 			studyServiceRollBackStudyHandler.ServeHTTP(w, r)
 		case StudyServiceExcludeMandatesProcedure:
 			studyServiceExcludeMandatesHandler.ServeHTTP(w, r)
+		case StudyServiceRequestQueryProcedure:
+			studyServiceRequestQueryHandler.ServeHTTP(w, r)
 		case StudyServiceReviewStudyProcedure:
 			studyServiceReviewStudyHandler.ServeHTTP(w, r)
 		case StudyServiceListStudiesProcedure:
@@ -556,6 +587,10 @@ func (UnimplementedStudyServiceHandler) RollBackStudy(context.Context, *v1.RollB
 
 func (UnimplementedStudyServiceHandler) ExcludeMandates(context.Context, *v1.ExcludeMandatesRequest) (*v1.ExcludeMandatesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.StudyService.ExcludeMandates is not implemented"))
+}
+
+func (UnimplementedStudyServiceHandler) RequestQuery(context.Context, *v1.RequestQueryRequest) (*v1.RequestQueryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.StudyService.RequestQuery is not implemented"))
 }
 
 func (UnimplementedStudyServiceHandler) ReviewStudy(context.Context, *v1.ReviewStudyRequest) (*v1.ReviewStudyResponse, error) {

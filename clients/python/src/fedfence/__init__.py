@@ -15,6 +15,7 @@ from fedfence.errors import (
     RefusalError,
     RejectionError,
     UnavailableError,
+    UnsupportedQueryError,
 )
 from fedfence.keys import PrivateKey
 from fedfence.linked_patient import LinkedPatient, prepare_device_file
@@ -24,6 +25,7 @@ from fedfence.patient import Patient
 from fedfence.privacy import Privacy
 from fedfence.receipt import Receipt
 from fedfence.scope import Scope
+from fedfence.standardization import load_standardization
 from fedfence.terms import Terms, Text
 from fedfence.training import FitClient
 
@@ -59,7 +61,9 @@ __all__ = [
     "Terms",
     "Text",
     "UnavailableError",
+    "UnsupportedQueryError",
     "load_model",
+    "load_standardization",
     "prepare_device_file",
     "save_model",
 ]

@@ -32,6 +32,14 @@ class Assignment:
     terms_hash: bytes
     charge: int
     max_scale_exponent: int
+    has_clipping_indicator: bool
+    learning_rate: float
+    # Empty in a training round. Otherwise parameter_count is the number of the query's values.
+    query_kind: str
+    query_definition: bytes = field(repr=False)
+
+    def count_clipped_values(self) -> int:
+        return self.parameter_count + self.has_clipping_indicator
 
     @property
     def api_version(self) -> int:
@@ -42,12 +50,15 @@ def parse_assignment(body: bytes, api_version: int = 2) -> Assignment:
     reader = Reader(body)
     ticket, token, time_ms = reader.read_struct("16s16sq")
     appointment, terms_document, terms_hash, charge, max_scale_exponent = None, b"", b"", 0, 0
+    has_clipping_indicator, learning_rate, query_kind, query_definition = False, 0.0, "", b""
     if api_version > 1:
         delay_ms, window_ms, round_ms = reader.read_struct("III")
         aggregator, proof, (fallback_ms,) = reader.read_text(), reader.read_prefixed(), reader.read_struct("I")
         appointment = Appointment(delay_ms, window_ms, round_ms, aggregator, proof, fallback_ms, reader.read_prefixed())
         terms_document = reader.read_bytes(reader.read_struct("I")[0])
-        terms_hash, charge, max_scale_exponent, model_hash = reader.read_struct("32sQB32s")
+        terms_hash, charge, max_scale_exponent, has_clipping_indicator, learning_rate = reader.read_struct("32sQB?d")
+        query_kind, query_definition = reader.read_text(), reader.read_bytes(reader.read_struct("I")[0])
+        model_hash = reader.read_bytes(32)
     round_number, close_time_ms, terms_version = reader.read_struct("QqI")
     scope = Scope.read_bytes(reader)
     parent_version, parent_model_hash, parameter_count, clip_norm, max_weight = reader.read_struct("Q32sIdI")
@@ -73,6 +84,10 @@ def parse_assignment(body: bytes, api_version: int = 2) -> Assignment:
         terms_hash=terms_hash,
         charge=charge,
         max_scale_exponent=max_scale_exponent,
+        has_clipping_indicator=has_clipping_indicator,
+        learning_rate=learning_rate,
+        query_kind=query_kind,
+        query_definition=query_definition,
     )
 
 

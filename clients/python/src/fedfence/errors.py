@@ -59,6 +59,10 @@ class NoExamplesError(FedfenceError):
     """`fit` reported 0 examples."""
 
 
+class UnsupportedQueryError(FedfenceError):
+    """The device skipped a round, because it does not know or cannot answer the round's query."""
+
+
 class NotPermittedError(FedfenceError):
     """The round exceeds the patient's mandate, or the training code reads a field outside the round."""
 

@@ -4,7 +4,7 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from concurrent.futures import Future, wait
 from contextlib import closing, suppress
 from dataclasses import dataclass
@@ -25,12 +25,16 @@ from fedfence.errors import (
     NotPermittedError,
     RefusalError,
     UnavailableError,
+    UnsupportedQueryError,
 )
 from fedfence.keys import PrivateKey
+from fedfence.query import Evaluation, parse_query
 from fedfence.spending import SpendingFile
 from fedfence.terms import Terms
-from fedfence.training import FitClient, Scalar, Update, train_update
+from fedfence.training import ClientCall, FitClient, Scalar, Update, encode_answer
 from fedfence.transport import sleep_until
+
+RecordReader = Callable[[list[str]], Mapping[str, Iterable[Any]]]
 
 _ROUTINE_REFUSALS = ("cohort_full", "not_due", "round_closed")
 
@@ -84,12 +88,14 @@ class Participant:
         config: Mapping[str, Scalar] | None = None,
         tensor_names: Sequence[str] | None = None,
         is_eligible: Callable[[Terms], bool] | None = None,
+        read_records: RecordReader | None = None,
     ) -> None:
         """In each round, `build_client` receives the results of `read_field` for exactly the round's data fields.
 
         `fit` receives `config`, with the keys "server_round", "parent_version" and "remaining_seconds" added.
         `read_columns` replaces `read_field`, and also receives the field's columns. `tensor_names` is the order of the
         arrays of `fit`. `is_eligible` reports, once per grant, whether the device has records that meet the terms.
+        `read_records` answers rounds of statistics: it maps each of the given columns to its eligible records' values.
         """
         if (read_field is None) == (read_columns is None):
             raise InvalidDataError("expected exactly one of read_field and read_columns")
@@ -100,6 +106,7 @@ class Participant:
         self._read_columns = read_columns
         self._tensor_names = tensor_names
         self._is_eligible = is_eligible
+        self._read_records = read_records
         self._trainer_lock = threading.Lock()
         self._required_fields: frozenset[str] = frozenset()
         self._config = dict(config or {})
@@ -121,6 +128,7 @@ class Participant:
         config: Mapping[str, Scalar] | None = None,
         tensor_names: Sequence[str] | None = None,
         is_eligible: Callable[[Terms], bool] | None = None,
+        read_records: RecordReader | None = None,
     ) -> "Participant":
         """Train with a client that already holds its data. `fields` names every data field that it reads.
 
@@ -137,6 +145,7 @@ class Participant:
             config=config,
             tensor_names=tensor_names,
             is_eligible=is_eligible,
+            read_records=read_records,
         )
         participant._required_fields = frozenset(fields)
         return participant
@@ -197,21 +206,21 @@ class Participant:
             expiry_time = selection.convert_ledger_time(mandate.grant.expiry_ms - MAX_CLOCK_OFFSET_MS)
             self._expiry_times = {mandate.position: expiry_time}
             self._check_assignment(mandate, assignment)
+            compute_update = self._choose_computation(selection, check_cancellation)
             check_cancellation()
             if self._terms and self._terms.privacy:
                 self._patient.spending_file.charge_budget(mandate, self._terms.privacy)
             try:
-                train = self._train_in_background if assignment.charge else self._train_update
-                update = train(selection, check_cancellation)
+                update = self._run_in_background(selection, compute_update) if assignment.charge else compute_update()
             except Exception as error:
-                if not assignment.charge or isinstance(error, _StopError | NoMandateError):
+                if not assignment.charge or isinstance(error, _StopError | NoMandateError | UnsupportedQueryError):
                     raise
                 # Otherwise a model that fails only on certain records would reveal them through the manifest.
                 _logger.warning("training failed, so the update is zeros", exc_info=True)
-                update, training_error = Update(bytes(2 * assignment.parameter_count)), error
+                update, training_error = Update(bytes(2 * assignment.count_clipped_values())), error
             payload = update.payload
             if allows_compact_payload(assignment):
-                payload = compact_payload(payload, assignment.parameter_count, update.scale_exponent)
+                payload = compact_payload(payload, assignment.count_clipped_values(), update.scale_exponent)
             body = signer.encode_upload(assignment, update.weight, payload, update.scale_exponent)
             self._device.upload_update(selection, body, check_cancellation)
             return Outcome(
@@ -228,7 +237,7 @@ class Participant:
         if mandate.position == self._adopted_position:
             return
         if mandate.terms and self._is_eligible:
-            if not (self._patient.spending_file.has_contributed(mandate) or self._is_eligible(mandate.terms)):
+            if not self._patient.spending_file.decide_eligibility(mandate, mandate.terms, self._is_eligible):
                 raise NotEligibleError("device has no eligible records for the study")
         elif mandate.terms and mandate.terms.criteria:
             raise NotEligibleError("terms have eligibility criteria, so the participant needs is_eligible")
@@ -276,13 +285,28 @@ class Participant:
         ):
             raise NotPermittedError("an amendment has removed columns, so the participant needs read_columns")
 
-    def _train_in_background(self, selection: Selection, check_cancellation: Callable[[], None]) -> Update:
+    def _choose_computation(self, selection: Selection, check_cancellation: Callable[[], None]) -> Callable[[], Update]:
+        """Decide without patient data, so that a device that declines reveals nothing and spends no budget."""
+        assignment, read_records = selection.assignment, self._read_records
+        if not assignment.query_kind:
+            return lambda: self._prepare_call(selection, check_cancellation).train_update()
+        query = parse_query(assignment.query_kind, assignment.query_definition, assignment.parameter_count)
+        if isinstance(query, Evaluation):
+            return lambda: self._prepare_call(selection, check_cancellation).evaluate_model(query)
+        if read_records is None:
+            raise UnsupportedQueryError("round computes statistics, and the participant has no read_records")
+        names = [column.name for column in query.columns]
+        if unsigned := set(names).difference(*self._terms.columns.values() if self._terms else ()):
+            raise NotPermittedError(f"query names the columns {sorted(unsigned)}, which the terms do not list")
+        return lambda: encode_answer(query.compute_values(read_records(names)), assignment)
+
+    def _run_in_background(self, selection: Selection, compute_update: Callable[[], Update]) -> Update:
         """Return by the training deadline, even if `fit` does not."""
         future: Future[Update] = Future()
 
         def run_training() -> None:
             try:
-                future.set_result(self._train_update(selection, check_cancellation))
+                future.set_result(compute_update())
             except Exception as error:
                 future.set_exception(error)
             finally:
@@ -295,7 +319,7 @@ class Participant:
             raise TimeoutError("fit did not return within remaining_seconds")
         return future.result()
 
-    def _train_update(self, selection: Selection, check_cancellation: Callable[[], None]) -> Update:
+    def _prepare_call(self, selection: Selection, check_cancellation: Callable[[], None]) -> ClientCall:
         data, columns = {}, self._terms.columns if self._terms else {}
         for name in sorted(selection.assignment.scope.fields):
             check_cancellation()
@@ -306,6 +330,6 @@ class Participant:
         client = self._build_client(data)
         check_cancellation()
         # The models of cluster version 1, whose terms list no columns, are all in their clients' order.
-        return train_update(
+        return ClientCall.prepare_call(
             client, selection, self._config, self._tensor_names, keeps_file_order=not any(columns.values())
         )

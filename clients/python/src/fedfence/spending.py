@@ -1,6 +1,6 @@
 """A device's own count of the privacy budget, in the file that the Go library uses too."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -13,6 +13,7 @@ from fedfence.errors import BudgetExhaustedError, NotPermittedError, report_malf
 from fedfence.files import FORMAT_VERSION, lock_file, read_json_file, write_json_file
 from fedfence.keys import PrivateKey
 from fedfence.privacy import Privacy
+from fedfence.terms import Terms
 
 _LOCK_TIMEOUT_SECONDS = 10.0
 
@@ -32,8 +33,9 @@ class _Spending:
     # The part of `spent` that the ledger of `cluster_id` lost in restores from backups.
     unrecorded: int = 0
     cluster_id: str = ""
-    # Position of the latest grant under which the device has contributed.
-    eligible_position: int = 0
+    # The latest grant for which the device has decided `eligible`, as CLUSTER_ID/POSITION.
+    evaluated_grant: str = ""
+    eligible: bool = False
 
 
 class SpendingFile:
@@ -45,12 +47,19 @@ class SpendingFile:
         self._patient_id = patient_id
         self._device_key = device_key
 
-    def has_contributed(self, mandate: Mandate) -> bool:
+    def decide_eligibility(self, mandate: Mandate, terms: Terms, is_eligible: Callable[[Terms], bool]) -> bool:
+        """Call `is_eligible` once per grant, or the round in which a device joins would reveal a change of its records.
+
+        Without criteria, a device may still wait for its first record.
+        """
+        grant = f"{self._client.cluster_id.hex()}/{mandate.position}"
         with self._update_spending(mandate) as spending:
-            return (spending.cluster_id, spending.eligible_position) == (
-                self._client.cluster_id.hex(),
-                mandate.position,
-            )
+            if spending.evaluated_grant == grant:
+                return spending.eligible
+        if (result := bool(is_eligible(terms))) or terms.criteria:
+            with self._update_spending(mandate) as spending:
+                spending.evaluated_grant, spending.eligible = grant, result
+        return result
 
     def charge_budget(self, mandate: Mandate, privacy: Privacy) -> None:
         """Count a contribution. It follows an assignment, so the ledger's count of earlier rounds is final."""
@@ -67,7 +76,7 @@ class SpendingFile:
                 spending.spent = recorded + spending.unrecorded
             _check_budget(privacy, spending.spent)
             spending.spent += privacy.charge
-            spending.cluster_id, spending.eligible_position = cluster_id, mandate.position
+            spending.cluster_id = cluster_id
 
     def check_remaining_budget(self, mandate: Mandate, privacy: Privacy) -> None:
         """Raise a BudgetExhaustedError if the ledger confirms the device's own count of that."""

@@ -1,8 +1,11 @@
 """The terms that a patient reads and signs."""
 
 import hashlib
+from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import Any
 
+from fedfence.cells import meets_criterion
 from fedfence.encoding import JsonObject, Reader, decode_base64
 from fedfence.errors import InvalidDataError, report_malformed
 from fedfence.privacy import Privacy
@@ -77,6 +80,10 @@ class Terms:
         """Return the text in `language`, else one with the same primary subtag, else the original."""
         primary = language.partition("-")[0]
         return self.texts[min(self.texts, key=lambda tag: (tag != language, tag.partition("-")[0] != primary))]
+
+    def meets_criteria(self, record: Mapping[str, Any]) -> bool:
+        """Return whether a record, which has a value for each column of `criteria`, is eligible."""
+        return all(meets_criterion(record[column], comparison, value) for column, comparison, value in self.criteria)
 
     def permits_terms(self, other: "Terms") -> bool:
         """Return whether `other` is the same or narrower. Only the ledger knows whether a new text was reviewed."""

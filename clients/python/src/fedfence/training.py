@@ -5,19 +5,23 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
-from numpy.typing import ArrayLike
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
 from fedfence.device import Selection
-from fedfence.errors import InvalidDataError, NoExamplesError
-from fedfence.model import parse_model
+from fedfence.device_messages import Assignment
+from fedfence.errors import InvalidDataError, NoExamplesError, UnsupportedQueryError
+from fedfence.model import Model, parse_model
+from fedfence.query import Evaluation
+from fedfence.standardization import parse_standardization
 from fedfence.tensor_order import find_tensor_order
-from fedfence.update import compute_delta, quantize_delta, separate_statistics
+from fedfence.update import compute_delta, encode_delta, encode_digits, quantize_delta
 
 Scalar = bool | bytes | float | int | str
 
 
 class FitClient(Protocol):
-    """Any object with the method `fit` of Flower's NumPyClient."""
+    """Any object with the method `fit` of Flower's NumPyClient. For evaluation it needs `evaluate` too."""
 
     def fit(
         self, parameters: list[Any], config: dict[str, Scalar], /
@@ -34,38 +38,70 @@ class Update:
     metrics: Any = None
 
 
-def train_update(
-    client: FitClient,
-    selection: Selection,
-    config: dict[str, Scalar],
-    tensor_names: Sequence[str] | None,
-    *,
-    keeps_file_order: bool,
-) -> Update:
-    assignment = selection.assignment
-    model = parse_model(assignment.model)
-    if (parameter_count := sum(tensor.size for tensor in model.tensors.values())) != assignment.parameter_count:
-        raise InvalidDataError(f"model has {parameter_count} parameters, expected {assignment.parameter_count}")
-    names = tensor_names or (list(model.tensors) if keeps_file_order else find_tensor_order(model, client))
-    if sorted(names) != sorted(model.tensors):
-        raise InvalidDataError(f"tensor_names is {names}, expected each of {list(model.tensors)} once")
-    config = config | {
-        "server_round": assignment.round,
-        "parent_version": assignment.parent_version,
-        "remaining_seconds": selection.compute_training_deadline() - time.monotonic(),
-    }
-    # The copies allow fit to train in place. A float16 tensor is the rounded download of a float32 one.
-    arrays = [model.tensors[name] for name in names]
-    arrays = [array.astype("f4" if array.dtype == "<f2" else array.dtype) for array in arrays]
-    trained, example_count, metrics = client.fit(arrays, config)
-    if example_count <= 0:
-        raise NoExamplesError(f"fit reported {example_count} examples")
-    if not isinstance(trained, Mapping):
-        if len(trained) != len(names):
-            raise InvalidDataError(f"fit returned {len(trained)} arrays, expected {len(names)}")
-        trained = dict(zip(names, trained, strict=True))
-    delta = compute_delta(model.tensors, trained)
-    vector, digits, norm = separate_statistics(model, delta, assignment.clip_norm, is_private=assignment.charge > 0)
-    payload, scale_exponent = quantize_delta(vector, assignment.clip_norm, assignment.max_scale_exponent)
-    weight = max(1, min(int(example_count), assignment.max_weight))
-    return Update(payload + digits, scale_exponent, weight, norm / assignment.clip_norm, metrics)
+def encode_answer(values: NDArray[np.float64], assignment: Assignment, metrics: Any = None) -> Update:
+    """Return the upload of a device's vector for a query."""
+    return Update(quantize_delta(values, 1, 0)[0] if assignment.charge else encode_digits(values), metrics=metrics)
+
+
+@dataclass(frozen=True)
+class ClientCall:
+    """The arguments of `fit` or `evaluate` in one round."""
+
+    client: FitClient
+    assignment: Assignment
+    model: Model
+    tensor_names: Sequence[str]
+    config: dict[str, Scalar]
+
+    @classmethod
+    def prepare_call(
+        cls,
+        client: FitClient,
+        selection: Selection,
+        config: dict[str, Scalar],
+        tensor_names: Sequence[str] | None,
+        *,
+        keeps_file_order: bool,
+    ) -> "ClientCall":
+        assignment = selection.assignment
+        model = parse_model(assignment.model)
+        names = tensor_names or (list(model.tensors) if keeps_file_order else find_tensor_order(model, client))
+        if sorted(names) != sorted(model.tensors):
+            raise InvalidDataError(f"tensor_names is {names}, expected each of {list(model.tensors)} once")
+        config = config | {
+            "server_round": assignment.round,
+            "parent_version": assignment.parent_version,
+            "remaining_seconds": selection.compute_training_deadline() - time.monotonic(),
+            **parse_standardization(model.metadata),
+        }
+        if assignment.learning_rate:
+            config["learning_rate"] = assignment.learning_rate
+        return cls(client, assignment, model, names, config)
+
+    def train_update(self) -> Update:
+        assignment, names = self.assignment, self.tensor_names
+        if (count := sum(tensor.size for tensor in self.model.tensors.values())) != assignment.parameter_count:
+            raise InvalidDataError(f"model has {count} parameters, expected {assignment.parameter_count}")
+        trained, example_count, metrics = self.client.fit(self._copy_arrays(), self.config)
+        if example_count <= 0:
+            raise NoExamplesError(f"fit reported {example_count} examples")
+        if not isinstance(trained, Mapping):
+            if len(trained) != len(names):
+                raise InvalidDataError(f"fit returned {len(trained)} arrays, expected {len(names)}")
+            trained = dict(zip(names, trained, strict=True))
+        delta = compute_delta(self.model.tensors, trained)
+        payload, scale_exponent, norm_ratio = encode_delta(self.model, delta, assignment)
+        weight = max(1, min(int(example_count), assignment.max_weight))
+        return Update(payload, scale_exponent, weight, norm_ratio, metrics)
+
+    def evaluate_model(self, evaluation: Evaluation) -> Update:
+        if not hasattr(self.client, "evaluate"):
+            raise UnsupportedQueryError("round evaluates the model, and the client has no method evaluate")
+        loss, example_count, metrics = self.client.evaluate(self._copy_arrays(), self.config)
+        means = {**metrics, "loss": loss}
+        return encode_answer(evaluation.compute_values(int(example_count), means), self.assignment, means)
+
+    def _copy_arrays(self) -> list[Any]:
+        # The copies allow fit to train in place. A float16 tensor is the rounded download of a float32 one.
+        arrays = [self.model.tensors[name] for name in self.tensor_names]
+        return [array.astype("f4" if array.dtype == "<f2" else array.dtype) for array in arrays]

@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from fedfence.device_messages import Assignment
 from fedfence.errors import InvalidDataError
 from fedfence.model import Model, Tensors, convert_tensor
 
@@ -18,6 +19,8 @@ _CHUNK_LENGTH = 8192
 # Without privacy, the change of a statistic is a fixed-point number of signed digits.
 _DIGIT_COUNT, _DIGIT_BASE, _FIRST_DIGIT_UNIT = 6, 2**15, 2**30
 _MIN_PRIVATE_VARIANCE = 2.0**-20
+# The magnitude of the clipping indicator, in clip norms.
+_INDICATOR_NORM_SHARE = 0.25
 
 
 def compute_delta(parent: Tensors, trained: Mapping[str, ArrayLike]) -> _Vector:
@@ -34,12 +37,27 @@ def compute_delta(parent: Tensors, trained: Mapping[str, ArrayLike]) -> _Vector:
     return delta
 
 
+def encode_delta(model: Model, delta: _Vector, assignment: Assignment) -> tuple[bytes, int, float]:
+    """Return the payload, the scale exponent and the weights' norm ratio. It overwrites `delta`."""
+    clip_norm = bound = assignment.clip_norm
+    if not 0 < clip_norm < math.inf:
+        raise InvalidDataError(f"clip_norm is {clip_norm}, expected a positive finite number")
+    if assignment.has_clipping_indicator:
+        bound *= math.sqrt(1 - _INDICATOR_NORM_SHARE**2)
+    vector, digits, norm_ratio = separate_statistics(model, delta, bound, is_private=assignment.charge > 0)
+    if assignment.has_clipping_indicator:
+        _clip_vector(vector, bound)
+        vector = np.append(vector, clip_norm * _INDICATOR_NORM_SHARE * (1 if norm_ratio > 1 else -1))
+    payload, scale_exponent = quantize_delta(vector, clip_norm, assignment.max_scale_exponent)
+    return payload + digits, scale_exponent, norm_ratio
+
+
 def separate_statistics(
     model: Model, delta: _Vector, clip_norm: float, *, is_private: bool
 ) -> tuple[_Vector, bytes, float]:
-    """Return the vector to quantize, the bytes that follow it in the payload, and the norm of the weights' change.
+    """Return the vector to quantize, the bytes that follow it in the payload, and the weights' norm ratio.
 
-    The vector overwrites `delta`.
+    That is the norm of their change, divided by their share of `clip_norm`. The vector overwrites `delta`.
     """
     kinds = json.loads(model.metadata.get("fedfence.kinds", "{}"))
     is_statistic, units, offset = np.zeros(delta.size, bool), [], 0
@@ -57,16 +75,16 @@ def separate_statistics(
     delta[is_statistic] = 0
     weight_norm = _compute_norm(delta)
     if not is_private or statistics.size == 0:
-        return delta, _encode_digits(statistics), weight_norm
+        return delta, encode_digits(statistics), weight_norm / clip_norm
     # Weights and statistics have separate shares of the norm, so that neither displaces the other.
     statistics = 2 * clip_norm / math.sqrt(statistics.size) * np.clip(statistics / np.concatenate(units), -1, 1)
-    _clip_vector(delta, clip_norm * math.sqrt(3) / 2)
+    _clip_vector(delta, weight_bound := clip_norm * math.sqrt(3) / 2)
     _clip_vector(statistics, clip_norm / 2)
     delta[is_statistic] = statistics
-    return delta, b"", weight_norm
+    return delta, b"", weight_norm / weight_bound
 
 
-def _encode_digits(statistics: _Vector) -> bytes:
+def encode_digits(statistics: _Vector) -> bytes:
     rest = statistics / _FIRST_DIGIT_UNIT
     if not (abs(rest) < _DIGIT_BASE).all():
         raise InvalidDataError(f"update changes a statistic by at least {_DIGIT_BASE * _FIRST_DIGIT_UNIT:.1e}")
@@ -96,8 +114,6 @@ def _clip_vector(vector: _Vector, bound: float) -> None:
 
 def quantize_delta(delta: _Vector, clip_norm: float, max_scale_exponent: int) -> tuple[bytes, int]:
     """Return `delta`, clipped to `clip_norm`, as int16 multiples of clip_norm / 32767 / 2**exponent, and exponent."""
-    if not 0 < clip_norm < math.inf:
-        raise InvalidDataError(f"clip_norm is {clip_norm}, expected a positive finite number")
     scale, exponent, largest = _MAX_QUANTIZED / max(_compute_norm(delta), clip_norm), 0, max(delta.max(), -delta.min())
     while exponent < max_scale_exponent and 2 * scale * largest <= _MAX_QUANTIZED:
         scale, exponent = 2 * scale, exponent + 1

@@ -1,0 +1,32 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/model/query"
+)
+
+// RequestQuery makes the study's next round answer a query, such as one from query.EncodeDefinition.
+// It returns the position that the Query of that round has. The caller must own the study.
+func (c *Client) RequestQuery(ctx context.Context, study uint32, requested *fedfencev1.Query, options ...CallOption) (uint64, error) {
+	request := &fedfencev1.RequestQueryRequest{RequestId: newRequestID(), StudyId: study, Query: requested}
+	response, err := callLedger(ctx, c, call{operation: "RequestQuery"}, options,
+		func(ctx context.Context, services *controlServices) (*fedfencev1.RequestQueryResponse, error) {
+			return services.study.RequestQuery(ctx, request)
+		})
+	return response.GetPosition(), err
+}
+
+// GetReport returns the result of a published round that has a query. It downloads the round's version.
+func (c *Client) GetReport(ctx context.Context, round *fedfencev1.Round, options ...CallOption) (*query.Report, error) {
+	if round.GetQuery() == nil || round.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
+		return nil, fmt.Errorf("round %d has published no result of a query", round.GetNumber())
+	}
+	response, err := c.GetModel(ctx, round.GetStudyId(), round.GetParentVersion()+1, options...)
+	if err != nil {
+		return nil, err
+	}
+	return query.ParseReport(response.GetModel())
+}

@@ -1,0 +1,141 @@
+package study
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/model/query"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	queryPollInterval = 200 * time.Millisecond
+	queryHelp         = `
+It is the study's next round, which opens even if the study is paused or at its version limit.
+Like any round, it publishes a version, pays its contributors, and costs each of them one
+contribution of the privacy budget. After an interruption, 'study results' shows the result.`
+)
+
+// queryBuilder returns the query for a study, given its head version. spec is nil unless the model is built in.
+type queryBuilder func(study *fedfencev1.Study, spec *train.Spec, limit query.RecordLimit) (*fedfencev1.Query, error)
+
+// addQueryAction makes cmd request the query of build, wait for its round, and print the result.
+func addQueryAction(cmd *cobra.Command, build queryBuilder) *cobra.Command {
+	var limit query.RecordLimit
+	cmd.Flags().Uint32Var(&limit.MaxRecordCount, "max-records", 0,
+		"a device's records count as at most `N` (default: 1 in a private study, and otherwise no limit)")
+	cmd.Long, cmd.Args = cmd.Short+".\n"+queryHelp, command.RequireArguments(1, 1)
+	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+		return command.RunWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) error {
+			study, spec, err := findStudyAndSpec(ctx, exchange, arguments[0])
+			if err != nil {
+				return err
+			}
+			if consent.GetPrivacy(study.GetTerms()).IsPrivate() {
+				limit.MaxRecordCount = max(limit.MaxRecordCount, 1)
+			}
+			requested, err := build(study, spec, limit)
+			if err != nil {
+				return err
+			}
+			round, err := runQuery(ctx, cmd, exchange, study, requested)
+			if err != nil {
+				return err
+			}
+			record, err := fetchResultRecord(ctx, exchange, round, spec)
+			if err != nil {
+				return err
+			}
+			return command.PrintResult(cmd, record, record.printText)
+		})
+	}
+	return cmd
+}
+
+// findStudyAndSpec returns the Spec of the head version, or nil unless the model is built in.
+func findStudyAndSpec(ctx context.Context, exchange *client.Client, nameOrID string) (*fedfencev1.Study, *train.Spec, error) {
+	study, err := exchange.FindStudy(ctx, nameOrID)
+	if err != nil {
+		return nil, nil, err
+	}
+	head, err := fleet.ReadModel(ctx, exchange, study, study.GetHeadVersion())
+	if err != nil {
+		return nil, nil, err
+	}
+	spec, err := train.ParseSpec(head)
+	if errors.Is(err, train.ErrNoSpec) {
+		err = nil
+	}
+	return study, spec, err
+}
+
+// runQuery returns the published round of a new query.
+func runQuery(
+	ctx context.Context, cmd *cobra.Command, exchange *client.Client, study *fedfencev1.Study, requested *fedfencev1.Query,
+) (*fedfencev1.Round, error) {
+	if requested.GetPersistent() {
+		if err := checkUntrained(ctx, exchange, study); err != nil {
+			return nil, err
+		}
+	}
+	position, err := exchange.RequestQuery(ctx, study.GetId(), requested)
+	if err != nil {
+		return nil, err
+	}
+	duration := time.Duration(study.GetConfig().GetDurationMs()) * time.Millisecond
+	cmd.PrintErrf("Waiting for the next round of study %s, which lasts %s.\n", study.GetName(), duration)
+	if err := waitForQuery(ctx, exchange, study.GetName(), position); err != nil {
+		return nil, err
+	}
+	rounds, err := exchange.ListRounds(ctx, study.GetId(), study.GetLastRound().GetNumber()+1)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(rounds, func(round *fedfencev1.Round) bool { return round.GetQuery().GetPosition() == position })
+	if index < 0 {
+		return nil, fmt.Errorf("no round has the query at position %d", position)
+	} else if round := rounds[index]; round.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
+		return nil, fmt.Errorf("round %d was aborted, at no cost: %s", round.GetNumber(), round.GetAbortReason())
+	}
+	return rounds[index], nil
+}
+
+func waitForQuery(ctx context.Context, exchange *client.Client, studyName string, position uint64) error {
+	for {
+		described, err := exchange.DescribeStudy(ctx, studyName)
+		study := described.GetStudy()
+		if err != nil || study.GetPendingQuery().GetPosition() != position {
+			return err
+		}
+		cause := consent.CheckOpensRounds(study, described.GetCluster().GetTimeMs())
+		if cause != nil && study.GetLastRound().GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN {
+			return fmt.Errorf("the query stays pending, because no round opens: %w", cause)
+		}
+		if err := timeutil.Sleep(ctx, queryPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// parseRange parses MIN:MAX.
+func parseRange(text string) (bounds query.Range, isRange bool) {
+	minText, maxText, _ := strings.Cut(text, ":")
+	var hasMin, hasMax bool
+	bounds.Min, hasMin = protocol.ParseCellNumber(minText)
+	bounds.Max, hasMax = protocol.ParseCellNumber(maxText)
+	return bounds, hasMin && hasMax
+}

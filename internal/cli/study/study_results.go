@@ -1,0 +1,109 @@
+package study
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/model/query"
+)
+
+// ResultRecord is the output of study statistics and study evaluate, and an element of that of study results.
+type ResultRecord struct {
+	StudyID uint32 `json:"study_id"`
+	Round   uint64 `json:"round"`
+	// Version is the one that the round published. It has the tensors of its parent, which an evaluation scores.
+	Version        uint64 `json:"version"`
+	PinnedPosition uint64 `json:"pinned_position"`
+	Standardizes   bool   `json:"standardizes"`
+	// UsesTrainingRecords marks the evaluation of a built-in model that holds no records out.
+	UsesTrainingRecords bool `json:"uses_training_records"`
+	query.Report
+}
+
+func newStudyResultsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "results STUDY",
+		Short: "Show all statistics and evaluations of a study",
+		Args:  command.RequireArguments(1, 1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			records, err := command.FetchWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) ([]ResultRecord, error) {
+				return listResultRecords(ctx, exchange, arguments[0])
+			})
+			if err != nil {
+				return err
+			}
+			return command.PrintResult(cmd, records, func(writer io.Writer) {
+				if len(records) == 0 {
+					fmt.Fprintln(writer, "No results. 'study statistics' and 'study evaluate' compute some.")
+				}
+				for _, record := range records {
+					record.printText(writer)
+					fmt.Fprintln(writer)
+				}
+			})
+		},
+	}
+}
+
+func listResultRecords(ctx context.Context, exchange *client.Client, nameOrID string) ([]ResultRecord, error) {
+	study, spec, err := findStudyAndSpec(ctx, exchange, nameOrID)
+	if err != nil {
+		return nil, err
+	}
+	rounds, err := exchange.ListRounds(ctx, study.GetId(), 1)
+	if err != nil {
+		return nil, err
+	}
+	records := []ResultRecord{}
+	for _, round := range rounds {
+		if round.GetQuery() == nil || round.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
+			continue
+		}
+		record, err := fetchResultRecord(ctx, exchange, round, spec)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+func fetchResultRecord(ctx context.Context, exchange *client.Client, round *fedfencev1.Round, spec *train.Spec) (ResultRecord, error) {
+	report, err := exchange.GetReport(ctx, round)
+	if err != nil {
+		return ResultRecord{}, fmt.Errorf("result of round %d: %w", round.GetNumber(), err)
+	}
+	return ResultRecord{
+		StudyID: round.GetStudyId(), Round: round.GetNumber(), Version: round.GetParentVersion() + 1, PinnedPosition: round.GetEndPosition(),
+		Standardizes: round.GetQuery().GetPersistent(), Report: *report,
+		UsesTrainingRecords: report.Kind == query.KindEvaluation && spec != nil && spec.HoldoutShare == 0,
+	}, nil
+}
+
+func (r ResultRecord) printText(writer io.Writer) {
+	fmt.Fprintf(writer, "Version %d: %s on %d devices, pinned at position %d.\n", r.Version, query.FormatKind(r.Kind), r.ContributorCount, r.PinnedPosition)
+	if r.RecordCount.Margin > 0 {
+		fmt.Fprintln(writer, "± is the 95% margin of the privacy noise, without sampling error. - means too few records for that noise.")
+	}
+	if r.MaxRecordCount > 0 {
+		fmt.Fprintf(writer, "A device's records count as at most %d, and values are clamped to their ranges.\n", r.MaxRecordCount)
+	}
+	if r.Standardizes {
+		fmt.Fprintln(writer, "Devices standardize the numeric columns with these figures.")
+	}
+	if r.UsesTrainingRecords {
+		fmt.Fprintln(writer, "These are the training records, because the model has no holdout, so the figures are optimistic.")
+	}
+	fmt.Fprintln(writer)
+	for _, estimate := range r.ListEstimates() {
+		fmt.Fprintf(writer, "%s\t%s\n", command.UserText(estimate.Name), estimate.Estimate)
+	}
+}

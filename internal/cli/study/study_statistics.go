@@ -1,0 +1,114 @@
+package study
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/model/query"
+)
+
+type statisticsFlags struct {
+	columns      []string
+	binCount     int
+	standardizes bool
+}
+
+func newStudyStatisticsCommand() *cobra.Command {
+	var flags statisticsFlags
+	cmd := &cobra.Command{
+		Use:   "statistics STUDY",
+		Short: "Compute counts, means and histograms of the devices' eligible records",
+		Example: `  fedfence study statistics heart --standardize
+  fedfence study statistics heart --column age=20:90 --column sex=F,M --bins 7`,
+	}
+	cmd.Flags().StringArrayVar(&flags.columns, "column", nil,
+		"a column of the terms, as `NAME`=MIN:MAX, NAME=CATEGORY,..., or for a built-in model NAME (repeatable; default: all of a built-in model)")
+	cmd.Flags().IntVar(&flags.binCount, "bins", 5, "`number` of bins for each numeric column; 0 lowers the noise of the rest")
+	cmd.Flags().BoolVar(&flags.standardizes, "standardize", false, "give the means and deviations to the devices, for all later rounds")
+	return addQueryAction(cmd, flags.buildQuery)
+}
+
+func (f *statisticsFlags) buildQuery(study *fedfencev1.Study, spec *train.Spec, limit query.RecordLimit) (*fedfencev1.Query, error) {
+	columns, err := f.listColumns(spec)
+	if err != nil {
+		return nil, err
+	}
+	for i, column := range columns {
+		if len(column.Categories) == 0 {
+			columns[i].BinCount = f.binCount
+		}
+	}
+	statistics := &query.Statistics{RecordLimit: limit, Columns: columns}
+	terms, err := client.ParseStudyTerms(study)
+	if err != nil {
+		return nil, err
+	}
+	if err := statistics.CheckSignedColumns(terms); err != nil {
+		return nil, err
+	}
+	requested, err := query.EncodeDefinition(statistics)
+	if err != nil {
+		return nil, err
+	}
+	requested.Persistent = f.standardizes
+	return requested, nil
+}
+
+func (f *statisticsFlags) listColumns(spec *train.Spec) ([]query.Column, error) {
+	switch {
+	case spec != nil && spec.Preset != "" && f.standardizes:
+		return nil, fmt.Errorf("the preset %s has its own scales: remove --standardize", spec.Preset)
+	case len(f.columns) > 0:
+		return command.ParseValues(f.columns, func(text string) (query.Column, error) { return parseColumn(text, spec) })
+	case spec == nil:
+		return nil, errors.New("--column is required, because the model is not built in")
+	}
+	return spec.ListStatisticsColumns(), nil
+}
+
+func parseColumn(text string, spec *train.Spec) (query.Column, error) {
+	name, values, hasValues := strings.Cut(text, "=")
+	column := query.Column{Name: csvfile.CleanText(name)}
+	if spec != nil {
+		modelColumns := spec.ListStatisticsColumns()
+		index := slices.IndexFunc(modelColumns, func(other query.Column) bool { return other.Name == column.Name })
+		if index < 0 {
+			return column, fmt.Errorf("--column names %q, which the model does not read", name)
+		} else if !hasValues {
+			return modelColumns[index], nil
+		}
+	}
+	if bounds, isRange := parseRange(values); isRange {
+		column.Range = bounds
+	} else if column.Categories = command.ConvertValues(strings.Split(values, ","), csvfile.CleanText); len(column.Categories) < 2 {
+		return column, fmt.Errorf("--column is %q, expected a range such as age=20:90, or categories such as sex=F,M", text)
+	}
+	return column, nil
+}
+
+// checkUntrained refuses a change of the standardization under trained weights, which would make them wrong.
+func checkUntrained(ctx context.Context, exchange *client.Client, study *fedfencev1.Study) error {
+	initial, initialErr := fleet.ReadModel(ctx, exchange, study, 0)
+	head, headErr := fleet.ReadModel(ctx, exchange, study, study.GetHeadVersion())
+	if err := cmp.Or(initialErr, headErr); err != nil {
+		return err
+	}
+	isRunning := study.GetState() == fedfencev1.StudyState_STUDY_STATE_ACTIVE || study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN
+	if isRunning || !slices.Equal(initial.Parameters, head.Parameters) {
+		return errors.New("--standardize must precede training: create the study with 'paused: true', " +
+			"or pause it, let its round end, and roll any training back to version 0")
+	}
+	return nil
+}
