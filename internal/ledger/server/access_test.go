@@ -28,7 +28,7 @@ import (
 var expectedRoles = map[protoreflect.Name]string{
 	"PatientService": "public", "RegistrarService": "registrar", "RoundService": "aggregator",
 	"OperatorService": "operator", "AuditorService": "auditor", "ModelTransferService": "ledger",
-	"CreateStudy": "researcher", "AmendTerms": "researcher", "SetStudyState": "researcher",
+	"CreateStudy": "researcher", "AmendTerms": "researcher", "SetStudyState": "researcher", "RequestQuery": "researcher",
 	"IssueEnrollmentCode": "registrar", "RedeemEnrollmentCode": "public", "DeviceService": "public",
 	"ProgressService": "researcher reviewer auditor operator",
 	"ListStudies":     "public", "GetStudy": "public", "ListTerms": "public", "GetClusterInfo": "public", "ReviewStudy": "reviewer",
@@ -140,6 +140,8 @@ func TestResearcherAccessesOnlyOwnStudies(t *testing.T) {
 	requireNotOwner(other.GetModel(c.ctx, &fedfencev1.GetModelRequest{StudyId: 1, Version: new(uint64(0))}))
 	requireNotOwner(other.AmendTerms(c.ctx, &fedfencev1.AmendTermsRequest{RequestId: newRequestID(), StudyId: 1, Terms: terms}))
 	requireNotOwner(other.AmendTerms(c.ctx, &fedfencev1.AmendTermsRequest{StudyId: 1, Terms: terms, DryRun: true}))
+	query := &fedfencev1.Query{Kind: "statistics/1", Definition: []byte("{}"), ValueCount: 1}
+	requireNotOwner(other.RequestQuery(c.ctx, &fedfencev1.RequestQueryRequest{RequestId: newRequestID(), StudyId: 1, Query: query}))
 	requireNotOwner(other.SetStudyState(c.ctx, &fedfencev1.SetStudyStateRequest{RequestId: newRequestID(), StudyId: 1, State: fedfencev1.StudyState_STUDY_STATE_CLOSED}))
 	for expectedCount, caller := range []services{other, c.connectAs(pki.RoleResearcher, 0)} {
 		stream, err := caller.WatchRounds(c.ctx, &fedfencev1.WatchRoundsRequest{})

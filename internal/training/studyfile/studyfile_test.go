@@ -71,7 +71,7 @@ func TestLoadSortsFieldsAndFillsDefaults(t *testing.T) {
 		require.NoError(t, err)
 		expected := &fedfencev1.CreateStudyRequest{
 			Name: "sleep", InitialModel: model, Terms: terms,
-			Config: &fedfencev1.RoundConfig{DurationMs: 90_000, CohortSize: 1000, MinContributorCount: 20, ClipNorm: 0.5, MaxWeight: 1},
+			Config: &fedfencev1.RoundConfig{DurationMs: 90_000, CohortSize: 1000, MinContributorCount: 20, ClipNorm: 0.5, MaxWeight: 1, ReportsClipping: true},
 		}
 		require.True(t, proto.Equal(expected, request), "request: %v", request)
 	}
