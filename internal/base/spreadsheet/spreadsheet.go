@@ -16,7 +16,8 @@ var formulaPattern = regexp.MustCompile(`(^|;)([\pZ"]*[-=+@＝＋－＠])`)
 // EscapeCell returns one line that neither a spreadsheet nor a terminal acts on.
 func EscapeCell(text string) string {
 	text = strings.Map(func(character rune) rune {
-		if unicode.IsGraphic(character) {
+		// Joiners are part of the spelling of Persian and Indic names.
+		if unicode.IsGraphic(character) || unicode.Is(unicode.Join_Control, character) {
 			return character
 		}
 		return ' '

@@ -13,6 +13,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 )
@@ -60,8 +61,13 @@ func printCredentials(ctx context.Context, cmd *cobra.Command, operator *client.
 	if err != nil {
 		return err
 	}
+	trust, err := operator.GetNodeTrust(ctx)
+	if err != nil {
+		return err
+	}
 	records := command.ConvertValues(certificates, func(certificate provision.Certificate) credentialRecord {
-		return newCredentialRecord(certificate, isRevoked(certificate, list), now)
+		isRevokedNode := certificate.Role.GetServerName() != "" && slices.Contains(node.ListRevokedNames(trust), certificate.Name)
+		return newCredentialRecord(certificate, isRevokedNode || isRevoked(certificate, list), now)
 	})
 	return command.PrintResult(cmd, records, func(writer io.Writer) {
 		fmt.Fprintln(writer, "ROLE\tNAME\tSTATE\tEXPIRES\tSERIAL NUMBER")

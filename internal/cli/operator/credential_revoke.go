@@ -65,7 +65,7 @@ no more rounds. It cannot be undone, but NAME can be issued a new credential.`,
 // holder, which is probably misspelled, and the caller's own credential, which could not finish the command.
 func selectCertificates(cmd *cobra.Command, holder pki.Identity, isUnlisted bool) ([]provision.Certificate, error) {
 	if !slices.Contains(pki.ClientRoles, holder.Role) {
-		return nil, fmt.Errorf("role is %q, expected one of %v", holder.Role, pki.ClientRoles)
+		return nil, fmt.Errorf("role is %q, expected one of %v; 'fedfence node revoke' revokes a node", holder.Role, pki.ClientRoles)
 	}
 	own, err := command.LoadCredential(cmd, pki.RoleOperator)
 	if err = cmp.Or(holder.ValidateFields(), err); err != nil {

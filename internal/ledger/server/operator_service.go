@@ -32,6 +32,12 @@ func (s operatorService) GetClusterStatus(ctx context.Context, _ *fedfencev1.Get
 }
 
 func (s operatorService) AddMember(ctx context.Context, request *fedfencev1.AddMemberRequest) (*fedfencev1.AddMemberResponse, error) {
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	if s.ledger.GetState().IsNodeRevoked(request.GetName()) {
+		return nil, rejectRequest(reasonInvalidArgument, "node %s is revoked: 'fedfence init add' creates a replacement", request.GetName())
+	}
 	if err := s.replica.AddMember(ctx, request.GetName(), request.GetAddress()); err != nil {
 		return nil, err
 	}

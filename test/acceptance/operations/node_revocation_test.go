@@ -148,6 +148,8 @@ func TestPeersRefuseARevokedNodeAlsoOnOpenConnections(t *testing.T) {
 	e.waitForMetric("gateway-0", "fedfence_ledger_has_quorum 0")
 	require.Len(t, clustertest.RequireJSON[[]any](t, e.Directory, "member", "list"), 1)
 	require.NotEqual(t, e.loadNode("ledger-0").GetSecrets().Value, e.loadNode("gateway-0").GetSecrets().Value)
+	require.Regexp(t, `gateway-0 +revoked`, clustertest.RequireOutput(t, e.Directory, "credential", "list"))
+	clustertest.RequireFailure(t, "gateway-0 is revoked", e.Directory, "member", "add", "gateway-0", e.Description.Gateways[0].Address)
 	clustertest.RequireFailure(t, "ledger-0 is the only ledger", e.Directory, "node", "revoke", "ledger-0", "--yes")
 	clustertest.RequireFailure(t, `no certificate to a node "operator"`, e.Directory, "node", "revoke", "operator", "--yes")
 }

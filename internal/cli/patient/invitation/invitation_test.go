@@ -66,6 +66,13 @@ func TestFormulaStaysTextAndPhoneNumberStaysIntact(t *testing.T) {
 	require.Regexp(t, "^\uFEFFmrn,'=name,phone,.*\n1,'=HYPERLINK\\(A1\\),\\+84 \\(90\\) 123-4567,", output)
 }
 
+func TestNameKeepsItsJoiners(t *testing.T) {
+	const name = "حسن\u200cزاده"
+	output, err := completeText(t, "mrn,name\n1,"+name+"\n", "")
+	require.NoError(t, err)
+	require.Contains(t, output, name)
+}
+
 func TestBadListNamesItsLine(t *testing.T) {
 	id := protocol.NewID().String()
 	for text, expected := range map[string]string{
