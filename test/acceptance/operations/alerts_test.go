@@ -27,6 +27,7 @@ func (e *exchange) readMetrics(name string) string {
 
 func TestEveryMetricInTheAlertsAndTheManualExists(t *testing.T) {
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	e.createStudy(e.Researcher, "study")
 	exported := e.readMetrics("ledger-0") + e.readMetrics("aggregator-0")
 	for _, path := range []string{"deploy/prometheus/alerts.yml", "docs/operations.md"} {
 		text, err := os.ReadFile("../../../" + path)
