@@ -179,7 +179,7 @@ func (s *Selection) encodeUpdate(model *tensor.Model, update Update) (upload *pr
 
 // CompactPayload returns a payload of int16 values in the smallest encoding that the aggregator and the model allow.
 func (s *Selection) CompactPayload(plain []byte, scaleExponent uint8) []byte {
-	format := tensor.UpdateFormat{ParameterCount: s.CountClippedValues()}
+	format := tensor.UpdateFormat{ParameterCount: s.CountClippedValues(), Charge: s.Charge}
 	if !s.isV2 || !format.AllowsCompact() || tensor.RequestsExactTransfer(s.Model) {
 		return plain
 	}

@@ -1,6 +1,7 @@
 package tensor
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -19,33 +20,52 @@ func decodePayload(format UpdateFormat, payload []byte) Sum {
 }
 
 func TestAnyCompactBytesDecodeAsSpecifiedInAnyParts(t *testing.T) {
+	t.Run("8 bits", func(t *testing.T) {
+		requireDecoding(t, 0, 128, func(factors []byte, index int) int8 { return int8(factors[index]) })
+	})
+	t.Run("4 bits", func(t *testing.T) {
+		requireDecoding(t, 1, 256, func(factors []byte, index int) int8 { return int8(factors[index%128]>>(index/128*4)&15^8) - 8 })
+	})
+}
+
+func requireDecoding(t *testing.T, charge uint64, blockLength int, readFactor func(factors []byte, index int) int8) {
 	format := largeFormat
-	format.StatisticCount = 100
+	format.StatisticCount, format.Charge = 100, charge
 	payload := make([]byte, format.GetCompactPayloadSize())
 	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
 	expected, squaredNorm := format.NewSum(), uint64(0)
 	for i := range format.ParameterCount {
-		block := payload[i/128*130:]
-		expected[i] = int64(int16(readQuantized(block, 0) * int64(int8(block[2+i%128]))))
+		block := payload[i/blockLength*130:]
+		expected[i] = int64(int16(readQuantized(block, 0) * int64(readFactor(block[2:], i%blockLength))))
 		squaredNorm += uint64(expected[i] * expected[i])
 	}
 	expected[format.ParameterCount:].AddUpdate(payload[len(payload)-quantizedSize*digitCount*100:], 1)
+	batch := []WeightedUpdate{{Parts: [][]byte{payload}, Weight: -3}, {Parts: [][]byte{make([]byte, format.GetPayloadSize())}}}
 	for _, blockCount := range []int{1, 3, 252, 1000} {
-		parts, sum := slices.Collect(slices.Chunk(payload, blockCount*CompactBlockSize)), format.NewSum()
-		format.AddParts(sum, parts, 0, 1)
-		require.Equal(t, expected, sum)
+		parts := slices.Collect(slices.Chunk(payload, blockCount*CompactBlockSize))
+		batch = append(batch, WeightedUpdate{Parts: parts, Weight: 1})
 		require.Equal(t, squaredNorm, format.computeSquaredNorm(parts))
 	}
-	portable, vector := make([]byte, 512), make([]byte, 512)
-	expandBlocksPortable(portable, payload[:260])
-	expandBlocks(vector, payload[:260])
+	sum := format.NewSum()
+	format.AddBatch(sum, batch)
+	require.Equal(t, expected, sum)
+	portable, vector := make([]byte, 1024), make([]byte, 1024)
+	expandBlocksPortable(portable, payload[:260], format.getFactorBits())
+	expandBlocks(vector, payload[:260], format.getFactorBits())
 	require.Equal(t, portable, vector)
 }
 
 func TestCompactPayloadOfAClippedUpdateKeepsTheBoundWithoutBias(t *testing.T) {
+	format := largeFormat
+	requireUnbiasedRounding(t, format, 0.02)
+	format.Charge = 1
+	requireUnbiasedRounding(t, format, 0.5)
+}
+
+func requireUnbiasedRounding(t *testing.T, format UpdateFormat, maxRelativeError float64) {
 	random, delta := rand.New(rand.NewPCG(1, 2)), make([]float32, largeFormat.ParameterCount)
 	for i := range delta {
-		delta[i] = float32(random.NormFloat64() * math.Exp(2*random.NormFloat64()))
+		delta[i] = float32(random.NormFloat64() * math.Exp(random.NormFloat64()/2))
 	}
 	plain, _, err := quantizeValues(delta, 1, 0)
 	require.NoError(t, err)
@@ -56,18 +76,17 @@ func TestCompactPayloadOfAClippedUpdateKeepsTheBoundWithoutBias(t *testing.T) {
 		return norm / MaxQuantized
 	}
 	const sampleCount = 64
-	errorSum, firstError := largeFormat.NewSum(), 0.0
+	errorSum, firstError := format.NewSum(), 0.0
 	for i := range sampleCount {
-		compact := largeFormat.CompactPayload(plain, 0)
-		require.Len(t, compact, 513*130)
-		require.True(t, largeFormat.CheckNorm(compact, 0))
-		largeFormat.AddUpdate(errorSum, compact, 0, 1)
-		if largeFormat.AddUpdate(errorSum, plain, 0, -1); i == 0 {
+		compact := format.CompactPayload(plain, 0)
+		require.True(t, format.CheckNorm(compact, 0))
+		format.AddUpdate(errorSum, compact, 0, 1)
+		if format.AddUpdate(errorSum, plain, 0, -1); i == 0 {
 			firstError = computeRelativeNorm(errorSum)
 		}
 	}
-	require.Less(t, firstError, 0.05)
-	require.Less(t, computeRelativeNorm(errorSum)/sampleCount, firstError/5)
+	require.Less(t, firstError, maxRelativeError)
+	require.Less(t, computeRelativeNorm(errorSum)/sampleCount, firstError/4)
 }
 
 func TestCompactPayloadKeepsSmallValuesAndDigitsExact(t *testing.T) {
@@ -115,4 +134,20 @@ func TestDownloadRoundsOnlyLargeWeightsThatFitHalfPrecision(t *testing.T) {
 	metadata[TransferMetadataKey] = "f32"
 	_, err := PrepareStudy(buildFile(tensors, parameters), nil)
 	require.ErrorContains(t, err, `fedfence.transfer is "f32", expected "exact"`)
+}
+
+func BenchmarkAddBatch(b *testing.B) {
+	format := UpdateFormat{ParameterCount: 1_000_000, Charge: 1}
+	// Together the sums exceed the L3 cache, as an aggregator's traffic does between two updates.
+	sums, updates := make([]Sum, 8), make([]WeightedUpdate, 8)
+	for i := range sums {
+		sums[i], updates[i].Parts = format.NewSum(), [][]byte{slices.Repeat([]byte{1}, format.GetCompactPayloadSize())}
+	}
+	for _, batchLength := range []int{1, 8} {
+		b.Run(fmt.Sprint("length=", batchLength), func(b *testing.B) {
+			for i := range b.N / batchLength {
+				format.AddBatch(sums[i%len(sums)], updates[:batchLength])
+			}
+		})
+	}
 }

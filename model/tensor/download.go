@@ -61,12 +61,12 @@ func DecodeDownload(file []byte) []byte {
 	return content.encodeFile()
 }
 
-// EstimateTransferSizes returns the bytes of a download and of an update, for a model of F32 weights.
+// EstimateTransferSizes returns the bytes of a download and of an update, for a private study with F32 weights.
 func EstimateTransferSizes(parameterCount int) (downloadBytes, updateBytes int) {
 	if downloadBytes = float32Size * parameterCount; parameterCount >= MinLargeParameterCount {
 		downloadBytes /= 2
 	}
-	return downloadBytes, UpdateFormat{ParameterCount: parameterCount}.GetCompactPayloadSize()
+	return downloadBytes, UpdateFormat{ParameterCount: parameterCount, Charge: 1}.GetCompactPayloadSize()
 }
 
 // roundToHalf converts an F32 tensor to F16, unless that changes it by more than maxRoundingError of its L2 norm.

@@ -22,11 +22,13 @@ func sumSquaresPortable(payload []byte) (total uint64) {
 	return total
 }
 
-func expandBlocksPortable(values, blocks []byte) {
-	for ; len(blocks) > 0; values, blocks = values[quantizedSize*compactBlockLength:], blocks[CompactBlockSize:] {
+func expandBlocksPortable(values, blocks []byte, factorBits int) {
+	for ; len(blocks) > 0; blocks = blocks[CompactBlockSize:] {
 		step := binary.LittleEndian.Uint16(blocks)
-		for i, factor := range blocks[quantizedSize:CompactBlockSize] {
-			binary.LittleEndian.PutUint16(values[quantizedSize*i:], step*uint16(int8(factor)))
+		for endBit := factorBits; endBit <= 8; endBit, values = endBit+factorBits, values[quantizedSize*factorByteCount:] {
+			for i, factors := range blocks[quantizedSize:CompactBlockSize] {
+				binary.LittleEndian.PutUint16(values[quantizedSize*i:], step*uint16(int8(factors<<(8-endBit))>>(8-factorBits)))
+			}
 		}
 	}
 }

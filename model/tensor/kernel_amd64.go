@@ -27,6 +27,11 @@ func sumSquaresAVX2(payload []byte) uint64
 //go:noescape
 func expandBlocksAVX2(values, blocks []byte)
 
+// expandNibbleBlocksAVX2 is expandBlocksAVX2 for factors of 4 bits.
+//
+//go:noescape
+func expandNibbleBlocksAVX2(values, blocks []byte)
+
 func computeCallValueCount(valueCount int) int {
 	return min(valueCount&^(blockValueCount-1), maxCallValueCount)
 }
@@ -49,10 +54,15 @@ func sumSquares(payload []byte) (total uint64) {
 	return total + sumSquaresPortable(payload)
 }
 
-func expandBlocks(values, blocks []byte) {
-	if blockCount := len(blocks) / CompactBlockSize; cpu.X86.HasAVX2 && blockCount > 0 {
-		expandBlocksAVX2(values[:quantizedSize*compactBlockLength*blockCount], blocks[:CompactBlockSize*blockCount])
-		return
+func expandBlocks(values, blocks []byte, factorBits int) {
+	blockCount := len(blocks) / CompactBlockSize
+	values, blocks = values[:quantizedSize*8*factorByteCount/factorBits*blockCount], blocks[:CompactBlockSize*blockCount]
+	switch {
+	case !cpu.X86.HasAVX2 || blockCount == 0:
+		expandBlocksPortable(values, blocks, factorBits)
+	case factorBits == 8:
+		expandBlocksAVX2(values, blocks)
+	default:
+		expandNibbleBlocksAVX2(values, blocks)
 	}
-	expandBlocksPortable(values, blocks)
 }

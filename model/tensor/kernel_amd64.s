@@ -89,3 +89,37 @@ loop:
 	JNZ          loop
 	VZEROUPPER
 	RET
+
+// EXPAND_THIRTY_TWO stores Y0 times the low halves of the bytes of group index, and 128 values later their high halves.
+#define EXPAND_THIRTY_TWO(index) \
+	VPMOVSXBW (2+index*16)(SI), Y1; \
+	VPSLLW    $12, Y1, Y2;          \
+	VPSRAW    $12, Y2, Y2;          \
+	VPSRAW    $4, Y1, Y1;           \
+	VPMULLW   Y0, Y2, Y2;           \
+	VPMULLW   Y0, Y1, Y1;           \
+	VMOVDQU   Y2, (index*32)(DI);   \
+	VMOVDQU   Y1, (256+index*32)(DI)
+
+// func expandNibbleBlocksAVX2(values, blocks []byte)
+TEXT ·expandNibbleBlocksAVX2(SB), NOSPLIT, $0-48
+	MOVQ values_base+0(FP), DI
+	MOVQ blocks_base+24(FP), SI
+	MOVQ blocks_len+32(FP), CX
+
+loop:
+	VPBROADCASTW (SI), Y0
+	EXPAND_THIRTY_TWO(0)
+	EXPAND_THIRTY_TWO(1)
+	EXPAND_THIRTY_TWO(2)
+	EXPAND_THIRTY_TWO(3)
+	EXPAND_THIRTY_TWO(4)
+	EXPAND_THIRTY_TWO(5)
+	EXPAND_THIRTY_TWO(6)
+	EXPAND_THIRTY_TWO(7)
+	ADDQ         $130, SI
+	ADDQ         $512, DI
+	SUBQ         $130, CX
+	JNZ          loop
+	VZEROUPPER
+	RET

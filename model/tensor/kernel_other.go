@@ -6,4 +6,6 @@ func addScaled(sum []int64, payload []byte, weight int64) { addScaledPortable(su
 
 func sumSquares(payload []byte) uint64 { return sumSquaresPortable(payload) }
 
-func expandBlocks(values, blocks []byte) { expandBlocksPortable(values, blocks) }
+func expandBlocks(values, blocks []byte, factorBits int) {
+	expandBlocksPortable(values, blocks, factorBits)
+}

@@ -78,12 +78,15 @@ func (f UpdateFormat) AddUpdate(sum Sum, payload []byte, scaleExponent uint8, we
 // AddParts is AddUpdate for a payload that is split at multiples of CompactBlockSize.
 func (f UpdateFormat) AddParts(sum Sum, parts [][]byte, scaleExponent uint8, weight int64) {
 	for index, values := range f.iterateValues(parts) {
-		multiplier := weight
-		if index < f.ParameterCount {
-			multiplier <<= f.MaxScaleExponent - scaleExponent
-		}
-		sum[index:][:len(values)/quantizedSize].AddUpdate(values, multiplier)
+		f.addValues(sum, index, values, scaleExponent, weight)
 	}
+}
+
+func (f UpdateFormat) addValues(sum Sum, index int, values []byte, scaleExponent uint8, weight int64) {
+	if index < f.ParameterCount {
+		weight <<= f.MaxScaleExponent - scaleExponent
+	}
+	sum[index:][:len(values)/quantizedSize].AddUpdate(values, weight)
 }
 
 // MergeShare adds sign times the sum in an aggregator's reply to sum. An aggregator of cluster

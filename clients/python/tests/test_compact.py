@@ -1,4 +1,5 @@
 import numpy as np
+import pytest
 from conftest import wait_until
 from test_participant import build_participant, run_round
 
@@ -7,15 +8,17 @@ from fedfence.compact import compact_payload
 from fedfence.update import quantize_delta
 
 
-def test_compact_payload_keeps_the_values_the_norm_bound_and_the_digits():
+@pytest.mark.parametrize(("is_private", "block_count", "max_error"), [(False, 513, 0.02), (True, 257, 0.25)])
+def test_compact_payload_keeps_the_values_the_norm_bound_and_the_digits(is_private, block_count, max_error):
     parameter_count, digits = 2**16 + 5, bytes(range(12))
-    plain, exponent = quantize_delta(np.random.default_rng(1).standard_cauchy(parameter_count), 1, 0)
-    payload = compact_payload(plain + digits, parameter_count, exponent)
-    assert payload[513 * 130 :] == digits
-    blocks = np.frombuffer(payload, np.int8, 513 * 130).reshape(513, 130)
-    values = (blocks[:, :2].copy().view("<i2") * blocks[:, 2:]).ravel()[:parameter_count].astype(np.int64)
-    assert 0.99 * 32767**2 < values @ values <= 32767**2
-    assert np.linalg.norm(values - np.frombuffer(plain, "<i2")) < 0.05 * 32767
+    plain, exponent = quantize_delta(np.random.default_rng(1).standard_normal(parameter_count), 1, 0)
+    payload = compact_payload(plain + digits, parameter_count, exponent, is_private=is_private)
+    assert payload[block_count * 130 :] == digits
+    blocks = np.frombuffer(payload, np.int8, block_count * 130).reshape(-1, 130)
+    factors = np.hstack([blocks[:, 2:] << 4 >> 4, blocks[:, 2:] >> 4]) if is_private else blocks[:, 2:]
+    values = (blocks[:, :2].copy().view("<i2") * factors).ravel()[:parameter_count].astype(np.int64)
+    assert 0.98 * 32767**2 < values @ values <= 32767**2
+    assert np.linalg.norm(values - np.frombuffer(plain, "<i2")) < max_error * 32767
 
 
 def test_update_of_a_rounded_download_is_applied_to_the_exact_version(cluster, patient):

@@ -74,6 +74,9 @@ type Entry struct {
 	size   int
 }
 
+// IsUncopied reports whether the parts of the entry's Buffer stay valid until the Log is released.
+func (e Entry) IsUncopied() bool { return e.parts != nil }
+
 // RetainBuffer takes the blocks of a buffer that is within the budget, and copies any other.
 // The buffer stays readable until it or the log is released.
 func (l *Log) RetainBuffer(buffer *Buffer) (Entry, error) {

@@ -71,6 +71,7 @@ func (r *round) fillSum(response *fedfencev1.CollectResponse, contributors, base
 		return
 	}
 	response.Contributors, response.ScaleExponent = consent.MarshalBitmap(contributors), uint32(r.format.MaxScaleExponent)
+	r.addPendingUpdates()
 	sum, removed := r.sum, roaring.AndNot(r.contributors, contributors)
 	response.TotalWeight = r.totalWeight
 	for mandate := range roaring.Values(removed) {

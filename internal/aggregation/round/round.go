@@ -13,6 +13,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+// maxPendingBytes of payloads take a few milliseconds to add.
+const maxPendingBytes = 4 << 20
+
 // round is one aggregator's share of an open round.
 type round struct {
 	info           *fedfencev1.Round
@@ -43,7 +46,9 @@ type round struct {
 	excluded     *roaring.Bitmap
 	clipped      *roaring.Bitmap
 	sum          tensor.Sum
-	totalWeight  uint64
+	// pending are updates in the log that count as part of sum, and are added before it is read.
+	pending     []tensor.WeightedUpdate
+	totalWeight uint64
 	// failure is the cause of a subtraction that could not be done, or of the round's end.
 	failure error
 }
@@ -93,9 +98,18 @@ func (r *round) addUpdate(upload *protocol.Upload, payload *retention.Buffer, di
 	if isClipped {
 		r.clipped.Add(upload.Mandate)
 	}
-	r.format.AddParts(r.sum, payload.GetParts(), upload.ScaleExponent, int64(upload.Weight))
+	r.pending = append(r.pending, tensor.WeightedUpdate{Parts: payload.GetParts(), ScaleExponent: upload.ScaleExponent, Weight: int64(upload.Weight)})
+	if !entry.IsUncopied() || len(r.pending)*payload.GetSize() >= maxPendingBytes {
+		r.addPendingUpdates()
+	}
 	r.totalWeight += uint64(upload.Weight)
 	return nil
+}
+
+func (r *round) addPendingUpdates() {
+	r.format.AddBatch(r.sum, r.pending)
+	clear(r.pending)
+	r.pending = r.pending[:0]
 }
 
 // excludeUpdate removes a mandate's update from the round for good, if it has one.
@@ -142,6 +156,6 @@ func (r *round) hasContributors() bool {
 func (r *round) discardUpdates() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.closed, r.failure = true, ErrRoundEnded
+	r.closed, r.failure, r.pending = true, ErrRoundEnded, nil
 	r.log.ReleaseBlocks()
 }

@@ -66,12 +66,13 @@ func (a *Aggregator) acceptUpload(upload *protocol.Upload, payload *retention.Bu
 	if refusal != nil {
 		return refusal
 	}
+	upload.QueryKind = r.info.GetQuery().GetKind()
+	// The hash comes first, because it is slow enough to load the payload into the cache at no cost.
+	signed := upload.EncodeSignedMessage(a.config.Cluster, payload.ComputeHash())
 	isValid, isClipped := r.format.MeasureNorm(payload.GetParts(), upload.ScaleExponent)
 	if !isValid {
 		return newRefusal(protocol.CodeNormExceeded, "the update's L2 norm exceeds the study's bound of %d steps", int64(tensor.MaxQuantized)<<upload.ScaleExponent)
 	}
-	upload.QueryKind = r.info.GetQuery().GetKind()
-	signed := upload.EncodeSignedMessage(a.config.Cluster, payload.ComputeHash())
 	if !a.config.Environment.VerifySignature(protocol.SignedMessage{Key: upload.Key, Message: signed, Signature: upload.Signature[:]}) {
 		return newRefusal(protocol.CodeBadSignature, "the signature does not match the update")
 	}

@@ -12,6 +12,9 @@ const (
 	// MaxNorm is the bound on the L2 norm of a quantized update.
 	MaxNorm = math.MaxInt16
 
+	// From minCompactParameterCount on, seeded values must fit 4 bits, because devices round any others randomly.
+	minCompactParameterCount = 1 << 16
+
 	// laneOnes has a 1 in each of the four 16-bit lanes of a word.
 	laneOnes     = 0x0001_0001_0001_0001
 	laneSignBits = laneOnes << 15
@@ -46,6 +49,9 @@ type SeededUpdate struct {
 // NewSeededUpdate returns the update for a model of 1 to 2^27 parameters.
 func NewSeededUpdate(seed uint64, study uint32, round uint64, mandate uint32, parameterCount int) SeededUpdate {
 	maxMagnitude := max(2, uint(MaxNorm/math.Sqrt(float64(parameterCount))))
+	if parameterCount >= minCompactParameterCount {
+		maxMagnitude = min(maxMagnitude, 8)
+	}
 	bias := uint64(1) << (bits.Len(maxMagnitude) - 1)
 	return SeededUpdate{
 		key:  deriveKey(seed, uint64(study), round, uint64(mandate)),
@@ -91,14 +97,23 @@ func SampleCoordinates(seed uint64, study uint32, round uint64, parameterCount i
 // ExpandPayload returns the int16 values of a plain or compact payload without statistics.
 // It shares no code with the servers' decoder.
 func ExpandPayload(payload []byte, parameterCount int) []byte {
-	const blockLength, stepSize = 128, 2
+	const factorByteCount, stepSize = 128, 2
 	if len(payload) >= 2*parameterCount {
 		return payload
 	}
-	values := make([]byte, 0, 2*parameterCount)
+	blockLength, values := factorByteCount, make([]byte, 0, 2*parameterCount)
+	if len(payload) < parameterCount {
+		blockLength *= 2
+	}
 	for i := range parameterCount {
-		block := payload[i/blockLength*(stepSize+blockLength):]
-		values = binary.LittleEndian.AppendUint16(values, binary.LittleEndian.Uint16(block)*uint16(int8(block[stepSize+i%blockLength])))
+		block := payload[i/blockLength*(stepSize+factorByteCount):]
+		factor := int8(block[stepSize+i%factorByteCount])
+		if i%blockLength >= factorByteCount {
+			factor >>= 4
+		} else if blockLength > factorByteCount {
+			factor = factor << 4 >> 4
+		}
+		values = binary.LittleEndian.AppendUint16(values, binary.LittleEndian.Uint16(block)*uint16(factor))
 	}
 	return values
 }

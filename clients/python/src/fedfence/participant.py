@@ -220,7 +220,9 @@ class Participant:
                 update, training_error = Update(bytes(2 * assignment.count_clipped_values())), error
             payload = update.payload
             if allows_compact_payload(assignment):
-                payload = compact_payload(payload, assignment.count_clipped_values(), update.scale_exponent)
+                payload = compact_payload(
+                    payload, assignment.count_clipped_values(), update.scale_exponent, is_private=assignment.charge > 0
+                )
             body = signer.encode_upload(assignment, update.weight, payload, update.scale_exponent)
             self._device.upload_update(selection, body, check_cancellation)
             return Outcome(

@@ -51,7 +51,7 @@ func newHandler(run *config.Run) (*handler, error) {
 		if err != nil {
 			return nil, err
 		}
-		format := tensor.UpdateFormat{ParameterCount: definition.ParameterCount}
+		format := tensor.UpdateFormat{ParameterCount: definition.ParameterCount, Charge: protocol.DefaultPrivacyCharge}
 		h.studies = append(h.studies, &study{Study: definition, format: format, model: model, modelHash: sha256.Sum256(model)})
 	}
 	return h, nil
@@ -91,7 +91,7 @@ func (h *handler) getOpenRound(studyID uint32) (*study, *floorRound, *protocol.R
 		task := protocol.Task{
 			Round: number, CloseTimeMs: GetRound(h.run, s.Study, number).GetCloseTimeMs(), TermsVersion: 1, Scope: setup.GetScope(),
 			ParentVersion: number - 1, ParentModelHash: s.modelHash, ParameterCount: uint32(s.ParameterCount),
-			ClipNorm: setup.ClipNorm, MaxWeight: plan.MaxWeight, Model: tensor.EncodeDownload(s.model),
+			ClipNorm: setup.ClipNorm, MaxWeight: plan.MaxWeight, Charge: s.format.Charge, Model: tensor.EncodeDownload(s.model),
 		}
 		s.round = &floorRound{number: number, task: task.AppendV2(nil), sum: make(tensor.Sum, s.ParameterCount)}
 	}
