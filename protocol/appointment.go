@@ -3,7 +3,6 @@ package protocol
 import (
 	"bytes"
 	"encoding/hex"
-	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -34,16 +33,22 @@ const standbyPrefix = "standby/"
 // that does not need the device, or whose link has no capacity for it, then ends the connection before the key exchange.
 func FormatStandbyProtocol(token []byte) string { return standbyPrefix + hex.EncodeToString(token) }
 
-// ParseStandbyProtocol returns the token among the ALPN names, or nil.
-func ParseStandbyProtocol(names []string) []byte {
-	for _, name := range names {
-		if text, ok := strings.CutPrefix(name, standbyPrefix); ok {
-			if token, err := hex.DecodeString(text); err == nil {
-				return token
-			}
-		}
+// FindStandbyToken returns the token of the first standby ALPN name in the bytes of a ClientHello, or nil.
+// It need not parse the message, because the aggregator authenticates the token.
+func FindStandbyToken(clientHello []byte) []byte {
+	start := bytes.Index(clientHello, []byte(standbyPrefix))
+	if start < 1 {
+		return nil
 	}
-	return nil
+	var name []byte
+	if in := cryptobyte.String(clientHello[start-1:]); !readPrefixed(&in, &name) || len(name) < len(standbyPrefix) {
+		return nil
+	}
+	token, err := hex.AppendDecode(nil, name[len(standbyPrefix):])
+	if err != nil {
+		return nil
+	}
+	return token
 }
 
 // Append appends the binary encoding.

@@ -42,6 +42,8 @@ type Config struct {
 	Handler Handler
 	// TLS must not be used elsewhere: ServeListener changes it.
 	TLS *tls.Config
+	// DeclinesToken, if not nil, reports whether to reset a connection whose ClientHello has this standby token.
+	DeclinesToken func(token []byte) bool
 	// UploadBudgetBytes bounds the memory of the uploads that are being received.
 	UploadBudgetBytes int64
 	// Retention, if not nil, supplies that memory, so that the Handler can retain a payload without a copy.
@@ -78,12 +80,9 @@ type server struct {
 	// maxKeptCount is the number of open connections above which none is kept
 	// alive. The rest of the limit serves devices that come back to upload.
 	maxKeptCount int
-	requests     *prometheus.CounterVec
+	metrics      *metrics
 	bufferPool   sync.Pool
 }
-
-// acceptedOutcome labels a request that was not refused.
-const acceptedOutcome = "accepted"
 
 // ServeListener serves a listener of netconn.ListenTCP until ctx ends, and closes it.
 func ServeListener(ctx context.Context, listener *net.TCPListener, config Config) error {
@@ -99,16 +98,9 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 		Config: config, ctx: ctx, maxKeptCount: connectionLimit * 9 / 10,
 		uploadBudget:  admission.NewBudget(max(config.UploadBudgetBytes, maxUploadSize)),
 		ticketUploads: admission.NewKeyedLimit[protocol.MAC](maxUploadsPerTicket),
-		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "fedfence_aggregator_device_requests_total", Help: "Device requests by path and outcome.",
-		}, []string{"path", "outcome"}),
-		bufferPool: sync.Pool{New: func() any { return newRequestBuffers() }},
+		metrics:       newMetrics(config.Metrics),
+		bufferPool:    sync.Pool{New: func() any { return newRequestBuffers() }},
 	}
-	// A series that appears only with the first request has no rate until then.
-	for _, r := range routes {
-		s.requests.WithLabelValues(r.path, acceptedOutcome)
-	}
-	config.Metrics.MustRegister(s.requests)
 	// Small first records let a browser start rendering early. A device needs the whole model.
 	config.TLS.DynamicRecordSizingDisabled = true
 	if err := poller.ServeListener(ctx, listener, poller.Config{

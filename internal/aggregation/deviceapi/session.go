@@ -25,7 +25,8 @@ var errDone = errors.New("connection is not kept alive")
 // session is one device connection.
 type session struct {
 	*server
-	conn        *poller.Conn
+	conn *poller.Conn
+	// tls is nil before the handshake.
 	tls         *tls.Conn
 	servedCount int
 }
@@ -60,13 +61,15 @@ func newRequestBuffers() *requestBuffers {
 }
 
 func (s *server) newSession(conn *poller.Conn) poller.Session {
-	return (&session{server: s, conn: conn, tls: tls.Server(conn, s.TLS)}).serveRequests
+	return (&session{server: s, conn: conn}).serveRequests
 }
 
 // serveRequests answers requests until the connection is idle or ends.
 func (s *session) serveRequests() error {
-	if err := s.tls.Handshake(); err != nil {
-		return err
+	if s.tls == nil {
+		if err := s.runHandshake(); err != nil {
+			return err
+		}
 	}
 	buffers := s.bufferPool.Get().(*requestBuffers)
 	defer s.bufferPool.Put(buffers)
@@ -90,11 +93,7 @@ func (s *session) serveRequests() error {
 
 func (s *session) serveRequest(buffers *requestBuffers) error {
 	path, selection, refusal := s.handleRequest(buffers)
-	outcome := acceptedOutcome
-	if refusal != nil {
-		outcome = string(refusal.Code)
-	}
-	s.requests.WithLabelValues(path, outcome).Inc()
+	s.metrics.countRequest(path, refusal)
 	// A client that is still sending would see a reset instead of the refusal.
 	if buffers.unreadSize > 0 {
 		if _, err := buffers.reader.Discard(buffers.unreadSize); err != nil {

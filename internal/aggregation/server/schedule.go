@@ -2,8 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,7 +11,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/internal/base/poller"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
-	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -49,20 +46,6 @@ func (s *server) sendSyncCall(ctx context.Context, call round.SyncCall) *fedfenc
 		s.config.Logger.Debug("bookings not synchronized", "aggregator", peer.Name, "error", err)
 	}
 	return response
-}
-
-var errDeclined = errors.New("the round does not need the device, or the link has no capacity for it")
-
-// screenHandshake is a tls.Config.GetConfigForClient that ends a handshake before its key exchange.
-func (s *server) screenHandshake(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
-	if s.aggregator.DeclinesToken(protocol.ParseStandbyProtocol(hello.SupportedProtos)) {
-		err = errDeclined
-		// A reset in place of the alert saves three of seven packets.
-		if conn, ok := hello.Conn.(interface{ ResetOnClose() }); ok {
-			conn.ResetOnClose()
-		}
-	}
-	return nil, err
 }
 
 func (s *server) reportLoad(load poller.Load) {

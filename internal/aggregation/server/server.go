@@ -90,7 +90,7 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	}
 	s := newServer(config, store, files)
 	s.restoreState()
-	devicePort.TLS.GetConfigForClient = s.screenHandshake
+	devicePort.DeclinesToken = s.aggregator.DeclinesToken
 	defer s.aggregator.Close()
 	defer s.ledger.httpClient.CloseIdleConnections()
 	defer s.peers.httpClient.CloseIdleConnections()

@@ -77,12 +77,20 @@ func (c *Conn) MarkBusy() {
 	c.idle, c.hasRequest = false, true
 }
 
-// Read implements net.Conn.
-func (c *Conn) Read(p []byte) (int, error) {
+// PeekInput returns at least one byte of input without consuming it. The bytes are valid until the next Read.
+func (c *Conn) PeekInput() ([]byte, error) {
 	if len(c.input) == 0 {
 		if err := c.fillInput(); err != nil {
-			return 0, err
+			return nil, err
 		}
+	}
+	return c.input, nil
+}
+
+// Read implements net.Conn.
+func (c *Conn) Read(p []byte) (int, error) {
+	if _, err := c.PeekInput(); err != nil {
+		return 0, err
 	}
 	count := copy(p, c.input)
 	if c.input = c.input[count:]; len(c.input) == 0 {

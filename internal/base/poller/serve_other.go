@@ -64,6 +64,9 @@ func (*socket) HasClientLeft() bool { return false }
 // EvictIfStalled implements admission.Holder. Only Config.StallTimeout applies here.
 func (*socket) EvictIfStalled() bool { return false }
 
+// ResetOnClose does nothing here: the connection closes as usual.
+func (*socket) ResetOnClose() {}
+
 func (s *socket) beginRequest(bool) { s.isBetweenRequests = false }
 
 func (s *socket) endRequest() { s.isBetweenRequests = true }

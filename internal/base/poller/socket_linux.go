@@ -23,8 +23,10 @@ type socket struct {
 	events uint32
 	// drained is set when the last read emptied the kernel's buffer, so that
 	// another can succeed only after an event.
-	drained  bool
-	progress netconn.Progress
+	drained bool
+	// extraFlags are those of each send and receive.
+	extraFlags uintptr
+	progress   netconn.Progress
 	// A timeout applies only while waitsForClient is set.
 	waitsForClient, isBetweenRequests, hasTimedOut atomic.Bool
 	// hungUp is set once the peer has closed. No event follows that one.
@@ -115,7 +117,8 @@ func (s *socket) awaitInput(idle bool) error {
 // transferBytes makes a raw system call. It cannot block, so telling the scheduler
 // would only make it hand the thread's work to another thread.
 func (s *socket) transferBytes(trap uintptr, p []byte) (int, unix.Errno) {
-	count, _, errno := unix.RawSyscall6(trap, uintptr(s.descriptor), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+	flags := unix.MSG_NOSIGNAL | s.extraFlags
+	count, _, errno := unix.RawSyscall6(trap, uintptr(s.descriptor), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
 	return int(count), errno
 }
 
@@ -159,11 +162,20 @@ func (s *socket) sendBytes(p []byte) error {
 	return nil
 }
 
-// sendLastBytes ignores errors, because the peer may be gone already.
+// sendLastBytes puts the end of the output and the FIN in one packet. A close alone would discard
+// that output if input is unread. Errors are ignored, because the peer may be gone already.
 func (s *socket) sendLastBytes(flush func() error) {
-	netconn.DelayOutputUntilClose(s.descriptor)
+	s.extraFlags = unix.MSG_MORE
 	_ = flush()
 	unix.RawSyscallNoError(unix.SYS_SHUTDOWN, uintptr(s.descriptor), unix.SHUT_WR, 0)
+}
+
+// ResetOnClose makes the close end the connection with a single packet.
+func (s *socket) ResetOnClose() {
+	linger := unix.Linger{Onoff: 1}
+	// After a failure the connection closes as usual.
+	_, _, _ = unix.RawSyscall6(
+		unix.SYS_SETSOCKOPT, uintptr(s.descriptor), unix.SOL_SOCKET, unix.SO_LINGER, uintptr(unsafe.Pointer(&linger)), unsafe.Sizeof(linger), 0)
 }
 
 // closeSocket also removes the descriptor from the epoll set.

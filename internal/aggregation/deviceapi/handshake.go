@@ -1,0 +1,34 @@
+package deviceapi
+
+import (
+	"crypto/tls"
+	"errors"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+var errDeclined = errors.New("the round does not need the device, or the link has no capacity for it")
+
+// runHandshake sets s.tls, unless the device is declined. A token that has not arrived
+// with the first input is ignored, and its check-in gets a refusal instead.
+func (s *session) runHandshake() error {
+	clientHello, err := s.conn.PeekInput()
+	if token := protocol.FindStandbyToken(clientHello); token != nil && s.DeclinesToken != nil && s.DeclinesToken(token) {
+		// A reset in place of an alert saves three of seven packets.
+		s.conn.ResetOnClose()
+		s.metrics.declinedHandshakes.Inc()
+		return errDeclined
+	}
+	if s.tls = tls.Server(s.conn, s.TLS); err == nil {
+		err = s.tls.Handshake()
+	}
+	switch {
+	case err != nil:
+		s.metrics.failedHandshakes.Inc()
+	case s.tls.ConnectionState().DidResume:
+		s.metrics.resumedHandshakes.Inc()
+	default:
+		s.metrics.fullHandshakes.Inc()
+	}
+	return err
+}

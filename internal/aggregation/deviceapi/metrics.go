@@ -1,0 +1,42 @@
+package deviceapi
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+type metrics struct {
+	requests *prometheus.CounterVec
+	// acceptedRequests has the frequent series of requests, by path.
+	acceptedRequests map[string]prometheus.Counter
+
+	fullHandshakes, resumedHandshakes, declinedHandshakes, failedHandshakes prometheus.Counter
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	requests := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "fedfence_aggregator_device_requests_total", Help: "Device requests by path and outcome.",
+	}, []string{"path", "outcome"})
+	handshakes := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "fedfence_aggregator_device_handshakes_total", Help: "Device connections by the outcome of their TLS handshake.",
+	}, []string{"outcome"})
+	registry.MustRegister(requests, handshakes)
+	m := &metrics{
+		requests: requests, acceptedRequests: make(map[string]prometheus.Counter),
+		fullHandshakes: handshakes.WithLabelValues("full"), resumedHandshakes: handshakes.WithLabelValues("resumed"),
+		declinedHandshakes: handshakes.WithLabelValues("declined"), failedHandshakes: handshakes.WithLabelValues("failed"),
+	}
+	for _, r := range routes {
+		m.acceptedRequests[r.path] = requests.WithLabelValues(r.path, "accepted")
+	}
+	return m
+}
+
+func (m *metrics) countRequest(path string, refusal *protocol.Refusal) {
+	if refusal == nil {
+		m.acceptedRequests[path].Inc()
+	} else {
+		m.requests.WithLabelValues(path, string(refusal.Code)).Inc()
+	}
+}
