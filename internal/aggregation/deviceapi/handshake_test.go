@@ -40,8 +40,8 @@ func TestOnlyDeclinedTokensEndTheHandshakeAndOutcomesAreCounted(t *testing.T) {
 		_, err = conn.Read(make([]byte, 1))
 		return err
 	}
-	require.NoError(t, sendRequest("needed"))
 	require.Error(t, sendRequest("surplus"))
+	require.NoError(t, sendRequest("needed"))
 	require.NoError(t, sendRequest("needed"))
 	require.NoError(t, sendRequest(""))
 

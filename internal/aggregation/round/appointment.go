@@ -87,8 +87,8 @@ func (a *Aggregator) parseProof(v *visit, proof []byte) schedule.Booking {
 func (a *authenticator) computeProofMAC(study uint32, record []byte) protocol.MAC {
 	var padded [24]byte
 	copy(padded[:], record)
-	binary.BigEndian.PutUint32(padded[20:], study)
-	return a.computeMAC(proofFormat, a.cluster, binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:]), binary.BigEndian.Uint64(padded[16:]))
+	readWord := binary.BigEndian.Uint64
+	return a.computeMAC(proofFormat, a.cluster, uint64(study), readWord(padded[:]), readWord(padded[8:]), readWord(padded[16:]))
 }
 
 // newUnbookedAppointment returns an appointment for a device that no round can select at present.

@@ -2,18 +2,22 @@ package schedule
 
 import (
 	"crypto/sha256"
+	"math"
 	"math/rand/v2"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // FirstAppointments are those that a study's patients get if they check in, in
-// a fixed pseudorandom order, before its first round. In a benchmark cluster the
+// a fixed pseudorandom order, before its first round. In a study that aligns turns, they
+// are each phase's next turn, as at any later time. In a benchmark cluster the
 // aggregators and the load generators both compute them, which spares the setup
 // millions of check-ins. Their key is therefore public.
 type FirstAppointments struct {
 	// AssumedLoad is that of the study's Allocation. A higher value only omits standby appointments.
 	AssumedLoad float64
+	// StartTimeMs is the study's start time.
+	StartTimeMs int64
 
 	key                       Key
 	studyID                   uint32
@@ -62,6 +66,7 @@ func (f *FirstAppointments) Get(mandateIndex uint32, device protocol.ID) protoco
 func (f *FirstAppointments) AddBookings(s *Schedule, devices []protocol.ID, startTimeMs int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	f.StartTimeMs = startTimeMs
 	for index, device := range devices {
 		booking := f.getBooking(uint32(index), f.key.ComputeDraw(device, 0))
 		booking.TimeMs += startTimeMs
@@ -74,13 +79,22 @@ func (f *FirstAppointments) getBooking(mandateIndex uint32, draw Draw) Booking {
 	if f.enrolledCount <= f.cohortSize {
 		return Booking{TimeMs: f.timing.getUncontendedTime(f.enrolledCount, draw.Time)}
 	}
-	index, plan := int(f.ranks[mandateIndex]), Plan{Timing: f.timing, CohortSize: f.cohortSize}
+	plan := Plan{Timing: f.timing, CohortSize: f.cohortSize}
+	// index counts the turns before the patient's, and rank only those that are first turns.
+	index, fraction := int(f.ranks[mandateIndex]), draw.Time
+	rank := index
+	if a, isAligned := plan.getAlignment(f.enrolledCount); isAligned {
+		a.NextOpenMs = f.StartTimeMs
+		slot, alignedFraction := a.findTurn(draw.Phase, draw, math.MinInt64)
+		index, fraction = (slot-1)*f.cohortSize+int(alignedFraction*float64(f.cohortSize)), alignedFraction
+		rank = a.countFirstTurns(index)
+	}
 	slot, firstStandbyEnd := 1+index/f.cohortSize, f.cohortSize+plan.getStandbyLimit(1, initialAttendance, 0)
-	b := Booking{TimeMs: plan.getTurnTime(slot, draw.Time)}
+	b := Booking{TimeMs: plan.getTurnTime(slot, fraction), Phase: draw.Phase}
 	switch {
 	case slot == 1:
-	case index < firstStandbyEnd:
-		if plan.AssumedLoad = f.AssumedLoad; index < f.cohortSize+plan.getStandbyLimit(1, initialAttendance, 0) {
+	case rank < firstStandbyEnd:
+		if plan.AssumedLoad = f.AssumedLoad; rank < f.cohortSize+plan.getStandbyLimit(1, initialAttendance, 0) {
 			plan.setStandbyTime(&b, 1, draw)
 		}
 	case index < max((slot-1)*f.cohortSize, firstStandbyEnd)+plan.getStandbyLimit(slot-1, initialAttendance, 0):

@@ -10,7 +10,7 @@ import (
 )
 
 func TestFirstCohortIsSpreadOverAllMandateIndexes(t *testing.T) {
-	const enrolledCount, cohortSize, blockSize, durationMs = 30_000, 3000, 1000, 10_000
+	const enrolledCount, cohortSize, blockSize, durationMs = 4000, 400, 1000, 10_000
 	first := NewFirstAppointments(new(protocol.Cluster), 1, cohortSize, durationMs, enrolledCount)
 	counts, totalCount := make([]int, enrolledCount/blockSize), 0
 	for index := range uint32(enrolledCount) {
@@ -27,9 +27,9 @@ func TestFirstCohortIsSpreadOverAllMandateIndexes(t *testing.T) {
 
 func TestAlignedStudiesHaveFewerDevicesOnFirstStandby(t *testing.T) {
 	// Each study asks for 750 check-ins per second.
-	for studyCount, expectedCount := range map[int]int{1: 3450, 4: 1500, 20: 571} {
+	for studyCount, expectedCount := range map[int]int{1: 552, 4: 240, 20: 91} {
 		demands := slices.Repeat([]Demand{newDemand(3000, 0)}, studyCount)
-		first := NewFirstAppointments(new(protocol.Cluster), 1, 3000, 10_000, 9000)
+		first := NewFirstAppointments(new(protocol.Cluster), 1, 480, 10_000, 9000)
 		first.AssumedLoad = AllocateCapacity(demands[0], 0, ComputeLoad(demands[0], demands), make([]Server, 1)).AssumedLoad
 		count := 0
 		for index := range uint32(9000) {

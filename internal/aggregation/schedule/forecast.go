@@ -128,9 +128,9 @@ func (s *Schedule) forecastLate(half int, startMs, endMs, nowMs int64) float64 {
 	return max(min(total-float64(s.counts.late[half]), total*remainingFraction), 0)
 }
 
-// chooseTime sets the times of a new booking. hasWaited is set for a device that was due and not selected.
-func (s *Schedule) chooseTime(b *Booking, hasWaited bool, draw Draw, nowMs int64) {
-	c := &s.counts
+// chooseTime sets the times of the booking that replaces previous.
+func (s *Schedule) chooseTime(b *Booking, previous Booking, visit Visit, nowMs int64) {
+	c, draw, hasWaited := &s.counts, visit.Draw, !visit.IsSelected && previous.TimeMs != 0
 	if s.fitsAllPatients() {
 		b.TimeMs = s.plan.getUncontendedTime(c.covered, draw.Time)
 		return
@@ -155,9 +155,16 @@ func (s *Schedule) chooseTime(b *Booking, hasWaited bool, draw Draw, nowMs int64
 	} else {
 		slot = s.findVacancy(int(math.Round(nextLimit)), s.forecastReserve(f.remainingCount, nowMs))
 	}
-	if b.TimeMs = s.plan.getTurnTime(slot, draw.Time); hasWaited && slot == 1 {
-		b.TimeMs = s.plan.getTurnTime(slot, draw.Time*headFraction)
+	fraction := draw.Time
+	if hasWaited && slot == 1 {
+		fraction *= headFraction
 	}
+	// Filling the next round takes precedence over alignment.
+	if a, isAligned := s.plan.getAlignment(c.covered); isAligned && visit.IsSelected && slot > 1 {
+		slot, fraction = a.findTurn(b.Phase, draw, max(previous.TimeMs, nowMs))
+		slot = a.findNearbyVacancy(&c.booked, slot)
+	}
+	b.TimeMs = s.plan.getTurnTime(slot, fraction)
 	s.addStandby(b, slot, f.attendance, draw)
 }
 

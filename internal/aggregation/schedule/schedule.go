@@ -13,6 +13,7 @@
 package schedule
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"sync"
@@ -241,7 +242,7 @@ func (s *Schedule) BookNext(visit Visit, nowMs int64) Booking {
 	defer s.mu.Unlock()
 	e, c := s.getEntry(visit.Patient), &s.counts
 	previous := e.Booking
-	next := Booking{Round: c.Round, SelectionCount: previous.SelectionCount}
+	next := Booking{Round: c.Round, SelectionCount: previous.SelectionCount, Phase: cmp.Or(previous.Phase, visit.Draw.Phase)}
 	if previous.Round == c.Round {
 		next.Revision, next.Flags = previous.Revision+1, previous.Flags&^flagExpiresFirst
 	}
@@ -262,7 +263,7 @@ func (s *Schedule) BookNext(visit Visit, nowMs int64) Booking {
 	// The forecast must see this check-in, and not the appointment that it ends.
 	s.replaceEntry(e, e.replaceBooking(next))
 	if previous.TimeMs <= nowMs || isNewSelection || s.fitsAllPatients() {
-		s.chooseTime(&next, !visit.IsSelected && previous.TimeMs != 0, visit.Draw, nowMs)
+		s.chooseTime(&next, previous, visit, nowMs)
 	} else if next.TimeMs = previous.TimeMs; c.findSlot(next.TimeMs) > 1 && s.lacksStandby(1, s.forecastArrivals(nowMs).attendance) {
 		// A standby device that was not selected keeps its turn.
 		s.plan.setStandbyTime(&next, 1, visit.Draw)

@@ -31,7 +31,7 @@ func (g *generator) startInitialDevices() {
 
 func (g *generator) startStudyDevices(s *study, assumedLoad float64) {
 	appointments := schedule.NewFirstAppointments(g.run.Cluster, s.created.ID, uint32(s.CohortSize), uint32(s.RoundSeconds.ConvertToDuration().Milliseconds()), s.EnrolledCount)
-	appointments.AssumedLoad = assumedLoad
+	appointments.AssumedLoad, appointments.StartTimeMs = assumedLoad, g.getStartTimeMs(s)
 	firstOpenTime := g.startTime.Add(s.FirstOpenSeconds.ConvertToDuration())
 	for i := range s.InitialCount {
 		m := &s.memberships[i]
@@ -44,6 +44,10 @@ func (g *generator) startStudyDevices(s *study, assumedLoad float64) {
 			g.scheduleCheckIn(m)
 		}
 	}
+}
+
+func (g *generator) getStartTimeMs(s *study) int64 {
+	return g.run.StartTimeMs + s.FirstOpenSeconds.ConvertToDuration().Milliseconds()
 }
 
 // startDevice begins the check-ins of a membership that has no appointment, unless they have begun.

@@ -45,7 +45,7 @@ func (w *roundWatcher) startStudies(ctx context.Context) error {
 		if !w.plan.Shard.OwnsIndex(s.Index) {
 			continue
 		}
-		startTimeMs := w.run.StartTimeMs + s.FirstOpenSeconds.ConvertToDuration().Milliseconds()
+		startTimeMs := w.getStartTimeMs(s)
 		if _, err := w.researcher.SetStudyState(ctx, s.created.ID, fedfencev1.StudyState_STUDY_STATE_ACTIVE, startTimeMs); err != nil {
 			return fmt.Errorf("start study %d: %w", s.created.ID, err)
 		}
