@@ -142,7 +142,9 @@ func (s *Schedule) chooseTime(b *Booking, previous Booking, visit Visit, nowMs i
 		if hasWaited {
 			reservedCount = 0
 		}
-		b.TimeMs = s.plan.getWindowTime(s.findVacancy(s.getTurnCount(), reservedCount), draw.Time)
+		slot := s.findVacancy(s.getTurnCount(), reservedCount)
+		b.TimeMs = s.plan.getWindowTime(slot, draw.Time)
+		s.addRecoveryStandby(b, slot, draw)
 		return
 	}
 	f := s.forecastArrivals(nowMs)

@@ -84,8 +84,10 @@ func (s *Schedule) SetPlan(plan Plan, nowMs int64) {
 		s.fullThroughSlot = 0
 	}
 	s.plan = plan
+	// A recount reads every entry, so it ignores a round that opens slightly late.
+	const maxShift = 0.08
 	shiftMs := plan.NextOpenMs - s.counts.NextOpenMs
-	if !s.isCounted || plan.Round != s.counts.Round || plan.DurationMs != s.counts.DurationMs || max(shiftMs, -shiftMs) > plan.scaleDuration(windowStart) {
+	if !s.isCounted || plan.Round != s.counts.Round || plan.DurationMs != s.counts.DurationMs || max(shiftMs, -shiftMs) > plan.scaleDuration(maxShift) {
 		s.recountEntries(nowMs)
 	}
 }

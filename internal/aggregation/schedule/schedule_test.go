@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -172,4 +173,20 @@ func TestCohortsFillAfterAChangeOfTheRoundDuration(t *testing.T) {
 		}}, 1)
 		requireFullCohorts(t, e, 6)
 	}
+}
+
+func TestCohortsFillWithinThreeRoundsOfALongShortage(t *testing.T) {
+	const cohortSize, capacity, returnRound = 1000, 200, 60
+	e := runScenario(scenario{patientCount: 4000, cohortSize: cohortSize, roundCount: 75, availability: 1, onOpen: func(e *exchange, round int) {
+		// Most bookings are made a quarter into a round.
+		limit := Limit{Rate: capacity / probeFactor, Saturated: time.Hour}
+		limit.Unsaturated = time.Duration(max(4*(round-returnRound)+1, 0)) * testDurationMs / 4 * time.Millisecond
+		if e.plan.Capacity = int(min(limit.getUsableRate(testDurationMs*time.Millisecond), cohortSize)); e.plan.Capacity == cohortSize {
+			e.plan.Capacity = Unlimited
+		}
+	}}, 1)
+	for _, r := range e.rounds[returnRound-10 : returnRound] {
+		require.InEpsilon(t, capacity, r.checkInCount, 0.2)
+	}
+	requireFullCohorts(t, e, returnRound+3)
 }

@@ -93,6 +93,16 @@ func (s *Schedule) addStandby(b *Booking, slot int, attendance float64, draw Dra
 	}
 }
 
+// addRecoveryStandby is addStandby during a shortage. Only a device that checks in can be invited
+// earlier, so enough must come in each round to fill a cohort within recoveryRoundCount rounds.
+func (s *Schedule) addRecoveryStandby(b *Booking, slot int, draw Draw) {
+	const recoveryRoundCount = 3
+	earlier := max(slot-recoveryRoundCount-1, 1)
+	if slot > 1 && s.getTurnCount()+s.counts.missed+s.counts.standby.getCount(earlier) < s.plan.CohortSize/recoveryRoundCount {
+		s.plan.setStandbyTime(b, earlier, draw)
+	}
+}
+
 // NeedsStandby reports whether the check-in of a standby device is of use: the latest round
 // would admit it, or the next round would invite it. isFull is set if the latest round selects no more.
 func (s *Schedule) NeedsStandby(token Token, isFull bool, nowMs int64) bool {
