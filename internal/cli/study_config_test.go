@@ -1,16 +1,23 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/study"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
 )
 
 func TestReviewerSeesTheBudgetAndEachChangeOfTheConfiguration(t *testing.T) {
@@ -48,4 +55,42 @@ func TestReviewerSeesTheBudgetAndEachChangeOfTheConfiguration(t *testing.T) {
 
 	cli.requireSuccess("credential", "revoke", "researcher", string(created.Owner), "--yes")
 	require.Contains(t, cli.requireSuccess("study", "show", "1"), "The owner's credential is revoked")
+}
+
+func TestRunningFleetFollowsAmendmentsUntilTheBudgetEnds(t *testing.T) {
+	t.Parallel()
+	cli, servers := startRemoteCLI(t, 1)
+	e := clustertest.NewExchange(t, servers)
+	dataPath, err := filepath.Abs("../../examples/table/sample.csv")
+	require.NoError(t, err)
+	writeStudy := func(learningRate string, replacements ...string) string {
+		model := fmt.Sprintf("{architecture: logistic, label: risk, sample_data: %q, learning_rate: %s}", dataPath, learningRate)
+		return cli.writeStudy(append(replacements, "  fields: [dose, response]\n", "", "file: initial.safetensors", model)...)
+	}
+	// measureStep waits for a version with the given configuration, and returns the largest change of a parameter in it.
+	measureStep := func(durationMs uint32) (step float64) {
+		var head *fedfencev1.Version
+		e.WaitUntil("a version", func() bool {
+			head, err = e.Auditor.GetVersion(e.Context, 1, client.HeadVersion)
+			return head.GetConfig().GetDurationMs() == durationMs
+		})
+		parent, parentErr := fleet.ReadModel(e.Context, e.Auditor, &fedfencev1.Study{Id: 1}, head.GetNumber()-1)
+		child, err := fleet.ReadModel(e.Context, e.Auditor, &fedfencev1.Study{Id: 1}, head.GetNumber())
+		require.NoError(t, errors.Join(parentErr, err))
+		for i, value := range child.Parameters {
+			step = max(step, math.Abs(float64(value-parent.Parameters[i])))
+		}
+		return step
+	}
+	cli.requireSuccess("study", "create", writeStudy("0.1"))
+	fleetErrors := make(chan string, 1)
+	go func() {
+		_, stderr, _ := clustertest.RunCommand(t, e.Directory, "fleet", "--study", "1", "--data", dataPath, "--devices", "10")
+		fleetErrors <- stderr
+	}()
+	require.Greater(t, measureStep(1000), 1e-3)
+	cli.requireSuccess("study", "amend", "--yes", writeStudy("0.000001", "1s", "2s"))
+	require.Less(t, measureStep(2000), 1e-4)
+	cli.requireSuccess("study", "amend", "--yes", writeStudy("0.1", "model:", "compensation_budget: 110\nmodel:"))
+	require.Contains(t, <-fleetErrors, consent.ErrCompensationBudget.Error())
 }

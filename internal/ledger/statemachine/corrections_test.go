@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 
@@ -114,4 +115,36 @@ func TestLaterAuditPagesShowTheStudyAsOfTheFirst(t *testing.T) {
 		s.commitOperation(s.newExclusion(1))
 	}))
 	require.Equal(t, expected.String(), actual.String())
+}
+
+// BenchmarkCorrections measures the work that grows with a study's patients.
+func BenchmarkCorrections(b *testing.B) {
+	commons := loadCommons(b)
+	for _, patientCount := range []int{1000, 1_000_000} {
+		g := newGeneratedStudy(b, commons, commons.StudyGroups[0], initialPrivacy)
+		for range patientCount {
+			g.addPatient()
+		}
+		g.publishVersion()
+		b.Run(fmt.Sprint("count/", patientCount), func(b *testing.B) {
+			for b.Loop() {
+				g.ledger.CountMandates(g.ledger.ListStudies()[0], 0)
+			}
+		})
+		b.Run(fmt.Sprint("rollback/", patientCount), func(b *testing.B) {
+			rollback := &fedfencev1.Rollback{StudyId: 1, ModelHash: make([]byte, 32)}
+			for b.Loop() {
+				g.applyCommands(g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_Rollback{Rollback: rollback}}))
+			}
+		})
+		b.Run(fmt.Sprint("exclude/", patientCount), func(b *testing.B) {
+			for b.Loop() {
+				exclusion := &fedfencev1.ExcludeMandates{StudyId: 1, Reason: "test"}
+				for range maxExcludedIndexCount {
+					exclusion.Indexes = append(exclusion.Indexes, g.random.Uint32N(uint32(patientCount)))
+				}
+				g.applyCommands(g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_ExcludeMandates{ExcludeMandates: exclusion}}))
+			}
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 )
 
 // maxPendingResultCount bounds the ended rounds that wait for evaluation.
@@ -41,9 +43,12 @@ func (f *Fleet) RunTraining(ctx context.Context, handleResult func(*RoundResult)
 	// Evaluation has its own goroutine, so that it never delays the notice of a round.
 	results := make(chan *RoundResult, maxPendingResultCount)
 	group, ctx := errgroup.WithContext(ctx)
+	var followErr error
 	group.Go(func() error {
 		defer close(results)
-		return f.followRounds(ctx, results)
+		// The rounds that ended before an error are still evaluated.
+		followErr = f.followRounds(ctx, results)
+		return nil
 	})
 	group.Go(func() error {
 		for result := range results {
@@ -59,7 +64,8 @@ func (f *Fleet) RunTraining(ctx context.Context, handleResult func(*RoundResult)
 		}
 		return nil
 	})
-	return group.Wait()
+	err := group.Wait()
+	return cmp.Or(err, followErr)
 }
 
 // followRounds runs a study's devices from the first round that their mandates cover, and sends each round that ends to results.
@@ -72,6 +78,7 @@ func (f *Fleet) followRounds(ctx context.Context, results chan<- *RoundResult) e
 	for _, study := range f.studies {
 		afterPosition = min(afterPosition, study.grantPosition)
 	}
+	var budgetErr error
 	err := f.config.Reader.WatchRounds(ctx, afterPosition, func(notice *fedfencev1.Round) error {
 		study := unfinished[notice.GetStudyId()]
 		if study == nil || notice.GetOpenPosition() <= study.grantPosition {
@@ -88,11 +95,16 @@ func (f *Fleet) followRounds(ctx context.Context, results chan<- *RoundResult) e
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if notice.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
-			return nil
+		if notice.GetState() == fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
+			study.publishedCount++
 		}
-		isAtLimit := !study.AwaitsQueries && notice.GetParentVersion()+1 == study.GetConfig().GetVersionLimit()
-		if study.publishedCount++; study.publishedCount == study.VersionCount || isAtLimit {
+		isFinished, err := f.isStudyFinished(ctx, study, notice)
+		if errors.Is(err, consent.ErrCompensationBudget) {
+			budgetErr = err
+		} else if err != nil {
+			return err
+		}
+		if isFinished {
 			study.stopMembers()
 			delete(unfinished, study.GetId())
 		}
@@ -102,9 +114,26 @@ func (f *Fleet) followRounds(ctx context.Context, results chan<- *RoundResult) e
 		return nil
 	})
 	if errors.Is(err, errFinished) {
-		return nil
+		return budgetErr
 	}
 	return err
+}
+
+// isStudyFinished reports whether the fleet leaves a study after an ended round. It reads the study again,
+// because an amendment or a rollback can move its end. An exhausted compensation budget is also an error.
+func (f *Fleet) isStudyFinished(ctx context.Context, study *studyState, ended *fedfencev1.Round) (bool, error) {
+	if study.VersionCount > 0 && study.publishedCount == study.VersionCount {
+		return true, nil
+	}
+	current, err := f.config.Reader.GetStudy(ctx, study.GetId())
+	if err != nil || current.GetLastRound().GetNumber() > ended.GetNumber() {
+		return false, err
+	}
+	cause := consent.CheckOpensRounds(current, ended.GetEndTimeMs())
+	if errors.Is(cause, consent.ErrCompensationBudget) {
+		return true, fmt.Errorf("study %s: %w", study.GetName(), cause)
+	}
+	return errors.Is(cause, consent.ErrVersionLimit) && !study.AwaitsQueries, nil
 }
 
 func (f *Fleet) startMembers(ctx context.Context, members *sync.WaitGroup, study *studyState) {

@@ -45,6 +45,11 @@ function describePrivacy({ terms: { privacy }, benchmarkCluster }) {
   return benchmarkCluster ? `${description}, void on this benchmark cluster` : description;
 }
 
+function describeBudget({ config, compensationPaid, terms }) {
+  const paidFraction = (compensationPaid[terms.scope.currency] ?? 0) / config.compensationBudget;
+  return Number(config.compensationBudget) > 0 ? `${Math.floor(100 * paidFraction)}% of the compensation budget paid` : 'no compensation budget';
+}
+
 function renderHeader(study) {
   document.title = `${study.name} · Study dashboard`;
   const isBlocked = study.state === 'STUDY_STATE_ACTIVE' && !['REVIEW_STATE_UNSPECIFIED', 'REVIEW_STATE_APPROVED'].includes(study.reviewState);
@@ -53,7 +58,7 @@ function renderHeader(study) {
     createElement('img', { src: '/shared/icon.svg', alt: '', width: 32, height: 32 }),
     createElement('div', { class: 'grow' },
       createElement('h1', {}, createUserText(study.title)),
-      createElement('p', { class: 'muted' }, `${study.name} · ${state} · ${formatCount(study.parameterCount)} parameters`),
+      createElement('p', { class: 'muted' }, `${study.name} · ${state} · ${formatCount(study.parameterCount)} parameters · ${describeBudget(study)}`),
       createElement('p', { id: 'terms-summary', class: 'muted' }, `${describeReview(study)} · ${describePrivacy(study)}`)),
     createButton('download-head', 'primary', `Download version ${study.headVersion}`, () => downloadModel(study, study.headVersion)));
 }
@@ -87,14 +92,14 @@ function renderVersions(study, versions) {
   const formatIfTrained = (formatCell) => (version) => (version.round === '0' ? '–' : formatCell(version));
   renderInto('versions', createTable([
     ['Version', ({ number }) => number],
+    ['Model', ({ number }) => createButton(`download-${number}`, 'link', 'Download', () => downloadModel(study, number), { 'aria-label': `Download version ${number}` })],
     ['Published', ({ publishTimeMs }) => new Date(Number(publishTimeMs)).toLocaleString('en', { dateStyle: 'medium', timeStyle: 'medium', hourCycle: 'h23' })],
-    ['Round', ({ round, sourceVersion }) => (sourceVersion ? `Rollback to version ${sourceVersion}` : Number(round) || '–'), 'number'],
+    ['Round', ({ round, sourceVersion }) => (sourceVersion ? `Rollback to ${sourceVersion}` : Number(round) || '–'), 'number'],
     ['Contributors', formatIfTrained(({ contributorCount }) => formatCount(contributorCount)), 'number'],
     ['Open position', formatIfTrained(({ openPosition }) => openPosition), 'number'],
     ['Pinned position', ({ pinnedPosition }) => pinnedPosition, 'number'],
     ['SHA-256', ({ modelHash }) => createHash(modelHash)],
     ['Parent', ({ parentModelHash }) => createHash(parentModelHash)],
-    ['Model', ({ number }) => createButton(`download-${number}`, 'link', 'Download', () => downloadModel(study, number), { 'aria-label': `Download version ${number}` })],
   ], versions.toReversed()));
 }
 
