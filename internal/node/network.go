@@ -57,7 +57,7 @@ func (c *Config) NewServerTLSConfig() *tls.Config {
 		ClientAuth:       tls.VerifyClientCertIfGiven,
 		ClientCAs:        c.roots,
 		Time:             c.ReadClock,
-		VerifyConnection: c.refuseRevokedPeer,
+		VerifyConnection: c.verifyPeer,
 	}
 	c.useRotatingTicketKeys(config)
 	return config
@@ -92,7 +92,7 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 		ServerName:       role.GetServerName(),
 		NextProtos:       offered,
 		Time:             c.ReadClock,
-		VerifyConnection: c.refuseRevokedPeer,
+		VerifyConnection: c.verifyPeer,
 		// Peer connections are long-lived, so small initial records only add system calls.
 		DynamicRecordSizingDisabled: true,
 	})

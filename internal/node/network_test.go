@@ -96,15 +96,19 @@ func TestServerAcceptsAnonymousClientsButNotForeignCredentialsOrTLS12(t *testing
 	require.ErrorContains(t, err, "protocol version")
 }
 
-func TestSessionResumesAtAnotherNodeWithItsIdentity(t *testing.T) {
+func TestSessionResumesAtAnotherNodeOnlyWithoutACertificate(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 1, 2)
-	client := cluster.NewHTTPClient(t, pki.RoleAuditor, pki.RoleAggregator)
+	client, anonymous := cluster.NewHTTPClient(t, pki.RoleAuditor, pki.RoleAggregator), cluster.NewHTTPClient(t, "", pki.RoleAggregator)
 	getTLSConfig(client).ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	getTLSConfig(anonymous).ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	for index, aggregator := range cluster.Aggregators {
 		serveIdentity(t, aggregator)
 		text, err := fetchText(client, aggregator.Address)
 		require.NoError(t, err)
-		require.Equal(t, fmt.Sprint("HTTP/2.0 auditor/auditor resumed=", index > 0), text)
+		require.Equal(t, "HTTP/2.0 auditor/auditor resumed=false", text)
+		text, err = fetchText(anonymous, aggregator.Address)
+		require.NoError(t, err)
+		require.Contains(t, text, fmt.Sprint("resumed=", index > 0))
 	}
 }
 

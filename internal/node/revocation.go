@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -55,8 +56,12 @@ func mergeNames(first, second []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
-// refuseRevokedPeer is a tls.Config.VerifyConnection, which also runs for a resumed session.
-func (c *Config) refuseRevokedPeer(state tls.ConnectionState) error {
+// verifyPeer is a tls.Config.VerifyConnection. A certificate needs a full handshake: with a stolen ticket key,
+// a session could name any certificate, and its connection would outlast the thief's revocation.
+func (c *Config) verifyPeer(state tls.ConnectionState) error {
+	if state.DidResume && len(state.PeerCertificates) > 0 {
+		return errors.New("a session with a certificate cannot be resumed")
+	}
 	return protocol.CheckNodeCertificate(state.PeerCertificates, *c.trust.revokedNames.Load())
 }
 

@@ -25,9 +25,13 @@ func newRevocationTrust(t *testing.T, cluster *nodetest.Cluster, name string) *f
 	}
 }
 
-// startGreeter sends one byte on each TLS connection, and keeps it open.
 func startGreeter(t *testing.T, config *node.Config) {
-	listener, err := tls.Listen("tcp", config.Address, config.NewServerTLSConfig())
+	startGreeterAt(t, config.Address, config.NewServerTLSConfig())
+}
+
+// startGreeterAt sends one byte on each TLS connection, and keeps it open.
+func startGreeterAt(t *testing.T, address string, config *tls.Config) {
+	listener, err := tls.Listen("tcp", address, config)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	greetPeer := func(conn net.Conn) {
@@ -40,6 +44,12 @@ func startGreeter(t *testing.T, config *node.Config) {
 			go greetPeer(conn)
 		}
 	}()
+}
+
+func newResumingConfig(t *testing.T, cluster *nodetest.Cluster, role pki.Role) *tls.Config {
+	config := cluster.NewHTTPClient(t, role, pki.RoleAggregator).Transport.(*http.Transport).TLSClientConfig
+	config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	return config
 }
 
 func readGreeting(conn *tls.Conn, err error) (isResumed bool, _ error) {
@@ -73,8 +83,7 @@ func TestRotationEndsEveryTLSSession(t *testing.T) {
 	cluster := nodetest.NewCluster(t, 1, 2)
 	server := cluster.Aggregators[0]
 	startGreeter(t, server)
-	config := cluster.NewHTTPClient(t, "", pki.RoleAggregator).Transport.(*http.Transport).TLSClientConfig
-	config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	config := newResumingConfig(t, cluster, "")
 	requireSecondResumes := func() {
 		for _, expected := range []bool{false, true} {
 			isResumed, err := readGreeting(tls.Dial("tcp", server.Address, config))
@@ -105,4 +114,25 @@ func TestOnlyRemainingNodesGetTheSecretAndKeepItAcrossARenewal(t *testing.T) {
 	restarted := cluster.LoadNode(t, "aggregator-1")
 	restarted.ApplyTrust(trust)
 	require.Equal(t, current, restarted.GetSecrets())
+}
+
+func TestTicketKeyAloneGivesNoRole(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 1, 2)
+	server, other := cluster.Aggregators[0], cluster.Aggregators[1]
+	startGreeter(t, server)
+	// The other node writes the client's certificate into a ticket, as any holder of the ticket key could.
+	permissive := other.NewServerTLSConfig()
+	wrapSession := permissive.WrapSession
+	permissive.WrapSession = func(_ tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+		return wrapSession(tls.ConnectionState{}, session)
+	}
+	startGreeterAt(t, other.Address, permissive)
+	config := newResumingConfig(t, cluster, pki.RoleOperator)
+	for _, address := range []string{server.Address, server.Address, other.Address} {
+		isResumed, err := readGreeting(tls.Dial("tcp", address, config))
+		require.NoError(t, err)
+		require.False(t, isResumed)
+	}
+	_, err := readGreeting(tls.Dial("tcp", server.Address, config))
+	require.ErrorContains(t, err, "bad certificate")
 }

@@ -22,7 +22,7 @@ type ticketKeys struct {
 }
 
 // useRotatingTicketKeys makes config encrypt its session tickets under the key of the current period.
-// A rotation of the role's secret ends all earlier sessions: whoever has a ticket key can forge a session of any role.
+// A rotation of the role's secret ends all earlier sessions.
 func (c *Config) useRotatingTicketKeys(config *tls.Config) {
 	var cached atomic.Pointer[ticketKeys]
 	getHolder := func() *tls.Config {
@@ -34,6 +34,9 @@ func (c *Config) useRotatingTicketKeys(config *tls.Config) {
 		return &keys.holder
 	}
 	config.WrapSession = func(connection tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+		if len(connection.PeerCertificates) > 0 {
+			return []byte("not resumable"), nil // See verifyPeer.
+		}
 		return getHolder().EncryptTicket(connection, session)
 	}
 	config.UnwrapSession = func(ticket []byte, connection tls.ConnectionState) (*tls.SessionState, error) {
