@@ -48,7 +48,6 @@ func (s *ServerListSource) ConfirmList(reply *fedfencev1.HeartbeatResponse) {
 	revocations := s.trust.Load().GetRevocations()
 	for _, revocation := range revocations[max(0, len(revocations)-maxListedRevocationCount):] {
 		list.Revocations = append(list.Revocations, protocol.NodeRevocation{Name: revocation.GetName(), Signature: revocation.GetSignature()})
-		list = list.OmitServers(revocation.GetName())
 	}
 	encoded := list.EncodeHeader()
 	s.current.Store(&confirmedServerList{encoded, protocol.ComputeServerListTag(encoded), time.Now()})

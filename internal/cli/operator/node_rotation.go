@@ -131,8 +131,11 @@ func (r *rotation) awaitAdoption(ctx context.Context) (RotationRecord, error) {
 				r.record.PendingNodes = append(r.record.PendingNodes, command.UserText(names[i]))
 			}
 		}
-		if len(r.record.PendingNodes) == 0 || time.Now().After(deadline) || timeutil.Sleep(ctx, adoptionPollInterval) != nil {
+		if len(r.record.PendingNodes) == 0 || time.Now().After(deadline) {
 			return r.record, nil
+		}
+		if err := timeutil.Sleep(ctx, adoptionPollInterval); err != nil {
+			return r.record, err
 		}
 	}
 }

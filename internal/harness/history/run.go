@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math"
 	"slices"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // Never is later than every recorded time.
@@ -115,7 +117,7 @@ func (r *Run) ListOutages() []Outage {
 		applied := boundary
 		for _, fault := range r.Faults {
 			for _, name := range fault.Ledgers {
-				if fault.Start <= boundary && boundary < fault.End {
+				if fault.Start <= boundary && boundary < fault.End && !protocol.IsGateway(name) {
 					faulty[name], applied = true, max(applied, fault.Applied)
 				}
 			}

@@ -21,7 +21,7 @@ func (s operatorService) GetReplicaStatus(context.Context, *fedfencev1.GetReplic
 func (s operatorService) GetClusterStatus(ctx context.Context, _ *fedfencev1.GetClusterStatusRequest) (*fedfencev1.GetClusterStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	status, err := s.replica.SendHeartbeat(ctx, &fedfencev1.HeartbeatRequest{})
+	status, err := s.sendHeartbeat(ctx, &fedfencev1.HeartbeatRequest{})
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
@@ -66,12 +65,7 @@ func (s roundService) Heartbeat(ctx context.Context, request *fedfencev1.Heartbe
 	if presence := request.GetPresence(); presence != nil {
 		presence.Name = getCaller(ctx).Name
 	}
-	response, err := s.replica.SendHeartbeat(ctx, request)
-	if trust := s.ledger.GetState().NodeTrust; err == nil && trust.GetPosition() > request.GetNodeTrustPosition() {
-		response = proto.CloneOf(response)
-		response.NodeTrust = trust
-	}
-	return response, err
+	return s.sendHeartbeat(ctx, request)
 }
 
 func (s roundService) Commit(ctx context.Context, request *fedfencev1.CommitRequest) (*fedfencev1.CommitResponse, error) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,6 +39,23 @@ func (s securityService) ReportBackup(context.Context, *fedfencev1.ReportBackupR
 	timeMs, _ := s.replica.GetLedgerTime()
 	s.metrics.backupTime.Set(float64(timeMs) / 1000)
 	return &fedfencev1.ReportBackupResponse{}, nil
+}
+
+// sendHeartbeat adds the trust that the caller lacks to the leader's reply, and omits the revoked aggregators that the leader still remembers.
+func (s *server) sendHeartbeat(ctx context.Context, request *fedfencev1.HeartbeatRequest) (*fedfencev1.HeartbeatResponse, error) {
+	response, err := s.replica.SendHeartbeat(ctx, request)
+	state := s.ledger.GetState()
+	if err != nil || state.NodeTrust == nil {
+		return response, err
+	}
+	response = proto.CloneOf(response)
+	response.Aggregators = slices.DeleteFunc(response.Aggregators, func(presence *fedfencev1.AggregatorPresence) bool {
+		return state.IsNodeRevoked(presence.GetName())
+	})
+	if state.NodeTrust.GetPosition() > request.GetNodeTrustPosition() {
+		response.NodeTrust = state.NodeTrust
+	}
+	return response, nil
 }
 
 // applyTrust puts every applied revocation and rotation into effect.

@@ -14,7 +14,7 @@ const serverListInterval = time.Second
 // refreshServerList confirms the advertised list with a majority every serverListInterval, until ctx ends.
 func (s *server) refreshServerList(ctx context.Context, source *node.ServerListSource) {
 	for timeutil.Sleep(ctx, serverListInterval) == nil {
-		if reply, err := s.replica.SendHeartbeat(ctx, new(fedfencev1.HeartbeatRequest)); err == nil {
+		if reply, err := s.sendHeartbeat(ctx, new(fedfencev1.HeartbeatRequest)); err == nil {
 			source.ConfirmList(reply)
 		}
 	}

@@ -104,11 +104,12 @@ func (c *command) parseMessage(cluster protocol.ClusterID) (*command, *fedfencev
 
 func (c *command) parseFields(cluster protocol.ClusterID) error {
 	sizeLimit := maxCommandBytes
-	if c.GetPublish() != nil {
+	switch {
+	case c.GetPublish() != nil:
 		sizeLimit = maxPublishBytes
-	} else if c.GetRotateSecret() != nil {
+	case c.GetRotateSecret() != nil:
 		sizeLimit = maxRotationBytes
-	} else if len(cmp.Or(c.GetCreateStudy().GetTerms(), c.GetAmendTerms().GetTerms()).GetDocument()) > 0 || c.GetRequestQuery() != nil {
+	case len(cmp.Or(c.GetCreateStudy().GetTerms(), c.GetAmendTerms().GetTerms()).GetDocument()) > 0 || c.GetRequestQuery() != nil:
 		sizeLimit = maxTermsBytes
 	}
 	if size := proto.Size(c.recorded); size > sizeLimit {

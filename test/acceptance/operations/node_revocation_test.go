@@ -2,7 +2,6 @@ package operations
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,8 +35,8 @@ type verifyOutput struct {
 	Receipt       struct{ Kind string }
 }
 
-func (e *exchange) revokeNode(name string) rotationOutput {
-	return clustertest.RequireJSON[rotationOutput](e.T, e.Directory, "node", "revoke", name, "--yes")
+func (e *exchange) revokeNode(name string) {
+	clustertest.RequireOutput(e.T, e.Directory, "node", "revoke", name, "--yes")
 }
 
 func (e *exchange) loadNode(name string) *node.Config {
@@ -51,12 +50,6 @@ func (e *exchange) saveOutput(arguments ...string) string {
 	path := filepath.Join(e.T.TempDir(), "output")
 	clustertest.RequireOutput(e.T, e.Directory, append(arguments, "--output", path)...)
 	return path
-}
-
-func (e *exchange) waitForGeneration(generation int, names ...string) {
-	for _, name := range names {
-		e.waitForMetric(name, fmt.Sprintf(`fedfence_secret_generation\{.*\} %d`, generation))
-	}
 }
 
 func (e *exchange) waitForRevocationCount(learner *client.Client, count int) {
@@ -84,7 +77,7 @@ func (e *exchange) startReplacement() string {
 	return name
 }
 
-// The revoked processes keep running.
+// The revoked processes keep running, so the checker must find them partitioned for good.
 func TestRevocationOfEachKindOfNodeUnderLoadEndsNoMandate(t *testing.T) {
 	e := startExchange(t, localcluster.Options{AggregatorCount: 3, GatewayCount: 1})
 	e.createStudy(e.Researcher, "study")
@@ -94,8 +87,11 @@ func TestRevocationOfEachKindOfNodeUnderLoadEndsNoMandate(t *testing.T) {
 	leader, err := e.FindLeader(e.Context)
 	require.NoError(t, err)
 	coordinator := e.getStudy().GetCoordinator()
-	for _, name := range []string{coordinator, "gateway-0", leader} {
-		e.revokeNode(name)
+	for _, fault := range []*history.Fault{{Aggregators: []string{coordinator}}, {Ledgers: []string{"gateway-0"}}, {Ledgers: []string{leader}}} {
+		fault.Action, fault.Start = history.ActionPartition, history.ReadClock()
+		e.revokeNode(slices.Concat(fault.Aggregators, fault.Ledgers)[0])
+		fault.Applied = history.ReadClock()
+		log.addEvent(fault)
 		e.waitForNewVersion()
 	}
 	require.NotEqual(t, coordinator, e.getStudy().GetCoordinator())
@@ -135,7 +131,8 @@ func TestPeersRefuseARevokedNodeAlsoOnOpenConnections(t *testing.T) {
 	require.True(t, stream.Receive())
 
 	e.revokeNode("aggregator-1")
-	e.waitForGeneration(1, "aggregator-0")
+	require.NotContains(t, clustertest.RequireOutput(t, e.Directory, "status"), "aggregator-1")
+	e.waitForMetric("aggregator-0", `fedfence_secret_generation\{role="aggregator"\} 1`)
 	e.WaitUntil("the consent stream ends", func() bool { return !stream.Receive() })
 	for range 2 {
 		ledgerErr, aggregatorErr := callPeers()
