@@ -38,8 +38,7 @@ type attemptContext struct {
 	hasDelivered bool
 	// isCongested reports that the handshake failed through overload.
 	isCongested bool
-	// standbyToken, if set, lets an aggregator decline a new connection.
-	standbyToken []byte
+	standby     standbyOffer
 	// responseTime is when the latest response began.
 	responseTime time.Time
 

@@ -74,8 +74,7 @@ type call struct {
 	timeoutDeadline time.Time
 	// isPaced makes a refusal final if it names an appointment.
 	isPaced bool
-	// standbyToken is that of a standby appointment.
-	standbyToken []byte
+	standby standbyOffer
 	// isAudit makes a pooled call wait in the server's audit queue first.
 	isAudit bool
 	// preferredServer gets the first attempt if it is known, and if firstServer is empty.

@@ -70,6 +70,13 @@ type connection struct {
 	idleTime time.Time
 }
 
+// standbyOffer lets an aggregator decline a new connection, if it has a token.
+type standbyOffer struct {
+	token []byte
+	// isDeclineLikely is set at a standby appointment, and not at the device's own turn.
+	isDeclineLikely bool
+}
+
 func (c *Client) dialTLS(attempt *attemptContext) (*connection, error) {
 	attempt.setConnected(false)
 	startTime := time.Now()
@@ -80,9 +87,9 @@ func (c *Client) dialTLS(attempt *attemptContext) (*connection, error) {
 	dialDuration := time.Since(startTime)
 	attempt.link.roundTrip.Store(int64(max(dialDuration, attempt.link.getRoundTrip())))
 	config := attempt.server.tls.Clone()
-	config.ClientSessionCache = sessionCache{attempt.link, len(c.directory.current.Load().revoked.names)}
-	if len(attempt.standbyToken) > 0 {
-		config.NextProtos = append(slices.Clip(config.NextProtos), protocol.FormatStandbyProtocol(attempt.standbyToken))
+	config.ClientSessionCache = sessionCache{attempt.link, len(c.directory.current.Load().revoked.names), attempt.standby.isDeclineLikely}
+	if len(attempt.standby.token) > 0 {
+		config.NextProtos = append(slices.Clip(config.NextProtos), protocol.FormatStandbyProtocol(attempt.standby.token))
 	}
 	conn := &connection{progress: progressSocket{socket, attempt}, server: attempt.server}
 	conn.socket.Conn = &conn.progress
@@ -91,7 +98,7 @@ func (c *Client) dialTLS(attempt *attemptContext) (*connection, error) {
 	if err := conn.Handshake(); err != nil {
 		attempt.isCongested = showsCongestion(socket, dialDuration, time.Since(startTime)-dialDuration, attempt.Err() != nil)
 		conn.closeSocket()
-		if len(attempt.standbyToken) > 0 && isEndedByPeer(err) {
+		if len(attempt.standby.token) > 0 && isEndedByPeer(err) {
 			return nil, &protocol.Refusal{Code: protocol.CodeNotDue, Message: "the aggregator declined the appointment's handshake"}
 		}
 		return nil, fmt.Errorf("TLS handshake: %w", err)

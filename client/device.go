@@ -69,7 +69,7 @@ func (d *Device) retryCheckIn(ctx context.Context, call call, checkIn protocol.C
 	checkIn.Key = d.key.PublicKey()
 	err := d.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
 		token := d.token.Load()
-		checkIn.V2, attempt.standbyToken = true, call.standbyToken
+		checkIn.V2, attempt.standby = true, call.standby
 		err := selection.sendCheckIn(attempt, checkIn, token)
 		// During a rolling upgrade, an aggregator may not know the path yet.
 		if isRefusal(err, protocol.CodeMalformed) {

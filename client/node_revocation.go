@@ -41,10 +41,12 @@ type savedSession struct {
 type sessionCache struct {
 	link         *link
 	revokedCount int
+	// withholdsTicket keeps the ticket for a later handshake. Offering it twice would link two connections.
+	withholdsTicket bool
 }
 
 func (c sessionCache) Get(string) (*tls.ClientSessionState, bool) {
-	if saved := c.link.session.Load(); saved != nil && saved.revokedCount == c.revokedCount {
+	if saved := c.link.session.Load(); saved != nil && saved.revokedCount == c.revokedCount && !c.withholdsTicket {
 		return saved.state, saved.state != nil
 	}
 	return nil, false

@@ -134,7 +134,7 @@ func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex
 		call.timeoutDeadline = time.Now().Add(p.getRoundDuration() / 4)
 	}
 	// A second use of the token would link two connections.
-	call.standbyToken, p.appointment.StandbyToken = p.appointment.StandbyToken, nil
+	call.standby, p.appointment.StandbyToken = standbyOffer{p.appointment.StandbyToken, p.appointment.FallbackMs > 0}, nil
 	if p.appointment.FallbackMs > 0 {
 		// The device's turn is later anyway, so a retry would only add to an overload.
 		call.retryBudget = 1

@@ -134,15 +134,7 @@ func TestRepeatedTimeoutsBackOffOverRounds(t *testing.T) {
 }
 
 func TestDeclinedDeviceReturnsWithinThreeRoundsWithoutItsToken(t *testing.T) {
-	closingDial := func(context.Context, string, string) (net.Conn, error) {
-		local, remote := net.Pipe()
-		go func() {
-			_, _ = remote.Read(make([]byte, 4096))
-			_ = remote.Close()
-		}()
-		return local, nil
-	}
-	c, err := client.New(startMockExchange(t).cluster, client.Options{Dial: closingDial})
+	c, err := client.New(startMockExchange(t).cluster, client.Options{Dial: dialDecliningServer})
 	require.NoError(t, err)
 	defer c.Close()
 	device, delays := c.NewDevice(generateKey(t)), make(map[time.Duration]bool)
@@ -157,4 +149,39 @@ func TestDeclinedDeviceReturnsWithinThreeRoundsWithoutItsToken(t *testing.T) {
 		require.ErrorAs(t, err, new(*client.UnavailableError))
 	}
 	require.Equal(t, map[time.Duration]bool{time.Minute: true, 2 * time.Minute: true, 3 * time.Minute: true}, delays)
+}
+
+func TestDeclinedStandbyDeviceResumesItsSessionAtItsTurn(t *testing.T) {
+	mock, isDeclined := startMockExchange(t), false
+	c, err := client.New(mock.cluster, client.Options{AttemptTimeout: time.Minute, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if isDeclined {
+			return dialDecliningServer(ctx, network, address)
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}})
+	require.NoError(t, err)
+	defer c.Close()
+	device := c.NewDevice(generateKey(t))
+	for _, fallbackMs := range []uint32{0, 600_000, 0} {
+		var pacer client.Pacer
+		pacer.SetAppointment(protocol.Appointment{RoundMs: 60_000, FallbackMs: fallbackMs, StandbyToken: []byte("token")}, time.Now())
+		isDeclined = fallbackMs > 0
+		if selection, err := pacer.CheckIn(t.Context(), device, mockStudy, 0); isDeclined {
+			requireRefusal(t, err, protocol.CodeNotDue)
+		} else {
+			require.NoError(t, err)
+			selection.Disconnect()
+		}
+		pacer.Disconnect()
+	}
+	mock.runLocked(func() { require.Equal(t, []receivedCheckIn{{}, {hasToken: true, resumed: true}}, mock.checkIns) })
+}
+
+func dialDecliningServer(context.Context, string, string) (net.Conn, error) {
+	local, remote := net.Pipe()
+	go func() {
+		_, _ = remote.Read(make([]byte, 4096))
+		_ = remote.Close()
+	}()
+	return local, nil
 }
