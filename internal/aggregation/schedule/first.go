@@ -62,6 +62,20 @@ func (f *FirstAppointments) Get(mandateIndex uint32, device protocol.ID) protoco
 	return appointment
 }
 
+// ListAlignedTurns returns the times at which a device has its turns if none is displaced, up to endMs.
+// All times count from the study's start. It reports false if the study does not align turns.
+func (f *FirstAppointments) ListAlignedTurns(device protocol.ID, endMs int64) (timesMs []int64, isAligned bool) {
+	a, isAligned := Plan{Timing: f.timing, CohortSize: f.cohortSize}.getAlignment(f.enrolledCount)
+	a.NextOpenMs = f.StartTimeMs
+	for timeMs := int64(math.MinInt64); isAligned; timesMs = append(timesMs, timeMs-f.StartTimeMs) {
+		draw := f.key.ComputeDraw(device, uint32(len(timesMs)))
+		if timeMs = a.getTurnTime(a.findTurn(draw.Phase, draw, timeMs)); timeMs-f.StartTimeMs > endMs {
+			break
+		}
+	}
+	return timesMs, isAligned
+}
+
 // AddBookings adds to s the bookings that correspond to the results of Get. devices is indexed by mandate.
 func (f *FirstAppointments) AddBookings(s *Schedule, devices []protocol.ID, startTimeMs int64) {
 	s.mu.Lock()

@@ -19,8 +19,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 )
 
-// plansPerStartDelay sizes the generators' time to start from the time to derive one plan.
-const plansPerStartDelay = 10
+// plansPerStartDelay sizes the generators' time to start, and to derive the keys, from the time to derive one plan.
+const plansPerStartDelay = 100
 
 // runFloor runs one floor server in the role of each aggregator. The cluster
 // directory gives the floor the same certificates as a real run.

@@ -30,8 +30,8 @@ func (g *generator) startInitialDevices() {
 }
 
 func (g *generator) startStudyDevices(s *study, assumedLoad float64) {
-	appointments := schedule.NewFirstAppointments(g.run.Cluster, s.created.ID, uint32(s.CohortSize), uint32(s.RoundSeconds.ConvertToDuration().Milliseconds()), s.EnrolledCount)
-	appointments.AssumedLoad, appointments.StartTimeMs = assumedLoad, g.getStartTimeMs(s)
+	appointments := g.newFirstAppointments(s)
+	appointments.AssumedLoad = assumedLoad
 	firstOpenTime := g.startTime.Add(s.FirstOpenSeconds.ConvertToDuration())
 	for i := range s.InitialCount {
 		m := &s.memberships[i]
@@ -44,6 +44,13 @@ func (g *generator) startStudyDevices(s *study, assumedLoad float64) {
 			g.scheduleCheckIn(m)
 		}
 	}
+}
+
+func (g *generator) newFirstAppointments(s *study) *schedule.FirstAppointments {
+	durationMs := uint32(s.RoundSeconds.ConvertToDuration().Milliseconds())
+	appointments := schedule.NewFirstAppointments(g.run.Cluster, s.created.ID, uint32(s.CohortSize), durationMs, s.EnrolledCount)
+	appointments.StartTimeMs = g.getStartTimeMs(s)
+	return appointments
 }
 
 func (g *generator) getStartTimeMs(s *study) int64 {

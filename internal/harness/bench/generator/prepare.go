@@ -7,7 +7,6 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/harness/bench/floor"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/setup"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -71,37 +70,4 @@ func (g *generator) restoreMandates(statePath string) (lastPosition uint64, err 
 		return 0, fmt.Errorf("restore initial mandates: %w", err)
 	}
 	return lastPosition, nil
-}
-
-// prepareFloor schedules the floor's fixed rounds. The floor has no mandates, so
-// a device presents its patient's index as the mandate index.
-func (g *generator) prepareFloor() {
-	var studies []setup.Study
-	for _, s := range g.plan.Studies {
-		studies = append(studies, setup.Study{ID: floor.GetStudyID(s.Study)})
-	}
-	g.population = newPopulation(g.plan, studies)
-	for _, s := range g.population.studies {
-		for i := range s.memberships {
-			s.memberships[i].latest = mandate{position: 1, index: s.Members[i].Patient}
-		}
-		g.scheduleFloorRound(s, 1)
-	}
-}
-
-func (g *generator) scheduleFloorRound(s *study, number uint64) {
-	round := floor.GetRound(g.run, s.Study.Study, number)
-	openTime := g.clock.ConvertToLocalTime(history.ConvertLedgerTime(round.GetOpenTimeMs()))
-	g.controlTasks.addTask(task{time: openTime, run: func() {
-		// Every shard must compute the same offset, so it uses only ledger times.
-		openOffset := time.Duration(round.GetOpenTimeMs()-g.run.StartTimeMs) * time.Millisecond
-		for _, checkIn := range g.plan.DrawCheckIns(s.Study, number, openOffset) {
-			scheduled := openTime.Add(checkIn.Offset)
-			g.deviceTasks.addTask(task{time: scheduled, run: func() {
-				// The history has the outcome.
-				_ = g.checkInDevice(&s.memberships[checkIn.Member], new(client.Pacer), number, scheduled)
-			}})
-		}
-		g.scheduleFloorRound(s, number+1)
-	}})
 }
