@@ -55,10 +55,12 @@ def test_declined_device_does_not_retry_and_keeps_its_proof(fallback_round_count
     assert (device.pacer.appointment.proof, device.pacer.take_standby_token()) == (b"proof", b"")
 
 
-def test_missed_standby_appointment_moves_to_its_fallback():
-    pacer, reply_time = Pacer(), time.monotonic() - 2
+@pytest.mark.parametrize(("offline_round_count", "is_standby"), [(0, True), (3, True), (4, False)])
+def test_missed_standby_appointment_repeats_until_its_fallback(offline_round_count, is_standby):
+    pacer, reply_time = Pacer(), time.monotonic() - 2 - offline_round_count * ROUND_SECONDS
     pacer.set_appointment(build_appointment(5), reply_time)
-    assert pacer.get_check_in_time(0, 0) == reply_time + 5 * ROUND_SECONDS
+    assert pacer.get_check_in_time(0, 0) - reply_time == pytest.approx((offline_round_count + 1) * ROUND_SECONDS)
+    assert bool(pacer.appointment.fallback_ms) == is_standby
 
 
 def test_write_backs_off_only_while_every_reachable_replica_is_overloaded(monkeypatch):

@@ -5,7 +5,8 @@ import time
 from dataclasses import dataclass, field, replace
 
 _DEFAULT_ROUND_MS = 10_000
-_START_SPREAD_MS_PER_MANDATE = 20
+_SHORT_SPREAD_MS_PER_MANDATE = 20
+_LONG_SPREAD_MS_PER_MANDATE = 1
 _MAX_DECLINED_ROUND_COUNT = 3
 
 
@@ -51,7 +52,16 @@ class Pacer:
         token, self.appointment = self.appointment.standby_token, replace(self.appointment, standby_token=b"")
         return token
 
-    def miss_appointment(self, max_round_count: int = 1) -> float:
+    def miss_appointment(self) -> float:
+        """Return the new time. A standby appointment repeats in each round before that of its fallback."""
+        fallback_ms, round_ms = self.appointment.fallback_ms, self.appointment.round_ms
+        if fallback_ms and (standby_time := self.appointment_time) is not None:
+            check_in_time = self.postpone_check_in()
+            if 1000 * (check_in_time - standby_time) + round_ms / 2 < fallback_ms:
+                return check_in_time
+        return self._abandon_appointment()
+
+    def _abandon_appointment(self, max_round_count: int = 1) -> float:
         """Return the new time: a standby appointment's fallback, or else one within `max_round_count` rounds."""
         if (fallback_ms := self.appointment.fallback_ms) and (standby_time := self.appointment_time) is not None:
             fallback = replace(self.appointment, delay_ms=fallback_ms, fallback_ms=0, standby_token=b"")
@@ -63,20 +73,23 @@ class Pacer:
         return self.check_in_time
 
     def record_declined_handshake(self) -> None:
-        self.miss_appointment(_MAX_DECLINED_ROUND_COUNT)
+        self._abandon_appointment(_MAX_DECLINED_ROUND_COUNT)
 
     def record_failure(self) -> None:
         """Continue a call's backoff over rounds, below the appointment's own delay."""
         appointment = self.appointment
         delay_round_count = appointment.delay_ms // (appointment.round_ms or _DEFAULT_ROUND_MS)
-        self.miss_appointment(min(4**self.failure_count, max(delay_round_count, 1)))
+        self._abandon_appointment(min(4**self.failure_count, max(delay_round_count, 1)))
         self.failure_count += not appointment.fallback_ms
 
     def get_check_in_time(self, mandate_index: int, round_ms: int) -> float:
         if self.check_in_time is None:
             # Few devices have a low index, so their shorter wait causes no burst, and a small study starts at once.
             self.appointment = Appointment(round_ms=round_ms or _DEFAULT_ROUND_MS)
-            spread_ms = min(self.appointment.round_ms, (mandate_index + 1) * _START_SPREAD_MS_PER_MANDATE)
+            spread_ms = max(
+                min(self.appointment.round_ms / 4, (mandate_index + 1) * _SHORT_SPREAD_MS_PER_MANDATE),
+                min(self.appointment.round_ms, (mandate_index + 1) * _LONG_SPREAD_MS_PER_MANDATE),
+            )
             return self.postpone_check_in(random.uniform(1, spread_ms))
         if 0 < self.appointment.window_ms < 1000 * (time.monotonic() - self.check_in_time):
             return self.miss_appointment()
