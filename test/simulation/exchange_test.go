@@ -222,11 +222,15 @@ func (e *exchange) waitForVersions(count uint64) {
 
 func (e *exchange) openModelStore(replica *replicasim.Replica, disk vfs.FS) {
 	store, err := modelstore.Open(modelstore.Config{
-		FS: disk, Directory: "models", Ledger: replica.GetLedger(), Logger: slog.New(slog.DiscardHandler),
+		FS: disk, Directory: "models", Ledger: replica.GetLedger(), Archive: replica.GetLedger(), Logger: slog.New(slog.DiscardHandler),
 		ListPeers: func() []modelstore.Peer { return e.listModelPeers(replica) }, CheckDiskSpace: func(int64) error { return nil },
 	})
 	require.NoError(e.t, err)
 	e.stores[replica], replica.ModelsMissing = store, true
+}
+
+func (e *exchange) canCall(caller, other *replicasim.Replica) bool {
+	return other.IsRunning() && !other.IsPaused() && !e.Network.IsBlocked(caller.Name, other.Name) && !e.Network.IsBlocked(other.Name, caller.Name)
 }
 
 func (e *exchange) listModelPeers(replica *replicasim.Replica) (peers []modelstore.Peer) {
@@ -235,7 +239,7 @@ func (e *exchange) listModelPeers(replica *replicasim.Replica) (peers []modelsto
 			continue
 		}
 		peers = append(peers, func(_ context.Context, studyID uint32, version uint64) ([]byte, error) {
-			if !other.IsRunning() || other.IsPaused() || e.Network.IsBlocked(replica.Name, other.Name) || e.Network.IsBlocked(other.Name, replica.Name) {
+			if !e.canCall(replica, other) {
 				return nil, errTimeout
 			}
 			return e.stores[other].ReadLocal(studyID, version)
@@ -251,6 +255,7 @@ func (e *exchange) maintainModels() {
 			e.checkNoError(e.stores[replica].DeleteEndedCandidates())
 			replica.ModelsMissing = e.stores[replica].RepairHeadModels(context.Background()) != nil
 			_ = e.stores[replica].RepairNewVersions(context.Background()) // The next pass retries.
+			e.maintainSegments(replica)
 			e.observeChains(replica)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/deviceapi"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -50,7 +51,11 @@ func (e *environment) FetchParentModel(ctx context.Context, round *fedfencev1.Ro
 		return cached.(*cachedModel).file, nil
 	}
 	file, err, _ := e.flights.Do(fmt.Sprint("model ", round.GetStudyId(), round.GetParentVersion()), func() (any, error) {
-		replica, ctx, cancel := e.ledger.startCall(ctx, getTransferTimeout(4*int(e.view.GetStudy(round.GetStudyId()).GetParameterCount())))
+		// A parameter has a float32 and at most two moments.
+		const bytesPerParameter = 12
+		ctx, stop := node.WithProgressTimeout(ctx, getTransferTimeout(bytesPerParameter*int(e.view.GetStudy(round.GetStudyId()).GetParameterCount())))
+		defer stop()
+		replica, ctx, cancel := e.ledger.startCall(ctx, 0)
 		defer cancel()
 		response, err := replica.studies.GetModel(ctx, &fedfencev1.GetModelRequest{StudyId: round.GetStudyId(), Version: new(round.GetParentVersion())})
 		if err != nil {

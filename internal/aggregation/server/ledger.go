@@ -13,6 +13,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -69,8 +70,8 @@ func (l *ledgerLink) getReplicaLocked(address string) *replica {
 	}
 	r := &replica{
 		address: address,
-		rounds:  fedfencev1connect.NewRoundServiceClient(l.httpClient, "https://"+address, clientOptions),
-		studies: fedfencev1connect.NewStudyServiceClient(l.httpClient, "https://"+address, clientOptions),
+		rounds:  fedfencev1connect.NewRoundServiceClient(node.ProgressClient{Client: l.httpClient}, "https://"+address, clientOptions),
+		studies: fedfencev1connect.NewStudyServiceClient(node.ProgressClient{Client: l.httpClient}, "https://"+address, clientOptions),
 	}
 	l.replicas = append(l.replicas, r)
 	return r
@@ -152,7 +153,7 @@ func (l *ledgerLink) stageModel(ctx context.Context, members []*fedfencev1.Membe
 			continue
 		}
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
+			ctx, cancel := node.WithProgressTimeout(ctx, timeout)
 			defer cancel()
 			response, err := l.getReplica(voter.GetAddress()).rounds.StageModel(ctx, request)
 			outcomes <- outcome{response.GetHolder(), err}
@@ -173,7 +174,7 @@ func (l *ledgerLink) stageModel(ctx context.Context, members []*fedfencev1.Membe
 	return holders, nil
 }
 
-// getTransferTimeout allows 2 s, plus 1 s for every 10 MB.
+// getTransferTimeout allows a replica 2 s, plus 1 s for every 10 MB, to read or store a model.
 func getTransferTimeout(sizeBytes int) time.Duration {
 	return 2*time.Second + time.Duration(sizeBytes)*100*time.Nanosecond
 }

@@ -154,6 +154,9 @@ func (s replicaSource) fetchModel(ctx context.Context, model modelReference) ([]
 			return data, err
 		}
 	}
+	if archivedVersion, _ := s.state.GetModelArchiveRange(model.studyID); model.version > 0 && model.version <= archivedVersion {
+		return s.readArchivedModel(ctx, model)
+	}
 	data, err := s.deriveModel(ctx, model)
 	if err != nil && s.objects != nil {
 		if data, err = s.objects.ReadObject(ctx, model.hash); !errors.Is(err, fs.ErrNotExist) {
@@ -164,6 +167,17 @@ func (s replicaSource) fetchModel(ctx context.Context, model modelReference) ([]
 		return nil, fmt.Errorf("%w: %w", modelstore.ErrMissing, err)
 	}
 	return data, nil
+}
+
+func (s replicaSource) readArchivedModel(ctx context.Context, model modelReference) ([]byte, error) {
+	data, err := s.state.ReadArchivedModel(model.studyID, model.version)
+	if missing, isMissing := errors.AsType[*segment.MissingError](err); isMissing {
+		if err := s.copySegment(ctx, missing); err != nil {
+			return nil, fmt.Errorf("%w: %w", modelstore.ErrMissing, err)
+		}
+		return s.state.ReadArchivedModel(model.studyID, model.version)
+	}
+	return data, err
 }
 
 // deriveModel computes a large model that the replica had only staged when it stopped.

@@ -29,6 +29,8 @@ type studyProgress struct {
 	CleanedRound uint64 `json:"cleaned_round"`
 	// NextVersion is the first version whose model was not yet found present.
 	NextVersion uint64 `json:"next_version"`
+	// ArchivedVersion is the last version whose file ArchiveModels has deleted.
+	ArchivedVersion uint64 `json:"archived_version,omitempty"`
 	// UploadedVersion and EvictedVersion are the first versions that UploadModels has yet to upload and to delete.
 	UploadedVersion uint64 `json:"uploaded_version,omitempty"`
 	EvictedVersion  uint64 `json:"evicted_version,omitempty"`

@@ -32,6 +32,14 @@ func (m committedModel) String() string {
 }
 
 func (s *Store) readVerifiedModel(model committedModel) ([]byte, error) {
+	data, err := s.readOrRebuildFile(model)
+	if err != nil && s.isArchived(model) {
+		return s.readArchivedModel(model)
+	}
+	return data, err
+}
+
+func (s *Store) readOrRebuildFile(model committedModel) ([]byte, error) {
 	if _, err := s.config.FS.Stat(model.path); err == nil {
 		return s.readStoredModel(model)
 	}
@@ -66,13 +74,15 @@ func (s *Store) ReadLocal(studyID uint32, version uint64) ([]byte, error) {
 }
 
 // ReadModel returns a committed model and its hash, and repairs a missing or corrupt
-// copy from a peer. It returns ErrMissing only if no replica has an intact copy.
+// copy from a peer. It returns ErrMissing only if no replica has an intact copy. The caller repairs a missing segment.
 func (s *Store) ReadModel(ctx context.Context, studyID uint32, version uint64) (data, hash []byte, err error) {
 	model, err := s.getCommittedModel(studyID, version)
 	if err != nil {
 		return nil, nil, err
 	}
-	if data, err = s.readVerifiedModel(model); err != nil {
+	if data, err = s.readVerifiedModel(model); err != nil && s.isArchived(model) {
+		return nil, nil, err
+	} else if err != nil {
 		if data, err = s.fetchModel(ctx, model); err != nil {
 			return nil, nil, err
 		}
@@ -201,7 +211,7 @@ func (s *Store) RepairHeadModels(ctx context.Context) error {
 // RepairNewVersions has yet to fetch. It is exact for a backlog of at most repairPageSize versions.
 func (s *Store) CountMissingModels() (missingCount uint64) {
 	for _, study := range s.config.Ledger.ListStudies() {
-		next := s.getProgress(study.GetId()).NextVersion
+		next := s.skipArchived(study.GetId(), s.getProgress(study.GetId()).NextVersion)
 		backlogCount := study.GetHeadVersion() - min(next, study.GetHeadVersion())
 		if missingCount += backlogCount; backlogCount == 0 || backlogCount > repairPageSize {
 			continue
@@ -231,7 +241,11 @@ func (s *Store) RepairNewVersions(ctx context.Context) error {
 
 func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error {
 	for next := s.getProgress(study.GetId()).NextVersion; next <= study.GetHeadVersion(); {
-		models, err := s.listCommittedModels(study, next, repairPageSize)
+		pageSize := repairPageSize
+		if next = s.skipArchived(study.GetId(), next); next == 0 && s.skipArchived(study.GetId(), 1) > 1 {
+			pageSize = 1
+		}
+		models, err := s.listCommittedModels(study, next, pageSize)
 		if err != nil {
 			return err
 		}
@@ -284,7 +298,7 @@ func (s *Store) advanceScrubCursor() (current scrubCursor, isLast bool) {
 	current.StudyID = max(current.StudyID, 1)
 	switch {
 	case current.Version < s.findStudy(current.StudyID).GetHeadVersion():
-		s.progress.Scrub = scrubCursor{current.StudyID, current.Version + 1}
+		s.progress.Scrub = scrubCursor{current.StudyID, s.skipArchived(current.StudyID, current.Version+1)}
 	case s.findStudy(current.StudyID+1) != nil:
 		s.progress.Scrub = scrubCursor{current.StudyID + 1, 0}
 	default:

@@ -1,7 +1,7 @@
 // Package modelstore keeps a ledger replica's model files.
 //
 // A candidate is written once, under a name that holds its round and its hash,
-// and never moves. It becomes readable when the ledger commits a version with
+// and stays there until it is archived. It becomes readable when the ledger commits a version with
 // that round and hash, and is deleted when the round ends in any other way:
 //
 //	studies/STUDY/ROUND>>16/ROUND>>8&255/ROUND-HASH   candidates and models of rounds
@@ -23,7 +23,7 @@
 //
 // The package starts no background work and reads no clock: its owner calls
 // PrepareDirectories, DeleteEndedCandidates, RepairHeadModels, RepairNewVersions, ScrubNextModel,
-// UploadModels and SaveProgress.
+// ArchiveModels, UploadModels and SaveProgress.
 package modelstore
 
 import (
@@ -68,11 +68,12 @@ type Ledger interface {
 // ErrMissing only if that replica answered so.
 type Peer func(ctx context.Context, studyID uint32, version uint64) ([]byte, error)
 
-// Config holds the dependencies of a Store. All fields but Objects are required.
+// Config holds the dependencies of a Store. All fields but Archive and Objects are required.
 type Config struct {
 	FS        vfs.FS
 	Directory string
 	Ledger    Ledger
+	Archive   Archive
 	// ListPeers returns the other replicas in a stable order.
 	ListPeers func() []Peer
 	// CheckDiskSpace returns an error if writing sizeBytes would use the space

@@ -15,6 +15,9 @@ import (
 // need not retain, each directly after it has verified the object.
 func (s *Store) UploadModels(ctx context.Context) error {
 	for _, study := range s.config.Ledger.ListStudies() {
+		if s.isArchivable(study) {
+			continue // Its models are uploaded as segments.
+		}
 		cursor := s.getProgress(study.GetId())
 		err := s.visitModels(study, cursor.UploadedVersion, cursor.NextVersion, func(model committedModel) (bool, error) {
 			if _, err := s.uploadModel(ctx, model); err != nil {
@@ -76,8 +79,9 @@ func (s *Store) evictModel(ctx context.Context, model committedModel) (bool, err
 
 // needsLocalCopy is false if an intact object suffices.
 func (s *Store) needsLocalCopy(model committedModel) bool {
-	return s.config.Objects == nil || s.config.Objects.IsRetainedLocally(model.version.GetPublishTimeMs()) ||
-		model.version.GetNumber() >= s.findStudy(model.version.GetStudyId()).GetHeadVersion()
+	study := s.findStudy(model.version.GetStudyId())
+	return s.config.Objects == nil || s.isArchivable(study) || s.config.Objects.IsRetainedLocally(model.version.GetPublishTimeMs()) ||
+		model.version.GetNumber() >= study.GetHeadVersion()
 }
 
 func (s *Store) readObject(ctx context.Context, model committedModel) ([]byte, error) {

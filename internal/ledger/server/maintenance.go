@@ -94,14 +94,15 @@ func (m *modelMaintainer) maintainOlderModels(ctx context.Context) error {
 	if !m.replica.IsServing() {
 		return errRecovering
 	}
-	return errors.Join(m.models.RepairNewVersions(ctx), m.scrubModels(ctx))
+	return errors.Join(m.models.RepairNewVersions(ctx), m.scrubModels(ctx),
+		m.runWithSegments(ctx, func() error { return m.models.ArchiveModels(ctx) }))
 }
 
 func (s *server) uploadHistory(ctx context.Context) error {
 	if !s.replica.IsServing() {
 		return errRecovering
 	}
-	err := s.segments.UploadSegments(ctx, s.ledger.ListSegments(), time.Now())
+	err := s.segments.UploadSegments(ctx, s.listSegments(), time.Now())
 	if protocol.IsGateway(s.name) {
 		return err
 	}

@@ -37,7 +37,7 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 		return float64(usage.AvailBytes)
 	})
 	addGauge("missing_models", "Older models that this replica has yet to fetch.", func() float64 { return float64(s.countMissingModels()) })
-	addGauge("segments", "Segments that the ledger refers to.", func() float64 { return float64(len(s.ledger.ListSegments())) })
+	addGauge("segments", "Segments that the ledger refers to.", func() float64 { return float64(len(s.listSegments())) })
 	addGauge("missing_segments", "Segments that this replica has yet to fetch.", func() float64 { return float64(s.countSegmentCopies().Missing) })
 	addGauge("uploaded_segments", "Segments that this replica has verified in the object store.", func() float64 { return float64(s.countSegmentCopies().Uploaded) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "segment_repairs_total", Help: "Segments fetched from other replicas or the object store."},

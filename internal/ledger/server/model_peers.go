@@ -10,11 +10,12 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 func (s *server) newTransferClient(member *fedfencev1.Member) fedfencev1connect.ModelTransferServiceClient {
-	return fedfencev1connect.NewModelTransferServiceClient(s.peerClient, "https://"+member.GetAddress(),
+	return fedfencev1connect.NewModelTransferServiceClient(node.ProgressClient{Client: s.peerClient}, "https://"+member.GetAddress(),
 		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(modelRequestBytes))
 }
 
@@ -30,7 +31,7 @@ func (s *server) listModelPeers() []modelstore.Peer {
 	var peers []modelstore.Peer
 	for _, member := range s.listOtherReplicas() {
 		peers = append(peers, func(ctx context.Context, studyID uint32, version uint64) ([]byte, error) {
-			ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+			ctx, cancel := node.WithProgressTimeout(ctx, longTimeout)
 			defer cancel()
 			response, err := s.newTransferClient(member).FetchModel(ctx, &fedfencev1.FetchModelRequest{StudyId: studyID, Version: version})
 			switch {

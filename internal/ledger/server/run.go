@@ -131,7 +131,7 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 		return nil, err
 	}
 	if s.models, err = modelstore.Open(modelstore.Config{
-		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: s.ledger,
+		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: s.ledger, Archive: s.ledger,
 		ListPeers: s.listModelPeers, CheckDiskSpace: r.CheckDiskSpace, Objects: s.objects, Logger: config.Logger,
 	}); err != nil {
 		return nil, err

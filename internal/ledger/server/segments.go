@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const segmentRangeBytes = 1 << 20
@@ -79,14 +81,22 @@ func (s *server) fetchMissingSegments(next connect.UnaryFunc) connect.UnaryFunc 
 	}
 }
 
+// listSegments returns the segments that this node keeps, in ascending priority. A gateway keeps no models.
+func (s *server) listSegments() []segment.Reference {
+	if protocol.IsGateway(s.name) {
+		return s.ledger.ListSegments()
+	}
+	return slices.Concat(s.ledger.ListModelSegments(), s.ledger.ListSegments())
+}
+
 func (s *server) maintainSegments(ctx context.Context) error {
 	if !s.replica.IsServing() {
 		return errRecovering
 	}
-	references := s.ledger.ListSegments()
+	references := s.listSegments()
 	return errors.Join(s.segments.RepairSegments(ctx, references), s.segments.ScrubSegments(ctx, references))
 }
 
 func (s *server) countSegmentCopies() segment.CopyCounts {
-	return s.segments.CountCopies(s.ledger.ListSegments())
+	return s.segments.CountCopies(s.listSegments())
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore/objectstoretest"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -29,7 +30,8 @@ const firstSegmentVersion = 192
 
 const contributionsPerPatient = protocol.DefaultPrivacyBudget / protocol.DefaultPrivacyCharge
 
-// publishSegment publishes versions until every replica has a segment. It returns the first contributor, and the segment's paths.
+// publishSegment publishes versions until every replica has a segment of manifests and one of models.
+// It returns the first contributor, and each replica's path of one of the two.
 func (c *testCluster) publishSegment() (patient testPatient, paths [replicaCount]string) {
 	c.createStudy()
 	patient = c.addParticipant()
@@ -45,7 +47,7 @@ func (c *testCluster) publishSegment() (patient testPatient, paths [replicaCount
 		}).GetRejection())
 	}
 	for index := range paths {
-		c.waitUntil(func() bool { return c.getReplicaStatus(index).GetLocalSegmentCount() == 1 })
+		c.waitUntil(func() bool { return c.getReplicaStatus(index).GetLocalSegmentCount() == 2 })
 		paths[index] = c.listDataFiles(index, "state/segments/[0-9a-f]*")[0]
 	}
 	return patient, paths
@@ -118,8 +120,10 @@ func TestStalledObjectStoreDelaysNoWriteAndLosesNothing(t *testing.T) {
 	receipt, err := c.sendWrite(0, patient.signRevocation())
 	require.NoError(t, err)
 	require.Len(t, receipt.GetEnded(), 1)
-	for _, path := range paths {
-		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-24*time.Hour)))
+	for index := range paths {
+		for _, path := range c.listDataFiles(index, "state/segments/[0-9a-f]*") {
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-24*time.Hour)))
+		}
 	}
 	c.requireOldestHistory(patient)
 
@@ -127,8 +131,8 @@ func TestStalledObjectStoreDelaysNoWriteAndLosesNothing(t *testing.T) {
 	for index := range paths {
 		c.waitUntil(func() bool {
 			status := c.getReplicaStatus(index)
-			return status.GetUploadedSegmentCount() == 1 && status.GetLocalSegmentCount() == 0 && !status.GetModelsMissing() &&
-				len(c.listDataFiles(index, "models/studies/1/0/0/*")) == 1
+			return status.GetUploadedSegmentCount() == 2 && status.GetLocalSegmentCount() == 0 && !status.GetModelsMissing() &&
+				len(c.listDataFiles(index, "models/studies/1/0/0/*")) == firstSegmentVersion-auditindex.BlockSize
 		})
 	}
 	c.requireOldestHistory(patient)
@@ -141,6 +145,10 @@ func TestStalledObjectStoreDelaysNoWriteAndLosesNothing(t *testing.T) {
 	}
 
 	proxy.Close()
+	for index := range paths {
+		require.NoError(t, os.Rename(filepath.Dir(paths[index]), filepath.Dir(paths[index])+"-lost"))
+	}
+	request.Version = new(uint64(1))
 	_, err = c.connectAs(pki.RoleAuditor, 0).GetModel(c.ctx, request)
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 	_, err = c.sendWrite(0, c.addParticipant().signRevocation())

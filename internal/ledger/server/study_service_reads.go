@@ -194,11 +194,14 @@ func (s studyService) WatchRounds(ctx context.Context, request *fedfencev1.Watch
 	caller, position := getCaller(ctx), request.GetAfterPosition()
 	for s.hasLeader() {
 		studiesChanged := s.ledger.WatchStudies()
-		rounds, throughPosition, err := s.ledger.ListRoundEvents(position, maxListCount)
+		var rounds []*fedfencev1.Round
+		err := s.runWithSegments(ctx, func() (err error) {
+			rounds, position, err = s.ledger.ListRoundEvents(position, maxListCount)
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		position = throughPosition
 		waitInterval := watchKeepaliveInterval
 		if len(rounds) >= maxListCount {
 			waitInterval = 0

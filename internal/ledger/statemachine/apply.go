@@ -80,7 +80,7 @@ func (l *Ledger) ApplyEntry(entry Entry) ([]*fedfencev1.Result, error) {
 	if t.ownsStudies || t.NodeTrust != previous.NodeTrust {
 		l.announceStudyChange()
 	}
-	if t.completedBlock || t.ClusterVersion != previous.ClusterVersion {
+	if t.completedBlock || t.Position/spanLength != previous.Position/spanLength || t.ClusterVersion != previous.ClusterVersion {
 		s.wakeAuditIndexer()
 	}
 	return results, nil
@@ -225,7 +225,7 @@ func (t *transaction) findOriginalRecord(c *command) (*fedfencev1.Record, error)
 		return nil, err
 	}
 	var record *fedfencev1.Record
-	err = readRequiredRow(t.store.db, getRecordKey(position), func(value []byte) (err error) {
+	err = readRequiredRow(t.store.db.DB, getRecordKey(position), func(value []byte) (err error) {
 		record, err = recordRow(value).parseOriginal(c.recorded)
 		return err
 	})

@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -13,8 +12,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
 
-// What grows with both a study's size and its age leaves the database: a segment takes the Publish
-// records and the audit tiles of one block of versions. Each replica archives on its own schedule. It
+// What grows with the ledger's age, and is not an input of ApplyEntry, moves from the database to segments.
+// Each replica archives on its own schedule, and the content of a segment does not depend on that schedule. It
 // makes the segment durable, and then replaces the rows in one batch, so a crash only repeats the work.
 const (
 	// segmentClusterVersion is the first whose replicas all understand a snapshot with archived rows.
@@ -24,49 +23,67 @@ const (
 	// compactionThresholdBytes of archived records start a compaction. Pebble
 	// cannot tell that the small rows that replace them make large ones obsolete.
 	compactionThresholdBytes = 32 << 20
-	// tileKeyBase plus a chunk number is the key of a tile in a segment. That of a record is its position.
+	// tileKeyBase plus a chunk number is the key of a tile in a manifestSegment. That of a record is its position.
 	tileKeyBase = 1 << 63
 )
 
-func getSegmentKey(studyID, block uint32) key {
-	return segmentTable.newKey().addUint32(studyID).addUint32(block)
-}
-
-func parseReference(value []byte) (reference segment.Reference, err error) {
-	if size, err := binary.Decode(value, bigEndian, &reference); err != nil || size != len(value) {
-		return reference, newMalformedRowError(segmentTable)
-	}
-	return reference, nil
-}
-
-// GetSegmentStore returns the local copies of the segments.
-func (l *Ledger) GetSegmentStore() *segment.Store { return l.segments }
-
-// ListSegments returns the segments that the state refers to. After RestoreCheckpoint, some may have no local copy.
-func (l *Ledger) ListSegments() []segment.Reference { return *l.current.Load().segmentList.Load() }
-
-// archiver moves blocks to segments. Only the audit indexer's goroutine uses it.
+// archiver moves rows to segments. Only the audit indexer's goroutine uses it.
 type archiver struct {
 	*store
-	// blockCounts is the number of archived blocks by study.
-	blockCounts map[uint32]uint32
 	// obsoleteBytes of archived records, from firstPosition through lastPosition, await a compaction.
 	obsoleteBytes               int
 	firstPosition, lastPosition uint64
 }
 
-// loadArchiver also sets s.segmentList.
-func (s *store) loadArchiver() (*archiver, error) {
-	a := &archiver{store: s, blockCounts: make(map[uint32]uint32), firstPosition: math.MaxUint64}
-	var references []segment.Reference
-	err := scanPrefix(s.db, segmentTable.newKey(), func(k key, value []byte) error {
-		reference, err := parseReference(value)
-		references = append(references, reference)
-		a.blockCounts[bigEndian.Uint32(k[1:])]++
+// segmentBuilder holds the content of one segment, and the changes of the database that depend on it.
+type segmentBuilder struct {
+	*archiver
+	series
+	number  uint32
+	batch   *pebble.Batch
+	entries map[uint64][]byte
+	timeMs  int64
+}
+
+// archiveNextSegment reports whether a segment was due.
+func (a *archiver) archiveNextSegment() (bool, error) {
+	h := a.head.Load()
+	if h.ClusterVersion < segmentClusterVersion {
+		return false, nil
+	}
+	for _, step := range []struct {
+		// findSeries returns the zero series if no segment is due.
+		findSeries func(*head) (series, error)
+		moveRows   func(*segmentBuilder) error
+	}{
+		{a.findOldestBlock, (*segmentBuilder).moveBlock},
+		{a.findOldRecords, (*segmentBuilder).moveRecords},
+		{a.findOldStudyRows, (*segmentBuilder).moveStudyRows},
+	} {
+		if due, err := step.findSeries(h); err != nil {
+			return false, err
+		} else if due.kind != 0 {
+			return true, errors.Join(a.writeSegment(due, step.moveRows), a.compactRecords())
+		}
+	}
+	return false, nil
+}
+
+func (a *archiver) writeSegment(s series, moveRows func(*segmentBuilder) error) (err error) {
+	b := &segmentBuilder{a, s, a.catalog.countSegments(s) + 1, a.db.NewBatch(), make(map[uint64][]byte), segment.PinnedTimeMs}
+	defer func() { err = errors.Join(err, b.batch.Close()) }()
+	if err := moveRows(b); err != nil {
+		return fmt.Errorf("build segment %d of kind %d for study %d: %w", b.number, s.kind, s.studyID, err)
+	}
+	var entries []segment.Entry
+	for entryKey, value := range b.entries {
+		entries = append(entries, segment.Entry{Key: entryKey, Value: value})
+	}
+	reference, data := segment.EncodeSegment(entries, b.timeMs)
+	if err := a.segments.WriteSegment(reference, data); err != nil {
 		return err
-	})
-	s.segmentList.Store(&references)
-	return a, err
+	}
+	return a.catalog.commitReference(b.batch, s, reference)
 }
 
 func readBlockVersion(reader pebble.Reader, studyID, block uint32, offset int) (row versionRow, err error) {
@@ -74,76 +91,58 @@ func readBlockVersion(reader pebble.Reader, studyID, block uint32, offset int) (
 	return row, err
 }
 
-// archiveOldestBlock reports whether it found a block. Position order keeps the key range of each compaction small.
-func (a *archiver) archiveOldestBlock() (bool, error) {
-	h := a.head.Load()
-	if h.ClusterVersion < segmentClusterVersion {
-		return false, nil
-	}
-	oldestID, oldestPosition := uint32(0), uint64(math.MaxUint64)
+// findOldestBlock follows position order, which keeps the key range of each compaction small.
+func (a *archiver) findOldestBlock(h *head) (oldest series, err error) {
+	oldestPosition := uint64(math.MaxUint64)
 	for _, entry := range h.studies {
-		id := entry.study.Id
-		indexedCount, err := auditindex.ReadBlockCount(a.db, id)
+		s := series{manifestSegment, entry.study.Id}
+		archivedCount := a.catalog.countSegments(s)
+		indexedCount, err := auditindex.ReadBlockCount(a.db, s.studyID)
 		if err != nil {
-			return false, err
+			return oldest, err
 		}
-		if indexedCount <= a.blockCounts[id]+retainedBlockCount {
+		if indexedCount <= archivedCount+retainedBlockCount {
 			continue
 		}
-		row, err := readBlockVersion(a.db, id, a.blockCounts[id]+1, 0)
+		row, err := readBlockVersion(a.db, s.studyID, archivedCount+1, 0)
 		if err != nil {
-			return false, err
+			return oldest, err
 		}
 		if row.PinnedPosition < oldestPosition {
-			oldestID, oldestPosition = id, row.PinnedPosition
+			oldest, oldestPosition = s, row.PinnedPosition
 		}
 	}
-	if oldestID == 0 {
-		return false, nil
-	}
-	if err := a.archiveBlock(oldestID, a.blockCounts[oldestID]+1); err != nil {
-		return false, fmt.Errorf("archive a block of study %d: %w", oldestID, err)
-	}
-	return true, a.compactRecords()
+	return oldest, nil
 }
 
-func (a *archiver) archiveBlock(studyID, block uint32) (err error) {
-	batch := a.db.NewBatch()
-	defer func() { err = errors.Join(err, batch.Close()) }()
-	var entries []segment.Entry
-	var row versionRow
+func (b *segmentBuilder) moveBlock() error {
 	for offset := range auditindex.BlockSize {
-		if row, err = readBlockVersion(a.db, studyID, block, offset); err != nil {
+		row, err := readBlockVersion(b.db, b.studyID, b.number, offset)
+		if err != nil {
 			return err
 		}
 		position := row.PinnedPosition
-		err := readRequiredRow(a.db, getRecordKey(position), func(leaf []byte) error {
-			entries = append(entries, segment.Entry{Key: position, Value: bytes.Clone(leaf)})
-			a.obsoleteBytes, a.firstPosition, a.lastPosition = a.obsoleteBytes+len(leaf), min(a.firstPosition, position), max(a.lastPosition, position)
+		err = readRequiredRow(b.db.DB, getRecordKey(position), func(leaf []byte) error {
+			b.entries[position], b.timeMs = bytes.Clone(leaf), row.PublishTimeMs
 			stub, err := encodeStub(leaf)
-			return errors.Join(err, batch.Set(getRecordKey(position), stub, nil))
+			if err == nil && stub.isStub() && position <= b.catalog.getArchivedPosition() {
+				stub, err = encodeResultRow(stub)
+			}
+			return errors.Join(err, b.replaceRecord(position, leaf, stub))
 		})
 		if err != nil {
 			return err
 		}
 	}
-	err = auditindex.ExtractTiles(a.db, batch, studyID, block, func(chunk uint32, tile []byte) {
-		entries = append(entries, segment.Entry{Key: tileKeyBase + uint64(chunk), Value: tile})
+	return auditindex.ExtractTiles(b.db, b.batch, b.studyID, b.number, func(chunk uint32, tile []byte) {
+		b.entries[tileKeyBase+uint64(chunk)] = tile
 	})
-	if err != nil {
-		return err
-	}
-	reference, data := segment.EncodeSegment(entries, row.PublishTimeMs)
-	value, err := binary.Append(nil, bigEndian, reference)
-	if err = errors.Join(err, a.segments.WriteSegment(reference, data), batch.Set(getSegmentKey(studyID, block), value, nil)); err != nil {
-		return err
-	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	a.blockCounts[studyID] = block
-	a.segmentList.Store(new(append(*a.segmentList.Load(), reference)))
-	return nil
+}
+
+func (b *segmentBuilder) replaceRecord(position uint64, previous, next recordRow) error {
+	b.obsoleteBytes += len(previous)
+	b.firstPosition, b.lastPosition = min(b.firstPosition, position), max(b.lastPosition, position)
+	return b.batch.Set(getRecordKey(position), next, nil)
 }
 
 func (a *archiver) compactRecords() error {
@@ -151,6 +150,11 @@ func (a *archiver) compactRecords() error {
 		return nil
 	}
 	start, end := getRecordKey(a.firstPosition), getRecordKey(a.lastPosition+1)
+	// Ended grants are spread over all positions, so the range can be most of the database.
+	const maxRewriteFactor = 8
+	if rangeBytes, err := a.db.EstimateDiskUsage(start, end); err != nil || rangeBytes > maxRewriteFactor*uint64(a.obsoleteBytes) {
+		return err
+	}
 	a.obsoleteBytes, a.firstPosition, a.lastPosition = 0, math.MaxUint64, 0
 	// Compact would wait for this flush too, but without regard to a.lifetime.
 	if err := a.flushBatches(a.lifetime); err != nil {

@@ -5,24 +5,27 @@ import (
 	"crypto/sha256"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
 
 // A stub is the row of an archived Publish record: stubMarker, which begins no Protobuf message,
-// the leaf hash, the SHA-256 of the manifest, and the record without its manifest. That is
-// all that ApplyEntry, the Merkle tree and the consent stream need, so they read no segment.
+// the leaf hash, the SHA-256 of the manifest, and the record without its manifest.
+//
+// A result row replaces a record that is in a recordSegment: resultMarker, the size and the bytes of
+// its command's digest, and the record without its command. That is all that ApplyEntry needs to answer a repetition.
 const (
 	stubMarker             = 0
 	stubManifestHashOffset = 1 + tlog.HashSize
 	stubRecordOffset       = stubManifestHashOffset + sha256.Size
+
+	resultMarker      = 1
+	commandDigestSize = 16
 )
 
-// recordRow is a serialized record or a stub.
+// recordRow is a serialized record, a stub or a result row. Only isResult and parseOriginal accept a result row.
 type recordRow []byte
 
 // encodeStub returns the record of a rollback unchanged, because it has no manifest.
@@ -61,6 +64,9 @@ func (r recordRow) parseRecord() (*fedfencev1.Record, error) {
 // parseOriginal returns the record to compare with a command of the same identity. An archived
 // record takes the manifest from that command, or gets an empty command if its own was another.
 func (r recordRow) parseOriginal(repeated *fedfencev1.Command) (*fedfencev1.Record, error) {
+	if r.isResult() {
+		return r.parseResult(repeated)
+	}
 	record, err := r.parseRecord()
 	if err != nil || !r.isStub() {
 		return record, err
@@ -73,17 +79,49 @@ func (r recordRow) parseOriginal(repeated *fedfencev1.Command) (*fedfencev1.Reco
 	return record, nil
 }
 
-// readArchivedValue returns a *segment.MissingError if the block's segment has no intact local copy.
-func readArchivedValue(reader pebble.Reader, segments *segment.Store, studyID, block uint32, entryKey uint64) ([]byte, error) {
-	var reference segment.Reference
-	err := readRequiredRow(reader, getSegmentKey(studyID, block), func(value []byte) (err error) {
-		reference, err = parseReference(value)
-		return err
-	})
+func (r recordRow) isResult() bool { return len(r) > 0 && r[0] == resultMarker }
+
+// computeCommandDigest hashes what isRepetition compares. The identity of a signed write is such a hash already.
+func computeCommandDigest(command *fedfencev1.Command, manifestHash [sha256.Size]byte) []byte {
+	compared := command.GetEnroll().GetPublicKey()
+	if len(command.RequestId) > 0 {
+		if command = removeAttemptFields(command); command.GetPublish() != nil {
+			command.GetPublish().Manifest = manifestHash[:]
+		}
+		compared = appendMessage(nil, command)
+	}
+	if compared == nil {
+		return nil
+	}
+	digest := sha256.Sum256(compared)
+	return digest[:commandDigestSize]
+}
+
+func encodeResultRow(row recordRow) (recordRow, error) {
+	record, err := row.parseRecord()
 	if err != nil {
 		return nil, err
 	}
-	return segments.ReadValue(reference, entryKey)
+	manifestHash := sha256.Sum256(record.Command.GetPublish().GetManifest())
+	if row.isStub() {
+		manifestHash = [sha256.Size]byte(row[stubManifestHashOffset:])
+	}
+	result := protowire.AppendBytes([]byte{resultMarker}, computeCommandDigest(record.Command, manifestHash))
+	record.Command = nil
+	return appendMessage(result, record), nil
+}
+
+func (r recordRow) parseResult(repeated *fedfencev1.Command) (*fedfencev1.Record, error) {
+	digest, size := protowire.ConsumeBytes(r[1:])
+	if size < 0 {
+		return nil, newMalformedRowError(recordTable)
+	}
+	record, err := r[1+size:].parseRecord()
+	record.Command = repeated
+	if !bytes.Equal(digest, computeCommandDigest(repeated, sha256.Sum256(repeated.GetPublish().GetManifest()))) {
+		record.Command = new(fedfencev1.Command)
+	}
+	return record, err
 }
 
 // readLeaf returns a copy of the whole serialized record of a row.
@@ -96,16 +134,17 @@ func (s *store) readLeaf(row recordRow) ([]byte, error) {
 		return nil, err
 	}
 	publish := record.Command.GetPublish()
-	return readArchivedValue(s.db, s.segments, publish.GetStudyId(), uint32(publish.GetParentVersion()/auditindex.BlockSize)+1, record.Position)
+	leaf, err := readEntry(s.db, s.segments, pageID{series{manifestSegment, publish.GetStudyId()}, getBlock(publish.GetParentVersion() + 1), record.Position})
+	if leaf == nil && (err == nil || errors.Is(err, ErrNotFound)) {
+		err = newRowError(segmentTable, "missing")
+	}
+	return leaf, err
 }
 
 // ReadArchivedTile implements auditindex.Reader.
 func (s snapshot) ReadArchivedTile(studyID, block, chunk uint32) ([]byte, error) {
-	if err := readRow(s, getSegmentKey(studyID, block), func([]byte) error { return nil }); errors.Is(err, ErrNotFound) {
-		return nil, nil
-	}
-	tile, err := readArchivedValue(s, s.segments, studyID, block, tileKeyBase+uint64(chunk))
-	if errors.Is(err, segment.ErrNoEntry) {
+	tile, err := readEntry(s, s.segments, pageID{series{manifestSegment, studyID}, block, tileKeyBase + uint64(chunk)})
+	if errors.Is(err, ErrNotFound) {
 		return nil, nil
 	}
 	return tile, err

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
@@ -72,6 +73,20 @@ func (l *Ledger) openDirectory() error {
 	l.storeName = name
 	l.current.Store(s)
 	return nil
+}
+
+// MoveSegments moves the segments of a damaged ledger, if it has any, to the directory of a new one.
+// Every read verifies them, so they need not be fetched again.
+func MoveSegments(fileSystem vfs.FS, source, destination string) error {
+	sourcePath := fileSystem.PathJoin(source, segmentDirectoryName)
+	if _, err := fileSystem.Stat(sourcePath); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := durablevfs.CreateDirectory(fileSystem, destination); err != nil {
+		return err
+	}
+	return errors.Join(fileSystem.Rename(sourcePath, fileSystem.PathJoin(destination, segmentDirectoryName)),
+		durablevfs.SyncDirectory(fileSystem, destination), durablevfs.SyncDirectory(fileSystem, source))
 }
 
 // removeOtherStores deletes what an interrupted RestoreCheckpoint left behind.
@@ -174,12 +189,13 @@ func (l *Ledger) RestoreCheckpoint(directory string, appliedIndex uint64) error 
 	if l.directoryLock == nil {
 		return ErrClosed
 	}
-	name := l.getNextStoreName()
+	previous, previousPath, name := l.current.Load(), l.getPath(l.storeName), l.getNextStoreName()
+	previous.catalog.modelMutex.Lock()
+	defer previous.catalog.modelMutex.Unlock()
 	next, err := l.importStore(directory, name, appliedIndex)
 	if err != nil {
 		return errors.Join(fmt.Errorf("restore checkpoint %s: %w", directory, err), l.options.FS.RemoveAll(l.getPath(name)))
 	}
-	previous, previousPath := l.current.Load(), l.getPath(l.storeName)
 	if err := l.marker.Move(name); err != nil {
 		// A restart may find either store, so neither may take further entries.
 		err = fmt.Errorf("restore checkpoint %s: move marker: %w", directory, err)
@@ -215,6 +231,9 @@ func (l *Ledger) importStore(directory, name string, appliedIndex uint64) (*stor
 	}
 	if actual := s.head.Load().AppliedIndex; actual != appliedIndex {
 		return nil, errors.Join(fmt.Errorf("%w: applied_index is %d, expected %d", ErrCorrupt, actual, appliedIndex), s.closeDatabase())
+	}
+	if err := s.inheritModelSegments(l.current.Load()); err != nil {
+		return nil, errors.Join(err, s.closeDatabase())
 	}
 	return s, nil
 }

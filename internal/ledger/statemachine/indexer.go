@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"log/slog"
+	"math"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -9,16 +10,17 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
 
-// runAuditIndexer adds complete blocks of versions to the audit index, and archives old ones, outside
+// runAuditIndexer adds complete blocks of versions to the audit index, and archives old rows, outside
 // ApplyEntry, until the store stops. No answer depends on its progress, only an audit's cost.
-func (s *store) runAuditIndexer(archiver *archiver, logger *slog.Logger) {
+func (s *store) runAuditIndexer(logger *slog.Logger) {
+	archiver := &archiver{store: s, firstPosition: math.MaxUint64}
 	for {
 		for _, entry := range s.head.Load().studies {
 			if err := s.indexStudy(entry.study.Id, entry.study.HeadVersion); err != nil {
 				logger.Error("build audit index", "study_id", entry.study.Id, "error", s.reportError(err))
 			}
 		}
-		if found, err := archiver.archiveOldestBlock(); s.getFailure() != nil {
+		if found, err := archiver.archiveNextSegment(); s.getFailure() != nil {
 			return
 		} else if err != nil {
 			logger.Error("archive history", "error", s.reportError(err))
@@ -60,7 +62,7 @@ func (s *store) indexBlock(studyID, block uint32) error {
 			return err
 		}
 	}
-	return auditindex.AddBlock(s.db, studyID, block, &versions)
+	return auditindex.AddBlock(s.db.DB, studyID, block, &versions)
 }
 
 // readManifest is for versions that are not archived. It does not validate the bitmap again: ApplyEntry did, and Pebble verifies checksums.

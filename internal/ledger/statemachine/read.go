@@ -125,8 +125,7 @@ func parseRoundRow(k key, value []byte) (*fedfencev1.Round, error) {
 // ListRounds returns up to limit rounds of a study, from firstNumber.
 func (l *Ledger) ListRounds(studyID uint32, firstNumber uint64, limit int) ([]*fedfencev1.Round, error) {
 	return readStore(l, func(s *store) ([]*fedfencev1.Round, error) {
-		prefix := roundTable.newKey().addUint32(studyID)
-		return listRows(s.db, prefix.addUint64(firstNumber), prefix.getPrefixEnd(), limit, parseRoundRow)
+		return listStudyRows(s, roundTable, studyID, max(firstNumber, 1), limit, parseRoundRow)
 	})
 }
 
@@ -138,8 +137,9 @@ func (l *Ledger) ListRoundEvents(afterPosition uint64, limit int) ([]*fedfencev1
 		return nil, afterPosition, nil
 	}
 	rounds, err := readStore(l, func(s *store) ([]*fedfencev1.Round, error) {
-		start, end := roundEventTable.newKey().addUint64(afterPosition+1), roundEventTable.newKey().addUint64(throughPosition+1)
-		return listRows(s.db, start, end, limit, parseRoundRow)
+		reader := s.db.NewSnapshot()
+		rounds, err := reader.listRoundEvents(afterPosition, throughPosition, limit)
+		return rounds, errors.Join(err, reader.Close())
 	})
 	if err != nil {
 		return nil, afterPosition, err
@@ -176,8 +176,7 @@ func (l *Ledger) GetVersion(studyID uint32, number uint64) (*fedfencev1.Version,
 // ListVersions returns up to limit versions of a study, from firstNumber, without manifests.
 func (l *Ledger) ListVersions(studyID uint32, firstNumber uint64, limit int) ([]*fedfencev1.Version, error) {
 	return readStore(l, func(s *store) ([]*fedfencev1.Version, error) {
-		end := versionTable.newKey().addUint32(studyID).getPrefixEnd()
-		return listRows(s.db, getVersionKey(studyID, firstNumber), end, limit, func(_ key, value []byte) (*fedfencev1.Version, error) {
+		return listStudyRows(s, versionTable, studyID, firstNumber, limit, func(_ key, value []byte) (*fedfencev1.Version, error) {
 			var row versionRow
 			err := row.parseValue(value)
 			return row.Version, err

@@ -25,7 +25,7 @@ const (
 	benchmarkTable     table = 'd' // -> nothing, in a benchmark cluster
 	roundEventTable    table = 'e' // position -> Round, as it opened or ended there
 	spentTable         table = 'f' // study, chunk number -> varints of mandateTable.spent
-	segmentTable       table = 'g' // study, block of versions -> segment.Reference
+	segmentTable       table = 'g' // segmentKind, study, number -> segment.Reference
 	historyTable       table = 'h' // patient, position -> consentEvent
 	exclusionTable     table = 'i' // study, first index -> Exclusion
 	rejectedGrantTable table = 'j' // patient, write ID -> RejectionReason

@@ -31,11 +31,11 @@ const (
 // store is one Pebble database with the in-memory tables loaded from it.
 // RestoreCheckpoint replaces the store as a whole.
 type store struct {
-	db   *pebble.DB
+	db   *database
 	head atomic.Pointer[head]
-	// segments outlives the store. segmentList is what segmentTable holds.
-	segments    *segment.Store
-	segmentList atomic.Pointer[[]segment.Reference]
+	// segments outlives the store.
+	segments *segment.Store
+	catalog  catalog
 
 	// lifetime ends, with a cause, when the store fails, is replaced or is closed.
 	lifetime context.Context
@@ -96,7 +96,7 @@ func newPebbleOptions(options Options, onCorruption func(error)) *pebble.Options
 
 // openStore opens and loads the database in directory, and starts its audit indexer.
 func openStore(options Options, segments *segment.Store, directory string, mustExist bool) (*store, error) {
-	s := &store{segments: segments, indexSignal: make(chan struct{}, 1)}
+	s := &store{db: &database{segments: segments}, segments: segments, indexSignal: make(chan struct{}, 1)}
 	s.summaries.slotCount, s.manifests.slotCount = cachedSummaryCount, auditindex.BlockSize
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	pebbleOptions := newPebbleOptions(options, s.stop)
@@ -104,19 +104,18 @@ func openStore(options Options, segments *segment.Store, directory string, mustE
 	cache := newCacheSizer(pebbleOptions)
 	defer pebbleOptions.Cache.Unref() // The database has its own reference.
 	var err error
-	if s.db, err = pebble.Open(directory, pebbleOptions); err != nil {
+	if s.db.DB, err = pebble.Open(directory, pebbleOptions); err != nil {
 		s.stop(err)
 		return nil, classifyOpenError(err)
 	}
 	// Loading reads each block once, so it gets the smallest cache.
 	cache.resizeCache(s)
-	archiver, err := s.loadArchiver()
-	if err = cmp.Or(s.loadTables(), err); err != nil {
+	if err := cmp.Or(s.loadTables(), s.catalog.loadRows(s.db)); err != nil {
 		return nil, errors.Join(s.reportError(err), s.closeDatabase())
 	}
 	cache.resizeCache(s)
 	s.references.Go(func() { cache.resizeAfterFlushes(s) })
-	s.references.Go(func() { s.runAuditIndexer(archiver, options.Logger) })
+	s.references.Go(func() { s.runAuditIndexer(options.Logger) })
 	return s, nil
 }
 

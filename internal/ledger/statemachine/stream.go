@@ -25,8 +25,8 @@ const mandateOverheadBytes = 32
 
 // SendChanges passes to send the messages that bring a view at afterPosition to
 // the ledger's position, and returns that position. Only the last message has
-// a position. It sends a snapshot if afterPosition is 0, or if that is cheaper
-// than the records since. A view that is ahead of the ledger keeps its position.
+// a position. It sends a snapshot if afterPosition is 0, or if the records since are archived or
+// cost more. A view that is ahead of the ledger keeps its position.
 //
 // The ledger holds no resource during a call to send, so a stalled receiver
 // delays neither ApplyEntry, nor compaction, nor RestoreCheckpoint.
@@ -36,7 +36,8 @@ func (l *Ledger) SendChanges(ctx context.Context, afterPosition uint64, send fun
 	}
 	stream := &changeStream{ledger: l, send: send, message: new(fedfencev1.FollowResponse)}
 	h := l.getHead()
-	if afterPosition == 0 || l.isSnapshotCheaper(h.Position-min(afterPosition, h.Position)) {
+	isArchived := afterPosition < l.current.Load().catalog.getArchivedPosition()
+	if afterPosition == 0 || isArchived || l.isSnapshotCheaper(h.Position-min(afterPosition, h.Position)) {
 		if err := stream.addSnapshot(ctx, h); err != nil {
 			return 0, err
 		}

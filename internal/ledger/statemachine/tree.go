@@ -135,10 +135,15 @@ func (l *Ledger) listRecordRows(afterPosition, throughPosition uint64, maxBytes 
 		if afterPosition >= throughPosition || throughPosition > s.head.Load().Position {
 			return nil, fmt.Errorf("records after position %d through %d: %w", afterPosition, throughPosition, ErrNotFound)
 		}
-		var sizeBytes int
-		err = scanRows(s.db, getRecordKey(afterPosition+1), getRecordKey(throughPosition+1), func(k key, value []byte) error {
+		sizeBytes, reader := 0, s.db.newReader()
+		err = scanRows(s.db, getRecordKey(afterPosition+1), getRecordKey(throughPosition+1), func(k key, value []byte) (err error) {
 			if !bytes.Equal(k, getRecordKey(afterPosition+uint64(len(leaves))+1)) {
 				return newRowError(recordTable, "missing")
+			}
+			if recordRow(value).isResult() {
+				if value, err = reader.readArchivedRow(k); err != nil {
+					return err
+				}
 			}
 			leaf, err := copyRow(s, value)
 			if err != nil {

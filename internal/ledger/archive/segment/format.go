@@ -32,6 +32,9 @@ var (
 	errHashMismatch = errors.New("content does not match its hash")
 )
 
+// PinnedTimeMs is the Reference.TimeMs of a segment that keeps its local copy, because it never becomes old.
+const PinnedTimeMs = 1 << 53
+
 // Hash is a SHA-256.
 type Hash [sha256.Size]byte
 

@@ -71,5 +71,8 @@ func (s *Storage) quarantineData(cause error) error {
 			return errors.Join(cause, err)
 		}
 	}
-	return errors.Join(durablevfs.SyncDirectory(options.FS, destination), durablevfs.SyncDirectory(options.FS, options.Directory))
+	if err := errors.Join(durablevfs.SyncDirectory(options.FS, destination), durablevfs.SyncDirectory(options.FS, options.Directory)); err != nil {
+		return err
+	}
+	return statemachine.MoveSegments(options.FS, options.FS.PathJoin(destination, StateDirectoryName), options.getPath(StateDirectoryName))
 }

@@ -1,0 +1,209 @@
+package statemachine
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// spanSegmentCount is that of newSpannedLedger: 17 blocks of manifests, 2 spans of records, and one each of versions and rounds.
+const spanSegmentCount = 21
+
+// newSpannedLedger returns a ledger at cluster version 1 with old records of every kind. Patient 0 keeps the first grant.
+func newSpannedLedger(t *testing.T) *machine {
+	m := newMachine(t)
+	t.Cleanup(func() { require.NoError(t, m.ledger.Close()) })
+	m.applyOperations(t, true, m.newWrite(t, 0, 1, &scopes[0], 1<<40), m.newWrite(t, 1, 2, &scopes[0], 1<<40))
+	m.publishVersion(t, 2)
+	for step := range 60 {
+		m.applyOperations(t, true, m.newWrite(t, 1+step%3, 1, &scopes[0], 1<<40))
+		m.publishVersion(t, 1)
+		m.applyOperations(t, true, []operation{m.newWrite(t, 1, protocol.AllStudies, nil, 0), m.newRotation(2)}[min(step%3, 1)])
+	}
+	// The naive model is too slow for the remaining versions.
+	if m.log.getOpenPosition(1) == 0 {
+		m.applyOperations(t, true, m.newRoundStep(1))
+	}
+	template := m.newRoundStep(1).command
+	entry := Entry{Index: uint64(len(m.entries) + 1), TimeMs: m.timeMs, ClockConfirmed: true}
+	for parent := template.GetPublish().ParentVersion; parent < 19*auditindex.BlockSize; parent++ {
+		publish := m.newRequest(1, proto.CloneOf(template)).command
+		publish.GetPublish().ParentVersion, publish.GetPublish().Round = parent, parent+1
+		open := &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: 1, Epoch: 1, Round: parent + 2}}}
+		entry.Commands = append(entry.Commands, publish, m.newRequest(1, open).command)
+	}
+	m.entries = append(m.entries, entry)
+	applyEntries(t, m.ledger, m.entries)
+	m.entries = append(m.entries, Entry{Index: entry.Index + 1, TimeMs: 2 * time.Hour.Milliseconds(), ClockConfirmed: true, ClusterVersion: 2})
+	return m
+}
+
+func applyEntries(t *testing.T, l *Ledger, entries []Entry) {
+	for _, entry := range entries[l.GetState().AppliedIndex:] {
+		_, err := l.ApplyEntry(entry)
+		require.NoError(t, err)
+	}
+}
+
+func (m *machine) migrateSpans(t *testing.T) {
+	applyEntries(t, m.ledger, m.entries)
+	require.Eventually(t, func() bool { return len(m.ledger.ListSegments()) == spanSegmentCount }, time.Minute, time.Millisecond)
+}
+
+// hashReads hashes the result of every kind of read of the first size records.
+func hashReads(t *testing.T, l *Ledger, size uint64) []byte {
+	digest := sha256.New()
+	addValue := func(value any, err error) {
+		require.NoError(t, errors.Join(err, json.NewEncoder(digest).Encode(value)))
+	}
+	addValue(l.ListLeaves(0, size, math.MaxInt))
+	addValue(l.ListVersions(1, 0, math.MaxInt))
+	addValue(l.ListRounds(1, 0, math.MaxInt))
+	addValue(l.GetVersion(2, 1))
+	for position := uint64(1); position <= size; position += 93 {
+		addValue(l.ProveInclusion(position, size))
+		addValue(l.ProveConsistency(position, size))
+		addValue(l.GetVersion(1, position/3))
+		rounds, throughPosition, err := l.ListRoundEvents(position-1, 100)
+		addValue([]any{rounds, min(throughPosition, size)}, err)
+	}
+	for patient := range byte(testPatientCount) {
+		page, err := l.GetAudit(t.Context(), protocol.PatientID{patient}, 0, maxAuditPageSize, nil)
+		addValue([]any{page.GetMandates(), page.GetRevocations(), page.GetContributions()}, err)
+	}
+	return digest.Sum(nil)
+}
+
+func TestSpanMigrationChangesNoReadAfterACrashAtAnySegment(t *testing.T) {
+	m := newSpannedLedger(t)
+	size := m.ledger.GetState().Position
+	expected := hashReads(t, m.ledger, size)
+	require.NoError(t, m.ledger.Close())
+
+	var survivors []*vfs.MemFS
+	options := m.ledger.options
+	// Before each segment: a crash that loses the previous one's batch, and one that keeps it.
+	options.CheckDiskSpace = func(uint64) error {
+		survivors = append(survivors, m.fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+		_, err := m.ledger.FlushEntries(t.Context())
+		survivors = append(survivors, m.fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+		return err
+	}
+	var err error
+	m.ledger, err = Open(options)
+	require.NoError(t, err)
+	m.migrateSpans(t)
+	expectedSegments := m.ledger.ListSegments()
+	require.Equal(t, expected, hashReads(t, m.ledger, size))
+	for _, m.fileSystem = range survivors[2*(spanSegmentCount-5):] {
+		require.NoError(t, m.ledger.Close())
+		m.openLedger(t)
+		m.migrateSpans(t)
+		require.ElementsMatch(t, expectedSegments, m.ledger.ListSegments())
+		require.Equal(t, expected, hashReads(t, m.ledger, size))
+	}
+}
+
+func listLiveRows(t *testing.T, l *Ledger, prefix table) (rows []string) {
+	require.NoError(t, scanPrefix(l.current.Load().db, prefix.newKey(), func(_ key, value []byte) error {
+		rows = append(rows, string(value))
+		return nil
+	}))
+	return rows
+}
+
+func TestSegmentsDoNotDependOnTheOrderOfArchiving(t *testing.T) {
+	m := newSpannedLedger(t)
+	other, err := Open(Options{FS: vfs.NewMem(), Directory: "other"})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, other.Close()) }()
+	applyEntries(t, other, m.entries[:len(m.entries)-1])
+	// At cluster version 1 the ledger's own archiver is idle.
+	for range 2 {
+		require.NoError(t, (&archiver{store: other.current.Load()}).writeSegment(recordSeries, (*segmentBuilder).moveRecords))
+	}
+	m.migrateSpans(t)
+	(&machine{ledger: other, entries: m.entries}).migrateSpans(t)
+	require.ElementsMatch(t, m.ledger.ListSegments(), other.ListSegments())
+	require.Equal(t, listLiveRows(t, m.ledger, recordTable), listLiveRows(t, other, recordTable))
+}
+
+func TestLiveStateAnswersEveryRepetitionWithoutSegments(t *testing.T) {
+	m := newSpannedLedger(t)
+	records, err := m.ledger.ListRecords(0, 2*spanLength, math.MaxInt)
+	require.NoError(t, err)
+	m.migrateSpans(t)
+	require.NoError(t, m.ledger.Close())
+	require.NoError(t, m.fileSystem.RemoveAll("state/segments"))
+	m.openLedger(t)
+
+	wholeRows := slices.DeleteFunc(listLiveRows(t, m.ledger, recordTable)[:len(records)], func(row string) bool { return recordRow(row).isResult() })
+	require.Len(t, wholeRows, 3, "the active grants of patients 0 and 3, and the head version of study 2")
+	require.Len(t, listLiveRows(t, m.ledger, versionTable), 19*auditindex.BlockSize-spanLength+3)
+	require.Less(t, len(listLiveRows(t, m.ledger, treeHashTable)), spanLength/8)
+
+	for _, original := range records {
+		altered := proto.CloneOf(original.Command)
+		if publish := altered.GetPublish(); publish != nil {
+			publish.Manifest = consent.MarshalBitmap(roaring.BitmapOf(7))
+			publish.TotalWeight = 1
+		} else if len(altered.RequestId) > 0 {
+			altered.Kind = &fedfencev1.Command_AcquireEpoch{AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: 1, CurrentEpoch: 1}}
+		} else if enroll := altered.GetEnroll(); enroll != nil {
+			key, err := protocol.NewPrivateKey(protocol.Ed25519, [32]byte{1})
+			require.NoError(t, err)
+			enroll.PublicKey = key.PublicKey()
+		}
+		results, err := m.ledger.ApplyEntry(Entry{Index: m.ledger.GetState().AppliedIndex + 1, Commands: []*fedfencev1.Command{original.Command, altered}})
+		require.NoError(t, err)
+		require.True(t, proto.Equal(original, results[0].GetRecord()), "position %d", original.Position)
+		if !proto.Equal(altered, original.Command) {
+			require.Equal(t, reasonAlreadyExists, results[1].GetRejection().GetReason(), results[1])
+		}
+	}
+	mandates, err := m.ledger.ListDeviceMandates(t.Context(), protocol.PatientID{}, m.key, 0)
+	require.NoError(t, err)
+	require.Len(t, mandates.GetMandates(), 1)
+	_, err = m.ledger.SendChanges(t.Context(), 1, func(*fedfencev1.FollowResponse) error { return nil })
+	require.NoError(t, err)
+
+	_, auditErr := m.ledger.GetAudit(t.Context(), protocol.PatientID{1}, 0, 0, nil)
+	_, proofErr := m.ledger.ProveInclusion(1, spanLength)
+	_, versionsErr := m.ledger.ListVersions(1, 0, 2)
+	_, roundsErr := m.ledger.ListRounds(1, 0, 1)
+	_, _, eventsErr := m.ledger.ListRoundEvents(0, 1)
+	for _, err := range []error{auditErr, proofErr, versionsErr, roundsErr, eventsErr} {
+		require.ErrorAs(t, err, new(*segment.MissingError))
+	}
+}
+
+func TestSnapshotKeepsTheModelSegmentsThatOnlyItsRecipientHas(t *testing.T) {
+	m := newAgedMachine(t)
+	m.upgradeLedger(t)
+	state, err := m.ledger.CreateCheckpoint(t.Context(), "checkpoint")
+	require.NoError(t, err)
+	require.NoError(t, m.ledger.ArchiveModels(1, 1, &[auditindex.BlockSize][]byte{6: []byte("seventh")}, 0))
+	require.NoError(t, m.ledger.RestoreCheckpoint("checkpoint", state.AppliedIndex))
+	survivor := m.fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, m.ledger.Close())
+	m.fileSystem = survivor
+	m.openLedger(t)
+	model, err := m.ledger.ReadArchivedModel(1, 7)
+	require.NoError(t, err)
+	require.Equal(t, "seventh", string(model))
+}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+type progressKey struct{}
+
+// WithProgressTimeout returns a context for one call of a ProgressClient. It ends once no byte of the request's
+// or the response's body has been transferred for timeout, so a slow link can carry a body of any size.
+func WithProgressTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress for %v: %w", timeout, context.DeadlineExceeded)) })
+	return context.WithValue(ctx, progressKey{}, func() { timer.Reset(timeout) }), func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// ProgressClient is a Connect HTTP client that reports progress to WithProgressTimeout.
+type ProgressClient struct{ Client *http.Client }
+
+// Do implements connect.HTTPClient.
+func (c ProgressClient) Do(request *http.Request) (*http.Response, error) {
+	recordProgress, isTimed := request.Context().Value(progressKey{}).(func())
+	if isTimed && request.Body != nil && request.Body != http.NoBody {
+		request = request.WithContext(request.Context())
+		request.Body = progressBody{request.Body, recordProgress}
+	}
+	response, err := c.Client.Do(request)
+	if isTimed && err == nil {
+		response.Body = progressBody{response.Body, recordProgress}
+	}
+	return response, err
+}
+
+type progressBody struct {
+	io.ReadCloser
+	recordProgress func()
+}
+
+func (b progressBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if count > 0 {
+		b.recordProgress()
+	}
+	return count, err
+}
