@@ -1,12 +1,20 @@
 // Package aging measures how a replica's recovery, start, memory and audits depend on the ledger's age:
 //
-//	go test ./internal/harness/bench/aging -run '^$' -bench . -benchtime 1x -timeout 30m
+//	go test ./internal/harness/bench/aging -run '^$' -bench . -benchtime 1x -timeout 1h
 //
-// It needs 8 GB of disk space.
+// It needs 18 GB of disk space. With -directory PATH, later runs reuse the generated clusters.
 package aging
 
 import (
+	"cmp"
+	"errors"
+	"flag"
 	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -22,6 +30,8 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
@@ -33,49 +43,65 @@ import (
 
 const revocationInterval = time.Millisecond
 
+var clusterDirectory = flag.String("directory", "", "directory that keeps the generated clusters")
+
 func waitUntil(b *testing.B, condition func() bool) {
-	require.Eventually(b, condition, 3*time.Minute, 50*time.Millisecond)
+	require.Eventually(b, condition, 30*time.Minute, 50*time.Millisecond)
 }
 
 func getQuantileSeconds(latencies []time.Duration, quantile float64) float64 {
 	return slices.Sorted(slices.Values(latencies))[int(quantile*float64(len(latencies)-1))].Seconds()
 }
 
-func startAgedCluster(b *testing.B, age time.Duration) *localcluster.Cluster {
+func loadReplicaConfig(b *testing.B, directory string, index int) *node.Config {
+	config, err := node.LoadConfig(provision.GetNodePath(directory, fmt.Sprint("ledger-", index)))
+	require.NoError(b, err)
+	return config
+}
+
+// createAgedCluster returns the directory of a stopped cluster.
+func createAgedCluster(b *testing.B, dayCount int) string {
+	directory := filepath.Join(cmp.Or(*clusterDirectory, b.TempDir()), fmt.Sprint("days-", dayCount))
+	if _, err := os.Stat(directory); err == nil {
+		return directory
+	}
 	var ports freeport.Pool
 	defer ports.ReleaseAddresses()
 	nodes, err := provision.PlanNodes(3, 1, ports.ReserveAddress)
 	require.NoError(b, err)
-	directory, firstDataDirectory, appliedIndex := filepath.Join(b.TempDir(), "cluster"), "", uint64(0)
+	age, firstDataDirectory, appliedIndex := time.Duration(dayCount)*24*time.Hour, "", uint64(0)
 	_, err = provision.CreateCluster(directory, nodes, func(config *node.Config) error {
 		if firstDataDirectory == "" {
 			firstDataDirectory, appliedIndex = config.DataDirectory, generateData(b, config, age)
-		} else if _, err := vfs.Clone(vfs.Default, vfs.Default, firstDataDirectory, config.DataDirectory); err != nil {
-			return err
+			return nil
 		}
-		return nil
+		// Segments are immutable, so the replicas can share their disk space.
+		const segmentPath = "/state/segments"
+		skipSegments := vfs.CloneSkip(func(path string) bool { return path == firstDataDirectory+segmentPath })
+		_, copyErr := vfs.Clone(vfs.Default, vfs.Default, firstDataDirectory, config.DataDirectory, skipSegments)
+		_, linkErr := vfs.Clone(vfs.Default, vfs.Default, firstDataDirectory+segmentPath, config.DataDirectory+segmentPath, vfs.CloneTryLink)
+		return errors.Join(copyErr, linkErr)
 	})
 	require.NoError(b, err)
 	for index := range 3 {
-		config, err := node.LoadConfig(provision.GetNodePath(directory, fmt.Sprint("ledger-", index)))
-		require.NoError(b, err)
+		config := loadReplicaConfig(b, directory, index)
 		require.NoError(b, replica.BootstrapFromState(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers(), appliedIndex))
 	}
 	syscall.Sync()
-	ports.ReleaseAddresses()
-	return clustertest.StartCluster(b, localcluster.Options{Directory: directory, GOMAXPROCS: 4})
+	return directory
 }
 
 // startStorm sends revocations on a fixed schedule. The returned function ends it, and returns the latencies in that order.
 func startStorm(b *testing.B, exchange *client.Client) func() []time.Duration {
 	latencies, sentCount, stopped := make([]time.Duration, patientCount), 0, new(atomic.Bool)
+	firstIndex := rand.IntN(patientCount)
 	var senders sync.WaitGroup
 	senders.Go(func() {
 		for start := time.Now(); sentCount < patientCount && !stopped.Load(); sentCount++ {
 			index, dueTime := sentCount, start.Add(time.Duration(sentCount)*revocationInterval)
 			time.Sleep(time.Until(dueTime))
 			senders.Go(func() {
-				_, err := exchange.NewPatient(getPatient(b, index)).Revoke(b.Context(), protocol.AllStudies)
+				_, err := exchange.NewPatient(getPatient(b, (firstIndex+index)%patientCount)).Revoke(b.Context(), protocol.AllStudies)
 				latencies[index] = time.Since(dueTime)
 				assert.NoError(b, err)
 			})
@@ -92,7 +118,9 @@ func BenchmarkWipedReplica(b *testing.B) {
 	for _, dayCount := range []int{1, 30} {
 		b.Run(fmt.Sprintf("days=%d", dayCount), func(b *testing.B) {
 			for b.Loop() {
-				measureRecovery(b, startAgedCluster(b, time.Duration(dayCount)*24*time.Hour))
+				directory := createAgedCluster(b, dayCount)
+				reportAuditCost(b, loadReplicaConfig(b, directory, 0))
+				measureRecovery(b, clustertest.StartCluster(b, localcluster.Options{Directory: directory, GOMAXPROCS: 4}))
 			}
 		})
 	}
@@ -132,4 +160,54 @@ func measureRecovery(b *testing.B, servers *localcluster.Cluster) {
 	latencies := stopStorm()
 	b.ReportMetric(1e3*getQuantileSeconds(latencies[:min(len(latencies), int(voteDuration/revocationInterval))], 0.99), "p99-until-vote-ms")
 	b.ReportMetric(1e3*getQuantileSeconds(latencies, 0.99), "p99-until-complete-ms")
+}
+
+func reportAuditCost(b *testing.B, config *node.Config) {
+	state := openLedger(b, config)
+	defer func() { require.NoError(b, state.Close()) }()
+	for _, pageSize := range []uint32{20, 1000} {
+		latencies := make([]time.Duration, 400_000/pageSize)
+		for i := range latencies {
+			id, _ := getPatient(b, rand.IntN(patientCount))
+			start := time.Now()
+			_, err := state.GetAudit(b.Context(), id, 0, pageSize, nil)
+			latencies[i] = time.Since(start)
+			require.NoError(b, err)
+		}
+		b.ReportMetric(1e6*getQuantileSeconds(latencies, 0.5), fmt.Sprintf("audit-of-%d-µs", pageSize))
+	}
+}
+
+// BenchmarkStalledObjectStore times revocations while the object store accepts requests and answers none.
+func BenchmarkStalledObjectStore(b *testing.B) {
+	var requestCount atomic.Int64
+	store := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		_, _ = io.Copy(io.Discard, request.Body)
+		<-request.Context().Done()
+	}))
+	defer store.Close()
+	settings := objectstore.Settings{
+		FormatVersion: objectstore.SettingsFormatVersion, Endpoint: store.URL, Bucket: "history",
+		AccessKeyID: "test-key", SecretAccessKey: "test-secret", LocalDays: new(uint16(0)),
+	}
+	directory := createAgedCluster(b, 1)
+	for _, isStalled := range []bool{false, true} {
+		b.Run(fmt.Sprint("stalled=", isStalled), func(b *testing.B) {
+			for index := 0; isStalled && index < 3; index++ {
+				path := loadReplicaConfig(b, directory, index).ObjectStorePath
+				require.NoError(b, jsonfile.WriteValue(path, settings, 0o600))
+				b.Cleanup(func() { require.NoError(b, os.Remove(path)) })
+			}
+			servers := clustertest.StartCluster(b, localcluster.Options{Directory: directory, GOMAXPROCS: 4})
+			for b.Loop() {
+				stopStorm := startStorm(b, clustertest.NewClient(b, clustertest.NewRoleClient(b, servers, pki.RoleOperator).Cluster(), client.Options{}))
+				time.Sleep(10 * time.Second)
+				latencies := stopStorm()
+				b.ReportMetric(1e3*getQuantileSeconds(latencies, 0.5), "p50-ms")
+				b.ReportMetric(1e3*getQuantileSeconds(latencies, 0.99), "p99-ms")
+			}
+			require.Equal(b, isStalled, requestCount.Load() > 0)
+		})
+	}
 }

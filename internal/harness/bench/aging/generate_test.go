@@ -17,7 +17,6 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/storage"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
@@ -25,21 +24,29 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// A tenth of the Commons' patients, mandates and versions, in four of its "chronic" studies.
+// Three tenths of the Commons' patients, mandates and versions, in studies like its "chronic" ones.
 const (
-	patientCount  = 200_000
-	studyCount    = 4
+	patientCount  = 600_000
+	studyCount    = 12
 	enrolledCount = 80_000
 	roundDuration = 3 * time.Minute
+	// churnCount patients revoke and grant again in each round, which is 1% a day.
+	churnCount     = 12
+	parameterCount = 4096
 )
 
 var (
 	scope   = protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Compensation: 5, Currency: "USD"}
 	holders = []*fedfencev1.ModelHolder{{RaftId: 1, Incarnation: 1}}
-	// Each version has its own file with this content, in place of 16 KiB.
-	model     = make([]byte, 1024)
-	modelHash = sha256.Sum256(model)
 )
+
+func getModel(study uint32, version uint64) []byte {
+	return fmt.Append(make([]byte, 4*parameterCount), study, version)
+}
+
+func getModelHash(study uint32, version uint64) []byte {
+	return new(sha256.Sum256(getModel(study, version)))[:]
+}
 
 func getPatient(b *testing.B, index int) (protocol.PatientID, *protocol.PrivateKey) {
 	seed := sha256.Sum256(fmt.Append(nil, index))
@@ -54,6 +61,8 @@ type generator struct {
 	config *node.Config
 	state  *statemachine.Ledger
 	time   time.Time
+	// active has the mandates of each study that have not ended.
+	active [studyCount + 1]roaring.Bitmap
 }
 
 func (g *generator) applyEntry(entry statemachine.Entry) {
@@ -62,6 +71,12 @@ func (g *generator) applyEntry(entry statemachine.Entry) {
 	require.NoError(g.b, err)
 	for _, result := range results {
 		require.Empty(g.b, result.GetRejection().GetMessage())
+		for _, ended := range result.GetRecord().GetEnded() {
+			g.active[ended.GetStudyId()].Remove(ended.GetIndex())
+		}
+		if granted := result.GetRecord().GetGranted(); granted != nil {
+			g.active[granted.GetStudyId()].Add(granted.GetIndex())
+		}
 	}
 }
 
@@ -72,12 +87,30 @@ func (g *generator) applyRequest(command *fedfencev1.Command) {
 
 func (g *generator) addPatient(index int) {
 	id, key := getPatient(g.b, index)
-	commands := []*fedfencev1.Command{{Actor: "registrar", Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: id[:], PublicKey: key.PublicKey()}}}}
+	enroll := &fedfencev1.Enroll{PatientId: id[:], PublicKey: key.PublicKey()}
+	g.grantMandates(index, &fedfencev1.Command{Actor: "registrar", Kind: &fedfencev1.Command_Enroll{Enroll: enroll}}, 0)
+}
+
+func (g *generator) newHeader(patient protocol.PatientID) protocol.Header {
+	return protocol.Header{Cluster: g.config.Cluster.ID, Nonce: protocol.NewID(), Patient: patient, KeyGeneration: 1}
+}
+
+func (g *generator) replaceMandates(index int) {
+	id, key := getPatient(g.b, index)
+	signed, err := client.Sign(&protocol.Revocation{Header: g.newHeader(id)}, key)
+	require.NoError(g.b, err)
+	g.grantMandates(index, &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: signed}}, g.state.GetState().Position+1)
+}
+
+// grantMandates applies firstCommand, and then the grants of the patient with the given index.
+func (g *generator) grantMandates(index int, firstCommand *fedfencev1.Command, previousPosition uint64) {
+	id, key := getPatient(g.b, index)
+	commands := []*fedfencev1.Command{firstCommand}
 	for study := range studyCount {
 		if (index+study*patientCount/studyCount)%patientCount < enrolledCount {
 			signed, err := client.Sign(&protocol.Grant{
-				Header: protocol.Header{Cluster: g.config.Cluster.ID, Nonce: protocol.NewID(), Patient: id, KeyGeneration: 1},
-				Study:  uint32(study + 1), Scope: scope, ExpiryMs: 1 << 42, DeviceKeys: []protocol.PublicKey{key.PublicKey()},
+				Header: g.newHeader(id), PreviousPosition: previousPosition,
+				Study: uint32(study + 1), Scope: scope, ExpiryMs: 1 << 42, DeviceKeys: []protocol.PublicKey{key.PublicKey()},
 			}, key)
 			require.NoError(g.b, err)
 			commands = append(commands, &fedfencev1.Command{Kind: &fedfencev1.Command_Grant{Grant: signed}})
@@ -88,30 +121,36 @@ func (g *generator) addPatient(index int) {
 
 // publishVersion includes each mandate with probability 3/16.
 func (g *generator) publishVersion(study uint32, round uint64) {
-	words := make([]uint64, enrolledCount/64)
+	words := make([]uint64, g.active[study].Maximum()/64+1)
 	for i := range words {
 		first, second := rand.Uint64(), rand.Uint64()
 		words[i] = (first | rand.Uint64()) & second & rand.Uint64()
 	}
-	manifest := roaring.FromDense(words, false)
+	manifest := roaring.And(roaring.FromDense(words, false), &g.active[study])
 	g.applyRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: study, Epoch: 1, Round: round}}})
 	g.applyRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
-		StudyId: study, Epoch: 1, Round: round, ParentVersion: round - 1, ModelHash: modelHash[:], ModelHolders: holders,
+		StudyId: study, Epoch: 1, Round: round, ParentVersion: round - 1, ModelHash: getModelHash(study, round), ModelHolders: holders,
 		Manifest: consent.MarshalBitmap(manifest), TotalWeight: manifest.GetCardinality(), Counts: &fedfencev1.RoundCounts{},
 	}}})
 }
 
-// generateData returns the applied index.
-func generateData(b *testing.B, config *node.Config, age time.Duration) uint64 {
+func openLedger(b *testing.B, config *node.Config) *statemachine.Ledger {
 	directory := filepath.Join(config.DataDirectory, storage.StateDirectoryName)
 	state, err := statemachine.Open(statemachine.Options{Directory: directory, Cluster: config.Cluster.ID})
 	require.NoError(b, err)
+	return state
+}
+
+// generateData returns the applied index.
+func generateData(b *testing.B, config *node.Config, age time.Duration) uint64 {
+	state := openLedger(b, config)
 	defer func() { require.NoError(b, state.Close()) }()
-	g := &generator{b, config, state, time.Now().Add(-age)}
+	g := &generator{b: b, config: config, state: state, time: time.Now().Add(-age)}
 	g.applyEntry(statemachine.Entry{Membership: &fedfencev1.Membership{Members: []*fedfencev1.Member{{RaftId: 1, Incarnation: 1, Voter: true}}}})
 	for study := uint32(1); study <= studyCount; study++ {
 		g.applyRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_CreateStudy{CreateStudy: &fedfencev1.CreateStudy{
-			Name: fmt.Sprint("study", study), Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope)}, ParameterCount: 256, ModelHash: modelHash[:],
+			Name: fmt.Sprint("study", study), Terms: &fedfencev1.Terms{Scope: consent.ConvertScopeToProto(scope)},
+			ParameterCount: parameterCount, ModelHash: getModelHash(study, 0),
 			ModelHolders: holders, Config: &fedfencev1.RoundConfig{DurationMs: uint32(roundDuration.Milliseconds()), CohortSize: 22_000, MinContributorCount: 1, ClipNorm: 1},
 		}}})
 		g.applyRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: study}}})
@@ -122,6 +161,9 @@ func generateData(b *testing.B, config *node.Config, age time.Duration) uint64 {
 	roundCount := uint64(age / roundDuration)
 	for round := range roundCount {
 		g.time = g.time.Add(roundDuration)
+		for range churnCount {
+			g.replaceMandates(rand.IntN(patientCount))
+		}
 		for study := range uint32(studyCount) {
 			g.publishVersion(study+1, round+1)
 		}
@@ -130,23 +172,35 @@ func generateData(b *testing.B, config *node.Config, age time.Duration) uint64 {
 	g.reportSnapshotSize("unmigrated-snapshot-MB")
 	start := time.Now()
 	g.applyEntry(statemachine.Entry{ClusterVersion: statemachine.MaxClusterVersion})
-	waitUntil(b, func() bool { return len(state.ListSegments()) == studyCount*(int(roundCount)/auditindex.BlockSize-2) })
-	b.ReportMetric(time.Since(start).Seconds(), "migration-s")
+	// The migration has ended once no segment has appeared for idleDuration.
+	const idleDuration = 30 * time.Second
+	segmentCount, lastTime := 0, start
+	waitUntil(b, func() bool {
+		if count := len(state.ListSegments()); count > segmentCount {
+			segmentCount, lastTime = count, time.Now()
+		}
+		return time.Since(lastTime) > idleDuration
+	})
+	b.ReportMetric(lastTime.Sub(start).Seconds(), "migration-s")
 	g.writeModels()
 	g.reportSnapshotSize("snapshot-MB")
-	g.reportAuditCost()
+	b.ReportMetric(float64(segmentCount+len(state.ListModelSegments())), "segments")
 	return state.GetState().AppliedIndex
 }
 
 func (g *generator) writeModels() {
-	readModel := func(context.Context, uint32, uint64) ([]byte, error) { return model, nil }
+	readModel := func(_ context.Context, study uint32, version uint64) ([]byte, error) {
+		return getModel(study, version), nil
+	}
 	models, err := modelstore.Open(modelstore.Config{
-		FS: vfs.Default, Directory: filepath.Join(g.config.DataDirectory, node.ModelDirectoryName), Ledger: g.state, Logger: g.config.Logger,
+		FS: vfs.Default, Directory: filepath.Join(g.config.DataDirectory, node.ModelDirectoryName),
+		Ledger: g.state, Archive: g.state, Logger: g.config.Logger,
 		ListPeers: func() []modelstore.Peer { return []modelstore.Peer{readModel} }, CheckDiskSpace: func(int64) error { return nil },
 	})
 	require.NoError(g.b, err)
 	require.NoError(g.b, models.DeleteEndedCandidates())
 	require.NoError(g.b, models.RepairNewVersions(g.b.Context()))
+	require.NoError(g.b, models.ArchiveModels(g.b.Context()))
 	require.NoError(g.b, models.SaveProgress())
 }
 
@@ -161,18 +215,4 @@ func (g *generator) reportSnapshotSize(unit string) {
 	}))
 	require.NoError(g.b, vfs.Default.RemoveAll(directory))
 	g.b.ReportMetric(float64(sizeBytes)/1e6, unit)
-}
-
-func (g *generator) reportAuditCost() {
-	for unit, pageSize := range map[string]uint32{"audit-µs": 0, "audit-of-1000-µs": 1000} {
-		latencies := make([]time.Duration, 5000)
-		for i := range latencies {
-			id, _ := getPatient(g.b, rand.IntN(patientCount))
-			start := time.Now()
-			_, err := g.state.GetAudit(g.b.Context(), id, 0, pageSize, nil)
-			latencies[i] = time.Since(start)
-			require.NoError(g.b, err)
-		}
-		g.b.ReportMetric(1e6*getQuantileSeconds(latencies, 0.5), unit)
-	}
 }
