@@ -14,10 +14,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/replicasim"
 )
 
-func listSegments(replica *replicasim.Replica) []segment.Reference {
-	return slices.Concat(replica.GetLedger().ListModelSegments(), replica.GetLedger().ListSegments())
-}
-
 func (e *exchange) newReplicator(replica *replicasim.Replica) *segment.Replicator {
 	var peers []segment.Source
 	for _, other := range e.Replicas {
@@ -34,14 +30,14 @@ func (e *exchange) newReplicator(replica *replicasim.Replica) *segment.Replicato
 
 // maintainSegments ignores errors, because the next pass retries.
 func (e *exchange) maintainSegments(replica *replicasim.Replica) {
-	_ = e.newReplicator(replica).RepairSegments(context.Background(), listSegments(replica))
+	_ = e.newReplicator(replica).RepairSegments(context.Background(), replica.GetLedger().ListAllSegments())
 	_ = e.stores[replica].ArchiveModels(context.Background())
 }
 
 // waitForSegments also waits in real time, in which the ledgers' archivers run.
 func (e *exchange) waitForSegments(minCount uint64) {
 	isIncomplete := func(replica *replicasim.Replica) bool {
-		counts := e.newReplicator(replica).CountCopies(listSegments(replica))
+		counts := e.newReplicator(replica).CountCopies(replica.GetLedger().ListAllSegments())
 		return counts.Local < minCount || counts.Missing > 0
 	}
 	for deadline := time.Now().Add(5 * time.Minute); slices.ContainsFunc(e.Replicas, isIncomplete); time.Sleep(time.Millisecond) {

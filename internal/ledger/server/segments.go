@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -81,12 +80,12 @@ func (s *server) fetchMissingSegments(next connect.UnaryFunc) connect.UnaryFunc 
 	}
 }
 
-// listSegments returns the segments that this node keeps, in ascending priority. A gateway keeps no models.
+// listSegments returns the segments that this node keeps. A gateway keeps no models.
 func (s *server) listSegments() []segment.Reference {
 	if protocol.IsGateway(s.name) {
 		return s.ledger.ListSegments()
 	}
-	return slices.Concat(s.ledger.ListModelSegments(), s.ledger.ListSegments())
+	return s.ledger.ListAllSegments()
 }
 
 func (s *server) maintainSegments(ctx context.Context) error {

@@ -61,7 +61,7 @@ type catalog struct {
 	mutex  sync.Mutex
 	counts map[series]uint32
 	// Both lists only grow, so callers may keep them.
-	references, modelReferences []segment.Reference
+	stateReferences, allReferences []segment.Reference
 }
 
 func (c *catalog) loadRows(reader pebble.Reader) error {
@@ -79,10 +79,9 @@ func (c *catalog) loadRows(reader pebble.Reader) error {
 func (c *catalog) addReference(s series, reference segment.Reference) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.counts[s]++; s.kind == modelSegment {
-		c.modelReferences = append(c.modelReferences, reference)
-	} else {
-		c.references = append(c.references, reference)
+	c.counts[s]++
+	if c.allReferences = append(c.allReferences, reference); s.kind != modelSegment {
+		c.stateReferences = append(c.stateReferences, reference)
 	}
 }
 
@@ -119,13 +118,13 @@ func (l *Ledger) ListSegments() []segment.Reference {
 	c := &l.current.Load().catalog
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.references
+	return c.stateReferences
 }
 
-// ListModelSegments is ListSegments for the segments of ArchiveModels.
-func (l *Ledger) ListModelSegments() []segment.Reference {
+// ListAllSegments is ListSegments with the segments of ArchiveModels.
+func (l *Ledger) ListAllSegments() []segment.Reference {
 	c := &l.current.Load().catalog
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.modelReferences
+	return c.allReferences
 }

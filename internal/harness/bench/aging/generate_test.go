@@ -184,7 +184,7 @@ func generateData(b *testing.B, config *node.Config, age time.Duration) uint64 {
 	b.ReportMetric(lastTime.Sub(start).Seconds(), "migration-s")
 	g.writeModels()
 	g.reportSnapshotSize("snapshot-MB")
-	b.ReportMetric(float64(segmentCount+len(state.ListModelSegments())), "segments")
+	b.ReportMetric(float64(len(state.ListAllSegments())), "segments")
 	return state.GetState().AppliedIndex
 }
 
