@@ -26,7 +26,7 @@ import (
 var SharedFiles embed.FS
 
 const (
-	contentSecurityPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; connect-src 'self'; worker-src 'self'; " +
+	contentSecurityPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; connect-src 'self'; worker-src 'self'; manifest-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types service-worker; script-src 'self'"
 	readTimeout = 30 * time.Second
 	// writeTimeout allows for the download of the largest model.

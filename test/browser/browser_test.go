@@ -1,22 +1,15 @@
 package browser
 
 import (
-	"context"
 	"fmt"
+	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/browser"
-	"github.com/chromedp/cdproto/network"
-	cdppage "github.com/chromedp/cdproto/page"
-	"github.com/chromedp/chromedp"
-	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -26,99 +19,92 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-// page is a tab in a browser with its own profile. A script error, a violation
-// of the Content Security Policy, or a request to another origin fails the test.
+// page is a tab in a browser with its own profile. A script error or a violation of the
+// Content Security Policy, which any request to another origin is, fails the test.
 type page struct {
-	t                 *testing.T
-	ctx               context.Context
-	downloadDirectory string
-}
-
-func findChromium(t *testing.T) string {
-	path, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("FEDFENCE_REQUIRE_DEPENDENCIES") == "" {
-		t.Skip("chromium is not on PATH")
-	}
-	require.NoError(t, err)
-	return path
+	*profile
+	sessionURL string
 }
 
 func openPage(t *testing.T, url string) *page {
-	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]), chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.StartTimeout(waitTimeout))
-	allocatorCtx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	ctx, closeTab := chromedp.NewContext(allocatorCtx)
-	p := &page{t: t, ctx: ctx, downloadDirectory: t.TempDir()}
-	var observers sync.WaitGroup
-	t.Cleanup(func() {
-		closeTab()
-		stopBrowser()
-		observers.Wait()
-	})
-	require.NoError(t, chromedp.Do(ctx))
-	messages, requests := chromedp.Console(ctx), chromedp.Events(ctx, network.RequestWillBeSent)
-	observers.Go(func() {
-		for message, err := range messages {
-			isFailedRequest := strings.HasPrefix(message.Text, "Failed to load resource")
-			if err == nil && (message.Type == chromedp.ConsoleException || message.Type == chromedp.ConsoleError && !isFailedRequest) {
-				t.Errorf("console has %s: %s", message.Type, message.Text)
-			}
-		}
-	})
-	origin, _, _ := strings.Cut(url, "/#")
-	observers.Go(func() {
-		for request, err := range requests {
-			if err == nil && !strings.HasPrefix(strings.TrimPrefix(request.Request.URL, "blob:"), origin+"/") {
-				t.Errorf("page requested %s, expected only %s", request.Request.URL, origin)
-			}
-		}
-	})
-	_, err := chromedp.CallBrowser(ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: p.downloadDirectory})
-	require.NoError(t, err)
-	p.runActions(chromedp.EmulateViewport(390, 844), chromedp.Navigate(url))
+	p := &page{profile: newProfile(t)}
+	p.sessionURL, _ = p.startSession()
+	if p.engine == chromium {
+		t.Cleanup(p.checkConsole)
+	}
+	p.setViewport(390, 844)
+	p.runCommand("/url", object{"url": url})
 	return p
 }
 
-func (p *page) runActions(actions ...chromedp.Action[chromedp.Void]) {
+// checkConsole finds errors also in a page that no proxy serves.
+func (p *page) checkConsole() {
+	entries, err := callDriver[[]struct{ Source, Message string }](http.MethodPost, p.sessionURL+"/se/log", object{"type": "browser"})
+	require.NoError(p.t, err)
+	for _, entry := range entries {
+		assert.Equal(p.t, "network", entry.Source, entry.Message)
+	}
+}
+
+func (p *page) runCommand(path string, parameters object) {
 	p.t.Helper()
-	ctx, cancel := context.WithTimeout(p.ctx, waitTimeout)
-	defer cancel()
-	require.NoError(p.t, chromedp.Do(ctx, actions...))
+	_, err := callDriver[any](http.MethodPost, p.sessionURL+path, parameters)
+	require.NoError(p.t, err)
+}
+
+func (p *page) reloadPage() { p.runCommand("/refresh", object{}) }
+
+// setViewport is exact in Chromium. The other engines resize their window, which has a minimum width.
+func (p *page) setViewport(width, height int) {
+	if p.engine != chromium {
+		p.runCommand("/window/rect", object{"width": width, "height": height})
+		p.waitUntil("new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)))")
+		return
+	}
+	p.runCommand("/goog/cdp/execute", object{
+		"cmd": "Emulation.setDeviceMetricsOverride", "params": object{"width": width, "height": height, "deviceScaleFactor": 1, "mobile": false},
+	})
+}
+
+func tryScript[T any](p *page, expression string) (T, error) {
+	return callDriver[T](http.MethodPost, p.sessionURL+"/execute/sync", object{"script": "return (" + expression + ");", "args": []any{}})
 }
 
 func evaluateScript[T any](p *page, expression string) T {
 	p.t.Helper()
-	ctx, cancel := context.WithTimeout(p.ctx, waitTimeout)
-	defer cancel()
-	value, err := chromedp.Run(ctx, chromedp.Evaluate[T](expression, chromedp.EvalAwaitPromise))
+	value, err := tryScript[T](p, expression)
 	require.NoError(p.t, err, expression)
 	return value
 }
 
-// addStartupScript runs source before the scripts of every later page load.
-func (p *page) addStartupScript(source string) {
-	p.t.Helper()
-	_, err := chromedp.Call(p.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: source})
-	require.NoError(p.t, err)
-}
-
+// waitUntil continues after an error, because the page may reload meanwhile.
 func (p *page) waitUntil(expression string) {
 	p.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !evaluateScript[bool](p, "Promise.resolve("+expression+").then(Boolean)"); time.Sleep(pollInterval) {
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
+		isTrue, err := tryScript[bool](p, "Promise.resolve("+expression+").then(Boolean)")
+		if isTrue {
+			return
+		}
 		if time.Now().After(deadline) {
-			p.t.Fatalf("%s is still false. The page has:\n%s", expression, p.getText("body"))
+			p.t.Fatalf("%s is still false (error: %v). The page has:\n%s", expression, err, p.getText("body"))
 		}
 	}
 }
 
+// showElement returns an expression for the element of selector. It first shows the portal's view that holds the element.
+func showElement(selector string) string {
+	return fmt.Sprintf(`(document.getElementById('show-' + document.querySelector(%[1]q)?.closest('[hidden]')?.id)?.click(),
+		document.querySelector(%[1]q))`, selector)
+}
+
 func (p *page) getText(selector string) string {
 	p.t.Helper()
-	return evaluateScript[string](p, fmt.Sprintf("document.querySelector(%q)?.innerText ?? ''", selector))
+	return strings.TrimSpace(evaluateScript[string](p, showElement(selector)+"?.innerText ?? ''"))
 }
 
 func (p *page) waitForText(selector, text string) {
 	p.t.Helper()
-	p.waitUntil(fmt.Sprintf("document.querySelector(%q)?.innerText.includes(%q)", selector, text))
+	p.waitUntil(fmt.Sprintf("%s?.innerText.includes(%q)", showElement(selector), text))
 }
 
 func (p *page) countElements(selector string) int {
@@ -126,59 +112,92 @@ func (p *page) countElements(selector string) int {
 	return evaluateScript[int](p, fmt.Sprintf("document.querySelectorAll(%q).length", selector))
 }
 
-// focusWithTab reaches an element with the Tab key alone, as a keyboard user does.
-func (p *page) focusWithTab(selector string) {
+// pressKeys presses the keys together.
+func (p *page) pressKeys(keys ...string) {
 	p.t.Helper()
-	const maxPressCount = 100
-	p.waitUntil(fmt.Sprintf("document.querySelector(%q)", selector))
-	for pressCount := 0; !evaluateScript[bool](p, fmt.Sprintf("document.activeElement.matches(%q)", selector)); pressCount++ {
-		require.Less(p.t, pressCount, maxPressCount, "Tab does not reach %s", selector)
-		p.runActions(chromedp.KeyEvent(kb.Tab))
+	var actions []object
+	for i, key := range keys {
+		actions = slices.Insert(actions, i, object{"type": "keyDown", "value": key}, object{"type": "keyUp", "value": key})
 	}
+	p.runCommand("/actions", object{"actions": []object{{"type": "key", "id": "keyboard", "actions": actions}}})
 }
 
+// focusWithTab reaches an element with Tab and Shift+Tab alone, as a keyboard user does.
+func (p *page) focusWithTab(selector string) {
+	p.t.Helper()
+	const maxPressCount, positionPreceding = 100, 2
+	p.waitUntil(showElement(selector))
+	for range maxPressCount {
+		switch position := evaluateScript[int](p, fmt.Sprintf("document.activeElement.compareDocumentPosition(%s)", showElement(selector))); {
+		case position == 0:
+			return
+		case position&positionPreceding != 0:
+			p.pressKeys(keyShift, keyTab)
+		default:
+			p.pressKeys(keyTab)
+		}
+	}
+	p.t.Fatalf("%d presses of Tab do not reach %s", maxPressCount, selector)
+}
+
+// pressButtons presses each button with the keyboard, and waits for a dialog's submission to end.
 func (p *page) pressButtons(selectors ...string) {
 	p.t.Helper()
 	for _, selector := range selectors {
 		p.focusWithTab(selector)
-		p.runActions(chromedp.KeyEvent(kb.Enter))
+		p.pressKeys(keyEnter)
+		p.waitUntil("!document.querySelector('dialog[aria-busy]')")
 	}
 }
 
+// typeText replaces the content of a text field.
 func (p *page) typeText(selector, text string) {
 	p.t.Helper()
 	p.focusWithTab(selector)
-	evaluateScript[bool](p, "document.activeElement.select(), true")
-	p.runActions(chromedp.KeyEvent(text))
+	require.True(p.t, evaluateScript[bool](p, fmt.Sprintf("document.activeElement.select(), document.execCommand('insertText', false, %q)", text)))
 }
 
-// waitForDownload returns the path of the downloaded file that matches pattern.
-func (p *page) waitForDownload(pattern string) string {
+// downloadFile presses a button, and returns the path of the file that it downloads.
+func (p *page) downloadFile(selector, name string) string {
 	p.t.Helper()
-	var paths []string
+	if p.engine != webkit {
+		p.pressButtons(selector)
+		return p.waitForDownload(name)
+	}
+	// WebKit's browser would open a file chooser, which WebDriver cannot answer.
+	evaluateScript[bool](p, `URL.createObjectURL = (blob) => { window.savedBlob = blob; },
+		HTMLAnchorElement.prototype.click = function () { window.savedName = this.download; }, true`)
+	p.pressButtons(selector)
+	p.waitUntil(fmt.Sprintf("window.savedName === %q", name))
+	path := filepath.Join(p.directory, name)
+	require.NoError(p.t, os.WriteFile(path, []byte(evaluateScript[string](p, "savedBlob.text()")), 0o600))
+	return path
+}
+
+// waitForDownload returns the path of the downloaded file, once it is complete.
+func (p *page) waitForDownload(name string) string {
+	p.t.Helper()
+	path := filepath.Join(p.getDownloadDirectory(), name)
 	require.Eventually(p.t, func() bool {
-		paths, _ = filepath.Glob(filepath.Join(p.downloadDirectory, pattern))
-		unfinished, _ := filepath.Glob(filepath.Join(p.downloadDirectory, "*.crdownload"))
-		return len(paths) > 0 && len(unfinished) == 0
+		// Browsers rename a complete download to the path, which Firefox first reserves with an empty file.
+		info, err := os.Stat(path)
+		return err == nil && info.Size() > 0
 	}, waitTimeout, pollInterval)
-	return paths[0]
+	return path
 }
 
 // checkLayout requires that the page fits the width of a desktop and of two phones, and saves screenshots.
 func (p *page) checkLayout(name string) {
 	p.t.Helper()
-	for _, size := range [][2]int64{{1200, 900}, {320, 640}, {390, 844}} {
-		p.runActions(chromedp.EmulateViewport(size[0], size[1]))
-		assert.True(p.t, evaluateScript[bool](p, "[...document.querySelectorAll('html, dialog')].every((element) => element.scrollWidth <= element.clientWidth)"),
-			"%s overflows a width of %d", name, size[0])
-		if directory := os.Getenv("FEDFENCE_SCREENSHOTS"); directory != "" {
-			capture := chromedp.FullScreenshot(100)
-			if p.countElements("dialog") > 0 {
-				capture = chromedp.CaptureScreenshot()
-			}
-			image, err := chromedp.Run(p.ctx, capture)
+	const fitsWidth = "[...document.querySelectorAll('html, dialog')].every((element) => element.scrollWidth <= element.clientWidth)"
+	for _, size := range [][2]int{{1200, 900}, {320, 640}, {390, 844}} {
+		p.setViewport(size[0], size[1])
+		assert.True(p.t, evaluateScript[bool](p, fitsWidth), "%s overflows a width of %d", name, size[0])
+		// WebKitWebDriver 2.50 leaves some screenshot commands unanswered.
+		if directory := os.Getenv("FEDFENCE_SCREENSHOTS"); directory != "" && p.engine != webkit {
+			image, err := callDriver[[]byte](http.MethodGet, p.sessionURL+"/screenshot", nil)
 			require.NoError(p.t, err)
-			require.NoError(p.t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%d.png", name, size[0])), image, 0o644))
+			require.NoError(p.t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%s-%d.png", name, p.engine, size[0])), image, 0o644))
 		}
 	}
 }

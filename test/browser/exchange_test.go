@@ -25,21 +25,35 @@ const (
 type exchange struct {
 	*clustertest.Exchange
 	portalAddress string
+	proxy         *proxy
 	// portalURL is where browsers reach the portal.
 	portalURL string
 }
 
 func startExchange(t *testing.T, ledgerCount int) *exchange {
-	findChromium(t)
+	requireEngine(t)
 	return newExchange(t, clustertest.StartCluster(t, localcluster.Options{LedgerCount: ledgerCount}))
 }
 
 func newExchange(t *testing.T, running *localcluster.Cluster) *exchange {
+	address := reserveAddress(t)
+	front := startProxy(t, address)
+	return &exchange{Exchange: clustertest.NewExchange(t, running), portalAddress: address, proxy: front, portalURL: front.URL}
+}
+
+func reserveAddress(t *testing.T) string {
 	var ports freeport.Pool
 	t.Cleanup(ports.ReleaseAddresses)
 	address, err := ports.ReserveAddress()
 	require.NoError(t, err)
-	return &exchange{Exchange: clustertest.NewExchange(t, running), portalAddress: address, portalURL: "http://" + address}
+	return address
+}
+
+func waitForListener(t *testing.T, address string) {
+	require.Eventually(t, func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	}, waitTimeout, pollInterval)
 }
 
 func (e *exchange) runCommand(arguments ...string) string {
@@ -94,10 +108,7 @@ func (p *process) waitForOutput(text string) (rest string) {
 
 func (e *exchange) startPortal() *process {
 	portal := e.startProcess("portal", "--listen", e.portalAddress)
-	require.Eventually(e.T, func() bool {
-		conn, err := net.Dial("tcp", e.portalAddress)
-		return err == nil && conn.Close() == nil
-	}, waitTimeout, pollInterval)
+	waitForListener(e.T, e.portalAddress)
 	return portal
 }
 

@@ -4,7 +4,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
@@ -29,46 +28,90 @@ func (e *exchange) restoreBackup(backupDirectory string) {
 }
 
 func TestPatientSignsAgainAfterAmendmentAndRestore(t *testing.T) {
-	t.Parallel()
-	e := startExchange(t, 1)
-	studyPath := e.createBeatStudy("heart", heartTitle, heartDescription, "USD", 5)
-	portal := e.startPortal()
-	invited := e.invitePatient()
-	p, _ := e.enrollAndGrant(invited)
+	runInEachEngine(t, func(t *testing.T) {
+		e := startExchange(t, 1)
+		studyPath := e.createBeatStudy("heart", heartTitle, heartDescription, "USD", 5)
+		portal := e.startPortal()
+		invited := e.invitePatient()
+		p, _ := e.enrollAndGrant(invited)
 
-	// Terms that change while the patient reads are not the ones that get signed.
-	p.pressButtons("#review-1")
-	e.amendStudy(studyPath, "arrhythmia_research", "insurance_pricing")
-	p.refreshUntil("#study-1", "Terms changed")
-	p.pressButtons("#dialog-submit")
-	p.waitForText("#status", "changed before your signature arrived")
-	require.Len(t, e.getAudit(invited.PatientID).Mandates, 1)
-	require.Contains(t, p.getText("#study-1"), "Terms changed")
-	p.pressButtons("#review-1")
-	p.waitForText("dialog", "Insurance pricing")
-	p.pressButtons("#dialog-submit")
-	p.waitForText("#study-1", "Taking part until")
+		// Terms that change while the patient reads are not the ones that get signed.
+		p.pressButtons("#review-1")
+		e.amendStudy(studyPath, "arrhythmia_research", "insurance_pricing")
+		p.refreshUntil("#study-1", "Terms changed")
+		p.pressButtons("#dialog-submit")
+		p.waitForText("#status", "changed before your signature arrived")
+		require.Len(t, e.getAudit(invited.PatientID).Mandates, 1)
+		require.Contains(t, p.getText("#study-1"), "Terms changed")
+		p.pressButtons("#review-1")
+		p.waitForText("dialog", "Insurance pricing")
+		p.pressButtons("#dialog-submit")
+		p.waitForText("#study-1", "Taking part until")
 
-	p.pressButtons("#devices li button")
-	p.waitForText("dialog", "This device still has your consent")
-	p.pressButtons("#dialog-cancel")
+		p.pressButtons("#devices [id^=remove-]")
+		p.waitForText("dialog", "This device still has your consent")
+		p.pressButtons("#dialog-cancel")
 
-	// The backup lacks the revocation, and has lower positions than the browser has seen.
-	backupDirectory := filepath.Join(t.TempDir(), "backup")
-	callLedger[any](e, "backup", backupDirectory)
-	p.pressButtons("#revoke-1", "#dialog-submit")
-	p.waitForText("#study-1", "Consent revoked")
-	portal.stopProcess()
-	e.restoreBackup(backupDirectory)
-	e.startPortal()
-	p.runActions(chromedp.Reload())
-	p.refreshUntil("#study-1", "Stopped after a system restore")
-	require.Contains(t, p.getText("#history"), "restored from a backup")
-	p.pressButtons("#review-1", "#dialog-submit")
-	p.waitForText("#study-1", "Taking part until")
-	require.Equal(t, "active", e.getAudit(invited.PatientID).Mandates[2].State)
+		// The backup lacks the revocation, and has lower positions than the browser has seen.
+		backupDirectory := filepath.Join(t.TempDir(), "backup")
+		callLedger[any](e, "backup", backupDirectory)
+		p.pressButtons("#revoke-1", "#dialog-submit")
+		p.waitForText("#study-1", "Consent revoked")
+		portal.stopProcess()
+		e.restoreBackup(backupDirectory)
+		e.startPortal()
+		p.reloadPage()
+		p.refreshUntil("#status", "restored from a backup")
+		require.Contains(t, p.getText("#study-1"), "Consent revoked")
+		require.Contains(t, p.getText("#history"), "restored from a backup")
+		p.pressButtons("#review-1", "#dialog-submit")
+		p.waitForText("#study-1", "Taking part until")
+		require.Equal(t, "active", e.getAudit(invited.PatientID).Mandates[2].State)
 
-	p.pressButtons("#remove-key", "#dialog-submit")
-	p.waitForText("#enrollment", "Enroll in this browser")
-	require.NotContains(t, p.getText("body"), heartTitle)
+		p.pressButtons("#remove-key", "#dialog-submit")
+		p.waitForText("#enrollment", "Enroll in this browser")
+		require.NotContains(t, p.getText("body"), heartTitle)
+	})
+}
+
+func TestRestoreNoticeSaysWhatWasLost(t *testing.T) {
+	runInEachEngine(t, func(t *testing.T) {
+		s := startParticipation(t)
+		e, backupDirectory := s.exchange, filepath.Join(t.TempDir(), "backup")
+		earlierCode := s.saveRecoveryCode()
+		callLedger[any](e, "backup", backupDirectory)
+		e.createBeatStudy("later", "A later study", heartDescription, "USD", 5)
+		s.pressButtons("#revoke-1", "#dialog-submit")
+		s.requireRevocation()
+		s.pressButtons("#review-2", "#dialog-submit")
+		s.waitForText("#study-2", "Taking part until")
+		s.pressButtons("#create-recovery-code")
+		laterCode := s.saveRecoveryCode()
+		laterPatient := openPage(t, e.invitePatient().Link)
+		laterPatient.pressButtons("#enroll")
+		laterPatient.saveRecoveryCode()
+
+		s.portal.stopProcess()
+		e.restoreBackup(backupDirectory)
+		e.createBeatStudy("other", "A study with a reused ID", heartDescription, "USD", 5)
+		e.startPortal()
+		s.refreshUntil("#status", "Nothing trains on your data")
+		require.Regexp(t, "(?s)Lost: the revocation for .?"+heartTitle+".*Lost: your consent for .?A later study", s.getText("#status"))
+		require.Contains(t, s.getText("#study-1"), "Consent revoked")
+		s.checkLayoutInBothLanguages("restored")
+		s.refreshUntil("#account", "Valid recovery codes: 2")
+		for _, code := range []string{earlierCode, laterCode} {
+			callLedger[any](e, "patient", "recover", filepath.Join(t.TempDir(), "patient.json"), code)
+		}
+		s.pressButtons("#dismiss-restore")
+		s.waitUntil("!document.querySelector('#dismiss-restore')")
+		require.Contains(t, s.getText("#study-1"), "Consent revoked")
+
+		laterPatient.refreshUntil("#status", "a backup that is older than your key")
+		require.NotContains(t, laterPatient.getText("body"), "Loading")
+		invited := e.invitePatient()
+		laterPatient.typeText("#code", invited.Code)
+		laterPatient.pressButtons("#enroll")
+		laterPatient.waitForText("#patient-id", invited.PatientID)
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"os"
 	"testing"
 
-	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/test/compatibility/releasetest"
@@ -27,42 +26,42 @@ func (p *page) storeReleasedRecord(name string) {
 }
 
 func TestStorageOfReleaseOpensWhole(t *testing.T) {
-	t.Parallel()
-	findChromium(t)
-	for kind, expectedStates := range map[string][]string{"grant": {"superseded", "superseded", "active"}, "revocation": {"revoked", "active"}} {
-		t.Run(kind, func(t *testing.T) {
-			e := newExchange(t, releasetest.StartStoredCluster(t, releasetest.ExtractArchive(t, "../compatibility/testdata/116244a.tar.gz")))
-			portal := e.startPortal()
-			p := openPage(t, e.portalURL+"/#")
-			p.waitUntil("navigator.serviceWorker.ready")
-			portal.stopProcess()
-			p.storeReleasedRecord("116244a-pending-" + kind + ".json")
+	runInEachEngine(t, func(t *testing.T) {
+		for kind, expectedStates := range map[string][]string{"grant": {"superseded", "superseded", "active"}, "revocation": {"revoked", "active"}} {
+			t.Run(kind, func(t *testing.T) {
+				e := newExchange(t, releasetest.StartStoredCluster(t, releasetest.ExtractArchive(t, "../compatibility/testdata/116244a.tar.gz")))
+				portal := e.startPortal()
+				p := openPage(t, e.portalURL+"/#")
+				p.waitUntil("navigator.serviceWorker.ready")
+				portal.stopProcess()
+				p.storeReleasedRecord("116244a-pending-" + kind + ".json")
 
-			// Without a server, the page shows only what is stored.
-			p.runActions(chromedp.Reload())
-			for selector, text := range map[string]string{
-				"#status": "Not saved yet", "#study-1 h3": "Predicting cardiovascular risk", "#study-1": "Contributions: 5 · Earned: EUR\u00a00.12",
-				"#devices": "My watch", "#earnings": "Version 1", "#history": "You gave consent", "#patient-id": "c38f8502adcfeb254aa566435d5c019a",
-			} {
-				p.waitForText(selector, text)
-			}
+				// Without a server, the page shows only what is stored.
+				p.reloadPage()
+				for selector, text := range map[string]string{
+					"#status": "Not saved yet", "#study-1 h3": "Predicting cardiovascular risk", "#study-1": "Contributions: 5 · Earned: EUR\u00a00.12",
+					"#devices": "My watch", "#earnings": "Version 1", "#history": "You gave consent", "#patient-id": "c38f8502adcfeb254aa566435d5c019a",
+				} {
+					p.waitForText(selector, text)
+				}
 
-			e.startPortal()
-			p.waitForText("#status", "Saved.")
-			p.pressButtons("#dismiss-0", "#signed-7")
-			p.waitForText("dialog", "At that time a signature covered only these items")
-			p.waitUntil(importModule("store.js") + ".then(({ getState }) => getState().studies[0].termsDocument)")
-			p.pressButtons("#dialog-cancel", "#review-1")
-			require.Contains(t, p.getText("#study-1"), "No privacy protection")
-			require.Regexp(t, "(?s)No exact columns.*No privacy protection.*at least 2 people", p.getText("dialog"))
-			p.checkLayout("released-study")
-			p.pressButtons("#dialog-submit")
-			p.waitForText("#status", "You gave consent")
-			var states []string
-			for _, mandate := range e.getAudit(p.getText("#patient-id")).Mandates {
-				states = append(states, mandate.State)
-			}
-			require.Equal(t, expectedStates, states)
-		})
-	}
+				e.startPortal()
+				p.waitForText("#status", "Saved.")
+				p.pressButtons("#dismiss-0", "#signed-7")
+				p.waitForText("dialog", "At that time a signature covered only these items")
+				p.waitUntil(importModule("store.js") + ".then(({ getState }) => getState().studies[0].termsDocument)")
+				p.pressButtons("#dialog-cancel", "#review-1")
+				require.Contains(t, p.getText("#study-1"), "No privacy protection")
+				require.Regexp(t, "(?s)No exact columns.*No privacy protection.*at least 2 people", p.getText("dialog"))
+				p.checkLayout("released-study")
+				p.pressButtons("#dialog-submit")
+				p.waitForText("#status", "You gave consent")
+				var states []string
+				for _, mandate := range e.getAudit(p.getText("#patient-id")).Mandates {
+					states = append(states, mandate.State)
+				}
+				require.Equal(t, expectedStates, states)
+			})
+		}
+	})
 }

@@ -3,15 +3,14 @@ package browser
 import (
 	"testing"
 
-	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 )
 
 // WebKit returns null for a record whose key it cannot unwrap, as on a locked phone.
 func TestEmptyReadDoesNotOverwriteKey(t *testing.T) {
-	t.Parallel()
-	s := startParticipation(t)
-	s.addStartupScript(`{
+	runInEachEngine(t, func(t *testing.T) {
+		s := startParticipation(t)
+		s.exchange.proxy.setStartupScript(`{
 		const getRecord = IDBObjectStore.prototype.get;
 		const results = [null, undefined, null, null, undefined];
 		IDBObjectStore.prototype.get = function (key) {
@@ -20,66 +19,71 @@ func TestEmptyReadDoesNotOverwriteKey(t *testing.T) {
 			return isStorageIntact ? request : Object.defineProperty(request, 'result', { value: results.shift() });
 		};
 	}`)
-	s.runActions(chromedp.Reload())
-	s.waitForText("#patient-id", s.invited.PatientID)
-	s.waitUntil("window.isStorageIntact")
-	s.pressButtons("#revoke-1", "#dialog-submit")
-	s.requireRevocation()
+		s.reloadPage()
+		s.waitForText("#patient-id", s.invited.PatientID)
+		s.waitUntil("window.isStorageIntact")
+		s.pressButtons("#revoke-1", "#dialog-submit")
+		s.requireRevocation()
+	})
 }
 
 func TestPendingRevocationSurvivesLostDatabaseConnection(t *testing.T) {
-	t.Parallel()
-	for name, fault := range map[string]string{
-		"closed once":  "IDBDatabase.prototype.transaction = startTransaction; this.close();",
-		"until reload": "this.close();",
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := startParticipation(t)
-			s.waitUntil("navigator.serviceWorker.ready")
-			s.portal.stopProcess()
-			evaluateScript[bool](s.page, `{
+	runInEachEngine(t, func(t *testing.T) {
+		for name, fault := range map[string]string{
+			"closed once":  "IDBDatabase.prototype.transaction = startTransaction; this.close();",
+			"until reload": "this.close();",
+		} {
+			t.Run(name, func(t *testing.T) {
+				s := startParticipation(t)
+				s.waitUntil("navigator.serviceWorker.ready")
+				s.portal.stopProcess()
+				evaluateScript[any](s.page, `(() => {
 				const startTransaction = IDBDatabase.prototype.transaction;
 				IDBDatabase.prototype.transaction = function (...parameters) { `+fault+` return startTransaction.apply(this, parameters); };
-			} true`)
-			s.pressButtons("#revoke-1", "#dialog-submit")
-			s.waitForText("#status", "You asked to revoke")
-			require.Equal(t, name == "until reload", s.countElements("#status .error") > 0)
-			s.runActions(chromedp.Reload())
-			s.exchange.startPortal()
-			s.requireRevocation()
-		})
-	}
+			})()`)
+				s.pressButtons("#revoke-1", "#dialog-submit")
+				s.waitForText("#status", "You asked to revoke")
+				require.Equal(t, name == "until reload", s.countElements("#status .error") > 0)
+				s.reloadPage()
+				s.exchange.startPortal()
+				s.requireRevocation()
+			})
+		}
+	})
 }
 
 func TestInvitationLinkNeverAdvisesRemovingKey(t *testing.T) {
-	t.Parallel()
-	s := startParticipation(t)
-	evaluateScript[string](s.page, "location.href = '"+s.invited.Link+"'")
-	s.waitForText("#status", "You are already enrolled")
-	require.NotContains(t, s.getText("#status"), "remove")
-	evaluateScript[string](s.page, "location.href = '"+s.exchange.invitePatient().Link+"'")
-	s.waitForText("#status", "This invitation is for another patient ID")
-	require.NotContains(t, s.getText("#status"), "remove")
+	runInEachEngine(t, func(t *testing.T) {
+		s := startParticipation(t)
+		evaluateScript[string](s.page, "location.href = '"+s.invited.Link+"'")
+		s.waitForText("#status", "You are already enrolled")
+		require.NotContains(t, s.getText("#status"), "remove")
+		evaluateScript[string](s.page, "location.href = '"+s.exchange.invitePatient().Link+"'")
+		s.waitForText("#status", "This invitation is for another patient ID")
+		require.NotContains(t, s.getText("#status"), "remove")
+	})
 }
 
 func TestKeyIsRemovedOnlyAfterConsentHasEnded(t *testing.T) {
-	t.Parallel()
-	s := startParticipation(t)
-	s.portal.stopProcess()
-	s.checkLayoutInBothLanguages("remove-key", "#remove-key")
-	s.pressButtons("#remove-key", "#dialog-submit")
-	s.waitForText("#status", "You asked to revoke")
-	require.Equal(t, s.invited.PatientID, s.getText("#patient-id"))
-	s.exchange.startPortal()
-	s.waitForText("#enrollment", "Enroll in this browser")
-	s.requireRevocation()
+	runInEachEngine(t, func(t *testing.T) {
+		s := startParticipation(t)
+		s.portal.stopProcess()
+		s.checkLayoutInBothLanguages("remove-key", "#remove-key")
+		s.pressButtons("#remove-key", "#dialog-submit")
+		s.waitForText("#status", "You asked to revoke")
+		require.Equal(t, s.invited.PatientID, s.getText("#patient-id"))
+		s.exchange.startPortal()
+		s.waitForText("#enrollment", "Enroll in this browser")
+		s.requireRevocation()
+	})
 }
 
 func TestStorageFailureDoesNotPreventRevocation(t *testing.T) {
-	t.Parallel()
-	s := startParticipation(t)
-	evaluateScript[bool](s.page, "IDBDatabase.prototype.transaction = () => { throw new DOMException('disk is full', 'QuotaExceededError'); }, true")
-	s.pressButtons("#revoke-1", "#dialog-submit")
-	s.requireRevocation()
-	require.Contains(t, s.getText("#status"), "This browser cannot store data")
+	runInEachEngine(t, func(t *testing.T) {
+		s := startParticipation(t)
+		evaluateScript[bool](s.page, "IDBDatabase.prototype.transaction = () => { throw new DOMException('disk is full', 'QuotaExceededError'); }, true")
+		s.pressButtons("#revoke-1", "#dialog-submit")
+		s.requireRevocation()
+		require.Contains(t, s.getText("#status"), "This browser cannot store data")
+	})
 }

@@ -57,106 +57,109 @@ func (p *page) requireDialog(opener, pattern string) {
 }
 
 func TestPatientSignsTermsOnScreenAndSeesAmendments(t *testing.T) {
-	t.Parallel()
-	const newestEntry = "#history li:first-child button"
-	e := startExchange(t, 1)
-	studyPath := e.createStudy("heart", heartTitle, translatedStudy)
-	e.startPortal()
-	invited := e.invitePatient()
-	p := openPage(t, invited.Link)
-	p.pressButtons("#enroll")
-	e.linkDevice(p)
-	p.checkLayoutInBothLanguages("translated-terms", "#review-1")
-	p.pressButtons("#language")
-	p.requireDialog("#review-1", "Phát hiện rối loạn.*không bao giờ được bán.*Nghiên cứu bệnh tim.*Bản ghi điện tim.*ecg_0 đến ecg_63 .64 cột.*rr_local_mean rr_next rr_previous.*sau 2 lần.*ε = 4\\.")
-	p.pressButtons("#language", "#review-1")
-	p.selectDuration("30 days")
-	p.pressButtons("#dialog-submit")
-	p.waitForText("#study-1", "Taking part until")
-	study, err := clustertest.NewRoleClient(t, e.Cluster, pki.RoleAuditor).GetStudy(t.Context(), 1)
-	require.NoError(t, err)
-	first := e.getAudit(invited.PatientID).Mandates[0]
-	require.Equal(t, fmt.Sprintf("%x", study.GetTerms().GetHash()), first.TermsHash)
+	runInEachEngine(t, func(t *testing.T) {
+		const newestEntry = "#history li:first-child button"
+		e := startExchange(t, 1)
+		studyPath := e.createStudy("heart", heartTitle, translatedStudy)
+		e.startPortal()
+		invited := e.invitePatient()
+		p := openPage(t, invited.Link)
+		p.pressButtons("#enroll")
+		e.linkDevice(p)
+		p.checkLayoutInBothLanguages("translated-terms", "#review-1")
+		p.pressButtons("#language")
+		p.requireDialog("#review-1", "Phát hiện rối loạn.*không bao giờ được bán.*Nghiên cứu bệnh tim.*Bản ghi điện tim.*ecg_0 đến ecg_63 .64 cột.*rr_local_mean rr_next rr_previous.*sau 2 lần.*ε = 4\\.")
+		p.pressButtons("#language", "#review-1")
+		p.selectDuration("30 days")
+		p.pressButtons("#dialog-submit")
+		p.waitForText("#study-1", "Taking part until")
+		study, err := clustertest.NewRoleClient(t, e.Cluster, pki.RoleAuditor).GetStudy(t.Context(), 1)
+		require.NoError(t, err)
+		first := e.getAudit(invited.PatientID).Mandates[0]
+		require.Equal(t, fmt.Sprintf("%x", study.GetTerms().GetHash()), first.TermsHash)
 
-	e.amendStudy(studyPath, "compensation: 5", "compensation: 7")
-	p.refreshUntil("#history", "to ask less of you or to give you more")
-	p.requireDialog(newestEntry, "You receive\nBefore\nUSD.0.05.*After\nUSD.0.07")
-	e.amendStudy(studyPath, "Bản ghi điện tim", "Điện tâm đồ", "--editorial")
-	p.refreshUntil("#history", "the new wording means the same")
-	p.requireDialog(newestEntry, `\(vi\)\nBefore.*Bản ghi điện tim.*After.*Điện tâm đồ`)
-	require.Contains(t, p.getText("#study-1"), "Taking part until")
+		e.amendStudy(studyPath, "compensation: 5", "compensation: 7")
+		p.refreshUntil("#history", "to ask less of you or to give you more")
+		p.requireDialog(newestEntry, "You receive\nBefore\nUSD.0.05.*After\nUSD.0.07")
+		e.amendStudy(studyPath, "Bản ghi điện tim", "Điện tâm đồ", "--editorial")
+		p.refreshUntil("#history", "the new wording means the same")
+		p.requireDialog(newestEntry, `\(vi\)\nBefore.*Bản ghi điện tim.*After.*Điện tâm đồ`)
+		require.Contains(t, p.getText("#study-1"), "Taking part until")
 
-	e.amendStudy(studyPath, "never sold", "licensed to insurers")
-	p.refreshUntil("#study-1", "not contributing until you sign again")
-	p.requireDialog(newestEntry, "Before.*never sold.*After.*licensed to insurers")
-	p.checkLayoutInBothLanguages("amendment", newestEntry)
-	p.requireDialog("[id^=signed-]", "What you signed.*never sold.*USD.0.05")
+		e.amendStudy(studyPath, "never sold", "licensed to insurers")
+		p.refreshUntil("#study-1", "not contributing until you sign again")
+		p.requireDialog(newestEntry, "Before.*never sold.*After.*licensed to insurers")
+		p.checkLayoutInBothLanguages("amendment", newestEntry)
+		p.requireDialog("[id^=signed-]", "What you signed.*never sold.*USD.0.05")
 
-	e.amendStudy(studyPath, "licensed to insurers", "never sold")
-	p.refreshUntil("#history li:nth-child(2)", "Earlier consent does not cover them")
-	require.Contains(t, p.getText("#study-1"), "not contributing until you sign again")
-	p.checkLayoutInBothLanguages("amended")
-	p.pressButtons("#review-1", "#dialog-submit")
-	p.waitForText("#study-1", "Taking part until")
-	require.Equal(t, first.ExpiryMs, e.getAudit(invited.PatientID).Mandates[1].ExpiryMs)
+		e.amendStudy(studyPath, "licensed to insurers", "never sold")
+		p.refreshUntil("#history li:nth-child(2)", "Earlier consent does not cover them")
+		require.Contains(t, p.getText("#study-1"), "not contributing until you sign again")
+		p.checkLayoutInBothLanguages("amended")
+		p.pressButtons("#review-1", "#dialog-submit")
+		p.waitForText("#study-1", "Taking part until")
+		require.Equal(t, first.ExpiryMs, e.getAudit(invited.PatientID).Mandates[1].ExpiryMs)
 
-	dashboard := openPage(t, e.startProcess("study", "dashboard", "heart").waitForOutput("Dashboard: "))
-	dashboard.waitForText("#terms-summary", "Terms version 5: approved · Privacy: ε = 4 over 2 contributions")
-	callLedger[any](e, "study", "suspend", "heart")
-	dashboard.waitForText("#live-round", "The reviewer has suspended the study.")
-	require.NotContains(t, dashboard.getText("#header"), "active")
-	dashboard.checkLayout("dashboard-suspended")
-	p.refreshUntil("#study-1", "Suspended by the ethics board")
-	require.Equal(t, "Revoke consent", p.getText("#study-1 .row"))
+		dashboard := openPage(t, e.startProcess("study", "dashboard", "heart").waitForOutput("Dashboard: "))
+		dashboard.waitForText("#terms-summary", "Terms version 5: approved · Privacy: ε = 4 over 2 contributions")
+		callLedger[any](e, "study", "suspend", "heart")
+		dashboard.waitForText("#live-round", "The reviewer has suspended the study.")
+		require.NotContains(t, dashboard.getText("#header"), "active")
+		dashboard.checkLayout("dashboard-suspended")
+		p.refreshUntil("#study-1", "Suspended by the ethics board")
+		require.Equal(t, "Revoke consent", p.getText("#study-1 .row"))
+	})
 }
 
 func TestPatientSeesSpentBudgetPerStudyAndInTotal(t *testing.T) {
-	t.Parallel()
-	e := startExchange(t, 1)
-	e.createStudy("heart", heartTitle, translatedStudy)
-	e.createStudy("screening", "Screening for atrial fibrillation", translatedStudy)
-	e.startPortal()
-	p, devicePath := e.enrollAndGrant(e.invitePatient())
-	p.waitForText("#study-1", "Privacy used: ε = 0 of 4")
-	require.NotContains(t, p.getText("#status"), "test system")
-	p.pressButtons("#review-2", "#dialog-submit")
-	e.startProcess("device", "run", devicePath, "--synthetic", "--sync-interval", "200ms")
-	for _, study := range []string{"#study-1", "#study-2"} {
-		p.refreshUntil(study, "Privacy limit reached")
-		require.Regexp(t, "(?s)Contributions: 2 .*Privacy used: ε = 4 of 4", p.getText(study))
-	}
-	budget, _, err := privacy.ComputeBudget(4, 2)
-	require.NoError(t, err)
-	require.Equal(t, fmt.Sprint("ε = ", math.Ceil(100*privacy.ComputeEpsilon(2*budget))/100), p.getText("#total-spent"))
-	p.checkLayoutInBothLanguages("budget")
-	for units := uint64(1); units < 1e12; units *= 7 {
-		actual := evaluateScript[float64](p, fmt.Sprintf("%s.then((module) => module.computeEpsilon(%d))", importModule("shared/privacy.js"), units))
-		require.InEpsilon(t, privacy.ComputeEpsilon(units), actual, 1e-9)
-	}
+	runInEachEngine(t, func(t *testing.T) {
+		e := startExchange(t, 1)
+		e.createStudy("heart", heartTitle, translatedStudy)
+		e.createStudy("screening", "Screening for atrial fibrillation", translatedStudy)
+		e.startPortal()
+		p, devicePath := e.enrollAndGrant(e.invitePatient())
+		p.waitForText("#study-1", "Privacy used: ε = 0 of 4")
+		require.NotContains(t, p.getText("#status"), "test system")
+		p.pressButtons("#review-2", "#dialog-submit")
+		e.startProcess("device", "run", devicePath, "--synthetic", "--sync-interval", "200ms")
+		for _, study := range []string{"#study-1", "#study-2"} {
+			p.refreshUntil(study, "Privacy limit reached")
+			require.Regexp(t, "(?s)Contributions: 2 .*Privacy used: ε = 4 of 4", p.getText(study))
+		}
+		budget, _, err := privacy.ComputeBudget(4, 2)
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprint("ε = ", math.Ceil(100*privacy.ComputeEpsilon(2*budget))/100), p.getText("#total-spent"))
+		p.checkLayoutInBothLanguages("budget")
+		for units := uint64(1); units < 1e12; units *= 7 {
+			actual := evaluateScript[float64](p, fmt.Sprintf("%s.then((module) => module.computeEpsilon(%d))", importModule("shared/privacy.js"), units))
+			require.InEpsilon(t, privacy.ComputeEpsilon(units), actual, 1e-9)
+		}
+	})
 }
 
 func TestBenchmarkClusterAndCriteriaAreStated(t *testing.T) {
-	t.Parallel()
-	e := startExchange(t, 1)
-	require.NoError(t, clustertest.NewRoleClient(t, e.Cluster, pki.RoleOperator).MarkBenchmarkCluster(t.Context()))
-	s := e.startParticipation()
-	require.Contains(t, s.getText("#status"), "This is a test system.")
-	s.requireDialog("#review-1", "This is a test system")
+	runInEachEngine(t, func(t *testing.T) {
+		e := startExchange(t, 1)
+		require.NoError(t, clustertest.NewRoleClient(t, e.Cluster, pki.RoleOperator).MarkBenchmarkCluster(t.Context()))
+		s := e.startParticipation()
+		require.Contains(t, s.getText("#status"), "This is a test system.")
+		s.requireDialog("#review-1", "This is a test system")
 
-	document, err := (&protocol.Terms{
-		Purpose: "research", Currency: "USD", MinContributorCount: 20, Fields: []protocol.Field{{Name: "history", Columns: []string{"age", "<b>x</b>"}}},
-		Criteria: []protocol.Criterion{{Column: "age", Operator: ">=", Value: "65"}}, Texts: []protocol.Text{{Language: "en", Title: "Title", Description: "Text."}},
-	}).Marshal()
-	require.NoError(t, err)
-	// The stopped server cannot replace the stored terms.
-	s.portal.stopProcess()
-	s.refreshUntil("#status", "may be out of date")
-	for pattern, document := range map[string][]byte{
-		"<b>x</b> age.*age of at least 65.*Taking part reveals that you meet.*No privacy protection.*at least 20 people": document,
-		"cannot show these terms[^\n]*\n+Close$": append(document, 0),
-	} {
-		evaluateScript[bool](s.page, fmt.Sprintf("%s.then((store) => store.updateState((state) => { state.studies[0].termsDocument = %q; })).then(() => true)",
-			importModule("store.js"), base64.StdEncoding.EncodeToString(document)))
-		s.requireDialog("#review-1", pattern)
-	}
+		document, err := (&protocol.Terms{
+			Purpose: "research", Currency: "USD", MinContributorCount: 20, Fields: []protocol.Field{{Name: "history", Columns: []string{"age", "<b>x</b>"}}},
+			Criteria: []protocol.Criterion{{Column: "age", Operator: ">=", Value: "65"}}, Texts: []protocol.Text{{Language: "en", Title: "Title", Description: "Text."}},
+		}).Marshal()
+		require.NoError(t, err)
+		// The stopped server cannot replace the stored terms.
+		s.portal.stopProcess()
+		s.refreshUntil("#status", "may be out of date")
+		for pattern, document := range map[string][]byte{
+			"<b>x</b> age.*age of at least 65.*Taking part reveals that you meet.*No privacy protection.*at least 20 people": document,
+			"cannot show these terms[^\n]*\n+Close$": append(document, 0),
+		} {
+			evaluateScript[bool](s.page, fmt.Sprintf("%s.then((store) => store.updateState((state) => { state.studies[0].termsDocument = %q; })).then(() => true)",
+				importModule("store.js"), base64.StdEncoding.EncodeToString(document)))
+			s.requireDialog("#review-1", pattern)
+		}
+	})
 }

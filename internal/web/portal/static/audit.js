@@ -4,17 +4,8 @@
 import { ALL_STUDIES } from './payload.js';
 import { decodeBase64, encodeHex } from './shared/bytes.js';
 
-const parseScope = (scope) => ({ compensation: '0', ...scope });
-
-/** title, description and scope are shown only at cluster version 1, where a study has no termsDocument. */
-export function parseStudy(study, ledgerTimeMs) {
-  return {
-    id: study.id, title: study.title, owner: study.owner, state: study.state.replace('STUDY_STATE_', ''),
-    description: study.terms.description, scope: parseScope(study.terms.scope), minContributorCount: study.config.minContributorCount,
-    termsDocument: study.terms.document, isSuspended: study.reviewState === 'REVIEW_STATE_SUSPENDED',
-    lacksOwner: Boolean(study.ownerRevoked) || Number(study.ownerExpiryMs ?? Infinity) <= ledgerTimeMs,
-  };
-}
+export const parseScope = (scope) => ({ compensation: '0', ...scope });
+const parseRecord = ({ position, timeMs = 0 }) => ({ position: Number(position), timeMs: Number(timeMs) });
 
 /** Returns each version of terms with its study, by the key "STUDY/VERSION". Several pages may list one study. */
 function indexTerms(studies) {
@@ -29,6 +20,11 @@ function listAmendments(termsByKey) {
   })).filter(({ previousDocument }) => previousDocument);
 }
 
+function listExclusions(studies) {
+  const exclusionsByStudy = new Map(studies.filter(({ exclusion }) => exclusion).map(({ studyId, exclusion }) => [studyId, exclusion]));
+  return [...exclusionsByStudy].map(([studyId, exclusion]) => ({ studyId, kind: 'EXCLUSION', ...parseRecord(exclusion) }));
+}
+
 /** Merges the pages of a GetAudit call. Protobuf JSON omits zero values and empty lists. */
 export function parseAudit(pages) {
   const concatenate = (key) => pages.flatMap((page) => page[key] ?? []);
@@ -36,6 +32,9 @@ export function parseAudit(pages) {
   return {
     position: Number(pages[0].position),
     hasMoreContributions: Boolean(pages.at(-1).nextPageToken),
+    patientKey: pages[0].patientKey, closureTimeMs: Number(pages[0].closureTimeMs ?? 0),
+    authorizedKeys: concatenate('authorizedKeys').map((key) => ({ ...key, ...parseRecord(key), kind: 'KEY_AUTHORIZATION' })),
+    exclusions: listExclusions(concatenate('studies')),
     amendments: listAmendments(termsByKey),
     spentByStudy: Object.fromEntries(concatenate('studies').reverse().map(({ studyId, spent = '0' }) => [studyId, spent])),
     mandates: concatenate('mandates').map((mandate) => ({
@@ -47,11 +46,12 @@ export function parseAudit(pages) {
     })),
     revocations: concatenate('revocations').map((revocation) => ({
       studyId: revocation.studyId ?? ALL_STUDIES, kind: revocation.kind.replace('REVOCATION_KIND_', ''),
-      position: Number(revocation.position), timeMs: Number(revocation.timeMs ?? 0),
+      ...parseRecord(revocation),
     })),
     contributions: concatenate('contributions').map((contribution) => ({
       studyId: contribution.mandate.studyId, version: contribution.version, position: Number(contribution.pinnedPosition),
       timeMs: Number(contribution.publishTimeMs), compensation: contribution.compensation ?? '0', currency: contribution.currency,
+      queryName: contribution.queryKind?.split('/')[0],
     })).sort((first, second) => second.position - first.position),
   };
 }
@@ -71,9 +71,12 @@ export function getPreviousPosition(audit, studyId) {
 
 export const getLatestMandate = (audit, studyId) => listEvents(audit).find((event) => event.scope && event.studyId === studyId);
 
+export const listActiveMandates = (audit) => audit.mandates.filter(({ state }) => state === 'ACTIVE');
+export const countContributions = (mandates) => mandates.reduce((sum, { contributionCount }) => sum + contributionCount, 0);
+
 /** Adds an acknowledged write to an audit that predates it, so that the page is right even if no new audit arrives. */
 export function applyReceipt(audit, write, receipt) {
-  const event = { studyId: write.studyId, position: Number(receipt.position), timeMs: Number(receipt.timeMs ?? 0) };
+  const event = { studyId: write.studyId, ...parseRecord(receipt) };
   if (audit.position >= event.position) return;
   for (const mandate of audit.mandates) {
     if (mandate.state === 'ACTIVE' && mandate.position < event.position && affectsStudy(write, mandate.studyId)) {

@@ -1,18 +1,29 @@
 // Starts the portal, and renders it after every change of the state.
 
+import { ignoreDoubleTaps } from './controls.js';
+import { closeDialog, getOpenDialog } from './dialog.js';
 import { getLanguage, getOtherLanguage, switchLanguage, translateKey } from './language.js';
+import { saveRoute, startNavigation } from './navigation.js';
 import { restoreRevocations, resumePendingWork } from './patient.js';
+import { observePersistence } from './persistence.js';
+import { resumeRecoverySetup } from './recovery.js';
 import { isOutdated, refreshState } from './refresh.js';
 import { createButton, createElement, renderInto, sleep } from './shared/dom.js';
 import { getState, openStore } from './store.js';
 import { renderAccount, renderEnrollment } from './view-account.js';
 import { openDeviceLink, renderDevices } from './view-devices.js';
 import { renderEarnings, renderHistory } from './view-history.js';
+import { renderNavigation } from './view-navigation.js';
 import { renderPrivacy } from './view-privacy.js';
+import { renderNewRecoveryCode, renderRecoveryForm } from './view-recovery.js';
 import { renderStatus } from './view-status.js';
 import { renderStudies } from './view-studies.js';
 
 const REFRESH_INTERVAL_MS = 15_000;
+const SECTION_RENDERERS = [
+  renderNavigation, renderRecoveryForm, renderNewRecoveryCode, renderStudies, renderEarnings, renderPrivacy, renderDevices, renderHistory,
+  renderAccount,
+];
 
 // A link carries a code or a device key in its fragment, which a browser never sends.
 let linkCode = null;
@@ -22,7 +33,7 @@ function readFragment() {
   const parameters = new URLSearchParams(location.hash.slice(1));
   linkCode = parameters.get('code');
   linkDeviceKey = parameters.get('device');
-  history.replaceState(null, '', location.pathname);
+  saveRoute();
 }
 
 function renderHeader() {
@@ -43,11 +54,13 @@ function renderHeader() {
 
 function renderPage() {
   const state = getState();
+  const hadFocus = document.activeElement !== document.body;
   renderHeader();
   renderStatus(state, linkCode);
   renderEnrollment(state, linkCode, () => { linkCode = null; });
-  for (const renderSection of [renderStudies, renderEarnings, renderPrivacy, renderDevices, renderHistory, renderAccount]) renderSection(state);
-  if (linkDeviceKey && state.identity) {
+  for (const renderSection of SECTION_RENDERERS) renderSection(state);
+  if (hadFocus && document.activeElement === document.body) document.querySelector('main').focus({ preventScroll: true });
+  if (linkDeviceKey && state.identity && !getOpenDialog()) {
     openDeviceLink(linkDeviceKey);
     linkDeviceKey = null;
   }
@@ -62,8 +75,12 @@ function registerServiceWorker() {
 
 async function startPortal() {
   readFragment();
+  startNavigation(renderPage, closeDialog);
+  ignoreDoubleTaps();
+  observePersistence();
   await openStore(() => {
     resumePendingWork();
+    resumeRecoverySetup();
     renderPage();
   });
   restoreRevocations();

@@ -5,19 +5,19 @@
 // idempotent, so every tab and every page load resends all that is pending.
 
 import { affectsStudy, applyReceipt } from './audit.js';
+import { generateKey } from './keys.js';
 import { callLedger, retryUntilAnswered } from './ledger.js';
-import { generateKey, signGrant, signRevocation } from './payload.js';
+import { signGrant, signRevocation } from './payload.js';
+import { requestPersistence } from './persistence.js';
 import { refreshConfig, refreshState } from './refresh.js';
 import { decodeBase64, encodeBase64, encodeHex } from './shared/bytes.js';
-import { createEmptyState, getState, hasStorageFailed, updateState } from './store.js';
+import { canEnroll, createEmptyState, getState, hasStorageFailed, setIdentity, updateState } from './store.js';
 
 // Safari's IndexedDB can fail until the page is reloaded. So localStorage also has each pending revocation under this prefix.
 const BACKUP_KEY_PREFIX = 'revocation/1/';
 
 // startedTasks has the codes and payloads that this tab is sending.
 const startedTasks = new Set();
-
-export const getLedgerTimeMs = () => Date.now() + getState().clockOffsetMs;
 
 /** Starts sending whatever is stored as pending, unless this tab already does. */
 export function resumePendingWork() {
@@ -34,10 +34,10 @@ function startTask(id, run) {
 
 export async function enrollWithCode(code) {
   const key = await generateKey();
-  navigator.storage?.persist?.();
+  requestPersistence();
   await updateState((state) => {
     // An earlier code may have registered the earlier key, so that key is never discarded.
-    if (!state.identity) state.enrollment = { key: state.enrollment?.key ?? key, code, rejectionReason: null };
+    if (canEnroll(state)) state.enrollment = { key: state.enrollment?.key ?? key, code, rejectionReason: null };
   });
 }
 
@@ -49,8 +49,8 @@ async function redeemCode({ key, code }) {
   });
   if (!answer) return;
   await updateState((state) => {
-    if (answer.response && !state.identity) {
-      Object.assign(state, { identity: { ...key, ...answer.response }, enrollment: null, keyProblem: null, outcomes: [] });
+    if (answer.response && canEnroll(state)) {
+      setIdentity(state, { ...key, ...answer.response });
     } else if (answer.rejection && state.enrollment?.code === code) {
       Object.assign(state.enrollment, { code: null, rejectionReason: answer.rejection.reason });
     }
@@ -115,12 +115,17 @@ function addOutcome(state, write, result) {
   state.outcomes.push({ id: write.signed.payload, studyId: write.studyId, isGrant: Boolean(write.grant), result });
 }
 
-async function sendWrite(write) {
-  const answer = await retryUntilAnswered(() => isPending(getState(), write), async (fixedTimeoutMs) => {
-    const { receipt } = await callLedger('PatientService/Write', { write: write.signed }, fixedTimeoutMs);
+/** Sends a signed write while isNeeded returns true. It returns what retryUntilAnswered does, with the receipt as the response. */
+export function commitWrite(signed, isNeeded) {
+  return retryUntilAnswered(isNeeded, async (fixedTimeoutMs) => {
+    const { receipt } = await callLedger('PatientService/Write', { write: signed }, fixedTimeoutMs);
     if (!receipt?.position) throw new Error('response to Write has no receipt position');
     return receipt;
   });
+}
+
+async function sendWrite(write) {
+  const answer = await commitWrite(write.signed, () => isPending(getState(), write));
   accessLocalStorage(() => localStorage.removeItem(BACKUP_KEY_PREFIX + write.signed.payload));
   if (!answer) return;
   await updateState((state) => {

@@ -1,10 +1,12 @@
 // Reads from the ledger: the configuration, the audit, the studies and receipts.
 
-import { parseAudit, parseStudy } from './audit.js';
+import { listActiveMandates, parseAudit } from './audit.js';
 import { recordLedgerTime } from './clock.js';
 import { callLedger, fetchConfig, Rejection } from './ledger.js';
 import { signAuditRequest } from './payload.js';
+import { beginRestore, completeRestore } from './restore.js';
 import { createEmptyState, getState, updateState } from './store.js';
+import { parseStudy } from './study.js';
 
 // An audit has all grants and revocations on its first page unless they reach this count.
 const MAX_EVENT_COUNT_PER_PAGE = 1_000;
@@ -22,11 +24,7 @@ export async function refreshConfig() {
   if (JSON.stringify(config) === JSON.stringify(getState().config)) return config;
   await updateState((state) => {
     state.config = config;
-    if (config.previousClusterIds?.includes(state.identity?.clusterId)) {
-      // The cluster was restored from a backup. That ended every mandate, and positions from before it are void.
-      state.identity.clusterId = config.clusterId;
-      Object.assign(state, { pendingWrites: [], outcomes: [], audit: null, acknowledgedPosition: 0 });
-    }
+    if (config.previousClusterIds?.includes(state.identity?.clusterId)) beginRestore(state, config.clusterId);
   });
   return config;
 }
@@ -46,7 +44,7 @@ async function callAsPatient(identity, procedure, request) {
   }
 }
 
-async function fetchAudit(identity) {
+export async function fetchAudit(identity) {
   const pages = [await callAsPatient(identity, 'PatientService/GetAudit', { pageSize: contributionLimit })];
   const eventCount = (pages[0].mandates?.length ?? 0) + (pages[0].revocations?.length ?? 0);
   const needsAllPages = eventCount >= MAX_EVENT_COUNT_PER_PAGE || contributionLimit > MAX_PAGE_SIZE;
@@ -67,6 +65,14 @@ async function fetchLedgerState(identity) {
   return { audit, studies: studies.map((study) => parseStudy(study, ledgerTimeMs)), ledgerTimeMs, isBenchmarkCluster: Boolean(cluster.benchmark), keyProblem: null };
 }
 
+/** Adds the devices that other browsers have linked, and completes those that an earlier release stored. */
+function addGrantedDevices({ audit, devices }) {
+  for (const device of devices) device.linkPosition ??= audit.position;
+  for (const key of listActiveMandates(audit).flatMap(({ deviceKeys }) => deviceKeys)) {
+    if (!devices.some((device) => device.key === key)) devices.push({ key, name: '', linkPosition: 0 });
+  }
+}
+
 async function runRefresh() {
   let identity;
   let mutate;
@@ -76,13 +82,17 @@ async function runRefresh() {
     const fetched = await fetchLedgerState(identity);
     isLedgerReachable = true;
     mutate = (state) => {
-      if (fetched.audit.position >= Math.max(state.acknowledgedPosition, state.audit?.position ?? 0)) Object.assign(state, fetched);
+      if (fetched.audit.position < Math.max(state.acknowledgedPosition, state.audit?.position ?? 0)) return;
+      Object.assign(state, fetched);
+      completeRestore(state);
+      addGrantedDevices(state);
     };
   } catch (error) {
     isLedgerReachable = error instanceof Rejection;
     mutate = (state) => {
       // A browser whose key was replaced may be on a lost phone, so it keeps nothing about the patient.
       if (error.reason === 'STALE_KEY_GENERATION') Object.assign(state, createEmptyState(), { keyProblem: 'replaced' });
+      else if (error.reason === 'BAD_SIGNATURE' && state.config?.previousClusterIds?.length > 0) state.keyProblem = 'lost';
       else if (isLedgerReachable) state.keyProblem = 'unknown';
     };
   }

@@ -11,9 +11,13 @@ export function createEmptyState() {
     config: null,
     // enrollment holds a key that the ledger may not know yet, and the code that is being redeemed.
     enrollment: null,
+    // identity.signerKey is set if privateKey is that of a recovery code. publicKey is always the patient key.
     identity: null,
-    // keyProblem is 'replaced' after a key rotation, or 'unknown' if the ledger refuses the key.
+    // keyProblem is 'replaced' after a key rotation, 'lost' if a restored ledger lacks the key, or 'unknown' if the ledger refuses it.
     keyProblem: null,
+    // recoveryKeys are those of the codes that this browser created. newRecoveryCode is kept until the patient has saved it.
+    recoveryKeys: [],
+    newRecoveryCode: null,
     devices: [],
     // pendingWrites are signed and unacknowledged. outcomes are their results, until dismissed.
     pendingWrites: [],
@@ -26,8 +30,18 @@ export function createEmptyState() {
     clockOffsetMs: 0,
     ledgerTimeMs: 0,
     isBenchmarkCluster: false,
+    // See restore.js. revokedGrantPositions are those of suspended mandates whose revocation a restore lost.
+    beforeRestore: null,
+    restoreLoss: null,
+    revokedGrantPositions: [],
+    dismissedRestorePosition: 0,
   };
 }
+
+export const canEnroll = ({ identity, keyProblem }) => !identity || keyProblem === 'lost';
+
+/** Replaces everything that record holds about a patient. */
+export const setIdentity = (record, identity) => Object.assign(record, createEmptyState(), { config: record.config, identity });
 
 let state = createEmptyState();
 let hasFailed = false;

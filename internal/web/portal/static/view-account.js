@@ -1,11 +1,15 @@
-// The enrollment form, and the patient's ID and key.
+// The enrollment form, and the account: the patient's ID, recovery codes and key.
 
-import { createCodeInput, createField, openDialog, showStatus } from './dialog.js';
+import { listActiveMandates } from './audit.js';
+import { createCodeInput, createField } from './controls.js';
+import { openDialog, showStatus } from './dialog.js';
 import { translateKey, translateValue } from './language.js';
 import { enrollWithCode, revokeConsent } from './patient.js';
 import { ALL_STUDIES } from './payload.js';
+import { canInstallApp, installApp, isStoragePersistent, requestPersistence } from './persistence.js';
 import { createButton, createElement, renderInto } from './shared/dom.js';
-import { createEmptyState, getState, hasStorageFailed, updateState } from './store.js';
+import { canEnroll, createEmptyState, getState, hasStorageFailed, updateState } from './store.js';
+import { createRecoveryCard } from './view-recovery.js';
 
 /** linkCode is the code from the page's URL, and handleSubmit is called when the patient submits any code. */
 export function renderEnrollment(state, linkCode, handleSubmit) {
@@ -18,7 +22,7 @@ export function renderEnrollment(state, linkCode, handleSubmit) {
     if (code) enrollWithCode(code);
   };
   const { code, rejectionReason } = state.enrollment ?? {};
-  renderInto('enrollment', !state.identity && createElement('form', { class: 'card stack', onsubmit: submitForm },
+  renderInto('enrollment', canEnroll(state) && createElement('form', { class: 'card stack', onsubmit: submitForm },
     createElement('h2', {}, translateKey('enrollTitle')),
     createElement('p', {}, translateKey('enrollIntroduction')),
     createField('enrollCode', createCodeInput('code', linkCode ?? code ?? '')),
@@ -30,19 +34,20 @@ export function renderEnrollment(state, linkCode, handleSubmit) {
   if (input && typedCode && !linkCode) input.value = typedCode;
 }
 
-/** Without the key the patient cannot revoke, so by default all consent ends first. */
+/** By default all consent ends first, unless the patient has shown that they have a recovery code with which to revoke later. */
 function openKeyRemoval() {
-  const { audit, keyProblem } = getState();
-  const canRevoke = !keyProblem && (!audit || audit.mandates.some((mandate) => mandate.state === 'ACTIVE'));
+  const { audit, identity, keyProblem } = getState();
+  const canRevoke = !keyProblem && (!audit || listActiveMandates(audit).length > 0);
   openDialog({
-    title: translateKey('removeKey'), submitKey: 'confirmRemoveKey', submitClass: 'danger',
+    title: translateKey('removeKey'), submitKey: 'confirmRemoveKey', submitClass: 'danger', handleSuccess: showStatus,
     content: [
       createElement('p', {}, translateKey('removeKeyNotice')),
       canRevoke && createElement('fieldset', {},
-        createElement('label', {}, createElement('input', { type: 'checkbox', name: 'revoke', checked: true }), translateKey('revokeBeforeRemoval'))),
+        createElement('label', {},
+          createElement('input', { type: 'checkbox', name: 'revoke', checked: !identity.signerKey }), translateKey('revokeBeforeRemoval'))),
     ],
     handleSubmit: async (form) => {
-      if (form.has('revoke')) return revokeConsent(ALL_STUDIES, { removesKey: true }).then(showStatus);
+      if (form.has('revoke')) return revokeConsent(ALL_STUDIES, { removesKey: true });
       await updateState((state) => {
         if (state.pendingWrites.length === 0) Object.assign(state, createEmptyState());
       });
@@ -51,10 +56,23 @@ function openKeyRemoval() {
   });
 }
 
-export function renderAccount({ identity }) {
-  renderInto('account', identity && [
-    createElement('p', {}, translateKey('patientId', { id: createElement('code', { id: 'patient-id' }, identity.patientId) })),
-    createElement('p', { class: 'muted' }, translateKey('lostPhone')),
-    createButton('remove-key', 'link', translateKey('removeKey'), openKeyRemoval),
+function createBrowserCard() {
+  return createElement('div', { class: 'card stack' },
+    createElement('h3', {}, translateKey('thisBrowser')),
+    createElement('p', {}, translateKey(isStoragePersistent() ? 'storagePersistent' : 'storageEvictable')),
+    !isStoragePersistent() && navigator.storage?.persist && createButton('persist', '', translateKey('persist'), requestPersistence),
+    canInstallApp() ? createButton('install', '', translateKey('install'), installApp) :
+      createElement('p', { class: 'muted' }, translateKey('installNotice')),
+    createButton('remove-key', 'link', translateKey('removeKey'), openKeyRemoval));
+}
+
+export function renderAccount(state) {
+  renderInto('account', state.identity && [
+    createElement('h2', {}, translateKey('view.account')),
+    createElement('div', { class: 'card stack' },
+      createElement('p', {}, translateKey('patientId', { id: createElement('code', { id: 'patient-id' }, state.identity.patientId) })),
+      createElement('p', { class: 'muted' }, translateKey('lostPhone'))),
+    createRecoveryCard(state),
+    createBrowserCard(),
   ]);
 }

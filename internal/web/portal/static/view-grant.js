@@ -2,13 +2,15 @@
 
 import { getLatestMandate, getPreviousPosition } from './audit.js';
 import { getLedgerTimeMs } from './clock.js';
-import { createField, openDialog, showStatus } from './dialog.js';
+import { createField } from './controls.js';
+import { openDialog, showStatus } from './dialog.js';
 import { formatDate, translateKey } from './language.js';
 import { grantConsent } from './patient.js';
+import { MAX_DEVICE_COUNT } from './payload.js';
 import { createElement, createUserText } from './shared/dom.js';
 import { getState } from './store.js';
 import { getScope, getStudyTerms } from './terms.js';
-import { openDeviceLink } from './view-devices.js';
+import { getDeviceName, openDeviceLink } from './view-devices.js';
 import { createBenchmarkBanner } from './view-status.js';
 import { createTermsList, getStudyTitle } from './view-terms.js';
 
@@ -26,11 +28,15 @@ function createExpiryField(mandate) {
     DURATIONS_IN_DAYS.map((dayCount) => createOption(`duration.${dayCount}`, nowMs + dayCount * DAY_MS, !hasEarlierExpiry && dayCount === DEFAULT_DURATION_IN_DAYS))));
 }
 
-function createDeviceField(devices, mandate) {
-  return createElement('fieldset', { class: 'stack' }, createElement('legend', {}, translateKey('allowedDevices')), devices.map(({ key, name }) =>
-    createElement('label', {},
-      createElement('input', { type: 'checkbox', name: 'device', value: key, checked: mandate?.state !== 'ACTIVE' || mandate.deviceKeys.includes(key) }),
-      createUserText(name))));
+/** A device is unchecked only if the patient left it out of the active mandate, although it was linked by then. */
+function createDeviceField(state, mandate) {
+  const createCheckbox = ({ key, linkPosition }) => {
+    const isOmitted = mandate?.state === 'ACTIVE' && linkPosition < mandate.position && !mandate.deviceKeys.includes(key);
+    return createElement('label', {},
+      createElement('input', { type: 'checkbox', name: 'device', value: key, checked: !isOmitted }), createUserText(getDeviceName(state, key)));
+  };
+  return createElement('fieldset', { class: 'stack' },
+    createElement('legend', {}, translateKey('allowedDevices')), state.devices.map(createCheckbox));
 }
 
 /** The grant has the terms and the previous position as of this call, whatever a later refresh brings. */
@@ -38,7 +44,7 @@ export function openGrant(studyId) {
   const state = getState();
   const { studies, audit, devices } = state;
   const study = studies.find(({ id }) => id === studyId);
-  const title = createUserText(getStudyTitle(study));
+  const title = createUserText(getStudyTitle(study, studies));
   const terms = getStudyTerms(study);
   if (!terms || getLedgerTimeMs() === 0) {
     openDialog({ title, content: createElement('p', {}, translateKey(terms ? 'outdated' : 'unreadableTerms')) });
@@ -47,18 +53,17 @@ export function openGrant(studyId) {
   const content = [createBenchmarkBanner(state), createTermsList(terms, { privacy: translateKey('privacyNotice'), owner: study.owner })];
   if (devices.length === 0) {
     content.push(createElement('p', { class: 'banner warning' }, translateKey('needsDevice')));
-    openDialog({ title, content, submitKey: 'linkDevice', handleSubmit: async () => openDeviceLink() });
+    openDialog({ title, content, submitKey: 'linkDevice', handleSubmit: async () => null, handleSuccess: openDeviceLink });
     return;
   }
   const mandate = getLatestMandate(audit, studyId);
-  content.push(createExpiryField(mandate), createDeviceField(devices, mandate),
+  content.push(createExpiryField(mandate), createDeviceField(state, mandate),
     createElement('p', { class: 'banner' }, createElement('strong', {}, translateKey('revokeAnyTime')), ' ', translateKey('notErased')));
   const grant = { studyId, previousPosition: getPreviousPosition(audit, studyId), termsDocument: study.termsDocument, scope: getScope(terms) };
   const handleSubmit = async (form) => {
     const deviceKeys = form.getAll('device');
-    if (deviceKeys.length === 0) return translateKey('selectDevice');
-    await grantConsent({ ...grant, expiryMs: Number(form.get('expiryMs')), deviceKeys });
-    return showStatus();
+    if (deviceKeys.length === 0 || deviceKeys.length > MAX_DEVICE_COUNT) return translateKey('selectDevice', { count: MAX_DEVICE_COUNT });
+    return grantConsent({ ...grant, expiryMs: Number(form.get('expiryMs')), deviceKeys });
   };
-  openDialog({ title, content, submitKey: 'sign', handleSubmit });
+  openDialog({ title, content, submitKey: 'sign', handleSubmit, handleSuccess: showStatus });
 }

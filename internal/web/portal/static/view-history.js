@@ -1,28 +1,31 @@
 // The audit: contributions, earnings, grants, revocations and amendments.
 
-import { listEvents, sumEarnings } from './audit.js';
+import { countContributions, listEvents, sumEarnings } from './audit.js';
+import { createCodeBlock } from './controls.js';
 import { openDialog } from './dialog.js';
 import { formatCount, formatDate, formatMoney, formatTime, getLanguage, translateKey, translateValue } from './language.js';
+import { getRoute } from './navigation.js';
 import { fetchReceipt, showMoreContributions } from './refresh.js';
 import { createButton, createElement, createUserText, renderInto, saveFile } from './shared/dom.js';
 import { createScopeTerms, decodeTerms, selectText } from './terms.js';
+import { selectPage } from './view-navigation.js';
 import { formatStudy } from './view-status.js';
 import { createDifferenceList, createTermsList } from './view-terms.js';
 
 export const formatEarnings = (totals) => totals.map(([currency, minorUnits]) => formatMoney(minorUnits, currency)).join(' + ');
 
-function createContributionItem(state, { studyId, version, timeMs, compensation, currency }) {
+function createContributionItem(state, { studyId, version, timeMs, compensation, currency, queryName = 'training' }) {
   return createElement('li', {},
     createElement('p', { class: 'unquoted' }, formatStudy(state, studyId)),
     createElement('div', { class: 'row spread' },
-      createElement('p', { class: 'muted' }, translateKey('contribution', { version, time: formatTime(timeMs) })),
+      createElement('p', { class: 'muted' }, translateValue('contribution.', queryName, { version, time: formatTime(timeMs) })),
       createElement('p', { class: 'number' }, formatMoney(compensation, currency))));
 }
 
 export function renderEarnings(state) {
   const { audit } = state;
-  const count = audit?.mandates.reduce((sum, { contributionCount }) => sum + contributionCount, 0);
-  renderInto('earnings', audit?.mandates.length > 0 && [
+  const count = audit && countContributions(audit.mandates);
+  renderInto('earnings', audit?.mandates.length > 0 && getRoute().pageIndex === 0 && [
     createElement('h2', {}, translateKey('earnings')),
     count === 0 ? createElement('p', { class: 'card muted' }, translateKey('noContributions')) : createElement('div', { class: 'card stack' },
       createElement('div', {},
@@ -33,12 +36,17 @@ export function renderEarnings(state) {
   ]);
 }
 
-async function downloadReceipt(position) {
-  try {
-    saveFile(`receipt-${position}.tlog-proof`, new Blob([await fetchReceipt(position)]));
-  } catch {
-    openDialog({ title: translateKey('downloadReceipt'), content: createElement('p', {}, translateKey('receiptFailed')) });
-  }
+function openReceipt(position) {
+  const fileName = `receipt-${position}.tlog-proof`;
+  openDialog({
+    title: translateKey('receipt'), submitKey: 'download', cancelKey: 'close',
+    content: [
+      createElement('p', {}, translateKey('receiptNotice')),
+      createElement('p', {}, translateKey('receiptVerification')),
+      createCodeBlock('verify-command', `fedfence verify ${fileName} --cluster .`),
+    ],
+    handleSubmit: () => fetchReceipt(position).then((text) => saveFile(fileName, new Blob([text])), () => translateKey('receiptFailed')),
+  });
 }
 
 const createUnreadableNotice = () => createElement('p', {}, translateKey('unreadableTerms'));
@@ -72,7 +80,7 @@ function createEventItem(state, event) {
   const { kind = 'GRANT', studyId, position, expiryMs } = event;
   return createHistoryItem(event, translateValue('event.', kind, { study: formatStudy(state, studyId), date: expiryMs && formatDate(expiryMs) }), {
     signed: kind === 'GRANT' && ['showSignedTerms', () => openSignedTerms(event)],
-    receipt: kind !== 'RESTORE' && ['downloadReceipt', () => downloadReceipt(position)],
+    receipt: kind !== 'RESTORE' && kind !== 'EXCLUSION' && ['receipt', () => openReceipt(position)],
   });
 }
 
@@ -83,10 +91,15 @@ function createAmendmentItem(state, amendment) {
 }
 
 export function renderHistory(state) {
-  const entries = state.audit ? [...listEvents(state.audit), ...state.audit.amendments ?? []].sort((first, second) => second.position - first.position) : [];
+  const { audit } = state;
+  // An audit that an earlier release stored lacks some of the lists.
+  const entries = audit ? [listEvents(audit), audit.amendments, audit.authorizedKeys, audit.exclusions].flatMap((list) => list ?? []) : [];
+  const { pageItems, pager } = selectPage('history', entries.sort((first, second) => second.position - first.position));
   renderInto('history', entries.length > 0 && [
     createElement('h2', {}, translateKey('history')),
-    createElement('ol', { class: 'card items' }, entries.map((entry) => (entry.previousDocument ? createAmendmentItem : createEventItem)(state, entry))),
-    state.audit.revocations.length > 0 && createElement('p', { class: 'muted' }, translateKey('notErased')),
+    createElement('ol', { class: 'card items' },
+      pageItems.map((entry) => (entry.previousDocument ? createAmendmentItem : createEventItem)(state, entry))),
+    pager,
+    audit.revocations.length > 0 && createElement('p', { class: 'muted' }, translateKey('notErased')),
   ]);
 }

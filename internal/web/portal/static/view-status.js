@@ -1,17 +1,19 @@
 // The messages at the top of the page: pending writes, their outcomes, and failures.
 
-import { getLatestMandate } from './audit.js';
-import { translateKey, translateValue } from './language.js';
-import { ALL_STUDIES, getInvitedPatientId } from './payload.js';
+import { getLatestMandate, listActiveMandates } from './audit.js';
+import { getInvitedPatientId } from './codes.js';
+import { formatCount, formatDate, formatTime, translateKey, translateValue } from './language.js';
+import { ALL_STUDIES } from './payload.js';
 import { isOutdated } from './refresh.js';
+import { getLatestRestore } from './restore.js';
 import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
-import { hasStorageFailed, updateState } from './store.js';
+import { canEnroll, hasStorageFailed, updateState } from './store.js';
 import { getStudyTitle } from './view-terms.js';
 
 export function formatStudy(state, studyId) {
   if (studyId === ALL_STUDIES) return createElement('span', {}, translateKey('allStudies'));
   const study = state.studies.find(({ id }) => id === studyId);
-  return createElement('q', {}, createUserText(study ? getStudyTitle(study) : String(studyId)));
+  return createElement('q', {}, createUserText(study ? getStudyTitle(study, state.studies) : String(studyId)));
 }
 
 function createBanner(className, headingKey, paragraphs, button) {
@@ -34,14 +36,33 @@ function createOutcomeBanner(state, outcome, index) {
 
 export const createBenchmarkBanner = (state) => state.isBenchmarkCluster && createBanner('error', 'benchmarkHeading', [translateKey('benchmarkNotice')]);
 
+/** Without restoreLoss, as in a browser that was added later, the banner ends with the patient's next grant. */
+function createRestoreBanner({ audit, restoreLoss, dismissedRestorePosition }) {
+  const restore = getLatestRestore(audit);
+  const isOver = () => restore.position === dismissedRestorePosition || audit.mandates.some(({ position }) => position > restore.position);
+  if (!restore || (!restoreLoss && isOver())) return null;
+  const describeEvent = ({ studyId, isGrant }) =>
+    translateKey(isGrant ? 'lostGrant' : 'lostRevocation', { study: formatStudy(restoreLoss, studyId) });
+  const dismissBanner = () => updateState((state) => Object.assign(state, { restoreLoss: null, dismissedRestorePosition: restore.position }));
+  return createBanner('warning', 'restoreHeading', [
+    translateKey(listActiveMandates(audit).length === 0 ? 'nothingTrains' : 'onlyResignedTrain'),
+    translateKey('restoreNotice', { time: formatTime(restore.timeMs) }),
+    ...restoreLoss?.events.map(describeEvent) ?? [],
+    restoreLoss?.contributionCount > 0 && translateKey('lostContributions', { count: formatCount(restoreLoss.contributionCount) }),
+  ].filter(Boolean), createButton('dismiss-restore', 'link', translateKey('close'), dismissBanner));
+}
+
 /** linkCode is the enrollment code from the page's URL, if it has one. */
 export function renderStatus(state, linkCode) {
   const hasPendingWrites = state.pendingWrites.length > 0;
   renderInto('status',
     createBenchmarkBanner(state),
+    createRestoreBanner(state),
+    state.audit?.closureTimeMs > 0 &&
+      createBanner('warning', null, [translateKey('accountClosed', { date: formatDate(state.audit.closureTimeMs) })]),
     hasStorageFailed() && createBanner('error', null, [translateKey('storageFailed')]),
     state.keyProblem && createBanner('error', null, [translateKey(`keyProblem.${state.keyProblem}`)]),
-    state.identity && linkCode && (getInvitedPatientId(linkCode) === state.identity.patientId ?
+    !canEnroll(state) && linkCode && (getInvitedPatientId(linkCode) === state.identity.patientId ?
       createBanner('success', null, [translateKey('ownInvitation')]) : createBanner('warning', null, [translateKey('otherInvitation')])),
     state.pendingWrites.map((write) => createBanner('warning', 'pendingHeading',
       [translateKey(write.grant ? 'pendingGrant' : 'pendingRevocation', { study: formatStudy(state, write.studyId) })])),

@@ -1,21 +1,24 @@
 // The lists of studies, and the dialog that revokes.
 
-import { affectsStudy, getLatestMandate, permitsTerms, sumEarnings } from './audit.js';
+import { affectsStudy, countContributions, getLatestMandate, permitsTerms, sumEarnings } from './audit.js';
 import { openDialog, showStatus } from './dialog.js';
 import { formatCount, formatDate, translateKey, translateValue } from './language.js';
+import { showView } from './navigation.js';
 import { revokeConsent } from './patient.js';
 import { ALL_STUDIES } from './payload.js';
 import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
 import { getState } from './store.js';
+import { getDeviceName } from './view-devices.js';
 import { openGrant } from './view-grant.js';
 import { formatEarnings } from './view-history.js';
+import { filterByQuery, selectPage } from './view-navigation.js';
 import { createStudyPrivacy } from './view-privacy.js';
 import { formatStudy } from './view-status.js';
-import { formatPayment, getStudyTitle } from './view-terms.js';
+import { formatPayment, getSearchText, getStudyTitle } from './view-terms.js';
 
 const BADGE_CLASSES = {
   ACTIVE: 'success', PENDING_GRANT: 'warning', PENDING_REVOCATION: 'warning', SIGNATURE_REQUIRED: 'warning', SUSPENDED: 'warning',
-  STUDY_SUSPENDED: 'warning', OWNER_INVALID: 'warning',
+  STUDY_SUSPENDED: 'warning', OWNER_INVALID: 'warning', EXCLUDED: 'warning',
 };
 
 const isJoinable = (study) => study.state !== 'CLOSED' && !study.isSuspended && !study.lacksOwner;
@@ -23,7 +26,7 @@ const isJoinable = (study) => study.state !== 'CLOSED' && !study.isSuspended && 
 function openRevocation(studyId) {
   openDialog({
     title: translateKey('revokeQuestion', { study: formatStudy(getState(), studyId) }), content: createElement('p', {}, translateKey('notErased')),
-    submitKey: 'revoke', submitClass: 'danger', cancelKey: 'keepConsent', handleSubmit: () => revokeConsent(studyId).then(showStatus),
+    submitKey: 'revoke', submitClass: 'danger', cancelKey: 'keepConsent', handleSubmit: () => revokeConsent(studyId), handleSuccess: showStatus,
   });
 }
 
@@ -34,53 +37,75 @@ function getConsentState(study, mandate, pendingWrite) {
   if (mandate?.state !== 'ACTIVE') return mandate?.state;
   if (study.state === 'CLOSED') return 'CLOSED';
   const coverage = mandate.coverage ?? (permitsTerms(mandate.scope, study.scope) ? 'COVERING' : 'SIGNATURE_REQUIRED');
-  if (coverage === 'BUDGET_EXHAUSTED') return coverage;
+  if (coverage === 'BUDGET_EXHAUSTED' || coverage === 'EXCLUDED') return coverage;
   if (study.isSuspended) return 'STUDY_SUSPENDED';
   if (study.lacksOwner) return 'OWNER_INVALID';
-  return coverage === 'COVERING' ? 'ACTIVE' : coverage;
+  return coverage === 'COVERING' ? study.inactivity ?? 'ACTIVE' : coverage;
 }
 
-function describeStudy(state, study) {
-  const mandate = getLatestMandate(state.audit, study.id);
-  const pendingWrite = state.pendingWrites.findLast((write) => affectsStudy(write, study.id));
-  return { study, mandate, pendingWrite, consentState: getConsentState(study, mandate, pendingWrite) };
+function describeStudy({ audit, pendingWrites, revokedGrantPositions }, study) {
+  const mandate = getLatestMandate(audit, study.id);
+  const pendingWrite = pendingWrites.findLast((write) => affectsStudy(write, study.id));
+  const consentState = getConsentState(study, mandate, pendingWrite);
+  return {
+    study, mandate,
+    consentState: consentState === 'SUSPENDED' && revokedGrantPositions.includes(mandate.position) ? 'REVOKED' : consentState,
+    isInForce: mandate?.state === 'ACTIVE' || Boolean(pendingWrite?.grant),
+    canRevoke: pendingWrite ? Boolean(pendingWrite.grant) : mandate?.state === 'ACTIVE',
+    canSign: !pendingWrite && isJoinable(study) && !audit.closureTimeMs && !audit.exclusions?.some(({ studyId }) => studyId === study.id),
+  };
 }
 
-function createStudyCard(audit, { study, mandate, pendingWrite, consentState }) {
-  const mandates = audit.mandates.filter(({ studyId }) => studyId === study.id);
-  const count = formatCount(mandates.reduce((sum, { contributionCount }) => sum + contributionCount, 0));
-  const isActive = mandate?.state === 'ACTIVE';
+function createStudyButtons({ study, mandate, consentState, canRevoke, canSign }) {
   const attributes = { 'aria-describedby': `study-title-${study.id}` };
-  const buttons = [
-    (pendingWrite ? pendingWrite.grant : isActive) && createButton(`revoke-${study.id}`, 'danger', translateKey('revoke'), () => openRevocation(study.id), attributes),
-    !pendingWrite && isJoinable(study) &&
-      createButton(`review-${study.id}`, consentState ? '' : 'primary', translateKey(isActive ? 'reviewAgain' : 'review'), () => openGrant(study.id), attributes),
-  ].filter(Boolean);
+  const signLabel = translateKey(mandate?.state === 'ACTIVE' ? 'reviewAgain' : 'review');
+  const signClass = consentState || study.inactivity ? '' : 'primary';
+  return (canRevoke || canSign) && createElement('div', { class: 'row' },
+    canRevoke && createButton(`revoke-${study.id}`, 'danger', translateKey('revoke'), () => openRevocation(study.id), attributes),
+    canSign && createButton(`review-${study.id}`, signClass, signLabel, () => openGrant(study.id), attributes));
+}
+
+function createStudyCard(state, entry) {
+  const { study, mandate, consentState } = entry;
+  const mandates = state.audit.mandates.filter(({ studyId }) => studyId === study.id);
+  const totals = { count: formatCount(countContributions(mandates)), amount: formatEarnings(sumEarnings(mandates)) };
+  const deviceNames = mandate?.state === 'ACTIVE' && mandate.deviceKeys.map((key) => getDeviceName(state, key)).join(', ');
   return createElement('article', { id: `study-${study.id}`, class: 'card stack' },
-    createElement('h3', { id: `study-title-${study.id}` }, createUserText(getStudyTitle(study))),
+    createElement('h3', { id: `study-title-${study.id}` }, createUserText(getStudyTitle(study, state.studies))),
     consentState && createElement('p', { class: `badge ${BADGE_CLASSES[consentState] ?? ''}` },
       translateValue('state.', consentState, { date: mandate && formatDate(mandate.expiryMs) })),
-    createElement('p', { class: 'muted' }, mandate ? translateKey('studyTotals', { count, amount: formatEarnings(sumEarnings(mandates)) }) : formatPayment(study.scope)),
-    createStudyPrivacy(audit, study, mandate),
-    buttons.length > 0 && createElement('div', { class: 'row' }, buttons));
+    !consentState && study.inactivity && createElement('p', { class: 'badge' }, translateKey(`inactivity.${study.inactivity}`)),
+    createElement('p', { class: 'muted' }, mandate ? translateKey('studyTotals', totals) : formatPayment(study.scope)),
+    deviceNames && createElement('p', { class: 'muted' }, translateKey('studyDevices', { names: createUserText(deviceNames) })),
+    createStudyPrivacy(state.audit, study, mandate),
+    createStudyButtons(entry));
+}
+
+/** Returns the view's current page of the entries that match the search. */
+function createStudyList(state, view, entries, emptyKey) {
+  const { pageItems, pager } = selectPage(view, filterByQuery(entries, ({ study }) => getSearchText(study)));
+  if (pageItems.length > 0) return [pageItems.map((entry) => createStudyCard(state, entry)), pager];
+  return createElement('p', { class: 'card muted' }, translateKey(entries.length > 0 ? 'noMatches' : emptyKey));
 }
 
 export function renderStudies(state) {
   const entries = state.audit ? state.studies.map((study) => describeStudy(state, study)) : [];
-  const ownEntries = entries.filter(({ consentState }) => consentState);
-  const openEntries = entries.filter(({ consentState, study }) => !consentState && isJoinable(study));
+  const ownEntries = entries.filter(({ consentState }) => consentState).sort((first, second) => second.isInForce - first.isInForce);
+  const openEntries = entries.filter(({ consentState, study }) => !consentState && isJoinable(study) && !state.audit.closureTimeMs)
+    .sort((first, second) => Boolean(first.study.inactivity) - Boolean(second.study.inactivity));
   // Revoking all needs only the key, so it is offered also when the audit cannot be read.
   const canRevokeAll = !state.pendingWrites.some(({ studyId }) => studyId === ALL_STUDIES) &&
-    (!state.audit || ownEntries.some(({ mandate, pendingWrite }) => mandate?.state === 'ACTIVE' || pendingWrite?.grant));
+    (!state.audit || ownEntries.some(({ isInForce }) => isInForce));
+  const missingAuditKey = !state.audit && (state.keyProblem ? 'noAudit' : 'loading');
   renderInto('own-studies', state.identity && [
     createElement('div', { class: 'row spread' },
       createElement('h2', {}, translateKey('ownStudies')),
       canRevokeAll && createButton('revoke-all', 'danger', translateKey('revokeAll'), () => openRevocation(ALL_STUDIES))),
-    ownEntries.length === 0 && createElement('p', { class: 'card muted' }, translateKey(state.audit ? 'noOwnStudies' : 'loading')),
-    ownEntries.map((entry) => createStudyCard(state.audit, entry)),
+    createStudyList(state, 'own', ownEntries, missingAuditKey || 'noOwnStudies'),
+    ownEntries.length === 0 && openEntries.length > 0 && createButton('find-study', 'primary', translateKey('findStudy'), () => showView('find')),
   ]);
-  renderInto('open-studies', openEntries.length > 0 && [
+  renderInto('open-studies', state.identity && [
     createElement('h2', {}, translateKey('openStudies')),
-    openEntries.map((entry) => createStudyCard(state.audit, entry)),
+    createStudyList(state, 'find', openEntries, missingAuditKey || 'noOpenStudies'),
   ]);
 }

@@ -6,10 +6,25 @@ import { formatEpsilon, UNITS_PER_RHO } from './shared/privacy.js';
 import { getStudyTerms, selectText } from './terms.js';
 
 const MIN_RANGE_LENGTH = 4;
+const TITLE_COLLATOR = new Intl.Collator('en', { sensitivity: 'base', ignorePunctuation: true });
 
-export function getStudyTitle(study) {
+function selectTitle(study) {
   const terms = getStudyTerms(study);
   return terms ? selectText(terms, getLanguage()).title : study.title;
+}
+
+/** Returns the study's title, followed by its unique name if another of studies has an equal title. */
+export function getStudyTitle(study, studies) {
+  const title = selectTitle(study);
+  const isAmbiguous = studies.some((other) => other.id !== study.id && TITLE_COLLATOR.compare(selectTitle(other), title) === 0);
+  return isAmbiguous ? `${title} (${study.name ?? study.id})` : title;
+}
+
+/** Returns the text in which a search looks, in all languages of the terms. */
+export function getSearchText(study) {
+  const texts = getStudyTerms(study)?.texts ?? [study];
+  const values = texts.map(({ title, description, purposeLabel, fieldLabels }) => [title, description, purposeLabel, fieldLabels]);
+  return [study.name, study.owner, values].join(' ');
 }
 
 export function formatPayment({ compensation, currency }) {
@@ -62,6 +77,7 @@ function describeTerms(terms, text) {
     purpose: [createLabel(text.purposeLabel, terms.purpose), text.purposeLabel && [' ', createLiteral(terms.purpose)]],
     fields: createElement('ul', {}, terms.fields.map(({ name, columns }, index) =>
       createElement('li', { 'data-field': name }, createLabel(text.fieldLabels[index], name), createColumnList(columns)))),
+    uses: translateKey('usesNotice'),
     criteria: describeCriteria(terms),
     protection: describePrivacy(terms),
     minContributors: terms.minContributorCount &&
