@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
@@ -74,5 +75,22 @@ func TestUpRunsItsSuggestedCommandsAndKeepsData(t *testing.T) {
 
 	_, interrupt = startUpCommand(t, binary)
 	require.Contains(t, runBinary("study", "list"), "rare-arrhythmia")
+	portalAddress, err := command.ReadLocalPortalAddress(directory)
+	require.NoError(t, err)
+	runBinary("backup", "backup")
+	interrupt()
+
+	t.Setenv(command.ClusterVariable, filepath.Join(workingDirectory, "restored"))
+	var ports freeport.Pool
+	defer ports.ReleaseAddresses()
+	addresses := make([]string, 3)
+	for i := range addresses {
+		addresses[i], err = ports.ReserveAddress()
+		require.NoError(t, err)
+	}
+	runBinary("restore", "backup", "--ledger-address", addresses[0], "--aggregator-address", addresses[1]+","+addresses[2])
+	ports.ReleaseAddresses()
+	_, interrupt = startUpCommand(t, binary)
+	require.Contains(t, runBinary("patient", "invite"), "http://"+portalAddress+"/#code=")
 	interrupt()
 }

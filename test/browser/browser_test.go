@@ -52,7 +52,12 @@ func (p *page) runCommand(path string, parameters object) {
 	require.NoError(p.t, err)
 }
 
-func (p *page) reloadPage() { p.runCommand("/refresh", object{}) }
+// reloadPage avoids the command of WebDriver, which in Firefox bypasses the service worker.
+func (p *page) reloadPage() {
+	p.t.Helper()
+	evaluateScript[bool](p, "window.setTimeout(() => location.reload()), window.isStale = true")
+	p.waitUntil("!window.isStale && document.readyState === 'complete'")
+}
 
 // setViewport is exact in Chromium. The other engines resize their window, which has a minimum width.
 func (p *page) setViewport(width, height int) {

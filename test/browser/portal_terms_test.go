@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -161,5 +162,36 @@ func TestBenchmarkClusterAndCriteriaAreStated(t *testing.T) {
 				importModule("store.js"), base64.StdEncoding.EncodeToString(document)))
 			s.requireDialog("#review-1", pattern)
 		}
+	})
+}
+
+func TestPatientSeesCriteriaQueriesExclusionAndClosure(t *testing.T) {
+	runInEachEngine(t, func(t *testing.T) {
+		e, dataPath := startExchange(t, 1), filepath.Join(t.TempDir(), "data.csv")
+		require.NoError(t, os.WriteFile(dataPath, []byte("age,risk\n70,high\n66,low\n30,low\n"), 0o600))
+		e.createStudy("risk", "Risk by age", fmt.Sprintf(`
+terms: {purpose: research, compensation: 5, currency: USD, description: Text., privacy: none, eligibility: ["age >= 65"]}
+schedule: {round_duration: 2s, version_limit: 1}
+model: {architecture: logistic, sample_data: %q, label: risk, fields: {demographics: [age], diagnosis: [risk]}}`, dataPath))
+		e.startPortal()
+		invited := e.invitePatient()
+		p, devicePath := e.enrollAndGrant(invited)
+		p.requireDialog("#review-1", "adds to statistics.*age of at least 65.*Taking part reveals")
+		e.startProcess("device", "run", devicePath, "--data", dataPath, "--sync-interval", "200ms")
+		p.refreshUntil("#study-1", "Training finished")
+		callLedger[any](e, "study", "statistics", "risk")
+		p.refreshUntil("#earnings", "Statistics · Version 2")
+		callLedger[any](e, "study", "evaluate", "risk")
+		p.refreshUntil("#earnings", "Test of the model · Version 3")
+
+		callLedger[any](e, "study", "exclude", "risk", "0", "--reason", "test", "--yes")
+		p.refreshUntil("#study-1", "Excluded by the study team")
+		require.Equal(t, "Revoke consent", p.getText("#study-1 .row"))
+		e.createBeatStudy("heart", heartTitle, heartDescription, "USD", 5)
+		callLedger[any](e, "patient", "close", invited.PatientID, "--yes")
+		p.refreshUntil("#status", "Your account was closed")
+		require.Regexp(t, "(?s)closed your account.*excluded you", p.getText("#history"))
+		require.Zero(t, p.countElements("[id^=review-], #link-device"))
+		p.checkLayoutInBothLanguages("closed")
 	})
 }

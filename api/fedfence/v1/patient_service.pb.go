@@ -1065,8 +1065,10 @@ type Contribution struct {
 	Compensation   uint64                 `protobuf:"varint,5,opt,name=compensation,proto3" json:"compensation,omitempty"`
 	Currency       string                 `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
 	Charge         uint64                 `protobuf:"varint,7,opt,name=charge,proto3" json:"charge,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Version.
+	QueryKind     string `protobuf:"bytes,50,opt,name=query_kind,json=queryKind,proto3" json:"query_kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Contribution) Reset() {
@@ -1146,6 +1148,13 @@ func (x *Contribution) GetCharge() uint64 {
 		return x.Charge
 	}
 	return 0
+}
+
+func (x *Contribution) GetQueryKind() string {
+	if x != nil {
+		return x.QueryKind
+	}
+	return ""
 }
 
 // Every mandate, revocation and contribution is on exactly one page. Grants and
@@ -1364,7 +1373,7 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\rR\rkeyGeneration\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\x84\x02\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\xa3\x02\n" +
 	"\fContribution\x121\n" +
 	"\amandate\x18\x01 \x01(\v2\x17.fedfence.v1.MandateRefR\amandate\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -1372,7 +1381,9 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x0fpublish_time_ms\x18\x04 \x01(\x03R\rpublishTimeMs\x12\"\n" +
 	"\fcompensation\x18\x05 \x01(\x04R\fcompensation\x12\x1a\n" +
 	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12\x16\n" +
-	"\x06charge\x18\a \x01(\x04R\x06charge\"\xc2\x04\n" +
+	"\x06charge\x18\a \x01(\x04R\x06charge\x12\x1d\n" +
+	"\n" +
+	"query_kind\x182 \x01(\tR\tqueryKind\"\xc2\x04\n" +
 	"\x10GetAuditResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\rR\rkeyGeneration\x125\n" +

@@ -1632,6 +1632,8 @@ type Version struct {
 	Config *RoundConfig `protobuf:"bytes,40,opt,name=config,proto3" json:"config,omitempty"`
 	// Set in a rollback, which has the model of this version, round 0 and no contributors.
 	SourceVersion *uint64 `protobuf:"varint,41,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
+	// Query.kind of the round. Empty if the round trained the model.
+	QueryKind     string `protobuf:"bytes,50,opt,name=query_kind,json=queryKind,proto3" json:"query_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1771,6 +1773,13 @@ func (x *Version) GetSourceVersion() uint64 {
 	return 0
 }
 
+func (x *Version) GetQueryKind() string {
+	if x != nil {
+		return x.QueryKind
+	}
+	return ""
+}
+
 var File_fedfence_v1_study_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_study_proto_rawDesc = "" +
@@ -1906,7 +1915,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\"<\n" +
 	"\fClippedShare\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x16\n" +
-	"\x06margin\x18\x02 \x01(\x01R\x06margin\"\xad\x04\n" +
+	"\x06margin\x18\x02 \x01(\x01R\x06margin\"\xcc\x04\n" +
 	"\aVersion\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1924,7 +1933,9 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\bmanifest\x18\f \x01(\fR\bmanifest\x12\x16\n" +
 	"\x06charge\x18\r \x01(\x04R\x06charge\x120\n" +
 	"\x06config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\x12*\n" +
-	"\x0esource_version\x18) \x01(\x04H\x00R\rsourceVersion\x88\x01\x01B\x11\n" +
+	"\x0esource_version\x18) \x01(\x04H\x00R\rsourceVersion\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"query_kind\x182 \x01(\tR\tqueryKindB\x11\n" +
 	"\x0f_source_version*q\n" +
 	"\n" +
 	"StudyState\x12\x1b\n" +

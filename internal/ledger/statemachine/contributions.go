@@ -168,6 +168,7 @@ func (s *studyAudit) advanceContribution() error {
 		s.current = &fedfencev1.Contribution{
 			Mandate: mandate.Mandate, Version: number, PinnedPosition: version.pinnedPosition,
 			PublishTimeMs: version.publishTimeMs, Compensation: version.compensation, Currency: mandate.Scope.Currency, Charge: version.charge,
+			QueryKind: version.queryKind,
 		}
 		return nil
 	}

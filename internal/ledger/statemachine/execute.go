@@ -190,7 +190,7 @@ func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev
 		ContributorCount: uint32(manifest.GetCardinality()), TotalWeight: publish.TotalWeight, Charge: publish.Charge,
 	}
 	if t.ClusterVersion >= signedTermsVersion {
-		version.Config = study.Config
+		version.Config, version.QueryKind = study.Config, round.Query.GetKind()
 	}
 	t.payContributors(study, round.Terms, version.ContributorCount)
 	t.addVersion(version, round.Terms.Scope.Compensation)

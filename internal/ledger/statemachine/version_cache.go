@@ -50,6 +50,7 @@ type versionSummary struct {
 	openPosition, pinnedPosition uint64
 	publishTimeMs                int64
 	compensation, charge         uint64
+	queryKind                    string
 }
 
 // snapshot reads one state of a store. Without the store's caches, an audit would
@@ -65,7 +66,9 @@ func (s snapshot) getVersionSummary(studyID uint32, number uint64) (versionSumma
 	return s.summaries.getValue(studyID, number, func() (versionSummary, error) {
 		var row versionRow
 		err := readRequiredRow(s, getVersionKey(studyID, number), row.parseValue)
-		return versionSummary{row.GetOpenPosition(), row.GetPinnedPosition(), row.GetPublishTimeMs(), row.compensation, row.GetCharge()}, err
+		return versionSummary{
+			row.GetOpenPosition(), row.GetPinnedPosition(), row.GetPublishTimeMs(), row.compensation, row.GetCharge(), row.GetQueryKind(),
+		}, err
 	})
 }
 

@@ -2,10 +2,24 @@
 // while the portal's server is unreachable. The server prepends PREFIX and PATHS.
 //
 // Every path begins with PREFIX, which names one release. A server of another release
-// answers 404, so the installation fails as a whole, and the next visit repeats it.
+// answers 404, so each file is retried. If one still fails, the next visit repeats the installation.
+
+const MAX_ATTEMPT_COUNT = 10;
+const RETRY_DELAY_MS = 1_000;
+
+async function cacheFile(cache, path, attemptCount = 1) {
+  try {
+    await cache.add(path);
+  } catch (error) {
+    if (attemptCount === MAX_ATTEMPT_COUNT) throw error;
+    await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+    await cacheFile(cache, path, attemptCount + 1);
+  }
+}
 
 async function fillCache() {
-  await (await caches.open(PREFIX)).addAll(PATHS);
+  const cache = await caches.open(PREFIX);
+  await Promise.all(PATHS.map((path) => cacheFile(cache, path)));
   await self.skipWaiting();
 }
 
