@@ -1,8 +1,8 @@
 // The texts that a patient copies: enrollment codes, device keys, pairing codes and recovery codes.
 
+import { importKey } from './keys.js';
 import { computeHash, encodeInteger, encodeText } from './payload.js';
 import { decodeHex, encodeHex } from './shared/bytes.js';
-import { importKey } from './keys.js';
 
 const CROCKFORD_DIGITS = '0123456789ABCDEFGHJKMNPQRSTVWXYZ';
 const CHECKSUM_DIGIT_COUNT = 6;

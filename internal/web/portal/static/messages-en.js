@@ -16,7 +16,7 @@ export default {
   benchmarkNotice: 'Its operators can remove the noise that protects your data, so no study here is private. Do not use real health data.',
   notErased: 'Revoking stops future contributions. It does not erase past versions of a model: they still include your updates, and later versions are trained from them. You keep what you have earned.',
 
-  'view.own': 'My studies',
+  'view.own': 'Mine',
   'view.find': 'Find',
   'view.devices': 'Devices',
   'view.history': 'History',

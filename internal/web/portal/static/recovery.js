@@ -25,7 +25,7 @@ export const isAuthorized = (state, publicKey) => listValidKeys(state).some((key
 /** Gives a patient without a recovery code one, and authorizes the keys that the audit lacks. */
 export function resumeRecoverySetup() {
   const state = getState();
-  // A replica of cluster version 1 may not report patientKey.
+  // A replica of an earlier release reports no patientKey, and accepts no authorization.
   if (!state.audit?.patientKey || state.keyProblem || hasStorageFailed()) return;
   const startTask = (name, run) => {
     const id = [state.identity.clusterId, state.audit.patientKey, name].join();

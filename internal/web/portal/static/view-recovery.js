@@ -2,6 +2,7 @@
 
 import { createCodeBlock, createCodeInput, createCopyButton, createField } from './controls.js';
 import { formatCount, translateKey, translateValue } from './language.js';
+import { getRoute } from './navigation.js';
 import { createRecoveryCode, getRecoveryRejection, isAuthorized, listValidKeys, recoverWithCode } from './recovery.js';
 import { createButton, createElement, renderInto, saveFile } from './shared/dom.js';
 import { canEnroll, getState, updateState } from './store.js';
@@ -13,7 +14,8 @@ let formStatus = null;
 export function renderNewRecoveryCode(state) {
   const { code, publicKey } = state.newRecoveryCode ?? {};
   const deleteCode = () => updateState((stored) => { stored.newRecoveryCode = null; });
-  renderInto('new-recovery-code', isAuthorized(state, publicKey) && createElement('div', { class: 'banner warning stack' },
+  const isVisible = isAuthorized(state, publicKey) && ['own', 'account'].includes(getRoute().view);
+  renderInto('new-recovery-code', isVisible && createElement('div', { class: 'banner warning stack' },
     createElement('h2', {}, translateKey('saveRecoveryCode')),
     createElement('p', {}, translateKey('recoveryCodeNotice')),
     createCodeBlock('recovery-code', code),
