@@ -223,6 +223,7 @@ func (m *mockExchange) handleCheckIn(writer http.ResponseWriter, request *http.R
 func (m *mockExchange) handleUpload(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
 	upload, err := protocol.ParseUploadV2(body)
+	m.runLocked(func() { upload.QueryKind = m.task.QueryKind })
 	if err != nil || !upload.Key.Verify(upload.SignedBytes(m.cluster.ID), upload.Signature[:]) {
 		writeRefusal(writer, request, protocol.CodeBadSignature, 0)
 		return

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/model/query"
@@ -19,12 +18,9 @@ func (c *Client) RequestQuery(ctx context.Context, study uint32, requested *fedf
 	return response.GetPosition(), err
 }
 
-// GetReport returns the result of a published round that has a query. It downloads the round's version.
-func (c *Client) GetReport(ctx context.Context, round *fedfencev1.Round, options ...CallOption) (*query.Report, error) {
-	if round.GetQuery() == nil || round.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
-		return nil, fmt.Errorf("round %d has published no result of a query", round.GetNumber())
-	}
-	response, err := c.GetModel(ctx, round.GetStudyId(), round.GetParentVersion()+1, options...)
+// GetReport returns the result in a version that the round of a query published. It downloads the version's file.
+func (c *Client) GetReport(ctx context.Context, study uint32, version uint64, options ...CallOption) (*query.Report, error) {
+	response, err := c.GetModel(ctx, study, version, options...)
 	if err != nil {
 		return nil, err
 	}

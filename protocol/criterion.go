@@ -7,15 +7,15 @@ import (
 	"strings"
 )
 
-var criterionPattern = regexp.MustCompile(`^\s*(.*?[^\s<>=!])\s*(<=|>=|!=|==?|<|>)\s*([^\s<>=][^<>=]*?)\s*$`)
+var criterionPattern = regexp.MustCompile(`^\s*([^<>=]*?[^\s<>=!])\s*(<=|>=|!=|==?|<|>)\s*([^\s<>=][^<>=]*?)\s*$`)
 
-// ParseCriterion parses text such as "age >= 40". The last operator in it separates the column from the value.
+// ParseCriterion parses text such as "age >= 40". It has exactly one operator. Quotes around the value are dropped.
 func ParseCriterion(text string) (Criterion, error) {
 	match := criterionPattern.FindStringSubmatch(text)
 	if match == nil {
 		return Criterion{}, fmt.Errorf("criterion is %.80q, expected a column, one of = != < <= > >=, and a value, such as \"age >= 40\"", text)
 	}
-	criterion := Criterion{Column: match[1], Operator: strings.Replace(match[2], "==", "=", 1), Value: match[3]}
+	criterion := Criterion{Column: match[1], Operator: strings.Replace(match[2], "==", "=", 1), Value: strings.Trim(match[3], `"'`)}
 	return criterion, (&Terms{Criteria: []Criterion{criterion}}).validateCriteria()
 }
 

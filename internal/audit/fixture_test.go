@@ -185,7 +185,7 @@ func (f *fixture) publishVersion(name string, mandates ...uint32) {
 	f.commitCommand(name, &fedfencev1.Command{Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{
 		StudyId: fixtureStudyID, Epoch: 1, Round: study.GetLastRound().GetNumber(), ParentVersion: study.GetHeadVersion(), ModelHash: make([]byte, 32),
 		ModelHolders: holders, Manifest: consent.MarshalBitmap(roaring.BitmapOf(mandates...)), TotalWeight: uint64(len(mandates)),
-		Charge: study.GetTerms().GetPrivacy().GetCharge(),
+		Charge: study.GetTerms().GetPrivacy().GetCharge(), QueryPosition: study.GetLastRound().GetQuery().GetPosition(),
 	}}})
 }
 

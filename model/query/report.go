@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
@@ -100,4 +101,16 @@ func (r *Report) ListEstimates() []NamedEstimate {
 		addEstimates(prefix+"predicted as ", class.Predictions...)
 	}
 	return estimates
+}
+
+// ListNotes returns the sentences that a reader of ListEstimates needs.
+func (r *Report) ListNotes() []string {
+	notes := []string{}
+	if r.RecordCount.Margin > 0 {
+		notes = append(notes, "± is the 95% margin of the privacy noise, without sampling error. A dash means too few records for that noise.")
+	}
+	if r.isBounded() {
+		notes = append(notes, fmt.Sprintf("A device's records count as at most %d, and values are clamped to their ranges.", r.MaxRecordCount))
+	}
+	return notes
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -209,9 +210,10 @@ func (e *exchange) checkModel(publish *fedfencev1.Publish, manifest []uint32) {
 			updates := e.updates[updateKey{publish.GetStudyId(), publish.GetRound(), mandate}]
 			require.NotEmpty(e.t, updates, "mandate %d sent no update", mandate)
 			update := updates[choice%len(updates)]
-			totalWeight += int64(update.Weight)
+			weight := int64(min(update.Weight, cmp.Or(publish.GetWeightCap(), maxWeight)))
+			totalWeight += weight
 			for i := range sums {
-				sums[i] += int64(update.Weight) * int64(int16(binary.LittleEndian.Uint16(update.Payload[2*i:])))
+				sums[i] += weight * int64(int16(binary.LittleEndian.Uint16(update.Payload[2*i:])))
 			}
 		}
 		for i, sum := range sums {

@@ -81,6 +81,10 @@ def test_vectors_parse():
         "terms_hash": TERMS_HASH,
         "charge": 0,
         "max_scale_exponent": 24,
+        "has_clipping_indicator": False,
+        "learning_rate": 0,
+        "query_kind": "",
+        "query_definition": b"",
     }
 
 

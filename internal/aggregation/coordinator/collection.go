@@ -97,18 +97,13 @@ func (c *collection) countUnreachable() int {
 // pass fetches only bitmaps, to learn of the overlap without moving any sum twice.
 func (c *collection) collectShares(ctx context.Context) error {
 	bitmapsOnly := len(c.partials) > 1 && c.partials[0].response == nil
-	hasLoweredCap := false
 	for range maxPassCount + len(c.partials) {
 		stable, err := c.runPass(ctx, bitmapsOnly)
 		if err != nil {
 			return err
 		}
-		if isLimited := c.limitContributors(); !bitmapsOnly && stable && !isLimited {
-			// Each revocation can change the cap a little, so a collection lowers it only once.
-			if hasLoweredCap || !c.lowerWeightCap() {
-				return nil
-			}
-			hasLoweredCap = true
+		if isLimited := c.limitContributors(); !bitmapsOnly && stable && !isLimited && !c.updateWeightCap() {
+			return nil
 		}
 		bitmapsOnly = false
 	}
@@ -143,7 +138,7 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 	for i, p := range c.partials {
 		calls[i] = CollectCall{Peer: p.peer, Timeout: c.getTimeout(p, bitmapsOnly), Request: &fedfencev1.CollectRequest{
 			StudyId: c.study.GetId(), Round: c.study.GetLastRound().GetNumber(),
-			Omitted: consent.MarshalBitmap(roaring.And(taken, p.accepted)), BitmapsOnly: bitmapsOnly, AcceptsPackedSum: true,
+			Omitted: consent.MarshalBitmap(roaring.And(taken, p.accepted)), BitmapsOnly: bitmapsOnly, AcceptsPackedSum: true, WeightCap: c.weightCap,
 		}}
 		if len(p.terms) > 0 {
 			calls[i].Request.BaseContributors, calls[i].Request.BaseProcessId = p.response.GetContributors(), p.response.GetProcessId()

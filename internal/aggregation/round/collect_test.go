@@ -39,3 +39,26 @@ func TestRepeatedCollectionReturnsOnlyWhatChanged(t *testing.T) {
 	previous.ProcessId++
 	requireReply(false, 1010, 2, 2)
 }
+
+func TestWeightCapAppliesToSumsAndToDifferences(t *testing.T) {
+	f := newScaledFixture(t, nil)
+	for mandate, weight := range []uint32{2, 50, 100} {
+		require.Nil(t, f.sendScaledUpload(uint32(mandate), weight, []int16{1, 10, 100}[mandate], 4))
+	}
+	var previous *fedfencev1.CollectResponse
+	requireReply := func(expected int64, totalWeight uint64) {
+		t.Helper()
+		response, err := f.CollectShare(&fedfencev1.CollectRequest{
+			StudyId: 1, Round: 2, WeightCap: 4, AcceptsPackedSum: true, BaseContributors: previous.GetContributors(),
+		})
+		require.NoError(t, err)
+		sum := make(tensor.Sum, f.parameterCount)
+		require.NoError(t, sum.AddPacked(response.GetPackedSum(), 1))
+		require.Equal(t, []any{expected, totalWeight}, []any{sum[0], response.GetTotalWeight()})
+		previous = response
+	}
+	requireReply(442, 10)
+	f.revokeMandate(2)
+	requireReply(-400, 6)
+	require.Equal(t, map[uint32]uint32{2: 1, 50: 1}, previous.GetWeightCounts())
+}

@@ -77,7 +77,7 @@ func listResultRecords(ctx context.Context, exchange *client.Client, nameOrID st
 }
 
 func fetchResultRecord(ctx context.Context, exchange *client.Client, round *fedfencev1.Round, spec *train.Spec) (ResultRecord, error) {
-	report, err := exchange.GetReport(ctx, round)
+	report, err := exchange.GetReport(ctx, round.GetStudyId(), round.GetParentVersion()+1)
 	if err != nil {
 		return ResultRecord{}, fmt.Errorf("result of round %d: %w", round.GetNumber(), err)
 	}
@@ -90,11 +90,8 @@ func fetchResultRecord(ctx context.Context, exchange *client.Client, round *fedf
 
 func (r ResultRecord) printText(writer io.Writer) {
 	fmt.Fprintf(writer, "Version %d: %s on %d devices, pinned at position %d.\n", r.Version, query.FormatKind(r.Kind), r.ContributorCount, r.PinnedPosition)
-	if r.RecordCount.Margin > 0 {
-		fmt.Fprintln(writer, "± is the 95% margin of the privacy noise, without sampling error. - means too few records for that noise.")
-	}
-	if r.MaxRecordCount > 0 {
-		fmt.Fprintf(writer, "A device's records count as at most %d, and values are clamped to their ranges.\n", r.MaxRecordCount)
+	for _, note := range r.ListNotes() {
+		fmt.Fprintln(writer, note)
 	}
 	if r.Standardizes {
 		fmt.Fprintln(writer, "Devices standardize the numeric columns with these figures.")

@@ -16,8 +16,8 @@ func (r rules) checkQueryRequest(actor string, request *fedfencev1.RequestQuery)
 	}
 	study := proto.CloneOf(r.getStudy(request.StudyId))
 	switch {
-	case study.Config.MaxScaleExponent == 0:
-		return newRejection(reasonInvalidArgument, "study %d is from cluster version 1, whose patients agreed only to training", study.Id)
+	case consent.IsPublic(study) && study.Terms.ConsentPosition == 0:
+		return newRejection(reasonInvalidArgument, "study %d is from cluster version 1, and its patients have signed no terms: amend them", study.Id)
 	case study.PendingQuery != nil:
 		return newRejection(reasonAlreadyExists, "study %d has a pending query: wait for the end of its round", study.Id)
 	}

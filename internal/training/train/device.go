@@ -51,7 +51,7 @@ func (d Device) trainModel(_ context.Context, task *Task) (client.Update, error)
 		return client.Update{}, nil
 	}
 	data := make(map[string]FieldValues)
-	for field := range task.Data {
+	for field := range task.Columns {
 		data[field] = table.ReadField(field)
 	}
 	spec.LearningRate = cmp.Or(float32(task.LearningRate), spec.LearningRate)

@@ -24,6 +24,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/consent/diagnosis"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
 	"github.com/vuong-health-commons/fedfence/internal/web"
 )
 
@@ -46,6 +47,7 @@ type Dashboard struct {
 	reader  *client.Client
 	studyID uint32
 	series  *metricSeries
+	queries queryIndex
 }
 
 // New returns the dashboard of a study that reader may read. evaluate may be nil.
@@ -62,6 +64,7 @@ func New(reader *client.Client, studyID uint32, evaluate Evaluator) (*Dashboard,
 	mux.Handle("GET /api/state", d.newAPIHandler(stateTimeout, d.serveState))
 	mux.Handle("GET /api/public-progress", d.newAPIHandler(stateTimeout, d.servePublicProgress))
 	mux.Handle("GET /api/models/{version}", d.newAPIHandler(modelTimeout, d.serveModel))
+	mux.Handle("GET /api/results/{version}", d.newAPIHandler(modelTimeout, d.serveResult))
 	d.Handler = web.NewHandler(mux)
 	return d, nil
 }
@@ -130,11 +133,12 @@ func (d *Dashboard) serveState(ctx context.Context, writer http.ResponseWriter, 
 	rounds, roundsErr := d.reader.ListRoundPage(ctx, &fedfencev1.ListRoundsRequest{StudyId: d.studyID, FirstNumber: first, Limit: limit})
 	first, limit = computePage(0, min(lastVersion, progress.GetStudy().GetHeadVersion()))
 	versions, err := d.reader.ListVersionPage(ctx, &fedfencev1.ListVersionsRequest{StudyId: d.studyID, FirstNumber: first, Limit: limit})
-	if err = cmp.Or(roundsErr, err); err != nil {
+	queries, queriesErr := d.listQueries(ctx)
+	if err = cmp.Or(roundsErr, err, queriesErr); err != nil {
 		return err
 	}
 	web.WriteJSON(writer, http.StatusOK, map[string]any{
-		"evaluation": d.series.getReport(), "progress": protoJSON{progress}, "endedRoundCount": endedCount,
+		"evaluation": d.series.getReport(), "progress": protoJSON{progress}, "endedRoundCount": endedCount, "queries": queries,
 		"rounds":   protoJSON{&fedfencev1.ListRoundsResponse{Rounds: rounds}},
 		"versions": protoJSON{&fedfencev1.ListVersionsResponse{Versions: versions}},
 	})
@@ -171,7 +175,11 @@ func (d *Dashboard) serveModel(ctx context.Context, writer http.ResponseWriter, 
 	if err != nil {
 		return err
 	}
+	file, err := train.EmbedStandardization(response.GetModel())
+	if err != nil {
+		return err
+	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = writer.Write(response.GetModel()) // The browser has disconnected.
+	_, _ = writer.Write(file) // The browser has disconnected.
 	return nil
 }

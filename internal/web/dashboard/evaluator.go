@@ -40,7 +40,10 @@ func NewTableEvaluator(initialModel *tensor.Model, path string) (Evaluator, erro
 		if err != nil {
 			return nil, err
 		}
-		metrics := evaluator.EvaluateParameters(model.Parameters)
+		metrics, err := evaluator.EvaluateModel(model)
+		if err != nil {
+			return nil, err
+		}
 		name, value := metrics.ComputeSummary()
 		values := map[string]float64{name: value}
 		if metrics.F1ByClass != nil {

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -88,6 +89,22 @@ func matchesAnyChoice(s *study, version *v1.Version, parent []byte, choices [][]
 	})
 }
 
+// computeWeightCap implements "Clipping and weights" of docs/training.md.
+func computeWeightCap(uploads []trace.Upload, maxShare float64) uint32 {
+	for weightCap := uint32(1 << 16); ; weightCap /= 2 {
+		var total float64
+		for _, upload := range uploads {
+			total += float64(min(upload.Weight, weightCap))
+		}
+		if !slices.ContainsFunc(uploads, func(upload trace.Upload) bool {
+			weight := float64(min(upload.Weight, weightCap))
+			return weight > maxShare*total && weight*float64(len(uploads)) > 3*total
+		}) {
+			return weightCap
+		}
+	}
+}
+
 // computeModel implements "The aggregate" of docs/architecture.md and "Server
 // optimizers" of docs/training.md. The float64 conversions prevent fused multiply-add instructions.
 func computeModel(s *study, parent []byte, uploads []trace.Upload) (model []byte, totalWeight uint64) {
@@ -95,7 +112,9 @@ func computeModel(s *study, parent []byte, uploads []trace.Upload) (model []byte
 	if s.GetTerms().GetPrivacy() != nil {
 		maxExponent = 0
 	}
+	weightCap := computeWeightCap(uploads, cmp.Or(s.GetConfig().GetMaxWeightShare(), 0.1))
 	for _, upload := range uploads {
+		upload.Weight = min(upload.Weight, weightCap)
 		totalWeight += uint64(upload.Weight)
 		for i, value := range trace.GenerateUpdate(upload.Seed, len(sums)) {
 			sums[i] += int64(upload.Weight) * int64(value) << (maxExponent - upload.ScaleExponent)

@@ -18,6 +18,7 @@ const REFUSAL_DESCRIPTIONS = {
 };
 
 export const formatCount = (count) => Number(count).toLocaleString('en');
+const formatShare = ({ value, margin }) => `${Math.round(100 * value)}%${margin ? ` ± ${Math.ceil(100 * margin)}` : ''}`;
 const formatSeconds = (seconds) => (seconds < 60 ? `${seconds} s` : `${Math.floor(seconds / 60)} min ${seconds % 60} s`);
 
 /** Before the deadline, a device that has sent nothing is still training and has not dropped. */
@@ -75,7 +76,9 @@ export function renderEndedRounds(rounds) {
   renderInto('rounds', rows.length === 0 ? createElement('p', { class: 'muted' }, 'No round has ended.') : createTable([
     ['Round', ({ number }) => number],
     ['Outcome', (round) => (round.state === 'ROUND_STATE_PUBLISHED' ? `Version ${Number(round.parentVersion) + 1}` : `Aborted: ${round.abortReason}`), 'outcome'],
+    ['Kind', ({ query }) => query?.kind.split('/')[0] ?? 'training'],
     ...['Selected', 'Accepted', 'Dropped', 'Excluded'].map(createCountColumn),
+    ['Clipped', ({ clippedShare }) => (clippedShare ? formatShare(clippedShare) : '–'), 'number'],
     ['Reasons', ({ devices }) => devices && createReasonList(devices)],
   ], rows));
 }

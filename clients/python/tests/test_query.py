@@ -1,0 +1,103 @@
+import dataclasses
+import math
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from conftest import TERMS, wait_until
+from test_participant import run_round
+
+import fedfence
+from fedfence import NotEligibleError, NotPermittedError, Participant, RefusalError, UnavailableError, UnsupportedQueryError
+
+PRIVATE_TERMS = TERMS | {"privacy": {"epsilon": 100, "max_contributions": 30}}
+RECORDS = {"x": np.array([1.0, 2.0, np.nan, 9.0]), "y": ["a", None, "b", "c"]}
+STATISTICS_COMMAND = ["statistics", "--column=x=0:10", "--column=y=a,b", "--bins=2"]
+
+
+def run_query(cluster, study, participant, subcommand, *flags):
+    """Repeat a query whose round closes too early on a slow machine."""
+
+    def try_query():
+        with ThreadPoolExecutor() as executor:
+            result = executor.submit(cluster.run_command, "study", subcommand, study.id, *flags)
+            while not result.done():
+                with suppress(UnavailableError, RefusalError):
+                    participant.run_round(timeout_seconds=1)
+        return not result.exception() and result.result()
+
+    return wait_until(try_query)
+
+
+def test_statistics_standardize_the_evaluation_of_a_flower_client(cluster, patient):
+    study = cluster.create_study({"weights": [3.0]}, paused=True)
+    patient.grant_consent(study)
+
+    def evaluate(parameters, config):
+        return parameters[0][0], 7, {"mean": config["mean.x"], "unrequested": "text"}
+
+    participant = Participant.wrap_client(
+        patient, study, SimpleNamespace(evaluate=evaluate), fields=["x"], read_records=lambda _: RECORDS
+    )
+    statistics = run_query(cluster, study, participant, *STATISTICS_COMMAND, "--standardize")
+    x, y = statistics["columns"]
+    assert [item["value"] for item in [*x["bins"], x["missing_count"], *y["bins"]]] == [2, 1, 1, 1, 1, 1]
+    assert (x["mean"]["value"], x["deviation"]["value"]) == pytest.approx((4, np.nanstd(RECORDS["x"])), rel=1e-12)
+    standardization = fedfence.load_standardization(cluster.download_version(study, statistics["version"])["file"])
+    assert standardization == pytest.approx({"mean.x": 4, "scale.x": x["deviation"]["value"]})
+
+    evaluation = run_query(cluster, study, participant, "evaluate", "--metric=mean")
+    assert [item["value"] for item in [evaluation["record_count"], *evaluation["metrics"]]] == [7, 3, 4]
+
+
+def test_private_payloads_follow_the_protocol(cluster, patient, monkeypatch):
+    study = cluster.create_study({"weights": [0.0]}, terms=PRIVATE_TERMS, max_weight=1, paused=True)
+    patient.grant_consent(study)
+    payloads, encode_upload = [], fedfence.device_messages.MandateSigner.encode_upload
+
+    def record_payload(signer, assignment, weight, payload, scale_exponent):
+        payloads.append(np.frombuffer(payload, "<i2") / 32767)
+        return encode_upload(signer, assignment, weight, payload, scale_exponent)
+
+    monkeypatch.setattr(fedfence.device_messages.MandateSigner, "encode_upload", record_payload)
+    client = SimpleNamespace(fit=lambda *_: ([[5.0]], 1, {}), evaluate=lambda *_: (100, 7, {}))
+    participant = Participant.wrap_client(patient, study, client, fields=["x"], read_records=lambda _: RECORDS)
+    run_query(cluster, study, participant, *STATISTICS_COMMAND)
+    assert payloads[-1] * 4 * math.sqrt(5) == pytest.approx([4, 1, -0.6, 0.28, 2, 1, 1, 1, 1, 1], abs=1e-3)
+    run_query(cluster, study, participant, "evaluate")
+    assert payloads[-1] * math.sqrt(2) == pytest.approx([1, 1], abs=1e-3)
+    cluster.run_command("study", "resume", study.id)
+    wait_until(lambda: not run_round(participant).training_error)
+    assert payloads[-1] == pytest.approx([math.sqrt(15) / 4, 1 / 4], abs=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("kind", "column", "expected"),
+    [
+        ("statistics/2", '"name": "x"', UnsupportedQueryError),
+        ("statistics/1", '"name": "x", "log": true', UnsupportedQueryError),
+        ("statistics/1", '"name": "hiv_status"', NotPermittedError),
+    ],
+)
+def test_no_data_is_read_for_an_unknown_query(study, patient, monkeypatch, kind, column, expected):
+    changes = {"query_kind": kind, "query_definition": f'{{"columns": [{{{column}, "max": 1}}]}}', "parameter_count": 4}
+    parse = fedfence.device.parse_assignment
+    monkeypatch.setattr(
+        fedfence.device, "parse_assignment", lambda *arguments: dataclasses.replace(parse(*arguments), **changes)
+    )
+    patient.grant_consent(study)
+    with pytest.raises(expected):
+        run_round(Participant(patient, study, pytest.fail, pytest.fail, read_records=pytest.fail))
+
+
+def test_criteria_are_evaluated_once_per_grant(cluster, patient):
+    study = cluster.create_study({"weights": [0.0]}, terms=TERMS | {"eligibility": ["age >= 40", "smoker != true"]})
+    cells = [(40, False), ("4e1", "no"), (39.9, False), (50, np.True_), (math.nan, False), (50, None)]
+    matches = [study.terms.meets_criteria({"age": age, "smoker": smoker}) for age, smoker in cells]
+    assert matches == [True, True, False, False, False, False]
+    patient.grant_consent(study)
+    for is_eligible in (lambda _: False, pytest.fail):
+        with pytest.raises(NotEligibleError):
+            Participant(patient, study, pytest.fail, pytest.fail, is_eligible=is_eligible).run_rounds()

@@ -1,0 +1,60 @@
+package dashboard
+
+import (
+	"context"
+	"net/http"
+	"sync"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/web"
+	"github.com/vuong-health-commons/fedfence/model/query"
+)
+
+// queryIndex holds the versions that have statistics or an evaluation. It is safe for concurrent use.
+type queryIndex struct {
+	mutex sync.Mutex
+	// scannedNumber is that of the last ended round that was read.
+	scannedNumber uint64
+	entries       []queryEntry
+}
+
+type queryEntry struct {
+	Version uint64 `json:"version"`
+	Kind    string `json:"kind"`
+}
+
+// listQueries reads at most one more page of rounds, so that a long study does not delay the dashboard.
+func (d *Dashboard) listQueries(ctx context.Context) ([]queryEntry, error) {
+	index := &d.queries
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	rounds, err := d.reader.ListRoundPage(ctx, &fedfencev1.ListRoundsRequest{StudyId: d.studyID, FirstNumber: index.scannedNumber + 1})
+	for _, round := range rounds {
+		if round.GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN {
+			index.scannedNumber = round.GetNumber()
+		}
+		if kind := round.GetQuery().GetKind(); kind != "" && round.GetState() == fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
+			index.entries = append(index.entries, queryEntry{round.GetParentVersion() + 1, query.FormatKind(kind)})
+		}
+	}
+	return append([]queryEntry{}, index.entries...), err
+}
+
+// serveResult returns the result in a version, as rows of a name and a formatted estimate.
+func (d *Dashboard) serveResult(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	version, ok := parseNumber(writer, "version", request.PathValue("version"), client.HeadVersion-1)
+	if !ok {
+		return nil
+	}
+	report, err := d.reader.GetReport(ctx, d.studyID, version)
+	if err != nil {
+		return err
+	}
+	var rows [][2]string
+	for _, estimate := range report.ListEstimates() {
+		rows = append(rows, [2]string{estimate.Name, estimate.String()})
+	}
+	web.WriteJSON(writer, http.StatusOK, map[string]any{"contributorCount": report.ContributorCount, "notes": report.ListNotes(), "rows": rows})
+	return nil
+}

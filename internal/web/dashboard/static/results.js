@@ -1,0 +1,40 @@
+// The results of federated statistics and evaluation.
+
+import { formatCount } from './rounds.js';
+import { createButton, createElement, createTable, createUserText, renderInto } from './shared/dom.js';
+
+/** A version's result never changes. */
+const resultsByVersion = new Map();
+let selectedVersion;
+
+function createResult({ contributorCount, notes, rows, error }) {
+  if (!rows) return createElement('p', { class: error ? 'banner error' : 'muted' }, error ?? 'Loading…');
+  return [
+    createElement('p', { class: 'muted' }, [`Devices: ${formatCount(contributorCount)}.`, ...notes].join(' ')),
+    createTable([['Figure', ([name]) => createUserText(name), 'outcome'], ['Value', ([, value]) => value, 'number']], rows),
+  ];
+}
+
+/** Shows the selected one of queries, or else the latest. fetchResult takes a version. */
+export async function renderResults(queries, fetchResult) {
+  const shownVersion = selectedVersion ?? queries.at(-1)?.version;
+  const result = resultsByVersion.get(shownVersion);
+  const selectVersion = (version) => {
+    selectedVersion = version;
+    renderResults(queries, fetchResult);
+  };
+  renderInto('results',
+    createElement('h2', {}, 'Statistics and evaluation on devices'),
+    createElement('div', { class: 'row' }, queries.toReversed().map(({ version, kind }) => createButton(
+      `result-${version}`, '', `Version ${version}: ${kind}`, () => selectVersion(version), { 'aria-pressed': String(version === shownVersion) }))),
+    shownVersion ? createResult(result ?? {}) : createElement('p', { class: 'muted' }, "Run 'fedfence study statistics' or 'study evaluate'."));
+  if (!shownVersion || (result && (result.isLoading || result.rows))) return;
+  resultsByVersion.set(shownVersion, { ...result, isLoading: true });
+  try {
+    resultsByVersion.set(shownVersion, await fetchResult(shownVersion));
+    await renderResults(queries, fetchResult);
+  } catch (error) {
+    // The next poll shows the error, and tries again.
+    resultsByVersion.set(shownVersion, { error: error.message });
+  }
+}

@@ -1,0 +1,229 @@
+package acceptance
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/stat"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/cli/study"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/model/query"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+const heartStudy = `
+name: heart
+title: Heart disease
+paused: true
+terms: {purpose: research, currency: USD, compensation: 5, description: Test., eligibility: [age >= 40], privacy: %s}
+schedule: {round_duration: 2s}
+cohort_size: 100
+min_contributors: 5
+clip_norm: 1
+model:
+  architecture: logistic
+  label: num > 0
+  holdout: 0.5
+  ranges: {age: [0, 100]}
+  categories: {sex: [F, M]}
+`
+
+// heartRow is an eligible row of the table.
+type heartRow struct {
+	age, sex         float64
+	isIll, isHeldOut bool
+}
+
+// generateHeartTable gives each of 40 subjects two rows that are far apart. 32 subjects are eligible.
+func generateHeartTable() (text string, rows []heartRow) {
+	text = "id,age,sex,num\n"
+	for i := range 80 {
+		subject, line := i%40, float64(i+2)
+		age, grade := 32+subject, (subject+i%7)/25*(1+i%4)
+		text += fmt.Sprintf("%d,%d,%s,%d\n", subject, age, []string{"F", "M"}[i%2], grade)
+		if age >= 40 {
+			rows = append(rows, heartRow{float64(age), float64(i % 2), grade > 0, math.Mod(line*math.Phi, 1) < 0.5})
+		}
+	}
+	return text, rows
+}
+
+func writeTextFile(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+// computePooledEvaluation uses only what a researcher's own program reads from the model file.
+func computePooledEvaluation(t *testing.T, path string, rows []heartRow) map[string]float64 {
+	file, err := os.ReadFile(path)
+	require.NoError(t, err)
+	model, err := tensor.ParseModel(file)
+	require.NoError(t, err)
+	var spec struct {
+		Features []struct{ Mean, Scale float64 }
+	}
+	require.NoError(t, json.Unmarshal([]byte(model.Metadata["fedfence.spec"]), &spec))
+	require.NotEqual(t, 50.0, spec.Features[0].Mean, "the middle of the range")
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row heartRow) bool { return !row.isHeldOut })
+	p, count := model.Parameters, float64(len(rows))
+	pooled := map[string]float64{"records": count}
+	for _, row := range rows {
+		logit := float64(p[1] - p[0])
+		for i, value := range []float64{row.age, row.sex} {
+			logit += float64(p[4+i]-p[2+i]) * (value - spec.Features[i].Mean) / spec.Features[i].Scale
+		}
+		pooled[fmt.Sprintf("class %t: predicted as %t", row.isIll, logit > 0)]++
+		if row.isIll == (logit > 0) {
+			pooled["accuracy"] += 1 / count
+		}
+		if row.isIll {
+			logit = -logit
+		}
+		pooled["loss"] += math.Log1p(math.Exp(logit)) / count
+	}
+	return pooled
+}
+
+func computePooledStatistics(rows []heartRow) map[string]float64 {
+	pooled, ages := map[string]float64{"records": float64(len(rows))}, []float64{}
+	for _, row := range rows {
+		ages = append(ages, row.age)
+		pooled[fmt.Sprintf("num: %t", row.isIll)]++
+		pooled[fmt.Sprintf("age: %d to < %d", int(row.age)/20*20, int(row.age)/20*20+20)]++
+		pooled["sex: M"] += row.sex
+	}
+	pooled["age: mean"], pooled["age: deviation"] = stat.PopMeanStdDev(ages, nil)
+	return pooled
+}
+
+// runCompleteQuery repeats a command until every eligible device is on time.
+func runCompleteQuery(e *clustertest.Exchange, arguments ...string) (result study.ResultRecord) {
+	e.WaitUntil("all eligible devices answer", func() bool {
+		stdout, stderr, err := clustertest.RunCommand(e.T, e.Directory, append(arguments, "heart", "--json")...)
+		if err != nil {
+			require.Contains(e.T, stderr, "was aborted")
+			return false
+		}
+		require.NoError(e.T, json.Unmarshal(stdout, &result))
+		return result.ContributorCount >= 32
+	})
+	require.EqualValues(e.T, 32, result.ContributorCount)
+	return result
+}
+
+// requireEstimates allows three margins, which noise exceeds with a probability of 4e-9.
+func requireEstimates(t *testing.T, pooled map[string]float64, result study.ResultRecord, isPrivate bool) {
+	for _, estimate := range result.ListEstimates() {
+		if expected, ok := pooled[estimate.Name]; ok {
+			require.Equal(t, isPrivate, estimate.Margin > 0, estimate.Name)
+			require.InDelta(t, expected, estimate.Value, 3*estimate.Margin+1e-6, estimate.Name)
+			delete(pooled, estimate.Name)
+		}
+	}
+	require.Empty(t, pooled)
+}
+
+func TestStudyWithoutASampleRunsFromStatisticsToEvaluation(t *testing.T) {
+	for _, privacy := range []string{"none", "{epsilon: 100, max_contributions: 60}"} {
+		t.Run(privacy, func(t *testing.T) {
+			t.Parallel()
+			e := clustertest.NewExchange(t, clustertest.StartCluster(t, localcluster.Options{AggregatorCount: 2}))
+			runCommand := func(arguments ...string) string { return clustertest.RequireOutput(t, e.Directory, arguments...) }
+			table, rows := generateHeartTable()
+			require.Contains(t, runCommand("study", "create", writeTextFile(t, fmt.Sprintf(heartStudy, privacy))), "age >= 40. Taking part reveals")
+			clustertest.RequireFailure(t, "which the model does not read", e.Directory, "study", "statistics", "heart", "--column=id=0:40")
+			devices := clustertest.NewCommand(t, e.Directory, "fleet", "--study=heart", "--subject=id", "--wait", "--data", writeTextFile(t, table))
+			require.NoError(t, devices.Start())
+			t.Cleanup(func() { _ = devices.Wait() })
+
+			limit := "--max-records=0"
+			if privacy != "none" {
+				limit = "--max-records=2"
+			}
+			statistics := runCompleteQuery(e, "study", "statistics", "--standardize", limit)
+			requireEstimates(t, computePooledStatistics(rows), statistics, privacy != "none")
+
+			runCommand("study", "resume", "heart")
+			e.WaitUntil("a version is trained", func() bool {
+				_, err := e.Researcher.GetVersion(e.Context, 1, statistics.Version+1)
+				return err == nil
+			})
+			runCommand("study", "pause", "heart")
+			evaluation := runCompleteQuery(e, "study", "evaluate", limit)
+			modelPath, exportPath := filepath.Join(t.TempDir(), "model"), filepath.Join(t.TempDir(), "export")
+			require.Len(t, clustertest.RequireJSON[study.ModelRecord](t, e.Directory, "model", "get", "heart", "-o", modelPath).Manifest, 32)
+			requireEstimates(t, computePooledEvaluation(t, modelPath, rows), evaluation, privacy != "none")
+
+			clustertest.RequireFailure(t, "must precede training", e.Directory, "study", "statistics", "heart", "--standardize")
+			require.Subset(t, clustertest.RequireJSON[[]study.ResultRecord](t, e.Directory, "study", "results", "heart"),
+				[]study.ResultRecord{statistics, evaluation})
+			require.Regexp(t, `training +\d+%`, runCommand("study", "show", "heart", "--rounds=100"))
+			runCommand("ledger", "export", "-o", exportPath)
+			runCommand("verify", exportPath)
+		})
+	}
+}
+
+// The model is large enough that replicas stage it as a derivation.
+func TestEvaluationOfALargeModelIsFencedAndPaid(t *testing.T) {
+	const weightCount = 2_100_000
+	e := startExchange(t, localcluster.Options{})
+	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{weightCount}}}, make([]float32, weightCount), nil)
+	require.NoError(t, err)
+	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.Researcher, &fedfencev1.CreateStudyRequest{
+		Name: "large", Terms: clustertest.NewTerms(t, scope, 1), InitialModel: model, Paused: true,
+		Config: &fedfencev1.RoundConfig{DurationMs: 4000, CohortSize: 10, ClipNorm: 1},
+	})
+	requested, err := query.EncodeDefinition(&query.Evaluation{Metrics: []query.Metric{{Name: "loss", Range: query.Range{Max: 4}}}})
+	require.NoError(t, err)
+	newEvaluator := func(loss float64) *client.Participant[struct{}] {
+		participant := e.newParticipant(client.Update{})
+		participant.EvaluateModel = func(context.Context, *client.TrainingTask[struct{}]) (query.Scores, error) {
+			return query.Scores{RecordCount: 2, Metrics: map[string]float64{"loss": loss}}, nil
+		}
+		return participant
+	}
+	var included *client.Participant[struct{}]
+	e.WaitUntil("both devices answer in time, and one patient revokes", func() bool {
+		revoked := newEvaluator(1)
+		included = newEvaluator(3)
+		_, err := e.Researcher.RequestQuery(e.Context, e.study.GetId(), requested)
+		require.NoError(t, err)
+		isAnswered := e.participateOnce(included) && e.participateOnce(revoked)
+		receipt, err := revoked.Patient.Revoke(e.Context, e.study.GetId())
+		require.NoError(t, err)
+		e.WaitUntil("the round ends", func() bool {
+			e.study, err = e.Researcher.GetStudy(e.Context, e.study.GetId())
+			require.NoError(t, err)
+			return e.study.GetPendingQuery() == nil
+		})
+		return isAnswered && receipt.GetPosition() < e.study.GetLastRound().GetEndPosition()
+	})
+	report, err := e.Researcher.GetReport(e.Context, e.study.GetId(), e.study.GetHeadVersion())
+	require.NoError(t, err)
+	require.Equal(t, []float64{2, 3}, []float64{report.RecordCount.Value, report.Metrics[0].Value})
+	audit, err := included.Patient.GetAudit(e.Context)
+	require.NoError(t, err)
+	require.Equal(t, scope.Compensation, audit.GetContributions()[0].GetCompensation())
+}
+
+// participateOnce reports whether the participant uploads within the duration of one round.
+func (e *exchange) participateOnce(participant *client.Participant[struct{}]) bool {
+	ctx, cancel := context.WithTimeout(e.Context, time.Duration(e.study.GetConfig().GetDurationMs())*time.Millisecond)
+	defer cancel()
+	outcome, _ := participant.Participate(ctx)
+	return outcome.Uploaded
+}
