@@ -10,7 +10,14 @@ from conftest import TERMS, wait_until
 from test_participant import run_round
 
 import fedfence
-from fedfence import NotEligibleError, NotPermittedError, Participant, RefusalError, UnavailableError, UnsupportedQueryError
+from fedfence import (
+    NotEligibleError,
+    NotPermittedError,
+    Participant,
+    RefusalError,
+    UnavailableError,
+    UnsupportedQueryError,
+)
 
 PRIVATE_TERMS = TERMS | {"privacy": {"epsilon": 100, "max_contributions": 30}}
 RECORDS = {"x": np.array([1.0, 2.0, np.nan, 9.0]), "y": ["a", None, "b", "c"]}
