@@ -176,7 +176,10 @@ func (e *exchange) openRound() {
 			}
 		}
 		if round >= e.stormRound && e.random.Float64() < e.stormFraction {
-			e.addEvent(e.nowMs+e.random.Int64N(e.plan.DurationMs), func() { e.revokeMandate(uint32(patient)) })
+			// A storm begins at the worst time, just after the last booking for the next round.
+			if delayMs := e.random.Int64N(e.plan.DurationMs); round > e.stormRound || delayMs > e.plan.getLastArrivalMs() {
+				e.addEvent(e.nowMs+delayMs, func() { e.revokeMandate(uint32(patient)) })
+			}
 		}
 	}
 	e.rounds = append(e.rounds, roundResult{})

@@ -21,7 +21,7 @@ const (
 	// Standby appointments lie in this part of a window. In a small cohort, patients whose turn is not in
 	// the next round come after distantStandbyStart, which keeps the order of the queue.
 	firstStandbyStart, standbyStart, distantStandbyStart, standbyEnd = 0.1, 0.5, 0.75, 1.075
-	// laterStandbyWeight discounts the standby and late devices that are still to come.
+	// laterStandbyWeight discounts the standby devices that are still to come.
 	laterStandbyWeight = 0.5
 	leadUnitCount      = 1024
 )
@@ -121,5 +121,5 @@ func (s *Schedule) admitsStandby(f forecast, nowMs int64) bool {
 	laterFraction := 1 - c.countDue(&c.standbyBins, nowMs+c.DurationMs/binCount)/max(standbyCount, 1)
 	// The first round's further standby is not counted on: see FirstAppointments.AssumedLoad.
 	laterCount := laterFraction * min(f.attendance*standbyCount, s.plan.getSpareCount(0))
-	return float64(c.selected)+f.getLowerBound(f.remainingCount+laterStandbyWeight*(laterCount+f.lateCount)) < float64(s.getTurnCount())
+	return float64(c.selected)+f.getLowerBound(f.remainingCount+laterStandbyWeight*laterCount) < float64(s.getTurnCount())
 }
