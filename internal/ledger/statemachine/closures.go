@@ -5,11 +5,12 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+const reasonAccountClosed = fedfencev1.RejectionReason_REJECTION_REASON_ACCOUNT_CLOSED
+
 // checkAccountOpen applies only to a grant. A closed account's keys can still be replaced, because they read its audit.
 func (r rules) checkAccountOpen(patient protocol.PatientID) *fedfencev1.Rejection {
 	if _, isClosed := r.store.closureTimes[patient]; isClosed {
-		return newRejection(fedfencev1.RejectionReason_REJECTION_REASON_ACCOUNT_CLOSED,
-			"the account is closed, and can grant no mandate: the registrar can open a new one")
+		return newRejection(reasonAccountClosed, "the account is closed, and can grant no mandate: the registrar can open a new one")
 	}
 	return nil
 }

@@ -115,8 +115,8 @@ func TestEachRejectionNamesItsCauseAndChangesNothing(t *testing.T) {
 	delete(untested, int32(fedfencev1.RejectionReason_REJECTION_REASON_UNSPECIFIED))
 	delete(untested, int32(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED))
 	delete(untested, int32(fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED))
-	// The tests of signed terms, credentials and the cluster version have these.
-	for _, reason := range []fedfencev1.RejectionReason{reasonTermsChanged, reasonCredentialRevoked, reasonClusterVersion} {
+	// The tests of signed terms, credentials, closures and the cluster version have these.
+	for _, reason := range []fedfencev1.RejectionReason{reasonTermsChanged, reasonCredentialRevoked, reasonAccountClosed, reasonClusterVersion} {
 		delete(untested, int32(reason))
 	}
 	for _, test := range []struct {

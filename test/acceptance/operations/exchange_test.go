@@ -46,10 +46,14 @@ func (e *exchange) newClient(credentialPath string) *client.Client {
 }
 
 func (e *exchange) createStudy(owner *client.Client, name string) {
+	e.createStudyWithTerms(owner, name, newTerms(e.T))
+}
+
+func (e *exchange) createStudyWithTerms(owner *client.Client, name string, terms *fedfencev1.Terms) {
 	model, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{parameterCount}}}, make([]float32, parameterCount), map[string]string{"name": name})
 	require.NoError(e.T, err)
 	clustertest.CreateApprovedStudy(e.T, e.Cluster, owner, &fedfencev1.CreateStudyRequest{
-		Name: name, Terms: newTerms(e.T), InitialModel: model, Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10_000, ClipNorm: 1},
+		Name: name, Terms: terms, InitialModel: model, Config: &fedfencev1.RoundConfig{DurationMs: 1000, CohortSize: 10_000, ClipNorm: 1},
 	})
 }
 

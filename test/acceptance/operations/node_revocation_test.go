@@ -226,3 +226,25 @@ func TestRestoreKeepsClosuresAndEndsNodeRevocations(t *testing.T) {
 	require.Equal(t, uint32(1), clustertest.RequireJSON[rotationOutput](t, e.Directory, "node", "rotate-secret", "ledger", "--yes").Generation)
 	clustertest.RequireOutput(t, e.Directory, "verify", e.saveOutput("ledger", "export"))
 }
+
+func TestDeviceGetsANewTokenAfterARotation(t *testing.T) {
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	e.createStudy(e.Researcher, "study")
+	p := e.enrollPatients(1)[0]
+	e.changeConsent(new(eventLog), p, false)
+	device := e.Public.NewDevice(p.key)
+	getToken := func() (token protocol.MAC) {
+		e.WaitUntil("a selection", func() bool {
+			selection, err := device.CheckIn(e.Context, studyID, 0)
+			if err == nil {
+				token = selection.Token
+			}
+			return err == nil
+		})
+		return token
+	}
+	earlier := getToken()
+	require.Equal(t, earlier, getToken())
+	clustertest.RequireOutput(t, e.Directory, "node", "rotate-secret", "aggregator", "--yes")
+	e.WaitUntil("a new token", func() bool { return getToken() != earlier })
+}
