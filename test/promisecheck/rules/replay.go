@@ -185,8 +185,9 @@ func (c *checker) publishVersion(record *v1.Record, s *study) {
 		StudyId: s.GetId(), Number: head.GetNumber() + 1, Round: publish.GetRound(), TermsVersion: round.GetTerms().GetVersion(),
 		ModelHash: publish.GetModelHash(), ParentModelHash: head.GetModelHash(), OpenPosition: round.GetOpenPosition(), PinnedPosition: position,
 		PublishTimeMs: record.GetTimeMs(), ContributorCount: uint32(len(indexes)), TotalWeight: publish.GetTotalWeight(), Manifest: publish.GetManifest(),
-		Charge: round.GetTerms().GetPrivacy().GetCharge(),
+		Charge: round.GetTerms().GetPrivacy().GetCharge(), Config: proto.CloneOf(s.GetConfig()),
 	}
+	version.Config.MinContributorCount = round.GetTerms().GetMinContributorCount()
 	s.versions = append(s.versions, version)
 	for _, index := range indexes {
 		m := getElement(s.mandates, uint64(index))

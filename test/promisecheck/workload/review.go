@@ -80,10 +80,10 @@ func (r *run) amendTerms(ctx context.Context, owner *client.Client, review *v1.R
 	terms := requireNoError(protocol.ParseTerms(current.GetDocument()))
 	edit(terms)
 	next := requireNoError(client.EncodeTerms(current.GetVersion()+1, terms))
-	_, err := owner.AmendTerms(ctx, &v1.AmendTermsRequest{StudyId: review.GetStudyId(), Terms: next})
+	response, err := owner.AmendTerms(ctx, &v1.AmendTermsRequest{StudyId: review.GetStudyId(), Terms: next})
 	r.reportFailure("amend terms", err)
 	hash := protocol.ComputeTermsHash(next.GetDocument())
-	review.TermsHash = hash[:]
+	review.TermsHash, review.Config = hash[:], response.GetStudy().GetPendingConfig()
 	r.sendReview(ctx, review)
 }
 

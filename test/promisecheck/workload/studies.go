@@ -45,6 +45,9 @@ func newTerms(scope protocol.Scope) *protocol.Terms {
 	return terms
 }
 
+// compensationBudget outlasts every run.
+const compensationBudget = 1e15
+
 // createStudies uses parameter counts that are not multiples of a vector width.
 func (r *run) createStudies(ctx context.Context) error {
 	cohortSize := uint32(4 * len(r.patients))
@@ -66,6 +69,7 @@ func (r *run) createStudies(ctx context.Context) error {
 	} {
 		terms, researcher := newTerms(baseScope), r.researcher
 		terms.MinContributorCount = cmp.Or(study.config.GetMinContributorCount(), protocol.DefaultMinContributorCount)
+		study.config.CompensationBudget = compensationBudget
 		if index == privateStudyIndex {
 			terms.Privacy, researcher = protocol.Privacy{Budget: privateCharge * 5 / 2, Charge: privateCharge}, r.owner.client
 		}
@@ -78,7 +82,7 @@ func (r *run) createStudies(ctx context.Context) error {
 			return err
 		}
 		r.trace.Studies, r.currentTerms[created.GetId()] = append(r.trace.Studies, created), new(atomic.Pointer[v1.Terms])
-		r.sendReview(ctx, &v1.Review{StudyId: created.GetId(), Decision: v1.ReviewDecision_REVIEW_DECISION_APPROVE, TermsHash: created.GetPendingTerms().GetHash()})
+		r.sendReview(ctx, client.NewApproval(created))
 	}
 	request.Name += "-pending"
 	unapproved, err := r.researcher.CreateStudy(ctx, request)
