@@ -56,8 +56,8 @@ type machine struct {
 	clusterVersion uint32
 	// studies are those for which operations are drawn.
 	studies []uint32
-	// grantDecisions holds the last decision on each grant.
-	grantDecisions map[*protocol.Grant]fedfencev1.RejectionReason
+	// decisions holds the last decision on each command whose rejection is final.
+	decisions map[*fedfencev1.Command]fedfencev1.RejectionReason
 }
 
 func newMachine(t require.TestingT) *machine {
@@ -218,8 +218,9 @@ func (m *machine) applyOperations(t require.TestingT, clockConfirmed bool, opera
 	require.NoError(t, err)
 	for i, o := range operations {
 		position, reason := m.log.decideOperation(o, m.timeMs, clockConfirmed)
-		if o.grant != nil && position == 0 {
-			reason = m.recordGrantDecision(o.grant, reason)
+		isStudyCall := o.getSubmittedTerms() != nil || o.command.GetReview() != nil || o.command.GetSetStudyState() != nil
+		if position == 0 && (o.grant != nil || isStudyCall && m.clusterVersion != 0) {
+			reason = m.recordDecision(o.command, reason)
 		}
 		require.Equal(t, reason, results[i].GetRejection().GetReason(), "command %v: %v", o.command, results[i].GetRejection())
 		if reason == reasonMandateNotCovering {
@@ -237,13 +238,13 @@ func (m *machine) applyOperations(t require.TestingT, clockConfirmed bool, opera
 	return results
 }
 
-// recordGrantDecision returns reason, unless that would accept a grant that was rejected before.
-func (m *machine) recordGrantDecision(grant *protocol.Grant, reason fedfencev1.RejectionReason) fedfencev1.RejectionReason {
-	if m.grantDecisions == nil {
-		m.grantDecisions = make(map[*protocol.Grant]fedfencev1.RejectionReason)
+// recordDecision returns reason, unless that would accept a command that was rejected before.
+func (m *machine) recordDecision(command *fedfencev1.Command, reason fedfencev1.RejectionReason) fedfencev1.RejectionReason {
+	if m.decisions == nil {
+		m.decisions = make(map[*fedfencev1.Command]fedfencev1.RejectionReason)
 	}
-	m.grantDecisions[grant] = cmp.Or(reason, m.grantDecisions[grant])
-	return m.grantDecisions[grant]
+	m.decisions[command] = cmp.Or(reason, m.decisions[command])
+	return m.decisions[command]
 }
 
 // applyEntry draws operations against the current state, and applies some of them with earlier ones.

@@ -187,7 +187,7 @@ func (c *checker) publishVersion(record *v1.Record, s *study) {
 		PublishTimeMs: record.GetTimeMs(), ContributorCount: uint32(len(indexes)), TotalWeight: publish.GetTotalWeight(), Manifest: publish.GetManifest(),
 		Charge: round.GetTerms().GetPrivacy().GetCharge(), Config: proto.CloneOf(s.GetConfig()),
 	}
-	version.Config.MinContributorCount = round.GetTerms().GetMinContributorCount()
+	version.Config.MinContributorCount, round.ClippedShare = round.GetTerms().GetMinContributorCount(), publish.GetClippedShare()
 	s.versions = append(s.versions, version)
 	for _, index := range indexes {
 		m := getElement(s.mandates, uint64(index))
