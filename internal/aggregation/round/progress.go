@@ -13,11 +13,10 @@ import (
 // GetProgress returns this aggregator's share of a round's counts. Unlike
 // CollectShare, it leaves the round open and reveals nothing about an update.
 func (a *Aggregator) GetProgress(request *fedfencev1.GetProgressRequest) *fedfencev1.GetProgressResponse {
-	r := a.getRound(request.GetStudyId())
+	r, capacity := a.getRound(request.GetStudyId()), a.getReducedCapacity(request.GetStudyId())
 	if r == nil || r.info.GetNumber() != request.GetRound() {
-		return new(fedfencev1.GetProgressResponse)
+		return &fedfencev1.GetProgressResponse{CohortCapacity: capacity}
 	}
-	capacity := a.getReducedCapacity(request.GetStudyId())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return &fedfencev1.GetProgressResponse{

@@ -84,7 +84,7 @@ func (c *checker) checkRounds(read trace.Read, s *study, known uint64) {
 		expected := proto.CloneOf(getElement(s.rounds, read.Number+uint64(i)-1))
 		if expected != nil {
 			if actual.GetState() == v1.RoundState_ROUND_STATE_OPEN && expected.GetEndPosition() > known {
-				expected.State, expected.EndPosition, expected.EndTimeMs = actual.GetState(), 0, 0
+				expected.State, expected.EndPosition, expected.EndTimeMs, expected.ClippedShare = actual.GetState(), 0, 0, nil
 			}
 			expected.Counts, expected.AbortReason = actual.GetCounts(), actual.GetAbortReason()
 		}
