@@ -27,7 +27,7 @@ func (s *session) receiveUpload(buffers *requestBuffers, r *route, size int) *pr
 	}
 	// An upload of one block is outside the budget, as the connection's own buffers are.
 	if size > retention.BlockSize {
-		return s.receiveLargeUpload(buffers, r, size)
+		return s.receiveLargeUpload(buffers, r)
 	}
 	prefixSize := len(buffers.body)
 	buffers.body = slices.Grow(buffers.body, size-prefixSize)[:size]
@@ -37,7 +37,7 @@ func (s *session) receiveUpload(buffers *requestBuffers, r *route, size int) *pr
 	return r.handleUpload(s.Handler, buffers.body)
 }
 
-func (s *session) receiveLargeUpload(buffers *requestBuffers, r *route, size int) *protocol.Refusal {
+func (s *session) receiveLargeUpload(buffers *requestBuffers, r *route) *protocol.Refusal {
 	header, _ := r.parseUpload(buffers.body) // The handler has accepted this header.
 	if !s.ticketUploads.TryAcquire(header.Ticket) {
 		return round.RefuseOverload()

@@ -173,11 +173,12 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 		}
 	}
 	var err error
-	if c.grant != nil {
+	switch {
+	case c.grant != nil:
 		rejection, err = t.keepGrantRejected(c, rejection)
-	} else if c.authorizedKey != nil && rejection == nil {
+	case c.authorizedKey != nil && rejection == nil:
 		rejection, err = t.checkAuthorizedKeyCount(c)
-	} else if c.isStudyCall() {
+	case c.isStudyCall():
 		rejection, err = t.keepCallRejected(c, rejection)
 	}
 	if rejection != nil || err != nil {
