@@ -84,7 +84,7 @@ func (m *machine) openLedger(t require.TestingT) {
 	m.ledger, err = Open(Options{FS: m.fileSystem, Directory: "state", Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	// Small limits make the stream split its messages and send snapshots.
-	m.ledger.limits = streamLimits{messageBytes: 150, minSnapshotBacklog: 8}
+	m.ledger.limits = streamLimits{messageBytes: 150, minSnapshotBacklog: 8, cachedEffectCount: 3}
 }
 
 func (m *machine) newID() protocol.ID {

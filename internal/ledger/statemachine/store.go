@@ -45,7 +45,8 @@ type store struct {
 	// indexSignal wakes the audit indexer.
 	indexSignal chan struct{}
 
-	patientCount atomic.Int64
+	patientCount  atomic.Int64
+	recentEffects recentEffects
 
 	// tableMutex guards the next five fields, which can be one entry ahead of head.
 	tableMutex sync.RWMutex

@@ -16,9 +16,11 @@ type streamLimits struct {
 	messageBytes int
 	// minSnapshotBacklog is the number of records below which no snapshot replaces them.
 	minSnapshotBacklog uint64
+	// cachedEffectCount is the number of records that stay decoded besides those of the last read.
+	cachedEffectCount uint64
 }
 
-var defaultStreamLimits = streamLimits{messageBytes: 256 << 10, minSnapshotBacklog: 10_000}
+var defaultStreamLimits = streamLimits{messageBytes: 256 << 10, minSnapshotBacklog: 10_000, cachedEffectCount: 16_384}
 
 // mandateOverheadBytes estimates the serialized integers of a mandate.
 const mandateOverheadBytes = 32
@@ -191,42 +193,35 @@ func (c *changeStream) addChanges(ctx context.Context, position uint64, h *head)
 		return err
 	}
 	for position < h.Position {
-		records, err := c.ledger.listRecords(position, h.Position, c.ledger.limits.messageBytes, cloneRow)
+		effects, err := c.ledger.listEffects(position, h.Position)
 		if err != nil {
 			return err
 		}
-		if len(records) == 0 {
-			return errReplaced // RestoreCheckpoint moved the ledger to an earlier position.
-		}
-		for _, record := range records {
+		for _, effect := range effects {
 			if err := c.sendIfFull(ctx); err != nil {
 				return err
 			}
-			if err := c.addRecord(ctx, record); err != nil {
+			if err := c.addEffect(ctx, effect); err != nil {
 				return err
 			}
 		}
-		position += uint64(len(records))
+		position += uint64(len(effects))
 	}
 	return nil
 }
 
-func (c *changeStream) addRecord(ctx context.Context, record *fedfencev1.Record) error {
-	c.addEnded(record.Ended...)
-	if record.Granted != nil {
-		grant, err := parseRecordedPayload[*protocol.Grant](record.Command.GetGrant())
-		if err != nil {
-			return err
-		}
-		if err := c.addMandate(newMandateRow(grant, record.Granted.Index, record.Position)); err != nil {
+func (c *changeStream) addEffect(ctx context.Context, effect recordEffect) error {
+	c.addEnded(effect.ended...)
+	if effect.granted != nil {
+		if err := c.addMandate(*effect.granted); err != nil {
 			return err
 		}
 	}
-	for _, index := range record.Retired {
+	for _, index := range effect.retired {
 		if err := c.sendIfFull(ctx); err != nil {
 			return err
 		}
-		c.addEnded(&fedfencev1.MandateRef{StudyId: record.StudyId, Index: index})
+		c.addEnded(&fedfencev1.MandateRef{StudyId: effect.study, Index: index})
 	}
 	return nil
 }
