@@ -125,6 +125,7 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 	ledgerTLS.VerifyConnection, aggregatorTLS.VerifyConnection = c.directory.refuseRevokedNode, c.directory.refuseRevokedNode
 	if options.Credential != nil {
 		ledgerTLS.Certificates = []tls.Certificate{*options.Credential}
+		ledgerTLS.NextProtos = append(ledgerTLS.NextProtos, protocol.CredentialALPN)
 	}
 	ledgerLink, aggregatorLink := &link{isPooled: true}, &link{isPooled: true}
 	c.directory.cluster, c.directory.cachePath = cluster, options.ServerListPath

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
-	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -82,7 +82,7 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 	netconn.PrioritizeNodeTraffic(netconn.GetDescriptor(socket.(*net.TCPConn)))
 	offered := slices.Clip(alpn)
 	if len(alpn) > 0 {
-		offered = append(offered, httpserver.NodeALPN)
+		offered = append(offered, protocol.CredentialALPN)
 	}
 	revocable := &revocableSocket{Conn: netconn.UseRawCalls(socket), stopWatching: func() {}}
 	tlsConnection := tls.Client(revocable, &tls.Config{

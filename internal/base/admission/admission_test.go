@@ -41,25 +41,23 @@ func TestSemaphoreServesEachClassByItsWeight(t *testing.T) {
 	})
 }
 
-func TestSemaphoreServesTheNewestHandshakeAndForgetsCanceledWaiters(t *testing.T) {
-	for class, expectedOrder := range map[Class][]int{Handshake: {2, 1, 0}, Revocation: {0, 1, 2}} {
-		synctest.Test(t, func(t *testing.T) {
-			s, admitted := NewSemaphore(0), make(chan int)
-			canceled, cancel := context.WithCancel(t.Context())
-			for index := range 3 {
-				enqueueWaiter(canceled, s, class, -1, admitted)
-				enqueueWaiter(t.Context(), s, class, index, admitted)
-			}
-			cancel()
-			synctest.Wait()
-			for _, expectedIndex := range expectedOrder {
-				s.Release(1)
-				require.Equal(t, expectedIndex, <-admitted)
-			}
+func TestSemaphoreServesInOrderAndForgetsCanceledWaiters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, admitted := NewSemaphore(0), make(chan int)
+		canceled, cancel := context.WithCancel(t.Context())
+		for index := range 3 {
+			enqueueWaiter(canceled, s, Revocation, -1, admitted)
+			enqueueWaiter(t.Context(), s, Revocation, index, admitted)
+		}
+		cancel()
+		synctest.Wait()
+		for expectedIndex := range 3 {
 			s.Release(1)
-			require.Equal(t, []bool{true, false}, []bool{s.TryAcquire(), s.TryAcquire()})
-		})
-	}
+			require.Equal(t, expectedIndex, <-admitted)
+		}
+		s.Release(1)
+		require.Equal(t, []bool{true, false}, []bool{s.TryAcquire(), s.TryAcquire()})
+	})
 }
 
 func TestCPUGateAdmitsEveryCaller(t *testing.T) {

@@ -12,14 +12,10 @@ import (
 type Class int
 
 const (
-	// NodeHandshake is the TLS handshake of a client that claims to be a node.
-	NodeHandshake Class = iota
-	Revocation
+	// Revocation is a patient's or a registrar's revocation.
+	Revocation Class = iota
 	// ConsentWrite is any other write.
 	ConsentWrite
-	// Handshake is the only class that serves its newest member first, whose client is
-	// the least likely to have tried another server too.
-	Handshake
 	// Read is an audit or another read.
 	Read
 	// Bulk is a batch, an export or the transfer of a model.
@@ -28,7 +24,7 @@ const (
 )
 
 // classWeights are the shares of the classes that have waiters.
-var classWeights = [classCount]int{NodeHandshake: 32, Revocation: 32, ConsentWrite: 12, Handshake: 8, Read: 4, Bulk: 1}
+var classWeights = [classCount]int{Revocation: 32, ConsentWrite: 12, Read: 4, Bulk: 1}
 
 // Semaphore is a counting semaphore that serves its waiters by class.
 type Semaphore struct {
@@ -65,11 +61,8 @@ func (s *Semaphore) Acquire(ctx context.Context, class Class, onWait func()) err
 		s.mutex.Unlock()
 		return nil
 	}
-	granted, enqueue := make(chan struct{}, 1), s.waiters[class].PushBack
-	if class == Handshake {
-		enqueue = s.waiters[class].PushFront
-	}
-	waiter := enqueue(granted)
+	granted := make(chan struct{}, 1)
+	waiter := s.waiters[class].PushBack(granted)
 	s.waiterCount++
 	s.mutex.Unlock()
 	onWait()

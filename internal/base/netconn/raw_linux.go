@@ -18,11 +18,11 @@ const maxTransferBytes = 256 << 10
 // runtime's monitor thread, which costs more CPU time than a small message.
 // The socket is non-blocking, so the monitor has nothing to do.
 func UseRawCalls(conn net.Conn) net.Conn {
-	tcp, ok := conn.(*net.TCPConn)
+	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return conn
 	}
-	raw, err := tcp.SyscallConn()
+	raw, err := socket.SyscallConn()
 	if err != nil {
 		return conn
 	}

@@ -3,7 +3,6 @@ package netconn
 import (
 	"errors"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,12 +43,4 @@ func configureListener(descriptor int) error {
 // receive now. The sockets of a listener inherit it.
 func LimitUnsentBytes(descriptor, byteCount int) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
-}
-
-// DelayOutputUntilClose lets the last writes of a connection and its FIN leave in one packet. The caller
-// must shut down the output before it closes: with unread input, a close discards what is delayed.
-func DelayOutputUntilClose(descriptor int) {
-	enabled := int32(1)
-	// A raw call does not wake the runtime's monitor thread. A failure only costs packets.
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, uintptr(unsafe.Pointer(&enabled)), unsafe.Sizeof(enabled), 0)
 }

@@ -9,6 +9,3 @@ func configureListener(int) error { return nil }
 
 // LimitUnsentBytes does nothing.
 func LimitUnsentBytes(_, _ int) error { return nil }
-
-// DelayOutputUntilClose does nothing.
-func DelayOutputUntilClose(int) {}

@@ -38,19 +38,24 @@ func (l *loop) acceptConnections(limit int) (count int) {
 	l.missingSlotCount = max(l.missingSlotCount, backlog-freeSlotCount)
 	mayBeAbandoned := backlog > shortBacklogPerCore*l.coreCount
 	for limit = min(limit, freeSlotCount); backlog > 0 && count < limit; backlog-- {
-		descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(l.listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+		descriptor, errno := l.acceptDescriptor()
 		switch {
 		case errno != 0:
 			// The listener is level-triggered, so the next poll tries again.
 			return count
-		case mayBeAbandoned && isAbandoned(int(descriptor)):
-			closeDescriptor(int(descriptor))
+		case mayBeAbandoned && isAbandoned(descriptor):
+			closeDescriptor(descriptor)
 		default:
-			l.addConnection(int(descriptor))
+			l.addConnection(descriptor, false)
 			count++
 		}
 	}
 	return count
+}
+
+func (l *loop) acceptDescriptor() (int, unix.Errno) {
+	descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(l.listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+	return int(descriptor), errno
 }
 
 // isAbandoned reports whether the client of a new connection has closed it, or has waited longer than maxBacklogDelay.
@@ -59,11 +64,12 @@ func isAbandoned(descriptor int) bool {
 	return state.IsClosed || state.InputIdleTime > maxBacklogDelay
 }
 
-func (l *loop) addConnection(descriptor int) {
+func (l *loop) addConnection(descriptor int, isClaimant bool) {
 	if missing := descriptor + 1 - len(l.connections); missing > 0 {
 		l.connections = append(l.connections, make([]*connection, missing)...)
 	}
 	l.connections[descriptor] = l.newConnection(descriptor)
+	l.connections[descriptor].isClaimant = isClaimant
 	l.meter.load.AcceptedCount++
 	l.notifyConnection(l.connections[descriptor])
 }

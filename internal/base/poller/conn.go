@@ -4,8 +4,8 @@
 // ends a sleep, starts the scheduler's search for work, and runs with cold caches.
 // On Linux this package therefore collects readiness events at a fixed interval
 // and serves them together, and an idle connection holds neither a goroutine nor
-// a buffer. The price is up to one interval of latency per round trip. Other
-// systems get one goroutine per connection.
+// a buffer. The price is up to one interval of latency per round trip, which an
+// Interactive port does not pay. Other systems get one goroutine per connection.
 package poller
 
 import (
@@ -34,6 +34,18 @@ type Config struct {
 	HasUrgentWork func() bool
 	// ReportLoad, if not nil, is called about every 250 ms, on Linux. It must not block.
 	ReportLoad func(Load)
+	// Interactive, if not nil, replaces the poll interval and the listen queue, on Linux.
+	Interactive *Interactive
+}
+
+// Interactive configures a port that serves input at once, and that some clients must reach however many others wait.
+// It accepts connections even without a free slot or core. They are then pending, and the newest is served first.
+type Interactive struct {
+	// MaxPendingCount is the number of pending connections above which the oldest is closed.
+	MaxPendingCount int
+	// ClaimsPriority reports whether a connection that begins with firstBytes may pass the other pending
+	// ones, and use a reserve of slots. Anyone can send such bytes, so the session must call SetRank.
+	ClaimsPriority func(firstBytes []byte) bool
 }
 
 // idleError is temporary, so crypto/tls passes it on and keeps the connection usable.

@@ -39,7 +39,8 @@ func (l *loop) evictConnections(queueLength int) {
 	needsDescriptors := int(l.openCount.Load()) >= l.config.MaxConnectionCount
 	for _, c := range l.connections {
 		switch {
-		case c == nil || !c.waitsForClient.Load():
+		case c == nil || c.isClosed.Load() || !c.waitsForClient.Load():
+		case c.getRank() == Node || c.getRank() == Authenticated && l.hasFewAuthenticated():
 		case !c.isBetweenRequests.Load():
 			candidates = append(candidates, candidate{c, c.progress.GetStallDuration() + l.config.IdleTimeout})
 		case needsDescriptors:
@@ -61,8 +62,17 @@ func (l *loop) evictConnections(queueLength int) {
 // EvictIfStalled implements admission.Holder. Any goroutine may call it.
 func (s *socket) EvictIfStalled() bool { return s.closeIfStalled(netconn.EvictionTimeout) }
 
+// EvictIfBehind is EvictIfStalled for one of the connection's calls, which has its own progress.
+func (s *socket) EvictIfBehind(progress *netconn.Progress) bool {
+	return s.closeIfBehind(progress, netconn.EvictionTimeout)
+}
+
 func (s *socket) closeIfStalled(timeout time.Duration) bool {
-	if !s.waitsForClient.Load() || !s.progress.IsStalled(s.descriptor, timeout) {
+	return s.waitsForClient.Load() && s.closeIfBehind(&s.progress, timeout)
+}
+
+func (s *socket) closeIfBehind(progress *netconn.Progress, timeout time.Duration) bool {
+	if !progress.IsStalled(s.descriptor, timeout) {
 		return false
 	}
 	s.hasTimedOut.Store(true)

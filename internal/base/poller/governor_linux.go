@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 )
 
 const (
@@ -61,7 +63,7 @@ func (g *governor) runControlLoop(ctx context.Context) {
 			isDelayed = true
 		case <-ticks:
 		}
-		g.chooseCoreCount(usageSample{time.Since(startedAt), readCPUTime()}, isDelayed)
+		g.chooseCoreCount(usageSample{time.Since(startedAt), timeutil.ReadCPUTime()}, isDelayed)
 		runtime.GOMAXPROCS(g.coreCount)
 		g.isReduced.Store(g.coreCount < g.maxCoreCount)
 		if isDelayed {

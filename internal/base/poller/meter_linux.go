@@ -7,9 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 )
 
 // targetSampleCount is the number of connections whose TCP state a Load should summarize.
@@ -46,7 +45,7 @@ func (m *meter) offerSample(descriptor int) {
 
 // finishInterval returns the fields that the meter has measured, and starts the next interval.
 func (m *meter) finishInterval() Load {
-	load, cpuTime := m.load, readCPUTime()
+	load, cpuTime := m.load, timeutil.ReadCPUTime()
 	load.CPUTime, load.SentBytes, load.ReceivedBytes = cpuTime-m.cpuTime, m.sentBytes.Swap(0), m.receivedBytes.Swap(0)
 	m.load, m.cpuTime = Load{}, cpuTime
 	m.sampleStride.Store(m.sampleOfferCount.Swap(0) / targetSampleCount)
@@ -60,10 +59,4 @@ func (m *meter) finishInterval() Load {
 	load.MinRoundTrip, load.RoundTrip = m.samples[0], m.samples[len(m.samples)/2]
 	load.LossCount, m.lossCount, m.samples = m.lossCount, 0, m.samples[:0]
 	return load
-}
-
-func readCPUTime() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

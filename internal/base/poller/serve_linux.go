@@ -5,15 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 )
 
 const (
@@ -23,17 +22,21 @@ const (
 	timeoutChecksPerStall = 16
 	// urgentBatchSizePerCore applies, to the cores in use, while Config.HasUrgentWork. See journal/publication.md.
 	urgentBatchSizePerCore = 2
+	// minAdmissionCountPerCore is the share of pending connections in a batch that started ones would fill.
+	minAdmissionCountPerCore = admission.BatchSizePerCore / 4
 )
 
 // loop owns the listener, the epoll set and the table of connections.
 type loop struct {
-	config          Config
-	listener, epoll int
-	coreCount       int
-	startedAt       time.Time
+	epollSet
+	config    Config
+	listener  int
+	coreCount int
+	startedAt time.Time
 	// connections is indexed by descriptor. An entry outlives its connection
 	// until the next sweep, and an event for it then has no effect.
 	connections []*connection
+	pending     pendingQueue
 	workers     workerPool
 	yielder     *admission.Yielder
 	governor    *governor
@@ -45,8 +48,8 @@ type loop struct {
 	missingSlotCount int
 
 	// handshakeCount connections have sent no request, and sessionCount have a worker.
-	openCount, handshakeCount, sessionCount atomic.Int64
-	overloaded, stopped                     atomic.Bool
+	openCount, handshakeCount, sessionCount, authenticatedCount atomic.Int64
+	overloaded, stopped                                         atomic.Bool
 }
 
 // ServeListener serves a listener of netconn.ListenTCP until ctx ends, then closes it and every connection,
@@ -58,23 +61,21 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 		return fmt.Errorf("take over listener: %w", err)
 	}
 	defer closeDescriptor(l.listener)
-	if l.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
-		return os.NewSyscallError("epoll_create1", err)
+	if l.epollSet, err = openEpollSet(ctx, config.Interactive != nil); err != nil {
+		return err
 	}
-	defer closeDescriptor(l.epoll)
+	defer l.closeEpollSet()
 	if l.yielder, err = admission.NewYielder(); err != nil {
 		return err
 	}
 	defer l.yielder.Close()
-	l.meter.cpuTime = readCPUTime()
-	if err := errors.Join(
-		unix.Listen(l.listener, maxBacklogPerCore*l.coreCount),
-		unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, l.listener, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.listener)}),
-	); err != nil {
+	l.meter.cpuTime = timeutil.ReadCPUTime()
+	if err := l.registerListener(); err != nil {
 		return fmt.Errorf("configure listener: %w", err)
 	}
 	defer func() {
 		l.stopped.Store(true)
+		l.pending.closeConnections()
 		l.sweepConnections()
 		l.workers.stopWorkers()
 	}()
@@ -99,6 +100,16 @@ func detachListener(listener *net.TCPListener) (descriptor int, err error) {
 	return descriptor, errors.Join(controlErr, err)
 }
 
+func (l *loop) registerListener() error {
+	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.listener)}
+	if l.config.Interactive != nil {
+		event.Events |= unix.EPOLLET
+	} else if err := unix.Listen(l.listener, maxBacklogPerCore*l.coreCount); err != nil {
+		return err
+	}
+	return unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, l.listener, &event)
+}
+
 // runEventLoop leaves waiting input in the kernel's queues. In the scheduler's queue it
 // would delay heartbeats and collections by seconds: see journal/overload.md.
 func (l *loop) runEventLoop(ctx context.Context) error {
@@ -109,7 +120,7 @@ func (l *loop) runEventLoop(ctx context.Context) error {
 		if l.config.HasUrgentWork != nil && l.config.HasUrgentWork() {
 			events = buffer[:min(urgentBatchSizePerCore*runtime.GOMAXPROCS(0), len(buffer))]
 		}
-		count, err := l.pollEvents(events)
+		count, err := l.pollEvents(events, l.pending.getPollTimeout(load.wasBehind))
 		if err != nil {
 			return err
 		}
@@ -125,26 +136,12 @@ func (l *loop) runEventLoop(ctx context.Context) error {
 			if err := l.yielder.WaitForIdleCore(); err != nil {
 				return err
 			}
-		} else if count > 0 {
+		} else if count > 0 && l.config.Interactive == nil {
 			time.Sleep(load.getPollInterval(age))
 			load.eventCount = 0
 		}
 	}
 	return nil
-}
-
-// pollEvents returns the pending events. Only if there are none does it block, so that
-// an idle server neither spins nor delays its next request.
-func (l *loop) pollEvents(events []unix.EpollEvent) (int, error) {
-	pending, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-	if errno == 0 && pending > 0 {
-		return int(pending), nil
-	}
-	count, err := unix.EpollWait(l.epoll, events, int(sweepInterval.Milliseconds()))
-	if errors.Is(err, unix.EINTR) {
-		return 0, nil
-	}
-	return count, os.NewSyscallError("epoll_wait", err)
 }
 
 // dispatchEvents wakes at most batchSize sessions, started ones first, and reports whether more may be waiting.
@@ -163,7 +160,11 @@ func (l *loop) dispatchEvents(events []unix.EpollEvent, batchSize int) bool {
 			l.notifyConnection(c)
 		}
 	}
-	if acceptable {
+	if l.config.Interactive != nil {
+		l.pending.hasBacklog = l.pending.hasBacklog || acceptable
+		batchSize = max(batchSize, minAdmissionCountPerCore*l.coreCount)
+		batchSize -= l.admitConnections(batchSize)
+	} else if acceptable {
 		batchSize -= l.acceptConnections(batchSize)
 	}
 	return isFull || batchSize == 0

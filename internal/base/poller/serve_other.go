@@ -6,9 +6,12 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 )
 
 // acceptRetryDelay follows a failed accept, such as one at the limit on open files.
@@ -19,6 +22,10 @@ type socket struct {
 	openCount         *atomic.Int64
 	config            *Config
 	isBetweenRequests bool
+	lifetime          context.Context
+	// progress and waitsForClient serve only streams.
+	progress       netconn.Progress
+	waitsForClient atomic.Bool
 }
 
 // ServeListener serves the listener until ctx ends, then closes it and every connection,
@@ -42,7 +49,7 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 		}
 		openCount.Add(1)
 		sessions.Go(func() {
-			conn := &Conn{socket: socket{conn: accepted, openCount: &openCount, config: &config}}
+			conn := &Conn{socket: socket{conn: accepted, openCount: &openCount, config: &config, lifetime: ctx}}
 			defer conn.flushAndCloseSocket()
 			defer context.AfterFunc(ctx, func() { _ = accepted.Close() })()
 			// A Read never returns ErrIdle here, so the session returns only with an error.
@@ -66,6 +73,35 @@ func (*socket) EvictIfStalled() bool { return false }
 
 // ResetOnClose does nothing here: the connection closes as usual.
 func (*socket) ResetOnClose() {}
+
+// EvictIfBehind evicts nothing, as EvictIfStalled.
+func (*socket) EvictIfBehind(*netconn.Progress) bool { return false }
+
+// SetRank does nothing here: all connections are equal.
+func (*socket) SetRank(Rank) error { return nil }
+
+// NewContext returns the context of the current request. Here it ends only at the stop.
+func (s *socket) NewContext() (context.Context, context.CancelFunc) {
+	return context.WithCancel(s.lifetime)
+}
+
+func (s *socket) moveToRuntime() (net.Conn, error) {
+	s.progress.Restart()
+	return s.conn, s.conn.SetDeadline(time.Time{})
+}
+
+func (s *socket) awaitEnd(closed <-chan struct{}) error {
+	for ticks := time.Tick(time.Second); !s.waitsForClient.Load() || s.progress.GetStallDuration() <= s.config.StallTimeout; {
+		select {
+		case <-closed:
+			return net.ErrClosed
+		case <-s.lifetime.Done():
+			return net.ErrClosed
+		case <-ticks:
+		}
+	}
+	return os.ErrDeadlineExceeded
+}
 
 func (s *socket) beginRequest(bool) { s.isBetweenRequests = false }
 

@@ -1,6 +1,7 @@
 package poller
 
 import (
+	"context"
 	"io"
 	"net"
 	"os"
@@ -31,10 +32,15 @@ type socket struct {
 	waitsForClient, isBetweenRequests, hasTimedOut atomic.Bool
 	// hungUp is set once the peer has closed. No event follows that one.
 	hungUp atomic.Bool
+	// isClaimant is set if the connection passed other pending ones, and isMoved once a stream owns the descriptor.
+	isClaimant, isMoved bool
+	rank                atomic.Int32
 
 	mu sync.Mutex
 	// wake holds an event that the running worker has not seen. It is nil while no worker runs.
 	wake chan struct{}
+	// cancel ends the context of the last NewContext, if there was one.
+	cancel context.CancelFunc
 	// isClosed changes under mu.
 	isClosed atomic.Bool
 }
@@ -50,11 +56,32 @@ func (s *socket) IsOverloaded() bool { return s.loop.overloaded.Load() }
 // HasClientLeft reports whether the client is known to have closed the connection.
 func (s *socket) HasClientLeft() bool { return s.hungUp.Load() }
 
+// NewContext returns the context of the current request. It ends when the client leaves, after a timeout, and at the stop.
+func (s *socket) NewContext() (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.Background())
+	if s.registerEvents(inputEvents) != nil {
+		cancel()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cancel = cancel
+	s.cancelIfEndedLocked()
+	return ctx, cancel
+}
+
+func (s *socket) cancelIfEndedLocked() {
+	if s.cancel != nil && (s.hungUp.Load() || s.checkUsable() != nil) {
+		s.cancel()
+	}
+}
+
 func (s *socket) beginRequest(isFirst bool) {
 	s.progress.Restart()
 	s.isBetweenRequests.Store(false)
 	if isFirst {
 		s.loop.handshakeCount.Add(-1)
+	}
+	if isFirst && s.loop.config.ReportLoad != nil {
 		s.loop.meter.offerSample(s.descriptor)
 	}
 }
@@ -187,8 +214,10 @@ func (s *socket) closeSocket(hadRequest bool) {
 	if !hadRequest {
 		s.loop.handshakeCount.Add(-1)
 	}
-	closeDescriptor(s.descriptor)
-	s.loop.openCount.Add(-1)
+	if !s.isMoved {
+		closeDescriptor(s.descriptor)
+	}
+	s.releaseSlot()
 }
 
 func closeDescriptor(descriptor int) {

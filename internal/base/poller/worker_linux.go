@@ -45,6 +45,7 @@ func (l *loop) notifyConnection(c *connection) {
 	switch {
 	case c.isClosed.Load() || c.isQueued:
 	case c.wake != nil:
+		c.cancelIfEndedLocked()
 		select {
 		case c.wake <- struct{}{}:
 		default:

@@ -164,7 +164,7 @@ func (s *server) newHTTPServer(ctx context.Context, config *node.Config) (*https
 	}
 	return httpserver.New(httpserver.Config{
 		Handler: config.RefuseRevokedNodes(config.ServerList.WrapHandler(s.newHandler())),
-		TLS:     config.NewServerTLSConfig(), CPUGate: s.cpuGate, StallTimeout: config.StallTimeout, Logger: s.logger,
+		TLS:     config.NewServerTLSConfig(), StallTimeout: config.StallTimeout, Logger: s.logger,
 		// Half of the file descriptors are left to storage and to peers.
 		MaxConnectionCount: min(fileLimit/2, maxConnectionCount),
 		NodeProtocols: map[string]func(*tls.Conn, pki.Identity){replica.ALPN: func(conn *tls.Conn, identity pki.Identity) {

@@ -35,11 +35,11 @@ func GetCall(ctx context.Context) *Call {
 func trackCalls(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := r.Context().Value(connectionKey{}).(*connection)
-		if !c.isNode.Load() {
+		if !c.isNode {
 			c.callCount.Add(1)
 			defer c.callCount.Add(-1)
-			c.table.callCount.Add(1)
-			defer c.table.callCount.Add(-1)
+			c.server.callCount.Add(1)
+			defer c.server.callCount.Add(-1)
 		}
 		call := &Call{connection: c}
 		call.progress.Restart()
@@ -50,9 +50,6 @@ func trackCalls(next http.Handler) http.Handler {
 		r = r.WithContext(context.WithValue(r.Context(), callKey{}, call))
 		r.Body = trackedBody{r.Body, call}
 		next.ServeHTTP(trackedWriter{w, call}, r)
-		if r.Close && r.ProtoMajor == 1 {
-			c.delayOutputUntilClose()
-		}
 	})
 }
 
@@ -61,16 +58,16 @@ func (c *Call) BeginWait() {
 	if c != nil {
 		processingTime := time.Since(c.resumeTime)
 		c.progress.AddTime(processingTime)
-		c.connection.progress.AddTime(processingTime)
+		c.connection.socket.GetProgress().AddTime(processingTime)
 		c.isWaiting.Store(true)
-		c.connection.processingCount.Add(-1)
+		c.connection.addProcessingCalls(-1)
 	}
 }
 
 // EndWait records that the server processes the call.
 func (c *Call) EndWait() {
 	if c != nil {
-		c.connection.processingCount.Add(1)
+		c.connection.addProcessingCalls(1)
 		c.isWaiting.Store(false)
 		c.resumeTime = time.Now()
 	}
@@ -78,11 +75,7 @@ func (c *Call) EndWait() {
 
 // EvictIfStalled implements admission.Holder. It closes the connection even if its other calls make progress.
 func (c *Call) EvictIfStalled() bool {
-	if c == nil || !c.isWaiting.Load() || !c.progress.IsStalled(c.connection.descriptor, netconn.EvictionTimeout) {
-		return false
-	}
-	_ = c.connection.Close()
-	return true
+	return c != nil && c.isWaiting.Load() && c.connection.socket.EvictIfBehind(&c.progress)
 }
 
 func (c *Call) transferBytes(transfer func([]byte) (int, error), data []byte) (int, error) {

@@ -1,16 +1,16 @@
 package httpserver
 
 import (
-	"container/list"
-	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/vuong-health-commons/fedfence/internal/base/admission"
-	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
-	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/base/poller"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 const (
@@ -21,160 +21,133 @@ const (
 
 // connection is an accepted socket, below TLS.
 type connection struct {
+	// Conn is socket, and its stream once net/http has the connection.
 	net.Conn
-	table      *connectionTable
-	socket     *net.TCPConn
-	descriptor int
-	// lifetime ends at Close.
-	lifetime context.Context
-	cancel   context.CancelFunc
-	progress netconn.Progress
-	// processingCount of the callCount calls in progress do not wait for the client.
-	callCount, processingCount           atomic.Int64
-	hasRequest, isNode, hasDelayedOutput atomic.Bool
+	server *Server
+	socket *poller.Conn
+	// tls is nil before the handshake, and for plain HTTP.
+	tls    *tls.Conn
+	isNode bool
 
-	// table.mutex guards these fields.
-	pendingElement *list.Element
-	hasSlot        bool
+	callCount atomic.Int64
+	isClosed  atomic.Bool
+
+	mutex sync.Mutex
+	// processingCount of the calls in progress do not wait for the client.
+	processingCount int
 }
 
 type connectionKey struct{}
 
-func newConnection(table *connectionTable, socket *net.TCPConn) *connection {
-	c := &connection{Conn: netconn.UseRawCalls(socket), table: table, socket: socket, descriptor: netconn.GetDescriptor(socket)}
-	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.progress.Restart()
-	return c
+func (s *Server) newSession(socket *poller.Conn) poller.Session {
+	return (&connection{Conn: socket, server: s, socket: socket}).runSession
 }
 
+// getConnection takes a connection as net/http sees it.
 func getConnection(conn net.Conn) *connection {
-	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
-		conn = tlsConn.NetConn()
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		return getConnection(wrapper.NetConn())
 	}
 	return conn.(*connection)
 }
 
-// admitHandshake returns when the server may answer the ClientHello, or an error if the client has left.
-func (c *connection) admitHandshake(claimsToBeNode bool) error {
-	class := admission.NodeHandshake
-	if !claimsToBeNode {
-		class = admission.Handshake
-		if err := c.acquireSlot(); err != nil {
-			return err
+func (c *connection) runSession() (err error) {
+	// As in net/http, a panic ends only its connection.
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("panic: %v", value)
+			c.server.config.Logger.Error("serving a connection failed", "error", err, "stack", string(debug.Stack()))
 		}
+	}()
+	switch {
+	case c.server.config.TLS == nil:
+		return c.passToHTTPServer(c)
+	case c.tls != nil:
+		return c.serveSmallCalls()
 	}
-	if gate := c.table.CPUGate; gate != nil {
-		if err := gate.AwaitTurn(c.lifetime, class); err != nil {
-			return err
-		}
-	}
-	if netconn.ReadTCPState(c.descriptor).IsClosed {
-		return net.ErrClosed
-	}
-	if c.progress.Restart(); !claimsToBeNode {
-		c.endPending()
-	}
-	return nil
-}
-
-func (c *connection) endPending() {
-	c.table.mutex.Lock()
-	defer c.table.mutex.Unlock()
-	c.table.pending.Remove(c.pendingElement)
-}
-
-// acquireSlot does nothing if the connection has a slot.
-func (c *connection) acquireSlot() error {
-	t := c.table
-	if c.holdsSlot() {
-		return nil
-	}
-	if err := t.slots.Acquire(c.lifetime, admission.Handshake, t.reportExhaustion); err != nil {
+	c.tls = tls.Server(c, c.server.config.TLS)
+	if err := c.tls.Handshake(); err != nil {
+		// Any client can cause handshake errors, so they are not worth a warning.
+		c.server.config.Logger.Debug("TLS handshake failed", "error", err)
 		return err
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if err := c.lifetime.Err(); err != nil {
-		t.slots.Release(1)
+	state := c.tls.ConnectionState()
+	rank := getRank(&state)
+	if err := c.socket.SetRank(rank); err != nil {
 		return err
 	}
-	c.hasSlot = true
-	c.progress.Restart()
-	return nil
+	c.isNode = rank == poller.Node
+	if len(state.PeerCertificates) > 0 || state.NegotiatedProtocol != "" && state.NegotiatedProtocol != http1ALPN {
+		return c.passToHTTPServer(c.tls)
+	}
+	return c.serveSmallCalls()
 }
 
-func (c *connection) holdsSlot() bool {
-	c.table.mutex.Lock()
-	defer c.table.mutex.Unlock()
-	return c.hasSlot
+func getRank(state *tls.ConnectionState) poller.Rank {
+	switch identity, isVerified := pki.GetPeerIdentity(state); {
+	case identity.Role.GetServerName() != "":
+		return poller.Node
+	case isVerified:
+		return poller.Authenticated
+	}
+	return poller.Anonymous
 }
 
-// leaveLimits stops counting the connection. The caller holds table.mutex.
-func (c *connection) leaveLimits() {
-	c.table.pending.Remove(c.pendingElement)
-	if c.hasSlot {
-		c.hasSlot = false
-		c.table.slots.Release(1)
-	}
+// passToHTTPServer lets net/http serve conn, which is c or wraps it, until it is closed.
+func (c *connection) passToHTTPServer(conn net.Conn) error {
+	c.socket.MarkBusy()
+	defer c.isClosed.Store(true)
+	c.server.streamOwners.Store(c, nil)
+	defer c.server.streamOwners.Delete(c)
+	return c.socket.ServeStream(func(stream net.Conn) {
+		c.Conn = stream
+		c.server.streams.offerConnection(conn)
+	})
 }
 
-// beginRequest takes the connection as net/http sees it, after the handshake.
-func (c *connection) beginRequest(conn net.Conn) {
-	c.progress.Restart()
-	if c.hasRequest.Swap(true) {
-		return
-	}
-	if _, isNode := getNodeIdentity(conn); isNode {
-		c.isNode.Store(true)
-		netconn.PrioritizeNodeTraffic(c.descriptor)
-		c.table.mutex.Lock()
-		defer c.table.mutex.Unlock()
-		c.leaveLimits()
-	} else if c.acquireSlot() == nil {
-		c.endPending()
-	}
+func (c *connection) addProcessingCalls(count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.processingCount += count
+	c.socket.SetWaitsForClient(c.processingCount == 0)
 }
 
 // Read applies backpressure to a client that multiplexes many calls, so none of them has to be refused.
 func (c *connection) Read(buffer []byte) (int, error) {
-	for c.callCount.Load() > guaranteedCallCount && c.table.hasTooManyCalls() && timeutil.Sleep(c.lifetime, pausePollInterval) == nil {
-		c.table.reportExhaustion()
+	for c.callCount.Load() > guaranteedCallCount && c.server.hasTooManyCalls() && !c.isClosed.Load() {
+		c.server.evictStalledCalls()
+		time.Sleep(pausePollInterval)
 	}
-	count, err := c.Conn.Read(buffer)
-	c.progress.AddBytes(count)
-	return count, err
+	return c.Conn.Read(buffer)
 }
 
-func (c *connection) Write(data []byte) (int, error) {
-	count, err := c.Conn.Write(data)
-	c.progress.AddBytes(count)
-	return count, err
+// streamListener yields the connections that sessions pass to net/http.
+type streamListener struct {
+	connections chan net.Conn
+	closed      chan struct{}
 }
 
-func (c *connection) delayOutputUntilClose() {
-	c.hasDelayedOutput.Store(true)
-	if raw, err := c.socket.SyscallConn(); err == nil {
-		// Control fails after an eviction, when the descriptor may be another connection's.
-		_ = raw.Control(func(descriptor uintptr) { netconn.DelayOutputUntilClose(int(descriptor)) })
+func (l streamListener) offerConnection(conn net.Conn) {
+	select {
+	case l.connections <- conn:
+	case <-l.closed:
+		_ = conn.Close()
 	}
 }
 
-// Close writes no TLS alert, and so cannot block.
-func (c *connection) Close() error {
-	c.cancel()
-	if c.hasDelayedOutput.Load() {
-		_ = c.socket.CloseWrite() // The client may be gone already.
+func (l streamListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.connections:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
 	}
-	err := c.Conn.Close()
-	c.table.mutex.Lock()
-	defer c.table.mutex.Unlock()
-	delete(c.table.connections, c)
-	c.leaveLimits()
-	return err
 }
 
-func (c *connection) closeIfStalled(timeout time.Duration) {
-	if c.processingCount.Load() == 0 && c.progress.IsStalled(c.descriptor, timeout) {
-		_ = c.Close()
-	}
+// Close may be called once, as net/http does.
+func (l streamListener) Close() error {
+	close(l.closed)
+	return nil
 }
+
+func (streamListener) Addr() net.Addr { return &net.TCPAddr{} }

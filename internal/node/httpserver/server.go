@@ -1,35 +1,38 @@
-// Package httpserver runs net/http with bounded connections, and with timeouts that
-// measure a client's lack of progress instead of the duration of its request.
+// Package httpserver serves an http.Handler on package poller, which bounds the connections,
+// and whose timeouts measure a client's lack of progress instead of the duration of its request.
 //
-// A connection is pending until its TLS handshake, or its first plain request, gets
-// a slot. Pending connections are cheap, and the oldest is closed when there are too many,
-// so the port always accepts. While any waits for a slot, stalled connections are evicted.
-// A connection whose call is being processed is never closed, and those of nodes need no slot.
+// The poller's workers do every TLS handshake, and call the handler for the small unary requests of
+// anonymous HTTP/1.1 clients, which is what patients send. net/http parses every request, and its
+// server takes over all other connections. A connection whose call is being processed is never closed.
 package httpserver
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"maps"
 	"net"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
+	"github.com/vuong-health-commons/fedfence/internal/base/poller"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// NodeALPN is offered by nodes and never selected. It lets a handshake skip the queue for a
-// slot. Anyone can offer it, so the connection stays pending until its certificate is verified.
-const NodeALPN = "fedfence-node"
-
 const (
+	http1ALPN      = "http/1.1"
 	maxHeaderBytes = 8 << 10
+	// pendingDivisor reserves a fifth of the connections for those that wait for a slot or a core.
+	pendingDivisor = 5
 	// maxUnsentBytes bounds the kernel memory of a client that reads nothing, and the
 	// delay of a small call behind a transfer on the same connection.
 	maxUnsentBytes = 256 << 10
@@ -46,21 +49,31 @@ type Config struct {
 	MaxConnectionCount int
 	// StallTimeout replaces netconn.StallTimeout if it is not 0. It also closes idle connections.
 	StallTimeout time.Duration
-	// CPUGate, if not nil, schedules the TLS handshakes.
-	CPUGate *admission.CPUGate
-	Logger  *slog.Logger
+	Logger       *slog.Logger
 }
 
 // Server serves one listener.
 type Server struct {
-	http  *http.Server
-	table *connectionTable
+	config  Config
+	http    *http.Server
+	streams streamListener
+	// streamOwners has a key for each *connection that net/http serves.
+	streamOwners sync.Map
+	// evicting is locked for admission.EvictionInterval after a search of them.
+	evicting sync.Mutex
+	// lifetime ends at Close.
+	lifetime context.Context
+	stop     context.CancelFunc
+	// serving is locked while ServeListener runs.
+	serving sync.Mutex
+	// callCount is the number of calls in progress, other than those of nodes.
+	callCount atomic.Int64
 }
 
 // New returns a server that is not yet serving.
 func New(config Config) *Server {
 	config.StallTimeout = cmp.Or(config.StallTimeout, netconn.StallTimeout)
-	s := &Server{table: newConnectionTable(config), http: &http.Server{
+	s := &Server{config: config, streams: streamListener{make(chan net.Conn), make(chan struct{})}, http: &http.Server{
 		Handler: trackCalls(config.Handler), Protocols: new(http.Protocols), MaxHeaderBytes: maxHeaderBytes,
 		TLSNextProto: make(map[string]func(*http.Server, *tls.Conn, http.Handler)),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
@@ -68,7 +81,7 @@ func New(config Config) *Server {
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateActive {
-				getConnection(conn).beginRequest(conn)
+				getConnection(conn).socket.GetProgress().Restart()
 			}
 		},
 		HTTP2: &http.HTTP2Config{
@@ -77,24 +90,21 @@ func New(config Config) *Server {
 			// window is larger than a stream's, so that other calls still proceed.
 			MaxReceiveBufferPerStream: 1 << 20, MaxReceiveBufferPerConnection: 4<<20 - 1,
 		},
-		// Any client can cause handshake errors, so they are not worth a warning.
+		// Any client can cause protocol errors, so they are not worth a warning.
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}}
+	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.http.Protocols.SetHTTP1(true)
 	if config.TLS == nil {
 		return s
 	}
 	s.http.Protocols.SetHTTP2(true)
-	config.TLS.NextProtos = append(slices.Collect(maps.Keys(config.NodeProtocols)), "h2", "http/1.1")
-	config.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, getConnection(hello.Conn).admitHandshake(slices.Contains(hello.SupportedProtos, NodeALPN))
-	}
+	config.TLS.NextProtos = append(slices.Collect(maps.Keys(config.NodeProtocols)), "h2", http1ALPN)
 	for name, serve := range config.NodeProtocols {
 		s.http.TLSNextProto[name] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-			if identity, isNode := getNodeIdentity(conn); isNode {
-				c := getConnection(conn)
-				c.beginRequest(conn)
-				c.processingCount.Add(1)
+			if c := getConnection(conn); c.isNode {
+				identity, _ := pki.GetPeerIdentity(new(conn.ConnectionState()))
+				c.addProcessingCalls(1)
 				serve(conn, identity)
 			}
 		}
@@ -106,30 +116,51 @@ func New(config Config) *Server {
 func (s *Server) ServeListener(listener net.Listener) error {
 	tcp := listener.(*net.TCPListener)
 	_ = netconn.LimitUnsentBytes(netconn.GetDescriptor(tcp), maxUnsentBytes) // Without it the kernel's larger limit applies.
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	go s.table.runSweeps(ctx)
-	if err := s.http.Serve(&trackingListener{TCPListener: tcp, table: s.table}); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	s.serving.Lock()
+	defer s.serving.Unlock()
+	defer s.http.Close()
+	go func() { _ = s.http.Serve(s.streams) }() // It ends with ErrServerClosed.
+	pendingCount := max(1, s.config.MaxConnectionCount/pendingDivisor)
+	return poller.ServeListener(s.lifetime, tcp, poller.Config{
+		NewSession: s.newSession, MaxConnectionCount: s.config.MaxConnectionCount - pendingCount,
+		StallTimeout: s.config.StallTimeout, IdleTimeout: s.config.StallTimeout,
+		Interactive: &poller.Interactive{MaxPendingCount: pendingCount, ClaimsPriority: func(clientHello []byte) bool {
+			return s.config.TLS != nil && bytes.Contains(clientHello, []byte(protocol.CredentialALPN))
+		}},
+	})
 }
 
-// Shutdown lets responses reach their sockets for at most timeout, and then closes every connection.
+// Shutdown lets responses reach their sockets for at most timeout, and then closes the listener and every connection.
 func (s *Server) Shutdown(timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	if s.http.Shutdown(ctx) != nil {
-		_ = s.Close() // The listener is closed already.
+	for err := s.http.Shutdown(ctx); err == nil && s.callCount.Load() > 0; {
+		err = timeutil.Sleep(ctx, pausePollInterval)
 	}
+	_ = s.Close()
 }
 
-// Close closes the listener and every connection.
-func (s *Server) Close() error { return s.http.Close() }
+// Close closes the listener and every connection, and waits until ServeListener has returned.
+func (s *Server) Close() error {
+	s.stop()
+	s.serving.Lock()
+	defer s.serving.Unlock()
+	return s.http.Close()
+}
 
-func getNodeIdentity(conn net.Conn) (identity pki.Identity, isNode bool) {
-	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
-		identity, _ = pki.GetPeerIdentity(new(tlsConn.ConnectionState()))
+func (s *Server) hasTooManyCalls() bool {
+	return s.callCount.Load() >= int64(s.config.MaxConnectionCount)
+}
+
+// evictStalledCalls closes the stalled connections whose calls count toward hasTooManyCalls.
+func (s *Server) evictStalledCalls() {
+	if !s.evicting.TryLock() {
+		return
 	}
-	return identity, identity.Role.GetServerName() != ""
+	time.AfterFunc(admission.EvictionInterval, s.evicting.Unlock)
+	for owner := range s.streamOwners.Range {
+		if c := owner.(*connection); c.callCount.Load() > 0 {
+			c.socket.EvictIfStalled()
+		}
+	}
 }

@@ -1,9 +1,11 @@
 package httpserver_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -17,19 +19,22 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/harness/slowlink"
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
 	maxConnectionCount = 10
 	slotCount          = 8
 	waitTimeout        = 30 * time.Second
+	smallCallHeader    = "POST / HTTP/1.1\r\nHost: a\r\nContent-Type: application/proto\r\n"
 )
 
-// testServer echoes a request's body. At /block it first waits for unblock.
+// testServer echoes a request's body. At /block it first waits for unblock, and at /repeat it repeats the body.
 type testServer struct {
 	*nodetest.Cluster
 	t            *testing.T
@@ -40,7 +45,7 @@ type testServer struct {
 
 func startServer(t *testing.T, stallTimeout time.Duration) *testServer {
 	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	unblocked, unblock := context.WithCancel(t.Context())
 	s := &testServer{Cluster: nodetest.NewCluster(t, 1, 1), t: t, address: listener.Addr().String(), unblock: unblock}
@@ -48,6 +53,12 @@ func startServer(t *testing.T, stallTimeout time.Duration) *testServer {
 		TLS: s.Ledgers[0].NewServerTLSConfig(), MaxConnectionCount: maxConnectionCount, StallTimeout: stallTimeout, Logger: slog.New(slog.DiscardHandler),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
+			switch r.URL.Path {
+			case "/repeat":
+				body = bytes.Repeat(body, 100_000)
+			case "/panic":
+				panic("handler failed")
+			}
 			if r.URL.Path == "/block" {
 				s.blockedCount.Add(1)
 				defer s.blockedCount.Add(-1)
@@ -72,7 +83,7 @@ func (s *testServer) newTransport(usesHTTP2 bool) *http.Transport {
 
 func (s *testServer) assertEcho(transport http.RoundTripper, path string, size int) {
 	body := bytes.Repeat([]byte("x"), size)
-	response, err := (&http.Client{Transport: transport, Timeout: waitTimeout}).Post("https://"+s.address+path, "", bytes.NewReader(body))
+	response, err := (&http.Client{Transport: transport, Timeout: waitTimeout}).Post("https://"+s.address+path, "application/proto", bytes.NewReader(body))
 	if assert.NoError(s.t, err) {
 		defer response.Body.Close()
 		echo, err := io.ReadAll(response.Body)
@@ -96,7 +107,10 @@ func (s *testServer) waitUntilBlocked(expectedCount int64) {
 }
 
 // unfinishedRequests stall before, within and after a header, and between two requests.
-var unfinishedRequests = []string{"", "POST / HT", "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9999\r\n\r\nx", "GET / HTTP/1.1\r\nHost: a\r\n\r\n"}
+var unfinishedRequests = []string{
+	"", smallCallHeader + "Content-Length: 9\r\n\r\nx",
+	"POST / HT", "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9999\r\n\r\nx", "GET / HTTP/1.1\r\nHost: a\r\n\r\n",
+}
 
 func TestTransfersAndProcessingOutlastTheStallTimeout(t *testing.T) {
 	s := startServer(t, time.Second)
@@ -176,8 +190,65 @@ func TestMultiplexedCallsBeyondTheLimitWaitAndSucceed(t *testing.T) {
 
 func TestCallIsCanceledWhenItsClientLeaves(t *testing.T) {
 	s := startServer(t, time.Hour)
-	conn := s.sendOverTLS("GET /block HTTP/1.1\r\nHost: a\r\n\r\n")
-	s.waitUntilBlocked(1)
-	require.NoError(t, conn.Close())
-	s.waitUntilBlocked(0)
+	for _, request := range []string{"GET / HTTP/1.1\r\nHost: a\r\n\r\n", smallCallHeader + "\r\n"} {
+		conn := s.sendOverTLS(strings.Replace(request, "/", "/block", 1))
+		s.waitUntilBlocked(1)
+		require.NoError(t, conn.Close())
+		s.waitUntilBlocked(0)
+	}
+}
+
+func TestOnlyACredentialPassesTheWaitingPatients(t *testing.T) {
+	s := startServer(t, time.Hour)
+	var blocked sync.WaitGroup
+	for index := range int64(slotCount + 1) {
+		blocked.Go(func() { s.assertEcho(s.newTransport(false), "/block", 1) })
+		s.waitUntilBlocked(min(index+1, slotCount))
+	}
+	researcher, impostor := s.NewHTTPClient(t, pki.RoleResearcher, pki.RoleLedger).Transport.(*http.Transport), s.newTransport(false)
+	for _, transport := range []*http.Transport{researcher, impostor} {
+		transport.TLSClientConfig.NextProtos = []string{"http/1.1", protocol.CredentialALPN}
+	}
+	_, err := (&http.Client{Transport: impostor, Timeout: waitTimeout}).Get("https://" + s.address) //nolint:bodyclose // The request fails.
+	require.Error(t, err)
+	require.NotErrorIs(t, err, context.DeadlineExceeded)
+	s.assertEcho(researcher, "/", 1)
+	s.unblock()
+	blocked.Wait()
+}
+
+func TestPipelinedRequestsOfAllKindsAreAnsweredInOrder(t *testing.T) {
+	s := startServer(t, time.Hour)
+	responses := bufio.NewReader(s.sendOverTLS(smallCallHeader + "Content-Length: 1\r\n\r\na" +
+		strings.Replace(smallCallHeader, "/", "/repeat", 1) + "Content-Length: 1\r\n\r\nb" +
+		smallCallHeader + "Transfer-Encoding: chunked\r\n\r\n1\r\nc\r\n0\r\n\r\n" +
+		smallCallHeader + "Content-Length: 1\r\n\r\nd"))
+	for _, expectedBody := range []string{"a", strings.Repeat("b", 100_000), "c", "d"} {
+		response, err := http.ReadResponse(responses, nil)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Equal(t, expectedBody, string(body))
+	}
+}
+
+func TestUnusualSmallCallsGetTheAnswersOfNetHTTP(t *testing.T) {
+	s := startServer(t, time.Hour)
+	for fields, expectedStatus := range map[string]string{
+		"Content-Length: 1\r\nContent-Length: 2": "400", "Transfer-Encoding : chunked": "400", "Host: b": "400",
+		"Transfer-Encoding: gzip": "501", "Content-Length: 1\r\nExpect: 100-continue": "100", "A: " + strings.Repeat("a", 20_000): "431",
+	} {
+		conn := s.sendOverTLS(smallCallHeader + fields + "\r\n\r\n")
+		statusLine, err := bufio.NewReader(conn).ReadString('\n')
+		require.NoError(t, err)
+		require.Contains(t, statusLine, expectedStatus)
+		_ = conn.Close()
+	}
+}
+
+func TestPanicInASmallCallEndsOnlyItsConnection(t *testing.T) {
+	s := startServer(t, time.Hour)
+	response, _ := io.ReadAll(s.sendOverTLS(strings.Replace(smallCallHeader, "/", "/panic", 1) + "\r\n"))
+	require.Empty(t, response)
+	s.assertEcho(s.newTransport(false), "/", 1)
 }
