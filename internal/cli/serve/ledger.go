@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/gctarget"
+	"github.com/vuong-health-commons/fedfence/internal/base/sysmon"
 	"github.com/vuong-health-commons/fedfence/internal/cli/auditor"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -29,6 +30,7 @@ finishes those in progress, and exits.`,
 			return err
 		}
 		gctarget.StartAdjusting()
+		go sysmon.OccupySpareProcessor(cmd.Context())
 		return server.RunNode(cmd.Context(), config)
 	}
 	return cmd

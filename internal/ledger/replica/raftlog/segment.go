@@ -15,8 +15,9 @@ const (
 	segmentNameFormat = "%016d.log"
 	spareName         = "spare"
 	// The marker is never modified, so a new change time means that it was copied.
-	markerName     = "marker"
-	zeroBlockBytes = 256 << 10
+	markerName = "marker"
+	// zeroBlockBytes is one page. Linux caches a larger write as one unit, all of which each later sync must visit.
+	zeroBlockBytes = 4 << 10
 )
 
 func (l *Log) getPath(name string) string {
