@@ -104,7 +104,7 @@ func TestPatientSignsTermsOnScreenAndSeesAmendments(t *testing.T) {
 		dashboard := openPage(t, e.startProcess("study", "dashboard", "heart").waitForOutput("Dashboard: "))
 		dashboard.waitForText("#terms-summary", "Terms version 5: approved · Privacy: ε = 4 over 2 contributions")
 		callLedger[any](e, "study", "suspend", "heart")
-		dashboard.waitForText("#live-round", "The reviewer has suspended the study.")
+		dashboard.waitForText("#diagnostics", "The reviewer has suspended the study.")
 		require.NotContains(t, dashboard.getText("#header"), "active")
 		dashboard.checkLayout("dashboard-suspended")
 		p.refreshUntil("#study-1", "Suspended by the ethics board")
