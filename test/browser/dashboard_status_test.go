@@ -63,15 +63,28 @@ func TestDashboardReachesEveryVersionAndKeepsItsRowsInPlace(t *testing.T) {
 	p.pressButtons("#version-newest")
 	p.waitUntil("document.getElementById('download-1300') !== null")
 
-	p.focusWithTab("#download-1300")
-	const describeRows = "JSON.stringify([versions.innerText, versions.getBoundingClientRect().top + scrollY])"
-	rows := evaluateScript[string](p, describeRows)
-	e.runCommand("study", "pause", "heart")
-	e.rollBackStudy()
-	p.waitForText("#download-head", "1301")
-	require.Equal(t, rows, evaluateScript[string](p, describeRows))
-	p.focusWithTab("#download-head")
-	p.waitUntil("document.getElementById('download-1301') !== null")
+	for _, moveTo := range []func(selector string){p.focusWithTab, p.movePointer} {
+		moveTo("#download-1300")
+		const describeRows = "JSON.stringify([versions.innerText, versions.getBoundingClientRect().top + scrollY])"
+		rows := evaluateScript[string](p, describeRows)
+		e.runCommand("study", "pause", "heart")
+		head := e.rollBackStudy()
+		p.waitForText("#download-head", fmt.Sprint(head))
+		require.Equal(t, rows, evaluateScript[string](p, describeRows))
+		moveTo("#download-head")
+		p.waitUntil(fmt.Sprintf("document.getElementById('download-%d') !== null", head))
+	}
+}
+
+// movePointer scrolls an element into view, and moves the mouse pointer to its center.
+func (p *page) movePointer(selector string) {
+	center := evaluateScript[[2]int](p, fmt.Sprintf(`((element) => {
+		element.scrollIntoView({ block: 'center', inline: 'center' });
+		const { x, y, width, height } = element.getBoundingClientRect();
+		return [x + width / 2, y + height / 2].map(Math.round);
+	})(document.querySelector(%q))`, selector))
+	move := object{"type": "pointerMove", "x": center[0], "y": center[1]}
+	p.runCommand("/actions", object{"actions": []object{{"type": "pointer", "id": "mouse", "actions": []object{move}}}})
 }
 
 func TestDashboardSaysWhyNothingIsPublished(t *testing.T) {
