@@ -76,3 +76,24 @@ The demo selects every device in every round. With a fraction q of them, a patie
 
 At `f7dd9b1`, on four cores, seeds 1 to 3 gave a class V F1 of 0.834, 0.860 and 0.885, at ε ≤ 3.95. **The third run failed invariant 10:** its round 29 selected
 696 of 717 covered check-ins. The whole test suite had started on the same cores, so late check-ins are the likely cause. That was not confirmed.
+
+## The default epsilon
+
+Least squares guesses participants' labels 2 points better than others', within the limit of 5. The sum of a patient's versions gains 7.
+The reconstruction test with that estimator, over 60 trials, whose standard error is about 0.3 points:
+
+| ε | Contributions | Cohort | Labels right | Class V F1: median (range) of 15 |
+| --- | --- | --- | --- | --- |
+| 4 | 35 | 29 | 57.2% | 0.85 (0.81 to 0.89), at the demo's 3.65 |
+| 4 | 70 | 41 | 57.1% | |
+| 4 | 10 | 16 | 58.7% | |
+| 4 | 35 | 87 | 57.0% | |
+| 3 | 35 | 38 | 56.5% | 0.84 (0.76 to 0.88) |
+| 2.5 | 35 | 45 | 54.6% | 0.85 (0.77 to 0.89) |
+| 2.25 | 35 | 49 | 54.1% | 0.85 (0.82 to 0.89) |
+| 2 | 35 | 55 | 54.2% | 0.87 (0.81 to 0.89) |
+
+The gain depends on the whole budget, so no other default removes it. F1 is on the MIT-BIH test table after 35 offline rounds of 1,200 devices, with the
+servers' arithmetic and nothing retuned. The real demo with both budgets halved (ε ≤ 1.96) ended at 0.883, 0.798 and 0.870 for seeds 1 to 3, with no violation.
+
+ε = 2 thus meets the limit and keeps the demo's F1. The default stays 4, which is the required value and which least squares meets. The price of 2 is 1.9 times the cohort.

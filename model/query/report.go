@@ -57,12 +57,20 @@ func parseResult(encoded string) (*Report, error) {
 // Standardization turns a column's value into a model's input: (value - Mean) / Scale.
 type Standardization struct{ Mean, Scale float64 }
 
+// RangeDeviationCount is the assumed width of a Range, in standard deviations.
+const RangeDeviationCount = 6
+
+// AssumeStandardization is for a column of which only the range is known.
+func (r Range) AssumeStandardization() Standardization {
+	return Standardization{r.Min + r.getRadius(), (r.Max - r.Min) / RangeDeviationCount}
+}
+
 // newStandardization takes a variance of at least its standard error, so that noise cannot inflate an input.
 func newStandardization(mean float64, variance *Estimate, bounds Range) Standardization {
 	const minRelativeScale = 1e-6
 	scale := math.Sqrt(max(variance.Value, variance.Margin/privacy.MarginDeviations))
 	if scale < minRelativeScale*bounds.getRadius() {
-		scale = bounds.getRadius()
+		scale = bounds.AssumeStandardization().Scale
 	}
 	return Standardization{mean, scale}
 }

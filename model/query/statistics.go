@@ -187,6 +187,8 @@ func (s *Statistics) fillReport(report *Report, recordCount noisySum, sums []noi
 			}, count, sums[firstMomentIndex], sums[secondMomentIndex])
 			summary.Deviation = variance.computeRoot()
 			report.standardization[column.Name] = newStandardization(summary.Mean.Value, variance, column.Range)
+		} else if column.isNumeric() {
+			report.standardization[column.Name] = column.AssumeStandardization()
 		}
 		report.Columns, sums = append(report.Columns, summary), sums[column.countValues():]
 	}

@@ -110,7 +110,7 @@ func computePooledStatistics(rows []heartRow) map[string]float64 {
 }
 
 // runCompleteQuery repeats a command until every eligible device is on time.
-func runCompleteQuery(e *clustertest.Exchange, arguments ...string) (result study.ResultRecord) {
+func runCompleteQuery(e *clustertest.Exchange, deviceCount uint64, arguments ...string) (result study.ResultRecord) {
 	e.WaitUntil("all eligible devices answer", func() bool {
 		stdout, stderr, err := clustertest.RunCommand(e.T, e.Directory, append(arguments, "heart", "--json")...)
 		if err != nil {
@@ -118,9 +118,9 @@ func runCompleteQuery(e *clustertest.Exchange, arguments ...string) (result stud
 			return false
 		}
 		require.NoError(e.T, json.Unmarshal(stdout, &result))
-		return result.ContributorCount >= 32
+		return result.ContributorCount >= deviceCount
 	})
-	require.EqualValues(e.T, 32, result.ContributorCount)
+	require.Equal(e.T, deviceCount, result.ContributorCount)
 	return result
 }
 
@@ -153,7 +153,7 @@ func TestStudyWithoutASampleRunsFromStatisticsToEvaluation(t *testing.T) {
 			if privacy != "none" {
 				limit = "--max-records=2"
 			}
-			statistics := runCompleteQuery(e, "study", "statistics", "--standardize", limit)
+			statistics := runCompleteQuery(e, 32, "study", "statistics", "--standardize", limit)
 			requireEstimates(t, computePooledStatistics(rows), statistics, privacy != "none")
 
 			runCommand("study", "resume", "heart")
@@ -162,7 +162,7 @@ func TestStudyWithoutASampleRunsFromStatisticsToEvaluation(t *testing.T) {
 				return err == nil
 			})
 			runCommand("study", "pause", "heart")
-			evaluation := runCompleteQuery(e, "study", "evaluate", limit)
+			evaluation := runCompleteQuery(e, 32, "study", "evaluate", limit)
 			modelPath, exportPath := filepath.Join(t.TempDir(), "model"), filepath.Join(t.TempDir(), "export")
 			require.Len(t, clustertest.RequireJSON[study.ModelRecord](t, e.Directory, "model", "get", "heart", "-o", modelPath).Manifest, 32)
 			requireEstimates(t, computePooledEvaluation(t, modelPath, rows), evaluation, privacy != "none")

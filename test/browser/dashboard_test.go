@@ -77,7 +77,7 @@ model: {architecture: logistic, preset: ecg_beats}`)
 	for index, member := range members {
 		selection, err := member.device.CheckIn(ctx, 1, member.mandateIndex)
 		require.NoError(t, err)
-		payload := make([]byte, 2*selection.ParameterCount)
+		payload := make([]byte, 2*selection.CountClippedValues())
 		if index == 4 {
 			payload = payload[2:]
 		}
@@ -107,7 +107,7 @@ model: {architecture: logistic, preset: ecg_beats}`)
 	require.Contains(t, state, `"selected":7`)
 	require.NotRegexp(t, `(?i)patient|mandate|key`, strings.NewReplacer(`"mandates":{"covering"`, "", `"excludedPatientCount"`, "").Replace(state))
 	origin, _, _ := strings.Cut(url, "/#")
-	for _, path := range []string{"/api/state", "/api/models/0"} {
+	for _, path := range []string{"/api/state", "/api/models/0", "/api/results/0"} {
 		response, err := http.Get(origin + path)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
@@ -130,11 +130,11 @@ func TestDashboardPlotsAndDownloadsVersions(t *testing.T) {
 	e.createStudy("blood-pressure", "Predicting high blood pressure", `terms: {purpose: research, currency: USD, description: Test., privacy: none}
 schedule: {round_duration: 2s, version_limit: 4}
 model:`+strings.Replace(model, "sample.csv", workingDirectory+"/"+dataPath, 1))
-	fleet := e.startProcess("fleet", "--study", "blood-pressure", "--data", dataPath, "--test-data", dataPath, "--dropout", "0.3")
+	fleet := e.startProcess("fleet", "--study", "blood-pressure", "--data", dataPath, "--test-data", dataPath, "--dropout", "0.3", "--wait")
 	p := openPage(t, e.startProcess("study", "dashboard", "blood-pressure", "--evaluation-data", dataPath).waitForOutput("Dashboard: "))
 
 	// The fleet scores the same version with the same data, in another process.
-	line := regexp.MustCompile(`included +(\d+) .* dropped out +(\d+) +macro F1 ([\d.]+)`).FindStringSubmatch(fleet.waitForOutput("version   4 "))
+	line := regexp.MustCompile(`included +(\d+) .* dropped out +(\d+) +clipped \d+% +macro F1 ([\d.]+)`).FindStringSubmatch(fleet.waitForOutput("version   4 "))
 	require.NotNil(t, line)
 	p.pressButtons("#metric-1")
 	p.waitUntil("[0, 1, 2, 3, 4].every((version) => document.querySelector('#evaluation svg')?.textContent.includes(`at version ${version}`))")
@@ -144,7 +144,7 @@ model:`+strings.Replace(model, "sample.csv", workingDirectory+"/"+dataPath, 1))
 	require.Contains(t, p.getText("#evaluation h2"), "macro F1")
 	difference := evaluateScript[float64](p, "parseFloat([...document.querySelectorAll('circle')].find((circle) => circle.textContent.endsWith('version 4')).textContent) - "+line[3])
 	require.InDelta(t, 0, difference, 0.0006)
-	require.Regexp(t, fmt.Sprintf(`Version 4\t\d+\t%s\t%s\t0\t`, line[1], line[2]), p.getText("#rounds"))
+	require.Regexp(t, fmt.Sprintf(`Version 4\ttraining\t\d+\t%s\t%s\t0\t\d+%%`, line[1], line[2]), p.getText("#rounds"))
 
 	expected := callLedger[version](e, "model", "get", "blood-pressure", "--version", "4", "--output", t.TempDir()+"/model.safetensors")
 	require.Contains(t, p.getText("#versions"), fmt.Sprintf("\t%d\t%s\t", expected.PinnedPosition, expected.ModelHash[:10]))
@@ -152,4 +152,11 @@ model:`+strings.Replace(model, "sample.csv", workingDirectory+"/"+dataPath, 1))
 	downloaded, err := os.ReadFile(p.waitForDownload("blood-pressure-v4.safetensors"))
 	require.NoError(t, err)
 	require.Equal(t, expected.ModelHash, fmt.Sprintf("%x", sha256.Sum256(downloaded)))
+
+	mean := regexp.MustCompile(`(\w+: mean) +(\S+)`).FindStringSubmatch(e.runCommand("study", "statistics", "blood-pressure"))
+	accuracy := regexp.MustCompile(`accuracy +(\S+)`).FindStringSubmatch(e.runCommand("study", "evaluate", "blood-pressure"))
+	p.waitForText("#results", "accuracy\t"+accuracy[1])
+	p.pressButtons("#result-5")
+	p.waitForText("#results", mean[1]+"\t"+mean[2])
+	p.checkLayout("dashboard-results")
 }

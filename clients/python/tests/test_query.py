@@ -56,7 +56,8 @@ def test_statistics_standardize_the_evaluation_of_a_flower_client(cluster, patie
     assert standardization == pytest.approx({"mean.x": 4, "scale.x": x["deviation"]["value"]})
 
     evaluation = run_query(cluster, study, participant, "evaluate", "--metric=mean")
-    assert [item["value"] for item in [evaluation["record_count"], *evaluation["metrics"]]] == [7, 3, 4]
+    estimates = [evaluation["record_count"], *evaluation["metrics"]]
+    assert [item["value"] for item in estimates] == pytest.approx([7, 3, 4], rel=1e-12)
 
 
 def test_private_payloads_follow_the_protocol(cluster, patient, monkeypatch):
@@ -85,6 +86,7 @@ def test_private_payloads_follow_the_protocol(cluster, patient, monkeypatch):
     [
         ("statistics/2", '"name": "x"', UnsupportedQueryError),
         ("statistics/1", '"name": "x", "log": true', UnsupportedQueryError),
+        ("statistics/1", '"name": "x", "min": 1', UnsupportedQueryError),
         ("statistics/1", '"name": "hiv_status"', NotPermittedError),
     ],
 )

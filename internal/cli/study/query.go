@@ -109,7 +109,8 @@ func runQuery(
 	if index < 0 {
 		return nil, fmt.Errorf("no round has the query at position %d", position)
 	} else if round := rounds[index]; round.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
-		return nil, fmt.Errorf("round %d was aborted, at no cost: %s", round.GetNumber(), round.GetAbortReason())
+		return nil, fmt.Errorf("round %d was aborted, at no cost, after selecting %d devices: %s",
+			round.GetNumber(), round.GetCounts().GetSelected(), round.GetAbortReason())
 	}
 	return rounds[index], nil
 }

@@ -22,9 +22,9 @@ func (s *Spec) ListStatisticsColumns() []query.Column {
 	return columns
 }
 
-// assumeRange is the inverse of assumeStandardization, rounded outward.
+// assumeRange is the inverse of Range.AssumeStandardization, rounded outward.
 func (c Column) assumeRange() query.Range {
-	mean, radius := float64(c.Mean), float64(c.Scale)*rangeDeviationCount/2
+	mean, radius := float64(c.Mean), float64(c.Scale)*query.RangeDeviationCount/2
 	unit := math.Pow(10, math.Floor(math.Log10(radius)))
 	return query.Range{Min: unit * math.Floor((mean-radius)/unit), Max: unit * math.Ceil((mean+radius)/unit)}
 }

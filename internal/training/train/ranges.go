@@ -11,9 +11,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/model/query"
 )
 
-// rangeDeviationCount is the assumed width of a declared range, in standard deviations.
-const rangeDeviationCount = 6
-
 // describeWithoutSample sets the columns of spec from the keys ranges, categories and label.
 func (d Definition) describeWithoutSample(spec *Spec) error {
 	if err := d.resolveThreshold(spec); err != nil {
@@ -43,7 +40,7 @@ func (d Definition) describeWithoutSample(spec *Spec) error {
 		if count := len(spec.Categories[feature.Name]); count > 0 {
 			spec.Features[i].Mean, spec.Features[i].Scale = 1/float32(count), 0.5
 		} else {
-			spec.Features[i].assumeStandardization(spec.Ranges[feature.Name])
+			spec.Features[i].setStandardization(spec.Ranges[feature.Name].AssumeStandardization())
 		}
 	}
 	return nil
@@ -58,13 +55,9 @@ func (d Definition) describeDeclaredLabel(spec *Spec) (err error) {
 	case !hasRange || d.Task == taskClassification:
 		err = errors.New("without sample_data, the label needs classes, a threshold such as \"num > 0\", or for regression an entry under ranges")
 	default:
-		spec.Label.assumeStandardization(bounds)
+		spec.Label.setStandardization(bounds.AssumeStandardization())
 	}
 	return err
-}
-
-func (c *Column) assumeStandardization(bounds query.Range) {
-	c.Mean, c.Scale = float32((bounds.Min+bounds.Max)/2), float32((bounds.Max-bounds.Min)/rangeDeviationCount)
 }
 
 // resolveRanges returns the range of each column that a name or pattern under ranges selects.

@@ -15,7 +15,7 @@ func (s *Spec) applyStandardization(metadata map[string]string) error {
 	}
 	updateColumn := func(column *Column) {
 		if found, ok := standardization[column.Name]; ok && len(s.listCategories(column.Name)) == 0 {
-			column.Mean, column.Scale = float32(found.Mean), float32(found.Scale)
+			column.setStandardization(found)
 		}
 	}
 	for i := range s.Features {
@@ -23,6 +23,10 @@ func (s *Spec) applyStandardization(metadata map[string]string) error {
 	}
 	updateColumn(&s.Label)
 	return nil
+}
+
+func (c *Column) setStandardization(standardization query.Standardization) {
+	c.Mean, c.Scale = float32(standardization.Mean), float32(standardization.Scale)
 }
 
 // EmbedStandardization returns a version's file whose stored Spec equals that of ParseSpec, for programs that read

@@ -113,9 +113,8 @@ class MandateSigner:
         fields += struct.pack(">III", assignment.terms_version, self.mandate_index, weight)
         if assignment.api_version > 1:
             fields += bytes([scale_exponent])
-        signature = self._sign_fields(
-            f"fedfence/update/{assignment.api_version}", fields + hashlib.sha256(payload).digest()
-        )
+        tag = f"query/{assignment.query_kind}" if assignment.query_kind else f"update/{assignment.api_version}"
+        signature = self._sign_fields(f"fedfence/{tag}", fields + hashlib.sha256(payload).digest())
         return fields + encode_prefixed(self.key.public_key) + assignment.ticket + signature + payload
 
     def _sign_fields(self, tag: str, fields: bytes) -> bytes:

@@ -28,6 +28,9 @@ class Variable:
     min: float = 0
     max: float = 0
 
+    def is_valid(self) -> bool:
+        return isinstance(self.name, str) and 0 < self.max - self.min < math.inf
+
     def clamp_value(self, value: float) -> float:
         return max(self.min, min(value, self.max))
 
@@ -39,6 +42,11 @@ class Variable:
 class Column(Variable):
     bins: int = 0
     categories: Sequence[str] = ()
+
+    def is_valid(self) -> bool:
+        if self.categories:
+            return all(isinstance(text, str) for text in (self.name, *self.categories))
+        return super().is_valid() and isinstance(self.bins, int) and self.bins >= 0
 
     def count_values(self) -> int:
         return _FIRST_CATEGORY_INDEX + len(self.categories) if self.categories else _FIRST_BIN_INDEX + self.bins
@@ -119,6 +127,9 @@ def parse_query(kind: str, definition: bytes | str, value_count: int) -> Statist
             query = Evaluation([Variable(**metric) for metric in fields.pop("metrics")], **fields)
         else:
             raise UnsupportedQueryError(f"query has the kind {kind!r}, expected {STATISTICS_KIND} or {EVALUATION_KIND}")
+        variables = query.columns if isinstance(query, Statistics) else query.metrics
+        if not (variables and all(variable.is_valid() for variable in variables) and query.max_records >= 0):
+            raise UnsupportedQueryError("query definition has no column or metric, or an invalid value")
         if query.count_values() != value_count:
             raise UnsupportedQueryError(f"query definition has {query.count_values()} values, expected {value_count}")
     except (AttributeError, KeyError, TypeError, ValueError) as error:

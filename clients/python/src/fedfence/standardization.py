@@ -12,7 +12,7 @@ from fedfence.query import FIRST_MOMENT_INDEX, MISSING_INDEX, SECOND_MOMENT_INDE
 
 _METADATA_KEY = "fedfence.persistent_result"
 _MARGIN_DEVIATIONS = 1.96
-_MIN_RELATIVE_SCALE = 1e-6
+_MIN_SCALE, _ASSUMED_SCALE = 1e-6, 1 / 3
 
 
 def load_standardization(path: FilePath) -> dict[str, float]:
@@ -30,19 +30,20 @@ def parse_standardization(metadata: Mapping[str, str]) -> dict[str, float]:
         query = parse_query(result["kind"], json.dumps(result["definition"]), len(result["sums"]))
         for column in query.columns if isinstance(query, Statistics) else ():
             sums = result["sums"][offset : (offset := offset + column.count_values())]
-            count, radius = result["sums"][0] - sums[MISSING_INDEX], (column.max - column.min) / 2
-            if not column.categories and count > _MARGIN_DEVIATIONS * math.sqrt(2) * result["noise_deviation"]:
-                first, second = sums[FIRST_MOMENT_INDEX] / count, sums[SECOND_MOMENT_INDEX] / count
-                mean = column.min + radius * (first + 1)
-                standardization[f"mean.{column.name}"] = column.clamp_value(mean) if result["noise_deviation"] else mean
-                scale = _estimate_scale(first, second, result["noise_deviation"] / count)
+            if not column.categories:
+                mean, scale = _estimate_normalized(sums, result["sums"][0], result["noise_deviation"])
+                radius = (column.max - column.min) / 2
+                standardization[f"mean.{column.name}"] = column.min + radius * (mean + 1)
                 standardization[f"scale.{column.name}"] = radius * scale
     return standardization
 
 
-def _estimate_scale(first_moment: float, second_moment: float, noise_deviation: float) -> float:
-    """Take a variance of at least its standard error, so that noise cannot inflate an input."""
-    square = first_moment**2
-    standard_error = noise_deviation * math.sqrt(1 / 4 + 4 * square + 2 * (second_moment / 2 - 2 * square) ** 2)
-    scale = math.sqrt(max((second_moment + 1) / 2 - square, standard_error))
-    return scale if scale >= _MIN_RELATIVE_SCALE else 1
+def _estimate_normalized(sums: list[float], record_count: float, noise_deviation: float) -> tuple[float, float]:
+    """Return the mean and the scale of a column whose range is mapped to [-1, 1]."""
+    if (count := record_count - sums[MISSING_INDEX]) <= _MARGIN_DEVIATIONS * math.sqrt(2) * noise_deviation:
+        return 0, _ASSUMED_SCALE
+    mean, second_moment = sums[FIRST_MOMENT_INDEX] / count, sums[SECOND_MOMENT_INDEX] / count
+    # The variance is at least its standard error, so that noise cannot inflate an input.
+    error = noise_deviation / count * math.sqrt(1 / 4 + 4 * mean**2 + 2 * (second_moment / 2 - 2 * mean**2) ** 2)
+    scale = math.sqrt(max((second_moment + 1) / 2 - mean**2, error))
+    return max(-1, min(mean, 1)) if noise_deviation else mean, scale if scale >= _MIN_SCALE else _ASSUMED_SCALE

@@ -2,6 +2,7 @@
 
 import { Pager } from './pager.js';
 import { createPlot, formatMetric } from './plot.js';
+import { renderResults } from './results.js';
 import { formatCount, renderEndedRounds, renderLiveRound } from './rounds.js';
 import { decodeBase64, encodeHex } from './shared/bytes.js';
 import { createButton, createElement, createTable, createUserText, renderInto, saveFile, sleep } from './shared/dom.js';
@@ -122,9 +123,10 @@ function updateLayoutLock() {
   return isLocked;
 }
 
-function renderState({ progress, evaluation, endedRoundCount, versions: { versions }, rounds: { rounds } }, keepsRows) {
+function renderState({ progress, evaluation, queries, endedRoundCount, versions: { versions }, rounds: { rounds } }, keepsRows) {
   renderProgress(progress);
   renderEvaluation(evaluation);
+  renderResults(queries, async (version) => (await fetchAuthorized(`/api/results/${version}`)).json());
   if (!keepsRows) {
     renderVersions(progress.study, versions);
     renderEndedRounds(rounds);

@@ -1,0 +1,33 @@
+# Statistics and evaluation as rounds
+
+## Problem
+
+A researcher could not count eligible patients, needed real rows for `sample_data`, and could score a model only on data of her own.
+
+## Design
+
+A query is a kind, an opaque definition and a vector length. Its round reuses the two encodings of updates: six digits per value without
+privacy, and a vector within the clip norm with it. Aggregators, the fence, charges and pay therefore needed no second path.
+
+| Question | Chosen | Rejected, without being built |
+| --- | --- | --- |
+| Where is the result? | In the metadata of the version's file. | In `Publish`: a rejected entry would keep a sum with a revoked patient in the Raft log. In a file of its own: the head would no longer be the parent of the next round. |
+| How does a device that ignores the kind fail? | The kind is in the signature's tag. The first Python client forgot it, and every upload was refused. | By payload length, which can coincide. |
+| How do statistics reach training? | A persistent result stays in the metadata. | A command that replaces the model: a second way to extend the chain. |
+| Does a paused study answer? | Yes. Feasibility precedes training, and evaluation follows the version limit. | |
+| Which rows are held out? | By line number, with the golden ratio. | By a hash of the values: with few distinct rows, whole patterns and their labels would be held out. |
+
+Two choices lower the noise, by arithmetic. The second moment is sent as `2z² - 1`, which halves the error of a variance at the same
+norm. A column counts its missing values and not its present ones, so a numeric column has a squared norm of 2 and not 3.
+
+## Results
+
+47 PyTorch devices on a synthetic table with the columns of the heart disease data, and 869 eligible rows, without privacy:
+
+| | Federated | pandas and PyTorch, pooled |
+| --- | --- | --- |
+| Mean and deviation of `chol` | 239.86804, 54.94215 | 239.86804, 54.94215 |
+| Held-out rows, loss, accuracy | 173, 0.5247, 0.7514 | 173, 0.5247, 0.7514 |
+
+At ε = 4, 869 patients and nine columns gave a mean age of 55.8 ± 2.4 (pooled: 54.5), but a deviation of `chol` of 0 ± 70. A scale is
+therefore at least the root of its variance's standard error. A column with too few records first had no keys in `config`, which would have stopped `fit`. It now gets those of its range.
