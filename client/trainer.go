@@ -160,11 +160,12 @@ func newTraining[F any](trainer Trainer[F], selection *Selection) computation[F]
 		case len(update.Delta) != int(selection.ParameterCount):
 			return nil, fmt.Errorf("trainer returned a delta of %d values, expected %d", len(update.Delta), selection.ParameterCount)
 		}
-		return selection.encodeUpdate(model, update)
+		return selection.EncodeUpdate(model, update)
 	}
 }
 
-func (s *Selection) encodeUpdate(model *tensor.Model, update Update) (upload *protocol.Upload, err error) {
+// EncodeUpdate clips and quantizes an update of the assigned model, and returns its unsigned upload.
+func (s *Selection) EncodeUpdate(model *tensor.Model, update Update) (upload *protocol.Upload, err error) {
 	upload = s.NewUpload(max(1, min(update.Weight, s.MaxWeight)), nil)
 	if s.HasClippingIndicator {
 		upload.Payload, err = model.EncodeUpdateWithIndicator(update.Delta, s.ClipNorm)
