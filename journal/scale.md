@@ -105,3 +105,15 @@ A repetition of `commons.json` on 3 × 4 cores, per-device, was stopped at 240 s
 `commons_short.json` has the Commons' 2 million patients and rates, with 45 s rounds. A rehearsal with 200 generator processes on four machines found the refused
 batches above. The run had 3 replicas, 4 aggregators and a checker on 8-core machines, and 992 generators of one core, at `ed23806`. It had no
 violation, and missed the revocation p99 with 123 ms. That was not profiled. The replicas averaged under one core, and the rehearsal had 92 ms.
+
+## Rehearsals with gateways and appointments
+
+Both have 2 million patients at ten times the Commons' rates, per-device, for 100 s, with 3 voters of 8 cores and 32 aggregators of 2.
+
+| Rehearsal | Commit | Result |
+| --- | --- | --- |
+| Devices alone: 4.2 million selections, 96 generators | `4f95e18` | Passed. Full cohorts, publish p99 229 ms, 0.75 cores per aggregator |
+| Storm alone: 17,000 revocations and 5,000 audits a second, 10 gateways of 4 cores, 32 generators, leader killed | `c17b121` | Collapsed, without an unplanned election. The generators were 60% busy before any retry, ran out of ports, and never recovered |
+
+Before the kill, a gateway used 3 cores, a follower 3.2 and the leader 4.8. A fifth of each was compaction. About half of the audits overflowed from the gateways to the voters.
+The leader spent a quarter of its time decoding each record once per aggregator; all consent streams now share one decoding.
