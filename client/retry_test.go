@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -10,9 +11,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/client"
@@ -91,6 +94,33 @@ func TestWriteBacksOffFromReplicasThatShedQueuedConnections(t *testing.T) {
 	writes.Wait()
 	require.Greater(t, dialCount.Load(), int64(2*writeCount), "each replica is tried before the backoff")
 	require.Less(t, dialCount.Load(), int64(7*writeCount), "without backoff, each write makes 11 attempts")
+}
+
+func TestWriteOpensAtMostThreeAttemptsAmongManyGateways(t *testing.T) {
+	cluster := *startMockExchange(t).cluster
+	for index := range 10 {
+		cluster.Gateways = append(cluster.Gateways, protocol.Server{Name: fmt.Sprint("gateway-", index), Address: fmt.Sprint("127.0.0.1:", 1+index)})
+	}
+	// The servers either stay silent, or shed each connection after 400 ms.
+	for closeDelay, maxDialCount := range map[time.Duration]int64{time.Hour: 600, 400 * time.Millisecond: 70} {
+		synctest.Test(t, func(t *testing.T) {
+			var dialCount, openCount atomic.Int64
+			c, err := client.New(&cluster, client.Options{Dial: func(context.Context, string, string) (net.Conn, error) {
+				dialCount.Add(1)
+				assert.LessOrEqual(t, openCount.Add(1), int64(3))
+				local, remote := net.Pipe()
+				time.AfterFunc(closeDelay, func() { _ = remote.Close() })
+				return local, nil
+			}, Observer: func(client.Attempt) { openCount.Add(-1) }})
+			require.NoError(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+			defer cancel()
+			_, err = c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy)
+			require.Error(t, err)
+			require.Less(t, dialCount.Load(), maxDialCount)
+			require.Greater(t, dialCount.Load(), int64(13), "every server is tried")
+		})
+	}
 }
 
 func requireSeparateAttemptsPerServer(t *testing.T, attempts []client.Attempt) {

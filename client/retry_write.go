@@ -6,13 +6,16 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
 var errAttemptSuperseded = fmt.Errorf("another replica answered first: %w", context.Canceled)
 
-const unreachableCount = math.MaxInt
+const (
+	// maxOpenAttemptCount keeps a backlog's connections from growing with the number of gateways.
+	maxOpenAttemptCount = 3
+	unreachableCount    = math.MaxInt
+)
 
 // openAttempts are the overlapping attempts of a consent write, at most one per replica.
 type openAttempts struct {
@@ -84,7 +87,8 @@ func (r *retryState) runOverlappingAttempts(parent context.Context) error {
 
 // startAttempt does nothing if the call has ended, or if no replica or attempt is left.
 func (o *openAttempts) startAttempt(ctx context.Context) {
-	if ctx.Err() != nil || o.openCount == len(o.servers) || (o.pinned && o.openCount > 0) || (o.maxAttempts > 0 && o.attemptCount == o.maxAttempts) {
+	isFull := o.openCount == min(len(o.servers), maxOpenAttemptCount) || o.pinned && o.openCount > 0
+	if ctx.Err() != nil || isFull || (o.maxAttempts > 0 && o.attemptCount == o.maxAttempts) {
 		return
 	}
 	index := o.selectNextServer()
@@ -116,9 +120,18 @@ func (o *openAttempts) computeWriteDelay(failed Attempt) time.Duration {
 	return o.computeDelay(failed)
 }
 
-// getCongestionLevel is 0 unless every reachable replica is overloaded.
+// getCongestionLevel is 0 unless maxOpenAttemptCount replicas, or all reachable ones, are overloaded.
 func (o *openAttempts) getCongestionLevel() int {
-	return slices.Min(o.congestionCounts) % unreachableCount
+	var reachableCount, overloadedCount, failureCount int
+	for _, count := range o.congestionCounts {
+		if count != unreachableCount {
+			reachableCount, overloadedCount, failureCount = reachableCount+1, overloadedCount+min(count, 1), failureCount+count
+		}
+	}
+	if requiredCount := max(1, min(reachableCount, maxOpenAttemptCount)); overloadedCount >= requiredCount {
+		return failureCount / requiredCount
+	}
+	return 0
 }
 
 // computeCongestionDelay backs off exponentially. With an attempt per second from every

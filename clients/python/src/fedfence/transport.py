@@ -21,6 +21,8 @@ _FIRST_RETRY_BOUND_SECONDS = 0.5
 _MAX_DOUBLING_COUNT = 5
 # Multiples of the attempt timeout after which a consent write tries another replica, and replaces an attempt.
 _SLOW_WRITE_FACTOR = 0.75
+# A backlog's connections must not grow with the number of gateways.
+_MAX_OPEN_ATTEMPT_COUNT = 3
 _WRITE_TIMEOUT_FACTOR = 3.5
 # How long calls avoid starting at a server that gave no answer.
 _SERVER_COOLDOWN_SECONDS = 2.0
@@ -124,7 +126,8 @@ class ServerGroup:
             while (now := time.monotonic()) < deadline:
                 start_time = min(retry_time, attempts[-1].progress_time + slow_seconds) if attempts else retry_time
                 start_time = max(start_time, backoff_time)
-                if idle_servers and now >= start_time:
+                can_start = bool(idle_servers) and len(attempts) < _MAX_OPEN_ATTEMPT_COUNT
+                if can_start and now >= start_time:
                     connection, retry_time = Connection(self._link, idle_servers.pop(0)), math.inf
                     # Only one attempt has a longer timeout, so that the write resumes soon after an outage.
                     is_extended = all(other.timeout_seconds == timeout_seconds for other in attempts)
@@ -134,7 +137,7 @@ class ServerGroup:
                     threading.Thread(target=run_attempt, args=[connection], daemon=True).start()
                     continue
                 try:
-                    wake_time = min(deadline, start_time if idle_servers else now + timeout_seconds)
+                    wake_time = min(deadline, start_time if can_start else now + timeout_seconds)
                     connection, result = results.get(timeout=wake_time - now)
                 except queue.Empty:
                     continue
@@ -151,7 +154,7 @@ class ServerGroup:
                 count = congestion_counts.pop(connection.server, 0)
                 if connection.is_congested or connection.has_connected:
                     congestion_counts[connection.server] = count + 1 if connection.is_congested else 0
-                level = min(congestion_counts.values(), default=0)
+                level = _compute_congestion_level(list(congestion_counts.values()))
                 backoff_time = time.monotonic() + random.uniform(0, _double_duration(1, 2 * level)) if level else 0.0
         finally:
             for connection in attempts:
@@ -175,6 +178,12 @@ class ServerGroup:
             delay_seconds = 0
         errors[server], self._avoid_until[server] = f"{type(error).__name__}: {error}", now + _SERVER_COOLDOWN_SECONDS
         return now + delay_seconds
+
+
+def _compute_congestion_level(failure_counts: list[int]) -> int:
+    """Return 0 unless `_MAX_OPEN_ATTEMPT_COUNT` of the reachable servers, or all of them, are overloaded."""
+    required_count = max(1, min(len(failure_counts), _MAX_OPEN_ATTEMPT_COUNT))
+    return sum(failure_counts) // required_count if sum(map(bool, failure_counts)) >= required_count else 0
 
 
 def _build_unavailable_error(errors: dict[Server, str]) -> UnavailableError:
