@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -17,6 +19,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -115,7 +118,7 @@ func TestRevocationOfEachKindOfNodeUnderLoadEndsNoMandate(t *testing.T) {
 }
 
 func TestPeersRefuseARevokedNodeAlsoOnOpenConnections(t *testing.T) {
-	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 2, GatewayCount: 1})
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 2})
 	revoked, ledgerURL := e.loadNode("aggregator-1"), "https://"+e.Description.Ledgers[0].Address
 	rounds := fedfencev1connect.NewRoundServiceClient(revoked.NewPeerClient(pki.RoleLedger), ledgerURL)
 	peer := fedfencev1connect.NewAggregatorServiceClient(revoked.NewPeerClient(pki.RoleAggregator), "https://"+e.loadNode("aggregator-0").PeerAddress)
@@ -139,9 +142,25 @@ func TestPeersRefuseARevokedNodeAlsoOnOpenConnections(t *testing.T) {
 		require.Error(t, ledgerErr)
 		require.Error(t, aggregatorErr)
 	}
+}
 
-	// The running gateway loses its Raft connections, so it can neither follow the log nor join again.
+func TestRevokedGatewayLosesItsRaftConnectionsAndCannotJoin(t *testing.T) {
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1, GatewayCount: 1})
+	var raft *tls.Conn
+	var err error
+	e.WaitUntil("the replica accepts a Raft connection", func() bool {
+		raft, err = e.loadNode("gateway-0").DialPeer(e.Context, pki.RoleLedger, e.Description.Ledgers[0].Address, replica.ALPN)
+		return err == nil
+	})
+	defer raft.Close()
+	// The kind of an envelope connection, and the length of an envelope whose bytes keep it from being idle.
+	_, err = raft.Write(binary.AppendUvarint([]byte{1}, 1<<20))
+	require.NoError(t, err)
 	e.revokeNode("gateway-0")
+	e.WaitUntil("the Raft connection ends", func() bool {
+		_, err := raft.Write([]byte{0})
+		return err != nil
+	})
 	e.waitForMetric("gateway-0", "fedfence_ledger_has_quorum 0")
 	require.Len(t, clustertest.RequireJSON[[]any](t, e.Directory, "member", "list"), 1)
 	require.NotEqual(t, e.loadNode("ledger-0").GetSecrets().Value, e.loadNode("gateway-0").GetSecrets().Value)
