@@ -155,7 +155,7 @@ func TestEndedRoundKeepsNothingAndRefusesReplays(t *testing.T) {
 	upload := f.newUpload(0, 1, 5)
 	require.Nil(t, f.sendUpload(upload))
 	require.True(t, f.HoldsUpdates())
-	f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{f.newStudy(2, fedfencev1.RoundState_ROUND_STATE_OPEN)}})
+	f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{f.newStudy(2)}})
 	requireRefusal(t, protocol.CodeRoundClosed, f.sendUpload(upload))
 	require.False(t, f.HoldsUpdates())
 	_, err := f.CollectShare(&fedfencev1.CollectRequest{StudyId: 1, Round: 1})

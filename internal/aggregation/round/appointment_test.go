@@ -15,7 +15,7 @@ import (
 
 // openContendedRound advances to the start of a round whose cohort is a sixth of the patients.
 func (f *fixture) openContendedRound(number int64) {
-	study := f.newStudy(uint64(number), fedfencev1.RoundState_ROUND_STATE_OPEN)
+	study := f.newStudy(uint64(number))
 	round := study.GetLastRound()
 	round.OpenTimeMs, round.CloseTimeMs, round.OpenPosition = openTimeMs+(number-1)*durationMs, openTimeMs+number*durationMs, f.position+1
 	study.Config.CohortSize, study.Terms, study.Coordinator = 2, round.GetTerms(), "coordinator"

@@ -64,7 +64,7 @@ func newFixture(t require.TestingT, spillDirectory string, parameterCount int) *
 	f.Aggregator = New(Config{Cluster: cluster, View: view.New(), Retention: store, Environment: f})
 	message := &fedfencev1.FollowResponse{
 		Scopes:  []*fedfencev1.Scope{consent.ConvertScopeToProto(scope)},
-		Studies: []*fedfencev1.Study{f.newStudy(1, fedfencev1.RoundState_ROUND_STATE_OPEN)},
+		Studies: []*fedfencev1.Study{f.newStudy(1)},
 	}
 	for index := range uint32(mandateCount) {
 		key, err := protocol.NewPrivateKey([]protocol.Algorithm{protocol.Ed25519, protocol.P256}[index%2], [32]byte{1, byte(index)})
@@ -83,12 +83,12 @@ func newFixture(t require.TestingT, spillDirectory string, parameterCount int) *
 
 func newSmallFixture(tb testing.TB) *fixture { return newFixture(tb, tb.TempDir(), 4) }
 
-func (f *fixture) newStudy(round uint64, state fedfencev1.RoundState) *fedfencev1.Study {
+func (f *fixture) newStudy(round uint64) *fedfencev1.Study {
 	return &fedfencev1.Study{
 		Id: 1, State: fedfencev1.StudyState_STUDY_STATE_ACTIVE, ParameterCount: uint32(f.parameterCount),
 		Config: &fedfencev1.RoundConfig{DurationMs: durationMs, ClipNorm: 1, MaxWeight: maxWeight},
 		LastRound: &fedfencev1.Round{
-			StudyId: 1, Number: round, State: state, OpenPosition: 50, CloseTimeMs: openTimeMs + durationMs,
+			StudyId: 1, Number: round, State: fedfencev1.RoundState_ROUND_STATE_OPEN, OpenPosition: 50, CloseTimeMs: openTimeMs + durationMs,
 			Terms: &fedfencev1.Terms{Version: 1, Scope: consent.ConvertScopeToProto(scope)}, ParentModelHash: modelHash[:],
 		},
 	}

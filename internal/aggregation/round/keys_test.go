@@ -20,7 +20,7 @@ func TestRotationKeepsOnlyTheTicketsOfTheOpenRound(t *testing.T) {
 	_, refusal := f.sendCheckIn(&protocol.CheckIn{Study: 1, Key: f.keys[0].PublicKey(), Proof: token[:]})
 	requireRefusal(t, protocol.CodeBadSignature, refusal)
 
-	f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{f.newStudy(2, fedfencev1.RoundState_ROUND_STATE_OPEN)}})
+	f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{f.newStudy(2)}})
 	upload.Round, upload.Ticket = 2, laterTicket
 	requireRefusal(t, protocol.CodeBadTicket, f.sendUpload(upload))
 }

@@ -11,7 +11,7 @@ import (
 
 func TestProgressReportsAReducedCapacity(t *testing.T) {
 	f := newSmallFixture(t)
-	study := f.newStudy(1, fedfencev1.RoundState_ROUND_STATE_OPEN)
+	study := f.newStudy(1)
 	study.Config.CohortSize, study.Config.MinContributorCount = mandateCount, 1
 	study.Terms, study.LastRound.OpenTimeMs = study.GetLastRound().GetTerms(), openTimeMs
 	f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{study}})
