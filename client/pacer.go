@@ -81,7 +81,12 @@ func (p *Pacer) getRoundDuration() time.Duration {
 // MissAppointment moves the check-in to a random time within one round after now. It
 // keeps an appointment's offset, which is random too, but in the part of a round that selects.
 // A standby appointment moves likewise until the round of its fallback, so that absent devices do not deplete the standby.
+// A device without an appointment tries again within a quarter round, because it does not know when rounds select.
 func (p *Pacer) MissAppointment(now time.Time) {
+	if p.appointmentTime.IsZero() {
+		p.postponeCheckIn(now.Add(rand.N(p.getRoundDuration()/4) + 1))
+		return
+	}
 	if p.appointment.FallbackMs > 0 {
 		p.postponeToNextRound(now)
 		if p.checkInTime.Sub(p.appointmentTime)+p.getRoundDuration()/2 < convertMilliseconds(p.appointment.FallbackMs) {
@@ -131,7 +136,7 @@ func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex
 	call.isPaced = true
 	if p.appointment.RoundMs > 0 {
 		// A later attempt would find the round's selection over.
-		call.timeoutDeadline = time.Now().Add(p.getRoundDuration() / 4)
+		call.timeoutDeadline = time.Now().Add(p.getRoundDuration()/4 - minRetryDelay)
 	}
 	// A second use of the token would link two connections.
 	call.standby, p.appointment.StandbyToken = standbyOffer{p.appointment.StandbyToken, p.appointment.FallbackMs > 0}, nil
@@ -176,7 +181,7 @@ func (p *Pacer) CheckIn(ctx context.Context, device *Device, study, mandateIndex
 // an outage, every device that missed its turn would otherwise return in every round. The
 // wait stays below the appointment's own delay, so a small study loses no round.
 func (p *Pacer) backOffAfterFailure(now time.Time) {
-	p.MissAppointment(now)
+	p.abandonAppointment(now)
 	round := p.getRoundDuration()
 	bound := min(growTimeout(round, 2*p.failureCount), max(convertMilliseconds(p.appointment.DelayMs), round))
 	p.failureCount++

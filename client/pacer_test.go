@@ -68,6 +68,29 @@ func TestPacersSpreadOverOneRound(t *testing.T) {
 	require.WithinDuration(t, now, first.GetCheckInTime(now), 20*time.Millisecond)
 }
 
+func TestOfflineDeviceRepeatsItsStandbyUntilItsTurn(t *testing.T) {
+	var pacer client.Pacer
+	startTime := time.Now()
+	pacer.SetAppointment(protocol.Appointment{RoundMs: 10_000, FallbackMs: 28_000}, startTime)
+	now := startTime
+	for _, expectedSeconds := range []float64{10, 20, 28, 38} {
+		pacer.MissAppointment(now)
+		now = pacer.GetCheckInTime(now)
+		require.Equal(t, expectedSeconds, now.Sub(startTime).Seconds())
+	}
+}
+
+func TestNewDeviceOfASmallStudyTriesInEveryQuarterRound(t *testing.T) {
+	now := time.Now()
+	for range 100 {
+		var pacer client.Pacer
+		pacer.ScheduleStart(now, 5000, 40*time.Second)
+		require.WithinRange(t, pacer.GetCheckInTime(now), now, now.Add(10*time.Second))
+		pacer.MissAppointment(now)
+		require.WithinRange(t, pacer.GetCheckInTime(now), now, now.Add(10*time.Second))
+	}
+}
+
 func TestStudiesOfOneDeviceShareAConnection(t *testing.T) {
 	t.Parallel()
 	mock := startMockExchange(t)

@@ -70,7 +70,7 @@ func TestAlignedFirstAppointmentsFillTheFirstRoundAndItsStandby(t *testing.T) {
 	for range 40 {
 		durationMs, enrolledCount := 2000+random.Uint32N(300_000), 4400+random.IntN(40_000)
 		first := NewFirstAppointments(new(protocol.Cluster), 1, cohortSize, durationMs, enrolledCount)
-		first.StartTimeMs, first.AssumedLoad = random.Int64N(1<<41), idleLoad
+		first.StartTimeMs, first.AssumedLoad = random.Int64N(1<<41), 0.465
 		turnCount, standbyCount := 0, 0
 		for index := range uint32(enrolledCount) {
 			booking := first.getBooking(index, first.key.ComputeDraw(getDeviceID(index), 0))
@@ -81,6 +81,6 @@ func TestAlignedFirstAppointmentsFillTheFirstRoundAndItsStandby(t *testing.T) {
 			}
 		}
 		require.InEpsilon(t, cohortSize, turnCount, 0.15, "durationMs=%d enrolledCount=%d", durationMs, enrolledCount)
-		require.InEpsilon(t, cohortSize/usualFirstAttendance, turnCount+standbyCount, 0.06, "durationMs=%d enrolledCount=%d", durationMs, enrolledCount)
+		require.InEpsilon(t, cohortSize/first.AssumedLoad, turnCount+standbyCount, 0.06, "durationMs=%d enrolledCount=%d", durationMs, enrolledCount)
 	}
 }

@@ -41,7 +41,7 @@ func (s *Schedule) ReadChanges(cursor Cursor, maxCount int) ([]byte, Cursor) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	cursor = s.resolveCursor(cursor)
-	var records []byte
+	records := make([]byte, 0, RecordSize*min(s.countChanges(cursor), maxCount))
 	for ; cursor.Sequence < s.changes.getEnd() && len(records)/RecordSize < maxCount; cursor.Sequence++ {
 		patient := s.changes.patients[cursor.Sequence-s.changes.start]
 		records = AppendRecord(records, patient, s.entries[patient].Booking)
@@ -66,7 +66,10 @@ func (s *Schedule) resolveCursor(cursor Cursor) Cursor {
 func (s *Schedule) CountChanges(cursor Cursor) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	cursor = s.resolveCursor(cursor)
+	return s.countChanges(s.resolveCursor(cursor))
+}
+
+func (s *Schedule) countChanges(cursor Cursor) int {
 	return int(s.changes.getEnd()-cursor.Sequence) + int(cursor.UnreadCount)
 }
 

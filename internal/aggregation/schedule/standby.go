@@ -14,9 +14,9 @@ const (
 	// absenceStandbyCount times the fraction of absent devices is added to that, for cohorts of a few devices.
 	absenceStandbyCount = 16
 
-	// Attendance is unknown before a study's first round. Its standby suffices for usualFirstAttendance, and for
-	// minFirstAttendance if all studies' connections then stay below idleLoad of assumedConnectionRate.
-	usualFirstAttendance, minFirstAttendance, idleLoad = 1 / 2.15, 0.1, 0.25
+	// Attendance is unknown before a study's first round. Its standby suffices for firstAttendanceFactor
+	// times the square root of the assumed load, or for minFirstAttendance on idle aggregators.
+	firstAttendanceFactor, minFirstAttendance = 0.8, 0.1
 
 	// Standby appointments lie in this part of a window. In a small cohort, patients whose turn is not in
 	// the next round come after distantStandbyStart, which keeps the order of the queue.
@@ -71,10 +71,9 @@ func (p Plan) getStandbyLimit(slot int, attendance, attrition float64) int {
 	cohortSize := float64(p.CohortSize)
 	limit := (p.getSpareCount(attrition) + absenceStandbyCount*(1-attendance)) / attendance
 	if p.Round == 0 && slot == 1 {
+		invitedCount := (cohortSize + limit) / max(firstAttendanceFactor*math.Sqrt(p.AssumedLoad), minFirstAttendance)
 		// Standby devices get only the connections that the cohorts leave unused.
-		usualFactor := min(1/usualFirstAttendance, 1/p.AssumedLoad)
-		idleFactor := min((1+limit/cohortSize)/minFirstAttendance, idleLoad/p.AssumedLoad)
-		limit = max(limit, (max(usualFactor, idleFactor)-1)*cohortSize)
+		limit = max(limit, min(invitedCount, cohortSize/p.AssumedLoad)-cohortSize)
 	}
 	return int(math.Round(limit))
 }

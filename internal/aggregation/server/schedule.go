@@ -14,15 +14,20 @@ import (
 )
 
 const (
-	syncPollInterval = 25 * time.Millisecond
-	syncTimeout      = 5 * time.Second
+	// A poll reads every study. With hundreds of them, it sleeps for syncPollIdleFactor times its own duration.
+	syncPollInterval, maxSyncPollInterval = 25 * time.Millisecond, 125 * time.Millisecond
+	syncPollIdleFactor                    = 100
+	syncTimeout                           = 5 * time.Second
 )
 
 // runBookingSync replicates appointments until ctx ends. No check-in waits for it.
 func (s *server) runBookingSync(ctx context.Context, tasks *errgroup.Group) {
 	bookingSync := s.aggregator.NewBookingSync(s.config.Name)
-	for timeutil.Sleep(ctx, syncPollInterval) == nil {
-		for _, call := range bookingSync.StartCalls() {
+	for interval := syncPollInterval; timeutil.Sleep(ctx, interval) == nil; {
+		startTime := time.Now()
+		calls := bookingSync.StartCalls()
+		interval = min(max(syncPollIdleFactor*time.Since(startTime), syncPollInterval), maxSyncPollInterval)
+		for _, call := range calls {
 			tasks.Go(func() error {
 				if err := bookingSync.FinishCall(call, s.sendSyncCall(ctx, call)); err != nil {
 					s.config.Logger.Warn("invalid bookings", "aggregator", call.Coordinator, "error", err)

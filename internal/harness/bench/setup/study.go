@@ -49,7 +49,8 @@ func formatStudyName(seed int64, study workload.Study) string {
 // chooseMinContributorCount lowers the default only for a study that is too
 // small to reach it reliably, as in a run with a small scale factor.
 func chooseMinContributorCount(w *workload.Workload, study workload.Study) uint32 {
-	expectedUploadCount := float64(min(study.CohortSize, study.EnrolledCount)) * (1 - w.DeviceBehavior.DropoutFraction)
+	onlineCount := float64(study.EnrolledCount) * w.DeviceBehavior.AvailabilityFraction
+	expectedUploadCount := min(float64(study.CohortSize), onlineCount) * (1 - w.DeviceBehavior.DropoutFraction)
 	return uint32(min(defaultMinContributorCount, max(1, expectedUploadCount/2)))
 }
 
