@@ -86,7 +86,7 @@ func (s *pageScan) scanFile(path string, offset int64) (scannedBytes int, err er
 }
 
 func (s *pageScan) addLine(line []byte) {
-	// Parsing costs 30 times as much as this search, and no valid filter has a character that JSON escapes.
+	// Parsing costs far more than this search, and no valid filter has a character that JSON escapes.
 	for _, text := range []string{s.request.GetPatientId(), s.request.GetReader(), s.request.GetResource()} {
 		if !s.followsDeletion && !bytes.Contains(line, []byte(text)) {
 			return
