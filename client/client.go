@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
@@ -110,8 +111,7 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 	options.AttemptTimeout = cmp.Or(options.AttemptTimeout, time.Second)
 	options.MaxPooledConnections = cmp.Or(options.MaxPooledConnections, 256)
 	if options.Dial == nil {
-		// Attempt timeouts detect dead peers, so TCP keep-alive would only add system calls.
-		options.Dial = (&net.Dialer{KeepAlive: -1, Control: netconn.ConfigureClientSocket}).DialContext
+		options.Dial = newDialer(options.Credential != nil).DialContext
 	}
 	if options.Now == nil {
 		options.Now = time.Now
@@ -142,6 +142,17 @@ func New(cluster *protocol.Cluster, options Options) (*Client, error) {
 	}
 	c.directory.loadServers()
 	return c, nil
+}
+
+func newDialer(hasCredential bool) *net.Dialer {
+	// Attempt timeouts detect dead peers, so TCP keep-alive would only add system calls.
+	dialer := &net.Dialer{KeepAlive: -1, Control: netconn.ConfigureClientSocket}
+	if hasCredential {
+		dialer.Control = func(network, address string, socket syscall.RawConn) error {
+			return errors.Join(netconn.ConfigureClientSocket(network, address, socket), netconn.MarkPriority(network, address, socket))
+		}
+	}
+	return dialer
 }
 
 // Cluster returns the description that New received. The caller must not modify it.

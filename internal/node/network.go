@@ -75,7 +75,7 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", destination)
+	socket, err := (&net.Dialer{Control: netconn.MarkPriority}).DialContext(ctx, "tcp", destination)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s at %s: %w", role, address, err)
 	}

@@ -28,12 +28,7 @@ func (l *loop) getFreeSlotCount() int {
 
 // acceptConnections starts at most limit sessions, and returns their number.
 func (l *loop) acceptConnections(limit int) (count int) {
-	info, err := unix.GetsockoptTCPInfo(l.listener, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	// For a listener this field holds the queue's length.
-	backlog, freeSlotCount := int(info.Unacked), l.getFreeSlotCount()
+	backlog, freeSlotCount := l.readBacklog(), l.getFreeSlotCount()
 	l.meter.load.AcceptQueueLength = max(l.meter.load.AcceptQueueLength, backlog)
 	l.missingSlotCount = max(l.missingSlotCount, backlog-freeSlotCount)
 	mayBeAbandoned := backlog > shortBacklogPerCore*l.coreCount
@@ -51,6 +46,15 @@ func (l *loop) acceptConnections(limit int) (count int) {
 		}
 	}
 	return count
+}
+
+// readBacklog returns the length of the listen queue.
+func (l *loop) readBacklog() int {
+	info, err := unix.GetsockoptTCPInfo(l.listener, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int(info.Unacked)
 }
 
 func (l *loop) acceptDescriptor() (int, unix.Errno) {

@@ -30,7 +30,9 @@ type pendingQueue struct {
 	ordinary, claimants []pendingConnection
 	// hasBacklog is set from an event of the listener until an accept finds it empty.
 	hasBacklog bool
-	firstBytes [4 << 10]byte
+	// dropsRequests is the state of netconn.DropOrdinaryRequests.
+	dropsRequests bool
+	firstBytes    [4 << 10]byte
 }
 
 type pendingConnection struct {
@@ -57,6 +59,7 @@ func (l *loop) getReserveCount() int { return max(2, l.config.MaxConnectionCount
 func (l *loop) admitConnections(limit int) int {
 	q := &l.pending
 	count := l.acceptPendingConnections(limit)
+	l.limitBacklog()
 	count += l.admitNewest(&q.claimants, true, (limit-count+1)/2)
 	count += l.admitNewest(&q.ordinary, false, limit-count)
 	count += l.admitNewest(&q.claimants, true, limit-count)
@@ -96,6 +99,15 @@ func (l *loop) acceptPendingConnections(limit int) (count int) {
 		}
 	}
 	return count
+}
+
+// limitBacklog keeps the listen queue short. A long one would delay claimants too, and a full one would drop them.
+func (l *loop) limitBacklog() {
+	q := &l.pending
+	if mustDrop := q.hasBacklog && (q.dropsRequests || l.readBacklog() > shortBacklogPerCore*l.coreCount); mustDrop != q.dropsRequests {
+		q.dropsRequests = mustDrop
+		_ = netconn.DropOrdinaryRequests(l.listener, mustDrop) // Without the filter, the queue fills.
+	}
 }
 
 func peekBytes(descriptor int, buffer []byte) []byte {

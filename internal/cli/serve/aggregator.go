@@ -3,7 +3,6 @@ package serve
 import (
 	"errors"
 	"fmt"
-	"net"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +35,7 @@ once the rounds that hold its updates have ended. A second signal stops it at on
 		if err != nil {
 			return fmt.Errorf("open device port: %w", err)
 		}
-		peerListener, err := net.Listen("tcp", config.PeerListenAddress)
+		peerListener, err := netconn.ListenTCP(cmd.Context(), config.PeerListenAddress)
 		if err != nil {
 			return errors.Join(fmt.Errorf("open peer port: %w", err), deviceListener.Close())
 		}
