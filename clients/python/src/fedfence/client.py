@@ -84,7 +84,8 @@ class Client:
 
         def build_group(role: str, credential: FilePath | None) -> ServerGroup:
             context = _build_tls_context(cluster["ca_certificate"], credential)
-            return ServerGroup(Link(role, self.directory, context), attempt_timeout_seconds)
+            link = Link(role, self.directory, context, has_credential=credential is not None)
+            return ServerGroup(link, attempt_timeout_seconds)
 
         with report_malformed(f"cluster file {cluster_file}"):
             cluster = read_json_file(Path(cluster_file))

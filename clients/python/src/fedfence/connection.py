@@ -5,9 +5,9 @@ import socket
 import ssl
 import threading
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
-from typing import cast
+from typing import Any, cast
 
 from fedfence.server_list import SERVER_LIST_HEADER, Server, ServerDirectory
 
@@ -16,6 +16,9 @@ _ROUND_TRIPS_PER_TIMEOUT = 3
 # 64 kbit/s, less a fifth for packet headers.
 _MIN_BYTES_PER_SECOND = 6400
 _MAX_RECORD_SIZE = 16 << 10
+# With these two marks, a client that has a credential passes the patients who wait at an overloaded replica.
+_CREDENTIAL_ALPN = "fedfence-node"
+_PRIORITY_HOP_LIMIT = 255
 
 
 class HandshakeDeclinedError(Exception):
@@ -29,6 +32,7 @@ class Link:
     role: str
     directory: ServerDirectory
     tls_context: ssl.SSLContext
+    has_credential: bool = False
     # By the count of revoked nodes when the connection began. Such a node could resume an earlier session.
     tls_sessions: dict[int, ssl.SSLSession] = field(default_factory=dict)
     # The longest step of the latest connection set-up.
@@ -38,14 +42,29 @@ class Link:
     def wrap_socket(self, tcp_socket: socket.socket, standby_token: bytes) -> ssl.SSLSocket:
         """Return a TLS socket before its handshake. It copies the context's ALPN names when it is created."""
         with self._alpn_lock:
+            credential_names = [_CREDENTIAL_ALPN] if self.has_credential else []
             standby_names = [f"standby/{standby_token.hex()}"] if standby_token else []
-            self.tls_context.set_alpn_protocols(["http/1.1", *standby_names])
+            self.tls_context.set_alpn_protocols(["http/1.1", *credential_names, *standby_names])
             return self.tls_context.wrap_socket(
                 tcp_socket,
                 server_hostname=f"{self.role}.fedfence.internal",
                 session=self.tls_sessions.get(len(self.directory.revoked.names)),
                 do_handshake_on_connect=False,
             )
+
+
+def _connect_socket(family: int, address: Any, timeout_seconds: float | None, has_priority: bool) -> socket.socket:
+    with ExitStack() as on_failure:
+        tcp_socket = on_failure.enter_context(socket.socket(family))
+        tcp_socket.settimeout(timeout_seconds)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if has_priority and family == socket.AF_INET6:
+            tcp_socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_UNICAST_HOPS, _PRIORITY_HOP_LIMIT)
+        elif has_priority:
+            tcp_socket.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, _PRIORITY_HOP_LIMIT)
+        tcp_socket.connect(address)
+        on_failure.pop_all()
+        return tcp_socket
 
 
 class Connection(http.client.HTTPConnection):
@@ -67,7 +86,7 @@ class Connection(http.client.HTTPConnection):
     def connect(self) -> None:
         link, start_time = self._link, time.monotonic()
         self.timeout, self._revoked_count = self._compute_timeout(0), len(link.directory.revoked.names)
-        super().connect()
+        self._open_socket()
         dial_time = self.progress_time = time.monotonic()
         link.round_trip_seconds = max(link.round_trip_seconds, dial_time - start_time)
         self.sock.settimeout(self._compute_timeout(0))
@@ -88,6 +107,17 @@ class Connection(http.client.HTTPConnection):
         self.has_connected = True
         self.progress_time = time.monotonic()
         link.round_trip_seconds = max(dial_time - start_time, self.progress_time - dial_time)
+
+    def _open_socket(self) -> None:
+        """Connect to the first reachable address. `socket.create_connection` cannot set options before it connects."""
+        addresses = socket.getaddrinfo(self.host, self.port, type=socket.SOCK_STREAM)
+        for index, (family, _, _, _, address) in enumerate(addresses):
+            try:
+                self.sock = _connect_socket(family, address, self.timeout, self._link.has_credential)
+                return
+            except OSError:
+                if index == len(addresses) - 1:
+                    raise
 
     def abort_request(self) -> None:
         """End the request of another thread, at the latest after its current step."""
