@@ -2,10 +2,12 @@ package statemachine
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -86,6 +88,9 @@ func (l *Ledger) ApplyEntry(entry Entry) ([]*fedfencev1.Result, error) {
 	return results, nil
 }
 
+// parseChunkSize commands are parsed on one goroutine. Parsing is the only part of a large entry that need not be serial.
+const parseChunkSize = 256
+
 // parseEntry returns a nil command, and its rejection, for each one that is invalid in every state.
 func (l *Ledger) parseEntry(entry Entry) ([]*command, []*fedfencev1.Result, error) {
 	if entry.ClusterVersion > MaxClusterVersion {
@@ -94,18 +99,30 @@ func (l *Ledger) parseEntry(entry Entry) ([]*command, []*fedfencev1.Result, erro
 	commands := make([]*command, len(entry.Commands))
 	results := make([]*fedfencev1.Result, len(entry.Commands))
 	isInitialVersion := max(entry.ClusterVersion, l.getHead().ClusterVersion) == initialClusterVersion
-	for i, message := range entry.Commands {
-		effective := message
-		if version, err := findFieldVersion(message); isInitialVersion && (err != nil || version > initialClusterVersion) {
-			effective = proto.CloneOf(message)
-			clearLaterFields(effective.ProtoReflect())
-		} else if err != nil {
-			return nil, nil, err
+	parseChunk := func(firstIndex int) (err error) {
+		for i := firstIndex; i < min(firstIndex+parseChunkSize, len(commands)) && err == nil; i++ {
+			results[i] = new(fedfencev1.Result)
+			commands[i], results[i].Rejection, err = l.parseLoggedCommand(entry.Commands[i], isInitialVersion)
 		}
-		results[i] = new(fedfencev1.Result)
-		commands[i], results[i].Rejection = (&command{Command: effective, recorded: message}).parseMessage(l.options.Cluster)
+		return err
 	}
-	return commands, results, nil
+	var otherChunks errgroup.Group
+	for firstIndex := parseChunkSize; firstIndex < len(commands); firstIndex += parseChunkSize {
+		otherChunks.Go(func() error { return parseChunk(firstIndex) })
+	}
+	return commands, results, cmp.Or(parseChunk(0), otherChunks.Wait())
+}
+
+func (l *Ledger) parseLoggedCommand(message *fedfencev1.Command, isInitialVersion bool) (*command, *fedfencev1.Rejection, error) {
+	effective := message
+	if version, err := findFieldVersion(message); isInitialVersion && (err != nil || version > initialClusterVersion) {
+		effective = proto.CloneOf(message)
+		clearLaterFields(effective.ProtoReflect())
+	} else if err != nil {
+		return nil, nil, err
+	}
+	parsed, rejection := (&command{Command: effective, recorded: message}).parseMessage(l.options.Cluster)
+	return parsed, rejection, nil
 }
 
 func beginTransaction(s *store, previous *head, entry Entry) *transaction {
