@@ -184,7 +184,7 @@ func (p *Participant[F]) participateInRound(ctx context.Context, mandate Mandate
 	ctx, cancelAtDeadline := context.WithDeadline(ctx, selection.GetDeadline())
 	defer cancelAtDeadline()
 	if terms.Privacy.IsPrivate() {
-		if err := p.chargeBudget(ctx, mandate, terms.Privacy); err != nil {
+		if err := p.chargeBudget(ctx, terms.Privacy); err != nil {
 			return outcome, err
 		}
 	}

@@ -52,7 +52,7 @@ func (p *Patient) getSpending(study uint32) (spending Spending, err error) {
 
 // chargeBudget counts a contribution before any data is read for it. It follows an
 // assignment, so every earlier round has ended, and the ledger's count is final.
-func (p *Participant[F]) chargeBudget(ctx context.Context, mandate Mandate, privacy protocol.Privacy) error {
+func (p *Participant[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) error {
 	spending, err := p.Patient.getSpending(p.Study)
 	if err != nil {
 		return err

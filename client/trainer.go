@@ -67,7 +67,9 @@ type computation[F any] func(context.Context, *TrainingTask[F], *tensor.Model) (
 // buildUpload returns the unsigned upload of a selection under terms that the mandate permits.
 // In a private study an error comes with an upload of zeros: otherwise a model
 // that fails only on certain records would reveal them through the manifest.
-func (p *Participant[F]) buildUpload(ctx context.Context, selection *Selection, terms *protocol.Terms, compute computation[F]) (*protocol.Upload, error) {
+func (p *Participant[F]) buildUpload(
+	ctx context.Context, selection *Selection, terms *protocol.Terms, compute computation[F],
+) (*protocol.Upload, error) {
 	// The computation of a private study can outlive this call, so it reads a copy of p.
 	deadline, snapshot := selection.GetDeadline(), *p
 	run := func(ctx context.Context) (*protocol.Upload, error) {

@@ -31,3 +31,18 @@ norm. A column counts its missing values and not its present ones, so a numeric 
 
 At ε = 4, 869 patients and nine columns gave a mean age of 55.8 ± 2.4 (pooled: 54.5), but a deviation of `chol` of 0 ± 70. A scale is
 therefore at least the root of its variance's standard error. A column with too few records first had no keys in `config`, which would have stopped `fit`. It now gets those of its range.
+
+Over 250 noise seeds, the margins of 24 figures covered the pooled value in 92 to 98% of the rounds, and 95% on average.
+
+A private logistic model on 700 of those rows, offline at the default budget. Each figure is the mean of 20 runs, on the other 220 rows:
+
+| Means and scales from | Accuracy | Loss |
+| --- | --- | --- |
+| The real rows, without a clipping indicator | 0.732 | 0.70 |
+| The real rows | 0.733 | 0.70 |
+| Plausible ranges, such as 100 to 500 for `chol` | 0.745 | 0.74 |
+| Those, and `--standardize` | 0.728 | 0.68 |
+| Wide ranges, such as 0 to 1,500 | 0.643 | 0.92 |
+| Those, and `--standardize` | 0.705 | 0.67 |
+
+The indicator costs nothing measurable. `--standardize` recovers most of what wide ranges lose. With good ranges it lowers the loss, and not the errors.

@@ -45,8 +45,9 @@ func parseResult(encoded string) (*Report, error) {
 		return nil, err
 	}
 	sums, scale := make([]noisySum, len(result.Sums)), definition.computeScale()
+	deviation := result.NoiseDeviation / scale
 	for i, sum := range result.Sums {
-		sums[i] = noisySum{float64(sum) / scale, math.Pow(result.NoiseDeviation/scale, 2)}
+		sums[i] = noisySum{float64(sum) / scale, deviation * deviation}
 	}
 	report := &Report{Kind: result.Kind, ContributorCount: result.ContributorCount, RecordLimit: definition.getRecordLimit()}
 	report.RecordCount = sums[0].estimateCount()

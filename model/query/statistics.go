@@ -3,7 +3,6 @@ package query
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -183,7 +182,8 @@ func (s *Statistics) fillReport(report *Report, recordCount noisySum, sums []noi
 		if column.isNumeric() && count.isSignificant() {
 			summary.Mean = column.estimateMean(sums[firstMomentIndex], count)
 			variance := propagateNoise(func(x []float64) float64 {
-				return math.Pow(column.getRadius(), 2) * ((x[2]/x[0]+1)/2 - math.Pow(x[1]/x[0], 2))
+				radius, mean, meanSquare := column.getRadius(), x[1]/x[0], (x[2]/x[0]+1)/2
+				return radius * radius * (meanSquare - mean*mean)
 			}, count, sums[firstMomentIndex], sums[secondMomentIndex])
 			summary.Deviation = variance.computeRoot()
 			report.standardization[column.Name] = newStandardization(summary.Mean.Value, variance, column.Range)

@@ -16,7 +16,9 @@ func ParseParent(file []byte) (*Parent, error) {
 }
 
 // ComputeChild returns the file of the round's version. query is nil in a training round, for which see Model.ApplyAggregate.
-func (p *Parent) ComputeChild(query *fedfencev1.Query, sum Sum, totalWeight uint64, format UpdateFormat, adam *fedfencev1.FedAdam) ([]byte, error) {
+func (p *Parent) ComputeChild(
+	query *fedfencev1.Query, sum Sum, totalWeight uint64, format UpdateFormat, adam *fedfencev1.FedAdam,
+) ([]byte, error) {
 	if query != nil {
 		return addQueryResult(p.file, query, sum, totalWeight, format.Charge)
 	}

@@ -89,7 +89,8 @@ func fetchResultRecord(ctx context.Context, exchange *client.Client, round *fedf
 }
 
 func (r ResultRecord) printText(writer io.Writer) {
-	fmt.Fprintf(writer, "Version %d: %s on %d devices, pinned at position %d.\n", r.Version, query.FormatKind(r.Kind), r.ContributorCount, r.PinnedPosition)
+	fmt.Fprintf(writer, "Version %d: %s on %d devices, pinned at position %d.\n",
+		r.Version, query.FormatKind(r.Kind), r.ContributorCount, r.PinnedPosition)
 	for _, note := range r.ListNotes() {
 		fmt.Fprintln(writer, note)
 	}

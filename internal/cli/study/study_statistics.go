@@ -105,7 +105,8 @@ func checkUntrained(ctx context.Context, exchange *client.Client, study *fedfenc
 	if err := cmp.Or(initialErr, headErr); err != nil {
 		return err
 	}
-	isRunning := study.GetState() == fedfencev1.StudyState_STUDY_STATE_ACTIVE || study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN
+	isRunning := study.GetState() == fedfencev1.StudyState_STUDY_STATE_ACTIVE ||
+		study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN
 	if isRunning || !slices.Equal(initial.Parameters, head.Parameters) {
 		return errors.New("--standardize must precede training: create the study with 'paused: true', " +
 			"or pause it, let its round end, and roll any training back to version 0")

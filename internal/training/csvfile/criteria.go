@@ -29,7 +29,7 @@ func (t *Table) SelectRows(criteria []protocol.Criterion) (*Table, error) {
 	}
 	decimalSeparator, err := t.FindDecimalSeparator(numberColumns)
 	if err != nil {
-		return nil, fmt.Errorf("eligibility criteria: %w", err)
+		return nil, err
 	}
 	selected := *t
 	selected.isSelected = func(row Row) bool {

@@ -112,7 +112,8 @@ func (d termsDefinition) buildCriteria(spec *train.Spec) (criteria []protocol.Cr
 		// A misspelled category would show only after patients have signed.
 		if spec != nil {
 			isValue := func(category string) bool { return protocol.AreCellsEqual(category, criterion.Value) }
-			if categories := spec.Categories[criterion.Column]; criterion.Operator == "=" && categories != nil && !slices.ContainsFunc(categories, isValue) {
+			categories := spec.Categories[criterion.Column]
+			if criterion.Operator == "=" && categories != nil && !slices.ContainsFunc(categories, isValue) {
 				return nil, fmt.Errorf("%q names none of the column's categories %.40q", criterion, categories)
 			}
 		}

@@ -1,19 +1,12 @@
 package train
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
-
-// maxCodeDeviation is the number of the sample's standard deviations below its
-// mean at which an undeclared -999 in a data file is refused.
-const maxCodeDeviation = 6
 
 // LoadSignedFile is LoadFile for a patient's device. signedColumns has the column
 // names of each data field in the signed terms. Whatever s holds, no other column
@@ -145,122 +138,4 @@ func findRecordStarts(source *csvfile.Table, lines []int) (starts []int, err err
 		return nil
 	})
 	return starts, err
-}
-
-// columnReader converts the cells of one column of a file to the values of a Table.
-type columnReader struct {
-	// Column has a Scale of 0 while the sample is read.
-	Column
-	cellIndex int
-	// categories are the classes of the label or the categories of a feature, and nil for numbers.
-	categories []string
-	// categoriesKey is the key of the study file that lists categories.
-	categoriesKey string
-	// missingValues is nil if the study declares none for the column.
-	missingValues []string
-	// threshold is Spec.LabelThreshold for the label.
-	threshold *protocol.Criterion
-}
-
-// newColumnReaders returns a reader for each of listTableColumns.
-func (s *Spec) newColumnReaders(source *csvfile.Table) ([]columnReader, error) {
-	columns := s.listTableColumns()
-	cellIndexes, err := source.FindColumns(listNames(columns))
-	if err != nil {
-		return nil, err
-	}
-	readers := make([]columnReader, len(columns))
-	for i, column := range columns {
-		readers[i] = columnReader{
-			Column: column, cellIndex: cellIndexes[i], missingValues: s.MissingValues[column.Name],
-			categories: s.Categories[column.Name], categoriesKey: "categories",
-		}
-	}
-	label := &readers[len(readers)-1]
-	label.categories, label.categoriesKey, label.threshold = s.Classes, "classes", s.LabelThreshold
-	return readers, nil
-}
-
-// forEachCell calls handle with the cell of each reader, row by row. columnIndex is an index of readers.
-func forEachCell(source *csvfile.Table, readers []columnReader, handle func(columnIndex int, cell string, line int) error) error {
-	return source.ForEachRow(func(row csvfile.Row) error {
-		for i := range readers {
-			cell, err := row.ReadCell(readers[i].cellIndex)
-			if err == nil {
-				err = handle(i, cell, row.Line)
-			}
-			if err != nil {
-				return fmt.Errorf("column %q: %w", readers[i].Name, err)
-			}
-		}
-		return nil
-	})
-}
-
-func listNumberColumns(readers []columnReader) []csvfile.NumberColumn {
-	var columns []csvfile.NumberColumn
-	for _, reader := range readers {
-		if len(reader.categories) == 0 || reader.hasNumericThreshold() {
-			magnitude := math.Abs(float64(reader.Mean)) + float64(reader.Scale)
-			columns = append(columns, csvfile.NumberColumn{Index: reader.cellIndex, Magnitude: magnitude, IsMissing: reader.isMissing})
-		}
-	}
-	return columns
-}
-
-func (r *columnReader) isMissing(cell string) bool {
-	return csvfile.IsMissing(cell) || len(r.missingValues) > 0 && slices.Contains(r.missingValues, normalizeClass(csvfile.ReplaceMinusSign(cell)))
-}
-
-func (r *columnReader) parseCell(cell, decimalSeparator string) (float32, error) {
-	if r.threshold != nil && !r.isMissing(cell) {
-		return r.compareCell(cell, decimalSeparator)
-	}
-	// A listed category such as NA takes precedence over the marker of a missing value.
-	if len(r.categories) > 0 {
-		if index := slices.Index(r.categories, normalizeClass(cell)); index >= 0 {
-			return float32(index), nil
-		}
-	}
-	if r.isMissing(cell) {
-		return float32(math.NaN()), nil
-	}
-	if len(r.categories) > 0 {
-		return 0, fmt.Errorf("%.40q is not one of the model's %s %.40q", cell, r.categoriesKey, r.categories[:min(len(r.categories), 20)])
-	}
-	return r.parseNumber(cell, decimalSeparator)
-}
-
-func (r *columnReader) hasNumericThreshold() bool {
-	return r.threshold != nil && csvfile.IsNumber(r.threshold.Value)
-}
-
-// compareCell returns the index in booleanCategories of whether cell meets the threshold.
-func (r *columnReader) compareCell(cell, decimalSeparator string) (float32, error) {
-	threshold := *r.threshold
-	if r.hasNumericThreshold() {
-		// Both numbers are rounded to float32, so that equal ones stay equal.
-		value, err := r.parseNumber(cell, decimalSeparator)
-		limit, limitErr := csvfile.ParseNumber(threshold.Value, csvfile.DecimalPoint)
-		if err := cmp.Or(err, limitErr); err != nil {
-			return 0, err
-		}
-		cell, threshold.Value = formatNumber(value), formatNumber(limit)
-	}
-	if threshold.MatchesCell(cell) {
-		return 1, nil
-	}
-	return 0, nil
-}
-
-// formatNumber returns the shortest decimal that rounds to value. That is the file's number, if it has at most 6 digits.
-func formatNumber(value float32) string { return strconv.FormatFloat(float64(value), 'g', -1, 32) }
-
-func (r *columnReader) parseNumber(cell, decimalSeparator string) (float32, error) {
-	value, err := csvfile.ParseNumber(cell, decimalSeparator)
-	isOutlier := r.Scale > 0 && value < min(0, r.Mean-maxCodeDeviation*r.Scale)
-	if isOutlier && r.missingValues == nil && missingCodePattern.MatchString(normalizeClass(cell)) {
-		return 0, fmt.Errorf("%.40q is far below the values of the sample, and may mark a missing value: leave the cell empty, or list it under missing_values", cell)
-	}
-	return value, err
 }

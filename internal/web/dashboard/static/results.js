@@ -26,7 +26,8 @@ export async function renderResults(queries, fetchResult) {
   renderInto('results',
     createElement('h2', {}, 'Statistics and evaluation on devices'),
     createElement('div', { class: 'row' }, queries.toReversed().map(({ version, kind }) => createButton(
-      `result-${version}`, '', `Version ${version}: ${kind}`, () => selectVersion(version), { 'aria-pressed': String(version === shownVersion) }))),
+      `result-${version}`, '', `Version ${version}: ${kind}`, () => selectVersion(version),
+      { 'aria-pressed': String(version === shownVersion) }))),
     shownVersion ? createResult(result ?? {}) : createElement('p', { class: 'muted' }, "Run 'fedfence study statistics' or 'study evaluate'."));
   if (!shownVersion || (result && (result.isLoading || result.rows))) return;
   resultsByVersion.set(shownVersion, { ...result, isLoading: true });
