@@ -96,8 +96,17 @@ func (s *Store) ReadModel(ctx context.Context, studyID uint32, version uint64) (
 	return data, model.version.GetModelHash(), nil
 }
 
-// fetchModel asks the object store last for a model that a round may wait for, and first for one that the peers delete.
+// fetchModel falls back to the source of a rollback, whose only copy may be in a segment of the object store.
 func (s *Store) fetchModel(ctx context.Context, model committedModel) ([]byte, error) {
+	data, err := s.fetchCopy(ctx, model)
+	if err != nil && model.version.SourceVersion != nil {
+		data, _, err = s.ReadModel(ctx, model.version.GetStudyId(), model.version.GetSourceVersion())
+	}
+	return data, err
+}
+
+// fetchCopy asks the object store last for a model that a round may wait for, and first for one that the peers delete.
+func (s *Store) fetchCopy(ctx context.Context, model committedModel) ([]byte, error) {
 	first, second := s.fetchFromPeers, s.readObject
 	if !s.needsLocalCopy(model) {
 		first, second = second, first

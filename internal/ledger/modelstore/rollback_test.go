@@ -8,18 +8,40 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
 
+func (l *fakeLedger) rollBackStudy(source uint64) {
+	l.study.HeadVersion++
+	l.versions = append(l.versions,
+		&fedfencev1.Version{StudyId: studyID, Number: l.study.HeadVersion, SourceVersion: &source, ModelHash: l.versions[source].GetModelHash()})
+}
+
 func TestRollbackGetsItsOwnCopyOfTheModel(t *testing.T) {
 	f := newStudyFixture(t)
 	f.publishModel([]byte("source"))
 	f.publishModel([]byte("diverged"))
-	f.ledger.study.HeadVersion++
-	f.ledger.versions = append(f.ledger.versions,
-		&fedfencev1.Version{StudyId: studyID, Number: 3, SourceVersion: new(uint64(1)), ModelHash: f.ledger.versions[1].GetModelHash()})
+	f.ledger.rollBackStudy(1)
 	require.NoError(t, f.RepairNewVersions(t.Context()))
 	require.NoError(t, f.DeleteEndedCandidates())
 	f.crashAndReopen()
 	require.NoError(t, f.fs.Remove(f.getModelPath(1)))
 	f.requireLocalModel(3, []byte("source"))
+}
+
+// Only the node that proposed the rollback has fetched the segment, and that may be a gateway.
+func TestRollbackToAnEvictedSegmentAsksForThatSegment(t *testing.T) {
+	archive := new(fakeArchive)
+	f := newArchiveFixture(t, archive)
+	f.finishArchiving()
+	models := archive.models
+	archive.models = nil
+	f.ledger.rollBackStudy(1)
+	_, _, err := f.ReadModel(t.Context(), studyID, f.ledger.study.HeadVersion)
+	require.ErrorIs(t, err, errUnreachable)
+	require.ErrorIs(t, f.RepairHeadModels(t.Context()), errUnreachable)
+	require.ErrorIs(t, f.RepairNewVersions(t.Context()), errUnreachable)
+
+	archive.models = models
+	require.NoError(t, f.RepairHeadModels(t.Context()))
+	f.requireFiles(string(initialModel), "65", "1")
 }
 
 func TestDerivationUsesTheConfigOfItsRound(t *testing.T) {

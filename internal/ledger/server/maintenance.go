@@ -85,7 +85,7 @@ func (m *modelMaintainer) maintainHeadModels(ctx context.Context) error {
 		m.hasHeadModels.Store(true)
 		return cleanupErr
 	}
-	repairErr := m.models.RepairHeadModels(ctx)
+	repairErr := m.runWithSegments(ctx, func() error { return m.models.RepairHeadModels(ctx) })
 	m.hasHeadModels.Store(repairErr == nil)
 	return errors.Join(cleanupErr, repairErr)
 }
@@ -94,7 +94,7 @@ func (m *modelMaintainer) maintainOlderModels(ctx context.Context) error {
 	if !m.replica.IsServing() {
 		return errRecovering
 	}
-	return errors.Join(m.models.RepairNewVersions(ctx), m.scrubModels(ctx),
+	return errors.Join(m.runWithSegments(ctx, func() error { return m.models.RepairNewVersions(ctx) }), m.scrubModels(ctx),
 		m.runWithSegments(ctx, func() error { return m.models.ArchiveModels(ctx) }))
 }
 
