@@ -33,7 +33,7 @@ const (
 
 var releasedBinary = flag.String("released-binary", "", "absolute path of the fedfence binary from which TestRollingUpgradeUnderLoad upgrades")
 
-// The files are from "fedfence bench testdata/tiny.json --scale 0.2" of release 116244a.
+// The files are from "fedfence bench testdata/version2.json --scale 0.2" of release 116244a.
 func TestFilesOfFormatVersion2StillOpen(t *testing.T) {
 	h, err := history.OpenShards("testdata/version2.history")
 	require.NoError(t, err)
@@ -42,7 +42,7 @@ func TestFilesOfFormatVersion2StillOpen(t *testing.T) {
 	require.Empty(t, result.Violations)
 	require.Equal(t, []int{8, 21}, []int{result.PublishedVersionCount, result.PublishedUpdateCount})
 
-	run, err := (&config.Flags{Scale: 0.2, Connections: "pooled", KeyAlgorithm: "ed25519"}).LoadRun(tinyWorkload)
+	run, err := (&config.Flags{Scale: 0.2, Connections: "pooled", KeyAlgorithm: "ed25519"}).LoadRun("testdata/version2.json")
 	require.NoError(t, err)
 	run.Cluster = &protocol.Cluster{ID: h.Cluster}
 	mandateCount := 0
