@@ -103,15 +103,15 @@ func (f *FirstAppointments) getBooking(mandateIndex uint32, draw Draw) Booking {
 		index, fraction = (slot-1)*f.cohortSize+int(alignedFraction*float64(f.cohortSize)), alignedFraction
 		rank = a.countFirstTurns(index)
 	}
-	slot, firstStandbyEnd := 1+index/f.cohortSize, f.cohortSize+plan.getStandbyLimit(1, initialAttendance, 0)
+	slot, firstStandbyEnd := 1+index/f.cohortSize, f.cohortSize+plan.getStandbyLimit(1, initialAttendance)
 	b := Booking{TimeMs: plan.getTurnTime(slot, fraction), Phase: draw.Phase}
 	switch {
 	case slot == 1:
 	case rank < firstStandbyEnd:
-		if plan.AssumedLoad = f.AssumedLoad; rank < f.cohortSize+plan.getStandbyLimit(1, initialAttendance, 0) {
+		if plan.AssumedLoad = f.AssumedLoad; rank < f.cohortSize+plan.getStandbyLimit(1, initialAttendance) {
 			plan.setStandbyTime(&b, 1, draw)
 		}
-	case index < max((slot-1)*f.cohortSize, firstStandbyEnd)+plan.getStandbyLimit(slot-1, initialAttendance, 0):
+	case index < max((slot-1)*f.cohortSize, firstStandbyEnd)+plan.getStandbyLimit(slot-1, initialAttendance):
 		plan.setStandbyTime(&b, slot-1, draw)
 	}
 	return b

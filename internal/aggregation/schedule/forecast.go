@@ -33,9 +33,6 @@ const (
 type history struct {
 	// attendance counts as weight appointments in the estimate for the latest round.
 	attendance, weight float64
-	// endedCount mandates have ended during the latest round, and the fraction attrition of all during the one before.
-	endedCount int
-	attrition  float64
 	// latencyMs is the smoothed time from an appointment to its check-in at this aggregator.
 	latencyMs float64
 	// missedCount is the number of missed appointments when the latest round opened.
@@ -59,16 +56,6 @@ func (h *history) recordRound(ended *counts, missedCount int) {
 		h.returnFractions[half] = lateForecastFraction * min(float64(lateCount)/float64(h.missedCount+returnPriorCount), 1)
 	}
 	h.missedCount = missedCount
-	h.attrition, h.endedCount = h.getEndedFraction(ended.covered), 0
-}
-
-func (h *history) getEndedFraction(coveredCount int) float64 {
-	return float64(h.endedCount) / float64(max(coveredCount+h.endedCount, 1))
-}
-
-// estimateAttrition returns the fraction of the mandates that end during a round.
-func (s *Schedule) estimateAttrition() float64 {
-	return max(s.history.attrition, s.history.getEndedFraction(s.counts.covered))
 }
 
 func (h *history) estimateAttendance(attendedCount, absentCount float64) float64 {

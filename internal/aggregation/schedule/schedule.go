@@ -144,9 +144,7 @@ func (s *Schedule) SetCoverage(patient uint32, endMs int64) {
 	e := s.getEntry(patient)
 	next := *e
 	next.setCoverage(endMs, 0)
-	if next.hasNewMandate = next.isCovered; e.isCovered && !next.isCovered {
-		s.history.endedCount++
-	}
+	next.hasNewMandate = next.isCovered
 	s.replaceEntry(e, next)
 }
 
@@ -222,7 +220,7 @@ func (s *Schedule) CheckAppointment(patient uint32, presented Booking, draw Draw
 // admitsDevice judges a device whose turn or standby appointment is due.
 func (s *Schedule) admitsDevice(b Booking, draw Draw, nowMs int64) bool {
 	if b.TimeMs > nowMs {
-		return s.admitsStandby(s.forecastArrivals(nowMs), nowMs)
+		return s.admitsStandby(nowMs)
 	}
 	return s.counts.findSlot(b.TimeMs) == 0 || draw.Admission < s.getLateAdmissionFraction(nowMs)
 }

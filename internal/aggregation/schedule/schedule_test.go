@@ -190,3 +190,16 @@ func TestCohortsFillWithinThreeRoundsOfALongShortage(t *testing.T) {
 	}
 	requireFullCohorts(t, e, returnRound+3)
 }
+
+func TestShortRoundsFillAlthoughDevicesLag(t *testing.T) {
+	for _, s := range []scenario{
+		{patientCount: 150, cohortSize: 30, durationMs: 1500, stormFraction: 0.1},
+		{patientCount: 200, cohortSize: 16, durationMs: 1000},
+		{patientCount: 4000, cohortSize: 1000, durationMs: 1000},
+	} {
+		s.roundCount, s.availability, s.maxLagMs, s.maxOpenDelayMs = 20, 1, 230, 100
+		for seed := range uint64(10) {
+			requireFullCohorts(t, runScenario(s, seed), 1)
+		}
+	}
+}

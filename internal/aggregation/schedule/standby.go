@@ -5,10 +5,9 @@ import "math"
 // A round's overbooking consists of standby devices, whose own turn is in a later round. One that is
 // not needed therefore needs no new appointment, and can be declined without a TLS handshake.
 const (
-	// minAttrition of a round's patients may lose their coverage after the last booking, with no earlier sign of a storm.
-	// That fraction keeps a round within 1.25 cohorts, with what concurrent aggregators add.
-	// During a storm the allowance is attritionFactor times the measured fraction, up to maxAttrition.
-	minAttrition, attritionFactor, maxAttrition = 0.16, 2, 0.75
+	// stormFraction of a round's patients may lose their coverage after the last booking.
+	// That keeps a round within 1.25 cohorts, with what aggregators add by booking concurrently.
+	stormFraction = 0.16
 	// minSpareCount devices, or a second cohort if that is less, cover the variance of a small cohort's arrivals.
 	minSpareCount = 90
 	// absenceStandbyCount times the fraction of absent devices is added to that, for cohorts of a few devices.
@@ -50,16 +49,15 @@ func (p Plan) setStandbyTime(b *Booking, slot int, draw Draw) bool {
 }
 
 // getSpareCount returns the number of devices beyond the cohort that are expected to be online at their appointments.
-func (p Plan) getSpareCount(attrition float64) float64 {
+func (p Plan) getSpareCount() float64 {
 	cohortSize := float64(p.CohortSize)
-	attrition = min(max(attritionFactor*attrition, minAttrition), maxAttrition)
-	return max(cohortSize*attrition/(1-attrition), min(minSpareCount, cohortSize))
+	return max(cohortSize*stormFraction/(1-stormFraction), min(minSpareCount, cohortSize))
 }
 
 // getTurnFraction returns the part of a window that holds the turns. It is smaller in
 // a small cohort, whose many standby devices would otherwise displace the last turns.
 func (p Plan) getTurnFraction() float64 {
-	return max(min(float64(p.CohortSize)*minAttrition/(1-minAttrition)/p.getSpareCount(0), 1), standbyStart)
+	return max(min(float64(p.CohortSize)*stormFraction/(1-stormFraction)/p.getSpareCount(), 1), standbyStart)
 }
 
 // getTurnTime returns the time at fraction of the turns of a positive slot.
@@ -67,9 +65,9 @@ func (p Plan) getTurnTime(slot int, fraction float64) int64 {
 	return p.getWindowTime(slot, fraction*p.getTurnFraction())
 }
 
-func (p Plan) getStandbyLimit(slot int, attendance, attrition float64) int {
+func (p Plan) getStandbyLimit(slot int, attendance float64) int {
 	cohortSize := float64(p.CohortSize)
-	limit := (p.getSpareCount(attrition) + absenceStandbyCount*(1-attendance)) / attendance
+	limit := (p.getSpareCount() + absenceStandbyCount*(1-attendance)) / attendance
 	if p.Round == 0 && slot == 1 {
 		invitedCount := (cohortSize + limit) / max(firstAttendanceFactor*math.Sqrt(p.AssumedLoad), minFirstAttendance)
 		// Standby devices get only the connections that the cohorts leave unused.
@@ -79,7 +77,7 @@ func (p Plan) getStandbyLimit(slot int, attendance, attrition float64) int {
 }
 
 func (s *Schedule) lacksStandby(slot int, attendance float64) bool {
-	limit := s.plan.getStandbyLimit(slot, attendance, s.estimateAttrition())
+	limit := s.plan.getStandbyLimit(slot, attendance)
 	return s.plan.Capacity >= s.plan.CohortSize && s.counts.standby.getCount(slot) < limit
 }
 
@@ -107,18 +105,17 @@ func (s *Schedule) addRecoveryStandby(b *Booking, slot int, draw Draw) {
 func (s *Schedule) NeedsStandby(token Token, isFull bool, nowMs int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f := s.forecastArrivals(nowMs)
 	isEarly := nowMs >= s.counts.OpenMs+s.counts.scaleDuration(selectionEnd)
-	return isEarly || !isFull && s.admitsStandby(f, nowMs) || token.HasDistantTurn && s.lacksStandby(1, f.attendance)
+	return isEarly || !isFull && s.admitsStandby(nowMs) || token.HasDistantTurn && s.lacksStandby(1, s.forecastArrivals(nowMs).attendance)
 }
 
 // admitsStandby is true as late as is safe, so that a standby device rarely displaces one at its turn.
-func (s *Schedule) admitsStandby(f forecast, nowMs int64) bool {
-	c := &s.counts
+func (s *Schedule) admitsStandby(nowMs int64) bool {
+	c, f := &s.counts, s.forecastArrivals(nowMs)
 	// The appointments in a bin may all lie at its start.
 	standbyCount := float64(c.standby.getCount(0))
 	laterFraction := 1 - c.countDue(&c.standbyBins, nowMs+c.DurationMs/binCount)/max(standbyCount, 1)
 	// The first round's further standby is not counted on: see FirstAppointments.AssumedLoad.
-	laterCount := laterFraction * min(f.attendance*standbyCount, s.plan.getSpareCount(0))
+	laterCount := laterFraction * min(f.attendance*standbyCount, s.plan.getSpareCount())
 	return float64(c.selected)+f.getLowerBound(f.remainingCount+laterStandbyWeight*laterCount) < float64(s.getTurnCount())
 }
