@@ -105,7 +105,7 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 		return nil, fmt.Errorf("dial %s at %s: peer selected none of the protocols %q", role, address, alpn)
 	}
 	peer, _ := pki.GetPeerIdentity(new(tlsConnection.ConnectionState()))
-	revocable.stopWatching = c.AfterRevocation(peer, func() { _ = socket.Close() })
+	revocable.stopWatching = c.WatchRevocation(peer, func() { _ = socket.Close() })
 	return tlsConnection, nil
 }
 

@@ -57,7 +57,7 @@ func mergeNames(first, second []string) []string {
 }
 
 // verifyPeer is a tls.Config.VerifyConnection. A certificate needs a full handshake: with a stolen ticket key,
-// a session could name any certificate, and its connection would outlast the thief's revocation.
+// a session could name any certificate, and its connection would outlast the revocation of the node that held the key.
 func (c *Config) verifyPeer(state tls.ConnectionState) error {
 	if state.DidResume && len(state.PeerCertificates) > 0 {
 		return errors.New("a session with a certificate cannot be resumed")
@@ -65,8 +65,8 @@ func (c *Config) verifyPeer(state tls.ConnectionState) error {
 	return protocol.CheckNodeCertificate(state.PeerCertificates, *c.trust.revokedNames.Load())
 }
 
-// AfterRevocation calls end in its own goroutine once the node peer is revoked, unless stop is called first.
-func (c *Config) AfterRevocation(peer pki.Identity, end func()) (stop func()) {
+// WatchRevocation calls end in its own goroutine once the node peer is revoked, unless stop is called first.
+func (c *Config) WatchRevocation(peer pki.Identity, end func()) (stop func()) {
 	stopWaiting := context.AfterFunc(c.trust.getLifetime(peer.Name).Context, end)
 	return func() { stopWaiting() }
 }
@@ -83,7 +83,7 @@ func (c *Config) RefuseRevokedNodes(next http.Handler) http.Handler {
 		if lifetime.Err() == nil {
 			ctx, cancel := context.WithCancel(request.Context())
 			defer cancel()
-			defer c.AfterRevocation(peer, cancel)()
+			defer c.WatchRevocation(peer, cancel)()
 			next.ServeHTTP(writer, request.WithContext(ctx))
 		}
 		if lifetime.Err() != nil {

@@ -24,7 +24,7 @@ const (
 	// maxAttemptCount bounds the Publish entries of one step.
 	maxAttemptCount = 8
 	minHoldTimeout  = 50 * time.Millisecond
-	maxHoldTimeout  = time.Second
+	maxHoldTimeout  = consent.MaxHoldTimeoutMs * time.Millisecond
 )
 
 // errCandidateObsolete ends an attempt whose Publish the ledger would reject.

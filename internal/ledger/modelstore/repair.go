@@ -6,12 +6,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"golang.org/x/sync/errgroup"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 const (
@@ -29,71 +27,6 @@ func (m committedModel) matchesHash(data []byte) bool {
 
 func (m committedModel) String() string {
 	return fmt.Sprintf("study %d, version %d", m.version.GetStudyId(), m.version.GetNumber())
-}
-
-func (s *Store) readVerifiedModel(model committedModel) ([]byte, error) {
-	data, err := s.readOrRebuildFile(model)
-	if err != nil && s.isArchived(model) {
-		return s.readArchivedModel(model)
-	}
-	return data, err
-}
-
-func (s *Store) readOrRebuildFile(model committedModel) ([]byte, error) {
-	if _, err := s.config.FS.Stat(model.path); err == nil {
-		return s.readStoredModel(model)
-	}
-	data, err := s.materializeModel(model)
-	if data != nil {
-		return data, nil // DeleteEndedCandidates reports that it cannot be stored.
-	}
-	return nil, err
-}
-
-func (s *Store) readStoredModel(model committedModel) ([]byte, error) {
-	data, err := readFile(s.config.FS, model.path, tensor.MaxModelSize)
-	if err == nil && !model.matchesHash(data) {
-		err = errors.New("content does not match the hash")
-	}
-	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			s.config.Logger.Warn("model file is unreadable", "path", model.path, "error", err)
-		}
-		return nil, fmt.Errorf("%v: %w", model, ErrMissing)
-	}
-	return data, nil
-}
-
-// ReadLocal returns this replica's copy of a committed model, and never asks a peer.
-func (s *Store) ReadLocal(studyID uint32, version uint64) ([]byte, error) {
-	model, err := s.getCommittedModel(studyID, version)
-	if err != nil {
-		return nil, err
-	}
-	return s.readVerifiedModel(model)
-}
-
-// ReadModel returns a committed model and its hash, and repairs a missing or corrupt
-// copy from a peer. It returns ErrMissing only if no replica has an intact copy. The caller repairs a missing segment.
-func (s *Store) ReadModel(ctx context.Context, studyID uint32, version uint64) (data, hash []byte, err error) {
-	model, err := s.getCommittedModel(studyID, version)
-	if err != nil {
-		return nil, nil, err
-	}
-	if data, err = s.readVerifiedModel(model); err != nil && s.isArchived(model) {
-		return nil, nil, err
-	} else if err != nil {
-		if data, err = s.fetchModel(ctx, model); err != nil {
-			return nil, nil, err
-		}
-		if !s.needsLocalCopy(model) {
-			return data, model.version.GetModelHash(), nil
-		}
-		if err := s.storeFetchedModel(model, data); err != nil {
-			s.config.Logger.Warn("repaired model was not stored", "error", err)
-		}
-	}
-	return data, model.version.GetModelHash(), nil
 }
 
 // fetchModel falls back to the source of a rollback, whose only copy may be in a segment of the object store.
@@ -279,39 +212,3 @@ func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error 
 
 // getModelSize estimates the bytes of a study's model.
 func getModelSize(study *fedfencev1.Study) int { return 4*int(study.GetParameterCount()) + 1 }
-
-// ScrubNextModel verifies one model and repairs it if necessary. Successive
-// calls cycle through all committed models. It returns the bytes that it read,
-// by which the caller paces it, and whether it completed a cycle.
-func (s *Store) ScrubNextModel(ctx context.Context) (sizeBytes int, cycleComplete bool, err error) {
-	cursor, cycleComplete := s.advanceScrubCursor()
-	model, err := s.getCommittedModel(cursor.StudyID, cursor.Version)
-	if errors.Is(err, ErrNotCommitted) {
-		return 0, cycleComplete, nil
-	}
-	if err != nil {
-		return 0, cycleComplete, err
-	}
-	data, err := s.readVerifiedModel(model)
-	if err != nil {
-		return getModelSize(s.findStudy(cursor.StudyID)), cycleComplete, s.repairModel(ctx, model)
-	}
-	return len(data), cycleComplete, nil
-}
-
-// advanceScrubCursor returns the model to verify, and whether it is the last of a cycle.
-func (s *Store) advanceScrubCursor() (current scrubCursor, isLast bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	current = s.progress.Scrub
-	current.StudyID = max(current.StudyID, 1)
-	switch {
-	case current.Version < s.findStudy(current.StudyID).GetHeadVersion():
-		s.progress.Scrub = scrubCursor{current.StudyID, s.skipArchived(current.StudyID, current.Version+1)}
-	case s.findStudy(current.StudyID+1) != nil:
-		s.progress.Scrub = scrubCursor{current.StudyID + 1, 0}
-	default:
-		s.progress.Scrub, isLast = scrubCursor{}, true
-	}
-	return current, isLast
-}

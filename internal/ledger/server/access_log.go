@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path/filepath"
-	"slices"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -92,47 +90,4 @@ func (s *server) closeAccessLogs() {
 			s.logger.Error("entries of the access log are lost", "role", role, "error", err)
 		}
 	}
-}
-
-func (s securityService) ListMemberNames(ctx context.Context, _ *fedfencev1.ListMemberNamesRequest) (*fedfencev1.ListMemberNamesResponse, error) {
-	response := new(fedfencev1.ListMemberNamesResponse)
-	err := s.awaitBarrier(ctx)
-	for _, member := range s.ledger.GetState().Membership.GetMembers() {
-		response.Names = append(response.Names, member.GetName())
-	}
-	return response, err
-}
-
-func (s securityService) ListAccesses(ctx context.Context, request *fedfencev1.ListAccessesRequest) (*fedfencev1.ListAccessesResponse, error) {
-	log, callerRole := s.accessLogs[pki.Role(request.GetRole())], getCaller(ctx).Role
-	if log == nil {
-		return nil, rejectRequest(reasonInvalidArgument,
-			"role is %.40q, expected one of %v", request.GetRole(), slices.Sorted(maps.Keys(s.accessLogs)))
-	}
-	if request.GetPatientId() != "" {
-		if err := requireRole("a search by patient_id", callerRole, pki.RoleAuditor); err != nil {
-			return nil, err
-		}
-	}
-	// The barrier is for the caller's credential, which may be revoked.
-	if err := s.awaitBarrier(ctx); err != nil {
-		return nil, err
-	}
-	var page *fedfencev1.ListAccessesResponse
-	err := runInSlot(ctx, s.auditSlots, func() (err error) {
-		page, err = log.ReadPage(request)
-		return err
-	})
-	if errors.Is(err, accesslog.ErrInvalidPageToken) {
-		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
-	}
-	if err != nil || len(page.GetAccesses()) == 0 {
-		return page, err
-	}
-	if callerRole != pki.RoleAuditor {
-		for _, access := range page.GetAccesses() {
-			access.PatientId = ""
-		}
-	}
-	return page, s.recordAccess(ctx, &fedfencev1.Access{Resource: protocol.ResourceAccessLog})
 }

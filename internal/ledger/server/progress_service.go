@@ -65,7 +65,7 @@ func (s *progressService) GetRoundProgress(ctx context.Context, request *fedfenc
 // listAggregators waits while a new leader has had no time to receive any heartbeat.
 func (s *progressService) listAggregators(ctx context.Context) ([]*fedfencev1.AggregatorPresence, error) {
 	for {
-		heartbeat, err := s.replica.SendHeartbeat(ctx, new(fedfencev1.HeartbeatRequest))
+		heartbeat, err := s.sendHeartbeat(ctx, new(fedfencev1.HeartbeatRequest))
 		if err != nil || len(heartbeat.GetAggregators()) > 0 || heartbeat.GetLeaderTenureMs() >= aggregatorTimeoutMs {
 			return heartbeat.GetAggregators(), err
 		}

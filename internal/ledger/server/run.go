@@ -169,7 +169,7 @@ func (s *server) newHTTPServer(ctx context.Context, config *node.Config) (*https
 		MaxConnectionCount: min(fileLimit/2, maxConnectionCount),
 		NodeProtocols: map[string]func(*tls.Conn, pki.Identity){replica.ALPN: func(conn *tls.Conn, identity pki.Identity) {
 			if identity.Role == pki.RoleLedger {
-				defer config.AfterRevocation(identity, func() { _ = conn.NetConn().Close() })()
+				defer config.WatchRevocation(identity, func() { _ = conn.NetConn().Close() })()
 				s.replica.ServePeer(conn, identity.Name)
 			}
 		}},

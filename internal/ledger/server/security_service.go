@@ -2,13 +2,16 @@ package server
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/accesslog"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 type securityService struct{ *server }
@@ -41,54 +44,45 @@ func (s securityService) ReportBackup(context.Context, *fedfencev1.ReportBackupR
 	return &fedfencev1.ReportBackupResponse{}, nil
 }
 
-// sendHeartbeat adds the trust that the caller lacks to the leader's reply, and omits the revoked aggregators that the leader still remembers.
-func (s *server) sendHeartbeat(ctx context.Context, request *fedfencev1.HeartbeatRequest) (*fedfencev1.HeartbeatResponse, error) {
-	response, err := s.replica.SendHeartbeat(ctx, request)
-	state := s.ledger.GetState()
-	if err != nil || state.NodeTrust == nil {
-		return response, err
+func (s securityService) ListMemberNames(ctx context.Context, _ *fedfencev1.ListMemberNamesRequest) (*fedfencev1.ListMemberNamesResponse, error) {
+	response := new(fedfencev1.ListMemberNamesResponse)
+	err := s.awaitBarrier(ctx)
+	for _, member := range s.ledger.GetState().Membership.GetMembers() {
+		response.Names = append(response.Names, member.GetName())
 	}
-	response = proto.CloneOf(response)
-	response.Aggregators = slices.DeleteFunc(response.Aggregators, func(presence *fedfencev1.AggregatorPresence) bool {
-		return state.IsNodeRevoked(presence.GetName())
-	})
-	if state.NodeTrust.GetPosition() > request.GetNodeTrustPosition() {
-		response.NodeTrust = state.NodeTrust
-	}
-	return response, nil
+	return response, err
 }
 
-// applyTrust puts every applied revocation and rotation into effect.
-func (s *server) applyTrust() { s.node.ApplyTrust(s.ledger.GetState().NodeTrust) }
-
-// followTrust calls applyTrust after each change, until ctx ends.
-func (s *server) followTrust(ctx context.Context) {
-	for ctx.Err() == nil {
-		changed := s.ledger.WatchStudies()
-		s.applyTrust()
-		select {
-		case <-changed:
-		case <-ctx.Done():
+func (s securityService) ListAccesses(ctx context.Context, request *fedfencev1.ListAccessesRequest) (*fedfencev1.ListAccessesResponse, error) {
+	log, callerRole := s.accessLogs[pki.Role(request.GetRole())], getCaller(ctx).Role
+	if log == nil {
+		return nil, rejectRequest(reasonInvalidArgument,
+			"role is %.40q, expected one of %v", request.GetRole(), slices.Sorted(maps.Keys(s.accessLogs)))
+	}
+	if request.GetPatientId() != "" {
+		if err := requireRole("a search by patient_id", callerRole, pki.RoleAuditor); err != nil {
+			return nil, err
 		}
 	}
-}
-
-// awaitSecrets is a read barrier after which node has the current secrets.
-func (s *server) awaitSecrets(ctx context.Context) error {
+	// The barrier is for the caller's credential, which may be revoked.
 	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	var page *fedfencev1.ListAccessesResponse
+	err := runInSlot(ctx, s.auditSlots, func() (err error) {
+		page, err = log.ReadPage(request)
 		return err
+	})
+	if errors.Is(err, accesslog.ErrInvalidPageToken) {
+		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
 	}
-	_, err := s.getSecrets()
-	return err
-}
-
-// getSecrets returns secrets that are at least as recent as any state read before.
-// A retired key thus signs no tree that includes its rotation.
-func (s *server) getSecrets() (*node.Secrets, error) {
-	s.applyTrust()
-	secrets := s.node.GetSecrets()
-	if secrets.Err != nil {
-		return nil, newUnavailableError("replica lacks the current secret of its role")
+	if err != nil || len(page.GetAccesses()) == 0 {
+		return page, err
 	}
-	return secrets, nil
+	if callerRole != pki.RoleAuditor {
+		for _, access := range page.GetAccesses() {
+			access.PatientId = ""
+		}
+	}
+	return page, s.recordAccess(ctx, &fedfencev1.Access{Resource: protocol.ResourceAccessLog})
 }

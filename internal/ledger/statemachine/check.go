@@ -3,9 +3,6 @@ package statemachine
 import (
 	"cmp"
 	"fmt"
-	"slices"
-
-	"github.com/RoaringBitmap/roaring/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -172,133 +169,6 @@ func (r rules) checkOwner(actor string, studyID uint32) *fedfencev1.Rejection {
 	return r.checkStudyNotClosed(studyID)
 }
 
-func (r rules) checkEpoch(studyID uint32, epoch uint64) *fedfencev1.Rejection {
-	if study := r.getStudy(studyID); study != nil && study.Epoch != epoch {
-		return newRejection(reasonStaleEpoch, "epoch is %d, but study %d has epoch %d", epoch, studyID, study.Epoch)
-	}
-	return r.checkStudyExists(studyID)
-}
-
-// roundCommand is an OpenRound, a Publish or an AbortRound.
-type roundCommand interface {
-	GetStudyId() uint32
-	GetEpoch() uint64
-	GetRound() uint64
-}
-
-func (r rules) checkCoordinator(actor string, c roundCommand) *fedfencev1.Rejection {
-	if rejection := r.checkEpoch(c.GetStudyId(), c.GetEpoch()); rejection != nil {
-		return rejection
-	}
-	if r.getStudy(c.GetStudyId()).Coordinator != actor {
-		return newRejection(reasonStaleEpoch, "%q does not hold epoch %d of study %d", actor, c.GetEpoch(), c.GetStudyId())
-	}
-	return nil
-}
-
-func (r rules) checkClock() *fedfencev1.Rejection {
-	if !r.clockConfirmed {
-		return newRejection(reasonClockUnconfirmed, "no ledger majority has confirmed the leader's clock, so expiry cannot be decided")
-	}
-	return nil
-}
-
-func (r rules) checkOpenRound(actor string, open *fedfencev1.OpenRound) *fedfencev1.Rejection {
-	if rejection := r.checkCoordinator(actor, open); rejection != nil {
-		return rejection
-	}
-	study := r.getStudy(open.StudyId)
-	switch last, cause := study.LastRound, consent.CheckOpensRounds(study, r.TimeMs); {
-	case last.GetState() == roundOpen:
-		return newRejection(reasonWrongRound, "round %d of study %d is still open", last.Number, study.Id)
-	case open.Round != last.GetNumber()+1:
-		return newRejection(reasonWrongRound, "round is %d, expected %d", open.Round, last.GetNumber()+1)
-	case cause != nil:
-		return rejectInactiveStudy(study, cause)
-	case r.clockConfirmed && r.TimeMs < study.StartTimeMs:
-		return newRejection(reasonStudyNotActive, "study %d has start_time_ms %d, and ledger time is %d", study.Id, study.StartTimeMs, r.TimeMs)
-	}
-	return r.checkClock()
-}
-
-func (r rules) checkRoundOpen(studyID uint32, round uint64) *fedfencev1.Rejection {
-	if !r.isRoundOpen(studyID, round) {
-		return newRejection(reasonWrongRound, "round %d of study %d is not open", round, studyID)
-	}
-	return nil
-}
-
-func (r rules) checkRoundEnd(actor string, c roundCommand) *fedfencev1.Rejection {
-	if rejection := r.checkCoordinator(actor, c); rejection != nil {
-		return rejection
-	}
-	return r.checkRoundOpen(c.GetStudyId(), c.GetRound())
-}
-
-// checkPublish is the consent fence. It runs at the position that the version
-// will pin, so no revocation can fall between the check and the publication.
-func (r rules) checkPublish(actor string, publish *fedfencev1.Publish, manifest *roaring.Bitmap) *fedfencev1.Rejection {
-	if rejection := r.checkRoundEnd(actor, publish); rejection != nil {
-		return rejection
-	}
-	study, count := r.getStudy(publish.StudyId), manifest.GetCardinality()
-	charge := consent.GetPrivacy(study.LastRound.Terms).Charge
-	switch maxTotalWeight := count * uint64(study.Config.MaxWeight); {
-	case publish.ParentVersion != study.HeadVersion:
-		return newRejection(reasonWrongParent, "parent_version is %d, but the head of study %d is version %d", publish.ParentVersion, study.Id, study.HeadVersion)
-	case count < uint64(study.Config.MinContributorCount):
-		return newRejection(reasonTooFewContributors, "manifest has %d contributors, below min_contributor_count %d", count, study.Config.MinContributorCount)
-	case publish.TotalWeight < count || publish.TotalWeight > maxTotalWeight:
-		return newRejection(reasonInvalidArgument, "total_weight is %d, expected %d to %d", publish.TotalWeight, count, maxTotalWeight)
-	case publish.Charge != charge:
-		return newRejection(reasonInvalidArgument, "the noise was drawn for charge %d, but the terms of round %d have charge %d", publish.Charge, publish.Round, charge)
-	case !consent.CanPay(study, study.LastRound.Terms, count*study.LastRound.Terms.Scope.Compensation):
-		return newRejection(reasonInvalidArgument, "the compensation_budget of study %d cannot pay %d contributors", study.Id, count)
-	case publish.MaxScaleExponent != study.Config.MaxScaleExponent:
-		return newRejection(reasonInvalidArgument, "max_scale_exponent is %d, but study %d has %d", publish.MaxScaleExponent, study.Id, study.Config.MaxScaleExponent)
-	}
-	if rejection := cmp.Or(checkRoundKind(study, publish), r.checkClock()); rejection != nil {
-		return rejection
-	}
-	if uncovered := r.findUncoveredMandates(study.Id, manifest, r.TimeMs); !uncovered.IsEmpty() {
-		rejection := newRejection(reasonMandateNotCovering, "%d of %d mandates in the manifest do not cover round %d", uncovered.GetCardinality(), count, publish.Round)
-		rejection.Uncovered = consent.MarshalBitmap(uncovered)
-		return rejection
-	}
-	return r.checkModelHolders(publish.ModelHolders)
-}
-
-// findUncoveredMandates returns the mandates of manifest that do not cover the study's last round at timeMs.
-func (r rules) findUncoveredMandates(studyID uint32, manifest *roaring.Bitmap, timeMs int64) *roaring.Bitmap {
-	round, mandates := r.getStudy(studyID).LastRound, r.getMandates(studyID)
-	uncovered := mandates.active.FindUncovered(manifest, consent.ConvertRoundFromProto(round), timeMs)
-	// Retirement has removed these already. The fence checks budgets and exclusions itself, so that it does not depend on that.
-	uncovered.Or(mandates.findExhausted(manifest, consent.GetPrivacy(round.Terms)))
-	uncovered.Or(mandates.findExcluded(manifest))
-	return uncovered
-}
-
-// checkModelHolders requires a majority of the voters, each in its current
-// incarnation: an earlier incarnation's disk may be gone.
-func (r rules) checkModelHolders(holders []*fedfencev1.ModelHolder) *fedfencev1.Rejection {
-	var voterCount, holderCount int
-	for _, member := range r.Membership.Members {
-		if !member.Voter {
-			continue
-		}
-		voterCount++
-		if slices.ContainsFunc(holders, func(holder *fedfencev1.ModelHolder) bool {
-			return holder.GetRaftId() == member.RaftId && holder.GetIncarnation() == member.Incarnation
-		}) {
-			holderCount++
-		}
-	}
-	if holderCount <= voterCount/2 {
-		return newRejection(reasonModelNotDurable, "model_holders names the current incarnation of %d of %d voters, expected a majority", holderCount, voterCount)
-	}
-	return nil
-}
-
 // FindEndedMandates returns the active mandates that the command would end now.
 // It reads only memory, and so takes a resent revocation for a new one.
 func (l *Ledger) FindEndedMandates(message *fedfencev1.Command) []*fedfencev1.MandateRef {
@@ -326,26 +196,6 @@ func (l *Ledger) CheckCommand(message *fedfencev1.Command) *fedfencev1.Rejection
 	r := l.lockRules()
 	defer r.store.tableMutex.RUnlock()
 	return r.checkCommand(c)
-}
-
-// FindUncovered returns the mandates of manifest that do not cover the round at
-// timeMs, or a rejection if epoch is stale or the round is not open.
-func (l *Ledger) FindUncovered(studyID uint32, epoch, round uint64, manifest *roaring.Bitmap, timeMs int64) (*roaring.Bitmap, *fedfencev1.Rejection) {
-	r := l.lockRules()
-	defer r.store.tableMutex.RUnlock()
-	if rejection := r.checkRound(studyID, epoch, round); rejection != nil {
-		return nil, rejection
-	}
-	return r.findUncoveredMandates(studyID, manifest, max(timeMs, r.TimeMs)), nil
-}
-
-// CheckRound returns a rejection if epoch is stale or the round is not open. It takes no lock.
-func (l *Ledger) CheckRound(studyID uint32, epoch, round uint64) *fedfencev1.Rejection {
-	return rules{head: l.getHead()}.checkRound(studyID, epoch, round)
-}
-
-func (r rules) checkRound(studyID uint32, epoch, round uint64) *fedfencev1.Rejection {
-	return cmp.Or(r.checkEpoch(studyID, epoch), r.checkRoundOpen(studyID, round))
 }
 
 // lockRules returns the rules of the current state with its tableMutex read-locked.

@@ -9,7 +9,6 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 )
 
 // executeCommand makes the changes of a command that passed its checks, and completes its record.
@@ -147,63 +146,4 @@ func (t *transaction) createStudy(owner string, create *fedfencev1.CreateStudy) 
 	t.store.mandates = append(t.store.mandates, mandateTable{})
 	t.addVersion(&fedfencev1.Version{StudyId: study.Id, TermsVersion: 1, ModelHash: create.ModelHash}, 0)
 	return study.Id
-}
-
-func (t *transaction) openRound(study *fedfencev1.Study) {
-	study.LastRound = &fedfencev1.Round{
-		StudyId: study.Id, Number: study.LastRound.GetNumber() + 1, State: roundOpen, Terms: study.Terms,
-		ParentVersion: study.HeadVersion, ParentModelHash: study.HeadModelHash, Query: study.PendingQuery,
-		OpenPosition: t.Position, OpenTimeMs: t.TimeMs, CloseTimeMs: t.TimeMs + int64(study.Config.DurationMs),
-	}
-	t.setRound(study.LastRound)
-}
-
-func (t *transaction) abortRound(study *fedfencev1.Study, reason string, counts *fedfencev1.RoundCounts) {
-	study.LastRound.AbortReason = reason
-	t.endRound(study, roundAborted, counts)
-}
-
-func (t *transaction) endRound(study *fedfencev1.Study, state fedfencev1.RoundState, counts *fedfencev1.RoundCounts) {
-	round := study.LastRound
-	round.State, round.Counts, round.EndPosition, round.EndTimeMs = state, counts, t.Position, t.TimeMs
-	t.setRound(round)
-	if round.Query != nil {
-		study.PendingQuery = nil
-	}
-	activateConfig(study)
-}
-
-// setRound stores a round without the document of its terms, which termsTable holds once.
-func (t *transaction) setRound(round *fedfencev1.Round) {
-	round = proto.CloneOf(round)
-	round.Terms.Document = nil
-	t.setMessage(roundTable.newKey().addUint32(round.StudyId).addUint64(round.Number), round)
-	t.setRow(roundEventTable.newKey().addUint64(t.Position), t.buffer)
-}
-
-func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev1.Publish, manifest *roaring.Bitmap) {
-	round := study.LastRound
-	study.HeadVersion, study.HeadModelHash = study.HeadVersion+1, publish.ModelHash
-	version := &fedfencev1.Version{
-		StudyId: study.Id, Number: study.HeadVersion, Round: round.Number, TermsVersion: round.Terms.Version,
-		ModelHash: publish.ModelHash, ParentModelHash: round.ParentModelHash, OpenPosition: round.OpenPosition,
-		ContributorCount: uint32(manifest.GetCardinality()), TotalWeight: publish.TotalWeight, Charge: publish.Charge,
-	}
-	if t.ClusterVersion >= signedTermsVersion {
-		version.Config, version.QueryKind = study.Config, round.Query.GetKind()
-	}
-	t.payContributors(study, round.Terms, version.ContributorCount)
-	t.addVersion(version, round.Terms.Scope.Compensation)
-	if version.Charge != 0 {
-		t.chargeManifest(version, manifest)
-	}
-}
-
-// addVersion pins a version at the current record.
-func (t *transaction) addVersion(version *fedfencev1.Version, compensation uint64) {
-	version.PinnedPosition, version.PublishTimeMs = t.Position, t.TimeMs
-	t.setRow(getVersionKey(version.StudyId, version.Number), versionRow{version, compensation}.appendValue(t.buffer[:0]))
-	if version.Number > 0 && version.Number%auditindex.BlockSize == 0 {
-		t.completedBlock = true
-	}
 }

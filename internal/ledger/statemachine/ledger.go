@@ -3,7 +3,7 @@
 // time is an input of ApplyEntry.
 //
 // Each accepted command becomes a Record at the next position. Records are the
-// permanent history, and every other row can be derived from them, except those of rejected grants.
+// permanent history, and every other row can be derived from them, except those of final rejections.
 //
 // Invariants:
 //   - An entry is one atomic Pebble batch that includes its Raft index. Pebble's

@@ -14,8 +14,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 )
 
-const maxHoldTimeoutMs = 1000
-
 // holds keeps consent writes out of the log while a coordinator publishes.
 // A held write is not acknowledged, so no promise depends on a hold.
 type holds struct {
@@ -63,8 +61,8 @@ func (c *Core) startHold(request leaderRequest) {
 
 func parseHold(request *v1.HoldRequest) (*roaring.Bitmap, *v1.Rejection) {
 	rejection := &v1.Rejection{Reason: v1.RejectionReason_REJECTION_REASON_INVALID_ARGUMENT}
-	if request.TimeoutMs > maxHoldTimeoutMs {
-		rejection.Message = fmt.Sprintf("timeout_ms is %d, above the limit of %d", request.TimeoutMs, maxHoldTimeoutMs)
+	if request.TimeoutMs > consent.MaxHoldTimeoutMs {
+		rejection.Message = fmt.Sprintf("timeout_ms is %d, above the limit of %d", request.TimeoutMs, consent.MaxHoldTimeoutMs)
 		return nil, rejection
 	}
 	mandates, err := consent.ParseBitmap(request.Manifest)

@@ -12,8 +12,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// This file has the signers other than the patient key: authorized keys, and devices that end a mandate.
-// They are only in the database, so they cost no memory, and the patient key's writes never read them.
+// The key of a recovery code is an authorized key: it signs for its patient until the next key rotation.
+// Such keys are only in the database, so they cost no memory, and the patient key's writes never read them.
 
 func getAuthorizedKeyPrefix(patient protocol.PatientID) key {
 	return authorizedKeyTable.newKey().addBytes(patient[:])
@@ -49,14 +49,6 @@ func (t *transaction) authorizeKey(c *command) {
 		&fedfencev1.AuthorizedKey{PublicKey: c.authorizedKey, KeyGeneration: c.keyGeneration, Position: t.Position, TimeMs: t.TimeMs})
 }
 
-// checkDeviceRevocation keeps a device from ending a later mandate, which may not name it.
-func (r rules) checkDeviceRevocation(c *command) *fedfencev1.Rejection {
-	if link := r.store.patients.getPatient(c.patient).getLink(c.consentStudy); !link.isActive || link.position != c.revokedGrantPosition {
-		return newRejection(reasonNotFound, "the mandate that was granted at position %d has already ended", c.revokedGrantPosition)
-	}
-	return nil
-}
-
 // GetSigningKey returns the key that must have signed payload, or ErrNotFound. That is signerKey if it is set and
 // may sign payload, and the patient key if it is empty. No later record changes a successful result.
 func (l *Ledger) GetSigningKey(payload protocol.Payload, signerKey protocol.PublicKey) (protocol.PublicKey, error) {
@@ -75,19 +67,6 @@ func (l *Ledger) GetSigningKey(payload protocol.Payload, signerKey protocol.Publ
 			return nil, cmp.Or(err, ErrNotFound)
 		}
 		return signerKey, err
-	})
-}
-
-// findGrantedDevice returns ErrNotFound unless revocation names a grant of its patient and study that names deviceKey.
-func findGrantedDevice(reader pebble.Reader, revocation *protocol.Revocation, deviceKey protocol.PublicKey) error {
-	return readRow(reader, getHistoryKey(revocation.Patient, revocation.GrantPosition), func(value []byte) error {
-		if event, err := parseConsentEvent(value); err != nil || !event.isGrant || event.study != revocation.Study {
-			return cmp.Or(err, ErrNotFound)
-		}
-		if _, grant, err := readGrant(reader, revocation.GrantPosition); err != nil || !grant.NamesDevice(deviceKey) {
-			return cmp.Or(err, ErrNotFound)
-		}
-		return nil
 	})
 }
 

@@ -1,0 +1,31 @@
+package statemachine
+
+import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// checkDeviceRevocation keeps a device from ending a later mandate, which may not name it.
+func (r rules) checkDeviceRevocation(c *command) *fedfencev1.Rejection {
+	if link := r.store.patients.getPatient(c.patient).getLink(c.consentStudy); !link.isActive || link.position != c.revokedGrantPosition {
+		return newRejection(reasonNotFound, "the mandate that was granted at position %d has already ended", c.revokedGrantPosition)
+	}
+	return nil
+}
+
+// findGrantedDevice returns ErrNotFound unless revocation names a grant of its patient and study that names deviceKey.
+func findGrantedDevice(reader pebble.Reader, revocation *protocol.Revocation, deviceKey protocol.PublicKey) error {
+	return readRow(reader, getHistoryKey(revocation.Patient, revocation.GrantPosition), func(value []byte) error {
+		if event, err := parseConsentEvent(value); err != nil || !event.isGrant || event.study != revocation.Study {
+			return cmp.Or(err, ErrNotFound)
+		}
+		if _, grant, err := readGrant(reader, revocation.GrantPosition); err != nil || !grant.NamesDevice(deviceKey) {
+			return cmp.Or(err, ErrNotFound)
+		}
+		return nil
+	})
+}
