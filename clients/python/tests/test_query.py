@@ -110,3 +110,12 @@ def test_criteria_are_evaluated_once_per_grant(cluster, patient):
     for is_eligible in (lambda _: False, pytest.fail):
         with pytest.raises(NotEligibleError):
             Participant(patient, study, pytest.fail, pytest.fail, is_eligible=is_eligible).run_rounds()
+
+
+def test_client_without_evaluate_skips_a_private_round_only_before_data_is_read(cluster, patient):
+    study = cluster.create_study({"weights": [0.0]}, terms=PRIVATE_TERMS, max_weight=1, paused=True)
+    patient.grant_consent(study)
+    participant = Participant(patient, study, lambda _: SimpleNamespace(), lambda _: None)
+    assert run_query(cluster, study, participant, "evaluate")["contributor_count"] == 1
+    with pytest.raises(UnsupportedQueryError):
+        run_query(cluster, study, Participant.wrap_client(patient, study, SimpleNamespace(), fields=["x"]), "evaluate")

@@ -109,6 +109,7 @@ class Participant:
         self._read_records = read_records
         self._trainer_lock = threading.Lock()
         self._required_fields: frozenset[str] = frozenset()
+        self._skips_evaluation = False
         self._config = dict(config or {})
         self._device = Device(patient.client.aggregators, patient.client.discover_aggregators)
         # The terms of the mandate at the adopted position, or of its latest assignment.
@@ -148,6 +149,7 @@ class Participant:
             read_records=read_records,
         )
         participant._required_fields = frozenset(fields)
+        participant._skips_evaluation = not hasattr(client, "evaluate")
         return participant
 
     def run_round(self, *, timeout_seconds: float = math.inf) -> Outcome:
@@ -213,7 +215,7 @@ class Participant:
             try:
                 update = self._run_in_background(selection, compute_update) if assignment.charge else compute_update()
             except Exception as error:
-                if not assignment.charge or isinstance(error, _StopError | NoMandateError | UnsupportedQueryError):
+                if not assignment.charge or isinstance(error, _StopError | NoMandateError):
                     raise
                 # Otherwise a model that fails only on certain records would reveal them through the manifest.
                 _logger.warning("training failed, so the update is zeros", exc_info=True)
@@ -294,6 +296,8 @@ class Participant:
             return lambda: self._prepare_call(selection, check_cancellation).train_update()
         query = parse_query(assignment.query_kind, assignment.query_definition, assignment.parameter_count)
         if isinstance(query, Evaluation):
+            if self._skips_evaluation:
+                raise UnsupportedQueryError("round evaluates the model, and the wrapped client has no method evaluate")
             return lambda: self._prepare_call(selection, check_cancellation).evaluate_model(query)
         if read_records is None:
             raise UnsupportedQueryError("round computes statistics, and the participant has no read_records")
