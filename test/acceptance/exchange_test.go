@@ -55,7 +55,7 @@ func (e *exchange) issueCredential(identity pki.Identity) []tls.Certificate {
 }
 
 func (e *exchange) newClient(role pki.Role) *client.Client {
-	return e.newNamedClient(pki.Identity{Role: role, Name: "tester"})
+	return e.newNamedClient(pki.Identity{Role: role, Name: string(role)})
 }
 
 func (e *exchange) newNamedClient(identity pki.Identity) *client.Client {
@@ -69,7 +69,7 @@ func (e *exchange) newNamedClient(identity pki.Identity) *client.Client {
 func (e *exchange) newTLSConfig(role pki.Role) *tls.Config {
 	roots, err := e.Description.NewCertPool()
 	require.NoError(e.T, err)
-	return &tls.Config{RootCAs: roots, Certificates: e.issueCredential(pki.Identity{Role: role, Name: "tester"})}
+	return &tls.Config{RootCAs: roots, Certificates: e.issueCredential(pki.Identity{Role: role, Name: string(role)})}
 }
 
 func (e *exchange) newHTTPClient(role pki.Role) *http.Client {
