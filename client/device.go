@@ -32,6 +32,9 @@ type Device struct {
 	pool      connectionPool
 	userCount atomic.Int32
 	plans     checkInPlans
+	// selectionCount is the number of check-ins in progress and connected Selections.
+	selectionCount atomic.Int32
+	latestRequest  atomic.Pointer[activeRequest]
 }
 
 // NewDevice returns the device that signs with key.
@@ -64,8 +67,9 @@ func (d *Device) CheckIn(ctx context.Context, study, mandateIndex uint32, option
 func (d *Device) retryCheckIn(ctx context.Context, call call, checkIn protocol.CheckIn, options []CallOption) (*Selection, error) {
 	selection := &Selection{Study: checkIn.Study, Mandate: checkIn.Mandate, device: d}
 	d.userCount.Add(1)
+	d.selectionCount.Add(1)
 	// An open connection saves a handshake, which is most of a check-in's cost.
-	call.preferredServer = cmp.Or(d.pool.findConnectedServer(), call.preferredServer)
+	call.preferredServer = cmp.Or(d.findConnectedServer(), call.preferredServer)
 	checkIn.Key = d.key.PublicKey()
 	err := d.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
 		token := d.token.Load()
@@ -107,7 +111,7 @@ func (s *Selection) sendCheckIn(attempt *attemptContext, checkIn protocol.CheckI
 	if checkIn.V2 {
 		path, parseAssignment = protocol.CheckInPathV2, protocol.ParseAssignmentV2
 	}
-	request := device.client.buildDeviceRequest(path, false, checkIn.Append(make([]byte, 0, 256)), nil)
+	request := device.client.buildDeviceRequest(path, connectionReuse{idleTime: device.estimateIdleTime()}, checkIn.Append(make([]byte, 0, 256)), nil)
 	defer requestBuffers.Put(request)
 	body, err := device.sendRequest(attempt, request.B)
 	if err != nil {
@@ -168,8 +172,9 @@ func (s *Selection) Upload(ctx context.Context, upload *protocol.Upload, options
 		path = protocol.UploadPathV2
 	}
 	// A server that closes first needs no further wakeup, and frees the device's port at once.
-	closeConnection := call.link != nil && device.userCount.Load() == 1 && device.plans.getConnectedWait(connectedRoundFraction) == 0
-	request := device.client.buildDeviceRequest(path, closeConnection, header.Append(make([]byte, 0, protocol.MaxUploadHeaderSize)), upload.Payload)
+	isLast := call.link != nil && device.userCount.Load() == 1 && device.plans.getConnectedWait(connectedRoundFraction) == 0
+	reuse := connectionReuse{isLast, device.estimateIdleTime()}
+	request := device.client.buildDeviceRequest(path, reuse, header.Append(make([]byte, 0, protocol.MaxUploadHeaderSize)), upload.Payload)
 	defer requestBuffers.Put(request)
 	return device.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
 		_, err := device.sendRequest(attempt, request.B)
@@ -181,6 +186,7 @@ func (s *Selection) Upload(ctx context.Context, upload *protocol.Upload, options
 // of the device needs it. A later Upload opens another.
 func (s *Selection) Disconnect() {
 	if !s.isDisconnected.Swap(true) {
+		s.device.selectionCount.Add(-1)
 		s.device.releaseConnections(connectedRoundFraction)
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -52,6 +53,32 @@ func (c *checkInPlans) getConnectedWait(roundFraction float64) (wait time.Durati
 		}
 	}
 	return wait
+}
+
+// connectionReuse is what a request tells the aggregator of the device's next one.
+type connectionReuse struct {
+	isLast bool
+	// idleTime is the value of protocol.IdleHeader, or 0 if it is unknown.
+	idleTime time.Duration
+}
+
+// estimateIdleTime returns the time until the next planned check-in or upload, or 0 without a plan.
+// It assumes that the training for each selection ends at a uniform time within half a round.
+func (d *Device) estimateIdleTime() (idleTime time.Duration) {
+	considerDelay := func(delay time.Duration) {
+		if delay > 0 {
+			idleTime = min(cmp.Or(idleTime, delay), delay)
+		}
+	}
+	d.plans.mutex.Lock()
+	defer d.plans.mutex.Unlock()
+	for _, plan := range d.plans.plans {
+		considerDelay(time.Until(plan.time))
+		if count := d.selectionCount.Load(); count > 0 {
+			considerDelay(plan.round / 2 / time.Duration(count+1))
+		}
+	}
+	return idleTime
 }
 
 // releaseConnections ends one use of the device's connections.

@@ -18,14 +18,16 @@ var requestBuffers bytebufferpool.Pool
 // buildDeviceRequest returns an HTTP request whose body is header followed by
 // payload. It is the same for every aggregator, and contiguous, so that it
 // fills whole TLS records. The caller returns it to requestBuffers.
-func (c *Client) buildDeviceRequest(path string, closeConnection bool, header, payload []byte) *bytebufferpool.ByteBuffer {
+func (c *Client) buildDeviceRequest(path string, reuse connectionReuse, header, payload []byte) *bytebufferpool.ByteBuffer {
 	buffer := requestBuffers.Get()
 	out := append(append(buffer.B, "POST "...), path...)
 	out = append(out, " HTTP/1.1\r\nHost: "+protocol.AggregatorServerName+"\r\nContent-Type: application/octet-stream\r\nContent-Length: "...)
 	out = strconv.AppendInt(out, int64(len(header)+len(payload)), 10)
 	out = append(append(out, "\r\n"+protocol.ServerListHeader+": "...), c.directory.current.Load().tag...)
-	if closeConnection {
+	if reuse.isLast {
 		out = append(out, "\r\nConnection: close"...)
+	} else if reuse.idleTime > 0 && c.options.Connections != Pooled {
+		out = strconv.AppendInt(append(out, "\r\n"+protocol.IdleHeader+": "...), reuse.idleTime.Milliseconds(), 10)
 	}
 	buffer.B = append(append(append(out, "\r\n\r\n"...), header...), payload...)
 	return buffer
@@ -36,6 +38,8 @@ func (d *Device) sendRequest(attempt *attemptContext, request []byte) ([]byte, e
 	pool := &d.pool
 	if attempt.link.isPooled {
 		pool = &attempt.server.pool
+	} else {
+		defer d.finishRequest(d.startRequest(attempt))
 	}
 	stream, err := d.client.sendRequest(attempt, pool, request)
 	if err != nil {

@@ -208,3 +208,24 @@ func dialDecliningServer(context.Context, string, string) (net.Conn, error) {
 	}()
 	return local, nil
 }
+
+func TestRequestsAnnounceTheTimeUntilTheNextOne(t *testing.T) {
+	mock, idleTimes := startMockExchange(t), make(chan time.Duration, 1)
+	mock.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		idleTime, _ := time.ParseDuration(request.Header.Get(protocol.IdleHeader) + "ms") // An absent header gives 0.
+		idleTimes <- idleTime.Round(time.Hour)
+		next.ServeHTTP(writer, request)
+	})
+	device := mock.newClient(t, client.Options{}).NewDevice(generateKey(t))
+	var other client.Pacer
+	other.AttachDevice(device)
+	defer other.Disconnect()
+	// Each step adds a selection, and the rounds last 24 hours.
+	for _, step := range []struct{ checkInHours, expectedHours time.Duration }{{10, 6}, {10, 4}, {1, 1}} {
+		other.SetAppointment(protocol.Appointment{RoundMs: 24 * 3_600_000}, time.Now().Add(step.checkInHours*time.Hour))
+		selection, err := device.CheckIn(t.Context(), mockStudy, 0)
+		require.NoError(t, err)
+		t.Cleanup(selection.Disconnect)
+		require.Equal(t, step.expectedHours*time.Hour, <-idleTimes)
+	}
+}

@@ -26,6 +26,10 @@ type Appointment struct {
 	StandbyToken []byte `json:"standby_token,omitempty"`
 }
 
+// IdleHeader is an optional header of a device's request: the expected milliseconds until its next
+// request on the connection. An aggregator that is short of descriptors keeps the connections with the lowest values.
+const IdleHeader = "Fedfence-Idle"
+
 // standbyPrefix begins the ALPN name of a standby token.
 const standbyPrefix = "standby/"
 

@@ -74,14 +74,12 @@ func NewConfig(aggregator *node.Config, memoryBudgetBytes int64) Config {
 
 type server struct {
 	Config
-	ctx           context.Context
-	uploadBudget  *admission.Budget
-	ticketUploads *admission.KeyedLimit[protocol.MAC]
-	// maxKeptCount is the number of open connections above which none is kept
-	// alive. The rest of the limit serves devices that come back to upload.
-	maxKeptCount int
-	metrics      *metrics
-	bufferPool   sync.Pool
+	ctx             context.Context
+	uploadBudget    *admission.Budget
+	ticketUploads   *admission.KeyedLimit[protocol.MAC]
+	connectionLimit int
+	metrics         *metrics
+	bufferPool      sync.Pool
 }
 
 // ServeListener serves a listener of netconn.ListenTCP until ctx ends, and closes it.
@@ -95,7 +93,7 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 	connectionLimit := max(fileCount-reservedFileCount, fileCount/2)
 	config.Retention = cmp.Or(config.Retention, new(retention.Store))
 	s := &server{
-		Config: config, ctx: ctx, maxKeptCount: connectionLimit * 9 / 10,
+		Config: config, ctx: ctx, connectionLimit: connectionLimit,
 		uploadBudget:  admission.NewBudget(max(config.UploadBudgetBytes, maxUploadSize)),
 		ticketUploads: admission.NewKeyedLimit[protocol.MAC](maxUploadsPerTicket),
 		metrics:       newMetrics(config.Metrics),

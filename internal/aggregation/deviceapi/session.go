@@ -100,7 +100,8 @@ func (s *session) serveRequest(buffers *requestBuffers) error {
 			buffers.unreadSize = -1
 		}
 	}
-	keepAlive := buffers.unreadSize >= 0 && !buffers.header.ConnectionClose() && s.conn.GetOpenCount() <= s.maxKeptCount
+	occupancy := float64(s.conn.GetOpenCount()) / float64(s.connectionLimit)
+	keepAlive := buffers.unreadSize >= 0 && !buffers.header.ConnectionClose() && keepsConnection(occupancy, &buffers.header)
 	if err := s.writeResponse(buffers, selection, refusal, keepAlive); err != nil {
 		return err
 	}

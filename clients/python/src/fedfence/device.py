@@ -51,6 +51,7 @@ class Device:
     ) -> Selection:
         """Check in, and schedule the next check-in. A device that is not selected gets a RefusalError."""
         pacer, appointment = self.pacer, self.pacer.appointment
+        headers = _CONTENT_TYPE | {"Fedfence-Idle": str(appointment.round_ms // 4)}
 
         def send_check_in(connection: Connection, api_version: int = 2) -> Selection:
             connection.standby_token = pacer.take_standby_token()
@@ -58,7 +59,7 @@ class Device:
                 request = signer.encode_check_in(self._token)
             else:
                 request = signer.encode_check_in_v2(self._token, terms_hash, appointment.proof)
-            status, body = connection.post_request(f"/v{api_version}/check-in", request, _CONTENT_TYPE)
+            status, body = connection.post_request(f"/v{api_version}/check-in", request, headers)
             if status == HTTPStatus.OK:
                 return self._accept_assignment(body, api_version, connection)
             refusal, next_appointment = _parse_refusal(status, body)

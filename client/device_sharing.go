@@ -1,0 +1,45 @@
+package client
+
+import (
+	"cmp"
+	"time"
+)
+
+// A request waits for the connection of another study's request for handshakeRoundTripCount round
+// trips, which a new connection would take too, plus serverDelay for the aggregator's batching.
+const (
+	handshakeRoundTripCount = 2
+	serverDelay             = 40 * time.Millisecond
+)
+
+// activeRequest is a request that uses or opens one of a device's connections.
+type activeRequest struct {
+	server *server
+	done   chan struct{}
+}
+
+// findConnectedServer returns the name of a server to which the device has or is opening a connection, or "".
+func (d *Device) findConnectedServer() string {
+	if active := d.latestRequest.Load(); active != nil {
+		return cmp.Or(d.pool.findConnectedServer(), active.server.Name)
+	}
+	return d.pool.findConnectedServer()
+}
+
+// startRequest first waits briefly for an earlier request to the same server.
+func (d *Device) startRequest(attempt *attemptContext) *activeRequest {
+	request := &activeRequest{attempt.server, make(chan struct{})}
+	if earlier := d.latestRequest.Swap(request); earlier != nil && earlier.server == attempt.server {
+		select {
+		case <-earlier.done:
+		case <-attempt.Done():
+		case <-time.After(serverDelay + handshakeRoundTripCount*attempt.link.getRoundTrip()):
+		}
+	}
+	return request
+}
+
+func (d *Device) finishRequest(request *activeRequest) {
+	d.latestRequest.CompareAndSwap(request, nil)
+	close(request.done)
+}
