@@ -39,3 +39,5 @@ Each journal entry has its own method. Copy the patch before you check out its c
 | `inline-replica-tasks` | `6bffa39` | Socket writes, log writes and applies on the goroutine that steps Raft | [group commit](../group-commit.md) |
 | `signature-lanes` | `a924b0f` | Ed25519 verification with AVX-512 IFMA: faster, but not reviewed by a cryptographer | [signature lanes](../signature-lanes.md) |
 | `device-port` | `a035495` | Poll intervals, socket options and runtime settings of the device port. `device-port.sh` compares them on `device-port.json` | [connection cost](../connection-cost.md) |
+| `device-handshake` | `3f840fb` | Eight changes to the device port, which `VARIANTS` selects for each aggregator | [connection cost](../connection-cost.md#second-series) |
+| `connection-models` | Any | A simulation of alignment and keep-alive policies, and handshakes with other algorithms, uTLS and QUIC (run `go mod tidy` there) | [alignment](../alignment.md), [connection cost](../connection-cost.md#second-series) |
