@@ -667,7 +667,7 @@ type CollectRequest struct {
 	Round   uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	// Bitmap of mandates to leave out of this reply only.
 	Omitted []byte `protobuf:"bytes,3,opt,name=omitted,proto3" json:"omitted,omitempty"`
-	// Return only accepted, excluded and selected.
+	// Return no sum, contributors or weights.
 	BitmapsOnly      bool `protobuf:"varint,4,opt,name=bitmaps_only,json=bitmapsOnly,proto3" json:"bitmaps_only,omitempty"`
 	AcceptsPackedSum bool `protobuf:"varint,5,opt,name=accepts_packed_sum,json=acceptsPackedSum,proto3" json:"accepts_packed_sum,omitempty"`
 	// The contributors and process_id of an earlier reply, whose sum the caller holds.
@@ -788,9 +788,11 @@ type CollectResponse struct {
 	// Accepted mandates whose update has the clip norm. Empty in a private round.
 	Clipped []byte `protobuf:"bytes,30,opt,name=clipped,proto3" json:"clipped,omitempty"`
 	// The number of contributors with each signed weight. Empty unless the round's max_weight is above 1.
-	WeightCounts  map[uint32]uint32 `protobuf:"bytes,31,rep,name=weight_counts,json=weightCounts,proto3" json:"weight_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WeightCounts map[uint32]uint32 `protobuf:"bytes,31,rep,name=weight_counts,json=weightCounts,proto3" json:"weight_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// One for each accepted mandate that is not excluded. Empty unless the round trains statistics without privacy.
+	StatisticChanges []*StatisticChange `protobuf:"bytes,32,rep,name=statistic_changes,json=statisticChanges,proto3" json:"statistic_changes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CollectResponse) Reset() {
@@ -914,6 +916,75 @@ func (x *CollectResponse) GetWeightCounts() map[uint32]uint32 {
 	return nil
 }
 
+func (x *CollectResponse) GetStatisticChanges() []*StatisticChange {
+	if x != nil {
+		return x.StatisticChanges
+	}
+	return nil
+}
+
+// StatisticChange describes the part of one update that the clip norm does not bound.
+type StatisticChange struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MandateIndex uint32                 `protobuf:"varint,1,opt,name=mandate_index,json=mandateIndex,proto3" json:"mandate_index,omitempty"`
+	Weight       uint32                 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	// The largest change of a statistic, in multiples of that statistic's scale in the parent version.
+	Magnitude     float32 `protobuf:"fixed32,3,opt,name=magnitude,proto3" json:"magnitude,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatisticChange) Reset() {
+	*x = StatisticChange{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatisticChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatisticChange) ProtoMessage() {}
+
+func (x *StatisticChange) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatisticChange.ProtoReflect.Descriptor instead.
+func (*StatisticChange) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *StatisticChange) GetMandateIndex() uint32 {
+	if x != nil {
+		return x.MandateIndex
+	}
+	return 0
+}
+
+func (x *StatisticChange) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *StatisticChange) GetMagnitude() float32 {
+	if x != nil {
+		return x.Magnitude
+	}
+	return 0
+}
+
 // RefusedUploads are the selected mandates of which an upload got one refusal code.
 type RefusedUploads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -925,7 +996,7 @@ type RefusedUploads struct {
 
 func (x *RefusedUploads) Reset() {
 	*x = RefusedUploads{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1008,7 @@ func (x *RefusedUploads) String() string {
 func (*RefusedUploads) ProtoMessage() {}
 
 func (x *RefusedUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1021,7 @@ func (x *RefusedUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedUploads.ProtoReflect.Descriptor instead.
 func (*RefusedUploads) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RefusedUploads) GetCode() string {
@@ -977,7 +1048,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1060,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1073,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{14}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetProgressRequest) GetStudyId() uint32 {
@@ -1034,7 +1105,7 @@ type GetProgressResponse struct {
 
 func (x *GetProgressResponse) Reset() {
 	*x = GetProgressResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1117,7 @@ func (x *GetProgressResponse) String() string {
 func (*GetProgressResponse) ProtoMessage() {}
 
 func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1130,7 @@ func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetProgressResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{15}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetProgressResponse) GetSelected() []byte {
@@ -1158,7 +1229,7 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\x11base_contributors\x18\x06 \x01(\fR\x10baseContributors\x12&\n" +
 	"\x0fbase_process_id\x18\a \x01(\x04R\rbaseProcessId\x12\x1d\n" +
 	"\n" +
-	"weight_cap\x18\x1e \x01(\rR\tweightCap\"\xaf\x04\n" +
+	"weight_cap\x18\x1e \x01(\rR\tweightCap\"\xfa\x04\n" +
 	"\x0fCollectResponse\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12!\n" +
 	"\ftotal_weight\x18\x02 \x01(\x04R\vtotalWeight\x12\"\n" +
@@ -1175,10 +1246,15 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\v \x01(\x04R\tprocessId\x12\x18\n" +
 	"\aclipped\x18\x1e \x01(\fR\aclipped\x12S\n" +
-	"\rweight_counts\x18\x1f \x03(\v2..fedfence.v1.CollectResponse.WeightCountsEntryR\fweightCounts\x1a?\n" +
+	"\rweight_counts\x18\x1f \x03(\v2..fedfence.v1.CollectResponse.WeightCountsEntryR\fweightCounts\x12I\n" +
+	"\x11statistic_changes\x18  \x03(\v2\x1c.fedfence.v1.StatisticChangeR\x10statisticChanges\x1a?\n" +
 	"\x11WeightCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"@\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"l\n" +
+	"\x0fStatisticChange\x12#\n" +
+	"\rmandate_index\x18\x01 \x01(\rR\fmandateIndex\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x1c\n" +
+	"\tmagnitude\x18\x03 \x01(\x02R\tmagnitude\"@\n" +
 	"\x0eRefusedUploads\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
 	"\bmandates\x18\x02 \x01(\fR\bmandates\"E\n" +
@@ -1211,7 +1287,7 @@ func file_fedfence_v1_aggregator_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_aggregator_service_proto_rawDescData
 }
 
-var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_fedfence_v1_aggregator_service_proto_goTypes = []any{
 	(*QuotaUsage)(nil),           // 0: fedfence.v1.QuotaUsage
 	(*QuotaLimit)(nil),           // 1: fedfence.v1.QuotaLimit
@@ -1226,10 +1302,11 @@ var file_fedfence_v1_aggregator_service_proto_goTypes = []any{
 	(*ReturnQuotaResponse)(nil),  // 10: fedfence.v1.ReturnQuotaResponse
 	(*CollectRequest)(nil),       // 11: fedfence.v1.CollectRequest
 	(*CollectResponse)(nil),      // 12: fedfence.v1.CollectResponse
-	(*RefusedUploads)(nil),       // 13: fedfence.v1.RefusedUploads
-	(*GetProgressRequest)(nil),   // 14: fedfence.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),  // 15: fedfence.v1.GetProgressResponse
-	nil,                          // 16: fedfence.v1.CollectResponse.WeightCountsEntry
+	(*StatisticChange)(nil),      // 13: fedfence.v1.StatisticChange
+	(*RefusedUploads)(nil),       // 14: fedfence.v1.RefusedUploads
+	(*GetProgressRequest)(nil),   // 15: fedfence.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),  // 16: fedfence.v1.GetProgressResponse
+	nil,                          // 17: fedfence.v1.CollectResponse.WeightCountsEntry
 }
 var file_fedfence_v1_aggregator_service_proto_depIdxs = []int32{
 	1,  // 0: fedfence.v1.QuotaUsage.known_limits:type_name -> fedfence.v1.QuotaLimit
@@ -1241,24 +1318,25 @@ var file_fedfence_v1_aggregator_service_proto_depIdxs = []int32{
 	6,  // 6: fedfence.v1.SyncBookingsRequest.studies:type_name -> fedfence.v1.StudyBookings
 	6,  // 7: fedfence.v1.SyncBookingsResponse.studies:type_name -> fedfence.v1.StudyBookings
 	0,  // 8: fedfence.v1.ReturnQuotaResponse.usage:type_name -> fedfence.v1.QuotaUsage
-	13, // 9: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	16, // 10: fedfence.v1.CollectResponse.weight_counts:type_name -> fedfence.v1.CollectResponse.WeightCountsEntry
-	13, // 11: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	2,  // 12: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
-	9,  // 13: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
-	7,  // 14: fedfence.v1.AggregatorService.SyncBookings:input_type -> fedfence.v1.SyncBookingsRequest
-	11, // 15: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
-	14, // 16: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
-	3,  // 17: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
-	10, // 18: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
-	8,  // 19: fedfence.v1.AggregatorService.SyncBookings:output_type -> fedfence.v1.SyncBookingsResponse
-	12, // 20: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
-	15, // 21: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 9: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	17, // 10: fedfence.v1.CollectResponse.weight_counts:type_name -> fedfence.v1.CollectResponse.WeightCountsEntry
+	13, // 11: fedfence.v1.CollectResponse.statistic_changes:type_name -> fedfence.v1.StatisticChange
+	14, // 12: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	2,  // 13: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
+	9,  // 14: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
+	7,  // 15: fedfence.v1.AggregatorService.SyncBookings:input_type -> fedfence.v1.SyncBookingsRequest
+	11, // 16: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
+	15, // 17: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
+	3,  // 18: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
+	10, // 19: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
+	8,  // 20: fedfence.v1.AggregatorService.SyncBookings:output_type -> fedfence.v1.SyncBookingsResponse
+	12, // 21: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
+	16, // 22: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
+	18, // [18:23] is the sub-list for method output_type
+	13, // [13:18] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_aggregator_service_proto_init() }
@@ -1272,7 +1350,7 @@ func file_fedfence_v1_aggregator_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_aggregator_service_proto_rawDesc), len(file_fedfence_v1_aggregator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1170,14 +1170,16 @@ type RoundCounts struct {
 	Selected uint32                 `protobuf:"varint,1,opt,name=selected,proto3" json:"selected,omitempty"`
 	// Uploads that passed verification.
 	Accepted uint32 `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	// Accepted, then removed because the mandate no longer covered the round.
+	// Accepted, then removed because the mandate no longer covered the round, or as an outlier.
 	Excluded uint32 `protobuf:"varint,3,opt,name=excluded,proto3" json:"excluded,omitempty"`
 	// Publish entries proposed, rejected ones included.
 	PublishAttempts uint32 `protobuf:"varint,4,opt,name=publish_attempts,json=publishAttempts,proto3" json:"publish_attempts,omitempty"`
-	// The part of excluded that expired. The rest were revoked or superseded.
+	// The part of excluded that expired.
 	Expired uint32 `protobuf:"varint,5,opt,name=expired,proto3" json:"expired,omitempty"`
 	// The part of selected minus accepted whose upload was refused. The rest sent none in time.
-	Refused       []*RefusalCount `protobuf:"bytes,6,rep,name=refused,proto3" json:"refused,omitempty"`
+	Refused []*RefusalCount `protobuf:"bytes,6,rep,name=refused,proto3" json:"refused,omitempty"`
+	// The part of excluded whose statistics would have dominated the version.
+	Outliers      uint32 `protobuf:"varint,7,opt,name=outliers,proto3" json:"outliers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1254,13 @@ func (x *RoundCounts) GetRefused() []*RefusalCount {
 		return x.Refused
 	}
 	return nil
+}
+
+func (x *RoundCounts) GetOutliers() uint32 {
+	if x != nil {
+		return x.Outliers
+	}
+	return 0
 }
 
 type RefusalCount struct {
@@ -1873,14 +1882,15 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x16excluded_patient_count\x18+ \x01(\rR\x14excludedPatientCount\x1aC\n" +
 	"\x15CompensationPaidEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdb\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf7\x01\n" +
 	"\vRoundCounts\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\rR\bselected\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\rR\baccepted\x12\x1a\n" +
 	"\bexcluded\x18\x03 \x01(\rR\bexcluded\x12)\n" +
 	"\x10publish_attempts\x18\x04 \x01(\rR\x0fpublishAttempts\x12\x18\n" +
 	"\aexpired\x18\x05 \x01(\rR\aexpired\x123\n" +
-	"\arefused\x18\x06 \x03(\v2\x19.fedfence.v1.RefusalCountR\arefused\"8\n" +
+	"\arefused\x18\x06 \x03(\v2\x19.fedfence.v1.RefusalCountR\arefused\x12\x1a\n" +
+	"\boutliers\x18\a \x01(\rR\boutliers\"8\n" +
 	"\fRefusalCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"\xd3\x04\n" +

@@ -55,6 +55,7 @@ var fieldVersions = map[protoreflect.FullName]uint32{
 	"fedfence.v1.Publish.clipped_share":            signedTermsVersion,
 	"fedfence.v1.Publish.next_clip_norm":           signedTermsVersion,
 	"fedfence.v1.Publish.weight_cap":               signedTermsVersion,
+	"fedfence.v1.RoundCounts.outliers":             signedTermsVersion,
 	"fedfence.v1.Publish.charge":                   signedTermsVersion,
 	"fedfence.v1.Publish.max_scale_exponent":       signedTermsVersion,
 	"fedfence.v1.Command.key_authorization":        signedTermsVersion,
