@@ -87,7 +87,7 @@ func (b *segmentBuilder) moveRecord(k key, value []byte) error {
 		return err
 	}
 	isLive := record.Granted != nil || record.Command.GetRollback() != nil || record.Command.GetKeyAuthorization() != nil
-	if publish := record.Command.GetPublish(); publish != nil && publish.QueryPosition == 0 && !row.isStub() {
+	if publish := record.Command.GetPublish(); publish != nil && !row.isStub() {
 		if row, err = encodeStub(row); err != nil {
 			return err
 		}
