@@ -4,12 +4,14 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -206,4 +208,85 @@ func TestSnapshotKeepsTheModelSegmentsThatOnlyItsRecipientHas(t *testing.T) {
 	model, err := m.ledger.ReadArchivedModel(1, 7)
 	require.NoError(t, err)
 	require.Equal(t, "seventh", string(model))
+}
+
+// commitLaterKinds commits the kinds of records that cluster version 1 lacks.
+func (s script) commitLaterKinds(mandate uint32) {
+	grant := s.requireAccepted(s.newWrite(s.t, 2, privateStudy, &scopes[0], 1<<40))
+	excluded := s.requireAccepted(s.newWrite(s.t, 3, privateStudy, &scopes[0], 1<<40))
+	queryPosition := s.commitOperation(s.newQueryRequest()).Position
+	answer := s.openVersion(mandate)
+	answer.command.GetPublish().QueryPosition = queryPosition
+	signPayload := func(payload protocol.Payload) *fedfencev1.SignedPayload {
+		data, err := payload.Marshal()
+		require.NoError(s.t, err)
+		return &fedfencev1.SignedPayload{Payload: data, Signature: make([]byte, protocol.SignatureSize), SignerKey: s.key}
+	}
+	otherKey, err := protocol.NewPrivateKey(protocol.Ed25519, [32]byte{1})
+	require.NoError(s.t, err)
+	header := protocol.Header{Patient: protocol.PatientID{2}, KeyGeneration: 1}
+	revocation := signPayload(&protocol.Revocation{Header: header, Study: privateStudy, GrantPosition: grant.Position})
+	authorization := signPayload(&protocol.KeyAuthorization{Header: header, Key: otherKey.PublicKey()})
+	closure := &fedfencev1.RegistrarRevoke{PatientId: new(protocol.PatientID{3})[:], ClosesAccount: true}
+	for _, o := range []operation{
+		answer, s.newRollback(0), s.newExclusion(excluded.Granted.Index), s.newRequest(0, newRotation(1, "other", "stolen")),
+		{command: &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: revocation}}},
+		{command: &fedfencev1.Command{Kind: &fedfencev1.Command_KeyAuthorization{KeyAuthorization: authorization}}},
+		s.newRequest(0, &fedfencev1.Command{Kind: &fedfencev1.Command_RegistrarRevoke{RegistrarRevoke: closure}}),
+	} {
+		s.commitOperation(o)
+	}
+}
+
+func TestRecordsOfLaterKindsAreArchivedBeforeTheirBlock(t *testing.T) {
+	s := newScript(t)
+	s.approveAmendment(newTerms(scopes[0], protocol.Privacy{Budget: 1000, Charge: 1}, ""), false)
+	mandate := s.grantMandate()
+	s.commitLaterKinds(mandate)
+	for range spanLength {
+		s.commitOperation(s.newWrite(t, 1, 1, nil, 0))
+	}
+	expected, err := s.ledger.ListLeaves(0, spanLength, math.MaxInt)
+	require.NoError(t, err)
+	require.NoError(t, (&archiver{store: s.ledger.current.Load()}).writeSegment(recordSeries, (*segmentBuilder).moveRecords))
+	for range (1 + retainedBlockCount) * auditindex.BlockSize {
+		s.commitOperation(s.openVersion(mandate))
+	}
+	require.Eventually(t, func() bool { return len(s.ledger.ListSegments()) == 2 }, time.Minute, time.Millisecond)
+
+	actual, err := s.ledger.ListLeaves(0, spanLength, math.MaxInt)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	for _, leaf := range expected[:50] {
+		original, err := recordRow(leaf).parseRecord()
+		require.NoError(t, err)
+		require.True(t, proto.Equal(original, s.commitOperation(operation{command: original.Command})), "position %d", original.Position)
+	}
+	wholeRows := slices.DeleteFunc(listLiveRows(t, s.ledger, recordTable)[:spanLength], func(row string) bool { return recordRow(row).isResult() })
+	require.Len(t, wholeRows, 3, "the active grant, the rollback and the key authorization")
+}
+
+// logChannel receives each log record, unless it is full.
+type logChannel chan string
+
+func (c logChannel) Write(record []byte) (int, error) {
+	select {
+	case c <- string(record):
+	default:
+	}
+	return len(record), nil
+}
+
+func TestRowThatCannotBeArchivedStopsNoRevocation(t *testing.T) {
+	m := newSpannedLedger(t)
+	require.NoError(t, m.ledger.current.Load().db.Set(getRecordKey(1), []byte{resultMarker}, pebble.NoSync))
+	require.NoError(t, m.ledger.Close())
+	options, records := m.ledger.options, make(logChannel, 1)
+	options.Logger = slog.New(slog.NewTextHandler(records, nil))
+	var err error
+	m.ledger, err = Open(options)
+	require.NoError(t, err)
+	applyEntries(t, m.ledger, m.entries)
+	require.Contains(t, <-records, "archive history")
+	require.Len(t, m.applyCommand(t, m.newWrite(t, 0, 1, nil, 0).command, true).GetRecord().GetEnded(), 1)
 }

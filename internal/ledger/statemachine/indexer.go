@@ -23,7 +23,9 @@ func (s *store) runAuditIndexer(logger *slog.Logger) {
 		if found, err := archiver.archiveNextSegment(); s.getFailure() != nil {
 			return
 		} else if err != nil {
-			logger.Error("archive history", "error", s.reportError(err))
+			// Every replica archives the same rows, so a row that cannot be archived must not stop
+			// the store. Pebble's listener still reports a damaged file.
+			logger.Error("archive history", "error", err)
 		} else if found {
 			s.wakeAuditIndexer()
 		}
