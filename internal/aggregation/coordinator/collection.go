@@ -67,6 +67,8 @@ type collection struct {
 	uncovered *roaring.Bitmap
 	// surplus are accepted mandates that exceed the cohort, as they can after a loss of quota state.
 	surplus *roaring.Bitmap
+	// outliers are the other accepted mandates that are left out, for their statistics.
+	outliers *roaring.Bitmap
 	// readyCount is the number of aggregators that were ready at the start.
 	readyCount int
 	// weightCap is that of every sum in partials, or 0.
@@ -74,7 +76,10 @@ type collection struct {
 }
 
 func newCollection(environment Environment, study *fedfencev1.Study, presence view.Presence) *collection {
-	c := &collection{environment: environment, study: study, uncovered: roaring.New(), surplus: roaring.New(), readyCount: len(presence.ListReady())}
+	c := &collection{
+		environment: environment, study: study, readyCount: len(presence.ListReady()),
+		uncovered: roaring.New(), surplus: roaring.New(), outliers: roaring.New(),
+	}
 	for _, peer := range presence.Aggregators {
 		c.partials = append(c.partials, partialAggregate{peer: peer, accepted: roaring.New()})
 	}
@@ -102,7 +107,8 @@ func (c *collection) collectShares(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if isLimited := c.limitContributors(); !bitmapsOnly && stable && !isLimited && !c.updateWeightCap() {
+		isLimited := c.limitContributors()
+		if hasOtherOutliers := c.updateOutliers(); !bitmapsOnly && stable && !isLimited && !hasOtherOutliers && !c.updateWeightCap() {
 			return nil
 		}
 		bitmapsOnly = false
@@ -134,7 +140,7 @@ func (c *collection) limitContributors() bool {
 // derived its requests still hold: they change when an aggregator drops out or restarts.
 func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool, err error) {
 	calls := make([]CollectCall, len(c.partials))
-	taken := roaring.Or(c.uncovered, c.surplus)
+	taken := roaring.FastOr(c.uncovered, c.surplus, c.outliers)
 	for i, p := range c.partials {
 		calls[i] = CollectCall{Peer: p.peer, Timeout: c.getTimeout(p, bitmapsOnly), Request: &fedfencev1.CollectRequest{
 			StudyId: c.study.GetId(), Round: c.study.GetLastRound().GetNumber(),
@@ -186,6 +192,6 @@ func (c *collection) countMandates(manifest *roaring.Bitmap) (*fedfencev1.RoundC
 		_ = tally.AddShare(p.response) // Incomplete statistics must not prevent a publication.
 	}
 	counts, excluded := tally.CountMandates(), roaring.AndNot(tally.Accepted, roaring.Or(manifest, c.surplus))
-	counts.Excluded = uint32(excluded.GetCardinality())
-	return counts, excluded
+	counts.Excluded, counts.Outliers = uint32(excluded.GetCardinality()), uint32(c.outliers.GetCardinality())
+	return counts, roaring.AndNot(excluded, c.outliers)
 }

@@ -139,6 +139,9 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 	counts.Expired = p.countExpired(excluded)
 	if count, minimum := result.manifest.GetCardinality(), p.study.GetConfig().GetMinContributorCount(); count < uint64(minimum) {
 		reason := fmt.Sprintf("%d contributors, below the minimum of %d", count, minimum)
+		if counts.GetOutliers() > 0 {
+			reason += fmt.Sprintf(", without %d whose statistics are outliers", counts.GetOutliers())
+		}
 		if unreachableCount > 0 && p.getDelayMs() < abortDelayMs {
 			return nil, fmt.Errorf("%s, and %d ready aggregators did not answer", reason, unreachableCount)
 		}

@@ -53,7 +53,7 @@ func (a *Aggregator) CollectShare(request *fedfencev1.CollectRequest) (*fedfence
 		Excluded: consent.MarshalBitmap(r.excluded),
 		Selected: consent.MarshalBitmap(r.selected),
 		Clipped:  consent.MarshalBitmap(r.clipped),
-		Refused:  r.listRefusedLocked(), ProcessId: a.config.ProcessID,
+		Refused:  r.listRefusedLocked(), ProcessId: a.config.ProcessID, StatisticChanges: r.listStatisticChangesLocked(),
 	}
 	if !request.GetBitmapsOnly() {
 		r.fillSum(response, roaring.AndNot(r.contributors, omitted), base, request)

@@ -27,6 +27,8 @@ type round struct {
 	task atomic.Pointer[encodedTask]
 	// taskMutex is held while task is encoded, which must not delay the consent stream.
 	taskMutex sync.Mutex
+	// statisticScales is nil until the first upload needs it. taskMutex guards it.
+	statisticScales []float64
 
 	mu sync.Mutex
 	// closed is set by the first collection. The accepted set is final from then on.
@@ -57,6 +59,8 @@ type update struct {
 	entry         retention.Entry
 	weight        uint32
 	scaleExponent uint8
+	// statisticMagnitude is the magnitude of the update's StatisticChange.
+	statisticMagnitude float32
 	// digest tells a repeated upload from a different one.
 	digest protocol.ID
 }
@@ -71,7 +75,9 @@ func newRound(study *fedfencev1.Study, log *retention.Log) *round {
 }
 
 // addUpdate retains a verified update and adds it to the sum.
-func (r *round) addUpdate(upload *protocol.Upload, payload *retention.Buffer, digest protocol.ID, isClipped bool, timeMs int64) *protocol.Refusal {
+func (r *round) addUpdate(
+	upload *protocol.Upload, payload *retention.Buffer, digest protocol.ID, isClipped bool, statisticMagnitude float32, timeMs int64,
+) *protocol.Refusal {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed {
@@ -93,7 +99,7 @@ func (r *round) addUpdate(upload *protocol.Upload, payload *retention.Buffer, di
 	if r.sum == nil {
 		r.sum = r.format.NewSum()
 	}
-	r.updates[upload.Mandate] = update{entry, upload.Weight, upload.ScaleExponent, digest}
+	r.updates[upload.Mandate] = update{entry, upload.Weight, upload.ScaleExponent, statisticMagnitude, digest}
 	r.contributors.Add(upload.Mandate)
 	if isClipped {
 		r.clipped.Add(upload.Mandate)

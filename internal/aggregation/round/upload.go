@@ -76,6 +76,10 @@ func (a *Aggregator) acceptUpload(upload *protocol.Upload, payload *retention.Bu
 	if !a.config.Environment.VerifySignature(protocol.SignedMessage{Key: upload.Key, Message: signed, Signature: upload.Signature[:]}) {
 		return newRefusal(protocol.CodeBadSignature, "the signature does not match the update")
 	}
+	statisticMagnitude, err := a.measureStatistics(r, payload.GetParts())
+	if err != nil {
+		return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator cannot load the round's model")
+	}
 	// Verification can wait, and the view may have become stale meanwhile. A mandate
 	// that ended meanwhile is harmless: collection checks every contributor again.
 	timeMs, refusal := a.CheckAdmission()
@@ -83,7 +87,7 @@ func (a *Aggregator) acceptUpload(upload *protocol.Upload, payload *retention.Bu
 		return refusal
 	}
 	digest := sha256.Sum256(signed)
-	return r.addUpdate(upload, payload, protocol.ID(digest[:]), isClipped, timeMs)
+	return r.addUpdate(upload, payload, protocol.ID(digest[:]), isClipped, statisticMagnitude, timeMs)
 }
 
 // admitUpload makes every check that does not need the payload's content.

@@ -28,8 +28,9 @@ function classifyDevices(counts, isBeforeDeadline) {
   const reasons = [
     [silentCount, isBeforeDeadline ? 'training: no upload yet' : 'dropped: no upload by the deadline'],
     ...counts.refused.map(({ code, count }) => [count, `dropped: ${REFUSAL_DESCRIPTIONS[code] ?? code}`]),
-    [counts.excluded - counts.expired, 'excluded: consent revoked or replaced, or patient excluded'],
+    [counts.excluded - counts.expired - counts.outliers, 'excluded: consent revoked or replaced, or patient excluded'],
     [counts.expired, 'excluded: consent expired'],
+    [counts.outliers, 'excluded: outlying statistics'],
   ].filter(([count]) => count > 0);
   return { ...counts, dropped: refusedCount + (isBeforeDeadline ? 0 : silentCount), reasons };
 }

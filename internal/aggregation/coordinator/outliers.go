@@ -1,0 +1,63 @@
+package coordinator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+)
+
+// Without privacy, no fixed bound fits statistics such as a running variance, so the round's own updates set it.
+// An update is an outlier only if it exceeds both limits. See journal/clipping.md.
+const (
+	// maxMagnitudeRatio limits the magnitude of a StatisticChange, in multiples of the round's median.
+	maxMagnitudeRatio = 64
+	// maxStatisticInfluence limits that magnitude times the update's share of the total weight.
+	maxStatisticInfluence = 0.25
+)
+
+// updateOutliers reports whether the outliers have changed. They depend on no update that lacks consent.
+func (c *collection) updateOutliers() bool {
+	var changes []*fedfencev1.StatisticChange
+	taken := roaring.Or(c.uncovered, c.surplus)
+	for _, p := range c.partials {
+		for _, change := range p.response.GetStatisticChanges() {
+			if taken.CheckedAdd(change.GetMandateIndex()) {
+				changes = append(changes, change)
+			}
+		}
+	}
+	previous := c.outliers
+	c.outliers = findOutliers(changes, tensor.GetMaxWeightShare(c.study.GetConfig()))
+	return !c.outliers.Equals(previous)
+}
+
+// findOutliers returns mandate indexes, and none if maxShare is 1. It sorts changes.
+func findOutliers(changes []*fedfencev1.StatisticChange, maxShare float64) *roaring.Bitmap {
+	outliers := roaring.New()
+	if len(changes) == 0 || maxShare >= 1 {
+		return outliers
+	}
+	slices.SortFunc(changes, func(a, b *fedfencev1.StatisticChange) int { return cmp.Compare(a.GetMagnitude(), b.GetMagnitude()) })
+	maxMagnitude := maxMagnitudeRatio * changes[len(changes)/2].GetMagnitude()
+	countsByWeight := map[uint32]uint32{}
+	for _, change := range changes {
+		countsByWeight[change.GetWeight()]++
+	}
+	weightCap := cmp.Or(chooseWeightCap(countsByWeight, maxShare), math.MaxUint32)
+	var totalWeight float64
+	for _, change := range changes {
+		totalWeight += float64(min(change.GetWeight(), weightCap))
+	}
+	for _, change := range changes {
+		share := float64(min(change.GetWeight(), weightCap)) / totalWeight
+		if change.GetMagnitude() > maxMagnitude && share*float64(change.GetMagnitude()) > maxStatisticInfluence {
+			outliers.Add(change.GetMandateIndex())
+		}
+	}
+	return outliers
+}

@@ -1,0 +1,47 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+)
+
+// newChanges returns the change of mandate 0, followed by typicalCount changes of weight 1.
+func newChanges(weight uint32, magnitude float32, typicalCount uint32, typicalMagnitude float32) []*fedfencev1.StatisticChange {
+	changes := []*fedfencev1.StatisticChange{{Weight: weight, Magnitude: magnitude}}
+	for i := range typicalCount {
+		changes = append(changes, &fedfencev1.StatisticChange{MandateIndex: i + 1, Weight: 1, Magnitude: typicalMagnitude})
+	}
+	return changes
+}
+
+func TestOutlierIsBothUnusualAndInfluential(t *testing.T) {
+	for name, test := range map[string]struct {
+		changes  []*fedfencev1.StatisticChange
+		maxShare float64
+		expected []uint32
+	}{
+		"both":                     {newChanges(1, 10, 19, 0.1), 0.1, []uint32{0}},
+		"all changes are large":    {newChanges(1, 6e10, 19, 1e9), 0.1, nil},
+		"small share":              {newChanges(1, 10, 999, 0.1), 0.1, nil},
+		"share raised by a weight": {newChanges(65535, 10, 999, 0.1), 0.1, []uint32{0}},
+		"share lowered by the cap": {newChanges(65535, 1, 999, 0.01), 0.1, nil},
+		"no majority":              {newChanges(1, 1e9, 1, 0.1), 0.1, nil},
+		"turned off":               {newChanges(1, 1e9, 19, 0.1), 1, nil},
+	} {
+		require.ElementsMatch(t, test.expected, findOutliers(test.changes, test.maxShare).ToArray(), name)
+	}
+}
+
+func TestExcludedUpdatesDoNotDecideTheOutliers(t *testing.T) {
+	c := newCollection(nil, &fedfencev1.Study{}, view.Presence{})
+	c.partials = []partialAggregate{{response: &fedfencev1.CollectResponse{StatisticChanges: newChanges(1, 100, 2, 0.1)}}}
+	require.True(t, c.updateOutliers())
+	require.False(t, c.updateOutliers())
+	c.uncovered.Add(2)
+	require.True(t, c.updateOutliers())
+	require.True(t, c.outliers.IsEmpty())
+}
