@@ -27,7 +27,7 @@ func TestFirstCohortIsSpreadOverAllMandateIndexes(t *testing.T) {
 
 func TestAlignedStudiesHaveFewerDevicesOnFirstStandby(t *testing.T) {
 	// Each study asks for 750 check-ins per second.
-	for studyCount, expectedCount := range map[int]int{1: 1270, 4: 240, 20: 91} {
+	for studyCount, expectedCount := range map[int]int{1: 960, 4: 240, 20: 91} {
 		demands := slices.Repeat([]Demand{newDemand(3000, 0)}, studyCount)
 		first := NewFirstAppointments(new(protocol.Cluster), 1, 480, 10_000, 9000)
 		first.AssumedLoad = AllocateCapacity(demands[0], 0, ComputeLoad(demands[0], demands), make([]Server, 1)).AssumedLoad

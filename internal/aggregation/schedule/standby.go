@@ -13,9 +13,9 @@ const (
 	// absenceStandbyCount times the fraction of absent devices is added to that, for cohorts of a few devices.
 	absenceStandbyCount = 16
 
-	// Attendance is unknown before a study's first round. Its standby suffices for firstAttendanceFactor
-	// times the square root of the assumed load, or for minFirstAttendance on idle aggregators.
-	firstAttendanceFactor, minFirstAttendance = 0.8, 0.1
+	// Attendance is unknown before a study's first round, so it invites usualFirstFactor cohorts. It invites
+	// enough for minFirstAttendance if all studies' connections then stay below idleLoad of assumedConnectionRate.
+	usualFirstFactor, minFirstAttendance, idleLoad = 2.15, 0.1, 0.5
 
 	// Standby appointments lie in this part of a window. In a small cohort, patients whose turn is not in
 	// the next round come after distantStandbyStart, which keeps the order of the queue.
@@ -69,9 +69,10 @@ func (p Plan) getStandbyLimit(slot int, attendance float64) int {
 	cohortSize := float64(p.CohortSize)
 	limit := (p.getSpareCount() + absenceStandbyCount*(1-attendance)) / attendance
 	if p.Round == 0 && slot == 1 {
-		invitedCount := (cohortSize + limit) / max(firstAttendanceFactor*math.Sqrt(p.AssumedLoad), minFirstAttendance)
 		// Standby devices get only the connections that the cohorts leave unused.
-		limit = max(limit, min(invitedCount, cohortSize/p.AssumedLoad)-cohortSize)
+		usualFactor := min(usualFirstFactor, 1/p.AssumedLoad)
+		idleFactor := min((1+limit/cohortSize)/minFirstAttendance, idleLoad/p.AssumedLoad)
+		limit = max(limit, (max(usualFactor, idleFactor)-1)*cohortSize)
 	}
 	return int(math.Round(limit))
 }
@@ -112,8 +113,8 @@ func (s *Schedule) NeedsStandby(token Token, isFull bool, nowMs int64) bool {
 // admitsStandby is true as late as is safe, so that a standby device rarely displaces one at its turn.
 func (s *Schedule) admitsStandby(nowMs int64) bool {
 	c, f := &s.counts, s.forecastArrivals(nowMs)
-	// The appointments in a bin may all lie at its start.
 	standbyCount := float64(c.standby.getCount(0))
+	// The appointments in a bin may all lie at its start.
 	laterFraction := 1 - c.countDue(&c.standbyBins, nowMs+c.DurationMs/binCount)/max(standbyCount, 1)
 	// The first round's further standby is not counted on: see FirstAppointments.AssumedLoad.
 	laterCount := laterFraction * min(f.attendance*standbyCount, s.plan.getSpareCount())

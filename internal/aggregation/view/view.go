@@ -63,7 +63,7 @@ func (s *state) getOrAddStudy(id uint32) *study {
 // New returns an empty view, which is not fresh.
 func New() *View {
 	initial := newState()
-	return &View{current: initial, pending: initial, watchers: watchers{changed: make(chan struct{}), studyChanged: make(map[uint32]chan struct{})}}
+	return &View{current: initial, pending: initial, watchers: newWatchers()}
 }
 
 // StartStream discards a partly received snapshot, and returns the

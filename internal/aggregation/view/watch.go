@@ -9,6 +9,10 @@ type watchers struct {
 	changedStudyIDs []uint32
 }
 
+func newWatchers() watchers {
+	return watchers{changed: make(chan struct{}), studyChanged: make(map[uint32]chan struct{})}
+}
+
 // notifyWatchers wakes the watchers of the changed studies, or with affectsAllStudies those of all.
 func (w *watchers) notifyWatchers(affectsAllStudies bool) {
 	if !affectsAllStudies && len(w.changedStudyIDs) == 0 {
