@@ -69,9 +69,9 @@ func (p *Pacer) SetAppointment(appointment protocol.Appointment, replyTime time.
 // thousand, which may need every patient, a new device comes in the first half of the first round that it covers.
 func (p *Pacer) ScheduleStart(now time.Time, mandateIndex uint32, roundDuration time.Duration) {
 	const shortSpreadPerMandate, longSpreadPerMandate = 20 * time.Millisecond, time.Millisecond
-	p.appointment.RoundMs = uint32(roundDuration.Milliseconds())
-	round, mandateCount := p.getRoundDuration(), time.Duration(mandateIndex)+1
-	p.postponeCheckIn(now.Add(rand.N(max(min(round/4, mandateCount*shortSpreadPerMandate), min(round, mandateCount*longSpreadPerMandate)))))
+	const shortSpreadFactor = 20
+	round, spread := p.getRoundDuration(), convertMilliseconds(int64(mandateIndex)+1)
+	p.postponeCheckIn(now.Add(rand.N(max(min(round/4, shortSpreadFactor*spread), min(round, spread)))))
 }
 
 func (p *Pacer) getRoundDuration() time.Duration {

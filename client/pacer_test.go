@@ -221,11 +221,11 @@ func TestRequestsAnnounceTheTimeUntilTheNextOne(t *testing.T) {
 	other.AttachDevice(device)
 	defer other.Disconnect()
 	// Each step adds a selection, and the rounds last 24 hours.
-	for _, step := range []struct{ checkInHours, expectedHours time.Duration }{{10, 6}, {10, 4}, {1, 1}} {
-		other.SetAppointment(protocol.Appointment{RoundMs: 24 * 3_600_000}, time.Now().Add(step.checkInHours*time.Hour))
+	for _, step := range []struct{ checkInHours, expectedHours int }{{10, 6}, {10, 4}, {1, 1}} {
+		other.SetAppointment(protocol.Appointment{RoundMs: 24 * 3_600_000}, time.Now().Add(time.Duration(step.checkInHours)*time.Hour))
 		selection, err := device.CheckIn(t.Context(), mockStudy, 0)
 		require.NoError(t, err)
 		t.Cleanup(selection.Disconnect)
-		require.Equal(t, step.expectedHours*time.Hour, <-idleTimes)
+		require.Equal(t, time.Duration(step.expectedHours)*time.Hour, <-idleTimes)
 	}
 }
