@@ -27,6 +27,8 @@ type QuotaUsage struct {
 	// Random for each process, because a restart resets selected_count.
 	ProcessId     uint64 `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	SelectedCount uint32 `protobuf:"varint,2,opt,name=selected_count,json=selectedCount,proto3" json:"selected_count,omitempty"`
+	// The number of ReturnQuota calls that the process has answered in the round.
+	ReturnCount uint32 `protobuf:"varint,6,opt,name=return_count,json=returnCount,proto3" json:"return_count,omitempty"`
 	// Only ReturnQuota sets the remaining fields.
 	// Bitmap of the selected mandates. Several processes may have selected the same.
 	Selected []byte `protobuf:"bytes,3,opt,name=selected,proto3" json:"selected,omitempty"`
@@ -78,6 +80,13 @@ func (x *QuotaUsage) GetProcessId() uint64 {
 func (x *QuotaUsage) GetSelectedCount() uint32 {
 	if x != nil {
 		return x.SelectedCount
+	}
+	return 0
+}
+
+func (x *QuotaUsage) GetReturnCount() uint32 {
+	if x != nil {
+		return x.ReturnCount
 	}
 	return 0
 }
@@ -223,7 +232,9 @@ type RequestQuotaResponse struct {
 	// No more quota will follow.
 	CohortFull bool `protobuf:"varint,2,opt,name=cohort_full,json=cohortFull,proto3" json:"cohort_full,omitempty"`
 	// The limits of all processes, for a coordinator that takes over the round.
-	Limits        []*QuotaLimit `protobuf:"bytes,3,rep,name=limits,proto3" json:"limits,omitempty"`
+	Limits []*QuotaLimit `protobuf:"bytes,3,rep,name=limits,proto3" json:"limits,omitempty"`
+	// If set, the response is void once the caller's return_count is greater.
+	ReturnCount   *uint32 `protobuf:"varint,4,opt,name=return_count,json=returnCount,proto3,oneof" json:"return_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +288,13 @@ func (x *RequestQuotaResponse) GetLimits() []*QuotaLimit {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *RequestQuotaResponse) GetReturnCount() uint32 {
+	if x != nil && x.ReturnCount != nil {
+		return *x.ReturnCount
+	}
+	return 0
 }
 
 // SavedQuota is the file in which an aggregator keeps a study's latest limits.
@@ -1172,12 +1190,13 @@ var File_fedfence_v1_aggregator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\n" +
-	"$fedfence/v1/aggregator_service.proto\x12\vfedfence.v1\"\xd0\x01\n" +
+	"$fedfence/v1/aggregator_service.proto\x12\vfedfence.v1\"\xf3\x01\n" +
 	"\n" +
 	"QuotaUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x04R\tprocessId\x12%\n" +
-	"\x0eselected_count\x18\x02 \x01(\rR\rselectedCount\x12\x1a\n" +
+	"\x0eselected_count\x18\x02 \x01(\rR\rselectedCount\x12!\n" +
+	"\freturn_count\x18\x06 \x01(\rR\vreturnCount\x12\x1a\n" +
 	"\bselected\x18\x03 \x01(\fR\bselected\x12:\n" +
 	"\fknown_limits\x18\x04 \x03(\v2\x17.fedfence.v1.QuotaLimitR\vknownLimits\x12$\n" +
 	"\x0ehas_lost_state\x18\x05 \x01(\bR\fhasLostState\"R\n" +
@@ -1189,12 +1208,14 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\x13RequestQuotaRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
-	"\x05usage\x18\x03 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"\x8f\x01\n" +
+	"\x05usage\x18\x03 \x01(\v2\x17.fedfence.v1.QuotaUsageR\x05usage\"\xc8\x01\n" +
 	"\x14RequestQuotaResponse\x12%\n" +
 	"\x0eselected_limit\x18\x01 \x01(\rR\rselectedLimit\x12\x1f\n" +
 	"\vcohort_full\x18\x02 \x01(\bR\n" +
 	"cohortFull\x12/\n" +
-	"\x06limits\x18\x03 \x03(\v2\x17.fedfence.v1.QuotaLimitR\x06limits\"S\n" +
+	"\x06limits\x18\x03 \x03(\v2\x17.fedfence.v1.QuotaLimitR\x06limits\x12&\n" +
+	"\freturn_count\x18\x04 \x01(\rH\x00R\vreturnCount\x88\x01\x01B\x0f\n" +
+	"\r_return_count\"S\n" +
 	"\n" +
 	"SavedQuota\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12/\n" +
@@ -1344,6 +1365,7 @@ func file_fedfence_v1_aggregator_service_proto_init() {
 	if File_fedfence_v1_aggregator_service_proto != nil {
 		return
 	}
+	file_fedfence_v1_aggregator_service_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -45,6 +45,8 @@ type share struct {
 	limit uint32
 	// unconfirmed is the part of limit that the process may never use.
 	unconfirmed uint32
+	// returnCount is the number of the process's returns that limit accounts for. It orders grants and returns, whose calls overlap.
+	returnCount uint32
 }
 
 func newQuota(study *fedfencev1.Study, round uint64, inherited bool) *quota {
@@ -75,7 +77,7 @@ func (c *Coordinator) GrantQuota(ctx context.Context, request *fedfencev1.Reques
 		q.inheritedAt, c.quotas[study.GetId()] = c.config.Environment.ReadClock(), q
 	}
 	usage := request.GetUsage()
-	if limit := q.shares[usage.GetProcessId()].limit; usage.GetSelectedCount() < limit {
+	if s := q.shares[usage.GetProcessId()]; usage.GetSelectedCount() < s.limit && usage.GetReturnCount() <= s.returnCount {
 		// The request repeats one that was answered.
 		defer c.mu.Unlock()
 		return q.newResponse(usage.GetProcessId(), false), nil
@@ -120,7 +122,8 @@ func (c *Coordinator) ListGrantedLimits(request *fedfencev1.ReturnQuotaRequest) 
 
 // recordUsage notes that a process has used up, or given back, its quota.
 func (q *quota) recordUsage(usage *fedfencev1.QuotaUsage) {
-	q.shares[usage.GetProcessId()] = share{limit: usage.GetSelectedCount()}
+	process := usage.GetProcessId()
+	q.shares[process] = share{limit: usage.GetSelectedCount(), returnCount: max(usage.GetReturnCount(), q.shares[process].returnCount)}
 }
 
 func (q *quota) countRemaining() (remaining uint32) {
@@ -151,12 +154,13 @@ func (q *quota) inheritLimits(usages []*fedfencev1.QuotaUsage, isComplete bool) 
 		for _, known := range usage.GetKnownLimits() {
 			isComplete = true
 			if s := q.shares[known.GetProcessId()]; known.GetSelectedLimit() > s.limit {
-				q.shares[known.GetProcessId()] = share{known.GetSelectedLimit(), s.unconfirmed + known.GetSelectedLimit() - s.limit}
+				s.limit, s.unconfirmed = known.GetSelectedLimit(), s.unconfirmed+known.GetSelectedLimit()-s.limit
+				q.shares[known.GetProcessId()] = s
 			}
 		}
 	}
 	if !isComplete {
-		q.shares[lostProcess] = share{q.cohortSize, q.cohortSize}
+		q.shares[lostProcess] = share{limit: q.cohortSize, unconfirmed: q.cohortSize}
 	}
 }
 
@@ -169,9 +173,13 @@ func (q *quota) reclaimUnusedQuota(usages []*fedfencev1.QuotaUsage, isOversubscr
 	}
 	selected, selectedCount := roaring.New(), uint64(0)
 	for _, usage := range usages {
-		// A block that was granted during the call is not in usage, but its first unit is used.
 		s := previous[usage.GetProcessId()]
-		q.shares[usage.GetProcessId()] = share{limit: max(usage.GetSelectedCount(), s.limit-s.unconfirmed)}
+		// An aggregator of the first release does not count its returns.
+		if usage.GetReturnCount() > s.returnCount || usage.GetReturnCount() == 0 {
+			// A block that was granted during the call is not in usage, but a device waits for its first unit.
+			s = share{limit: max(usage.GetSelectedCount(), s.limit-s.unconfirmed), returnCount: usage.GetReturnCount()}
+		}
+		q.shares[usage.GetProcessId()] = s
 		if mandates, err := consent.ParseBitmap(usage.GetSelected()); err == nil {
 			selectedCount += mandates.GetCardinality()
 			selected.Or(mandates)
@@ -188,13 +196,15 @@ func (q *quota) grantBlock(process uint64, aggregatorCount int) *fedfencev1.Requ
 	if remaining > 0 {
 		block := max(1, min(remaining/(2*count-1), q.cohortSize/(maxBlockDivisor*count)))
 		// The device that caused the request uses the first unit of the block.
-		q.shares[process], q.isCounted = share{limit: q.shares[process].limit + block, unconfirmed: block - 1}, false
+		s := q.shares[process]
+		q.shares[process], q.isCounted = share{limit: s.limit + block, unconfirmed: block - 1, returnCount: s.returnCount}, false
 	}
 	return q.newResponse(process, remaining == 0)
 }
 
 func (q *quota) newResponse(process uint64, isFull bool) *fedfencev1.RequestQuotaResponse {
-	response := &fedfencev1.RequestQuotaResponse{SelectedLimit: q.shares[process].limit, CohortFull: isFull}
+	s := q.shares[process]
+	response := &fedfencev1.RequestQuotaResponse{SelectedLimit: s.limit, CohortFull: isFull, ReturnCount: &s.returnCount}
 	for _, process := range slices.Sorted(maps.Keys(q.shares)) {
 		response.Limits = append(response.Limits, &fedfencev1.QuotaLimit{ProcessId: process, SelectedLimit: q.shares[process].limit})
 	}

@@ -16,6 +16,8 @@ type quotaEnvironment struct {
 	Environment
 	now    time.Time
 	usages map[string]*fedfencev1.QuotaUsage
+	// afterReturn, if not nil, runs once between the aggregators' answers and their arrival.
+	afterReturn func()
 }
 
 func (e *quotaEnvironment) ReadClock() time.Time { return e.now }
@@ -26,21 +28,56 @@ func (e *quotaEnvironment) ReturnQuota(_ context.Context, peers []view.Peer, _ *
 			usages = append(usages, usage)
 		}
 	}
+	if run := e.afterReturn; run != nil {
+		e.afterReturn = nil
+		run()
+	}
 	return usages
+}
+
+// newOversubscribedCoordinator returns the aggregator "successor", which coordinates round 1 of study 1, beside the silent "opener".
+func newOversubscribedCoordinator(t *testing.T, environment Environment, cohortSize uint32) *Coordinator {
+	message := &fedfencev1.FollowResponse{Position: new(uint64(9)), Scopes: []*fedfencev1.Scope{{}}, Studies: []*fedfencev1.Study{{
+		Id: 1, Coordinator: "successor", Config: &fedfencev1.RoundConfig{CohortSize: cohortSize},
+		LastRound: &fedfencev1.Round{Number: 1, OpenPosition: 9},
+	}}}
+	for index := range cohortSize + 1 {
+		message.Granted = append(message.Granted, &fedfencev1.ViewMandate{
+			StudyId: 1, Index: index, GrantPosition: 1, ExpiryMs: 1 << 40, DeviceFingerprints: []byte("0123456789abcdef"),
+		})
+	}
+	v, presences := view.New(), []*fedfencev1.AggregatorPresence{{Name: "opener", AgeMs: 1500}, {Name: "successor"}}
+	require.NoError(t, v.ApplyMessage(message))
+	v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Aggregators: presences}, time.Time{}, time.Time{})
+	return New(Config{Name: "successor", View: v, Environment: environment})
+}
+
+func TestQuotaThatARecountReclaimsIsGrantedOnlyOnce(t *testing.T) {
+	const cohortSize, slowProcess, fastProcess = 160, 1, 2
+	returned := &fedfencev1.QuotaUsage{ProcessId: slowProcess, SelectedCount: 1, ReturnCount: 1}
+	environment := &quotaEnvironment{usages: map[string]*fedfencev1.QuotaUsage{"successor": returned}}
+	c := newOversubscribedCoordinator(t, environment, cohortSize)
+	c.startQuota(c.config.View.GetStudy(1), 1)
+	limits := make(map[uint64]uint32)
+	requestQuota := func(usage *fedfencev1.QuotaUsage) (isFull bool) {
+		response, err := c.GrantQuota(t.Context(), &fedfencev1.RequestQuotaRequest{StudyId: 1, Round: 1, Usage: usage})
+		require.NoError(t, err)
+		limits[usage.GetProcessId()] = response.GetSelectedLimit()
+		return response.GetCohortFull()
+	}
+	requestQuota(&fedfencev1.QuotaUsage{ProcessId: slowProcess})
+	// A device reaches the slow process just after that has returned its block.
+	environment.afterReturn = func() { requestQuota(returned) }
+	for isFull := false; !isFull; {
+		isFull = requestQuota(&fedfencev1.QuotaUsage{ProcessId: fastProcess, SelectedCount: limits[fastProcess]})
+	}
+	require.EqualValues(t, cohortSize, limits[slowProcess]+limits[fastProcess])
 }
 
 func TestSuccessorWaitsForASilentOpenersQuota(t *testing.T) {
 	for _, openerReturns := range []bool{true, false} {
-		message := &fedfencev1.FollowResponse{Position: new(uint64(9)), Scopes: []*fedfencev1.Scope{{}}, Studies: []*fedfencev1.Study{{
-			Id: 1, Coordinator: "successor", Config: &fedfencev1.RoundConfig{CohortSize: 2}, LastRound: &fedfencev1.Round{Number: 1, OpenPosition: 9},
-		}}}
-		for index := range uint32(3) {
-			message.Granted = append(message.Granted, &fedfencev1.ViewMandate{StudyId: 1, Index: index, GrantPosition: 1, ExpiryMs: 1 << 40, DeviceFingerprints: []byte("0123456789abcdef")})
-		}
-		v, environment := view.New(), &quotaEnvironment{usages: map[string]*fedfencev1.QuotaUsage{"successor": {ProcessId: 2}}}
-		require.NoError(t, v.ApplyMessage(message))
-		v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Aggregators: []*fedfencev1.AggregatorPresence{{Name: "opener", AgeMs: 1500}, {Name: "successor"}}}, time.Time{}, time.Time{})
-		c := New(Config{Name: "successor", View: v, Environment: environment})
+		environment := &quotaEnvironment{usages: map[string]*fedfencev1.QuotaUsage{"successor": {ProcessId: 2}}}
+		c := newOversubscribedCoordinator(t, environment, 2)
 		request := &fedfencev1.RequestQuotaRequest{StudyId: 1, Round: 1, Usage: environment.usages["successor"]}
 		_, err := c.GrantQuota(t.Context(), request)
 		require.ErrorIs(t, err, errUsageUnknown)

@@ -11,13 +11,13 @@ import (
 // selectMandate counts the mandate against the cohort, once, and requests quota when it has none.
 func (a *Aggregator) selectMandate(ctx context.Context, r *round, mandate uint32, timeMs int64) *protocol.Refusal {
 	for {
-		selectedCount, ok, refusal := r.trySelectMandate(mandate, timeMs)
-		if ok || refusal != nil {
+		usage, refusal := r.trySelectMandate(mandate, timeMs)
+		if usage == nil {
 			return refusal
 		}
+		usage.ProcessId = a.config.ProcessID
 		response, err := a.config.Environment.RequestQuota(ctx, &fedfencev1.RequestQuotaRequest{
-			StudyId: r.info.GetStudyId(), Round: r.info.GetNumber(),
-			Usage: &fedfencev1.QuotaUsage{ProcessId: a.config.ProcessID, SelectedCount: selectedCount},
+			StudyId: r.info.GetStudyId(), Round: r.info.GetNumber(), Usage: usage,
 		})
 		if err != nil {
 			return newTemporaryRefusal(protocol.CodeUnavailable, "this aggregator cannot reach the study's coordinator")
@@ -34,28 +34,31 @@ func (r *round) getQuotaStatus(mandate uint32) (selectedCount uint32, isFull boo
 	return r.selectedCount, r.cohortFull && r.selectedCount >= r.selectedLimit && !r.selected.Contains(mandate)
 }
 
-// trySelectMandate returns neither ok nor a refusal if the round needs more quota.
-func (r *round) trySelectMandate(mandate uint32, timeMs int64) (selectedCount uint32, ok bool, refusal *protocol.Refusal) {
+// trySelectMandate returns the usage only if the round needs more quota.
+func (r *round) trySelectMandate(mandate uint32, timeMs int64) (usage *fedfencev1.QuotaUsage, refusal *protocol.Refusal) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
 	case r.closed:
 		refusal = r.refuseRoundClosed(timeMs)
 	case r.selected.Contains(mandate):
-		ok = true
 	case r.selectedCount < r.selectedLimit:
 		r.selected.Add(mandate)
 		r.selectedCount++
-		ok = true
 	case r.cohortFull:
 		refusal = r.refuseCohortFull(timeMs)
+	default:
+		usage = &fedfencev1.QuotaUsage{SelectedCount: r.selectedCount, ReturnCount: r.returnCount}
 	}
-	return r.selectedCount, ok, refusal
+	return usage, refusal
 }
 
 func (r *round) addQuota(response *fedfencev1.RequestQuotaResponse) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if response.ReturnCount != nil && response.GetReturnCount() < r.returnCount {
+		return // The coordinator may have given this block to another aggregator.
+	}
 	r.selectedLimit = max(r.selectedLimit, response.GetSelectedLimit())
 	r.cohortFull = r.cohortFull || response.GetCohortFull()
 }
@@ -99,7 +102,8 @@ func (a *Aggregator) ReturnQuota(request *fedfencev1.ReturnQuotaRequest) *fedfen
 	if r := a.getRound(request.GetStudyId()); r != nil && r.info.GetNumber() == request.GetRound() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.selectedLimit, usage.SelectedCount = r.selectedCount, r.selectedCount
+		r.returnCount++
+		r.selectedLimit, usage.SelectedCount, usage.ReturnCount = r.selectedCount, r.selectedCount, r.returnCount
 		usage.Selected = consent.MarshalBitmap(r.selected)
 	}
 	return &fedfencev1.ReturnQuotaResponse{Usage: usage}

@@ -37,6 +37,8 @@ type round struct {
 	// selectedCount may grow up to selectedLimit.
 	selectedCount, selectedLimit uint32
 	cohortFull                   bool
+	// returnCount is the number of times that the unused quota was returned.
+	returnCount uint32
 
 	// refused has, by code, the selected mandates of which an upload was refused.
 	refused map[protocol.RefusalCode]*roaring.Bitmap
