@@ -89,7 +89,12 @@ func (r *round) fillSum(response *fedfencev1.CollectResponse, contributors, base
 		sum = slices.Clone(sum)
 	}
 	for mandate := range roaring.Values(removed) {
-		r.subtractUpdate(sum, mandate, min(r.updates[mandate].weight, weightCap))
+		// The base of a difference has capped weights, and the round's sum has whole ones.
+		weight := r.updates[mandate].weight
+		if response.GetIsDifference() {
+			weight = min(weight, weightCap)
+		}
+		r.subtractUpdate(sum, mandate, weight)
 	}
 	for _, mandate := range capped {
 		r.subtractUpdate(sum, mandate, r.updates[mandate].weight-weightCap)
