@@ -68,10 +68,11 @@ func (p *Pacer) SetAppointment(appointment protocol.Appointment, replyTime time.
 // index waits less: few devices have one, and a small study then starts at once. In a study of a few
 // thousand, which may need every patient, a new device comes in the first half of the first round that it covers.
 func (p *Pacer) ScheduleStart(now time.Time, mandateIndex uint32, roundDuration time.Duration) {
-	const shortSpreadPerMandate, longSpreadPerMandate = 20 * time.Millisecond, time.Millisecond
-	const shortSpreadFactor = 20
-	round, spread := p.getRoundDuration(), convertMilliseconds(int64(mandateIndex)+1)
-	p.postponeCheckIn(now.Add(rand.N(max(min(round/4, shortSpreadFactor*spread), min(round, spread)))))
+	const shortSpreadMs, longSpreadMs = 20, 3
+	p.appointment.RoundMs = uint32(roundDuration.Milliseconds())
+	round, mandateCount := p.getRoundDuration(), int64(mandateIndex)+1
+	shortSpread, longSpread := convertMilliseconds(shortSpreadMs*mandateCount), convertMilliseconds(longSpreadMs*mandateCount)
+	p.postponeCheckIn(now.Add(rand.N(max(min(round/4, shortSpread), min(round, longSpread)))))
 }
 
 func (p *Pacer) getRoundDuration() time.Duration {

@@ -84,7 +84,7 @@ func TestNewDeviceOfASmallStudyTriesInEveryQuarterRound(t *testing.T) {
 	now := time.Now()
 	for range 100 {
 		var pacer client.Pacer
-		pacer.ScheduleStart(now, 5000, 40*time.Second)
+		pacer.ScheduleStart(now, 3000, 40*time.Second)
 		require.WithinRange(t, pacer.GetCheckInTime(now), now, now.Add(10*time.Second))
 		pacer.MissAppointment(now)
 		require.WithinRange(t, pacer.GetCheckInTime(now), now, now.Add(10*time.Second))

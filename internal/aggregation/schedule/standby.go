@@ -16,6 +16,8 @@ const (
 	// Attendance is unknown before a study's first round, so it invites usualFirstFactor cohorts. It invites
 	// enough for minFirstAttendance if all studies' connections then stay below idleLoad of assumedConnectionRate.
 	usualFirstFactor, minFirstAttendance, idleLoad = 2.15, 0.1, 0.5
+	// A round below shortRoundMs has no time to absorb a burst, so its idleLoad is proportionally lower.
+	shortRoundMs = 5000
 
 	// Standby appointments lie in this part of a window. In a small cohort, patients whose turn is not in
 	// the next round come after distantStandbyStart, which keeps the order of the queue.
@@ -71,7 +73,7 @@ func (p Plan) getStandbyLimit(slot int, attendance float64) int {
 	if p.Round == 0 && slot == 1 {
 		// Standby devices get only the connections that the cohorts leave unused.
 		usualFactor := min(usualFirstFactor, 1/p.AssumedLoad)
-		idleFactor := min((1+limit/cohortSize)/minFirstAttendance, idleLoad/p.AssumedLoad)
+		idleFactor := min((1+limit/cohortSize)/minFirstAttendance, idleLoad*min(float64(p.DurationMs)/shortRoundMs, 1)/p.AssumedLoad)
 		limit = max(limit, (max(usualFactor, idleFactor)-1)*cohortSize)
 	}
 	return int(math.Round(limit))

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, replace
 
 _DEFAULT_ROUND_MS = 10_000
 _SHORT_SPREAD_MS_PER_MANDATE = 20
-_LONG_SPREAD_MS_PER_MANDATE = 1
+_LONG_SPREAD_MS_PER_MANDATE = 3
 _MAX_DECLINED_ROUND_COUNT = 3
 
 
