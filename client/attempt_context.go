@@ -23,6 +23,9 @@ var errAttemptTimeout = errors.New("no progress within the attempt timeout")
 type attemptLimits struct {
 	// handshakeTimeout applies until the attempt has a connection, and replyTimeout afterwards.
 	handshakeTimeout, replyTimeout time.Duration
+	// hasFixedDialTimeout denies the allowances to the TCP handshake. Dropped connection requests lengthen
+	// the measured round trip, and during a long timeout the kernel repeats them ever more rarely.
+	hasFixedDialTimeout bool
 	// onSlow, if set, is called once after slowTimeout. It must not block.
 	onSlow      func()
 	slowTimeout time.Duration
@@ -110,7 +113,9 @@ func (a *attemptContext) enforceLimitsLocked(silence time.Duration) {
 	if a.isConnected {
 		timeout = a.limits.replyTimeout
 	}
-	timeout += roundTripsPerTimeout*roundTrip + time.Duration(a.unansweredBytes)*maxSendTimePerByte
+	if isDialing := !a.isConnected && a.unansweredBytes == 0; !isDialing || !a.limits.hasFixedDialTimeout {
+		timeout += roundTripsPerTimeout*roundTrip + time.Duration(a.unansweredBytes)*maxSendTimePerByte
+	}
 	if silence >= timeout {
 		a.cancel(errAttemptTimeout)
 		return

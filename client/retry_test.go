@@ -123,6 +123,29 @@ func TestWriteOpensAtMostThreeAttemptsAmongManyGateways(t *testing.T) {
 	}
 }
 
+func TestLostConnectionRequestsDoNotLengthenTheNextDialsOfAWrite(t *testing.T) {
+	cluster := startMockExchange(t).cluster
+	synctest.Test(t, func(t *testing.T) {
+		var dialCount atomic.Int64
+		c, err := client.New(cluster, client.Options{Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			if dialCount.Add(1) > 1 {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			// The fourth connection request is answered, and the replica then closes the connection.
+			time.Sleep(3 * time.Second)
+			local, remote := net.Pipe()
+			return local, remote.Close()
+		}})
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err = c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy)
+		require.Error(t, err)
+		require.Greater(t, dialCount.Load(), int64(24), "two of the three attempts are replaced within 5 s")
+	})
+}
+
 func requireSeparateAttemptsPerServer(t *testing.T, attempts []client.Attempt) {
 	replyTimes := map[string]time.Time{}
 	for _, attempt := range attempts {

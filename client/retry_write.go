@@ -98,7 +98,7 @@ func (o *openAttempts) startAttempt(ctx context.Context) {
 	timeout := o.client.getSlowLinkTimeout()
 	limits := attemptLimits{
 		handshakeTimeout: timeout, replyTimeout: growTimeout(timeout, o.replyTimeoutCount) + o.extraTimeout,
-		slowTimeout: o.client.options.AttemptTimeout*3/4 + o.extraTimeout, onSlow: o.signalSlowAttempt,
+		slowTimeout: o.client.options.AttemptTimeout*3/4 + o.extraTimeout, onSlow: o.signalSlowAttempt, hasFixedDialTimeout: true,
 	}
 	if o.extendedIndex < 0 && o.timeoutCount > 0 {
 		o.extendedIndex, limits.handshakeTimeout = index, growTimeout(timeout, o.timeoutCount)

@@ -15,7 +15,7 @@ const (
 	minPendingTime = 500 * time.Millisecond
 	// acceptsPerSession bounds the share of a saturated server's time that goes to connections which it
 	// then closes. Beyond it the kernel drops connection requests, at no cost to this process.
-	acceptsPerSession = 4
+	acceptsPerSession = 2
 	// pendingPollInterval is the longest delay between a slot's release and its next use.
 	pendingPollInterval = 5 * time.Millisecond
 	// Claimants may exceed Config.MaxConnectionCount by one in reserveDivisor.

@@ -11,14 +11,19 @@ import "time"
 const (
 	// minProcessorCount leaves one processor to a blocking call and one to everything else.
 	minProcessorCount = 3
-	// sampleInterval is the shortest period over which the utilization is measured.
+	// The processor stays occupied or released for decisionInterval.
+	decisionInterval = 500 * time.Millisecond
+	// Below minBusyCoreCount the monitor costs less than the signals that preempt the occupied processor.
+	minBusyCoreCount = 0.06
+	// Above maxUtilization of the other processors within sampleInterval, the occupied one is released at once.
+	maxUtilization = 0.5
 	sampleInterval = 15 * time.Millisecond
-	// Above maxUtilization of the other processors, the occupied one is released for releaseDuration.
-	maxUtilization  = 0.5
-	releaseDuration = 250 * time.Millisecond
 )
 
-// hasSpareProcessor reports whether a process that used cpuTime within elapsed can do without one of its processors.
-func hasSpareProcessor(processorCount int, cpuTime, elapsed time.Duration) bool {
-	return processorCount >= minProcessorCount && cpuTime.Seconds() < maxUtilization*float64(processorCount-1)*elapsed.Seconds()
+func hasSpareProcessor(processorCount int, busyCoreCount float64) bool {
+	return processorCount >= minProcessorCount && busyCoreCount < maxUtilization*float64(processorCount-1)
+}
+
+func shouldOccupyProcessor(processorCount int, busyCoreCount float64) bool {
+	return busyCoreCount >= minBusyCoreCount && hasSpareProcessor(processorCount, busyCoreCount)
 }
