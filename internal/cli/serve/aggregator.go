@@ -3,10 +3,12 @@ package serve
 import (
 	"errors"
 	"fmt"
+	"net"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/server"
+	"github.com/vuong-health-commons/fedfence/internal/base/cpupriority"
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -38,6 +40,12 @@ once the rounds that hold its updates have ended. A second signal stops it at on
 		peerListener, err := netconn.ListenTCP(cmd.Context(), config.PeerListenAddress)
 		if err != nil {
 			return errors.Join(fmt.Errorf("open peer port: %w", err), deviceListener.Close())
+		}
+		// Revocations at a replica on this machine go before devices. On loopback the devices would gain that priority too.
+		if !deviceListener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+			if err := cpupriority.LowerPriority(); err != nil {
+				config.Logger.Info("the aggregator keeps its CPU priority", "error", err)
+			}
 		}
 		options := server.Options{MemoryBudgetBytes: int64(*memoryBudgetMiB) << 20}
 		return server.RunNode(cmd.Context(), config, options, deviceListener, peerListener)

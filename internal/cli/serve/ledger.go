@@ -3,6 +3,7 @@ package serve
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/cpupriority"
 	"github.com/vuong-health-commons/fedfence/internal/base/gctarget"
 	"github.com/vuong-health-commons/fedfence/internal/base/sysmon"
 	"github.com/vuong-health-commons/fedfence/internal/cli/auditor"
@@ -28,6 +29,9 @@ finishes those in progress, and exits.`,
 		config, err := flags.LoadConfig()
 		if err != nil {
 			return err
+		}
+		if err := cpupriority.RequestShortSlices(); err != nil {
+			config.Logger.Info("the replica keeps the default scheduler slice", "error", err)
 		}
 		gctarget.StartAdjusting()
 		go sysmon.OccupySpareProcessor(cmd.Context())

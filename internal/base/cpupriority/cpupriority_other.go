@@ -1,0 +1,9 @@
+//go:build !linux
+
+package cpupriority
+
+// RequestShortSlices does nothing.
+func RequestShortSlices() error { return nil }
+
+// LowerPriority does nothing.
+func LowerPriority() error { return nil }
