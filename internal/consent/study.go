@@ -29,6 +29,14 @@ func GetApprovedConfig(study *fedfencev1.Study) *fedfencev1.RoundConfig {
 	return cmp.Or(study.GetNextConfig(), study.GetConfig())
 }
 
+// GetEarliestOpenTime returns the ledger time, in milliseconds, before which a coordinator opens no round.
+// After a rollback or a suspension, devices keep their appointments from the aborted round's close time on, so an
+// earlier round would get a fraction of its cohort. A shorter amended duration bounds that wait.
+func GetEarliestOpenTime(study *fedfencev1.Study) int64 {
+	round := study.GetLastRound()
+	return max(study.GetStartTimeMs(), min(round.GetCloseTimeMs(), round.GetEndTimeMs()+int64(study.GetConfig().GetDurationMs())))
+}
+
 // CheckAcceptsGrants returns the reason for which the study refuses grants, or nil.
 func CheckAcceptsGrants(study *fedfencev1.Study) error {
 	switch {

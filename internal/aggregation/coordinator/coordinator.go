@@ -117,8 +117,8 @@ func (d *Driver) RunStep(ctx context.Context) time.Duration {
 				AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: d.studyID, CurrentEpoch: study.GetEpoch()},
 			}})
 		}
-	case !roundIsOpen && timeMs < study.GetStartTimeMs():
-		return convertWait(study.GetStartTimeMs() - timeMs)
+	case !roundIsOpen && timeMs < consent.GetEarliestOpenTime(study):
+		return convertWait(consent.GetEarliestOpenTime(study) - timeMs)
 	case !roundIsOpen:
 		d.startQuota(study, round.GetNumber()+1)
 		err = d.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{

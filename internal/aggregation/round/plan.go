@@ -163,7 +163,7 @@ func (s *studySchedule) predictTiming(study *fedfencev1.Study, timeMs int64) sch
 		Number: uint32(round.GetNumber()), OpenMs: round.GetOpenTimeMs(), CloseMs: round.GetCloseTimeMs(),
 		IsOpen: round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN,
 	}
-	return s.predictor.PredictTiming(times, study.GetStartTimeMs(), int64(study.GetConfig().GetDurationMs()), timeMs)
+	return s.predictor.PredictTiming(times, consent.GetEarliestOpenTime(study), int64(study.GetConfig().GetDurationMs()), timeMs)
 }
 
 func (a *Aggregator) allocateCapacity(s *studySchedule, p *studyPlan, timeMs int64) {

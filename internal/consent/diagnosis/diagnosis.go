@@ -126,7 +126,7 @@ func (d *diagnostics) checkPatients(study *fedfencev1.Study, counts *fedfencev1.
 func (d *diagnostics) checkLastRound(study *fedfencev1.Study, timeMs int64) {
 	round := study.GetLastRound()
 	isOpen := round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN
-	idleSinceMs := max(round.GetEndTimeMs(), study.GetStartTimeMs(), study.GetTerms().GetApprovalTimeMs())
+	idleSinceMs := max(round.GetEndTimeMs(), consent.GetEarliestOpenTime(study), study.GetTerms().GetApprovalTimeMs())
 	switch {
 	case slices.ContainsFunc(*d, (*fedfencev1.Diagnostic).GetBlocking):
 	case isOpen && timeMs > round.GetCloseTimeMs()+overdueMs:
