@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -94,15 +95,27 @@ func (a *authenticator) computeProofMAC(study uint32, record []byte) protocol.MA
 // newUnbookedAppointment returns an appointment for a device that no round can select at present.
 // Such devices return no more often than covered ones, so a storm of revocations adds no load.
 func (p *studyPlan) newUnbookedAppointment(timeMs int64) protocol.Appointment {
-	// A study's devices return at most once per returnGapMs on average, and after maxIdleMs if they are few.
-	const returnGapMs, maxIdleMs = 2, 60_000
+	// returnGapMs is the mean time between the returns of a study's devices.
+	const returnGapMs = 2
 	spreadMs := max(2*returnGapMs*int64(p.coveredCount), retryJitterMs)
 	if !p.isRunning {
-		// A query opens a single round, which every device must reach in time to answer.
-		return p.NewAppointment(schedule.Booking{TimeMs: timeMs + minRetryMs + rand.Int64N(max(min(p.DurationMs/2, maxIdleMs), spreadMs))}, timeMs, "")
+		maxDelayMs := p.limitIdleDelay(spreadMs)
+		return p.NewAppointment(schedule.Booking{TimeMs: timeMs + minRetryMs + maxDelayMs - rand.Int64N(maxDelayMs/2+1)}, timeMs, "")
 	}
 	laterRoundCount := max(p.coveredCount/max(p.CohortSize, 1)-1, 0)
 	return p.NewAppointment(schedule.Booking{TimeMs: p.NextOpenMs + int64(laterRoundCount)*p.PeriodMs + rand.Int64N(min(p.DurationMs/4, spreadMs)+1)}, timeMs, "")
+}
+
+// limitIdleDelay returns the longest time between the check-ins of a device while its study opens no rounds.
+// A query opens a single round without notice, and a whole cohort must reach that in time to answer.
+func (p *studyPlan) limitIdleDelay(spreadMs int64) int64 {
+	// maxSmallStudyMs bounds the delay in a study with few devices and long rounds.
+	const maxSmallStudyMs = 60_000
+	if p.study.GetState() != fedfencev1.StudyState_STUDY_STATE_CLOSED {
+		rotationCount := max(float64(p.coveredCount)/float64(max(p.CohortSize, 1)), 1)
+		spreadMs = min(spreadMs, int64(rotationCount*float64(p.DurationMs)*3/4))
+	}
+	return max(min(p.DurationMs/2, maxSmallStudyMs), spreadMs)
 }
 
 // attachAppointment also sets the retry time, which is all that a device of version 1 reads.

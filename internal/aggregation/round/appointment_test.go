@@ -179,3 +179,16 @@ func TestOnlyACongestedLinkDeclinesADeviceAtItsTurn(t *testing.T) {
 	f.advanceTime(durationMs / 2 * time.Millisecond)
 	require.False(t, f.DeclinesToken(token), "the token is replayed")
 }
+
+func TestCohortOfAPausedStudyReturnsWithinTheRoundOfAQuery(t *testing.T) {
+	const cohortSize, roundMs = 10_000, 20_000
+	for _, rotationCount := range []int{1, 5} {
+		p := &studyPlan{
+			Plan:  schedule.Plan{Timing: schedule.Timing{DurationMs: roundMs, PeriodMs: roundMs}, CohortSize: cohortSize},
+			study: &fedfencev1.Study{State: fedfencev1.StudyState_STUDY_STATE_PAUSED}, coveredCount: rotationCount * cohortSize,
+		}
+		for range 1000 {
+			require.LessOrEqual(t, int(p.newUnbookedAppointment(openTimeMs).DelayMs), rotationCount*roundMs*4/5)
+		}
+	}
+}
