@@ -44,6 +44,7 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 	existing, foreign := nodetest.NewCluster(t, 1, 1).Directory, nodetest.NewCluster(t, 1, 1).Directory
 	emptyObject := filepath.Join(t.TempDir(), "device.json")
 	require.NoError(t, os.WriteFile(emptyObject, []byte("{}"), 0o600))
+	require.NoError(t, os.Remove(provision.GetCredentialPath(existing, pki.RoleAuditor)))
 	t.Setenv(command.ClusterVariable, filepath.Join(t.TempDir(), "from-environment"))
 	for expected, arguments := range map[string][]string{
 		`unknown command "stat"`:                       {"stat"},
@@ -55,6 +56,7 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 		"expected the directory that contains":         {"status", "--cluster", provision.GetClusterPath(existing)},
 		"expected 'fedfence fleet --study NAME":        {"fleet", "rare-arrhythmia"},
 		"expected a directory such as":                 {"ledger", "--node", existing},
+		"your own credential with --credential":        {"access-log", "--cluster", existing},
 		"is not an identity file":                      {"patient", "audit", emptyObject, "--cluster", existing},
 		"already has 1 ledgers and 1 aggregators":      {"up", "--cluster", existing, "--ledgers", "3"},
 		"was not issued by cluster":                    {"status", "--cluster", existing, "--credential", provision.GetCredentialPath(foreign, pki.RoleOperator)},

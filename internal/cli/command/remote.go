@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"syscall"
 	"time"
 
@@ -68,7 +69,9 @@ func runWithServers(cmd *cobra.Command, description *protocol.Cluster, credentia
 	options := client.Options{Connections: client.Pooled, Observer: observeAttempt}
 	if credentialPath != "" {
 		credential, err := LoadCredentialFile(cmd, credentialPath)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) && cmd.Flags().Lookup(CredentialFlag) != nil && !cmd.Flags().Changed(CredentialFlag) {
+			return fmt.Errorf("%w: name your own credential with --%s", err, CredentialFlag)
+		} else if err != nil {
 			return err
 		}
 		options.Credential = &credential

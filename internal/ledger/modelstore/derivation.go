@@ -173,7 +173,8 @@ func (s *Store) materializeModel(model committedModel) ([]byte, error) {
 		}
 		// A cleanup may have stored the model and deleted the derivation meanwhile.
 		data, readErr := s.readStoredModel(model)
-		if readErr != nil && !errors.Is(err, errNoDerivation) {
+		lacksSource := model.version.SourceVersion != nil && errors.Is(err, ErrMissing)
+		if readErr != nil && !lacksSource && !errors.Is(err, errNoDerivation) {
 			s.config.Logger.Warn("model derivation is unreadable", "path", model.path, "error", err)
 		}
 		return data, readErr

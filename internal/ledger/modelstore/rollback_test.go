@@ -1,6 +1,8 @@
 package modelstore
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,4 +51,17 @@ func TestDerivationUsesTheConfigOfItsRound(t *testing.T) {
 	f.ledger.endRound(buildScalarModel(t, 16))
 	f.ledger.versions[1].Config, f.ledger.study.Config = f.ledger.study.GetConfig(), &fedfencev1.RoundConfig{ClipNorm: 1}
 	f.requireLocalModel(1, buildScalarModel(t, 16))
+}
+
+// A restore, or a wiped replica, may reach a rollback before its source.
+func TestRollbackWithoutALocalSourceLogsNoCorruption(t *testing.T) {
+	f := newStudyFixture(t)
+	f.publishModel([]byte("source"))
+	require.NoError(t, f.fs.Remove(f.getModelPath(1)))
+	f.ledger.rollBackStudy(1)
+	var output strings.Builder
+	f.config.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	_, err := f.ReadLocal(studyID, 2)
+	require.ErrorIs(t, err, ErrMissing)
+	require.Empty(t, output.String())
 }
