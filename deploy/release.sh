@@ -28,7 +28,8 @@ for platform in "${platforms[@]}"; do
   mkdir -p "$directory/completions"
   GOOS=${platform%/*} GOARCH=${platform#*/} build_binary "$directory/fedfence"
   # Only tracked files, so that no local cluster directory or data set is shipped.
-  git ls-files -z README.md 'LICENSE*' CHANGELOG.md deploy/nginx deploy/prometheus deploy/systemd deploy/sysusers.conf docs examples journal workloads |
+  git ls-files -z README.md 'LICENSE*' CHANGELOG.md 'api/*.proto' clients/python deploy/{nginx,prometheus,systemd,sysusers.conf} \
+    docs examples journal workloads |
     tar --null -T - -cf - | tar -xf - -C "$directory"
   for shell in bash zsh fish; do
     "$host_binary" completion "$shell" > "$directory/completions/fedfence.$shell"
