@@ -2,21 +2,23 @@
 //
 //	go test ./internal/harness/bench/aging -run '^$' -bench . -benchtime 1x -timeout 1h
 //
-// It needs 18 GB of disk space. With -directory PATH, later runs reuse the generated clusters.
+// It needs 15 GB of disk space. With -directory PATH, later runs reuse the generated clusters.
+// With -short, it does not wait for the wiped replica's history.
 package aging
 
 import (
 	"cmp"
-	"errors"
 	"flag"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -59,8 +61,8 @@ func loadReplicaConfig(b *testing.B, directory string, index int) *node.Config {
 	return config
 }
 
-// createAgedCluster returns the directory of a stopped cluster.
-func createAgedCluster(b *testing.B, dayCount int) string {
+// createTemplate returns the directory of a cluster in which only the first replica has data.
+func createTemplate(b *testing.B, dayCount int) string {
 	directory := filepath.Join(cmp.Or(*clusterDirectory, b.TempDir()), fmt.Sprint("days-", dayCount))
 	if _, err := os.Stat(directory); err == nil {
 		return directory
@@ -69,22 +71,41 @@ func createAgedCluster(b *testing.B, dayCount int) string {
 	defer ports.ReleaseAddresses()
 	nodes, err := provision.PlanNodes(3, 1, ports.ReserveAddress)
 	require.NoError(b, err)
-	age, firstDataDirectory, appliedIndex := time.Duration(dayCount)*24*time.Hour, "", uint64(0)
-	_, err = provision.CreateCluster(directory, nodes, func(config *node.Config) error {
-		if firstDataDirectory == "" {
-			firstDataDirectory, appliedIndex = config.DataDirectory, generateData(b, config, age)
-			return nil
-		}
-		// Segments are immutable, so the replicas can share their disk space.
-		const segmentPath = "/state/segments"
-		skipSegments := vfs.CloneSkip(func(path string) bool { return path == firstDataDirectory+segmentPath })
-		_, copyErr := vfs.Clone(vfs.Default, vfs.Default, firstDataDirectory, config.DataDirectory, skipSegments)
-		_, linkErr := vfs.Clone(vfs.Default, vfs.Default, firstDataDirectory+segmentPath, config.DataDirectory+segmentPath, vfs.CloneTryLink)
-		return errors.Join(copyErr, linkErr)
-	})
+	_, err = provision.CreateCluster(directory, nodes, func(*node.Config) error { return nil })
 	require.NoError(b, err)
-	for index := range 3 {
+	generateData(b, loadReplicaConfig(b, directory, 0), time.Duration(dayCount)*24*time.Hour)
+	return directory
+}
+
+// cloneDirectory links the files that never change, and copies the others.
+func cloneDirectory(b *testing.B, source, destination string) {
+	require.NoError(b, filepath.WalkDir(source, func(path string, entry fs.DirEntry, err error) error {
+		target := filepath.Join(destination, strings.TrimPrefix(path, source))
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(target, 0o700)
+		case strings.Contains(path, "/state/store-") && filepath.Ext(path) != ".sst", entry.Name() == "LOCK":
+			return vfs.Copy(vfs.Default, path, target)
+		}
+		return os.Link(path, target)
+	}))
+}
+
+// createAgedCluster returns the directory of a new, stopped cluster.
+func createAgedCluster(b *testing.B, dayCount int) string {
+	directory := filepath.Join(b.TempDir(), "cluster")
+	cloneDirectory(b, createTemplate(b, dayCount), directory)
+	first := loadReplicaConfig(b, directory, 0)
+	state := openLedger(b, first)
+	appliedIndex := state.GetState().AppliedIndex
+	require.NoError(b, state.Close())
+	for _, index := range []int{2, 1, 0} {
 		config := loadReplicaConfig(b, directory, index)
+		if index > 0 {
+			cloneDirectory(b, first.DataDirectory, config.DataDirectory)
+		}
 		require.NoError(b, replica.BootstrapFromState(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers(), appliedIndex))
 	}
 	syscall.Sync()
@@ -94,14 +115,13 @@ func createAgedCluster(b *testing.B, dayCount int) string {
 // startStorm sends revocations on a fixed schedule. The returned function ends it, and returns the latencies in that order.
 func startStorm(b *testing.B, exchange *client.Client) func() []time.Duration {
 	latencies, sentCount, stopped := make([]time.Duration, patientCount), 0, new(atomic.Bool)
-	firstIndex := rand.IntN(patientCount)
 	var senders sync.WaitGroup
 	senders.Go(func() {
 		for start := time.Now(); sentCount < patientCount && !stopped.Load(); sentCount++ {
 			index, dueTime := sentCount, start.Add(time.Duration(sentCount)*revocationInterval)
 			time.Sleep(time.Until(dueTime))
 			senders.Go(func() {
-				_, err := exchange.NewPatient(getPatient(b, (firstIndex+index)%patientCount)).Revoke(b.Context(), protocol.AllStudies)
+				_, err := exchange.NewPatient(getPatient(b, index)).Revoke(b.Context(), protocol.AllStudies)
 				latencies[index] = time.Since(dueTime)
 				assert.NoError(b, err)
 			})
@@ -153,7 +173,7 @@ func measureRecovery(b *testing.B, servers *localcluster.Cluster) {
 	voteDuration := time.Since(start)
 	waitUntil(b, func() bool {
 		status := getStatus()
-		return status.GetServing() && !status.GetModelsMissing()
+		return testing.Short() || status.GetServing() && !status.GetModelsMissing()
 	})
 	b.ReportMetric(voteDuration.Seconds(), "vote-s")
 	b.ReportMetric(time.Since(start).Seconds(), "complete-s")
@@ -191,13 +211,12 @@ func BenchmarkStalledObjectStore(b *testing.B) {
 		FormatVersion: objectstore.SettingsFormatVersion, Endpoint: store.URL, Bucket: "history",
 		AccessKeyID: "test-key", SecretAccessKey: "test-secret", LocalDays: new(uint16(0)),
 	}
-	directory := createAgedCluster(b, 1)
 	for _, isStalled := range []bool{false, true} {
 		b.Run(fmt.Sprint("stalled=", isStalled), func(b *testing.B) {
+			directory := createAgedCluster(b, 1)
 			for index := 0; isStalled && index < 3; index++ {
 				path := loadReplicaConfig(b, directory, index).ObjectStorePath
 				require.NoError(b, jsonfile.WriteValue(path, settings, 0o600))
-				b.Cleanup(func() { require.NoError(b, os.Remove(path)) })
 			}
 			servers := clustertest.StartCluster(b, localcluster.Options{Directory: directory, GOMAXPROCS: 4})
 			for b.Loop() {

@@ -141,8 +141,7 @@ func openLedger(b *testing.B, config *node.Config) *statemachine.Ledger {
 	return state
 }
 
-// generateData returns the applied index.
-func generateData(b *testing.B, config *node.Config, age time.Duration) uint64 {
+func generateData(b *testing.B, config *node.Config, age time.Duration) {
 	state := openLedger(b, config)
 	defer func() { require.NoError(b, state.Close()) }()
 	g := &generator{b: b, config: config, state: state, time: time.Now().Add(-age)}
@@ -185,7 +184,6 @@ func generateData(b *testing.B, config *node.Config, age time.Duration) uint64 {
 	g.writeModels()
 	g.reportSnapshotSize("snapshot-MB")
 	b.ReportMetric(float64(len(state.ListAllSegments())), "segments")
-	return state.GetState().AppliedIndex
 }
 
 func (g *generator) writeModels() {
