@@ -5,7 +5,6 @@ package linkeddevice
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -117,9 +116,7 @@ func (r *runner) trainStudy(ctx context.Context, study uint32) error {
 		},
 	}
 	train.Device{
-		ReadTable: r.loadTable, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
-		// Every patient's file begins at the same line.
-		HoldoutOffset: float64(binary.BigEndian.Uint32(r.Pairing.Patient[:])) / (1 << 32),
+		ReadTable: r.loadTable, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)), HoldoutSalt: r.Pairing.Patient[:],
 	}.ServeRounds(&participant)
 	err := participant.Run(ctx)
 	if ctx.Err() == nil {

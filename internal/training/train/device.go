@@ -17,8 +17,8 @@ type Task = client.TrainingTask[struct{}]
 type Device struct {
 	// ReadTable returns the eligible rows. It is called only if the round's terms list every column of the Spec.
 	ReadTable func(*Spec, *Task) (*Table, error)
-	// HoldoutOffset shifts which line numbers are held out. It must never change.
-	HoldoutOffset float64
+	// HoldoutSalt must differ between patients, and never change. It may be nil only for a table whose rows never move.
+	HoldoutSalt []byte
 	// Random orders the training rows.
 	Random *rand.Rand
 }
@@ -47,7 +47,7 @@ func (d Device) trainModel(_ context.Context, task *Task) (client.Update, error)
 	if err != nil {
 		return client.Update{}, err
 	}
-	if table = table.selectHoldout(spec.HoldoutShare, d.HoldoutOffset, false); table.CountRows() == 0 {
+	if table = table.selectHoldout(spec.HoldoutShare, d.HoldoutSalt, false); table.CountRows() == 0 {
 		return client.Update{}, nil
 	}
 	data := make(map[string]FieldValues)
@@ -64,7 +64,7 @@ func (d Device) evaluateModel(_ context.Context, task *Task) (query.Scores, erro
 	if err != nil {
 		return query.Scores{}, err
 	}
-	return spec.NewEvaluator(table.selectHoldout(spec.HoldoutShare, d.HoldoutOffset, true)).EvaluateParameters(task.Parameters).Scores, nil
+	return spec.NewEvaluator(table.selectHoldout(spec.HoldoutShare, d.HoldoutSalt, true)).EvaluateParameters(task.Parameters).Scores, nil
 }
 
 func (d Device) readRecords(_ context.Context, task *Task, columns []string) (map[string][]string, error) {

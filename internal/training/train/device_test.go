@@ -82,3 +82,17 @@ func TestDeviceSplitsItsRowsAndReadsOnlyTheColumnsOfTheTerms(t *testing.T) {
 	_, err = device.readRecords(t.Context(), task, []string{"rr_next"})
 	require.ErrorContains(t, err, `model reads column "rr_previous"`)
 }
+
+func TestRowsStayHeldOutWhenNewerOnesPrecedeThem(t *testing.T) {
+	listHeldOut := func(rowCount int, salt string) []float32 {
+		table := newTable([]Column{{Name: "day"}})
+		for line := range rowCount {
+			table.appendRow([]float32{float32(rowCount - line)}, line)
+		}
+		return table.selectHoldout(0.2, []byte(salt), true).values[0]
+	}
+	heldOut := listHeldOut(1000, "patient")
+	require.InDelta(t, 200, len(heldOut), 40)
+	require.Subset(t, listHeldOut(1001, "patient"), heldOut)
+	require.NotEqual(t, heldOut, listHeldOut(1000, "other patient"))
+}

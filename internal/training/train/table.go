@@ -1,6 +1,8 @@
 package train
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
 	"slices"
 )
@@ -61,19 +63,32 @@ func (t *Table) selectRows(rows []int) *Table {
 	return selected
 }
 
-// selectHoldout returns the rows that are held out, or the others. With a share of 0, both are all rows. A row is held out if
-// the fractional part of offset + line * phi is below share. That spreads them evenly, and appending rows moves none.
-func (t *Table) selectHoldout(share, offset float64, isHeldOut bool) *Table {
+// selectHoldout returns the rows that are held out, or the others. With a share of 0, both are all rows.
+func (t *Table) selectHoldout(share float64, salt []byte, isHeldOut bool) *Table {
 	if share == 0 {
 		return t
 	}
 	var rows []int
-	for row, line := range t.lines {
-		if _, fraction := math.Modf(offset + float64(line)*math.Phi); (fraction < share) == isHeldOut {
+	for row := range t.lines {
+		if (t.computeHoldoutDraw(row, salt) < share) == isHeldOut {
 			rows = append(rows, row)
 		}
 	}
 	return t.selectRows(rows)
+}
+
+// computeHoldoutDraw returns a number in [0, 1). With a salt it depends on the row's values, so it
+// survives a new export of the file. Otherwise the golden ratio spreads the line numbers evenly.
+func (t *Table) computeHoldoutDraw(row int, salt []byte) float64 {
+	if salt == nil {
+		return math.Mod(float64(t.lines[row])*math.Phi, 1)
+	}
+	message := slices.Clone(salt)
+	for _, values := range t.values {
+		message = binary.BigEndian.AppendUint32(message, math.Float32bits(values[row]))
+	}
+	digest := sha256.Sum256(message)
+	return float64(binary.BigEndian.Uint32(digest[:])) / (1 << 32)
 }
 
 // SplitRecords returns runs of rowCount consecutive rows, each within one
