@@ -178,6 +178,15 @@ func (d *definition) getClipNorm() float64 {
 	return *cmp.Or(d.ClipNorm, new(float64(train.PrivateClipNorm)))
 }
 
+// getVersionLimit defaults to a limit under which training cannot spend the contribution that evaluating a holdout needs.
+func (d *definition) getVersionLimit(terms *fedfencev1.Terms, spec *train.Spec) uint64 {
+	privacy := consent.GetPrivacy(terms)
+	if d.Schedule.VersionLimit != 0 || !privacy.IsPrivate() || spec == nil || spec.HoldoutShare == 0 {
+		return uint64(d.Schedule.VersionLimit)
+	}
+	return privacy.Budget/privacy.Charge - 1
+}
+
 // buildRequest takes the initial model and the optimizer of an amended study as defaults. Both are nil for a new study.
 func (f *File) buildRequest(studyModel []byte, studyAdam *fedfencev1.FedAdam) (*fedfencev1.CreateStudyRequest, error) {
 	d := &f.definition
@@ -206,7 +215,7 @@ func (f *File) buildRequest(studyModel []byte, studyAdam *fedfencev1.FedAdam) (*
 	return &fedfencev1.CreateStudyRequest{
 		Name: d.Name, Paused: d.Paused != nil && *d.Paused, InitialModel: model, Terms: terms,
 		Config: &fedfencev1.RoundConfig{
-			DurationMs: uint32(time.Duration(d.Schedule.RoundDuration).Milliseconds()), VersionLimit: uint64(d.Schedule.VersionLimit),
+			DurationMs: uint32(time.Duration(d.Schedule.RoundDuration).Milliseconds()), VersionLimit: d.getVersionLimit(terms, spec),
 			CohortSize: uint32(d.CohortSize), MinContributorCount: uint32(d.MinContributorCount),
 			ClipNorm: d.getClipNorm(), MaxWeight: uint32(d.MaxWeight), FedAdam: fedAdam,
 			DeviceLearningRate: d.DeviceLearningRate, CompensationBudget: uint64(d.CompensationBudget),

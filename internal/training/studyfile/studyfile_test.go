@@ -86,6 +86,25 @@ func TestBuiltInModelSuppliesTheFields(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestPrivateStudyWithAHoldoutKeepsAContributionForItsEvaluation(t *testing.T) {
+	definition := strings.Replace(validDefinition, "file: initial.safetensors", "{architecture: logistic, preset: ecg_beats, holdout: 0.2}", 1)
+	for _, test := range []struct {
+		original, replacement string
+		expected              uint64
+	}{
+		{"EUR", "EUR", 34},
+		{"EUR", "EUR\n  privacy: {epsilon: 4, max_contributions: 10}", 9},
+		{"EUR", "EUR\n  privacy: none", 0},
+		{"1m30s", "1m30s\n  version_limit: 500", 500},
+		{", holdout: 0.2", "", 0},
+	} {
+		path, _ := writeStudy(t, strings.Replace(definition, test.original, test.replacement, 1))
+		request, err := loadRequest(path)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, request.GetConfig().GetVersionLimit(), test.replacement)
+	}
+}
+
 func TestFedAdamKeepsAnExplicitZero(t *testing.T) {
 	path, _ := writeStudy(t, validDefinition+"server_optimizer: FedAdam\nfedadam: {beta1: 0.9, beta2: 0, tau: 1e-4}\n")
 	request, err := loadRequest(path)
