@@ -88,6 +88,7 @@ func TestBuiltInModelSuppliesTheFields(t *testing.T) {
 
 func TestPrivateStudyWithAHoldoutKeepsAContributionForItsEvaluation(t *testing.T) {
 	definition := strings.Replace(validDefinition, "file: initial.safetensors", "{architecture: logistic, preset: ecg_beats, holdout: 0.2}", 1)
+	definition = strings.Replace(definition, "  fields: [pulse, motion]\n", "", 1)
 	for _, test := range []struct {
 		original, replacement string
 		expected              uint64
