@@ -36,7 +36,7 @@ func main() {
 	var o options
 	root := &cobra.Command{Use: "promisecheck", Short: "Check fedfence's promises under faults", SilenceUsage: true}
 	root.PersistentFlags().StringVar(&o.outputDirectory, "output", os.TempDir(), "existing `directory` for the evidence of failed runs")
-	root.PersistentFlags().IntVar(&o.patientCount, "patients", 200, "`count` of patients, each with a device in five studies (at least 100)")
+	root.PersistentFlags().IntVar(&o.patientCount, "patients", 200, "`count` of patients, each with a device in six studies (at least 100)")
 	root.PersistentFlags().BoolVar(&o.printJSON, "json", false, "print each report as one line of JSON")
 	root.PersistentPreRunE = func(*cobra.Command, []string) error {
 		if o.patientCount < 100 {
@@ -62,36 +62,38 @@ func main() {
 	}
 }
 
+// localOptions are the flags of the command local.
+type localOptions struct {
+	*options
+	program, releasedProgram, filter string
+	passCount                        int
+}
+
 func (o *options) newLocalCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "local", Short: "Start clusters on this machine, and inject every kind of fault", Args: cobra.NoArgs}
-	program := cmd.Flags().String("fedfence", "", "`path` of the fedfence binary (default: build it from this module)")
+	local := localOptions{options: o}
+	cmd.Flags().StringVar(&local.program, "fedfence", "", "`path` of the fedfence binary (default: build it from this module)")
+	cmd.Flags().StringVar(&local.releasedProgram, "upgrade-from", "", "`path` of release 116244a: start it, and upgrade under load and faults")
 	ledgerCounts := cmd.Flags().IntSlice("ledgers", []int{3, 5}, "replica `counts`")
 	seeds := cmd.Flags().UintSlice("seeds", []uint{1}, "`seeds` of the fault schedule and the clients; one run for each seed and replica count")
-	passCount := cmd.Flags().Int("passes", 1, "how often each fault is injected in a run")
-	filter := cmd.Flags().String("faults", "", "inject only the faults whose names contain this `text`")
+	cmd.Flags().IntVar(&local.passCount, "passes", 1, "how often each fault is injected in a run")
+	cmd.Flags().StringVar(&local.filter, "faults", "", "inject only the faults whose names contain this `text`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		ctx := cmd.Context()
-		if *program == "" {
+		if local.program == "" {
 			directory, err := os.MkdirTemp("", "promisecheck-build-")
 			if err != nil {
 				return err
 			}
 			defer os.RemoveAll(directory)
-			if *program, err = buildProgram(ctx, directory); err != nil {
+			if local.program, err = buildProgram(ctx, directory); err != nil {
 				return err
 			}
 		}
 		for _, seed := range *seeds {
 			for _, ledgerCount := range *ledgerCounts {
 				err = errors.Join(err, o.recordAndCheck(fmt.Sprintf("ledgers-%d-seed-%d", ledgerCount, seed), func(t *trace.Trace, directory string) error {
-					cluster, err := faults.StartCluster(ctx, t, *program, filepath.Join(directory, "cluster"), ledgerCount)
-					if err != nil {
-						return err
-					}
-					defer cluster.KillNodesAndCheckLogs()
-					t.HasFaultSchedule = true
-					return workload.ApplyLoad(ctx, t, workload.Options{ClusterDirectory: cluster.Directory, PatientCount: o.patientCount, Seed: uint64(seed)},
-						func() error { return cluster.InjectFaults(ctx, uint64(seed), *passCount, *filter) })
+					return local.recordRun(ctx, t, filepath.Join(directory, "cluster"), ledgerCount, uint64(seed))
 				}))
 			}
 		}
@@ -100,22 +102,41 @@ func (o *options) newLocalCommand() *cobra.Command {
 	return cmd
 }
 
+func (o localOptions) recordRun(ctx context.Context, t *trace.Trace, directory string, ledgerCount int, seed uint64) (err error) {
+	var cluster *faults.Cluster
+	load := workload.Options{ClusterDirectory: directory, PatientCount: o.patientCount, Seed: seed, CreatesSegments: true}
+	initialProgram, gatewayCount := o.program, 1
+	if o.releasedProgram != "" {
+		initialProgram, gatewayCount = o.releasedProgram, 0
+		load.UpgradeCluster = func() error { return cluster.UpgradeNodes(ctx, o.program, seed) }
+	}
+	if cluster, err = faults.StartCluster(ctx, t, initialProgram, directory, ledgerCount, gatewayCount); err != nil {
+		return err
+	}
+	defer cluster.KillNodesAndCheckLogs()
+	t.HasFaultSchedule = true
+	return workload.ApplyLoad(ctx, t, load, func(setPeak func(bool)) error { return cluster.InjectFaults(ctx, seed, o.passCount, o.filter, setPeak) })
+}
+
 func (o *options) newRemoteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "remote CLUSTER_DIRECTORY", Short: "Check a running cluster while another program injects faults", Args: cobra.ExactArgs(1),
-		Long: "Check a running test cluster, to which it adds patients and studies. All nodes must run again when the duration ends.",
+		Long: "Check a running test cluster, to which it adds patients and studies. All nodes must run again when the duration ends.\n" +
+			"The last 15 s of each minute have peak traffic.",
 	}
 	duration := cmd.Flags().Duration("duration", 2*time.Minute, "duration of the load")
 	seed := cmd.Flags().Uint64("seed", 1, "seed of the clients")
 	clockTolerance := cmd.Flags().Duration("clock-tolerance", 100*time.Millisecond, "bound on the offset between this machine's clock and the servers'")
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		return o.recordAndCheck("remote", func(t *trace.Trace, _ string) error {
-			t.ClockTolerance, t.Disruptions = *clockTolerance, []trace.Fault{{End: math.MaxInt64}}
-			return workload.ApplyLoad(cmd.Context(), t, workload.Options{ClusterDirectory: arguments[0], PatientCount: o.patientCount, Seed: *seed}, func() error {
+			t.ClockTolerance, t.Disruptions = *clockTolerance, []trace.Disruption{{End: math.MaxInt64, MaxGainedTurnCount: math.MaxInt}}
+			load := workload.Options{ClusterDirectory: arguments[0], PatientCount: o.patientCount, Seed: *seed, CreatesSegments: true}
+			return workload.ApplyLoad(cmd.Context(), t, load, func(setPeak func(bool)) error {
 				fmt.Fprintln(os.Stderr, "load started")
-				ctx, cancel := context.WithTimeout(cmd.Context(), *duration)
-				defer cancel()
-				<-ctx.Done()
+				defer setPeak(false)
+				for start := time.Now(); time.Since(start) < *duration && cmd.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+					setPeak(time.Since(start)%time.Minute >= 45*time.Second)
+				}
 				return cmd.Context().Err()
 			})
 		})

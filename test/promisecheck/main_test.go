@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"path/filepath"
 	"slices"
@@ -24,17 +25,18 @@ import (
 	"github.com/vuong-health-commons/fedfence/test/promisecheck/workload"
 )
 
-const privateStudyID = 4
+const privateStudyID, managedStudyID = 4, 6
 
 // recordTrace saves a short run of a real cluster without faults.
 func recordTrace(t *testing.T) (path string) {
 	directory, recorded := t.TempDir(), trace.New()
 	program, err := buildProgram(t.Context(), directory)
 	require.NoError(t, err)
-	cluster, err := faults.StartCluster(t.Context(), recorded, program, filepath.Join(directory, "cluster"), 3)
+	cluster, err := faults.StartCluster(t.Context(), recorded, program, filepath.Join(directory, "cluster"), 3, 0)
 	require.NoError(t, err)
 	defer cluster.KillNodesAndCheckLogs()
-	require.NoError(t, workload.ApplyLoad(t.Context(), recorded, workload.Options{ClusterDirectory: cluster.Directory, PatientCount: 100}, func() error { return nil }))
+	options := workload.Options{ClusterDirectory: cluster.Directory, PatientCount: 100}
+	require.NoError(t, workload.ApplyLoad(t.Context(), recorded, options, func(func(bool)) error { return nil }))
 	path = filepath.Join(directory, "trace")
 	require.NoError(t, recorded.SaveFile(path))
 	return path
@@ -108,27 +110,33 @@ func (a alteration) suspendPrivateStudy() {
 	}
 }
 
-// repeatPrivateRound appends copies of the private study's first published round to the log. They follow
-// an amendment that needed new signatures, and together cost more than any budget.
+// repeatPrivateRound ends the log with the private study's first version, an amendment that needs
+// new signatures, and copies of that version which together cost more than the budget.
 func (a alteration) repeatPrivateRound() {
-	var first *v1.Publish
-	var open *v1.OpenRound
-	for _, record := range a.Log {
-		if command := record.GetCommand(); command.GetOpenRound().GetStudyId() == privateStudyID {
-			open = command.GetOpenRound()
-		} else if command.GetPublish().GetStudyId() == privateStudyID {
-			first = cmp.Or(first, command.GetPublish())
-		}
-	}
+	index := slices.IndexFunc(a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetPublish().GetStudyId() == privateStudyID })
+	a.Log = a.Log[:index+1]
+	publish := a.Log[index].GetCommand().GetPublish()
+	a.appendCommand(&v1.Command{Kind: &v1.Command_AmendTerms{AmendTerms: &v1.AmendTerms{
+		StudyId: privateStudyID, Terms: &v1.Terms{Document: a.rewordTerms(privateStudyID)},
+	}}})
+	a.appendCommand(&v1.Command{Kind: &v1.Command_Review{Review: &v1.Review{
+		StudyId: privateStudyID, Decision: v1.ReviewDecision_REVIEW_DECISION_APPROVE,
+	}}})
 	for range 3 {
-		publish := proto.CloneOf(first)
-		open = proto.CloneOf(open)
-		open.Round++
-		publish.Round = open.GetRound()
-		for _, command := range []*v1.Command{{Kind: &v1.Command_OpenRound{OpenRound: open}}, {Kind: &v1.Command_Publish{Publish: publish}}} {
-			a.Log = append(a.Log, trace.LogRecord{Record: &v1.Record{Position: a.Log[len(a.Log)-1].GetPosition() + 1, Command: command}})
-		}
+		publish = proto.CloneOf(publish)
+		publish.Round++
+		a.appendCommand(&v1.Command{Kind: &v1.Command_OpenRound{OpenRound: &v1.OpenRound{StudyId: privateStudyID, Round: publish.GetRound()}}})
+		a.appendCommand(&v1.Command{Kind: &v1.Command_Publish{Publish: publish}})
 	}
+}
+
+func (a alteration) appendCommand(command *v1.Command) {
+	a.Log = append(a.Log, trace.LogRecord{Record: &v1.Record{Position: a.Log[len(a.Log)-1].GetPosition() + 1, Command: command}})
+}
+
+// rewordTerms returns a study's first terms document with another description.
+func (a alteration) rewordTerms(studyID int) []byte {
+	return bytes.Replace(a.Studies[studyID-1].GetPendingTerms().GetDocument(), []byte("Synthetic"), []byte("synthetic"), 1)
 }
 
 // replacePrivateModels makes every value of the private study grow by change in each version.
@@ -226,16 +234,13 @@ var alterations = map[string]func(a alteration){
 	"receipt/last-versions":                 func(a alteration) { a.Studies[0].Name, a.Studies[1].Name, a.Studies[2].Name = "", "", "" },
 	"recovery/incidents":                    func(a alteration) { a.AddIncident("ledger-0 exited") },
 
-	"P6/noise-scale":              func(a alteration) { a.Studies[privateStudyID-1].Config.ClipNorm *= 1.5 },
-	"P6/noise-is-independent":     func(a alteration) { a.replacePrivateModels(1000) },
-	"P7/budget":                   alteration.repeatPrivateRound,
-	"P7/signed-or-narrower-terms": alteration.repeatPrivateRound,
-	"P7/no-revival":               alteration.repeatPrivateRound,
-	"P7/assignment-names-terms":   func(a alteration) { a.findCheckIn().Task.Charge++ },
-	"P7/grant-signs-current-terms": func(a alteration) {
-		pending := a.Studies[0].GetPendingTerms()
-		pending.Document = bytes.Replace(pending.GetDocument(), []byte("Synthetic"), []byte("synthetic"), 1)
-	},
+	"P6/noise-scale":                func(a alteration) { a.Studies[privateStudyID-1].Config.ClipNorm *= 1.5 },
+	"P6/noise-is-independent":       func(a alteration) { a.replacePrivateModels(1000) },
+	"P7/budget":                     alteration.repeatPrivateRound,
+	"P7/signed-or-narrower-terms":   alteration.repeatPrivateRound,
+	"P7/no-revival":                 alteration.repeatPrivateRound,
+	"P7/assignment-names-terms":     func(a alteration) { a.findCheckIn().Task.Charge++ },
+	"P7/grant-signs-current-terms":  func(a alteration) { a.Studies[0].PendingTerms.Document = a.rewordTerms(1) },
 	"review/approves-pending-terms": func(a alteration) { a.findReview(v1.ReviewDecision_REVIEW_DECISION_APPROVE).TermsHash[0]++ },
 	"review/no-grant":               alteration.suspendPrivateStudy,
 	"review/no-round":               alteration.suspendPrivateStudy,
@@ -267,7 +272,10 @@ func TestCheckAcceptsRealTraceAndDetectsAlterations(t *testing.T) {
 	for name, rule := range rules.CheckTrace(original).Rules {
 		assert.Empty(t, rule.Examples, name)
 	}
-	for rule, alter := range alterations {
+	all := maps.Clone(alterations)
+	maps.Copy(all, managementAlterations)
+	maps.Copy(all, securityAlterations)
+	for rule, alter := range all {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()
 			require.Positive(t, countViolations(t, rule, alter))
@@ -275,6 +283,11 @@ func TestCheckAcceptsRealTraceAndDetectsAlterations(t *testing.T) {
 	}
 	t.Run("P4/write-completes with a wait for a connection", func(t *testing.T) {
 		require.Positive(t, countViolations(t, "P4/write-completes", func(a alteration) { a.HasFaultSchedule, a.Writes[0].Start = true, -time.Minute }))
+	})
+	t.Run("P6/bit-exact with another clip norm than the approved one", func(t *testing.T) {
+		require.Positive(t, countViolations(t, "P6/bit-exact", func(a alteration) {
+			a.alterManagedConfigs(func(config *v1.RoundConfig) { config.ClipNorm *= 2 })
+		}))
 	})
 	t.Run("P6/bit-exact with a float32 step", func(t *testing.T) {
 		require.Positive(t, countViolations(t, "P6/bit-exact", func(a alteration) {

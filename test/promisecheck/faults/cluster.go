@@ -6,10 +6,12 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
 
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -26,10 +28,11 @@ const (
 type Cluster struct {
 	*localcluster.Cluster
 
-	trace                *trace.Trace
-	program              string
-	ledgers, aggregators []*node
-	operator             *client.Client
+	trace                                   *trace.Trace
+	program                                 string
+	ledgers, gateways, aggregators, revoked []*node
+	setPeak                                 func(bool)
+	operator                                *client.Client
 	// corruptedNames has a key for each node that may exit, because its files were corrupted.
 	corruptedNames sync.Map
 	// heals ends the network faults that are in effect.
@@ -42,12 +45,12 @@ type node struct {
 }
 
 // StartCluster creates a cluster in directory, which must not exist. The caller must call KillNodesAndCheckLogs.
-func StartCluster(ctx context.Context, t *trace.Trace, program, directory string, ledgerCount int) (_ *Cluster, err error) {
+func StartCluster(ctx context.Context, t *trace.Trace, program, directory string, ledgerCount, gatewayCount int) (_ *Cluster, err error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	c := &Cluster{trace: t, program: program}
 	c.Cluster, err = localcluster.StartNodes(ctx, localcluster.Options{
-		Executable: program, Directory: directory, LedgerCount: ledgerCount, AggregatorCount: aggregatorCount,
+		Executable: program, Directory: directory, LedgerCount: ledgerCount, AggregatorCount: aggregatorCount, GatewayCount: gatewayCount,
 		Proxies: true, RestartOnExit: true, OnRestart: c.recordExit,
 		// With no memory budget, the first aggregator retains its updates on disk.
 		NodeArguments: map[string][]string{"aggregator-0": {"--memory-budget-mib", "0"}},
@@ -55,7 +58,8 @@ func StartCluster(ctx context.Context, t *trace.Trace, program, directory string
 	if err != nil {
 		return nil, err
 	}
-	c.ledgers, c.aggregators = c.newNodes(pki.RoleLedger), c.newNodes(pki.RoleAggregator)
+	c.ledgers, c.gateways = newNodes(c.ListNodes(pki.RoleLedger)), newNodes(c.ListGateways())
+	c.aggregators = newNodes(c.ListNodes(pki.RoleAggregator))
 	if err = c.connectOperator(); err == nil {
 		err = c.waitForRecovery(ctx)
 	}
@@ -66,8 +70,8 @@ func StartCluster(ctx context.Context, t *trace.Trace, program, directory string
 	return c, nil
 }
 
-func (c *Cluster) newNodes(role pki.Role) (nodes []*node) {
-	for _, name := range c.ListNodes(role) {
+func newNodes(names []string) (nodes []*node) {
+	for _, name := range names {
 		nodes = append(nodes, &node{Name: name})
 	}
 	return nodes
@@ -81,8 +85,11 @@ func (c *Cluster) connectOperator() error {
 	return err
 }
 
+// corruptionPattern matches the log of a node that exits because it has detected corruption.
+var corruptionPattern = regexp.MustCompile(`(?i)corrupt|checksum|damaged`)
+
 func (c *Cluster) recordExit(name string, exit error) {
-	if _, isCorrupted := c.corruptedNames.Load(name); !isCorrupted {
+	if _, isCorrupted := c.corruptedNames.Load(name); !isCorrupted || !corruptionPattern.MatchString(exit.Error()) {
 		c.recordError(exit)
 	}
 }
@@ -93,7 +100,10 @@ func (c *Cluster) recordError(err error) {
 	}
 }
 
-func (c *Cluster) getNodes() []*node { return slices.Concat(c.ledgers, c.aggregators) }
+func (c *Cluster) getNodes() []*node { return slices.Concat(c.ledgers, c.gateways, c.aggregators) }
+
+// addGateways puts the gateways on one side of a partition, so that they cannot relay across it.
+func (c *Cluster) addGateways(side []*node) []*node { return slices.Concat(side, c.gateways) }
 
 func listNames(nodes []*node) (names []string) {
 	for _, n := range nodes {
@@ -149,24 +159,25 @@ func (c *Cluster) healNetwork() {
 	c.heals = nil
 }
 
-// waitForRecovery waits until every replica serves as a voter, and moves the leader to c.ledgers[0].
+// waitForRecovery waits until every replica serves as a voter and every gateway serves, and moves the leader to c.ledgers[0].
 func (c *Cluster) waitForRecovery(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	for _, n := range slices.Clone(c.ledgers) {
+	for _, n := range c.addGateways(c.ledgers) {
 		for {
 			status, err := c.operator.GetClusterStatus(ctx, client.OnlyAt(n.Name))
 			if err != nil {
 				return fmt.Errorf("%s did not serve as one of %d voters within %v: %w", n.Name, len(c.ledgers), recoveryTimeout, err)
 			}
+			members := slices.DeleteFunc(status.GetMembers(), func(member *v1.Member) bool { return protocol.IsGateway(member.GetName()) })
 			voterCount := 0
-			for _, member := range status.GetMembers() {
+			for _, member := range members {
 				if member.GetVoter() {
 					voterCount++
 				}
 			}
 			leaderIndex := slices.IndexFunc(c.ledgers, func(n *node) bool { return n.Name == status.GetLeader() })
-			if voterCount == len(c.ledgers) && len(status.GetMembers()) == voterCount && leaderIndex >= 0 {
+			if voterCount == len(c.ledgers) && len(members) == voterCount && leaderIndex >= 0 {
 				c.ledgers[0], c.ledgers[leaderIndex] = c.ledgers[leaderIndex], c.ledgers[0]
 				break
 			}
@@ -178,9 +189,10 @@ func (c *Cluster) waitForRecovery(ctx context.Context) error {
 
 // KillNodesAndCheckLogs kills the nodes, and records an incident for each log that holds a patient ID.
 func (c *Cluster) KillNodesAndCheckLogs() {
-	c.stopNodes(c.KillNode, c.getNodes()...)
+	nodes := slices.Concat(c.getNodes(), c.revoked)
+	c.stopNodes(c.KillNode, nodes...)
 	c.recordError(c.StopNodes())
-	for _, n := range c.getNodes() {
+	for _, n := range nodes {
 		output, err := os.ReadFile(c.GetLogPath(n.Name))
 		c.recordError(err)
 		if slices.ContainsFunc(c.trace.Patients, func(id protocol.PatientID) bool { return bytes.Contains(output, []byte(id.String())) }) {

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+
+	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
 )
 
 // The functions of this file require that the node is stopped.
@@ -14,7 +16,14 @@ func (c *Cluster) getBackupPath(n *node) string { return c.GetDataDirectory(n.Na
 
 func keepData(*node) error { return nil }
 
-func (c *Cluster) wipeData(n *node) error { return c.WipeNode(n.Name) }
+func (c *Cluster) wipeData(n *node) error {
+	c.recordDiskLoss(n)
+	return c.WipeNode(n.Name)
+}
+
+func (c *Cluster) recordDiskLoss(n *node) {
+	trace.AppendEvent(c.trace, &c.trace.DiskLosses, trace.DiskLoss{Node: n.Name, Time: c.trace.GetElapsedTime()})
+}
 
 // backUpData omits the ballast file, which is large and holds no data.
 func (c *Cluster) backUpData(n *node) error {
@@ -22,7 +31,10 @@ func (c *Cluster) backUpData(n *node) error {
 		c.CopyData(n.Name, c.getBackupPath(n)))
 }
 
-func (c *Cluster) restoreData(n *node) error { return c.RestoreData(n.Name, c.getBackupPath(n)) }
+func (c *Cluster) restoreData(n *node) error {
+	c.recordDiskLoss(n)
+	return c.RestoreData(n.Name, c.getBackupPath(n))
+}
 
 // corruptData inverts one byte in every file below a subdirectory of the data directory.
 func (c *Cluster) corruptData(n *node, subdirectory string, random *rand.Rand) error {

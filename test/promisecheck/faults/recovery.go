@@ -2,8 +2,6 @@ package faults
 
 import (
 	"errors"
-	"fmt"
-	"os/exec"
 	"slices"
 	"time"
 
@@ -23,7 +21,7 @@ var recoveryScenarios = []scenario{
 			// The copy loses no data, but looks like a rollback. Two removals would let the minority commit.
 			f.restartWithChange(func(n *node) error { return errors.Join(f.backUpData(n), f.restoreData(n)) }, f.ledgers[len(f.ledgers)-2])
 			f.sleepDuringRecovery()
-			f.partitionNodes(f.minority, f.listOtherReplicas(f.minority))
+			f.partitionNodes(f.minority, f.addGateways(f.listOtherReplicas(f.minority)))
 			f.sustainFaultFor(3*time.Second, f.minority, false)
 		})
 	}},
@@ -61,14 +59,9 @@ func (f *injection) replaceEveryDisk() {
 
 // checkSafeToStop records the command's verdict on nodes, while stoppedCount other replicas are down.
 func (f *injection) checkSafeToStop(nodes []*node, stoppedCount int, wait time.Duration) error {
-	arguments := []string{"member", "safe-to-stop", "--cluster", f.Directory, "--wait", wait.String()}
-	arguments = append(arguments, listNames(nodes)...)
-	output, err := exec.Command(f.program, arguments...).CombinedOutput()
+	err := f.runCommand(append([]string{"member", "safe-to-stop", "--wait", wait.String()}, listNames(nodes)...)...)
 	trace.AppendEvent(f.trace, &f.trace.StopChecks, trace.StopCheck{
 		Reply: f.trace.GetElapsedTime(), ReplicaCount: len(f.ledgers), RemainingCount: len(f.ledgers) - stoppedCount - len(nodes), IsSafe: err == nil,
 	})
-	if err != nil {
-		return fmt.Errorf("%v: %w: %s", arguments, err, output)
-	}
-	return nil
+	return err
 }

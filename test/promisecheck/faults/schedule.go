@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -30,12 +29,12 @@ type scenario struct {
 	inject func(f *injection)
 }
 
-// scenarios may leave nodes stopped, paused or partitioned: InjectFaults restores them.
+// scenarios may leave nodes stopped, paused or partitioned: runScenario restores them.
 var scenarios = []scenario{
 	{"kill-leader", func(f *injection) { f.killNodes(f.ledgers[0]); f.sustainFault(nil) }},
 	{"kill-minority", func(f *injection) { f.killNodes(f.anyMinority...); f.sustainFault(nil) }},
 	{"kill-majority", func(f *injection) { f.killNodes(f.majority...); f.sustainMajorityLoss() }},
-	{"kill-all", func(f *injection) { f.killNodes(f.getNodes()...); f.sustainMajorityLoss() }},
+	{"kill-all", (*injection).killAllNodes},
 	{"kill-all-start-majority", func(f *injection) {
 		f.killNodes(f.ledgers...)
 		f.startStoppedNodes(f.listOtherReplicas(f.anyMinority)...)
@@ -66,22 +65,25 @@ var scenarios = []scenario{
 	}},
 	{"pause-aggregator", func(f *injection) { signalNodes(f.PauseNode, f.aggregators[0]); f.sustainFault(nil) }},
 	{"partition-minority", func(f *injection) {
-		isolated := slices.Concat(f.minority, f.aggregators[:1])
+		isolated := slices.Concat(f.minority, f.gateways, f.aggregators[:1])
 		f.partitionNodes(isolated, slices.Concat(f.listOtherReplicas(f.minority), f.aggregators[1:]))
 		f.sustainFault(isolated)
 	}},
-	{"partition-all-replicas", func(f *injection) { f.partitionNodes(f.ledgers, f.ledgers); f.sustainMajorityLoss() }},
+	{"partition-all-replicas", func(f *injection) { f.partitionNodes(f.ledgers, f.addGateways(f.ledgers)); f.sustainMajorityLoss() }},
 	{"partition-leader-inbound", func(f *injection) {
-		f.blockTraffic(f.ledgers[1:], f.ledgers[:1])
+		f.blockTraffic(f.addGateways(f.ledgers[1:]), f.ledgers[:1])
 		f.sustainFault(f.ledgers[:1])
 	}},
 	{"partition-leader-outbound", func(f *injection) {
-		f.blockTraffic(f.ledgers[:1], f.ledgers[1:])
+		f.blockTraffic(f.ledgers[:1], f.addGateways(f.ledgers[1:]))
 		f.sustainFault(f.ledgers[:1])
 	}},
-	{"partition-all-but-one-link", func(f *injection) { f.partitionNodes(f.ledgers[:1], f.ledgers[2:]); f.sustainFault(nil) }},
+	{"partition-all-but-one-link", func(f *injection) {
+		f.partitionNodes(f.ledgers[:1], f.addGateways(f.ledgers[2:]))
+		f.sustainFault(nil)
+	}},
 	{"partition-aggregator-from-ledger", func(f *injection) {
-		f.partitionNodes(f.aggregators[:1], f.ledgers)
+		f.partitionNodes(f.aggregators[:1], f.addGateways(f.ledgers))
 		f.sustainFault(f.aggregators[:1])
 	}},
 	{"partition-aggregators", func(f *injection) {
@@ -95,12 +97,7 @@ var scenarios = []scenario{
 		f.killNodes(f.ledgers...)
 		f.sustainMajorityLoss()
 	}},
-	{"roll-back-minority", func(f *injection) {
-		f.restartWithChange(f.backUpData, f.anyMinority...)
-		f.waitForAllVoters()
-		f.sustainFault(nil)
-		f.restartWithChange(f.restoreData, f.anyMinority...)
-	}},
+	{"roll-back-minority", func(f *injection) { f.rollBackDisks(f.anyMinority) }},
 	{"roll-back-with-stale-peers", func(f *injection) { f.loseDiskWithStalePeers(f.restoreData) }},
 	{"wipe-with-stale-peers", func(f *injection) { f.loseDiskWithStalePeers(f.wipeData) }},
 	{"corrupt-models", func(f *injection) { f.corruptReplica("models") }},
@@ -110,43 +107,60 @@ var scenarios = []scenario{
 	{"clock-behind", func(f *injection) { f.offsetClocks(-time.Hour) }},
 }
 
-// aggregatorFaultPattern matches the names of the scenarios that stop, pause or disconnect an aggregator.
-var aggregatorFaultPattern = regexp.MustCompile(`aggregator|^overlap|^clock-|stale-peers$|^kill-all$|^partition-minority$`)
+// gainedTurnCounts has the turns that a device may gain in each scenario: one if all aggregators
+// restart, and one at each aggregator if they cannot reach each other.
+var gainedTurnCounts = map[string]int{
+	"kill-all": 1, "restart-all-aggregators": 1, "roll-back-with-stale-peers": 1, "wipe-with-stale-peers": 1, "revoke-then-kill-all": 1,
+	"partition-minority": aggregatorCount, "partition-aggregators": aggregatorCount, "pause-aggregator": aggregatorCount,
+	"revoke-aggregator": aggregatorCount, "overlap": aggregatorCount, "overlap-with-disk-loss": aggregatorCount,
+}
 
-// InjectFaults runs the scenarios whose names contain filter, in an order that
-// seed determines, passCount times. It waits for recovery after each.
-func (c *Cluster) InjectFaults(ctx context.Context, seed uint64, passCount int, filter string) error {
+// InjectFaults runs the scenarios whose names contain filter, in an order that seed
+// determines, passCount times, and then revokes nodes. setPeak starts and ends peak traffic.
+func (c *Cluster) InjectFaults(ctx context.Context, seed uint64, passCount int, filter string, setPeak func(bool)) error {
+	c.setPeak = setPeak
 	random := rand.New(rand.NewPCG(seed, 0))
-	selected := slices.DeleteFunc(slices.Concat(scenarios, recoveryScenarios), func(s scenario) bool { return !strings.Contains(s.name, filter) })
-	if len(selected) == 0 {
+	var schedule []scenario
+	for range passCount {
+		pass := slices.Concat(scenarios, recoveryScenarios, operationScenarios)
+		shuffleElements(random, pass)
+		schedule = append(schedule, pass...)
+	}
+	schedule = slices.DeleteFunc(append(schedule, revocationScenarios...), func(s scenario) bool {
+		return !strings.Contains(s.name, filter) || len(c.gateways) == 0 && strings.HasSuffix(s.name, "-gateway")
+	})
+	if len(schedule) == 0 {
 		return fmt.Errorf("no fault name contains %q", filter)
 	}
-	minorityCount := len(c.ledgers) / 2
-	for range passCount {
-		shuffleElements(random, selected)
-		for _, next := range selected {
-			time.Sleep(time.Duration(500+random.IntN(2500)) * time.Millisecond)
-			shuffleElements(random, c.ledgers[1:])
-			shuffleElements(random, c.aggregators)
-			ledgers := slices.Clone(c.ledgers)
-			offset := random.IntN(2)
-			f := &injection{
-				Cluster: c, name: next.name, random: random,
-				minority: ledgers[:minorityCount], majority: ledgers[:minorityCount+1], anyMinority: ledgers[offset:][:minorityCount],
-			}
-			begin := c.trace.GetElapsedTime()
-			next.inject(f)
-			c.healNetwork()
-			signalNodes(c.ResumeNode, c.getNodes()...)
-			c.startStoppedNodes(c.getNodes()...)
-			err := errors.Join(f.err, c.waitForRecovery(ctx))
-			if aggregatorFaultPattern.MatchString(next.name) {
-				trace.AppendEvent(c.trace, &c.trace.Disruptions, trace.Fault{Begin: begin, End: c.trace.GetElapsedTime()})
-			}
-			if err != nil {
-				return fmt.Errorf("fault %s at %v: %w", next.name, c.trace.GetElapsedTime(), err)
-			}
+	for _, next := range schedule {
+		if err := c.runScenario(ctx, next, random); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// runScenario injects a fault, ends it, and waits for the recovery.
+func (c *Cluster) runScenario(ctx context.Context, next scenario, random *rand.Rand) error {
+	time.Sleep(time.Duration(500+random.IntN(2500)) * time.Millisecond)
+	shuffleElements(random, c.ledgers[1:])
+	shuffleElements(random, c.aggregators)
+	ledgers, minorityCount, offset := slices.Clone(c.ledgers), len(c.ledgers)/2, random.IntN(2)
+	f := &injection{
+		Cluster: c, name: next.name, random: random,
+		minority: ledgers[:minorityCount], majority: ledgers[:minorityCount+1], anyMinority: ledgers[offset:][:minorityCount],
+	}
+	begin := c.trace.GetElapsedTime()
+	next.inject(f)
+	c.healNetwork()
+	signalNodes(c.ResumeNode, c.getNodes()...)
+	c.startStoppedNodes(c.getNodes()...)
+	err := errors.Join(f.err, c.waitForRecovery(ctx))
+	if count := gainedTurnCounts[next.name]; count > 0 {
+		trace.AppendEvent(c.trace, &c.trace.Disruptions, trace.Disruption{Begin: begin, End: c.trace.GetElapsedTime(), MaxGainedTurnCount: count})
+	}
+	if err != nil {
+		return fmt.Errorf("fault %s at %v: %w", next.name, c.trace.GetElapsedTime(), err)
 	}
 	return nil
 }
@@ -204,6 +218,18 @@ func (f *injection) restartWithChange(change func(*node) error, nodes ...*node) 
 		f.err = errors.Join(f.err, change(n))
 	}
 	f.startStoppedNodes(nodes...)
+}
+
+func (f *injection) killAllNodes() {
+	f.killNodes(f.getNodes()...)
+	f.sustainMajorityLoss()
+}
+
+func (f *injection) rollBackDisks(nodes []*node) {
+	f.restartWithChange(f.backUpData, nodes...)
+	f.waitForAllVoters()
+	f.sustainFault(nil)
+	f.restartWithChange(f.restoreData, nodes...)
 }
 
 // loseDiskWithStalePeers commits writes that a minority misses, and then starts

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -39,29 +38,25 @@ func (c *checker) checkAggregates() {
 	}
 	for _, s := range c.studies {
 		for _, version := range s.versions[1:] {
-			var choices [][]trace.Upload
-			combinationCount := 1
-			for _, index := range parseManifest(version.GetManifest()) {
-				key := uploadKey{s.GetId(), index, version.GetRound()}
-				c.expectCondition("P6/contributor-uploaded", candidates[key] != nil, "study %d version %d includes mandate %d, which has no valid upload", s.GetId(), version.GetNumber(), index)
-				choices = append(choices, candidates[key])
-				combinationCount = min(combinationCount*len(candidates[key]), maxCombinationCount)
-				delete(accepted, key)
-			}
-			// A version that was published after the last read has no child, so its hash suffices.
-			parent := c.Models[protocol.Hash(version.GetParentModelHash())]
-			if version.GetCharge() > 0 {
-				// Which of two conflicting updates was kept changes the variance by less than 0.1%.
-				var uploads []trace.Upload
-				for _, choice := range choices {
-					uploads = append(uploads, getElement(choice, 0))
-				}
-				c.checkNoise(s, version, parent, uploads)
+			if version.SourceVersion != nil {
 				continue
 			}
-			c.expectCondition("P6/bit-exact", parent != nil && 0 < combinationCount && combinationCount < maxCombinationCount && matchesAnyChoice(s, version, parent, choices, nil),
-				"study %d version %d is not the aggregate of its manifest's updates (parent model of %d bytes, %d combinations)",
-				s.GetId(), version.GetNumber(), len(parent), combinationCount)
+			var choices [][]trace.Upload
+			for _, index := range parseManifest(version.GetManifest()) {
+				key := uploadKey{s.GetId(), index, version.GetRound()}
+				c.expectCondition("P6/contributor-uploaded", candidates[key] != nil,
+					"study %d version %d includes mandate %d, which has no valid upload", s.GetId(), version.GetNumber(), index)
+				choices = append(choices, candidates[key])
+				delete(accepted, key)
+			}
+			switch {
+			case version.GetQueryKind() != "":
+				c.checkQuery(s, version, choices)
+			case version.GetCharge() > 0:
+				c.checkPrivateModel(s, version, selectFirstChoices(choices))
+			default:
+				c.checkExactModel(s, version, choices)
+			}
 		}
 	}
 	for key, isAccepted := range accepted {
@@ -77,15 +72,57 @@ func (c *checker) checkAggregates() {
 	}
 }
 
-// matchesAnyChoice reports whether version results from selected and one upload of each element of choices.
-func matchesAnyChoice(s *study, version *v1.Version, parent []byte, choices [][]trace.Upload, selected []trace.Upload) bool {
-	if len(choices) == 0 {
-		model, totalWeight := computeModel(s, parent, selected)
-		hash := sha256.Sum256(model)
-		return totalWeight == version.GetTotalWeight() && bytes.Equal(hash[:], version.GetModelHash())
+// getServedModels returns the files of version and its parent. Only the last version may have been published after the last read.
+func (c *checker) getServedModels(s *study, version *v1.Version) (actual, parent []byte, isServed bool) {
+	actual, parent = c.Models[protocol.Hash(version.GetModelHash())], c.Models[protocol.Hash(version.GetParentModelHash())]
+	if actual == nil && version == s.versions[len(s.versions)-1] {
+		return nil, nil, false
 	}
-	return slices.ContainsFunc(choices[0], func(upload trace.Upload) bool {
-		return matchesAnyChoice(s, version, parent, choices[1:], append(selected, upload))
+	_, actualData := splitModel(actual)
+	_, parentData := splitModel(parent)
+	c.expectCondition("queries/result-is-not-inherited", version.GetQueryKind() != "" || parseQuerySums(actual) == nil,
+		"study %d version %d has the result of an earlier query", s.GetId(), version.GetNumber())
+	return actual, parent, c.expectCondition("P6/model-intact", parent != nil && len(actualData) == len(parentData),
+		"study %d version %d or its parent was never served", s.GetId(), version.GetNumber())
+}
+
+// checkExactModel needs only the hash of version, unless its header differs from that of its parent.
+func (c *checker) checkExactModel(s *study, version *v1.Version, choices [][]trace.Upload) {
+	parent := c.Models[protocol.Hash(version.GetParentModelHash())]
+	if parseQuerySums(parent) != nil {
+		actual, _, isServed := c.getServedModels(s, version)
+		if !isServed {
+			return
+		}
+		header, _ := splitModel(actual)
+		_, data := splitModel(parent)
+		parent = slices.Concat(header, data)
+	}
+	c.expectCondition("P6/bit-exact", parent != nil && matchesAnyChoice(choices, nil, func(uploads []trace.Upload) bool {
+		model, totalWeight := computeModel(s, s.getRoundConfig(version.GetRound()), parent, uploads)
+		return totalWeight == version.GetTotalWeight() && sha256.Sum256(model) == protocol.Hash(version.GetModelHash())
+	}), "study %d version %d is not the aggregate of its manifest's updates (parent model of %d bytes)", s.GetId(), version.GetNumber(), len(parent))
+}
+
+// selectFirstChoices suits a private version: which of two conflicting updates was kept changes the variance by less than 0.1%.
+func selectFirstChoices(choices [][]trace.Upload) (uploads []trace.Upload) {
+	for _, choice := range choices {
+		uploads = append(uploads, getElement(choice, 0))
+	}
+	return uploads
+}
+
+// matchesAnyChoice reports whether matches holds for selected and one upload of each element of choices.
+func matchesAnyChoice(choices [][]trace.Upload, selected []trace.Upload, matches func([]trace.Upload) bool) bool {
+	if len(choices) == 0 {
+		return matches(selected)
+	}
+	combinationCount := 1
+	for _, choice := range choices {
+		combinationCount = min(combinationCount*len(choice), maxCombinationCount)
+	}
+	return combinationCount < maxCombinationCount && slices.ContainsFunc(choices[0], func(upload trace.Upload) bool {
+		return matchesAnyChoice(choices[1:], append(selected, upload), matches)
 	})
 }
 
@@ -107,12 +144,12 @@ func computeWeightCap(uploads []trace.Upload, maxShare float64) uint32 {
 
 // computeModel implements "The aggregate" of docs/architecture.md and "Server
 // optimizers" of docs/training.md. The float64 conversions prevent fused multiply-add instructions.
-func computeModel(s *study, parent []byte, uploads []trace.Upload) (model []byte, totalWeight uint64) {
-	sums, maxExponent := make([]int64, s.GetParameterCount()), uint8(s.GetConfig().GetMaxScaleExponent())
+func computeModel(s *study, config *v1.RoundConfig, parent []byte, uploads []trace.Upload) (model []byte, totalWeight uint64) {
+	sums, maxExponent := make([]int64, s.GetParameterCount()), uint8(config.GetMaxScaleExponent())
 	if s.GetTerms().GetPrivacy() != nil {
 		maxExponent = 0
 	}
-	weightCap := computeWeightCap(uploads, cmp.Or(s.GetConfig().GetMaxWeightShare(), 0.1))
+	weightCap := computeWeightCap(uploads, cmp.Or(config.GetMaxWeightShare(), 0.1))
 	for _, upload := range uploads {
 		upload.Weight = min(upload.Weight, weightCap)
 		totalWeight += uint64(upload.Weight)
@@ -121,12 +158,12 @@ func computeModel(s *study, parent []byte, uploads []trace.Upload) (model []byte
 		}
 	}
 	// FedAdam appends its two moments to the parameters.
-	adam, count, rowCount := s.GetConfig().GetFedAdam(), len(sums), 1
+	adam, count, rowCount := config.GetFedAdam(), len(sums), 1
 	if adam != nil {
 		rowCount = 3
 	}
 	model = slices.Clone(parent)
-	data, step := model[len(model)-4*rowCount*count:], math.Ldexp(s.GetConfig().GetClipNorm()/math.MaxInt16, -int(maxExponent))
+	data, step := model[len(model)-4*rowCount*count:], math.Ldexp(config.GetClipNorm()/math.MaxInt16, -int(maxExponent))
 	// update stores the float32 nearest to decay * value + change, and returns it.
 	update := func(index int, decay, change float64) float64 {
 		previous := float64(math.Float32frombits(binary.LittleEndian.Uint32(data[4*index:])))

@@ -15,30 +15,41 @@ var codesWithAppointment = []protocol.RefusalCode{protocol.CodeNotDue, protocol.
 // maxUnsavedDuration is the aggregators' interval of 5 s between saves of their bookings, plus 1 s for the write.
 const maxUnsavedDuration = 6 * time.Second
 
-// mayHaveLostBooking reports whether bookingTime is during a fault of aggregators, or shortly before one.
-func (c *checker) mayHaveLostBooking(bookingTime time.Duration) bool {
-	return slices.ContainsFunc(c.Disruptions, func(d trace.Fault) bool {
-		return d.Begin-maxUnsavedDuration <= bookingTime && bookingTime-freshnessTimeout <= d.End
-	})
+type membership struct {
+	patient *patient
+	study   uint32
 }
 
-// checkAppointments requires that polling, a second device key and regrants get no patient selected early.
-// A fault of aggregators can lose the latest bookings, but must not raise the share of such patients above 1.2 times their turns.
-func (c *checker) checkAppointments() {
-	type membership struct {
-		patient *patient
-		study   uint32
+// gainedTurns counts the early selections that each disruption has excused.
+type gainedTurns map[trace.Disruption]map[membership]int
+
+// excuseTurn reports whether a disruption can have lost a booking made at bookingTime, and permits key one more turn.
+func (g gainedTurns) excuseTurn(disruptions []trace.Disruption, key membership, bookingTime time.Duration) bool {
+	for _, d := range disruptions {
+		if d.Begin-maxUnsavedDuration <= bookingTime && bookingTime-freshnessTimeout <= d.End && g[d][key] < d.MaxGainedTurnCount {
+			if g[d] == nil {
+				g[d] = map[membership]int{}
+			}
+			g[d][key]++
+			return true
+		}
 	}
+	return false
+}
+
+// checkAppointments requires that polling, a second device key and regrants get no patient selected early. A restart
+// of all aggregators, or a partition between them, permits the turns that "Failures" of docs/traffic.md states.
+func (c *checker) checkAppointments() {
 	type turn struct {
 		round uint64
 		// dueTime is the earliest appointment that any aggregator has named since selectionTime.
 		selectionTime, dueTime time.Duration
 	}
 	var selectionCount, earlyCount int
-	turns := map[membership]turn{}
+	turns, gained := map[membership]turn{}, gainedTurns{}
 	for _, checkIn := range c.CheckIns {
 		isSelected, s := checkIn.Outcome == trace.Succeeded, c.studies[checkIn.Study]
-		if isSelected || slices.Contains(codesWithAppointment, checkIn.RefusalCode) {
+		if checkIn.FirstSend >= c.UpgradeEnd && (isSelected || slices.Contains(codesWithAppointment, checkIn.RefusalCode)) {
 			c.report.Counts["check-ins/"+cmp.Or(string(checkIn.RefusalCode), "selected")]++
 			c.expectCondition("appointments/in-every-reply", checkIn.Appointment.RoundMs > 0, "%+v names no appointment", checkIn.Call)
 		}
@@ -54,8 +65,8 @@ func (c *checker) checkAppointments() {
 			if selectionCount++; isEarly {
 				earlyCount++
 			}
-			if last.round > 0 && !c.mayHaveLostBooking(last.selectionTime) {
-				c.expectCondition("appointments/not-early", !isEarly,
+			if last.round > 0 {
+				c.expectCondition("appointments/not-early", !isEarly || gained.excuseTurn(c.Disruptions, key, last.selectionTime),
 					"%+v was selected, but no appointment since its selection at %v was before %v", checkIn.Call, last.selectionTime, last.dueTime)
 			}
 			last = turn{checkIn.Task.Round, checkIn.Reply, dueTime}

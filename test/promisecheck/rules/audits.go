@@ -39,6 +39,7 @@ func (c *checker) checkAudits() {
 		c.expectCondition("audit/revocations", areMessagesEqual(actualRevocations, revocations) && response.GetKeyGeneration() == p.getKeyGeneration(position),
 			"%+v at position %d has key generation %d and revocations %v, expected %v", audit.Call, position, response.GetKeyGeneration(), actualRevocations, revocations)
 
+		c.checkAuditAccount(audit, p)
 		c.checkAuditStudies(audit, p, windowEnd)
 		contributions := c.checkAuditMandates(audit, p, windowEnd)
 		slices.SortFunc(contributions, func(a, b *v1.Contribution) int { return cmp.Compare(b.GetPinnedPosition(), a.GetPinnedPosition()) })
@@ -66,7 +67,7 @@ func (c *checker) checkAuditMandates(audit trace.Audit, p *patient, windowEnd ui
 		actual := listed[m.record.GetPosition()]
 		expected := &v1.AuditMandate{
 			Mandate: m.reference, StudyName: c.studies[m.Study].GetName(), ExpiryMs: m.ExpiryMs, State: v1.MandateState_MANDATE_STATE_ACTIVE,
-			Scope: convertScope(m.Scope), TermsHash: m.TermsHash[:], TermsVersion: c.studies[m.Study].getReviewState(m.record.GetPosition()).message.GetVersion(),
+			Scope: convertScope(m.Scope), TermsHash: getTermsHash(m.Grant), TermsVersion: c.studies[m.Study].getReviewState(m.record.GetPosition()).message.GetVersion(),
 			GrantPosition: m.record.GetPosition(), GrantTimeMs: m.record.GetTimeMs(),
 		}
 		for _, key := range m.DeviceKeys {
@@ -81,11 +82,10 @@ func (c *checker) checkAuditMandates(audit trace.Audit, p *patient, windowEnd ui
 			expected.State = v1.MandateState_MANDATE_STATE_EXPIRED
 		default:
 			expected.Coverage = m.getCoverage(c.studies[m.Study], position)
-			// Coverage is current, so a later page can show that it has ended since position.
-			if len(p.changes) > auditWindowSize && m.record.GetPosition() >= p.changes[auditWindowSize].position && actual.GetCoverage() > v1.Coverage_COVERAGE_COVERING &&
-				m.uncoveredPosition != notEnded && c.getRecord(m.uncoveredPosition).GetTimeMs() <= latestTimeMs {
-				expected.Coverage = actual.GetCoverage()
-			}
+		}
+		// Release 116244a sends no cluster description, and neither of these fields.
+		if audit.Response.GetCluster() == nil && audit.FirstSend < c.UpgradeEnd {
+			expected.TermsVersion, expected.Coverage = 0, v1.Coverage_COVERAGE_UNSPECIFIED
 		}
 		for _, contribution := range m.contributions {
 			if contribution.GetPinnedPosition() <= position {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"sort"
@@ -18,6 +19,9 @@ type ledger struct {
 	studies  map[uint32]*study
 	// writeRecords maps a write ID to its record.
 	writeRecords map[protocol.Hash]*v1.Record
+	revokedNodes []string
+	// ledgerRotations are the records that replaced the checkpoint key.
+	ledgerRotations []*v1.Record
 }
 
 type patient struct {
@@ -30,6 +34,10 @@ type patient struct {
 	keyPositions []uint64
 	// chargedVersions are the private versions that include the patient.
 	chargedVersions []*v1.Version
+	authorizedKeys  []*v1.AuthorizedKey
+	exclusions      map[uint32]*v1.Exclusion
+	// closure is the first record that closed the account.
+	closure *v1.Record
 }
 
 type change struct {
@@ -53,11 +61,13 @@ type mandate struct {
 type study struct {
 	*v1.Study
 	mandates []*mandate
-	// rounds[0] is round 1.
-	rounds          []*v1.Round
-	versions        []*v1.Version
-	reviews         []reviewState
-	pendingDocument []byte
+	// rounds[0] and roundConfigs[0] describe round 1.
+	rounds           []*v1.Round
+	roundConfigs     []*v1.RoundConfig
+	compensationPaid map[string]uint64
+	versions         []*v1.Version
+	reviews          []reviewState
+	pendingDocument  []byte
 	// The noise of private versions is in units of its expected standard deviation.
 	lastNoise       []float64
 	noiseSquareSum  float64
@@ -79,6 +89,10 @@ func (m *mandate) permitsScope(requested *v1.Scope) bool {
 		m.Scope.Currency == requested.GetCurrency() && m.Scope.Compensation <= requested.GetCompensation()
 }
 
+func (m *mandate) namesKey(key []byte) bool {
+	return slices.ContainsFunc(m.DeviceKeys, func(named protocol.PublicKey) bool { return bytes.Equal(named, key) })
+}
+
 func (m *mandate) isExpired(timeMs int64) bool {
 	return timeMs >= m.ExpiryMs-maxClockOffset.Milliseconds()
 }
@@ -95,6 +109,15 @@ func (p *patient) getPreviousPosition(study uint32, position uint64) uint64 {
 
 func (p *patient) getKeyGeneration(position uint64) uint32 {
 	return uint32(sort.Search(len(p.keyPositions), func(i int) bool { return p.keyPositions[i] > position }))
+}
+
+// isFromVersion1 reports whether the study was created at cluster version 1, without a review or a terms document.
+func (s *study) isFromVersion1() bool {
+	return s.GetReviewState() == v1.ReviewState_REVIEW_STATE_UNSPECIFIED
+}
+
+func (s *study) getRoundConfig(number uint64) *v1.RoundConfig {
+	return getElement(s.roundConfigs, number-1)
 }
 
 // getHead returns the number of the latest version at position.

@@ -5,32 +5,35 @@ import (
 	"math"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/protocol"
 	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
 )
 
 // noiseTailExponent makes correct noise fail a check with a probability of about exp(-noiseTailExponent).
 const noiseTailExponent = 25
 
-// checkNoise subtracts the aggregate of uploads from a private version. The cluster
-// discloses no seed, so the checks of the remainder are statistical.
-func (c *checker) checkNoise(s *study, version *v1.Version, parent []byte, uploads []trace.Upload) {
-	actual := c.Models[protocol.Hash(version.GetModelHash())]
-	if actual == nil && version == s.versions[len(s.versions)-1] {
-		return // It was published after the last read.
-	}
-	if !c.expectCondition("P6/model-intact", parent != nil && len(actual) == len(parent), "study %d version %d or its parent was never served", s.GetId(), version.GetNumber()) {
+// checkPrivateModel subtracts the aggregate of uploads from a private version.
+func (c *checker) checkPrivateModel(s *study, version *v1.Version, uploads []trace.Upload) {
+	actual, parent, isServed := c.getServedModels(s, version)
+	if !isServed {
 		return
 	}
-	expected, totalWeight := computeModel(s, parent, uploads)
-	sigma := s.GetConfig().GetClipNorm() / math.Sqrt(2e-9*float64(version.GetCharge())) / float64(totalWeight)
+	config := s.getRoundConfig(version.GetRound())
+	expected, totalWeight := computeModel(s, config, parent, uploads)
 	noise := make([]float64, s.GetParameterCount())
-	var squareSum, productSum float64
 	for i := range noise {
 		readValue := func(model []byte) float64 {
-			return float64(math.Float32frombits(binary.LittleEndian.Uint32(model[len(model)-4*(i+1):])))
+			return float64(math.Float32frombits(binary.LittleEndian.Uint32(model[len(model)-4*(len(noise)-i):])))
 		}
-		noise[i] = (readValue(actual) - readValue(expected)) / sigma
+		noise[i] = readValue(actual) - readValue(expected)
+	}
+	c.checkNoise(s, version, noise, config.GetClipNorm()/float64(totalWeight))
+}
+
+// checkNoise is statistical, because the cluster discloses no seed. One update changes the noisy values by at most sensitivity.
+func (c *checker) checkNoise(s *study, version *v1.Version, noise []float64, sensitivity float64) {
+	var squareSum, productSum float64
+	for i := range noise {
+		noise[i] *= math.Sqrt(2e-9*float64(version.GetCharge())) / sensitivity
 		squareSum += noise[i] * noise[i]
 		productSum += noise[i] * getElement(s.lastNoise, uint64(i))
 	}

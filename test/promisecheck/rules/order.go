@@ -21,6 +21,9 @@ func (c *checker) collectObservations() {
 	for _, write := range c.Writes {
 		add(write.Reply, max(write.Receipt.GetPosition(), write.Rejection.GetCurrentPosition()))
 	}
+	for _, command := range c.Commands {
+		add(command.Reply, command.Position)
+	}
 	for _, audit := range c.Audits {
 		add(audit.Reply, audit.Response.GetPosition())
 	}
@@ -45,6 +48,12 @@ func (c *checker) collectObservations() {
 	for i := 1; i < len(c.observations); i++ {
 		c.observations[i].position = max(c.observations[i].position, c.observations[i-1].position)
 	}
+}
+
+// mayPrecede reports whether the record at position exists, and can have been committed before reply.
+func (c *checker) mayPrecede(position uint64, reply time.Duration) bool {
+	record := c.getRecord(position)
+	return record != nil && record.GetTimeMs() <= c.ConvertToUnixMs(reply+maxClockOffset+c.ClockTolerance)
 }
 
 // getKnownPosition returns the highest position that any client knew before

@@ -58,18 +58,19 @@ func (c *checker) verifyProof(proof trace.Proof) (*v1.ReceiptContent, error) {
 		failure = errors.Join(failure, err)
 		return data
 	}
-	verifier, err := note.NewVerifier(c.CheckpointKey)
-	if err != nil {
+	var origin, root string
+	var size uint64
+	if _, err := fmt.Sscanf(signedCheckpoint, "%s\n%d\n%s\n", &origin, &size, &root); err != nil {
+		return nil, err
+	}
+	key, keyErr := c.getCheckpointKey(size)
+	verifier, err := note.NewVerifier(key)
+	if err := errors.Join(keyErr, err); err != nil {
 		return nil, err
 	}
 	extra, extraErr := note.Open(decode(strings.TrimPrefix(lines[1], "extra ")), note.VerifierList(verifier))
-	checkpoint, err := note.Open([]byte(signedCheckpoint), note.VerifierList(verifier))
+	_, err = note.Open([]byte(signedCheckpoint), note.VerifierList(verifier))
 	if err := errors.Join(extraErr, err); err != nil {
-		return nil, err
-	}
-	var origin, root string
-	var size uint64
-	if _, err := fmt.Sscanf(checkpoint.Text, "%s\n%d\n%s\n", &origin, &size, &root); err != nil {
 		return nil, err
 	}
 	content, record := new(v1.ReceiptContent), new(v1.Record)

@@ -71,6 +71,9 @@ func (c *checker) checkVersions(read trace.Read, s *study, known uint64) {
 		if isEqual && number > 0 {
 			normalized := proto.CloneOf(actual)
 			normalized.Manifest = expected.GetManifest()
+			if actual.GetRound() == 0 {
+				normalized.SourceVersion = new(actual.GetSourceVersion()) // A saved trace omits a pointer to 0.
+			}
 			isEqual = proto.Equal(normalized, expected) && (isList || slices.Equal(parseManifest(actual.GetManifest()), parseManifest(expected.GetManifest())))
 		}
 		c.expectCondition("P3/version-matches-log", isEqual, "%+v returned %v, expected %v", read.Call, actual, expected)
@@ -87,6 +90,10 @@ func (c *checker) checkRounds(read trace.Read, s *study, known uint64) {
 				expected.State, expected.EndPosition, expected.EndTimeMs, expected.ClippedShare = actual.GetState(), 0, 0, nil
 			}
 			expected.Counts, expected.AbortReason = actual.GetCounts(), actual.GetAbortReason()
+			if s.isFromVersion1() {
+				// Only cluster version 2 derives these fields.
+				expected.Terms.Hash, expected.Terms.MinContributorCount = actual.GetTerms().GetHash(), actual.GetTerms().GetMinContributorCount()
+			}
 		}
 		c.expectCondition("linearizable/rounds", proto.Equal(actual, expected), "%+v returned %v, expected %v", read.Call, actual, expected)
 	}

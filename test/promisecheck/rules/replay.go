@@ -19,12 +19,10 @@ import (
 func (c *checker) replayLog() {
 	c.ledger = ledger{patients: map[protocol.PatientID]*patient{}, studies: map[uint32]*study{}, writeRecords: map[protocol.Hash]*v1.Record{}}
 	for _, id := range c.Patients {
-		c.patients[id] = &patient{active: map[uint32]*mandate{}}
+		c.patients[id] = &patient{active: map[uint32]*mandate{}, exclusions: map[uint32]*v1.Exclusion{}}
 	}
 	for _, created := range c.Studies {
-		initial := &v1.Version{StudyId: created.GetId(), ModelHash: created.GetHeadModelHash()}
-		c.studies[created.GetId()] = &study{Study: proto.CloneOf(created), versions: []*v1.Version{initial}, pendingDocument: created.GetPendingTerms().GetDocument()}
-		c.studies[created.GetId()].Epoch = 0
+		c.studies[created.GetId()] = newStudy(created)
 	}
 	for i, record := range c.Log {
 		if i > 0 {
@@ -32,9 +30,25 @@ func (c *checker) replayLog() {
 			c.expectCondition("ledger/dense-positions", record.GetPosition() == previous.GetPosition()+1, "position %d follows %d", record.GetPosition(), previous.GetPosition())
 			c.expectCondition("time/nondecreasing", record.GetTimeMs() >= previous.GetTimeMs(), "time_ms decreases at position %d", record.GetPosition())
 		}
+		c.applyNodeRecord(record.Record)
+		c.applyRegistrarRecord(record.Record)
 		c.applyConsentRecord(record.Record)
+		c.applyOwnerRecord(record.Record)
 		c.applyStudyRecord(record.Record)
 	}
+}
+
+func newStudy(created *v1.Study) *study {
+	s := &study{
+		Study: proto.CloneOf(created), versions: []*v1.Version{{StudyId: created.GetId(), ModelHash: created.GetHeadModelHash()}},
+		pendingDocument: created.GetPendingTerms().GetDocument(), compensationPaid: map[string]uint64{},
+	}
+	s.Epoch, s.PendingConfig = 0, nil
+	if s.isFromVersion1() {
+		s.Terms.MinContributorCount = s.GetConfig().GetMinContributorCount()
+		s.reviews = []reviewState{{message: s.GetTerms()}}
+	}
+	return s
 }
 
 func (c *checker) getPatient(id []byte) *patient {
@@ -44,17 +58,8 @@ func (c *checker) getPatient(id []byte) *patient {
 
 func (c *checker) applyConsentRecord(record *v1.Record) {
 	command := record.GetCommand()
-	if p := c.getPatient(command.GetRegistrarRevoke().GetPatientId()); p != nil {
-		c.applyRevocation(record, p, v1.RevocationKind_REVOCATION_KIND_REGISTRAR, protocol.AllStudies)
-	}
-	if p := c.getPatient(command.GetRotateKey().GetPatientId()); p != nil {
-		c.applyRevocation(record, p, v1.RevocationKind_REVOCATION_KIND_KEY_ROTATION, protocol.AllStudies)
-		p.keyPositions = append(p.keyPositions, record.GetPosition())
-	}
-	if p := c.getPatient(command.GetEnroll().GetPatientId()); p != nil {
-		p.keyPositions = append(p.keyPositions, record.GetPosition())
-	}
-	data := cmp.Or(command.GetGrant(), command.GetRevocation()).GetPayload()
+	write := cmp.Or(command.GetGrant(), command.GetRevocation(), command.GetKeyAuthorization())
+	data := write.GetPayload()
 	payload, err := protocol.ParsePayload(data)
 	if err != nil || c.patients[payload.GetHeader().Patient] == nil {
 		return
@@ -64,7 +69,16 @@ func (c *checker) applyConsentRecord(record *v1.Record) {
 	c.writeRecords[id] = record
 	c.expectCondition("consent/key-generation", payload.GetHeader().KeyGeneration == uint32(len(p.keyPositions)),
 		"position %d has key generation %d, expected %d", record.GetPosition(), payload.GetHeader().KeyGeneration, len(p.keyPositions))
+	if revocation, ok := payload.(*protocol.Revocation); ok && revocation.GrantPosition != 0 {
+		c.applyDeviceRevocation(record, p, revocation)
+		return
+	}
+	c.checkSigner(record, p, write.GetSignerKey())
 	switch payload := payload.(type) {
+	case *protocol.KeyAuthorization:
+		p.authorizedKeys = append(p.authorizedKeys, &v1.AuthorizedKey{
+			PublicKey: payload.Key, KeyGeneration: payload.KeyGeneration, Position: record.GetPosition(), TimeMs: record.GetTimeMs(),
+		})
 	case *protocol.Grant:
 		c.applyGrant(record, p, payload)
 	case *protocol.Revocation:
@@ -76,9 +90,11 @@ func (c *checker) applyGrant(record *v1.Record, p *patient, grant *protocol.Gran
 	s, previous := c.studies[grant.Study], p.getPreviousPosition(grant.Study, record.GetPosition())
 	c.expectCondition("consent/grant-precondition", grant.PreviousPosition == previous,
 		"grant at position %d names position %d, expected %d", record.GetPosition(), grant.PreviousPosition, previous)
+	c.expectCondition("closure/no-grant", p.closure == nil, "position %d is a grant after the closure at %d", record.GetPosition(), p.closure.GetPosition())
 	state := s.getReviewState(notEnded)
 	c.expectCondition("review/no-grant", state.isRunning(), "position %d is a grant for a study that is suspended or not approved", record.GetPosition())
-	c.expectCondition("P7/grant-signs-current-terms", bytes.Equal(grant.TermsHash[:], state.message.GetHash()), "grant at position %d signs other terms than the current ones", record.GetPosition())
+	c.expectCondition("P7/grant-signs-current-terms", bytes.Equal(getTermsHash(grant), state.message.GetHash()),
+		"grant at position %d signs other terms than the current ones", record.GetPosition())
 	m := &mandate{
 		Grant: grant, patient: p, record: record, endPosition: notEnded, uncoveredPosition: notEnded,
 		reference: &v1.MandateRef{StudyId: grant.Study, Index: uint32(len(s.mandates))},
@@ -90,12 +106,20 @@ func (c *checker) applyGrant(record *v1.Record, p *patient, grant *protocol.Gran
 	c.report.Counts["log/grants"]++
 }
 
+// getTermsHash returns nil for a grant of format 1.
+func getTermsHash(grant *protocol.Grant) []byte {
+	if grant.TermsHash == (protocol.Hash{}) {
+		return nil
+	}
+	return grant.TermsHash[:]
+}
+
 func (c *checker) applyRevocation(record *v1.Record, p *patient, kind v1.RevocationKind, study uint32) {
 	p.revocations = append(p.revocations, &v1.AuditRevocation{
 		Kind: kind, StudyId: study, Position: record.GetPosition(), TimeMs: record.GetTimeMs(),
 		Ended: c.endMandates(record, p, study, v1.MandateState_MANDATE_STATE_REVOKED),
 	})
-	c.report.Counts["log/revocations"]++
+	c.report.Counts["log/"+kind.String()]++
 }
 
 func (c *checker) endMandates(record *v1.Record, p *patient, study uint32, state v1.MandateState) (ended []*v1.MandateRef) {
@@ -112,11 +136,25 @@ func (c *checker) endMandates(record *v1.Record, p *patient, study uint32, state
 	return ended
 }
 
-func (c *checker) applyStudyRecord(record *v1.Record) {
+func (c *checker) applyOwnerRecord(record *v1.Record) {
 	command := record.GetCommand()
 	if s := c.studies[command.GetAmendTerms().GetStudyId()]; s != nil {
-		s.pendingDocument = command.GetAmendTerms().GetTerms().GetDocument()
+		s.pendingDocument, s.PendingConfig = command.GetAmendTerms().GetTerms().GetDocument(), command.GetAmendTerms().GetConfig()
 	}
+	if s := c.studies[command.GetRollback().GetStudyId()]; s != nil {
+		c.applyRollback(record, s)
+	}
+	if s := c.studies[command.GetExcludeMandates().GetStudyId()]; s != nil {
+		c.applyExclusion(record, s)
+	}
+	if s := c.studies[command.GetRequestQuery().GetStudyId()]; s != nil {
+		s.PendingQuery = proto.CloneOf(command.GetRequestQuery().GetQuery())
+		s.PendingQuery.Position = record.GetPosition()
+	}
+}
+
+func (c *checker) applyStudyRecord(record *v1.Record) {
+	command := record.GetCommand()
 	if s := c.studies[command.GetReview().GetStudyId()]; s != nil {
 		c.applyReview(record, s)
 	}
@@ -158,8 +196,13 @@ func (c *checker) openRound(record *v1.Record, s *study) {
 	state := s.getReviewState(notEnded)
 	c.expectCondition("review/no-round", state.isRunning(), "position %d opens a round of a study that is suspended or not approved", record.GetPosition())
 	c.expectCondition("credentials/no-round-without-owner", !s.GetOwnerRevoked(), "position %d opens a round of a study whose owner is revoked", record.GetPosition())
+	config := proto.CloneOf(s.GetConfig())
+	config.MinContributorCount = state.message.GetMinContributorCount()
+	c.expectCondition("compensation/round-is-payable", s.isPayable(config, state.message, countMaxContributors(config)),
+		"position %d opens a round that the budget of %v cannot pay after %v", record.GetPosition(), config, s.compensationPaid)
+	s.roundConfigs = append(s.roundConfigs, config)
 	s.rounds = append(s.rounds, &v1.Round{
-		StudyId: s.GetId(), Number: open.GetRound(), State: v1.RoundState_ROUND_STATE_OPEN, Terms: state.message,
+		StudyId: s.GetId(), Number: open.GetRound(), State: v1.RoundState_ROUND_STATE_OPEN, Terms: state.message, Query: s.GetPendingQuery(),
 		ParentVersion: head.GetNumber(), ParentModelHash: head.GetModelHash(), OpenPosition: record.GetPosition(),
 		OpenTimeMs: record.GetTimeMs(), CloseTimeMs: record.GetTimeMs() + int64(s.GetConfig().GetDurationMs()),
 	})
@@ -171,30 +214,44 @@ func (c *checker) endRound(record *v1.Record, s *study, epoch, number uint64, st
 		"position %d ends round %d in state %v with epoch %d, expected an open round and epoch %d", record.GetPosition(), number, round.GetState(), epoch, s.GetEpoch()) {
 		round.State, round.EndPosition, round.EndTimeMs = state, record.GetPosition(), record.GetTimeMs()
 	}
+	if round.GetQuery() != nil {
+		s.PendingQuery = nil
+	}
 	return round
+}
+
+func (c *checker) abortOpenRound(record *v1.Record, s *study) {
+	if number := uint64(len(s.rounds)); getElement(s.rounds, number-1).GetState() == v1.RoundState_ROUND_STATE_OPEN {
+		c.endRound(record, s, s.GetEpoch(), number, v1.RoundState_ROUND_STATE_ABORTED)
+	}
 }
 
 func (c *checker) publishVersion(record *v1.Record, s *study) {
 	publish, head, position := record.GetCommand().GetPublish(), s.versions[len(s.versions)-1], record.GetPosition()
 	round := c.endRound(record, s, publish.GetEpoch(), publish.GetRound(), v1.RoundState_ROUND_STATE_PUBLISHED)
 	c.expectCondition("P3/linear-chain", publish.GetParentVersion() == head.GetNumber(), "position %d has parent_version %d, expected %d", position, publish.GetParentVersion(), head.GetNumber())
-	indexes := parseManifest(publish.GetManifest())
+	indexes, config := parseManifest(publish.GetManifest()), s.getRoundConfig(publish.GetRound())
 	c.expectCondition("rounds/min-contributors", len(indexes) >= int(round.GetTerms().GetMinContributorCount()), "position %d has %d contributors", position, len(indexes))
-	c.expectCondition("appointments/cohort-limit", len(indexes) <= int(101*s.GetConfig().GetCohortSize()+99)/100, "position %d has %d contributors, with cohort_size %d", position, len(indexes), s.GetConfig().GetCohortSize())
+	c.expectCondition("appointments/cohort-limit", len(indexes) <= countMaxContributors(config),
+		"position %d has %d contributors, with cohort_size %d", position, len(indexes), config.GetCohortSize())
 	version := &v1.Version{
 		StudyId: s.GetId(), Number: head.GetNumber() + 1, Round: publish.GetRound(), TermsVersion: round.GetTerms().GetVersion(),
 		ModelHash: publish.GetModelHash(), ParentModelHash: head.GetModelHash(), OpenPosition: round.GetOpenPosition(), PinnedPosition: position,
 		PublishTimeMs: record.GetTimeMs(), ContributorCount: uint32(len(indexes)), TotalWeight: publish.GetTotalWeight(), Manifest: publish.GetManifest(),
-		Charge: round.GetTerms().GetPrivacy().GetCharge(), Config: proto.CloneOf(s.GetConfig()),
+		Charge: round.GetTerms().GetPrivacy().GetCharge(), QueryKind: round.GetQuery().GetKind(),
 	}
-	version.Config.MinContributorCount, round.ClippedShare = round.GetTerms().GetMinContributorCount(), publish.GetClippedShare()
+	if record.GetFormatVersion() != 1 {
+		version.Config = config
+	}
+	round.ClippedShare, s.Config.ClipNorm = publish.GetClippedShare(), cmp.Or(publish.GetNextClipNorm(), s.GetConfig().GetClipNorm())
+	c.payContributors(s, round, len(indexes))
 	s.versions = append(s.versions, version)
 	for _, index := range indexes {
 		m := getElement(s.mandates, uint64(index))
 		if c.expectCondition("P2/fence", m != nil && m.coversRound(round, position, record.GetTimeMs()),
 			"study %d version %d at position %d includes mandate %d, which does not cover the round: %+v", s.GetId(), version.GetNumber(), position, index, m) {
 			m.contributions = append(m.contributions, &v1.Contribution{
-				Mandate: m.reference, Version: version.GetNumber(), PinnedPosition: position, PublishTimeMs: record.GetTimeMs(),
+				Mandate: m.reference, Version: version.GetNumber(), PinnedPosition: position, PublishTimeMs: record.GetTimeMs(), QueryKind: version.GetQueryKind(),
 				Compensation: round.GetTerms().GetScope().GetCompensation(), Currency: round.GetTerms().GetScope().GetCurrency(), Charge: version.GetCharge(),
 			})
 			c.checkContribution(s, m, round, version)

@@ -48,6 +48,7 @@ func CheckTrace(t *trace.Trace) *Report {
 	c.replayLog()
 	c.collectObservations()
 	c.checkWrites()
+	c.checkCommands()
 	c.checkLedgerTime()
 	c.checkAudits()
 	c.checkProofs()
@@ -56,6 +57,7 @@ func CheckTrace(t *trace.Trace) *Report {
 	c.checkAppointments()
 	c.checkAggregates()
 	c.checkAvailability()
+	c.checkReplicas()
 	for _, call := range t.ForbiddenCalls {
 		c.countCall("forbidden", call)
 		c.expectCondition("access/role", call.Outcome != trace.Succeeded, "forbidden call succeeded: %+v", call)

@@ -11,6 +11,7 @@ import (
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/protocol"
 	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
+	"google.golang.org/protobuf/proto"
 )
 
 // reviewState is a study's state from one review until the next.
@@ -31,37 +32,20 @@ func (s *study) getReviewState(position uint64) reviewState {
 func (r reviewState) isRunning() bool { return r.message != nil && !r.isSuspended }
 
 func (c *checker) applyReview(record *v1.Record, s *study) {
-	review, previous := record.GetCommand().GetReview(), s.getReviewState(notEnded)
-	next := previous
+	review, next := record.GetCommand().GetReview(), s.getReviewState(notEnded)
 	next.position, next.timeMs = record.GetPosition(), record.GetTimeMs()
 	switch review.GetDecision() {
 	case v1.ReviewDecision_REVIEW_DECISION_APPROVE:
-		hash := sha256.Sum256(s.pendingDocument)
-		terms, err := protocol.ParseTerms(s.pendingDocument)
-		c.expectCondition("review/approves-pending-terms", err == nil && bytes.Equal(hash[:], review.GetTermsHash()), "position %d approves other terms than the pending ones", next.position)
-		if err != nil {
-			return
+		if s.pendingDocument != nil || s.PendingConfig == nil {
+			c.approveTerms(review, s, &next)
 		}
-		next.terms, next.message = *terms, &v1.Terms{
-			Version: previous.message.GetVersion() + 1, Hash: hash[:], Scope: convertScope(terms.GetScope()), Description: terms.Texts[0].Description,
-			MinContributorCount: terms.MinContributorCount, ConsentPosition: next.position,
-			ApprovalPosition: next.position, ApprovalTimeMs: next.timeMs, Editorial: review.GetEditorial(),
-		}
-		if terms.Privacy.Charge > 0 {
-			next.message.Privacy = &v1.Privacy{Budget: terms.Privacy.Budget, Charge: terms.Privacy.Charge}
-		}
-		if isNarrowing(previous.terms, next.terms) && (review.GetEditorial() || reflect.DeepEqual(previous.terms.Texts, terms.Texts)) {
-			next.message.ConsentPosition = previous.message.GetConsentPosition()
-			c.report.Counts["log/amendments-that-keep-consent"]++
-		}
-		s.pendingDocument = nil
+		c.approveConfig(record, s)
+		s.pendingDocument, s.PendingConfig = nil, nil
 	case v1.ReviewDecision_REVIEW_DECISION_REJECT:
-		s.pendingDocument = nil
+		s.pendingDocument, s.PendingConfig = nil, nil
 	case v1.ReviewDecision_REVIEW_DECISION_SUSPEND:
 		next.isSuspended = true
-		if number := uint64(len(s.rounds)); getElement(s.rounds, number-1).GetState() == v1.RoundState_ROUND_STATE_OPEN {
-			c.endRound(record, s, s.GetEpoch(), number, v1.RoundState_ROUND_STATE_ABORTED)
-		}
+		c.abortOpenRound(record, s)
 	default:
 		next.isSuspended = false
 	}
@@ -69,6 +53,29 @@ func (c *checker) applyReview(record *v1.Record, s *study) {
 	s.reviews = append(s.reviews, next)
 	for _, m := range s.mandates {
 		c.updateCoverage(s, m, next.position)
+	}
+}
+
+// approveTerms replaces the terms in next with the pending ones.
+func (c *checker) approveTerms(review *v1.Review, s *study, next *reviewState) {
+	previous, hash := *next, sha256.Sum256(s.pendingDocument)
+	terms, err := protocol.ParseTerms(s.pendingDocument)
+	c.expectCondition("review/approves-pending-terms", err == nil && bytes.Equal(hash[:], review.GetTermsHash()),
+		"position %d approves other terms than the pending ones", next.position)
+	if err != nil {
+		return
+	}
+	next.terms, next.message = *terms, &v1.Terms{
+		Version: previous.message.GetVersion() + 1, Hash: hash[:], Scope: convertScope(terms.GetScope()), Description: terms.Texts[0].Description,
+		MinContributorCount: terms.MinContributorCount, ConsentPosition: next.position,
+		ApprovalPosition: next.position, ApprovalTimeMs: next.timeMs, Editorial: review.GetEditorial(),
+	}
+	if terms.Privacy.Charge > 0 {
+		next.message.Privacy = &v1.Privacy{Budget: terms.Privacy.Budget, Charge: terms.Privacy.Charge}
+	}
+	if isNarrowing(previous.terms, next.terms) && (review.GetEditorial() || reflect.DeepEqual(previous.terms.Texts, terms.Texts)) {
+		next.message.ConsentPosition = previous.message.GetConsentPosition()
+		c.report.Counts["log/amendments-that-keep-consent"]++
 	}
 }
 
@@ -102,6 +109,8 @@ func (p *patient) getSpent(study uint32, position uint64) (spent uint64) {
 // getCoverage describes m, if it is active, under the terms that are current at position.
 func (m *mandate) getCoverage(s *study, position uint64) v1.Coverage {
 	switch terms := s.getReviewState(position).message; {
+	case m.patient.getExclusion(m.Study, position) != nil:
+		return v1.Coverage_COVERAGE_EXCLUDED
 	case m.patient.getSpent(m.Study, position)+terms.GetPrivacy().GetCharge() > terms.GetPrivacy().GetBudget():
 		return v1.Coverage_COVERAGE_BUDGET_EXHAUSTED
 	case m.uncoveredPosition <= position || m.record.GetPosition() < terms.GetConsentPosition() || !m.permitsScope(terms.GetScope()):
@@ -126,6 +135,8 @@ func (c *checker) checkContribution(s *study, m *mandate, round *v1.Round, versi
 	c.expectCondition("P7/signed-or-narrower-terms", granted > round.GetTerms().GetConsentPosition(),
 		"position %d includes the grant at %d, but the approval at %d needed new signatures", position, granted, round.GetTerms().GetConsentPosition())
 	c.expectCondition("P7/no-revival", round.GetOpenPosition() < m.uncoveredPosition, "position %d includes the grant at %d, which stopped covering at %d", position, granted, m.uncoveredPosition)
+	exclusion := m.patient.getExclusion(m.Study, position)
+	c.expectCondition("exclusion/fence", exclusion == nil, "position %d includes the grant at %d after the exclusion %v", position, granted, exclusion)
 	if version.GetCharge() > 0 {
 		m.patient.chargedVersions = append(m.patient.chargedVersions, version)
 		spent, budget := m.patient.getSpent(m.Study, position), min(s.getReviewState(granted).terms.Privacy.Budget, round.GetTerms().GetPrivacy().GetBudget())
@@ -147,12 +158,14 @@ func (c *checker) checkAuditStudies(audit trace.Audit, p *patient, windowEnd uin
 	position, listed := audit.Response.GetPosition(), audit.Response.GetStudies()
 	for id, s := range c.studies {
 		first := getElement(p.mandates, uint64(slices.IndexFunc(p.mandates, func(m *mandate) bool { return m.Study == id })))
-		if first == nil || first.record.GetPosition() > windowEnd {
+		if first == nil || first.record.GetPosition() > windowEnd || s.isFromVersion1() {
 			continue
 		}
 		actual := getElement(listed, uint64(slices.IndexFunc(listed, func(study *v1.AuditStudy) bool { return study.GetStudyId() == id })))
 		c.expectCondition("audit/spent", actual.GetSpent() == p.getSpent(id, position),
 			"%+v at position %d has spent %d in study %d, expected %d", audit.Call, position, actual.GetSpent(), id, p.getSpent(id, position))
+		c.expectCondition("audit/exclusion", proto.Equal(actual.GetExclusion(), p.getExclusion(id, position)),
+			"%+v at position %d has the exclusion %v in study %d, expected %v", audit.Call, position, actual.GetExclusion(), id, p.getExclusion(id, position))
 		var expected [][]byte
 		signedPosition := s.getReviewState(first.record.GetPosition()).message.GetApprovalPosition()
 		for _, state := range s.reviews {

@@ -3,6 +3,7 @@ package rules
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -50,7 +51,7 @@ func (c *checker) checkWrites() {
 	}
 	for id, p := range c.patients {
 		for _, revocation := range p.revocations {
-			if revocation.GetKind() != v1.RevocationKind_REVOCATION_KIND_PATIENT {
+			if kind := revocation.GetKind(); kind != v1.RevocationKind_REVOCATION_KIND_PATIENT && kind != v1.RevocationKind_REVOCATION_KIND_DEVICE {
 				unloggedCounts[id]--
 				c.expectCondition("P1/applied-once", unloggedCounts[id] >= 0, "position %d has no registrar call of its own", revocation.GetPosition())
 			}
@@ -100,6 +101,13 @@ func (c *checker) checkRejection(write trace.Write, firstSend time.Duration) {
 				return state.isSuspended
 			}
 			return !bytes.Equal(grant.TermsHash[:], state.message.GetHash())
+		})
+	case isGrant && reason == v1.RejectionReason_REJECTION_REASON_ACCOUNT_CLOSED:
+		isJustified = c.mayPrecede(p.closure.GetPosition(), write.Reply)
+	case reason == v1.RejectionReason_REJECTION_REASON_NOT_FOUND:
+		revocation, _ := payload.(*protocol.Revocation)
+		isJustified = revocation != nil && slices.ContainsFunc(p.mandates, func(m *mandate) bool {
+			return m.record.GetPosition() == revocation.GrantPosition && c.mayPrecede(m.endPosition, write.Reply)
 		})
 	case reason == v1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION:
 		isJustified = payload.GetHeader().KeyGeneration < p.getKeyGeneration(notEnded)

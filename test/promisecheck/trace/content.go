@@ -8,6 +8,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+// DigitCount is the number of int16 values that encode one value of a query without privacy.
+const DigitCount = 6
+
 // GenerateUpdate returns the quantized values for seed, with an L2 norm of at
 // most 32767. One update in eight has the whole norm in its last value.
 func GenerateUpdate(seed uint64, parameterCount int) []int16 {

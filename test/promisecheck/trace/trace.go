@@ -17,7 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const formatVersion = 3
+const formatVersion = 4
 
 // Trace is the record of one run. Every time.Duration in it is monotonic time since Start.
 type Trace struct {
@@ -26,6 +26,8 @@ type Trace struct {
 	ClockTolerance time.Duration
 	// HasFaultSchedule is false if another program injected the faults.
 	HasFaultSchedule bool
+	// UpgradeEnd is when all nodes ran the current build. It is 0 without an upgrade. FaultsEnd follows the last fault.
+	UpgradeEnd, FaultsEnd time.Duration
 	// MaxStall is the longest time for which the recorder waited for a CPU. It explains, but never excuses, a delay.
 	MaxStall      time.Duration
 	CheckpointKey string
@@ -42,14 +44,16 @@ type Trace struct {
 	Reads    []Read
 	CheckIns []CheckIn
 	Uploads  []Upload
-	// ForbiddenCalls lack the role or the key that they require.
+	Commands []Command
+	Replicas []Replica
+	// ForbiddenCalls lack the role, the key or the precondition that they require.
 	ForbiddenCalls []Call
 	// RevokedCalls began after the revocation of their credential was acknowledged.
 	RevokedCalls []Call
 	StopChecks   []StopCheck
 	Faults       []Fault
-	// Disruptions each span a whole scenario that affects an aggregator, and its recovery. Only Begin and End are set.
-	Disruptions []Fault
+	Disruptions  []Disruption
+	DiskLosses   []DiskLoss
 	// Incidents are node crashes, recovery timeouts and patient IDs in server logs.
 	Incidents []string
 
@@ -80,24 +84,41 @@ type Call struct {
 	Rejection    *v1.Rejection
 }
 
-// Write is a grant, a revocation, a registrar's revocation or a key rotation.
+// Write is a grant, a revocation, a key authorization, or a registrar's revocation, key rotation or account closure.
 type Write struct {
 	Call
 	Patient protocol.PatientID
 	// Payload is nil for a registrar's call.
 	Payload []byte
-	// Forged means a wrong signature or a wrong cluster ID.
+	// Forged means a wrong signature, an unauthorized signer or a wrong cluster ID.
 	Forged bool
 	// Abandoned means that the client stopped retrying on purpose.
 	Abandoned bool
 	Receipt   *v1.Receipt
 }
 
+// Command is an authorized rollback, exclusion or query of a researcher.
+type Command struct {
+	Call
+	Study    uint32
+	Position uint64
+}
+
+// Replica is the state of a voter or gateway after the final reads.
+type Replica struct {
+	Name     string
+	ReadTime time.Duration
+	Status   *v1.ReplicaStatus
+	// Accesses is the access log of the auditor role. OperatorAccesses is the same log as an operator gets it.
+	Accesses, OperatorAccesses []*v1.Access
+}
+
 // Audit holds all pages, or some pages of the first window. Call describes the first page.
 type Audit struct {
 	Call
-	Patient  protocol.PatientID
-	Response *v1.GetAuditResponse
+	Patient     protocol.PatientID
+	Response    *v1.GetAuditResponse
+	IsByAuditor bool
 }
 
 // Proof is a request for the receipt file of a revocation.
@@ -162,6 +183,19 @@ type Fault struct {
 	Isolated []string
 	// NoMajority means that no ledger majority was able to serve.
 	NoMajority bool
+}
+
+// Disruption spans a scenario that restarts all aggregators or separates them, and its recovery.
+type Disruption struct {
+	Begin, End time.Duration
+	// MaxGainedTurnCount is the number of early selections that it permits for each patient and study.
+	MaxGainedTurnCount int
+}
+
+// DiskLoss is the wipe or rollback of a node's data directory.
+type DiskLoss struct {
+	Node string
+	Time time.Duration
 }
 
 // LogRecord lets gob encode a record, whose oneof field it cannot handle.

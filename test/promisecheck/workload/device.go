@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -41,9 +42,18 @@ var defects = []defect{
 	{"terms", false, func(u *protocol.Upload, _ uint32) { u.TermsVersion++ }},
 	{"zero weight", false, func(u *protocol.Upload, _ uint32) { u.Weight = 0 }},
 	{"excess weight", false, func(u *protocol.Upload, maxWeight uint32) { u.Weight = maxWeight + 1 }},
-	{"excess scale exponent", false, func(u *protocol.Upload, _ uint32) { u.ScaleExponent = 32 }},
 	{"short payload", false, func(u *protocol.Upload, _ uint32) { u.Payload = u.Payload[2:] }},
 	{"long payload", false, func(u *protocol.Upload, _ uint32) { u.Payload = append(u.Payload, 0, 0) }},
+}
+
+// version2Defects alter the fields that API version 1 lacks.
+var version2Defects = []defect{
+	{"excess scale exponent", false, func(u *protocol.Upload, _ uint32) { u.ScaleExponent = 32 }},
+	{"query kind", false, func(u *protocol.Upload, _ uint32) { u.QueryKind = "evaluation/1" }},
+}
+
+// normDefects do not apply to a query without privacy, whose values have no bound.
+var normDefects = []defect{
 	{"squared norm exceeded by 1", false, func(u *protocol.Upload, _ uint32) {
 		clear(u.Payload)
 		binary.LittleEndian.PutUint16(u.Payload, math.MaxInt16)
@@ -55,6 +65,21 @@ var defects = []defect{
 	}},
 }
 
+func selectDefect(random *rand.Rand, selection *client.Selection) *defect {
+	applicable := slices.Clone(defects)
+	if selection.NewUpload(1, nil).V2 {
+		applicable = append(applicable, version2Defects...)
+	}
+	if !isExactQuery(selection) {
+		applicable = append(applicable, normDefects...)
+	}
+	return new(selectRandomElement(random, applicable))
+}
+
+func isExactQuery(selection *client.Selection) bool {
+	return selection.QueryKind != "" && selection.Charge == 0
+}
+
 func (p *patient) newDevice(study *v1.Study) *device {
 	return &device{patient: p, study: study.GetId(), devices: [2]*client.Device{
 		p.client.NewDevice(p.deviceKeys[0]), p.client.NewDevice(p.deviceKeys[1]),
@@ -62,16 +87,14 @@ func (p *patient) newDevice(study *v1.Study) *device {
 }
 
 func (d *device) runStep(ctx context.Context, random *rand.Rand) {
-	d.mutex.Lock()
-	indexes := d.mandateIndexes[d.study]
-	d.mutex.Unlock()
-	if len(indexes) == 0 {
+	mandates := d.listMandates(d.study)
+	if len(mandates) == 0 {
 		return
 	}
-	mandate := indexes[len(indexes)-1]
+	mandate := mandates[len(mandates)-1].index
 	switch random.IntN(20) {
 	case 0:
-		mandate = selectRandomElement(random, indexes)
+		mandate = selectRandomElement(random, mandates).index
 	case 1:
 		mandate = random.Uint32N(mandate + 2)
 	}
@@ -105,9 +128,9 @@ func (d *device) runStep(ctx context.Context, random *rand.Rand) {
 	}
 	switch percent := random.IntN(100); {
 	case percent < 8:
-		upload(seed, new(selectRandomElement(random, defects)))
+		upload(seed, selectDefect(random, selection))
 	case percent < 12:
-		upload(seed+1, new(selectRandomElement(random, defects)))
+		upload(seed+1, selectDefect(random, selection))
 		upload(seed, nil)
 	case percent < 25:
 		upload(seed, nil)
@@ -126,7 +149,11 @@ func (d *device) hasConflictingUpdates() bool {
 }
 
 func (d *device) sendUpload(ctx context.Context, signer *client.Device, selection *client.Selection, seed uint64, invalid *defect, options []client.CallOption) {
-	payload := requireNoError(binary.Append(nil, binary.LittleEndian, trace.GenerateUpdate(seed, int(selection.ParameterCount))))
+	valueCount := int(selection.ParameterCount)
+	if isExactQuery(selection) {
+		valueCount *= trace.DigitCount
+	}
+	payload := requireNoError(binary.Append(nil, binary.LittleEndian, trace.GenerateUpdate(seed, valueCount)))
 	upload := selection.NewUpload(1+uint32(seed%uint64(selection.MaxWeight)), payload)
 	if invalid == nil {
 		upload.ScaleExponent = uint8(seed>>32) % (selection.MaxScaleExponent + 1)

@@ -71,8 +71,8 @@ func (r *run) sendRevokedCall(ctx context.Context, random *rand.Rand) {
 		callers = callers[len(callers)-2:]
 	}
 	trace.AppendEvent(r.trace, &r.trace.RevokedCalls, r.recordCall(func(observe client.CallOption) error {
-		_, err := selectRandomElement(random, callers).GetVersion(ctx, r.trace.Studies[privateStudyIndex].GetId(), client.HeadVersion,
-			observe, client.OnlyAt(selectRandomElement(random, r.cluster.Ledgers).Name), client.MaxAttempts(1))
+		_, err := selectRandomElement(random, callers).GetVersion(ctx, r.privateStudy, client.HeadVersion,
+			observe, client.OnlyAt(selectRandomElement(random, r.listReplicas()).Name), client.MaxAttempts(1))
 		return err
 	}))
 }

@@ -13,7 +13,17 @@ import (
 	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
 )
 
-const batchPatientCount = 100
+const (
+	batchPatientCount = 100
+	defaultLifetime   = 24 * time.Hour
+)
+
+// mandate is an acknowledged grant.
+type mandate struct {
+	header   protocol.Header
+	index    uint32
+	position uint64
+}
 
 // patient signs its own payloads, so that it can also send stale and forged ones.
 type patient struct {
@@ -26,14 +36,17 @@ type patient struct {
 	signed []*v1.SignedPayload
 	// signedVersions has the terms version of the latest grant for each study.
 	signedVersions map[uint32]uint32
+	// recoveryKeys are authorized in the current key generation, and endedRecoveryKey was in an earlier one.
+	recoveryKeys     []*protocol.PrivateKey
+	endedRecoveryKey *protocol.PrivateKey
 
 	mutex         sync.Mutex
 	key           *protocol.PrivateKey
 	keyGeneration uint32
 	// positions has the latest known write for each study and for protocol.AllStudies.
 	positions map[uint32]uint64
-	// mandateIndexes lists the acknowledged mandates for each study, ended ones included.
-	mandateIndexes map[uint32][]uint32
+	// mandates lists those of each study, ended ones included.
+	mandates map[uint32][]mandate
 }
 
 func generateKey(index int) *protocol.PrivateKey {
@@ -44,7 +57,7 @@ func (r *run) newPatient(index int) *patient {
 	p := &patient{
 		run: r, id: protocol.NewID(), client: r.anonymous[index/2%2], key: generateKey(index), keyGeneration: 1,
 		deviceKeys: [2]*protocol.PrivateKey{generateKey(0), generateKey(1)},
-		positions:  map[uint32]uint64{}, mandateIndexes: map[uint32][]uint32{}, signedVersions: map[uint32]uint32{},
+		positions:  map[uint32]uint64{}, mandates: map[uint32][]mandate{}, signedVersions: map[uint32]uint32{},
 	}
 	p.sender = p.client.NewPatient(p.id, p.key)
 	return p
@@ -53,15 +66,18 @@ func (r *run) newPatient(index int) *patient {
 func (p *patient) runStep(ctx context.Context, random *rand.Rand) {
 	for _, study := range p.trace.Studies {
 		if id := study.GetId(); p.signedVersions[id] != p.currentTerms[id].Load().GetVersion() && random.IntN(2) == 0 {
-			p.sendWrite(ctx, p.signGrant(id, baseScope, 24*time.Hour))
+			p.sendWrite(ctx, p.signGrant(id, baseScope, defaultLifetime))
 		}
+	}
+	if !p.isBeforeUpgrade && random.IntN(10) == 0 {
+		p.runKeyStep(ctx, random)
 	}
 	study := selectRandomElement(random, p.trace.Studies).GetId()
 	switch percent := random.IntN(100); {
 	case percent < 35:
-		p.sendWrite(ctx, p.signGrant(study, baseScope, 24*time.Hour))
+		p.sendWrite(ctx, p.signGrant(study, baseScope, defaultLifetime))
 	case percent < 45:
-		p.sendWrite(ctx, p.signGrant(study, selectRandomElement(random, variedScopes), 24*time.Hour))
+		p.sendWrite(ctx, p.signGrant(study, selectRandomElement(random, variedScopes), defaultLifetime))
 	case percent < 55:
 		p.sendWrite(ctx, p.signGrant(study, baseScope, time.Duration(random.IntN(6000))*time.Millisecond))
 	case percent < 64:
@@ -71,11 +87,11 @@ func (p *patient) runStep(ctx context.Context, random *rand.Rand) {
 	case percent < 69:
 		p.readProof(ctx, p.sendWrite(ctx, p.signRevocation(protocol.AllStudies)))
 	case percent < 73:
-		delayedGrant := p.signGrant(study, baseScope, 24*time.Hour)
+		delayedGrant := p.signGrant(study, baseScope, defaultLifetime)
 		p.sendWrite(ctx, p.signRevocation(study))
 		p.sendWrite(ctx, delayedGrant)
 	case percent < 79:
-		grant := p.signGrant(study, baseScope, 24*time.Hour)
+		grant := p.signGrant(study, baseScope, defaultLifetime)
 		var senders sync.WaitGroup
 		for _, write := range []*v1.SignedPayload{grant, grant, p.signGrant(study, baseScope, time.Hour), p.signRevocation(study)} {
 			senders.Go(func() { p.sendWrite(ctx, write) })
@@ -91,11 +107,11 @@ func (p *patient) runStep(ctx context.Context, random *rand.Rand) {
 		forged := requireNoError(client.Sign(&protocol.Revocation{Header: p.newHeader(), Study: study}, generateKey(percent)))
 		p.sendEvent(ctx, forged, trace.Write{Forged: true})
 	case percent < 93:
-		p.revokeAsRegistrar(ctx)
+		p.callRegistrar(ctx, p.registrar.RevokePatient)
 	case percent < 94:
 		p.rotateKey(ctx, generateKey(random.IntN(2)))
 	default:
-		p.readAudit(ctx, 1+random.IntN(3))
+		p.readAudit(ctx, p.sender, 1+random.IntN(3))
 	}
 }
 
@@ -103,13 +119,24 @@ func (p *patient) newHeader() protocol.Header {
 	return protocol.Header{Cluster: p.cluster.ID, Nonce: protocol.NewID(), Patient: p.id, KeyGeneration: p.keyGeneration}
 }
 
-func (p *patient) signPayload(payload protocol.Payload) *v1.SignedPayload {
-	write := requireNoError(client.Sign(payload, p.key))
+// signPayload signs a third of the writes with a recovery key, if the patient has one.
+func (p *patient) signPayload(payload protocol.Payload) (write *v1.SignedPayload) {
+	if len(p.recoveryKeys) > 0 && len(p.signed)%3 == 0 {
+		write = signWithOtherKey(payload, p.recoveryKeys[len(p.signed)/3%len(p.recoveryKeys)])
+	} else {
+		write = requireNoError(client.Sign(payload, p.key))
+	}
 	p.signed = append(p.signed, write)
 	return write
 }
 
 func (p *patient) signGrant(study uint32, scope protocol.Scope, lifetime time.Duration) *v1.SignedPayload {
+	p.signedVersions[study] = p.currentTerms[study].Load().GetVersion()
+	return p.signPayload(p.newGrant(study, scope, lifetime))
+}
+
+// newGrant has format 1 for a study from cluster version 1.
+func (p *patient) newGrant(study uint32, scope protocol.Scope, lifetime time.Duration) *protocol.Grant {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	keys := []protocol.PublicKey{p.deviceKeys[0].PublicKey(), p.deviceKeys[1].PublicKey()}
@@ -117,12 +144,20 @@ func (p *patient) signGrant(study uint32, scope protocol.Scope, lifetime time.Du
 	if len(p.signed)%8 == 7 {
 		keys = keys[:1]
 	}
-	terms := p.currentTerms[study].Load()
-	p.signedVersions[study] = terms.GetVersion()
-	return p.signPayload(&protocol.Grant{
+	grant := &protocol.Grant{
 		Header: p.newHeader(), Study: study, PreviousPosition: max(p.positions[study], p.positions[protocol.AllStudies]),
-		TermsHash: protocol.ComputeTermsHash(terms.GetDocument()), Scope: scope, ExpiryMs: time.Now().Add(lifetime).UnixMilli(), DeviceKeys: keys,
-	})
+		Scope: scope, ExpiryMs: time.Now().Add(lifetime).UnixMilli(), DeviceKeys: keys,
+	}
+	if document := p.currentTerms[study].Load().GetDocument(); len(document) > 0 {
+		grant.TermsHash = protocol.ComputeTermsHash(document)
+	}
+	return grant
+}
+
+func (p *patient) listMandates(study uint32) []mandate {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.mandates[study]
 }
 
 func (p *patient) signRevocation(study uint32) *v1.SignedPayload {
@@ -135,8 +170,8 @@ func (p *patient) sendWrite(ctx context.Context, write *v1.SignedPayload) *v1.Re
 
 func (p *patient) sendEvent(ctx context.Context, write *v1.SignedPayload, event trace.Write) *v1.Receipt {
 	event.Payload = write.GetPayload()
-	event.Call = p.recordCall(func(observe client.CallOption) (err error) {
-		event.Receipt, err = p.sender.Send(ctx, write, observe)
+	event.Call = p.recordPatientCall(func(options ...client.CallOption) (err error) {
+		event.Receipt, err = p.sender.Send(ctx, write, options...)
 		return err
 	})
 	if event.AttemptCount > 0 {
@@ -150,7 +185,10 @@ func (p *patient) recordWrite(event trace.Write) {
 	event.Patient = p.id
 	trace.AppendEvent(p.trace, &p.trace.Writes, event)
 	study := protocol.AllStudies
-	switch payload, _ := protocol.ParsePayload(event.Payload); payload := payload.(type) {
+	payload, _ := protocol.ParsePayload(event.Payload)
+	switch payload := payload.(type) {
+	case *protocol.KeyAuthorization:
+		return
 	case *protocol.Grant:
 		study = payload.Study
 	case *protocol.Revocation:
@@ -159,18 +197,20 @@ func (p *patient) recordWrite(event trace.Write) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if granted := event.Receipt.GetGranted(); granted != nil && event.Receipt.GetPosition() > p.positions[study] {
-		p.mandateIndexes[study] = append(p.mandateIndexes[study], granted.GetIndex())
+		p.mandates[study] = append(p.mandates[study], mandate{payload.GetHeader(), granted.GetIndex(), event.Receipt.GetPosition()})
 	}
 	p.positions[study] = max(p.positions[study], event.Receipt.GetPosition(), event.Rejection.GetCurrentPosition())
 }
 
-func (p *patient) revokeAsRegistrar(ctx context.Context) {
+// callRegistrar reports whether call, which ends all mandates, succeeded.
+func (p *patient) callRegistrar(ctx context.Context, call func(context.Context, protocol.PatientID, ...client.CallOption) (*v1.Receipt, error)) bool {
 	var event trace.Write
 	event.Call = p.recordCall(func(observe client.CallOption) (err error) {
-		event.Receipt, err = p.registrar.RevokePatient(ctx, p.id, observe)
+		event.Receipt, err = call(ctx, p.id, observe)
 		return err
 	})
 	p.recordWrite(event)
+	return event.Outcome == trace.Succeeded
 }
 
 // rotateKey also sends a grant that was signed with the previous key.
@@ -182,8 +222,11 @@ func (p *patient) rotateKey(ctx context.Context, key *protocol.PrivateKey) {
 	})
 	p.recordWrite(trace.Write{Call: call, Receipt: response.GetReceipt()})
 	if call.Outcome == trace.Succeeded {
-		p.sendWrite(ctx, p.signGrant(p.trace.Studies[0].GetId(), baseScope, 24*time.Hour))
-		p.key, p.keyGeneration = key, response.GetKeyGeneration()
+		p.sendWrite(ctx, p.signGrant(p.trace.Studies[0].GetId(), baseScope, defaultLifetime))
+		if len(p.recoveryKeys) > 0 {
+			p.endedRecoveryKey = p.recoveryKeys[0]
+		}
+		p.key, p.keyGeneration, p.recoveryKeys = key, response.GetKeyGeneration(), nil
 		p.sender = requireNoError(p.client.RestorePatient(p.id, key, client.PatientState{KeyGeneration: p.keyGeneration}))
 	}
 }
@@ -193,24 +236,24 @@ func (p *patient) readProof(ctx context.Context, receipt *v1.Receipt) {
 		return
 	}
 	event := trace.Proof{Patient: p.id, Position: receipt.GetPosition()}
-	event.Call = p.recordCall(func(observe client.CallOption) error {
-		response, err := p.sender.GetReceipt(ctx, event.Position, observe)
+	event.Call = p.recordPatientCall(func(options ...client.CallOption) error {
+		response, err := p.sender.GetReceipt(ctx, event.Position, options...)
 		event.File = response.GetReceipt()
 		return err
 	})
 	trace.AppendEvent(p.trace, &p.trace.Proofs, event)
 }
 
-// readAudit reads up to pageCount small pages of the first window with the patient's key.
-func (p *patient) readAudit(ctx context.Context, pageCount int) {
+// readAudit reads up to pageCount small pages of the first window with the key of sender.
+func (p *patient) readAudit(ctx context.Context, sender *client.Patient, pageCount int) {
 	const pageSize = 7
 	event := trace.Audit{Patient: p.id}
-	event.Call = p.recordCall(func(observe client.CallOption) (err error) {
-		event.Response, err = p.sender.GetAuditPage(ctx, pageSize, nil, observe)
+	event.Call = p.recordPatientCall(func(options ...client.CallOption) (err error) {
+		event.Response, err = sender.GetAuditPage(ctx, pageSize, nil, options...)
 		return err
 	})
 	for audit := event.Response; pageCount > 1 && len(audit.GetNextPageToken()) > 0; pageCount-- {
-		if page, err := p.sender.GetAuditPage(ctx, pageSize, audit.GetNextPageToken()); err == nil && len(page.GetMandates())+len(page.GetRevocations()) == 0 {
+		if page, err := sender.GetAuditPage(ctx, pageSize, audit.GetNextPageToken()); err == nil && len(page.GetMandates())+len(page.GetRevocations()) == 0 {
 			audit.Contributions, audit.NextPageToken = append(audit.Contributions, page.GetContributions()...), page.GetNextPageToken()
 		}
 	}
@@ -242,8 +285,8 @@ func (r *run) writeBatch(ctx context.Context, random *rand.Rand) {
 		}
 	}
 	var outcomes []*v1.WriteOutcome
-	call := r.recordCall(func(observe client.CallOption) (err error) {
-		outcomes, err = r.anonymous[0].WriteBatch(ctx, writes, observe)
+	call := r.recordPatientCall(func(options ...client.CallOption) (err error) {
+		outcomes, err = r.anonymous[0].WriteBatch(ctx, writes, options...)
 		return err
 	})
 	for i, p := range r.batchPatients {

@@ -113,7 +113,7 @@ func (r *reader) exportRecords(ctx context.Context, handle func(trace.LogRecord)
 }
 
 func (r *reader) readAudit(ctx context.Context, patient protocol.PatientID) {
-	event := trace.Audit{Patient: patient}
+	event := trace.Audit{Patient: patient, IsByAuditor: true}
 	event.Call = r.recordCall(func(observe client.CallOption) (err error) {
 		event.Response, err = r.auditor.GetPatientAudit(ctx, patient, append([]client.CallOption{observe}, r.options...)...)
 		return err
@@ -126,9 +126,9 @@ func (r *reader) readAudit(ctx context.Context, patient protocol.PatientID) {
 func (r *run) readFinalState(ctx context.Context) error {
 	readCtx, cancel := context.WithTimeout(ctx, 2*recoveryTimeout)
 	defer cancel()
-	for index, study := range r.trace.Studies {
+	for _, study := range r.trace.Studies {
 		researcher := r.researcher
-		if index == privateStudyIndex {
+		if study.GetId() == r.privateStudy {
 			researcher = r.owner.client
 		}
 		if _, err := researcher.SetStudyState(readCtx, study.GetId(), v1.StudyState_STUDY_STATE_CLOSED, 0); err != nil {
@@ -136,7 +136,7 @@ func (r *run) readFinalState(ctx context.Context) error {
 		}
 	}
 	var replicas errgroup.Group
-	for _, ledger := range r.cluster.Ledgers {
+	for _, ledger := range r.listTrustedReplicas(readCtx) {
 		replicas.Go(func() error {
 			reader := r.newReader(ledger.Name)
 			reader.options = []client.CallOption{client.OnlyAt(ledger.Name)}
@@ -154,6 +154,7 @@ func (r *run) readFinalState(ctx context.Context) error {
 			if call := reader.exportRecords(readCtx, func(trace.LogRecord) {}); call.Outcome != trace.Succeeded {
 				return fmt.Errorf("%s did not serve all of its versions, models, audits and records within %v", ledger.Name, 2*recoveryTimeout)
 			}
+			r.recordReplicaState(readCtx, ledger.Name)
 			return nil
 		})
 	}
@@ -174,8 +175,8 @@ func (r *run) readFinalState(ctx context.Context) error {
 func (r *run) sendForbiddenCall(ctx context.Context, random *rand.Rand) {
 	patient, study := selectRandomElement(random, r.patients).id, selectRandomElement(random, r.trace.Studies).GetId()
 	caller := selectRandomElement(random, []*client.Client{r.anonymous[0], r.researcher})
-	call := r.recordCall(func(observe client.CallOption) (err error) {
-		switch random.IntN(8) {
+	r.recordForbiddenCall(func(observe client.CallOption) (err error) {
+		switch random.IntN(13) {
 		case 0:
 			_, err = caller.GetPatientAudit(ctx, patient, observe)
 		case 1:
@@ -190,10 +191,23 @@ func (r *run) sendForbiddenCall(ctx context.Context, random *rand.Rand) {
 			_, err = r.anonymous[0].GetStudy(ctx, r.unapprovedStudy, observe)
 		case 6:
 			_, err = r.anonymous[0].GetModel(ctx, study, client.HeadVersion, observe)
+		case 7:
+			_, err = caller.RollBackStudy(ctx, r.privateStudy, 0, observe)
+		case 8:
+			_, err = caller.ExcludeMandates(ctx, r.privateStudy, []uint32{0}, "Not the owner.", observe)
+		case 9:
+			_, err = caller.RequestQuery(ctx, r.privateStudy, statisticsQuery, observe)
+		case 10:
+			_, err = caller.CloseAccount(ctx, patient, observe)
+		case 11:
+			_, err = caller.ListAccesses(ctx, r.cluster.Ledgers[0].Name, &v1.ListAccessesRequest{Role: "auditor"}, observe, client.MaxAttempts(1))
 		default:
 			_, err = r.anonymous[0].GetVersion(ctx, study, client.HeadVersion, observe)
 		}
 		return err
 	})
-	trace.AppendEvent(r.trace, &r.trace.ForbiddenCalls, call)
+}
+
+func (r *run) recordForbiddenCall(send func(observe client.CallOption) error) {
+	trace.AppendEvent(r.trace, &r.trace.ForbiddenCalls, r.recordCall(send))
 }

@@ -14,12 +14,12 @@ import (
 const privateCharge = 50_000_000
 
 // reviewStepCount is the length of the cycle of reviewPrivateStudy.
-const reviewStepCount = 6
+const reviewStepCount = 7
 
 // reviewPrivateStudy makes the next change of a fixed cycle. Each cycle adds less
 // budget than its rounds can spend, so patients keep exhausting it.
-func (r *run) reviewPrivateStudy(ctx context.Context, _ *rand.Rand) {
-	id := r.trace.Studies[privateStudyIndex].GetId()
+func (r *run) reviewPrivateStudy(ctx context.Context, random *rand.Rand) {
+	id := r.privateStudy
 	amend := func(decision v1.ReviewDecision, isEditorial bool, edit func(*protocol.Terms)) {
 		r.amendTerms(ctx, r.owner.client, &v1.Review{StudyId: id, Decision: decision, Editorial: isEditorial}, edit)
 	}
@@ -42,10 +42,14 @@ func (r *run) reviewPrivateStudy(ctx context.Context, _ *rand.Rand) {
 		r.reportFailure("revoke the owner", r.revokeOwner(ctx))
 		sleepUnlessCanceled(ctx, faultDuration)
 		r.reportFailure("issue the owner's credential", r.issueOwnerCredential(ctx))
-	default:
+	case 5:
 		amend(approve, false, func(terms *protocol.Terms) {
 			terms.Privacy = protocol.Privacy{Budget: terms.Privacy.Budget + 3*privateCharge, Charge: privateCharge}
 		})
+	default:
+		r.rollBackStudy(ctx, random, r.owner.client, id)
+		r.excludePatient(ctx, random, r.owner.client, id)
+		r.requestQuery(ctx, r.owner.client, id)
 	}
 	sleepUnlessCanceled(ctx, time.Second)
 	r.reviewCount.Add(1)
@@ -53,7 +57,7 @@ func (r *run) reviewPrivateStudy(ctx context.Context, _ *rand.Rand) {
 
 // changeStudy amends the scope or the description of one study, or pauses it, and restores it later.
 func (r *run) changeStudy(ctx context.Context, random *rand.Rand) {
-	id := r.trace.Studies[amendedStudyIndex].GetId()
+	id := r.amendedStudy
 	if random.IntN(4) == 0 {
 		_, _ = r.researcher.SetStudyState(ctx, id, v1.StudyState_STUDY_STATE_PAUSED, 0)
 		sleepUnlessCanceled(ctx, 2*time.Second)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -28,12 +29,6 @@ var variedScopes = []protocol.Scope{
 	{Purpose: "marketing", Fields: []string{"ecg", "labels"}, Compensation: 5, Currency: "USD"},
 }
 
-// Indexes in Trace.Studies.
-const (
-	amendedStudyIndex = 2
-	privateStudyIndex = 3
-)
-
 func newTerms(scope protocol.Scope) *protocol.Terms {
 	terms := &protocol.Terms{
 		Purpose: scope.Purpose, Compensation: scope.Compensation, Currency: scope.Currency,
@@ -48,29 +43,60 @@ func newTerms(scope protocol.Scope) *protocol.Terms {
 // compensationBudget outlasts every run.
 const compensationBudget = 1e15
 
+var fedAdam = &v1.FedAdam{LearningRate: 0.01, Beta1: 0.9, Beta2: 0.99, Tau: 0.001}
+
+// createVersion1Studies keeps weights within three times their mean, so that no release caps them.
+func (r *run) createVersion1Studies(ctx context.Context) error {
+	scope := &v1.Scope{Purpose: baseScope.Purpose, Fields: baseScope.Fields, Compensation: baseScope.Compensation, Currency: baseScope.Currency}
+	for _, optimizer := range []*v1.FedAdam{nil, fedAdam} {
+		created, err := r.researcher.CreateStudy(ctx, &v1.CreateStudyRequest{
+			Name: "promise-check-" + protocol.NewID().String(), Title: "Promise check", InitialModel: newModel(37),
+			Terms: &v1.Terms{Scope: scope, Description: "A study from cluster version 1."},
+			Config: &v1.RoundConfig{
+				DurationMs: 2000, CohortSize: uint32(4 * len(r.patients)), MinContributorCount: 5, ClipNorm: 0.3, MaxWeight: 3, FedAdam: optimizer,
+			},
+		})
+		if err != nil {
+			return err
+		}
+		r.addStudy(created)
+	}
+	return nil
+}
+
+func (r *run) addStudy(created *v1.Study) {
+	r.trace.Studies, r.currentTerms[created.GetId()] = append(r.trace.Studies, created), new(atomic.Pointer[v1.Terms])
+	r.currentTerms[created.GetId()].Store(created.GetTerms())
+}
+
 // createStudies uses parameter counts that are not multiples of a vector width.
 func (r *run) createStudies(ctx context.Context) error {
 	cohortSize := uint32(4 * len(r.patients))
-	fedAdam := &v1.FedAdam{LearningRate: 0.01, Beta1: 0.9, Beta2: 0.99, Tau: 0.001}
 	if err := r.issueOwnerCredential(ctx); err != nil {
 		return err
 	}
 	var request *v1.CreateStudyRequest
-	for index, study := range []struct {
+	for _, study := range []struct {
+		id             *uint32
 		parameterCount int
 		config         *v1.RoundConfig
 	}{
-		{37, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 5, ClipNorm: 0.3, MaxWeight: 65535, FedAdam: fedAdam}},
-		{4099, &v1.RoundConfig{DurationMs: 4000, CohortSize: cohortSize, ClipNorm: 1, MaxWeight: 1}},
-		{515, &v1.RoundConfig{DurationMs: 1500, CohortSize: cohortSize / 10, MinContributorCount: 3, ClipNorm: 7.7, MaxWeight: 100}},
-		{1031, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 3, ClipNorm: 1}},
+		{new(uint32), 37, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 5, ClipNorm: 0.3, MaxWeight: 65535, FedAdam: fedAdam}},
+		{new(uint32), 4099, &v1.RoundConfig{DurationMs: 4000, CohortSize: cohortSize, ClipNorm: 1, MaxWeight: 1}},
+		{&r.amendedStudy, 515, &v1.RoundConfig{DurationMs: 1500, CohortSize: cohortSize / 10, MinContributorCount: 3, ClipNorm: 7.7, MaxWeight: 100}},
+		{&r.privateStudy, 1031, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 3, ClipNorm: 1}},
 		// Most patients of this study must wait for their appointments.
-		{13, &v1.RoundConfig{DurationMs: 2000, CohortSize: cohortSize / 40, MinContributorCount: 2, ClipNorm: 1}},
+		{new(uint32), 13, &v1.RoundConfig{DurationMs: 2000, CohortSize: cohortSize / 40, MinContributorCount: 2, ClipNorm: 1}},
+		{&r.managedStudy, 67, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 3, ClipNorm: 1, FedAdam: fedAdam}},
+		{&r.archivedStudy, 5, &v1.RoundConfig{DurationMs: 200, CohortSize: cohortSize, MinContributorCount: 1, ClipNorm: 1, TargetClippedShare: 0.125}},
 	} {
+		if study.id == &r.archivedStudy && !r.options.CreatesSegments {
+			continue
+		}
 		terms, researcher := newTerms(baseScope), r.researcher
 		terms.MinContributorCount = cmp.Or(study.config.GetMinContributorCount(), protocol.DefaultMinContributorCount)
 		study.config.CompensationBudget = compensationBudget
-		if index == privateStudyIndex {
+		if study.id == &r.privateStudy {
 			terms.Privacy, researcher = protocol.Privacy{Budget: privateCharge * 5 / 2, Charge: privateCharge}, r.owner.client
 		}
 		request = &v1.CreateStudyRequest{
@@ -81,7 +107,8 @@ func (r *run) createStudies(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.trace.Studies, r.currentTerms[created.GetId()] = append(r.trace.Studies, created), new(atomic.Pointer[v1.Terms])
+		*study.id = created.GetId()
+		r.addStudy(created)
 		r.sendReview(ctx, client.NewApproval(created))
 	}
 	request.Name += "-pending"
@@ -101,8 +128,17 @@ func newModel(parameterCount int) []byte {
 	return model
 }
 
+func (r *run) hasEveryChange(ctx context.Context) bool {
+	if r.reviewCount.Load() <= reviewStepCount || r.managementCount.Load() < managementStepCount {
+		return false
+	}
+	versions, _ := r.auditor.ListVersions(ctx, r.managedStudy, 1)
+	return slices.ContainsFunc(versions, func(version *v1.Version) bool { return version.GetQueryKind() != "" }) &&
+		slices.ContainsFunc(versions, func(version *v1.Version) bool { return version.GetRound() == 0 })
+}
+
 // waitForVersions waits until every study has published two more versions. The
-// round of the second one opened after the faults had ended. It also waits for one cycle of reviews.
+// round of the second one opened after the faults had ended. It also waits for one change of each kind.
 func (r *run) waitForVersions(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
@@ -119,11 +155,11 @@ func (r *run) waitForVersions(ctx context.Context) {
 				waitingIDs = append(waitingIDs, id)
 			}
 		}
-		if waitingIDs == nil && r.reviewCount.Load() > reviewStepCount {
+		if waitingIDs == nil && r.hasEveryChange(ctx) {
 			return
 		}
 		if !sleepUnlessCanceled(ctx, 200*time.Millisecond) {
-			r.trace.AddIncident("studies %v did not publish two versions within %v after the last fault", waitingIDs, recoveryTimeout)
+			r.trace.AddIncident("%v after the last fault, a query or rollback is missing, or studies %v lack two new versions", recoveryTimeout, waitingIDs)
 			return
 		}
 	}

@@ -28,10 +28,15 @@ type Options struct {
 	ClusterDirectory string
 	PatientCount     int
 	Seed             uint64
+	// CreatesSegments adds a study with rounds of 200 ms, whose history reaches segments in about a minute.
+	CreatesSegments bool
+	// UpgradeCluster is set if the cluster has version 1. It is called under load, and must issue the reviewer's credential.
+	UpgradeCluster func() error
 }
 
 type run struct {
 	trace   *trace.Trace
+	options Options
 	cluster *protocol.Cluster
 	// anonymous has a client for each connection mode.
 	anonymous                      [2]*client.Client
@@ -39,96 +44,93 @@ type run struct {
 	reviewer, operator             *client.Client
 	owner                          owner
 	// currentTerms has each study's latest terms whose approval was acknowledged.
-	currentTerms            map[uint32]*atomic.Pointer[v1.Terms]
-	reviewCount             atomic.Int64
-	unapprovedStudy         uint32
+	currentTerms                 map[uint32]*atomic.Pointer[v1.Terms]
+	reviewCount, managementCount atomic.Int64
+	isPeak                       atomic.Bool
+	isBeforeUpgrade              bool
+
+	amendedStudy, privateStudy, managedStudy, archivedStudy, unapprovedStudy uint32
+
 	startPosition           uint64
 	patients, batchPatients []*patient
 }
 
-// ApplyLoad applies load until injectFaults returns and every study has published
-// again. It then reads the final state from every replica.
-func ApplyLoad(ctx context.Context, t *trace.Trace, options Options, injectFaults func() error) error {
-	r := &run{trace: t, currentTerms: map[uint32]*atomic.Pointer[v1.Terms]{}}
-	if err := r.connectClients(options.ClusterDirectory); err != nil {
+// ApplyLoad applies load until injectFaults returns and every study has published again. It then
+// reads the final state from every replica. The argument of injectFaults starts and ends peak traffic.
+func ApplyLoad(ctx context.Context, t *trace.Trace, options Options, injectFaults func(setPeak func(bool)) error) error {
+	r := &run{trace: t, options: options, currentTerms: map[uint32]*atomic.Pointer[v1.Terms]{}}
+	if err := runSetupSteps(ctx, r.connectClients, r.enrollPatients); err != nil {
 		return err
 	}
-	setupCtx, cancelSetup := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancelSetup()
-	if err := r.setUpRun(setupCtx, options.PatientCount); err != nil {
-		return fmt.Errorf("set up: %w", err)
-	}
-
-	// Ending loadCtx stops the actors. Their calls in progress continue under ctx.
-	loadCtx, stopLoad := context.WithCancel(ctx)
-	var actors sync.WaitGroup
-	var actorCount uint64
-	startActor := func(meanInterval time.Duration, step func(context.Context, *rand.Rand)) {
-		actorCount++
-		random := rand.New(rand.NewPCG(options.Seed, actorCount))
-		actors.Go(func() {
-			for sleepUnlessCanceled(loadCtx, time.Duration(random.Int64N(int64(2*meanInterval)))) {
-				stepCtx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-				step(stepCtx, random)
-				cancel()
-			}
-		})
-	}
-	for index, p := range r.patients {
-		// One patient in 20 writes so often that every fault interrupts writes.
-		meanInterval := 2500 * time.Millisecond
-		if index%20 == 19 {
-			meanInterval = 50 * time.Millisecond
-		}
-		startActor(meanInterval, p.runStep)
-		for _, study := range t.Studies {
-			startActor(time.Duration(study.GetConfig().GetDurationMs())*time.Millisecond/3, p.newDevice(study).runStep)
+	if options.UpgradeCluster != nil {
+		if err := r.loadDuringUpgrade(ctx); err != nil {
+			return err
 		}
 	}
-	for _, ledger := range r.cluster.Ledgers {
-		for range 3 {
-			startActor(30*time.Millisecond, r.newReader(ledger.Name).runStep)
-		}
+	if err := runSetupSteps(ctx, r.connectReviewer, r.createStudies, r.grantAllStudies, r.useEveryKindOfKey); err != nil {
+		return err
 	}
-	actors.Go(func() {
-		const interval = 20 * time.Millisecond
-		for start := time.Now(); sleepUnlessCanceled(loadCtx, interval); start = time.Now() {
-			t.MaxStall = max(t.MaxStall, time.Since(start)-interval)
+	err := r.runActors(ctx, func() error {
+		err := injectFaults(r.isPeak.Store)
+		if t.FaultsEnd = t.GetElapsedTime(); err == nil {
+			r.waitForVersions(ctx)
 		}
+		return err
 	})
-	startActor(500*time.Millisecond, r.writeBatch)
-	startActor(3*time.Second, r.changeStudy)
-	startActor(500*time.Millisecond, r.reviewPrivateStudy)
-	startActor(50*time.Millisecond, r.sendRevokedCall)
-	startActor(300*time.Millisecond, r.sendForbiddenCall)
-
-	err := injectFaults()
-	if err == nil {
-		r.waitForVersions(ctx)
-	}
-	stopLoad()
-	actors.Wait()
 	return errors.Join(err, r.readFinalState(ctx))
 }
 
-func (r *run) connectClients(directory string) (err error) {
+// loadDuringUpgrade uses only what cluster version 1 offers. Its studies continue in the rest of the run.
+func (r *run) loadDuringUpgrade(ctx context.Context) error {
+	r.isBeforeUpgrade = true
+	if err := runSetupSteps(ctx, r.createVersion1Studies, r.grantAllStudies); err != nil {
+		return err
+	}
+	err := r.runActors(ctx, r.options.UpgradeCluster)
+	r.isBeforeUpgrade, r.trace.UpgradeEnd = false, r.trace.GetElapsedTime()
+	return err
+}
+
+func runSetupSteps(ctx context.Context, steps ...func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return fmt.Errorf("set up: %w", err)
+		}
+	}
+	return nil
+}
+
+func (r *run) newRoleClient(role string) (*client.Client, error) {
+	credential, err := client.LoadCredential(filepath.Join(r.options.ClusterDirectory, "credentials", role+".pem"))
+	if err != nil {
+		return nil, err
+	}
+	return client.New(r.cluster, client.Options{Credential: credential})
+}
+
+// connectReviewer is separate from connectClients, because cluster version 1 has no reviewer.
+func (r *run) connectReviewer(context.Context) (err error) {
+	r.reviewer, err = r.newRoleClient("reviewer")
+	return err
+}
+
+func (r *run) connectClients(context.Context) (err error) {
+	directory := r.options.ClusterDirectory
 	if r.cluster, err = protocol.LoadCluster(filepath.Join(directory, "cluster.json")); err != nil {
 		return err
 	}
 	r.trace.CheckpointKey = r.cluster.CheckpointKey
-	newClient := func(options client.Options) *client.Client {
-		c, clientErr := client.New(r.cluster, options)
+	collectError := func(c *client.Client, clientErr error) *client.Client {
 		err = errors.Join(err, clientErr)
 		return c
 	}
-	newRoleClient := func(role string) *client.Client {
-		credential, loadErr := client.LoadCredential(filepath.Join(directory, "credentials", role+".pem"))
-		err = errors.Join(err, loadErr)
-		return newClient(client.Options{Credential: credential})
+	for i, options := range []client.Options{{}, {Connections: client.Pooled}} {
+		r.anonymous[i] = collectError(client.New(r.cluster, options))
 	}
-	r.anonymous = [2]*client.Client{newClient(client.Options{}), newClient(client.Options{Connections: client.Pooled})}
-	r.registrar, r.researcher, r.auditor = newRoleClient("registrar"), newRoleClient("researcher"), newRoleClient("auditor")
-	r.reviewer, r.operator = newRoleClient("reviewer"), newRoleClient("operator")
+	r.registrar, r.researcher = collectError(r.newRoleClient("registrar")), collectError(r.newRoleClient("researcher"))
+	r.auditor, r.operator = collectError(r.newRoleClient("auditor")), collectError(r.newRoleClient("operator"))
 	loadKeyPair := func(name string) tls.Certificate {
 		pair, loadErr := tls.LoadX509KeyPair(filepath.Join(directory, name), filepath.Join(directory, name))
 		err = errors.Join(err, loadErr)
@@ -138,7 +140,8 @@ func (r *run) connectClients(directory string) (err error) {
 	return err
 }
 
-func (r *run) setUpRun(ctx context.Context, patientCount int) error {
+func (r *run) enrollPatients(ctx context.Context) error {
+	patientCount := r.options.PatientCount
 	var enrollments []*v1.Enroll
 	for index := range patientCount + batchPatientCount {
 		p := r.newPatient(index)
@@ -162,19 +165,42 @@ func (r *run) setUpRun(ctx context.Context, patientCount int) error {
 		r.startPosition = min(r.startPosition, outcome.GetReceipt().GetPosition())
 	}
 	r.startPosition--
-	if err := r.createStudies(ctx); err != nil {
-		return err
-	}
+	return nil
+}
+
+func (r *run) grantAllStudies(ctx context.Context) error {
 	var grants sync.WaitGroup
 	for _, p := range r.patients {
 		grants.Go(func() {
 			for _, study := range r.trace.Studies {
-				p.sendWrite(ctx, p.signGrant(study.GetId(), baseScope, 24*time.Hour))
+				p.sendWrite(ctx, p.signGrant(study.GetId(), baseScope, defaultLifetime))
 			}
 		})
 	}
 	grants.Wait()
 	return ctx.Err()
+}
+
+// useEveryKindOfKey makes even the shortest trace hold each kind of write.
+func (r *run) useEveryKindOfKey(ctx context.Context) error {
+	p, random := r.patients[archivedStudyDeviceCount], rand.New(rand.NewPCG(r.options.Seed, 0))
+	for _, step := range keySteps {
+		step(p, ctx, random)
+	}
+	p.disableKey(ctx, random)
+	return ctx.Err()
+}
+
+// recordPatientCall starts two of three calls at a voter. The library alone would start all of them at a gateway.
+func (r *run) recordPatientCall(send func(options ...client.CallOption) error) (call trace.Call) {
+	if len(r.cluster.Gateways) > 0 && rand.IntN(3) > 0 {
+		voter := r.cluster.Ledgers[rand.IntN(len(r.cluster.Ledgers))]
+		call = r.recordCall(func(observe client.CallOption) error { return send(observe, client.StartAt(voter.Name)) })
+	}
+	if call.AttemptCount == 0 {
+		call = r.recordCall(func(observe client.CallOption) error { return send(observe) })
+	}
+	return call
 }
 
 // recordCall runs send, which must pass the option to exactly one call of the client library.
@@ -195,7 +221,8 @@ func (r *run) recordCall(send func(observe client.CallOption) error) trace.Call 
 		return call
 	}
 	call.Error, call.Rejection = err.Error(), client.GetRejection(err)
-	if _, unavailable := errors.AsType[*client.UnavailableError](err); !unavailable {
+	// The library makes no attempt if a call names a revoked node.
+	if _, unavailable := errors.AsType[*client.UnavailableError](err); !unavailable && call.AttemptCount > 0 {
 		call.Outcome = trace.Refused
 	}
 	return call

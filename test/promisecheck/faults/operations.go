@@ -1,0 +1,111 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/test/promisecheck/trace"
+)
+
+// operationScenarios inject faults into gateways, segments, rotations of secrets and peak traffic.
+var operationScenarios = []scenario{
+	{"kill-gateway", func(f *injection) { f.killNodes(f.gateways...); f.sustainFault(nil) }},
+	{"pause-gateway", func(f *injection) { signalNodes(f.PauseNode, f.gateways...); f.sustainFault(nil) }},
+	{"partition-gateway", func(f *injection) { f.partitionNodes(f.gateways, f.ledgers); f.sustainFault(f.gateways) }},
+	{"wipe-gateway", func(f *injection) { f.restartWithChange(f.wipeData, f.gateways...); f.sustainFault(nil) }},
+	{"roll-back-gateway", func(f *injection) { f.rollBackDisks(f.gateways) }},
+	{"corrupt-segments", func(f *injection) {
+		f.waitForSegment(f.anyMinority[0])
+		f.corruptReplica(segmentDirectory)
+	}},
+	{"rotate-secrets-with-nodes-down", func(f *injection) {
+		f.killNodes(slices.Concat(f.anyMinority, f.aggregators[:1])...)
+		f.err = errors.Join(f.runCommand("node", "rotate-secret", "ledger", "--yes"), f.runCommand("node", "rotate-secret", "aggregator", "--yes"))
+		f.sustainFault(nil)
+	}},
+	{"peak-with-kill", func(f *injection) {
+		f.injectAtPeak(func() { f.killNodes(f.ledgers[0], f.aggregators[0]); f.sustainFault(nil) })
+	}},
+	{"peak-with-wipe", func(f *injection) {
+		f.injectAtPeak(func() { f.restartWithChange(f.wipeData, f.minority...); f.sustainFault(nil) })
+	}},
+}
+
+// revocationScenarios cannot be undone, so they run once, after all others.
+var revocationScenarios = []scenario{
+	{"revoke-aggregator", func(f *injection) { f.revokeFirstNode(&f.aggregators) }},
+	{"revoke-gateway", func(f *injection) { f.killNodes(f.ledgers[0]); f.revokeFirstNode(&f.gateways) }},
+	{"revoke-leader", func(f *injection) { f.revokeFirstNode(&f.ledgers) }},
+	{"revoke-then-kill-all", (*injection).killAllNodes},
+}
+
+// upgradeFaultNames has the scenario that follows each node's upgrade, in turn.
+var upgradeFaultNames = []string{"partition-minority", "wipe-minority", "kill-leader", "pause-minority", "kill-aggregator"}
+
+const segmentDirectory = "state/segments"
+
+// UpgradeNodes follows "Rolling upgrade" of docs/operations.md, with a fault in each mix of releases.
+func (c *Cluster) UpgradeNodes(ctx context.Context, program string, seed uint64) error {
+	c.program = program
+	random := rand.New(rand.NewPCG(seed, 1))
+	for i, n := range c.getNodes() {
+		time.Sleep(3 * time.Second)
+		if err := c.UpgradeNode(n.Name, program); err != nil {
+			return err
+		}
+		name := upgradeFaultNames[i%len(upgradeFaultNames)]
+		if i == len(c.ledgers)-1 {
+			name = "kill-all" // It races with the entry that raises the cluster version.
+		} else if err := c.waitForRecovery(ctx); err != nil {
+			return err
+		}
+		if err := c.runScenario(ctx, scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name })], random); err != nil {
+			return fmt.Errorf("after the upgrade of %s: %w", n.Name, err)
+		}
+	}
+	return c.runCommand("credential", "issue", "reviewer", "reviewer", "--output", filepath.Join(c.Directory, "credentials", "reviewer.pem"))
+}
+
+func (c *Cluster) runCommand(arguments ...string) error {
+	if output, err := exec.Command(c.program, append(arguments, "--cluster", c.Directory)...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w: %s", arguments, err, output)
+	}
+	return nil
+}
+
+// revokeFirstNode removes the node from group, and leaves it running as a stolen one would be. It must never serve again.
+func (f *injection) revokeFirstNode(group *[]*node) {
+	target := (*group)[0]
+	if f.err = f.runCommand("node", "revoke", target.Name, "--yes"); f.err != nil {
+		return
+	}
+	*group, f.revoked = (*group)[1:], append(f.revoked, target)
+	fault := trace.Fault{Name: "revoked-node", Begin: f.trace.GetElapsedTime(), End: math.MaxInt64, Isolated: []string{target.Name}}
+	trace.AppendEvent(f.trace, &f.trace.Faults, fault)
+	f.sustainFault(nil)
+}
+
+func (f *injection) injectAtPeak(inject func()) {
+	f.setPeak(true)
+	defer f.setPeak(false)
+	// Each client changes its rate after its current interval.
+	time.Sleep(4 * time.Second)
+	inject()
+}
+
+func (f *injection) waitForSegment(n *node) {
+	const timeout = 5 * time.Minute
+	for start := time.Now(); time.Since(start) < timeout; time.Sleep(time.Second) {
+		if paths, _ := filepath.Glob(filepath.Join(f.GetDataDirectory(n.Name), segmentDirectory, "*")); len(paths) > 0 {
+			return
+		}
+	}
+	f.err = fmt.Errorf("%s wrote no segment within %v", n.Name, timeout)
+}
