@@ -38,6 +38,8 @@ var scope = protocol.Scope{Purpose: "research", Fields: []string{"ecg"}, Currenc
 type options struct {
 	seed                                               uint64
 	replicaCount, studyCount, patientCount, cohortSize int
+	// followsAppointments makes a refused device wait for retry_after_ms, instead of polling.
+	followsAppointments bool
 }
 
 // exchange is one simulated run.

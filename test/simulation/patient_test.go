@@ -25,6 +25,7 @@ type patient struct {
 	previousPositions []uint64
 	mandates          []uint32
 	selectedRounds    []uint64
+	hasAppointment    []bool
 	isOffline         bool
 }
 
@@ -35,6 +36,7 @@ func (e *exchange) enrollPatient(index int) {
 	p := &patient{
 		exchange: e, index: index, key: key.PublicKey(),
 		previousPositions: make([]uint64, size), mandates: make([]uint32, size), selectedRounds: make([]uint64, size),
+		hasAppointment: make([]bool, size),
 	}
 	e.patients = append(e.patients, p)
 	e.requireCommit(&fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{
@@ -88,6 +90,13 @@ func (p *patient) revokeMandate(study uint32) {
 // pollStudy checks in at intervals until the run ends, and uploads once in each round that selects the device.
 func (p *patient) pollStudy(study uint32) {
 	p.ScheduleAction(p.DrawDuration(2*checkInInterval), func() { p.pollStudy(study) })
+	if !p.hasAppointment[study] {
+		p.sendCheckIn(study)
+	}
+}
+
+func (p *patient) sendCheckIn(study uint32) {
+	p.hasAppointment[study] = false
 	target := p.processes[p.chooseAggregator()]
 	if target == nil || p.isOffline {
 		return
@@ -98,6 +107,10 @@ func (p *patient) pollStudy(study uint32) {
 	}
 	target.spawnTask(func(ctx context.Context) {
 		selection, refusal := target.aggregator.CheckIn(ctx, request.Append(nil))
+		if refusal != nil && refusal.RetryAfterMs > 0 && p.followsAppointments {
+			p.hasAppointment[study] = true
+			p.ScheduleAction(time.Duration(refusal.RetryAfterMs)*time.Millisecond, func() { p.sendCheckIn(study) })
+		}
 		if refusal != nil || ctx.Err() != nil {
 			return
 		}

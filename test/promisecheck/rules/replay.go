@@ -258,6 +258,7 @@ func (c *checker) publishVersion(record *v1.Record, s *study) {
 		}
 	}
 	c.report.Counts["log/versions"]++
+	c.report.Counts["log/versions-with-capped-weights"] += min(int(publish.GetWeightCap()), 1)
 	c.report.Counts["log/contributions"] += len(indexes)
 	c.report.Counts["log/repeated-publish-attempts"] += max(int(publish.GetCounts().GetPublishAttempts())-1, 0)
 }

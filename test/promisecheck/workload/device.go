@@ -155,6 +155,10 @@ func (d *device) sendUpload(ctx context.Context, signer *client.Device, selectio
 	}
 	payload := requireNoError(binary.Append(nil, binary.LittleEndian, trace.GenerateUpdate(seed, valueCount)))
 	upload := selection.NewUpload(1+uint32(seed%uint64(selection.MaxWeight)), payload)
+	if d.study == d.managedStudy {
+		// Weights that span orders of magnitude get capped.
+		upload.Weight = max(upload.Weight>>(seed>>60), 1)
+	}
 	if invalid == nil {
 		upload.ScaleExponent = uint8(seed>>32) % (selection.MaxScaleExponent + 1)
 	} else if !invalid.afterSigning {
