@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -24,7 +25,6 @@ import (
 const (
 	aggregatorCount     = 3
 	parameterCount      = 4
-	maxWeight           = 5
 	minContributorCount = 2
 	roundDuration       = time.Second
 	maintenanceInterval = 200 * time.Millisecond
@@ -40,6 +40,15 @@ type options struct {
 	replicaCount, studyCount, patientCount, cohortSize int
 	// followsAppointments makes a refused device wait for retry_after_ms, instead of polling.
 	followsAppointments bool
+	// skewsWeights makes weights span orders of magnitude, so that most rounds cap them.
+	skewsWeights bool
+}
+
+func (o options) getMaxWeight() uint32 {
+	if o.skewsWeights {
+		return math.MaxUint16
+	}
+	return 5
 }
 
 // exchange is one simulated run.
@@ -172,7 +181,7 @@ func (e *exchange) createStudy() {
 		Name: name, Title: "Test study", Terms: e.newTerms(1, scope), ParameterCount: parameterCount, ModelHash: new(sha256.Sum256(model))[:],
 		Config: &fedfencev1.RoundConfig{
 			DurationMs: uint32(roundDuration.Milliseconds()), CohortSize: uint32(e.cohortSize),
-			MinContributorCount: minContributorCount, ClipNorm: 1, MaxWeight: maxWeight,
+			MinContributorCount: minContributorCount, ClipNorm: 1, MaxWeight: e.getMaxWeight(),
 		},
 	}
 	for _, replica := range e.Replicas {

@@ -131,7 +131,7 @@ func (p *patient) uploadUpdate(request *protocol.CheckIn, assignment *protocol.A
 		if copyIndex == 0 || p.index == 0 {
 			upload = &protocol.Upload{
 				Study: request.Study, Round: assignment.Round, ParentModelHash: assignment.ParentModelHash, TermsVersion: assignment.TermsVersion,
-				Mandate: request.Mandate, Weight: 1 + p.Random.Uint32N(maxWeight), Key: p.key, Ticket: assignment.Ticket,
+				Mandate: request.Mandate, Weight: p.drawWeight(), Key: p.key, Ticket: assignment.Ticket,
 			}
 			for range parameterCount {
 				upload.Payload = binary.LittleEndian.AppendUint16(upload.Payload, uint16(p.Random.IntN(20_000)-10_000))
@@ -141,6 +141,14 @@ func (p *patient) uploadUpdate(request *protocol.CheckIn, assignment *protocol.A
 		}
 		p.sendUpload(upload)
 	}
+}
+
+func (p *patient) drawWeight() uint32 {
+	bound := p.getMaxWeight()
+	if p.skewsWeights {
+		bound >>= p.Random.IntN(16)
+	}
+	return 1 + p.Random.Uint32N(bound)
 }
 
 // sendUpload retries for as long as the refusal allows it.

@@ -18,6 +18,8 @@ var (
 
 const faultDuration = 12 * time.Second
 
+var uniformWorkload = options{studyCount: 2, patientCount: 10, cohortSize: 8}
+
 // repeatUntil runs action at random intervals of at most maxInterval until the simulated time end.
 func (e *exchange) repeatUntil(end, maxInterval time.Duration, action func()) {
 	e.ScheduleAction(e.DrawDuration(maxInterval), func() {
@@ -63,8 +65,9 @@ func (e *exchange) changeConsent() {
 }
 
 // runRandomFaults requires progress once the faults stop, and returns a summary of the whole run.
-func runRandomFaults(t *testing.T, seed uint64) string {
-	e := newExchange(t, options{seed: seed, replicaCount: []int{3, 3, 5}[seed%3], studyCount: 2, patientCount: 10, cohortSize: 8})
+func runRandomFaults(t *testing.T, seed uint64, workload options) string {
+	workload.seed, workload.replicaCount = seed, []int{3, 3, 5}[seed%3]
+	e := newExchange(t, workload)
 	end := e.GetElapsedTime() + faultDuration
 	e.repeatUntil(end, 3*time.Second, e.injectAggregatorFault)
 	e.repeatUntil(end, 500*time.Millisecond, e.changeConsent)
@@ -99,17 +102,24 @@ func runRandomFaults(t *testing.T, seed uint64) string {
 	return fmt.Sprint(e.GetElapsedTime(), e.modelHashes, e.rejectionCounts, len(e.admissions), e.Random.Uint64())
 }
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runAllSeeds(t, uniformWorkload) }
+
+// Revocations between attempts change the weight cap, or are subtracted under it.
+func TestRandomFaultsWithSkewedWeights(t *testing.T) {
+	runAllSeeds(t, options{patientCount: 16, cohortSize: 14, skewsWeights: true})
+}
+
+func runAllSeeds(t *testing.T, workload options) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed)
+			runRandomFaults(t, seed, workload)
 		})
 	}
 }
 
 func TestSeedReproducesRun(t *testing.T) {
 	for seed := range uint64(3) {
-		require.Equal(t, runRandomFaults(t, seed), runRandomFaults(t, seed))
+		require.Equal(t, runRandomFaults(t, seed, uniformWorkload), runRandomFaults(t, seed, uniformWorkload))
 	}
 }

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -198,6 +197,20 @@ func (e *exchange) readParameters(study uint32, version uint64) []byte {
 	return model[len(model)-4*parameterCount:]
 }
 
+// computeWeightCap returns the highest power of two at which no weight exceeds both a tenth of the total and three times the mean.
+func computeWeightCap(updates []*protocol.Upload) int64 {
+	for weightCap := int64(1 << 16); ; weightCap /= 2 {
+		var largest, total int64
+		for _, update := range updates {
+			weight := min(int64(update.Weight), weightCap)
+			largest, total = max(largest, weight), total+weight
+		}
+		if 10*largest <= total || int64(len(updates))*largest <= 3*total {
+			return weightCap
+		}
+	}
+}
+
 // checkModel requires the model to be the aggregate of one update of each contributor.
 func (e *exchange) checkModel(publish *fedfencev1.Publish, manifest []uint32) {
 	parent, actual := e.readParameters(publish.GetStudyId(), publish.GetParentVersion()), e.readParameters(publish.GetStudyId(), publish.GetParentVersion()+1)
@@ -206,11 +219,15 @@ func (e *exchange) checkModel(publish *fedfencev1.Publish, manifest []uint32) {
 	for choice := range candidates {
 		var sums [parameterCount]int64
 		var totalWeight int64
+		var included []*protocol.Upload
 		for _, mandate := range manifest {
 			updates := e.updates[updateKey{publish.GetStudyId(), publish.GetRound(), mandate}]
 			require.NotEmpty(e.t, updates, "mandate %d sent no update", mandate)
-			update := updates[choice%len(updates)]
-			weight := int64(min(update.Weight, cmp.Or(publish.GetWeightCap(), maxWeight)))
+			included = append(included, updates[choice%len(updates)])
+		}
+		weightCap := computeWeightCap(included)
+		for _, update := range included {
+			weight := min(int64(update.Weight), weightCap)
 			totalWeight += weight
 			for i := range sums {
 				sums[i] += weight * int64(int16(binary.LittleEndian.Uint16(update.Payload[2*i:])))
