@@ -74,8 +74,11 @@ func (a alteration) findAudit() *trace.Audit {
 	})
 }
 
+// findRead returns an export, or a read of the first study, which has no rollback.
 func (a alteration) findRead(operation string) *trace.Read {
-	return findLastElement(a.t, a.Reads, func(r trace.Read) bool { return r.Operation == operation && r.Outcome == trace.Succeeded })
+	return findLastElement(a.t, a.Reads, func(r trace.Read) bool {
+		return r.Operation == operation && r.Outcome == trace.Succeeded && r.Study <= 1
+	})
 }
 
 func (a alteration) findCheckIn() *trace.CheckIn {
