@@ -1,6 +1,8 @@
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
-from conftest import wait_until
+from conftest import TERMS, wait_until
 from test_participant import build_participant, run_round
 
 from fedfence import load_model
@@ -36,3 +38,15 @@ def test_update_of_a_rounded_download_is_applied_to_the_exact_version(cluster, p
     np.testing.assert_array_equal(downloads[0], parent.astype(np.float16).astype(np.float32), strict=True)
     published = load_model(cluster.download_version(study, 1)["file"])["weight"]
     np.testing.assert_allclose(published, parent + delta, rtol=0, atol=1e-6)
+
+
+@pytest.mark.parametrize("value", [1, np.nan])
+def test_private_study_accepts_a_compact_update_and_compact_zeros(cluster, patient, monkeypatch, value):
+    terms = TERMS | {"privacy": {"epsilon": 4, "max_contributions": 2}}
+    study = cluster.create_study(
+        {"weight": np.zeros(2**16)}, terms=terms, max_weight=1, cohort_size=20_000, schedule={"round_duration": "5s"}
+    )
+    patient.grant_consent(study)
+    monkeypatch.setattr("fedfence.participant.compact_payload", encoder := Mock(wraps=compact_payload))
+    run_round(build_participant(patient, study, lambda parameters, _: ([parameters[0] + value], 1, {})))
+    encoder.assert_called()
