@@ -15,7 +15,7 @@ privacy, and a vector within the clip norm with it. Aggregators, the fence, char
 | How does a device that ignores the kind fail? | The kind is in the signature's tag. The first Python client forgot it, and every upload was refused. | By payload length, which can coincide. |
 | How do statistics reach training? | A persistent result stays in the metadata. | A command that replaces the model: a second way to extend the chain. |
 | Does a paused study answer? | Yes. Feasibility precedes training, and evaluation follows the version limit. | |
-| Which rows are held out? | By line number, with the golden ratio. | By a hash of the values: with few distinct rows, whole patterns and their labels would be held out. |
+| Which rows are held out? | In `fleet` by line number, with the golden ratio. On a device by a hash of the values and the patient, because a new export moves lines. | By a hash of the values alone: with few distinct rows, whole patterns and their labels would be held out. |
 
 Two choices lower the noise, by arithmetic. The second moment is sent as `2z² - 1`, which halves the error of a variance at the same
 norm. A column counts its missing values and not its present ones, so a numeric column has a squared norm of 2 and not 3.

@@ -33,7 +33,7 @@ version. They gain only the random rounding.
 | Changes relative to the parent, with a bound | Used in private studies, which need a bound. Growing by a quarter per round, a variance needs 41 rounds from 1 to 10⁴. |
 | **Six int16 digits per value, without a bound** | Used without privacy. It equals plain FedAvg from the first round, and aggregators still only add integers. |
 
-The price is that one device can corrupt the statistics of a study without privacy. A researcher can declare them as weights instead.
+The price was that one device could corrupt the statistics of a study without privacy, until [outliers were left out](clipping.md#one-devices-statistics).
 
 ## Data types
 
