@@ -65,7 +65,6 @@ The replicas alone cost 40% of the floor, so 0.85 is out of reach whatever the a
 ## Not built
 
 - One poller per core. With one core in use it equals the row above; at several it was not measured.
-- QUIC. It has the same handshake, and moves acknowledgements into the process.
 - Receiving large uploads into retention blocks. With a million parameters, all copies in user space together were 8% of an aggregator's time, in one profile of an overloaded run.
   The first touch of retained pages, which earlier profiles counted as copying, was 13%, and would remain.
 
@@ -73,3 +72,41 @@ The replicas alone cost 40% of the floor, so 0.85 is out of reach whatever the a
 
 One run of `reference.json` at `f7dd9b1`, on 28 cores of a shared guest beside a demo, gave 604 with no violation. It missed revocation p99 with 219 ms,
 while its generators lagged by 573 ms at p99. It was not repeated on an idle machine.
+
+## Second series
+
+[Alignment](alignment.md) reduced the number of connections, and the [roofline](roofline.md#the-reference-workload) accounts for the rest. This series tried again to make each cheaper.
+
+The server's side of one handshake without sockets, on a loaded guest (`variants/connection-models.patch`):
+
+| Handshake | 10th percentile, µs | Median, µs | Decision |
+| --- | --- | --- | --- |
+| **Full, with P-256 for the key exchange and the certificate** | 111 | 147 | |
+| **Resumed** | 86 | 117 | |
+| No ticket issued | 109 | 141 | |
+| X25519 | 132 | 169 | Slower |
+| X25519MLKEM768 | 199 | 252 | Slower |
+| Deterministic ECDSA | 107 | 137 | No gain in a server, below |
+| Ed25519 certificate: standard library | 105 | 137 | |
+| The same with curve25519-voi | 96 | 129 | By estimate 2 to 4% of a benchmark, but nothing once devices resume. Not every phone accepts it, so nodes would need two certificates |
+| uTLS 1.8.2, a fork of `crypto/tls` | 114 | 154 | No gain |
+
+With sockets, a download of 16 KB and an upload of 8 KB, a plain server spent 378 / 355 / 310 µs per connection with TCP, and 655 / 663 / 657 µs with quic-go 0.67.
+
+Each variant below ran on one aggregator beside an unchanged one, in the first 35 s of `reference.json`, on an otherwise idle guest (`variants/device-handshake.patch`).
+
+| Variant | Change in CPU time, % | Decision |
+| --- | --- | --- |
+| None | -0.3 / -1.6 | The noise |
+| **Decline a standby token from the first bytes, before `crypto/tls`** | -3.0 / -4.5 | Kept. First rounds have the most standby, so a whole run gains less |
+| No session tickets | -5.0 / -3.1 | Hardly any device returns within 35 s. Real ones nearly always resume |
+| Deterministic ECDSA | +2.4 / +1.6 | |
+| A ballast of 640 MiB | +1.8 / 0.0 | |
+| Huge pages for the heap | -0.5 / +2.2 | |
+| The governor adds cores later, and removes them sooner | -2.3 / +0.3 | |
+| Uploads in records of 1,500 bytes, for smaller buffers | -1.9 / +1.3 | |
+| A signature waits 15 ms for its batch | +1.6 / +4.1 | |
+| The last six together | -1.2 / -3.1 | Too near the noise |
+
+Two smaller changes were kept without a measurement of their own. `MSG_MORE` replaces a system call at each close.
+A standby handshake offers no session ticket, because a declined one consumed it, and the device's turn then needed a full handshake.

@@ -31,10 +31,39 @@ With 4,096 parameters the model has 16 KB and the update 8 KB. Sizes are interpo
 After the [later changes](device-server.md#pooled-rate) an update takes about 150 µs of the aggregator and 37 µs of the ledger, on a loaded guest. The aggregator's shares are
 34% sends, 12% signatures, 9% TLS records, 6% the hash, 6% receives and polls, and 5% retention.
 
-On its own connection an update adds a handshake, for a limit of about 380 µs (2,600 per CPU second). In `reference.json` a quarter more
-devices check in than are selected, and a third of the selected never contribute, so an update pays for about 1.9 connections and 1.5 downloads.
-The limit there is about 700 µs, or 1,400 updates per CPU second. The aggregators spend about 1,100 µs and the ledger 330 µs.
-See [the device server](device-server.md).
+## The reference workload
+
+The aggregators' work in `reference.json`, per-device, at `c164594`: 812,000 selections for 423,000 on-time updates. The counts are the aggregators' own.
+A handshake's limit is [its time without sockets](connection-cost.md#second-series), plus 50 µs for the TCP connection.
+
+| Work | Thousands | Limit each, µs | Limit, s | Cause |
+| --- | --- | --- | --- | --- |
+| Full handshakes | 361 | 161 | 58 | About 352,000 devices start without a session |
+| Resumed handshakes | 146 | 136 | 20 | By simulation, 110,000 later turns. By estimate, 10,000 duplicate uploads. The rest replace revoked patients, or are revoked themselves |
+| Declined handshakes | 277 | 20, estimated | 6 | Standby, mostly that of first rounds |
+| Check-ins | 887 | 30 | 27 | 50,000 are not covered, and 25,000 are surplus |
+| Uploads | 533 | 32 | 17 | 25,000 are late, and about 70,000 are for rounds that close after the run |
+| Signatures | 856, estimated | 22 | 19 | Every upload, and each device's first check-in |
+| **Total** | | | **147** | |
+
+The floor spends 214 s, the aggregators 317 s and the replicas 87 s. Twice the main number of `116244a` allows all servers 285 s, which leaves the aggregators less than the floor.
+The simulation reaches no descriptor limit in this workload, so no upload needs a second connection.
+
+Shares of a `perf` profile at `1fa15cd`, before turns were [aligned](alignment.md), on a loaded guest:
+
+| Work | Share |
+| --- | --- |
+| Handshakes: key exchange 15, certificate and signature 7, socket calls 8, messages, key schedule and ticket 16 | 46% |
+| Accepting, polling and closing | 10% |
+| Receiving, parsing, encrypting and sending requests and responses | 13% |
+| Signatures of devices | 8% |
+| Marking and sweeping. Allocation is another 9% within the other rows, mostly in `crypto/tls` | 4% |
+| Go scheduler and monitor | 4% |
+| Deciding check-ins: view, schedule, quota and MACs | 4% |
+| Deciding uploads: view, hash, norm, sum and retention | 3% |
+| Relaying and saving bookings, and other calls between nodes | 2% |
+
+The logic of consent is thus under a tenth. The rest of the distance to the floor is traffic that it lacks: first signatures, standby, and the devices of revoked patients.
 
 ## One consent write
 
