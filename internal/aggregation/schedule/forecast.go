@@ -142,7 +142,7 @@ func (s *Schedule) chooseTime(b *Booking, previous Booking, visit Visit, nowMs i
 	if hasWaited {
 		slot = s.findVacancy(int(math.Ceil(rebookingFactor*nextLimit)), 0)
 	} else {
-		slot = s.findVacancy(int(math.Round(nextLimit)), s.forecastReserve(f.remainingCount, nowMs))
+		slot = s.findVacancy(int(math.Round(nextLimit)), s.forecastReserve(f.remainingCount, nowMs)+s.getDelayReserve(previous, nowMs))
 	}
 	fraction := draw.Time
 	if hasWaited && slot == 1 {
@@ -163,6 +163,16 @@ func (s *Schedule) forecastReserve(remainingCount float64, nowMs int64) int {
 	middleMs, vacantCount := c.OpenMs+c.scaleDuration(attendanceEnd), float64(max(s.plan.CohortSize-c.selected, 0))
 	lateCount := s.forecastLate(0, c.OpenMs, middleMs, nowMs) + s.forecastLate(1, middleMs, c.NextOpenMs, nowMs)
 	return int(max(remainingCount+lateCount-vacantCount, 0) + lateTopUpFraction*min(vacantCount, remainingCount))
+}
+
+// getDelayReserve returns the part of the reserve that has elapsed since a turn. A device that delays its check-in thus gains no top-up.
+func (s *Schedule) getDelayReserve(turn Booking, nowMs int64) int {
+	c := &s.counts
+	if c.findSlot(turn.TimeMs) != 0 {
+		return 0
+	}
+	delayFraction := float64(max(nowMs-turn.TimeMs, 0)) / float64(c.DurationMs) / (c.getWindowLength() * s.plan.getTurnFraction())
+	return int(lateTopUpFraction * min(delayFraction, 1) * float64(s.plan.CohortSize))
 }
 
 // findVacancy returns the slot of the vacancy that follows the first reservedCount vacancies. Slots after

@@ -203,3 +203,9 @@ func TestShortRoundsFillAlthoughDevicesLag(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedCheckInsGainNothing(t *testing.T) {
+	// The revocations leave vacancies in the next round, which the last devices of a window fill.
+	e := runScenario(scenario{patientCount: 4000, cohortSize: 1142, roundCount: 40, availability: 1, stormFraction: 0.005, delayingCount: 9}, 1)
+	require.Less(t, getMeanShare(e.devices[:e.delayingCount]), 1.2*getMeanShare(e.devices[e.delayingCount:]))
+}

@@ -37,7 +37,9 @@ type scenario struct {
 	stormFraction, selectedStormFraction float64
 	// The first pollerCount devices check in at every aggregator ten times a second.
 	pollerCount int
-	assumedLoad float64
+	// The first delayingCount devices check in at the end of the round's turns instead of at their appointments.
+	delayingCount int
+	assumedLoad   float64
 	// onOpen runs before each round opens.
 	onOpen func(e *exchange, round int)
 }
@@ -273,7 +275,9 @@ func (e *exchange) planCheckIn(patient uint32) {
 
 func (e *exchange) keepAppointment(patient uint32) {
 	d, s := &e.devices[patient], e.schedules[e.random.IntN(len(e.schedules))]
-	switch {
+	switch endMs := e.plan.OpenMs + e.plan.scaleDuration(windowStart+e.plan.getWindowLength()*e.plan.getTurnFraction()); {
+	case int(patient) < e.delayingCount && d.turnMs <= e.nowMs && e.nowMs < endMs:
+		e.addEvent(endMs, func() { e.keepAppointment(patient) })
 	case e.isDown || !e.isOnline(patient) || d.hasEnded && e.regrants:
 		d.pacer.MissAppointment(time.UnixMilli(e.nowMs))
 		e.planCheckIn(patient)

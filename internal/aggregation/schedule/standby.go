@@ -7,7 +7,7 @@ import "math"
 const (
 	// stormFraction of a round's patients may lose their coverage after the last booking.
 	// That keeps a round within 1.25 cohorts, with what aggregators add by booking concurrently.
-	stormFraction = 0.16
+	stormFraction = 0.155
 	// minSpareCount devices, or a second cohort if that is less, cover the variance of a small cohort's arrivals.
 	minSpareCount = 90
 	// absenceStandbyCount times the fraction of absent devices is added to that, for cohorts of a few devices.
