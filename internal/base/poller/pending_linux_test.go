@@ -1,7 +1,10 @@
 package poller
 
 import (
+	"io"
 	"net"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,5 +42,36 @@ func TestLongListenQueueAdmitsOnlyPriorityRequestsUntilItIsEmpty(t *testing.T) {
 			l.admitConnections(1000)
 			require.NoError(t, dial(net.Dialer{Timeout: time.Minute}))
 		})
+	}
+}
+
+func TestFullPendingQueueClosesTheOldestAndServesTheNewest(t *testing.T) {
+	// Each session holds the only slot until the test releases it, so none is evicted.
+	release := make(chan struct{})
+	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	address, accepted := listener.Addr().String(), make(chan struct{}, 4)
+	defer close(release)
+	go func() {
+		_ = ServeListener(t.Context(), listener, Config{
+			MaxConnectionCount: 1, StallTimeout: time.Hour,
+			Interactive: &Interactive{MaxPendingCount: 2, ClaimsPriority: func([]byte) bool { accepted <- struct{}{}; return false }},
+			NewSession: func(conn *Conn) Session {
+				_, _ = conn.Write([]byte{1})
+				_ = conn.Flush()
+				return func() error { <-release; return io.EOF }
+			},
+		})
+	}()
+	require.NoError(t, readByte(dialAndSendByte(t, address), time.Minute))
+	pending := make([]net.Conn, cap(accepted))
+	for i := range pending {
+		pending[i] = dialAndSendByte(t, address)
+		<-accepted
+	}
+	require.ErrorIs(t, readByte(pending[0], time.Minute), syscall.ECONNRESET)
+	for _, conn := range slices.Backward(pending[1:]) {
+		release <- struct{}{}
+		require.NoError(t, readByte(conn, time.Minute))
 	}
 }

@@ -14,8 +14,13 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/poller"
 )
 
-// maxSmallCallBytes bounds the header and the body of a request that a session serves itself.
-const maxSmallCallBytes = 4 << 10
+const (
+	// maxSmallCallBytes bounds the header and the body of a request that a session serves itself.
+	maxSmallCallBytes = 4 << 10
+	// The session ticket shares a packet with the first response. Until then it holds one of the
+	// poller's buffers, so it is sent at once while more than maxCoalescingCallCount calls are in progress.
+	maxCoalescingCallCount = 256
+)
 
 var (
 	headerEnd = []byte("\r\n\r\n")
@@ -90,6 +95,11 @@ func parseSmallCall(received []byte) (request *http.Request, headerSize int) {
 
 // answerCall returns an error if the connection must close.
 func (c *connection) answerCall(request *http.Request) error {
+	if c.server.callCount.Load() > maxCoalescingCallCount {
+		if err := c.socket.Flush(); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := c.socket.NewContext()
 	defer cancel()
 	response := newResponseWriter(c.tls, request.Close)
