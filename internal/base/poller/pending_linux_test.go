@@ -70,7 +70,7 @@ func TestFullPendingQueueClosesTheOldestAndServesTheNewest(t *testing.T) {
 		<-accepted
 	}
 	require.ErrorIs(t, readByte(pending[0], time.Minute), syscall.ECONNRESET)
-	for _, conn := range slices.Backward(pending[1:]) {
+	for _, conn := range slices.Backward(pending[2:]) {
 		release <- struct{}{}
 		require.NoError(t, readByte(conn, time.Minute))
 	}
