@@ -99,21 +99,21 @@ func (p *studyPlan) newUnbookedAppointment(timeMs int64) protocol.Appointment {
 	const returnGapMs = 2
 	spreadMs := max(2*returnGapMs*int64(p.coveredCount), retryJitterMs)
 	if !p.isRunning {
-		maxDelayMs := p.limitIdleDelay(spreadMs)
-		return p.NewAppointment(schedule.Booking{TimeMs: timeMs + minRetryMs + maxDelayMs - rand.Int64N(maxDelayMs/2+1)}, timeMs, "")
+		return p.NewAppointment(schedule.Booking{TimeMs: timeMs + minRetryMs + rand.Int64N(p.limitIdleDelay(spreadMs)+1)}, timeMs, "")
 	}
 	laterRoundCount := max(p.coveredCount/max(p.CohortSize, 1)-1, 0)
 	return p.NewAppointment(schedule.Booking{TimeMs: p.NextOpenMs + int64(laterRoundCount)*p.PeriodMs + rand.Int64N(min(p.DurationMs/4, spreadMs)+1)}, timeMs, "")
 }
 
 // limitIdleDelay returns the longest time between the check-ins of a device while its study opens no rounds.
-// A query opens a single round without notice, and a whole cohort must reach that in time to answer.
+// A query opens a single round without notice. If all devices fit in the cohort, each must reach that in time
+// to answer. Otherwise about one cohort returns per round, as in training.
 func (p *studyPlan) limitIdleDelay(spreadMs int64) int64 {
 	// maxSmallStudyMs bounds the delay in a study with few devices and long rounds.
 	const maxSmallStudyMs = 60_000
 	if p.study.GetState() != fedfencev1.StudyState_STUDY_STATE_CLOSED {
 		rotationCount := max(float64(p.coveredCount)/float64(max(p.CohortSize, 1)), 1)
-		spreadMs = min(spreadMs, int64(rotationCount*float64(p.DurationMs)*3/4))
+		spreadMs = min(spreadMs, int64((0.75+2*(rotationCount-1))*float64(p.DurationMs)))
 	}
 	return max(min(p.DurationMs/2, maxSmallStudyMs), spreadMs)
 }

@@ -182,13 +182,18 @@ func TestOnlyACongestedLinkDeclinesADeviceAtItsTurn(t *testing.T) {
 
 func TestCohortOfAPausedStudyReturnsWithinTheRoundOfAQuery(t *testing.T) {
 	const cohortSize, roundMs = 10_000, 20_000
-	for _, rotationCount := range []int{1, 5} {
+	for rotationCount, minCount := range map[int]int{1: cohortSize, 5: cohortSize / 3} {
 		p := &studyPlan{
 			Plan:  schedule.Plan{Timing: schedule.Timing{DurationMs: roundMs, PeriodMs: roundMs}, CohortSize: cohortSize},
 			study: &fedfencev1.Study{State: fedfencev1.StudyState_STUDY_STATE_PAUSED}, coveredCount: rotationCount * cohortSize,
 		}
-		for range 1000 {
-			require.LessOrEqual(t, int(p.newUnbookedAppointment(openTimeMs).DelayMs), rotationCount*roundMs*4/5)
+		// All devices have just checked in.
+		returnCount := 0
+		for range p.coveredCount {
+			if p.newUnbookedAppointment(openTimeMs).DelayMs < roundMs*4/5 {
+				returnCount++
+			}
 		}
+		require.GreaterOrEqual(t, returnCount, minCount)
 	}
 }
