@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +30,8 @@ type attemptLimits struct {
 	// onSlow, if set, is called once after slowTimeout. It must not block.
 	onSlow      func()
 	slowTimeout time.Duration
+	// isConnected, if not nil, follows whether the attempt has a connection.
+	isConnected *atomic.Bool
 }
 
 // attemptContext is the context of one attempt. It ends when the attempt stops making progress.
@@ -94,6 +97,9 @@ func (a *attemptContext) recordWrite(byteCount int) {
 }
 
 func (a *attemptContext) setConnected(isConnected bool) {
+	if a.limits.isConnected != nil {
+		a.limits.isConnected.Store(isConnected)
+	}
 	a.recordProgress(func() { a.isConnected, a.unansweredBytes = isConnected, 0 })
 }
 

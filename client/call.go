@@ -87,16 +87,12 @@ type call struct {
 	observer          func(Attempt)
 }
 
-// gatewayAttemptCount is how many gateways a call tries before the voters. With one, the voters
-// would get the load of a failed gateway. With all, their failure would delay a revocation too long.
-const gatewayAttemptCount = 2
-
 // orderServers returns the servers in the order of the call's attempts. The order is random
 // among those of one kind, so that the load of a failed server spreads evenly.
 func (c *call) orderServers(group serverGroup, prefersGateways bool) ([]*server, error) {
 	gateways, preferredCount := shuffleServers(group.gateways), 0
 	if prefersGateways {
-		preferredCount = min(len(gateways), gatewayAttemptCount)
+		preferredCount = group.countPreferredGateways()
 	}
 	servers := slices.Concat(gateways[:preferredCount], shuffleServers(group.listed), gateways[preferredCount:], shuffleServers(group.fallbacks))
 	firstIndex := 0

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -44,6 +45,9 @@ type retryState struct {
 	// failureCount and timeoutCount grow the retry delay and the timeout.
 	failureCount, timeoutCount int
 	serverErrors               []error
+	// isConnected has, for each server, whether an open attempt has a connection to it.
+	isConnected []atomic.Bool
+	gatewayEvidence
 }
 
 // retryCall runs send until it succeeds, fails with a final error, or ctx ends.
@@ -58,9 +62,11 @@ func (c *Client) retryCall(ctx context.Context, call call, options []CallOption,
 		group = known.aggregators
 	}
 	// Voters store the models, which only callers with a credential transfer.
-	if r.servers, err = r.orderServers(group, c.options.Credential == nil || r.isConsentWrite || r.isAudit); err != nil {
+	prefersGateways := c.options.Credential == nil || r.isConsentWrite || r.isAudit
+	if r.servers, err = r.orderServers(group, prefersGateways); err != nil {
 		return err
 	}
+	r.isConnected, r.usesManyGateways = make([]atomic.Bool, len(r.servers)), prefersGateways && group.hasManyGateways()
 	if r.isConsentWrite && r.maxAttempts != 1 {
 		return r.runOverlappingAttempts(ctx)
 	}
@@ -83,6 +89,9 @@ func (c *Client) retryCall(ctx context.Context, call call, options []CallOption,
 func (r *retryState) selectNextServer() int {
 	if r.pinned {
 		return 0
+	}
+	for isVoter(r.servers[r.rotationIndex%len(r.servers)]) && r.avoidsVoters() {
+		r.rotationIndex++
 	}
 	r.rotationIndex++
 	return (r.rotationIndex - 1) % len(r.servers)
@@ -110,13 +119,15 @@ func growTimeout(timeout time.Duration, expiryCount int) time.Duration {
 	return timeout << min(expiryCount, maxTimeoutDoublings)
 }
 
-// runAttempt changes no field of r, so attempts may overlap.
+// runAttempt changes only atomic fields of r, so attempts may overlap.
 func (r *retryState) runAttempt(ctx context.Context, serverIndex, number int, limits attemptLimits) attemptResult {
 	target, now := r.servers[serverIndex], time.Now()
 	result := attemptResult{
 		Attempt:     Attempt{Operation: r.operation, Server: target.Name, Number: number, StartTime: now, SendTime: now, Answered: true},
 		serverIndex: serverIndex,
 	}
+	limits.isConnected = &r.isConnected[serverIndex]
+	defer limits.isConnected.Store(false)
 	if r.link == nil {
 		r.sendPooledAttempt(ctx, target, limits, &result)
 	} else {
@@ -151,6 +162,9 @@ func (r *retryState) recordResult(ctx context.Context, result attemptResult) {
 	}
 	if !result.isRetryable {
 		return
+	}
+	if !isVoter(r.servers[result.serverIndex]) {
+		r.recordGatewayFailure(result)
 	}
 	r.failureCount++
 	if errors.Is(result.Err, errAttemptTimeout) {

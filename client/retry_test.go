@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -97,15 +96,12 @@ func TestWriteBacksOffFromReplicasThatShedQueuedConnections(t *testing.T) {
 }
 
 func TestWriteOpensAtMostThreeAttemptsAmongManyGateways(t *testing.T) {
-	cluster := *startMockExchange(t).cluster
-	for index := range 10 {
-		cluster.Gateways = append(cluster.Gateways, protocol.Server{Name: fmt.Sprint("gateway-", index), Address: fmt.Sprint("127.0.0.1:", 1+index)})
-	}
+	cluster := addTenGateways(*startMockExchange(t).cluster)
 	// The servers either stay silent, or shed each connection after 400 ms.
 	for closeDelay, maxDialCount := range map[time.Duration]int64{time.Hour: 600, 400 * time.Millisecond: 70} {
 		synctest.Test(t, func(t *testing.T) {
 			var dialCount, openCount atomic.Int64
-			c, err := client.New(&cluster, client.Options{Dial: func(context.Context, string, string) (net.Conn, error) {
+			c, err := client.New(cluster, client.Options{Dial: func(context.Context, string, string) (net.Conn, error) {
 				dialCount.Add(1)
 				assert.LessOrEqual(t, openCount.Add(1), int64(3))
 				local, remote := net.Pipe()
@@ -118,7 +114,7 @@ func TestWriteOpensAtMostThreeAttemptsAmongManyGateways(t *testing.T) {
 			_, err = c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy)
 			require.Error(t, err)
 			require.Less(t, dialCount.Load(), maxDialCount)
-			require.Greater(t, dialCount.Load(), int64(13), "every server is tried")
+			require.Greater(t, dialCount.Load(), int64(13), "the attempts continue")
 		})
 	}
 }

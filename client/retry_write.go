@@ -88,6 +88,8 @@ func (r *retryState) runOverlappingAttempts(parent context.Context) error {
 // startAttempt does nothing if the call has ended, or if no replica or attempt is left.
 func (o *openAttempts) startAttempt(ctx context.Context) {
 	isFull := o.openCount == min(len(o.servers), maxOpenAttemptCount) || o.pinned && o.openCount > 0
+	// A write that two gateways hold waits for the ledger, and a third copy would only add to its backlog.
+	isFull = isFull || o.avoidsVoters() && o.countConnectedGateways() >= 2
 	if ctx.Err() != nil || isFull || (o.maxAttempts > 0 && o.attemptCount == o.maxAttempts) {
 		return
 	}
