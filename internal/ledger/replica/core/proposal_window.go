@@ -2,8 +2,13 @@ package core
 
 import "time"
 
-// maxWindowCost is about twice the leader's maxUnappliedCost, so that one replica can keep it busy.
-const maxWindowCost = 2048
+const (
+	// maxWindowCost is about twice the leader's maxUnappliedCost, so that one replica can keep it busy.
+	maxWindowCost = 2048
+	// maxTotalWindowCost is divided among the members. A queue at the leader that outlasted
+	// the clients' delay before a second attempt would commit every write twice.
+	maxTotalWindowCost = 3 * maxWindowCost
+)
 
 // proposalWindow bounds the proposals of one class that this replica has sent and the leader has not
 // answered. A backlog therefore stays at the replica that took the requests: there it delays no
@@ -19,9 +24,10 @@ type proposalWindow struct {
 
 // fillWindows sends the waiting proposals for which there is room.
 func (c *Core) fillWindows() {
+	maxCost := min(maxWindowCost, maxTotalWindowCost/max(1, len(c.latestMembership.members)))
 	for i := range c.requests.windows {
 		window := &c.requests.windows[i]
-		for len(window.waitingIDs) > 0 && window.usedCost < maxWindowCost {
+		for len(window.waitingIDs) > 0 && window.usedCost < maxCost {
 			id := popFirst(&window.waitingIDs)
 			if request := c.requests.waiting[id]; request != nil {
 				delete(c.requests.waiting, id)
