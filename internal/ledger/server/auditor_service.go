@@ -33,7 +33,7 @@ func (s auditorService) ExportRecords(ctx context.Context, request *fedfencev1.E
 			records, err = s.ledger.ListLeaves(position, endPosition, exportMessageBytes)
 			return err
 		}
-		if err := s.runWithSegments(ctx, func() error { return runInSlot(ctx, s.auditSlots, readRecords) }); err != nil {
+		if err := s.runWithSegments(ctx, func() error { return runInSlot(ctx, s.scanSlots, readRecords) }); err != nil {
 			return err
 		}
 		if err := stream.Send(&fedfencev1.ExportRecordsResponse{Records: records}); err != nil {

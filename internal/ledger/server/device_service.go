@@ -24,7 +24,7 @@ func (s deviceService) ListDeviceMandates(ctx context.Context, request *fedfence
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
 	}
-	err = runInSlot(ctx, s.auditSlots, func() (err error) {
+	err = runInSlot(ctx, s.scanSlots, func() (err error) {
 		nowMs, _ := s.replica.GetLedgerTime()
 		response, err = s.ledger.ListDeviceMandates(ctx, patient, key, nowMs)
 		return err

@@ -54,7 +54,7 @@ func (s *progressService) GetRoundProgress(ctx context.Context, request *fedfenc
 		endedNumber--
 	}
 	response.TimeMs, _ = s.replica.GetLedgerTime()
-	return response, runInSlot(ctx, s.auditSlots, func() error {
+	return response, runInSlot(ctx, s.scanSlots, func() error {
 		rounds, err := s.ledger.ListRounds(study.GetId(), endedNumber, 1)
 		response.Mandates = s.countMandates(study, response.GetTimeMs())
 		response.Diagnostics = diagnosis.DiagnoseStudy(response, cmp.Or(rounds...))

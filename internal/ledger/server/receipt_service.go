@@ -50,7 +50,7 @@ func (s receiptService) GetVersionReceipt(ctx context.Context, request *fedfence
 		return nil, err
 	}
 	response := new(fedfencev1.GetVersionReceiptResponse)
-	return response, runInSlot(ctx, s.auditSlots, func() error {
+	return response, runInSlot(ctx, s.scanSlots, func() error {
 		study, studyErr := s.ledger.GetStudy(request.GetStudyId())
 		version, err := s.ledger.GetVersion(request.GetStudyId(), number)
 		if err = errors.Join(err, studyErr); err != nil {
@@ -82,7 +82,7 @@ func (s receiptService) GetCheckpoint(ctx context.Context, request *fedfencev1.G
 		return nil, err
 	}
 	response := new(fedfencev1.GetCheckpointResponse)
-	return response, runInSlot(ctx, s.auditSlots, func() error {
+	return response, runInSlot(ctx, s.scanSlots, func() error {
 		size, earlierSize := s.ledger.GetState().Position, request.GetEarlierSize()
 		secrets, err := s.getSecrets()
 		if err != nil {

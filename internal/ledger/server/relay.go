@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,12 +11,16 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// relayTimeout outlasts an election, and leaves a client time for another attempt.
-const relayTimeout = 800 * time.Millisecond
+const (
+	// relayTimeout outlasts an election. It applies only while no leader is known, because a leader's delay is load.
+	relayTimeout       = 800 * time.Millisecond
+	relayRetryInterval = 50 * time.Millisecond
+)
 
 // relayWrite passes a consent write to a serving replica while this one recovers,
 // which can take a minute after the loss of a disk. The answer is that replica's
@@ -24,8 +29,30 @@ func (s *server) relayWrite(ctx context.Context, request *fedfencev1.WriteReques
 	if getCaller(ctx).Role == pki.RoleLedger {
 		return nil, errRecovering
 	}
-	for _, member := range s.listRelayTargets() {
-		attemptContext, cancel := context.WithTimeout(ctx, relayTimeout)
+	for leaderSeenTime := (time.Time{}); ; {
+		leader := s.replica.GetStatus().GetLeader()
+		if response, err := s.relayToEachMember(ctx, request, leader); !errors.Is(err, errRecovering) {
+			return response, err
+		}
+		if leader != "" || s.replica.GetStatus().GetLeader() != "" {
+			leaderSeenTime = time.Now()
+		}
+		if time.Since(leaderSeenTime) > quorumTimeout || s.draining.Err() != nil || timeutil.Sleep(ctx, relayRetryInterval) != nil {
+			return nil, errRecovering
+		}
+		if s.replica.IsServing() {
+			return patientService{s}.Write(ctx, request)
+		}
+	}
+}
+
+// relayToEachMember returns errRecovering if no member gave a final answer.
+func (s *server) relayToEachMember(ctx context.Context, request *fedfencev1.WriteRequest, leader string) (*fedfencev1.WriteResponse, error) {
+	for _, member := range s.listRelayTargets(leader) {
+		attemptContext, cancel := ctx, func() {}
+		if leader == "" {
+			attemptContext, cancel = context.WithTimeout(ctx, relayTimeout)
+		}
 		response, err := fedfencev1connect.NewPatientServiceClient(s.peerClient, "https://"+member.GetAddress()).Write(attemptContext, request)
 		cancel()
 		if err == nil || (connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable && connect.CodeOf(err) != connect.CodeDeadlineExceeded) {
@@ -37,12 +64,11 @@ func (s *server) relayWrite(ctx context.Context, request *fedfencev1.WriteReques
 
 // listRelayTargets returns the other members except gateways, the leader first if it is known.
 // A replica with an empty disk knows only the members of its cluster file.
-func (s *server) listRelayTargets() []*fedfencev1.Member {
+func (s *server) listRelayTargets(leader string) []*fedfencev1.Member {
 	members := s.replica.ListMembers()
 	if len(members) == 0 {
 		members = s.seeds
 	}
-	leader := s.replica.GetStatus().GetLeader()
 	var targets []*fedfencev1.Member
 	for _, index := range rand.Perm(len(members)) {
 		switch member := members[index]; member.GetName() {

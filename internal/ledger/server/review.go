@@ -21,7 +21,7 @@ func (s studyService) ListTerms(ctx context.Context, request *fedfencev1.ListTer
 		return nil, err
 	}
 	response := new(fedfencev1.ListTermsResponse)
-	return response, runInSlot(ctx, s.auditSlots, func() (err error) {
+	return response, runInSlot(ctx, s.scanSlots, func() (err error) {
 		response.Terms, err = s.ledger.ListTerms(request.GetStudyId(), request.GetFirstVersion(), maxTermsListCount)
 		return err
 	})

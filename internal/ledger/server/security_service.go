@@ -69,7 +69,7 @@ func (s securityService) ListAccesses(ctx context.Context, request *fedfencev1.L
 		return nil, err
 	}
 	var page *fedfencev1.ListAccessesResponse
-	err := runInSlot(ctx, s.auditSlots, func() (err error) {
+	err := runInSlot(ctx, s.scanSlots, func() (err error) {
 		page, err = log.ReadPage(request)
 		return err
 	})

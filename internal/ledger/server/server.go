@@ -66,7 +66,9 @@ type server struct {
 	// bulkSlots bounds the commands of batches that are proposed and not yet applied. Further
 	// batches wait here, where they delay no single write.
 	bulkSlots *semaphore.Weighted
-	// auditSlots bounds the cores that audits and other scans occupy.
+	// scanSlots bounds the cores that exports and other scans occupy.
+	scanSlots *semaphore.Weighted
+	// auditSlots bounds the audits that read the ledger. An audit is short, and holds its slot mostly while it waits for a core or a lock.
 	auditSlots *semaphore.Weighted
 	// stagingSlots bounds the model writes that compete with the Raft log for the disk.
 	// Small models have more slots, because their cost is fsyncs, which the file system merges.
@@ -78,6 +80,7 @@ type server struct {
 }
 
 const (
+	auditSlotsPerCore          = 8
 	maxConcurrentStagings      = 8
 	maxConcurrentSmallStagings = 64
 	maxSmallModelBytes         = 256 << 10
@@ -89,7 +92,8 @@ func (s *server) createLimiters() {
 	s.writeLimiter = newWriteLimiter()
 	s.patientAudits = admission.NewKeyedLimit[protocol.PatientID](maxAuditsPerPatient)
 	s.bulkSlots = semaphore.NewWeighted(4 * maxBatchCount)
-	s.auditSlots = semaphore.NewWeighted(int64(max(1, coreCount/2)))
+	s.scanSlots = semaphore.NewWeighted(int64(max(1, coreCount/2)))
+	s.auditSlots = semaphore.NewWeighted(int64(auditSlotsPerCore * coreCount))
 	s.stagingSlots = semaphore.NewWeighted(maxConcurrentStagings)
 	s.smallStagingSlots = semaphore.NewWeighted(maxConcurrentSmallStagings)
 }

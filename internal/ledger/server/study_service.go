@@ -68,7 +68,7 @@ func (s studyService) AmendTerms(ctx context.Context, request *fedfencev1.AmendT
 	if err != nil {
 		return nil, err
 	}
-	if err := runInSlot(ctx, s.auditSlots, func() (err error) {
+	if err := runInSlot(ctx, s.scanSlots, func() (err error) {
 		nowMs, _ := s.replica.GetLedgerTime()
 		if amend.Terms == nil {
 			response = &fedfencev1.AmendTermsResponse{CoveringCount: s.ledger.CountMandates(study, nowMs).GetCovering()}

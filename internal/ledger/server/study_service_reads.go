@@ -167,7 +167,7 @@ func listPage[T any](ctx context.Context, s studyService, request listRequest, l
 	if _, err := s.readAuthorizedStudy(ctx, request.GetStudyId()); err != nil {
 		return nil, err
 	}
-	err = runInSlot(ctx, s.auditSlots, func() (err error) {
+	err = runInSlot(ctx, s.scanSlots, func() (err error) {
 		page, err = list(request.GetStudyId(), request.GetFirstNumber(), limit)
 		return err
 	})
