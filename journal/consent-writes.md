@@ -41,8 +41,29 @@ Designs tried on the same 12 vCPUs, one run of 250,000 writes each:
 | One [gateway](gateways.md), and GOMAXPROCS 3 for each of the four | 11,517 | 166 | 467 |
 
 None was kept. In three more alternating runs on 4 vCPUs, neither the first three changes nor a level 0 threshold of 12 alone gained more than the noise.
-The larger memtables gain 20%, but cost every replica that memory, and a run of 8 s ends before the compactions that they defer. They are the next thing to measure over 60 s.
+The larger memtables gain 20%, but cost every replica that memory, and a run of 8 s ends before the compactions that they defer. The next section has longer runs.
 A gateway is a fourth copy to apply, so it helps only with further cores.
+
+## Storage settings
+
+    go test ./internal/ledger/statemachine -run NONE -bench SustainedWrites -benchtime 1x
+
+One replica's state machine with a million patients, with the switches of [a patch](variants/pebble-options.patch). Two blocks of five ran side by side, once each.
+
+| Setting | CPU µs per grant | CPU µs per revocation | Serial µs per revocation |
+| --- | --- | --- | --- |
+| **Unchanged** | 27.4, 27.6 | 35.4, 35.7 | 18.1, 18.5 |
+| Records in their own table files | 28.4 | 35.6 | 18.3 |
+| That, and memtables of 64 MiB | 25.4 | 30.7 | 20.7 |
+| Level 0 compaction threshold 24 | 22.2 | 38.1 | 20.5 |
+| Threshold 12 | 23.6 | 34.5 | 18.4 |
+| Threshold 12, and records in their own files | 23.2 | 32.8 | 18.3 |
+| That, and a base level of 512 MiB | 21.6 | 33.8 | 20.0 |
+| Threshold 12, and no compression | 23.7 | 33.8 | 18.9 |
+| Threshold 12, and memtables of 8 MiB | 25.7 | 36.0 | 18.7 |
+
+None was kept. The best saves 5 of a replica's 90 µs per write, and slows the serial apply. A higher threshold also makes every audit read more files.
+A revocation writes rows under random keys, which every level rewrites, so a large gain needs another stored format.
 
 ## The earlier method
 

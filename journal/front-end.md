@@ -49,5 +49,4 @@ Each client ran in its own network namespace, behind `tbf` at 64 kbit/s and a TU
 Removing the fast path costs 10% of the replicas' time, an estimated 3% of the main number. It went anyway: it was a second public parser, and every limit above would have
 needed a second implementation. The single packet stays because links pay per packet; the stack change was dropped. Replicas get no GOMAXPROCS governor, because it could gain only 6% of their time.
 
-**The two servers do not share one transport.** They share the progress rule, the memory budget, the yield to an idle core and the socket options. The poller gains by waiting 10 to 20 ms
-for a batch, which a revocation cannot afford, and the ledger needs HTTP/2. Running the ledger on the poller was not built.
+The ledger later moved to the aggregators' poller: see [a replica's wakeups](replica-wakeups.md#the-transport).

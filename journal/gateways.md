@@ -42,3 +42,16 @@ A patient's rate limit applies at each replica, so it grows with their number.
 
 A gateway is known by its name, which the credential signs. A flag in the membership would change a stored format, and a lost setting could make a gateway a voter.
 Gateways count in no majority: not for clocks, Merkle roots, a cold start or the replacement of a disk. Five gateways would otherwise outvote three voters' clocks.
+
+## A backlog that sustained itself
+
+On separate machines, 3 voters and 12 gateways took 17,000 revocations and 5,000 audits a second. Audits queued from the start although the gateways had two
+idle cores. After the leader was killed, goodput halved for the rest of the storm, and the revocation p99 was 60 s. These causes were read from
+that run's profiles and histories. They were fixed together, so none has a figure of its own.
+
+| Cause | Change |
+| --- | --- |
+| Two audit slots served about 400 audits a second. An audit computed for 0.3 ms, and so must have held its slot for 5 ms. | Eight slots per core, apart from those of long scans |
+| Each slow call went on to the voters, and saturated the new leader's link. | With more than three gateways, clients skip the voters while the gateways are only slow |
+| The members' windows together held over a second of writes, so a client's second attempt was committed too. | The members divide three windows among themselves, and a write that two gateways hold gets no third attempt |
+| A recovering voter refused a write that the leader had not answered within 0.8 s. | It waits for as long as it sees a leader |

@@ -52,12 +52,39 @@ Their capacity was then about 1,150 revocations a second, per-device: the peak o
 | 2,300 a second for 60 s | about 77 | 0 | 246 MiB | 0.66 s | 64% | 75 of 138,000 |
 | 5,750 a second for 15 s | about 67 | 0 | 225 MiB | 0.64 s | 62% | 59 of 86,250 |
 
-There was no violation and no collapse, but **the targets of 85%, every round on time and every write acknowledged are missed.**
+There was no violation and no collapse, but **the targets of 85%, every round on time and every write acknowledged were missed.** The next section has the fixes.
 
 - The replicas spend the missing share partly on connections that they accept and then drop. That rate is set for a whole core each.
 - Every round ended within 0.7 s, but the researcher who reads its version waited up to 107 s. The likely cause is that its connections compete with the patients'.
   Exempting credentials from eviction, and preferring idle connections in the client, did not end it. Keeping the aggregators' connections open changed nothing: they already are.
 - The last writes arrived at under 200 a second at a nearly idle ledger, probably because of the clients' backoff.
+
+## Cheap refusals, and a way past the queue
+
+| Cause | Change |
+| --- | --- |
+| A connection that was dropped had already got a goroutine, a grown stack and a parsed ClientHello. | It waits as a bare descriptor on the [poller](replica-wakeups.md#the-transport). |
+| A researcher's handshake waited among the patients', and its idle connection was evicted. | It claims priority with an ALPN name, as nodes did. |
+| It then still waited 2 s in the kernel's listen queue, or lost its SYN to a full one. | While that queue is long, a socket filter drops every SYN but those with a hop limit above 128. |
+| A dial that needed several SYNs counted as a long round trip, which lengthened the next dials, and with them the kernel's pauses between SYNs. | A write's TCP handshake gets no allowance for the round trip. |
+
+The three replicas again shared one core. One run each. The first three ran on a loaded guest.
+
+| Load | Variant | Writes a second during the backlog | Rounds on time | Slowest read of a version | Unacknowledged |
+| --- | --- | --- | --- | --- | --- |
+| 5,750 a second for 15 s | Before | 860 | 33% | 70 s | 2,752 |
+| | Bare descriptors and the ALPN name | 1,380 | 80% | 3.9 s | 0 |
+| 7,000 for 15 s | All changes, beside other runs; the generators lagged by 0.5 s | 1,330 | 96% | 2.4 s | 0 |
+| 8,000 for 15 s | Also the filter | 1,320 | 100% | 1.0 s | 0 |
+| | The filter, and clients that never back off | 1,320 | 100% | 0.8 s | 0 |
+| 7,250 for 15 s | **All changes** | 1,330 | 100% | 1.4 s | 0 |
+| 2,900 for 60 s | **All changes** | 1,240 | 100% | 1.0 s | 0 |
+| 1,700 for 60 s | **All changes** | 1,340 | 100% | 1.5 s | 0 |
+
+No run had an election, and the sampled replica stayed below 210 MiB. The capacity is uncertain, because the rate of one core varied between 750 and 1,750 from
+one 5 s interval to the next. Against the last row, a slight overload, the two target loads kept 99% and 93%. Against the best intervals they kept 76% and 71%.
+In `perf`, accepting and closing took 11% with four accepts per admitted connection, and 5% with two, which stayed.
+The last 0.5% of a backlog still arrives over about 20 s.
 
 ## Packet loss
 

@@ -3,7 +3,7 @@
 ## Problem
 
 On `reference.json` the three replicas used 121 CPU seconds for about 45,000 calls. Twice the main number allows about 40, and a
-consent write should cost 550 µs. **Both are missed: a call now costs about a fifth less, 2,300 to 2,700 µs at 350 calls a second.**
+consent write should cost 550 µs. **Both are missed: a call now costs about a fifth less, 2,700 µs at 350 calls a second.**
 
 `perf` showed no hot spot. The runtime's monitor thread took 12%, the scheduler 15%, handshakes 12%, Raft messages 14%, log writes 11%, handlers 10%,
 apply 7%, and net/http's goroutines, stacks, accepts and closes 10%. The code runs with cold caches after each sleep: the same
@@ -56,3 +56,5 @@ Patients already used HTTP/1.1 and P-256, the cheapest choices, and the key exch
 
 Together, on the loaded guest: 23.5 CPU seconds against 29.5, at a p99 of 34 ms in both. That includes log segments that are zeroed
 page by page, which gained 2% [earlier](group-commit.md).
+
+`reference.json`, one run on the idle guest: the replicas used 102.6 s, and the revocation p99 was 12.3 ms. Earlier runs had 121 s and 14.5 to 16.5 ms.

@@ -41,3 +41,6 @@ Each journal entry has its own method. Copy the patch before you check out its c
 | `device-port` | `a035495` | Poll intervals, socket options and runtime settings of the device port. `device-port.sh` compares them on `device-port.json` | [connection cost](../connection-cost.md) |
 | `device-handshake` | `3f840fb` | Eight changes to the device port, which `VARIANTS` selects for each aggregator | [connection cost](../connection-cost.md#second-series) |
 | `connection-models` | Any | A simulation of alignment and keep-alive policies, and handshakes with other algorithms, uTLS and QUIC (run `go mod tidy` there) | [alignment](../alignment.md), [connection cost](../connection-cost.md#second-series) |
+| `replica-wakeups` | `ce2f1b9` | A replica's processors, poll interval, entry interval and huge pages, for `replica-storm.json` | [a replica's wakeups](../replica-wakeups.md) |
+| `pebble-options` | `b3aeeae` | Memtable size, compaction thresholds and compression | [consent writes](../consent-writes.md) |
+| `write-without-backoff` | `b3aeeae` | At most 1 s between the attempts of a consent write, also under congestion | [ledger overload](../ledger-overload.md) |
