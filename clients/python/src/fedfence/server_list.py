@@ -12,8 +12,8 @@ from fedfence.revoked_nodes import RevokedNodes
 
 SERVER_LIST_HEADER = "Fedfence-Servers"
 
-# How many gateways a call tries before the voters.
-_GATEWAY_ATTEMPT_COUNT = 2
+# The voters cannot carry the load of more gateways than this.
+MAX_REPLACEABLE_GATEWAY_COUNT = 3
 # Spreads the ledger calls of devices that reach no aggregator.
 _MAX_DISCOVERY_DELAY_SECONDS = 6 * 3600
 
@@ -23,6 +23,10 @@ class Server:
     role: str
     name: str
     address: str
+
+    @property
+    def is_gateway(self) -> bool:
+        return self.name.startswith("gateway-")
 
 
 def _parse_servers(encoded: str) -> list[Server]:
@@ -72,10 +76,11 @@ class ServerDirectory:
             return [server for server in random.sample(servers, len(servers)) if server.role == role]
 
         listed = shuffle_servers(self._current[0])
-        gateways = [server for server in listed if server.name.startswith("gateway-")]
+        gateways = [server for server in listed if server.is_gateway]
         others = [server for server in listed if server not in gateways]
         fallbacks = [server for server in shuffle_servers(self._cluster_file_servers) if server not in listed]
-        ordered = gateways[:_GATEWAY_ATTEMPT_COUNT] + others + gateways[_GATEWAY_ATTEMPT_COUNT:] + fallbacks
+        preferred_count = 3 if len(gateways) > MAX_REPLACEABLE_GATEWAY_COUNT else 2
+        ordered = gateways[:preferred_count] + others + gateways[preferred_count:] + fallbacks
         # A call needs a server to try, and another node may have taken over the address of a revoked one.
         return [server for server in ordered if server.name not in self.revoked.names] or ordered
 

@@ -1,7 +1,6 @@
 """Retries and failover across the servers of one role."""
 
 import http.client
-import itertools
 import math
 import queue
 import random
@@ -14,6 +13,7 @@ from typing import TypeVar
 
 from fedfence.connection import Connection, Link
 from fedfence.errors import UnavailableError
+from fedfence.rotation import Rotation
 from fedfence.server_list import Server
 
 _MIN_RETRY_DELAY_SECONDS = 0.1
@@ -80,9 +80,9 @@ class ServerGroup:
         """
         errors: dict[Server, str] = {}
         failure_count = timeout_count = 0
-        for server in itertools.cycle(
-            self._order_servers(kept_connection.server.name if kept_connection else first_server_name)
-        ):
+        rotation = Rotation(self._order_servers(kept_connection.server.name if kept_connection else first_server_name))
+        while True:
+            server = rotation.take_server()
             check_cancellation()
             if time.monotonic() >= deadline:
                 break
@@ -93,6 +93,7 @@ class ServerGroup:
                 is_kept = keep_connection
                 return result
             except _RETRYABLE_ERRORS as error:
+                _return_server(rotation, server, connection, error)
                 retry_time = self._record_failure(server, error, errors, failure_count)
                 timeout_count += isinstance(error, TimeoutError)
                 failure_count += not isinstance(error, RetryableError) or error.is_failure
@@ -115,20 +116,20 @@ class ServerGroup:
                 except Exception as error:
                     results.put((connection, error))
 
-        idle_servers, retry_time = self._order_servers(""), 0.0
+        rotation, retry_time = Rotation(self._order_servers("")), 0.0
         errors: dict[Server, str] = {}
         attempts: list[Connection] = []
         # For each reachable server, the consecutive handshakes that failed through overload.
-        congestion_counts, backoff_time = dict.fromkeys(idle_servers, 0), 0.0
+        congestion_counts, backoff_time = dict.fromkeys(rotation.idle_servers, 0), 0.0
         timeout_count, timeout_seconds = 0, _WRITE_TIMEOUT_FACTOR * self._attempt_timeout_seconds
         slow_seconds = _SLOW_WRITE_FACTOR * self._attempt_timeout_seconds
         try:
             while (now := time.monotonic()) < deadline:
                 start_time = min(retry_time, attempts[-1].progress_time + slow_seconds) if attempts else retry_time
                 start_time = max(start_time, backoff_time)
-                can_start = bool(idle_servers) and len(attempts) < _MAX_OPEN_ATTEMPT_COUNT
+                can_start = bool(rotation.idle_servers) and len(attempts) < _MAX_OPEN_ATTEMPT_COUNT
                 if can_start and now >= start_time:
-                    connection, retry_time = Connection(self._link, idle_servers.pop(0)), math.inf
+                    connection, retry_time = Connection(self._link, rotation.take_server()), math.inf
                     # Only one attempt has a longer timeout, so that the write resumes soon after an outage.
                     is_extended = all(other.timeout_seconds == timeout_seconds for other in attempts)
                     connection.timeout_seconds = _double_duration(timeout_seconds, timeout_count * is_extended)
@@ -146,7 +147,7 @@ class ServerGroup:
                     return result
                 if not isinstance(result, _RETRYABLE_ERRORS):
                     raise result
-                idle_servers.append(connection.server)
+                _return_server(rotation, connection.server, connection, result)
                 timeout_count += isinstance(result, TimeoutError)
                 is_repeated = bool(attempts) and connection.server not in congestion_counts
                 failure_time = self._record_failure(connection.server, result, errors, 0)
@@ -178,6 +179,11 @@ class ServerGroup:
             delay_seconds = 0
         errors[server], self._avoid_until[server] = f"{type(error).__name__}: {error}", now + _SERVER_COOLDOWN_SECONDS
         return now + delay_seconds
+
+
+def _return_server(rotation: Rotation, server: Server, connection: Connection, error: Exception) -> None:
+    was_busy = connection.has_connected or connection.is_congested
+    rotation.return_server(server, was_busy=was_busy, has_refused=isinstance(error, RetryableError))
 
 
 def _compute_congestion_level(failure_counts: list[int]) -> int:
