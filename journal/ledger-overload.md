@@ -86,6 +86,13 @@ one 5 s interval to the next. Against the last row, a slight overload, the two t
 In `perf`, accepting and closing took 11% with four accepts per admitted connection, and 5% with two, which stayed.
 The last 0.5% of a backlog still arrives over about 20 s.
 
+### The clients' backoff stays
+
+With the CPU as the limit, the backoff gained nothing. It cannot go while a link is the limit: three open attempts send three SYNs a second, so 14,000 waiting writes fill 25 Mbit/s.
+On such a link, shared with the replicas' own traffic, 15,000 revocations arrived in 10 s. After 90 s, 2,293 were acknowledged without the backoff and 5,106 with it.
+**Both are a collapse**, with about 30,000 violations each, and it is not fixed. A completed handshake ends a write's backoff even if
+no answer follows. Counting those too would delay phones on lossy links after every outage, and was not tried. One run each; the generators lagged.
+
 ## Packet loss
 
 Three replicas and an aggregator for 60 s, with random loss on every packet. One run each.
