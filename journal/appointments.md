@@ -32,6 +32,8 @@ all aggregators ten times a second, relative to the others, at availabilities of
 | A missed appointment keeps its offset in the round | 1 | 0.97 | 100% | 1.13, 1.35 |
 | Vacancies reserved for devices that will not be selected | 0 | 1.00 | 95% | 1.06, 1.12 |
 
+[Full cohorts](full-cohorts.md) has the later mechanisms.
+
 ## Standby
 
 The first version overbooked with ordinary appointments, and rebooked the surplus. That took 1.22 to 1.26 check-ins per selection, and 2.24 in
@@ -56,3 +58,4 @@ Binding tickets to a process would refuse valid updates, and a ledger record per
 limits to a file before it uses a block, and an unreachable process counts as having used its limit. If nobody knows the limits, the round selects no more.
 That rule at first emptied three rounds of `faults.json`, which had changed coordinators just after opening. The opener now reports that it granted nothing.
 One round of `commons.json` still selected nobody, probably after one unanswered call. A successor now keeps asking for 10 s.
+Aggregators now also get the limits with the bookings, within 250 ms of the opening. Before, a coordinator that died before their first selection lost the round.

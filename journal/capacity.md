@@ -65,3 +65,49 @@ The rule that compares the median round trip of nearby clients broke `mobile.jso
 The aggregators measured either 0.03 or 30 ms for a device. Two samples with a low median, by chance, lowered the usual median below 10 ms, and
 every ordinary sample then counted as congestion. Clients now count as nearby only after 12 consecutive low medians.
 After that, one run each on four cores: `mobile.json` passes with full cohorts, and `link_overload.json` passes at 61.0 Mbit/s, against 62.0 before.
+
+## Five times the capacity
+
+`overload.json` with half the enrollment, `min_cohort_fraction` 0.15 and one-core servers. Each row is two runs side by side, on 16 or 18 shared vCPUs.
+
+| Updates at scale 6 | At scale 2 or 2.4 | Ratio | Lowest cohort at 6 | Revocation p99 at 6, ms | At the lower scale |
+| --- | --- | --- | --- | --- | --- |
+| 42,413 | 42,296 | 100% | 0.132 | 140 | 22 |
+| 42,572 | 45,498 | 94% | 0.141 | 150 | 20 |
+| 46,873 | 47,243 | 99% | 0.151 | 30 | 18 |
+
+The aggregator's cost per update hardly depends on the overload. The earlier loss was in the generators, which a million retries saturated.
+A device retried after its timeout of 1 s, just before its deadline, so a third of the selections fell in a round's second half.
+With the deadline shortened by the least retry delay, on 0.35 of a core, the lowest cohort rose from 0.088 at scale 2 to 0.144 at 1.8, and unanswered attempts fell from 259,000 to 141,000.
+
+**The lowest cohort and the revocation p99 pass in only one of four runs.** A fourth, alone on 14 vCPUs, had 0.136 and 54 ms. In it the aggregator spent about 30% of the time
+in the kernel's run queue, behind the generators and other work, which makes the overload more than fivefold. The smallest cohorts are first rounds.
+The slowest revocations took 100 to 245 ms. The cause is not established; the replicas' last garbage collections took at most 33 ms.
+
+With these changes `link_overload.json` gave 61.1 and 60.3 Mbit/s.
+
+## Recovery from a long shortage
+
+Once a whole rotation is booked at a fifth of the cohort, only that fifth comes and can be invited earlier. Standby now brings a third.
+In the simulation, the rounds after capacity returned selected 415, 624, 835 and 1,000 without it, and 339, 684 and 1,000 with it.
+During the shortage it costs 130 declined handshakes per 200 selections. Devices that missed their turn count toward the third, so a new overload adds none.
+
+## Aggregators of unequal speed
+
+`benchmarks/throttle-aggregators 0.15,0.35` with `overload.json` for 33 s, two cohorts enrolled, at scale 0.29 per aggregator, which is about 1.1 times their capacity.
+Beside each run, one aggregator of each speed ran alone, at scales 0.16 and 0.42. One run each. First appointments are spread evenly, and the shares followed the speeds from the third round.
+
+| Aggregators | Updates | Sum of those alone | Ratio |
+| --- | --- | --- | --- |
+| 2 | 31,844 | 32,634 | 98% |
+| 4 | 59,344 | 65,268 | 91% |
+| 8 | 116,063 | 129,200 | 90% |
+| 16 | 229,676 | 264,536 | 87% |
+
+A first run of 16 gave 60% on 12 vCPUs, with generators 2.7 s late. The row had 18.
+
+## 400 studies
+
+`many_studies.json` first collapsed on 6 vCPUs: 47% of the rounds were on time, publish p99 was 2,861 ms, and views were stale.
+Every study's plan read all others four times a second, once any aggregator had reported a limit. Every revocation visited all open rounds, and every round woke all drivers.
+With those removed together, every round was on time and full, and publish p99 was 220 and 227 ms on 10 and 16 vCPUs, with a median of 24 and 17 ms. The workload closes 100 rounds at once.

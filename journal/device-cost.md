@@ -13,7 +13,7 @@ so it includes waiting and excludes start-up. The devices ran side by side on a 
 
 An update takes one connection. Go sends 3,149 bytes and Python 3,268 for the small model, and both receive 5,080. For the large model both send 2.00 MB and receive 4.01 MB.
 There, devices of both languages also got `round_closed` refusals, each of which costs a connection. Within the measured updates Go had 1.0 connections per update, and Python 1.4 to 2.4.
-The refusals came at round boundaries; their cause was not established.
+The refusals came at round boundaries; the devices were [early](full-cohorts.md#what-each-mechanism-gains).
 
 **The worst gap was waiting.** Python parsed and verified the identity file twice a second, to see a revocation by another process. It now compares the file's bytes
 with those that it verified. A modification time would be cheaper, but can miss a change. Python still polls, and Go does not.

@@ -209,3 +209,9 @@ func TestDelayedCheckInsGainNothing(t *testing.T) {
 	e := runScenario(scenario{patientCount: 4000, cohortSize: 1142, roundCount: 40, availability: 1, stormFraction: 0.005, delayingCount: 9}, 1)
 	require.Less(t, getMeanShare(e.devices[:e.delayingCount]), 1.2*getMeanShare(e.devices[e.delayingCount:]))
 }
+
+func TestSmallFirstCohortFillsOnBusyAggregators(t *testing.T) {
+	for seed := range uint64(100) {
+		requireFullCohorts(t, runScenario(scenario{patientCount: 150, cohortSize: 15, roundCount: 3, availability: 0.6, assumedLoad: 0.25}, seed), 1)
+	}
+}

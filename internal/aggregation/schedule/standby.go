@@ -71,8 +71,10 @@ func (p Plan) getStandbyLimit(slot int, attendance float64) int {
 	cohortSize := float64(p.CohortSize)
 	limit := (p.getSpareCount() + absenceStandbyCount*(1-attendance)) / attendance
 	if p.Round == 0 && slot == 1 {
+		// With half of the devices online, a small cohort needs two standard deviations more.
+		usualFactor := max(usualFirstFactor, 2+4/math.Sqrt(cohortSize))
 		// Standby devices get only the connections that the cohorts leave unused.
-		usualFactor := min(usualFirstFactor, 1/p.AssumedLoad)
+		usualFactor = min(usualFactor, 1/p.AssumedLoad)
 		idleFactor := min((1+limit/cohortSize)/minFirstAttendance, idleLoad*min(float64(p.DurationMs)/shortRoundMs, 1)/p.AssumedLoad)
 		limit = max(limit, (max(usualFactor, idleFactor)-1)*cohortSize)
 	}
