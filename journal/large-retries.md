@@ -37,7 +37,20 @@ With 2.2 million parameters, 500 revocations, crashes of the leader, an aggregat
 `TestLargeModelIsPublishedAtOneRevocationPerSecond` separates two of the changes on a virtual clock. Without derivations neither of its cases
 publishes. Without the late hold, the case with a slow collection does not.
 
+## Three rounds
+
+`largest_model.json` has a model of 64 MiB, rounds of 180 s, and one revocation per second throughout. All servers and devices shared one link of 1 Gbit/s, on a
+busy machine without priority. With [fewer bytes](quantization.md#blocks-with-a-step) the link carries a cohort that outlasts the revocations. Both runs passed the checker.
+
+| Cohort and update | Rounds on time | Slowest publication | Retries | Longest revocation |
+| --- | --- | --- | --- | --- |
+| 180, 8 bits | 3 of 3 | 3.2 s | 0.71, 0.62 and 0.83 s | 0.30 s |
+| 220, 4 bits | 3 of 3 | 4.5 s | 1.02 s (rejected), 0.69 and 0.86 s | 0.64 s |
+
+A transfer of a model between nodes used to have a fixed timeout, 2 minutes between replicas. It now ends only when no byte has moved for the timeout.
+
 ## Limit
 
-Updates without privacy have up to 16 bits per value in place of 6, so by calculation their retry at the largest size exceeds a second. Progress
-is then a matter of chance: an attempt succeeds if no contributor revokes before its staging begins.
+The sum of updates without privacy has more bits, so their retry at the largest size exceeds a second. Progress is then a matter of chance: an attempt succeeds
+if no contributor revokes before its staging begins. In a trial with random payloads, which the checker cannot regenerate, 80 devices and rounds of 60 s,
+all three rounds were published, after at most 6.6 s. Two of them missed the 3 s that such a round allows. The longest revocation took 0.73 s.

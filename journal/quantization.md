@@ -32,10 +32,27 @@ F1 on the MIT-BIH test set after `fedfence demo --train-data ... --test-data ...
 | **int16** | 0.797 / 0.824 / 0.851 | 0.013 / 0.056 / 0.084 | 0.973 / 0.977 / 0.976 |
 | int8 | 0.781 / 0.825 / 0.851 | 0.016 / 0.065 / 0.083 | 0.971 / 0.977 / 0.976 |
 
-## Choice
+Small models keep int16: there int8 saves 1 to 3% of the aggregators' CPU time.
 
-int16. At the sizes of today's studies int8 saves 1 to 3% of the aggregators' CPU time even on pooled connections, and
-it would make every client's rounding random. F1 does not separate the two: they differ by at most 0.016, and seeds by 0.07.
+## Blocks with a step
 
-With a million parameters int8 is better: 8 to 20% less CPU time, up to 43% less memory, and half the upload. The float32 download, two thirds of the
-bytes, is unchanged. It would suit an option per study, which does not exist. Its effect on the accuracy of so large a model was not measured.
+From 65,536 parameters on, where a device's bytes cost more than its connections, the library sends fewer bits. Four things differ from the variant above:
+
+- **One step per block, not per update.** A single large bias would otherwise coarsen every value. With 8 bits and 128 values the rounding variance is below 1% of a block's squared norm.
+- **The blocks encode the int16 payload**, and any bytes decode. The norm bound and the sum see the decoded values, so privacy and P6 need no new argument, and a plain payload stays valid.
+- **4 bits in a private study.** Its noise has a scale of over 200,000 steps by default, and the rounding error of a dense update a few. Rounding does take up norm, so a clipped update shrinks
+  slightly, and more if its blocks have outliers. The benchmark's seeded values for such models are now at most 7, so that the checker can regenerate them.
+- **F16 downloads**, for large weight tensors whose range fits. The version stays float32, as in mixed-precision training. Devices already got no optimizer state.
+
+`variants/transfer-accuracy.patch` trains the built-in perceptron on MIT-BIH with the arithmetic of devices and servers, without a cluster or a clipping indicator. The figures are for three seeds.
+Its private runs have 8 bits at `a034e76`, and 4 bits since `9d7266e`.
+
+| Study | Transfers | Accuracy, % | F1 of class V | F1 of class S |
+| --- | --- | --- | --- | --- |
+| 999,959 parameters, no privacy, 60 rounds of 20 devices | Exact | 92.4 / 88.6 / 89.9 | 0.701 / 0.632 / 0.654 | 0.302 / 0.188 / 0.257 |
+| | **F16, 8 bits** | 92.3 / 87.8 / 90.2 | 0.700 / 0.618 / 0.654 | 0.288 / 0.188 / 0.252 |
+| 66,070 parameters, ε = 4, 20 rounds of 1,000 devices | Exact | 92.7 / 92.6 / 92.5 | 0.735 / 0.726 / 0.726 | 0.173 / 0.201 / 0.191 |
+| | F16, 8 bits | 92.7 / 92.6 / 92.5 | 0.735 / 0.726 / 0.726 | 0.173 / 0.201 / 0.191 |
+| | **F16, 4 bits** | 92.7 / 92.6 / 92.5 | 0.735 / 0.725 / 0.727 | 0.170 / 0.202 / 0.189 |
+
+A private model of a million parameters was not trained. [Large models](large-models.md#fewer-bytes) has the gain in CPU time.

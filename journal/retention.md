@@ -3,7 +3,7 @@
 ## Problem
 
 Every accepted update is kept until its round ends, so that it can be subtracted. Memory is fast and limited. On disk,
-updates must be encrypted, and each subtraction reads and authenticates whole blocks of 256 KiB.
+updates must be encrypted, and each subtraction reads and authenticates whole blocks. They had 256 KiB in these runs, and have 33 KB since uploads are received into them.
 
 ## Results
 
