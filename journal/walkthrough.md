@@ -11,7 +11,7 @@ and Flower itself. The PyTorch client had Flower's `fit` and `evaluate`.
 
 | Found | Fix | Test |
 | --- | --- | --- |
-| Statistics of a paused study reached as few as 594 of 862 online devices. Idle devices returned within 4 ms per patient, which exceeded the round. | They return within three quarters of a round if all fit in the cohort. Seven of seven queries then reached 862. | `TestCohortOfAPausedStudyReturnsWithinTheRoundOfAQuery` |
+| Statistics of a paused study reached as few as 594 of 862 online devices, with 920 mandates and a cohort of 900. Idle devices returned within 4 ms per patient, which exceeded the round. | They return within three quarters of a round if all fit in the cohort. With a cohort of 1,000, seven of seven queries reached 862. With 900, the first version of the fix reached 853 to 862. | `TestCohortOfAPausedStudyReturnsWithinTheRoundOfAQuery` |
 | One wrong cell on one device set a running variance to 10¹⁰. | [Outliers are left out](clipping.md#one-devices-statistics). | `TestOneDeviceCannotCorruptTheStatisticsOfAModel` |
 | A device held rows out by line number, so a new export moved trained rows into the evaluation. The manual said "only append". | By a hash of the values and the patient. | `TestRowsStayHeldOutWhenNewerOnesPrecedeThem` |
 | Without `version_limit`, training could spend all of a private study's budget before its holdout was evaluated. | That limit defaults to one contribution less. | `TestPrivateStudyWithAHoldoutKeepsAContributionForItsEvaluation` |
