@@ -12,6 +12,9 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+// firstAuditPageSize is the documented number of contributions in a first page of the default size.
+const firstAuditPageSize = 20
+
 // auditObservation is what the checks of real-time order need of an audit whose content is right.
 type auditObservation struct {
 	patient protocol.PatientID
@@ -116,8 +119,11 @@ func findContributionDifference(actual *fedfencev1.GetAuditResponse, expected []
 	slices.SortFunc(expected, func(a, b *fedfencev1.Contribution) int {
 		return cmp.Compare(b.GetPinnedPosition(), a.GetPinnedPosition())
 	})
-	listed := actual.GetContributions()
-	if isLastPage := len(actual.GetNextPageToken()) == 0; len(listed) > len(expected) || (isLastPage && len(listed) < len(expected)) {
+	listed, minCount := actual.GetContributions(), len(expected)
+	if len(actual.GetNextPageToken()) > 0 {
+		minCount = min(minCount, firstAuditPageSize)
+	}
+	if len(listed) > len(expected) || len(listed) < minCount {
 		return fmt.Sprintf("lists %d contributions, but the manifests have %d", len(listed), len(expected))
 	}
 	for i, contribution := range listed {

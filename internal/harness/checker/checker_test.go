@@ -64,6 +64,10 @@ func TestEachFaultIsCaught(t *testing.T) {
 		"audit without a contribution": {nil, func(f *fixture) {
 			getLastEvent[*history.Audit](f).Response.Contributions = nil
 		}, AuditAccuracy, "lists 0 contributions, but the manifests have 1"},
+		"audit whose contributions are all on a later page": {nil, func(f *fixture) {
+			audit := getLastEvent[*history.Audit](f).Response
+			audit.Contributions, audit.NextPageToken = nil, []byte{1}
+		}, AuditAccuracy, "lists 0 contributions, but the manifests have 1"},
 		"audit with wrong earnings": {nil, func(f *fixture) {
 			getLastEvent[*history.Audit](f).Response.Mandates[0].Earned++
 		}, AuditAccuracy, "misstates the mandate"},
@@ -102,6 +106,11 @@ func TestEachFaultIsCaught(t *testing.T) {
 			write, refused := getLastEvent[*history.ConsentWrite](f), newRequest("ledger-1", revokeMs-200)
 			refuse(&refused, history.Unavailable)
 			write.Attempts = append(refused.Attempts, write.Attempts...)
+		}, WriteAvailability, "ledger-1 refused write"},
+		"revocation rejected as a grant conflict": {nil, func(f *fixture) {
+			write := &history.ConsentWrite{Request: newRequest("ledger-1", revokeMs), ID: protocol.Hash{1}, IsRevocation: true}
+			write.Attempts[0].Outcome, write.Attempts[0].Code = history.Refused, history.CodeGrantConflict
+			f.addAcknowledgement(write)
 		}, WriteAvailability, "ledger-1 refused write"},
 		"cohort left unfilled": {nil, func(f *fixture) {
 			refuse(&getLastEvent[*history.CheckIn](f).Request, history.Refused)

@@ -10,7 +10,7 @@ import (
 // timeout is not a refusal: the report bounds the time to an acknowledgement.
 func (c *checker) checkRefusals(shard *history.Shard, write *history.ConsentWrite) {
 	for _, attempt := range write.Attempts {
-		isFinal := attempt.Outcome == history.Refused && attempt.Code != history.CodeGrantConflict
+		isFinal := attempt.Outcome == history.Refused && (write.IsRevocation || attempt.Code != history.CodeGrantConflict)
 		if isFinal || (attempt.Outcome == history.Unavailable && !c.mayLackMajority(attempt.Server, widenAttempt(shard, attempt))) {
 			c.addViolation(WriteAvailability, "%s refused write %016x with code %q at %v, without a fault that explains it",
 				attempt.Server, computeFingerprint(write.ID), attempt.Code, attempt.Received.Sub(c.run.Phase.Start))

@@ -70,7 +70,7 @@ func (m *requestMeter) observeEvent(event history.Event, phaseEnd history.Time) 
 
 func (m *requestMeter) observeWrite(write *history.ConsentWrite) {
 	last := write.GetLastAttempt()
-	if write.Position == 0 && last.Code != history.CodeGrantConflict && !write.IsResend {
+	if write.Position == 0 && (write.IsRevocation || last.Code != history.CodeGrantConflict) && !write.IsResend {
 		m.UnacknowledgedWriteCount++
 	}
 	if write.IsRevocation && !write.IsResend {

@@ -3,6 +3,7 @@ package generator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -120,6 +121,9 @@ func (g *generator) checkInDevice(m *membership, pacer *client.Pacer, round uint
 	selection, err := pacer.CheckIn(ctx, simulatedDevice.device, m.study.created.ID, latest.index, g.clock.ObserveRequest(&event.Request))
 	if err == nil {
 		event.Round = selection.Round
+		if err := m.study.downloads.verifyDownload(selection.Model, selection.ParentModelHash, m.study.ParameterCount); err != nil {
+			g.failRun(fmt.Errorf("model from %s for round %d of study %d: %w", selection.Server, selection.Round, selection.Study, err))
+		}
 		p := &participation{generator: g, membership: m, simulatedDevice: simulatedDevice, selection: selection}
 		p.scheduleUpload()
 	}

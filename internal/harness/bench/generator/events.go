@@ -186,9 +186,23 @@ func (s step) sendPayload(simulatedDevice *simulatedDevice, payload protocol.Pay
 			}})
 		}
 	}))
+	relabelFalseConflict(&event.Request, payload, err)
 	event.Position, event.LinkAllowance = receipt.GetPosition(), simulatedDevice.link.ComputeAllowance(proto.Size(write)+proto.Size(receipt))
 	s.recorder.RecordEvent(&event)
 	return write, receipt, err
+}
+
+// relabelFalseConflict records a grant conflict as a refusal if it names no write after the grant's previous position.
+func relabelFalseConflict(request *history.Request, payload protocol.Payload, err error) {
+	grant, isGrant := payload.(*protocol.Grant)
+	if rejection := client.GetRejection(err); !isGrant || rejection == nil || rejection.GetCurrentPosition() > grant.PreviousPosition {
+		return
+	}
+	for i, attempt := range request.Attempts {
+		if attempt.Code == history.CodeGrantConflict {
+			request.Attempts[i].Code = "grant_conflict_without_later_write"
+		}
+	}
 }
 
 // resendWrite sends the bytes of an earlier write. It must change nothing, so

@@ -22,6 +22,7 @@ type study struct {
 	endedRound atomic.Uint64
 	// lastOpened is nil before the first round.
 	lastOpened atomic.Pointer[openedRound]
+	downloads  downloadVerifier
 }
 
 type openedRound struct {

@@ -64,7 +64,7 @@ func (p *participation) getCloseTime() time.Time {
 }
 
 func (p *participation) trainModel() error {
-	model, err := tensor.ParseModel(p.selection.Model)
+	model, err := tensor.ParseModel(tensor.DecodeDownload(p.selection.Model))
 	if err != nil {
 		return err
 	}

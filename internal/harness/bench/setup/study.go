@@ -1,7 +1,10 @@
 package setup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -174,7 +177,7 @@ func createStudy(ctx context.Context, researcher *client.Client, w *workload.Wor
 	if err != nil {
 		return nil, err
 	}
-	return researcher.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
+	request := &fedfencev1.CreateStudyRequest{
 		Name:  formatStudyName(w.Seed, study),
 		Terms: terms,
 		Config: &fedfencev1.RoundConfig{
@@ -185,5 +188,27 @@ func createStudy(ctx context.Context, researcher *client.Client, w *workload.Wor
 		},
 		Paused:       true,
 		InitialModel: model,
-	})
+	}
+	created, err := researcher.CreateStudy(ctx, request)
+	if err == nil {
+		err = checkCreatedStudy(created, request, study.ParameterCount)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return created, nil
+}
+
+// checkCreatedStudy ties the ledger's study to the workload, because the checker judges a round by the ledger's settings.
+func checkCreatedStudy(created *fedfencev1.Study, request *fedfencev1.CreateStudyRequest, parameterCount int) error {
+	const format = "cohort_size %d, duration_ms %d and parameter_count %d"
+	actual := fmt.Sprintf(format, created.GetConfig().GetCohortSize(), created.GetConfig().GetDurationMs(), created.GetParameterCount())
+	expected := fmt.Sprintf(format, request.GetConfig().GetCohortSize(), request.GetConfig().GetDurationMs(), parameterCount)
+	if actual != expected {
+		return fmt.Errorf("the ledger's study has %s, expected %s", actual, expected)
+	}
+	if !bytes.Equal(cmp.Or(created.GetPendingTerms(), created.GetTerms()).GetDocument(), request.GetTerms().GetDocument()) {
+		return errors.New("the ledger's study has a terms document that differs from the request's")
+	}
+	return nil
 }
