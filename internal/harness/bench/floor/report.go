@@ -18,7 +18,9 @@ type Report struct {
 	// PublishedUpdateCount counts the distinct valid updates that were
 	// acknowledged in the rounds that closed in the timed phase.
 	PublishedUpdateCount int `json:"published_update_count"`
-	// IncludedUpdateFraction compares them with all valid updates of those rounds
+	// SelectedFraction is the share of the check-ins that got a model, without those that the end of the run canceled.
+	SelectedFraction float64 `json:"selected_fraction"`
+	// IncludedUpdateFraction compares the published updates with all valid updates of those rounds
 	// that were scheduled at least eligibilityMargin before the close.
 	IncludedUpdateFraction    float64 `json:"included_update_fraction"`
 	ServerCPUSeconds          float64 `json:"server_cpu_seconds"`
@@ -54,17 +56,24 @@ func BuildReport(run *config.Run, h *history.History) (*Report, error) {
 		r.UpdatesPerServerCPUSecond = float64(r.PublishedUpdateCount) / r.ServerCPUSeconds
 	}
 	r.ConnectionsPerUpdate = float64(connectionCount) / float64(max(1, r.PublishedUpdateCount))
-	r.ExpectationsMet = r.PublishedUpdateCount > 0 && r.IncludedUpdateFraction >= run.Workload.Expectations.MinIncludedUpdateFraction
+	expected := run.Workload.Expectations
+	r.ExpectationsMet = r.PublishedUpdateCount > 0 && r.IncludedUpdateFraction >= expected.MinIncludedUpdateFraction &&
+		r.SelectedFraction >= expected.MinCohortFraction
 	return r, nil
 }
 
 func (r *Report) measureDevices(run *config.Run, h *history.History) error {
 	studies := run.Workload.ListStudies()
 	lags := report.NewDistribution()
-	var eligibleCount, includedCount int
+	var checkInCount, selectedCount, eligibleCount, includedCount int
 	err := h.ScanEvents(history.DeviceSection, func(_ *history.Shard, event history.Event) {
 		if request := event.(interface{ GetRequest() *history.Request }).GetRequest(); len(request.Attempts) > 0 {
 			lags.AddDuration(request.Attempts[0].Started.Sub(request.Scheduled))
+		}
+		if checkIn, ok := event.(*history.CheckIn); ok && checkIn.GetLastAttempt().Outcome != history.Canceled {
+			if checkInCount++; checkIn.GetLastAttempt().Outcome == history.Accepted {
+				selectedCount++
+			}
 		}
 		upload, ok := event.(*history.Upload)
 		if !ok || upload.Validity != history.Valid || upload.IsResend {
@@ -87,6 +96,7 @@ func (r *Report) measureDevices(run *config.Run, h *history.History) error {
 	if eligibleCount > 0 {
 		r.IncludedUpdateFraction = float64(includedCount) / float64(eligibleCount)
 	}
+	r.SelectedFraction = float64(selectedCount) / float64(max(1, checkInCount))
 	r.GeneratorLagP99Ms = lags.ComputePercentiles().P99Ms
 	return err
 }
@@ -102,10 +112,11 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	_, err := fmt.Fprintf(output, `Floor (no consent), %s connections, scale %v
 Updates per server CPU second  %.0f
 Updates                        %d (%.2f%% of eligible)
+Selected                       %.2f%% of check-ins
 Server CPU                     %.1f s
 Peak server RSS                %d MiB
 Generator lag p99              %.1f ms
 `, r.ConnectionMode, r.Scale, r.UpdatesPerServerCPUSecond, r.PublishedUpdateCount, 100*r.IncludedUpdateFraction,
-		r.ServerCPUSeconds, r.PeakServerRSSBytes>>20, r.GeneratorLagP99Ms)
+		100*r.SelectedFraction, r.ServerCPUSeconds, r.PeakServerRSSBytes>>20, r.GeneratorLagP99Ms)
 	return err
 }
