@@ -51,7 +51,7 @@ allowance, not a limit: several such studies, or tens of thousands of connection
 | --- | --- | --- |
 | Before | 80 updates a second | 78 |
 | After | 80 updates a second | **143 / 142 / 138, which misses 160** |
-| After | 200 updates a second (`--scale 2.5`) | 200 / 204 |
+| After | 200 updates a second (`--scale 2.5`) | 200 / 204 / 209 |
 
 The two loads differ by 3.6 ms per further update, which is 280 per CPU second. The other 33 s of a run do not depend on the load: the nearly idle
 replicas take 13 to 15 s, and the aggregators' scheduler and runtime monitor about 8 s. By interpolation, 160 needs about 100 updates a second.

@@ -178,3 +178,18 @@ func TestArchivedTilesAgreeWithTheManifests(t *testing.T) {
 		require.Equal(t, expected[index], actual)
 	}
 }
+
+func TestNewLedgerReadsTheSegmentsOfADamagedOne(t *testing.T) {
+	m := newAgedMachine(t)
+	m.upgradeLedger(t)
+	m.waitForSegments(t)
+	state, err := m.ledger.CreateCheckpoint(t.Context(), "checkpoint")
+	require.NoError(t, err)
+	expected := describeHistory(t, m.ledger, state.Position)
+	require.NoError(t, m.ledger.Close())
+	require.NoError(t, m.fileSystem.Rename("state", "damaged"))
+	require.NoError(t, MoveSegments(m.fileSystem, "damaged", "state"))
+	m.openLedger(t)
+	require.NoError(t, m.ledger.RestoreCheckpoint("checkpoint", state.AppliedIndex))
+	require.Equal(t, expected, describeHistory(t, m.ledger, state.Position))
+}
