@@ -62,7 +62,7 @@ parameter, and is the same from every aggregator.
   has a hand-written client. The recorded runs have 1.5 and 1.6 times etcd's rate, and 1.35 times its writes per server CPU second.
   The ledger's 20,000 to 23,000 writes a second are below the 26,471 of etcd without TLS on an idle machine.
   The comparison needs spare cores for the writers.
-- **No test on real processes checks the minimum of invariant 10 for a workload**, and the demo does not either. Both did at `116244a`.
+- **No benchmark that CI runs checks the minimum of invariant 10**, and the demo does not either. Both did at `116244a`.
   The minimum depends on the machine's speed, so tests check it on a simulated clock. Every file in `workloads/` checks it.
 
 ## Found in order
