@@ -16,6 +16,20 @@ import (
 // attempts at failed replicas. The documents promise no figure.
 const maxWriteDelay = 10 * time.Second
 
+// recordDelay keeps the longest delay of the run, and attributes each long one to the latest fault.
+func (c *checker) recordDelay(call trace.Call, delay time.Duration) {
+	keys := []string{"max-write-delay-ms"}
+	for _, fault := range slices.Backward(c.Faults) {
+		if delay > maxWriteDelay/4 && fault.Begin < call.Reply {
+			keys = append(keys, "max-write-delay-ms/"+fault.Name)
+			break
+		}
+	}
+	for _, key := range keys {
+		c.report.Counts[key] = max(c.report.Counts[key], int(delay.Milliseconds()))
+	}
+}
+
 func (c *checker) checkAvailability() {
 	c.expectCondition("recovery/incidents", true, "")
 	for _, incident := range c.Incidents {
@@ -35,7 +49,7 @@ func (c *checker) checkAvailability() {
 		isBounded := c.HasFaultSchedule && write.Operation != "WriteBatch"
 		c.expectCondition("P4/write-completes", write.Outcome != trace.Unknown && (!isBounded || delay <= maxWriteDelay), "write took %v with a majority available: %+v", delay, write.Call)
 		if write.Operation != "WriteBatch" {
-			c.report.Counts["max-write-delay-ms"] = max(c.report.Counts["max-write-delay-ms"], int(delay.Milliseconds()))
+			c.recordDelay(write.Call, delay)
 		}
 	}
 	firstSends := c.getFirstSends()
