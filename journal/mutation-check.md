@@ -48,3 +48,126 @@ Without an edit, both commands pass. Each edit was run once, and each makes test
   publication attempts, and the other two wait for a hold that never comes.
 - **One test hid the others.** In the first run without the freshness bound, a scenario dereferenced a missing refusal, and
   the panic ended its package. It now fails an assertion, and the table has the second run.
+
+## The mechanisms of cluster version 2
+
+90 more mechanisms were removed in turn with `go test -overlay`, at commits from `d3f594c` to `df7ea18`. Each edit makes one condition constant, or deletes
+one statement. The nearest package's tests ran first, and if they passed, the related acceptance tests. The tables name one test that failed.
+Without an edit, those packages pass. A "rule" is one of [the promise check](promise-check.md), whose short run without faults was tried for 13 of the edits.
+
+- **Four mechanisms had no test that failed:** the owner of a query, queries without signed terms, the position in a device revocation, and a leader's repeated rejection. Each has one now.
+- **One mechanism was missing:** the whole weight of an omitted update above the cap.
+- **No test of the coordinator needs the noise.** The promise check's test does.
+- The promise check's short run missed the query's owner, which it draws about once in 8 s.
+- Not removed: the limits on load and memory, `member safe-to-stop`, and the mechanisms of the portal and the Python client.
+
+| Replicas | Fails without it |
+| --- | --- |
+| No change lowers the quorum below a majority | `TestCopiedReplicaBesideLearnerDoesNotLowerQuorum` |
+| A gateway is never promoted | `TestGatewaysServeAndNeverVote` |
+| A learner needs the head models to vote | `TestDamagedReplicaRejoinsUnderNewRaftID` |
+| Voters get the entries that only a learner has | `TestLearnerSuppliesEntriesThatTheVotersLack`, by its timeout |
+| An empty voter keeps its ID only beside a complete log | `TestEmptyMajorityNeverStartsNewHistory` |
+| Halt at another Merkle root | `TestReplicaWithDifferentRecordsHaltsAndRejoins` |
+| The cluster version waits for every member | `TestClusterVersionRisesOnceEveryMemberSupportsIt` |
+| An older build cannot join | `TestClusterVersionRisesOnceEveryMemberSupportsIt` |
+| A command needs its cluster version | `TestClosureNeedsClusterVersion2AndRejectsOnlyGrants` |
+| Halt at an unknown field | `TestUnknownCommandOrVersionHaltsAndChangesNothing` |
+| A leader repeats a rejection | `TestLeaderRepeatsARejectionThatItsSenderHasNotSettled` (new) |
+| A grant's rejection is final | `TestNoHistoryExceedsASignedBudget` |
+| A study call's rejection is final | `TestRejectedReviewStaysRejected` |
+
+| Terms, review and privacy | Fails without it |
+| --- | --- |
+| A grant signs the current terms | `TestNoHistoryExceedsASignedBudget` |
+| Format 1 ends with the first new signatures | `TestUpgradedLedgerAgreesWithNaiveReplay` |
+| A wider amendment needs new signatures | `TestNoHistoryExceedsASignedBudget` |
+| A narrowing revives no mandate | `TestNoHistoryExceedsASignedBudget` |
+| An approval names the pending terms | `TestRejectedReviewStaysRejected` |
+| A suspension aborts the open round | `TestNoHistoryExceedsASignedBudget` |
+| No amendment adds or removes privacy | `TestEachRejectionOfSignedTermsNamesItsCause` |
+| Private weights are 1 | `TestAmendedConfigNeedsItsReviewAndSparesTheOpenRound` |
+| `Publish` checks the privacy budget | `TestFenceChecksTheBudgetOfAMandateThatWasNotRetired` |
+| A regrant keeps `spent` | `TestRollbacksKeepTotalsThroughArchivalRestartAndReplay` |
+| `Publish` declares the round's charge | `TestEachRejectionOfSignedTermsNamesItsCause` |
+| The coordinator adds noise | rule `P6/noise-scale` |
+| The device refuses wider terms | `TestDeviceReadsNothingUnderTermsWiderThanTheSignedOnes` |
+| The device refuses another charge | `TestDeviceReadsNothingUnderTermsWiderThanTheSignedOnes` |
+| The device counts its budget | `TestOnlyPublishedUploadsSpendTheBudget` |
+| That count survives a restore | `TestSpentBudgetSurvivesARestartAndARestore` |
+| Eligibility is evaluated once | `TestEligibilityPrecedesTheCheckInAndIsEvaluatedOncePerGrant` |
+
+| Study management | Fails without it |
+| --- | --- |
+| An approval names the pending configuration | `TestAmendedConfigNeedsItsReviewAndSparesTheOpenRound`; rule `review/approves-pending-config` |
+| An open round keeps its configuration | `TestAmendedConfigNeedsItsReviewAndSparesTheOpenRound`; rule `P6/bit-exact` |
+| A round opens only if it can be paid | `TestNoRoundOpensThatTheBudgetCannotPay`; rule `compensation/round-is-payable` |
+| `Publish` checks the compensation budget | `TestNoRoundOpensThatTheBudgetCannotPay` |
+| `Publish` checks exclusions | `TestExclusionFencesTheOpenRoundAndEveryLaterGrant` |
+| Exclusions survive a restart | `TestExclusionFencesTheOpenRoundAndEveryLaterGrant` |
+| Only the owner excludes | `TestRollbackAbortsTheOpenRoundAndExtendsTheChain` |
+| A rollback aborts the open round | `TestRollbackAbortsTheOpenRoundAndExtendsTheChain`; rule `linearizable/rounds` |
+| A rollback stores `spent` | `TestRollbacksKeepTotalsThroughArchivalRestartAndReplay` |
+| No rollback during a suspension | `TestRollbackAbortsTheOpenRoundAndExtendsTheChain` |
+| `Publish` names the round's query | `TestQueryTakesExactlyTheNextRound` |
+| Only the owner queries | `TestQueryNeedsTheOwnerAndSignedTerms` (new) |
+| No query without signed terms | `TestQueryNeedsTheOwnerAndSignedTerms` (new) |
+
+| Sums and cohorts | Fails without it |
+| --- | --- |
+| `Publish` declares its scale | `TestEachRejectionOfSignedTermsNamesItsCause` |
+| Weights are capped | `TestChooseWeightCap` |
+| A full sum loses an omitted update's whole weight | `TestRandomFaultsWithSkewedWeights` (new) |
+| A difference has the capped weight | `TestRandomFaultsWithSkewedWeights` (new) |
+| A new cap after a rejected attempt discards earlier sums | `TestRandomFaultsWithSkewedWeights` (new) |
+| Outlying statistics are left out | `TestOutlierIsBothUnusualAndInfluential` |
+| Revoked updates do not decide the outliers | `TestExcludedUpdatesDoNotDecideTheOutliers` |
+| At most 101% of a cohort | `TestManifestNeverExceedsTheCohortByMoreThanOnePercent` |
+| A returned block of quota is void | `TestBlockThatArrivesAfterItsReturnIsVoid` |
+| No selection before the appointment | `TestNothingAdvancesAnAppointment`; rule `appointments/not-early` |
+| Aggregators exchange bookings | `TestAggregatorLearnsTheLimitsBeforeItsFirstSelection`; rule `appointments/not-early` |
+| An appointment's proof has a MAC | `TestProofRestoresOnlyItsOwnAppointment` |
+| A proof names its patient | `TestProofRestoresOnlyItsOwnAppointment` |
+
+| Keys, credentials and nodes | Fails without it |
+| --- | --- |
+| A rotation ends recovery codes | `TestInvitationForLostPhoneDisablesKeysAndEarlierCodesAtOnce`; rule `keys/authorized-signer` |
+| A replaced key reads no audit | `TestAuditIsRefusedIfKeyIsRotatedAfterAuthorization` |
+| A device revocation needs a named device | `TestLinkedDeviceEndsOnlyMandatesThatNameIt`; rule `keys/device-revocation` |
+| It ends only the grant that it names | `TestDeviceRevocationOfASupersededGrantEndsNoLaterMandate` (new); rule `keys/device-revocation` |
+| A closed account grants nothing | `TestClosureNeedsClusterVersion2AndRejectsOnlyGrants`; rule `closure/no-grant` |
+| Closures survive a restart | `TestClosedAccountGrantsNothingAndKeepsItsHistory` |
+| No round without the owner's credential | `TestRevocationByNameCoversUnknownCertificates` |
+| Apply checks the credential | `TestRevocationByNameCoversUnknownCertificates` |
+| A revocation ends open streams | `TestRevokedCredentialIsRefusedOnOpenConnectionsAndAfterARestart`, by its timeout |
+| `GetModel` needs a majority | `TestReplicaWithoutAMajorityServesNoModelToAClient` |
+| No record of a revoked node | `TestRevokedNodeNeitherCoordinatesNorGetsALaterSecret` |
+| No secret for a revoked node | `TestRevokedNodeNeitherCoordinatesNorGetsALaterSecret` |
+| A rotation needs the authority's signature | `TestOperatorCredentialAloneRotatesNothing` |
+| Nodes refuse a revoked peer | `TestRevokedNodeIsRefusedInBothDirectionsAndAfterARestart` |
+| No resumption with a certificate | `TestTicketKeyAloneGivesNoRole` |
+| Clients refuse a revoked node | `TestClientRefusesARevokedNodeUnderAnyNameAndAfterARestart` |
+| Clients verify a node's revocation | `TestClientRefusesARevokedNodeUnderAnyNameAndAfterARestart` |
+| A staff read is logged before its response | `TestAccessLogNamesEachReaderAcrossNodes` |
+| It is refused if that fails | `TestFailingAccessLogRefusesStaffButNotPatients` |
+| Operators get no patient IDs | `TestAccessLogNamesEachReaderAcrossNodes`; rule `access-log/operator-gets-no-patient` |
+
+| History | Fails without it |
+| --- | --- |
+| Segment reads are verified | `TestEveryCorruptionIsDetectedAndRepaired` |
+| A local segment is deleted only after its upload | `TestLocalCopyIsDeletedOnlyAfterVerification` |
+| Model files are deleted only after a flush | `TestArchivingLosesNoModelInACrashAtAnyWrite` |
+| The same, after reading the segment | `TestFilesOutliveAReferenceToAMissingSegment` |
+| A derived model's hash is checked | `TestDerivationIsRefusedUnlessItDefinesACandidate` |
+| A derivation stays until its model is stored | `TestPublishedDerivationSurvivesACrashAndLeavesOnlyItsModel` |
+| A rollback's repair fetches its source | `TestRollbackToAnEvictedSegmentAsksForThatSegment` |
+
+| `verify` | Fails without it |
+| --- | --- |
+| Unsigned terms | `TestReplayNamesViolationsOfTermsReviewAndBudgets` |
+| Exceeded privacy budget | `TestReplayNamesViolationsOfTermsReviewAndBudgets` |
+| Excluded patient | `TestReplayNamesViolationsOfConfigRollbackAndExclusion` |
+| Unauthorized signer | `TestReplayAcceptsOnlyAuthorizedKeysAndGrantedDevices` |
+| Rollback to another model | `TestReplayNamesViolationsOfConfigRollbackAndExclusion` |
+| Retired checkpoint key | `TestReceiptsVerifyAcrossRotationsWithEitherClusterFile` |
+| Uncertified checkpoint key | `TestOnlyTheClustersAuthorityCertifiesALaterKey` |

@@ -1,11 +1,13 @@
 # Independent check of the promises
 
-`promisecheck/` was written from the documentation by a model that wrote none of the servers and did
+`test/promisecheck` was written from the documentation by a model that wrote none of the servers and did
 not read `internal/checker`. Its rules for terms, privacy and traffic are by another model, which wrote none of the product but [reviewed parts](independent-reviews.md).
-It imports only `client`, `protocol`, `api`, and `internal/freeport` for its ports.
+A third, which also wrote none of it, added study management, keys, nodes, segments and the upgrade, and [tightened three rules](fault-test-review.md).
+Its clients and rules import only `client`, `protocol` and `api`. Its faults use `internal/localcluster`.
 
-    go run ./promisecheck local --seeds 1,2 --ledgers 3,5     # about 5 minutes a run
-    go run ./promisecheck remote CLUSTER --duration 4m        # another program injects the faults
+    go run ./test/promisecheck local --seeds 1,2 --ledgers 3,5     # about 10 minutes a run
+    go run ./test/promisecheck local --upgrade-from RELEASED_BINARY
+    go run ./test/promisecheck remote CLUSTER --duration 6m        # another program injects the faults
 
 ## Method
 
@@ -13,13 +15,17 @@ It imports only `client`, `protocol`, `api`, and `internal/freeport` for its por
 revoke, race their own writes, replay, forge, rotate keys and audit. Another 100 write in batches.
 1,000 devices poll, ignore consent and upload seeded updates: valid, repeated, conflicting, and with 14 kinds
 of defect. Five studies use FedAvg and FedAdam. One is amended, reverted and paused. One has ten patients for each member of its cohort.
-One is private, with budgets that keep running out; it is amended and suspended, and its owner is revoked by name. Readers poll every replica.
+One is private, with budgets that keep running out; it is amended and suspended, and its owner is revoked by name. Readers poll every replica and the gateway.
+
+Patients also create recovery codes and sign with them, revoke as devices, sign with unauthorized keys, and have their keys disabled and their accounts closed.
+A sixth study has skewed weights, and cycles through a query, rejected and approved configurations, an exhausted compensation budget, an exclusion and a rollback.
+The private study gets queries, exclusions and rollbacks too. A seventh has an adaptive clip norm and rounds of 200 ms, so that its history, and the sources of its rollbacks, reach segments.
 
 **Verdict.** The checker replays the final log through its own model, and compares every recorded reply
 with that model. A reply that reveals a position is a lower bound for every call sent later. The log
 orders all writes, so that test replaces a linearizability search. All calls share one clock.
 
-**Faults.** A run injects each of 35 kinds once, in seeded order, for 1 to 12 s:
+**Faults.** A run injects each of 48 kinds once, in seeded order, for 1 to 12 s:
 
 | Kind | Faults |
 | --- | --- |
@@ -29,6 +35,10 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | Clock | A minority and an aggregator 1 h ahead or behind, with elections forced until one of them leads (at most four). |
 | During a recovery | While a wiped replica rejoins: the leader is killed; it is wiped again; another restarts from a copy and the leader is isolated. Every disk is wiped in turn, as soon as `member safe-to-stop` allows. |
 | Overlap | 50 random kills, pauses and partitions without waiting for recovery, with and without lost disks. |
+| Gateway, segments | The gateway is killed, paused, isolated, wiped or rolled back. Every segment of a replica is corrupted. |
+| Peak traffic | At 8 times the rate of writes and 3 times that of check-ins: the leader and an aggregator are killed; a minority with the leader is wiped. |
+| Secrets | Both are rotated while a minority and an aggregator are down. Last of all, an aggregator, the gateway and the leader are revoked and left running, and then all other nodes are killed. |
+| Upgrade, on request | 116244a serves two studies with grants of format 1. A partition, wipe, kill or pause follows each node's upgrade, and all nodes are killed as the cluster version rises. Those studies then continue through all other faults, without a gateway. |
 
 ## Promises
 
@@ -54,13 +64,28 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | Audits show spending, amendments and coverage | `audit/spent`, `amendments`, `mandates` | Every audit. |
 | No grant, round or version before approval or during a suspension | `review/*`, `rounds/end`, `access/role` | Replay. Researchers try to review, and patients to read an unapproved study. |
 | Revocation by name reaches unknown certificates, and stops the owner's rounds | `credentials/*` | Reads at every replica after the acknowledgement. Replay. |
-| Replies name appointments; polling and regrants gain nothing; at most 101% of a cohort | `appointments/*` | No early selection, unless the previous one was within 6 s before to 2 s after a fault of aggregators. At most 1.2 times the turns in all. Every manifest. |
+| Replies name appointments; polling and regrants gain nothing; at most 101% of a cohort | `appointments/*` | No early selection, but one per patient after a restart of all aggregators, and three after a partition between them. At most 1.2 times the turns in all. Every manifest. |
 | `member safe-to-stop` | `operations/safe-to-stop` | It refuses a stop that leaves no majority. After those that it allows, P1 and P6 hold. |
 | Only covering mandates and valid uploads are admitted | `device/admission`, `invalid-refused` | Every check-in and upload. |
 | Ledger time is nondecreasing and within 250 ms | `time/*` | Against the recorder's clock. |
 | Receipts verify offline and name the last version | `receipt/*` | Signatures, inclusion proof and content, for revocations. |
-| Roles; no patient ID in logs | `access/role`, `recovery/incidents` | Eight kinds of forbidden call; a search of the logs. |
+| Roles; no patient ID in logs | `access/role`, `recovery/incidents` | 13 kinds of forbidden call; a search of the logs. |
 | Recovery needs no command | `recovery/incidents` | All replicas vote within 60 s of each fault, no node exits by itself, and every study publishes again. |
+| A configuration takes effect only as reviewed, and never in an open round | `review/approves-pending-config`, `device/configuration`, `P3/version-matches-log`, `P6/bit-exact` | Assignments, versions and sums use the configuration at the open position. Reviewers try to approve a replaced one. |
+| A study pays at most its budget, and every round that it opens | `compensation/*` | Replay, with the checker's own totals. |
+| A rollback extends the chain, aborts the open round, and neither pays, charges nor refunds | `rollback/extends-chain`, `review/no-rollback`, `linearizable/rounds`, `audit/*` | Replay. The next version is recomputed from the source's model and optimizer state. |
+| No version after an exclusion includes the patient, under any grant or key | `exclusion/fence`, `audit/exclusion`, `P4/fresh-view` | Every manifest, audit and admission. |
+| An acknowledged rollback, exclusion or query is in the log once | `commands/*` | By position. |
+| A query is fenced, paid and charged, keeps the tensors, and has its manifest's sum | `queries/*`, `P6/noise-scale`, and all rules on versions | Exact to rounding without privacy, and otherwise with the noise of its charge. |
+| Weights are capped by the manifest alone | `P6/bit-exact` | The checker computes the cap. |
+| Only the patient key and its authorized keys sign, until a rotation or a disabled key | `keys/authorized-signer`, `consent/authentic`, `audit/authorized-keys`, `access/role` | Replay. Ended keys try to write and to read. |
+| A device ends only the mandate that names it | `keys/device-revocation`, `P4/refusal-is-justified` | Replay, with outdated positions and other keys. |
+| A closed account grants nothing, and keeps its audit | `closure/no-grant`, `audit/closure`, `audit/served` | Closures race with grants. |
+| A revoked node writes and serves nothing; no mandate ends; a node that was down adopts the secret | `nodes/*`, `receipt/verifies`, the rules on isolated nodes | Replay. Each receipt has the key of its tree size. Most calls to such a node end in the client library. |
+| A gateway answers as a voter does, and counts toward no majority | All rules on writes and reads | A third of patients' calls start there. It is on the minority's side of a partition. |
+| Segments are verified, repaired and kept by `safe-to-stop` | `segments/all-copies`, `P3/*`, `P6/*`, `P1/replicas-agree` | Old models, manifests and audits are read throughout, and from every replica at the end. |
+| Staff read nothing without an entry, which survives a crash and reveals no membership | `access-log/*` | Each model, manifest, export and audit that the auditor got since the node's last disk loss. |
+| An upgrade loses nothing, and earlier studies and grants continue | All | One trace across both releases. |
 
 **Not checked here.** [Guarantees](../docs/guarantees.md) names the product's own tests for the fault cases.
 
@@ -70,9 +95,11 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | Timing | The 1 s bound on a hold, the 500 ms election, abort timing, the thresholds of a leadership transfer, a coordinator's failover in about a second, and all load and speed targets. |
 | Single attempts | That a replica with a majority never answers a consent write with `unavailable`, and that no call fails in a rolling restart. The clients retry, and only a write's final outcome and total delay are checked. |
 | Overload | Per-patient fairness; size and connection limits; the 0.5 s limit on the wait of `GetAudit` and `GetReceipt` for a core; that these two take at most an eighth of a client's pooled connections; that single writes do not queue behind audits or batches. |
-| Devices | That a valid check-in or upload is accepted, with a token or ticket of any aggregator (only later versions are required); that cohorts fill; capacity; refusal codes and retry times; TLS session resumption. |
+| Devices | That a valid check-in or upload is accepted, with a token or ticket of any aggregator (only later versions are required); that cohorts fill (`TestEveryCohortFillsInTheFirstHalfOfItsRound`); capacity; refusal codes and retry times; TLS session resumption. |
 | Aggregators | That one keeps the first of two conflicting updates (either is accepted); that an accepted update is left out only if its mandate ends or its aggregator fails, and that a drain loses none (such updates are only counted); the memory budget, and encryption of retained updates. |
-| Studies | A round's counts and abort reason; `version_limit`; that closing is permanent; that only the owner reads or changes a study; a resent `request_id` of a researcher; the abort of a round whose result is not finite. |
+| Studies | A round's counts and abort reason; `version_limit`; that closing is permanent; that only the owner reads or amends a study; the abort of a round whose result is not finite. |
+| Models | Statistic tensors and their outliers (`TestOneDeviceCannotCorruptTheStatisticsOfAModel`); compact payloads; derivations (`TestPublishedDerivationSurvivesACrashAndLeavesOnlyItsModel`); clipping indicators; persistent results; that statistics equal pooled ones (`TestStudyWithoutASampleRunsFromStatisticsToEvaluation`). |
+| History | The object store (`TestStalledObjectStoreDelaysNoWriteAndLosesNothing`). Segments of records need an hour, or the altered build below. |
 | Privacy | That errors and metrics reveal no membership; that an unknown patient and a wrong signature get the same answer; that the device libraries stop and expose only mandated fields. |
 | Proofs | Receipts of grants, of a registrar's writes and of versions; that a checkpoint extends an earlier one; an audit's windows after the first; the 5-minute limit on a signed audit request; the refusal of an audit or receipt whose key is rotated while it waits. |
 | Operations | Member changes by an operator; backups, and that a restore suspends every mandate; renewal, expiry and revocation by serial number of credentials; refusal of unknown format versions; metrics, health checks and alerts. |

@@ -115,7 +115,9 @@ func (o localOptions) recordRun(ctx context.Context, t *trace.Trace, directory s
 	}
 	defer cluster.KillNodesAndCheckLogs()
 	t.HasFaultSchedule = true
-	return workload.ApplyLoad(ctx, t, load, func(setPeak func(bool)) error { return cluster.InjectFaults(ctx, seed, o.passCount, o.filter, setPeak) })
+	return workload.ApplyLoad(ctx, t, load, func(setPeak func(bool)) error {
+		return cluster.InjectFaults(ctx, seed, o.passCount, o.filter, setPeak)
+	})
 }
 
 func (o *options) newRemoteCommand() *cobra.Command {

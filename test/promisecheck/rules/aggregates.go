@@ -101,7 +101,8 @@ func (c *checker) checkExactModel(s *study, version *v1.Version, choices [][]tra
 	c.expectCondition("P6/bit-exact", parent != nil && matchesAnyChoice(choices, nil, func(uploads []trace.Upload) bool {
 		model, totalWeight := computeModel(s, s.getRoundConfig(version.GetRound()), parent, uploads)
 		return totalWeight == version.GetTotalWeight() && sha256.Sum256(model) == protocol.Hash(version.GetModelHash())
-	}), "study %d version %d is not the aggregate of its manifest's updates (parent model of %d bytes)", s.GetId(), version.GetNumber(), len(parent))
+	}), "study %d version %d is not the aggregate of its manifest's updates (parent model of %d bytes)",
+		s.GetId(), version.GetNumber(), len(parent))
 }
 
 // selectFirstChoices suits a private version: which of two conflicting updates was kept changes the variance by less than 0.1%.

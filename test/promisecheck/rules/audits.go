@@ -67,7 +67,8 @@ func (c *checker) checkAuditMandates(audit trace.Audit, p *patient, windowEnd ui
 		actual := listed[m.record.GetPosition()]
 		expected := &v1.AuditMandate{
 			Mandate: m.reference, StudyName: c.studies[m.Study].GetName(), ExpiryMs: m.ExpiryMs, State: v1.MandateState_MANDATE_STATE_ACTIVE,
-			Scope: convertScope(m.Scope), TermsHash: getTermsHash(m.Grant), TermsVersion: c.studies[m.Study].getReviewState(m.record.GetPosition()).message.GetVersion(),
+			Scope: convertScope(m.Scope), TermsHash: getTermsHash(m.Grant),
+			TermsVersion:  c.studies[m.Study].getReviewState(m.record.GetPosition()).message.GetVersion(),
 			GrantPosition: m.record.GetPosition(), GrantTimeMs: m.record.GetTimeMs(),
 		}
 		for _, key := range m.DeviceKeys {

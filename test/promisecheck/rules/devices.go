@@ -45,7 +45,8 @@ func (c *checker) checkDevices() {
 // checkAssignedConfig requires the round's query, or else the configuration with which the round opened.
 func (c *checker) checkAssignedConfig(checkIn trace.CheckIn, round *v1.Round, config *v1.RoundConfig) {
 	task, query := checkIn.Task, round.GetQuery()
-	isEqual := task.ClipNorm == config.GetClipNorm() && task.MaxWeight == config.GetMaxWeight() && task.LearningRate == config.GetDeviceLearningRate()
+	isEqual := task.ClipNorm == config.GetClipNorm() && task.MaxWeight == config.GetMaxWeight() &&
+		task.LearningRate == config.GetDeviceLearningRate()
 	if query != nil {
 		isEqual = task.ParameterCount == query.GetValueCount() && bytes.Equal(task.QueryDefinition, query.GetDefinition()) && task.MaxWeight == 1
 	}

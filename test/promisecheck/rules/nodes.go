@@ -53,7 +53,8 @@ func (c *checker) checkReplicas() {
 	for _, replica := range c.Replicas {
 		status := replica.Status
 		c.report.Counts["segments"] = max(c.report.Counts["segments"], int(status.GetSegmentCount()))
-		c.expectCondition("segments/all-copies", status != nil && !status.GetModelsMissing() && status.GetLocalSegmentCount() == status.GetSegmentCount(),
+		c.expectCondition("segments/all-copies",
+			status != nil && !status.GetModelsMissing() && status.GetLocalSegmentCount() == status.GetSegmentCount(),
 			"%s lacks models or segments after the last fault: %v", replica.Name, status)
 		if rotation := getElement(c.ledgerRotations, uint64(len(c.ledgerRotations))-1).GetCommand().GetRotateSecret(); rotation != nil {
 			c.expectCondition("nodes/secret-is-adopted", status.GetSecretGeneration() == rotation.GetGeneration(),

@@ -90,7 +90,8 @@ func (c *checker) applyGrant(record *v1.Record, p *patient, grant *protocol.Gran
 	s, previous := c.studies[grant.Study], p.getPreviousPosition(grant.Study, record.GetPosition())
 	c.expectCondition("consent/grant-precondition", grant.PreviousPosition == previous,
 		"grant at position %d names position %d, expected %d", record.GetPosition(), grant.PreviousPosition, previous)
-	c.expectCondition("closure/no-grant", p.closure == nil, "position %d is a grant after the closure at %d", record.GetPosition(), p.closure.GetPosition())
+	c.expectCondition("closure/no-grant", p.closure == nil,
+		"position %d is a grant after the closure at %d", record.GetPosition(), p.closure.GetPosition())
 	state := s.getReviewState(notEnded)
 	c.expectCondition("review/no-grant", state.isRunning(), "position %d is a grant for a study that is suspended or not approved", record.GetPosition())
 	c.expectCondition("P7/grant-signs-current-terms", bytes.Equal(getTermsHash(grant), state.message.GetHash()),
@@ -251,7 +252,8 @@ func (c *checker) publishVersion(record *v1.Record, s *study) {
 		if c.expectCondition("P2/fence", m != nil && m.coversRound(round, position, record.GetTimeMs()),
 			"study %d version %d at position %d includes mandate %d, which does not cover the round: %+v", s.GetId(), version.GetNumber(), position, index, m) {
 			m.contributions = append(m.contributions, &v1.Contribution{
-				Mandate: m.reference, Version: version.GetNumber(), PinnedPosition: position, PublishTimeMs: record.GetTimeMs(), QueryKind: version.GetQueryKind(),
+				Mandate: m.reference, Version: version.GetNumber(), PinnedPosition: position, PublishTimeMs: record.GetTimeMs(),
+				QueryKind:    version.GetQueryKind(),
 				Compensation: round.GetTerms().GetScope().GetCompensation(), Currency: round.GetTerms().GetScope().GetCurrency(), Charge: version.GetCharge(),
 			})
 			c.checkContribution(s, m, round, version)

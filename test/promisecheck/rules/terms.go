@@ -136,7 +136,8 @@ func (c *checker) checkContribution(s *study, m *mandate, round *v1.Round, versi
 		"position %d includes the grant at %d, but the approval at %d needed new signatures", position, granted, round.GetTerms().GetConsentPosition())
 	c.expectCondition("P7/no-revival", round.GetOpenPosition() < m.uncoveredPosition, "position %d includes the grant at %d, which stopped covering at %d", position, granted, m.uncoveredPosition)
 	exclusion := m.patient.getExclusion(m.Study, position)
-	c.expectCondition("exclusion/fence", exclusion == nil, "position %d includes the grant at %d after the exclusion %v", position, granted, exclusion)
+	c.expectCondition("exclusion/fence", exclusion == nil,
+		"position %d includes the grant at %d after the exclusion %v", position, granted, exclusion)
 	if version.GetCharge() > 0 {
 		m.patient.chargedVersions = append(m.patient.chargedVersions, version)
 		spent, budget := m.patient.getSpent(m.Study, position), min(s.getReviewState(granted).terms.Privacy.Budget, round.GetTerms().GetPrivacy().GetBudget())
@@ -165,7 +166,8 @@ func (c *checker) checkAuditStudies(audit trace.Audit, p *patient, windowEnd uin
 		c.expectCondition("audit/spent", actual.GetSpent() == p.getSpent(id, position),
 			"%+v at position %d has spent %d in study %d, expected %d", audit.Call, position, actual.GetSpent(), id, p.getSpent(id, position))
 		c.expectCondition("audit/exclusion", proto.Equal(actual.GetExclusion(), p.getExclusion(id, position)),
-			"%+v at position %d has the exclusion %v in study %d, expected %v", audit.Call, position, actual.GetExclusion(), id, p.getExclusion(id, position))
+			"%+v at position %d has the exclusion %v in study %d, expected %v",
+			audit.Call, position, actual.GetExclusion(), id, p.getExclusion(id, position))
 		var expected [][]byte
 		signedPosition := s.getReviewState(first.record.GetPosition()).message.GetApprovalPosition()
 		for _, state := range s.reviews {

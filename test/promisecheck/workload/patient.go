@@ -202,8 +202,10 @@ func (p *patient) recordWrite(event trace.Write) {
 	p.positions[study] = max(p.positions[study], event.Receipt.GetPosition(), event.Rejection.GetCurrentPosition())
 }
 
+type registrarCall func(context.Context, protocol.PatientID, ...client.CallOption) (*v1.Receipt, error)
+
 // callRegistrar reports whether call, which ends all mandates, succeeded.
-func (p *patient) callRegistrar(ctx context.Context, call func(context.Context, protocol.PatientID, ...client.CallOption) (*v1.Receipt, error)) bool {
+func (p *patient) callRegistrar(ctx context.Context, call registrarCall) bool {
 	var event trace.Write
 	event.Call = p.recordCall(func(observe client.CallOption) (err error) {
 		event.Receipt, err = call(ctx, p.id, observe)
@@ -253,7 +255,8 @@ func (p *patient) readAudit(ctx context.Context, sender *client.Patient, pageCou
 		return err
 	})
 	for audit := event.Response; pageCount > 1 && len(audit.GetNextPageToken()) > 0; pageCount-- {
-		if page, err := sender.GetAuditPage(ctx, pageSize, audit.GetNextPageToken()); err == nil && len(page.GetMandates())+len(page.GetRevocations()) == 0 {
+		page, err := sender.GetAuditPage(ctx, pageSize, audit.GetNextPageToken())
+		if err == nil && len(page.GetMandates())+len(page.GetRevocations()) == 0 {
 			audit.Contributions, audit.NextPageToken = append(audit.Contributions, page.GetContributions()...), page.GetNextPageToken()
 		}
 	}

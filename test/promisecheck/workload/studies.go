@@ -81,14 +81,18 @@ func (r *run) createStudies(ctx context.Context) error {
 		parameterCount int
 		config         *v1.RoundConfig
 	}{
-		{new(uint32), 37, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 5, ClipNorm: 0.3, MaxWeight: 65535, FedAdam: fedAdam}},
+		{new(uint32), 37, &v1.RoundConfig{
+			DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 5, ClipNorm: 0.3, MaxWeight: 65535, FedAdam: fedAdam,
+		}},
 		{new(uint32), 4099, &v1.RoundConfig{DurationMs: 4000, CohortSize: cohortSize, ClipNorm: 1, MaxWeight: 1}},
 		{&r.amendedStudy, 515, &v1.RoundConfig{DurationMs: 1500, CohortSize: cohortSize / 10, MinContributorCount: 3, ClipNorm: 7.7, MaxWeight: 100}},
 		{&r.privateStudy, 1031, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 3, ClipNorm: 1}},
 		// Most patients of this study must wait for their appointments.
 		{new(uint32), 13, &v1.RoundConfig{DurationMs: 2000, CohortSize: cohortSize / 40, MinContributorCount: 2, ClipNorm: 1}},
 		{&r.managedStudy, 67, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 3, ClipNorm: 1, FedAdam: fedAdam}},
-		{&r.archivedStudy, 5, &v1.RoundConfig{DurationMs: 200, CohortSize: cohortSize, MinContributorCount: 1, ClipNorm: 1, TargetClippedShare: 0.125}},
+		{&r.archivedStudy, 5, &v1.RoundConfig{
+			DurationMs: 200, CohortSize: cohortSize, MinContributorCount: 1, ClipNorm: 1, TargetClippedShare: 0.125,
+		}},
 	} {
 		if study.id == &r.archivedStudy && !r.options.CreatesSegments {
 			continue
@@ -159,7 +163,8 @@ func (r *run) waitForVersions(ctx context.Context) {
 			return
 		}
 		if !sleepUnlessCanceled(ctx, 200*time.Millisecond) {
-			r.trace.AddIncident("%v after the last fault, a query or rollback is missing, or studies %v lack two new versions", recoveryTimeout, waitingIDs)
+			r.trace.AddIncident("%v after the last fault, a query or rollback is missing, or studies %v lack two new versions",
+				recoveryTimeout, waitingIDs)
 			return
 		}
 	}
