@@ -109,6 +109,39 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 
 Device calls include refused check-ins. The delay is the slowest single write, less the time without a majority.
 
+### With study management, keys, gateways and segments
+
+All on a shared 32-core machine, at low priority, with a load average of 45 to 305.
+
+| Commit | Faults | Replicas | Seed | Fault stages | Writes | Device calls | Reads | Versions | Delay | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `c0eb81c`, before the extension | The first 35 | 3 | 1 | 38 | 106,711 | 562,389 | 71,761 | 621 | 1.7 s | 0 |
+| Just after `c0eb81c`, with uniform weights | All | 3 | 23 | 54 | 139,856 | 1,163,983 | 94,715 | 1,648 | 3.2 s | 1 (a) |
+| The same | All | 5 | 25 | 54 | 170,038 | 1,293,139 | 150,338 | 1,912 | 4.3 s | 1 (a) |
+| Before `0b0c3d9`, with skewed weights | `kill-gateway` | 3 | 7 | 1 | | | | | | 2 (b) |
+| `8f763ce` and the fix of (b) | Upgrade, all | 3 | 33 | 53 | 157,414 | 1,287,583 | 85,760 | 1,920 | 9.3 s | 0 |
+| The same | Upgrade, all | 5 | 35 | 55 | 143,343 | 1,138,357 | 134,603 | 1,612 | 9.9 s | 0 |
+| `df7ea18` | All | 3 | 43 | 54 | 157,252 | 1,196,393 | 101,811 | 1,886 | 5.1 s | 0 |
+| `df7ea18` | All | 5 | 45 | 54 | 143,066 | 1,154,009 | 141,960 | 1,793 | 4.4 s | 0 |
+| `df7ea18`, altered to archive records after 5 s | All | 3 | 53 | 54 | 143,610 | 1,139,059 | 98,299 | 2,043 | 8.1 s | 0 |
+| `df7ea18` | Upgrade, `peak` | 3 | 33 | 8 | 30,070 | 150,938 | 9,984 | 90 | 2.3 s | 0 |
+| `0e5c3cb` | `peak`, three times | 3 | 3 | 6 | 56,319 | 272,533 | 19,303 | 270 | 1.7 s | 0 |
+| `0e5c3cb` | Upgrade, all | 3 | 33 | 53 | 155,115 | 1,239,586 | 93,474 | 1,934 | 3.4 s | 0 |
+| `0e5c3cb` | All | 5 | 55 | 54 | 178,187 | 1,222,904 | 184,411 | 2,122 | 4.6 s | 0 |
+
+The last two had 160 rollbacks, 104 exclusions, 106 queries, 54 exhausted compensation budgets, 270 versions with capped weights, 58 closures, 1,223 device revocations,
+485 disabled keys and 57 segments. None of their 6,412 contended selections was early. The altered build wrote 146 segments.
+
+- **(a) A wrong rule.** It looked for the final export in an access log that was read before that export.
+- **(b) A fault of the product, fixed in `0b0c3d9`.** An aggregator subtracted an omitted update with its capped weight, from a sum that had its whole weight. The rest stayed
+  in the published model. The coordinator omits duplicates, and updates whose revocation the aggregator has not yet seen. It needed no node failure.
+- **Three delays were near the limit of 10 s,** in runs during which the load average passed 200. Their cause is unknown, because a passing run keeps no trace.
+  The report now names the fault of each delay above 2.5 s. The last four runs looked for the cause, and had no delay above 4.6 s.
+- Short runs during development corrected three more mistakes of the checker: a rollback has no open position, an empty export is not logged,
+  and the library sends nothing if a call names a revoked node.
+
+`remote` was rehearsed for 80 s over loopback, with a killed replica and aggregator, all nodes killed, and an emptied disk: 397 versions, and no violation.
+
 ### With signed terms, privacy and appointments
 
 All on a shared 32-core machine, at low priority, with a load average of up to 110.
