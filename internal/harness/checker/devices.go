@@ -7,6 +7,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // eligibilityMargin is how long before round close an eligible update is scheduled.
@@ -43,6 +44,8 @@ func (c *checker) observeCheckIn(shard *history.Shard, checkIn *history.CheckIn)
 	} else if last.Outcome == history.Canceled || checkIn.Attempts[0].Started >= r.getCloseTime() {
 		// The generator, not the exchange, ended this check-in or sent it too late.
 		return
+	} else if c.isEarlyCheckIn(r, last) {
+		return
 	}
 	r.checkInCount++
 	if !isSelected && last.Outcome != history.Refused {
@@ -51,6 +54,14 @@ func (c *checker) observeCheckIn(shard *history.Shard, checkIn *history.CheckIn)
 	if isSelected || c.isCoveredUntil(r, checkIn.Mandate, widenAttempt(shard, last).End) {
 		r.coveredCheckIns.Add(checkIn.Mandate)
 	}
+}
+
+// isEarlyCheckIn reports whether a reachable aggregator refused an attempt only because r had yet to open.
+// The same refusal later in a round, or of a round that opened too late to close in the timed phase, is a stall.
+func (c *checker) isEarlyCheckIn(r *round, attempt history.Attempt) bool {
+	const maxOpeningDelay = 100 * time.Millisecond
+	return attempt.Code == string(protocol.CodeNoOpenRound) && attempt.Sent < r.getTimeAt(0).Add(maxOpeningDelay) &&
+		r.getCloseTime() <= c.run.Phase.End
 }
 
 // isCoveredUntil reports whether a mandate covered r from its open position through a ledger time.

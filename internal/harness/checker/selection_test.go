@@ -8,6 +8,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // newOpenRound returns a round with a cohort of 1,000, and memberCount mandates that cover it.
@@ -50,5 +51,15 @@ func TestSelectionBoundsAreExact(t *testing.T) {
 		require.Zero(t, c.violationCount, "the round overlaps a recovery window")
 		c.checkSelection(r, nil)
 		require.Equal(t, expectedViolationCount, c.violationCount, "%d selected", selectedCount)
+	}
+}
+
+func TestOnlyAnEarlyRefusalWithoutARoundProvesReachability(t *testing.T) {
+	for sentMs, expected := range map[int64]bool{openMs - 10: true, openMs + 200: false} {
+		f := newFixture(t, newCorrectBehavior())
+		refused := &history.CheckIn{Request: newRequest("aggregator-0", sentMs), Study: 1, Round: 1}
+		refused.Attempts[0].Outcome, refused.Attempts[0].Code = history.Unavailable, string(protocol.CodeNoOpenRound)
+		f.addAcknowledgement(refused)
+		require.Equal(t, expected, f.checkEvents().Rounds[1][0].WasReachable)
 	}
 }
