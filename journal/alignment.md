@@ -67,3 +67,21 @@ The same simulation, aligned.
 
 Before a request waited for a connection that another study was using, an aligned run had 373 and 168 thousand handshakes: the wait removes 6%.
 Pipelining several check-ins was not built. It needs the keyed offset, which costs more handshakes than the order does.
+
+Against `116244a`, at `df7ea18`, on the same guest, one run each. All met their expectations. The scaled `commons.json` has `--scale 0.14`, a quarter of all durations,
+and a limit of 3,680 open files. Its two runs were side by side, and at that scale 16 of its 40 studies are too small to align.
+
+| Workload | `116244a` | `df7ea18` | Aggregators, s | Replicas, s | Publish and revocation p99 of `df7ea18`, ms |
+| --- | --- | --- | --- | --- | --- |
+| `reference.json` | 734 | 1,080 | 468, 297 | 114, 95 | 51, 12.8 |
+| Scaled `commons.json` | 554 | 619 | 314, 270 | 127, 121 | 33, 12.6 |
+
+**The targets of twice `116244a` are missed, with 1.47 and 1.12. So is 0.85 of the floor, with 0.54:** the floor's devices are aligned too, and it rose from 1,428 to 2,001.
+
+Side by side on a loaded guest, one run each:
+
+- P-256 keys gave 836 against 918, or 0.91, on 95 s of `reference.json --scale 0.6`.
+- On 145 s of the scaled `commons.json`, the announced idle times alone reduced handshakes from 495,000 to 413,000, and the aggregators' time from 210 to 193 s.
+  Both runs missed revocation p99, with 59 and 57 ms.
+
+A first attempt ran three copies of `commons.json --scale 0.25` at once, one of them `116244a`. That saturated the 32 vCPUs: the generators lagged by over 20 s, and all three failed.

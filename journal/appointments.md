@@ -49,7 +49,7 @@ The declined connections still count in `connections_per_update`. A plain TCP or
 - Topping up the next round whenever the forecast asked for it acted on every error in one direction. It displaced a quarter of the
   surplus to the end of the queue, and 6% of the patients were two or more turns from the mean. Top-ups now happen late in the window.
 - Aligning a device's appointments across studies on the servers was designed but not built. Appointments whose windows overlap are
-  less than half a round apart, so a device that keeps its connection for that long gets the same saving.
+  less than half a round apart, so a device that keeps its connection for that long gets the same saving. That was wrong: [aligning the rounds](alignment.md) saves a quarter of the handshakes.
 
 ## Quota across restarts
 

@@ -46,7 +46,7 @@ A handshake's limit is [its time without sockets](connection-cost.md#second-seri
 | Signatures | 856, estimated | 22 | 19 | Every upload, and each device's first check-in |
 | **Total** | | | **147** | |
 
-The floor spends 214 s, the aggregators 317 s and the replicas 87 s. Twice the main number of `116244a` allows all servers 285 s, which leaves the aggregators less than the floor.
+The floor spends 214 s, and at `df7ea18` the aggregators 297 s and the replicas 95 s, in one run each. Twice the main number of `116244a` allows all servers about 290 s, which leaves the aggregators less than the floor.
 The simulation reaches no descriptor limit in this workload, so no upload needs a second connection.
 
 Shares of a `perf` profile at `1fa15cd`, before turns were [aligned](alignment.md), on a loaded guest:
