@@ -11,8 +11,8 @@ import (
 // Earlier codes stay valid, and no mandate ends. It requires cluster version 2.
 func (p *Patient) CreateRecoveryCode(ctx context.Context, options ...CallOption) (protocol.RecoveryCode, *fedfencev1.Receipt, error) {
 	header := p.newHeader()
-	code := protocol.RecoveryCode{Patient: p.id, KeyGeneration: header.KeyGeneration, Secret: protocol.NewID()}
-	key, err := code.DeriveKey()
+	key, err := protocol.GenerateKey(protocol.P256)
+	code := protocol.RecoveryCode{Patient: p.id, KeyGeneration: header.KeyGeneration, Key: key}
 	if err != nil {
 		return code, nil, err
 	}
@@ -27,11 +27,7 @@ func (p *Patient) CreateRecoveryCode(ctx context.Context, options ...CallOption)
 // RecoverPatient returns a patient who signs with the key of a recovery code. It reads the audit, so that the next
 // grants name the current positions, and changes nothing in the ledger. Existing mandates stay with their devices.
 func (c *Client) RecoverPatient(ctx context.Context, code protocol.RecoveryCode, options ...CallOption) (*Patient, error) {
-	key, err := code.DeriveKey()
-	if err != nil {
-		return nil, err
-	}
-	p := &Patient{client: c, id: code.Patient, key: key, state: PatientState{KeyGeneration: code.KeyGeneration, UsesAuthorizedKey: true}}
+	p := &Patient{client: c, id: code.Patient, key: code.Key, state: PatientState{KeyGeneration: code.KeyGeneration, UsesAuthorizedKey: true}}
 	audit, err := p.GetAudit(ctx, options...)
 	if err != nil {
 		return nil, err

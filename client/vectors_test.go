@@ -50,16 +50,13 @@ func TestDocumentedVectors(t *testing.T) {
 	pairing := protocol.Pairing{Patient: header.Patient, KeyFingerprint: key.PublicKey().Fingerprint()}
 	require.Contains(t, compact, "pairing_code:"+pairing.FormatCode())
 	require.Contains(t, compact, "device_key_text:"+protocol.FormatDeviceKey(key.PublicKey()))
-	recoveryCode := protocol.RecoveryCode{Patient: header.Patient, KeyGeneration: 1, Secret: repeatByte(0x55)}
-	require.Contains(t, compact, recoveryCode.FormatCode())
-	recoveryKey, err := recoveryCode.DeriveKey()
-	require.NoError(t, err)
 	deviceRevocation, err := (&protocol.Revocation{Header: header, Study: 7, GrantPosition: 9}).Marshal()
 	require.NoError(t, err)
 	authorization, err := (&protocol.KeyAuthorization{Header: header, Key: key.PublicKey()}).Marshal()
 	require.NoError(t, err)
 	p256Key, err := protocol.NewPrivateKey(protocol.P256, key.Seed())
 	require.NoError(t, err)
+	require.Contains(t, compact, protocol.RecoveryCode{Patient: header.Patient, KeyGeneration: 1, Key: p256Key}.FormatCode())
 	// ECDSA signatures are random, so the vector is verified and not reproduced.
 	_, digits, _ := strings.Cut(compact, "p256_grant_signature:")
 	p256Signature, err := hex.DecodeString(digits[:2*protocol.SignatureSize])
@@ -70,7 +67,7 @@ func TestDocumentedVectors(t *testing.T) {
 		"grant": grant.GetPayload(), "grant_signature": grant.GetSignature(), "revocation": revocation.GetPayload(),
 		"audit_request": audit.GetPayload(), "check_in_body": checkIn.Append(nil), "upload_body": upload.Append(nil),
 		"assignment": task.AppendV2(assignment.AppendPrefixV2(nil)), "p256_public_key": p256Key.PublicKey(),
-		"device_revocation": deviceRevocation, "key_authorization": authorization, "recovery_public_key": recoveryKey.PublicKey(),
+		"device_revocation": deviceRevocation, "key_authorization": authorization,
 		"mandate_request": protocol.EncodeMandateRequest(header.Cluster, header.Patient, key.PublicKey()),
 	} {
 		if expected := name + ":" + hex.EncodeToString(vector); !strings.Contains(compact, expected) {

@@ -12,14 +12,15 @@ rotation, which ends every mandate. Options without a number were rejected by re
 | A revocation of all studies, signed in advance | Shows nothing, works once, and names a cluster ID, which a restore changes. |
 | A certificate inside the code, with no ledger state | 160 characters, and the patient's history would not show that a code exists. |
 | Passkeys | Another signature format in every verifier, bound to the portal's origin and to a vendor's account. No use on the command line. |
-| **A record that authorizes a second key, which derives from the code** | Chosen. 64 characters. |
+| **A record that authorizes a second key, which the code holds** | Chosen. 192 characters. |
 
 A second browser imports the code's key and signs with it, so one mechanism serves both needs, and recovery makes no write.
 A key per browser would pay only if keys could be removed one by one. They cannot, by design: a thief with the phone could
 remove the patient's means to revoke. Only the registrar's rotation ends keys, all at once, and with every mandate that the thief may have signed.
 
-WebCrypto cannot compute a public point from a scalar. The alternatives to 25 lines of `BigInt` arithmetic were to send the
-code to a server, to store a wrapped key in the ledger behind a new public procedure, or Ed25519, which needs Safari 17.
+The first code had 64 characters: a secret from which the key derived. WebCrypto cannot compute a public point from a scalar, so that took
+curve arithmetic of our own, which a review removed. Safari's PKCS#8 import (`CryptoKeyECMac.cpp`) refuses a key without its point, and Ed25519 needs Safari 17.
+The code therefore holds the whole key pair. A wrapped key in the ledger would shorten it again, at the price of a new public procedure.
 
 ## Cost
 

@@ -36,7 +36,9 @@ func TestMistypedPairingCodeIsRefused(t *testing.T) {
 }
 
 func TestMistypedRecoveryCodeIsRefused(t *testing.T) {
-	expected := RecoveryCode{Patient: ID{1}, KeyGeneration: 3, Secret: ID{2}}
+	key, err := NewPrivateKey(P256, [32]byte{2})
+	require.NoError(t, err)
+	expected := RecoveryCode{Patient: ID{1}, KeyGeneration: 3, Key: key}
 	code := expected.FormatCode()
 	for _, text := range []string{code, "\ufeff" + strings.NewReplacer("0", "o", "1", "l", "-", " – ").Replace(strings.ToLower(code)) + "\r\n"} {
 		parsed, err := ParseRecoveryCode(text)

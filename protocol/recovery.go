@@ -1,16 +1,18 @@
 package protocol
 
 import (
-	"crypto/sha256"
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 const (
-	recoveryKeyTag        = "fedfence/recovery-key/1"
 	recoveryFormatVersion = 1
-	recoveryCodeSize      = 1 + len(PatientID{}) + 4 + len(ID{}) + checksumSize
-	recoveryGroupWidth    = 4
+	// recoveryKeySize is that of a P-256 scalar and both coordinates of its public point.
+	recoveryKeySize    = 3 * 32
+	recoveryCodeSize   = 1 + len(PatientID{}) + 4 + recoveryKeySize + checksumSize
+	recoveryGroupWidth = 4
 )
 
 // RecoveryCode is a secret that a patient keeps outside the browser or identity file. Once its key is authorized,
@@ -18,21 +20,17 @@ const (
 type RecoveryCode struct {
 	Patient       PatientID
 	KeyGeneration uint32
-	// Secret must be random.
-	Secret ID
+	// Key must have the algorithm P256.
+	Key *PrivateKey
 }
 
+// encodeBody includes the public point, because Safari imports no private key without it.
 func (c RecoveryCode) encodeBody() []byte {
-	body := append([]byte{recoveryFormatVersion}, c.Patient[:]...)
-	return append(bigEndian.AppendUint32(body, c.KeyGeneration), c.Secret[:]...)
+	scalar, coordinates := c.Key.Seed(), c.Key.PublicKey()[2:]
+	return slices.Concat([]byte{recoveryFormatVersion}, c.Patient[:], bigEndian.AppendUint32(nil, c.KeyGeneration), scalar[:], coordinates)
 }
 
-// DeriveKey returns the code's P-256 key. It fails for one in 2^32 secrets, whose hash is not a valid scalar.
-func (c RecoveryCode) DeriveKey() (*PrivateKey, error) {
-	return NewPrivateKey(P256, sha256.Sum256(append(appendPrefixed(nil, recoveryKeyTag), c.encodeBody()...)))
-}
-
-// FormatCode returns the text that the patient writes down.
+// FormatCode returns the text that the patient keeps.
 func (c RecoveryCode) FormatCode() string {
 	return FormatBase32(appendChecksum(c.encodeBody()), recoveryGroupWidth)
 }
@@ -49,5 +47,9 @@ func ParseRecoveryCode(text string) (RecoveryCode, error) {
 		return RecoveryCode{}, fmt.Errorf("recovery code has format version %d, expected %d", data[0], recoveryFormatVersion)
 	}
 	rest := data[1+len(PatientID{}):]
-	return RecoveryCode{Patient: PatientID(data[1:]), KeyGeneration: bigEndian.Uint32(rest), Secret: ID(rest[4:])}, nil
+	code := RecoveryCode{Patient: PatientID(data[1:]), KeyGeneration: bigEndian.Uint32(rest)}
+	if code.Key, err = NewPrivateKey(P256, [32]byte(rest[4:])); err != nil || !bytes.HasPrefix(data, code.encodeBody()) {
+		return RecoveryCode{}, errors.New("recovery code does not hold a P-256 key pair")
+	}
+	return code, nil
 }

@@ -71,8 +71,8 @@ func Recover(ctx context.Context, c *client.Client, code protocol.RecoveryCode) 
 		return nil, err
 	}
 	identity.State = patient.GetState()
-	identity.PatientKey.PrivateKey, err = code.DeriveKey()
-	return identity, err
+	identity.PatientKey.PrivateKey = code.Key
+	return identity, nil
 }
 
 // Load reads an identity file. To change the file, Lock it first.

@@ -83,18 +83,18 @@ func (p enrolledPatient) sendWithKey(key protocol.Signer, payloads ...protocol.P
 	return reasons
 }
 
-func (p enrolledPatient) deriveRecoveryKey() protocol.Signer {
+func (p enrolledPatient) parseRecoveryKey() protocol.Signer {
 	code, err := protocol.ParseRecoveryCode(p.RecoveryCode)
 	require.NoError(p.T, err)
-	key, err := code.DeriveKey()
-	require.NoError(p.T, err)
-	return key
+	return code.Key
 }
 
 func TestRecoveryCodeAuditsRevokesAndGrantsWithoutRegistrar(t *testing.T) {
 	t.Parallel()
 	p, path := startWithEnrolledPatient(t), filepath.Join(t.TempDir(), "recovered.json")
-	unknownCode := protocol.RecoveryCode{Patient: p.PatientID, KeyGeneration: 1}.FormatCode()
+	unknownKey, keyErr := protocol.GenerateKey(protocol.P256)
+	require.NoError(t, keyErr)
+	unknownCode := protocol.RecoveryCode{Patient: p.PatientID, KeyGeneration: 1, Key: unknownKey}.FormatCode()
 	clustertest.RequireFailure(t, "of another cluster", p.Directory, "patient", "recover", path, unknownCode)
 	clustertest.RequireFailure(t, "never overwritten", p.Directory, "patient", "recover", string(p.IdentityFile), p.RecoveryCode)
 	p.runCommand("patient", "recover", path, p.RecoveryCode)
@@ -113,7 +113,7 @@ func TestRecoveryCodeAuditsRevokesAndGrantsWithoutRegistrar(t *testing.T) {
 func TestAuthorizedKeysAreLimitedWithinAndAcrossEntries(t *testing.T) {
 	t.Parallel()
 	p := startWithEnrolledPatient(t)
-	key := p.deriveRecoveryKey()
+	key := p.parseRecoveryKey()
 	payloads, expected := make([]protocol.Payload, protocol.MaxAuthorizedKeyCount), make([]fedfencev1.RejectionReason, protocol.MaxAuthorizedKeyCount)
 	for i := range payloads {
 		payloads[i] = &protocol.KeyAuthorization{Header: p.newHeader(), Key: key.PublicKey()}
@@ -190,7 +190,7 @@ func TestInvitationForLostPhoneDisablesKeysAndEarlierCodesAtOnce(t *testing.T) {
 	clustertest.RequireFailure(t, "was cancelled", p.Directory, "patient", "recover", filepath.Join(t.TempDir(), "new.json"), p.RecoveryCode)
 	header := p.newHeader()
 	header.KeyGeneration = 2
-	require.Equal(t, fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, p.sendWithKey(p.deriveRecoveryKey(), &protocol.Revocation{Header: header})[0])
+	require.Equal(t, fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, p.sendWithKey(p.parseRecoveryKey(), &protocol.Revocation{Header: header})[0])
 
 	current := clustertest.RequireJSON[patientcli.InvitationRecord](t, p.Directory, arguments...)
 	redeemCode := func(code string) error {

@@ -36,7 +36,7 @@ GRANT = Grant(HEADER, 7, 9, SCOPE, TIME_MS, (KEY.public_key,), TERMS_HASH)
 def test_encoded_bytes_equal_the_vectors():
     signer = MandateSigner(HEADER.cluster_id, KEY, study_id=7, mandate_index=5)
     payload = np.array([8192, -4096], "<i2").tobytes()
-    recovery_code, recovery_key = encode_recovery_code(HEADER.patient_id, 1, b"\x55" * 16)
+    recovery_code = encode_recovery_code(HEADER.patient_id, 1, PrivateKey("p256", b"\x44" * 32))
     assert f"`{recovery_code}`" in DOCUMENT
     actual = {
         "grant": GRANT.encode_bytes(),
@@ -48,7 +48,6 @@ def test_encoded_bytes_equal_the_vectors():
         "device_revocation": encode_device_revocation(HEADER, 7, 9),
         "key_authorization": encode_key_authorization(HEADER, KEY.public_key),
         "device_key_text": bytes.fromhex(format_device_key(KEY.public_key)),
-        "recovery_public_key": recovery_key.public_key,
         "mandate_request": encode_mandate_request(HEADER.cluster_id, HEADER.patient_id, KEY.public_key),
         "p256_public_key": PrivateKey("p256", b"\x44" * 32).public_key,
     }

@@ -36,7 +36,7 @@ func signWithOtherKey(payload protocol.Payload, key *protocol.PrivateKey) *v1.Si
 // useRecoveryCode authorizes the key of a new code, and reads the audit with the latest one.
 func (p *patient) useRecoveryCode(ctx context.Context, _ *rand.Rand) {
 	if len(p.recoveryKeys) < maxRecoveryCodeCount {
-		key := requireNoError(protocol.RecoveryCode{Patient: p.id, KeyGeneration: p.keyGeneration, Secret: protocol.NewID()}.DeriveKey())
+		key := requireNoError(protocol.GenerateKey(protocol.P256))
 		if p.sendWrite(ctx, p.signPayload(&protocol.KeyAuthorization{Header: p.newHeader(), Key: key.PublicKey()})) == nil {
 			return
 		}

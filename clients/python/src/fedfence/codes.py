@@ -6,12 +6,11 @@ import re
 import struct
 import textwrap
 
-from fedfence.encoding import ID_SIZE, encode_prefixed
+from fedfence.encoding import ID_SIZE
 from fedfence.errors import InvalidDataError
 from fedfence.keys import PrivateKey
 
 _CHECKSUM_SIZE = 3
-_RECOVERY_KEY_TAG = "fedfence/recovery-key/1"
 _RECOVERY_FORMAT_VERSION = 1
 _CROCKFORD_TABLE = str.maketrans("ABCDEFGHIJKLMNOPQRSTUVWXYZ234567", "0123456789ABCDEFGHJKMNPQRSTVWXYZ")
 
@@ -36,9 +35,9 @@ def parse_pairing_code(code: str) -> tuple[bytes, bytes]:
     return body[1 : 1 + ID_SIZE], body[1 + ID_SIZE :]
 
 
-def encode_recovery_code(patient_id: bytes, key_generation: int, secret: bytes) -> tuple[str, PrivateKey]:
-    """Return the text of a recovery code, and its key. `secret` is 16 random bytes."""
-    body = struct.pack(">B16sI16s", _RECOVERY_FORMAT_VERSION, patient_id, key_generation, secret)
+def encode_recovery_code(patient_id: bytes, key_generation: int, key: PrivateKey) -> str:
+    """Return the text of a recovery code. `key` has the algorithm p256."""
+    scalar, coordinates = bytes.fromhex(key.format_text().removeprefix("p256:")), key.public_key[2:]
+    body = struct.pack(">B16sI", _RECOVERY_FORMAT_VERSION, patient_id, key_generation) + scalar + coordinates
     digits = base64.b32encode(_append_checksum(body)).decode().translate(_CROCKFORD_TABLE)
-    scalar = hashlib.sha256(encode_prefixed(_RECOVERY_KEY_TAG) + body)
-    return "-".join(textwrap.wrap(digits, 4)), PrivateKey.parse_text(f"p256:{scalar.hexdigest()}")
+    return "-".join(textwrap.wrap(digits, 4))

@@ -1,7 +1,6 @@
 """A patient's grants, revocations and audits."""
 
 import logging
-import secrets
 import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -12,11 +11,11 @@ from fedfence.audit import Audit, call_as_patient, fetch_audit, fetch_ledger_tim
 from fedfence.client import Client, Study
 from fedfence.codes import encode_recovery_code
 from fedfence.consent import ALL_STUDIES, Grant, Mandate, Revocation, SignedPayload, encode_key_authorization
-from fedfence.encoding import ID_SIZE
 from fedfence.enrollment import enroll_identity
 from fedfence.errors import InvalidDataError, RejectionError
 from fedfence.files import FilePath, lock_file
 from fedfence.identity import Identity
+from fedfence.keys import PrivateKey
 from fedfence.receipt import Receipt, send_write
 from fedfence.spending import SpendingFile
 
@@ -157,9 +156,9 @@ class Patient:
     def create_recovery_code(self) -> str:
         """Return a new code for the portal or `fedfence patient recover`. Whoever has it can act as the patient."""
         header = self._identity.build_header()
-        code, key = encode_recovery_code(self.id, header.key_generation, secrets.token_bytes(ID_SIZE))
+        key = PrivateKey.generate_random("p256")
         send_write(self.client, self._identity.sign_payload(encode_key_authorization(header, key.public_key)))
-        return code
+        return encode_recovery_code(self.id, header.key_generation, key)
 
     def get_audit(self, *, page_size: int = 0) -> Audit:
         """Return the whole audit, read in pages of `page_size` contributions. 0 selects the ledger's default."""

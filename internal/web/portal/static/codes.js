@@ -1,12 +1,12 @@
 // The texts that a patient copies: enrollment codes, device keys, pairing codes and recovery codes.
 
-import { importKey } from './keys.js';
-import { computeHash, encodeInteger, encodeText } from './payload.js';
+import { generateKeyBytes, importKey } from './keys.js';
+import { computeHash, encodeInteger } from './payload.js';
 import { decodeHex, encodeHex } from './shared/bytes.js';
 
 const CROCKFORD_DIGITS = '0123456789ABCDEFGHJKMNPQRSTVWXYZ';
 const CHECKSUM_DIGIT_COUNT = 6;
-const RECOVERY_CODE_LENGTH = 64;
+const RECOVERY_CODE_LENGTH = 192;
 
 /** Appends the checksum to bytes in hexadecimal. */
 const appendChecksum = async (digits) => digits + encodeHex(await computeHash(decodeHex(digits))).slice(0, CHECKSUM_DIGIT_COUNT);
@@ -35,7 +35,7 @@ export async function computePairingCode(identity, hasChecksum) {
 }
 
 export async function generateRecoveryCode({ patientId, keyGeneration }) {
-  const body = `01${patientId}${encodeHex([...encodeInteger(4, keyGeneration), ...crypto.getRandomValues(new Uint8Array(16))])}`;
+  const body = `01${patientId}${encodeHex([...encodeInteger(4, keyGeneration), ...await generateKeyBytes()])}`;
   const digits = BigInt(`0x${await appendChecksum(body)}`).toString(32).padStart(RECOVERY_CODE_LENGTH, '0');
   return digits.replace(/./g, (digit) => CROCKFORD_DIGITS[parseInt(digit, 32)]).match(/.{4}/g).join('-');
 }
@@ -43,8 +43,8 @@ export async function generateRecoveryCode({ patientId, keyGeneration }) {
 /** Returns { patientId, keyGeneration, privateKey, signerKey }, or null if text is not a recovery code with a valid checksum. */
 export async function parseRecoveryCode(text) {
   const digits = decodeBase32(text);
-  const [, body, patientId, generation] = digits.match(/^(01(.{32})(.{8}).{32}).{6}$/) ?? [];
+  const [, body, patientId, generation, keyDigits] = digits.match(/^(01(.{32})(.{8})(.{192})).{6}$/) ?? [];
   if (!body || digits !== await appendChecksum(body)) return null;
-  const { privateKey, publicKey } = await importKey(await computeHash([...encodeText('fedfence/recovery-key/1'), ...decodeHex(body)]));
-  return { patientId, keyGeneration: parseInt(generation, 16), privateKey, signerKey: publicKey };
+  const key = await importKey(decodeHex(keyDigits)).catch(() => null);
+  return key && { patientId, keyGeneration: parseInt(generation, 16), privateKey: key.privateKey, signerKey: key.publicKey };
 }

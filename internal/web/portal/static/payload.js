@@ -8,7 +8,7 @@ const NONCE_SIZE = 16;
 
 export const encodeInteger = (byteCount, value) => decodeHex(BigInt(value).toString(16).padStart(2 * byteCount, '0'));
 const encodeVariable = (bytes) => [bytes.length, ...bytes];
-export const encodeText = (text) => encodeVariable(new TextEncoder().encode(text));
+const encodeText = (text) => encodeVariable(new TextEncoder().encode(text));
 export const computeHash = async (bytes) => [...new Uint8Array(await crypto.subtle.digest('SHA-256', Uint8Array.from(bytes)))];
 
 /** Returns a SignedPayload in its JSON form. */
