@@ -1,4 +1,4 @@
-# Review of six changed fault tests
+# Review of nine changes of tests
 
 The reviewer is a model that wrote none of the product or of these changes. It then extended [the promise check](promise-check.md).
 
@@ -10,6 +10,9 @@ The reviewer is a model that wrote none of the product or of these changes. It t
 | Its variant `released_clients` | **Less strict than the original, which cannot pass** | The released generator ignores `retry_after_ms`. With every device selected, the cohort limit cannot fail, and it has 15% of the mandates. Consent, models and latency have the same limits. |
 | No minimum cohort on real processes, `0ee1f67` | **Less strict; now closed** | See below. |
 | The weight cap in the oracles, `3a09878` | **Less strict in the simulation; now closed** | See below. |
+| The tests of segments, `57ab068` | **Less strict; now closed** | The repair test damaged whichever of two segments sorted first, and read no model. It now damages both, and reads both. The test of the object store is as strict. |
+| The large model's tolerance, `a034e76` | **Less strict, as the product is** | One weight may be off by 1/125, not 1/10,000, because it is sent in 8 bits. The mean and the statistic keep 1/10,000, so a bias or an update of zero still fails. |
+| Smaller studies in two tests of first appointments, `8005da1` | **Less strict; mostly closed** | They now avoid aligned turns. The test of those now also requires the spread over mandate indexes. It checks the standby at one load, not three. |
 
 ## Cohorts
 

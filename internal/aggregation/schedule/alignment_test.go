@@ -71,14 +71,18 @@ func TestAlignedFirstAppointmentsFillTheFirstRoundAndItsStandby(t *testing.T) {
 		durationMs, enrolledCount := 2000+random.Uint32N(300_000), 4400+random.IntN(40_000)
 		first := NewFirstAppointments(new(protocol.Cluster), 1, cohortSize, durationMs, enrolledCount)
 		first.StartTimeMs, first.AssumedLoad = random.Int64N(1<<41), 0.465
-		turnCount, standbyCount := 0, 0
+		turnCount, standbyCount, quarterCounts := 0, 0, [4]int{}
 		for index := range uint32(enrolledCount) {
 			booking := first.getBooking(index, first.key.ComputeDraw(getDeviceID(index), 0))
 			if booking.TimeMs < int64(durationMs) {
 				turnCount++
+				quarterCounts[4*int(index)/enrolledCount]++
 			} else if first.timing.getStandbyTime(booking) < int64(durationMs) {
 				standbyCount++
 			}
+		}
+		for _, count := range quarterCounts {
+			require.InDelta(t, turnCount/4, count, 80) // 4 standard deviations.
 		}
 		require.InEpsilon(t, cohortSize, turnCount, 0.15, "durationMs=%d enrolledCount=%d", durationMs, enrolledCount)
 		require.InEpsilon(t, cohortSize/first.AssumedLoad, turnCount+standbyCount, 0.06, "durationMs=%d enrolledCount=%d", durationMs, enrolledCount)

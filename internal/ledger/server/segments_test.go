@@ -30,9 +30,11 @@ const firstSegmentVersion = 192
 
 const contributionsPerPatient = protocol.DefaultPrivacyBudget / protocol.DefaultPrivacyCharge
 
+const segmentPattern = "state/segments/[0-9a-f]*"
+
 // publishSegment publishes versions until every replica has a segment of manifests and one of models.
-// It returns the first contributor, and each replica's path of one of the two.
-func (c *testCluster) publishSegment() (patient testPatient, paths [replicaCount]string) {
+// It returns the first contributor.
+func (c *testCluster) publishSegment() (patient testPatient) {
 	c.createStudy()
 	patient = c.addParticipant()
 	c.openRound()
@@ -46,11 +48,14 @@ func (c *testCluster) publishSegment() (patient testPatient, paths [replicaCount
 			Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: 1, Epoch: 1, Round: round + 1}},
 		}).GetRejection())
 	}
-	for index := range paths {
+	for index := range replicaCount {
 		c.waitUntil(func() bool { return c.getReplicaStatus(index).GetLocalSegmentCount() == 2 })
-		paths[index] = c.listDataFiles(index, "state/segments/[0-9a-f]*")[0]
 	}
-	return patient, paths
+	return patient
+}
+
+func (c *testCluster) getSegmentDirectory(index int) string {
+	return filepath.Join(c.Ledgers[index].DataDirectory, filepath.Dir(segmentPattern))
 }
 
 func (c *testCluster) listDataFiles(index int, pattern string) []string {
@@ -59,8 +64,13 @@ func (c *testCluster) listDataFiles(index int, pattern string) []string {
 	return paths
 }
 
-// requireOldestHistory makes one kind of read of the first segment on each replica.
+// requireOldestHistory reads both segments on each replica, that of the manifests in another way on each.
 func (c *testCluster) requireOldestHistory(patient testPatient) {
+	for index := range replicaCount {
+		model, err := c.connectAs(pki.RoleAuditor, index).GetModel(c.ctx, &fedfencev1.GetModelRequest{StudyId: 1, Version: new(uint64(1))})
+		require.NoError(c.t, err)
+		require.Equal(c.t, c.buildModel(1), model.GetModel())
+	}
 	version, err := c.connectAs(pki.RoleAuditor, 0).GetVersion(c.ctx, &fedfencev1.GetVersionRequest{StudyId: 1, Number: new(uint64(1))})
 	require.NoError(c.t, err)
 	require.Equal(c.t, consent.MarshalBitmap(roaring.BitmapOf(0)), version.GetVersion().GetManifest())
@@ -82,18 +92,21 @@ func (c *testCluster) requireOldestHistory(patient testPatient) {
 func TestMissingAndCorruptSegmentsAreRepaired(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	patient, paths := c.publishSegment()
-	expected, err := os.ReadFile(paths[2])
-	require.NoError(t, err)
-	for _, detectDamage := range []func(){func() { c.requireOldestHistory(patient) }, func() { /* The scrub detects it. */ }} {
-		require.NoError(t, os.Remove(paths[0]))
-		require.NoError(t, os.WriteFile(paths[1], make([]byte, len(expected)), 0o600))
-		detectDamage()
-		for _, path := range paths {
-			c.waitUntil(func() bool {
-				actual, _ := os.ReadFile(path)
-				return string(actual) == string(expected)
-			})
+	patient := c.publishSegment()
+	for _, intactPath := range c.listDataFiles(2, segmentPattern) {
+		expected, err := os.ReadFile(intactPath)
+		require.NoError(t, err)
+		getPath := func(index int) string { return filepath.Join(c.getSegmentDirectory(index), filepath.Base(intactPath)) }
+		for _, detectDamage := range []func(){func() { c.requireOldestHistory(patient) }, func() { /* The scrub detects it. */ }} {
+			require.NoError(t, os.Remove(getPath(0)))
+			require.NoError(t, os.WriteFile(getPath(1), make([]byte, len(expected)), 0o600))
+			detectDamage()
+			for index := range replicaCount {
+				c.waitUntil(func() bool {
+					actual, _ := os.ReadFile(getPath(index))
+					return string(actual) == string(expected)
+				})
+			}
 		}
 	}
 }
@@ -116,19 +129,19 @@ func TestStalledObjectStoreDelaysNoWriteAndLosesNothing(t *testing.T) {
 		require.NoError(t, jsonfile.WriteValue(config.ObjectStorePath, settings, 0o600))
 	})
 
-	patient, paths := c.publishSegment()
+	patient := c.publishSegment()
 	receipt, err := c.sendWrite(0, patient.signRevocation())
 	require.NoError(t, err)
 	require.Len(t, receipt.GetEnded(), 1)
-	for index := range paths {
-		for _, path := range c.listDataFiles(index, "state/segments/[0-9a-f]*") {
+	for index := range replicaCount {
+		for _, path := range c.listDataFiles(index, segmentPattern) {
 			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-24*time.Hour)))
 		}
 	}
 	c.requireOldestHistory(patient)
 
 	resumeProxy()
-	for index := range paths {
+	for index := range replicaCount {
 		c.waitUntil(func() bool {
 			status := c.getReplicaStatus(index)
 			return status.GetUploadedSegmentCount() == 2 && status.GetLocalSegmentCount() == 0 && !status.GetModelsMissing() &&
@@ -145,8 +158,8 @@ func TestStalledObjectStoreDelaysNoWriteAndLosesNothing(t *testing.T) {
 	}
 
 	proxy.Close()
-	for index := range paths {
-		require.NoError(t, os.Rename(filepath.Dir(paths[index]), filepath.Dir(paths[index])+"-lost"))
+	for index := range replicaCount {
+		require.NoError(t, os.Rename(c.getSegmentDirectory(index), c.getSegmentDirectory(index)+"-lost"))
 	}
 	request.Version = new(uint64(1))
 	_, err = c.connectAs(pki.RoleAuditor, 0).GetModel(c.ctx, request)
