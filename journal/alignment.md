@@ -85,3 +85,23 @@ Side by side on a loaded guest, one run each:
   Both runs missed revocation p99, with 59 and 57 ms.
 
 A first attempt ran three copies of `commons.json --scale 0.25` at once, one of them `116244a`. That saturated the 32 vCPUs: the generators lagged by over 20 s, and all three failed.
+
+## Why it was removed
+
+The limit of 255 phases protected nothing. A device that is offline at a shared turn is missing from both studies' manifests, so the missed
+turns form a fingerprint. A researcher with two studies, who knows a patient's mandate in one, then finds that patient in the other.
+
+`variants/linkage.py` models 4,080 patients in two studies of equal rotation, with 35 turns and an availability of 0.7. It links each mandate to the one
+with the most similar missed turns. The table has the share linked correctly, from one seed.
+
+| Correlation time of being online, in rotations | Dropout | Independent queues | Aligned, 4 phases | Aligned, 255 phases |
+| --- | --- | --- | --- | --- |
+| 0.1 | 0.3 | 0.7% | 22% | 75% |
+| 1 | 0.3 | 4.7% | 23% | 72% |
+| 10 | 0.3 | 2.2% | 7% | 49% |
+| 0.1 | 0 | 9% | 100% | 100% |
+| 1 | 0 | 59% | 100% | 100% |
+| 10 | 0 | 20% | 46% | 79% |
+
+Fewer phases do not close the leak, so the exchange keeps independent queues, and gives up the gain above. Those leak too, when devices rarely drop out.
+`variants/alignment.patch` restores the design. Shared connections and the idle header stay.

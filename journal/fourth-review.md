@@ -13,11 +13,14 @@ Each has a test that failed before its fix.
 | Queries, archiving | **Every replica halted.** The archiver assumed that a query publishes no version, and reduced its record after an hour. Archiving its block then reported corruption. | `TestRecordsOfLaterKindsAreArchivedBeforeTheirBlock` |
 | Evaluation, privacy | **A leak without noise.** A Python client without `evaluate` uploaded only if building it had failed on the patient's records, which the manifest showed. | `test_client_without_evaluate_skips_a_private_round_only_before_data_is_read` |
 | Weight cap, omission | **Residue, against P6.** The part of an omitted update above the cap stayed in the sum. The reviewer read this code and missed it, and only added the test after another had fixed it. | `TestRepliesAlwaysAddUpToTheirContributors` |
+| Aligned turns, manifests | **Mandates could be linked across studies**, by the turns that a device missed in both. [Alignment was removed](alignment.md#why-it-was-removed). | `TestStudiesSelectADeviceIndependently` |
 | Rollback, object store | The study stalled if the source was in an evicted segment that only the proposing gateway had fetched. | `TestRollbackToAnEvictedSegmentAsksForThatSegment` |
 | Rollback, appointments | The next round opened before its devices were due. In a private study, a fraction of the cohort gives a version that is mostly noise. | `TestRoundAfterARollbackWaitsForItsAppointments` |
 
 The last showed on a running cluster, with 58 devices, a cohort of 40 and rounds of 4 s. After six rollbacks, five of the next rounds
 were aborted with 14 to 17 contributors. With the fix, all six had 40.
+
+The portal also had P-256 arithmetic of its own. A [recovery code](recovery-codes.md) now holds the whole key pair, and is three times as long.
 
 ## Checks that found nothing
 
@@ -26,6 +29,9 @@ were aborted with 14 to 17 contributors. With the fix, all six had 40.
 - **Archiving under the other features.** No test of a running cluster lasts the hour after which records are archived. A temporary build with
   spans of 16 records and no delay ran the acceptance, CLI, compatibility and promise tests, and one study through statistics, evaluation, exclusion,
   rollback, backup and `verify`. Only tests that count segments failed for that reason.
+- **Archiving data that `116244a` wrote:** 1,350 records and 270 versions, under a build that differed only in archiving records after 1 s. Each replica wrote five segments.
+  The root hash, six models and their manifests, a statement and a patient's mandate state were equal before, after, and after a restart.
+  `verify --since` an earlier export and receipt, both kinds of backup, and a restore passed.
 - **The race detector**, on the packages of both servers, `base`, `node` and `client`.
 - **By reading:** keys, closures and restores against P1, P2 and P4; session resumption after a rotation; the ownership of retention blocks;
   the handover of a connection from the poller to `net/http`; and `verify` against the ledger's rules for amendments.

@@ -407,8 +407,8 @@ func (x *BookingCursor) GetUnreadCount() uint32 {
 type StudyBookings struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	// Records of 21 bytes, big-endian: the patient's first mandate index (4), the number of selections (2),
-	// the time (6), the round of the booking (4), the revision (1), flags (1), the standby lead (2) and the phase (1).
+	// Records of 20 bytes, big-endian: the patient's first mandate index (4), the number of selections (2),
+	// the time (6), the round of the booking (4), the revision (1), flags (1) and the standby lead (2).
 	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
 	// The caller's progress through the coordinator's bookings: in a request before, and in a response after the call.
 	Cursor *BookingCursor `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`

@@ -36,8 +36,6 @@ type Booking struct {
 	StandbyLead uint16
 	// SelectionCount is the number of rounds that have selected the patient. It saturates.
 	SelectionCount uint16
-	// Phase is that of the first device with which the patient checked in. Another device or mandate cannot select a nearer turn.
-	Phase uint8
 }
 
 // supersedes orders concurrent bookings so that a patient who checks in at several
@@ -50,7 +48,7 @@ func (b Booking) supersedes(other Booking) bool {
 }
 
 // RecordSize is the size of an encoded patient index and Booking.
-const RecordSize = 21
+const RecordSize = 20
 
 const timeBitCount = 48
 
@@ -59,7 +57,7 @@ func AppendRecord(out []byte, patient uint32, b Booking) []byte {
 	out = binary.BigEndian.AppendUint32(out, patient)
 	out = binary.BigEndian.AppendUint64(out, uint64(b.SelectionCount)<<timeBitCount|uint64(b.TimeMs))
 	out = binary.BigEndian.AppendUint32(out, b.Round)
-	return append(binary.BigEndian.AppendUint16(append(out, b.Revision, byte(b.Flags)), b.StandbyLead), b.Phase)
+	return binary.BigEndian.AppendUint16(append(out, b.Revision, byte(b.Flags)), b.StandbyLead)
 }
 
 // ParseRecord is the inverse of AppendRecord.
@@ -67,6 +65,6 @@ func ParseRecord(record [RecordSize]byte) (patient uint32, b Booking) {
 	return binary.BigEndian.Uint32(record[:]), Booking{
 		SelectionCount: binary.BigEndian.Uint16(record[4:]),
 		TimeMs:         int64(binary.BigEndian.Uint64(record[4:]) % (1 << timeBitCount)), Round: binary.BigEndian.Uint32(record[12:]),
-		Revision: record[16], Flags: Flags(record[17]), StandbyLead: binary.BigEndian.Uint16(record[18:]), Phase: record[20],
+		Revision: record[16], Flags: Flags(record[17]), StandbyLead: binary.BigEndian.Uint16(record[18:]),
 	}
 }

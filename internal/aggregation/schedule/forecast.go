@@ -148,11 +148,6 @@ func (s *Schedule) chooseTime(b *Booking, previous Booking, visit Visit, nowMs i
 	if hasWaited && slot == 1 {
 		fraction *= headFraction
 	}
-	// Filling the next round takes precedence over alignment.
-	if a, isAligned := s.plan.getAlignment(c.covered); isAligned && visit.IsSelected && slot > 1 {
-		slot, fraction = a.findTurn(b.Phase, draw, max(previous.TimeMs, nowMs))
-		slot = a.findNearbyVacancy(&c.booked, slot)
-	}
 	b.TimeMs = s.plan.getTurnTime(slot, fraction)
 	s.addStandby(b, slot, f.attendance, draw)
 }

@@ -13,7 +13,6 @@
 package schedule
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"sync"
@@ -242,7 +241,7 @@ func (s *Schedule) BookNext(visit Visit, nowMs int64) Booking {
 	defer s.mu.Unlock()
 	e, c := s.getEntry(visit.Patient), &s.counts
 	previous := e.Booking
-	next := Booking{Round: c.Round, SelectionCount: previous.SelectionCount, Phase: cmp.Or(previous.Phase, visit.Draw.Phase)}
+	next := Booking{Round: c.Round, SelectionCount: previous.SelectionCount}
 	if previous.Round == c.Round {
 		next.Revision, next.Flags = previous.Revision+1, previous.Flags&^flagExpiresFirst
 	}

@@ -155,7 +155,7 @@ func TestReaderBehindTheChangeLogConverges(t *testing.T) {
 	require.True(t, slices.Equal(source.entries, reader.entries))
 	require.Equal(t, source.counts, reader.counts)
 	all, _ := source.ReadChanges(Cursor{}, math.MaxInt)
-	require.ErrorContains(t, reader.MergeRecords(slices.Delete(all, 0, 1), false), "expected a multiple of 21")
+	require.ErrorContains(t, reader.MergeRecords(slices.Delete(all, 0, 1), false), "expected a multiple of 20")
 }
 
 func TestSlowPublicationCausesFewEarlyCheckIns(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -127,22 +126,15 @@ type Draw struct {
 	Time, Server float64
 	// Admission selects the late devices that a short round takes.
 	Admission float64
-	// Phase is from 1 to phaseCount, and the same in every round.
-	Phase uint8
 }
 
 // ComputeDraw returns the draw of a device during a round. Repeating a check-in repeats the draw.
 func (k Key) ComputeDraw(device protocol.ID, round uint32) Draw {
-	// No round has the highest number.
-	numbers, phase := k.computeNumbers(device, round), k.computeNumbers(device, math.MaxUint32)[0]
-	return Draw{numbers[0], numbers[1], numbers[2], 1 + uint8(phase*phaseCount)}
-}
-
-func (k Key) computeNumbers(device protocol.ID, round uint32) (numbers [4]float64) {
+	var numbers [3]float64
 	binary.BigEndian.PutUint32(device[:], binary.BigEndian.Uint32(device[:])^round)
 	k.block.Encrypt(device[:], device[:])
 	for i := range numbers {
 		numbers[i] = float64(binary.BigEndian.Uint32(device[4*i:])) / (1 << 32)
 	}
-	return numbers
+	return Draw{numbers[0], numbers[1], numbers[2]}
 }

@@ -49,9 +49,7 @@ func (g *generator) startStudyDevices(s *study, assumedLoad float64) {
 
 func (g *generator) newFirstAppointments(s *study) *schedule.FirstAppointments {
 	durationMs := uint32(s.RoundSeconds.ConvertToDuration().Milliseconds())
-	appointments := schedule.NewFirstAppointments(g.run.Cluster, s.created.ID, uint32(s.CohortSize), durationMs, s.EnrolledCount)
-	appointments.StartTimeMs = g.getStartTimeMs(s)
-	return appointments
+	return schedule.NewFirstAppointments(g.run.Cluster, s.created.ID, uint32(s.CohortSize), durationMs, s.EnrolledCount)
 }
 
 func (g *generator) getStartTimeMs(s *study) int64 {

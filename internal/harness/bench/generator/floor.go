@@ -30,28 +30,14 @@ func (g *generator) prepareFloor() {
 	group.Wait()
 }
 
-// listFloorTurns returns the check-in times of each member, from the study's start. They are
-// aligned as the exchange aligns them, so that the floor's devices share connections equally often.
+// listFloorTurns returns the check-in times of each member, from the study's start.
 func (g *generator) listFloorTurns(s *study) [][]time.Duration {
 	firstOpen, round := s.FirstOpenSeconds.ConvertToDuration(), s.RoundSeconds.ConvertToDuration()
 	duration := g.run.Workload.DurationSeconds.ConvertToDuration() - firstOpen
-	turns, appointments := make([][]time.Duration, len(s.memberships)), g.newFirstAppointments(s)
+	turns := make([][]time.Duration, len(s.memberships))
 	for open := time.Duration(0); open < duration; open += round {
 		for _, checkIn := range g.plan.DrawCheckIns(s.Study, uint64(1+open/round), firstOpen+open) {
 			turns[checkIn.Member] = append(turns[checkIn.Member], open+checkIn.Offset)
-		}
-	}
-	for i := range s.InitialCount {
-		simulatedDevice := g.getDevice(s.memberships[i].patient)
-		if simulatedDevice == nil {
-			return nil
-		}
-		if timesMs, isAligned := appointments.ListAlignedTurns(simulatedDevice.Key.PublicKey().Fingerprint(), duration.Milliseconds()); isAligned {
-			// The initial members fill the cohort, so later ones get no turn.
-			turns, turns[i] = turns[:s.InitialCount], nil
-			for _, timeMs := range timesMs {
-				turns[i] = append(turns[i], time.Duration(timeMs)*time.Millisecond)
-			}
 		}
 	}
 	return turns
