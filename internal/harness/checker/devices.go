@@ -41,10 +41,8 @@ func (c *checker) observeCheckIn(shard *history.Shard, checkIn *history.CheckIn)
 		if max(selection.Sent, selection.Received.Add(-checkIn.LinkAllowance)) <= r.getTimeAt(0.5) {
 			r.selectedInFirstHalf.Add(checkIn.Mandate)
 		}
-	} else if last.Outcome == history.Canceled || checkIn.Attempts[0].Started >= r.getCloseTime() {
-		// The generator, not the exchange, ended this check-in or sent it too late.
-		return
-	} else if c.isEarlyCheckIn(r, last) {
+	} else if last.Outcome == history.Canceled || checkIn.Attempts[0].Started >= r.getCloseTime() || c.isEarlyCheckIn(r, last) {
+		// The generator, not the exchange, ended this check-in or sent it outside the round.
 		return
 	}
 	r.checkInCount++
