@@ -23,15 +23,18 @@ func (g serverGroup) countPreferredGateways() int {
 type gatewayEvidence struct {
 	// usesManyGateways is set if the call prefers gateways, and its group hasManyGateways.
 	usesManyGateways bool
-	// hasBusyGateway is set once one has accepted or shed a connection, and hasRefusal once one has answered with a retryable error.
-	hasBusyGateway, hasRefusal bool
+	// hasRefusal is set once one has answered with a retryable error.
+	hasRefusal bool
+	// remainingFailureCount becomes the number of gateways whenever one accepts or sheds a connection.
+	// After that many attempts have failed to connect, they count as down instead of busy.
+	remainingFailureCount int
 }
 
 func isVoter(s *server) bool { return !protocol.IsGateway(s.Name) }
 
 // avoidsVoters reports whether the gateways are only slow. One that reaches no majority refuses.
 func (r *retryState) avoidsVoters() bool {
-	return r.usesManyGateways && !r.hasRefusal && (r.hasBusyGateway || r.countConnectedGateways() > 0)
+	return r.usesManyGateways && !r.hasRefusal && (r.remainingFailureCount > 0 || r.countConnectedGateways() > 0)
 }
 
 // countConnectedGateways counts the open attempts whose request a gateway has accepted.
@@ -45,9 +48,12 @@ func (r *retryState) countConnectedGateways() (count int) {
 }
 
 func (r *retryState) recordGatewayFailure(result attemptResult) {
-	if result.Answered && r.avoidsVoters() {
+	avoidedVoters := r.avoidsVoters()
+	r.hasRefusal, r.remainingFailureCount = r.hasRefusal || result.Answered, max(r.remainingFailureCount-1, 0)
+	if result.wasConnected || result.wasCongested {
+		r.remainingFailureCount = len(slices.DeleteFunc(slices.Clone(r.servers), isVoter))
+	}
+	if avoidedVoters && !r.avoidsVoters() {
 		r.rotationIndex = max(0, slices.IndexFunc(r.servers, isVoter))
 	}
-	r.hasBusyGateway = r.hasBusyGateway || result.wasConnected || result.wasCongested
-	r.hasRefusal = r.hasRefusal || result.Answered
 }

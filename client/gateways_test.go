@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -63,4 +64,30 @@ func TestWriteReachesVotersBehindFailedGatewaysButNotBehindBusyOnes(t *testing.T
 		require.ErrorIs(t, err, context.Canceled)
 		require.Equal(t, !areBusy, slices.Contains(dialsVoter, true))
 	}
+}
+
+func TestWriteReachesVotersAfterBusyGatewaysFail(t *testing.T) {
+	cluster := addTenGateways(*startMockExchange(t).cluster)
+	// Three gateways shed a connection, and then all are stopped.
+	synctest.Test(t, func(t *testing.T) {
+		var dialCount atomic.Int64
+		var hasDialedVoter atomic.Bool
+		c, err := client.New(cluster, client.Options{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
+			if !strings.HasPrefix(address, "gateway") {
+				hasDialedVoter.Store(true)
+			}
+			if dialCount.Add(1) > 3 {
+				return nil, syscall.ECONNREFUSED
+			}
+			local, remote := net.Pipe()
+			time.AfterFunc(600*time.Millisecond, func() { _ = remote.Close() })
+			return local, nil
+		}})
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err = c.NewPatient(protocol.NewID(), generateKey(t)).Revoke(ctx, mockStudy)
+		require.Error(t, err)
+		require.True(t, hasDialedVoter.Load())
+	})
 }

@@ -17,3 +17,13 @@ def test_voters_are_skipped_only_behind_many_busy_gateways(gateway_count, was_bu
         server = rotation.take_server()
         assert server.name.startswith(expected_kind)
         rotation.return_server(server, was_busy=was_busy, has_refused=has_refused)
+
+
+def test_voters_are_tried_after_busy_gateways_fail():
+    names = ["gateway-0", "gateway-1", "gateway-2", "ledger-0", "gateway-3"]
+    rotation, tried_names = Rotation([Server("ledger", name, f"{name}:1") for name in names]), []
+    for attempt_index in range(6):
+        server = rotation.take_server()
+        tried_names.append(server.name)
+        rotation.return_server(server, was_busy=attempt_index == 0, has_refused=False)
+    assert tried_names.index("ledger-0") == 5

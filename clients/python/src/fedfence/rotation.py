@@ -9,11 +9,14 @@ class Rotation:
     def __init__(self, servers: list[Server]) -> None:
         # The servers without an open attempt.
         self.idle_servers = servers
-        self._has_many_gateways = sum(server.is_gateway for server in servers) > MAX_REPLACEABLE_GATEWAY_COUNT
-        self._has_busy_gateway = self._has_refusal = False
+        self._gateway_count = sum(server.is_gateway for server in servers)
+        self._has_refusal = False
+        # After this many attempts have failed to connect, the gateways count as down instead of busy.
+        self._remaining_failure_count = 0
 
     def take_server(self) -> Server:
-        skips_voters = self._has_many_gateways and self._has_busy_gateway and not self._has_refusal
+        are_gateways_busy = self._remaining_failure_count > 0 and not self._has_refusal
+        skips_voters = self._gateway_count > MAX_REPLACEABLE_GATEWAY_COUNT and are_gateways_busy
         server = next(server for server in self.idle_servers if server.is_gateway or not skips_voters)
         self.idle_servers.remove(server)
         return server
@@ -21,5 +24,6 @@ class Rotation:
     def return_server(self, server: Server, *, was_busy: bool, has_refused: bool) -> None:
         """Record a failed attempt. A busy server accepted or shed the connection. One without a majority refuses."""
         self.idle_servers.append(server)
-        self._has_busy_gateway |= server.is_gateway and was_busy
-        self._has_refusal |= server.is_gateway and has_refused
+        if server.is_gateway:
+            self._remaining_failure_count = self._gateway_count if was_busy else self._remaining_failure_count - 1
+            self._has_refusal |= has_refused
