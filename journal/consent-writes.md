@@ -44,6 +44,15 @@ None was kept. In three more alternating runs on 4 vCPUs, neither the first thre
 The larger memtables gain 20%, but cost every replica that memory, and a run of 8 s ends before the compactions that they defer. The next section has longer runs.
 A gateway is a fourth copy to apply, so it helps only with further cores.
 
+## With spare cores for the writers
+
+On an idle 32-vCPU guest, after the move to [the poller](replica-wakeups.md#the-transport). Two alternating pairs of 60 s, not three, with 2.3 million patients: 1.52 and 1.63 times etcd's rate.
+
+| System | Writes/s | p50 ms | p99 ms | CPU µs per write, three servers |
+| --- | --- | --- | --- | --- |
+| Ledger | 32,936 / 35,614 | 30.2 / 28.0 | 55.1 / 51.1 | 319 / 291 |
+| etcd | 21,706 / 21,848 | 38.8 / 38.7 | 130.7 / 134.2 | 442 / 440 |
+
 ## Storage settings
 
     go test ./internal/ledger/statemachine -run NONE -bench SustainedWrites -benchtime 1x

@@ -55,3 +55,6 @@ that run's profiles and histories. They were fixed together, so none has a figur
 | Each slow call went on to the voters, and saturated the new leader's link. | With more than three gateways, clients skip the voters while the gateways are only slow |
 | The members' windows together held over a second of writes, so a client's second attempt was committed too. | The members divide three windows among themselves, and a write that two gateways hold gets no third attempt |
 | A recovering voter refused a write that the leader had not answered within 0.8 s. | It waits for as long as it sees a leader |
+
+On one machine, with six gateways, 7,500 revocations and 2,200 audits a second and the leader killed, neither build collapsed. The changes lowered the
+revocation p99 from 145 to 94 ms, and that of audits from 159 to 96 ms, in one run each.

@@ -88,10 +88,12 @@ The last 0.5% of a backlog still arrives over about 20 s.
 
 ### The clients' backoff stays
 
-With the CPU as the limit, the backoff gained nothing. It cannot go while a link is the limit: three open attempts send three SYNs a second, so 14,000 waiting writes fill 25 Mbit/s.
+With the CPU as the limit, the backoff gained nothing. It stays for the [collapse on separate servers](client-timeouts.md#consent-writes-under-congestion):
+three open attempts send three SYNs a second, so 14,000 waiting writes fill 25 Mbit/s.
 On such a link, shared with the replicas' own traffic, 15,000 revocations arrived in 10 s. After 90 s, 2,293 were acknowledged without the backoff and 5,106 with it.
-**Both are a collapse**, with about 30,000 violations each, and it is not fixed. A completed handshake ends a write's backoff even if
-no answer follows. Counting those too would delay phones on lossy links after every outage, and was not tried. One run each; the generators lagged.
+**Both are a collapse**, with about 30,000 violations each, and it is not fixed. A second block acknowledged 1,143 before the changes of this section, 1,320 after them,
+and 1,261 when a handshake that completed despite packet loss also counted as overload. The runs thus differ more than the variants, and do not show
+that the backoff helps. The generators lagged in all of them.
 
 ## Packet loss
 

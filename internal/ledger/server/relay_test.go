@@ -1,14 +1,19 @@
 package server
 
 import (
+	"log/slog"
+	"net/http"
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -48,4 +53,32 @@ func TestRecoveringReplicaRelaysConsentWrites(t *testing.T) {
 	require.ErrorContains(t, err, "replica is recovering", "reads are not relayed")
 	_, err = newServices(c.httpClients[pki.RoleLedger], "https://"+config.ListenAddress).Write(c.ctx, revocation)
 	require.ErrorContains(t, err, "replica is recovering", "a relayed write is not relayed again")
+}
+
+// slowLeader answers every call with an empty message, later than relayTimeout.
+type slowLeader struct{}
+
+func (slowLeader) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := timeutil.Sleep(request.Context(), 2*relayTimeout); err != nil {
+		return nil, err
+	}
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"application/proto"}}, Body: http.NoBody}, nil
+}
+
+func TestRelayedWriteWaitsForAKnownLeader(t *testing.T) {
+	fs, members := vfs.NewMem(), []*fedfencev1.Member{{Name: "ledger-0", Address: "ledger.invalid:1"}}
+	require.NoError(t, replica.BootstrapDirectory(fs, "data", "ledger-0", members))
+	// This replica only supplies the members and the leader's name.
+	r, err := replica.Start(replica.Config{
+		Name: "ledger-0", Address: members[0].Address, FS: fs, Directory: "data", Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	defer r.Close()
+	require.NoError(t, r.ReadBarrier(t.Context()))
+	s := &server{name: "ledger-1", replica: r, peerClient: &http.Client{Transport: slowLeader{}}, draining: t.Context()}
+
+	_, err = s.relayToEachMember(t.Context(), new(fedfencev1.WriteRequest), "")
+	require.ErrorIs(t, err, errRecovering, "without a leader, relayTimeout applies")
+	_, err = s.relayWrite(t.Context(), new(fedfencev1.WriteRequest))
+	require.NoError(t, err)
 }
