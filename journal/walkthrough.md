@@ -12,6 +12,7 @@ and Flower itself. The PyTorch client had Flower's `fit` and `evaluate`.
 | Found | Fix | Test |
 | --- | --- | --- |
 | Statistics of a paused study reached as few as 594 of 862 online devices, with 920 mandates and a cohort of 900. Idle devices returned within 4 ms per patient, which exceeded the round. | They return within three quarters of a round if all fit in the cohort. With a cohort of 1,000, seven of seven queries reached 862. With 900, the first version of the fix reached 853 to 862. | `TestCohortOfAPausedStudyReturnsWithinTheRoundOfAQuery` |
+| In a pause, waiting devices of `fleet` held all of its connections. With 50,000 devices, the next six rounds had 133 to 2,265 of 3,000, in three runs. | They release them. One run then had full cohorts. | `TestDeviceOfAPausedStudyHoldsNoConnectionWhileItWaits` |
 | One wrong cell on one device set a running variance to 10¹⁰. | [Outliers are left out](clipping.md#one-devices-statistics). | `TestOneDeviceCannotCorruptTheStatisticsOfAModel` |
 | A device held rows out by line number, so a new export moved trained rows into the evaluation. The manual said "only append". | By a hash of the values and the patient. | `TestRowsStayHeldOutWhenNewerOnesPrecedeThem` |
 | Without `version_limit`, training could spend all of a private study's budget before its holdout was evaluated. | That limit defaults to one contribution less. | `TestPrivateStudyWithAHoldoutKeepsAContributionForItsEvaluation` |
@@ -19,9 +20,9 @@ and Flower itself. The PyTorch client had Flower's `fit` and `evaluate`.
 | The archive lacked the Python library and the schema, which its manual names. | It has them. | `.ci/check-release` |
 | A missing default credential, and a query in an old study, gave no usable remedy. The dashboard cut off its last column. | Messages, and the width. | `TestUsageErrorsNameTheCause`, for the first |
 
-The first fix of the idle devices drew delays from the upper half of the interval, to save check-ins. After 50,000 devices had started together,
-none came for 30 s, and six rounds were aborted. Only the large input showed that. With the whole interval, one such run had full cohorts. In another,
-the six rounds after the resumption had 198 to 2,265 of 3,000, for a cause that is not established.
+The first fix of the idle devices drew delays from the upper half of the interval, to save check-ins. The 50,000 devices then aborted six rounds,
+which was first blamed on that choice alone, and then on the aggregators' forecast. The fleet's count of descriptors showed the second fault.
+It was present when 594 was measured, so that figure may be due to both.
 
 ## Limits that stay
 

@@ -72,7 +72,13 @@ func (m *member) participateInRound(ctx context.Context) (_ client.Outcome, err 
 	result := Participation{DeviceIndex: m.deviceIndex, Study: m.study.GetId(), Mandate: mandate.Index, LatestRound: m.study.latestRound.Load().number}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	m.participant.CallOptions = []client.CallOption{CollectAttempts(&result.Attempts)}
+	m.participant.CallOptions = []client.CallOption{client.Observe(func(attempt client.Attempt) {
+		result.Attempts = append(result.Attempts, attempt)
+		// Participate would wait for a round while it holds one of the fleet's connections.
+		if isIdleRefusal(attempt.Err) {
+			cancel(attempt.Err)
+		}
+	})}
 	train.Device{Random: m.random, ReadTable: func(*train.Spec, *train.Task) (*train.Table, error) {
 		if m.random.Float64() < m.config.DropoutFraction {
 			// After an error alone, the device of a private study would upload zeros.
@@ -88,10 +94,16 @@ func (m *member) participateInRound(ctx context.Context) (_ client.Outcome, err 
 	return result.Outcome, err
 }
 
+// isIdleRefusal reports whether err tells the device when to return to a study without an open round.
+func isIdleRefusal(err error) bool {
+	refusal, ok := errors.AsType[*protocol.Refusal](err)
+	return ok && refusal.Code == protocol.CodeNoOpenRound && refusal.Appointment != nil
+}
+
 // isFailure is false for the errors that end participations in a healthy round.
 func isFailure(err error) bool {
 	if refusal, ok := errors.AsType[*protocol.Refusal](err); ok && (refusal.Code == protocol.CodeCohortFull || refusal.Code == protocol.CodeNotDue) {
 		return false
 	}
-	return err != nil && !errors.Is(err, errDropout) && !errors.Is(err, client.ErrNoExamples)
+	return err != nil && !isIdleRefusal(err) && !errors.Is(err, errDropout) && !errors.Is(err, client.ErrNoExamples)
 }

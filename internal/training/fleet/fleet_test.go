@@ -53,6 +53,21 @@ func (d *countingDialer) dialAddress(ctx context.Context, network, address strin
 	return countedConn{conn, sync.OnceFunc(func() { d.addConnections(-1) })}, nil
 }
 
+// encodeTestTerms returns terms with a budget for two contributions.
+func encodeTestTerms(t *testing.T, name string, columnsByField map[string][]string) *fedfencev1.Terms {
+	const charge = protocol.MaxPrivacyBudget / 2
+	terms := &protocol.Terms{
+		Purpose: "test", Currency: "USD", MinContributorCount: 2, Privacy: protocol.Privacy{Budget: 2 * charge, Charge: charge},
+		Texts: []protocol.Text{{Language: "en", Title: name, Description: name}},
+	}
+	for field, columns := range columnsByField {
+		terms.Fields = append(terms.Fields, protocol.Field{Name: field, Columns: columns})
+	}
+	encoded, err := client.EncodeTerms(1, terms)
+	require.NoError(t, err)
+	return encoded
+}
+
 func TestFleetTrainsWithConsentingDevicesWithinBudgetAndConnectionLimit(t *testing.T) {
 	const deviceCount, revokedCount = 40, 10
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -79,18 +94,8 @@ func TestFleetTrainsWithConsentingDevicesWithinBudgetAndConnectionLimit(t *testi
 	model, err := spec.BuildModel(1)
 	require.NoError(t, err)
 	createStudy := func(name string, columnsByField map[string][]string) Study {
-		const charge = protocol.MaxPrivacyBudget / 2
-		terms := &protocol.Terms{
-			Purpose: "test", Currency: "USD", MinContributorCount: 2, Privacy: protocol.Privacy{Budget: 2 * charge, Charge: charge},
-			Texts: []protocol.Text{{Language: "en", Title: name, Description: name}},
-		}
-		for field, columns := range columnsByField {
-			terms.Fields = append(terms.Fields, protocol.Field{Name: field, Columns: columns})
-		}
-		encoded, err := client.EncodeTerms(1, terms)
-		require.NoError(t, err)
 		created, err := config.Reader.CreateStudy(ctx, &fedfencev1.CreateStudyRequest{
-			Name: name, InitialModel: model, Paused: true, Terms: encoded,
+			Name: name, InitialModel: model, Paused: true, Terms: encodeTestTerms(t, name, columnsByField),
 			Config: &fedfencev1.RoundConfig{DurationMs: 1500, CohortSize: deviceCount, ClipNorm: 1},
 		})
 		require.NoError(t, err)
@@ -146,6 +151,46 @@ func TestFleetTrainsWithConsentingDevicesWithinBudgetAndConnectionLimit(t *testi
 	require.Zero(t, dialer.openCount)
 	require.Positive(t, dialer.peakCount)
 	require.LessOrEqual(t, dialer.peakCount, config.MaxConnectionCount)
+}
+
+func TestDeviceOfAPausedStudyHoldsNoConnectionWhileItWaits(t *testing.T) {
+	const deviceCount = 5
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	servers := clustertest.StartCluster(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
+	var refused sync.Map
+	var refusedCount atomic.Int64
+	config := Config{
+		DeviceClient: clustertest.NewClient(t, servers.Description, client.Options{}),
+		Registrar:    clustertest.NewRoleClient(t, servers, pki.RoleRegistrar),
+		Reader:       clustertest.NewRoleClient(t, servers, pki.RoleResearcher),
+		Algorithm:    protocol.Ed25519, MaxConnectionCount: 1,
+		OnParticipation: func(p Participation) {
+			if !isIdleRefusal(p.Attempts[len(p.Attempts)-1].Err) || !p.NextCheckIn.After(p.Attempts[0].StartTime) {
+				return
+			}
+			if _, isRepeated := refused.Swap(p.DeviceIndex, true); !isRepeated && refusedCount.Add(1) == deviceCount {
+				cancel()
+			}
+		},
+	}
+	spec, err := train.Definition{Architecture: "logistic", Preset: train.PresetBeats}.BuildSpec("")
+	require.NoError(t, err)
+	model, err := spec.BuildModel(1)
+	require.NoError(t, err)
+	created := clustertest.CreateApprovedStudy(t, servers, config.Reader, &fedfencev1.CreateStudyRequest{
+		Name: "paused", InitialModel: model, Paused: true, Terms: encodeTestTerms(t, "paused", spec.ListFieldColumns()),
+		Config: &fedfencev1.RoundConfig{DurationMs: 10_000, CohortSize: deviceCount, ClipNorm: 1},
+	})
+	devices, err := EnrollDevices(ctx, config, deviceCount)
+	require.NoError(t, err)
+	require.NoError(t, devices.GrantMandates(ctx, Study{Study: created, Spec: spec, ReadTable: GenerateBeats(1)}, nil))
+	study := devices.studies[created.GetId()]
+	study.latestRound.Store(new(openRound))
+	var members sync.WaitGroup
+	devices.startMembers(ctx, &members, study)
+	members.Wait()
+	require.EqualValues(t, deviceCount, refusedCount.Load())
 }
 
 func TestPartitionTableUsesEveryRow(t *testing.T) {
