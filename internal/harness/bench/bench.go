@@ -138,7 +138,12 @@ func (l *localRun) buildReport() (Report, error) {
 		}
 	}
 	slog.Info("checking the history")
-	return report.BuildFromHistory(h)
+	result, err := report.BuildFromHistory(h)
+	if err != nil {
+		return nil, err
+	}
+	result.AddClockWarning(history.Time(time.Now().UnixMicro()).Sub(history.ReadClock()))
+	return result, nil
 }
 
 // getEndTime returns the end of the timed phase.

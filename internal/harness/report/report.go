@@ -153,6 +153,16 @@ func (r *Report) checkExpectations(expected workload.Expectations) {
 	r.ExpectationsMet = len(r.MissedExpectations) == 0
 }
 
+// AddClockWarning adds a warning if the wall clock, which ledger time follows, has moved by step
+// relative to the monotonic clock, which clients record. It excuses no violation.
+func (r *Report) AddClockWarning(step time.Duration) {
+	const minReportedStep = 10 * time.Millisecond
+	if step.Abs() >= minReportedStep {
+		r.GeneratorWarnings = append(r.GeneratorWarnings, fmt.Sprintf(
+			"the wall clock stepped by %v during the run, as after a suspension, so clients' times and ledger time disagree", step.Round(time.Millisecond)))
+	}
+}
+
 // IsPassing reports whether the run has no violation and meets every expectation.
 func (r *Report) IsPassing() bool { return r.ViolationCount == 0 && r.ExpectationsMet }
 

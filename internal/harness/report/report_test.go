@@ -102,6 +102,10 @@ func TestOverloadedGeneratorIsReported(t *testing.T) {
 	require.Len(t, r.GeneratorWarnings, 2)
 	require.Contains(t, r.GeneratorWarnings[0], "by 3000 ms")
 	require.Contains(t, r.GeneratorWarnings[1], "for 5 dials")
+	r.AddClockWarning(time.Millisecond)
+	r.AddClockWarning(-5 * time.Second)
+	require.Len(t, r.GeneratorWarnings, 3)
+	require.Contains(t, r.GeneratorWarnings[2], "stepped by -5s")
 }
 
 func TestEachMissedExpectationFailsTheRun(t *testing.T) {
