@@ -45,3 +45,8 @@ the page's timeout, through `Connect-Timeout-Ms`.
 The page corrected the device's clock only when an audit was refused. With the clock moved a year ahead while offline, a
 grant for 30 days lasted 395. Expiries now count from the last ledger time plus monotonic time. That is a lower bound, so
 an error can only shorten a mandate, and the patient sees the date that is signed.
+
+## A WebKit session that stopped answering
+
+In one CI run, WebKitWebDriver answered no command for four minutes after a test's first navigation. 598 further starts, 40 at a time, did not reproduce it, so the cause is unknown.
+`openPage` now replaces such a session once, and logs that. A page that always hangs still fails.
