@@ -117,3 +117,16 @@ Both have 2 million patients at ten times the Commons' rates, per-device, for 10
 
 Before the kill, a gateway used 3 cores, a follower 3.2 and the leader 4.8. A fifth of each was compaction. About half of the audits overflowed from the gateways to the voters.
 The leader spent a quarter of its time decoding each record once per aggregator; all consent streams now share one decoding.
+
+A second rehearsal of the storm, at `4dbd102`, had 12 gateways of 5 cores and 64 generators. Every write was acknowledged, but p99 was 61 s, with 3,598 violations of invariant 9 by the restarted leader.
+Audits queued for two slots while cores were idle. After the election every write opened further attempts, which kept all replicas full. [Gateways](gateways.md) has the changes.
+
+## Ten times the load, with gateways
+
+`commons.json --scale 10` had 3 voters and 11 gateways on 6 of 8 cores, 22 aggregators on 2 of 4, and 176 generators. The ledger ran `e778a23`, whose servers are those of `539eb0b`, and the rest ran that commit.
+The setup of 52 million writes took under 30 minutes. **The run was stopped after 270 s, because cohorts had been reduced to 0.58.**
+
+- Each aggregator's machine had to take about 4,000 connections a second, by calculation, and reported both its CPU and its link as saturated. The rehearsal had 32 machines, and its short rounds needed fewer connections. Choosing 22 was the mistake: the gateways used at most 3.8 of their 6 cores.
+- The storm's peak and the leader's crash passed without another election. 1,130,984 revocations were acknowledged, with p50 29 ms, p99 237 ms and a maximum of 955 ms. Audit p99 was 1.7 s.
+- Replicas peaked at 4.5 to 4.9 GB, and the two sampled aggregators reached 7.3 GiB.
+- The check of the partial history found 14 violations, all of invariant 10. The generators had also started 42 s late, so its other figures mean nothing.

@@ -37,3 +37,21 @@ Several changes went into each next run, so none has a figure of its own here.
 In the storm a replica spends about 1.8 ms of CPU time per write. A profile has 31% in TLS handshakes and 17% in audits. Together with the aggregator and the tunnel
 that fills four cores, and three quarters of six. The Commons also needs 3.9 connections per update here, against 2.5 for `reference.json` on one machine.
 Gateways and a higher open-file limit would remove much of both, and were not measured on these machines.
+
+## With one transport
+
+The replicas now use the poller, and aggregators lower their own priority. The Commons had 20 generators, and the aligned copy 32. No run had a violation or an unacknowledged write.
+
+| Commit | Cores | Workload | Rounds on time | Lowest cohort | Revocation p99 | Publish p99 | Updates per CPU second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `4dbd102`, with [aligned turns](alignment.md) | 4 | Commons | 100% | 1 | 356 ms | 735 ms | 657 |
+| | | Aligned | 100% | 0.81 | 380 ms | 751 ms | 627 |
+| | 4 of 6 | Commons | 100% | 1 | 52 ms | 220 ms | 706 |
+| | | Aligned | 100% | 1 | 149 ms | 623 ms | 694 |
+| `539eb0b`, without | 4 | Commons | 100% | 1 | 554 ms | 1,519 ms | 564 |
+| | | Aligned | 99.4% | 0.57 | 588 ms | 804 ms | 481 |
+| | 4 of 6 | Commons | 100% | 1 | 88 ms | 518 ms | 572 |
+| | | Aligned | 100% | 1 | 250.5 ms | 566 ms | 681 |
+
+At the storm's peak in the first series, a 4-core machine was 4 to 14% idle: the replica used 0.8 cores, the aggregator 1, the tunnel about 1.3, and the host withheld 8 to 14%.
+The two series ran on different machines, so not all of the difference is the alignment.
