@@ -61,3 +61,13 @@ The last had three kinds of partition, power loss of one server, of all three an
 
 With released clients it passed. With current clients one round selected 304 devices for a cohort of 300, while two aggregators still ran `116244a`.
 [That build does so by itself](cluster-version.md), but the round's coordinator was not identified.
+
+## The package move
+
+`reference.json --scale 0.5`, before and after the move (`0f0608d` and `1fa15cd`), alternately: 771 / 828 / 851 / 656 / 463 / 500.
+In the last three runs the vCPUs waited for 810 to 2,784 s, against under 4 s. The fifth failed with 32 violations of unrecorded kind, and the sixth missed its revocation p99.
+The one undisturbed run after the move lies between the two before it.
+
+## The demo
+
+On MIT-BIH, seeds 1 to 3 had a class V F1 of 0.84, 0.85 and 0.84, and no violation.
