@@ -32,6 +32,14 @@ linters:
           files: ["${config-path}/internal/aggregation/**", "!$test"]
           deny:
             - pkg: github.com/vuong-health-commons/fedfence/internal/ledger
+        # A read or an archiver can neither apply a command nor stop the store.
+        readers:
+          list-mode: lax
+          files: ["${config-path}/internal/ledger/{reader,archive,schema}/**", "!$test"]
+          deny:
+            - pkg: github.com/vuong-health-commons/fedfence/internal/ledger/statemachine
+            - pkg: github.com/vuong-health-commons/fedfence/internal/ledger/replica
+            - pkg: github.com/vuong-health-commons/fedfence/internal/ledger/server
         # No server, and nothing that servers share, depends on a tool.
         servers:
           list-mode: lax
@@ -60,6 +68,15 @@ linters:
           allow:
             - github.com/vuong-health-commons/fedfence/internal/base
             - github.com/vuong-health-commons/fedfence/internal/consent
+          deny:
+            - pkg: github.com/vuong-health-commons/fedfence/internal
+        # The phone library adds only the built-in models.
+        mobile:
+          list-mode: lax
+          files: ["${config-path}/mobile/**", "!$test"]
+          allow:
+            - github.com/vuong-health-commons/fedfence/internal/base
+            - github.com/vuong-health-commons/fedfence/internal/training
           deny:
             - pkg: github.com/vuong-health-commons/fedfence/internal
         # An example compiles outside this module.

@@ -24,9 +24,13 @@ var errAttemptTimeout = errors.New("no progress within the attempt timeout")
 type attemptLimits struct {
 	// handshakeTimeout applies until the attempt has a connection, and replyTimeout afterwards.
 	handshakeTimeout, replyTimeout time.Duration
-	// hasFixedDialTimeout denies the allowances to the TCP handshake. Dropped connection requests lengthen
-	// the measured round trip, and during a long timeout the kernel repeats them ever more rarely.
-	hasFixedDialTimeout bool
+	// dialTimeout, unless 0, applies to the TCP handshake instead, without allowances. Dropped connection requests
+	// lengthen the measured round trip, and during a long timeout the kernel repeats them ever more rarely.
+	dialTimeout time.Duration
+	// waitsForMajority asks a replica without a majority to keep the request instead of refusing it.
+	waitsForMajority bool
+	// isMajorityDown, if not nil, extends replyTimeout to handshakeTimeout while it is true.
+	isMajorityDown *atomic.Bool
 	// onSlow, if set, is called once after slowTimeout. It must not block.
 	onSlow      func()
 	slowTimeout time.Duration
@@ -42,9 +46,10 @@ type attemptContext struct {
 	cancel context.CancelCauseFunc
 	// hasDelivered reports that a stream passed a message to the caller.
 	hasDelivered bool
-	// isCongested reports that the handshake failed through overload.
-	isCongested bool
-	standby     standbyOffer
+	wasResent    bool
+	// wasDialed reports that the attempt had a TCP connection, and wasShed that the server closed it after a wait for the TLS handshake.
+	wasDialed, wasShed bool
+	standby            standbyOffer
 	// responseTime is when the latest response began.
 	responseTime time.Time
 
@@ -100,7 +105,7 @@ func (a *attemptContext) setConnected(isConnected bool) {
 	if a.limits.isConnected != nil {
 		a.limits.isConnected.Store(isConnected)
 	}
-	a.recordProgress(func() { a.isConnected, a.unansweredBytes = isConnected, 0 })
+	a.recordProgress(func() { a.isConnected, a.wasDialed, a.unansweredBytes = isConnected, isConnected, 0 })
 }
 
 func (a *attemptContext) checkProgress() {
@@ -116,10 +121,12 @@ func (a *attemptContext) enforceLimitsLocked(silence time.Duration) {
 	}
 	roundTrip := a.link.getRoundTrip()
 	timeout := a.limits.handshakeTimeout
-	if a.isConnected {
+	if a.isConnected && (a.limits.isMajorityDown == nil || !a.limits.isMajorityDown.Load()) {
 		timeout = a.limits.replyTimeout
 	}
-	if isDialing := !a.isConnected && a.unansweredBytes == 0; !isDialing || !a.limits.hasFixedDialTimeout {
+	if !a.wasDialed && a.limits.dialTimeout > 0 {
+		timeout = a.limits.dialTimeout
+	} else {
 		timeout += roundTripsPerTimeout*roundTrip + time.Duration(a.unansweredBytes)*maxSendTimePerByte
 	}
 	if silence >= timeout {

@@ -59,9 +59,7 @@ func (c *Client) GetPatientAudit(ctx context.Context, id protocol.PatientID, opt
 
 func (c *Client) requestAuditPage(ctx context.Context, call call, options []CallOption, request *fedfencev1.GetAuditRequest) (*fedfencev1.GetAuditResponse, error) {
 	call.isAudit = true
-	return callLedger(ctx, c, call, options, func(ctx context.Context, services *controlServices) (*fedfencev1.GetAuditResponse, error) {
-		return services.patient.GetAudit(ctx, request)
-	})
+	return callLedger(ctx, c, call, options, (*controlServices).GetAudit, request)
 }
 
 // mergeAuditPages returns the audit at the first page's position, which all pages describe.

@@ -23,10 +23,7 @@ func (c *Client) WriteBatch(ctx context.Context, writes []*fedfencev1.SignedPayl
 		largestSize = max(largestSize, len(write.GetPayload())+len(write.GetSignature()))
 	}
 	return sendBatches(writes, min(maxBatchLength, 1+maxBatchBytes/largestSize), func(batch []*fedfencev1.SignedPayload) ([]*fedfencev1.WriteOutcome, error) {
-		response, err := callLedger(ctx, c, call{operation: "WriteBatch", extraTimeout: slowCallTimeout, isConsentWrite: true}, options,
-			func(ctx context.Context, services *controlServices) (*fedfencev1.WriteBatchResponse, error) {
-				return services.patient.WriteBatch(ctx, &fedfencev1.WriteBatchRequest{Writes: batch})
-			})
+		response, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout, isConsentWrite: true}, options, (*controlServices).WriteBatch, &fedfencev1.WriteBatchRequest{Writes: batch})
 		return response.GetOutcomes(), err
 	})
 }
@@ -34,10 +31,7 @@ func (c *Client) WriteBatch(ctx context.Context, writes []*fedfencev1.SignedPayl
 // EnrollPatients is like WriteBatch for enrollments. It requires the registrar role.
 func (c *Client) EnrollPatients(ctx context.Context, enrollments []*fedfencev1.Enroll, options ...CallOption) ([]*fedfencev1.WriteOutcome, error) {
 	return sendBatches(enrollments, maxBatchLength, func(batch []*fedfencev1.Enroll) ([]*fedfencev1.WriteOutcome, error) {
-		response, err := callLedger(ctx, c, call{operation: "EnrollPatients", extraTimeout: slowCallTimeout}, options,
-			func(ctx context.Context, services *controlServices) (*fedfencev1.EnrollPatientsResponse, error) {
-				return services.registrar.EnrollPatients(ctx, &fedfencev1.EnrollPatientsRequest{Enrollments: batch})
-			})
+		response, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).EnrollPatients, &fedfencev1.EnrollPatientsRequest{Enrollments: batch})
 		return response.GetOutcomes(), err
 	})
 }

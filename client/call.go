@@ -27,6 +27,9 @@ type Attempt struct {
 	Err error
 	// Answered is false if the connection failed or the attempt timed out.
 	Answered bool
+	// WasResent is set if a reused connection failed after the request was written to it.
+	// Err describes only the second copy, and the first may have taken effect.
+	WasResent bool
 }
 
 // CallOption adjusts one call.
@@ -57,6 +60,23 @@ func Observe(observer func(Attempt)) CallOption {
 	return func(c *call) { c.observer = observer }
 }
 
+// addObserver is Observe that keeps an earlier observer.
+func addObserver(observer func(Attempt)) CallOption {
+	return func(c *call) {
+		earlier := c.observer
+		c.observer = func(attempt Attempt) {
+			if earlier != nil {
+				earlier(attempt)
+			}
+			observer(attempt)
+		}
+	}
+}
+
+func collectAttempts(attempts *[]Attempt) CallOption {
+	return addObserver(func(attempt Attempt) { *attempts = append(*attempts, attempt) })
+}
+
 // call is the retry policy of one operation.
 type call struct {
 	operation string
@@ -70,11 +90,10 @@ type call struct {
 	isConsentWrite bool
 	// retryBudget, unless 0, ends the call after that many failures. A wait for an open round is not one.
 	retryBudget int
+	// congestionBudget, unless 0, ends the call after that many attempts that timed out or that a server shed.
+	congestionBudget int
 	// timeoutDeadline, unless zero, is the time after which a timeout ends the call.
 	timeoutDeadline time.Time
-	// isPaced makes a refusal final if it names an appointment.
-	isPaced bool
-	standby standbyOffer
 	// isAudit makes a pooled call wait in the server's audit queue first.
 	isAudit bool
 	// preferredServer gets the first attempt if it is known, and if firstServer is empty.

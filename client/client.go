@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -61,10 +62,13 @@ type Options struct {
 	// an eighth of them. The default is 256.
 	MaxPooledConnections int
 	// ServerListPath, if set, is a file that keeps the server list, which the Client learns
-	// from responses, across restarts. Without it a new Client starts from the cluster file.
+	// from responses, across restarts. A Participant keeps the list without it.
 	ServerListPath string
-	// Now is the local wall clock. Only audit requests read it, and they
-	// correct for its error. The default is time.Now.
+	// StateDirectory keeps the state of each device that has no file of its own: see Patient.PersistAt.
+	// The default is fedfence/devices in os.UserConfigDir. InMemory keeps nothing.
+	StateDirectory string
+	// Now is the local wall clock, which may be wrong. It dates audit requests, and
+	// measures the time between two sessions. The default is time.Now.
 	Now func() time.Time
 }
 
@@ -97,6 +101,8 @@ type server struct {
 	pooledLink *link
 	// An audit takes a slot of auditQueue, which only replicas have, before one of queue.
 	queue, auditQueue *attemptQueue
+	// sessionRetryTime is when to try protocol.SessionPath again at an aggregator that did not know it, or nil.
+	sessionRetryTime atomic.Pointer[time.Time]
 }
 
 // New returns a Client of cluster. It opens no connection.

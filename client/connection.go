@@ -72,7 +72,9 @@ type connection struct {
 
 // standbyOffer lets an aggregator decline a new connection, if it has a token.
 type standbyOffer struct {
-	token []byte
+	// isRandom is set if no aggregator issued the token. A late reset then counts as congestion, and not as a decline.
+	isRandom bool
+	token    []byte
 	// isDeclineLikely is set at a standby appointment, and not at the device's own turn.
 	isDeclineLikely bool
 }
@@ -85,6 +87,7 @@ func (c *Client) dialTLS(attempt *attemptContext) (*connection, error) {
 		return nil, err
 	}
 	dialDuration := time.Since(startTime)
+	attempt.recordProgress(func() { attempt.wasDialed = true })
 	attempt.link.roundTrip.Store(int64(max(dialDuration, attempt.link.getRoundTrip())))
 	config := attempt.server.tls.Clone()
 	config.ClientSessionCache = sessionCache{attempt.link, len(c.directory.current.Load().revoked.names), attempt.standby.isDeclineLikely}
@@ -96,9 +99,10 @@ func (c *Client) dialTLS(attempt *attemptContext) (*connection, error) {
 	conn.Conn = tls.Client(&conn.socket, config)
 	defer context.AfterFunc(attempt, func() { _ = socket.SetDeadline(time.Now()) })()
 	if err := conn.Handshake(); err != nil {
-		attempt.isCongested = showsCongestion(socket, dialDuration, time.Since(startTime)-dialDuration, attempt.Err() != nil)
+		const minQueueDuration = 250 * time.Millisecond
+		attempt.wasShed = attempt.Err() == nil && time.Since(startTime) >= 2*dialDuration+minQueueDuration
 		conn.closeSocket()
-		if len(attempt.standby.token) > 0 && isEndedByPeer(err) {
+		if len(attempt.standby.token) > 0 && isEndedByPeer(err) && (!attempt.standby.isRandom || !attempt.wasShed) {
 			return nil, &protocol.Refusal{Code: protocol.CodeNotDue, Message: "the aggregator declined the appointment's handshake"}
 		}
 		return nil, fmt.Errorf("TLS handshake: %w", err)
@@ -113,17 +117,10 @@ func isEndedByPeer(err error) bool {
 	return ok && alert.Op == "remote error" || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
 }
 
-// showsCongestion reports whether a handshake failed through packet loss or a
-// server's queue, and not because the server is stopped or unreachable.
-func showsCongestion(socket net.Conn, dialDuration, handshakeDuration time.Duration, hasTimedOut bool) bool {
-	const initialRetransmissionTimeout, minQueueDuration = time.Second, 250 * time.Millisecond
-	if !hasTimedOut {
-		return handshakeDuration >= dialDuration+minQueueDuration
-	}
-	if system, ok := socket.(syscall.Conn); ok && netconn.ReadTCPState(netconn.GetDescriptor(system)).RetransmissionCount > 0 {
-		return true
-	}
-	return dialDuration >= initialRetransmissionTimeout
+// isClosedByPeer returns false if the state of the socket is unknown.
+func (c *connection) isClosedByPeer() bool {
+	descriptor := netconn.FindDescriptor(c.progress.Conn)
+	return descriptor >= 0 && netconn.ReadTCPState(descriptor).IsClosed
 }
 
 // closeSocket is safe during a read or write. It sends no close_notify alert:

@@ -1,14 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -24,32 +27,34 @@ const (
 
 // controlServices are the Connect clients of one ledger replica.
 type controlServices struct {
-	patient    fedfencev1connect.PatientServiceClient
-	registrar  fedfencev1connect.RegistrarServiceClient
-	enrollment fedfencev1connect.EnrollmentServiceClient
-	device     fedfencev1connect.DeviceServiceClient
-	progress   fedfencev1connect.ProgressServiceClient
-	study      fedfencev1connect.StudyServiceClient
-	auditor    fedfencev1connect.AuditorServiceClient
-	receipt    fedfencev1connect.ReceiptServiceClient
-	operator   fedfencev1connect.OperatorServiceClient
-	security   fedfencev1connect.SecurityServiceClient
+	fedfencev1connect.PatientServiceClient
+	fedfencev1connect.RegistrarServiceClient
+	fedfencev1connect.EnrollmentServiceClient
+	fedfencev1connect.DeviceServiceClient
+	fedfencev1connect.ProgressServiceClient
+	fedfencev1connect.StudyServiceClient
+	fedfencev1connect.AuditorServiceClient
+	fedfencev1connect.ReceiptServiceClient
+	fedfencev1connect.OperatorServiceClient
+	fedfencev1connect.SecurityServiceClient
+	fedfencev1connect.HistoryServiceClient
 }
 
 func newControlServices(c *Client, address string) *controlServices {
 	httpClient, baseURL := controlHTTPClient{c}, "https://"+address
 	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	return &controlServices{
-		patient:    fedfencev1connect.NewPatientServiceClient(httpClient, baseURL, options),
-		registrar:  fedfencev1connect.NewRegistrarServiceClient(httpClient, baseURL, options),
-		enrollment: fedfencev1connect.NewEnrollmentServiceClient(httpClient, baseURL, options),
-		device:     fedfencev1connect.NewDeviceServiceClient(httpClient, baseURL, options),
-		progress:   fedfencev1connect.NewProgressServiceClient(httpClient, baseURL, options),
-		study:      fedfencev1connect.NewStudyServiceClient(httpClient, baseURL, options),
-		auditor:    fedfencev1connect.NewAuditorServiceClient(httpClient, baseURL, options),
-		receipt:    fedfencev1connect.NewReceiptServiceClient(httpClient, baseURL, options),
-		security:   fedfencev1connect.NewSecurityServiceClient(httpClient, baseURL, options),
-		operator:   fedfencev1connect.NewOperatorServiceClient(httpClient, baseURL, options),
+		fedfencev1connect.NewPatientServiceClient(httpClient, baseURL, options),
+		fedfencev1connect.NewRegistrarServiceClient(httpClient, baseURL, options),
+		fedfencev1connect.NewEnrollmentServiceClient(httpClient, baseURL, options),
+		fedfencev1connect.NewDeviceServiceClient(httpClient, baseURL, options),
+		fedfencev1connect.NewProgressServiceClient(httpClient, baseURL, options),
+		fedfencev1connect.NewStudyServiceClient(httpClient, baseURL, options),
+		fedfencev1connect.NewAuditorServiceClient(httpClient, baseURL, options),
+		fedfencev1connect.NewReceiptServiceClient(httpClient, baseURL, options),
+		fedfencev1connect.NewOperatorServiceClient(httpClient, baseURL, options),
+		fedfencev1connect.NewSecurityServiceClient(httpClient, baseURL, options),
+		fedfencev1connect.NewHistoryServiceClient(httpClient, baseURL, options),
 	}
 }
 
@@ -64,6 +69,9 @@ func (h controlHTTPClient) Do(request *http.Request) (*http.Response, error) {
 		pool, request.Close = new(connectionPool), true
 	}
 	request.Header.Set(protocol.ServerListHeader, h.client.directory.current.Load().tag)
+	if attempt.limits.waitsForMajority {
+		request.Header.Set(protocol.WaitHeader, "1")
+	}
 	message := requestBuffers.Get()
 	defer requestBuffers.Put(message)
 	if err := request.Write(message); err != nil {
@@ -109,14 +117,15 @@ func (b *responseBody) Close() error {
 	return nil
 }
 
-// callLedger retries a unary call on the ledger replicas.
-func callLedger[Response any](ctx context.Context, c *Client, call call, options []CallOption,
-	send func(context.Context, *controlServices) (*Response, error),
+// callLedger retries a unary call on the ledger replicas. By default, the request's type names the operation.
+func callLedger[Request proto.Message, Response any](ctx context.Context, c *Client, call call, options []CallOption,
+	send func(*controlServices, context.Context, Request) (*Response, error), request Request,
 ) (*Response, error) {
+	call.operation = cmp.Or(call.operation, strings.TrimSuffix(string(request.ProtoReflect().Descriptor().Name()), "Request"))
 	// The attempts of a consent write overlap.
 	var result atomic.Pointer[Response]
 	err := c.retryCall(ctx, call, options, func(attempt *attemptContext) error {
-		response, err := send(attempt, attempt.server.services)
+		response, err := send(attempt.server.services, attempt, request)
 		if err == nil {
 			result.Store(response)
 		}

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
 
@@ -11,10 +13,7 @@ import (
 // of holder. It requires the operator role.
 func (c *Client) RevokeCredential(ctx context.Context, serialNumber []byte, holder string, options ...CallOption) error {
 	requestID := newRequestID()
-	_, err := callLedger(ctx, c, call{operation: "RevokeCredential"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.RevokeCredentialResponse, error) {
-			return services.operator.RevokeCredential(ctx, &fedfencev1.RevokeCredentialRequest{RequestId: requestID, SerialNumber: serialNumber, Holder: holder})
-		})
+	_, err := callLedger(ctx, c, call{}, options, (*controlServices).RevokeCredential, &fedfencev1.RevokeCredentialRequest{RequestId: requestID, SerialNumber: serialNumber, Holder: holder})
 	return err
 }
 
@@ -22,10 +21,7 @@ func (c *Client) RevokeCredential(ctx context.Context, serialNumber []byte, hold
 // was revoked by name before, and keeps a researcher's studies running. It requires the operator role.
 func (c *Client) RegisterCredential(ctx context.Context, credential *fedfencev1.Credential, options ...CallOption) error {
 	request := &fedfencev1.RegisterCredentialRequest{RequestId: newRequestID(), Credential: credential}
-	_, err := callLedger(ctx, c, call{operation: "RegisterCredential"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.RegisterCredentialResponse, error) {
-			return services.operator.RegisterCredential(ctx, request)
-		})
+	_, err := callLedger(ctx, c, call{}, options, (*controlServices).RegisterCredential, request)
 	return err
 }
 
@@ -38,8 +34,14 @@ func (c *Client) ListRevokedCredentials(ctx context.Context, options ...CallOpti
 
 // GetRevocationList returns the revoked serial numbers and holders. It requires the operator role.
 func (c *Client) GetRevocationList(ctx context.Context, options ...CallOption) (*fedfencev1.ListRevokedCredentialsResponse, error) {
-	return callLedger(ctx, c, call{operation: "ListRevokedCredentials"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.ListRevokedCredentialsResponse, error) {
-			return services.operator.ListRevokedCredentials(ctx, &fedfencev1.ListRevokedCredentialsRequest{})
-		})
+	for list := new(fedfencev1.ListRevokedCredentialsResponse); ; {
+		page, err := callLedger(ctx, c, call{}, options, (*controlServices).ListRevokedCredentials, &fedfencev1.ListRevokedCredentialsRequest{FirstSerialNumber: list.NextSerialNumber})
+		if err != nil {
+			return nil, err
+		}
+		list.NextSerialNumber = nil
+		if proto.Merge(list, page); len(list.NextSerialNumber) == 0 {
+			return list, nil
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	// A check-in and an upload end after this many failed attempts, which bounds a device's traffic in a round.
 	checkInRetryBudget = 5
 	uploadRetryBudget  = 8
+	// Only this many of them may time out or be shed. A second aggregator replaces a dead one, and more would feed a congestion.
+	checkInCongestionBudget = 2
+	uploadCongestionBudget  = 4
 )
 
 // Device checks in and uploads with one device key. It does not check consent:
@@ -49,83 +53,85 @@ type Selection struct {
 	Server string
 	// ReceiveTime is the end of the model's download.
 	ReceiveTime time.Time
+	// Encodings are the optional ones that both the round and the device support.
+	Encodings protocol.Encodings
 
 	device *Device
 	// responseTime is the start of the download, which corresponds to TimeMs.
 	responseTime   time.Time
-	isV2           bool
 	isDisconnected atomic.Bool
+	// session is set from a Session's check-in until the first Upload or Disconnect.
+	session atomic.Pointer[Session]
 }
 
 // CheckIn asks at once to join the study's open round under the mandate with the
 // given index. While the study has no open round, it retries until ctx ends. A
-// device that is not selected gets a *protocol.Refusal. To keep appointments, use a Pacer.
-func (d *Device) CheckIn(ctx context.Context, study, mandateIndex uint32, options ...CallOption) (*Selection, error) {
-	return d.retryCheckIn(ctx, d.newCall(checkInOperation, checkInRetryBudget), protocol.CheckIn{Study: study, Mandate: mandateIndex}, options)
-}
-
-func (d *Device) retryCheckIn(ctx context.Context, call call, checkIn protocol.CheckIn, options []CallOption) (*Selection, error) {
-	selection := &Selection{Study: checkIn.Study, Mandate: checkIn.Mandate, device: d}
+// device that is not selected gets a *protocol.Refusal. To keep appointments, use a Session.
+func (d *Device) CheckIn(ctx context.Context, study, mandateIndex uint32, options ...CallOption) (selection *Selection, err error) {
 	d.userCount.Add(1)
-	d.selectionCount.Add(1)
-	// An open connection saves a handshake, which is most of a check-in's cost.
-	call.preferredServer = cmp.Or(d.findConnectedServer(), call.preferredServer)
-	checkIn.Key = d.key.PublicKey()
-	err := d.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
-		token := d.token.Load()
-		checkIn.V2, attempt.standby = true, call.standby
-		err := selection.sendCheckIn(attempt, checkIn, token)
-		// During a rolling upgrade, an aggregator may not know the path yet.
-		if isRefusal(err, protocol.CodeMalformed) {
-			checkIn.V2 = false
-			err = selection.sendCheckIn(attempt, checkIn, token)
-		}
-		if token != nil && isRefusal(err, protocol.CodeBadSignature) {
-			d.token.CompareAndSwap(token, nil)
-			return selection.sendCheckIn(attempt, checkIn, nil)
-		}
+	defer d.releaseConnections()
+	err = d.retryCheckIn(ctx, d.newCall(checkInOperation, checkInRetryBudget), options, func(attempt *attemptContext) (err error) {
+		selection, err = d.sendCheckIn(attempt, protocol.CheckIn{Study: study, Mandate: mandateIndex})
 		return err
 	})
-	if err != nil {
-		selection.Disconnect()
-		if errors.As(err, new(*UnavailableError)) {
-			d.client.discoverAggregators(ctx)
-		}
-		return nil, err
-	}
-	return selection, nil
+	return selection, err
 }
 
-// sendCheckIn proves the key with token, or with a signature if token is nil.
-func (s *Selection) sendCheckIn(attempt *attemptContext, checkIn protocol.CheckIn, token *protocol.MAC) error {
-	device := s.device
-	if token != nil {
-		checkIn.Proof = token[:]
-	} else {
-		var err error
-		if checkIn.Proof, err = device.key.Sign(checkIn.SignedBytes(device.client.cluster.ID)); err != nil {
-			return finalError{fmt.Errorf("sign check-in: %w", err)}
+func (d *Device) retryCheckIn(ctx context.Context, call call, options []CallOption, send sendFunc) error {
+	d.selectionCount.Add(1)
+	defer d.selectionCount.Add(-1)
+	// An open connection saves a handshake, which is most of a check-in's cost.
+	call.preferredServer = cmp.Or(d.findConnectedServer(), call.preferredServer)
+	err := d.client.retryCall(ctx, call, options, send)
+	if errors.As(err, new(*UnavailableError)) {
+		d.client.discoverAggregators(ctx)
+	}
+	return err
+}
+
+// proveKey passes send the token. It passes a signature if there is no token, or after a refusal with invalidTokenCode.
+func (d *Device) proveKey(
+	encodeMessage func(protocol.ClusterID) []byte, invalidTokenCode protocol.RefusalCode, send func(proof []byte) ([]byte, error),
+) ([]byte, error) {
+	if token := d.token.Load(); token != nil {
+		if body, err := send(token[:]); !isRefusal(err, invalidTokenCode) {
+			return body, err
 		}
+		d.token.CompareAndSwap(token, nil)
 	}
-	path, parseAssignment := protocol.CheckInPath, protocol.ParseAssignment
-	if checkIn.V2 {
-		path, parseAssignment = protocol.CheckInPathV2, protocol.ParseAssignmentV2
-	}
-	request := device.client.buildDeviceRequest(path, connectionReuse{idleTime: device.estimateIdleTime()}, checkIn.Append(make([]byte, 0, 256)), nil)
-	defer requestBuffers.Put(request)
-	body, err := device.sendRequest(attempt, request.B)
+	signature, err := d.key.Sign(encodeMessage(d.client.cluster.ID))
 	if err != nil {
-		return err
+		return nil, finalError{fmt.Errorf("sign check-in: %w", err)}
 	}
-	s.Server, s.ReceiveTime, s.responseTime, s.isV2 = attempt.server.Name, time.Now(), attempt.responseTime, checkIn.V2
-	if s.Assignment, err = parseAssignment(body); err != nil {
-		return err
+	return send(signature)
+}
+
+func (d *Device) storeToken(token protocol.MAC) { d.token.Store(&token) }
+
+func (d *Device) sendCheckIn(attempt *attemptContext, checkIn protocol.CheckIn) (*Selection, error) {
+	checkIn.Key = d.key.PublicKey()
+	body, err := d.proveKey(checkIn.SignedBytes, protocol.CodeBadSignature, func(proof []byte) ([]byte, error) {
+		checkIn.Proof = proof
+		return d.sendRequest(attempt, protocol.CheckInPath, checkIn.Append(nil), nil, false)
+	})
+	if err != nil {
+		return nil, err
 	}
-	if token == nil || *token != s.Token {
-		// The copy keeps the Device from retaining the model.
-		device.token.Store(new(s.Token))
+	assignment, err := protocol.ParseAssignment(body)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	d.storeToken(assignment.Token)
+	return d.newSelection(attempt, checkIn.Study, checkIn.Mandate, assignment), nil
+}
+
+func (d *Device) newSelection(attempt *attemptContext, study, mandateIndex uint32, assignment *protocol.Assignment) *Selection {
+	d.userCount.Add(1)
+	d.selectionCount.Add(1)
+	return &Selection{
+		Assignment: assignment, Study: study, Mandate: mandateIndex, Server: attempt.server.Name, ReceiveTime: time.Now(),
+		device: d, responseTime: attempt.responseTime,
+	}
 }
 
 // GetDeadline returns the upload deadline on the local monotonic clock.
@@ -140,10 +146,12 @@ func (s *Selection) convertLedgerTime(timeMs int64) time.Time {
 
 // NewUpload returns the unsigned upload of a quantized update. It does not copy payload.
 func (s *Selection) NewUpload(weight uint32, payload []byte) *protocol.Upload {
+	// Below this count, a payload is too short for the vector code of BLAKE3.
+	const minBLAKE3ParameterCount = 1 << 15
 	return &protocol.Upload{
 		Study: s.Study, Round: s.Round, ParentModelHash: s.ParentModelHash, TermsVersion: s.TermsVersion,
-		Mandate: s.Mandate, Weight: weight, Key: s.device.key.PublicKey(), Ticket: s.Ticket, Payload: payload, V2: s.isV2,
-		QueryKind: s.QueryKind,
+		Mandate: s.Mandate, Weight: weight, Key: s.device.key.PublicKey(), Ticket: s.Ticket, Payload: payload,
+		QueryKind: s.QueryKind, UsesBLAKE3: s.Encodings&protocol.EncodingBLAKE3 != 0 && s.ParameterCount >= minBLAKE3ParameterCount,
 	}
 }
 
@@ -160,34 +168,59 @@ func (d *Device) SignUpload(upload *protocol.Upload) error {
 // Upload sends a signed upload, first to the aggregator that selected the
 // device, and then disconnects. Success means accepted, not yet included in a
 // version. Sending the same upload again, also concurrently, changes nothing.
+// In a Session, the first attempt also checks in for the device's other studies.
 func (s *Selection) Upload(ctx context.Context, upload *protocol.Upload, options ...CallOption) error {
 	device := s.device
 	device.userCount.Add(1)
-	defer device.releaseConnections(connectedRoundFraction)
-	s.Disconnect()
+	defer device.releaseConnections()
+	s.releaseConnection()
 	call := device.newCall("Upload", uploadRetryBudget)
-	call.preferredServer, call.timeoutDeadline = s.Server, s.GetDeadline()
-	header, path := *upload, protocol.UploadPath
-	if header.Payload = nil; header.V2 {
-		path = protocol.UploadPathV2
+	call.preferredServer, call.timeoutDeadline, call.congestionBudget = s.Server, s.GetDeadline(), uploadCongestionBudget
+	var checkIn *sessionCheckIn
+	if session := s.session.Swap(nil); session != nil {
+		call.timeoutDeadline = session.limitDeadline(call.timeoutDeadline)
+		session.endTurn(s, true)
+		defer session.config.Handler.HandleScheduleChange()
+		if checkIn = session.startCheckIn(upload); checkIn != nil {
+			// The other studies do not wait for the upload's retries.
+			options = append(slices.Clip(options), addObserver(func(attempt Attempt) {
+				if first := checkIn; first != nil {
+					checkIn, first.attempts = nil, []Attempt{attempt}
+					first.finishCheckIn(nil)
+					session.config.Handler.HandleScheduleChange()
+				}
+			}))
+		}
 	}
 	// A server that closes first needs no further wakeup, and frees the device's port at once.
-	isLast := call.link != nil && device.userCount.Load() == 1 && device.plans.getConnectedWait(connectedRoundFraction) == 0
-	reuse := connectionReuse{isLast, device.estimateIdleTime()}
-	request := device.client.buildDeviceRequest(path, reuse, header.Append(make([]byte, 0, protocol.MaxUploadHeaderSize)), upload.Payload)
-	defer requestBuffers.Put(request)
-	return device.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
-		_, err := device.sendRequest(attempt, request.B)
+	isLast := call.link != nil && device.userCount.Load() == 1 && device.plans.getConnectedWait() == 0
+	err := device.client.retryCall(ctx, call, options, func(attempt *attemptContext) error {
+		if checkIn != nil {
+			return checkIn.sendAttempt(attempt, upload, isLast)
+		}
+		_, err := device.sendRequest(attempt, protocol.UploadPath, nil, upload, isLast)
 		return err
 	})
+	if checkIn != nil {
+		checkIn.finishCheckIn(nil)
+	}
+	return err
 }
 
 // Disconnect closes the connection kept from the check-in, once no other study
 // of the device needs it. A later Upload opens another.
 func (s *Selection) Disconnect() {
+	s.releaseConnection()
+	if session := s.session.Swap(nil); session != nil {
+		session.endTurn(s, false)
+		session.config.Handler.HandleScheduleChange()
+	}
+}
+
+func (s *Selection) releaseConnection() {
 	if !s.isDisconnected.Swap(true) {
 		s.device.selectionCount.Add(-1)
-		s.device.releaseConnections(connectedRoundFraction)
+		s.device.releaseConnections()
 	}
 }
 

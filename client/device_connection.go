@@ -10,45 +10,33 @@ import (
 // maxConnectedWait is below the aggregators' idle timeout.
 const maxConnectedWait = 150 * time.Second
 
-// A device keeps an idle connection for a check-in, in any of its studies, that is due within these
-// fractions of a round. Each idle connection occupies a descriptor at the aggregator, so the longer wait
-// applies only after a refusal, whose handshake would otherwise have served nothing.
-const (
-	connectedRoundFraction        = 0.5
-	connectedRoundFractionRefused = 1.0
-)
-
-// plannedCheckIn is the next check-in of one Pacer.
+// plannedCheckIn is the next turn in one study. A standby appointment is not worth a connection: declining one costs no more than a request.
 type plannedCheckIn struct {
-	pacer *Pacer
-	time  time.Time
-	round time.Duration
+	session *Session
+	time    time.Time
+	round   time.Duration
 }
 
-// checkInPlans holds the plans of a device's pacers.
+// checkInPlans holds the plans of a device's sessions.
 type checkInPlans struct {
 	mutex sync.Mutex
 	plans []plannedCheckIn
 }
 
-// replacePlan only removes the pacer's plan if plan.time is zero.
-func (c *checkInPlans) replacePlan(plan plannedCheckIn) {
+func (c *checkInPlans) replacePlans(session *Session, plans []plannedCheckIn) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.plans = slices.DeleteFunc(c.plans, func(other plannedCheckIn) bool { return other.pacer == plan.pacer })
-	if !plan.time.IsZero() {
-		c.plans = append(c.plans, plan)
-	}
+	c.plans = append(slices.DeleteFunc(c.plans, func(other plannedCheckIn) bool { return other.session == session }), plans...)
 }
 
-// getConnectedWait returns how long to keep a connection for the check-ins within roundFraction of their rounds, or 0.
-func (c *checkInPlans) getConnectedWait(roundFraction float64) (wait time.Duration) {
+// getConnectedWait returns how long to keep a connection for the turns that are at most one round away, or 0.
+func (c *checkInPlans) getConnectedWait() (wait time.Duration) {
 	// lateAllowance is how late the caller may start a planned check-in.
 	const lateAllowance = time.Second
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, plan := range c.plans {
-		if delay := time.Until(plan.time); delay <= min(time.Duration(roundFraction*float64(plan.round)), maxConnectedWait) {
+		if delay := time.Until(plan.time); delay <= min(plan.round, maxConnectedWait) {
 			wait = max(wait, delay+lateAllowance)
 		}
 	}
@@ -62,7 +50,7 @@ type connectionReuse struct {
 	idleTime time.Duration
 }
 
-// estimateIdleTime returns the time until the next planned check-in or upload, or 0 without a plan.
+// estimateIdleTime returns the time until the next turn or upload, or 0 without a plan.
 // It assumes that the training for each selection ends at a uniform time within half a round.
 func (d *Device) estimateIdleTime() (idleTime time.Duration) {
 	considerDelay := func(delay time.Duration) {
@@ -82,17 +70,17 @@ func (d *Device) estimateIdleTime() (idleTime time.Duration) {
 }
 
 // releaseConnections ends one use of the device's connections.
-func (d *Device) releaseConnections(roundFraction float64) {
+func (d *Device) releaseConnections() {
 	d.userCount.Add(-1)
-	d.closeUnneededConnections(roundFraction)
+	d.closeUnneededConnections()
 }
 
-func (d *Device) closeUnneededConnections(roundFraction float64) {
+func (d *Device) closeUnneededConnections() {
 	if d.userCount.Load() > 0 || d.pool.findConnectedServer() == "" {
 		return
 	}
-	if wait := d.plans.getConnectedWait(roundFraction); wait > 0 {
-		time.AfterFunc(wait, func() { d.closeUnneededConnections(roundFraction) })
+	if wait := d.plans.getConnectedWait(); wait > 0 {
+		time.AfterFunc(wait, func() { d.closeUnneededConnections() })
 	} else {
 		d.pool.closeIdleConnections()
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -81,6 +82,32 @@ func TestClosedConnectionIsRedialedWithinTheAttempt(t *testing.T) {
 		mock.servers[selection.Server].CloseClientConnections()
 		require.NoError(t, selection.Upload(t.Context(), upload, client.MaxAttempts(1)))
 		require.EqualValues(t, 2, mock.dialCount.Load())
+	})
+}
+
+func TestRefusalOfAResentUploadDoesNotDenyItsFirstCopy(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, mode client.ConnectionMode) {
+		mock := startMockExchange(t)
+		selection, upload := checkInAndSign(t, mock.newClient(t, client.Options{Connections: mode}).NewDevice(generateKey(t)), []byte{1, 0, 2, 0})
+		var isRoundClosed atomic.Bool
+		mock.setMiddleware(func(_ string, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			if !isRoundClosed.Swap(true) {
+				next.ServeHTTP(httptest.NewRecorder(), request)
+				panic(http.ErrAbortHandler)
+			}
+			writeRefusal(writer, request, protocol.CodeRoundClosed, 0)
+		})
+		for _, expected := range [][]history.Outcome{{history.NoAnswer, history.Refused}, {history.Refused}} {
+			var request history.Request
+			observer := client.Observe(func(attempt client.Attempt) { request.AppendAttempt(attempt, history.ConvertTime) })
+			requireRefusal(t, selection.Upload(t.Context(), upload, observer), protocol.CodeRoundClosed)
+			var outcomes []history.Outcome
+			for _, attempt := range request.Attempts {
+				outcomes = append(outcomes, attempt.Outcome)
+			}
+			require.Equal(t, expected, outcomes)
+		}
+		mock.runLocked(func() { require.Len(t, mock.uploads, 1) })
 	})
 }
 

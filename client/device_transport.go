@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/valyala/bytebufferpool"
@@ -16,7 +17,7 @@ import (
 var requestBuffers bytebufferpool.Pool
 
 // buildDeviceRequest returns an HTTP request whose body is header followed by
-// payload. It is the same for every aggregator, and contiguous, so that it
+// payload. It is contiguous, so that it
 // fills whole TLS records. The caller returns it to requestBuffers.
 func (c *Client) buildDeviceRequest(path string, reuse connectionReuse, header, payload []byte) *bytebufferpool.ByteBuffer {
 	buffer := requestBuffers.Get()
@@ -33,15 +34,23 @@ func (c *Client) buildDeviceRequest(path string, reuse connectionReuse, header, 
 	return buffer
 }
 
-// sendRequest returns the body of a response with status 200.
-func (d *Device) sendRequest(attempt *attemptContext, request []byte) ([]byte, error) {
+// sendRequest sends checkIn followed by upload, of which one may be nil. It returns the body of a response with status 200.
+func (d *Device) sendRequest(attempt *attemptContext, path string, checkIn []byte, upload *protocol.Upload, isLast bool) ([]byte, error) {
+	header, payload := checkIn, []byte(nil)
+	if upload != nil {
+		fields := *upload
+		fields.Payload = nil
+		header, payload = fields.Append(slices.Grow(header, protocol.MaxUploadHeaderSize)), upload.Payload
+	}
+	request := d.client.buildDeviceRequest(path, connectionReuse{isLast, d.estimateIdleTime()}, header, payload)
+	defer requestBuffers.Put(request)
 	pool := &d.pool
 	if attempt.link.isPooled {
 		pool = &attempt.server.pool
 	} else {
 		defer d.finishRequest(d.startRequest(attempt))
 	}
-	stream, err := d.client.sendRequest(attempt, pool, request)
+	stream, err := d.client.sendRequest(attempt, pool, request.B)
 	if err != nil {
 		return nil, err
 	}

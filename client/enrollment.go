@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -16,10 +17,7 @@ func (c *Client) IssueEnrollmentCode(ctx context.Context, patient *protocol.Pati
 	if patient != nil {
 		request.PatientId = patient[:]
 	}
-	return callLedger(ctx, c, call{operation: "IssueEnrollmentCode"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.IssueEnrollmentCodeResponse, error) {
-			return services.enrollment.IssueEnrollmentCode(ctx, request)
-		})
+	return callLedger(ctx, c, call{}, options, (*controlServices).IssueEnrollmentCode, request)
 }
 
 // IssueEnrollmentCodes returns a one-time code for each of up to 1,000 patients, and "" for one who
@@ -31,17 +29,14 @@ func (c *Client) IssueEnrollmentCodes(
 	for _, patient := range patients {
 		request.PatientIds = append(request.PatientIds, patient[:])
 	}
-	return callLedger(ctx, c, call{operation: "IssueEnrollmentCodes"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.IssueEnrollmentCodesResponse, error) {
-			return services.enrollment.IssueEnrollmentCodes(ctx, request)
-		})
+	return callLedger(ctx, c, call{}, options, (*controlServices).IssueEnrollmentCodes, request)
 }
 
 // RedeemEnrollmentCode registers key as the patient key that code allows. Store
 // the private key first. Repeating the call with the same key changes nothing.
 func (c *Client) RedeemEnrollmentCode(ctx context.Context, code string, key protocol.PublicKey, options ...CallOption) (*fedfencev1.RedeemEnrollmentCodeResponse, error) {
-	return callLedger(ctx, c, call{operation: "RedeemEnrollmentCode"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.RedeemEnrollmentCodeResponse, error) {
-			return services.enrollment.RedeemEnrollmentCode(ctx, &fedfencev1.RedeemEnrollmentCodeRequest{Code: code, PublicKey: key})
-		})
+	if _, _, err := protocol.SplitEnrollmentCode(code); err != nil {
+		return nil, fmt.Errorf("%w. It was not sent, because it may be part of a recovery code, which is secret", err)
+	}
+	return callLedger(ctx, c, call{}, options, (*controlServices).RedeemEnrollmentCode, &fedfencev1.RedeemEnrollmentCodeRequest{Code: code, PublicKey: key})
 }

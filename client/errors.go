@@ -44,6 +44,9 @@ type UnavailableError struct {
 	Cause error
 	// ServerErrors has the latest error of each server that was tried, with the server's name.
 	ServerErrors []error
+
+	// isCongested reports that the call spent its congestionBudget.
+	isCongested bool
 }
 
 func (e *UnavailableError) Error() string {
@@ -64,6 +67,11 @@ func (e *UnavailableError) Unwrap() []error {
 		return e.ServerErrors
 	}
 	return append([]error{e.Cause}, e.ServerErrors...)
+}
+
+func isCongestionError(err error) bool {
+	unavailable, ok := errors.AsType[*UnavailableError](err)
+	return ok && unavailable.isCongested
 }
 
 // finalError marks an error that arose in the client and that no retry can remove.

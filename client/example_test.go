@@ -53,7 +53,7 @@ func Example() {
 		return nil
 	}))
 	version := mustSucceed(researcher.GetVersion(ctx, study.GetId(), client.HeadVersion))
-	fmt.Println("version", version.GetNumber(), "has the mandates", mustSucceed(client.ParseManifest(version)))
+	fmt.Println("version", version.GetNumber(), "has", version.GetContributorCount(), "contributor")
 
 	mustSucceed(patient.Revoke(ctx, protocol.AllStudies))
 	fmt.Println("training stopped:", errors.Is(<-stopped, client.ErrNoMandate))
@@ -61,7 +61,7 @@ func Example() {
 	fmt.Println(mandate.GetState(), "contributions:", mandate.GetContributionCount(), "earned:", mandate.GetEarned())
 	// Output:
 	// published
-	// version 1 has the mandates {0}
+	// version 1 has 1 contributor
 	// training stopped: true
 	// MANDATE_STATE_REVOKED contributions: 1 earned: 5
 }
@@ -97,6 +97,7 @@ func newExampleClient(directory, role string) *client.Client {
 	if role != "" {
 		options.Credential = mustSucceed(client.LoadCredential(filepath.Join(directory, "credentials", role+".pem")))
 	}
+	options.StateDirectory = directory
 	return mustSucceed(client.New(mustSucceed(protocol.LoadCluster(filepath.Join(directory, "cluster.json"))), options))
 }
 

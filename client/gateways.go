@@ -50,7 +50,7 @@ func (r *retryState) countConnectedGateways() (count int) {
 func (r *retryState) recordGatewayFailure(result attemptResult) {
 	avoidedVoters := r.avoidsVoters()
 	r.hasRefusal, r.remainingFailureCount = r.hasRefusal || result.Answered, max(r.remainingFailureCount-1, 0)
-	if result.wasConnected || result.wasCongested {
+	if result.wasConnected || result.wasShed {
 		r.remainingFailureCount = len(slices.DeleteFunc(slices.Clone(r.servers), isVoter))
 	}
 	if avoidedVoters && !r.avoidsVoters() {

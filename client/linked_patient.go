@@ -2,11 +2,11 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -21,81 +21,129 @@ type LinkedPatient struct {
 
 	pairing   protocol.Pairing
 	deviceKey protocol.Signer
-	// syncMutex keeps an older list from replacing a newer one.
-	syncMutex sync.Mutex
+	// syncSlot keeps an older list from replacing a newer one.
+	syncSlot chan struct{}
 }
 
-// NewLinkedPatient returns the patient of a pairing code, without mandates.
+// NewLinkedPatient returns the patient of a pairing code, with the mandates that the device has stored.
 func (c *Client) NewLinkedPatient(pairing protocol.Pairing, deviceKey protocol.Signer) *LinkedPatient {
-	return &LinkedPatient{Patient: c.NewPatient(pairing.Patient, absentKey{}), pairing: pairing, deviceKey: deviceKey}
+	l := &LinkedPatient{Patient: c.NewPatient(pairing.Patient, absentKey{}), pairing: pairing, deviceKey: deviceKey, syncSlot: make(chan struct{}, 1)}
+	l.Patient.linked = l
+	// Each change of the state reports the error again.
+	_ = l.Patient.setDefaultStatePath(deviceKey.PublicKey())
+	return l
 }
 
-// SyncMandates fetches and returns the patient's active mandates that name the
-// device, after checking each against the paired key. Participants whose mandate
-// has ended stop. Call it at the start, and then about once a minute.
-func (l *LinkedPatient) SyncMandates(ctx context.Context, options ...CallOption) ([]Mandate, error) {
-	l.syncMutex.Lock()
-	defer l.syncMutex.Unlock()
+// SyncMandates fetches and returns the patient's active mandates that name the device, after
+// checking each against the paired key. Participants follow the new list at once. Sessions
+// call it when needed, so call it only when the patient asks, such as by opening the app.
+func (l *LinkedPatient) SyncMandates(ctx context.Context, options ...CallOption) (mandates []Mandate, err error) {
+	select {
+	case l.syncSlot <- struct{}{}:
+		defer func() { <-l.syncSlot }()
+	case <-ctx.Done():
+		return nil, &UnavailableError{Operation: "ListDeviceMandates", Cause: context.Cause(ctx)}
+	}
 	response, err := l.Patient.listDeviceMandates(ctx, l.deviceKey, options)
 	if err != nil {
 		return nil, err
 	}
 	// A response that fails verification leaves the device without mandates.
 	verified, err := l.verifyMandates(response)
-	var mandates []Mandate
-	for _, study := range verified.Studies {
-		mandate, _ := verified.getMandate(study.Study)
-		mandates = append(mandates, mandate)
-	}
-	return mandates, errors.Join(err, l.Patient.updateState(func(state *PatientState) { state.Studies, state.Terms = verified.Studies, verified.Terms }))
+	storageErr := l.Patient.updateState(func(state *PatientState) {
+		for _, known := range state.Studies {
+			// The receipt of a revocation may have overtaken the list.
+			if known.Grant == nil {
+				verified.advanceStudy(known)
+			}
+		}
+		state.Studies, state.Terms = verified.Studies, verified.Terms
+		mandates = state.listMandates()
+	})
+	return mandates, cmp.Or(err, storageErr)
 }
 
 // RevokeMandates ends the mandates that name the device, for one study or for protocol.AllStudies, and returns their
 // receipts. Each mandate ends for all of its devices, and only the patient can grant it again. Participants stop
-// before anything is sent. After an error some mandates may be in force: repeat the call.
-func (l *LinkedPatient) RevokeMandates(ctx context.Context, study uint32, options ...CallOption) (receipts []*fedfencev1.Receipt, err error) {
+// before anything is sent. After an error some mandates may be in force, until a later call or session finishes the work.
+func (l *LinkedPatient) RevokeMandates(ctx context.Context, study uint32, options ...CallOption) ([]*fedfencev1.Receipt, error) {
+	storageErr := l.Patient.updateState(func(state *PatientState) { state.addRevokingStudy(study) })
+	receipts, err := l.finishRevocations(ctx, options)
+	if err != nil {
+		// A storage failure matters only if the work is unfinished.
+		err = errors.Join(err, storageErr)
+	}
+	return receipts, err
+}
+
+// finishRevocations also ends the mandates of which the device learns only from the ledger.
+func (l *LinkedPatient) finishRevocations(ctx context.Context, options []CallOption) (receipts []*fedfencev1.Receipt, err error) {
+	studies := l.Patient.GetState().RevokingStudies
+	// If the storage fails, an acknowledged write remains in it.
+	isAnswered := map[string]bool{}
 	for isSynced := false; ; isSynced = true {
-		writes, err := l.signRevocations(study)
-		if err != nil || isSynced && len(writes) == 0 {
+		writes, err := l.signRevocations(studies)
+		if err != nil {
 			return receipts, err
 		}
+		writes = slices.DeleteFunc(writes, func(write *fedfencev1.SignedPayload) bool { return isAnswered[string(write.GetPayload())] })
+		if isSynced && len(writes) == 0 {
+			// The ledger has everything, so a storage failure only makes a later session repeat the work.
+			_ = l.Patient.updateState(func(state *PatientState) {
+				state.RevokingStudies = slices.DeleteFunc(state.RevokingStudies, func(study uint32) bool { return slices.Contains(studies, study) })
+			})
+			return receipts, nil
+		}
 		for _, write := range writes {
-			receipt, err := l.Patient.Send(ctx, write, options...)
-			if IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND) ||
-				IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION) {
-				// The mandate has ended. The next list has the one that superseded it, if any.
-				err = l.Patient.updateState(func(state *PatientState) { state.removeUnacknowledged(write) })
-			} else if receipt != nil {
+			switch receipt, err := l.Patient.Send(ctx, write, options...); {
+			case receipt != nil:
 				receipts = append(receipts, receipt)
-			}
-			if err != nil {
+			case IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_NOT_FOUND),
+				IsRejection(err, fedfencev1.RejectionReason_REJECTION_REASON_STALE_KEY_GENERATION):
+				// The mandate has ended. The next list has the one that superseded it, if any.
+				_ = l.Patient.updateState(func(state *PatientState) { state.removeUnacknowledged(write) })
+			default:
 				return receipts, err
 			}
+			isAnswered[string(write.GetPayload())] = true
 		}
-		if _, err := l.SyncMandates(ctx, options...); err != nil {
+		if _, err := l.SyncMandates(ctx, options...); err != nil && !errors.As(err, new(*storageError)) {
 			return receipts, err
 		}
 	}
 }
 
-// signRevocations signs a device revocation for each known mandate of study, and returns all that are unacknowledged.
-func (l *LinkedPatient) signRevocations(study uint32) ([]*fedfencev1.SignedPayload, error) {
-	for _, known := range l.Patient.GetState().Studies {
-		mandate, isActive := l.Patient.GetMandate(known.Study)
-		if !isActive || study != known.Study && study != protocol.AllStudies {
+// signRevocations signs a device revocation for each known mandate of studies that has none, and returns all that are unacknowledged.
+func (l *LinkedPatient) signRevocations(studies []uint32) ([]*fedfencev1.SignedPayload, error) {
+	state := l.Patient.GetState()
+	state.RevokingStudies = nil
+	for _, mandate := range state.listMandates() {
+		if !slices.ContainsFunc(studies, func(study uint32) bool { return overlapsStudy(study, mandate.Grant.Study) }) {
 			continue
 		}
-		revocation := &protocol.Revocation{Header: mandate.Grant.Header, Study: known.Study, GrantPosition: mandate.Position}
+		revocation := &protocol.Revocation{Header: mandate.Grant.Header, Study: mandate.Grant.Study, GrantPosition: mandate.Position}
 		revocation.Nonce = protocol.NewID()
 		write, err := Sign(revocation, l.deviceKey)
 		if err != nil {
 			return nil, err
 		}
 		write.SignerKey = l.deviceKey.PublicKey()
-		// A storage failure must not prevent a revocation. Send saves again, and reports it.
 		_ = l.Patient.updateState(func(state *PatientState) { state.Unacknowledged = append(state.Unacknowledged, write) })
 	}
 	return l.Patient.GetState().Unacknowledged, nil
+}
+
+// sendPendingRevocations continues the revocations that an error or the end of a process interrupted.
+func (p *Patient) sendPendingRevocations(ctx context.Context) (err error) {
+	if p.linked != nil {
+		_, err = p.linked.finishRevocations(ctx, nil)
+		return err
+	}
+	for _, write := range p.GetState().listUnacknowledgedRevocations(protocol.AllStudies) {
+		_, sendErr := p.Send(ctx, write)
+		err = errors.Join(err, sendErr)
+	}
+	return err
 }
 
 func (p *Patient) listDeviceMandates(ctx context.Context, deviceKey protocol.Signer, options []CallOption) (*fedfencev1.ListDeviceMandatesResponse, error) {
@@ -104,10 +152,18 @@ func (p *Patient) listDeviceMandates(ctx context.Context, deviceKey protocol.Sig
 		return nil, fmt.Errorf("sign mandate request: %w", err)
 	}
 	request := &fedfencev1.ListDeviceMandatesRequest{PatientId: p.id[:], DeviceKey: deviceKey.PublicKey(), Signature: signature}
-	return callLedger(ctx, p.client, p.newCall("ListDeviceMandates"), options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.ListDeviceMandatesResponse, error) {
-			return services.device.ListDeviceMandates(ctx, request)
-		})
+	stored, documents := p.GetState().Terms, make(map[string][]byte)
+	for _, terms := range stored[:min(len(stored), protocol.MaxSessionStudyCount)] {
+		hash := terms.computeHash()
+		request.KnownTermsHashes, documents[string(hash[:])] = append(request.KnownTermsHashes, hash[:]), terms.Document
+	}
+	response, err := callLedger(ctx, p.client, p.newCall("ListDeviceMandates"), options, (*controlServices).ListDeviceMandates, request)
+	for _, listed := range response.GetMandates() {
+		if terms := listed.GetSignedTerms(); terms != nil && len(terms.Document) == 0 {
+			terms.Document = documents[string(terms.Hash)]
+		}
+	}
+	return response, err
 }
 
 // ErrPairingMismatch means that the patient's key is not the one in the pairing code.

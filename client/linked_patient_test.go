@@ -25,7 +25,7 @@ func TestLinkedPatientKeepsOnlyThePairedKeysGrants(t *testing.T) {
 	m.middleware.Store(new(middleware(func(_ string, writer http.ResponseWriter, request *http.Request, _ http.Handler) {
 		handler.ServeHTTP(writer, request)
 	})))
-	exchange, err := client.New(m.cluster, client.Options{})
+	exchange, err := client.New(m.cluster, client.Options{StateDirectory: t.TempDir()})
 	require.NoError(t, err)
 	defer exchange.Close()
 	var patientKey, deviceKey, otherKey *protocol.PrivateKey

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -53,13 +54,18 @@ type mockExchange struct {
 
 	mutex sync.Mutex
 	// positions has the position of the latest write per study, for all patients together.
-	positions map[uint32]uint64
-	receipts  map[protocol.Hash]*fedfencev1.Receipt
-	task      protocol.Task
-	terms     []byte
-	token     protocol.MAC
-	checkIns  []receivedCheckIn
-	uploads   []protocol.Upload
+	positions       map[uint32]uint64
+	receipts        map[protocol.Hash]*fedfencev1.Receipt
+	task            protocol.Task
+	terms           []byte
+	token           protocol.MAC
+	checkIns        []receivedCheckIn
+	uploads         []protocol.Upload
+	sessionCheckIns []protocol.SessionCheckIn
+	// appointment and grantPosition are those of session replies. With a refusalCode, they select no device.
+	appointment   protocol.Appointment
+	grantPosition uint64
+	refusalCode   protocol.RefusalCode
 }
 
 type receivedCheckIn struct {
@@ -72,7 +78,8 @@ func startMockExchange(t testing.TB) *mockExchange {
 	require.NoError(t, err)
 	m := &mockExchange{
 		cluster: nodes.Description, directory: nodes.Directory, servers: map[string]*httptest.Server{}, token: protocol.MAC{1},
-		positions: map[uint32]uint64{}, receipts: map[protocol.Hash]*fedfencev1.Receipt{},
+		appointment: protocol.Appointment{DelayMs: 3_600_000, RoundMs: 60_000, Proof: []byte("proof")},
+		positions:   map[uint32]uint64{}, receipts: map[protocol.Hash]*fedfencev1.Receipt{},
 		task: protocol.Task{
 			Round: 7, CloseTimeMs: mockTimeMs + 60_000, TermsVersion: 1, Scope: mockScope, ParentModelHash: sha256.Sum256(model),
 			ParameterCount: 2, ClipNorm: 1, MaxWeight: mockMaxWeight, Model: model,
@@ -80,8 +87,9 @@ func startMockExchange(t testing.TB) *mockExchange {
 	}
 	routes := http.NewServeMux()
 	routes.Handle(fedfencev1connect.PatientServiceWriteProcedure, connect.NewUnaryHandlerSimple(fedfencev1connect.PatientServiceWriteProcedure, m.handleWrite))
-	routes.HandleFunc(protocol.CheckInPathV2, m.handleCheckIn)
-	routes.HandleFunc(protocol.UploadPathV2, m.handleUpload)
+	routes.HandleFunc(protocol.CheckInPath, m.handleCheckIn)
+	routes.HandleFunc(protocol.SessionPath, m.handleSession)
+	routes.HandleFunc(protocol.UploadPath, m.handleUpload)
 	for _, config := range append(nodes.Ledgers, nodes.Aggregators...) {
 		m.startServer(t, config, routes)
 	}
@@ -142,6 +150,7 @@ func (m *mockExchange) newClient(t testing.TB, options client.Options) *client.C
 	if options.AttemptTimeout == 0 {
 		options.AttemptTimeout = time.Minute
 	}
+	options.StateDirectory = cmp.Or(options.StateDirectory, client.InMemory)
 	options.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)
 		if err != nil {
@@ -195,7 +204,7 @@ func newRejection(rejection *fedfencev1.Rejection) error {
 
 func (m *mockExchange) handleCheckIn(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
-	checkIn, err := protocol.ParseCheckInV2(body)
+	checkIn, err := protocol.ParseCheckIn(body)
 	if err != nil {
 		writeRefusal(writer, request, protocol.CodeMalformed, 0)
 		return
@@ -215,20 +224,60 @@ func (m *mockExchange) handleCheckIn(writer http.ResponseWriter, request *http.R
 	if checkIn.TermsHash != m.task.TermsHash {
 		assignment.Terms = m.terms
 	}
-	response := m.task.AppendV2(assignment.AppendPrefixV2(nil))
+	response := m.task.Append(assignment.AppendPrefix(nil))
 	writer.Header().Set("Content-Length", strconv.Itoa(len(response)))
 	_, _ = writer.Write(response)
 }
 
+// handleSession selects the device in each study that is due.
+func (m *mockExchange) handleSession(writer http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	checkIn, upload, err := protocol.ParseSessionCheckIn(body)
+	if err != nil {
+		writeRefusal(writer, request, protocol.CodeMalformed, 0)
+		return
+	}
+	if len(upload) > 0 && !m.acceptUpload(writer, request, upload) {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.sessionCheckIns = append(m.sessionCheckIns, checkIn)
+	m.checkIns = append(m.checkIns, receivedCheckIn{hasToken: len(checkIn.Proof) == protocol.MACSize, resumed: request.TLS.DidResume})
+	if string(checkIn.Proof) != string(m.token[:]) && !checkIn.Key.Verify(checkIn.SignedBytes(m.cluster.ID), checkIn.Proof) {
+		writeRefusal(writer, request, protocol.CodeBadToken, 0)
+		return
+	}
+	reply := protocol.SessionReply{Token: m.token, TimeMs: mockTimeMs, GrantPosition: m.grantPosition}
+	for _, study := range checkIn.Studies {
+		outcome := protocol.StudyOutcome{Study: study.Study, Appointment: m.appointment, Code: m.refusalCode}
+		if m.refusalCode == "" {
+			outcome.Assignment = &protocol.Assignment{Ticket: protocol.MAC{9}, Task: m.task}
+			if study.Terms != protocol.TermsPrefix(m.task.TermsHash[:]) {
+				outcome.Assignment.Terms = m.terms
+			}
+		}
+		if study.IsDue {
+			reply.Outcomes = append(reply.Outcomes, outcome)
+		}
+	}
+	_, _ = writer.Write(reply.Append(nil))
+}
+
 func (m *mockExchange) handleUpload(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
-	upload, err := protocol.ParseUploadV2(body)
+	m.acceptUpload(writer, request, body)
+}
+
+func (m *mockExchange) acceptUpload(writer http.ResponseWriter, request *http.Request, body []byte) bool {
+	upload, err := protocol.ParseUpload(body)
 	m.runLocked(func() { upload.QueryKind = m.task.QueryKind })
 	if err != nil || !upload.Key.Verify(upload.SignedBytes(m.cluster.ID), upload.Signature[:]) {
 		writeRefusal(writer, request, protocol.CodeBadSignature, 0)
-		return
+		return false
 	}
 	m.runLocked(func() { m.uploads = append(m.uploads, upload) })
+	return true
 }
 
 func writeRefusal(writer http.ResponseWriter, request *http.Request, code protocol.RefusalCode, retryAfterMs int64) {

@@ -9,37 +9,43 @@ import (
 // GetClusterStatus returns the members and aggregators, as a ledger majority
 // confirms them. It requires the operator role.
 func (c *Client) GetClusterStatus(ctx context.Context, options ...CallOption) (*fedfencev1.GetClusterStatusResponse, error) {
-	return callLedger(ctx, c, call{operation: "GetClusterStatus"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.GetClusterStatusResponse, error) {
-			return services.operator.GetClusterStatus(ctx, &fedfencev1.GetClusterStatusRequest{})
-		})
+	return callLedger(ctx, c, call{}, options, (*controlServices).GetClusterStatus, &fedfencev1.GetClusterStatusRequest{})
 }
 
 // GetReplicaStatus returns the local state of one replica, also without a
 // majority. It requires the operator role.
 func (c *Client) GetReplicaStatus(ctx context.Context, serverName string, options ...CallOption) (*fedfencev1.ReplicaStatus, error) {
-	response, err := callLedger(ctx, c, call{operation: "GetReplicaStatus", firstServer: serverName, pinned: true}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.GetReplicaStatusResponse, error) {
-			return services.operator.GetReplicaStatus(ctx, &fedfencev1.GetReplicaStatusRequest{})
-		})
+	response, err := callLedger(ctx, c, call{firstServer: serverName, pinned: true}, options, (*controlServices).GetReplicaStatus, &fedfencev1.GetReplicaStatusRequest{})
 	return response.GetStatus(), err
 }
 
 // AddMember admits a replica, which joins as a learner and votes once it has
 // caught up. It requires the operator role.
 func (c *Client) AddMember(ctx context.Context, name, address string, options ...CallOption) error {
-	_, err := callLedger(ctx, c, call{operation: "AddMember", extraTimeout: slowCallTimeout}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.AddMemberResponse, error) {
-			return services.operator.AddMember(ctx, &fedfencev1.AddMemberRequest{Name: name, Address: address})
-		})
+	_, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).AddMember, &fedfencev1.AddMemberRequest{Name: name, Address: address})
 	return err
 }
 
 // RemoveMember removes a replica. It requires the operator role.
 func (c *Client) RemoveMember(ctx context.Context, name string, options ...CallOption) error {
-	_, err := callLedger(ctx, c, call{operation: "RemoveMember", extraTimeout: slowCallTimeout}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.RemoveMemberResponse, error) {
-			return services.operator.RemoveMember(ctx, &fedfencev1.RemoveMemberRequest{Name: name})
-		})
+	_, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).RemoveMember, &fedfencev1.RemoveMemberRequest{Name: name})
+	return err
+}
+
+// ListLostHistory returns the segments and models for which one replica found no source. It requires the operator role.
+func (c *Client) ListLostHistory(ctx context.Context, serverName string, options ...CallOption) (*fedfencev1.ListLostHistoryResponse, error) {
+	return callLedger(ctx, c, call{firstServer: serverName, pinned: true}, options, (*controlServices).ListLostHistory, &fedfencev1.ListLostHistoryRequest{})
+}
+
+// RepairHistory gives one replica a copy of a segment or a model. It requires the operator role.
+func (c *Client) RepairHistory(ctx context.Context, serverName string, request *fedfencev1.RepairHistoryRequest, options ...CallOption) error {
+	_, err := callLedger(ctx, c, call{firstServer: serverName, pinned: true, extraTimeout: slowCallTimeout}, options, (*controlServices).RepairHistory, request)
+	return err
+}
+
+// AcceptHistoryLoss records that history cannot be repaired, so that replicas no longer report it. It requires the operator role.
+func (c *Client) AcceptHistoryLoss(ctx context.Context, loss *fedfencev1.HistoryLoss, options ...CallOption) error {
+	request := &fedfencev1.AcceptHistoryLossRequest{RequestId: newRequestID(), Loss: loss}
+	_, err := callLedger(ctx, c, call{}, options, (*controlServices).AcceptHistoryLoss, request)
 	return err
 }

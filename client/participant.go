@@ -3,11 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
-	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -16,15 +13,19 @@ var (
 	ErrNoMandate      = errors.New("patient has no mandate for the study that names this device, or has revoked it")
 	ErrMandateExpired = errors.New("patient's mandate for the study has expired")
 	ErrNotPermitted   = errors.New("round has terms that the patient's mandate does not permit")
+	ErrDeclined       = errors.New("device declined the round")
 )
 
-// Participant takes part in one study's rounds. It enforces the patient's own
-// signed mandate, whatever a server asks for. Use one Participant per study,
-// from one goroutine. Participants may share their Patient and Device.
+// Participant takes part in the rounds of one study, or of all of a patient's studies. It enforces the
+// patient's own signed mandates, whatever a server asks for. Call its methods from one goroutine.
+// Participants in different studies may share their Patient and Device.
 type Participant[F any] struct {
 	Patient *Patient
 	Device  *Device
 	Study   uint32
+	// AllStudies replaces Study. One check-in then serves every mandate that names the device,
+	// and the functions below that read data or train run concurrently for different studies.
+	AllStudies bool
 	// ReadField returns the values of one data field. It is called only for
 	// fields that the round asks for and the mandate permits.
 	ReadField func(name string) (F, error)
@@ -33,7 +34,9 @@ type Participant[F any] struct {
 	// IsEligible, if set, reports whether the device has records that meet the signed terms.
 	// It is called once per grant, before any check-in. Terms with criteria require it.
 	IsEligible func(*protocol.Terms) (bool, error)
-	Trainer    Trainer[F]
+	// IsStudyEligible, if set, replaces IsEligible.
+	IsStudyEligible func(study uint32, terms *protocol.Terms) (bool, error)
+	Trainer         Trainer[F]
 	// ReadRecords and EvaluateModel answer rounds of statistics and of evaluation, under the same
 	// conditions as the Trainer. The device skips the rounds of one that is nil.
 	ReadRecords   RecordReader[F]
@@ -43,21 +46,28 @@ type Participant[F any] struct {
 	DisconnectWhileTraining bool
 	// CallOptions apply to every check-in and upload.
 	CallOptions []CallOption
-	// OnOutcome, if set, receives the result of each participation of Run.
+	// SkipsStudy, if set, reports whether to leave a study out of the check-ins for now.
+	SkipsStudy func(study uint32) bool
+	// DeclinesRound, if set, reports whether to give up a selection, before any data is read or any
+	// budget is spent. It must not depend on the patient's data.
+	DeclinesRound func(study uint32) bool
+	// LinkingReadInterval is that of SessionConfig.
+	LinkingReadInterval time.Duration
+	// OnMandate, if set, receives each mandate when the participant first sees it.
+	OnMandate func(Mandate)
+	// OnOutcome, if set, receives the results of Run and RunSession, one at a time.
 	OnOutcome func(Outcome, error)
 
-	pacer Pacer
-	terms mandateTerms
-	// trainerSlot has an element while the Trainer runs for a private study.
-	trainerSlot chan struct{}
-	// expiryTime is the local time at which the mandate at expiryPosition
-	// expires. It derives from an assignment, because the wall clock may be wrong.
-	expiryTime     time.Time
-	expiryPosition uint64
+	schedule Schedule
+	studies  map[uint32]*studyState
 }
 
 // Outcome describes one participation, also after an error.
 type Outcome struct {
+	// Study is 0 if the error concerns the ledger or the device's storage. Mandate is the mandate's index.
+	Study, Mandate uint32
+	// IsStopped reports that a participant with AllStudies has stopped serving the study, for the reason in the error.
+	IsStopped bool
 	// Round is 0 unless the device was selected. ParentVersion and QueryKind are then those of the round.
 	Round, ParentVersion uint64
 	QueryKind            string
@@ -65,145 +75,46 @@ type Outcome struct {
 	Upload *protocol.Upload
 	// Uploaded reports that an aggregator accepted the update.
 	Uploaded bool
+	// CheckInAttempts are those of the request that carried the check-in, and UploadAttempts those of Upload.
+	CheckInAttempts, UploadAttempts []Attempt
 	// NextCheckIn is the earliest time to participate again.
 	NextCheckIn time.Time
 }
 
-// Run participates in round after round, at the exchange's appointments. It returns the
-// cause of ctx's end, ErrNoMandate, ErrMandateExpired, ErrNotEligible or ErrBudgetExhausted.
-// An error within a round only skips it. If the patient replaces the mandate, Run continues under the new one.
-func (p *Participant[F]) Run(ctx context.Context) error {
-	p.pacer.AttachDevice(p.Device)
-	defer p.pacer.Disconnect()
-	for ctx.Err() == nil {
-		err := p.runWithMandate(ctx, func(ctx context.Context, mandate Mandate) error {
-			if !p.waitForAppointment(ctx, mandate) {
-				return nil
-			}
-			outcome, err := p.participateInRound(ctx, mandate)
-			if p.OnOutcome != nil {
-				p.OnOutcome(outcome, err)
-			}
-			if errors.Is(err, ErrMandateExpired) || errors.Is(err, ErrBudgetExhausted) {
-				return err
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+// RunSession serves the rounds that fit before ctx's deadline, which is the end of the app's execution
+// window, and returns the earliest useful time for the next session. It returns early if nothing more fits.
+// It also sends pending revocations, and reads a linked patient's mandates when that is due.
+// The process may end at any moment: the next session continues from the saved state.
+//
+// Without a deadline, RunSession does what is due now, and the exchange expects the device at the returned time.
+// Its errors are those of Run, and a failure to save the state. Reaching the deadline is not an error.
+func (p *Participant[F]) RunSession(ctx context.Context) (next time.Time, err error) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return p.runSession(ctx, untilDeadline, p.OnOutcome)
 	}
-	return context.Cause(ctx)
+	return p.runSession(ctx, untilIdle, p.OnOutcome)
 }
 
-// waitForAppointment returns false if ctx ends first.
-func (p *Participant[F]) waitForAppointment(ctx context.Context, mandate Mandate) bool {
-	if p.pacer.checkInTime.IsZero() {
-		p.pacer.ScheduleStart(time.Now(), mandate.Index, convertMilliseconds(mandate.roundMs))
-	}
-	for ctx.Err() == nil {
-		delay := time.Until(p.pacer.GetCheckInTime(time.Now()))
-		if delay <= 0 {
-			return true
-		}
-		_ = timeutil.Sleep(ctx, delay)
-	}
-	return false
+// Run is one endless session, for a device that is always on. It returns the cause of ctx's end, or ErrPairingMismatch.
+// Without AllStudies, it also returns ErrNoMandate, ErrMandateExpired, ErrNotEligible or ErrBudgetExhausted.
+// An error within a round only skips it. If the patient replaces a mandate, Run continues under the new one.
+func (p *Participant[F]) Run(ctx context.Context) error {
+	_, err := p.runSession(ctx, untilCanceled, p.OnOutcome)
+	return err
 }
 
 // Participate checks in at once, so call it no earlier than the last Outcome's NextCheckIn.
 // It waits for an open round if necessary. If the device is selected, it trains and
 // uploads. If not, it returns a *protocol.Refusal.
 func (p *Participant[F]) Participate(ctx context.Context) (outcome Outcome, err error) {
-	defer p.pacer.Disconnect()
-	err = p.runWithMandate(ctx, func(ctx context.Context, mandate Mandate) (err error) {
-		for {
-			if outcome, err = p.participateInRound(ctx, mandate); !isRefusal(err, protocol.CodeNoOpenRound) || !p.waitForAppointment(ctx, mandate) {
-				return err
-			}
+	isFinal := false
+	_, sessionErr := p.runSession(ctx, untilOutcome, func(latest Outcome, latestErr error) {
+		if !isFinal {
+			outcome, err, isFinal = latest, latestErr, !isRefusal(latestErr, protocol.CodeNoOpenRound)
 		}
 	})
-	return outcome, err
-}
-
-// runWithMandate passes run a context that also ends with the mandate.
-func (p *Participant[F]) runWithMandate(ctx context.Context, run func(context.Context, Mandate) error) error {
-	if p.Patient == nil || p.Device == nil || (p.ReadField == nil && p.ReadColumns == nil) || p.Trainer == nil {
-		return errors.New("participant needs Patient, Device, ReadField or ReadColumns, and Trainer")
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	mandate, stopWatching, err := p.Patient.watchMandate(p.Study, cancel)
-	if err != nil {
-		return err
-	}
-	defer stopWatching()
-	deviceKey := p.Device.key.PublicKey()
-	if !mandate.Grant.NamesDevice(deviceKey) {
-		return ErrNoMandate
-	}
-	if p.expiryPosition == mandate.Position && !time.Now().Before(p.expiryTime) {
-		return ErrMandateExpired
-	}
-	if err := p.adoptMandate(mandate); err != nil {
-		return err
-	}
-	return run(ctx, mandate)
-}
-
-func (p *Participant[F]) participateInRound(ctx context.Context, mandate Mandate) (Outcome, error) {
-	p.pacer.TermsHash = &p.terms.currentHash
-	selection, err := p.pacer.CheckIn(ctx, p.Device, p.Study, mandate.Index, p.CallOptions...)
-	outcome := Outcome{NextCheckIn: p.pacer.checkInTime}
-	if isRefusal(err, protocol.CodeNotCovered) && p.terms.current != nil && p.isBudgetExhausted(ctx, p.terms.current.Privacy) {
-		return outcome, ErrBudgetExhausted
-	} else if err != nil {
-		return outcome, err
-	}
-	defer selection.Disconnect()
-	outcome.Round, outcome.ParentVersion, outcome.QueryKind = selection.Round, selection.ParentVersion, selection.QueryKind
-
-	expiryMs := mandate.Grant.ExpiryMs
-	p.expiryTime, p.expiryPosition = selection.convertLedgerTime(expiryMs-consent.MaxClockOffsetMs), mandate.Position
-	if consent.IsExpired(expiryMs, selection.TimeMs) {
-		return outcome, ErrMandateExpired
-	}
-	terms, err := p.terms.checkAssignment(mandate.Grant, selection)
-	if err != nil {
-		return outcome, err
-	}
-	compute, err := p.chooseComputation(selection, terms)
-	if err != nil {
-		return outcome, err
-	}
-	if p.DisconnectWhileTraining {
-		selection.Disconnect()
-	}
-	ctx, cancelAtExpiry := context.WithDeadlineCause(ctx, p.expiryTime, ErrMandateExpired)
-	defer cancelAtExpiry()
-	ctx, cancelAtDeadline := context.WithDeadline(ctx, selection.GetDeadline())
-	defer cancelAtDeadline()
-	if terms.Privacy.IsPrivate() {
-		if err := p.chargeBudget(ctx, terms.Privacy); err != nil {
-			return outcome, err
-		}
-	}
-
-	upload, trainingErr := p.buildUpload(ctx, selection, terms, compute)
-	if ctx.Err() != nil {
-		return outcome, context.Cause(ctx)
-	}
-	if upload == nil {
-		return outcome, trainingErr
-	}
-	upload.Payload = selection.CompactPayload(upload.Payload, upload.ScaleExponent)
-	if err := p.Device.SignUpload(upload); err != nil {
-		return outcome, err
-	}
-	err = selection.Upload(ctx, upload, p.CallOptions...)
-	outcome.Upload, outcome.Uploaded = upload, err == nil
-	if err == nil && trainingErr != nil {
-		err = fmt.Errorf("uploaded zeros: %w", trainingErr)
+	if !isFinal {
+		err = errors.Join(sessionErr, err)
 	}
 	return outcome, err
 }

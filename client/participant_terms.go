@@ -11,35 +11,31 @@ import (
 // ErrNotEligible means that the device has no records for the study.
 var ErrNotEligible = errors.New("device has no eligible records for the study")
 
-// mandateTerms is what a Participant knows of the mandate at position.
+// mandateTerms is what a Participant knows of the terms of a mandate.
 type mandateTerms struct {
-	position uint64
+	isAdopted bool
 	// signed is nil for a grant of format 1. current is signed, or else the terms of the latest assignment.
 	signed, current *protocol.Terms
 	currentHash     protocol.Hash
 }
 
-// adoptMandate parses the signed terms and evaluates eligibility, once per grant.
-func (p *Participant[F]) adoptMandate(mandate Mandate) error {
-	if p.terms.position == mandate.Position {
-		return nil
-	}
+// adoptTerms parses the signed terms and evaluates eligibility.
+func (p *Participant[F]) adoptTerms(mandate Mandate) (mandateTerms, error) {
 	var signed *protocol.Terms
 	if mandate.Grant.HasTermsHash() {
 		var err error
 		if signed, err = protocol.ParseTerms(mandate.Terms); err != nil {
-			return fmt.Errorf("read the signed terms: %w", err)
+			return mandateTerms{}, fmt.Errorf("read the signed terms: %w", err)
 		}
 		if err := p.checkEligibility(mandate, signed); err != nil {
-			return err
+			return mandateTerms{}, err
 		}
 	}
-	p.terms = mandateTerms{position: mandate.Position, signed: signed, current: signed, currentHash: mandate.Grant.TermsHash}
-	return nil
+	return mandateTerms{isAdopted: true, signed: signed, current: signed, currentHash: mandate.Grant.TermsHash}, nil
 }
 
 func (p *Participant[F]) checkEligibility(mandate Mandate, signed *protocol.Terms) error {
-	if p.IsEligible == nil {
+	if p.IsEligible == nil && p.IsStudyEligible == nil {
 		if len(signed.Criteria) > 0 {
 			return errors.New("terms have eligibility criteria, so the participant needs IsEligible")
 		}
@@ -54,16 +50,20 @@ func (p *Participant[F]) checkEligibility(mandate Mandate, signed *protocol.Term
 
 // decideEligibility stores its result. Otherwise the round in which a device joins or leaves
 // would reveal when its records changed. Without criteria, a device may still wait for its first record.
-func (p *Participant[F]) decideEligibility(mandate Mandate, signed *protocol.Terms) (bool, error) {
-	grant := fmt.Sprintf("%s/%d", mandate.Grant.Cluster, mandate.Position)
-	if stored, err := p.Patient.getSpending(p.Study); err != nil || stored.EvaluatedGrant == grant {
+func (p *Participant[F]) decideEligibility(mandate Mandate, signed *protocol.Terms) (isEligible bool, err error) {
+	study, grant := mandate.Grant.Study, fmt.Sprintf("%s/%d", mandate.Grant.Cluster, mandate.Position)
+	if stored, err := p.Patient.getSpending(study); err != nil || stored.EvaluatedGrant == grant {
 		return stored.IsEligible, err
 	}
-	isEligible, err := p.IsEligible(signed)
+	if p.IsStudyEligible != nil {
+		isEligible, err = p.IsStudyEligible(study, signed)
+	} else {
+		isEligible, err = p.IsEligible(signed)
+	}
 	if err != nil || !isEligible && len(signed.Criteria) == 0 {
 		return false, err
 	}
-	return isEligible, p.Patient.updateSpending(p.Study, func(s *Spending) { s.EvaluatedGrant, s.IsEligible = grant, isEligible })
+	return isEligible, p.Patient.updateSpending(study, func(s *Spending) { s.EvaluatedGrant, s.IsEligible = grant, isEligible })
 }
 
 // checkAssignment returns the round's terms, if they are the signed ones or narrower.

@@ -18,6 +18,11 @@ type Patient struct {
 	id     protocol.PatientID
 	key    protocol.Signer
 	link   link
+	// keyGeneration and usesAuthorizedKey are those of state. They never change, and so need no lock.
+	keyGeneration     uint32
+	usesAuthorizedKey bool
+	// linked is set if the patient's key is elsewhere.
+	linked *LinkedPatient
 	// clockOffsetMs is ledger time minus local time, as of the last expired audit request.
 	clockOffsetMs atomic.Int64
 
@@ -25,14 +30,21 @@ type Patient struct {
 	state    PatientState
 	save     func(PatientState) error
 	watchers []*mandateWatcher
-	// spending is used unless spendingStore is set.
+	changed  chan struct{}
+	store    PatientStore
+	// isUnsaved is set while store lacks a change of state.
+	isUnsaved bool
+	// statePath is the prefix of the device's files. Without it, the device's state is in memory.
+	statePath    string
+	statePathErr error
+	// spending is used unless spendingStore or statePath is set.
 	spending      map[uint32]Spending
 	spendingStore SpendingStore
 }
 
 // NewPatient returns a patient who has key generation 1 and has signed nothing.
 func (c *Client) NewPatient(id protocol.PatientID, key protocol.Signer) *Patient {
-	return &Patient{client: c, id: id, key: key, state: PatientState{KeyGeneration: 1}}
+	return &Patient{client: c, id: id, key: key, keyGeneration: 1, state: PatientState{KeyGeneration: 1}}
 }
 
 // Sign returns payload with the signature of key.
@@ -48,18 +60,17 @@ func Sign(payload protocol.Payload, key protocol.Signer) (*fedfencev1.SignedPayl
 	return &fedfencev1.SignedPayload{Payload: data, Signature: signature}, nil
 }
 
-// signPayload is Sign with the patient's own key. Like newHeader, it needs no lock.
+// signPayload is Sign with the patient's own key.
 func (p *Patient) signPayload(payload protocol.Payload) (*fedfencev1.SignedPayload, error) {
 	signed, err := Sign(payload, p.key)
-	if err == nil && p.state.UsesAuthorizedKey {
+	if err == nil && p.usesAuthorizedKey {
 		signed.SignerKey = p.key.PublicKey()
 	}
 	return signed, err
 }
 
-// newHeader needs no lock: the key generation of a Patient never changes.
 func (p *Patient) newHeader() protocol.Header {
-	return protocol.Header{Cluster: p.client.cluster.ID, Nonce: protocol.NewID(), Patient: p.id, KeyGeneration: p.state.KeyGeneration}
+	return protocol.Header{Cluster: p.client.cluster.ID, Nonce: protocol.NewID(), Patient: p.id, KeyGeneration: p.keyGeneration}
 }
 
 // GrantRequest is the content of a mandate.
@@ -86,18 +97,18 @@ func NewGrantRequest(study *fedfencev1.Study, expiryMs int64, deviceKeys ...prot
 // position that the Patient knows for the study, so the ledger rejects it if
 // any other write has affected the study since.
 func (p *Patient) SignGrant(request GrantRequest) (*fedfencev1.SignedPayload, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	write, err := p.signPayload(&protocol.Grant{
-		Header: p.newHeader(), Study: request.Study, PreviousPosition: p.state.getPosition(request.Study),
+		Header: p.newHeader(), Study: request.Study, PreviousPosition: p.GetState().getPosition(request.Study),
 		TermsHash: request.Terms.computeHash(), Scope: request.Scope, ExpiryMs: request.ExpiryMs, DeviceKeys: request.DeviceKeys,
 	})
 	if err != nil {
 		return nil, err
 	}
-	p.state.Unacknowledged = append(p.state.Unacknowledged, write)
-	p.state.storeTerms(request.Terms)
-	if err := p.publishStateLocked(); err != nil {
+	err = p.updateState(func(state *PatientState) {
+		state.Unacknowledged = append(state.Unacknowledged, write)
+		state.storeTerms(request.Terms)
+	})
+	if err != nil {
 		return nil, err
 	}
 	return write, nil
@@ -111,11 +122,8 @@ func (p *Patient) SignRevocation(study uint32) (*fedfencev1.SignedPayload, error
 	if err != nil {
 		return nil, err
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.state.Unacknowledged = append(p.state.Unacknowledged, write)
 	// A storage failure must not prevent a revocation. Send saves again, and reports it.
-	_ = p.publishStateLocked()
+	_ = p.updateState(func(state *PatientState) { state.Unacknowledged = append(state.Unacknowledged, write) })
 	return write, nil
 }
 
@@ -129,10 +137,7 @@ func (p *Patient) Send(ctx context.Context, write *fedfencev1.SignedPayload, opt
 	}
 	call := p.newCall("Write")
 	call.isConsentWrite = true
-	response, err := callLedger(ctx, p.client, call, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.WriteResponse, error) {
-			return services.patient.Write(ctx, &fedfencev1.WriteRequest{Write: write})
-		})
+	response, err := callLedger(ctx, p.client, call, options, (*controlServices).Write, &fedfencev1.WriteRequest{Write: write})
 	if err != nil {
 		// A rejected revocation stays unacknowledged, and so keeps local training stopped.
 		if _, isGrant := payload.(*protocol.Grant); isGrant && GetRejection(err) != nil {
@@ -194,10 +199,8 @@ func (p *Patient) Revoke(ctx context.Context, study uint32, options ...CallOptio
 // AcceptConflict lets the next grant for study override the write at
 // currentPosition, which a GRANT_CONFLICT rejection names.
 func (p *Patient) AcceptConflict(study uint32, currentPosition uint64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.state.advanceStudy(StudyConsent{Study: study, Position: currentPosition})
-	p.stopWatchersLocked()
+	// The next grant saves again, and reports a storage failure.
+	_ = p.updateState(func(state *PatientState) { state.advanceStudy(StudyConsent{Study: study, Position: currentPosition}) })
 }
 
 func (p *Patient) newCall(operation string) call {

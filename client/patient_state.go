@@ -22,6 +22,8 @@ type PatientState struct {
 	Studies            []StudyConsent `json:"studies,omitempty"`
 	// Unacknowledged holds the signed writes that have no receipt, oldest first.
 	Unacknowledged []*fedfencev1.SignedPayload `json:"unacknowledged,omitempty"`
+	// RevokingStudies has the arguments of the unfinished calls of LinkedPatient.RevokeMandates.
+	RevokingStudies []uint32 `json:"revoking_studies,omitempty"`
 	// Terms are those that the grants above sign.
 	Terms []StoredTerms `json:"terms,omitempty"`
 }
@@ -53,7 +55,7 @@ func (c *Client) RestorePatient(id protocol.PatientID, key protocol.Signer, stat
 	if state.KeyGeneration == 0 {
 		return nil, errors.New("patient state has key_generation 0, expected at least 1")
 	}
-	patient := &Patient{client: c, id: id, key: key, state: state.clone()}
+	patient := &Patient{client: c, id: id, key: key, keyGeneration: state.KeyGeneration, usesAuthorizedKey: state.UsesAuthorizedKey, state: state.clone()}
 	writes := slices.Clone(state.Unacknowledged)
 	for _, study := range state.Studies {
 		if study.Grant == nil {
@@ -79,23 +81,35 @@ func (c *Client) RestorePatient(id protocol.PatientID, key protocol.Signer, stat
 func (p *Patient) GetState() PatientState {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	_ = p.reloadStateLocked()
 	return p.state.clone()
 }
 
 // PersistWith makes the Patient call save after it signs a write, before the
 // write is sent, and again after its outcome. save must not call the Patient.
+// It replaces a PatientStore.
 func (p *Patient) PersistWith(save func(PatientState) error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.save = save
+	p.save, p.store = save, nil
 }
 
 // GetMandate returns the patient's mandate for study, unless this Patient has
 // revoked it or knows of a later write. The mandate may have expired.
 func (p *Patient) GetMandate(study uint32) (Mandate, bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.state.getMandate(study)
+	return p.GetState().getMandate(study)
+}
+
+// ListMandates returns what GetMandate returns for each study.
+func (p *Patient) ListMandates() []Mandate { return p.GetState().listMandates() }
+
+func (s PatientState) listMandates() (mandates []Mandate) {
+	for _, known := range s.Studies {
+		if mandate, ok := s.getMandate(known.Study); ok {
+			mandates = append(mandates, mandate)
+		}
+	}
+	return mandates
 }
 
 // RecordReceipt records the receipt of a write that was sent with WriteBatch.
@@ -139,25 +153,6 @@ func (p *Patient) parseOwnWrite(write *fedfencev1.SignedPayload) (protocol.Paylo
 	return payload, nil
 }
 
-func (p *Patient) updateState(update func(*PatientState)) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	update(&p.state)
-	return p.publishStateLocked()
-}
-
-// publishStateLocked follows every change of the state.
-func (p *Patient) publishStateLocked() error {
-	p.stopWatchersLocked()
-	if p.save == nil {
-		return nil
-	}
-	if err := p.save(p.state.clone()); err != nil {
-		return fmt.Errorf("save patient state: %w", err)
-	}
-	return nil
-}
-
 // mandateWatcher cancels a context when the mandate at position ends.
 type mandateWatcher struct {
 	study    uint32
@@ -193,6 +188,7 @@ func (p *Patient) stopWatchersLocked() {
 
 func (s PatientState) clone() PatientState {
 	s.Studies, s.Unacknowledged, s.Terms = slices.Clone(s.Studies), slices.Clone(s.Unacknowledged), slices.Clone(s.Terms)
+	s.RevokingStudies = slices.Clone(s.RevokingStudies)
 	return s
 }
 
@@ -210,7 +206,7 @@ func (s PatientState) getPosition(study uint32) uint64 {
 
 func (s PatientState) getMandate(study uint32) (Mandate, bool) {
 	index := s.findStudy(study)
-	if index < 0 || s.Studies[index].Position < s.AllStudiesPosition || len(s.listUnacknowledgedRevocations(study)) > 0 {
+	if index < 0 || s.Studies[index].Position < s.AllStudiesPosition || s.IsRevocationPending(study) {
 		return Mandate{}, false
 	}
 	consent := s.Studies[index]
@@ -220,6 +216,24 @@ func (s PatientState) getMandate(study uint32) (Mandate, bool) {
 	}
 	terms := s.findTerms(grant.TermsHash)
 	return Mandate{Index: consent.MandateIndex, Position: consent.Position, Grant: grant, Terms: terms.Document, roundMs: terms.RoundMs}, true
+}
+
+// IsRevocationPending reports whether the ledger has yet to acknowledge a revocation that affects
+// study. For protocol.AllStudies, it reports whether any revocation is pending.
+func (s PatientState) IsRevocationPending(study uint32) bool {
+	return len(s.listUnacknowledgedRevocations(study)) > 0 ||
+		slices.ContainsFunc(s.RevokingStudies, func(other uint32) bool { return overlapsStudy(study, other) })
+}
+
+// overlapsStudy compares two study IDs, of which each may be protocol.AllStudies.
+func overlapsStudy(first, second uint32) bool {
+	return first == second || first == protocol.AllStudies || second == protocol.AllStudies
+}
+
+func (s *PatientState) addRevokingStudy(study uint32) {
+	if !slices.Contains(s.RevokingStudies, study) {
+		s.RevokingStudies = append(s.RevokingStudies, study)
+	}
 }
 
 // advanceStudy ignores a write that is not later than the known one, so the
@@ -252,7 +266,7 @@ func (s *PatientState) removeUnacknowledged(write *fedfencev1.SignedPayload) {
 // listUnacknowledgedRevocations returns those that affect study.
 func (s PatientState) listUnacknowledgedRevocations(study uint32) (writes []*fedfencev1.SignedPayload) {
 	for _, write := range s.Unacknowledged {
-		if revocation, ok := parseStoredWrite(write).(*protocol.Revocation); ok && (revocation.Study == study || revocation.Study == protocol.AllStudies) {
+		if revocation, ok := parseStoredWrite(write).(*protocol.Revocation); ok && overlapsStudy(study, revocation.Study) {
 			writes = append(writes, write)
 		}
 	}

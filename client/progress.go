@@ -9,8 +9,5 @@ import (
 // GetRoundProgress returns a study with the counts of its open round so far.
 // The caller must be a reader of the study.
 func (c *Client) GetRoundProgress(ctx context.Context, study uint32, options ...CallOption) (*fedfencev1.GetRoundProgressResponse, error) {
-	return callLedger(ctx, c, call{operation: "GetRoundProgress", extraTimeout: c.options.AttemptTimeout}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.GetRoundProgressResponse, error) {
-			return services.progress.GetRoundProgress(ctx, &fedfencev1.GetRoundProgressRequest{StudyId: study})
-		})
+	return callLedger(ctx, c, call{extraTimeout: c.options.AttemptTimeout}, options, (*controlServices).GetRoundProgress, &fedfencev1.GetRoundProgressRequest{StudyId: study})
 }

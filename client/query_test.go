@@ -18,7 +18,7 @@ func TestDeviceDeclinesAQueryBeforeItReadsOrSpends(t *testing.T) {
 		expected         error
 	}{
 		"known":           {query.KindStatistics, `{"columns": [{"name": "lead_1", "max": 1}]}`, nil},
-		"unknown kind":    {"statistics/2", `{"columns": [{"name": "lead_1", "max": 1}]}`, client.ErrUnsupportedQuery},
+		"unknown kind":    {"statistics/3", `{"columns": [{"name": "lead_1", "max": 1}]}`, client.ErrUnsupportedQuery},
 		"unknown key":     {query.KindStatistics, `{"columns": [{"name": "lead_1", "max": 1, "log": true}]}`, client.ErrUnsupportedQuery},
 		"wrong length":    {query.KindStatistics, `{"columns": [{"name": "lead_1", "max": 1, "bins": 1}]}`, client.ErrUnsupportedQuery},
 		"unsigned column": {query.KindStatistics, `{"columns": [{"name": "hiv_status", "max": 1}]}`, client.ErrNotPermitted},

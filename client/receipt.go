@@ -19,33 +19,25 @@ func (p *Patient) GetReceipt(ctx context.Context, position uint64, options ...Ca
 
 // GetPatientReceipt is Patient.GetReceipt for any patient. It requires the registrar or auditor role.
 func (c *Client) GetPatientReceipt(ctx context.Context, id protocol.PatientID, position uint64, options ...CallOption) (*fedfencev1.GetReceiptResponse, error) {
-	return c.requestReceipt(ctx, call{operation: "GetReceipt"}, options, &fedfencev1.GetReceiptRequest{
+	return c.requestReceipt(ctx, call{}, options, &fedfencev1.GetReceiptRequest{
 		Subject: &fedfencev1.GetReceiptRequest_PatientId{PatientId: id[:]}, Position: position,
 	})
 }
 
 func (c *Client) requestReceipt(ctx context.Context, call call, options []CallOption, request *fedfencev1.GetReceiptRequest) (*fedfencev1.GetReceiptResponse, error) {
 	call.extraTimeout, call.isAudit = slowCallTimeout, true
-	return callLedger(ctx, c, call, options, func(ctx context.Context, services *controlServices) (*fedfencev1.GetReceiptResponse, error) {
-		return services.receipt.GetReceipt(ctx, request)
-	})
+	return callLedger(ctx, c, call, options, (*controlServices).GetReceipt, request)
 }
 
 // GetVersionReceipt returns the proof of a version, or of the HeadVersion, as a c2sp.org/tlog-proof file.
 func (c *Client) GetVersionReceipt(ctx context.Context, study uint32, number uint64, options ...CallOption) (string, error) {
 	request := &fedfencev1.GetVersionReceiptRequest{StudyId: study, Number: encodeVersionNumber(number)}
-	response, err := callLedger(ctx, c, call{operation: "GetVersionReceipt"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.GetVersionReceiptResponse, error) {
-			return services.receipt.GetVersionReceipt(ctx, request)
-		})
+	response, err := callLedger(ctx, c, call{}, options, (*controlServices).GetVersionReceipt, request)
 	return response.GetReceipt(), err
 }
 
 // GetCheckpoint returns the ledger's signed checkpoint and, unless earlierSize
 // is 0, the proof that it extends the tree of that size. It needs no credential.
 func (c *Client) GetCheckpoint(ctx context.Context, earlierSize uint64, options ...CallOption) (*fedfencev1.GetCheckpointResponse, error) {
-	return callLedger(ctx, c, call{operation: "GetCheckpoint"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.GetCheckpointResponse, error) {
-			return services.receipt.GetCheckpoint(ctx, &fedfencev1.GetCheckpointRequest{EarlierSize: earlierSize})
-		})
+	return callLedger(ctx, c, call{}, options, (*controlServices).GetCheckpoint, &fedfencev1.GetCheckpointRequest{EarlierSize: earlierSize})
 }

@@ -27,7 +27,7 @@ func (p *Patient) CreateRecoveryCode(ctx context.Context, options ...CallOption)
 // RecoverPatient returns a patient who signs with the key of a recovery code. It reads the audit, so that the next
 // grants name the current positions, and changes nothing in the ledger. Existing mandates stay with their devices.
 func (c *Client) RecoverPatient(ctx context.Context, code protocol.RecoveryCode, options ...CallOption) (*Patient, error) {
-	p := &Patient{client: c, id: code.Patient, key: code.Key, state: PatientState{KeyGeneration: code.KeyGeneration, UsesAuthorizedKey: true}}
+	p := &Patient{client: c, id: code.Patient, key: code.Key, keyGeneration: code.KeyGeneration, usesAuthorizedKey: true, state: PatientState{KeyGeneration: code.KeyGeneration, UsesAuthorizedKey: true}}
 	audit, err := p.GetAudit(ctx, options...)
 	if err != nil {
 		return nil, err

@@ -32,20 +32,14 @@ func (c *Client) CloseAccount(ctx context.Context, id protocol.PatientID, option
 }
 
 func (c *Client) revokePatient(ctx context.Context, request *fedfencev1.RevokePatientRequest, options []CallOption) (*fedfencev1.Receipt, error) {
-	response, err := callLedger(ctx, c, call{operation: "RevokePatient", isConsentWrite: true}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.RevokePatientResponse, error) {
-			return services.registrar.RevokePatient(ctx, request)
-		})
+	response, err := callLedger(ctx, c, call{isConsentWrite: true}, options, (*controlServices).RevokePatient, request)
 	return response.GetReceipt(), err
 }
 
 // RotatePatientKey replaces a patient's key and ends all mandates. It requires the registrar role.
 func (c *Client) RotatePatientKey(ctx context.Context, id protocol.PatientID, key protocol.PublicKey, options ...CallOption) (*fedfencev1.RotatePatientKeyResponse, error) {
 	request := &fedfencev1.RotatePatientKeyRequest{RequestId: newRequestID(), PatientId: id[:], PublicKey: key}
-	return callLedger(ctx, c, call{operation: "RotatePatientKey", isConsentWrite: true}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.RotatePatientKeyResponse, error) {
-			return services.registrar.RotatePatientKey(ctx, request)
-		})
+	return callLedger(ctx, c, call{isConsentWrite: true}, options, (*controlServices).RotatePatientKey, request)
 }
 
 // DisablePatientKey ends all mandates, and disables the patient's keys, recovery codes and unused enrollment codes.

@@ -6,6 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 )
 
 // RelayJSON sends a unary Connect request in JSON to the ledger replicas, with
@@ -13,7 +18,14 @@ import (
 // an error. procedure has the form "/fedfence.v1.PatientService/Write". The
 // request carries the Client's credential, if it has one.
 func (c *Client) RelayJSON(ctx context.Context, procedure string, body []byte) (statusCode int, responseBody []byte, err error) {
-	err = c.retryCall(ctx, call{operation: procedure}, nil, func(attempt *attemptContext) error {
+	type finalResponse struct {
+		statusCode int
+		body       []byte
+	}
+	// The attempts of a consent write overlap.
+	var result atomic.Pointer[finalResponse]
+	isConsentWrite := procedure == fedfencev1connect.PatientServiceWriteProcedure
+	err = c.retryCall(ctx, call{operation: procedure, isConsentWrite: isConsentWrite}, nil, func(attempt *attemptContext) error {
 		request, err := http.NewRequestWithContext(attempt, http.MethodPost, "https://"+attempt.server.Address+procedure, bytes.NewReader(body))
 		if err != nil {
 			return finalError{err}
@@ -24,11 +36,21 @@ func (c *Client) RelayJSON(ctx context.Context, procedure string, body []byte) (
 			return err
 		}
 		defer response.Body.Close()
-		if statusCode = response.StatusCode; statusCode >= http.StatusInternalServerError {
-			return fmt.Errorf("status is %s", response.Status)
+		received, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+		switch final := (&finalResponse{response.StatusCode, received}); {
+		case err != nil:
+			return err
+		case response.StatusCode >= http.StatusInternalServerError:
+			return connect.NewWireError(connect.CodeUnavailable, fmt.Errorf("status is %s", response.Status))
+		case response.StatusCode == http.StatusOK:
+			result.Store(final) // A receipt proves the commit, whatever another replica answered.
+		default:
+			result.CompareAndSwap(nil, final)
 		}
-		responseBody, err = io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
-		return err
+		return nil
 	})
-	return statusCode, responseBody, err
+	if err != nil {
+		return 0, nil, err
+	}
+	return result.Load().statusCode, result.Load().body, nil
 }

@@ -24,9 +24,11 @@ type responseStream struct {
 // connection at any time between requests, so replacing one is not a failed attempt.
 func (c *Client) sendRequest(attempt *attemptContext, pool *connectionPool, request []byte) (*responseStream, error) {
 	if conn := pool.takeConnection(attempt.server); conn != nil {
+		wasOpen := !conn.isClosedByPeer()
 		if stream, err := awaitResponse(attempt, conn, pool, request); err == nil || attempt.Err() != nil {
 			return stream, err
 		}
+		attempt.wasResent = attempt.wasResent || wasOpen
 	}
 	conn, err := c.dialTLS(attempt)
 	if err != nil {

@@ -29,8 +29,8 @@ type sendFunc func(*attemptContext) error
 // attemptResult is an Attempt with what the retry policy needs to know of it.
 type attemptResult struct {
 	Attempt
-	serverIndex                                                    int
-	isRetryable, wasConnected, wasSlow, wasCongested, hasDelivered bool
+	serverIndex                                                          int
+	isRetryable, wasDialed, wasConnected, wasSlow, wasShed, hasDelivered bool
 }
 
 // retryState is the progress of one call.
@@ -44,6 +44,7 @@ type retryState struct {
 	rotationIndex, attemptCount int
 	// failureCount and timeoutCount grow the retry delay and the timeout.
 	failureCount, timeoutCount int
+	congestionCount            int
 	serverErrors               []error
 	// isConnected has, for each server, whether an open attempt has a connection to it.
 	isConnected []atomic.Bool
@@ -78,12 +79,16 @@ func (c *Client) retryCall(ctx context.Context, call call, options []CallOption,
 			return result.Err
 		}
 		isOverdue := !r.timeoutDeadline.IsZero() && result.ReplyTime.After(r.timeoutDeadline) && errors.Is(result.Err, errAttemptTimeout)
-		if isOverdue || r.attemptCount == r.maxAttempts || (r.retryBudget > 0 && r.failureCount == r.retryBudget) {
+		if isOverdue || r.isCongested() || r.attemptCount == r.maxAttempts || (r.retryBudget > 0 && r.failureCount == r.retryBudget) {
 			return r.newUnavailableError(ctx)
 		}
 		_ = timeutil.Sleep(ctx, r.computeDelay(result.Attempt))
 	}
 	return r.newUnavailableError(ctx)
+}
+
+func (r *retryState) isCongested() bool {
+	return r.congestionBudget > 0 && r.congestionCount == r.congestionBudget
 }
 
 func (r *retryState) selectNextServer() int {
@@ -101,6 +106,10 @@ func (r *retryState) computeLimits() attemptLimits {
 	timeout := growTimeout(r.client.options.AttemptTimeout, r.timeoutCount)
 	// With time to spare, TCP's retransmission of a lost packet costs less than a new connection.
 	timeout = max(timeout, min(r.getRemainingTime()/16, r.client.getSlowLinkTimeout()))
+	if r.congestionCount == r.congestionBudget-1 {
+		// The last attempt keeps its position in the server's queue while a reply is still useful.
+		timeout = max(timeout, r.client.getSlowLinkTimeout(), min(r.getRemainingTime(), r.client.options.AttemptTimeout<<maxTimeoutDoublings))
+	}
 	limits := attemptLimits{handshakeTimeout: timeout, replyTimeout: timeout + r.extraTimeout}
 	// No longer timeout follows the last attempt, so it must allow for the slowest link.
 	if r.attemptCount == r.maxAttempts && cmp.Or(r.link, r.servers[0].pooledLink).getRoundTrip() == 0 {
@@ -139,19 +148,16 @@ func (r *retryState) runAttempt(ctx context.Context, serverIndex, number int, li
 // sendAttempt fills in the outcome of result.
 func (r *retryState) sendAttempt(attempt *attemptContext, result *attemptResult) {
 	err := r.send(attempt)
-	result.ReplyTime = time.Now()
+	result.ReplyTime, result.WasResent = time.Now(), attempt.wasResent
 	if err != nil {
 		result.Answered, result.isRetryable, result.Err = classifyError(err)
 	}
 	if !result.Answered && attempt.Err() != nil {
 		result.Err = context.Cause(attempt)
 	}
-	if refusal, ok := errors.AsType[*protocol.Refusal](err); ok && r.isPaced && refusal.Appointment != nil {
-		result.isRetryable = false
-	}
 	attempt.releaseResources()
 	result.wasConnected, result.wasSlow, result.hasDelivered = attempt.isConnected, attempt.isSlow, attempt.hasDelivered
-	result.wasCongested = attempt.isCongested
+	result.wasDialed, result.wasShed = attempt.wasDialed, attempt.wasShed
 }
 
 func (r *retryState) recordResult(ctx context.Context, result attemptResult) {
@@ -169,6 +175,9 @@ func (r *retryState) recordResult(ctx context.Context, result attemptResult) {
 	r.failureCount++
 	if errors.Is(result.Err, errAttemptTimeout) {
 		r.timeoutCount++
+		r.congestionCount++
+	} else if result.wasShed {
+		r.congestionCount++
 	}
 	if result.hasDelivered || isRefusal(result.Err, protocol.CodeNoOpenRound) {
 		r.failureCount, r.timeoutCount = 0, 0
@@ -184,7 +193,7 @@ func (r *retryState) recordResult(ctx context.Context, result attemptResult) {
 
 func (r *retryState) newUnavailableError(ctx context.Context) error {
 	return &UnavailableError{
-		Operation: r.operation, AttemptCount: r.attemptCount, Cause: context.Cause(ctx),
+		Operation: r.operation, AttemptCount: r.attemptCount, Cause: context.Cause(ctx), isCongested: r.isCongested(),
 		ServerErrors: slices.DeleteFunc(r.serverErrors, func(err error) bool { return err == nil }),
 	}
 }

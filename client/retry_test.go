@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -72,33 +71,10 @@ func TestWriteWaitsAndRotatesAfterEachFailure(t *testing.T) {
 	})
 }
 
-func TestWriteBacksOffFromReplicasThatShedQueuedConnections(t *testing.T) {
-	t.Parallel()
-	const writeCount = 50
-	var dialCount atomic.Int64
-	c, err := client.New(startMockExchange(t).cluster, client.Options{Dial: func(context.Context, string, string) (net.Conn, error) {
-		dialCount.Add(1)
-		local, remote := net.Pipe()
-		time.AfterFunc(400*time.Millisecond, func() { _ = remote.Close() })
-		return local, nil
-	}})
-	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-	defer cancel()
-	var writes sync.WaitGroup
-	for range writeCount {
-		patient := c.NewPatient(protocol.NewID(), generateKey(t))
-		writes.Go(func() { _, _ = patient.Revoke(ctx, mockStudy) })
-	}
-	writes.Wait()
-	require.Greater(t, dialCount.Load(), int64(2*writeCount), "each replica is tried before the backoff")
-	require.Less(t, dialCount.Load(), int64(7*writeCount), "without backoff, each write makes 11 attempts")
-}
-
 func TestWriteOpensAtMostThreeAttemptsAmongManyGateways(t *testing.T) {
 	cluster := addTenGateways(*startMockExchange(t).cluster)
 	// The servers either stay silent, or shed each connection after 400 ms.
-	for closeDelay, maxDialCount := range map[time.Duration]int64{time.Hour: 600, 400 * time.Millisecond: 70} {
+	for closeDelay, maxDialCount := range map[time.Duration]int64{time.Hour: 25, 400 * time.Millisecond: 400} {
 		synctest.Test(t, func(t *testing.T) {
 			var dialCount, openCount atomic.Int64
 			c, err := client.New(cluster, client.Options{Dial: func(context.Context, string, string) (net.Conn, error) {

@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -14,24 +15,38 @@ var errAttemptSuperseded = fmt.Errorf("another replica answered first: %w", cont
 const (
 	// maxOpenAttemptCount keeps a backlog's connections from growing with the number of gateways.
 	maxOpenAttemptCount = 3
-	unreachableCount    = math.MaxInt
+	// queueTimeoutDoublings lengthen the timeout of a TLS handshake, which waits in the queue of a busy replica.
+	queueTimeoutDoublings = 4
+	// The extended attempt's dial timeout grows slowly, because an outage is likelier than a round trip above it.
+	timeoutsPerDialDoubling = 16
+	// The bound of a write's retry delay is its age divided by writeAgeDivisor, at most maxWriteRetryBound.
+	writeAgeDivisor    = 8
+	maxWriteRetryBound = 2 * time.Second
+	// While a majority is down, the bound is outageRetryBound for each replica that holds the write. Those
+	// commit it when the majority returns, so another attempt matters only if all of them fail too.
+	outageRetryBound = 3 * time.Second
 )
 
 // openAttempts are the overlapping attempts of a consent write, at most one per replica.
+//
+// A write waits on open connections, which cost no traffic, and the replicas decide when to serve
+// them. It therefore needs no long delay between attempts. See journal/write-backlog.md.
 type openAttempts struct {
 	*retryState
+	startTime time.Time
 	isOpen    []bool
 	openCount int
-	// extendedIndex is the replica of the only attempt whose handshake timeout has grown, or -1.
-	// The others are replaced quickly, so that the write resumes soon after an outage.
+	// extendedIndex is the replica of the only attempt with the longest timeout, or -1. That attempt keeps
+	// its position in the replica's queue. The others are replaced sooner, in case an outage has lost it.
 	extendedIndex int
-	// replyTimeoutCount counts the timeouts of attempts that a replica had accepted.
-	replyTimeoutCount int
-	// congestionCounts has, for each replica, the consecutive handshakes that failed
-	// through overload, or unreachableCount after any other failure to connect.
-	congestionCounts []int
-	results          chan attemptResult
-	slowSignals      chan struct{}
+	// connectedTimeoutCount counts the timeouts of attempts that had a TCP connection.
+	connectedTimeoutCount int
+	// wasRefused is set once a replica has answered with a retryable error.
+	wasRefused bool
+	// isMajorityDown is set while the last attempts at most replicas were refused connections. That explains the others' silence.
+	isMajorityDown atomic.Bool
+	results        chan attemptResult
+	slowSignals    chan struct{}
 }
 
 // runOverlappingAttempts starts another attempt whenever one fails or is slow.
@@ -40,7 +55,7 @@ func (r *retryState) runOverlappingAttempts(parent context.Context) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	o := &openAttempts{
-		retryState: r, isOpen: make([]bool, len(r.servers)), congestionCounts: make([]int, len(r.servers)), extendedIndex: -1,
+		retryState: r, startTime: time.Now(), isOpen: make([]bool, len(r.servers)), extendedIndex: -1,
 		results: make(chan attemptResult), slowSignals: make(chan struct{}, 1),
 	}
 	o.startAttempt(ctx)
@@ -54,11 +69,7 @@ func (r *retryState) runOverlappingAttempts(parent context.Context) error {
 		select {
 		case <-done:
 		case <-o.slowSignals:
-			if o.getCongestionLevel() == 0 {
-				o.startAttempt(ctx)
-			} else if retryTime == nil {
-				retryTime = time.After(o.computeCongestionDelay())
-			}
+			o.startAttempt(ctx)
 		case <-retryTime:
 			retryTime = nil
 			o.startAttempt(ctx)
@@ -73,6 +84,7 @@ func (r *retryState) runOverlappingAttempts(parent context.Context) error {
 				*final, result = result, *final // A receipt proves the commit, whatever another replica answered.
 			}
 			r.recordResult(ctx, result)
+			o.isMajorityDown.Store(o.countStoppedServers() > len(o.servers)/2)
 			if retryTime == nil {
 				retryTime = time.After(o.computeWriteDelay(result.Attempt))
 			}
@@ -87,7 +99,8 @@ func (r *retryState) runOverlappingAttempts(parent context.Context) error {
 
 // startAttempt does nothing if the call has ended, or if no replica or attempt is left.
 func (o *openAttempts) startAttempt(ctx context.Context) {
-	isFull := o.openCount == min(len(o.servers), maxOpenAttemptCount) || o.pinned && o.openCount > 0
+	// Attempts at a majority of the replicas include one at a member of any majority that can commit.
+	isFull := o.openCount == min(len(o.servers)/2+1, maxOpenAttemptCount) || o.pinned && o.openCount > 0
 	// A write that two gateways hold waits for the ledger, and a third copy would only add to its backlog.
 	isFull = isFull || o.avoidsVoters() && o.countConnectedGateways() >= 2
 	if ctx.Err() != nil || isFull || (o.maxAttempts > 0 && o.attemptCount == o.maxAttempts) {
@@ -99,11 +112,16 @@ func (o *openAttempts) startAttempt(ctx context.Context) {
 	}
 	timeout := o.client.getSlowLinkTimeout()
 	limits := attemptLimits{
-		handshakeTimeout: timeout, replyTimeout: growTimeout(timeout, o.replyTimeoutCount) + o.extraTimeout,
-		slowTimeout: o.client.options.AttemptTimeout*3/4 + o.extraTimeout, onSlow: o.signalSlowAttempt, hasFixedDialTimeout: true,
+		dialTimeout: timeout, handshakeTimeout: growTimeout(timeout, queueTimeoutDoublings+o.connectedTimeoutCount),
+		replyTimeout: growTimeout(timeout, o.connectedTimeoutCount) + o.extraTimeout,
+		slowTimeout:  o.client.options.AttemptTimeout*3/4 + o.extraTimeout, onSlow: o.signalSlowAttempt,
+		// One refusal tells the caller the cause of the delay. Each further one would only cost a handshake.
+		waitsForMajority: o.wasRefused || o.openCount > 0, isMajorityDown: &o.isMajorityDown,
 	}
-	if o.extendedIndex < 0 && o.timeoutCount > 0 {
-		o.extendedIndex, limits.handshakeTimeout = index, growTimeout(timeout, o.timeoutCount)
+	if o.extendedIndex < 0 && !o.pinned && len(o.servers) > 1 {
+		o.extendedIndex, limits.dialTimeout = index, growTimeout(timeout, o.timeoutCount/timeoutsPerDialDoubling)
+		limits.handshakeTimeout = growTimeout(timeout, maxTimeoutDoublings)
+		limits.replyTimeout = limits.handshakeTimeout + o.extraTimeout
 	}
 	o.isOpen[index] = true
 	o.openCount++
@@ -111,35 +129,24 @@ func (o *openAttempts) startAttempt(ctx context.Context) {
 	go func(number int) { o.results <- o.runAttempt(ctx, index, number, limits) }(o.attemptCount)
 }
 
-func (o *openAttempts) computeWriteDelay(failed Attempt) time.Duration {
-	switch {
-	case o.getCongestionLevel() > 0:
-		return o.computeCongestionDelay()
-	case o.openCount > 0 && o.failureCount > 1:
-		// A stopped replica refuses at once, and every waiting write would keep asking it.
-		return time.Second
-	}
-	return o.computeDelay(failed)
-}
-
-// getCongestionLevel is 0 unless maxOpenAttemptCount replicas, or all reachable ones, are overloaded.
-func (o *openAttempts) getCongestionLevel() int {
-	var reachableCount, overloadedCount, failureCount int
-	for _, count := range o.congestionCounts {
-		if count != unreachableCount {
-			reachableCount, overloadedCount, failureCount = reachableCount+1, overloadedCount+min(count, 1), failureCount+count
+func (o *openAttempts) countStoppedServers() (count int) {
+	for _, err := range o.serverErrors {
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			count++
 		}
 	}
-	if requiredCount := max(1, min(reachableCount, maxOpenAttemptCount)); overloadedCount >= requiredCount {
-		return failureCount / requiredCount
-	}
-	return 0
+	return count
 }
 
-// computeCongestionDelay backs off exponentially. With an attempt per second from every
-// waiting write, a backlog fills the replicas' links, and no write commits at all.
-func (o *openAttempts) computeCongestionDelay() time.Duration {
-	return minRetryDelay + rand.N(growTimeout(time.Second, 2*o.getCongestionLevel()))
+func (o *openAttempts) computeWriteDelay(failed Attempt) time.Duration {
+	bound := min(time.Since(o.startTime)/writeAgeDivisor, maxWriteRetryBound)
+	if o.isMajorityDown.Load() {
+		bound = max(bound, time.Duration(o.openCount)*outageRetryBound)
+	}
+	if bound <= firstRetryBound || errors.Is(failed.Err, errAttemptTimeout) {
+		return o.computeDelay(failed)
+	}
+	return bound/2 + rand.N(bound/2)
 }
 
 func (o *openAttempts) signalSlowAttempt() {
@@ -152,18 +159,11 @@ func (o *openAttempts) signalSlowAttempt() {
 func (o *openAttempts) closeAttempt(result attemptResult) {
 	o.isOpen[result.serverIndex] = false
 	o.openCount--
-	switch count := &o.congestionCounts[result.serverIndex]; {
-	case result.wasCongested:
-		*count = *count%unreachableCount + 1
-	case result.wasConnected:
-		*count = 0
-	case *count == 0 || !errors.Is(result.Err, errAttemptTimeout):
-		*count = unreachableCount
-	}
+	o.wasRefused = o.wasRefused || result.Answered
 	if o.extendedIndex == result.serverIndex {
 		o.extendedIndex = -1
 	}
-	if result.wasConnected && errors.Is(result.Err, errAttemptTimeout) {
-		o.replyTimeoutCount++
+	if result.wasDialed && errors.Is(result.Err, errAttemptTimeout) {
+		o.connectedTimeoutCount++
 	}
 }

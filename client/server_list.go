@@ -89,7 +89,8 @@ type serverDirectory struct {
 	cachePath                string
 	newLedger, newAggregator func(protocol.Server) *server
 
-	current atomic.Pointer[serverSet]
+	current   atomic.Pointer[serverSet]
+	isLearned atomic.Bool
 	// isOutageNew is set by each response of an aggregator, and cleared by isDiscoveryDue.
 	isOutageNew atomic.Bool
 	// mutex serializes changes of current, and guards discoveryTime.
@@ -101,12 +102,26 @@ type serverDirectory struct {
 func (d *serverDirectory) loadServers() {
 	d.current.Store(new(serverSet))
 	cached, _ := os.ReadFile(d.cachePath)
-	list, err := protocol.ParseServerList(string(cached))
-	if err != nil {
-		list = d.cluster.ListServers()
+	list := d.cluster.ListServers()
+	d.adoptList(list, protocol.ComputeServerListTag(list.EncodeHeader()), revokedNodes{names: d.cluster.RevokedNodes})
+	d.restoreServers(string(cached))
+}
+
+// restoreServers adopts a result of encodeServers, if it is valid and the Client has only the cluster file's list.
+func (d *serverDirectory) restoreServers(encoded string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if list, err := protocol.ParseServerList(encoded); err == nil && !d.isLearned.Swap(true) {
+		d.adoptList(list, protocol.ComputeServerListTag(list.EncodeHeader()), d.current.Load().revoked.addRevocations(d.cluster, list.Revocations))
 	}
-	revoked := revokedNodes{names: d.cluster.RevokedNodes}.addRevocations(d.cluster, list.Revocations)
-	d.adoptList(list, protocol.ComputeServerListTag(list.EncodeHeader()), revoked)
+}
+
+// encodeServers returns "" for the cluster file's list, so that a newer cluster file takes effect.
+func (d *serverDirectory) encodeServers() string {
+	if !d.isLearned.Load() {
+		return ""
+	}
+	return strings.Join(d.current.Load().list.EncodeEntries(), ",")
 }
 
 func (d *serverDirectory) adoptList(list protocol.ServerList, tag string, revoked revokedNodes) {
@@ -155,10 +170,10 @@ func (d *serverDirectory) learnServers(sender *server, encoded string) {
 		list, tag = current.list, current.tag
 	}
 	d.adoptList(list, tag, revoked)
-	if d.cachePath == "" {
+	if d.isLearned.Store(true); d.cachePath == "" {
 		return
 	}
-	if err := durable.WriteFile(d.cachePath, []byte(strings.Join(d.current.Load().list.EncodeEntries(), ",")), 0o600); err != nil {
+	if err := durable.WriteFile(d.cachePath, []byte(d.encodeServers()), 0o600); err != nil {
 		slog.Warn("the server list was not cached", "error", err)
 	}
 }
@@ -182,10 +197,7 @@ func (c *Client) discoverAggregators(ctx context.Context) {
 		return
 	}
 	// Only the response's header matters.
-	_, _ = callLedger(ctx, c, call{operation: "GetClusterInfo", link: new(link), maxAttempts: attemptCount}, nil,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.GetClusterInfoResponse, error) {
-			return services.study.GetClusterInfo(ctx, new(fedfencev1.GetClusterInfoRequest))
-		})
+	_, _ = callLedger(ctx, c, call{link: new(link), maxAttempts: attemptCount}, nil, (*controlServices).GetClusterInfo, new(fedfencev1.GetClusterInfoRequest))
 }
 
 // ListServers returns the last list that a server sent, or else the cluster file's. The caller must not modify it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -27,12 +28,41 @@ type Spending struct {
 // value, and durably stores the result. Calls must not interleave.
 type SpendingStore func(study uint32, update func(*Spending)) error
 
-// PersistSpendingWith replaces the default store, which is in memory. Call it before a Participant runs.
+type spendingFile struct {
+	FormatVersion int `json:"format_version"`
+	// Studies has keys of the form PATIENT_ID/STUDY_ID, because a device can be linked to another patient.
+	Studies map[string]Spending `json:"studies"`
+}
+
+// NewSpendingStore returns the file PATH.spent as a store. It is a separate file, so that training never rewrites one that holds keys.
+func NewSpendingStore(path string, patient protocol.PatientID) SpendingStore {
+	const formatVersion = 1
+	path = jsonfile.ResolvePath(jsonfile.ResolvePath(path) + ".spent")
+	return func(study uint32, update func(*Spending)) error {
+		content, key := spendingFile{formatVersion, map[string]Spending{}}, fmt.Sprintf("%s/%d", patient, study)
+		err := jsonfile.UpdateValue(path, formatVersion, &content, func() error {
+			spending := content.Studies[key]
+			if update(&spending); spending != content.Studies[key] {
+				content.Studies[key] = spending
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("update the spent privacy budget: %w", err)
+		}
+		return nil
+	}
+}
+
+// PersistSpendingWith replaces the default store. Call it before a Participant runs.
 func (p *Patient) PersistSpendingWith(store SpendingStore) { p.spendingStore = store }
 
 func (p *Patient) updateSpending(study uint32, update func(*Spending)) error {
 	if p.spendingStore != nil {
 		return p.spendingStore(study, update)
+	}
+	if p.statePath != "" {
+		return NewSpendingStore(p.statePath, p.id)(study, update)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -52,23 +82,23 @@ func (p *Patient) getSpending(study uint32) (spending Spending, err error) {
 
 // chargeBudget counts a contribution before any data is read for it. It follows an
 // assignment, so every earlier round has ended, and the ledger's count is final.
-func (p *Participant[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) error {
-	spending, err := p.Patient.getSpending(p.Study)
+func (t *turn[F]) chargeBudget(ctx context.Context, privacy protocol.Privacy) error {
+	spending, err := t.Patient.getSpending(t.study)
 	if err != nil {
 		return err
 	}
-	cluster := p.Patient.client.cluster.ID
+	cluster := t.Patient.client.cluster.ID
 	isRestored := spending.Spent > 0 && spending.Cluster != cluster
 	// Aborted rounds cost nothing, so they must not end the patient's participation.
 	needsLedgerCount := isRestored || !privacy.AllowsContribution(spending.Spent)
 	var recorded uint64
 	if needsLedgerCount {
-		if recorded, err = p.fetchRecordedSpending(ctx); err != nil {
+		if recorded, err = t.fetchRecordedSpending(ctx); err != nil {
 			return err
 		}
 	}
 	var refusal error
-	err = p.Patient.updateSpending(p.Study, func(s *Spending) {
+	err = t.Patient.updateSpending(t.study, func(s *Spending) {
 		if isRestored {
 			s.Unrecorded = max(s.Unrecorded, s.Spent-min(s.Spent, recorded))
 		}
@@ -86,22 +116,22 @@ func (p *Participant[F]) chargeBudget(ctx context.Context, privacy protocol.Priv
 }
 
 // isBudgetExhausted reports whether the ledger confirms the device's own count of that.
-func (p *Participant[F]) isBudgetExhausted(ctx context.Context, privacy protocol.Privacy) bool {
-	spending, err := p.Patient.getSpending(p.Study)
+func (t *turn[F]) isBudgetExhausted(ctx context.Context, privacy protocol.Privacy) bool {
+	spending, err := t.Patient.getSpending(t.study)
 	if err != nil || privacy.AllowsContribution(spending.Spent) {
 		return false
 	}
-	recorded, err := p.fetchRecordedSpending(ctx)
+	recorded, err := t.fetchRecordedSpending(ctx)
 	return err == nil && !privacy.AllowsContribution(recorded+spending.Unrecorded)
 }
 
-func (p *Participant[F]) fetchRecordedSpending(ctx context.Context) (uint64, error) {
-	response, err := p.Patient.listDeviceMandates(ctx, p.Device.key, nil)
+func (t *turn[F]) fetchRecordedSpending(ctx context.Context) (uint64, error) {
+	response, err := t.Patient.listDeviceMandates(ctx, t.Device.key, nil)
 	if err != nil {
 		return 0, fmt.Errorf("read the spent privacy budget: %w", err)
 	}
 	for _, listed := range response.GetMandates() {
-		if grant, ok := parseStoredWrite(listed.GetGrant()).(*protocol.Grant); ok && grant.Study == p.Study {
+		if grant, ok := parseStoredWrite(listed.GetGrant()).(*protocol.Grant); ok && grant.Study == t.study {
 			return listed.GetSpent(), nil
 		}
 	}

@@ -18,7 +18,7 @@ import (
 // attempt timeout. It returns when handle returns an error or ctx ends.
 func (c *Client) WatchRounds(ctx context.Context, afterPosition uint64, handle func(*fedfencev1.Round) error, options ...CallOption) error {
 	return c.retryCall(ctx, call{operation: "WatchRounds"}, options, func(attempt *attemptContext) error {
-		stream, err := attempt.server.services.study.WatchRounds(attempt, &fedfencev1.WatchRoundsRequest{AfterPosition: afterPosition})
+		stream, err := attempt.server.services.WatchRounds(attempt, &fedfencev1.WatchRoundsRequest{AfterPosition: afterPosition})
 		if err != nil {
 			return err
 		}
@@ -49,7 +49,7 @@ func (c *Client) ExportRecords(ctx context.Context, afterPosition uint64, handle
 // ExportLeaves is like ExportRecords, and also passes each record's bytes in the ledger's Merkle tree.
 func (c *Client) ExportLeaves(ctx context.Context, afterPosition uint64, handle func(record *fedfencev1.Record, leaf []byte) error, options ...CallOption) error {
 	return c.retryCall(ctx, call{operation: "ExportRecords", extraTimeout: slowCallTimeout}, options, func(attempt *attemptContext) error {
-		stream, err := attempt.server.services.auditor.ExportRecords(attempt, &fedfencev1.ExportRecordsRequest{AfterPosition: afterPosition})
+		stream, err := attempt.server.services.ExportRecords(attempt, &fedfencev1.ExportRecordsRequest{AfterPosition: afterPosition})
 		if err != nil {
 			return err
 		}

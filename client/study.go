@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -29,10 +30,7 @@ func (c *Client) CreateStudy(ctx context.Context, request *fedfencev1.CreateStud
 	if len(request.GetRequestId()) == 0 {
 		request.RequestId = newRequestID()
 	}
-	response, err := callLedger(ctx, c, call{operation: "CreateStudy", extraTimeout: slowCallTimeout}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.CreateStudyResponse, error) {
-			return services.study.CreateStudy(ctx, request)
-		})
+	response, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).CreateStudy, request)
 	return response.GetStudy(), err
 }
 
@@ -45,30 +43,27 @@ func (c *Client) AmendTerms(ctx context.Context, request *fedfencev1.AmendTermsR
 	if len(request.GetRequestId()) == 0 {
 		request.RequestId = newRequestID()
 	}
-	return callLedger(ctx, c, call{operation: "AmendTerms", extraTimeout: slowCallTimeout}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.AmendTermsResponse, error) {
-			return services.study.AmendTerms(ctx, request)
-		})
+	return callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).AmendTerms, request)
 }
 
 // SetStudyState pauses, resumes or closes a study. No round opens before
 // startTimeMs. The caller must own the study.
 func (c *Client) SetStudyState(ctx context.Context, study uint32, state fedfencev1.StudyState, startTimeMs int64, options ...CallOption) (*fedfencev1.Study, error) {
 	request := &fedfencev1.SetStudyStateRequest{RequestId: newRequestID(), StudyId: study, State: state, StartTimeMs: startTimeMs}
-	response, err := callLedger(ctx, c, call{operation: "SetStudyState"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.SetStudyStateResponse, error) {
-			return services.study.SetStudyState(ctx, request)
-		})
+	response, err := callLedger(ctx, c, call{}, options, (*controlServices).SetStudyState, request)
 	return response.GetStudy(), err
 }
 
 // ListStudies returns all studies. It needs no credential.
-func (c *Client) ListStudies(ctx context.Context, options ...CallOption) ([]*fedfencev1.Study, error) {
-	response, err := callLedger(ctx, c, call{operation: "ListStudies"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.ListStudiesResponse, error) {
-			return services.study.ListStudies(ctx, &fedfencev1.ListStudiesRequest{})
-		})
-	return response.GetStudies(), err
+func (c *Client) ListStudies(ctx context.Context, options ...CallOption) (studies []*fedfencev1.Study, err error) {
+	for firstID := uint32(1); firstID != 0; {
+		response, err := callLedger(ctx, c, call{}, options, (*controlServices).ListStudies, &fedfencev1.ListStudiesRequest{FirstId: firstID})
+		if err != nil {
+			return nil, err
+		}
+		studies, firstID = append(studies, response.GetStudies()...), response.GetNextId()
+	}
+	return studies, nil
 }
 
 // GetStudy returns the study with the given ID. It needs no credential once the study is approved.
@@ -88,24 +83,24 @@ func (c *Client) DescribeStudy(ctx context.Context, nameOrID string, options ...
 	if id, err := strconv.ParseUint(nameOrID, 10, 32); err == nil {
 		request.Study = &fedfencev1.GetStudyRequest_Id{Id: uint32(id)}
 	}
-	return callLedger(ctx, c, call{operation: "GetStudy"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.GetStudyResponse, error) {
-			return services.study.GetStudy(ctx, request)
-		})
+	return callLedger(ctx, c, call{}, options, (*controlServices).GetStudy, request)
 }
 
-// GetVersion returns a version, or the HeadVersion, with its manifest.
+// GetVersion returns a version, or the HeadVersion. Only a reviewer or auditor gets its manifest.
 func (c *Client) GetVersion(ctx context.Context, study uint32, number uint64, options ...CallOption) (*fedfencev1.Version, error) {
 	request := &fedfencev1.GetVersionRequest{StudyId: study, Number: encodeVersionNumber(number)}
-	response, err := callLedger(ctx, c, call{operation: "GetVersion"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.GetVersionResponse, error) {
-			return services.study.GetVersion(ctx, request)
-		})
+	response, err := callLedger(ctx, c, call{}, options, (*controlServices).GetVersion, request)
 	return response.GetVersion(), err
 }
 
-// ParseManifest returns the mandate indexes that contributed to a version from GetVersion.
+// ErrManifestWithheld means that a version has only the commitment to its manifest.
+var ErrManifestWithheld = errors.New("a manifest requires the credential of a reviewer or an auditor")
+
+// ParseManifest returns the mandate indexes that contributed to a version from GetVersion, or ErrManifestWithheld.
 func ParseManifest(version *fedfencev1.Version) (*roaring.Bitmap, error) {
+	if len(version.GetManifest()) == 0 && len(version.GetManifestCommitment()) > 0 {
+		return nil, ErrManifestWithheld
+	}
 	manifest, err := consent.ParseBitmap(version.GetManifest())
 	if err != nil {
 		return nil, err
@@ -120,17 +115,15 @@ func ParseManifest(version *fedfencev1.Version) (*roaring.Bitmap, error) {
 // If a replica's copy does not match its hash, GetModel asks another replica.
 func (c *Client) GetModel(ctx context.Context, study uint32, version uint64, options ...CallOption) (*fedfencev1.GetModelResponse, error) {
 	request := &fedfencev1.GetModelRequest{StudyId: study, Version: encodeVersionNumber(version)}
-	return callLedger(ctx, c, call{operation: "GetModel", extraTimeout: slowCallTimeout}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.GetModelResponse, error) {
-			response, err := services.study.GetModel(ctx, request)
-			if err != nil {
-				return nil, err
-			}
-			if hash := sha256.Sum256(response.GetModel()); !bytes.Equal(hash[:], response.GetModelHash()) {
-				return nil, fmt.Errorf("model of version %d has hash %x, expected %x", response.GetVersion(), hash, response.GetModelHash())
-			}
-			return response, nil
-		})
+	return callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).getVerifiedModel, request)
+}
+
+func (s *controlServices) getVerifiedModel(ctx context.Context, request *fedfencev1.GetModelRequest) (*fedfencev1.GetModelResponse, error) {
+	response, err := s.GetModel(ctx, request)
+	if hash := sha256.Sum256(response.GetModel()); err == nil && !bytes.Equal(hash[:], response.GetModelHash()) {
+		return nil, fmt.Errorf("model of version %d has hash %x, expected %x", response.GetVersion(), hash, response.GetModelHash())
+	}
+	return response, err
 }
 
 func encodeVersionNumber(number uint64) *uint64 {
@@ -149,10 +142,7 @@ func (c *Client) ListVersions(ctx context.Context, study uint32, firstNumber uin
 
 // ListVersionPage is ListVersions for at most request.Limit versions.
 func (c *Client) ListVersionPage(ctx context.Context, request *fedfencev1.ListVersionsRequest, options ...CallOption) ([]*fedfencev1.Version, error) {
-	response, err := callLedger(ctx, c, call{operation: "ListVersions"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.ListVersionsResponse, error) {
-			return services.study.ListVersions(ctx, request)
-		})
+	response, err := callLedger(ctx, c, call{}, options, (*controlServices).ListVersions, request)
 	return response.GetVersions(), err
 }
 
@@ -165,10 +155,7 @@ func (c *Client) ListRounds(ctx context.Context, study uint32, firstNumber uint6
 
 // ListRoundPage is ListRounds for at most request.Limit rounds.
 func (c *Client) ListRoundPage(ctx context.Context, request *fedfencev1.ListRoundsRequest, options ...CallOption) ([]*fedfencev1.Round, error) {
-	response, err := callLedger(ctx, c, call{operation: "ListRounds"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.ListRoundsResponse, error) {
-			return services.study.ListRounds(ctx, request)
-		})
+	response, err := callLedger(ctx, c, call{}, options, (*controlServices).ListRounds, request)
 	return response.GetRounds(), err
 }
 

@@ -10,20 +10,14 @@ import (
 // that version. It aborts the open round. The caller must own the study.
 func (c *Client) RollBackStudy(ctx context.Context, study uint32, sourceVersion uint64, options ...CallOption) (*fedfencev1.Version, error) {
 	request := &fedfencev1.RollBackStudyRequest{RequestId: newRequestID(), StudyId: study, SourceVersion: sourceVersion}
-	response, err := callLedger(ctx, c, call{operation: "RollBackStudy", extraTimeout: slowCallTimeout}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.RollBackStudyResponse, error) {
-			return services.study.RollBackStudy(ctx, request)
-		})
+	response, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).RollBackStudy, request)
 	return response.GetVersion(), err
 }
 
 // ExcludeMandates permanently excludes the patients of up to 1,000 mandates from a study. It returns
-// the position after which no version includes them. The caller must own the study.
+// the position after which no version includes them. It requires the reviewer role.
 func (c *Client) ExcludeMandates(ctx context.Context, study uint32, indexes []uint32, reason string, options ...CallOption) (uint64, error) {
 	request := &fedfencev1.ExcludeMandatesRequest{RequestId: newRequestID(), StudyId: study, Indexes: indexes, Reason: reason}
-	response, err := callLedger(ctx, c, call{operation: "ExcludeMandates"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.ExcludeMandatesResponse, error) {
-			return services.study.ExcludeMandates(ctx, request)
-		})
+	response, err := callLedger(ctx, c, call{}, options, (*controlServices).ExcludeMandates, request)
 	return response.GetPosition(), err
 }

@@ -11,10 +11,7 @@ import (
 // It returns the position that the Query of that round has. The caller must own the study.
 func (c *Client) RequestQuery(ctx context.Context, study uint32, requested *fedfencev1.Query, options ...CallOption) (uint64, error) {
 	request := &fedfencev1.RequestQueryRequest{RequestId: newRequestID(), StudyId: study, Query: requested}
-	response, err := callLedger(ctx, c, call{operation: "RequestQuery"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.RequestQueryResponse, error) {
-			return services.study.RequestQuery(ctx, request)
-		})
+	response, err := callLedger(ctx, c, call{}, options, (*controlServices).RequestQuery, request)
 	return response.GetPosition(), err
 }
 

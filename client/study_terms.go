@@ -54,10 +54,7 @@ func GetStudyScope(study *fedfencev1.Study) protocol.Scope {
 // ListTerms returns every version of a study's terms that has been in effect, oldest first. It needs no credential.
 func (c *Client) ListTerms(ctx context.Context, study uint32, options ...CallOption) (terms []*fedfencev1.Terms, err error) {
 	for firstVersion := uint32(1); ; firstVersion = terms[len(terms)-1].GetVersion() + 1 {
-		response, err := callLedger(ctx, c, call{operation: "ListTerms"}, options,
-			func(ctx context.Context, services *controlServices) (*fedfencev1.ListTermsResponse, error) {
-				return services.study.ListTerms(ctx, &fedfencev1.ListTermsRequest{StudyId: study, FirstVersion: firstVersion})
-			})
+		response, err := callLedger(ctx, c, call{}, options, (*controlServices).ListTerms, &fedfencev1.ListTermsRequest{StudyId: study, FirstVersion: firstVersion})
 		if err != nil {
 			return nil, err
 		}
@@ -70,10 +67,7 @@ func (c *Client) ListTerms(ctx context.Context, study uint32, options ...CallOpt
 
 // GetClusterInfo returns the ledger's current time and settings. It needs no credential.
 func (c *Client) GetClusterInfo(ctx context.Context, options ...CallOption) (*fedfencev1.ClusterInfo, error) {
-	response, err := callLedger(ctx, c, call{operation: "GetClusterInfo"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.GetClusterInfoResponse, error) {
-			return services.study.GetClusterInfo(ctx, &fedfencev1.GetClusterInfoRequest{})
-		})
+	response, err := callLedger(ctx, c, call{}, options, (*controlServices).GetClusterInfo, &fedfencev1.GetClusterInfoRequest{})
 	return response.GetCluster(), err
 }
 
@@ -81,10 +75,7 @@ func (c *Client) GetClusterInfo(ctx context.Context, options ...CallOption) (*fe
 // study. It requires the reviewer role.
 func (c *Client) ReviewStudy(ctx context.Context, review *fedfencev1.Review, options ...CallOption) (*fedfencev1.Study, error) {
 	request := &fedfencev1.ReviewStudyRequest{RequestId: newRequestID(), Review: review}
-	response, err := callLedger(ctx, c, call{operation: "ReviewStudy"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.ReviewStudyResponse, error) {
-			return services.study.ReviewStudy(ctx, request)
-		})
+	response, err := callLedger(ctx, c, call{}, options, (*controlServices).ReviewStudy, request)
 	return response.GetStudy(), err
 }
 
@@ -110,9 +101,6 @@ func NewApproval(study *fedfencev1.Study) *fedfencev1.Review {
 // ledger must be empty, or marked already. It requires the operator role.
 func (c *Client) MarkBenchmarkCluster(ctx context.Context, options ...CallOption) error {
 	request := &fedfencev1.MarkBenchmarkClusterRequest{RequestId: newRequestID()}
-	_, err := callLedger(ctx, c, call{operation: "MarkBenchmarkCluster"}, options,
-		func(ctx context.Context, services *controlServices) (*fedfencev1.MarkBenchmarkClusterResponse, error) {
-			return services.operator.MarkBenchmarkCluster(ctx, request)
-		})
+	_, err := callLedger(ctx, c, call{}, options, (*controlServices).MarkBenchmarkCluster, request)
 	return err
 }

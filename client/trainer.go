@@ -18,7 +18,7 @@ var ErrNoExamples = errors.New("trainer had no examples")
 type TrainingTask[F any] struct {
 	Study                uint32
 	Round, ParentVersion uint64
-	// Model is the parent version as a safetensors file. The weights of a large model are rounded to 16 bits.
+	// Model is the parent version as a safetensors file. Its weights may be rounded, by less than a version changes them.
 	Model []byte
 	// Parameters are the values of all tensors of Model, in file order. The Trainer may modify them.
 	Parameters []float32
@@ -67,13 +67,12 @@ type computation[F any] func(context.Context, *TrainingTask[F], *tensor.Model) (
 // buildUpload returns the unsigned upload of a selection under terms that the mandate permits.
 // In a private study an error comes with an upload of zeros: otherwise a model
 // that fails only on certain records would reveal them through the manifest.
-func (p *Participant[F]) buildUpload(
+func (t *turn[F]) buildUpload(
 	ctx context.Context, selection *Selection, terms *protocol.Terms, compute computation[F],
 ) (*protocol.Upload, error) {
-	// The computation of a private study can outlive this call, so it reads a copy of p.
-	deadline, snapshot := selection.GetDeadline(), *p
+	deadline := t.deadline
 	run := func(ctx context.Context) (*protocol.Upload, error) {
-		task, model, err := snapshot.buildTask(ctx, selection, terms, deadline)
+		task, model, err := t.buildTask(ctx, selection, terms, deadline)
 		if err != nil {
 			return nil, err
 		}
@@ -86,7 +85,7 @@ func (p *Participant[F]) buildUpload(
 	deadline = deadline.Add(-time.Until(deadline)/10 - selection.ReceiveTime.Sub(selection.responseTime))
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	upload, err := p.runInBackground(ctx, run)
+	upload, err := t.runInBackground(ctx, run)
 	if err != nil {
 		upload = selection.NewUpload(1, make([]byte, 2*selection.CountClippedValues()))
 	}
@@ -94,17 +93,14 @@ func (p *Participant[F]) buildUpload(
 }
 
 // runInBackground returns when ctx ends, even if run ignores that or panics.
-func (p *Participant[F]) runInBackground(ctx context.Context, run func(context.Context) (*protocol.Upload, error)) (*protocol.Upload, error) {
-	if p.trainerSlot == nil {
-		p.trainerSlot = make(chan struct{}, 1)
-	}
+func (t *turn[F]) runInBackground(ctx context.Context, run func(context.Context) (*protocol.Upload, error)) (*protocol.Upload, error) {
 	select {
-	case p.trainerSlot <- struct{}{}:
+	case t.trainerSlot <- struct{}{}:
 	case <-ctx.Done():
 		return nil, errors.New("trainer is still running for an earlier round")
 	}
 	var upload *protocol.Upload
-	finished, slot := make(chan error, 1), p.trainerSlot
+	finished, slot := make(chan error, 1), t.trainerSlot
 	go func() {
 		var err error
 		defer func() {
@@ -124,7 +120,7 @@ func (p *Participant[F]) runInBackground(ctx context.Context, run func(context.C
 	}
 }
 
-func (p *Participant[F]) buildTask(
+func (t *turn[F]) buildTask(
 	ctx context.Context, selection *Selection, terms *protocol.Terms, deadline time.Time,
 ) (*TrainingTask[F], *tensor.Model, error) {
 	file := tensor.DecodeDownload(selection.Model)
@@ -133,7 +129,7 @@ func (p *Participant[F]) buildTask(
 		return nil, nil, fmt.Errorf("parse assigned model: %w", err)
 	}
 	task := &TrainingTask[F]{
-		Study: p.Study, Round: selection.Round, ParentVersion: selection.ParentVersion,
+		Study: t.study, Round: selection.Round, ParentVersion: selection.ParentVersion,
 		Model: file, Parameters: model.Parameters, Data: make(map[string]F), Columns: make(map[string][]string),
 		Criteria: terms.Criteria, MaxWeight: selection.MaxWeight, Metadata: model.Metadata,
 		LearningRate: selection.LearningRate, Deadline: deadline,
@@ -144,7 +140,7 @@ func (p *Participant[F]) buildTask(
 		}
 		field, _ := terms.FindField(name)
 		task.Columns[name] = field.Columns
-		if task.Data[name], err = p.readField(field); err != nil {
+		if task.Data[name], err = t.readField(field); err != nil {
 			return nil, nil, fmt.Errorf("read field %s: %w", name, err)
 		}
 	}
@@ -182,19 +178,20 @@ func (s *Selection) EncodeUpdate(model *tensor.Model, update Update) (upload *pr
 
 // CompactPayload returns a payload of int16 values in the smallest encoding that the aggregator and the model allow.
 func (s *Selection) CompactPayload(plain []byte, scaleExponent uint8) []byte {
-	format := tensor.UpdateFormat{ParameterCount: s.CountClippedValues(), Charge: s.Charge}
-	if !s.isV2 || !format.AllowsCompact() || tensor.RequestsExactTransfer(s.Model) {
+	format := tensor.UpdateFormat{ParameterCount: s.CountClippedValues(), Charge: s.Charge, IsQuery: s.QueryKind != ""}
+	isAccepted := s.Charge == 0 || s.Encodings&protocol.EncodingCompactUpdates != 0
+	if !isAccepted || !format.AllowsCompact() || tensor.RequestsExactTransfer(s.Model) {
 		return plain
 	}
 	return format.CompactPayload(plain, scaleExponent)
 }
 
-func (p *Participant[F]) readField(field protocol.Field) (values F, err error) {
-	if p.ReadColumns != nil {
-		return p.ReadColumns(field)
+func (t *turn[F]) readField(field protocol.Field) (values F, err error) {
+	if t.ReadColumns != nil {
+		return t.ReadColumns(field)
 	}
-	if p.terms.hasRemovedColumns(field) {
+	if t.terms.hasRemovedColumns(field) {
 		return values, errors.New("an amendment has removed some of its columns, so the participant needs ReadColumns")
 	}
-	return p.ReadField(field.Name)
+	return t.ReadField(field.Name)
 }

@@ -33,10 +33,10 @@ func TestDocumentedVectors(t *testing.T) {
 	require.NoError(t, err)
 	audit, err := client.Sign(&protocol.AuditRequest{Header: header, IssuedAtMs: mockTimeMs}, key)
 	require.NoError(t, err)
-	checkIn := protocol.CheckIn{Study: 7, Mandate: 5, Key: key.PublicKey(), V2: true, TermsHash: termsHash, AppointmentProof: []byte{0x88}}
+	checkIn := protocol.CheckIn{Study: 7, Mandate: 5, Key: key.PublicKey(), TermsHash: termsHash, AppointmentProof: []byte{0x88}}
 	checkIn.Proof, err = key.Sign(checkIn.SignedBytes(header.Cluster))
 	require.NoError(t, err)
-	upload := protocol.Upload{Study: 7, Round: 3, ParentModelHash: sha256.Sum256(nil), TermsVersion: 1, Mandate: 5, Weight: 2, Key: key.PublicKey(), Ticket: repeatByte(0x55), V2: true, ScaleExponent: 1}
+	upload := protocol.Upload{Study: 7, Round: 3, ParentModelHash: sha256.Sum256(nil), TermsVersion: 1, Mandate: 5, Weight: 2, Key: key.PublicKey(), Ticket: repeatByte(0x55), ScaleExponent: 1}
 	upload.Payload = []byte{0x00, 0x20, 0x00, 0xf0}
 	signature, err := key.Sign(upload.SignedBytes(header.Cluster))
 	require.NoError(t, err)
@@ -47,6 +47,14 @@ func TestDocumentedVectors(t *testing.T) {
 		Round: 3, CloseTimeMs: mockTimeMs - 30_000, TermsVersion: 1, Scope: mockScope,
 		ParentVersion: 2, ParentModelHash: upload.ParentModelHash, ParameterCount: 2, ClipNorm: 1, MaxWeight: 100, TermsHash: termsHash, MaxScaleExponent: 24,
 	}
+	session := protocol.SessionCheckIn{Key: key.PublicKey(), StayMs: 30_000, Studies: []protocol.StudyCheckIn{
+		{Study: 7, Mandate: 5, IsDue: true, WorkMs: 2000, Terms: protocol.TermsPrefix(termsHash[:]), AppointmentProof: []byte{0x88}},
+	}}
+	session.Proof, err = key.Sign(session.SignedBytes(header.Cluster))
+	require.NoError(t, err)
+	reply := protocol.SessionReply{Token: assignment.Token, TimeMs: assignment.TimeMs, GrantPosition: 9, Outcomes: []protocol.StudyOutcome{
+		{Study: 7, Appointment: assignment.Appointment, Assignment: &protocol.Assignment{Ticket: assignment.Ticket, Task: task}},
+	}}
 	pairing := protocol.Pairing{Patient: header.Patient, KeyFingerprint: key.PublicKey().Fingerprint()}
 	require.Contains(t, compact, "pairing_code:"+pairing.FormatCode())
 	require.Contains(t, compact, "device_key_text:"+protocol.FormatDeviceKey(key.PublicKey()))
@@ -66,7 +74,8 @@ func TestDocumentedVectors(t *testing.T) {
 	for name, vector := range map[string][]byte{
 		"grant": grant.GetPayload(), "grant_signature": grant.GetSignature(), "revocation": revocation.GetPayload(),
 		"audit_request": audit.GetPayload(), "check_in_body": checkIn.Append(nil), "upload_body": upload.Append(nil),
-		"assignment": task.AppendV2(assignment.AppendPrefixV2(nil)), "p256_public_key": p256Key.PublicKey(),
+		"assignment": task.Append(assignment.AppendPrefix(nil)), "p256_public_key": p256Key.PublicKey(),
+		"session_body": session.Append(nil), "session_reply": reply.Append(nil),
 		"device_revocation": deviceRevocation, "key_authorization": authorization,
 		"mandate_request": protocol.EncodeMandateRequest(header.Cluster, header.Patient, key.PublicKey()),
 	} {

@@ -103,5 +103,5 @@ with the most similar missed turns. The table has the share linked correctly, fr
 | 1 | 0 | 59% | 100% | 100% |
 | 10 | 0 | 20% | 46% | 79% |
 
-Fewer phases do not close the leak, so the exchange keeps independent queues, and gives up the gain above. Those leak too, when devices rarely drop out.
-`variants/alignment.patch` restores the design. Shared connections and the idle header stay.
+Fewer phases do not close the leak, so the exchange kept independent queues, and gave up the gain above. Those leak too, when devices rarely drop out.
+Shared connections and the idle header stayed. The design returned with [sessions](sessions.md), once researchers no longer saw manifests.

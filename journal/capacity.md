@@ -106,6 +106,28 @@ Beside each run, one aggregator of each speed ran alone, at scales 0.16 and 0.42
 
 A first run of 16 gave 60% on 12 vCPUs, with generators 2.7 s late. The row had 18.
 
+### With device sessions
+
+`benchmarks/aggregator-scaling` runs that method, on an idle 32-core machine. No run in the table had a violation. **Sixteen aggregators miss 85%.**
+
+| Build | Scale per core | 2 | 4 | 8 | 16 |
+| --- | --- | --- | --- | --- | --- |
+| Bookings pushed to every peer each 62 ms | 1.5 | | 90% | 77% | 49%, while the host withheld a fifth of the CPU time |
+| The same | 1.4 | | | 87% | 69% |
+| 25 ms for each further peer, up to 250 | 1.4 | | | 92% | 81% |
+| **40 ms, up to 500 and an eighth of a round** (`1eb329e`) | 1.6 | 94% | 94% | 89% | **78% and 81%** |
+| `d95f210` | 1.8 | | | | **75%** |
+| The same, with rounds, cohorts and duration times four | 1.8 | | | | **77%** |
+
+Below 1.8 the fast aggregator that ran alone was not always saturated, which flatters the ratio. With the longer delay, 16 unthrottled aggregators still filled every cohort.
+
+Longer rounds did not help, so the guess that per-round calls explain the rest was wrong. At `d95f210` an update took 1.15 connections among 16, and 0.81 alone. Half of the difference is unanswered attempts.
+The other half may be devices whose aggregator changes with the measured capacities. When those vary by 10% among 32 aggregators, 19% of the devices move, and under 7% with `variants/rendezvous-devices.patch`.
+That variant has no valid run: its generators lagged by up to 7 s on a shared machine.
+
+**Aggregators without a study to coordinate are not idle**, because devices are assigned apart from coordination. Of 16 unthrottled ones with 8 studies, ten used 4.7 to 5.0 s and six 5.3 to 6.2 s.
+That suggests 0.1 s per coordinated round of 4 s. A saturated coordinator reports less capacity, and gets fewer devices. With 40 studies, 11 of 35 aggregators are expected to have none.
+
 ## 400 studies
 
 `many_studies.json` first collapsed on 6 vCPUs: 47% of the rounds were on time, publish p99 was 2,861 ms, and views were stale.

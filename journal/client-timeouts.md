@@ -45,6 +45,7 @@ replica every 0.3 s and replaced its two other attempts every 3.5 s. One generat
 replica has failed a handshake through packet loss or by shedding its queue. A stopped, paused or cut-off replica does not count, so recovery from an
 outage keeps its bound. The first version counted per call, and a review showed that one lossy handshake then delayed the attempt at a healthy replica.
 A phone whose own link loses most packets still backs off, and resumes up to 32 s after the link has recovered.
+[Waiting on open connections](write-backlog.md) later replaced this backoff.
 
 ## Packets per connection
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The target is twice etcd's puts per second at no worse p99. **It is missed: over 60 s the ledger reaches 1.5 to 1.6 times
+The target is twice etcd's puts per second at no worse p99. **Over 60 s the ledger reaches [1.8 to 2.1 times](#with-deferred-compactions)
 etcd's rate**, at less than half its p99. At the rates of a real storm the replicas also cost far more than
 their work: a quarter of all server CPU time on `reference.json`.
 
@@ -73,6 +73,26 @@ One replica's state machine with a million patients, with the switches of [a pat
 
 None was kept. The best saves 5 of a replica's 90 µs per write, and slows the serial apply. A higher threshold also makes every audit read more files.
 A revocation writes rows under random keys, which every level rewrites, so a large gain needs another stored format.
+
+## With deferred compactions
+
+[Later pairs](fourth-measurements.md#against-etcd) on a machine without other load gave 2.0 to 2.1 times.
+
+Six alternating pairs at `5b58579`, after the changes for [storms](storm-storage.md), with 1.5 or 1.7 million patients. Servers and writers shared 8 vCPUs.
+Other jobs used the guest's other vCPUs and its disk, at load averages of 26 to 96.
+
+| Ledger: writes/s | p99 ms | CPU µs per write | etcd: writes/s | p99 ms | CPU µs per write | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20,595 | 107 | 282 | 11,412 | 238 | 468 | 1.8 |
+| 20,113 | 97 | 306 | 6,033 | 400 | 841 | 3.3 |
+| 16,288 | 118 | 365 | 6,944 | 346 | 767 | 2.3 |
+| 17,419 | 106 | 361 | 7,004 | 341 | 783 | 2.5 |
+| 25,504 | 82 | 250 | 6,704 | 371 | 799 | 3.8 |
+| 13,217 | 143 | 415 | 5,247 | 458 | 918 | 2.5 |
+
+Only in the first pair did etcd cost about what it does on an idle guest, so the higher ratios prove nothing. An earlier pair, at `7239929`, had 1.7.
+The ledger may defer compactions beyond the end of such a run. They took 14% of its CPU time before these changes.
+The profile now has 54% connections and handlers, of which 14 points are signatures, and 27% apply, of which 13 points are the memtable.
 
 ## The earlier method
 

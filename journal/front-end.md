@@ -4,7 +4,7 @@
 
 Both servers had fixed deadlines. An upload of 140 KB at 8 KB/s got a final `malformed`, and a batch that took 31 s got `deadline_exceeded`.
 Eight slow uploads made a fast one fail with `overloaded`, because each reserved its whole length. One patient's unread audits had no bound, nor had
-the metrics and peer ports. The ledger's fast path never noticed that a client had left. [Connections](../docs/connections.md) has the resulting limits.
+the metrics and peer ports. The ledger's fast path never noticed that a client had left. [Connections](../docs/limits.md) has the resulting limits.
 
 ## Options
 

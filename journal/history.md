@@ -83,6 +83,23 @@ its start took 1.5 times as long. Without priority, at load averages of about 60
 
 With an object store that accepts requests and answers none, 1,000 revocations a second had a p99 of 13 / 12 / 10 ms, against 12 / 11 / 16 ms without a store.
 
+## Deleted rows in the snapshot
+
+Write IDs were the wrong guess. Of the 147 MB between the two snapshots, they were 18 MB. The audit index was 85 MB and rounds were 12 MB, nearly all
+of it archived rows that Pebble had not compacted. The archiver now compacts those tables once the archived tiles are a quarter of the audit index.
+
+Both ledgers were generated without that compaction, and then got further versions with it: 256 per study for the young one, and 1,216 for the old one.
+Their snapshots went from 361 to 352 MB, and from 508 to 410 MB. Ages alternated, with priority, at load averages of 70 to 100 on 32 vCPUs.
+
+| | 1 day | 30 days | 30 days, one segment at a time |
+| --- | --- | --- | --- |
+| Wiped replica votes, s | 3.1 / 3.2 / 3.2 | 3.7 / 3.2 / 2.9 | 2.9 |
+| Its history is complete, s | 8.4 / 8.4 / 9.1 | 50 / 56 / 52 | 141 |
+| Revocation p99 until the vote, ms | 25 / 23 / 28 | 34 / 23 / 20 | 23 |
+| Revocation p99 until history is complete, ms | 25 / 33 / 32 | 47 / 40 / 35 | 34 |
+
+The last column is one run of the previous release on the compacted ledger. Four fetches at once leave little room below the p99 of 50 ms, so more were not tried.
+
 ## Failures
 
 - The first eviction of a model did not sync its directory. After a crash the file returned, behind a cursor that had passed it.

@@ -80,3 +80,67 @@ F16, 8-bit updates and the removed copies together took the 600-device run from 
 | 8-bit downloads | Not built. About 158 by the table, and every client would need a decoder for a format that is not plain safetensors |
 | BLAKE3 for the payload | Not built. At most 0.4 ms, and Python's standard library lacks it |
 | Kernel TLS | The test kernel does not offer it |
+
+## Eight bits each way
+
+`1f132b5` had fallen to 119. Its profile matches the table above, except for `memmove`: 22% of the aggregators' time in a run of 53 s. After the first round that function takes 4 to 6%,
+so the rest is the first touch of retained pages. On this guest a fresh huge page costs 3.4 to 4.1 ms per MB, and ordinary pages 0.5 to 0.7. That is the likely cause of the loss,
+and it depends on the guest's memory. The build that reached 142 was not run again.
+
+All runs below shared a machine with a load average of 100 to 400. The rows of a block ran side by side.
+
+| Runs of 53 s | Aggregators' CPU, s | Replicas' |
+| --- | --- | --- |
+| `1f132b5` | 27.0 | 6.0 |
+| [8-bit downloads, and 8-bit updates in place of 4](quantization.md#every-size-without-shrinking) | 29.9 | 6.0 |
+| | | |
+| The same | 30.9 | 6.1 |
+| And no huge pages | 26.2 | 6.1 |
+| And [timer slack](replica-wakeups.md#timer-slack) | 24.6 | 5.3 |
+
+Prefetching took the decoding kernel from 0.84 to 0.37 s. Together, in updates per server CPU second of the whole workload:
+
+| Run | `1f132b5` | **8-bit updates** | 4-bit updates, which shrink |
+| --- | --- | --- | --- |
+| Rounds on time | 128 / 124 / 141 | **142 / 136 / 151, which misses 160** | 178 in the third |
+| Late rounds, from the machine's load | 84 / 30 / 126 | 89 / 88 / 120 | not run / 72 / 152 |
+
+An uploaded byte costs about twice a downloaded one, because it is also hashed and retained. SHA-256, AES-GCM, system calls and copies are now 62% of
+the aggregators' profile, and the nearly idle replicas a fifth of the total. A faster hash for the payload would change the signed format, and was not built.
+
+## Less work per byte
+
+Three alternating series of `million_parameters.json`, on an 8-core guest that ran nothing else, on a busy host. All runs passed. **160 is still missed.**
+
+| Build | Updates per server CPU second | Aggregators' CPU, s | Replicas' | Revocation p99, ms |
+| --- | --- | --- | --- | --- |
+| Before | 88 / 90 / 86 | 84 / 82 / 86 | 27 / 26 / 27 | 26 / 23 / 19 |
+| **`88a8957`** | **109 / 111 / 117** | 63 / 61 / 58 | 25 / 26 / 24 | 19 / 20 / 17 |
+| And one processor for a nearly idle replica | 111 / 121 / 121 | 67 / 61 / 61 | 20 / 19 / 19 | 33 / 23 / 22 |
+
+The second row also has that commit's changes to the device port. On 8 cores of a shared guest, the first build gave 100, and a later one 118 and 155 within minutes. The host's load thus matters as much as these changes.
+
+The next table has ms per update in the aggregators, from one `perf` profile of each build. They ran on different guests, at 88 and 134 updates per CPU second, so small differences mean nothing.
+
+| Work | Before | After | Change |
+| --- | --- | --- | --- |
+| Download: AES-GCM, copies and sends | 1.74, of which 0.68 in page allocation | 0.50 | [Half the bytes](quantization.md#compressed-downloads) |
+| Upload: receive calls | 0.84 | 0.70 | A receive window of 1 MiB from the start |
+| Upload: AES-GCM | 0.36 | 0.38 | |
+| Upload: the copy, with the first touch of retained pages | 0.31 | 0.65 | None. The second guest's host supplied pages more slowly |
+| Upload: a timer for each block | 0.07 | 0 | Only while waiting for the budget |
+| Hash | 0.98 | 0.38 | BLAKE3, as an optional encoding. Python devices keep SHA-256, since their standard library lacks it |
+| Decoding, norm and sum | 0.64 | 0.36 | 32 updates per pass, added in int32 within the L1 cache |
+| Handshakes and signatures | 0.66 | 0.62 | |
+| Noise | 0.17 | 0.19 | |
+
+**Roofline.** AES-GCM, the hash, the sum, handshakes and noise add up to 2.1 ms on this processor, which is 470 per CPU second. The kernel's TCP and the copies make it 3.8 ms, or 265.
+The rest depends little on the load: 2.6 ms in the three nearly idle replicas, and about 2 ms in the aggregators' polling, scheduler and calls between nodes. 160 allows 6.25 ms in all.
+
+| Rejected | Result |
+| --- | --- |
+| One processor for a nearly idle replica (`variants/idle-replica-processor.patch`) | 2 to 9% above, but every run had slower revocations, and a storm would begin on one core |
+| Huge pages for retention | 97 and 93 in runs of 52 s, against 102 and 114 |
+| Populating retention in steps of 1 MiB | The aggregators used 27.7 and 26.7 s, against 29.1 and 26.9. With the larger receive window instead, 26.7 and 24.8 |
+| A faster noise sampler | Not built. At most 2%, and recorded histories would need the old one |
+| AES-GCM with VAES | Not built. It needs a TLS record layer of our own, for at most 0.4 ms |

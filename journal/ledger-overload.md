@@ -93,7 +93,7 @@ three open attempts send three SYNs a second, so 14,000 waiting writes fill 25 M
 On such a link, shared with the replicas' own traffic, 15,000 revocations arrived in 10 s. After 90 s, 2,293 were acknowledged without the backoff and 5,106 with it.
 **Both are a collapse**, with about 30,000 violations each, and it is not fixed. A second block acknowledged 1,143 before the changes of this section, 1,320 after them,
 and 1,261 when a handshake that completed despite packet loss also counted as overload. The runs thus differ more than the variants, and do not show
-that the backoff helps. The generators lagged in all of them.
+that the backoff helps. The generators lagged in all of them. [A later design](write-backlog.md) ended the collapse, and removed the backoff.
 
 ## Packet loss
 

@@ -10,8 +10,9 @@ All figures are from one shared 32-vCPU machine on which other work ran, one run
 
 ## Decisions
 
-- **Every mandate has a `client.Pacer`,** driven from a heap of timed tasks. A `Participant` per mandate was not built:
-  it needs 3.2 million goroutines for the Commons, and it enforces consent, which the benchmark's devices must not.
+- **Every device has a `client.Session`,** driven from a heap of timed tasks. A `Participant` per device was not built:
+  it needs a goroutine for each of the Commons' 2 million, and it enforces consent, which the benchmark's devices must not.
+- **The checker derives execution windows** from the seed and the patient's ID, so opportunities do not depend on the generator either.
 - **The checker computes `supply`** from the exported ledger and the seed. Had generators recorded it, a lagging one would lower the bar.
 - **Each contribution has the default charge,** and the budget is a multiple of it. Dividing the default budget by a large
   `max_contributions` would raise the noise until one update's residue fell below the resolution of float32.
@@ -31,6 +32,10 @@ A new connection costs the generator 0.8 to 1.0 ms, a third of it in the TLS han
 
 Wrong guesses: the lag was first blamed on the other work on the machine, and then on page faults, which a profile put at 3%.
 A stride modulo the enrollment gave the last row's figures, but was replaced: one later grant would change every rank at an aggregator.
+
+With sessions, the first 95 s of `phones.json` took the generators 5.5 cores and 9.4 GB. About 125,000 devices are inside a window at time 0, and the
+library sent them all at once, so the lag reached 11 s. It was below 0.3 s from second 30 to 80. The generator does not spread those devices: when they come is the library's decision.
+In the first 45 s of `commons.json`, with 2 million devices, the lag p99 was 8.7 ms.
 
 ## The rolling upgrade
 

@@ -171,3 +171,31 @@ Without an edit, those packages pass. A "rule" is one of [the promise check](pro
 | Rollback to another model | `TestReplayNamesViolationsOfConfigRollbackAndExclusion` |
 | Retired checkpoint key | `TestReceiptsVerifyAcrossRotationsWithEitherClusterFile` |
 | Uncertified checkpoint key | `TestOnlyTheClustersAuthorityCertifiesALaterKey` |
+
+## The mechanisms of cluster version 3
+
+21 mechanisms were removed from one build, in which an environment variable selects the edits. Six ran together in one promise check, and each failed a rule of its own.
+Six failed none of the tests that were tried, and are marked. No test had applied a study's commands at cluster version 2, at which a mixed cluster runs.
+
+| Mechanism | Fails without it |
+| --- | --- |
+| The range of rejected grants beyond 64 | `TestRejectedGrantsAreBoundedAndStayRejected`; rule `P1/rejected-is-absent` |
+| The bounds on rejected commands, and on unapproved studies | `TestRejectedCallsAreBoundedAndStayRejected`, `TestUnapprovedStudiesOfOneOwnerAreBounded` |
+| The quota of commands | `TestCommandsAreChargedBeforeTheyAreProposed` |
+| The disk reserve | `TestOnlyConsentWritesAndRevocationsOfAccessUseTheDiskReserve` |
+| A write waits for a majority | `TestWriteWithWaitHeaderOutlastsAnOutage` |
+| The shared read barrier | `TestReadsShareOnlyABarrierThatBeginsAfterThem`; rule `linearizable/audit`, 55 of 891 |
+| Counts are withheld | Rule `P8/no-exact-count`, 353 of 372 |
+| The estimate is the divisor | Rule `P6/noise-scale`, 19 of 41 |
+| The estimate has noise | `TestAllEstimatesTogetherHideOnePatient` |
+| The learning rate decays | Rule `P6/bit-exact`, 19 of 151 |
+| An aborted initial query repeats | `TestInitialQueryRepeatsUntilItIsPublished` |
+| Fair admission | Rule `appointments/lead`, 13 of 279 |
+| A token is checked | `TestTokenWorksOnlyForItsKey` |
+| Objects are encrypted | `TestObjectsAreEncryptedVerifiedAndReplaced` |
+| The range, the bound on unapproved studies and estimates wait for cluster version 3 | **None of the three.** Now `TestNoLaterRuleOrTableIsUsedAtClusterVersion2` |
+| The ledger takes an exclusion only from a reviewer | **None.** Now `TestExclusionByTheOwnerIsRejectedAfterClusterVersion2` |
+| A session checks freshness again after it waits | **None.** Now `TestSessionIsRefusedIfTheViewBecomesStaleWhileItWaitsForQuota` |
+| `status` fails while a voter lacks models | **None:** `TestWipesThatWaitForStatusLoseNothing` asked while the replica was a learner. It now waits for the vote. |
+
+Not tried: the pacing of handshakes, Raft's timeouts on a congested link, the lanes, the repair of lost history, and a device's files.

@@ -49,4 +49,4 @@ an error can only shorten a mandate, and the patient sees the date that is signe
 ## A WebKit session that stopped answering
 
 In one CI run, WebKitWebDriver answered no command for four minutes after a test's first navigation. 598 further starts, 40 at a time, did not reproduce it, so the cause is unknown.
-`openPage` now replaces such a session once, and logs that. A page that always hangs still fails.
+Replacing such a session would also hide a portal that sometimes hangs while it loads, so [the test fails](fault-test-review.md).

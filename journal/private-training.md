@@ -1,5 +1,7 @@
 # Training under noise
 
+[Defaults that follow from the noise](private-defaults.md) replaced the defaults below. The limit still holds.
+
 ## Problem
 
 The defaults of the built-in models were chosen without noise: updates have a norm of about 0.1, under a clip norm of 1. Noise
@@ -65,12 +67,22 @@ Of about 40 settings, the best were repeated 8 times:
 
 The width hardly matters, so the demo takes 32, which needs a quarter of the work of 128. A clip norm of 0.3 cost 2 to 5 points, and a rate of 0.003 over 9.
 100 rounds fitted the training records better, and the held-out ones 4 points worse. The test table was first used after these choices, for the figures in
-[docs/training.md](../docs/training.md#results-on-real-ecg).
+[Training results](training-results.md#results-on-real-ecg).
 
 On the test table, a run of 100 rounds fell from 0.88 at version 30 to 0.65 at version 80. A lower rate for long runs was the obvious
 guess, but the training table does not support it: rates of 0.025, 0.018, 0.0125 and 0.009 gave 0.650, 0.646, 0.656 and 0.651 held out. The rate is unchanged.
 
 The demo selects every device in every round. With a fraction q of them, a patient's budget covers fewer contributions, but the noise in the mean still grows by 1/√q.
+
+## The demo with those defaults
+
+Class V F1 on the test table, with each seed run twice:
+
+| Seed | Version 10 | Version 20 | Version 35 | Largest ε that a patient spent |
+| --- | --- | --- | --- | --- |
+| 1 | 0.83, 0.82 | 0.84, 0.87 | 0.83, 0.89 | 3.94, 3.88 |
+| 2 | 0.81, 0.83 | 0.86, 0.86 | 0.82, 0.84 | 3.94, 3.88 |
+| 3 | 0.82, 0.82 | 0.81, 0.83 | 0.89, 0.78 | 3.89, 3.82 |
 
 ## A third series on MIT-BIH
 
@@ -97,3 +109,19 @@ The gain depends on the whole budget, so no other default removes it. F1 is on t
 servers' arithmetic and nothing retuned. The real demo with both budgets halved (ε ≤ 1.96) ended at 0.883, 0.798 and 0.870 for seeds 1 to 3, with no violation.
 
 ε = 2 thus meets the limit and keeps the demo's F1. The default stays 4, which is the required value and which least squares meets. The price of 2 is 1.9 times the cohort.
+
+## Reconstruction
+
+```sh
+go test ./internal/training/train -run Reveal -v
+```
+
+The test trains a logistic model on 486 synthetic patients, each with one row of 13 features and a balanced label. It then
+estimates the rows from the versions and, as if an auditor had disclosed them, the manifests. A row is recovered if its label is right and every feature is within 0.1 standard deviations.
+
+| Study | Estimator | Rows recovered | Labels right |
+| --- | --- | --- | --- |
+| `privacy: none`, cohorts of 100, 625 versions | Least squares | 486 of 486 | 100% |
+| The default budget, all spent, in the smallest accepted cohort, 29. 30 trials | Least squares | 0 of 14,580 | 53% |
+| | The sum of each patient's versions | 0 of 14,580 | 57% |
+| The same, for patients who did not take part | Least squares | | 51% |

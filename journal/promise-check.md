@@ -3,10 +3,11 @@
 `test/promisecheck` was written from the documentation by a model that wrote none of the servers and did
 not read `internal/checker`. Its rules for terms, privacy and traffic are by another model, which wrote none of the product but [reviewed parts](independent-reviews.md).
 A third, which also wrote none of it, added study management, keys, nodes, segments and the upgrade, and [tightened three rules](fault-test-review.md).
+A fourth added sessions, P8, bounded rejections and the upgrade from `1f132b5`.
 Its clients and rules import only `client`, `protocol` and `api`. Its faults use `internal/localcluster`.
 
     go run ./test/promisecheck local --seeds 1,2 --ledgers 3,5     # about 10 minutes a run
-    go run ./test/promisecheck local --upgrade-from RELEASED_BINARY
+    go run ./test/promisecheck local --upgrade-from RELEASED_BINARY [--object-store object-store.json]
     go run ./test/promisecheck remote CLUSTER --duration 6m        # another program injects the faults
 
 ## Method
@@ -20,12 +21,14 @@ One is private, with budgets that keep running out; it is amended and suspended,
 Patients also create recovery codes and sign with them, revoke as devices, sign with unauthorized keys, and have their keys disabled and their accounts closed.
 A sixth study has skewed weights, and cycles through a query, rejected and approved configurations, an exhausted compensation budget, an exclusion and a rollback.
 The private study gets queries, exclusions and rollbacks too. A seventh has an adaptive clip norm and rounds of 200 ms, so that its history, and the sources of its rollbacks, reach segments.
+An eighth is private and has criteria. A ninth starts with a persistent query, and its learning rate decays.
+One patient in five also has a device that serves all studies in sessions of up to 3 s, and often forgets its schedule. During each suspension, one patient sends 80 grants, and resends them afterwards.
 
 **Verdict.** The checker replays the final log through its own model, and compares every recorded reply
 with that model. A reply that reveals a position is a lower bound for every call sent later. The log
 orders all writes, so that test replaces a linearizability search. All calls share one clock.
 
-**Faults.** A run injects each of 48 kinds once, in seeded order, for 1 to 12 s:
+**Faults.** A run injects each of 49 kinds once, in seeded order, for 1 to 12 s:
 
 | Kind | Faults |
 | --- | --- |
@@ -33,12 +36,12 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | Network | Isolated minority with an aggregator; all replicas apart; leader inbound only, outbound only, with one link; an aggregator cut from the ledger, or from its peers. |
 | Disk | Wiped or rolled-back minority; wipe and then kill all; wipe or rollback of the only running holder of recent writes; corrupt models, log or state. |
 | Clock | A minority and an aggregator 1 h ahead or behind, with elections forced until one of them leads (at most four). |
-| During a recovery | While a wiped replica rejoins: the leader is killed; it is wiped again; another restarts from a copy and the leader is isolated. Every disk is wiped in turn, as soon as `member safe-to-stop` allows. |
+| During a recovery | While a wiped replica rejoins: the leader is killed; it is wiped again; another restarts from a copy and the leader is isolated. Every disk is wiped in turn, as soon as `member safe-to-stop` allows, or as `status` succeeds. |
 | Overlap | 50 random kills, pauses and partitions without waiting for recovery, with and without lost disks. |
 | Gateway, segments | The gateway is killed, paused, isolated, wiped or rolled back. Every segment of a replica is corrupted. |
 | Peak traffic | At 8 times the rate of writes and 3 times that of check-ins: the leader and an aggregator are killed; a minority with the leader is wiped. |
 | Secrets | Both are rotated while a minority and an aggregator are down. Last of all, an aggregator, the gateway and the leader are revoked and left running, and then all other nodes are killed. |
-| Upgrade, on request | 116244a serves two studies with grants of format 1. A partition, wipe, kill or pause follows each node's upgrade, and all nodes are killed as the cluster version rises. Those studies then continue through all other faults, without a gateway. |
+| Upgrade, on request | `1f132b5` serves the whole workload, without the ninth study. A partition, wipe, kill or pause follows each node's upgrade, and all nodes are killed as the cluster version rises. Those studies then continue through all other faults. |
 
 ## Promises
 
@@ -64,7 +67,7 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | Audits show spending, amendments and coverage | `audit/spent`, `amendments`, `mandates` | Every audit. |
 | No grant, round or version before approval or during a suspension | `review/*`, `rounds/end`, `access/role` | Replay. Researchers try to review, and patients to read an unapproved study. |
 | Revocation by name reaches unknown certificates, and stops the owner's rounds | `credentials/*` | Reads at every replica after the acknowledgement. Replay. |
-| Replies name appointments; polling and regrants gain nothing; at most 101% of a cohort | `appointments/*` | No early selection, but one per patient after a restart of all aggregators, and three after a partition between them. At most 1.2 times the turns in all. Every manifest. |
+| Replies name appointments; polling, regrants and short windows gain at most two turns; at most 101% of a cohort | `appointments/*` | No patient is over two turns ahead or owed over four. A restart of all aggregators excuses one more, and a partition between them three. Every manifest. |
 | `member safe-to-stop` | `operations/safe-to-stop` | It refuses a stop that leaves no majority. After those that it allows, P1 and P6 hold. |
 | Only covering mandates and valid uploads are admitted | `device/admission`, `invalid-refused` | Every check-in and upload. |
 | Ledger time is nondecreasing and within 250 ms | `time/*` | Against the recorder's clock. |
@@ -85,6 +88,12 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | A gateway answers as a voter does, and counts toward no majority | All rules on writes and reads | A third of patients' calls start there. It is on the minority's side of a partition. |
 | Segments are verified, repaired and kept by `safe-to-stop` | `segments/all-copies`, `P3/*`, `P6/*`, `P1/replicas-agree` | Old models, manifests and audits are read throughout, and from every replica at the end. |
 | Staff read nothing without an entry, which survives a crash and reveals no membership | `access-log/*` | Each model, manifest, export and audit that the auditor got since the node's last disk loss. |
+| P8: a researcher gets no manifest, and under criteria no exact count | `P8/*`, `P6/noise-scale` | Versions and rounds from every replica. Each estimate has its margin and bounds, and divides the sum. |
+| A session is admitted and fenced like a single check-in | All rules on devices | Also the check-ins that accompany an upload. |
+| A rejection stays final, and causes no other | `P1/rejected-is-absent`, `P4/refusal-is-justified` | Rejected grants are resent. The limit of 1,000 is not reached. |
+| A write that waits for a majority applies once, and in order | `P1/*`, `P4/write-completes` | The library asks replicas to wait in every outage. |
+| The learning rate decays; training waits for the initial query; a budget reserves a query | `P6/bit-exact`, `device/configuration`, `compensation/round-is-payable` | Replay. |
+| A disk is recovered once `status` succeeds; Merkle roots agree | `segments/all-copies`, `P6/model-intact`, `P1/merkle-roots-agree` | No replica reports lost history or a diverged member. With a bucket, every segment is uploaded. |
 | An upgrade loses nothing, and earlier studies and grants continue | All | One trace across both releases. |
 
 **Not checked here.** [Guarantees](../docs/guarantees.md) names the product's own tests for the fault cases.
@@ -94,13 +103,13 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 | Faults | Failed fsync and full disks; no majority of clocks; quarantine of damaged files; a sole replica with damaged data. Power loss and stalled disks are injected only on separate machines. |
 | Timing | The 1 s bound on a hold, the 500 ms election, abort timing, the thresholds of a leadership transfer, a coordinator's failover in about a second, and all load and speed targets. |
 | Single attempts | That a replica with a majority never answers a consent write with `unavailable`, and that no call fails in a rolling restart. The clients retry, and only a write's final outcome and total delay are checked. |
-| Overload | Per-patient fairness; size and connection limits; the 0.5 s limit on the wait of `GetAudit` and `GetReceipt` for a core; that these two take at most an eighth of a client's pooled connections; that single writes do not queue behind audits or batches. |
+| Overload | Quotas other than that of rejected grants. Per-patient fairness; size and connection limits; the 0.5 s limit on the wait of `GetAudit` and `GetReceipt` for a core; that these two take at most an eighth of a client's pooled connections; that single writes do not queue behind audits or batches. |
 | Devices | That a valid check-in or upload is accepted, with a token or ticket of any aggregator (only later versions are required); that cohorts fill (`TestEveryCohortFillsInTheFirstHalfOfItsRound`); capacity; refusal codes and retry times; TLS session resumption. |
 | Aggregators | That one keeps the first of two conflicting updates (either is accepted); that an accepted update is left out only if its mandate ends or its aggregator fails, and that a drain loses none (such updates are only counted); the memory budget, and encryption of retained updates. |
 | Studies | A round's counts and abort reason; `version_limit`; that closing is permanent; that only the owner reads or amends a study; the abort of a round whose result is not finite. |
 | Models | Statistic tensors and their outliers (`TestOneDeviceCannotCorruptTheStatisticsOfAModel`); compact payloads; derivations (`TestPublishedDerivationSurvivesACrashAndLeavesOnlyItsModel`); clipping indicators; persistent results; that statistics equal pooled ones (`TestStudyWithoutASampleRunsFromStatisticsToEvaluation`). |
-| History | The object store (`TestStalledObjectStoreDelaysNoWriteAndLosesNothing`). Segments of records need an hour, or the altered build below. |
-| Privacy | That errors and metrics reveal no membership; that an unknown patient and a wrong signature get the same answer; that the device libraries stop and expose only mandated fields. |
+| History | A failing object store, and its encryption (`TestStalledObjectStoreDelaysNoWriteAndLosesNothing`). Segments of records need an hour, or the altered build below. |
+| Privacy | The least noise of an estimate; counts in responses other than versions and rounds; that errors and metrics reveal no membership; that an unknown patient and a wrong signature get the same answer; that the device libraries stop and expose only mandated fields. |
 | Proofs | Receipts of grants, of a registrar's writes and of versions; that a checkpoint extends an earlier one; an audit's windows after the first; the 5-minute limit on a signed audit request; the refusal of an audit or receipt whose key is rotated while it waits. |
 | Operations | Member changes by an operator; backups, and that a restore suspends every mandate; renewal, expiry and revocation by serial number of credentials; refusal of unknown format versions; metrics, health checks and alerts. |
 | Other interfaces | Enrollment codes, linked devices, `WatchRounds`, gRPC and JSON, `verify`, statements, FHIR, the portal, the dashboard, the Python library, identity files, built-in models and CSV input, and the commands. |
@@ -108,6 +117,47 @@ orders all writes, so that test replaces a linearizability search. All calls sha
 ## Results
 
 Device calls include refused check-ins. The delay is the slowest single write, less the time without a majority.
+
+### With the bound of two turns under faults
+
+All on 16 cores of a shared machine. The last three ran together, with a load average of up to 125.
+
+| Commit | Faults | Replicas | Seed | Fault stages | Writes | Device calls | Versions | Delay | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `fe77560` | All | 3 | 71 | 55 | 141,910 | 1,408,887 | 1,958 | 5.6 s | 0 |
+| `e6c085e` | All | 3 | 63 | 55 | 128,080 | 1,436,019 | 1,073 | 7.4 s | 0 |
+| `e6c085e` | All | 3 | 72 | 55 | 141,856 | 1,503,102 | 1,231 | 10.1 s | **2** |
+| `e6c085e` | Upgrade, all | 5 | 73 | 64 | 224,210 | 2,298,222 | 2,670 | 7.8 s | 0 |
+
+**Open.** Two writes exceeded the 10 s of `P4/write-completes` in `wipe-then-kill-all`. Their answers were right, and came within 0.9 s after the first replica served.
+The replicas had taken 8 s: 1.7 s to start, 3.7 s to elect a leader, with one recovery timeout each, and 2.4 s more to serve.
+A shortage of CPU or disk time is the likely cause, but it was not measured, and the run was not repeated.
+
+### With sessions, P8 and the upgrade from `1f132b5`
+
+All on a shared 32-core machine, at raised priority, with a load average of 29 to 513.
+
+| Commit | Faults | Replicas | Seed | Fault stages | Writes | Device calls | Versions | Delay | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `d23dc93` | `recovery` | 3 | 62 | 6 | 16,397 | 119,087 | 116 | 1.9 s | 0 |
+| `d23dc93` | Upgrade, `peak` | 3 | 61 | 9 | 46,062 | 327,825 | 435 | 2.9 s | 16 (a) |
+| `4eaaf2d` | All | 3 | 63 | 55 | 138,162 | 1,387,617 | 1,867 | 4.2 s | 21 (a), 2 (b), 1 (c) |
+| `4eaaf2d` | Upgrade with a bucket, `wipe` | 5 | 64 | 16 | 70,587 | 614,176 | 921 | 5.9 s | 0 |
+| `1f37490` | Upgrade, all | 3 | 61 | 62 | 214,807 | 1,824,021 | 2,881 | 3.1 s | 0 |
+| `1f37490` | `remote` over loopback, with two kills | 3 | 1 | | 21,690 | 165,035 | 247 | 3.5 s | 0 |
+| `adec200` | Upgrade, names that contain `re` | 5 | 66 | 31 | 118,343 | 841,833 | 1,806 | 4.9 s | 0 |
+
+- **(a) Three wrong rules.** They required an appointment from a declined handshake, forbade the owner's exclusion at cluster version 2, and counted turns during the upgrade. The earlier aggregators do not count them.
+- **(b) A fault of the product, which `613b6b9` had fixed during the run.** An upload was refused, and yet included. Both came within 0.2 s of a rotation of the secret.
+  The attached check-in's token was then invalid, so the accepted upload was refused with it, and its repetition missed the deadline.
+- **(c) Open.** A patient got a fourth turn while the fair number was just under 2, in 1 of 3,375 selections. The cause is unknown. The rule is unchanged, and the later runs had no such turn in 9,550.
+
+`TestRollingUpgradeUnderLoad` ran to its end three times. The first run lacked the noise seeds. In the other two, no consent, model or audit was wrong.
+
+| Clients | At a load average of 250 | At 30 to 90 |
+| --- | --- | --- |
+| Released | **Failed.** The history passed, but one of the eight devices had no turn in the few rounds after the upgrade. Four longer upgrades of 32 such devices starved none. | Passed. Revocations had a p99 of 29 ms. |
+| Current | **Failed** three limits and 11 cohorts, with lagging generators. | **Failed.** Every limit held, but each study's first round filled only in its second half, before any upgrade. The likely cause is that the generator computes first appointments with the new scheduler. |
 
 ### With study management, keys, gateways and segments
 
@@ -279,6 +329,19 @@ Ten servers with one line changed were also run:
 | The noise is 10% smaller | `P6/noise-scale`, 15 of 18 versions |
 | Every round has the same seed | `P6/noise-is-independent`, 13 of 17 |
 | The freshness bound is 200 s | **Missed at first**, because the rounds had closed after 2 s. Now any answer from the view counts: 3,970 of 3,970. |
+
+### That test on two busy cores
+
+No study published for two minutes. The cause was the recorder, whose 800 polling devices saturated its own scheduler. Each row had three busy loops on the same cores.
+
+| Recorder | Its longest stall | Result |
+| --- | --- | --- |
+| With the nodes' proxies | Not recorded | Heartbeats waited in the proxies. A third of the check-ins met a stale view, and coordinators changed every few seconds. |
+| Without proxies | 1.6 s | No stale view or new coordinator, but 82% of the uploads were refused, nearly all as late. |
+| Also at most 8 concurrent polls | 0.6 s | Writers and readers starved the polls, and most mandates had ended before enough rounds filled. |
+| **At most 16 polls, writers and readers together** | 0.07 s | It passed in 30 s. |
+
+Runs with faults keep the proxies and have no such bound.
 
 ## Assumptions about libraries
 

@@ -46,3 +46,13 @@ A private logistic model on 700 of those rows, offline at the default budget. Ea
 | Those, and `--standardize` | 0.705 | 0.67 |
 
 The indicator costs nothing measurable. `--standardize` recovers most of what wide ranges lose. With good ranges it lowers the loss, and not the errors.
+
+## Time
+
+A command waits for one round, after any that is open. One run each against `fedfence up`, on a shared Linux machine:
+
+| Study | Round | `study statistics` | `study evaluate` | `study results` | `fleet --subject` reads the table |
+| --- | --- | --- | --- | --- | --- |
+| 869 devices, 920 rows, on 4 cores | 10 s | 10.3 s | 10.2 s | 0.04 s | 0.07 s |
+| 10,000 devices, 1,000,000 rows, on 4 cores | 45 s | 45.1 s | 45.1 s | 0.03 s | 7.7 s |
+| One Python device, a model of 60 MB | 10 s | 14.9 s | 13.0 s | 1.3 s | |

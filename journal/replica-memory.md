@@ -6,7 +6,7 @@ At ten times the Commons, 20 million patients and 32 million mandates, a replica
 
 - **One record per patient.** Two Go maps each held the patient ID. Now a 32-byte record lies in a paged array, behind a seeded hash table of 4-byte indexes.
 - **Ended mandates leave `consent.Index`.** A block of 512 indexes has a bitmap and only the active entries. Aggregators share this.
-- **The collection target follows the live heap:** 100% up to 512 MiB, falling to 25% at 2 GiB. `GOGC` overrides it. A fixed memory limit
+- **The collection target follows the live heap:** 100% up to 512 MiB, falling to 25% at 2 GiB, and [later](storm-storage.md#memory) to 12%. `GOGC` overrides it. A fixed memory limit
   was not built: it needs a setting, and a heap that outgrows it is collected continuously, which delays revocations.
 
 ## At full size

@@ -58,3 +58,33 @@ Together, on the loaded guest: 23.5 CPU seconds against 29.5, at a p99 of 34 ms 
 page by page, which gained 2% [earlier](group-commit.md).
 
 `reference.json`, one run on the idle guest: the replicas used 102.6 s, and the revocation p99 was 12.3 ms. Earlier runs had 121 s and 14.5 to 16.5 ms.
+
+## Timer slack
+
+Three mechanisms had to show a gain of 5%. These are the replicas' CPU seconds in six simultaneous runs of the storm, the last three at `--scale 0.5`.
+The machine's load average was 100 to 300, so single runs are noisy, and all missed their latency expectations.
+
+| Variant | Runs | Sum | Decision |
+| --- | --- | --- | --- |
+| All three mechanisms | 21.8 / 12.2 / 13.7 / 12.6 / 9.7 / 10.5 | 80.5 | |
+| Every call through net/http | 23.7 / 13.2 / 13.8 / 14.0 / 11.1 / 11.3 | 87.1 | The path for small calls stays: it won every run, by 8% in all |
+| A fixed block cache, without `malloc_trim` | 21.9 / 13.3 / 13.6 / 13.5 / 10.3 / 10.7 | 83.3 | **Chosen.** Resizing gained 3%. A small cluster's cache may now [grow](growth.md#memory) to 160 MiB |
+| No occupied processor | 23.6 / 13.5 / 13.5 / 13.7 / 9.4 / 11.0 | 84.7 | |
+| The same, with a timer slack of 1 ms | 21.9 / 13.4 / 11.0 / 12.9 / 9.6 / 9.6 | 78.4 | **Chosen**, for aggregators too, whose monitor thread took 10% with large models |
+
+The slack must reach the monitor thread, which starts before `main`. `syscall.AllThreadsSyscall` refuses builds with cgo, and `/proc` needs a capability, so the servers call libcap's `psx`.
+
+## Entry spacing and processors, for a p99 of 25 ms
+
+The same workload with timer slack, on an idle 32-vCPU guest. Three series, each with all rows side by side on 6 vCPUs per row. The [switches](variants/replica-spacing.patch) are environment variables.
+
+| Spacing, ms | Processors | CPU seconds | Revocation p99, ms |
+| --- | --- | --- | --- |
+| 4 | 4 | 17.5, 17.8, 18.4 | 11.3, 10.7, 11.1 |
+| **8** | **4** | 15.6, 15.7, 16.5 | 14.7, 14.4, 14.8 |
+| 12 | 4 | 14.8, 15.1, 15.3 | 19.9, 19.1, 18.3 |
+| 8 | 3 | 15.8, 15.4, 16.0 | 14.5, 14.1, 15.1 |
+| 8 | 2 | 15.1, 15.1, 15.5 | 14.5, 14.3, 14.8 |
+
+8 ms saves 11%. 12 ms saves another 5% of the replicas' time, about 1% of all servers', but separate servers had a p99 of 37 ms at 4 ms, against their limit of 50.
+Two processors save 4%. On an overloaded guest they saved 11%, and raised the median revocation by 35 to 50%. Neither is used.

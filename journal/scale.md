@@ -100,6 +100,16 @@ In the storm memory use rose from 80 to 121 GiB in 80 s, and the run was stopped
 
 A repetition of `commons.json` on 3 × 4 cores, per-device, was stopped at 240 s, because three generator machines were too few and saturated.
 
+## The time of setup
+
+Ten times the Commons is 52 million writes, and every replica and gateway applies all of them on one goroutine. More generators or gateways therefore do not help.
+At the measured 52,000 to 73,000 writes a second, setup cannot take less than 12 to 17 minutes.
+In a profile of one replica during the Commons' setup, compaction took 39% of the CPU time, apply 25% and signatures 16%.
+
+Setup now writes in the order of the patients' IDs, which is that of their rows. At `--scale 0.5`, the three replicas' CPU time fell from 408 to 359 s,
+and the setup from 82 to 60 s. That is one pair of runs on a busy machine, so only the CPU time is evidence. The tenfold load was not measured again.
+Write IDs are hashes, so their rows still arrive in random order.
+
 ## A thousand machines
 
 `commons_short.json` has the Commons' 2 million patients and rates, with 45 s rounds. A rehearsal with 200 generator processes on four machines found the refused

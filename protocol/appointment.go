@@ -20,10 +20,29 @@ type Appointment struct {
 	// Proof is opaque. The device sends it back in the check-in.
 	Proof []byte `json:"proof,omitempty"`
 	// FallbackMs is positive in a standby appointment, which selects the device only if
-	// its round is short. A device that is not selected has its turn this much later.
+	// its round is short. A device that is not selected has its next appointment this much later.
 	FallbackMs uint32 `json:"fallback_ms,omitempty"`
 	// StandbyToken is encrypted, because a handshake carries it in the clear. It applies only near the appointment.
+	// In a SessionReply it may be several tokens, one for each of as many standby appointments: see GetFallback.
 	StandbyToken []byte `json:"standby_token,omitempty"`
+}
+
+// StandbyTokenSize is the size of each token in Appointment.StandbyToken.
+const StandbyTokenSize = 16
+
+// GetStandbyToken returns the token to offer at the appointment. It may be empty.
+func (a *Appointment) GetStandbyToken() []byte {
+	return a.StandbyToken[:min(len(a.StandbyToken), StandbyTokenSize)]
+}
+
+// GetFallback returns the appointment that follows a standby appointment without a reply.
+// Its delay counts from the time of a. It is on standby too while tokens remain.
+func (a *Appointment) GetFallback() Appointment {
+	next := *a
+	if next.DelayMs, next.StandbyToken = a.FallbackMs, a.StandbyToken[len(a.GetStandbyToken()):]; len(next.StandbyToken) == 0 {
+		next.FallbackMs, next.StandbyToken = 0, nil
+	}
+	return next
 }
 
 // IdleHeader is an optional header of a device's request: the expected milliseconds until its next

@@ -9,11 +9,8 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// Paths of a check-in in each version of the device API. They take POST requests.
-const (
-	CheckInPath   = "/v1/check-in"
-	CheckInPathV2 = "/v2/check-in"
-)
+// CheckInPath takes a POST of a CheckIn.
+const CheckInPath = "/v2/check-in"
 
 // MACSize is the size of a token or a ticket.
 const MACSize = 16
@@ -21,16 +18,13 @@ const MACSize = 16
 // MAC is an authenticator that only aggregators can compute.
 type MAC = [MACSize]byte
 
-// CheckIn asks for a place in the cohort of a study's open round.
+// CheckIn is a SessionCheckIn of an always-on device with one study, which is due.
 type CheckIn struct {
 	Study   uint32
 	Mandate uint32
 	Key     PublicKey
 	// Proof is the signature of SignedBytes, or the token of an earlier Assignment to Key.
 	Proof []byte
-
-	// V2 selects the body of CheckInPathV2, which adds the remaining fields.
-	V2 bool
 	// TermsHash names terms that the device holds, so that the Assignment can omit them.
 	TermsHash Hash
 	// AppointmentProof is the Proof of the device's latest Appointment for the study, if any.
@@ -51,33 +45,20 @@ func (c *CheckIn) appendIdentity(out []byte) []byte {
 // Append appends the request body.
 func (c *CheckIn) Append(out []byte) []byte {
 	out = appendPrefixed(c.appendIdentity(out), c.Proof)
-	if c.V2 {
-		out = appendPrefixed(append(out, c.TermsHash[:]...), c.AppointmentProof)
-	}
-	return out
+	return appendPrefixed(append(out, c.TermsHash[:]...), c.AppointmentProof)
 }
 
 // ParseCheckIn parses a request body of CheckInPath. The result aliases body.
-func ParseCheckIn(body []byte) (CheckIn, error) { return parseCheckIn(body, false) }
-
-// ParseCheckInV2 parses a request body of CheckInPathV2. The result aliases body.
-func ParseCheckInV2(body []byte) (CheckIn, error) { return parseCheckIn(body, true) }
-
-func parseCheckIn(body []byte, v2 bool) (CheckIn, error) {
-	c := CheckIn{V2: v2}
+func ParseCheckIn(body []byte) (c CheckIn, err error) {
 	in := cryptobyte.String(body)
 	switch {
 	case !in.ReadUint32(&c.Study) || !in.ReadUint32(&c.Mandate) || !readPrefixed(&in, &c.Key) || !readPrefixed(&in, &c.Proof),
-		v2 && (!in.CopyBytes(c.TermsHash[:]) || !readPrefixed(&in, &c.AppointmentProof)):
+		!in.CopyBytes(c.TermsHash[:]) || !readPrefixed(&in, &c.AppointmentProof):
 		return c, fmt.Errorf("check-in of %d bytes is truncated", len(body))
 	case !in.Empty():
 		return c, fmt.Errorf("check-in has %d trailing bytes", len(in))
-	case c.Key.Algorithm() == 0:
-		return c, errKeyFormat
-	case len(c.Proof) != MACSize && len(c.Proof) != SignatureSize:
-		return c, fmt.Errorf("check-in proof has %d bytes, expected a token of %d or a signature of %d", len(c.Proof), MACSize, SignatureSize)
 	}
-	return c, nil
+	return c, validateKeyProof(c.Key, c.Proof)
 }
 
 // Assignment is the reply to the check-in of a selected device.
@@ -87,8 +68,7 @@ type Assignment struct {
 	// Token replaces the signature in this key's later check-ins, for every study.
 	Token MAC
 	// TimeMs is ledger time at the reply. Devices measure from it, not from their own clock.
-	TimeMs int64
-	// Appointment and Terms exist only in version 2.
+	TimeMs      int64
 	Appointment Appointment
 	// Terms is the encoding of the round's terms, or empty if the check-in named their hash.
 	Terms []byte
@@ -107,8 +87,7 @@ type Task struct {
 	ParameterCount  uint32
 	ClipNorm        float64
 	MaxWeight       uint32
-	// The fields from TermsHash to QueryDefinition exist only in version 2.
-	TermsHash Hash
+	TermsHash       Hash
 	// Charge is the privacy cost of a contribution, which determines the noise. It is 0 in a study without privacy.
 	Charge uint64
 	// MaxScaleExponent bounds the ScaleExponent of an Upload.
@@ -121,7 +100,7 @@ type Task struct {
 	// ParameterCount values, or uploads nothing if it does not know the kind.
 	QueryKind       string
 	QueryDefinition []byte
-	// Model is a safetensors file. In version 2 it lacks the optimizer's state, and so may not match ParentModelHash.
+	// Model is a safetensors file. It lacks the optimizer's state, and so may not match ParentModelHash.
 	Model []byte
 }
 
@@ -136,27 +115,17 @@ func (t *Task) CountClippedValues() int {
 // AppendPrefix appends the part of the response body that precedes the Task.
 func (a *Assignment) AppendPrefix(out []byte) []byte {
 	out = append(append(out, a.Ticket[:]...), a.Token[:]...)
-	return bigEndian.AppendUint64(out, uint64(a.TimeMs))
-}
-
-// AppendPrefixV2 is AppendPrefix for version 2.
-func (a *Assignment) AppendPrefixV2(out []byte) []byte {
-	out = a.Appointment.Append(a.AppendPrefix(out))
+	out = a.Appointment.Append(bigEndian.AppendUint64(out, uint64(a.TimeMs)))
 	return append(bigEndian.AppendUint32(out, uint32(len(a.Terms))), a.Terms...)
 }
 
-// AppendV2 is Append for version 2. It hashes Model.
-func (t *Task) AppendV2(out []byte) []byte {
+// Append appends the rest of the response body. It hashes Model.
+func (t *Task) Append(out []byte) []byte {
 	out = append(bigEndian.AppendUint64(append(out, t.TermsHash[:]...), t.Charge), t.MaxScaleExponent)
 	out = bigEndian.AppendUint64(append(out, byte(t.CountClippedValues()-int(t.ParameterCount))), math.Float64bits(t.LearningRate))
 	out = append(bigEndian.AppendUint32(appendPrefixed(out, t.QueryKind), uint32(len(t.QueryDefinition))), t.QueryDefinition...)
 	modelHash := sha256.Sum256(t.Model)
-	return t.Append(append(out, modelHash[:]...))
-}
-
-// Append appends the rest of the response body.
-func (t *Task) Append(out []byte) []byte {
-	out = bigEndian.AppendUint64(out, t.Round)
+	out = bigEndian.AppendUint64(append(out, modelHash[:]...), t.Round)
 	out = bigEndian.AppendUint64(out, uint64(t.CloseTimeMs))
 	out = bigEndian.AppendUint32(out, t.TermsVersion)
 	out = t.Scope.Append(out)
@@ -169,17 +138,31 @@ func (t *Task) Append(out []byte) []byte {
 }
 
 // ParseAssignment parses a response body and checks the model against its
-// hash. Model aliases body.
-func ParseAssignment(body []byte) (*Assignment, error) { return parseAssignment(body, false) }
+// hash. Model and Terms alias body.
+func ParseAssignment(body []byte) (*Assignment, error) {
+	a, in := new(Assignment), cryptobyte.String(body)
+	if !in.CopyBytes(a.Ticket[:]) || !in.CopyBytes(a.Token[:]) || !readInt64(&in, &a.TimeMs) ||
+		!readAppointment(&in, &a.Appointment) || !readLong(&in, &a.Terms) {
+		return nil, fmt.Errorf("assignment of %d bytes is truncated", len(body))
+	}
+	return a, a.parseTask(in)
+}
 
-// ParseAssignmentV2 parses a response body of version 2. Model and Terms alias body.
-func ParseAssignmentV2(body []byte) (*Assignment, error) { return parseAssignment(body, true) }
-
-func (a *Assignment) readV2Fields(in *cryptobyte.String, modelHash *Hash) bool {
-	var termsSize uint32
-	return readAppointment(in, &a.Appointment) && in.ReadUint32(&termsSize) && in.ReadBytes(&a.Terms, int(termsSize)) &&
-		in.CopyBytes(a.TermsHash[:]) && in.ReadUint64(&a.Charge) && in.ReadUint8(&a.MaxScaleExponent) &&
-		a.readComputation(in) && in.CopyBytes(modelHash[:])
+func (t *Task) parseTask(encoded []byte) error {
+	in := cryptobyte.String(encoded)
+	var clipNormBits uint64
+	var modelHash Hash
+	if !in.CopyBytes(t.TermsHash[:]) || !in.ReadUint64(&t.Charge) || !in.ReadUint8(&t.MaxScaleExponent) || !t.readComputation(&in) || !in.CopyBytes(modelHash[:]) ||
+		!in.ReadUint64(&t.Round) || !readInt64(&in, &t.CloseTimeMs) || !in.ReadUint32(&t.TermsVersion) ||
+		!readScope(&in, &t.Scope) || !in.ReadUint64(&t.ParentVersion) || !in.CopyBytes(t.ParentModelHash[:]) ||
+		!in.ReadUint32(&t.ParameterCount) || !in.ReadUint64(&clipNormBits) || !in.ReadUint32(&t.MaxWeight) {
+		return fmt.Errorf("assignment is truncated in its task of %d bytes", len(encoded))
+	}
+	t.ClipNorm, t.Model = math.Float64frombits(clipNormBits), in
+	if sha256.Sum256(t.Model) != modelHash {
+		return errors.New("model in the assignment does not match its hash")
+	}
+	return t.Scope.Validate()
 }
 
 // readComputation reads the fields from HasClippingIndicator to QueryDefinition.
@@ -192,25 +175,4 @@ func (t *Task) readComputation(in *cryptobyte.String) bool {
 		(definitionSize == 0 || in.ReadBytes(&t.QueryDefinition, int(definitionSize)))
 	t.HasClippingIndicator, t.LearningRate, t.QueryKind = indicatorCount == 1, math.Float64frombits(rateBits), string(kind)
 	return ok && indicatorCount <= 1
-}
-
-func parseAssignment(body []byte, v2 bool) (*Assignment, error) {
-	a := new(Assignment)
-	in := cryptobyte.String(body)
-	var clipNormBits uint64
-	var modelHash Hash
-	if !in.CopyBytes(a.Ticket[:]) || !in.CopyBytes(a.Token[:]) || !readInt64(&in, &a.TimeMs) || (v2 && !a.readV2Fields(&in, &modelHash)) ||
-		!in.ReadUint64(&a.Round) || !readInt64(&in, &a.CloseTimeMs) || !in.ReadUint32(&a.TermsVersion) ||
-		!readScope(&in, &a.Scope) || !in.ReadUint64(&a.ParentVersion) || !in.CopyBytes(a.ParentModelHash[:]) ||
-		!in.ReadUint32(&a.ParameterCount) || !in.ReadUint64(&clipNormBits) || !in.ReadUint32(&a.MaxWeight) {
-		return nil, fmt.Errorf("assignment of %d bytes is truncated", len(body))
-	}
-	a.ClipNorm, a.Model = math.Float64frombits(clipNormBits), in
-	if !v2 {
-		modelHash = a.ParentModelHash
-	}
-	if sha256.Sum256(a.Model) != modelHash {
-		return nil, errors.New("model in the assignment does not match its hash")
-	}
-	return a, a.Scope.Validate()
 }

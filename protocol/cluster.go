@@ -52,6 +52,11 @@ func LoadCluster(path string) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read cluster file: %w", err)
 	}
+	return ParseCluster(data, path)
+}
+
+// ParseCluster is LoadCluster for the content of a file. Its errors name path.
+func ParseCluster(data []byte, path string) (*Cluster, error) {
 	cluster := new(Cluster)
 	if err := json.Unmarshal(data, cluster); err != nil {
 		return nil, fmt.Errorf("parse cluster file %s: %w", path, err)

@@ -3,48 +3,68 @@ package protocol
 import (
 	"fmt"
 	"regexp"
-	"strconv"
 	"strings"
+
+	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
-var criterionPattern = regexp.MustCompile(`^\s*([^<>=]*?[^\s<>=!])\s*(<=|>=|!=|==?|<|>)\s*([^\s<>=][^<>=]*?)\s*$`)
+var (
+	criterionPattern = regexp.MustCompile(`^\s*([^<>=]*?[^\s<>=!])\s*(<=|>=|!=|==?|<|>)\s*([^\s<>=][^<>=]*?)\s*$`)
+	quotedPattern    = regexp.MustCompile(`^(?:["“]([^"“”]*)["”]|['‘]([^'‘’]*)['’])$`)
+	// valueListPattern matches a value that its author may have meant as several, or as a pattern.
+	valueListPattern = regexp.MustCompile(`(?i)\s(or|and|hoặc|hay|và)\s|[,;|&*"“”]|^[(\[{'‘]`)
+	datePattern      = regexp.MustCompile(`^([0-9]{4}([-/.][0-9]{1,2}){2}|([0-9]{1,2}[-/.]){2}[0-9]{4})$`)
+)
 
-// ParseCriterion parses text such as "age >= 40". It has exactly one operator. Quotes around the value are dropped.
+// ParseCriterion parses text such as "age >= 40". It has exactly one operator and one value.
+// A value that resembles a list or a date needs quotes, which are dropped.
 func ParseCriterion(text string) (Criterion, error) {
-	match := criterionPattern.FindStringSubmatch(text)
+	match := criterionPattern.FindStringSubmatch(cells.CleanText(text))
 	if match == nil {
 		return Criterion{}, fmt.Errorf("criterion is %.80q, expected a column, one of = != < <= > >=, and a value, such as \"age >= 40\"", text)
 	}
-	criterion := Criterion{Column: match[1], Operator: strings.Replace(match[2], "==", "=", 1), Value: strings.Trim(match[3], `"'`)}
+	criterion := Criterion{Column: match[1], Operator: strings.Replace(match[2], "==", "=", 1), Value: match[3]}
+	if quoted := quotedPattern.FindStringSubmatch(criterion.Value); quoted != nil {
+		criterion.Value = quoted[1] + quoted[2]
+	} else if valueListPattern.MatchString(criterion.Value) && !criterion.IsOrdering() {
+		return Criterion{}, fmt.Errorf("criterion %.80q seems to have several values, expected one: write a criterion for each value to exclude, or put a single value in quotes", text)
+	} else if datePattern.MatchString(criterion.Value) {
+		return Criterion{}, fmt.Errorf("criterion %.80q compares a date, whose format differs between files: use a numeric column such as the year, or put a code in quotes", text)
+	}
 	return criterion, (&Terms{Criteria: []Criterion{criterion}}).validateCriteria()
 }
 
-// String returns the form that ParseCriterion accepts.
+// String returns the column, the operator and the value.
 func (c Criterion) String() string { return c.Column + " " + c.Operator + " " + c.Value }
 
+// IsOrdering reports whether Operator is one of < <= > >=.
+func (c Criterion) IsOrdering() bool {
+	return c.Operator == "<" || c.Operator == "<=" || c.Operator == ">" || c.Operator == ">="
+}
+
 // MatchesCell reports whether a record with the given cell in Column meets the criterion.
-// An empty cell is a missing value, which meets none. Numbers have the form of ParseCellNumber.
-func (c Criterion) MatchesCell(cell string) bool {
-	if c.Operator == "=" || c.Operator == "!=" {
-		return cell != "" && AreCellsEqual(cell, c.Value) == (c.Operator == "=")
+// Numbers have a decimal point.
+func (c Criterion) MatchesCell(cell string) bool { return c.MatchesLocalCell(cell, cells.DecimalPoint) }
+
+// MatchesLocalCell is MatchesCell for either decimal separator.
+func (c Criterion) MatchesLocalCell(cell, decimalSeparator string) bool {
+	if c.IsNumeric {
+		value, _ := ParseCellNumber(c.Value)
+		if number, isNumber := cells.ParseNumber(cell, decimalSeparator); isNumber && number == value {
+			return c.Operator == "="
+		}
 	}
-	value, isNumber := ParseCellNumber(cell)
-	limit, _ := ParseCellNumber(c.Value)
-	return isNumber && (value < limit && strings.HasPrefix(c.Operator, "<") ||
-		value > limit && strings.HasPrefix(c.Operator, ">") ||
-		value == limit && strings.HasSuffix(c.Operator, "="))
+	return cells.CompareValue(cell, c.Operator, c.Value, decimalSeparator)
 }
 
-// ParseCellNumber accepts a finite decimal number with an optional point and exponent, such as -1.5e3.
+// mayBeCode reports = or != with a number, whose meaning depends on the format of the terms.
+// The exception is = with a plain integer, where an exact comparison only selects fewer records.
+func (c Criterion) mayBeCode() bool {
+	_, isNumber := ParseCellNumber(c.Value)
+	return !c.IsOrdering() && isNumber && (c.Operator == "!=" || !cells.IsPlainInteger(c.Value))
+}
+
+// ParseCellNumber is cells.ParseNumber with a decimal point.
 func ParseCellNumber(cell string) (value float64, isNumber bool) {
-	value, err := strconv.ParseFloat(cell, 64)
-	return value, err == nil && strings.Trim(cell, "0123456789+-.eE") == ""
-}
-
-// AreCellsEqual compares two numbers by value, true and false in any case, and any other text exactly.
-func AreCellsEqual(a, b string) bool {
-	first, isFirstNumber := ParseCellNumber(a)
-	second, isSecondNumber := ParseCellNumber(b)
-	isBoolean := strings.EqualFold(a, "true") || strings.EqualFold(a, "false")
-	return a == b || isFirstNumber && isSecondNumber && first == second || isBoolean && strings.EqualFold(a, b)
+	return cells.ParseNumber(cell, cells.DecimalPoint)
 }

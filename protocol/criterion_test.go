@@ -13,7 +13,7 @@ func TestCriterionMatchesCells(t *testing.T) {
 	cells := []string{"", "39.9", "40", "4e1", "41", "inf", "F", "f", "TRUE"}
 	for text, expected := range map[string][]string{
 		"age >= 40": {"40", "4e1", "41"}, "age>40": {"41"}, "body mass < 40": {"39.9"}, "age <= 40": {"39.9", "40", "4e1"},
-		"age == 40.0": {"40", "4e1"}, "sex = F": {"F"}, "smoker = true": {"TRUE"}, "age != 40": {"39.9", "41", "inf", "F", "f", "TRUE"},
+		"age == 40": {"40"}, "sex = F": {"F"}, "smoker = true": {"TRUE"}, "age != 40": {"39.9", "4e1", "41", "inf", "F", "f", "TRUE"},
 	} {
 		criterion, err := protocol.ParseCriterion(text)
 		require.NoError(t, err)
@@ -23,4 +23,48 @@ func TestCriterionMatchesCells(t *testing.T) {
 		_, err := protocol.ParseCriterion(text)
 		require.Error(t, err, text)
 	}
+}
+
+func TestCriterionHasOneValue(t *testing.T) {
+	for _, text := range []string{"sex != F or M", "sex = F, M", "sex = F|M", `sex != "F" or "M"`, "sex = [F]", "dx = I48*", "sex != Nam hoặc Nữ"} {
+		_, err := protocol.ParseCriterion(text)
+		require.ErrorContains(t, err, "several values", text)
+	}
+	for text, expected := range map[string]string{
+		`race = "Black or African American"`: "Black or African American", "sex = “F”": "F", "dx = Parkinson's": "Parkinson's", "sex = Nu\u031b\u0303": "Nữ",
+	} {
+		criterion, err := protocol.ParseCriterion(text)
+		require.NoError(t, err)
+		require.Equal(t, expected, criterion.Value)
+	}
+}
+
+func TestCriterionRefusesAnUnquotedDate(t *testing.T) {
+	for _, date := range []string{"2024-03-15", "15/3/2024"} {
+		_, err := protocol.ParseCriterion("visit != " + date)
+		require.ErrorContains(t, err, "compares a date")
+		criterion, err := protocol.ParseCriterion(`visit != "` + date + `"`)
+		require.NoError(t, err)
+		require.Equal(t, date, criterion.Value)
+	}
+}
+
+func TestSignedCriterionKeepsTheMeaningOfItsFormat(t *testing.T) {
+	var versions []*protocol.Terms
+	for _, isNumeric := range []bool{true, false} {
+		document, err := (&protocol.Terms{
+			Purpose: "research", Currency: "USD", MinContributorCount: 1, Fields: []protocol.Field{{Name: "dose", Columns: []string{"dose"}}},
+			Criteria: []protocol.Criterion{{Column: "dose", Operator: "!=", Value: "2.5", IsNumeric: isNumeric}, {Column: "site", Operator: "!=", Value: "1", IsNumeric: isNumeric}},
+			Texts:    []protocol.Text{{Language: "en"}},
+		}).Marshal()
+		require.NoError(t, err)
+		require.Equal(t, !isNumeric, protocol.HasTermsFormat2(document))
+		terms, err := protocol.ParseTerms(document)
+		require.NoError(t, err)
+		require.Equal(t, !isNumeric, terms.Criteria[0].MatchesCell("2.50"))
+		require.Equal(t, !isNumeric, terms.Criteria[1].MatchesCell("01"))
+		require.True(t, terms.Criteria[0].MatchesCell("2.6"))
+		versions = append(versions, terms)
+	}
+	require.ErrorContains(t, protocol.CheckNarrowing(versions[0], versions[1]), "criteria")
 }

@@ -11,6 +11,7 @@ var bigEndian = binary.BigEndian
 // Domain tags. The last element is the format version.
 const (
 	termsTag            = "fedfence/terms/1"
+	labeledTermsTag     = "fedfence/terms/2"
 	scopeGrantTag       = "fedfence/grant/1"
 	grantTag            = "fedfence/grant/2"
 	revocationTag       = "fedfence/revocation/1"
@@ -49,4 +50,24 @@ func readInt64(in *cryptobyte.String, out *int64) bool {
 	ok := in.ReadUint64(&value)
 	*out = int64(value)
 	return ok
+}
+
+// readLong reads a 32-bit length and a value, which aliases the input.
+func readLong(in *cryptobyte.String, out *[]byte) bool {
+	var size uint32
+	return in.ReadUint32(&size) && in.ReadBytes(out, int(size))
+}
+
+func appendBool(out []byte, value bool) []byte {
+	if value {
+		return append(out, 1)
+	}
+	return append(out, 0)
+}
+
+func readBool(in *cryptobyte.String, out *bool) bool {
+	var value uint8
+	ok := in.ReadUint8(&value)
+	*out = value == 1
+	return ok && value <= 1
 }

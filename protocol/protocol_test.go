@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -124,4 +125,9 @@ func BenchmarkVerifyBatch(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*test.count), "µs/signature")
 		})
 	}
+}
+
+func TestUploadSignsItsBLAKE3FlagAndHash(t *testing.T) {
+	signed := (&Upload{ScaleExponent: 3, UsesBLAKE3: true, Payload: []byte("abc")}).SignedBytes(ClusterID{})
+	require.Equal(t, "83"+"6437b3ac38465133ffb63b75273a8db548c558465d79db03fd359c6cd5bd9d85", hex.EncodeToString(signed[len(signed)-33:]))
 }

@@ -13,8 +13,10 @@ const (
 	CodeMalformed    RefusalCode = "malformed"
 	CodeTooLarge     RefusalCode = "too_large"
 	CodeUnknownStudy RefusalCode = "unknown_study"
-	// CodeBadSignature also answers a check-in with an invalid token.
+	// CodeBadSignature also answers a CheckIn with an invalid token.
 	CodeBadSignature RefusalCode = "bad_signature"
+	// CodeBadToken answers a SessionCheckIn with an invalid token. The device resends it with a signature.
+	CodeBadToken     RefusalCode = "bad_token"
 	CodeBadTicket    RefusalCode = "bad_ticket"
 	CodeWrongParent  RefusalCode = "wrong_parent"
 	CodeWrongTerms   RefusalCode = "wrong_terms"
@@ -33,7 +35,7 @@ const (
 	CodeNotCovered  RefusalCode = "not_covered"
 	CodeCohortFull  RefusalCode = "cohort_full"
 	CodeRoundClosed RefusalCode = "round_closed"
-	// CodeNotDue means that the patient's appointment is later. Version 1 has CodeCohortFull instead.
+	// CodeNotDue means that the patient's appointment is later.
 	CodeNotDue RefusalCode = "not_due"
 )
 
@@ -70,7 +72,7 @@ func (r *Refusal) HTTPStatus() int {
 		return http.StatusServiceUnavailable
 	case CodeCohortFull, CodeNotDue, CodeRoundClosed, CodeConflictingUpdate:
 		return http.StatusConflict
-	case CodeBadSignature, CodeBadTicket, CodeNotCovered:
+	case CodeBadSignature, CodeBadToken, CodeBadTicket, CodeNotCovered:
 		return http.StatusForbidden
 	case CodeUnknownStudy:
 		return http.StatusNotFound

@@ -18,7 +18,7 @@ func newExampleTerms() *Terms {
 		Purpose: "DUO:0000007", Compensation: 5, Currency: "USD", MinContributorCount: 20,
 		Privacy:  Privacy{Budget: DefaultPrivacyBudget, Charge: DefaultPrivacyCharge},
 		Fields:   []Field{{"age", []string{"age"}}, {"bp", []string{"dia", "sys"}}},
-		Criteria: []Criterion{{"age", ">=", "18"}},
+		Criteria: []Criterion{{Column: "age", Operator: ">=", Value: "18"}},
 		Texts: []Text{
 			{Language: "en", Title: "Heart", Description: "Never sold.", PurposeLabel: "Heart research", FieldLabels: map[string]string{"bp": "Blood pressure"}},
 			{Language: "vi", Title: "Tim", Description: "Không bán.", FieldLabels: map[string]string{"age": "Tuổi"}},

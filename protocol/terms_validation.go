@@ -76,7 +76,7 @@ func (t *Terms) validateCriteria() error {
 		if err := cmp.Or(ValidateText("criterion column", c.Column, 1, MaxColumnNameSize), ValidateText("criterion value", c.Value, 1, MaxLabelSize)); err != nil {
 			return err
 		}
-		isOrdering := slices.Contains([]string{"<", "<=", ">", ">="}, c.Operator)
+		isOrdering := c.IsOrdering()
 		switch {
 		case !isOrdering && c.Operator != "=" && c.Operator != "!=":
 			return fmt.Errorf("criterion on column %q has the operator %.16q, expected one of = != < <= > >=", c.Column, c.Operator)
@@ -120,6 +120,14 @@ func (t *Terms) validateLabels(text Text) error {
 			return fmt.Errorf("field %.80q has a label, but is not in the terms", name)
 		}
 		if err := ValidateText("label of field "+name, text.FieldLabels[name], 0, MaxLabelSize); err != nil {
+			return err
+		}
+	}
+	for _, column := range slices.Sorted(maps.Keys(text.ColumnLabels)) {
+		if !slices.ContainsFunc(t.Criteria, func(c Criterion) bool { return c.Column == column }) {
+			return fmt.Errorf("column %.80q has a label, but no criterion names it", column)
+		}
+		if err := ValidateText("label of column "+column, text.ColumnLabels[column], 0, MaxLabelSize); err != nil {
 			return err
 		}
 	}

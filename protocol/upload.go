@@ -5,18 +5,17 @@ import (
 	"fmt"
 
 	"golang.org/x/crypto/cryptobyte"
+	"lukechampine.com/blake3"
 )
 
-// Paths of an upload in each version of the device API. They take POST requests.
-const (
-	UploadPath   = "/v1/upload"
-	UploadPathV2 = "/v2/upload"
-)
+// UploadPath takes a POST of an Upload.
+const UploadPath = "/v2/upload"
 
 const (
-	updateTag      = "fedfence/update/1"
-	updateTagV2    = "fedfence/update/2"
+	updateTag      = "fedfence/update/2"
 	queryTagPrefix = "fedfence/query/"
+	// blake3Flag shares a byte with the scale exponent. It is signed, so a hash of one kind never passes as the other.
+	blake3Flag = 0x80
 )
 
 // Upload carries one signed update.
@@ -32,14 +31,13 @@ type Upload struct {
 	Signature       [SignatureSize]byte
 	// Payload holds the quantized update: one little-endian int16 per parameter, or their compact encoding.
 	Payload []byte
-
-	// V2 selects the body of UploadPathV2 and its signed message, which add ScaleExponent.
-	V2 bool
 	// ScaleExponent divides the quantization step of Payload by that power of two.
 	ScaleExponent uint8
 	// QueryKind is that of the Task. It is signed, and absent from the body: the signature
 	// of a device that has trained is therefore invalid in the round of a query.
 	QueryKind string
+	// UsesBLAKE3 replaces SHA-256 as the signed hash of Payload, which is faster for a large one. It requires EncodingBLAKE3.
+	UsesBLAKE3 bool
 }
 
 // MaxUploadHeaderSize bounds the bytes that precede the payload.
@@ -52,24 +50,34 @@ func (u *Upload) appendSignedFields(out []byte) []byte {
 	out = bigEndian.AppendUint32(out, u.TermsVersion)
 	out = bigEndian.AppendUint32(out, u.Mandate)
 	out = bigEndian.AppendUint32(out, u.Weight)
-	if u.V2 {
-		out = append(out, u.ScaleExponent)
+	if u.UsesBLAKE3 {
+		return append(out, u.ScaleExponent|blake3Flag)
 	}
-	return out
+	return append(out, u.ScaleExponent)
 }
 
 // SignedBytes returns the message that Signature signs. It hashes Payload.
 func (u *Upload) SignedBytes(cluster ClusterID) []byte {
-	return u.EncodeSignedMessage(cluster, sha256.Sum256(u.Payload))
+	return u.EncodeSignedMessage(cluster, u.HashPayload([][]byte{u.Payload}))
 }
 
-// EncodeSignedMessage is SignedBytes for a payload with the given SHA-256. It ignores Payload.
+// HashPayload returns the hash to sign for the concatenation of parts. It ignores Payload.
+func (u *Upload) HashPayload(parts [][]byte) Hash {
+	digest := sha256.New()
+	if u.UsesBLAKE3 {
+		digest = blake3.New(len(Hash{}), nil)
+	}
+	for _, part := range parts {
+		digest.Write(part)
+	}
+	return Hash(digest.Sum(nil))
+}
+
+// EncodeSignedMessage is SignedBytes for a payload with the given result of HashPayload. It ignores Payload.
 func (u *Upload) EncodeSignedMessage(cluster ClusterID, payloadHash Hash) []byte {
 	tag := updateTag
 	if u.QueryKind != "" {
 		tag = queryTagPrefix + u.QueryKind
-	} else if u.V2 {
-		tag = updateTagV2
 	}
 	return append(u.appendSignedFields(startSigned(tag, cluster)), payloadHash[:]...)
 }
@@ -82,22 +90,16 @@ func (u *Upload) Append(out []byte) []byte {
 }
 
 // ParseUpload parses a request body of UploadPath. Key and Payload alias body.
-func ParseUpload(body []byte) (Upload, error) { return parseUpload(body, false) }
-
-// ParseUploadV2 is ParseUpload for UploadPathV2.
-func ParseUploadV2(body []byte) (Upload, error) { return parseUpload(body, true) }
-
-func parseUpload(body []byte, v2 bool) (Upload, error) {
-	u := Upload{V2: v2}
+func ParseUpload(body []byte) (u Upload, err error) {
 	in := cryptobyte.String(body)
 	if !in.ReadUint32(&u.Study) || !in.ReadUint64(&u.Round) || !in.CopyBytes(u.ParentModelHash[:]) ||
-		!in.ReadUint32(&u.TermsVersion) || !in.ReadUint32(&u.Mandate) || !in.ReadUint32(&u.Weight) || (v2 && !in.ReadUint8(&u.ScaleExponent)) ||
+		!in.ReadUint32(&u.TermsVersion) || !in.ReadUint32(&u.Mandate) || !in.ReadUint32(&u.Weight) || !in.ReadUint8(&u.ScaleExponent) ||
 		!readPrefixed(&in, &u.Key) || !in.CopyBytes(u.Ticket[:]) || !in.CopyBytes(u.Signature[:]) {
 		return u, fmt.Errorf("upload of %d bytes is truncated in its header", len(body))
 	}
 	if u.Key.Algorithm() == 0 {
 		return u, errKeyFormat
 	}
-	u.Payload = in
+	u.Payload, u.UsesBLAKE3, u.ScaleExponent = in, u.ScaleExponent&blake3Flag != 0, u.ScaleExponent&^blake3Flag
 	return u, nil
 }

@@ -152,7 +152,7 @@ func prepareBatch(ctx context.Context, registrar *client.Client, study setup.Stu
 		patient := setup.Identity{ID: protocol.NewID(), Key: key}
 		patients[i] = patient
 		enrollments[i] = &fedfencev1.Enroll{PatientId: patient.ID[:], PublicKey: key.PublicKey()}
-		if grants[i], err = client.Sign(patient.NewGrant(clusterID, study), key); err != nil {
+		if grants[i], err = client.Sign(patient.NewGrant(clusterID, study, patient.Key.PublicKey()), key); err != nil {
 			return err
 		}
 		if revocations[i], err = client.Sign(&protocol.Revocation{Header: patient.NewHeader(clusterID), Study: study.ID}, key); err != nil {
@@ -184,7 +184,7 @@ func revokeAndGrantAgain(ctx context.Context, registrar *client.Client, study se
 		return err
 	}
 	for i, patient := range patients {
-		grant := patient.NewGrant(clusterID, study)
+		grant := patient.NewGrant(clusterID, study, patient.Key.PublicKey())
 		grant.PreviousPosition = outcomes[i].GetReceipt().GetPosition()
 		if writes[i], err = client.Sign(grant, patient.Key); err != nil {
 			return err

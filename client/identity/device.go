@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -21,6 +22,8 @@ type Device struct {
 	DeviceKey     Key `json:"device_key"`
 	// Pairing is nil until the device is linked.
 	Pairing *protocol.Pairing `json:"pairing_code,omitempty"`
+
+	path string
 }
 
 // LoadDevice reads a device file.
@@ -29,7 +32,7 @@ func LoadDevice(path string) (*Device, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read device file: %w", err)
 	}
-	device := new(Device)
+	device := &Device{path: path}
 	if err := json.Unmarshal(data, device); err != nil {
 		return nil, fmt.Errorf("%s is not a device file: %w", path, err)
 	}
@@ -37,6 +40,18 @@ func LoadDevice(path string) (*Device, error) {
 		return nil, fmt.Errorf("%s is not a device file: expected device_format_version %d and a device_key", path, deviceFormatVersion)
 	}
 	return device, nil
+}
+
+// NewLinkedPatient returns the device's patient, whose state is kept beside the device file.
+func (d *Device) NewLinkedPatient(c *client.Client) (*client.LinkedPatient, error) {
+	if d.Pairing == nil {
+		return nil, errors.New("device has no pairing code")
+	}
+	linked := c.NewLinkedPatient(*d.Pairing, d.DeviceKey)
+	if d.path != "" {
+		linked.Patient.PersistAt(d.path)
+	}
+	return linked, nil
 }
 
 // CreateDevice returns the file's device, which it first creates if the file does not exist.
@@ -48,7 +63,7 @@ func (f *File) CreateDevice(algorithm protocol.Algorithm) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	device := &Device{FormatVersion: deviceFormatVersion, DeviceKey: Key{key}}
+	device := &Device{FormatVersion: deviceFormatVersion, DeviceKey: Key{key}, path: f.path}
 	return device, f.writeDevice(device)
 }
 
@@ -59,7 +74,7 @@ func (f *File) LinkDevice(pairing protocol.Pairing) error {
 		return err
 	}
 	device.Pairing = &pairing
-	return f.writeDevice(device)
+	return errors.Join(client.ResetSessionState(f.path), f.writeDevice(device))
 }
 
 func (f *File) writeDevice(device *Device) error {

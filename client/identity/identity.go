@@ -11,10 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
-	"syscall"
-	"time"
 
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
@@ -25,10 +22,7 @@ import (
 // also reads, lacks the signed terms.
 const FormatVersion = 2
 
-const (
-	fileMode          = 0o600
-	lockRetryInterval = 20 * time.Millisecond
-)
+const fileMode = 0o600
 
 // Identity is the content of an identity file.
 type Identity struct {
@@ -108,8 +102,8 @@ func (i *Identity) BindCluster(cluster *protocol.Cluster) error {
 	return nil
 }
 
-// NewPatient returns the identity's patient. Its later state is not saved, except
-// for the spent privacy budget of an identity from Load.
+// NewPatient returns the identity's patient. That of an identity from Load saves its state
+// in the file, and its device's beside it. While the file is locked, use OpenPatient instead.
 func (i *Identity) NewPatient(c *client.Client) (*client.Patient, error) {
 	if err := i.BindCluster(c.Cluster()); err != nil {
 		return nil, err
@@ -119,47 +113,30 @@ func (i *Identity) NewPatient(c *client.Client) (*client.Patient, error) {
 	}
 	patient, err := c.RestorePatient(i.PatientID, i.PatientKey, i.State)
 	if err == nil && i.path != "" {
-		patient.PersistSpendingWith(NewSpendingStore(i.path, i.PatientID))
+		patient.PersistAt(i.path)
+		patient.PersistStateWith(identityStore{i, c.Cluster()})
 	}
 	return patient, err
 }
 
 // File is an identity file that no other process changes until Unlock.
 type File struct {
-	path string
-	lock *os.File
+	path   string
+	unlock func()
 }
 
 // Lock waits until it has locked the identity file at path, which need not exist.
 func Lock(ctx context.Context, path string) (*File, error) {
-	// An atomic replacement of a symbolic link would detach it from the file.
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	lock, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDWR, fileMode)
+	path = jsonfile.ResolvePath(path)
+	unlock, err := jsonfile.LockPath(ctx, path)
 	if err != nil {
-		return nil, fmt.Errorf("lock identity file: %w", err)
+		return nil, err
 	}
-	for {
-		err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-		if err == nil {
-			return &File{path: path, lock: lock}, nil
-		}
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			select {
-			case <-time.After(lockRetryInterval):
-				continue
-			case <-ctx.Done():
-				err = fmt.Errorf("another process holds the lock: %w", context.Cause(ctx))
-			}
-		}
-		_ = lock.Close()
-		return nil, fmt.Errorf("lock identity file %s: %w", path, err)
-	}
+	return &File{path, unlock}, nil
 }
 
 // Unlock releases the lock.
-func (f *File) Unlock() { _ = f.lock.Close() }
+func (f *File) Unlock() { f.unlock() }
 
 // Save creates or updates the file. It refuses to replace anything except an
 // earlier state of the same identity.

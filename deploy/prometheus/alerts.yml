@@ -1,4 +1,4 @@
-# Alerts for one cluster. docs/operations.md says what to do about each.
+# Alerts for one cluster. docs/operators.md says what to do about each.
 groups:
   - name: fedfence
     rules:
@@ -23,6 +23,35 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is recovering or cut off, so one failure fewer is tolerated."
+
+      - alert: FedfenceGatewayDown
+        # The leader knows every gateway, also one that is not scraped.
+        expr: max(fedfence_ledger_disconnected_gateways and fedfence_replica_leader == 1) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader has no connection with {{ $value }} gateways."
+
+      - alert: FedfenceHistoryLost
+        expr: max(fedfence_ledger_lost_models + fedfence_ledger_lost_segments) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No replica or bucket has {{ $value }} models and segments. Run 'fedfence backup repair'."
+
+      - alert: FedfenceHistoryIncomplete
+        expr: fedfence_ledger_missing_models + fedfence_ledger_missing_segments > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} models and segments. Replace no other disk."
+
+      - alert: FedfenceObjectStoreFailing
+        expr: avg_over_time(fedfence_ledger_object_store_failing[5m]) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot upload or check objects, and keeps their local copies."
 
       - alert: FedfenceReplicasDiverged
         expr: fedfence_replica_diverged_members > 0

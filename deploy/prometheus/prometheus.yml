@@ -12,3 +12,6 @@ scrape_configs:
   - job_name: fedfence-aggregator
     static_configs:
       - targets: [a.example:9410, b.example:9410, c.example:9410]
+  - job_name: fedfence-gateway
+    static_configs:
+      - targets: [] # One HOST:9420 per gateway.

@@ -26,7 +26,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := runDevice(ctx, *clusterPath, *identityPath, *dataPath)
 	stop()
-	if !errors.Is(err, context.Canceled) {
+	if errors.Is(err, client.ErrNoMandate) {
+		fmt.Println("stopped:", err)
+	} else if !errors.Is(err, context.Canceled) {
 		log.Fatal(err)
 	}
 }

@@ -39,14 +39,18 @@ def run_device() -> None:
     parser.add_argument("--cluster-file", default="fedfence-cluster/cluster.json")
     parser.add_argument("--identity", default="patient.json", help="identity file from 'fedfence patient enroll'")
     parser.add_argument("--data", type=Path, default=Path(__file__).with_name("data.json"))
+    parser.add_argument("--window-seconds", type=float, help="run one session of at most this length, and exit")
     arguments = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(message)s")
 
     data = json.loads(arguments.data.read_bytes())
     try:
         patient = fedfence.Patient(fedfence.Client(arguments.cluster_file), arguments.identity)
-        patient.resend_revocations()
-        fedfence.Participant(patient, "dose-response", LineClient, read_field=data.__getitem__).run_rounds()
+        participant = fedfence.Participant(patient, "dose-response", LineClient, read_field=data.__getitem__)
+        if arguments.window_seconds is None:
+            participant.run_rounds()
+        else:
+            print("next session:", participant.run_session(timeout_seconds=arguments.window_seconds).isoformat())
     except (fedfence.FedfenceError, OSError) as error:
         raise SystemExit(error) from None
 

@@ -100,10 +100,11 @@ func (s *state) applyEntry(entry Entry) (err error) {
 		s.Cluster, s.RestorePosition = protocol.ClusterID(kind.Restore.GetClusterId()), record.GetPosition()
 		s.Summary.RestoreCount++
 		s.Nodes = nodeState{}
+	case *fedfencev1.Command_AddArchiveKey, *fedfencev1.Command_AcceptHistoryLoss: // They affect no rule.
 	case *fedfencev1.Command_RotateSecret:
 		err = s.Nodes.rotateSecret(kind.RotateSecret)
 	case *fedfencev1.Command_CreateStudy:
-		expected.studyID, err = s.createStudy(record.GetCommand().GetActor(), kind.CreateStudy)
+		expected.studyID, err = s.createStudy(record.GetCommand().GetActor(), kind.CreateStudy, record.GetPosition())
 	case *fedfencev1.Command_RegisterCredential:
 		s.Credentials.registerCredential(kind.RegisterCredential)
 	case *fedfencev1.Command_RevokeCredential:

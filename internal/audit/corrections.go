@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -16,6 +17,15 @@ func (study *studyState) rollBackStudy(rollback *fedfencev1.Rollback, version ui
 	}
 	study.Round, study.HeadVersion, study.ModelHashes = nil, study.HeadVersion+1, append(study.ModelHashes, hash)
 	return cmp.Or(study.checkApproval(), compareField("version", version, study.HeadVersion))
+}
+
+// checkExcluder requires a reviewer's credential, or the owner in a record from before exclusion moved to the reviewer.
+func (study *studyState) checkExcluder(record *fedfencev1.Record) error {
+	if record.GetFormatVersion() == reviewFormatVersion {
+		return study.checkOwner(record.GetCommand().GetActor())
+	}
+	role, _, _ := strings.Cut(record.GetCommand().GetCredential().GetHolder(), "/")
+	return cmp.Or(study.checkNotClosed(), compareField("role of the credential", role, "reviewer"))
 }
 
 func (study *studyState) excludePatients(indexes []uint32, position uint64) error {

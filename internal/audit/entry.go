@@ -17,6 +17,8 @@ const (
 	firstFormatVersion = 1
 	// reviewFormatVersion adds signed terms, review and privacy budgets.
 	reviewFormatVersion = 2
+	// quotaFormatVersion is the latest.
+	quotaFormatVersion = 3
 )
 
 // PositionError names the first position at which a ledger is wrong.
@@ -61,8 +63,8 @@ func parseEntry(position uint64, leaf []byte) (entry Entry, err error) {
 	if err := proto.Unmarshal(leaf, entry.Record); err != nil {
 		return entry, fmt.Errorf("parse record: %w", err)
 	}
-	if version := entry.Record.GetFormatVersion(); version < firstFormatVersion || version > reviewFormatVersion {
-		return entry, fmt.Errorf("record has format_version %d, expected %d to %d", version, firstFormatVersion, reviewFormatVersion)
+	if version := entry.Record.GetFormatVersion(); version < firstFormatVersion || version > quotaFormatVersion {
+		return entry, fmt.Errorf("record has format_version %d, expected %d to %d", version, firstFormatVersion, quotaFormatVersion)
 	}
 	if actual := entry.Record.GetPosition(); actual != position {
 		return entry, fmt.Errorf("found the record of position %d instead: records were removed, inserted or reordered", actual)

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -21,6 +22,9 @@ func (s *state) publishVersion(study *studyState, actor string, publish *fedfenc
 	if err := cmp.Or(compareField("charge", publish.GetCharge(), round.Terms.Privacy.Charge),
 		compareField("query_position", publish.GetQueryPosition(), round.QueryPosition)); err != nil {
 		return err
+	}
+	if slices.Contains(study.InitialQueryPositions, round.QueryPosition) {
+		study.InitialQueryPositions = nil
 	}
 	study.HeadVersion, study.ModelHashes = study.HeadVersion+1, append(study.ModelHashes, protocol.Hash(publish.GetModelHash()))
 	err := study.checkManifest(manifest, round, s.TimeMs)

@@ -22,6 +22,8 @@ const (
 	// contentHeader is the first line of the note in a receipt's extra line. It
 	// is no checkpoint's origin, so that note cannot pass for a checkpoint.
 	contentHeader = "fedfence/receipt/1\n"
+	// summaryHeader replaces contentHeader if the content has a record_hash.
+	summaryHeader = "fedfence/receipt/2\n"
 )
 
 // Tree is the ledger's Merkle tree. Position p is leaf p-1.
@@ -46,7 +48,11 @@ func IssueReceipt(signer note.Signer, tree Tree, position, size uint64, content 
 	proof, proofErr := tree.ProveInclusion(position, size)
 	checkpoint, checkpointErr := SignTree(signer, tree, size)
 	contentBytes, contentErr := proto.Marshal(content)
-	extra, extraErr := note.Sign(&note.Note{Text: contentHeader + base64.StdEncoding.EncodeToString(contentBytes) + "\n"}, signer)
+	header := contentHeader
+	if content.GetRecordHash() != nil {
+		header = summaryHeader
+	}
+	extra, extraErr := note.Sign(&note.Note{Text: header + base64.StdEncoding.EncodeToString(contentBytes) + "\n"}, signer)
 	if err := errors.Join(proofErr, checkpointErr, contentErr, extraErr); err != nil {
 		return nil, fmt.Errorf("issue receipt: %w", err)
 	}
@@ -66,7 +72,10 @@ type Receipt struct {
 	Terms *protocol.Terms
 	// LastVersions is signed by the ledger. Only a replay can prove it.
 	LastVersions []*fedfencev1.LastVersion
-	key          checkpointKey
+	LeafHash     tlog.Hash
+	// isSummary is set if Record is only the ledger's signed summary of a Publish record, which a replay can check.
+	isSummary bool
+	key       checkpointKey
 }
 
 // OpenReceipt verifies and parses a receipt.
@@ -83,14 +92,21 @@ func (v *Verifier) OpenReceipt(data []byte) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	if tlog.CheckRecord(proof, int64(checkpoint.Size), checkpoint.Root, int64(index), tlog.RecordHash(content.GetRecord())) != nil {
+	leafHash, parseRecord := tlog.RecordHash(content.GetRecord()), parseEntry
+	if content.GetRecordHash() != nil {
+		leafHash, parseRecord = tlog.Hash(content.GetRecordHash()), parseSummary
+	}
+	if tlog.CheckRecord(proof, int64(checkpoint.Size), checkpoint.Root, int64(index), leafHash) != nil {
 		return nil, fmt.Errorf("inclusion proof does not place the record at position %d in the checkpoint of size %d", index+1, checkpoint.Size)
 	}
-	entry, err := parseEntry(index+1, content.GetRecord())
+	entry, err := parseRecord(index+1, content.GetRecord())
 	if err != nil {
 		return nil, &PositionError{Position: index + 1, Err: err}
 	}
-	receipt := &Receipt{Checkpoint: checkpoint, Entry: entry, StudyName: content.GetStudyName(), LastVersions: content.GetLastVersions(), key: key}
+	receipt := &Receipt{
+		Checkpoint: checkpoint, Entry: entry, StudyName: content.GetStudyName(), LastVersions: content.GetLastVersions(),
+		LeafHash: leafHash, isSummary: content.GetRecordHash() != nil, key: key,
+	}
 	if grant, isGrant := entry.Payload.(*protocol.Grant); isGrant && grant.TermsHash != (protocol.Hash{}) {
 		if hash := protocol.ComputeTermsHash(content.GetTerms()); hash != grant.TermsHash {
 			return nil, fmt.Errorf("receipt holds terms with the hash %x, but its grant signs %x", hash, grant.TermsHash)
@@ -131,13 +147,21 @@ func openContent(key note.Verifier, signed []byte) (*fedfencev1.ReceiptContent, 
 		return nil, fmt.Errorf("extra line is not signed by the checkpoint key: %w", err)
 	}
 	encoded, hasHeader := strings.CutPrefix(opened.Text, contentHeader)
+	hashSize := 0
 	if !hasHeader {
-		return nil, fmt.Errorf("extra line begins with %.40q, expected %q", opened.Text, contentHeader)
+		encoded, hasHeader = strings.CutPrefix(opened.Text, summaryHeader)
+		hashSize = tlog.HashSize
+	}
+	if !hasHeader {
+		return nil, fmt.Errorf("extra line begins with %.40q, expected %q or %q", opened.Text, contentHeader, summaryHeader)
 	}
 	data, err := base64.StdEncoding.DecodeString(encoded)
 	content := new(fedfencev1.ReceiptContent)
 	if err = errors.Join(err, proto.Unmarshal(data, content)); err != nil {
 		return nil, fmt.Errorf("extra line: %w", err)
+	}
+	if size := len(content.GetRecordHash()); size != hashSize {
+		return nil, fmt.Errorf("extra line has a record_hash of %d bytes, expected %d", size, hashSize)
 	}
 	return content, nil
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -151,7 +153,7 @@ func (r *replay) replayBatch(batch []pendingRecord) error {
 			signedRecords = append(signedRecords, record)
 		}
 		r.tree.appendHash(record.hash)
-		historyErr = r.checkEarlierDocuments()
+		historyErr = r.checkEarlierDocuments(record.entry.Record)
 	}
 	forEachChunk(len(messages), func(start, end int) {
 		for i, isValid := range protocol.VerifyBatch(messages[start:end]) {
@@ -168,13 +170,13 @@ func (r *replay) replayBatch(batch []pendingRecord) error {
 }
 
 // checkEarlierDocuments compares the state after a record with what the ledger signed about it before.
-func (r *replay) checkEarlierDocuments() error {
+func (r *replay) checkEarlierDocuments(record *fedfencev1.Record) error {
 	for _, earlier := range r.earlier {
 		if earlier.Checkpoint.Size == r.tree.size && earlier.Checkpoint != r.tree.getCheckpoint() {
 			return newForkError(earlier.Checkpoint)
 		}
 		if receipt := earlier.Receipt; receipt != nil && receipt.Record.GetPosition() == r.tree.size {
-			if err := r.state.checkLastVersions(receipt); err != nil {
+			if err := cmp.Or(receipt.checkSummary(record), r.state.checkLastVersions(receipt)); err != nil {
 				return &PositionError{Position: r.tree.size, Err: err}
 			}
 		}

@@ -92,7 +92,7 @@ func TestReplayNamesTheViolationOfADishonestLedger(t *testing.T) {
 		{"amend", func(r *record) { r.Command.GetAmendTerms().Terms.Scope.Currency = "=A1" }, "ISO 4217"},
 		{"acquire", func(r *record) { r.Command.GetAcquireEpoch().CurrentEpoch = 3 }, "current_epoch is 3"},
 		{"create", func(r *record) { r.StudyId = 2 }, "study_id 2"},
-		{"create", func(r *record) { r.FormatVersion = 3 }, "format_version 3"},
+		{"create", func(r *record) { r.FormatVersion = 4 }, "format_version 4"},
 		{"open 3", func(r *record) { r.TimeMs = 1 }, "before that of the previous record"},
 		{"grant 0", func(r *record) { r.Command.GetGrant().Signature[0]++ }, "signature is not from"},
 		{"grant 1", func(r *record) { r.Command.GetGrant().Signature[0]++ }, "signature is not from"},

@@ -18,7 +18,7 @@ import (
 // change with the types below state and with the rules of a replay, so that a replay begins again.
 const (
 	stateHeaderPrefix = "fedfence/replay-state/"
-	stateHeader       = stateHeaderPrefix + "2\n"
+	stateHeader       = stateHeaderPrefix + "3\n"
 )
 
 // savedState is the result of a successful replay.
@@ -89,7 +89,7 @@ func (r *replay) resumeReplay(ctx context.Context, records io.Reader, size uint6
 			return err
 		}
 		r.tree.appendHash(hash)
-		if err := errors.Join(r.checkEarlierDocuments(), ctx.Err()); err != nil {
+		if err := errors.Join(r.checkEarlierDocuments(nil), ctx.Err()); err != nil {
 			return err
 		}
 	}

@@ -25,17 +25,20 @@ type Statement struct {
 	// CompleteBeforeMs is the ledger time before which the statement's source has every version.
 	CompleteBeforeMs int64
 	lines            map[mandateKey]*StatementLine
+	// totals has one line for each currency. It replaces lines for a reader without manifests.
+	totals []*StatementLine
 }
 
 // StatementLine is what one mandate earned. Coverage ties a mandate to one currency.
 type StatementLine struct {
-	// PatientID is empty in a statement for a researcher.
-	PatientID         string `json:"patient_id"`
-	StudyID           uint32 `json:"study_id"`
-	StudyName         string `json:"study_name"`
-	StudyTitle        string `json:"study_title"`
-	MandateIndex      uint32 `json:"mandate_index"`
-	ContributionCount uint64 `json:"contribution_count"`
+	// PatientID is empty in the statement of a study.
+	PatientID  string `json:"patient_id"`
+	StudyID    uint32 `json:"study_id"`
+	StudyName  string `json:"study_name"`
+	StudyTitle string `json:"study_title"`
+	// MandateIndex is nil in a line that sums all mandates of the study.
+	MandateIndex      *uint32 `json:"mandate_index"`
+	ContributionCount uint64  `json:"contribution_count"`
 	// Amount is in minor units of Currency.
 	Amount   uint64 `json:"amount"`
 	Currency string `json:"currency"`
@@ -58,7 +61,7 @@ func (s *Statement) IsComplete() bool {
 func (s *Statement) addContribution(key mandateKey, compensation uint64, currency string) {
 	line := s.lines[key]
 	if line == nil {
-		line = &StatementLine{StudyID: key.study, MandateIndex: key.index, Currency: currency}
+		line = &StatementLine{StudyID: key.study, MandateIndex: new(key.index), Currency: currency}
 		s.lines[key] = line
 	}
 	line.ContributionCount++
@@ -72,6 +75,20 @@ func (s *Statement) AddManifest(studyID uint32, manifest *roaring.Bitmap, publis
 			s.addContribution(mandateKey{studyID, index}, terms.Compensation, terms.Currency)
 		}
 	}
+}
+
+// AddTotal credits all contributors to a version of study, in a line without a mandate index.
+func (s *Statement) AddTotal(study *fedfencev1.Study, version *fedfencev1.Version, terms protocol.Scope) {
+	if !s.IsInPeriod(version.GetPublishTimeMs()) {
+		return
+	}
+	index := slices.IndexFunc(s.totals, func(line *StatementLine) bool { return line.Currency == terms.Currency })
+	if index < 0 {
+		index = len(s.totals)
+		s.totals = append(s.totals, &StatementLine{StudyID: study.GetId(), StudyName: study.GetName(), StudyTitle: study.GetTitle(), Currency: terms.Currency})
+	}
+	s.totals[index].ContributionCount += uint64(version.GetContributorCount())
+	s.totals[index].Amount += uint64(version.GetContributorCount()) * terms.Compensation
 }
 
 // AddAudit credits the contributions in a patient's complete audit.
@@ -99,9 +116,9 @@ func (s *Statement) NameStudies(studies ...*fedfencev1.Study) {
 
 // ListLines returns the lines in order of patient, study and mandate.
 func (s *Statement) ListLines() []*StatementLine {
-	return slices.SortedFunc(maps.Values(s.lines), func(x, y *StatementLine) int {
-		return cmp.Or(cmp.Compare(x.PatientID, y.PatientID), cmp.Compare(x.StudyID, y.StudyID), cmp.Compare(x.MandateIndex, y.MandateIndex))
-	})
+	return append(slices.SortedFunc(maps.Values(s.lines), func(x, y *StatementLine) int {
+		return cmp.Or(cmp.Compare(x.PatientID, y.PatientID), cmp.Compare(x.StudyID, y.StudyID), cmp.Compare(*x.MandateIndex, *y.MandateIndex))
+	}), s.totals...)
 }
 
 // WriteCSV writes a header and the lines. A byte order mark precedes them unless they are ASCII, which every program reads alike.
@@ -115,9 +132,13 @@ func WriteCSV(destination io.Writer, lines []*StatementLine) error {
 	// Error reports the first failed write.
 	_ = writer.Write([]string{"patient_id", "study_id", "study_name", "study_title", "mandate_index", "contribution_count", "amount", "currency"})
 	for _, line := range lines {
+		mandateIndex := ""
+		if line.MandateIndex != nil {
+			mandateIndex = fmt.Sprint(*line.MandateIndex)
+		}
 		_ = writer.Write([]string{
 			line.PatientID, fmt.Sprint(line.StudyID), spreadsheet.EscapeCell(line.StudyName), spreadsheet.EscapeCell(line.StudyTitle),
-			fmt.Sprint(line.MandateIndex), fmt.Sprint(line.ContributionCount), fmt.Sprint(line.Amount), spreadsheet.EscapeCell(line.Currency),
+			mandateIndex, fmt.Sprint(line.ContributionCount), fmt.Sprint(line.Amount), spreadsheet.EscapeCell(line.Currency),
 		})
 	}
 	writer.Flush()

@@ -37,7 +37,7 @@ func TestStatementsSumToTheManifests(t *testing.T) {
 		require.Equal(t, test.toMs != distantExpiryMs, fromExport.IsComplete())
 		var actual []string
 		for _, line := range fromExport.ListLines() {
-			actual = append(actual, fmt.Sprintf("%d/%d: %d, %d %s", patientIndexes[line.PatientID], line.MandateIndex, line.ContributionCount, line.Amount, line.Currency))
+			actual = append(actual, fmt.Sprintf("%d/%d: %d, %d %s", patientIndexes[line.PatientID], *line.MandateIndex, line.ContributionCount, line.Amount, line.Currency))
 		}
 		require.Equal(t, test.expected, actual)
 	}
@@ -57,7 +57,7 @@ func TestFormulaStaysTextInCSV(t *testing.T) {
 		`Nhịp tim, "A-B" = 1`: `Nhịp tim, "A-B" = 1`,
 	} {
 		var output strings.Builder
-		require.NoError(t, WriteCSV(&output, []*StatementLine{{StudyID: 1, StudyName: "heart", StudyTitle: title, MandateIndex: 2, ContributionCount: 3, Amount: 1 << 60, Currency: "VND"}}))
+		require.NoError(t, WriteCSV(&output, []*StatementLine{{StudyID: 1, StudyName: "heart", StudyTitle: title, MandateIndex: new(uint32(2)), ContributionCount: 3, Amount: 1 << 60, Currency: "VND"}}))
 		rows := panicOnError(csv.NewReader(strings.NewReader(output.String())).ReadAll())
 		require.Equal(t, [][]string{{"", "1", "heart", expected, "2", "3", "1152921504606846976", "VND"}}, rows[1:])
 	}

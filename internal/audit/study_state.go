@@ -25,6 +25,9 @@ type studyState struct {
 	ModelHashes []protocol.Hash
 	// QueryPosition is that of the query that the next round answers, or 0.
 	QueryPosition uint64
+	// InitialQueryPositions has the position of the initial query, and then those of later persistent
+	// queries. Publishing any of them empties it, and so lets training begin.
+	InitialQueryPositions []uint64
 	// Round is nil unless a round is open.
 	Round *roundState
 	// Mandates is indexed by mandate index.
@@ -57,13 +60,16 @@ type mandateState struct {
 }
 
 // createStudy returns the new study's ID.
-func (s *state) createStudy(owner string, create *fedfencev1.CreateStudy) (uint32, error) {
+func (s *state) createStudy(owner string, create *fedfencev1.CreateStudy, position uint64) (uint32, error) {
 	if slices.ContainsFunc(s.Studies, func(study *studyState) bool { return study.Name == create.GetName() }) {
 		return 0, fmt.Errorf("a study named %q already exists", create.GetName())
 	}
 	study := &studyState{ID: uint32(len(s.Studies) + 1), Name: create.GetName(), Owner: owner, State: fedfencev1.StudyState_STUDY_STATE_ACTIVE}
 	if create.GetPaused() {
 		study.State = fedfencev1.StudyState_STUDY_STATE_PAUSED
+	}
+	if create.GetInitialQuery() != nil {
+		study.InitialQueryPositions = []uint64{position}
 	}
 	s.Studies = append(s.Studies, study)
 	study.Config = summarizeConfig(create.GetConfig(), consent.DefaultCompensationBudget)
@@ -95,11 +101,14 @@ func (s *state) changeStudy(record *fedfencev1.Record) error {
 		})
 	case *fedfencev1.Command_ExcludeMandates:
 		return s.updateStudy(kind.ExcludeMandates.GetStudyId(), func(study *studyState) error {
-			return cmp.Or(study.checkOwner(actor), study.excludePatients(kind.ExcludeMandates.GetIndexes(), record.GetPosition()))
+			return cmp.Or(study.checkExcluder(record), study.excludePatients(kind.ExcludeMandates.GetIndexes(), record.GetPosition()))
 		})
 	case *fedfencev1.Command_RequestQuery:
 		return s.updateStudy(kind.RequestQuery.GetStudyId(), func(study *studyState) error {
 			study.QueryPosition = record.GetPosition()
+			if len(study.InitialQueryPositions) > 0 && kind.RequestQuery.GetQuery().GetPersistent() {
+				study.InitialQueryPositions = append(study.InitialQueryPositions, study.QueryPosition)
+			}
 			return study.checkOwner(actor)
 		})
 	case *fedfencev1.Command_SetStudyState:
@@ -146,10 +155,14 @@ func compareField[T comparable](name string, actual, expected T) error {
 }
 
 func (study *studyState) checkOwner(actor string) error {
+	return cmp.Or(study.checkNotClosed(), compareField("actor", actor, study.Owner))
+}
+
+func (study *studyState) checkNotClosed() error {
 	if study.State == fedfencev1.StudyState_STUDY_STATE_CLOSED {
 		return errors.New("study is closed")
 	}
-	return compareField("actor", actor, study.Owner)
+	return nil
 }
 
 func (study *studyState) checkRound(actor string, epoch, round uint64) error {
@@ -172,6 +185,9 @@ func (study *studyState) openRound(actor string, open *fedfencev1.OpenRound, pos
 	expectedState := fedfencev1.StudyState_STUDY_STATE_ACTIVE
 	if study.Round.QueryPosition != 0 && study.State == fedfencev1.StudyState_STUDY_STATE_PAUSED {
 		expectedState = study.State
+	}
+	if study.Round.QueryPosition == 0 && len(study.InitialQueryPositions) > 0 {
+		study.Round.QueryPosition = study.InitialQueryPositions[0]
 	}
 	return cmp.Or(study.checkRound(actor, open.GetEpoch(), open.GetRound()), compareField("state", study.State, expectedState))
 }

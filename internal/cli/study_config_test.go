@@ -94,3 +94,25 @@ func TestRunningFleetFollowsAmendmentsUntilTheBudgetEnds(t *testing.T) {
 	cli.requireSuccess("study", "amend", "--yes", writeStudy("0.1", "model:", "compensation_budget: 110\nmodel:"))
 	require.Contains(t, <-fleetErrors, consent.ErrCompensationBudget.Error())
 }
+
+func TestHigherVersionLimitMustLeaveBudgetForAnEvaluation(t *testing.T) {
+	t.Parallel()
+	cli, _ := startRemoteCLI(t, 1)
+	writeStudy := func(versionLimit string, replacements ...string) string {
+		return cli.writeStudy(append(replacements,
+			"1s", "1s\n  version_limit: "+versionLimit, "cohort_size: 10", "cohort_size: 2", "privacy: none", "privacy: {epsilon: 20, max_contributions: 3}")...)
+	}
+	cli.requireFailure("for an evaluation only up to version 2", "study", "create", writeStudy("3"))
+	cli.requireSuccess("study", "create", writeStudy("2"))
+	for _, name := range []string{"first.json", "second.json", "third.json"} {
+		cli.requireFailure("for an evaluation only up to version 2", "study", "amend", writeStudy("3"), "--yes")
+		cli.requireSuccess("patient", "enroll", cli.getPath(name))
+		cli.requireSuccess("patient", "grant", cli.getPath(name), "1", "--yes")
+	}
+	cli.requireSuccess("study", "amend", writeStudy("3"), "--yes")
+	cli.requireFailure("only up to version 2", "study", "amend", writeStudy("3", "cohort_size: 10", "cohort_size: 3"), "--yes")
+	cli.requireFailure("only up to version 1", "study", "amend", writeStudy("3", "privacy: none", "privacy: {epsilon: 20, max_contributions: 2}"), "--yes")
+	cli.requireFailure("eligibility criteria", "study", "amend",
+		writeStudy("3", "privacy: none", "privacy: {epsilon: 20, max_contributions: 3}\n  eligibility: [age > 40]"), "--yes")
+	cli.requireSuccess("study", "amend", writeStudy("0"), "--yes")
+}

@@ -1,12 +1,13 @@
 package cli
 
 import (
+	"encoding/json"
+	"errors"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/cli/display"
 	"github.com/vuong-health-commons/fedfence/internal/cli/patient"
 	"github.com/vuong-health-commons/fedfence/internal/cli/study"
@@ -127,7 +128,7 @@ func TestStudyWhoseNoiseDrownsItsSignalIsRefusedExceptInABenchmark(t *testing.T)
 func TestAuditShowsTheSpentBudgetAlsoAfterARestore(t *testing.T) {
 	t.Parallel()
 	cli, started := startRemoteCLI(t, 1)
-	limits := decodeRemoteJSON[study.StudyRecord](cli, "study", "create", cli.writeStudy("privacy: none", "privacy: {max_contributions: 2}")).Terms.Privacy
+	limits := decodeRemoteJSON[study.StudyRecord](cli, "study", "create", cli.writeStudy("1s", "1s\n  version_limit: 0", "privacy: none", "privacy: {max_contributions: 2}")).Terms.Privacy
 	cli.requireFailure("Any one of these changes", "study", "amend", cli.writeStudy("privacy: none", "privacy: {epsilon: 0.1}"), "--yes")
 	identityPath := cli.getPath("patient.json")
 	cli.requireSuccess("patient", "enroll", identityPath)
@@ -146,15 +147,37 @@ func TestAuditShowsTheSpentBudgetAlsoAfterARestore(t *testing.T) {
 	require.Contains(t, cli.requireSuccess("patient", "audit", identityPath), "Total over all private studies: epsilon 4 ")
 
 	cli.requireSuccess("backup", cli.getPath("backup"))
+	cli.restoreBackup(started)
+	requireExhaustedBudget()
+}
+
+// restoreBackup replaces the started cluster with one from the directory "backup".
+func (cli *remoteCLI) restoreBackup(started *localcluster.Cluster) {
+	t := cli.t
 	require.NoError(t, started.StopNodes())
-	var ports freeport.Pool
-	nodes, err := provision.PlanNodes(1, 1, ports.ReserveAddress)
+	nodes, err := provision.PlanNodes(1, 1, clustertest.NewPortPool(t).ReserveAddress)
 	require.NoError(t, err)
 	cli.clusterDirectory = cli.getPath("restored")
 	_, err = executeRootCommand(t, "restore", cli.getPath("backup"), "--cluster", cli.clusterDirectory,
 		"--ledger-address", nodes[0].Address, "--aggregator-address", nodes[1].Address+","+nodes[1].PeerAddress)
-	ports.ReleaseAddresses()
 	require.NoError(t, err)
 	clustertest.StartCluster(t, localcluster.Options{Directory: cli.clusterDirectory})
-	requireExhaustedBudget()
+}
+
+func TestStudyIsNeverApprovedAutomaticallyOutsideALoopbackCluster(t *testing.T) {
+	t.Parallel()
+	cli, started := startRemoteCLI(t, 1)
+	path := provision.GetClusterPath(started.Directory)
+	description, err := protocol.LoadCluster(path)
+	require.NoError(t, err)
+	// These commands never connect to an aggregator.
+	description.Aggregators[0].Address = "aggregator.invalid:443"
+	encoded, err := json.Marshal(description)
+	require.NoError(t, errors.Join(err, os.WriteFile(path, encoded, 0o600)))
+
+	require.Equal(t, "pending", decodeRemoteJSON[study.StudyRecord](cli, "study", "create", cli.writeStudy()).ReviewState)
+	cli.requireSuccess("study", "approve", "1", "--yes")
+	raised := cli.writeStudy("compensation: 10", "compensation: 20")
+	cli.requireFailure("of a loopback cluster", "study", "amend", raised, "--yes", "--editorial")
+	require.False(t, decodeRemoteJSON[study.AmendmentRecord](cli, "study", "amend", raised, "--yes").Applied)
 }

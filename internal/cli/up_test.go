@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"context"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
@@ -67,29 +65,22 @@ func TestUpRunsItsSuggestedCommandsAndKeepsData(t *testing.T) {
 	interrupt()
 	description, err := protocol.LoadCluster(provision.GetClusterPath(directory))
 	require.NoError(t, err)
+	ports := clustertest.NewPortPool(t)
 	for _, server := range slices.Concat(description.Ledgers, description.Aggregators) {
-		listener, err := net.Listen("tcp", server.Address)
-		require.NoError(t, err, "%s outlived up", server.Name)
-		require.NoError(t, listener.Close())
+		require.NoError(t, ports.ReserveFixedAddress(server.Address), "%s outlived up", server.Name)
 	}
+	portalAddress, err := command.ReadLocalPortalAddress(directory)
+	require.NoError(t, err)
+	require.NoError(t, ports.ReserveFixedAddress(portalAddress))
 
 	_, interrupt = startUpCommand(t, binary)
 	require.Contains(t, runBinary("study", "list"), "rare-arrhythmia")
-	portalAddress, err := command.ReadLocalPortalAddress(directory)
-	require.NoError(t, err)
 	runBinary("backup", "backup")
 	interrupt()
 
 	t.Setenv(command.ClusterVariable, filepath.Join(workingDirectory, "restored"))
-	var ports freeport.Pool
-	defer ports.ReleaseAddresses()
-	addresses := make([]string, 3)
-	for i := range addresses {
-		addresses[i], err = ports.ReserveAddress()
-		require.NoError(t, err)
-	}
+	addresses := clustertest.ReserveAddresses(t, 3)
 	runBinary("restore", "backup", "--ledger-address", addresses[0], "--aggregator-address", addresses[1]+","+addresses[2])
-	ports.ReleaseAddresses()
 	_, interrupt = startUpCommand(t, binary)
 	require.Contains(t, runBinary("patient", "invite"), "http://"+portalAddress+"/#code=")
 	interrupt()

@@ -110,7 +110,7 @@ func TestAuditingCommands(t *testing.T) {
 	for _, version := range []string{"0", "1"} {
 		model := decodeRemoteJSON[study.ModelRecord](cli, "model", "get", "1", "--version", version, "--output", cli.getPath("model"+version))
 		_, saved = saveDocument("version"+version, "model", "receipt", "1", "--version", version)
-		require.Equal(t, &display.ProvenVersion{StudyID: 1, Version: model.Version, ModelHash: model.ModelHash}, saved.Receipt.Published)
+		require.Equal(t, &display.ProvenVersion{StudyID: 1, Version: model.Version, ModelHash: model.ModelHash, ManifestCommitment: model.ManifestCommitment}, saved.Receipt.Published)
 	}
 
 	// A patient gets one answer for every record that is not their own.
@@ -146,7 +146,9 @@ func TestAuditingCommands(t *testing.T) {
 	require.Equal(t, decodeAuditingJSON[display.DocumentRecord](cli, "verify", exportPath),
 		decodeAuditingJSON[display.DocumentRecord](cli, "verify", exportPath, "--state", cli.getPath("state")))
 	cli.requireFailure("not a ledger export", "ledger", "export", "--extend", checkpointPath, "--output", cli.getPath("refused"))
-	byStudy := decodeAuditingJSON[auditor.StatementRecord](cli, "statement", "--study", "dose-response")
+	asReviewer := "--credential=" + provision.GetCredentialPath(started.Directory, pki.RoleReviewer)
+	byStudy := decodeAuditingJSON[auditor.StatementRecord](cli, "statement", "--study", "dose-response", asReviewer)
+	require.Equal(t, byStudy.Totals, decodeAuditingJSON[auditor.StatementRecord](cli, "statement", "--study", "dose-response").Totals)
 	require.Equal(t, earned, byStudy.Totals["USD"])
 	require.Empty(t, byStudy.Lines[0].PatientID)
 	require.Empty(t, decodeAuditingJSON[auditor.StatementRecord](cli, "statement", "--study=1", "--to=2001-01-01").Lines)
@@ -173,6 +175,6 @@ func TestAuditingCommands(t *testing.T) {
 	require.Len(t, rows, 4)
 	for path, grant := range grants {
 		line := byStudy.Lines[grant.MandateIndex]
-		require.Contains(t, rows, []string{ids[path].String(), "1", "dose-response", "'" + title, fmt.Sprint(line.MandateIndex), fmt.Sprint(line.ContributionCount), fmt.Sprint(line.Amount), "USD"})
+		require.Contains(t, rows, []string{ids[path].String(), "1", "dose-response", "'" + title, fmt.Sprint(*line.MandateIndex), fmt.Sprint(line.ContributionCount), fmt.Sprint(line.Amount), "USD"})
 	}
 }

@@ -1,6 +1,10 @@
 package consent
 
-import fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+import (
+	"cmp"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
 
 // Compensation budgets, in minor units of the terms' currency.
 const (
@@ -20,6 +24,15 @@ func ComputeMaxRoundCost(config *fedfencev1.RoundConfig, terms *fedfencev1.Terms
 	return GetMaxContributorCount(config) * terms.GetScope().GetCompensation()
 }
 
+// ComputeRequiredFunds returns the part of the budget that must remain for the next round to open.
+func ComputeRequiredFunds(study *fedfencev1.Study) uint64 {
+	cost := ComputeMaxRoundCost(study.GetConfig(), study.GetTerms())
+	if study.GetConfig().GetReservesQueryCost() && study.GetPendingQuery() == nil {
+		return 2 * cost
+	}
+	return cost
+}
+
 // GetCompensationPaid returns what the study's versions have paid in the currency of terms.
 func GetCompensationPaid(study *fedfencev1.Study, terms *fedfencev1.Terms) uint64 {
 	return study.GetCompensationPaid()[terms.GetScope().GetCurrency()]
@@ -28,5 +41,16 @@ func GetCompensationPaid(study *fedfencev1.Study, terms *fedfencev1.Terms) uint6
 // CanPay reports whether the study's budget allows a further amount in the currency of terms.
 func CanPay(study *fedfencev1.Study, terms *fedfencev1.Terms, amount uint64) bool {
 	budget := study.GetConfig().GetCompensationBudget()
-	return budget == 0 || amount <= budget-min(budget, GetCompensationPaid(study, terms))
+	used := max(GetCompensationPaid(study, terms), study.GetCompensationReserved()[terms.GetScope().GetCurrency()])
+	return budget == 0 || amount <= budget-min(budget, used)
+}
+
+// ComputeReservedCompensation returns, by currency, an upper bound of what the study has paid that reveals no
+// contributor count. Payments from before the first reservation are rounded up to the cost of a full round.
+func ComputeReservedCompensation(study *fedfencev1.Study) map[string]uint64 {
+	reserved, step := make(map[string]uint64), max(ComputeMaxRoundCost(study.GetConfig(), study.GetTerms()), 1)
+	for currency, paid := range study.GetCompensationPaid() {
+		reserved[currency] = cmp.Or(study.GetCompensationReserved()[currency], (paid+step-1)/step*step)
+	}
+	return reserved
 }

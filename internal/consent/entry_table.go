@@ -30,6 +30,20 @@ type entryBlock struct {
 	entries     []entry
 	// wordOffsets counts the set bits before each word of presentBits.
 	wordOffsets [blockLength / wordBits]int16
+	// Each field of every entry lies between that of lowest and that of highest. A deletion does not narrow them.
+	lowest, highest entry
+}
+
+func (b *entryBlock) containsIndex(index uint32) bool {
+	return b.presentBits[getIndexWord(index)]&getIndexBit(index) != 0
+}
+
+func (b *entryBlock) widenBounds(e entry) {
+	if len(b.entries) == 0 {
+		b.lowest, b.highest = e, e
+	}
+	b.lowest = entry{min(b.lowest.grantPosition, e.grantPosition), min(b.lowest.expiryMs, e.expiryMs), min(b.lowest.scopeID, e.scopeID)}
+	b.highest = entry{max(b.highest.grantPosition, e.grantPosition), max(b.highest.expiryMs, e.expiryMs), max(b.highest.scopeID, e.scopeID)}
 }
 
 func getIndexWord(index uint32) uint32 { return index % blockLength / wordBits }
@@ -57,7 +71,7 @@ func (b *entryBlock) trimCapacity() {
 }
 
 func (t *entryTable) getEntry(index uint32) entry {
-	if number := int(index / blockLength); number < len(t.blocks) && t.blocks[number].presentBits[getIndexWord(index)]&getIndexBit(index) != 0 {
+	if number := int(index / blockLength); number < len(t.blocks) && t.blocks[number].containsIndex(index) {
 		return t.blocks[number].entries[t.blocks[number].getOffset(index)]
 	}
 	return entry{}
@@ -75,6 +89,7 @@ func (t *entryTable) insertEntry(index uint32, e entry) {
 		t.blocks[number].entries = make([]entry, 0, blockLength)
 	}
 	block := &t.blocks[number]
+	block.widenBounds(e)
 	block.entries = slices.Insert(block.entries, block.getOffset(index), e)
 	block.toggleBit(index)
 }

@@ -2,6 +2,7 @@ package consent
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -91,29 +92,53 @@ func (x *Index) IterateActiveMandates() iter.Seq2[uint32, Mandate] {
 // CoversRound reports whether the mandate covers round both at the round's open
 // position and in the index's current state at ledger time timeMs.
 func (x *Index) CoversRound(index uint32, round Round, timeMs int64) bool {
-	e := x.entries.getEntry(index)
+	return x.entryCoversRound(x.entries.getEntry(index), &round, timeMs)
+}
+
+func (x *Index) entryCoversRound(e entry, round *Round, timeMs int64) bool {
 	return round.admitsGrant(e.grantPosition, e.expiryMs, timeMs) && PermitsTerms(x.scopes[e.scopeID].Scope, round.Scope)
 }
 
-// FindUncovered returns the indexes in manifest for which CoversRound is false.
+// getCoveringBlock returns the block if its bounds prove that all of its entries cover round, and otherwise nil.
+// The proof holds because admitsGrant accepts an interval of each argument.
+func (x *Index) getCoveringBlock(number int, round *Round, timeMs int64) *entryBlock {
+	if number >= len(x.entries.blocks) {
+		return nil
+	}
+	b := &x.entries.blocks[number]
+	if b.lowest.scopeID != b.highest.scopeID || !x.entryCoversRound(b.lowest, round, timeMs) || !x.entryCoversRound(b.highest, round, timeMs) {
+		return nil
+	}
+	return b
+}
+
+// FindUncovered returns the indexes in manifest for which CoversRound is false. Every consent write
+// waits for it, and reading an entry is a cache miss, so it reads only those that their block does not decide.
 func (x *Index) FindUncovered(manifest *roaring.Bitmap, round Round, timeMs int64) *roaring.Bitmap {
 	const lookupBatchSize = 256
-	uncovered := roaring.New()
+	uncovered, blockNumber := roaring.New(), -1
+	var covering *entryBlock
 	// Most mandates of a study share one scope, so remember the last that passed.
 	permittedScopeID := int64(-1)
 	var indexes [lookupBatchSize]uint32
 	var entries [lookupBatchSize]entry
 	iterator := manifest.ManyIterator()
 	for count := iterator.NextMany(indexes[:]); count > 0; count = iterator.NextMany(indexes[:]) {
+		undecided := slices.DeleteFunc(indexes[:count], func(index uint32) bool {
+			if number := int(index / blockLength); number != blockNumber {
+				blockNumber, covering = number, x.getCoveringBlock(number, &round, timeMs)
+			}
+			return covering != nil && covering.containsIndex(index)
+		})
 		// A separate loop lets the cache misses overlap.
-		for i, index := range indexes[:count] {
+		for i, index := range undecided {
 			entries[i] = x.entries.getEntry(index)
 		}
-		for i, e := range entries[:count] {
+		for i, e := range entries[:len(undecided)] {
 			if round.admitsGrant(e.grantPosition, e.expiryMs, timeMs) && (int64(e.scopeID) == permittedScopeID || PermitsTerms(x.scopes[e.scopeID].Scope, round.Scope)) {
 				permittedScopeID = int64(e.scopeID)
 			} else {
-				uncovered.Add(indexes[i])
+				uncovered.Add(undecided[i])
 			}
 		}
 	}

@@ -15,6 +15,7 @@ var (
 	ErrStudyPaused        = errors.New("study is paused")
 	ErrVersionLimit       = errors.New("study has reached its version_limit")
 	ErrCompensationBudget = errors.New("the rest of the study's compensation_budget cannot pay a full round")
+	ErrPrivacyBudgets     = errors.New("too few patients have privacy budget left")
 	ErrOwnerCredential    = errors.New("the ledger knows no valid credential of the study's owner, who can resume the study with one")
 )
 
@@ -64,8 +65,10 @@ func CheckOpensRounds(study *fedfencev1.Study, timeMs int64) error {
 		return ErrVersionLimit
 	case study.GetOwnerRevoked(), expiryMs != 0 && IsExpired(expiryMs, timeMs):
 		return ErrOwnerCredential
-	case !CanPay(study, study.GetTerms(), ComputeMaxRoundCost(study.GetConfig(), study.GetTerms())):
+	case !CanPay(study, study.GetTerms(), ComputeRequiredFunds(study)):
 		return ErrCompensationBudget
+	case isTraining && study.GetPrivacyBudgetsSpent():
+		return ErrPrivacyBudgets
 	}
 	return nil
 }

@@ -26,3 +26,13 @@ func EncodeTerms(version uint32, terms *protocol.Terms) (*fedfencev1.Terms, erro
 func GetPrivacy(terms *fedfencev1.Terms) protocol.Privacy {
 	return protocol.Privacy{Budget: terms.GetPrivacy().GetBudget(), Charge: terms.GetPrivacy().GetCharge()}
 }
+
+// RevealsEligibility reports whether terms are private and have eligibility criteria. An
+// exact count of contributors would then tell whether the latest patient meets them.
+func RevealsEligibility(terms *fedfencev1.Terms) bool {
+	if !GetPrivacy(terms).IsPrivate() {
+		return false
+	}
+	parsed, err := protocol.ParseTerms(terms.GetDocument())
+	return err != nil || len(parsed.Criteria) > 0
+}

@@ -7,6 +7,7 @@ package localcluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -52,6 +53,8 @@ type Options struct {
 	NodeArguments map[string][]string
 	// Environment holds KEY=VALUE entries to add to the nodes' environment.
 	Environment []string
+	// Ports, if set, holds the nodes' reservations, which then outlast StopNodes.
+	Ports *freeport.Pool
 }
 
 // Cluster is a set of supervised node processes.
@@ -60,7 +63,7 @@ type Cluster struct {
 	Description *protocol.Cluster
 
 	options Options
-	ports   freeport.Pool
+	ports   freeport.Pool // The default of Options.Ports.
 	nodes   []*supervisor
 	network *network // Nil without Options.Proxies.
 
@@ -77,6 +80,7 @@ type Cluster struct {
 // bounds only the start: the nodes run until StopNodes, or until this process ends.
 func StartNodes(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{Directory: options.Directory, options: options, stopped: make(chan struct{}), failed: make(chan struct{})}
+	c.options.Ports = cmp.Or(options.Ports, &c.ports)
 	if err := c.startNodes(ctx); err != nil {
 		_ = c.StopNodes() // err already names the first failure.
 		return nil, err
@@ -136,7 +140,7 @@ func (c *Cluster) loadNodes(ctx context.Context) error {
 			continue
 		}
 		for _, address := range slices.Compact([]string{node.address, node.peerAddress}) {
-			if err := c.ports.ReserveFixedAddress(address); err != nil {
+			if err := c.options.Ports.ReserveFixedAddress(address); err != nil {
 				return fmt.Errorf("address %s of %s is unavailable; the cluster may be running already, or belong on other machines: %w", address, node.name, err)
 			}
 		}
@@ -147,7 +151,7 @@ func (c *Cluster) loadNodes(ctx context.Context) error {
 		}
 	}
 	for _, node := range c.nodes {
-		if node.metricsAddress, err = c.ports.ReserveAddress(); err != nil {
+		if node.metricsAddress, err = c.options.Ports.ReserveAddress(); err != nil {
 			return err
 		}
 	}
@@ -155,7 +159,7 @@ func (c *Cluster) loadNodes(ctx context.Context) error {
 }
 
 func (c *Cluster) addGateway() error {
-	address, err := c.ports.ReserveAddress()
+	address, err := c.options.Ports.ReserveAddress()
 	if err != nil {
 		return err
 	}
@@ -173,7 +177,7 @@ func (c *Cluster) addGateway() error {
 }
 
 func (c *Cluster) initializeDirectory(ctx context.Context) error {
-	nodes, err := provision.PlanNodes(c.options.LedgerCount, c.options.AggregatorCount, c.ports.ReserveAddress)
+	nodes, err := provision.PlanNodes(c.options.LedgerCount, c.options.AggregatorCount, c.options.Ports.ReserveAddress)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,6 +24,8 @@ const (
 	// closes unless the reply arrives within pingTimeout.
 	pingInterval = 500 * time.Millisecond
 	pingTimeout  = time.Second
+	// aggregatorPingInterval replaces pingInterval toward aggregators. They are many, and each call to one has a short timeout.
+	aggregatorPingInterval = 1500 * time.Millisecond
 	// idleTimeout ends the pings of a connection that carries no requests.
 	idleTimeout = 90 * time.Second
 )
@@ -60,6 +63,7 @@ func (c *Config) NewServerTLSConfig() *tls.Config {
 		VerifyConnection: c.verifyPeer,
 	}
 	c.useRotatingTicketKeys(config)
+	netconn.AcceptOfferedKeyShare(config)
 	return config
 }
 
@@ -110,11 +114,15 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 }
 
 // NewPeerClient returns an HTTP/2 client for nodes of the given role. Its requests
-// fail within pingInterval + pingTimeout after a peer becomes unreachable. It has
+// fail within the ping interval plus pingTimeout after a peer becomes unreachable. It has
 // no request timeout, because it also carries streams: callers set a deadline.
 func (c *Config) NewPeerClient(role pki.Role) *http.Client {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
+	interval := pingInterval
+	if role == pki.RoleAggregator {
+		interval = aggregatorPingInterval
+	}
 	return &http.Client{Transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			connection, err := c.DialPeer(ctx, role, address, "h2")
@@ -126,6 +134,14 @@ func (c *Config) NewPeerClient(role pki.Role) *http.Client {
 		Protocols:          protocols,
 		DisableCompression: true,
 		IdleConnTimeout:    idleTimeout,
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: interval, PingTimeout: pingTimeout},
 	}}
+}
+
+// AreOnLoopback reports whether only this machine can reach servers.
+func AreOnLoopback(servers []protocol.Server) bool {
+	return !slices.ContainsFunc(servers, func(server protocol.Server) bool {
+		address, err := netip.ParseAddrPort(server.Address)
+		return err != nil || !address.Addr().IsLoopback()
+	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -59,6 +60,16 @@ func TestPeerClientAuthenticatesThroughARouteWithWrongClocks(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "HTTP/2.0 aggregator/aggregator-0 resumed=false", text)
 	}
+}
+
+// A replica detects a saturated link from the kernel's state of these sockets.
+func TestDialPeerExposesItsSocket(t *testing.T) {
+	cluster := nodetest.NewCluster(t, 1, 1)
+	serveIdentity(t, cluster.Ledgers[0])
+	conn, err := cluster.Aggregators[0].DialPeer(t.Context(), pki.RoleLedger, cluster.Ledgers[0].Address)
+	require.NoError(t, err)
+	defer conn.Close()
+	require.Positive(t, netconn.FindDescriptor(conn))
 }
 
 func TestDialPeerRefusesTheWrongPeer(t *testing.T) {

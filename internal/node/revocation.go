@@ -98,6 +98,8 @@ type revocableSocket struct {
 	stopWatching func()
 }
 
+func (s *revocableSocket) NetConn() net.Conn { return s.Conn }
+
 func (s *revocableSocket) Close() error {
 	s.stopWatching()
 	return s.Conn.Close()

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/tls"
 	"strconv"
 	"sync/atomic"
@@ -18,42 +20,53 @@ const (
 type ticketKeys struct {
 	period  int64
 	secrets *Secrets
-	holder  tls.Config
+	// The first cipher encrypts. tls.Config.EncryptTicket would expand two keys for each ticket.
+	ciphers []cipher.AEAD
 }
 
 // useRotatingTicketKeys makes config encrypt its session tickets under the key of the current period.
 // A rotation of the role's secret ends all earlier sessions.
 func (c *Config) useRotatingTicketKeys(config *tls.Config) {
 	var cached atomic.Pointer[ticketKeys]
-	getHolder := func() *tls.Config {
+	getCiphers := func() []cipher.AEAD {
 		period, keys := c.ReadClock().Unix()/int64(ticketKeyPeriod.Seconds()), cached.Load()
 		if keys == nil || keys.period != period || keys.secrets != c.GetSecrets() {
 			keys = c.deriveTicketKeys(period)
 			cached.Store(keys)
 		}
-		return &keys.holder
+		return keys.ciphers
 	}
 	config.WrapSession = func(connection tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
 		if len(connection.PeerCertificates) > 0 {
 			return []byte("not resumable"), nil // See verifyPeer.
 		}
-		return getHolder().EncryptTicket(connection, session)
+		state, err := session.Bytes()
+		return getCiphers()[0].Seal(nil, nil, state, nil), err
 	}
-	config.UnwrapSession = func(ticket []byte, connection tls.ConnectionState) (*tls.SessionState, error) {
-		return getHolder().DecryptTicket(ticket, connection)
+	config.UnwrapSession = func(ticket []byte, _ tls.ConnectionState) (*tls.SessionState, error) {
+		for _, aead := range getCiphers() {
+			if state, err := aead.Open(nil, nil, ticket, nil); err == nil {
+				if session, err := tls.ParseSessionState(state); err == nil {
+					return session, nil
+				}
+			}
+		}
+		return nil, nil //nolint:nilnil // crypto/tls then makes a full handshake.
 	}
 }
 
 func (c *Config) deriveTicketKeys(period int64) *ticketKeys {
 	keys := &ticketKeys{period: period, secrets: c.GetSecrets()}
-	deriveKey := func(period int64) [32]byte {
-		return keys.secrets.DeriveKey("fedfence TLS session ticket v2 " + strconv.FormatInt(period, 10))
+	addCipher := func(period int64) {
+		key := keys.secrets.DeriveKey("fedfence TLS session ticket v3 " + strconv.FormatInt(period, 10))
+		block, _ := aes.NewCipher(key[:]) // The key has a valid size.
+		aead, _ := cipher.NewGCMWithRandomNonce(block)
+		keys.ciphers = append(keys.ciphers, aead)
 	}
-	// The first key encrypts. The second is that of a node whose clock is ahead.
-	secrets := [][32]byte{deriveKey(period), deriveKey(period + 1)}
-	for age := range int64(earlierTicketKeyCount) {
-		secrets = append(secrets, deriveKey(period-1-age))
+	for age := range int64(1 + earlierTicketKeyCount) {
+		addCipher(period - age)
 	}
-	keys.holder.SetSessionTicketKeys(secrets)
+	// Another node's clock may be ahead.
+	addCipher(period + 1)
 	return keys
 }

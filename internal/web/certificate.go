@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 )
 
 const certificateReloadInterval = 10 * time.Second
@@ -20,7 +22,7 @@ func LoadServerTLS(certificatePath, keyPath string) (*tls.Config, error) {
 	}
 	var mutex sync.Mutex
 	current, loadTime := &certificate, time.Now()
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	config := &tls.Config{NextProtos: []string{"h2", "http/1.1"}, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if time.Since(loadTime) >= certificateReloadInterval {
@@ -32,5 +34,7 @@ func LoadServerTLS(certificatePath, keyPath string) (*tls.Config, error) {
 			}
 		}
 		return current, nil
-	}}, nil
+	}}
+	netconn.AcceptOfferedKeyShare(config)
+	return config, nil
 }

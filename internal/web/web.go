@@ -18,6 +18,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 )
 
 // SharedFiles holds the directory that every page finds at shared/, beside its own files.
@@ -67,12 +69,29 @@ func WriteError(writer http.ResponseWriter, statusCode int, code, message string
 	WriteJSON(writer, statusCode, map[string]string{"code": code, "message": message})
 }
 
+type connectionKey struct{}
+
+// AbortConnection fails every transfer on the connection of a request's ctx. HTTP/2
+// could not end a single stream while the socket is full.
+func AbortConnection(ctx context.Context) {
+	conn, _ := ctx.Value(connectionKey{}).(net.Conn)
+	if encrypted, isTLS := conn.(*tls.Conn); isTLS {
+		conn = encrypted.NetConn() // A TLS alert would block.
+	}
+	if conn != nil {
+		_ = conn.Close()
+	}
+}
+
 // ServeListener serves listener until ctx ends, and closes it. A nil tlsConfig selects plain HTTP.
 func ServeListener(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) error {
 	server := &http.Server{
 		Handler: handler, TLSConfig: tlsConfig, MaxHeaderBytes: 16 << 10,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: time.Minute,
 		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, conn)
+		},
 		// Any client can cause handshake errors, so they are not worth a warning.
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
@@ -81,7 +100,7 @@ func ServeListener(ctx context.Context, listener net.Listener, handler http.Hand
 		if tlsConfig == nil {
 			serveErr <- server.Serve(listener)
 		} else {
-			serveErr <- server.ServeTLS(listener, "", "")
+			serveErr <- server.ServeTLS(netconn.TLSListener{Listener: listener}, "", "")
 		}
 	}()
 	select {

@@ -44,3 +44,13 @@ Each journal entry has its own method. Copy the patch before you check out its c
 | `replica-wakeups` | `ce2f1b9` | A replica's processors, poll interval, entry interval and huge pages, for `replica-storm.json` | [a replica's wakeups](../replica-wakeups.md) |
 | `pebble-options` | `b3aeeae` | Memtable size, compaction thresholds and compression | [consent writes](../consent-writes.md) |
 | `write-without-backoff` | `b3aeeae` | At most 1 s between the attempts of a consent write, also under congestion | [ledger overload](../ledger-overload.md) |
+| `pacer-fast-recovery` | `b9c02bc` | The handshake rate grows quickly after 0.7 s with an empty queue | [a backlog of consent writes](../write-backlog.md#late-probes-on-an-idle-link) |
+| `pacer-loss-only` | `65b88bb` | Handshakes are paced only after a lost segment | [a backlog of consent writes](../write-backlog.md#late-probes-on-an-idle-link) |
+| `presumed-ineligibility` | `765572a` | No further round once only signers without any turn have budget left | [five known faults](../remaining-faults.md) |
+| `lead-cap` | `adf6d90` | No turn for a patient who is 1.5 turns above the level, even in a short round | [the bound of two turns](../lead-bound.md) |
+| `polling-flag` | `cfa4453` | A cap only for patients who check in twice in a round. It was measured with the level of `b466bc8` | [the bound of two turns](../lead-bound.md) |
+| `deferred-uploads` | `042b088` | A disconnected device's upload waits for the uploads and turns of its other studies | [an update's cost](../update-cost.md) |
+| `replica-governor` | `e6c085e` | A lightly loaded replica uses one processor | [an update's cost](../update-cost.md) |
+| `idle-replica-processor` | `88a8957` | A nearly idle replica runs on one processor | [large models](../large-models.md#less-work-per-byte) |
+| `compressed-accuracy` | `5fb6885` | Trains on MIT-BIH with exact and with compressed downloads | [quantization](../quantization.md#compressed-downloads) |
+| `rendezvous-devices` | `fe77560` | Weighted rendezvous hashing chooses a device's aggregator | [capacity](../capacity.md#with-device-sessions) |

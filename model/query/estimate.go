@@ -1,16 +1,19 @@
 package query
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 )
 
-// Estimate is a result and the error that privacy noise gives it.
+// Estimate is a result and the error that privacy noise and rounding give it.
 type Estimate struct {
 	Value float64 `json:"value"`
-	// Margin is the half-width of the 95% interval for the contributors' pooled value. It is 0 without privacy.
+	// Margin is the half-width of the 95% interval for the contributors' pooled value.
+	// Without privacy it bounds the rounding error, and is 0 if that is below the precision of a float32.
 	Margin float64 `json:"margin"`
 }
 
@@ -43,55 +46,107 @@ func (e *Estimate) computeRoot() *Estimate {
 	return &Estimate{root, max(math.Sqrt(value+e.Margin)-root, root-math.Sqrt(max(value-e.Margin, 0)))}
 }
 
-// noisySum is a sum over the contributors, with the variance of its noise.
-type noisySum struct{ value, variance float64 }
+// clampEstimate is for a pooled value that cannot be outside r. The interval loses no possible value.
+func (r Range) clampEstimate(estimate *Estimate) *Estimate {
+	value := r.clampValue(estimate.Value)
+	return &Estimate{value, min(estimate.Margin, max(value-r.Min, r.Max-value))}
+}
 
-// addSum requires independent noise.
-func (s noisySum) addSum(other noisySum) noisySum {
-	return noisySum{s.value + other.value, s.variance + other.variance}
+// noisySum is a sum over the contributors, with the variance of its noise and a bound on its rounding error.
+type noisySum struct{ value, variance, roundingError float64 }
+
+// addSums requires independent noise.
+func addSums(sums ...noisySum) (total noisySum) {
+	for _, sum := range sums {
+		total = noisySum{total.value + sum.value, total.variance + sum.variance, total.roundingError + sum.roundingError}
+	}
+	return total
+}
+
+func (s noisySum) scaleSum(factor float64) noisySum {
+	return noisySum{factor * s.value, factor * factor * s.variance, math.Abs(factor) * s.roundingError}
 }
 
 func (s noisySum) estimateCount() Estimate {
 	return Estimate{max(s.value, 0), privacy.MarginDeviations * math.Sqrt(s.variance)}
 }
 
+// estimatePart is estimateCount for some of the records that total counts.
+func (s noisySum) estimatePart(total noisySum) *Estimate {
+	s.value = min(s.value, total.value)
+	return new(s.estimateCount())
+}
+
 // isSignificant reports whether the sum is positive beyond its margin, so that it can be a denominator.
-func (s noisySum) isSignificant() bool { return s.value > s.estimateCount().Margin }
+func (s noisySum) isSignificant() bool { return s.value > s.estimateCount().Margin+s.roundingError }
 
 // propagateNoise returns a function of independent sums, with its margin to first order.
 func propagateNoise(function func([]float64) float64, sums ...noisySum) *Estimate {
-	const stepDeviations = 1e-3
+	const stepDeviations, float32Precision = 1e-3, 0x1p-24
 	arguments := make([]float64, len(sums))
 	for i, sum := range sums {
 		arguments[i] = sum.value
 	}
-	value, deviation := function(arguments), 0.0
-	for i, sum := range sums {
-		arguments[i] += stepDeviations * math.Sqrt(sum.variance)
-		deviation = math.Hypot(deviation, (function(arguments)-value)/stepDeviations)
-		arguments[i] = sum.value
+	value := function(arguments)
+	computeChange := func(index int, step float64) float64 {
+		defer func() { arguments[index] = sums[index].value }()
+		arguments[index] += step
+		return math.Abs(function(arguments) - value)
 	}
-	return &Estimate{value, privacy.MarginDeviations * deviation}
+	var deviation, roundingError float64
+	for i, sum := range sums {
+		deviation = math.Hypot(deviation, computeChange(i, stepDeviations*math.Sqrt(sum.variance))/stepDeviations)
+		roundingError += computeChange(i, sum.roundingError)
+	}
+	if roundingError < float32Precision*math.Abs(value) {
+		roundingError = 0
+	}
+	return &Estimate{value, privacy.MarginDeviations*deviation + roundingError}
 }
 
 // estimateMean takes the sum of count normalized values. It returns nil unless count is significant.
-func (r Range) estimateMean(sum, count noisySum) *Estimate {
+func (r Range) estimateMean(sum, count noisySum, limit RecordLimit) *Estimate {
 	if !count.isSignificant() {
 		return nil
 	}
 	mean := propagateNoise(func(x []float64) float64 { return r.Min + r.getRadius()*(x[0]/x[1]+1) }, sum, count)
-	if mean.Margin > 0 {
-		mean.Value = r.clampValue(mean.Value)
+	if limit.isBounded() || sum.variance > 0 {
+		return r.clampEstimate(mean)
+	}
+	if clamped := r.clampValue(mean.Value); math.Abs(clamped-mean.Value) <= max(mean.Margin, r.getRadius()*sum.roundingError/count.value) {
+		mean.Value = clamped
 	}
 	return mean
 }
 
+// estimateProportion returns a function of counts that lies between 0 and 1. The rounding of counts is negligible there.
+func estimateProportion(function func([]float64) float64, counts ...noisySum) *Estimate {
+	counts = slices.Clone(counts)
+	for i := range counts {
+		counts[i].roundingError = 0
+	}
+	return Range{0, 1}.clampEstimate(propagateNoise(function, counts...))
+}
+
 // estimateShare returns part / (part + rest), or nil unless the denominator is significant.
 func estimateShare(part, rest noisySum) *Estimate {
-	if !part.addSum(rest).isSignificant() {
+	if !addSums(part, rest).isSignificant() {
 		return nil
 	}
-	share := propagateNoise(func(x []float64) float64 { return x[0] / (x[0] + x[1]) }, part, rest)
-	share.Value = Range{0, 1}.clampValue(share.Value)
-	return share
+	return estimateProportion(func(x []float64) float64 { return x[0] / (x[0] + x[1]) }, part, rest)
+}
+
+// reconcileCounts replaces noisy counts with the nearest ones, in the L2 norm, that are not negative and add up to total.
+func reconcileCounts(counts []noisySum, total noisySum) {
+	if total.variance == 0 {
+		return
+	}
+	sum, shift := 0.0, math.Inf(-1)
+	for i, count := range slices.SortedFunc(slices.Values(counts), func(a, b noisySum) int { return cmp.Compare(b.value, a.value) }) {
+		sum += count.value
+		shift = max(shift, (sum-total.value)/float64(i+1))
+	}
+	for i := range counts {
+		counts[i].value = max(counts[i].value-shift, 0)
+	}
 }

@@ -1,9 +1,12 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 // MaxClassCount bounds the classes of a confusion matrix.
@@ -15,6 +18,8 @@ const (
 	MetricAccuracy = "accuracy"
 	// MetricSquaredError also gives a report the metric "rmse".
 	MetricSquaredError = "squared_error"
+	// MetricAUC is the area under the ROC curve. With more than two classes, it is the micro average of one class against the rest.
+	MetricAUC = "auc"
 )
 
 // Evaluation asks how well the round's parent version predicts the devices' held-out records.
@@ -23,6 +28,11 @@ type Evaluation struct {
 	Metrics []Metric `json:"metrics"`
 	// Classes, if there are any, ask for a confusion matrix. They are in the order of the model's outputs.
 	Classes []string `json:"classes,omitempty"`
+	// IsDetailed selects KindDetailedEvaluation. With Classes, that needs Edges, and Scores.Predictions.
+	IsDetailed bool `json:"-"`
+	// Edges divide the predicted probabilities into bins, each of which includes its upper edge.
+	// With two classes they must include 0.5, because the confusion matrix follows from the bins.
+	Edges []float64 `json:"edges,omitempty"`
 }
 
 // Metric is a mean over records.
@@ -34,9 +44,11 @@ type Metric struct {
 // Scores are the result of an evaluation on one device. The zero value means that it has no held-out record.
 type Scores struct {
 	RecordCount int
-	// Metrics has the mean over those records of each requested metric. For a confusion matrix, it has
-	// the share of the records in each cell, under FormatConfusionName. An absent cell is 0.
+	// Metrics has the mean over those records of each requested metric. For the confusion matrix of
+	// KindEvaluation, it has the share of the records in each cell, under FormatConfusionName. An absent cell is 0.
 	Metrics map[string]float64
+	// Predictions has one element per record, if the model classifies.
+	Predictions []Prediction
 }
 
 // FormatConfusionName returns the key in Scores.Metrics of the records with the given class indexes.
@@ -45,10 +57,29 @@ func FormatConfusionName(actual, predicted int) string {
 }
 
 // GetKind implements Definition.
-func (*Evaluation) GetKind() string { return KindEvaluation }
+func (e *Evaluation) GetKind() string {
+	if e.IsDetailed {
+		return KindDetailedEvaluation
+	}
+	return KindEvaluation
+}
 
 // CountValues implements Definition.
-func (e *Evaluation) CountValues() int { return 1 + len(e.Metrics) + len(e.Classes)*len(e.Classes) }
+func (e *Evaluation) CountValues() int {
+	return e.countScalars() + e.countMatrixCells() + 2*e.countBins()
+}
+
+// countScalars returns the number of values before the confusion matrix and the histogram: the record count, each
+// metric, and in a detailed evaluation each metric's clamped count and a binary classifier's mean prediction.
+func (e *Evaluation) countScalars() int {
+	switch {
+	case e.isDetailedBinary():
+		return 2 + 2*len(e.Metrics)
+	case e.IsDetailed:
+		return 1 + 2*len(e.Metrics)
+	}
+	return 1 + len(e.Metrics)
+}
 
 func (e *Evaluation) validateFields() error {
 	if len(e.Metrics) == 0 {
@@ -64,11 +95,17 @@ func (e *Evaluation) validateFields() error {
 		}
 		names = append(names, metric.Name)
 	}
-	return checkDistinctNames("metric", names)
+	return cmp.Or(checkDistinctNames("metric", names), e.validateHistogram(names))
 }
 
 func (e *Evaluation) computeScale() float64 {
-	return e.computeVectorScale(1 + len(e.Metrics) + min(len(e.Classes), 1))
+	switch {
+	case e.isDetailedBinary():
+		return e.computeVectorScale(2 * e.countScalars())
+	case e.countBins() > 0:
+		return e.computeVectorScale(2*e.countScalars() + 2)
+	}
+	return e.computeVectorScale(e.countScalars() + min(len(e.Classes), 1))
 }
 
 // ComputeValues returns a device's vector.
@@ -76,56 +113,60 @@ func (e *Evaluation) ComputeValues(scores Scores) ([]float64, error) {
 	if scores.RecordCount <= 0 {
 		return make([]float64, e.CountValues()), nil
 	}
-	values := []float64{1}
-	for _, metric := range e.Metrics {
+	recordCount := float64(scores.RecordCount)
+	values, clampedCounts := []float64{recordCount}, make([]float64, len(e.Metrics))
+	for i, metric := range e.Metrics {
 		mean, ok := scores.Metrics[metric.Name]
 		if !ok || math.IsNaN(mean) {
 			return nil, fmt.Errorf("metric %q is absent or NaN", metric.Name)
 		}
-		values = append(values, metric.normalizeValue(mean, e.RecordLimit))
-	}
-	for actual := range e.Classes {
-		for predicted := range e.Classes {
-			values = append(values, scores.Metrics[FormatConfusionName(actual, predicted)])
+		values = append(values, recordCount*metric.normalizeValue(mean, e.RecordLimit))
+		if e.isBounded() && mean != metric.clampValue(mean) {
+			clampedCounts[i] = recordCount
 		}
 	}
-	return scaleValues(values, e.computeScale()*e.computeRecordWeight(scores.RecordCount)*float64(scores.RecordCount)), nil
-}
-
-// ClassSummary describes the records of one class. A ratio is nil if its denominator has too few records.
-type ClassSummary struct {
-	Name      string    `json:"name"`
-	Precision *Estimate `json:"precision"`
-	Recall    *Estimate `json:"recall"`
-	F1        *Estimate `json:"f1"`
-	// Predictions is the class's row of the confusion matrix.
-	Predictions []NamedEstimate `json:"predictions"`
+	if e.IsDetailed {
+		values = append(values, clampedCounts...)
+	}
+	counts, err := e.countPredictions(scores)
+	if err != nil {
+		return nil, err
+	}
+	return scaleValues(append(values, counts...), e.computeScale()*e.computeRecordWeight(scores.RecordCount)), nil
 }
 
 func (e *Evaluation) fillReport(report *Report, recordCount noisySum, sums []noisySum) {
 	for i, metric := range e.Metrics {
-		mean := metric.estimateMean(sums[i], recordCount)
+		mean := metric.estimateMean(sums[i], recordCount, e.RecordLimit)
 		report.Metrics = append(report.Metrics, NamedEstimate{metric.Name, mean})
-		if metric.Name == MetricSquaredError && mean != nil {
+		if mean == nil {
+			continue
+		}
+		if metric.Name == MetricSquaredError {
 			report.Metrics = append(report.Metrics, NamedEstimate{"rmse", mean.computeRoot()})
 		}
+		if e.IsDetailed && e.isBounded() {
+			share := estimateProportion(func(x []float64) float64 { return x[0] / x[1] }, sums[len(e.Metrics)+i], recordCount)
+			report.ClampedShares = append(report.ClampedShares, NamedEstimate{metric.Name, share})
+		}
 	}
-	for index := range e.Classes {
-		report.Classes = append(report.Classes, e.summarizeClass(index, sums[len(e.Metrics):]))
+	if len(e.Classes) > 0 {
+		e.fillClassification(report, recordCount, sums)
 	}
 }
 
-func (e *Evaluation) summarizeClass(index int, matrix []noisySum) ClassSummary {
-	summary, size := ClassSummary{Name: e.Classes[index]}, len(e.Classes)
-	var falseNegatives, falsePositives noisySum
-	for other, name := range e.Classes {
-		summary.Predictions = append(summary.Predictions, NamedEstimate{name, new(matrix[index*size+other].estimateCount())})
-		if other != index {
-			falseNegatives, falsePositives = falseNegatives.addSum(matrix[index*size+other]), falsePositives.addSum(matrix[other*size+index])
-		}
+// PredictReport returns the report, with its margins, of patientCount patients who each have one of the records in
+// scores. noiseDeviation is that of a round, in clip norms.
+func (e *Evaluation) PredictReport(scores Scores, patientCount, noiseDeviation float64) (*Report, error) {
+	limited := *e
+	limited.MaxRecordCount = 1
+	values, err := limited.ComputeValues(scores)
+	if err != nil {
+		return nil, err
 	}
-	truePositives, misclassified := matrix[index*size+index], falseNegatives.addSum(falsePositives)
-	summary.Precision, summary.Recall = estimateShare(truePositives, falsePositives), estimateShare(truePositives, falseNegatives)
-	summary.F1 = estimateShare(truePositives, noisySum{misclassified.value / 2, misclassified.variance / 4})
-	return summary
+	result := tensor.QueryResult{Kind: e.GetKind(), NoiseDeviation: noiseDeviation}
+	for _, value := range values {
+		result.Sums = append(result.Sums, tensor.FixedWidthFloat(patientCount*value))
+	}
+	return newReport(&limited, result), nil
 }

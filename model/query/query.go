@@ -19,6 +19,10 @@ import (
 const (
 	KindStatistics = "statistics/1"
 	KindEvaluation = "evaluation/1"
+	// KindExactStatistics adds exact moments for the columns with a wide range.
+	KindExactStatistics = "statistics/2"
+	// KindDetailedEvaluation adds the counts of clamped values, and a histogram of the predicted probabilities.
+	KindDetailedEvaluation = "evaluation/2"
 )
 
 // FormatKind returns a kind without its version.
@@ -29,7 +33,7 @@ func FormatKind(kind string) string {
 
 // Definition is a *Statistics or an *Evaluation.
 type Definition interface {
-	// GetKind returns KindStatistics or KindEvaluation.
+	// GetKind returns one of the kinds of query.
 	GetKind() string
 	// CountValues returns the length of a device's vector.
 	CountValues() int
@@ -58,12 +62,12 @@ func EncodeDefinition(definition Definition) (*fedfencev1.Query, error) {
 func ParseDefinition(kind string, encoded []byte, valueCount int) (Definition, error) {
 	var definition Definition
 	switch kind {
-	case KindStatistics:
-		definition = new(Statistics)
-	case KindEvaluation:
-		definition = new(Evaluation)
+	case KindStatistics, KindExactStatistics:
+		definition = &Statistics{OmitsExactMoments: kind == KindStatistics}
+	case KindEvaluation, KindDetailedEvaluation:
+		definition = &Evaluation{IsDetailed: kind == KindDetailedEvaluation}
 	default:
-		return nil, fmt.Errorf("query has the kind %q, expected %s or %s", kind, KindStatistics, KindEvaluation)
+		return nil, fmt.Errorf("query has the kind %q, expected version 1 or 2 of statistics or evaluation", kind)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.DisallowUnknownFields()

@@ -41,9 +41,7 @@ func runQuery(t *testing.T, definition query.Definition, vectors [][]float64, ch
 }
 
 func listEstimates(t *testing.T, file []byte) []query.NamedEstimate {
-	report, err := query.ParseReport(file)
-	require.NoError(t, err)
-	return report.ListEstimates()
+	return parseReport(t, file).ListEstimates()
 }
 
 func formatEstimates(t *testing.T, file []byte) map[string]string {
@@ -103,7 +101,7 @@ func TestEvaluationWithoutPrivacyEqualsThePooledOne(t *testing.T) {
 		query.Scores{RecordCount: 3, Metrics: map[string]float64{"squared_error": 2, "confusion_0_0": 2.0 / 3, "confusion_0_1": 1.0 / 3}},
 		query.Scores{RecordCount: 1, Metrics: map[string]float64{"squared_error": 10, "confusion_0_0": 1}}), 0, 0)
 	require.Equal(t, map[string]string{
-		"records": "4", "squared_error": "4", "rmse": "2",
+		"records": "4", "squared_error": "4", "rmse": "2", "accuracy": "0.75",
 		"class a: precision": "1", "class a: recall": "0.75", "class a: F1": "0.85714287", "class a: predicted as a": "3", "class a: predicted as b": "1",
 		"class b: precision": "0", "class b: recall": "-", "class b: F1": "0", "class b: predicted as a": "0", "class b: predicted as b": "0",
 	}, formatEstimates(t, file))

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
-	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
-// Report is the result of a query. Statistics have Columns, and an evaluation has Metrics and perhaps Classes.
+// Report is the result of a query. Statistics have Columns, and an evaluation has Metrics and perhaps the fields after it.
 type Report struct {
 	Kind             string `json:"kind"`
 	ContributorCount uint64 `json:"contributor_count"`
@@ -18,6 +18,10 @@ type Report struct {
 	Columns     []ColumnSummary `json:"columns,omitempty"`
 	Metrics     []NamedEstimate `json:"metrics,omitempty"`
 	Classes     []ClassSummary  `json:"classes,omitempty"`
+	// Calibration has, for each interval of the predicted probability, the share of those predictions that were true.
+	Calibration []NamedEstimate `json:"calibration,omitempty"`
+	// ClampedShares has, for each metric, the share of the records whose device's mean was outside the metric's range.
+	ClampedShares []NamedEstimate `json:"clamped_shares,omitempty"`
 
 	standardization map[string]Standardization
 }
@@ -44,15 +48,25 @@ func parseResult(encoded string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newReport(definition, result), nil
+}
+
+func newReport(definition Definition, result tensor.QueryResult) *Report {
+	// A device's digits have a resolution of 2^-45. Each of its additions rounds to 2^-53 of the running sum.
+	const digitError, additionError = 0x1p-44, 0x1p-53
 	sums, scale := make([]noisySum, len(result.Sums)), definition.computeScale()
-	deviation := result.NoiseDeviation / scale
+	deviation, recordCount := result.NoiseDeviation/scale, math.Abs(float64(result.Sums[0])/scale)
 	for i, sum := range result.Sums {
-		sums[i] = noisySum{float64(sum) / scale, deviation * deviation}
+		sums[i] = noisySum{value: float64(sum) / scale, variance: deviation * deviation}
+		// Noise exceeds the rounding error by orders of magnitude.
+		if deviation == 0 {
+			sums[i].roundingError = recordCount * (digitError/scale + additionError*math.Abs(sums[i].value)/float64(max(result.ContributorCount, 1)))
+		}
 	}
 	report := &Report{Kind: result.Kind, ContributorCount: result.ContributorCount, RecordLimit: definition.getRecordLimit()}
 	report.RecordCount = sums[0].estimateCount()
 	definition.fillReport(report, sums[0], sums[1:])
-	return report, nil
+	return report
 }
 
 // Standardization turns a column's value into a model's input: (value - Mean) / Scale.
@@ -66,14 +80,12 @@ func (r Range) AssumeStandardization() Standardization {
 	return Standardization{r.Min + r.getRadius(), (r.Max - r.Min) / RangeDeviationCount}
 }
 
-// newStandardization takes a variance of at least its standard error, so that noise cannot inflate an input.
-func newStandardization(mean float64, variance *Estimate, bounds Range) Standardization {
-	const minRelativeScale = 1e-6
-	scale := math.Sqrt(max(variance.Value, variance.Margin/privacy.MarginDeviations))
-	if scale < minRelativeScale*bounds.getRadius() {
-		scale = bounds.AssumeStandardization().Scale
+// newStandardization assumes the scale of bounds unless deviation exceeds minDeviation.
+func newStandardization(mean, deviation, minDeviation float64, bounds Range) Standardization {
+	if deviation <= minDeviation {
+		deviation = bounds.AssumeStandardization().Scale
 	}
-	return Standardization{mean, scale}
+	return Standardization{mean, deviation}
 }
 
 // ParseStandardization returns, by column name, what the persistent statistics in a model's metadata give. It is empty without them.
@@ -97,6 +109,8 @@ func (r *Report) ListEstimates() []NamedEstimate {
 			estimates = append(estimates, NamedEstimate{prefix + estimate.Name, estimate.Estimate})
 		}
 	}
+	addEstimates("clamped share: ", r.ClampedShares...)
+	addEstimates("calibration: observed where predicted ", r.Calibration...)
 	for _, column := range r.Columns {
 		if column.Mean != nil {
 			addEstimates(column.Name+": ", NamedEstimate{"mean", column.Mean}, NamedEstimate{"deviation", column.Deviation})
@@ -117,9 +131,16 @@ func (r *Report) ListNotes() []string {
 	notes := []string{}
 	if r.RecordCount.Margin > 0 {
 		notes = append(notes, "± is the 95% margin of the privacy noise, without sampling error. A dash means too few records for that noise.")
+	} else if slices.ContainsFunc(r.ListEstimates(), func(e NamedEstimate) bool { return e.Estimate != nil && e.Margin > 0 }) {
+		notes = append(notes, "± bounds the rounding error, which a narrower range lowers.")
 	}
 	if r.isBounded() {
 		notes = append(notes, fmt.Sprintf("A device's records count as at most %d, and values are clamped to their ranges.", r.MaxRecordCount))
+	}
+	for _, share := range r.ClampedShares {
+		if share.Value > share.Margin {
+			notes = append(notes, fmt.Sprintf("The metric %q is biased, because values were clamped. Evaluate again with a wider range.", share.Name))
+		}
 	}
 	return notes
 }

@@ -3,8 +3,11 @@ package query
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -26,6 +29,8 @@ const (
 type Statistics struct {
 	RecordLimit
 	Columns []Column `json:"columns"`
+	// OmitsExactMoments selects KindStatistics, which every device knows, even if a column has a wide range.
+	OmitsExactMoments bool `json:"-"`
 }
 
 // Column is categorical if it has Categories, and otherwise numeric.
@@ -39,13 +44,29 @@ type Column struct {
 }
 
 // GetKind implements Definition.
-func (*Statistics) GetKind() string { return KindStatistics }
+func (s *Statistics) GetKind() string {
+	if slices.ContainsFunc(s.Columns, s.hasExactMoments) {
+		return KindExactStatistics
+	}
+	return KindStatistics
+}
+
+func (s *Statistics) hasExactMoments(column Column) bool {
+	return !s.OmitsExactMoments && !s.isBounded() && column.isNumeric() && column.Max-column.Min > maxNormalizedWidth
+}
+
+func (s *Statistics) countColumnValues(column Column) int {
+	if s.hasExactMoments(column) {
+		return column.countValues() + exactMomentValueCount
+	}
+	return column.countValues()
+}
 
 // CountValues implements Definition.
 func (s *Statistics) CountValues() int {
 	count := 1
 	for _, column := range s.Columns {
-		count += column.countValues()
+		count += s.countColumnValues(column)
 	}
 	return count
 }
@@ -126,6 +147,9 @@ func (s *Statistics) ComputeValues(cellsByColumn map[string][]string) ([]float64
 			column.addCell(sums, cell, s.RecordLimit)
 		}
 		values = append(values, sums...)
+		if s.hasExactMoments(column) {
+			values = column.appendExactMoments(values, cells)
+		}
 	}
 	return scaleValues(values, s.computeScale()*s.computeRecordWeight(recordCount)), nil
 }
@@ -140,12 +164,13 @@ func (c Column) countValues() int {
 }
 
 func (c Column) addCell(sums []float64, cell string, limit RecordLimit) {
+	categoryIndex := cells.FindValue(c.Categories, cell)
 	switch value, isNumber := protocol.ParseCellNumber(cell); {
-	case cell == "" || c.isNumeric() && !isNumber:
+	case categoryIndex < 0 && cells.IsMissing(cell) || c.isNumeric() && !isNumber:
 		sums[missingIndex]++
 	case !c.isNumeric():
 		// An index of -1 selects otherCategoryIndex.
-		sums[firstCategoryIndex+slices.IndexFunc(c.Categories, func(category string) bool { return protocol.AreCellsEqual(cell, category) })]++
+		sums[firstCategoryIndex+categoryIndex]++
 	default:
 		// The second moment has the range [-1, 1] too, which halves its noise.
 		normalized := c.normalizeValue(value, limit)
@@ -177,27 +202,49 @@ type ColumnSummary struct {
 func (s *Statistics) fillReport(report *Report, recordCount noisySum, sums []noisySum) {
 	report.standardization = make(map[string]Standardization)
 	for _, column := range s.Columns {
-		summary := ColumnSummary{Name: column.Name, MissingCount: sums[missingIndex].estimateCount(), Bins: column.listBins(sums)}
-		count := noisySum{recordCount.value - sums[missingIndex].value, 2 * recordCount.variance}
-		if column.isNumeric() && count.isSignificant() {
-			summary.Mean = column.estimateMean(sums[firstMomentIndex], count)
-			variance := propagateNoise(func(x []float64) float64 {
-				radius, mean, meanSquare := column.getRadius(), x[1]/x[0], (x[2]/x[0]+1)/2
-				return radius * radius * (meanSquare - mean*mean)
-			}, count, sums[firstMomentIndex], sums[secondMomentIndex])
-			summary.Deviation = variance.computeRoot()
-			report.standardization[column.Name] = newStandardization(summary.Mean.Value, variance, column.Range)
-		} else if column.isNumeric() {
+		summary := ColumnSummary{Name: column.Name, MissingCount: *sums[missingIndex].estimatePart(recordCount), Bins: column.listBins(sums, recordCount)}
+		switch count := addSums(recordCount, sums[missingIndex].scaleSum(-1)); {
+		case !column.isNumeric():
+		case !count.isSignificant():
 			report.standardization[column.Name] = column.AssumeStandardization()
+		case s.hasExactMoments(column):
+			mean, deviation := column.decodeExactMoments(sums[column.countValues():], count.value)
+			summary.Mean, summary.Deviation = &Estimate{Value: mean}, &Estimate{Value: deviation}
+			report.standardization[column.Name] = newStandardization(mean, deviation, 0, column.Range)
+		default:
+			summary.Mean, summary.Deviation, report.standardization[column.Name] = column.estimateMoments(sums, count, s.RecordLimit)
 		}
-		report.Columns, sums = append(report.Columns, summary), sums[column.countValues():]
+		report.Columns, sums = append(report.Columns, summary), sums[s.countColumnValues(column):]
 	}
 }
 
-func (c Column) listBins(sums []noisySum) []NamedEstimate {
+func (c Column) estimateMoments(sums []noisySum, count noisySum, limit RecordLimit) (mean, deviation *Estimate, _ Standardization) {
+	const minRelativeScale = 1e-6
+	mean, radius := c.estimateMean(sums[firstMomentIndex], count, limit), c.getRadius()
+	variance := propagateNoise(func(x []float64) float64 {
+		normalizedMean, meanSquare := x[1]/x[0], (x[2]/x[0]+1)/2
+		return radius * radius * (meanSquare - normalizedMean*normalizedMean)
+	}, count, sums[firstMomentIndex], sums[secondMomentIndex])
+	deviation = variance.computeRoot()
+	scale := deviation.Value
+	if count.variance > 0 {
+		// A variance of at least its standard error keeps noise from inflating an input.
+		scale = max(scale, math.Sqrt(variance.Margin/privacy.MarginDeviations))
+	}
+	if limit.isBounded() {
+		// Values in a range cannot have a larger deviation at that mean (the Bhatia-Davis inequality).
+		// The mean is uncertain too, so the interval keeps its ends.
+		possible := min(deviation.Value, math.Sqrt((c.Max-mean.Value)*(mean.Value-c.Min)))
+		upperEnd := math.Sqrt(max(variance.Value, 0) + variance.Margin)
+		deviation = Range{0, radius}.clampEstimate(&Estimate{possible, max(deviation.Margin, upperEnd-possible)})
+	}
+	return mean, deviation, newStandardization(mean.Value, scale, minRelativeScale*radius, c.Range)
+}
+
+func (c Column) listBins(sums []noisySum, recordCount noisySum) []NamedEstimate {
 	bins := []NamedEstimate{}
 	addBin := func(name string, index int) {
-		bins = append(bins, NamedEstimate{name, new(sums[index].estimateCount())})
+		bins = append(bins, NamedEstimate{name, sums[index].estimatePart(recordCount)})
 	}
 	if !c.isNumeric() {
 		for i, category := range c.Categories {

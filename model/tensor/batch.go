@@ -1,9 +1,9 @@
 package tensor
 
-import "iter"
+import "slices"
 
-// windowLength values of a Sum stay in the L2 cache.
-const windowLength = 1 << 14
+// MaxBatchLength is the number of updates that AddBatch adds in one pass over the sum. A window of each stays in the L2 cache.
+const MaxBatchLength = 32
 
 // WeightedUpdate holds the arguments of UpdateFormat.AddParts.
 type WeightedUpdate struct {
@@ -12,28 +12,40 @@ type WeightedUpdate struct {
 	Weight        int64
 }
 
-// AddBatch is AddParts for several updates. It reads and writes the memory of sum only once.
+// AddBatch is AddParts for several updates.
 func (f UpdateFormat) AddBatch(sum Sum, updates []WeightedUpdate) {
-	if len(updates) == 1 {
-		f.AddParts(sum, updates[0].Parts, updates[0].ScaleExponent, updates[0].Weight)
-		return
+	for batch := range slices.Chunk(updates, MaxBatchLength) {
+		f.addInOnePass(sum, batch)
 	}
-	addWindows := make([]func() (int, bool), len(updates))
-	for i, update := range updates {
-		// The loop below runs each iterator to its end, which releases it.
-		addWindows[i], _ = iter.Pull(func(yield func(int) bool) {
-			window := 0
-			for index, values := range f.iterateValues(update.Parts) {
-				for ; window < index/windowLength; window++ {
-					yield(window)
+}
+
+func (f UpdateFormat) addInOnePass(sum Sum, updates []WeightedUpdate) {
+	buffer := windowBuffers.Get().(*windowBuffer)
+	defer windowBuffers.Put(buffer)
+	// Updates with the multiplier 1, as in every private round, are added in int32 first. Fewer than 4 do not repay the widening.
+	readers, usesTotals := make([]payloadReader, 0, MaxBatchLength), len(updates) >= 4
+	for _, update := range updates {
+		readers = append(readers, f.newPayloadReader(update.Parts))
+		usesTotals = usesTotals && update.Weight == 1 && update.ScaleExponent == f.MaxScaleExponent
+	}
+	for start := 0; start < f.countValues(); start += windowLength {
+		window := sum[start:min(start+windowLength, f.countValues())]
+		if usesTotals {
+			clear(buffer.totals[:])
+		}
+		for i, update := range updates {
+			for readers[i].index < start+len(window) {
+				if index, values := readers[i].readValues(buffer); usesTotals {
+					addToTotals(buffer.totals[index-start:][:len(values)/quantizedSize], values)
+				} else {
+					f.addValues(sum, index, values, update.ScaleExponent, update.Weight)
 				}
-				f.addValues(sum, index, values, update.ScaleExponent, update.Weight)
 			}
-		})
-	}
-	for range len(sum)/windowLength + 1 {
-		for _, addWindow := range addWindows {
-			addWindow()
+		}
+		if usesTotals {
+			for i, total := range buffer.totals[:len(window)] {
+				window[i] += int64(total)
+			}
 		}
 	}
 }

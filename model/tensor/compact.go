@@ -2,7 +2,7 @@ package tensor
 
 import (
 	"encoding/binary"
-	"iter"
+	"math"
 	"math/rand/v2"
 	"slices"
 )
@@ -17,41 +17,58 @@ const (
 	// CompactBlockSize is the size of a block in bytes. A payload may be split into parts at its multiples.
 	CompactBlockSize = quantizedSize + factorByteCount
 
-	// expandedValueCount decoded values stay in the L1 cache.
-	expandedValueCount = 4096
-
-	// MinLargeParameterCount is the model size from which updates may be compact and downloads
-	// have 16-bit weights. Below it, a device's transfers cost a server less than its connections.
+	// MinLargeParameterCount is the model size from which a study without noise has compact updates and
+	// 16-bit downloads. Below it, a device's transfers cost a server less than its connections.
 	MinLargeParameterCount = 1 << 16
+	// minPrivateValueCount is the size from which a private study rounds an update or a tensor. Less fits a packet anyway.
+	minPrivateValueCount = 256
 )
 
 // AllowsCompact reports whether payloads may be compact.
-func (f UpdateFormat) AllowsCompact() bool { return f.ParameterCount >= MinLargeParameterCount }
+func (f UpdateFormat) AllowsCompact() bool {
+	return !f.IsQuery && (f.ParameterCount >= MinLargeParameterCount || f.Charge > 0 && f.ParameterCount >= minPrivateValueCount)
+}
 
-// getFactorBits is 4 in a private round, whose noise is thousands of times any rounding error.
-func (f UpdateFormat) getFactorBits() int {
-	if f.Charge > 0 {
+// findValueBits returns the bits per parameter of a payload, or 0 if payloadSize is invalid.
+// Only devices of cluster version 2 send 4 bits, whose rounding takes up to a tenth of the squared norm bound.
+func (f UpdateFormat) findValueBits(payloadSize int) int {
+	switch {
+	case payloadSize == f.GetPayloadSize():
+		return 16
+	case payloadSize == f.GetCompactPayloadSize():
+		return 8
+	case payloadSize == f.computeCompactSize(4) && f.Charge > 0 && f.ParameterCount >= MinLargeParameterCount:
 		return 4
 	}
-	return 8
+	return 0
 }
 
-func (f UpdateFormat) getBlockLength() int { return 8 * factorByteCount / f.getFactorBits() }
-
-func (f UpdateFormat) countBlocks(valueCount int) int {
-	return (valueCount + f.getBlockLength() - 1) / f.getBlockLength()
+// IsValidPayloadSize reports whether a plain or compact payload has payloadSize bytes.
+func (f UpdateFormat) IsValidPayloadSize(payloadSize int) bool {
+	return f.findValueBits(payloadSize) > 0
 }
 
-// GetCompactPayloadSize returns the size of a result of CompactPayload. The size tells the two encodings apart.
+func getBlockLength(factorBits int) int { return 8 * factorByteCount / factorBits }
+
+func countBlocks(valueCount, factorBits int) int {
+	return (valueCount + getBlockLength(factorBits) - 1) / getBlockLength(factorBits)
+}
+
+func (f UpdateFormat) computeCompactSize(factorBits int) int {
+	return f.GetPayloadSize() - quantizedSize*f.ParameterCount + CompactBlockSize*countBlocks(f.ParameterCount, factorBits)
+}
+
+// GetCompactPayloadSize returns the size of a result of CompactPayload. The size tells the encodings apart.
 func (f UpdateFormat) GetCompactPayloadSize() int {
 	if !f.AllowsCompact() {
 		return f.GetPayloadSize()
 	}
-	return f.GetPayloadSize() - quantizedSize*f.ParameterCount + CompactBlockSize*f.countBlocks(f.ParameterCount)
+	return f.computeCompactSize(8)
 }
 
 // CompactPayload returns the compact form of a plain payload, or plain itself unless f.AllowsCompact. The result passes
-// CheckNorm. A block whose values fit its factors is exact, and any other is rounded without bias.
+// CheckNorm. A block whose values fit its factors is exact, and any other is rounded without bias. The rounding
+// variance counts toward the norm, so an update at the bound is first scaled down, typically by 0.02%.
 func (f UpdateFormat) CompactPayload(plain []byte, scaleExponent uint8) []byte {
 	if !f.AllowsCompact() {
 		return plain
@@ -61,8 +78,8 @@ func (f UpdateFormat) CompactPayload(plain []byte, scaleExponent uint8) []byte {
 	compact, random := make([]byte, f.GetCompactPayloadSize()), newRoundingSource()
 	fitNormBound(1, scaleExponent, func(scale float64) uint64 {
 		rest := compact
-		for block := range slices.Chunk(values, quantizedSize*f.getBlockLength()) {
-			*(*[CompactBlockSize]byte)(rest) = encodeBlock(block, scale, f.getFactorBits(), random)
+		for block := range slices.Chunk(values, quantizedSize*factorByteCount) {
+			*(*[CompactBlockSize]byte)(rest) = encodeBlock(block, scale, random)
 			rest = rest[CompactBlockSize:]
 		}
 		return f.computeSquaredNorm([][]byte{compact})
@@ -70,8 +87,9 @@ func (f UpdateFormat) CompactPayload(plain []byte, scaleExponent uint8) []byte {
 	return append(compact, digits...)
 }
 
-func encodeBlock(values []byte, scale float64, factorBits int, random *rand.PCG) (out [CompactBlockSize]byte) {
-	count, maxMagnitude, maxFactor := len(values)/quantizedSize, int64(1), int64(1)<<(factorBits-1)-1
+func encodeBlock(values []byte, scale float64, random *rand.PCG) (out [CompactBlockSize]byte) {
+	const maxFactor = math.MaxInt8
+	count, maxMagnitude := len(values)/quantizedSize, int64(1)
 	for i := range count {
 		value := readQuantized(values, i)
 		maxMagnitude = max(maxMagnitude, value, -value)
@@ -84,44 +102,7 @@ func encodeBlock(values []byte, scale float64, factorBits int, random *rand.PCG)
 		if scale != 1 {
 			factor = roundRandomly(float64(factor)*scale, maxFactor, random)
 		}
-		out[quantizedSize+i%factorByteCount] |= byte(factor&(2*maxFactor+1)) << (i / factorByteCount * factorBits)
+		out[quantizedSize+i] = byte(factor)
 	}
 	return out
-}
-
-// iterateValues yields the index of a value, and little-endian int16 values from there, which are valid until the
-// next iteration. No run has both parameters and digits. The parts must add up to one of the two payload sizes.
-func (f UpdateFormat) iterateValues(parts [][]byte) iter.Seq2[int, []byte] {
-	return func(yield func(int, []byte) bool) {
-		size := 0
-		for _, part := range parts {
-			size += len(part)
-		}
-		var expanded []byte
-		if size != f.GetPayloadSize() {
-			expanded = make([]byte, quantizedSize*expandedValueCount)
-		}
-		index := 0
-		for _, part := range parts {
-			for len(part) > 0 {
-				values, consumedSize := part, len(part)
-				if remainingCount := f.ParameterCount - index; remainingCount > 0 {
-					consumedSize = min(len(part), quantizedSize*remainingCount)
-					if expanded != nil {
-						blockCount := min(len(part)/CompactBlockSize, expandedValueCount/f.getBlockLength(), f.countBlocks(remainingCount))
-						values, consumedSize = expanded[:quantizedSize*f.getBlockLength()*blockCount], CompactBlockSize*blockCount
-						expandBlocks(values, part[:consumedSize], f.getFactorBits())
-					}
-					values = values[:min(len(values), quantizedSize*remainingCount)]
-				}
-				if consumedSize == 0 {
-					panic("tensor: payload is not split at a multiple of CompactBlockSize")
-				}
-				if !yield(index, values) {
-					return
-				}
-				index, part = index+len(values)/quantizedSize, part[consumedSize:]
-			}
-		}
-	}
 }

@@ -29,9 +29,9 @@ func TestAnyCompactBytesDecodeAsSpecifiedInAnyParts(t *testing.T) {
 }
 
 func requireDecoding(t *testing.T, charge uint64, blockLength int, readFactor func(factors []byte, index int) int8) {
-	format := largeFormat
+	format, factorBits := largeFormat, 1024/blockLength
 	format.StatisticCount, format.Charge = 100, charge
-	payload := make([]byte, format.GetCompactPayloadSize())
+	payload := make([]byte, format.computeCompactSize(factorBits))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
 	expected, squaredNorm := format.NewSum(), uint64(0)
 	for i := range format.ParameterCount {
@@ -49,44 +49,50 @@ func requireDecoding(t *testing.T, charge uint64, blockLength int, readFactor fu
 	sum := format.NewSum()
 	format.AddBatch(sum, batch)
 	require.Equal(t, expected, sum)
+	// Updates of weight 1 take the int32 path.
+	unweighted := slices.Repeat(batch[2:], MaxBatchLength/4+1)
+	format.AddBatch(sum, unweighted)
+	format.AddUpdate(sum, payload, 0, -int64(len(unweighted)))
+	require.Equal(t, expected, sum)
 	portable, vector := make([]byte, 1024), make([]byte, 1024)
-	expandBlocksPortable(portable, payload[:260], format.getFactorBits())
-	expandBlocks(vector, payload[:260], format.getFactorBits())
+	expandBlocksPortable(portable, payload[:260], factorBits)
+	expandBlocks(vector, payload[:260], factorBits)
 	require.Equal(t, portable, vector)
 }
 
-func TestCompactPayloadOfAClippedUpdateKeepsTheBoundWithoutBias(t *testing.T) {
-	format := largeFormat
-	requireUnbiasedRounding(t, format, 0.02)
-	format.Charge = 1
-	requireUnbiasedRounding(t, format, 0.5)
+func TestCompactPayloadKeepsTheNormBoundWithoutShrinking(t *testing.T) {
+	for _, parameterCount := range []int{1025, MinLargeParameterCount + 5} {
+		for _, norm := range []float64{0.01, 0.99, 3} {
+			t.Run(fmt.Sprint(parameterCount, " values of norm ", norm), func(t *testing.T) {
+				requireUnbiasedRounding(t, UpdateFormat{ParameterCount: parameterCount, Charge: 1}, norm)
+			})
+		}
+	}
 }
 
-func requireUnbiasedRounding(t *testing.T, format UpdateFormat, maxRelativeError float64) {
-	random, delta := rand.New(rand.NewPCG(1, 2)), make([]float32, largeFormat.ParameterCount)
+func requireUnbiasedRounding(t *testing.T, format UpdateFormat, norm float64) {
+	random, delta := rand.New(rand.NewPCG(1, 2)), make([]float32, format.ParameterCount)
 	for i := range delta {
-		delta[i] = float32(random.NormFloat64() * math.Exp(random.NormFloat64()/2))
+		delta[i] = float32(random.NormFloat64() * math.Exp(random.NormFloat64()))
 	}
-	plain, _, err := quantizeValues(delta, 1, 0)
+	plain, _, err := quantizeValues(delta, computeNorm(delta)/norm, 0)
 	require.NoError(t, err)
-	computeRelativeNorm := func(sum Sum) (norm float64) {
-		for _, value := range sum {
-			norm = math.Hypot(norm, float64(value))
-		}
-		return norm / MaxQuantized
-	}
 	const sampleCount = 64
-	errorSum, firstError := format.NewSum(), 0.0
-	for i := range sampleCount {
+	sum := format.NewSum()
+	for range sampleCount {
 		compact := format.CompactPayload(plain, 0)
+		require.Less(t, len(compact), len(plain)*6/10)
 		require.True(t, format.CheckNorm(compact, 0))
-		format.AddUpdate(errorSum, compact, 0, 1)
-		if format.AddUpdate(errorSum, plain, 0, -1); i == 0 {
-			firstError = computeRelativeNorm(errorSum)
-		}
+		format.AddUpdate(sum, compact, 0, 1)
 	}
-	require.Less(t, firstError, maxRelativeError)
-	require.Less(t, computeRelativeNorm(errorSum)/sampleCount, firstError/4)
+	var squaredNorm, product, squaredError float64
+	for i, total := range sum {
+		mean, expected := float64(total)/sampleCount, float64(readQuantized(plain, i))
+		squaredNorm, product, squaredError = squaredNorm+expected*expected, product+mean*expected, squaredError+(mean-expected)*(mean-expected)
+	}
+	t.Logf("gain %.5f", product/squaredNorm)
+	require.InDelta(t, 1, product/squaredNorm, 0.002)
+	require.Less(t, math.Sqrt(squaredError/squaredNorm), 0.005)
 }
 
 func TestCompactPayloadKeepsSmallValuesAndDigitsExact(t *testing.T) {
@@ -99,55 +105,29 @@ func TestCompactPayloadKeepsSmallValuesAndDigitsExact(t *testing.T) {
 	require.Equal(t, plain[:4], UpdateFormat{ParameterCount: 2}.CompactPayload(plain[:4], 0))
 }
 
-func TestDownloadRoundsOnlyLargeWeightsThatFitHalfPrecision(t *testing.T) {
-	const count, third, roundedThird = MinLargeParameterCount / 4, 1.0 / 3, 0.333251953125
-	var tensors []Tensor
-	var parameters, expected []float32
-	for _, test := range []struct {
-		name            string
-		count           int
-		value, expected float32
-	}{
-		{"weight", count, third, roundedThird}, {"huge", count, 1e5, 1e5}, {"tiny", count, 1e-7, 1e-7},
-		{"mean", count, third, third}, {"bias", 10, third, third},
-	} {
-		tensors = append(tensors, Tensor{test.name, []uint64{uint64(test.count)}})
-		parameters = append(parameters, slices.Repeat([]float32{test.value}, test.count)...)
-		expected = append(expected, slices.Repeat([]float32{test.expected}, test.count)...)
-	}
-	metadata := map[string]string{KindsMetadataKey: `{"mean":"statistic"}`}
-	buildFile := func(tensors []Tensor, parameters []float32) []byte {
-		file, err := BuildModel(tensors, parameters, metadata)
-		require.NoError(t, err)
-		return file
-	}
-	file := buildFile(tensors, parameters)
-	require.InDelta(t, len(file)-2*count, len(EncodeDownload(file)), 8)
-	require.Equal(t, buildFile(tensors, expected), DecodeDownload(EncodeDownload(file)))
-
-	metadata = nil
-	file = buildFile(tensors[:1], parameters[:count])
-	require.Equal(t, file, EncodeDownload(file))
-	metadata = map[string]string{TransferMetadataKey: "exact"}
-	file = buildFile(tensors, parameters)
-	require.Equal(t, file, EncodeDownload(file))
-	metadata[TransferMetadataKey] = "f32"
-	_, err := PrepareStudy(buildFile(tensors, parameters), nil)
-	require.ErrorContains(t, err, `fedfence.transfer is "f32", expected "exact"`)
-}
-
 func BenchmarkAddBatch(b *testing.B) {
 	format := UpdateFormat{ParameterCount: 1_000_000, Charge: 1}
 	// Together the sums exceed the L3 cache, as an aggregator's traffic does between two updates.
-	sums, updates := make([]Sum, 8), make([]WeightedUpdate, 8)
+	sums, updates := make([]Sum, MaxBatchLength), make([]WeightedUpdate, MaxBatchLength)
 	for i := range sums {
-		sums[i], updates[i].Parts = format.NewSum(), [][]byte{slices.Repeat([]byte{1}, format.GetCompactPayloadSize())}
+		sums[i], updates[i] = format.NewSum(), WeightedUpdate{Parts: [][]byte{slices.Repeat([]byte{1}, format.GetCompactPayloadSize())}, Weight: 1}
 	}
-	for _, batchLength := range []int{1, 8} {
+	for _, batchLength := range []int{1, 8, MaxBatchLength} {
 		b.Run(fmt.Sprint("length=", batchLength), func(b *testing.B) {
 			for i := range b.N / batchLength {
 				format.AddBatch(sums[i%len(sums)], updates[:batchLength])
 			}
 		})
 	}
+}
+
+func TestBatchOfUnitWeightsKeepsEachScaleExponent(t *testing.T) {
+	format := UpdateFormat{ParameterCount: 1, MaxScaleExponent: 3}
+	var batch []WeightedUpdate
+	for exponent := range uint8(4) {
+		batch = append(batch, WeightedUpdate{Parts: [][]byte{{1, 0}}, ScaleExponent: exponent, Weight: 1})
+	}
+	sum := format.NewSum()
+	format.AddBatch(sum, batch)
+	require.EqualValues(t, 8+4+2+1, sum[0])
 }

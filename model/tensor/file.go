@@ -2,6 +2,7 @@ package tensor
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -49,8 +50,11 @@ func splitFile(file []byte) (content modelFile, header []byte, err error) {
 	}
 	header, data := file[:headerLengthSize+headerSize], file[headerLengthSize+headerSize:]
 	infos := metadata.Tensors()
-	names := slices.Sorted(maps.Keys(infos))
-	slices.SortStableFunc(names, func(a, b string) int { return slices.Compare(infos[a].DataOffsets[:], infos[b].DataOffsets[:]) })
+	// Adjacent empty tensors have equal offsets, so they keep the order of the header.
+	indexes := indexHeaderKeys(header[headerLengthSize:])
+	names := slices.SortedFunc(maps.Keys(infos), func(a, b string) int {
+		return cmp.Or(slices.Compare(infos[a].DataOffsets[:], infos[b].DataOffsets[:]), indexes[a]-indexes[b])
+	})
 	for _, name := range names {
 		info := infos[name]
 		if info.DataOffsets[1] > uint64(len(data)) {
@@ -60,6 +64,17 @@ func splitFile(file []byte) (content modelFile, header []byte, err error) {
 	}
 	content.metadata = metadata.Metadata()
 	return content, header, nil
+}
+
+// indexHeaderKeys returns the index of each key of a valid JSON object.
+func indexHeaderKeys(header []byte) map[string]int {
+	indexes, decoder := map[string]int{}, json.NewDecoder(bytes.NewReader(header))
+	_, err := decoder.Token()
+	for index := 0; err == nil && decoder.More(); index++ {
+		key, _ := decoder.Token() // Decode repeats the error.
+		indexes[fmt.Sprint(key)], err = index, decoder.Decode(new(json.RawMessage))
+	}
+	return indexes
 }
 
 // encodeFile keeps the order of the tensors, which the library's serializer does not.

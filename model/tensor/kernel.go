@@ -14,6 +14,12 @@ func addScaledPortable(sum []int64, payload []byte, weight int64) {
 	}
 }
 
+func addToTotalsPortable(totals []int32, payload []byte) {
+	for i := range totals {
+		totals[i] += int32(readQuantized(payload, i))
+	}
+}
+
 func sumSquaresPortable(payload []byte) (total uint64) {
 	for ; len(payload) >= quantizedSize; payload = payload[quantizedSize:] {
 		value := int64(int16(binary.LittleEndian.Uint16(payload)))

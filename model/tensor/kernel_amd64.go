@@ -17,6 +17,11 @@ const (
 //go:noescape
 func addScaledAVX2(sum []int64, payload []byte, weight int32)
 
+// addToTotalsAVX2 requires that len(totals) is a positive multiple of blockValueCount.
+//
+//go:noescape
+func addToTotalsAVX2(totals []int32, payload []byte)
+
 // sumSquaresAVX2 requires a positive multiple of blockValueCount values.
 //
 //go:noescape
@@ -43,6 +48,14 @@ func addScaled(sum []int64, payload []byte, weight int64) {
 		sum, payload = sum[count:], payload[quantizedSize*count:]
 	}
 	addScaledPortable(sum, payload, weight)
+}
+
+func addToTotals(totals []int32, payload []byte) {
+	if count := computeCallValueCount(len(totals)); cpu.X86.HasAVX2 && count > 0 {
+		addToTotalsAVX2(totals[:count], payload[:quantizedSize*count])
+		totals, payload = totals[count:], payload[quantizedSize*count:]
+	}
+	addToTotalsPortable(totals, payload)
 }
 
 func sumSquares(payload []byte) (total uint64) {

@@ -30,6 +30,26 @@ loop:
 	VZEROUPPER
 	RET
 
+// func addToTotalsAVX2(totals []int32, payload []byte)
+TEXT ·addToTotalsAVX2(SB), NOSPLIT, $0-48
+	MOVQ totals_base+0(FP), DI
+	MOVQ totals_len+8(FP), CX
+	MOVQ payload_base+24(FP), SI
+
+loop:
+	VPMOVSXWD (SI), Y0
+	VPMOVSXWD 16(SI), Y1
+	VPADDD    (DI), Y0, Y0
+	VPADDD    32(DI), Y1, Y1
+	VMOVDQU   Y0, (DI)
+	VMOVDQU   Y1, 32(DI)
+	ADDQ      $32, SI
+	ADDQ      $64, DI
+	SUBQ      $16, CX
+	JNZ       loop
+	VZEROUPPER
+	RET
+
 // func sumSquaresAVX2(payload []byte) uint64
 //
 // VPMADDWD yields a*a + b*b in 32 bits. For a = b = -32768 that is 2^31, which
@@ -74,6 +94,9 @@ TEXT ·expandBlocksAVX2(SB), NOSPLIT, $0-48
 	MOVQ blocks_len+32(FP), CX
 
 loop:
+	// A retained payload is not in the cache, and the hardware does not prefetch across pages.
+	PREFETCHT0   4096(SI)
+	PREFETCHT0   4160(SI)
 	VPBROADCASTW (SI), Y0
 	EXPAND_SIXTEEN(0)
 	EXPAND_SIXTEEN(1)

@@ -9,3 +9,5 @@ func sumSquares(payload []byte) uint64 { return sumSquaresPortable(payload) }
 func expandBlocks(values, blocks []byte, factorBits int) {
 	expandBlocksPortable(values, blocks, factorBits)
 }
+
+func addToTotals(totals []int32, payload []byte) { addToTotalsPortable(totals, payload) }

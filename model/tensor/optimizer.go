@@ -5,6 +5,8 @@ import (
 	"math"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
 
@@ -47,6 +49,18 @@ func ValidateFedAdam(adam *fedfencev1.FedAdam) error {
 		return fmt.Errorf("fedadam tau is %g, expected a positive value within the range of float32", adam.Tau)
 	}
 	return nil
+}
+
+// minDecayFactor lets a study that runs beyond decay_versions keep learning.
+const minDecayFactor = 0.1
+
+// DecayFedAdam returns the hyperparameters of the round that starts from parentVersion. adam may be nil.
+func DecayFedAdam(adam *fedfencev1.FedAdam, parentVersion uint64) *fedfencev1.FedAdam {
+	if adam.GetDecayVersions() > 0 {
+		adam = proto.CloneOf(adam)
+		adam.LearningRate *= max(1-float64(parentVersion)/float64(adam.DecayVersions), minDecayFactor)
+	}
+	return adam
 }
 
 // applyAdam updates the moments of one parameter, and returns the parameter's change. It follows Reddi et

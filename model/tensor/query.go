@@ -41,9 +41,9 @@ func ValidateQuery(query *fedfencev1.Query) error {
 // weights under a clip norm of 1, and so have the sensitivity of any update. Otherwise they are encoded as statistics.
 func NewQueryFormat(valueCount int, charge uint64) UpdateFormat {
 	if charge == 0 {
-		return UpdateFormat{StatisticCount: valueCount, ClipNorm: 1, MaxWeight: 1}
+		return UpdateFormat{StatisticCount: valueCount, ClipNorm: 1, MaxWeight: 1, IsQuery: true}
 	}
-	return UpdateFormat{ParameterCount: valueCount, ClipNorm: 1, MaxWeight: 1, Charge: charge}
+	return UpdateFormat{ParameterCount: valueCount, ClipNorm: 1, MaxWeight: 1, Charge: charge, IsQuery: true}
 }
 
 // EncodeQueryValues returns the payload with which a device answers a query. Its scale exponent is 0.

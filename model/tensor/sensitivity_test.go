@@ -15,12 +15,15 @@ func TestNormCheckBoundsTheChangeOfAPrivateSum(t *testing.T) {
 	config := &fedfencev1.RoundConfig{ClipNorm: 1, MaxWeight: 9, MaxScaleExponent: 9, StatisticCount: 9, ReportsClipping: true}
 	words, random := []uint16{1, 2, 0x100, 0x7fff, 0x8000, 0x8001, 0x8888, 0xffff}, rand.New(rand.NewPCG(1, 2))
 	for _, format := range []UpdateFormat{
-		NewQueryFormat(37, 1), NewUpdateFormat(config, 64, 1), NewUpdateFormat(config, MinLargeParameterCount+40, 1),
+		NewQueryFormat(37, 1), NewUpdateFormat(config, 64, 1), NewUpdateFormat(config, 300, 1), NewUpdateFormat(config, MinLargeParameterCount+40, 1),
 	} {
 		require.Len(t, format.NewSum(), format.ParameterCount)
 		outcomes := make(map[bool]int)
-		for range 1000 {
+		for i := range 1000 {
 			payload := make([]byte, format.GetCompactPayloadSize())
+			if size := format.computeCompactSize(4); i%2 == 0 && format.IsValidPayloadSize(size) {
+				payload = payload[:size]
+			}
 			// The last block has the indicator, and padding that must not count.
 			block := payload[max(len(payload)-CompactBlockSize, 0):]
 			start := random.IntN(len(block)/2 - 1)

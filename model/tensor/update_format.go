@@ -22,6 +22,8 @@ type UpdateFormat struct {
 	MaxScaleExponent uint8
 	// Charge is that of the round's terms. It is positive if the round is private.
 	Charge uint64
+	// IsQuery is set in a query's round, whose payloads are never compact.
+	IsQuery bool
 }
 
 // NewUpdateFormat returns the format of a round whose terms have the given charge. In a

@@ -30,12 +30,13 @@ var (
 	allowedRoles = map[protoreflect.Name][]pki.Role{
 		"PatientService": allRoles, "ListStudies": allRoles, "GetStudy": allRoles, "ListTerms": allRoles, "GetClusterInfo": allRoles, "ReviewStudy": {pki.RoleReviewer},
 		"StudyService": {pki.RoleResearcher}, "GetModel": append([]pki.Role{pki.RoleAggregator}, readers...),
-		"GetVersion": readers, "ListVersions": readers, "ListRounds": readers, "WatchRounds": readers,
+		"GetVersion": readers, "ListVersions": readers, "ListRounds": readers, "WatchRounds": readers, "ExcludeMandates": {pki.RoleReviewer},
 		"RegistrarService": {pki.RoleRegistrar}, "OperatorService": {pki.RoleOperator}, "AuditorService": {pki.RoleAuditor},
 		"RoundService": {pki.RoleAggregator}, "AggregatorService": {pki.RoleAggregator}, "ModelTransferService": {pki.RoleLedger},
 		"EnrollmentService": {pki.RoleRegistrar}, "RedeemEnrollmentCode": allRoles, "DeviceService": allRoles,
 		"SecurityService": {pki.RoleOperator}, "ReportBackup": {pki.RoleAuditor},
 		"ListAccesses": {pki.RoleAuditor, pki.RoleOperator}, "ListMemberNames": {pki.RoleAuditor, pki.RoleOperator},
+		"HistoryService": {pki.RoleOperator}, "ListMissingHistory": {pki.RoleLedger},
 		"ProgressService": readers, "GetProgress": {pki.RoleLedger, pki.RoleAggregator}, "ReceiptService": allRoles, "GetVersionReceipt": readers,
 	}
 )

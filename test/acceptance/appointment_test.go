@@ -91,61 +91,44 @@ func TestRestartOfAllAggregatorsDoesNotEnlargeTheCohort(t *testing.T) {
 	}
 }
 
-// collectSelections keeps a patient's appointments until ctx ends, and returns the rounds that selected it.
-// With a positive interval it also checks in that often, and calls afterSelection in each such round.
-func (e *exchange) collectSelections(ctx context.Context, p *patient, interval time.Duration, afterSelection func()) map[uint64]bool {
-	rounds, device := make(map[uint64]bool), e.Public.NewDevice(p.key)
-	var pacer client.Pacer
-	defer pacer.Disconnect()
-	for timeutil.Sleep(ctx, max(time.Until(pacer.GetCheckInTime(time.Now())), interval)) == nil {
-		if selection, err := pacer.CheckIn(ctx, device, e.study.GetId(), p.mandate); err == nil {
-			if selection.Disconnect(); !rounds[selection.Round] {
-				afterSelection()
-			}
-			rounds[selection.Round] = true
-		}
-		if interval > 0 {
-			pacer.Disconnect()
-			pacer = client.Pacer{}
-		}
-	}
-	return rounds
+// appointmentKeeper is the handler of a device that checks in for one study, and never uploads.
+type appointmentKeeper struct {
+	membership   client.Membership
+	handleResult func(client.CheckInResult)
 }
 
-func TestPollingAndRegrantsDoNotRaiseAShare(t *testing.T) {
-	const groupSize, roundCount = 20, 25
-	e := startExchange(t, localcluster.Options{LedgerCount: 1})
-	patients := e.startContendedStudy(3*groupSize, 12, time.Second)
-	ctx, cancel := context.WithCancel(e.Context)
-	defer cancel()
-	var mu sync.Mutex
-	var devices sync.WaitGroup
-	counts := make(map[string]float64)
-	for i, p := range patients {
-		devices.Go(func() {
-			group, interval := []string{"honest", "polling", "regranting"}[i%3], time.Duration(min(i%3, 1))*100*time.Millisecond
-			rounds := e.collectSelections(ctx, p, interval, func() {
-				if group != "regranting" {
-					return
-				}
-				if receipt, err := p.Grant(ctx, e.newGrantRequest(p)); err == nil {
-					p.mandate = receipt.GetGranted().GetIndex()
-				}
-			})
-			mu.Lock()
-			defer mu.Unlock()
-			counts[group] += float64(len(rounds))
-		})
+func (k *appointmentKeeper) ListMemberships() []client.Membership {
+	return []client.Membership{k.membership}
+}
+
+func (*appointmentKeeper) ReadMandates(context.Context, ...client.CallOption) error { return nil }
+
+func (*appointmentKeeper) HandleScheduleChange() {}
+
+func (k *appointmentKeeper) HandleResult(result client.CheckInResult) {
+	if result.Selection != nil {
+		result.Selection.Disconnect()
 	}
-	e.WaitUntil("the rounds have passed", func() bool {
-		study, _ := e.Researcher.GetStudy(e.Context, e.study.GetId())
-		return study.GetLastRound().GetNumber() > roundCount
+	k.handleResult(result)
+}
+
+// keepAppointment waits for the next check-in of schedule, and makes it on a new connection.
+func (e *exchange) keepAppointment(ctx context.Context, p *patient, device *client.Device, schedule *client.Schedule, handleResult func(client.CheckInResult)) {
+	session := device.NewSession(client.SessionConfig{
+		Schedule: schedule, Handler: &appointmentKeeper{client.Membership{Study: e.study.GetId(), Mandate: p.mandate}, handleResult},
 	})
-	cancel()
-	devices.Wait()
-	t.Log("selections by group:", counts)
-	require.Greater(t, counts["regranting"], float64(groupSize))
-	require.LessOrEqual(t, max(counts["polling"], counts["regranting"]), 1.2*counts["honest"])
+	defer session.Close()
+	if next, _ := session.GetNextTime(time.Now()); timeutil.Sleep(ctx, time.Until(next)) == nil {
+		session.RunDueCalls(ctx)
+	}
+}
+
+// newDueSchedule has no appointment proof, and is due after delay.
+func (e *exchange) newDueSchedule(delay time.Duration) *client.Schedule {
+	schedule := new(client.Schedule)
+	schedule.ScheduleMandateRead(time.Now().Add(client.MandateReadInterval))
+	schedule.SetAppointment(e.study.GetId(), protocol.Appointment{}, time.Now().Add(delay))
+	return schedule
 }
 
 func TestFullRoundDeclinesAStandbyDeviceBeforeTheHandshake(t *testing.T) {
@@ -156,14 +139,12 @@ func TestFullRoundDeclinesAStandbyDeviceBeforeTheHandshake(t *testing.T) {
 	var devices sync.WaitGroup
 	for _, p := range patients {
 		devices.Go(func() {
-			var pacer client.Pacer
-			for timeutil.Sleep(ctx, time.Until(pacer.GetCheckInTime(time.Now()))) == nil {
-				selection, err := pacer.CheckIn(ctx, e.Public.NewDevice(p.key), e.study.GetId(), p.mandate)
-				if pacer.Disconnect(); err == nil {
-					selection.Disconnect()
-				} else if strings.Contains(err.Error(), "declined the appointment's handshake") {
-					cancel()
-				}
+			for schedule := e.newDueSchedule(0); ctx.Err() == nil; {
+				e.keepAppointment(ctx, p, e.Public.NewDevice(p.key), schedule, func(result client.CheckInResult) {
+					if result.Err != nil && strings.Contains(result.Err.Error(), "declined the appointment's handshake") {
+						cancel()
+					}
+				})
 			}
 		})
 	}

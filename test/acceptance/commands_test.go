@@ -35,6 +35,13 @@ func TestBenchSurvivesEveryFaultActionAndIsCheckedAgainOffline(t *testing.T) {
 	require.Equal(t, report, repeated)
 }
 
+// Every round of faults.json overlaps a recovery window. Here, each study has a round before the faults and one after them.
+func TestCohortsFillBeforeAndAfterCrashes(t *testing.T) {
+	t.Parallel()
+	output, report := runForReport(t, "bench", "testdata/cohorts.json", "--server-cores", "2")
+	require.EqualValues(t, 4, report["checked_cohort_count"], output)
+}
+
 func TestDemoTrainsAndShowsARevokedAudit(t *testing.T) {
 	output, report := runForReport(t, "demo", "--rounds", "4")
 	require.Contains(t, output, "synthetic ECG beats")

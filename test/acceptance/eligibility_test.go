@@ -16,8 +16,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// runLinkedDevice starts "device run" on a table for a new patient. It returns the first line of output that contains text.
-func (e *exchange) runLinkedDevice(table, text string) string {
+// linkDevice returns a new patient who has joined the study, and the device file.
+func (e *exchange) linkDevice() (*patient, string) {
 	p, path := e.enrollPatient(protocol.Ed25519), filepath.Join(e.T.TempDir(), "device.json")
 	key, err := hex.DecodeString(clustertest.RequireJSON[map[string]string](e.T, e.Directory, "device", "key", path)["device_key"])
 	require.NoError(e.T, err)
@@ -28,7 +28,12 @@ func (e *exchange) runLinkedDevice(table, text string) string {
 	code, err := protocol.Pairing{Patient: p.id, KeyFingerprint: p.key.PublicKey().Fingerprint()}.MarshalText()
 	require.NoError(e.T, err)
 	clustertest.RequireOutput(e.T, e.Directory, "device", "link", path, string(code))
+	return p, path
+}
 
+// runLinkedDevice starts "device run" on a table for a new patient. It returns the first line of output that contains text.
+func (e *exchange) runLinkedDevice(table, text string) string {
+	_, path := e.linkDevice()
 	device := clustertest.NewCommand(e.T, e.Directory, "device", "run", path, "--data", writeTextFile(e.T, table))
 	output, err := device.StdoutPipe()
 	require.NoError(e.T, err)

@@ -126,7 +126,7 @@ func (e *exchange) contributeUpdate(p *patient, aggregator string, steps byte) u
 
 func (e *exchange) waitForVersion(number uint64) (version *fedfencev1.Version) {
 	e.WaitUntil("the version is published", func() bool {
-		version, _ = e.Researcher.GetVersion(e.Context, e.study.GetId(), number)
+		version, _ = e.Auditor.GetVersion(e.Context, e.study.GetId(), number)
 		return version != nil
 	})
 	return version

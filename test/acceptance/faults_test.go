@@ -20,6 +20,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -73,6 +74,25 @@ func TestDrainLosesNoAcceptedUpdate(t *testing.T) {
 	parent := e.contributeUpdate(p, coordinator, 7)
 	require.NoError(t, e.TerminateNode(coordinator))
 	require.EqualValues(t, 1, e.waitForVersion(parent+1).GetContributorCount())
+}
+
+func TestDrainOfAllAggregatorsServesTheOpenRound(t *testing.T) {
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 2})
+	names, patients := e.ListNodes(pki.RoleAggregator), e.startContendedStudy(4, 4, time.Hour)
+	// The round outlasts the test, so each aggregator ends by SIGKILL.
+	var terminations sync.WaitGroup
+	defer terminations.Wait()
+	for i, name := range names {
+		e.contributeUpdate(patients[i], name, 7)
+	}
+	for _, name := range names {
+		terminations.Go(func() { _ = e.TerminateNode(name) })
+	}
+	// Each learns from the next heartbeats that the other drains too.
+	time.Sleep(2 * time.Second)
+	for i, name := range names {
+		e.contributeUpdate(patients[len(names)+i], name, 7)
+	}
 }
 
 func TestWrongClocksOfAnAggregatorAndADeviceHaveNoEffect(t *testing.T) {

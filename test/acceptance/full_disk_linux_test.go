@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -75,6 +77,9 @@ func (e *exchange) countLogLines(name, text string) int {
 func TestFullDisksStopModelsButNotRevocations(t *testing.T) {
 	e := startOnSmallDisks(t, localcluster.Options{AggregatorCount: 1})
 	p, s, replicas := e.addMember(protocol.Ed25519), e.startStorm(), e.ListNodes(pki.RoleLedger)
+	// The first round opens only once the disks are full.
+	require.NoError(t, e.PauseNode("aggregator-0"))
+	e.resumeStudy()
 	// One replica meets the full disk at its start, and the others while they run.
 	require.NoError(t, e.KillNode(replicas[0]))
 	for _, name := range replicas {
@@ -85,9 +90,12 @@ func TestFullDisksStopModelsButNotRevocations(t *testing.T) {
 	e.waitUntilVoter(replicas[0])
 	s.waitForRevocations()
 
-	e.resumeStudy()
+	_, err := e.Researcher.SetStudyState(e.Context, e.study.GetId(), fedfencev1.StudyState_STUDY_STATE_ACTIVE, 0, client.OnlyAt(replicas[0]), client.MaxAttempts(3))
+	require.ErrorContains(t, err, "reserved for consent writes")
+	require.NoError(t, errors.Join(e.ResumeNode("aggregator-0"), e.WaitUntilReady(e.Context)))
 	parent := e.contributeUpdate(p, "aggregator-0", 1)
 	e.WaitUntil("the model is refused", func() bool { return e.countLogLines("aggregator-0", "reserved for consent writes") > 0 })
+	e.waitForDiagnostic("disk_reserve")
 	s.waitForRevocations()
 	study, err := e.Public.GetStudy(e.Context, e.study.GetId())
 	require.NoError(t, err)

@@ -3,6 +3,7 @@ package acceptance
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"gonum.org/v1/gonum/stat"
@@ -31,6 +32,9 @@ func TestEachPrivateVersionHasNewNoiseOfTheSignedScale(t *testing.T) {
 	e.study = clustertest.CreateApprovedStudy(t, e.Cluster, e.Researcher, request)
 	// A device without examples uploads zeros, so the versions hold only noise.
 	participant := e.newParticipant(client.Update{})
+	participant.OnOutcome = func(outcome client.Outcome, err error) {
+		t.Logf("round %d: uploaded %t, next check-in in %v, error %v", outcome.Round, outcome.Uploaded, time.Until(outcome.NextCheckIn), err)
+	}
 	e.resumeStudy()
 	require.ErrorIs(t, participant.Run(e.Context), client.ErrBudgetExhausted)
 

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
@@ -25,11 +24,8 @@ import (
 func (e *exchange) moveServers(servers ...protocol.Server) {
 	paths, err := filepath.Glob(filepath.Join(provision.GetNodePath(e.Directory, "*"), "*.json"))
 	require.NoError(e.T, err)
-	var newPorts, oldPorts freeport.Pool
-	e.T.Cleanup(oldPorts.ReleaseAddresses)
 	for _, server := range servers {
-		address, err := newPorts.ReserveAddress()
-		require.NoError(e.T, err)
+		address := clustertest.ReserveAddresses(e.T, 1)[0]
 		for _, path := range append(paths, provision.GetClusterPath(e.Directory)) {
 			content, err := os.ReadFile(path)
 			require.NoError(e.T, err)
@@ -37,10 +33,6 @@ func (e *exchange) moveServers(servers ...protocol.Server) {
 		}
 	}
 	require.NoError(e.T, e.StopNodes())
-	for _, server := range servers {
-		require.NoError(e.T, oldPorts.ReserveFixedAddress(server.Address))
-	}
-	newPorts.ReleaseAddresses()
 	e.Cluster = clustertest.StartCluster(e.T, localcluster.Options{Directory: e.Directory})
 }
 

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,6 +88,7 @@ func computePooledEvaluation(t *testing.T, path string, rows []heartRow) map[str
 			logit += float64(p[4+i]-p[2+i]) * (value - spec.Features[i].Mean) / spec.Features[i].Scale
 		}
 		pooled[fmt.Sprintf("class %t: predicted as %t", row.isIll, logit > 0)]++
+		pooled["mean_predicted"] += 1 / (1 + math.Exp(-logit)) / count
 		if row.isIll == (logit > 0) {
 			pooled["accuracy"] += 1 / count
 		}
@@ -111,6 +114,7 @@ func computePooledStatistics(rows []heartRow) map[string]float64 {
 
 // runCompleteQuery repeats a command until every eligible device is on time.
 func runCompleteQuery(e *clustertest.Exchange, deviceCount uint64, arguments ...string) (result study.ResultRecord) {
+	var contributorCount uint64
 	e.WaitUntil("all eligible devices answer", func() bool {
 		stdout, stderr, err := clustertest.RunCommand(e.T, e.Directory, append(arguments, "heart", "--json")...)
 		if err != nil {
@@ -118,9 +122,13 @@ func runCompleteQuery(e *clustertest.Exchange, deviceCount uint64, arguments ...
 			return false
 		}
 		require.NoError(e.T, json.Unmarshal(stdout, &result))
-		return result.ContributorCount >= deviceCount
+		version, err := e.Auditor.GetVersion(e.Context, result.StudyID, result.Version)
+		require.NoError(e.T, err)
+		contributorCount = uint64(version.GetContributorCount())
+		require.Equal(e.T, cmp.Or(uint64(version.GetContributorEstimate().GetValue()), contributorCount), result.ContributorCount)
+		return contributorCount >= deviceCount
 	})
-	require.Equal(e.T, deviceCount, result.ContributorCount)
+	require.Equal(e.T, deviceCount, contributorCount)
 	return result
 }
 
@@ -164,8 +172,15 @@ func TestStudyWithoutASampleRunsFromStatisticsToEvaluation(t *testing.T) {
 			runCommand("study", "pause", "heart")
 			evaluation := runCompleteQuery(e, 32, "study", "evaluate", limit)
 			modelPath, exportPath := filepath.Join(t.TempDir(), "model"), filepath.Join(t.TempDir(), "export")
-			require.Len(t, clustertest.RequireJSON[study.ModelRecord](t, e.Directory, "model", "get", "heart", "-o", modelPath).Manifest, 32)
+			require.Nil(t, clustertest.RequireJSON[study.ModelRecord](t, e.Directory, "model", "get", "heart", "-o", modelPath).Manifest)
 			requireEstimates(t, computePooledEvaluation(t, modelPath, rows), evaluation, privacy != "none")
+
+			basicEvaluation, pooled := runCompleteQuery(e, 32, "study", "evaluate", "--basic", limit), computePooledEvaluation(t, modelPath, rows)
+			delete(pooled, "mean_predicted")
+			requireEstimates(t, pooled, basicEvaluation, privacy != "none")
+			basicStatistics := runCompleteQuery(e, 32, "study", "statistics", "--basic", "--column=age=0:10000", limit)
+			requireEstimates(t, map[string]float64{"age: mean": computePooledStatistics(rows)["age: mean"]}, basicStatistics, privacy != "none")
+			require.Equal(t, []string{query.KindEvaluation, query.KindStatistics}, []string{basicEvaluation.Kind, basicStatistics.Kind})
 
 			clustertest.RequireFailure(t, "must precede training", e.Directory, "study", "statistics", "heart", "--standardize")
 			require.Subset(t, clustertest.RequireJSON[[]study.ResultRecord](t, e.Directory, "study", "results", "heart"),
@@ -175,6 +190,24 @@ func TestStudyWithoutASampleRunsFromStatisticsToEvaluation(t *testing.T) {
 			runCommand("verify", exportPath)
 		})
 	}
+}
+
+func TestPrivateStudyStandardizesBeforeItTrains(t *testing.T) {
+	t.Parallel()
+	directory := clustertest.StartCluster(t, localcluster.Options{}).Directory
+	runCommand := func(arguments ...string) string { return clustertest.RequireOutput(t, directory, arguments...) }
+	definition := strings.Replace(fmt.Sprintf(heartStudy, "{epsilon: 100}"), "paused: true", "compensation_budget: 10_000", 1)
+	require.Regexp(t, `(?s)pays 19 full rounds.*compensation_budget: 17675.*stops at version 34.* 50 patients .*auc ± 0\.\d`,
+		runCommand("study", "create", writeTextFile(t, definition)))
+	table, rows := generateHeartTable()
+	runCommand("fleet", "--study=heart", "--subject=id", "--versions=2", "--data", writeTextFile(t, table))
+	results := clustertest.RequireJSON[[]study.ResultRecord](t, directory, "study", "results", "heart")
+	require.Len(t, results, 1)
+	require.True(t, results[0].Standardizes && results[0].Version == 1)
+	require.InDelta(t, computePooledStatistics(rows)["age: mean"], results[0].Columns[0].Mean.Value, 3*results[0].Columns[0].Mean.Margin)
+	exportPath := filepath.Join(t.TempDir(), "export")
+	runCommand("ledger", "export", "-o", exportPath)
+	runCommand("verify", exportPath)
 }
 
 // The model is large enough that replicas stage it as a derivation.

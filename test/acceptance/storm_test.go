@@ -2,8 +2,6 @@ package acceptance
 
 import (
 	"context"
-	"io"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +15,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -114,12 +113,7 @@ func (e *exchange) waitUntilVoter(name string) {
 }
 
 func (e *exchange) hasSentSnapshot(name string) bool {
-	response, err := http.Get("http://" + e.GetMetricsAddress(name) + "/metrics")
-	require.NoError(e.T, err)
-	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
-	require.NoError(e.T, err)
-	return regexp.MustCompile(`(?m)^fedfence_replica_sent_snapshots_total [1-9]`).Match(metrics)
+	return regexp.MustCompile(`(?m)^fedfence_replica_sent_snapshots_total [1-9]`).MatchString(clustertest.ReadMetrics(e.T, e.Cluster, name))
 }
 
 // A and B commit a revocation while C is down. A dies, and B returns from an older copy of its directory.

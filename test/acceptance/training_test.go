@@ -17,9 +17,9 @@ import (
 )
 
 // TestDocumentedStudyTrainsOnANewTable runs the first study file and the
-// commands of docs/training.md, on a table as a spreadsheet saves it.
+// commands of docs/researchers.md, on a table as a spreadsheet saves it.
 func TestDocumentedStudyTrainsOnANewTable(t *testing.T) {
-	document, err := os.ReadFile("../../docs/training.md")
+	document, err := os.ReadFile("../../docs/researchers.md")
 	require.NoError(t, err)
 	blocks := regexp.MustCompile("(?s)```yaml\n(.*?)```\n+```sh\n(.*?)```").FindStringSubmatch(string(document))
 	require.NotNil(t, blocks)

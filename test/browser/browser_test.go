@@ -1,8 +1,6 @@
 package browser
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -28,21 +26,7 @@ type page struct {
 	sessionURL string
 }
 
-// openPage opens url in a new browser. A new WebKit session can, rarely, stop answering all commands
-// after its first navigation. Such a session is replaced once, before the test has acted in it.
 func openPage(t *testing.T, url string) *page {
-	p := startPage(t, url)
-	if p.engine != webkit {
-		return p
-	}
-	if _, err := tryScript[any](p, "new Promise((resolve) => setTimeout(resolve, 500))"); errors.Is(err, context.DeadlineExceeded) {
-		t.Logf("replacing an unresponsive WebKit session: %v", err)
-		return startPage(t, url)
-	}
-	return p
-}
-
-func startPage(t *testing.T, url string) *page {
 	p := &page{profile: newProfile(t)}
 	p.sessionURL, _ = p.startSession()
 	if p.engine == chromium {

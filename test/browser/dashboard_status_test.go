@@ -3,6 +3,8 @@ package browser
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -17,7 +19,7 @@ import (
 func (m studyMember) uploadZeros(ctx context.Context) {
 	if selection, err := m.device.CheckIn(ctx, 1, m.mandateIndex); err == nil {
 		defer selection.Disconnect()
-		if upload := selection.NewUpload(1, make([]byte, 2*selection.ParameterCount)); m.device.SignUpload(upload) == nil {
+		if upload := selection.NewUpload(1, make([]byte, 2*selection.CountClippedValues())); m.device.SignUpload(upload) == nil {
 			_ = selection.Upload(ctx, upload)
 		}
 	}
@@ -29,15 +31,19 @@ func startStudyWithVersion(t *testing.T) *exchange {
 	e.createStudy("heart", heartTitle, `terms: {purpose: research, currency: USD, compensation: 5, description: Test., privacy: none}
 schedule: {round_duration: 1s, version_limit: 2000}
 model: {architecture: logistic, preset: ecg_beats}`)
+	e.publishFirstVersion()
+	return e
+}
+
+func (e *exchange) publishFirstVersion() {
 	study, err := e.Public.GetStudy(e.Context, 1)
-	require.NoError(t, err)
-	member := addStudyMember(e.Context, t, e.Registrar, study, time.Now().Add(time.Hour))
+	require.NoError(e.T, err)
+	member := addStudyMember(e.Context, e.T, e.Registrar, study, time.Now().Add(time.Hour))
 	e.WaitUntil("the first version", func() bool {
 		member.uploadZeros(e.Context)
 		study, err := e.Public.GetStudy(e.Context, 1)
 		return err == nil && study.GetHeadVersion() > 0
 	})
-	return e
 }
 
 func (e *exchange) rollBackStudy() uint64 {
@@ -117,4 +123,31 @@ func TestDashboardSaysWhyNothingIsPublished(t *testing.T) {
 	e.runCommand("credential", "revoke", "researcher", study.GetOwner(), "--yes")
 	p.waitForText("#diagnostics", "The owner's credential is revoked.")
 	p.checkLayout("dashboard-revoked")
+}
+
+func TestDashboardWithholdsCountsAndDownloadsTheFileOfModelGet(t *testing.T) {
+	t.Parallel()
+	e := startExchange(t, 1)
+	e.createStudy("heart", heartTitle, `terms:
+  {purpose: research, currency: USD, compensation: 5, description: Test., eligibility: [age >= 40], privacy: {epsilon: 100, max_contributions: 6}}
+schedule: {round_duration: 1s, version_limit: 5}
+server_optimizer: fedadam
+model: {architecture: logistic, label: num > 0, ranges: {age: [0, 100]}}`)
+	e.publishFirstVersion()
+	p := openPage(t, e.startProcess("study", "dashboard", "heart").waitForOutput("Dashboard: "))
+	p.waitForText("#live-round", "Patients who have signed: 1.")
+	p.waitForText("#live-round", "Closes in")
+	p.waitForText("#diagnostics", "The others are offline or have no eligible records")
+	p.waitForText("#versions", " ± 20")
+	require.NotContains(t, p.getText("#rounds"), "Accepted")
+	p.checkLayout("dashboard-withheld-counts")
+
+	path := filepath.Join(t.TempDir(), "model")
+	e.runCommand("model", "get", "heart", "--version=1", "-o", path)
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	p.pressButtons("#download-1")
+	actual, err := os.ReadFile(p.waitForDownload("heart-v1.safetensors"))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }

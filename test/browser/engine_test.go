@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 )
 
@@ -55,18 +56,9 @@ func requireEngine(t *testing.T) engine {
 		}
 	}
 	for _, program := range programsByEngine[selected] {
-		findProgram(t, program)
+		testprogram.RequireProgram(t, program)
 	}
 	return selected
-}
-
-func findProgram(t *testing.T, name string) string {
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("FEDFENCE_REQUIRE_DEPENDENCIES") == "" {
-		t.Skipf("%s is not on PATH", name)
-	}
-	require.NoError(t, err)
-	return path
 }
 
 // profile is the home directory of one browser, which outlasts its restarts.
@@ -121,13 +113,13 @@ func (p *profile) buildCapabilities() object {
 	switch p.engine {
 	case chromium:
 		capabilities["goog:loggingPrefs"] = object{"browser": "SEVERE"}
-		capabilities["goog:chromeOptions"] = object{"binary": findProgram(p.t, "chromium"), "browserStartupTimeout": timeoutMs, "args": []string{
+		capabilities["goog:chromeOptions"] = object{"binary": testprogram.RequireProgram(p.t, "chromium"), "browserStartupTimeout": timeoutMs, "args": []string{
 			"headless", "no-sandbox", "disable-gpu", "disable-dev-shm-usage", "disable-component-update", "ignore-certificate-errors",
 			"host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "remote-debugging-pipe", "user-data-dir=" + p.directory,
 		}}
 	case firefox:
 		capabilities["moz:firefoxOptions"] = object{
-			"binary": findProgram(p.t, "firefox-esr"), "args": []string{"-headless", "-profile", p.directory},
+			"binary": testprogram.RequireProgram(p.t, "firefox-esr"), "args": []string{"-headless", "-profile", p.directory},
 			"prefs": object{
 				"browser.download.folderList": 2, "browser.download.dir": p.getDownloadDirectory(), "browser.download.alwaysOpenPanel": false,
 				"network.dns.disabled": true, "dom.ipc.processPrelaunch.enabled": false,

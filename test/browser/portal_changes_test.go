@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 )
@@ -14,16 +13,9 @@ import (
 // restoreBackup stops the cluster, and starts one that is restored from the backup.
 func (e *exchange) restoreBackup(backupDirectory string) {
 	require.NoError(e.T, e.StopNodes())
-	var ports freeport.Pool
-	addresses := make([]string, 3)
-	for index := range addresses {
-		var err error
-		addresses[index], err = ports.ReserveAddress()
-		require.NoError(e.T, err)
-	}
+	addresses := clustertest.ReserveAddresses(e.T, 3)
 	directory := e.T.TempDir()
 	e.runCommand("restore", backupDirectory, "--cluster", directory, "--ledger-address", addresses[0], "--aggregator-address", addresses[1]+","+addresses[2])
-	ports.ReleaseAddresses()
 	e.Cluster = clustertest.StartCluster(e.T, localcluster.Options{Directory: directory})
 }
 
@@ -64,7 +56,7 @@ func TestPatientSignsAgainAfterAmendmentAndRestore(t *testing.T) {
 		p.refreshUntil("#status", "restored from a backup")
 		require.Contains(t, p.getText("#study-1"), "Consent revoked")
 		require.Contains(t, p.getText("#history"), "restored from a backup")
-		p.pressButtons("#review-1", "#dialog-submit")
+		p.signWithUnusedDevice("#review-1")
 		p.waitForText("#study-1", "Taking part until")
 		require.Equal(t, "active", e.getAudit(invited.PatientID).Mandates[2].State)
 
@@ -83,7 +75,8 @@ func TestRestoreNoticeSaysWhatWasLost(t *testing.T) {
 		e.createBeatStudy("later", "A later study", heartDescription, "USD", 5)
 		s.pressButtons("#revoke-1", "#dialog-submit")
 		s.requireRevocation()
-		s.pressButtons("#review-2", "#dialog-submit")
+		s.pressButtons("#show-view-find")
+		s.signWithUnusedDevice("#review-2")
 		s.waitForText("#study-2", "Taking part until")
 		s.pressButtons("#create-recovery-code")
 		laterCode := s.saveRecoveryCode()
@@ -113,5 +106,37 @@ func TestRestoreNoticeSaysWhatWasLost(t *testing.T) {
 		laterPatient.typeText("#code", invited.Code)
 		laterPatient.pressButtons("#enroll")
 		laterPatient.waitForText("#patient-id", invited.PatientID)
+	})
+}
+
+func TestRevocationThatIsPendingDuringRestoreIsSaved(t *testing.T) {
+	runInEachEngine(t, func(t *testing.T) {
+		s := startParticipation(t)
+		second, backupDirectory := s.openSecondBrowser(), filepath.Join(t.TempDir(), "backup")
+		callLedger[any](s.exchange, "backup", backupDirectory)
+		s.portal.stopProcess()
+		s.pressButtons("#revoke-1", "#dialog-submit")
+		s.waitForText("#status", "You asked to revoke")
+		s.exchange.restoreBackup(backupDirectory)
+		s.exchange.startPortal()
+		s.waitForText("#status", "You revoked consent")
+		for _, p := range []*page{s.page, second} {
+			p.refreshUntil("#history", "You revoked consent")
+			p.waitForText("#study-1", "Consent revoked")
+		}
+	})
+}
+
+func TestLostAccountClosureIsShownAsOne(t *testing.T) {
+	runInEachEngine(t, func(t *testing.T) {
+		s, backupDirectory := startParticipation(t), filepath.Join(t.TempDir(), "backup")
+		callLedger[any](s.exchange, "backup", backupDirectory)
+		callLedger[any](s.exchange, "patient", "close", s.invited.PatientID, "--yes")
+		s.refreshUntil("#status", "Your account was closed")
+		s.portal.stopProcess()
+		s.exchange.restoreBackup(backupDirectory)
+		s.exchange.startPortal()
+		s.refreshUntil("#status", "Nothing trains on your data")
+		require.Contains(t, s.getText("#status"), "Lost: the closing of your account")
 	})
 }

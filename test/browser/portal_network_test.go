@@ -130,6 +130,35 @@ func TestUnansweredWriteStaysOpenWhileAnotherAttemptIsMade(t *testing.T) {
 	})
 }
 
+func TestSecondAttemptsOfAWriteDoubleTheirTimeout(t *testing.T) {
+	runInEachEngine(t, func(t *testing.T) {
+		const failureCount, maxTimeoutMs = 10, "10000"
+		timeouts := make(chan string, failureCount)
+		e := startExchange(t, 1)
+		s := e.startParticipation()
+		e.proxy.setInterceptor(func(writer http.ResponseWriter, request *http.Request, portal http.Handler) {
+			if strings.HasSuffix(request.URL.Path, "/Write") {
+				select {
+				case timeouts <- request.Header.Get("Connect-Timeout-Ms"):
+					http.Error(writer, "{}", http.StatusServiceUnavailable)
+					return
+				default:
+				}
+			}
+			portal.ServeHTTP(writer, request)
+		})
+		s.pressButtons("#revoke-1", "#dialog-submit")
+		s.requireRevocation()
+		var earlierTimeouts []string
+		for range failureCount {
+			if timeoutMs := <-timeouts; timeoutMs != maxTimeoutMs {
+				require.NotContains(t, earlierTimeouts, timeoutMs)
+				earlierTimeouts = append(earlierTimeouts, timeoutMs)
+			}
+		}
+	})
+}
+
 func TestResponseThatMakesProgressDoesNotTimeOut(t *testing.T) {
 	runInEachEngine(t, func(t *testing.T) {
 		const chunkCount = 24
@@ -173,4 +202,35 @@ func TestPatientEnrollsGrantsAndRevokesOnSlowestLink(t *testing.T) {
 		s.pressButtons("#revoke-1", "#dialog-submit")
 		s.requireRevocation()
 	})
+}
+
+func TestRevocationFetchesNoListOfStudiesAndNoKnownTerms(t *testing.T) {
+	t.Parallel()
+	s := startParticipation(t)
+	s.refreshUntil("#study-1", "Taking part until")
+	s.exchange.createBeatStudy("later", "A later study", heartDescription, "USD", 5)
+	refreshPage := func() {
+		evaluateScript[bool](s.page, importModule("refresh.js")+".then(({ refreshState }) => refreshState()).then(() => true)")
+	}
+	refreshPage()
+	var listCount, documentCount atomic.Int32
+	s.exchange.proxy.setInterceptor(func(writer http.ResponseWriter, request *http.Request, portal http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/ListStudies") {
+			listCount.Add(1)
+		}
+		request.Header.Del("Accept-Encoding")
+		body := recordResponse(writer, request, portal).Body
+		documentCount.Add(int32(strings.Count(body.String(), `"document"`)))
+		_, _ = body.WriteTo(writer)
+	})
+	s.pressButtons("#revoke-1", "#dialog-submit")
+	s.requireRevocation()
+	refreshPage()
+	require.Zero(t, listCount.Load())
+	require.Zero(t, documentCount.Load())
+
+	s.pressButtons("#show-view-find")
+	s.waitForText("#study-2", "A later study")
+	refreshPage()
+	require.EqualValues(t, 1, documentCount.Load())
 }

@@ -54,7 +54,7 @@ func TestRecoveryCodeAddsBrowserWithoutEndingMandates(t *testing.T) {
 		second.waitForText("#recovery", "This code has a typing error")
 		second.enterRecoveryCode(strings.ToLower(string(saved)))
 		second.waitForText("#study-1", "Taking part until")
-		second.pressButtons("#review-2", "#dialog-submit")
+		second.pressButtons("#show-view-find", "#review-2", "#dialog-submit")
 		second.waitForText("#study-2", "Taking part until")
 		require.Empty(t, e.getAudit(invited.PatientID).Revocations)
 
@@ -140,7 +140,7 @@ func TestKeyAndPendingRevocationSurviveBrowserRestart(t *testing.T) {
 		e.WaitUntil("the revocation is pending", hasFailedWrite.Load)
 		quitBrowser()
 
-		e.proxy.setStartupScript(buildClickScript("await clickElement('#review-1'); await clickElement('#dialog-submit');"))
+		e.proxy.setStartupScript(buildClickScript("for (const selector of ['#review-1', '[name=device]', '#dialog-submit']) await clickElement(selector);"))
 		e.proxy.CloseClientConnections()
 		require.Equal(t, "active", e.getAudit(invited.PatientID).Mandates[0].State)
 		browser.openWithDiskStorage(e.portalURL)

@@ -25,19 +25,23 @@ func (p *page) storeReleasedRecord(name string) {
 	})(%s)`, record))
 }
 
+// openReleasedRecord stops the portal, so the page shows only what is stored.
+func (e *exchange) openReleasedRecord(name string) *page {
+	portal := e.startPortal()
+	p := openPage(e.T, e.portalURL+"/#")
+	p.waitUntil("navigator.serviceWorker.ready")
+	portal.stopProcess()
+	p.storeReleasedRecord(name)
+	p.reloadPage()
+	return p
+}
+
 func TestStorageOfReleaseOpensWhole(t *testing.T) {
 	runInEachEngine(t, func(t *testing.T) {
 		for kind, expectedStates := range map[string][]string{"grant": {"superseded", "superseded", "active"}, "revocation": {"revoked", "active"}} {
 			t.Run(kind, func(t *testing.T) {
 				e := newExchange(t, releasetest.StartStoredCluster(t, releasetest.ExtractArchive(t, "../compatibility/testdata/116244a.tar.gz")))
-				portal := e.startPortal()
-				p := openPage(t, e.portalURL+"/#")
-				p.waitUntil("navigator.serviceWorker.ready")
-				portal.stopProcess()
-				p.storeReleasedRecord("116244a-pending-" + kind + ".json")
-
-				// Without a server, the page shows only what is stored.
-				p.reloadPage()
+				p := e.openReleasedRecord("116244a-pending-" + kind + ".json")
 				for selector, text := range map[string]string{
 					"#status": "Not saved yet", "#study-1 h3": "Predicting cardiovascular risk", "#study-1": "Contributions: 5 · Earned: EUR\u00a00.12",
 					"#devices": "My watch", "#earnings": "Version 1", "#history": "You gave consent", "#patient-id": "c38f8502adcfeb254aa566435d5c019a",
@@ -63,5 +67,25 @@ func TestStorageOfReleaseOpensWhole(t *testing.T) {
 				require.Equal(t, expectedStates, states)
 			})
 		}
+	})
+}
+
+func TestStorageOfVersion2OpensWhole(t *testing.T) {
+	t.Parallel()
+	requireEngine(t)
+	e := newExchange(t, releasetest.StartStoredCluster(t, releasetest.ExtractArchive(t, "../compatibility/testdata/1f132b5.tar.xz")))
+	p := e.openReleasedRecord("1f132b5-pending-revocation.json")
+	for selector, text := range map[string]string{
+		"#status": "Not saved yet", "#study-1 h3": "Predicting cardiovascular risk", "#study-2": "Earned: USD", "#history": "You gave consent",
+	} {
+		p.waitForText(selector, text)
+	}
+	e.startPortal()
+	p.waitForText("#status", "Saved.")
+	// The stored key is that of a recovery code.
+	p.pressButtons("#revoke-2", "#dialog-submit")
+	e.WaitUntil("both mandates are revoked", func() bool {
+		mandates := e.getAudit(p.getText("#patient-id")).Mandates
+		return mandates[0].State == "revoked" && mandates[1].State == "revoked"
 	})
 }

@@ -32,7 +32,7 @@ const translatedStudy = `terms:
       description: Thiết bị của bạn huấn luyện mô hình phân loại nhịp tim. Mô hình không bao giờ được bán.
       purpose_label: Nghiên cứu bệnh tim
       field_labels: {beat_labels: Loại nhịp tim, ecg_waveform: Bản ghi điện tim, rr_intervals: Khoảng cách giữa các nhịp}
-schedule: {round_duration: 2s}
+schedule: {round_duration: 2s, version_limit: 0}
 model: {architecture: logistic, preset: ecg_beats}`
 
 // amendStudy replaces text in a study file, and puts the result into effect.
@@ -115,21 +115,27 @@ func TestPatientSignsTermsOnScreenAndSeesAmendments(t *testing.T) {
 func TestPatientSeesSpentBudgetPerStudyAndInTotal(t *testing.T) {
 	runInEachEngine(t, func(t *testing.T) {
 		e := startExchange(t, 1)
-		e.createStudy("heart", heartTitle, translatedStudy)
+		studyPath := e.createStudy("heart", heartTitle, translatedStudy)
 		e.createStudy("screening", "Screening for atrial fibrillation", translatedStudy)
 		e.startPortal()
 		p, devicePath := e.enrollAndGrant(e.invitePatient())
 		p.waitForText("#study-1", "Privacy used: ε = 0 of 4")
 		require.NotContains(t, p.getText("#status"), "test system")
-		p.pressButtons("#review-2", "#dialog-submit")
+		budget, _, err := privacy.ComputeBudget(4, 2)
+		require.NoError(t, err)
+		totalEpsilon := fmt.Sprint("ε = ", math.Ceil(100*privacy.ComputeEpsilon(2*budget))/100)
+		p.pressButtons("#review-2")
+		require.Contains(t, p.getText("dialog"), "your 2 studies can reach "+totalEpsilon)
+		p.pressButtons("#dialog-submit")
 		e.startProcess("device", "run", devicePath, "--synthetic", "--sync-interval", "200ms")
 		for _, study := range []string{"#study-1", "#study-2"} {
 			p.refreshUntil(study, "Privacy limit reached")
-			require.Regexp(t, "(?s)Contributions: 2 .*Privacy used: ε = 4 of 4", p.getText(study))
+			require.Regexp(t, "(?s)2 of 2 contributions .*Privacy used: ε = 4 of 4", p.getText(study))
 		}
-		budget, _, err := privacy.ComputeBudget(4, 2)
-		require.NoError(t, err)
-		require.Equal(t, fmt.Sprint("ε = ", math.Ceil(100*privacy.ComputeEpsilon(2*budget))/100), p.getText("#total-spent"))
+		require.Equal(t, totalEpsilon, p.getText("#total-spent"))
+		p.requireDialog("#review-1", "you will earn nothing more.*You receive\nNo further payment")
+		e.amendStudy(studyPath, "epsilon: 4", "epsilon: 2")
+		p.refreshUntil("#study-1", "ε = 4, before the limit was lowered to 2")
 		p.checkLayoutInBothLanguages("budget")
 		for units := uint64(1); units < 1e12; units *= 7 {
 			actual := evaluateScript[float64](p, fmt.Sprintf("%s.then((module) => module.computeEpsilon(%d))", importModule("shared/privacy.js"), units))
@@ -185,12 +191,12 @@ model: {architecture: logistic, sample_data: %q, label: risk, fields: {demograph
 		p.refreshUntil("#earnings", "Test of the model · Version 3")
 
 		callLedger[any](e, "study", "exclude", "risk", "0", "--reason", "test", "--yes")
-		p.refreshUntil("#study-1", "Excluded by the study team")
+		p.refreshUntil("#study-1", "Excluded from the study")
 		require.Equal(t, "Revoke consent", p.getText("#study-1 .row"))
 		e.createBeatStudy("heart", heartTitle, heartDescription, "USD", 5)
 		callLedger[any](e, "patient", "close", invited.PatientID, "--yes")
 		p.refreshUntil("#status", "Your account was closed")
-		require.Regexp(t, "(?s)closed your account.*excluded you", p.getText("#history"))
+		require.Regexp(t, "(?s)closed your account.*You were excluded", p.getText("#history"))
 		require.Zero(t, p.countElements("[id^=review-], #link-device"))
 		p.checkLayoutInBothLanguages("closed")
 	})

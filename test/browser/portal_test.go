@@ -66,7 +66,7 @@ func (e *exchange) createDevice() (path string, keys deviceKeys) {
 	return path, clustertest.RequireJSON[deviceKeys](e.T, e.Directory, "device", "key", path)
 }
 
-// linkDevice follows the steps of docs/portal.md, and returns the device file.
+// linkDevice follows the steps of docs/registrars.md, and returns the device file.
 func (e *exchange) linkDevice(p *page) string {
 	path, keys := e.createDevice()
 	p.pressButtons("#link-device")
@@ -181,7 +181,7 @@ func TestPatientEnrollsGrantsContributesRevokesAndAudits(t *testing.T) {
 		device.waitForOutput("study 1: stopped")
 
 		p.reloadPage()
-		p.waitForText("#study-1", fmt.Sprintf("Contributions: %d · Earned: USD\u00a0%.2f", recorded.Mandates[0].ContributionCount, float64(recorded.Mandates[0].Earned)/100))
+		p.waitForText("#study-1", fmt.Sprintf("%d of 35 contributions · Earned: USD\u00a0%.2f", recorded.Mandates[0].ContributionCount, float64(recorded.Mandates[0].Earned)/100))
 		require.Regexp(t, `(?s)You revoked consent for .*You gave consent for`, p.getText("#history"))
 		p.checkLayoutInBothLanguages("revoked")
 		p.pressButtons(fmt.Sprint("#receipt-", recorded.Revocations[0].Position))

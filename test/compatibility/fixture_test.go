@@ -7,10 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/test/compatibility/releasetest"
 )
@@ -23,9 +25,9 @@ type fixture struct {
 	clusterDirectory string
 }
 
-func extractFixture(t *testing.T) *fixture {
+func extractFixture(t *testing.T, archiveName string) *fixture {
 	t.Parallel()
-	return &fixture{t: t, directory: releasetest.ExtractArchive(t, "testdata/116244a.tar.gz"), clusterDirectory: "cluster"}
+	return &fixture{t: t, directory: releasetest.ExtractArchive(t, "testdata/"+archiveName), clusterDirectory: "cluster"}
 }
 
 func (f *fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
@@ -48,8 +50,32 @@ func (f *fixture) newCommand(arguments ...string) *exec.Cmd {
 	return command
 }
 
+func (f *fixture) startDevice(name string, arguments ...string) {
+	device := f.newCommand(append([]string{"device", "run", name + "-device.json"}, arguments...)...)
+	device.Stdout, device.Stderr = f.t.Output(), f.t.Output()
+	require.NoError(f.t, device.Start())
+	f.t.Cleanup(func() { _ = device.Wait() }) // The end of the test kills it.
+}
+
+func (f *fixture) startRestoredCluster(ledgerCount int) *localcluster.Cluster {
+	f.clusterDirectory = "restored"
+	executable := clustertest.BuildBinary(f.t)
+	addresses := clustertest.ReserveAddresses(f.t, 2+ledgerCount)
+	arguments := []string{"restore", "backup", "--aggregator-address", addresses[0] + "," + addresses[1]}
+	for _, address := range addresses[2:] {
+		arguments = append(arguments, "--ledger-address", address)
+	}
+	f.runCommand(arguments...)
+	return clustertest.StartCluster(f.t, localcluster.Options{Executable: executable, Directory: f.getPath(f.clusterDirectory)})
+}
+
 // runCommand returns the JSON object that a successful command prints.
-func (f *fixture) runCommand(arguments ...string) (object map[string]any) {
+func (f *fixture) runCommand(arguments ...string) map[string]any {
+	f.t.Helper()
+	return f.decodeOutput(arguments).(map[string]any)
+}
+
+func (f *fixture) decodeOutput(arguments []string) (object any) {
 	f.t.Helper()
 	var stderr bytes.Buffer
 	command := f.newCommand(append(arguments, "--json")...)
@@ -68,13 +94,17 @@ func (f *fixture) requireRecordedOutputs(pattern string, expectedCount int, igno
 	for _, path := range paths {
 		var recorded struct {
 			Arguments []string
-			Output    map[string]any
+			Output    any
 		}
 		require.NoError(f.t, json.Unmarshal(f.readFile(path), &recorded))
 		for _, key := range ignoredKeys {
-			delete(recorded.Output, key)
+			delete(recorded.Output.(map[string]any), key)
 		}
-		requireSameValues(f.t, recorded.Output, f.runCommand(recorded.Arguments...), fmt.Sprint(recorded.Arguments))
+		// Researchers no longer get manifests. The last of two equal flags counts.
+		if recorded.Arguments[0] == "model" || slices.Contains(recorded.Arguments, "--credential") {
+			recorded.Arguments = append(recorded.Arguments, "--credential", f.clusterDirectory+"/credentials/auditor.pem")
+		}
+		requireSameValues(f.t, recorded.Output, f.decodeOutput(recorded.Arguments), fmt.Sprint(recorded.Arguments))
 	}
 }
 

@@ -19,7 +19,7 @@ func (f *fixture) loadBuiltInModel(name string) (*tensor.Model, *train.Spec) {
 
 // The expected values are those that the release computes.
 func TestReleasedBuiltInModelsKeepTheirPredictions(t *testing.T) {
-	f := extractFixture(t)
+	f := extractFixture(t, version1Archive)
 	model, spec := f.loadBuiltInModel(fedAdamHeadPath)
 	require.Len(t, model.Parameters, parameterCount)
 	table, err := spec.LoadFile(f.getPath("sample.csv"))

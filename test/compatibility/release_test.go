@@ -10,13 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/localcluster"
-	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 	"github.com/vuong-health-commons/fedfence/test/compatibility/releasetest"
 )
 
-// The contents of the archive.
+// The archive of cluster version 1, and its contents.
 const (
+	version1Archive = "116244a.tar.gz"
 	recordCount     = 48
 	modelCount      = 8
 	patientCount    = 6
@@ -27,7 +26,7 @@ const (
 )
 
 func TestReleasedDocumentsVerifyOffline(t *testing.T) {
-	f := extractFixture(t)
+	f := extractFixture(t, version1Archive)
 	f.requireRecordedOutputs("offline/*", 13)
 	f.verifyExport("documents/ledger.export")
 }
@@ -42,7 +41,7 @@ func (f *fixture) verifyExport(path string) {
 }
 
 func TestReleasedNodeDirectoriesServeAndTrain(t *testing.T) {
-	f := extractFixture(t)
+	f := extractFixture(t, version1Archive)
 	releasetest.StartStoredCluster(t, f.directory)
 	require.Empty(t, f.listPaths("cluster/nodes/*/data/quarantine"))
 	f.requireRecordedOutputs("online/model-*", modelCount)
@@ -68,16 +67,13 @@ func TestReleasedNodeDirectoriesServeAndTrain(t *testing.T) {
 // trainNextVersion runs the stored device files under their stored mandates, from the stored FedAdam state.
 func (f *fixture) trainNextVersion() {
 	for _, name := range []string{"ed25519", "p256", "revoked"} {
-		device := f.newCommand("device", "run", name+"-device.json", "--data", "sample.csv")
-		device.Stdout, device.Stderr = f.t.Output(), f.t.Output()
-		require.NoError(f.t, device.Start())
-		f.t.Cleanup(func() { _ = device.Wait() }) // The end of the test kills it.
+		f.startDevice(name, "--data", "sample.csv")
 	}
 	f.runCommand("study", "resume", fedAdamStudy)
 	require.Eventually(f.t, func() bool {
 		return f.runCommand("study", "show", fedAdamStudy)["head_version"].(float64) > headVersion
 	}, time.Minute, 200*time.Millisecond)
-	version := f.runCommand("model", "get", fedAdamStudy, "--version", "6", "-o", "next.safetensors")
+	version := f.runCommand("model", "get", fedAdamStudy, "--version", "6", "-o", "next.safetensors", "--credential", "cluster/credentials/auditor.pem")
 	require.Equal(f.t, []any{0.0, 1.0}, version["manifest"])
 	require.EqualValues(f.t, 100, version["total_weight"])
 
@@ -118,11 +114,8 @@ func (f *fixture) readMoments(name string) (first, second []float64) {
 }
 
 func TestReleasedBackupRestores(t *testing.T) {
-	f := extractFixture(t)
-	f.clusterDirectory = "restored"
-	executable, addresses := clustertest.BuildBinary(t), releasetest.FindFreeAddresses(t, 3)
-	f.runCommand("restore", "backup", "--ledger-address", addresses[0], "--aggregator-address", addresses[1]+","+addresses[2])
-	clustertest.StartCluster(t, localcluster.Options{Executable: executable, Directory: f.getPath(f.clusterDirectory)})
+	f := extractFixture(t, version1Archive)
+	f.startRestoredCluster(1)
 
 	f.requireRecordedOutputs("online/model-*", modelCount)
 	f.requireRecordedOutputs("online/study-*", 2)

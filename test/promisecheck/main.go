@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,7 +37,7 @@ func main() {
 	var o options
 	root := &cobra.Command{Use: "promisecheck", Short: "Check fedfence's promises under faults", SilenceUsage: true}
 	root.PersistentFlags().StringVar(&o.outputDirectory, "output", os.TempDir(), "existing `directory` for the evidence of failed runs")
-	root.PersistentFlags().IntVar(&o.patientCount, "patients", 200, "`count` of patients, each with a device in six studies (at least 100)")
+	root.PersistentFlags().IntVar(&o.patientCount, "patients", 200, "`count` of patients, each with a device in each study (at least 100)")
 	root.PersistentFlags().BoolVar(&o.printJSON, "json", false, "print each report as one line of JSON")
 	root.PersistentPreRunE = func(*cobra.Command, []string) error {
 		if o.patientCount < 100 {
@@ -65,15 +66,16 @@ func main() {
 // localOptions are the flags of the command local.
 type localOptions struct {
 	*options
-	program, releasedProgram, filter string
-	passCount                        int
+	program, releasedProgram, objectStorePath, filter string
+	passCount                                         int
 }
 
 func (o *options) newLocalCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "local", Short: "Start clusters on this machine, and inject every kind of fault", Args: cobra.NoArgs}
 	local := localOptions{options: o}
 	cmd.Flags().StringVar(&local.program, "fedfence", "", "`path` of the fedfence binary (default: build it from this module)")
-	cmd.Flags().StringVar(&local.releasedProgram, "upgrade-from", "", "`path` of release 116244a: start it, and upgrade under load and faults")
+	cmd.Flags().StringVar(&local.releasedProgram, "upgrade-from", "", "`path` of release 1f132b5: start it, and upgrade under load and faults")
+	cmd.Flags().StringVar(&local.objectStorePath, "object-store", "", "`path` of an object-store.json that names an empty bucket, for a single run")
 	ledgerCounts := cmd.Flags().IntSlice("ledgers", []int{3, 5}, "replica `counts`")
 	seeds := cmd.Flags().UintSlice("seeds", []uint{1}, "`seeds` of the fault schedule and the clients; one run for each seed and replica count")
 	cmd.Flags().IntVar(&local.passCount, "passes", 1, "how often each fault is injected in a run")
@@ -105,16 +107,19 @@ func (o *options) newLocalCommand() *cobra.Command {
 func (o localOptions) recordRun(ctx context.Context, t *trace.Trace, directory string, ledgerCount int, seed uint64) (err error) {
 	var cluster *faults.Cluster
 	load := workload.Options{ClusterDirectory: directory, PatientCount: o.patientCount, Seed: seed, CreatesSegments: true}
-	initialProgram, gatewayCount := o.program, 1
 	if o.releasedProgram != "" {
-		initialProgram, gatewayCount = o.releasedProgram, 0
 		load.UpgradeCluster = func() error { return cluster.UpgradeNodes(ctx, o.program, seed) }
 	}
-	if cluster, err = faults.StartCluster(ctx, t, initialProgram, directory, ledgerCount, gatewayCount); err != nil {
+	t.HasFaultSchedule = true
+	if cluster, err = faults.StartCluster(ctx, t, cmp.Or(o.releasedProgram, o.program), directory, ledgerCount, 1); err != nil {
 		return err
 	}
 	defer cluster.KillNodesAndCheckLogs()
-	t.HasFaultSchedule = true
+	if o.objectStorePath != "" {
+		if err := cluster.UseObjectStore(ctx, o.objectStorePath); err != nil {
+			return err
+		}
+	}
 	return workload.ApplyLoad(ctx, t, load, func(setPeak func(bool)) error {
 		return cluster.InjectFaults(ctx, seed, o.passCount, o.filter, setPeak)
 	})

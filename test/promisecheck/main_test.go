@@ -25,7 +25,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/test/promisecheck/workload"
 )
 
-const privateStudyID, managedStudyID = 4, 6
+const privateStudyID, managedStudyID, criteriaStudyID, decayingStudyID = 4, 6, 7, 8
 
 // recordTrace saves a short run of a real cluster without faults.
 func recordTrace(t *testing.T) (path string) {
@@ -35,8 +35,9 @@ func recordTrace(t *testing.T) (path string) {
 	cluster, err := faults.StartCluster(t.Context(), recorded, program, filepath.Join(directory, "cluster"), 3, 0)
 	require.NoError(t, err)
 	defer cluster.KillNodesAndCheckLogs()
-	options := workload.Options{ClusterDirectory: cluster.Directory, PatientCount: 100}
+	options := workload.Options{ClusterDirectory: cluster.Directory, PatientCount: 100, MaxConcurrency: 16}
 	require.NoError(t, workload.ApplyLoad(t.Context(), recorded, options, func(func(bool)) error { return nil }))
+	t.Logf("the recorder stalled for up to %v", recorded.MaxStall)
 	path = filepath.Join(directory, "trace")
 	require.NoError(t, recorded.SaveFile(path))
 	return path
@@ -77,7 +78,7 @@ func (a alteration) findAudit() *trace.Audit {
 // findRead returns an export, or a read of the first study, which has no rollback.
 func (a alteration) findRead(operation string) *trace.Read {
 	return findLastElement(a.t, a.Reads, func(r trace.Read) bool {
-		return r.Operation == operation && r.Outcome == trace.Succeeded && r.Study <= 1
+		return r.Operation == operation && r.Outcome == trace.Succeeded && r.Study <= 1 && !r.IsByOwner
 	})
 }
 
@@ -156,11 +157,19 @@ func (a alteration) replacePrivateModels(change float32) {
 	}
 }
 
-func (a alteration) postponeAppointments() {
-	for i := range a.CheckIns {
-		a.CheckIns[i].Appointment.DelayMs = math.MaxUint32
+func (a alteration) selectOnePatientRepeatedly() {
+	// In the managed study, an amendment would replace the cohort size that is set below.
+	selected := *findLastElement(a.t, a.CheckIns, func(c trace.CheckIn) bool { return c.Outcome == trace.Succeeded && c.Study == 1 })
+	others := slices.DeleteFunc(slices.Clone(a.CheckIns), func(c trace.CheckIn) bool { return c.Study != selected.Study })
+	for i := range others {
+		others[i].Outcome, others[i].RefusalCode = trace.Refused, protocol.CodeNotDue
 	}
-	a.Studies[0].Config.CohortSize = 3
+	a.CheckIns = nil
+	for range 4 {
+		selected.Task.Round++
+		a.CheckIns = append(append(a.CheckIns, selected), others...)
+	}
+	a.Studies[selected.Study-1].Config.CohortSize = 3
 }
 
 func (a alteration) isolateServer(server string) {
@@ -189,6 +198,7 @@ var alterations = map[string]func(a alteration){
 		a.Log = append(a.Log, publish)
 	},
 	"P3/linear-chain":               func(a alteration) { a.findPublish().ParentVersion-- },
+	"P8/no-manifest-for-researcher": func(a alteration) { a.findRead("GetVersion").IsByOwner = true },
 	"P3/version-matches-log":        func(a alteration) { a.findRead("GetVersion").Versions[0].Manifest = nil },
 	"P3/audit-matches-manifests":    func(a alteration) { a.findAudit().Response.Contributions = nil },
 	"P4/write-completes":            func(a alteration) { a.HasFaultSchedule, a.Writes[0].Reply = true, time.Minute },
@@ -255,8 +265,7 @@ var alterations = map[string]func(a alteration){
 		a.StopChecks = []trace.StopCheck{{ReplicaCount: 3, RemainingCount: 1, IsSafe: true}}
 	},
 	"credentials/revoked-is-refused": func(a alteration) { a.RevokedCalls[0].Outcome = trace.Succeeded },
-	"appointments/not-early":         alteration.postponeAppointments,
-	"appointments/share":             alteration.postponeAppointments,
+	"appointments/lead":              alteration.selectOnePatientRepeatedly,
 	"credentials/no-round-without-owner": func(a alteration) {
 		a.Log = slices.DeleteFunc(a.Log, func(r trace.LogRecord) bool { return r.GetCommand().GetRegisterCredential() != nil })
 	},
@@ -286,6 +295,15 @@ func TestCheckAcceptsRealTraceAndDetectsAlterations(t *testing.T) {
 	}
 	t.Run("P4/write-completes with a wait for a connection", func(t *testing.T) {
 		require.Positive(t, countViolations(t, "P4/write-completes", func(a alteration) { a.HasFaultSchedule, a.Writes[0].Start = true, -time.Minute }))
+	})
+	t.Run("P6/noise-scale with another divisor than the estimate", func(t *testing.T) {
+		require.Positive(t, countViolations(t, "P6/noise-scale", func(a alteration) { a.findEstimatedPublish().ContributorEstimate.Value /= 2 }))
+	})
+	t.Run("P6/bit-exact with another decay of the learning rate", func(t *testing.T) {
+		require.Positive(t, countViolations(t, "P6/bit-exact", func(a alteration) { a.Studies[decayingStudyID-1].Config.FedAdam.DecayVersions++ }))
+	})
+	t.Run("device/configuration without the initial query", func(t *testing.T) {
+		require.Positive(t, countViolations(t, "device/configuration", func(a alteration) { a.Studies[decayingStudyID-1].InitialQuery = nil }))
 	})
 	t.Run("P6/bit-exact with another clip norm than the approved one", func(t *testing.T) {
 		require.Positive(t, countViolations(t, "P6/bit-exact", func(a alteration) {

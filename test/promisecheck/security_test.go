@@ -20,9 +20,21 @@ func (a alteration) appendRotation(rotation *v1.RotateSecret) {
 	a.appendCommand(&v1.Command{Kind: &v1.Command_RotateSecret{RotateSecret: rotation}})
 }
 
+func (a alteration) findEstimatedPublish() *v1.Publish {
+	return a.findRecord(func(command *v1.Command) bool {
+		return command.GetPublish().GetStudyId() == criteriaStudyID && command.GetPublish().GetQueryPosition() == 0
+	}).GetCommand().GetPublish()
+}
+
 var securityAlterations = map[string]func(a alteration){
 	"keys/authorized-signer": func(a alteration) {
 		a.findRecord(func(command *v1.Command) bool { return command.GetGrant() != nil }).GetCommand().GetGrant().SignerKey = a.findCheckIn().Key
+	},
+	"P1/merkle-roots-agree": func(a alteration) { a.Replicas[0].Status.DivergedMembers = []string{"ledger-1"} },
+	"P8/estimate":           func(a alteration) { a.findEstimatedPublish().ContributorEstimate = nil },
+	"P8/no-exact-count": func(a alteration) {
+		read := findLastElement(a.t, a.Reads, func(r trace.Read) bool { return r.IsByOwner && r.Study == criteriaStudyID && r.Versions != nil })
+		read.Versions[0].ContributorCount++
 	},
 	"keys/device-revocation": func(a alteration) { a.findDeviceRevocation().SignerKey[1]++ },
 	"audit/authorized-keys": func(a alteration) {

@@ -9,6 +9,7 @@ import (
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -173,4 +174,21 @@ func (p *process) RequestQuota(ctx context.Context, request *fedfencev1.RequestQ
 		return nil, errors.Join(err, coordinator.ErrNotCoordinating)
 	}
 	return response, nil
+}
+
+func (p *process) runBookingSync(ctx context.Context) {
+	for intervalMs := int64(0); p.suspendTask(ctx, time.Duration(intervalMs)*time.Millisecond); {
+		var calls []round.PushCall
+		calls, intervalMs = p.bookingSync.StartCalls()
+		for _, call := range calls {
+			p.spawnTask(func(ctx context.Context) {
+				response, _ := callNode(ctx, p, call.Peer.Name, quotaTimeout, func(reply func(*fedfencev1.PushBookingsResponse)) {
+					response, err := p.findProcess(call.Peer.Name).bookingSync.ReceiveBookings(call.Request)
+					p.checkNoError(err)
+					reply(response)
+				})
+				p.bookingSync.FinishCall(call, response)
+			})
+		}
+	}
 }

@@ -30,7 +30,7 @@ func (e *exchange) newReplicator(replica *replicasim.Replica) *segment.Replicato
 
 // maintainSegments ignores errors, because the next pass retries.
 func (e *exchange) maintainSegments(replica *replicasim.Replica) {
-	_ = e.newReplicator(replica).RepairSegments(context.Background(), replica.GetLedger().ListAllSegments())
+	_ = e.newReplicator(replica).RepairSegments(context.Background(), replica.GetLedger().ListAllSegments(), surveyPeers)
 	_ = e.stores[replica].ArchiveModels(context.Background())
 }
 
@@ -91,4 +91,9 @@ func TestFaultsWhileHistoryIsArchived(t *testing.T) {
 			}
 		})
 	}
+}
+
+// surveyPeers orders a repair by hash, so that a seed reproduces it.
+func surveyPeers() func(segment.Hash) int {
+	return func(hash segment.Hash) int { return int(hash[0])<<8 | int(hash[1]) }
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -26,6 +27,7 @@ type patient struct {
 	mandates          []uint32
 	selectedRounds    []uint64
 	hasAppointment    []bool
+	appointmentProofs [][]byte
 	isOffline         bool
 }
 
@@ -36,7 +38,7 @@ func (e *exchange) enrollPatient(index int) {
 	p := &patient{
 		exchange: e, index: index, key: key.PublicKey(),
 		previousPositions: make([]uint64, size), mandates: make([]uint32, size), selectedRounds: make([]uint64, size),
-		hasAppointment: make([]bool, size),
+		hasAppointment: make([]bool, size), appointmentProofs: make([][]byte, size),
 	}
 	e.patients = append(e.patients, p)
 	e.requireCommit(&fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{
@@ -102,26 +104,37 @@ func (p *patient) sendCheckIn(study uint32) {
 		return
 	}
 	request := &protocol.CheckIn{Study: study, Mandate: p.mandates[study], Key: p.key, Proof: make([]byte, protocol.SignatureSize)}
-	if round := target.view.GetStudy(study).GetLastRound(); round.GetNumber() <= p.selectedRounds[study] {
+	request.AppointmentProof = p.appointmentProofs[study]
+	if round := target.view.GetStudy(study).GetLastRound(); round.GetNumber() <= p.selectedRounds[study] && !p.followsAppointments {
 		return
 	}
 	target.spawnTask(func(ctx context.Context) {
 		selection, refusal := target.aggregator.CheckIn(ctx, request.Append(nil))
-		if refusal != nil && refusal.RetryAfterMs > 0 && p.followsAppointments {
-			p.hasAppointment[study] = true
-			p.ScheduleAction(time.Duration(refusal.RetryAfterMs)*time.Millisecond, func() { p.sendCheckIn(study) })
+		if refusal != nil {
+			p.keepAppointment(study, refusal.RetryAfterMs, refusal.Appointment)
 		}
 		if refusal != nil || ctx.Err() != nil {
 			return
 		}
-		assignment, err := protocol.ParseAssignment(append(selection.Prefix, selection.Task...))
+		assignment, err := protocol.ParseAssignment(slices.Concat(selection.Parts...))
 		p.checkNoError(err)
 		p.checkFreshness(target)
+		p.keepAppointment(study, int64(assignment.Appointment.DelayMs), &assignment.Appointment)
 		if assignment.Round > p.selectedRounds[study] {
 			p.selectedRounds[study] = assignment.Round
 			p.uploadUpdate(request, assignment)
 		}
 	})
+}
+
+func (p *patient) keepAppointment(study uint32, delayMs int64, appointment *protocol.Appointment) {
+	if p.followsAppointments && appointment != nil {
+		p.appointmentProofs[study] = appointment.Proof
+	}
+	if delayMs > 0 && p.followsAppointments && !p.hasAppointment[study] {
+		p.hasAppointment[study] = true
+		p.ScheduleAction(time.Duration(delayMs)*time.Millisecond, func() { p.sendCheckIn(study) })
+	}
 }
 
 // uploadUpdate uploads an update, often to a second aggregator too. Patient 0 then sends a different one.

@@ -35,6 +35,7 @@ type process struct {
 	view        *view.View
 	aggregator  *round.Aggregator
 	coordinator *coordinator.Coordinator
+	bookingSync *round.BookingSync
 	pausedUntil time.Duration
 	// replicaIndex selects the replica for all ledger calls.
 	replicaIndex int
@@ -66,7 +67,11 @@ func (e *exchange) startAggregator(index int) {
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.aggregator = round.New(round.Config{ProcessID: e.Random.Uint64(), View: p.view, Retention: store, Environment: p})
 	p.coordinator = coordinator.New(coordinator.Config{Name: p.name, View: p.view, Environment: p, Logger: slog.New(slog.DiscardHandler)})
+	p.bookingSync = p.aggregator.NewBookingSync(p.name, p.coordinator.ListGrantedLimits)
 	e.processes[index] = p
+	if e.followsAppointments {
+		p.spawnTask(p.runBookingSync)
+	}
 	p.spawnTask(p.runHeartbeats)
 	p.spawnTask(p.runStream)
 }

@@ -350,78 +350,25 @@ func (x *SavedQuota) GetLimits() []*QuotaLimit {
 	return nil
 }
 
-// BookingCursor is a reader's progress through one process's bookings of a study. Unset reads all.
-type BookingCursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	UnreadCount   uint32                 `protobuf:"varint,2,opt,name=unread_count,json=unreadCount,proto3" json:"unread_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BookingCursor) Reset() {
-	*x = BookingCursor{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BookingCursor) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BookingCursor) ProtoMessage() {}
-
-func (x *BookingCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BookingCursor.ProtoReflect.Descriptor instead.
-func (*BookingCursor) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *BookingCursor) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *BookingCursor) GetUnreadCount() uint32 {
-	if x != nil {
-		return x.UnreadCount
-	}
-	return 0
-}
-
 // StudyBookings holds appointments of one study.
 type StudyBookings struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	// Records of 20 bytes, big-endian: the patient's first mandate index (4), the number of selections (2),
-	// the time (6), the round of the booking (4), the revision (1), flags (1) and the standby lead (2).
+	// Records of 23 bytes, big-endian: the patient's first mandate index (4), the number of selections (2),
+	// the time (6), the round of the booking (4), the revision (1), flags (1), the percentage of absent devices (1) and the number of turns (4).
 	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
-	// The caller's progress through the coordinator's bookings: in a request before, and in a response after the call.
-	Cursor *BookingCursor `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// In a request, the latest round whose limits the caller knows. In a response, the limits of a later round, if any.
-	// A successor can then continue a round whose coordinator stops before another aggregator has asked for quota.
-	Quota         *SavedQuota `protobuf:"bytes,4,opt,name=quota,proto3" json:"quota,omitempty"`
+	// The limits of a round that has just opened. A successor can then continue a
+	// round whose coordinator stops before another aggregator has asked for quota.
+	Quota *SavedQuota `protobuf:"bytes,4,opt,name=quota,proto3" json:"quota,omitempty"`
+	// Set by the coordinator.
+	IsRelayed     bool `protobuf:"varint,5,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StudyBookings) Reset() {
 	*x = StudyBookings{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +380,7 @@ func (x *StudyBookings) String() string {
 func (*StudyBookings) ProtoMessage() {}
 
 func (x *StudyBookings) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +393,7 @@ func (x *StudyBookings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudyBookings.ProtoReflect.Descriptor instead.
 func (*StudyBookings) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StudyBookings) GetStudyId() uint32 {
@@ -463,13 +410,6 @@ func (x *StudyBookings) GetRecords() []byte {
 	return nil
 }
 
-func (x *StudyBookings) GetCursor() *BookingCursor {
-	if x != nil {
-		return x.Cursor
-	}
-	return nil
-}
-
 func (x *StudyBookings) GetQuota() *SavedQuota {
 	if x != nil {
 		return x.Quota
@@ -477,29 +417,95 @@ func (x *StudyBookings) GetQuota() *SavedQuota {
 	return nil
 }
 
-type SyncBookingsRequest struct {
+func (x *StudyBookings) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
+}
+
+type PushBookingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The process that issued the cursors. Any other process ignores them.
-	ProcessId     uint64           `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Studies       []*StudyBookings `protobuf:"bytes,2,rep,name=studies,proto3" json:"studies,omitempty"`
+	// The caller's name and process. A new process is sent all bookings.
+	Sender        string           `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	ProcessId     uint64           `protobuf:"varint,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Studies       []*StudyBookings `protobuf:"bytes,3,rep,name=studies,proto3" json:"studies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SyncBookingsRequest) Reset() {
-	*x = SyncBookingsRequest{}
+func (x *PushBookingsRequest) Reset() {
+	*x = PushBookingsRequest{}
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PushBookingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PushBookingsRequest) ProtoMessage() {}
+
+func (x *PushBookingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PushBookingsRequest.ProtoReflect.Descriptor instead.
+func (*PushBookingsRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PushBookingsRequest) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *PushBookingsRequest) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *PushBookingsRequest) GetStudies() []*StudyBookings {
+	if x != nil {
+		return x.Studies
+	}
+	return nil
+}
+
+type PushBookingsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId     uint64                 `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PushBookingsResponse) Reset() {
+	*x = PushBookingsResponse{}
 	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SyncBookingsRequest) String() string {
+func (x *PushBookingsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SyncBookingsRequest) ProtoMessage() {}
+func (*PushBookingsResponse) ProtoMessage() {}
 
-func (x *SyncBookingsRequest) ProtoReflect() protoreflect.Message {
+func (x *PushBookingsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -511,76 +517,16 @@ func (x *SyncBookingsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SyncBookingsRequest.ProtoReflect.Descriptor instead.
-func (*SyncBookingsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use PushBookingsResponse.ProtoReflect.Descriptor instead.
+func (*PushBookingsResponse) Descriptor() ([]byte, []int) {
 	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *SyncBookingsRequest) GetProcessId() uint64 {
+func (x *PushBookingsResponse) GetProcessId() uint64 {
 	if x != nil {
 		return x.ProcessId
 	}
 	return 0
-}
-
-func (x *SyncBookingsRequest) GetStudies() []*StudyBookings {
-	if x != nil {
-		return x.Studies
-	}
-	return nil
-}
-
-type SyncBookingsResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ProcessId uint64                 `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	// A study that the callee's view lacks is omitted.
-	Studies       []*StudyBookings `protobuf:"bytes,2,rep,name=studies,proto3" json:"studies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SyncBookingsResponse) Reset() {
-	*x = SyncBookingsResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SyncBookingsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SyncBookingsResponse) ProtoMessage() {}
-
-func (x *SyncBookingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SyncBookingsResponse.ProtoReflect.Descriptor instead.
-func (*SyncBookingsResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *SyncBookingsResponse) GetProcessId() uint64 {
-	if x != nil {
-		return x.ProcessId
-	}
-	return 0
-}
-
-func (x *SyncBookingsResponse) GetStudies() []*StudyBookings {
-	if x != nil {
-		return x.Studies
-	}
-	return nil
 }
 
 type ReturnQuotaRequest struct {
@@ -593,7 +539,7 @@ type ReturnQuotaRequest struct {
 
 func (x *ReturnQuotaRequest) Reset() {
 	*x = ReturnQuotaRequest{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +551,7 @@ func (x *ReturnQuotaRequest) String() string {
 func (*ReturnQuotaRequest) ProtoMessage() {}
 
 func (x *ReturnQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +564,7 @@ func (x *ReturnQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnQuotaRequest.ProtoReflect.Descriptor instead.
 func (*ReturnQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReturnQuotaRequest) GetStudyId() uint32 {
@@ -644,7 +590,7 @@ type ReturnQuotaResponse struct {
 
 func (x *ReturnQuotaResponse) Reset() {
 	*x = ReturnQuotaResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +602,7 @@ func (x *ReturnQuotaResponse) String() string {
 func (*ReturnQuotaResponse) ProtoMessage() {}
 
 func (x *ReturnQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +615,7 @@ func (x *ReturnQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnQuotaResponse.ProtoReflect.Descriptor instead.
 func (*ReturnQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReturnQuotaResponse) GetUsage() *QuotaUsage {
@@ -699,7 +645,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +657,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +670,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CollectRequest) GetStudyId() uint32 {
@@ -815,7 +761,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +773,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[12]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +786,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CollectResponse) GetSum() []byte {
@@ -954,7 +900,7 @@ type StatisticChange struct {
 
 func (x *StatisticChange) Reset() {
 	*x = StatisticChange{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +912,7 @@ func (x *StatisticChange) String() string {
 func (*StatisticChange) ProtoMessage() {}
 
 func (x *StatisticChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +925,7 @@ func (x *StatisticChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticChange.ProtoReflect.Descriptor instead.
 func (*StatisticChange) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StatisticChange) GetMandateIndex() uint32 {
@@ -1014,7 +960,7 @@ type RefusedUploads struct {
 
 func (x *RefusedUploads) Reset() {
 	*x = RefusedUploads{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +972,7 @@ func (x *RefusedUploads) String() string {
 func (*RefusedUploads) ProtoMessage() {}
 
 func (x *RefusedUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +985,7 @@ func (x *RefusedUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedUploads.ProtoReflect.Descriptor instead.
 func (*RefusedUploads) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{14}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RefusedUploads) GetCode() string {
@@ -1066,7 +1012,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1024,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1037,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{15}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetProgressRequest) GetStudyId() uint32 {
@@ -1123,7 +1069,7 @@ type GetProgressResponse struct {
 
 func (x *GetProgressResponse) Reset() {
 	*x = GetProgressResponse{}
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[16]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1081,7 @@ func (x *GetProgressResponse) String() string {
 func (*GetProgressResponse) ProtoMessage() {}
 
 func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[16]
+	mi := &file_fedfence_v1_aggregator_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1094,7 @@ func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetProgressResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{16}
+	return file_fedfence_v1_aggregator_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetProgressResponse) GetSelected() []byte {
@@ -1219,23 +1165,21 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\n" +
 	"SavedQuota\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12/\n" +
-	"\x06limits\x18\x02 \x03(\v2\x17.fedfence.v1.QuotaLimitR\x06limits\"N\n" +
-	"\rBookingCursor\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
-	"\funread_count\x18\x02 \x01(\rR\vunreadCount\"\xa7\x01\n" +
+	"\x06limits\x18\x02 \x03(\v2\x17.fedfence.v1.QuotaLimitR\x06limits\"\x98\x01\n" +
 	"\rStudyBookings\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x18\n" +
-	"\arecords\x18\x02 \x01(\fR\arecords\x122\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x1a.fedfence.v1.BookingCursorR\x06cursor\x12-\n" +
-	"\x05quota\x18\x04 \x01(\v2\x17.fedfence.v1.SavedQuotaR\x05quota\"j\n" +
-	"\x13SyncBookingsRequest\x12\x1d\n" +
+	"\arecords\x18\x02 \x01(\fR\arecords\x12-\n" +
+	"\x05quota\x18\x04 \x01(\v2\x17.fedfence.v1.SavedQuotaR\x05quota\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x01 \x01(\x04R\tprocessId\x124\n" +
-	"\astudies\x18\x02 \x03(\v2\x1a.fedfence.v1.StudyBookingsR\astudies\"k\n" +
-	"\x14SyncBookingsResponse\x12\x1d\n" +
+	"is_relayed\x18\x05 \x01(\bR\tisRelayedJ\x04\b\x03\x10\x04\"\x82\x01\n" +
+	"\x13PushBookingsRequest\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x01 \x01(\x04R\tprocessId\x124\n" +
-	"\astudies\x18\x02 \x03(\v2\x1a.fedfence.v1.StudyBookingsR\astudies\"E\n" +
+	"process_id\x18\x02 \x01(\x04R\tprocessId\x124\n" +
+	"\astudies\x18\x03 \x03(\v2\x1a.fedfence.v1.StudyBookingsR\astudies\"5\n" +
+	"\x14PushBookingsResponse\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x04R\tprocessId\"E\n" +
 	"\x12ReturnQuotaRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"D\n" +
@@ -1291,7 +1235,7 @@ const file_fedfence_v1_aggregator_service_proto_rawDesc = "" +
 	"\x11AggregatorService\x12S\n" +
 	"\fRequestQuota\x12 .fedfence.v1.RequestQuotaRequest\x1a!.fedfence.v1.RequestQuotaResponse\x12P\n" +
 	"\vReturnQuota\x12\x1f.fedfence.v1.ReturnQuotaRequest\x1a .fedfence.v1.ReturnQuotaResponse\x12S\n" +
-	"\fSyncBookings\x12 .fedfence.v1.SyncBookingsRequest\x1a!.fedfence.v1.SyncBookingsResponse\x12D\n" +
+	"\fPushBookings\x12 .fedfence.v1.PushBookingsRequest\x1a!.fedfence.v1.PushBookingsResponse\x12D\n" +
 	"\aCollect\x12\x1b.fedfence.v1.CollectRequest\x1a\x1c.fedfence.v1.CollectResponse\x12P\n" +
 	"\vGetProgress\x12\x1f.fedfence.v1.GetProgressRequest\x1a .fedfence.v1.GetProgressResponseB\xbb\x01\n" +
 	"\x0fcom.fedfence.v1B\x16AggregatorServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
@@ -1308,56 +1252,53 @@ func file_fedfence_v1_aggregator_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_aggregator_service_proto_rawDescData
 }
 
-var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fedfence_v1_aggregator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fedfence_v1_aggregator_service_proto_goTypes = []any{
 	(*QuotaUsage)(nil),           // 0: fedfence.v1.QuotaUsage
 	(*QuotaLimit)(nil),           // 1: fedfence.v1.QuotaLimit
 	(*RequestQuotaRequest)(nil),  // 2: fedfence.v1.RequestQuotaRequest
 	(*RequestQuotaResponse)(nil), // 3: fedfence.v1.RequestQuotaResponse
 	(*SavedQuota)(nil),           // 4: fedfence.v1.SavedQuota
-	(*BookingCursor)(nil),        // 5: fedfence.v1.BookingCursor
-	(*StudyBookings)(nil),        // 6: fedfence.v1.StudyBookings
-	(*SyncBookingsRequest)(nil),  // 7: fedfence.v1.SyncBookingsRequest
-	(*SyncBookingsResponse)(nil), // 8: fedfence.v1.SyncBookingsResponse
-	(*ReturnQuotaRequest)(nil),   // 9: fedfence.v1.ReturnQuotaRequest
-	(*ReturnQuotaResponse)(nil),  // 10: fedfence.v1.ReturnQuotaResponse
-	(*CollectRequest)(nil),       // 11: fedfence.v1.CollectRequest
-	(*CollectResponse)(nil),      // 12: fedfence.v1.CollectResponse
-	(*StatisticChange)(nil),      // 13: fedfence.v1.StatisticChange
-	(*RefusedUploads)(nil),       // 14: fedfence.v1.RefusedUploads
-	(*GetProgressRequest)(nil),   // 15: fedfence.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),  // 16: fedfence.v1.GetProgressResponse
-	nil,                          // 17: fedfence.v1.CollectResponse.WeightCountsEntry
+	(*StudyBookings)(nil),        // 5: fedfence.v1.StudyBookings
+	(*PushBookingsRequest)(nil),  // 6: fedfence.v1.PushBookingsRequest
+	(*PushBookingsResponse)(nil), // 7: fedfence.v1.PushBookingsResponse
+	(*ReturnQuotaRequest)(nil),   // 8: fedfence.v1.ReturnQuotaRequest
+	(*ReturnQuotaResponse)(nil),  // 9: fedfence.v1.ReturnQuotaResponse
+	(*CollectRequest)(nil),       // 10: fedfence.v1.CollectRequest
+	(*CollectResponse)(nil),      // 11: fedfence.v1.CollectResponse
+	(*StatisticChange)(nil),      // 12: fedfence.v1.StatisticChange
+	(*RefusedUploads)(nil),       // 13: fedfence.v1.RefusedUploads
+	(*GetProgressRequest)(nil),   // 14: fedfence.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),  // 15: fedfence.v1.GetProgressResponse
+	nil,                          // 16: fedfence.v1.CollectResponse.WeightCountsEntry
 }
 var file_fedfence_v1_aggregator_service_proto_depIdxs = []int32{
 	1,  // 0: fedfence.v1.QuotaUsage.known_limits:type_name -> fedfence.v1.QuotaLimit
 	0,  // 1: fedfence.v1.RequestQuotaRequest.usage:type_name -> fedfence.v1.QuotaUsage
 	1,  // 2: fedfence.v1.RequestQuotaResponse.limits:type_name -> fedfence.v1.QuotaLimit
 	1,  // 3: fedfence.v1.SavedQuota.limits:type_name -> fedfence.v1.QuotaLimit
-	5,  // 4: fedfence.v1.StudyBookings.cursor:type_name -> fedfence.v1.BookingCursor
-	4,  // 5: fedfence.v1.StudyBookings.quota:type_name -> fedfence.v1.SavedQuota
-	6,  // 6: fedfence.v1.SyncBookingsRequest.studies:type_name -> fedfence.v1.StudyBookings
-	6,  // 7: fedfence.v1.SyncBookingsResponse.studies:type_name -> fedfence.v1.StudyBookings
-	0,  // 8: fedfence.v1.ReturnQuotaResponse.usage:type_name -> fedfence.v1.QuotaUsage
-	14, // 9: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	17, // 10: fedfence.v1.CollectResponse.weight_counts:type_name -> fedfence.v1.CollectResponse.WeightCountsEntry
-	13, // 11: fedfence.v1.CollectResponse.statistic_changes:type_name -> fedfence.v1.StatisticChange
-	14, // 12: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
-	2,  // 13: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
-	9,  // 14: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
-	7,  // 15: fedfence.v1.AggregatorService.SyncBookings:input_type -> fedfence.v1.SyncBookingsRequest
-	11, // 16: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
-	15, // 17: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
-	3,  // 18: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
-	10, // 19: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
-	8,  // 20: fedfence.v1.AggregatorService.SyncBookings:output_type -> fedfence.v1.SyncBookingsResponse
-	12, // 21: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
-	16, // 22: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 4: fedfence.v1.StudyBookings.quota:type_name -> fedfence.v1.SavedQuota
+	5,  // 5: fedfence.v1.PushBookingsRequest.studies:type_name -> fedfence.v1.StudyBookings
+	0,  // 6: fedfence.v1.ReturnQuotaResponse.usage:type_name -> fedfence.v1.QuotaUsage
+	13, // 7: fedfence.v1.CollectResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	16, // 8: fedfence.v1.CollectResponse.weight_counts:type_name -> fedfence.v1.CollectResponse.WeightCountsEntry
+	12, // 9: fedfence.v1.CollectResponse.statistic_changes:type_name -> fedfence.v1.StatisticChange
+	13, // 10: fedfence.v1.GetProgressResponse.refused:type_name -> fedfence.v1.RefusedUploads
+	2,  // 11: fedfence.v1.AggregatorService.RequestQuota:input_type -> fedfence.v1.RequestQuotaRequest
+	8,  // 12: fedfence.v1.AggregatorService.ReturnQuota:input_type -> fedfence.v1.ReturnQuotaRequest
+	6,  // 13: fedfence.v1.AggregatorService.PushBookings:input_type -> fedfence.v1.PushBookingsRequest
+	10, // 14: fedfence.v1.AggregatorService.Collect:input_type -> fedfence.v1.CollectRequest
+	14, // 15: fedfence.v1.AggregatorService.GetProgress:input_type -> fedfence.v1.GetProgressRequest
+	3,  // 16: fedfence.v1.AggregatorService.RequestQuota:output_type -> fedfence.v1.RequestQuotaResponse
+	9,  // 17: fedfence.v1.AggregatorService.ReturnQuota:output_type -> fedfence.v1.ReturnQuotaResponse
+	7,  // 18: fedfence.v1.AggregatorService.PushBookings:output_type -> fedfence.v1.PushBookingsResponse
+	11, // 19: fedfence.v1.AggregatorService.Collect:output_type -> fedfence.v1.CollectResponse
+	15, // 20: fedfence.v1.AggregatorService.GetProgress:output_type -> fedfence.v1.GetProgressResponse
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_aggregator_service_proto_init() }
@@ -1372,7 +1313,7 @@ func file_fedfence_v1_aggregator_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_aggregator_service_proto_rawDesc), len(file_fedfence_v1_aggregator_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,9 +26,11 @@ type ListDeviceMandatesRequest struct {
 	PatientId []byte                 `protobuf:"bytes,1,opt,name=patient_id,json=patientId,proto3" json:"patient_id,omitempty"`
 	DeviceKey []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	// By device_key, over the bytes of protocol.EncodeMandateRequest.
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The hashes of terms that the device has. Their signed_terms then have only version and hash.
+	KnownTermsHashes [][]byte `protobuf:"bytes,4,rep,name=known_terms_hashes,json=knownTermsHashes,proto3" json:"known_terms_hashes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListDeviceMandatesRequest) Reset() {
@@ -78,6 +80,13 @@ func (x *ListDeviceMandatesRequest) GetDeviceKey() []byte {
 func (x *ListDeviceMandatesRequest) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *ListDeviceMandatesRequest) GetKnownTermsHashes() [][]byte {
+	if x != nil {
+		return x.KnownTermsHashes
 	}
 	return nil
 }
@@ -252,13 +261,14 @@ var File_fedfence_v1_device_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_device_service_proto_rawDesc = "" +
 	"\n" +
-	" fedfence/v1/device_service.proto\x12\vfedfence.v1\x1a!fedfence/v1/patient_service.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"w\n" +
+	" fedfence/v1/device_service.proto\x12\vfedfence.v1\x1a!fedfence/v1/patient_service.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"\xa5\x01\n" +
 	"\x19ListDeviceMandatesRequest\x12\x1d\n" +
 	"\n" +
 	"patient_id\x18\x01 \x01(\fR\tpatientId\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9f\x02\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12,\n" +
+	"\x12known_terms_hashes\x18\x04 \x03(\fR\x10knownTermsHashes\"\x9f\x02\n" +
 	"\rDeviceMandate\x120\n" +
 	"\x05grant\x18\x01 \x01(\v2\x1a.fedfence.v1.SignedPayloadR\x05grant\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1a\n" +

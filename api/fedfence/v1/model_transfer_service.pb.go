@@ -21,6 +21,94 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CheckDiskSpaceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SizeBytes     int64                  `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckDiskSpaceRequest) Reset() {
+	*x = CheckDiskSpaceRequest{}
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckDiskSpaceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckDiskSpaceRequest) ProtoMessage() {}
+
+func (x *CheckDiskSpaceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckDiskSpaceRequest.ProtoReflect.Descriptor instead.
+func (*CheckDiskSpaceRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CheckDiskSpaceRequest) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+type CheckDiskSpaceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LacksSpace    bool                   `protobuf:"varint,1,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckDiskSpaceResponse) Reset() {
+	*x = CheckDiskSpaceResponse{}
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckDiskSpaceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckDiskSpaceResponse) ProtoMessage() {}
+
+func (x *CheckDiskSpaceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckDiskSpaceResponse.ProtoReflect.Descriptor instead.
+func (*CheckDiskSpaceResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CheckDiskSpaceResponse) GetLacksSpace() bool {
+	if x != nil {
+		return x.LacksSpace
+	}
+	return false
+}
+
 type StageInitialModelRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StudyName     string                 `protobuf:"bytes,1,opt,name=study_name,json=studyName,proto3" json:"study_name,omitempty"`
@@ -31,7 +119,7 @@ type StageInitialModelRequest struct {
 
 func (x *StageInitialModelRequest) Reset() {
 	*x = StageInitialModelRequest{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[0]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +131,7 @@ func (x *StageInitialModelRequest) String() string {
 func (*StageInitialModelRequest) ProtoMessage() {}
 
 func (x *StageInitialModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[0]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +144,7 @@ func (x *StageInitialModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageInitialModelRequest.ProtoReflect.Descriptor instead.
 func (*StageInitialModelRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{0}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StageInitialModelRequest) GetStudyName() string {
@@ -82,7 +170,7 @@ type StageInitialModelResponse struct {
 
 func (x *StageInitialModelResponse) Reset() {
 	*x = StageInitialModelResponse{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -94,7 +182,7 @@ func (x *StageInitialModelResponse) String() string {
 func (*StageInitialModelResponse) ProtoMessage() {}
 
 func (x *StageInitialModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -107,7 +195,7 @@ func (x *StageInitialModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageInitialModelResponse.ProtoReflect.Descriptor instead.
 func (*StageInitialModelResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{1}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StageInitialModelResponse) GetHolder() *ModelHolder {
@@ -127,7 +215,7 @@ type FetchModelRequest struct {
 
 func (x *FetchModelRequest) Reset() {
 	*x = FetchModelRequest{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +227,7 @@ func (x *FetchModelRequest) String() string {
 func (*FetchModelRequest) ProtoMessage() {}
 
 func (x *FetchModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +240,7 @@ func (x *FetchModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchModelRequest.ProtoReflect.Descriptor instead.
 func (*FetchModelRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{2}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FetchModelRequest) GetStudyId() uint32 {
@@ -178,7 +266,7 @@ type FetchModelResponse struct {
 
 func (x *FetchModelResponse) Reset() {
 	*x = FetchModelResponse{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +278,7 @@ func (x *FetchModelResponse) String() string {
 func (*FetchModelResponse) ProtoMessage() {}
 
 func (x *FetchModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +291,7 @@ func (x *FetchModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchModelResponse.ProtoReflect.Descriptor instead.
 func (*FetchModelResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{3}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchModelResponse) GetModel() []byte {
@@ -224,7 +312,7 @@ type FetchSegmentRequest struct {
 
 func (x *FetchSegmentRequest) Reset() {
 	*x = FetchSegmentRequest{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +324,7 @@ func (x *FetchSegmentRequest) String() string {
 func (*FetchSegmentRequest) ProtoMessage() {}
 
 func (x *FetchSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +337,7 @@ func (x *FetchSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSegmentRequest.ProtoReflect.Descriptor instead.
 func (*FetchSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FetchSegmentRequest) GetHash() []byte {
@@ -275,7 +363,7 @@ type FetchSegmentResponse struct {
 
 func (x *FetchSegmentResponse) Reset() {
 	*x = FetchSegmentResponse{}
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +375,7 @@ func (x *FetchSegmentResponse) String() string {
 func (*FetchSegmentResponse) ProtoMessage() {}
 
 func (x *FetchSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_model_transfer_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +388,7 @@ func (x *FetchSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSegmentResponse.ProtoReflect.Descriptor instead.
 func (*FetchSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_v1_model_transfer_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FetchSegmentResponse) GetData() []byte {
@@ -314,7 +402,13 @@ var File_fedfence_v1_model_transfer_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_model_transfer_service_proto_rawDesc = "" +
 	"\n" +
-	"(fedfence/v1/model_transfer_service.proto\x12\vfedfence.v1\x1a\x18fedfence/v1/record.proto\"O\n" +
+	"(fedfence/v1/model_transfer_service.proto\x12\vfedfence.v1\x1a\x18fedfence/v1/record.proto\"6\n" +
+	"\x15CheckDiskSpaceRequest\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\"9\n" +
+	"\x16CheckDiskSpaceResponse\x12\x1f\n" +
+	"\vlacks_space\x18\x01 \x01(\bR\n" +
+	"lacksSpace\"O\n" +
 	"\x18StageInitialModelRequest\x12\x1d\n" +
 	"\n" +
 	"study_name\x18\x01 \x01(\tR\tstudyName\x12\x14\n" +
@@ -330,12 +424,13 @@ const file_fedfence_v1_model_transfer_service_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\"*\n" +
 	"\x14FetchSegmentResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\x9e\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xf9\x02\n" +
 	"\x14ModelTransferService\x12b\n" +
 	"\x11StageInitialModel\x12%.fedfence.v1.StageInitialModelRequest\x1a&.fedfence.v1.StageInitialModelResponse\x12M\n" +
 	"\n" +
 	"FetchModel\x12\x1e.fedfence.v1.FetchModelRequest\x1a\x1f.fedfence.v1.FetchModelResponse\x12S\n" +
-	"\fFetchSegment\x12 .fedfence.v1.FetchSegmentRequest\x1a!.fedfence.v1.FetchSegmentResponseB\xbe\x01\n" +
+	"\fFetchSegment\x12 .fedfence.v1.FetchSegmentRequest\x1a!.fedfence.v1.FetchSegmentResponse\x12Y\n" +
+	"\x0eCheckDiskSpace\x12\".fedfence.v1.CheckDiskSpaceRequest\x1a#.fedfence.v1.CheckDiskSpaceResponseB\xbe\x01\n" +
 	"\x0fcom.fedfence.v1B\x19ModelTransferServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -350,26 +445,30 @@ func file_fedfence_v1_model_transfer_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_model_transfer_service_proto_rawDescData
 }
 
-var file_fedfence_v1_model_transfer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fedfence_v1_model_transfer_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fedfence_v1_model_transfer_service_proto_goTypes = []any{
-	(*StageInitialModelRequest)(nil),  // 0: fedfence.v1.StageInitialModelRequest
-	(*StageInitialModelResponse)(nil), // 1: fedfence.v1.StageInitialModelResponse
-	(*FetchModelRequest)(nil),         // 2: fedfence.v1.FetchModelRequest
-	(*FetchModelResponse)(nil),        // 3: fedfence.v1.FetchModelResponse
-	(*FetchSegmentRequest)(nil),       // 4: fedfence.v1.FetchSegmentRequest
-	(*FetchSegmentResponse)(nil),      // 5: fedfence.v1.FetchSegmentResponse
-	(*ModelHolder)(nil),               // 6: fedfence.v1.ModelHolder
+	(*CheckDiskSpaceRequest)(nil),     // 0: fedfence.v1.CheckDiskSpaceRequest
+	(*CheckDiskSpaceResponse)(nil),    // 1: fedfence.v1.CheckDiskSpaceResponse
+	(*StageInitialModelRequest)(nil),  // 2: fedfence.v1.StageInitialModelRequest
+	(*StageInitialModelResponse)(nil), // 3: fedfence.v1.StageInitialModelResponse
+	(*FetchModelRequest)(nil),         // 4: fedfence.v1.FetchModelRequest
+	(*FetchModelResponse)(nil),        // 5: fedfence.v1.FetchModelResponse
+	(*FetchSegmentRequest)(nil),       // 6: fedfence.v1.FetchSegmentRequest
+	(*FetchSegmentResponse)(nil),      // 7: fedfence.v1.FetchSegmentResponse
+	(*ModelHolder)(nil),               // 8: fedfence.v1.ModelHolder
 }
 var file_fedfence_v1_model_transfer_service_proto_depIdxs = []int32{
-	6, // 0: fedfence.v1.StageInitialModelResponse.holder:type_name -> fedfence.v1.ModelHolder
-	0, // 1: fedfence.v1.ModelTransferService.StageInitialModel:input_type -> fedfence.v1.StageInitialModelRequest
-	2, // 2: fedfence.v1.ModelTransferService.FetchModel:input_type -> fedfence.v1.FetchModelRequest
-	4, // 3: fedfence.v1.ModelTransferService.FetchSegment:input_type -> fedfence.v1.FetchSegmentRequest
-	1, // 4: fedfence.v1.ModelTransferService.StageInitialModel:output_type -> fedfence.v1.StageInitialModelResponse
-	3, // 5: fedfence.v1.ModelTransferService.FetchModel:output_type -> fedfence.v1.FetchModelResponse
-	5, // 6: fedfence.v1.ModelTransferService.FetchSegment:output_type -> fedfence.v1.FetchSegmentResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
+	8, // 0: fedfence.v1.StageInitialModelResponse.holder:type_name -> fedfence.v1.ModelHolder
+	2, // 1: fedfence.v1.ModelTransferService.StageInitialModel:input_type -> fedfence.v1.StageInitialModelRequest
+	4, // 2: fedfence.v1.ModelTransferService.FetchModel:input_type -> fedfence.v1.FetchModelRequest
+	6, // 3: fedfence.v1.ModelTransferService.FetchSegment:input_type -> fedfence.v1.FetchSegmentRequest
+	0, // 4: fedfence.v1.ModelTransferService.CheckDiskSpace:input_type -> fedfence.v1.CheckDiskSpaceRequest
+	3, // 5: fedfence.v1.ModelTransferService.StageInitialModel:output_type -> fedfence.v1.StageInitialModelResponse
+	5, // 6: fedfence.v1.ModelTransferService.FetchModel:output_type -> fedfence.v1.FetchModelResponse
+	7, // 7: fedfence.v1.ModelTransferService.FetchSegment:output_type -> fedfence.v1.FetchSegmentResponse
+	1, // 8: fedfence.v1.ModelTransferService.CheckDiskSpace:output_type -> fedfence.v1.CheckDiskSpaceResponse
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -387,7 +486,7 @@ func file_fedfence_v1_model_transfer_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_model_transfer_service_proto_rawDesc), len(file_fedfence_v1_model_transfer_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

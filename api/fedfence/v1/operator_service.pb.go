@@ -50,6 +50,13 @@ type ReplicaStatus struct {
 	LocalSegmentCount    uint64 `protobuf:"varint,15,opt,name=local_segment_count,json=localSegmentCount,proto3" json:"local_segment_count,omitempty"`
 	UploadedSegmentCount uint64 `protobuf:"varint,16,opt,name=uploaded_segment_count,json=uploadedSegmentCount,proto3" json:"uploaded_segment_count,omitempty"`
 	MissingSegmentCount  uint64 `protobuf:"varint,17,opt,name=missing_segment_count,json=missingSegmentCount,proto3" json:"missing_segment_count,omitempty"`
+	// The missing segments and models that neither another replica nor the object store has.
+	LostSegmentCount uint64 `protobuf:"varint,18,opt,name=lost_segment_count,json=lostSegmentCount,proto3" json:"lost_segment_count,omitempty"`
+	LostModelCount   uint64 `protobuf:"varint,19,opt,name=lost_model_count,json=lostModelCount,proto3" json:"lost_model_count,omitempty"`
+	// Lost segments and models that a HistoryLoss names. They count neither as missing nor as lost.
+	AcceptedLossCount uint64 `protobuf:"varint,20,opt,name=accepted_loss_count,json=acceptedLossCount,proto3" json:"accepted_loss_count,omitempty"`
+	// An upload or a check of an object failed in the last pass.
+	ObjectStoreFailing bool `protobuf:"varint,21,opt,name=object_store_failing,json=objectStoreFailing,proto3" json:"object_store_failing,omitempty"`
 	// That of the role's secret which the replica uses.
 	SecretGeneration uint32 `protobuf:"varint,60,opt,name=secret_generation,json=secretGeneration,proto3" json:"secret_generation,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -203,6 +210,34 @@ func (x *ReplicaStatus) GetMissingSegmentCount() uint64 {
 		return x.MissingSegmentCount
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetLostSegmentCount() uint64 {
+	if x != nil {
+		return x.LostSegmentCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLostModelCount() uint64 {
+	if x != nil {
+		return x.LostModelCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetAcceptedLossCount() uint64 {
+	if x != nil {
+		return x.AcceptedLossCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetObjectStoreFailing() bool {
+	if x != nil {
+		return x.ObjectStoreFailing
+	}
+	return false
 }
 
 func (x *ReplicaStatus) GetSecretGeneration() uint32 {
@@ -672,9 +707,11 @@ func (*RevokeCredentialResponse) Descriptor() ([]byte, []int) {
 }
 
 type ListRevokedCredentialsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next_serial_number of the previous page.
+	FirstSerialNumber []byte `protobuf:"bytes,1,opt,name=first_serial_number,json=firstSerialNumber,proto3" json:"first_serial_number,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListRevokedCredentialsRequest) Reset() {
@@ -707,9 +744,18 @@ func (*ListRevokedCredentialsRequest) Descriptor() ([]byte, []int) {
 	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{11}
 }
 
+func (x *ListRevokedCredentialsRequest) GetFirstSerialNumber() []byte {
+	if x != nil {
+		return x.FirstSerialNumber
+	}
+	return nil
+}
+
 type ListRevokedCredentialsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SerialNumbers [][]byte               `protobuf:"bytes,1,rep,name=serial_numbers,json=serialNumbers,proto3" json:"serial_numbers,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty on the last page, which alone has holders. A page has at most 10,000 serial_numbers.
+	NextSerialNumber []byte   `protobuf:"bytes,3,opt,name=next_serial_number,json=nextSerialNumber,proto3" json:"next_serial_number,omitempty"`
+	SerialNumbers    [][]byte `protobuf:"bytes,1,rep,name=serial_numbers,json=serialNumbers,proto3" json:"serial_numbers,omitempty"`
 	// Holders that were revoked by name.
 	Holders       []*RevokedHolder `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -744,6 +790,13 @@ func (x *ListRevokedCredentialsResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListRevokedCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedCredentialsResponse) Descriptor() ([]byte, []int) {
 	return file_fedfence_v1_operator_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListRevokedCredentialsResponse) GetNextSerialNumber() []byte {
+	if x != nil {
+		return x.NextSerialNumber
+	}
+	return nil
 }
 
 func (x *ListRevokedCredentialsResponse) GetSerialNumbers() [][]byte {
@@ -985,7 +1038,7 @@ var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xe8\x05\n" +
+	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xa2\a\n" +
 	"\rReplicaStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
@@ -1004,7 +1057,11 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\rsegment_count\x18\x0e \x01(\x04R\fsegmentCount\x12.\n" +
 	"\x13local_segment_count\x18\x0f \x01(\x04R\x11localSegmentCount\x124\n" +
 	"\x16uploaded_segment_count\x18\x10 \x01(\x04R\x14uploadedSegmentCount\x122\n" +
-	"\x15missing_segment_count\x18\x11 \x01(\x04R\x13missingSegmentCount\x12+\n" +
+	"\x15missing_segment_count\x18\x11 \x01(\x04R\x13missingSegmentCount\x12,\n" +
+	"\x12lost_segment_count\x18\x12 \x01(\x04R\x10lostSegmentCount\x12(\n" +
+	"\x10lost_model_count\x18\x13 \x01(\x04R\x0elostModelCount\x12.\n" +
+	"\x13accepted_loss_count\x18\x14 \x01(\x04R\x11acceptedLossCount\x120\n" +
+	"\x14object_store_failing\x18\x15 \x01(\bR\x12objectStoreFailing\x12+\n" +
 	"\x11secret_generation\x18< \x01(\rR\x10secretGeneration\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"N\n" +
 	"\x18GetReplicaStatusResponse\x122\n" +
@@ -1028,9 +1085,11 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12#\n" +
 	"\rserial_number\x18\x02 \x01(\fR\fserialNumber\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\"\x1a\n" +
-	"\x18RevokeCredentialResponse\"\x1f\n" +
-	"\x1dListRevokedCredentialsRequest\"}\n" +
-	"\x1eListRevokedCredentialsResponse\x12%\n" +
+	"\x18RevokeCredentialResponse\"O\n" +
+	"\x1dListRevokedCredentialsRequest\x12.\n" +
+	"\x13first_serial_number\x18\x01 \x01(\fR\x11firstSerialNumber\"\xab\x01\n" +
+	"\x1eListRevokedCredentialsResponse\x12,\n" +
+	"\x12next_serial_number\x18\x03 \x01(\fR\x10nextSerialNumber\x12%\n" +
 	"\x0eserial_numbers\x18\x01 \x03(\fR\rserialNumbers\x124\n" +
 	"\aholders\x18\x02 \x03(\v2\x1a.fedfence.v1.RevokedHolderR\aholders\"Y\n" +
 	"\rRevokedHolder\x12\x16\n" +

@@ -91,7 +91,7 @@ const (
 	Coverage_COVERAGE_SIGNATURE_REQUIRED Coverage = 2
 	// The current terms allow the patient no further contribution.
 	Coverage_COVERAGE_BUDGET_EXHAUSTED Coverage = 3
-	// The study's owner has excluded the patient. A new grant does not change that.
+	// A reviewer has excluded the patient. A new grant does not change that.
 	Coverage_COVERAGE_EXCLUDED Coverage = 40
 )
 
@@ -514,10 +514,13 @@ type GetAuditRequest struct {
 	//	*GetAuditRequest_PatientId
 	Subject isGetAuditRequest_Subject `protobuf_oneof:"subject"`
 	// Contributions per page. 0 selects the default: 20 in the first page, and 1,000 in later ones.
-	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     []byte `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PageSize  uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken []byte `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Setting this asks for compact terms. They lack the description, which repeats the
+	// document. If it is positive, those approved at or before it also lack the document.
+	KnownTermsPosition *uint64 `protobuf:"varint,5,opt,name=known_terms_position,json=knownTermsPosition,proto3,oneof" json:"known_terms_position,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetAuditRequest) Reset() {
@@ -589,6 +592,13 @@ func (x *GetAuditRequest) GetPageToken() []byte {
 	return nil
 }
 
+func (x *GetAuditRequest) GetKnownTermsPosition() uint64 {
+	if x != nil && x.KnownTermsPosition != nil {
+		return *x.KnownTermsPosition
+	}
+	return 0
+}
+
 type isGetAuditRequest_Subject interface {
 	isGetAuditRequest_Subject()
 }
@@ -618,8 +628,10 @@ type AuditStudy struct {
 	Terms []*Terms `protobuf:"bytes,5,rep,name=terms,proto3" json:"terms,omitempty"`
 	// The sum of the patient's charges, over all of their mandates, in units of 1e-9 rho.
 	Spent uint64 `protobuf:"varint,6,opt,name=spent,proto3" json:"spent,omitempty"`
-	// Set if the study's owner has excluded the patient.
-	Exclusion     *Exclusion `protobuf:"bytes,40,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
+	// Set if a reviewer has excluded the patient.
+	Exclusion *Exclusion `protobuf:"bytes,40,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
+	// Set only with known_terms_position: what ListStudies shows a patient who knows the terms through the audit's position.
+	Study         *Study `protobuf:"bytes,7,opt,name=study,proto3" json:"study,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,6 +711,13 @@ func (x *AuditStudy) GetSpent() uint64 {
 func (x *AuditStudy) GetExclusion() *Exclusion {
 	if x != nil {
 		return x.Exclusion
+	}
+	return nil
+}
+
+func (x *AuditStudy) GetStudy() *Study {
+	if x != nil {
+		return x.Study
 	}
 	return nil
 }
@@ -1321,15 +1340,17 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\x11WriteBatchRequest\x122\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1a.fedfence.v1.SignedPayloadR\x06writes\"K\n" +
 	"\x12WriteBatchResponse\x125\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x19.fedfence.v1.WriteOutcomeR\boutcomes\"\xbe\x01\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x19.fedfence.v1.WriteOutcomeR\boutcomes\"\x8e\x02\n" +
 	"\x0fGetAuditRequest\x12C\n" +
 	"\x0esigned_request\x18\x01 \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\rsignedRequest\x12\x1f\n" +
 	"\n" +
 	"patient_id\x18\x02 \x01(\fH\x00R\tpatientId\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageTokenB\t\n" +
-	"\asubject\"\xa8\x02\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\x125\n" +
+	"\x14known_terms_position\x18\x05 \x01(\x04H\x01R\x12knownTermsPosition\x88\x01\x01B\t\n" +
+	"\asubjectB\x17\n" +
+	"\x15_known_terms_position\"\xd2\x02\n" +
 	"\n" +
 	"AuditStudy\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x1d\n" +
@@ -1339,7 +1360,8 @@ const file_fedfence_v1_patient_service_proto_rawDesc = "" +
 	"\freview_state\x18\x04 \x01(\x0e2\x18.fedfence.v1.ReviewStateR\vreviewState\x12(\n" +
 	"\x05terms\x18\x05 \x03(\v2\x12.fedfence.v1.TermsR\x05terms\x12\x14\n" +
 	"\x05spent\x18\x06 \x01(\x04R\x05spent\x124\n" +
-	"\texclusion\x18( \x01(\v2\x16.fedfence.v1.ExclusionR\texclusion\"@\n" +
+	"\texclusion\x18( \x01(\v2\x16.fedfence.v1.ExclusionR\texclusion\x12(\n" +
+	"\x05study\x18\a \x01(\v2\x12.fedfence.v1.StudyR\x05study\"@\n" +
 	"\tExclusion\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xa5\x04\n" +
@@ -1465,8 +1487,9 @@ var file_fedfence_v1_patient_service_proto_goTypes = []any{
 	(StudyState)(0),            // 20: fedfence.v1.StudyState
 	(ReviewState)(0),           // 21: fedfence.v1.ReviewState
 	(*Terms)(nil),              // 22: fedfence.v1.Terms
-	(*Scope)(nil),              // 23: fedfence.v1.Scope
-	(*ClusterInfo)(nil),        // 24: fedfence.v1.ClusterInfo
+	(*Study)(nil),              // 23: fedfence.v1.Study
+	(*Scope)(nil),              // 24: fedfence.v1.Scope
+	(*ClusterInfo)(nil),        // 25: fedfence.v1.ClusterInfo
 }
 var file_fedfence_v1_patient_service_proto_depIdxs = []int32{
 	17, // 0: fedfence.v1.Receipt.granted:type_name -> fedfence.v1.MandateRef
@@ -1482,30 +1505,31 @@ var file_fedfence_v1_patient_service_proto_depIdxs = []int32{
 	21, // 10: fedfence.v1.AuditStudy.review_state:type_name -> fedfence.v1.ReviewState
 	22, // 11: fedfence.v1.AuditStudy.terms:type_name -> fedfence.v1.Terms
 	11, // 12: fedfence.v1.AuditStudy.exclusion:type_name -> fedfence.v1.Exclusion
-	17, // 13: fedfence.v1.AuditMandate.mandate:type_name -> fedfence.v1.MandateRef
-	23, // 14: fedfence.v1.AuditMandate.scope:type_name -> fedfence.v1.Scope
-	0,  // 15: fedfence.v1.AuditMandate.state:type_name -> fedfence.v1.MandateState
-	1,  // 16: fedfence.v1.AuditMandate.coverage:type_name -> fedfence.v1.Coverage
-	2,  // 17: fedfence.v1.AuditRevocation.kind:type_name -> fedfence.v1.RevocationKind
-	17, // 18: fedfence.v1.AuditRevocation.ended:type_name -> fedfence.v1.MandateRef
-	17, // 19: fedfence.v1.Contribution.mandate:type_name -> fedfence.v1.MandateRef
-	12, // 20: fedfence.v1.GetAuditResponse.mandates:type_name -> fedfence.v1.AuditMandate
-	13, // 21: fedfence.v1.GetAuditResponse.revocations:type_name -> fedfence.v1.AuditRevocation
-	15, // 22: fedfence.v1.GetAuditResponse.contributions:type_name -> fedfence.v1.Contribution
-	10, // 23: fedfence.v1.GetAuditResponse.studies:type_name -> fedfence.v1.AuditStudy
-	24, // 24: fedfence.v1.GetAuditResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	14, // 25: fedfence.v1.GetAuditResponse.authorized_keys:type_name -> fedfence.v1.AuthorizedKey
-	5,  // 26: fedfence.v1.PatientService.Write:input_type -> fedfence.v1.WriteRequest
-	7,  // 27: fedfence.v1.PatientService.WriteBatch:input_type -> fedfence.v1.WriteBatchRequest
-	9,  // 28: fedfence.v1.PatientService.GetAudit:input_type -> fedfence.v1.GetAuditRequest
-	6,  // 29: fedfence.v1.PatientService.Write:output_type -> fedfence.v1.WriteResponse
-	8,  // 30: fedfence.v1.PatientService.WriteBatch:output_type -> fedfence.v1.WriteBatchResponse
-	16, // 31: fedfence.v1.PatientService.GetAudit:output_type -> fedfence.v1.GetAuditResponse
-	29, // [29:32] is the sub-list for method output_type
-	26, // [26:29] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	23, // 13: fedfence.v1.AuditStudy.study:type_name -> fedfence.v1.Study
+	17, // 14: fedfence.v1.AuditMandate.mandate:type_name -> fedfence.v1.MandateRef
+	24, // 15: fedfence.v1.AuditMandate.scope:type_name -> fedfence.v1.Scope
+	0,  // 16: fedfence.v1.AuditMandate.state:type_name -> fedfence.v1.MandateState
+	1,  // 17: fedfence.v1.AuditMandate.coverage:type_name -> fedfence.v1.Coverage
+	2,  // 18: fedfence.v1.AuditRevocation.kind:type_name -> fedfence.v1.RevocationKind
+	17, // 19: fedfence.v1.AuditRevocation.ended:type_name -> fedfence.v1.MandateRef
+	17, // 20: fedfence.v1.Contribution.mandate:type_name -> fedfence.v1.MandateRef
+	12, // 21: fedfence.v1.GetAuditResponse.mandates:type_name -> fedfence.v1.AuditMandate
+	13, // 22: fedfence.v1.GetAuditResponse.revocations:type_name -> fedfence.v1.AuditRevocation
+	15, // 23: fedfence.v1.GetAuditResponse.contributions:type_name -> fedfence.v1.Contribution
+	10, // 24: fedfence.v1.GetAuditResponse.studies:type_name -> fedfence.v1.AuditStudy
+	25, // 25: fedfence.v1.GetAuditResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	14, // 26: fedfence.v1.GetAuditResponse.authorized_keys:type_name -> fedfence.v1.AuthorizedKey
+	5,  // 27: fedfence.v1.PatientService.Write:input_type -> fedfence.v1.WriteRequest
+	7,  // 28: fedfence.v1.PatientService.WriteBatch:input_type -> fedfence.v1.WriteBatchRequest
+	9,  // 29: fedfence.v1.PatientService.GetAudit:input_type -> fedfence.v1.GetAuditRequest
+	6,  // 30: fedfence.v1.PatientService.Write:output_type -> fedfence.v1.WriteResponse
+	8,  // 31: fedfence.v1.PatientService.WriteBatch:output_type -> fedfence.v1.WriteBatchResponse
+	16, // 32: fedfence.v1.PatientService.GetAudit:output_type -> fedfence.v1.GetAuditResponse
+	30, // [30:33] is the sub-list for method output_type
+	27, // [27:30] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_patient_service_proto_init() }

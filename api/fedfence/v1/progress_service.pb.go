@@ -69,7 +69,7 @@ type GetRoundProgressResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Study  *Study                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
 	TimeMs int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// The counts so far. Unset unless study.last_round is open.
+	// The counts so far. Unset unless study.last_round is open, and with study.counts_withheld.
 	Counts *RoundCounts `protobuf:"bytes,3,opt,name=counts,proto3" json:"counts,omitempty"`
 	// The counts lack the devices of the aggregators that did not answer.
 	UnreachableAggregatorCount uint32 `protobuf:"varint,4,opt,name=unreachable_aggregator_count,json=unreachableAggregatorCount,proto3" json:"unreachable_aggregator_count,omitempty"`
@@ -82,9 +82,13 @@ type GetRoundProgressResponse struct {
 	// The devices per round that the aggregators have capacity for. 0 unless that reduces the cohort.
 	CohortCapacity uint32 `protobuf:"varint,42,opt,name=cohort_capacity,json=cohortCapacity,proto3" json:"cohort_capacity,omitempty"`
 	// Why the study publishes nothing, or less than it asks for. Blocking ones come first.
-	Diagnostics   []*Diagnostic `protobuf:"bytes,43,rep,name=diagnostics,proto3" json:"diagnostics,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Diagnostics []*Diagnostic `protobuf:"bytes,43,rep,name=diagnostics,proto3" json:"diagnostics,omitempty"`
+	// The ledger was restored from a backup after the study's latest version.
+	FollowsRestore bool `protobuf:"varint,70,opt,name=follows_restore,json=followsRestore,proto3" json:"follows_restore,omitempty"`
+	// Too many voters have only their disk reserve left for a majority to store the study's model.
+	LacksDiskSpace bool `protobuf:"varint,71,opt,name=lacks_disk_space,json=lacksDiskSpace,proto3" json:"lacks_disk_space,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetRoundProgressResponse) Reset() {
@@ -180,6 +184,20 @@ func (x *GetRoundProgressResponse) GetDiagnostics() []*Diagnostic {
 	return nil
 }
 
+func (x *GetRoundProgressResponse) GetFollowsRestore() bool {
+	if x != nil {
+		return x.FollowsRestore
+	}
+	return false
+}
+
+func (x *GetRoundProgressResponse) GetLacksDiskSpace() bool {
+	if x != nil {
+		return x.LacksDiskSpace
+	}
+	return false
+}
+
 // MandateCounts classify the patients who ever granted a study a mandate, by their last one.
 type MandateCounts struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -190,7 +208,9 @@ type MandateCounts struct {
 	BudgetExhausted uint32 `protobuf:"varint,3,opt,name=budget_exhausted,json=budgetExhausted,proto3" json:"budget_exhausted,omitempty"`
 	Excluded        uint32 `protobuf:"varint,4,opt,name=excluded,proto3" json:"excluded,omitempty"`
 	// Any other, such as a revoked or expired mandate.
-	Ended         uint32 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended uint32 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	// The sum of the other counts. With Study.counts_withheld, only this one is set.
+	Total         uint32 `protobuf:"varint,6,opt,name=total,proto3" json:"total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,10 +280,17 @@ func (x *MandateCounts) GetEnded() uint32 {
 	return 0
 }
 
+func (x *MandateCounts) GetTotal() uint32 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
 // Diagnostic is one condition that affects a study's progress.
 type Diagnostic struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of those in docs/dashboard.md.
+	// One of those in docs/researchers.md.
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// In English, with the remedy.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
@@ -330,7 +357,7 @@ const file_fedfence_v1_progress_service_proto_rawDesc = "" +
 	"\n" +
 	"\"fedfence/v1/progress_service.proto\x12\vfedfence.v1\x1a\x17fedfence/v1/study.proto\"4\n" +
 	"\x17GetRoundProgressRequest\x12\x19\n" +
-	"\bstudy_id\x18\x01 \x01(\rR\astudyId\"\xce\x03\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\"\xa1\x04\n" +
 	"\x18GetRoundProgressResponse\x12(\n" +
 	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x120\n" +
@@ -340,13 +367,16 @@ const file_fedfence_v1_progress_service_proto_rawDesc = "" +
 	"\bmandates\x18( \x01(\v2\x1a.fedfence.v1.MandateCountsR\bmandates\x124\n" +
 	"\x16ready_aggregator_count\x18) \x01(\rR\x14readyAggregatorCount\x12'\n" +
 	"\x0fcohort_capacity\x18* \x01(\rR\x0ecohortCapacity\x129\n" +
-	"\vdiagnostics\x18+ \x03(\v2\x17.fedfence.v1.DiagnosticR\vdiagnostics\"\xb7\x01\n" +
+	"\vdiagnostics\x18+ \x03(\v2\x17.fedfence.v1.DiagnosticR\vdiagnostics\x12'\n" +
+	"\x0ffollows_restore\x18F \x01(\bR\x0efollowsRestore\x12(\n" +
+	"\x10lacks_disk_space\x18G \x01(\bR\x0elacksDiskSpace\"\xcd\x01\n" +
 	"\rMandateCounts\x12\x1a\n" +
 	"\bcovering\x18\x01 \x01(\rR\bcovering\x12-\n" +
 	"\x12signature_required\x18\x02 \x01(\rR\x11signatureRequired\x12)\n" +
 	"\x10budget_exhausted\x18\x03 \x01(\rR\x0fbudgetExhausted\x12\x1a\n" +
 	"\bexcluded\x18\x04 \x01(\rR\bexcluded\x12\x14\n" +
-	"\x05ended\x18\x05 \x01(\rR\x05ended\"V\n" +
+	"\x05ended\x18\x05 \x01(\rR\x05ended\x12\x14\n" +
+	"\x05total\x18\x06 \x01(\rR\x05total\"V\n" +
 	"\n" +
 	"Diagnostic\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +

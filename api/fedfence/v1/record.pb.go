@@ -50,6 +50,8 @@ const (
 	// A later key replacement, or the revocation of its registrar's credential, cancelled an unused enrollment code.
 	RejectionReason_REJECTION_REASON_CODE_CANCELLED RejectionReason = 50
 	RejectionReason_REJECTION_REASON_ACCOUNT_CLOSED RejectionReason = 60
+	// The ledger holds too many unapproved studies or rejected commands of the caller.
+	RejectionReason_REJECTION_REASON_QUOTA_EXCEEDED RejectionReason = 70
 )
 
 // Enum value maps for RejectionReason.
@@ -77,6 +79,7 @@ var (
 		19: "REJECTION_REASON_CREDENTIAL_REVOKED",
 		50: "REJECTION_REASON_CODE_CANCELLED",
 		60: "REJECTION_REASON_ACCOUNT_CLOSED",
+		70: "REJECTION_REASON_QUOTA_EXCEEDED",
 	}
 	RejectionReason_value = map[string]int32{
 		"REJECTION_REASON_UNSPECIFIED":          0,
@@ -101,6 +104,7 @@ var (
 		"REJECTION_REASON_CREDENTIAL_REVOKED":   19,
 		"REJECTION_REASON_CODE_CANCELLED":       50,
 		"REJECTION_REASON_ACCOUNT_CLOSED":       60,
+		"REJECTION_REASON_QUOTA_EXCEEDED":       70,
 	}
 )
 
@@ -481,6 +485,7 @@ type CreateStudy struct {
 	ParameterCount uint32                 `protobuf:"varint,6,opt,name=parameter_count,json=parameterCount,proto3" json:"parameter_count,omitempty"`
 	ModelHash      []byte                 `protobuf:"bytes,7,opt,name=model_hash,json=modelHash,proto3" json:"model_hash,omitempty"`
 	ModelHolders   []*ModelHolder         `protobuf:"bytes,8,rep,name=model_holders,json=modelHolders,proto3" json:"model_holders,omitempty"`
+	InitialQuery   *Query                 `protobuf:"bytes,60,opt,name=initial_query,json=initialQuery,proto3" json:"initial_query,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -567,6 +572,13 @@ func (x *CreateStudy) GetModelHash() []byte {
 func (x *CreateStudy) GetModelHolders() []*ModelHolder {
 	if x != nil {
 		return x.ModelHolders
+	}
+	return nil
+}
+
+func (x *CreateStudy) GetInitialQuery() *Query {
+	if x != nil {
+		return x.InitialQuery
 	}
 	return nil
 }
@@ -698,13 +710,14 @@ func (x *Rollback) GetModelHash() []byte {
 }
 
 // ExcludeMandates permanently ends the coverage of the patients who granted the
-// mandates, also under their later mandates for the study.
+// mandates, also under their later mandates for the study. It is a reviewer's
+// command, and in a record of format version 2 the owner's.
 type ExcludeMandates struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
 	// 1 to 1,000.
 	Indexes []uint32 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	// For auditors, 1 to 1,024 bytes. No reviewer has read it, so patients do not get it.
+	// For auditors, 1 to 1,024 bytes. Patients do not get it.
 	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -957,9 +970,11 @@ type Publish struct {
 	// If positive, it replaces the study's clip_norm. It requires a target_clipped_share.
 	NextClipNorm float64 `protobuf:"fixed64,32,opt,name=next_clip_norm,json=nextClipNorm,proto3" json:"next_clip_norm,omitempty"`
 	// If positive, every higher weight counted as this one, also in total_weight.
-	WeightCap     uint32 `protobuf:"varint,33,opt,name=weight_cap,json=weightCap,proto3" json:"weight_cap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WeightCap uint32 `protobuf:"varint,33,opt,name=weight_cap,json=weightCap,proto3" json:"weight_cap,omitempty"`
+	// As in Version. It requires Round.estimates_count.
+	ContributorEstimate *CountEstimate `protobuf:"bytes,70,opt,name=contributor_estimate,json=contributorEstimate,proto3" json:"contributor_estimate,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
@@ -1095,6 +1110,13 @@ func (x *Publish) GetWeightCap() uint32 {
 		return x.WeightCap
 	}
 	return 0
+}
+
+func (x *Publish) GetContributorEstimate() *CountEstimate {
+	if x != nil {
+		return x.ContributorEstimate
+	}
+	return nil
 }
 
 // RequestQuery sets Study.pending_query. A study has at most one, until its round is published or aborted.
@@ -1409,6 +1431,195 @@ func (x *Credential) GetExpiryMs() int64 {
 	return 0
 }
 
+// ArchiveKey encrypts the history that replicas upload from then on. Replicas with an object store
+// add one to a new or restored cluster, after each rotation of the ledger role's secret, and after each
+// revocation of an auditor's credential.
+type ArchiveKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For AES-256-GCM.
+	Key       []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	ClusterId []byte `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// That of the ledger role's secret, when the key was drawn.
+	SecretGeneration uint32 `protobuf:"varint,3,opt,name=secret_generation,json=secretGeneration,proto3" json:"secret_generation,omitempty"`
+	// The revocations of auditors' credentials, when the key was drawn.
+	AuditorRevocationCount uint32 `protobuf:"varint,4,opt,name=auditor_revocation_count,json=auditorRevocationCount,proto3" json:"auditor_revocation_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *ArchiveKey) Reset() {
+	*x = ArchiveKey{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveKey) ProtoMessage() {}
+
+func (x *ArchiveKey) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveKey.ProtoReflect.Descriptor instead.
+func (*ArchiveKey) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ArchiveKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ArchiveKey) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
+}
+
+func (x *ArchiveKey) GetSecretGeneration() uint32 {
+	if x != nil {
+		return x.SecretGeneration
+	}
+	return 0
+}
+
+func (x *ArchiveKey) GetAuditorRevocationCount() uint32 {
+	if x != nil {
+		return x.AuditorRevocationCount
+	}
+	return 0
+}
+
+type LostModel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostModel) Reset() {
+	*x = LostModel{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostModel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostModel) ProtoMessage() {}
+
+func (x *LostModel) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostModel.ProtoReflect.Descriptor instead.
+func (*LostModel) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LostModel) GetStudyId() uint32 {
+	if x != nil {
+		return x.StudyId
+	}
+	return 0
+}
+
+func (x *LostModel) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// HistoryLoss names history that an operator cannot repair. While no replica and no
+// bucket has it, it no longer counts as missing. It can still be repaired.
+type HistoryLoss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SegmentHashes [][]byte               `protobuf:"bytes,1,rep,name=segment_hashes,json=segmentHashes,proto3" json:"segment_hashes,omitempty"`
+	Models        []*LostModel           `protobuf:"bytes,2,rep,name=models,proto3" json:"models,omitempty"`
+	// The first of the 64 models of each lost segment of models. A replica that never had the segment lacks them one by one.
+	ModelBlocks   []*LostModel `protobuf:"bytes,3,rep,name=model_blocks,json=modelBlocks,proto3" json:"model_blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryLoss) Reset() {
+	*x = HistoryLoss{}
+	mi := &file_fedfence_v1_record_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryLoss) ProtoMessage() {}
+
+func (x *HistoryLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_record_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryLoss.ProtoReflect.Descriptor instead.
+func (*HistoryLoss) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *HistoryLoss) GetSegmentHashes() [][]byte {
+	if x != nil {
+		return x.SegmentHashes
+	}
+	return nil
+}
+
+func (x *HistoryLoss) GetModels() []*LostModel {
+	if x != nil {
+		return x.Models
+	}
+	return nil
+}
+
+func (x *HistoryLoss) GetModelBlocks() []*LostModel {
+	if x != nil {
+		return x.ModelBlocks
+	}
+	return nil
+}
+
 // MarkBenchmarkCluster is accepted only as the first record, and cannot be undone.
 type MarkBenchmarkCluster struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1418,7 +1629,7 @@ type MarkBenchmarkCluster struct {
 
 func (x *MarkBenchmarkCluster) Reset() {
 	*x = MarkBenchmarkCluster{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[19]
+	mi := &file_fedfence_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1641,7 @@ func (x *MarkBenchmarkCluster) String() string {
 func (*MarkBenchmarkCluster) ProtoMessage() {}
 
 func (x *MarkBenchmarkCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[19]
+	mi := &file_fedfence_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1654,7 @@ func (x *MarkBenchmarkCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkBenchmarkCluster.ProtoReflect.Descriptor instead.
 func (*MarkBenchmarkCluster) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 // Command is one input of the ledger state machine. Repeating an accepted
@@ -1480,6 +1691,8 @@ type Command struct {
 	//	*Command_ExcludeMandates
 	//	*Command_KeyAuthorization
 	//	*Command_RotateSecret
+	//	*Command_AddArchiveKey
+	//	*Command_AcceptHistoryLoss
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The certificate of a researcher, reviewer or operator who made the command. The
 	// command is rejected if it is revoked, and otherwise registers it.
@@ -1490,7 +1703,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[20]
+	mi := &file_fedfence_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1715,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[20]
+	mi := &file_fedfence_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1728,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Command) GetRequestId() []byte {
@@ -1737,6 +1950,24 @@ func (x *Command) GetRotateSecret() *RotateSecret {
 	return nil
 }
 
+func (x *Command) GetAddArchiveKey() *ArchiveKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddArchiveKey); ok {
+			return x.AddArchiveKey
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAcceptHistoryLoss() *HistoryLoss {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AcceptHistoryLoss); ok {
+			return x.AcceptHistoryLoss
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCredential() *Credential {
 	if x != nil {
 		return x.Credential
@@ -1837,6 +2068,14 @@ type Command_RotateSecret struct {
 	RotateSecret *RotateSecret `protobuf:"bytes,60,opt,name=rotate_secret,json=rotateSecret,proto3,oneof"`
 }
 
+type Command_AddArchiveKey struct {
+	AddArchiveKey *ArchiveKey `protobuf:"bytes,61,opt,name=add_archive_key,json=addArchiveKey,proto3,oneof"`
+}
+
+type Command_AcceptHistoryLoss struct {
+	AcceptHistoryLoss *HistoryLoss `protobuf:"bytes,62,opt,name=accept_history_loss,json=acceptHistoryLoss,proto3,oneof"`
+}
+
 func (*Command_Enroll) isCommand_Kind() {}
 
 func (*Command_Grant) isCommand_Kind() {}
@@ -1881,6 +2120,10 @@ func (*Command_KeyAuthorization) isCommand_Kind() {}
 
 func (*Command_RotateSecret) isCommand_Kind() {}
 
+func (*Command_AddArchiveKey) isCommand_Kind() {}
+
+func (*Command_AcceptHistoryLoss) isCommand_Kind() {}
+
 // Record is an accepted command. Records are never changed or deleted.
 // A rejected command has no record.
 type Record struct {
@@ -1912,7 +2155,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[21]
+	mi := &file_fedfence_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2167,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[21]
+	mi := &file_fedfence_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2180,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -2028,7 +2271,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[22]
+	mi := &file_fedfence_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2283,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[22]
+	mi := &file_fedfence_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2296,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Rejection) GetReason() RejectionReason {
@@ -2102,7 +2345,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fedfence_v1_record_proto_msgTypes[23]
+	mi := &file_fedfence_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2357,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_record_proto_msgTypes[23]
+	mi := &file_fedfence_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2370,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_fedfence_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Result) GetRecord() *Record {
@@ -2175,7 +2418,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x0ekey_generation\x18\x03 \x01(\rR\rkeyGeneration\"H\n" +
 	"\vModelHolder\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xb2\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xeb\x02\n" +
 	"\vCreateStudy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12(\n" +
@@ -2185,7 +2428,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x0fparameter_count\x18\x06 \x01(\rR\x0eparameterCount\x12\x1d\n" +
 	"\n" +
 	"model_hash\x18\a \x01(\fR\tmodelHash\x12=\n" +
-	"\rmodel_holders\x18\b \x03(\v2\x18.fedfence.v1.ModelHolderR\fmodelHolders\"\x83\x01\n" +
+	"\rmodel_holders\x18\b \x03(\v2\x18.fedfence.v1.ModelHolderR\fmodelHolders\x127\n" +
+	"\rinitial_query\x18< \x01(\v2\x12.fedfence.v1.QueryR\finitialQuery\"\x83\x01\n" +
 	"\n" +
 	"AmendTerms\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12(\n" +
@@ -2210,7 +2454,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\tOpenRound\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\x04R\x05round\"\xb8\x04\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\"\x87\x05\n" +
 	"\aPublish\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -2229,7 +2473,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\rclipped_share\x18\x1f \x01(\v2\x19.fedfence.v1.ClippedShareR\fclippedShare\x12$\n" +
 	"\x0enext_clip_norm\x18  \x01(\x01R\fnextClipNorm\x12\x1d\n" +
 	"\n" +
-	"weight_cap\x18! \x01(\rR\tweightCap\"S\n" +
+	"weight_cap\x18! \x01(\rR\tweightCap\x12M\n" +
+	"\x14contributor_estimate\x18F \x01(\v2\x1a.fedfence.v1.CountEstimateR\x13contributorEstimate\"S\n" +
 	"\fRequestQuery\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12(\n" +
 	"\x05query\x18\x02 \x01(\v2\x12.fedfence.v1.QueryR\x05query\"\x9d\x01\n" +
@@ -2252,8 +2497,22 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"Credential\x12#\n" +
 	"\rserial_number\x18\x01 \x01(\fR\fserialNumber\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x1b\n" +
-	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\"\x16\n" +
-	"\x14MarkBenchmarkCluster\"\xf3\v\n" +
+	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\"\xa4\x01\n" +
+	"\n" +
+	"ArchiveKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\fR\tclusterId\x12+\n" +
+	"\x11secret_generation\x18\x03 \x01(\rR\x10secretGeneration\x128\n" +
+	"\x18auditor_revocation_count\x18\x04 \x01(\rR\x16auditorRevocationCount\"@\n" +
+	"\tLostModel\x12\x19\n" +
+	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x9f\x01\n" +
+	"\vHistoryLoss\x12%\n" +
+	"\x0esegment_hashes\x18\x01 \x03(\fR\rsegmentHashes\x12.\n" +
+	"\x06models\x18\x02 \x03(\v2\x16.fedfence.v1.LostModelR\x06models\x129\n" +
+	"\fmodel_blocks\x18\x03 \x03(\v2\x16.fedfence.v1.LostModelR\vmodelBlocks\"\x16\n" +
+	"\x14MarkBenchmarkCluster\"\x82\r\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
@@ -2286,7 +2545,9 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\brollback\x18( \x01(\v2\x15.fedfence.v1.RollbackH\x00R\brollback\x12I\n" +
 	"\x10exclude_mandates\x18) \x01(\v2\x1c.fedfence.v1.ExcludeMandatesH\x00R\x0fexcludeMandates\x12I\n" +
 	"\x11key_authorization\x182 \x01(\v2\x1a.fedfence.v1.SignedPayloadH\x00R\x10keyAuthorization\x12@\n" +
-	"\rrotate_secret\x18< \x01(\v2\x19.fedfence.v1.RotateSecretH\x00R\frotateSecret\x127\n" +
+	"\rrotate_secret\x18< \x01(\v2\x19.fedfence.v1.RotateSecretH\x00R\frotateSecret\x12A\n" +
+	"\x0fadd_archive_key\x18= \x01(\v2\x17.fedfence.v1.ArchiveKeyH\x00R\raddArchiveKey\x12J\n" +
+	"\x13accept_history_loss\x18> \x01(\v2\x18.fedfence.v1.HistoryLossH\x00R\x11acceptHistoryLoss\x127\n" +
 	"\n" +
 	"credential\x18\x14 \x01(\v2\x17.fedfence.v1.CredentialR\n" +
 	"credentialB\x06\n" +
@@ -2310,7 +2571,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"k\n" +
 	"\x06Result\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.fedfence.v1.RecordR\x06record\x124\n" +
-	"\trejection\x18\x02 \x01(\v2\x16.fedfence.v1.RejectionR\trejection*\xca\x06\n" +
+	"\trejection\x18\x02 \x01(\v2\x16.fedfence.v1.RejectionR\trejection*\xef\x06\n" +
 	"\x0fRejectionReason\x12 \n" +
 	"\x1cREJECTION_REASON_UNSPECIFIED\x10\x00\x12%\n" +
 	"!REJECTION_REASON_INVALID_ARGUMENT\x10\x01\x12\"\n" +
@@ -2334,7 +2595,8 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	" REJECTION_REASON_CLUSTER_VERSION\x10\x12\x12'\n" +
 	"#REJECTION_REASON_CREDENTIAL_REVOKED\x10\x13\x12#\n" +
 	"\x1fREJECTION_REASON_CODE_CANCELLED\x102\x12#\n" +
-	"\x1fREJECTION_REASON_ACCOUNT_CLOSED\x10<B\xb0\x01\n" +
+	"\x1fREJECTION_REASON_ACCOUNT_CLOSED\x10<\x12#\n" +
+	"\x1fREJECTION_REASON_QUOTA_EXCEEDED\x10FB\xb0\x01\n" +
 	"\x0fcom.fedfence.v1B\vRecordProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -2350,7 +2612,7 @@ func file_fedfence_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_fedfence_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_fedfence_v1_record_proto_goTypes = []any{
 	(RejectionReason)(0),         // 0: fedfence.v1.RejectionReason
 	(*SignedPayload)(nil),        // 1: fedfence.v1.SignedPayload
@@ -2372,66 +2634,76 @@ var file_fedfence_v1_record_proto_goTypes = []any{
 	(*Restore)(nil),              // 17: fedfence.v1.Restore
 	(*RevokeCredential)(nil),     // 18: fedfence.v1.RevokeCredential
 	(*Credential)(nil),           // 19: fedfence.v1.Credential
-	(*MarkBenchmarkCluster)(nil), // 20: fedfence.v1.MarkBenchmarkCluster
-	(*Command)(nil),              // 21: fedfence.v1.Command
-	(*Record)(nil),               // 22: fedfence.v1.Record
-	(*Rejection)(nil),            // 23: fedfence.v1.Rejection
-	(*Result)(nil),               // 24: fedfence.v1.Result
-	(*Terms)(nil),                // 25: fedfence.v1.Terms
-	(*RoundConfig)(nil),          // 26: fedfence.v1.RoundConfig
-	(StudyState)(0),              // 27: fedfence.v1.StudyState
-	(*RoundCounts)(nil),          // 28: fedfence.v1.RoundCounts
-	(*ClippedShare)(nil),         // 29: fedfence.v1.ClippedShare
+	(*ArchiveKey)(nil),           // 20: fedfence.v1.ArchiveKey
+	(*LostModel)(nil),            // 21: fedfence.v1.LostModel
+	(*HistoryLoss)(nil),          // 22: fedfence.v1.HistoryLoss
+	(*MarkBenchmarkCluster)(nil), // 23: fedfence.v1.MarkBenchmarkCluster
+	(*Command)(nil),              // 24: fedfence.v1.Command
+	(*Record)(nil),               // 25: fedfence.v1.Record
+	(*Rejection)(nil),            // 26: fedfence.v1.Rejection
+	(*Result)(nil),               // 27: fedfence.v1.Result
+	(*Terms)(nil),                // 28: fedfence.v1.Terms
+	(*RoundConfig)(nil),          // 29: fedfence.v1.RoundConfig
 	(*Query)(nil),                // 30: fedfence.v1.Query
-	(*Review)(nil),               // 31: fedfence.v1.Review
-	(*RotateSecret)(nil),         // 32: fedfence.v1.RotateSecret
+	(StudyState)(0),              // 31: fedfence.v1.StudyState
+	(*RoundCounts)(nil),          // 32: fedfence.v1.RoundCounts
+	(*ClippedShare)(nil),         // 33: fedfence.v1.ClippedShare
+	(*CountEstimate)(nil),        // 34: fedfence.v1.CountEstimate
+	(*Review)(nil),               // 35: fedfence.v1.Review
+	(*RotateSecret)(nil),         // 36: fedfence.v1.RotateSecret
 }
 var file_fedfence_v1_record_proto_depIdxs = []int32{
-	25, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
-	26, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
+	28, // 0: fedfence.v1.CreateStudy.terms:type_name -> fedfence.v1.Terms
+	29, // 1: fedfence.v1.CreateStudy.config:type_name -> fedfence.v1.RoundConfig
 	6,  // 2: fedfence.v1.CreateStudy.model_holders:type_name -> fedfence.v1.ModelHolder
-	25, // 3: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
-	26, // 4: fedfence.v1.AmendTerms.config:type_name -> fedfence.v1.RoundConfig
-	27, // 5: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
-	6,  // 6: fedfence.v1.Publish.model_holders:type_name -> fedfence.v1.ModelHolder
-	28, // 7: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
-	29, // 8: fedfence.v1.Publish.clipped_share:type_name -> fedfence.v1.ClippedShare
-	30, // 9: fedfence.v1.RequestQuery.query:type_name -> fedfence.v1.Query
-	28, // 10: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
-	3,  // 11: fedfence.v1.Command.enroll:type_name -> fedfence.v1.Enroll
-	1,  // 12: fedfence.v1.Command.grant:type_name -> fedfence.v1.SignedPayload
-	1,  // 13: fedfence.v1.Command.revocation:type_name -> fedfence.v1.SignedPayload
-	4,  // 14: fedfence.v1.Command.registrar_revoke:type_name -> fedfence.v1.RegistrarRevoke
-	5,  // 15: fedfence.v1.Command.rotate_key:type_name -> fedfence.v1.RotateKey
-	7,  // 16: fedfence.v1.Command.create_study:type_name -> fedfence.v1.CreateStudy
-	8,  // 17: fedfence.v1.Command.amend_terms:type_name -> fedfence.v1.AmendTerms
-	11, // 18: fedfence.v1.Command.set_study_state:type_name -> fedfence.v1.SetStudyState
-	12, // 19: fedfence.v1.Command.acquire_epoch:type_name -> fedfence.v1.AcquireEpoch
-	13, // 20: fedfence.v1.Command.open_round:type_name -> fedfence.v1.OpenRound
-	14, // 21: fedfence.v1.Command.publish:type_name -> fedfence.v1.Publish
-	16, // 22: fedfence.v1.Command.abort_round:type_name -> fedfence.v1.AbortRound
-	17, // 23: fedfence.v1.Command.restore:type_name -> fedfence.v1.Restore
-	18, // 24: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
-	31, // 25: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
-	19, // 26: fedfence.v1.Command.register_credential:type_name -> fedfence.v1.Credential
-	20, // 27: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
-	15, // 28: fedfence.v1.Command.request_query:type_name -> fedfence.v1.RequestQuery
-	9,  // 29: fedfence.v1.Command.rollback:type_name -> fedfence.v1.Rollback
-	10, // 30: fedfence.v1.Command.exclude_mandates:type_name -> fedfence.v1.ExcludeMandates
-	1,  // 31: fedfence.v1.Command.key_authorization:type_name -> fedfence.v1.SignedPayload
-	32, // 32: fedfence.v1.Command.rotate_secret:type_name -> fedfence.v1.RotateSecret
-	19, // 33: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
-	21, // 34: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
-	2,  // 35: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
-	2,  // 36: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
-	0,  // 37: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
-	22, // 38: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
-	23, // 39: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	30, // 3: fedfence.v1.CreateStudy.initial_query:type_name -> fedfence.v1.Query
+	28, // 4: fedfence.v1.AmendTerms.terms:type_name -> fedfence.v1.Terms
+	29, // 5: fedfence.v1.AmendTerms.config:type_name -> fedfence.v1.RoundConfig
+	31, // 6: fedfence.v1.SetStudyState.state:type_name -> fedfence.v1.StudyState
+	6,  // 7: fedfence.v1.Publish.model_holders:type_name -> fedfence.v1.ModelHolder
+	32, // 8: fedfence.v1.Publish.counts:type_name -> fedfence.v1.RoundCounts
+	33, // 9: fedfence.v1.Publish.clipped_share:type_name -> fedfence.v1.ClippedShare
+	34, // 10: fedfence.v1.Publish.contributor_estimate:type_name -> fedfence.v1.CountEstimate
+	30, // 11: fedfence.v1.RequestQuery.query:type_name -> fedfence.v1.Query
+	32, // 12: fedfence.v1.AbortRound.counts:type_name -> fedfence.v1.RoundCounts
+	21, // 13: fedfence.v1.HistoryLoss.models:type_name -> fedfence.v1.LostModel
+	21, // 14: fedfence.v1.HistoryLoss.model_blocks:type_name -> fedfence.v1.LostModel
+	3,  // 15: fedfence.v1.Command.enroll:type_name -> fedfence.v1.Enroll
+	1,  // 16: fedfence.v1.Command.grant:type_name -> fedfence.v1.SignedPayload
+	1,  // 17: fedfence.v1.Command.revocation:type_name -> fedfence.v1.SignedPayload
+	4,  // 18: fedfence.v1.Command.registrar_revoke:type_name -> fedfence.v1.RegistrarRevoke
+	5,  // 19: fedfence.v1.Command.rotate_key:type_name -> fedfence.v1.RotateKey
+	7,  // 20: fedfence.v1.Command.create_study:type_name -> fedfence.v1.CreateStudy
+	8,  // 21: fedfence.v1.Command.amend_terms:type_name -> fedfence.v1.AmendTerms
+	11, // 22: fedfence.v1.Command.set_study_state:type_name -> fedfence.v1.SetStudyState
+	12, // 23: fedfence.v1.Command.acquire_epoch:type_name -> fedfence.v1.AcquireEpoch
+	13, // 24: fedfence.v1.Command.open_round:type_name -> fedfence.v1.OpenRound
+	14, // 25: fedfence.v1.Command.publish:type_name -> fedfence.v1.Publish
+	16, // 26: fedfence.v1.Command.abort_round:type_name -> fedfence.v1.AbortRound
+	17, // 27: fedfence.v1.Command.restore:type_name -> fedfence.v1.Restore
+	18, // 28: fedfence.v1.Command.revoke_credential:type_name -> fedfence.v1.RevokeCredential
+	35, // 29: fedfence.v1.Command.review:type_name -> fedfence.v1.Review
+	19, // 30: fedfence.v1.Command.register_credential:type_name -> fedfence.v1.Credential
+	23, // 31: fedfence.v1.Command.mark_benchmark_cluster:type_name -> fedfence.v1.MarkBenchmarkCluster
+	15, // 32: fedfence.v1.Command.request_query:type_name -> fedfence.v1.RequestQuery
+	9,  // 33: fedfence.v1.Command.rollback:type_name -> fedfence.v1.Rollback
+	10, // 34: fedfence.v1.Command.exclude_mandates:type_name -> fedfence.v1.ExcludeMandates
+	1,  // 35: fedfence.v1.Command.key_authorization:type_name -> fedfence.v1.SignedPayload
+	36, // 36: fedfence.v1.Command.rotate_secret:type_name -> fedfence.v1.RotateSecret
+	20, // 37: fedfence.v1.Command.add_archive_key:type_name -> fedfence.v1.ArchiveKey
+	22, // 38: fedfence.v1.Command.accept_history_loss:type_name -> fedfence.v1.HistoryLoss
+	19, // 39: fedfence.v1.Command.credential:type_name -> fedfence.v1.Credential
+	24, // 40: fedfence.v1.Record.command:type_name -> fedfence.v1.Command
+	2,  // 41: fedfence.v1.Record.granted:type_name -> fedfence.v1.MandateRef
+	2,  // 42: fedfence.v1.Record.ended:type_name -> fedfence.v1.MandateRef
+	0,  // 43: fedfence.v1.Rejection.reason:type_name -> fedfence.v1.RejectionReason
+	25, // 44: fedfence.v1.Result.record:type_name -> fedfence.v1.Record
+	26, // 45: fedfence.v1.Result.rejection:type_name -> fedfence.v1.Rejection
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_record_proto_init() }
@@ -2441,7 +2713,7 @@ func file_fedfence_v1_record_proto_init() {
 	}
 	file_fedfence_v1_node_trust_proto_init()
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_record_proto_msgTypes[20].OneofWrappers = []any{
+	file_fedfence_v1_record_proto_msgTypes[23].OneofWrappers = []any{
 		(*Command_Enroll)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Revocation)(nil),
@@ -2464,6 +2736,8 @@ func file_fedfence_v1_record_proto_init() {
 		(*Command_ExcludeMandates)(nil),
 		(*Command_KeyAuthorization)(nil),
 		(*Command_RotateSecret)(nil),
+		(*Command_AddArchiveKey)(nil),
+		(*Command_AcceptHistoryLoss)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2471,7 +2745,7 @@ func file_fedfence_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_record_proto_rawDesc), len(file_fedfence_v1_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,104 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type WatchLoadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchLoadRequest) Reset() {
+	*x = WatchLoadRequest{}
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchLoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchLoadRequest) ProtoMessage() {}
+
+func (x *WatchLoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchLoadRequest.ProtoReflect.Descriptor instead.
+func (*WatchLoadRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{0}
+}
+
+type WatchLoadResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the running kernel. Empty if it is unknown.
+	BootId      string   `protobuf:"bytes,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	CoreIndexes []uint64 `protobuf:"varint,2,rep,packed,name=core_indexes,json=coreIndexes,proto3" json:"core_indexes,omitempty"`
+	// The time that a consent write waits for a core or a link.
+	ConsentDelayMs uint32 `protobuf:"varint,3,opt,name=consent_delay_ms,json=consentDelayMs,proto3" json:"consent_delay_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WatchLoadResponse) Reset() {
+	*x = WatchLoadResponse{}
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchLoadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchLoadResponse) ProtoMessage() {}
+
+func (x *WatchLoadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchLoadResponse.ProtoReflect.Descriptor instead.
+func (*WatchLoadResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WatchLoadResponse) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *WatchLoadResponse) GetCoreIndexes() []uint64 {
+	if x != nil {
+		return x.CoreIndexes
+	}
+	return nil
+}
+
+func (x *WatchLoadResponse) GetConsentDelayMs() uint32 {
+	if x != nil {
+		return x.ConsentDelayMs
+	}
+	return 0
+}
+
 type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 requests a snapshot.
@@ -31,7 +129,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[0]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +141,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[0]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +154,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{0}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FollowRequest) GetAfterPosition() uint64 {
@@ -86,7 +184,7 @@ type ViewMandate struct {
 
 func (x *ViewMandate) Reset() {
 	*x = ViewMandate{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +196,7 @@ func (x *ViewMandate) String() string {
 func (*ViewMandate) ProtoMessage() {}
 
 func (x *ViewMandate) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[1]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +209,7 @@ func (x *ViewMandate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewMandate.ProtoReflect.Descriptor instead.
 func (*ViewMandate) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{1}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ViewMandate) GetStudyId() uint32 {
@@ -183,7 +281,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +293,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[2]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +306,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{2}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FollowResponse) GetSnapshotStart() bool {
@@ -267,7 +365,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +377,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[3]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +390,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{3}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HeartbeatRequest) GetPresence() *AggregatorPresence {
@@ -337,7 +435,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +447,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[4]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +460,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{4}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeartbeatResponse) GetPosition() uint64 {
@@ -430,7 +528,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +540,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[5]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +553,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{5}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitRequest) GetCommand() *Command {
@@ -477,7 +575,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +587,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[6]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +600,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{6}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitResponse) GetRejection() *Rejection {
@@ -533,7 +631,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +643,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[7]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +656,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{7}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HoldRequest) GetStudyId() uint32 {
@@ -608,7 +706,7 @@ type HoldResponse struct {
 
 func (x *HoldResponse) Reset() {
 	*x = HoldResponse{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +718,7 @@ func (x *HoldResponse) String() string {
 func (*HoldResponse) ProtoMessage() {}
 
 func (x *HoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[8]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +731,7 @@ func (x *HoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResponse.ProtoReflect.Descriptor instead.
 func (*HoldResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{8}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HoldResponse) GetRejection() *Rejection {
@@ -664,7 +762,7 @@ type StageModelRequest struct {
 
 func (x *StageModelRequest) Reset() {
 	*x = StageModelRequest{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +774,7 @@ func (x *StageModelRequest) String() string {
 func (*StageModelRequest) ProtoMessage() {}
 
 func (x *StageModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[9]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +787,7 @@ func (x *StageModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageModelRequest.ProtoReflect.Descriptor instead.
 func (*StageModelRequest) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{9}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageModelRequest) GetStudyId() uint32 {
@@ -739,7 +837,7 @@ type ModelDerivation struct {
 
 func (x *ModelDerivation) Reset() {
 	*x = ModelDerivation{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +849,7 @@ func (x *ModelDerivation) String() string {
 func (*ModelDerivation) ProtoMessage() {}
 
 func (x *ModelDerivation) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[10]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +862,7 @@ func (x *ModelDerivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelDerivation.ProtoReflect.Descriptor instead.
 func (*ModelDerivation) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{10}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ModelDerivation) GetModelHash() []byte {
@@ -818,7 +916,7 @@ type StageModelResponse struct {
 
 func (x *StageModelResponse) Reset() {
 	*x = StageModelResponse{}
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +928,7 @@ func (x *StageModelResponse) String() string {
 func (*StageModelResponse) ProtoMessage() {}
 
 func (x *StageModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_round_service_proto_msgTypes[11]
+	mi := &file_fedfence_v1_round_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +941,7 @@ func (x *StageModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageModelResponse.ProtoReflect.Descriptor instead.
 func (*StageModelResponse) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_round_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StageModelResponse) GetHolder() *ModelHolder {
@@ -857,7 +955,12 @@ var File_fedfence_v1_round_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffedfence/v1/round_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x1cfedfence/v1/node_trust.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"6\n" +
+	"\x1ffedfence/v1/round_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x1cfedfence/v1/node_trust.proto\x1a\x18fedfence/v1/record.proto\x1a\x17fedfence/v1/study.proto\"\x12\n" +
+	"\x10WatchLoadRequest\"y\n" +
+	"\x11WatchLoadResponse\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12!\n" +
+	"\fcore_indexes\x18\x02 \x03(\x04R\vcoreIndexes\x12(\n" +
+	"\x10consent_delay_ms\x18\x03 \x01(\rR\x0econsentDelayMs\"6\n" +
 	"\rFollowRequest\x12%\n" +
 	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\"\x82\x02\n" +
 	"\vViewMandate\x12\x19\n" +
@@ -923,14 +1026,15 @@ const file_fedfence_v1_round_service_proto_rawDesc = "" +
 	"\fterm_holders\x18\x05 \x03(\v2\x18.fedfence.v1.ModelHolderR\vtermHolders\x12(\n" +
 	"\x05query\x18\x1e \x01(\v2\x12.fedfence.v1.QueryR\x05query\"F\n" +
 	"\x12StageModelResponse\x120\n" +
-	"\x06holder\x18\x01 \x01(\v2\x18.fedfence.v1.ModelHolderR\x06holder2\xee\x02\n" +
+	"\x06holder\x18\x01 \x01(\v2\x18.fedfence.v1.ModelHolderR\x06holder2\xbc\x03\n" +
 	"\fRoundService\x12C\n" +
 	"\x06Follow\x12\x1a.fedfence.v1.FollowRequest\x1a\x1b.fedfence.v1.FollowResponse0\x01\x12J\n" +
 	"\tHeartbeat\x12\x1d.fedfence.v1.HeartbeatRequest\x1a\x1e.fedfence.v1.HeartbeatResponse\x12A\n" +
 	"\x06Commit\x12\x1a.fedfence.v1.CommitRequest\x1a\x1b.fedfence.v1.CommitResponse\x12;\n" +
 	"\x04Hold\x12\x18.fedfence.v1.HoldRequest\x1a\x19.fedfence.v1.HoldResponse\x12M\n" +
 	"\n" +
-	"StageModel\x12\x1e.fedfence.v1.StageModelRequest\x1a\x1f.fedfence.v1.StageModelResponseB\xb6\x01\n" +
+	"StageModel\x12\x1e.fedfence.v1.StageModelRequest\x1a\x1f.fedfence.v1.StageModelResponse\x12L\n" +
+	"\tWatchLoad\x12\x1d.fedfence.v1.WatchLoadRequest\x1a\x1e.fedfence.v1.WatchLoadResponse0\x01B\xb6\x01\n" +
 	"\x0fcom.fedfence.v1B\x11RoundServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
 var (
@@ -945,59 +1049,63 @@ func file_fedfence_v1_round_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_round_service_proto_rawDescData
 }
 
-var file_fedfence_v1_round_service_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fedfence_v1_round_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fedfence_v1_round_service_proto_goTypes = []any{
-	(*FollowRequest)(nil),      // 0: fedfence.v1.FollowRequest
-	(*ViewMandate)(nil),        // 1: fedfence.v1.ViewMandate
-	(*FollowResponse)(nil),     // 2: fedfence.v1.FollowResponse
-	(*HeartbeatRequest)(nil),   // 3: fedfence.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),  // 4: fedfence.v1.HeartbeatResponse
-	(*CommitRequest)(nil),      // 5: fedfence.v1.CommitRequest
-	(*CommitResponse)(nil),     // 6: fedfence.v1.CommitResponse
-	(*HoldRequest)(nil),        // 7: fedfence.v1.HoldRequest
-	(*HoldResponse)(nil),       // 8: fedfence.v1.HoldResponse
-	(*StageModelRequest)(nil),  // 9: fedfence.v1.StageModelRequest
-	(*ModelDerivation)(nil),    // 10: fedfence.v1.ModelDerivation
-	(*StageModelResponse)(nil), // 11: fedfence.v1.StageModelResponse
-	(*Study)(nil),              // 12: fedfence.v1.Study
-	(*Scope)(nil),              // 13: fedfence.v1.Scope
-	(*MandateRef)(nil),         // 14: fedfence.v1.MandateRef
-	(*AggregatorPresence)(nil), // 15: fedfence.v1.AggregatorPresence
-	(*Member)(nil),             // 16: fedfence.v1.Member
-	(*NodeTrust)(nil),          // 17: fedfence.v1.NodeTrust
-	(*Command)(nil),            // 18: fedfence.v1.Command
-	(*Rejection)(nil),          // 19: fedfence.v1.Rejection
-	(*ModelHolder)(nil),        // 20: fedfence.v1.ModelHolder
-	(*Query)(nil),              // 21: fedfence.v1.Query
+	(*WatchLoadRequest)(nil),   // 0: fedfence.v1.WatchLoadRequest
+	(*WatchLoadResponse)(nil),  // 1: fedfence.v1.WatchLoadResponse
+	(*FollowRequest)(nil),      // 2: fedfence.v1.FollowRequest
+	(*ViewMandate)(nil),        // 3: fedfence.v1.ViewMandate
+	(*FollowResponse)(nil),     // 4: fedfence.v1.FollowResponse
+	(*HeartbeatRequest)(nil),   // 5: fedfence.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),  // 6: fedfence.v1.HeartbeatResponse
+	(*CommitRequest)(nil),      // 7: fedfence.v1.CommitRequest
+	(*CommitResponse)(nil),     // 8: fedfence.v1.CommitResponse
+	(*HoldRequest)(nil),        // 9: fedfence.v1.HoldRequest
+	(*HoldResponse)(nil),       // 10: fedfence.v1.HoldResponse
+	(*StageModelRequest)(nil),  // 11: fedfence.v1.StageModelRequest
+	(*ModelDerivation)(nil),    // 12: fedfence.v1.ModelDerivation
+	(*StageModelResponse)(nil), // 13: fedfence.v1.StageModelResponse
+	(*Study)(nil),              // 14: fedfence.v1.Study
+	(*Scope)(nil),              // 15: fedfence.v1.Scope
+	(*MandateRef)(nil),         // 16: fedfence.v1.MandateRef
+	(*AggregatorPresence)(nil), // 17: fedfence.v1.AggregatorPresence
+	(*Member)(nil),             // 18: fedfence.v1.Member
+	(*NodeTrust)(nil),          // 19: fedfence.v1.NodeTrust
+	(*Command)(nil),            // 20: fedfence.v1.Command
+	(*Rejection)(nil),          // 21: fedfence.v1.Rejection
+	(*ModelHolder)(nil),        // 22: fedfence.v1.ModelHolder
+	(*Query)(nil),              // 23: fedfence.v1.Query
 }
 var file_fedfence_v1_round_service_proto_depIdxs = []int32{
-	12, // 0: fedfence.v1.FollowResponse.studies:type_name -> fedfence.v1.Study
-	13, // 1: fedfence.v1.FollowResponse.scopes:type_name -> fedfence.v1.Scope
-	1,  // 2: fedfence.v1.FollowResponse.granted:type_name -> fedfence.v1.ViewMandate
-	14, // 3: fedfence.v1.FollowResponse.ended:type_name -> fedfence.v1.MandateRef
-	15, // 4: fedfence.v1.HeartbeatRequest.presence:type_name -> fedfence.v1.AggregatorPresence
-	15, // 5: fedfence.v1.HeartbeatResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
-	16, // 6: fedfence.v1.HeartbeatResponse.members:type_name -> fedfence.v1.Member
-	17, // 7: fedfence.v1.HeartbeatResponse.node_trust:type_name -> fedfence.v1.NodeTrust
-	18, // 8: fedfence.v1.CommitRequest.command:type_name -> fedfence.v1.Command
-	19, // 9: fedfence.v1.CommitResponse.rejection:type_name -> fedfence.v1.Rejection
-	19, // 10: fedfence.v1.HoldResponse.rejection:type_name -> fedfence.v1.Rejection
-	10, // 11: fedfence.v1.StageModelRequest.derivation:type_name -> fedfence.v1.ModelDerivation
-	20, // 12: fedfence.v1.ModelDerivation.term_holders:type_name -> fedfence.v1.ModelHolder
-	21, // 13: fedfence.v1.ModelDerivation.query:type_name -> fedfence.v1.Query
-	20, // 14: fedfence.v1.StageModelResponse.holder:type_name -> fedfence.v1.ModelHolder
-	0,  // 15: fedfence.v1.RoundService.Follow:input_type -> fedfence.v1.FollowRequest
-	3,  // 16: fedfence.v1.RoundService.Heartbeat:input_type -> fedfence.v1.HeartbeatRequest
-	5,  // 17: fedfence.v1.RoundService.Commit:input_type -> fedfence.v1.CommitRequest
-	7,  // 18: fedfence.v1.RoundService.Hold:input_type -> fedfence.v1.HoldRequest
-	9,  // 19: fedfence.v1.RoundService.StageModel:input_type -> fedfence.v1.StageModelRequest
-	2,  // 20: fedfence.v1.RoundService.Follow:output_type -> fedfence.v1.FollowResponse
-	4,  // 21: fedfence.v1.RoundService.Heartbeat:output_type -> fedfence.v1.HeartbeatResponse
-	6,  // 22: fedfence.v1.RoundService.Commit:output_type -> fedfence.v1.CommitResponse
-	8,  // 23: fedfence.v1.RoundService.Hold:output_type -> fedfence.v1.HoldResponse
-	11, // 24: fedfence.v1.RoundService.StageModel:output_type -> fedfence.v1.StageModelResponse
-	20, // [20:25] is the sub-list for method output_type
-	15, // [15:20] is the sub-list for method input_type
+	14, // 0: fedfence.v1.FollowResponse.studies:type_name -> fedfence.v1.Study
+	15, // 1: fedfence.v1.FollowResponse.scopes:type_name -> fedfence.v1.Scope
+	3,  // 2: fedfence.v1.FollowResponse.granted:type_name -> fedfence.v1.ViewMandate
+	16, // 3: fedfence.v1.FollowResponse.ended:type_name -> fedfence.v1.MandateRef
+	17, // 4: fedfence.v1.HeartbeatRequest.presence:type_name -> fedfence.v1.AggregatorPresence
+	17, // 5: fedfence.v1.HeartbeatResponse.aggregators:type_name -> fedfence.v1.AggregatorPresence
+	18, // 6: fedfence.v1.HeartbeatResponse.members:type_name -> fedfence.v1.Member
+	19, // 7: fedfence.v1.HeartbeatResponse.node_trust:type_name -> fedfence.v1.NodeTrust
+	20, // 8: fedfence.v1.CommitRequest.command:type_name -> fedfence.v1.Command
+	21, // 9: fedfence.v1.CommitResponse.rejection:type_name -> fedfence.v1.Rejection
+	21, // 10: fedfence.v1.HoldResponse.rejection:type_name -> fedfence.v1.Rejection
+	12, // 11: fedfence.v1.StageModelRequest.derivation:type_name -> fedfence.v1.ModelDerivation
+	22, // 12: fedfence.v1.ModelDerivation.term_holders:type_name -> fedfence.v1.ModelHolder
+	23, // 13: fedfence.v1.ModelDerivation.query:type_name -> fedfence.v1.Query
+	22, // 14: fedfence.v1.StageModelResponse.holder:type_name -> fedfence.v1.ModelHolder
+	2,  // 15: fedfence.v1.RoundService.Follow:input_type -> fedfence.v1.FollowRequest
+	5,  // 16: fedfence.v1.RoundService.Heartbeat:input_type -> fedfence.v1.HeartbeatRequest
+	7,  // 17: fedfence.v1.RoundService.Commit:input_type -> fedfence.v1.CommitRequest
+	9,  // 18: fedfence.v1.RoundService.Hold:input_type -> fedfence.v1.HoldRequest
+	11, // 19: fedfence.v1.RoundService.StageModel:input_type -> fedfence.v1.StageModelRequest
+	0,  // 20: fedfence.v1.RoundService.WatchLoad:input_type -> fedfence.v1.WatchLoadRequest
+	4,  // 21: fedfence.v1.RoundService.Follow:output_type -> fedfence.v1.FollowResponse
+	6,  // 22: fedfence.v1.RoundService.Heartbeat:output_type -> fedfence.v1.HeartbeatResponse
+	8,  // 23: fedfence.v1.RoundService.Commit:output_type -> fedfence.v1.CommitResponse
+	10, // 24: fedfence.v1.RoundService.Hold:output_type -> fedfence.v1.HoldResponse
+	13, // 25: fedfence.v1.RoundService.StageModel:output_type -> fedfence.v1.StageModelResponse
+	1,  // 26: fedfence.v1.RoundService.WatchLoad:output_type -> fedfence.v1.WatchLoadResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1012,14 +1120,14 @@ func file_fedfence_v1_round_service_proto_init() {
 	file_fedfence_v1_node_trust_proto_init()
 	file_fedfence_v1_record_proto_init()
 	file_fedfence_v1_study_proto_init()
-	file_fedfence_v1_round_service_proto_msgTypes[2].OneofWrappers = []any{}
+	file_fedfence_v1_round_service_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_round_service_proto_rawDesc), len(file_fedfence_v1_round_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -549,8 +549,10 @@ type RoundConfig struct {
 	// request, 0 selects 1,000,000 for a new study, and keeps the budget of an existing
 	// one. It is 0, for no limit, in a study from cluster version 1 until it is amended.
 	CompensationBudget uint64 `protobuf:"varint,41,opt,name=compensation_budget,json=compensationBudget,proto3" json:"compensation_budget,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A training round opens only if compensation_budget pays a query after it.
+	ReservesQueryCost bool `protobuf:"varint,60,opt,name=reserves_query_cost,json=reservesQueryCost,proto3" json:"reserves_query_cost,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RoundConfig) Reset() {
@@ -681,6 +683,13 @@ func (x *RoundConfig) GetCompensationBudget() uint64 {
 	return 0
 }
 
+func (x *RoundConfig) GetReservesQueryCost() bool {
+	if x != nil {
+		return x.ReservesQueryCost
+	}
+	return false
+}
+
 // FedAdam holds the hyperparameters of Adam on the server. No value selects a
 // default. The ledger appends the optimizer's state to the initial model, as the
 // tensor "fedfence.optimizer_state", and every version carries its own.
@@ -692,7 +701,9 @@ type FedAdam struct {
 	Beta1 float64 `protobuf:"fixed64,2,opt,name=beta1,proto3" json:"beta1,omitempty"`
 	Beta2 float64 `protobuf:"fixed64,3,opt,name=beta2,proto3" json:"beta2,omitempty"`
 	// Positive. Added to the square root of the second moment.
-	Tau           float64 `protobuf:"fixed64,4,opt,name=tau,proto3" json:"tau,omitempty"`
+	Tau float64 `protobuf:"fixed64,4,opt,name=tau,proto3" json:"tau,omitempty"`
+	// If positive, a round's rate is learning_rate * max(1 - parent version / decay_versions, 0.1).
+	DecayVersions uint32 `protobuf:"varint,5,opt,name=decay_versions,json=decayVersions,proto3" json:"decay_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +762,13 @@ func (x *FedAdam) GetBeta2() float64 {
 func (x *FedAdam) GetTau() float64 {
 	if x != nil {
 		return x.Tau
+	}
+	return 0
+}
+
+func (x *FedAdam) GetDecayVersions() uint32 {
+	if x != nil {
+		return x.DecayVersions
 	}
 	return 0
 }
@@ -947,16 +965,27 @@ type Study struct {
 	BenchmarkCluster bool `protobuf:"varint,20,opt,name=benchmark_cluster,json=benchmarkCluster,proto3" json:"benchmark_cluster,omitempty"`
 	// The query of the open or the next round, which opens even if the study is paused or at its version_limit.
 	PendingQuery *Query `protobuf:"bytes,30,opt,name=pending_query,json=pendingQuery,proto3" json:"pending_query,omitempty"`
+	// Takes the place of training, until a round publishes a persistent query.
+	InitialQuery *Query `protobuf:"bytes,60,opt,name=initial_query,json=initialQuery,proto3" json:"initial_query,omitempty"`
 	// The configuration that awaits review: an amended one, or one whose compensation
 	// budget exceeds the default and was not approved in its currency. Only readers see it.
 	PendingConfig *RoundConfig `protobuf:"bytes,40,opt,name=pending_config,json=pendingConfig,proto3" json:"pending_config,omitempty"`
 	// An approved configuration that replaces config when the open round ends.
 	NextConfig *RoundConfig `protobuf:"bytes,41,opt,name=next_config,json=nextConfig,proto3" json:"next_config,omitempty"`
-	// What all versions have paid, in minor units by currency.
+	// What all versions have paid, in minor units by currency. With counts_withheld, it is an upper bound.
 	CompensationPaid     map[string]uint64 `protobuf:"bytes,42,rep,name=compensation_paid,json=compensationPaid,proto3" json:"compensation_paid,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	ExcludedPatientCount uint32            `protobuf:"varint,43,opt,name=excluded_patient_count,json=excludedPatientCount,proto3" json:"excluded_patient_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// What counts against the compensation budget once a round with estimates_count has been
+	// published: the cost of a full cohort for each. It is never below compensation_paid.
+	CompensationReserved map[string]uint64 `protobuf:"bytes,70,rep,name=compensation_reserved,json=compensationReserved,proto3" json:"compensation_reserved,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// When the last round ended, spent privacy budgets left too few patients for a version.
+	// No training round opens until the next grant.
+	PrivacyBudgetsSpent bool `protobuf:"varint,71,opt,name=privacy_budgets_spent,json=privacyBudgetsSpent,proto3" json:"privacy_budgets_spent,omitempty"`
+	// The study is private and has had eligibility criteria, and the caller is a researcher or has no
+	// reader's role. No response then has a count that depends on which patients are eligible.
+	CountsWithheld bool `protobuf:"varint,72,opt,name=counts_withheld,json=countsWithheld,proto3" json:"counts_withheld,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Study) Reset() {
@@ -1136,6 +1165,13 @@ func (x *Study) GetPendingQuery() *Query {
 	return nil
 }
 
+func (x *Study) GetInitialQuery() *Query {
+	if x != nil {
+		return x.InitialQuery
+	}
+	return nil
+}
+
 func (x *Study) GetPendingConfig() *RoundConfig {
 	if x != nil {
 		return x.PendingConfig
@@ -1162,6 +1198,27 @@ func (x *Study) GetExcludedPatientCount() uint32 {
 		return x.ExcludedPatientCount
 	}
 	return 0
+}
+
+func (x *Study) GetCompensationReserved() map[string]uint64 {
+	if x != nil {
+		return x.CompensationReserved
+	}
+	return nil
+}
+
+func (x *Study) GetPrivacyBudgetsSpent() bool {
+	if x != nil {
+		return x.PrivacyBudgetsSpent
+	}
+	return false
+}
+
+func (x *Study) GetCountsWithheld() bool {
+	if x != nil {
+		return x.CountsWithheld
+	}
+	return false
 }
 
 // RoundCounts are the coordinator's counts of distinct mandates in one round.
@@ -1339,9 +1396,13 @@ type Round struct {
 	// Unset in a training round.
 	Query *Query `protobuf:"bytes,30,opt,name=query,proto3" json:"query,omitempty"`
 	// Set in a published training round that measured it. Only readers see it.
-	ClippedShare  *ClippedShare `protobuf:"bytes,31,opt,name=clipped_share,json=clippedShare,proto3" json:"clipped_share,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClippedShare *ClippedShare `protobuf:"bytes,31,opt,name=clipped_share,json=clippedShare,proto3" json:"clipped_share,omitempty"`
+	// The coordinator must use a contributor_estimate in place of the number of contributors.
+	EstimatesCount bool `protobuf:"varint,70,opt,name=estimates_count,json=estimatesCount,proto3" json:"estimates_count,omitempty"`
+	// That of the round's version.
+	ContributorEstimate *CountEstimate `protobuf:"bytes,71,opt,name=contributor_estimate,json=contributorEstimate,proto3" json:"contributor_estimate,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Round) Reset() {
@@ -1479,6 +1540,74 @@ func (x *Round) GetClippedShare() *ClippedShare {
 	return nil
 }
 
+func (x *Round) GetEstimatesCount() bool {
+	if x != nil {
+		return x.EstimatesCount
+	}
+	return false
+}
+
+func (x *Round) GetContributorEstimate() *CountEstimate {
+	if x != nil {
+		return x.ContributorEstimate
+	}
+	return nil
+}
+
+// CountEstimate is a number of contributors with noise that hides whether any one patient is among them.
+type CountEstimate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Value uint32                 `protobuf:"varint,1,opt,name=value,proto3" json:"value,omitempty"`
+	// Half the width of the 95% interval.
+	Margin        uint32 `protobuf:"varint,2,opt,name=margin,proto3" json:"margin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountEstimate) Reset() {
+	*x = CountEstimate{}
+	mi := &file_fedfence_v1_study_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountEstimate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountEstimate) ProtoMessage() {}
+
+func (x *CountEstimate) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_study_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountEstimate.ProtoReflect.Descriptor instead.
+func (*CountEstimate) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CountEstimate) GetValue() uint32 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *CountEstimate) GetMargin() uint32 {
+	if x != nil {
+		return x.Margin
+	}
+	return 0
+}
+
 // Query makes a round sum a vector that each device computes from its records, in place of
 // an update. The round's version has the parent's tensors, and the sum in its metadata.
 type Query struct {
@@ -1499,7 +1628,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[11]
+	mi := &file_fedfence_v1_study_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1640,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[11]
+	mi := &file_fedfence_v1_study_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1653,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{11}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Query) GetKind() string {
@@ -1575,7 +1704,7 @@ type ClippedShare struct {
 
 func (x *ClippedShare) Reset() {
 	*x = ClippedShare{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[12]
+	mi := &file_fedfence_v1_study_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1716,7 @@ func (x *ClippedShare) String() string {
 func (*ClippedShare) ProtoMessage() {}
 
 func (x *ClippedShare) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[12]
+	mi := &file_fedfence_v1_study_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1729,7 @@ func (x *ClippedShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClippedShare.ProtoReflect.Descriptor instead.
 func (*ClippedShare) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{12}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClippedShare) GetValue() float64 {
@@ -1629,11 +1758,12 @@ type Version struct {
 	OpenPosition    uint64                 `protobuf:"varint,7,opt,name=open_position,json=openPosition,proto3" json:"open_position,omitempty"`
 	// Position of the Publish or Rollback record. Every contributor's mandate covers the
 	// round at open_position and here.
-	PinnedPosition   uint64 `protobuf:"varint,8,opt,name=pinned_position,json=pinnedPosition,proto3" json:"pinned_position,omitempty"`
-	PublishTimeMs    int64  `protobuf:"varint,9,opt,name=publish_time_ms,json=publishTimeMs,proto3" json:"publish_time_ms,omitempty"`
+	PinnedPosition uint64 `protobuf:"varint,8,opt,name=pinned_position,json=pinnedPosition,proto3" json:"pinned_position,omitempty"`
+	PublishTimeMs  int64  `protobuf:"varint,9,opt,name=publish_time_ms,json=publishTimeMs,proto3" json:"publish_time_ms,omitempty"`
+	// With Study.counts_withheld, this field and the next are contributor_estimate.value, or 0 without one.
 	ContributorCount uint32 `protobuf:"varint,10,opt,name=contributor_count,json=contributorCount,proto3" json:"contributor_count,omitempty"`
 	TotalWeight      uint64 `protobuf:"varint,11,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"`
-	// Bitmap of contributors. Lists omit it.
+	// Bitmap of contributors, for reviewers and auditors. Lists omit it.
 	Manifest []byte `protobuf:"bytes,12,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// What each contributor spent. 0 if the version has no noise.
 	Charge uint64 `protobuf:"varint,13,opt,name=charge,proto3" json:"charge,omitempty"`
@@ -1642,14 +1772,18 @@ type Version struct {
 	// Set in a rollback, which has the model of this version, round 0 and no contributors.
 	SourceVersion *uint64 `protobuf:"varint,41,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
 	// Query.kind of the round. Empty if the round trained the model.
-	QueryKind     string `protobuf:"bytes,50,opt,name=query_kind,json=queryKind,proto3" json:"query_kind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueryKind string `protobuf:"bytes,50,opt,name=query_kind,json=queryKind,proto3" json:"query_kind,omitempty"`
+	// If set, its value replaced total_weight as the divisor of the sum.
+	ContributorEstimate *CountEstimate `protobuf:"bytes,70,opt,name=contributor_estimate,json=contributorEstimate,proto3" json:"contributor_estimate,omitempty"`
+	// The Merkle leaf hash of the Publish record, whose secret request_id is the salt. Lists omit it.
+	ManifestCommitment []byte `protobuf:"bytes,71,opt,name=manifest_commitment,json=manifestCommitment,proto3" json:"manifest_commitment,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_fedfence_v1_study_proto_msgTypes[13]
+	mi := &file_fedfence_v1_study_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1795,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_fedfence_v1_study_proto_msgTypes[13]
+	mi := &file_fedfence_v1_study_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1808,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{13}
+	return file_fedfence_v1_study_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Version) GetStudyId() uint32 {
@@ -1789,6 +1923,20 @@ func (x *Version) GetQueryKind() string {
 	return ""
 }
 
+func (x *Version) GetContributorEstimate() *CountEstimate {
+	if x != nil {
+		return x.ContributorEstimate
+	}
+	return nil
+}
+
+func (x *Version) GetManifestCommitment() []byte {
+	if x != nil {
+		return x.ManifestCommitment
+	}
+	return nil
+}
+
 var File_fedfence_v1_study_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_study_proto_rawDesc = "" +
@@ -1814,7 +1962,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x11approval_position\x18\t \x01(\x04R\x10approvalPosition\x12(\n" +
 	"\x10approval_time_ms\x18\n" +
 	" \x01(\x03R\x0eapprovalTimeMs\x12\x1c\n" +
-	"\teditorial\x18\v \x01(\bR\teditorial\"\xd6\x04\n" +
+	"\teditorial\x18\v \x01(\bR\teditorial\"\x86\x05\n" +
 	"\vRoundConfig\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\rR\n" +
 	"durationMs\x12\x1f\n" +
@@ -1832,12 +1980,14 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x14target_clipped_share\x18\x1f \x01(\x01R\x12targetClippedShare\x12(\n" +
 	"\x10max_weight_share\x18  \x01(\x01R\x0emaxWeightShare\x120\n" +
 	"\x14device_learning_rate\x18( \x01(\x01R\x12deviceLearningRate\x12/\n" +
-	"\x13compensation_budget\x18) \x01(\x04R\x12compensationBudget\"l\n" +
+	"\x13compensation_budget\x18) \x01(\x04R\x12compensationBudget\x12.\n" +
+	"\x13reserves_query_cost\x18< \x01(\bR\x11reservesQueryCost\"\x93\x01\n" +
 	"\aFedAdam\x12#\n" +
 	"\rlearning_rate\x18\x01 \x01(\x01R\flearningRate\x12\x14\n" +
 	"\x05beta1\x18\x02 \x01(\x01R\x05beta1\x12\x14\n" +
 	"\x05beta2\x18\x03 \x01(\x01R\x05beta2\x12\x10\n" +
-	"\x03tau\x18\x04 \x01(\x01R\x03tau\"\xe5\x01\n" +
+	"\x03tau\x18\x04 \x01(\x01R\x03tau\x12%\n" +
+	"\x0edecay_versions\x18\x05 \x01(\rR\rdecayVersions\"\xe5\x01\n" +
 	"\x06Review\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x127\n" +
 	"\bdecision\x18\x02 \x01(\x0e2\x1b.fedfence.v1.ReviewDecisionR\bdecision\x12\x1d\n" +
@@ -1849,7 +1999,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\vClusterInfo\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12\x1c\n" +
-	"\tbenchmark\x18\x03 \x01(\bR\tbenchmark\"\x92\t\n" +
+	"\tbenchmark\x18\x03 \x01(\bR\tbenchmark\"\xd4\v\n" +
 	"\x05Study\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1874,13 +2024,20 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\rowner_revoked\x18\x12 \x01(\bR\fownerRevoked\x12&\n" +
 	"\x0fowner_expiry_ms\x18\x13 \x01(\x03R\rownerExpiryMs\x12+\n" +
 	"\x11benchmark_cluster\x18\x14 \x01(\bR\x10benchmarkCluster\x127\n" +
-	"\rpending_query\x18\x1e \x01(\v2\x12.fedfence.v1.QueryR\fpendingQuery\x12?\n" +
+	"\rpending_query\x18\x1e \x01(\v2\x12.fedfence.v1.QueryR\fpendingQuery\x127\n" +
+	"\rinitial_query\x18< \x01(\v2\x12.fedfence.v1.QueryR\finitialQuery\x12?\n" +
 	"\x0epending_config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\rpendingConfig\x129\n" +
 	"\vnext_config\x18) \x01(\v2\x18.fedfence.v1.RoundConfigR\n" +
 	"nextConfig\x12U\n" +
 	"\x11compensation_paid\x18* \x03(\v2(.fedfence.v1.Study.CompensationPaidEntryR\x10compensationPaid\x124\n" +
-	"\x16excluded_patient_count\x18+ \x01(\rR\x14excludedPatientCount\x1aC\n" +
+	"\x16excluded_patient_count\x18+ \x01(\rR\x14excludedPatientCount\x12a\n" +
+	"\x15compensation_reserved\x18F \x03(\v2,.fedfence.v1.Study.CompensationReservedEntryR\x14compensationReserved\x122\n" +
+	"\x15privacy_budgets_spent\x18G \x01(\bR\x13privacyBudgetsSpent\x12'\n" +
+	"\x0fcounts_withheld\x18H \x01(\bR\x0ecountsWithheld\x1aC\n" +
 	"\x15CompensationPaidEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aG\n" +
+	"\x19CompensationReservedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf7\x01\n" +
 	"\vRoundCounts\x12\x1a\n" +
@@ -1893,7 +2050,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\boutliers\x18\a \x01(\rR\boutliers\"8\n" +
 	"\fRefusalCount\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xd3\x04\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xcb\x05\n" +
 	"\x05Round\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -1911,7 +2068,12 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x06counts\x18\f \x01(\v2\x18.fedfence.v1.RoundCountsR\x06counts\x12!\n" +
 	"\fabort_reason\x18\r \x01(\tR\vabortReason\x12(\n" +
 	"\x05query\x18\x1e \x01(\v2\x12.fedfence.v1.QueryR\x05query\x12>\n" +
-	"\rclipped_share\x18\x1f \x01(\v2\x19.fedfence.v1.ClippedShareR\fclippedShare\"\x98\x01\n" +
+	"\rclipped_share\x18\x1f \x01(\v2\x19.fedfence.v1.ClippedShareR\fclippedShare\x12'\n" +
+	"\x0festimates_count\x18F \x01(\bR\x0eestimatesCount\x12M\n" +
+	"\x14contributor_estimate\x18G \x01(\v2\x1a.fedfence.v1.CountEstimateR\x13contributorEstimate\"=\n" +
+	"\rCountEstimate\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\rR\x05value\x12\x16\n" +
+	"\x06margin\x18\x02 \x01(\rR\x06margin\"\x98\x01\n" +
 	"\x05Query\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1e\n" +
 	"\n" +
@@ -1925,7 +2087,7 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\"<\n" +
 	"\fClippedShare\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x01R\x05value\x12\x16\n" +
-	"\x06margin\x18\x02 \x01(\x01R\x06margin\"\xcc\x04\n" +
+	"\x06margin\x18\x02 \x01(\x01R\x06margin\"\xcc\x05\n" +
 	"\aVersion\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1945,7 +2107,9 @@ const file_fedfence_v1_study_proto_rawDesc = "" +
 	"\x06config\x18( \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\x12*\n" +
 	"\x0esource_version\x18) \x01(\x04H\x00R\rsourceVersion\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"query_kind\x182 \x01(\tR\tqueryKindB\x11\n" +
+	"query_kind\x182 \x01(\tR\tqueryKind\x12M\n" +
+	"\x14contributor_estimate\x18F \x01(\v2\x1a.fedfence.v1.CountEstimateR\x13contributorEstimate\x12/\n" +
+	"\x13manifest_commitment\x18G \x01(\fR\x12manifestCommitmentB\x11\n" +
 	"\x0f_source_version*q\n" +
 	"\n" +
 	"StudyState\x12\x1b\n" +
@@ -1987,27 +2151,29 @@ func file_fedfence_v1_study_proto_rawDescGZIP() []byte {
 }
 
 var file_fedfence_v1_study_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fedfence_v1_study_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fedfence_v1_study_proto_goTypes = []any{
-	(StudyState)(0),      // 0: fedfence.v1.StudyState
-	(ReviewState)(0),     // 1: fedfence.v1.ReviewState
-	(ReviewDecision)(0),  // 2: fedfence.v1.ReviewDecision
-	(RoundState)(0),      // 3: fedfence.v1.RoundState
-	(*Scope)(nil),        // 4: fedfence.v1.Scope
-	(*Privacy)(nil),      // 5: fedfence.v1.Privacy
-	(*Terms)(nil),        // 6: fedfence.v1.Terms
-	(*RoundConfig)(nil),  // 7: fedfence.v1.RoundConfig
-	(*FedAdam)(nil),      // 8: fedfence.v1.FedAdam
-	(*Review)(nil),       // 9: fedfence.v1.Review
-	(*ClusterInfo)(nil),  // 10: fedfence.v1.ClusterInfo
-	(*Study)(nil),        // 11: fedfence.v1.Study
-	(*RoundCounts)(nil),  // 12: fedfence.v1.RoundCounts
-	(*RefusalCount)(nil), // 13: fedfence.v1.RefusalCount
-	(*Round)(nil),        // 14: fedfence.v1.Round
-	(*Query)(nil),        // 15: fedfence.v1.Query
-	(*ClippedShare)(nil), // 16: fedfence.v1.ClippedShare
-	(*Version)(nil),      // 17: fedfence.v1.Version
-	nil,                  // 18: fedfence.v1.Study.CompensationPaidEntry
+	(StudyState)(0),       // 0: fedfence.v1.StudyState
+	(ReviewState)(0),      // 1: fedfence.v1.ReviewState
+	(ReviewDecision)(0),   // 2: fedfence.v1.ReviewDecision
+	(RoundState)(0),       // 3: fedfence.v1.RoundState
+	(*Scope)(nil),         // 4: fedfence.v1.Scope
+	(*Privacy)(nil),       // 5: fedfence.v1.Privacy
+	(*Terms)(nil),         // 6: fedfence.v1.Terms
+	(*RoundConfig)(nil),   // 7: fedfence.v1.RoundConfig
+	(*FedAdam)(nil),       // 8: fedfence.v1.FedAdam
+	(*Review)(nil),        // 9: fedfence.v1.Review
+	(*ClusterInfo)(nil),   // 10: fedfence.v1.ClusterInfo
+	(*Study)(nil),         // 11: fedfence.v1.Study
+	(*RoundCounts)(nil),   // 12: fedfence.v1.RoundCounts
+	(*RefusalCount)(nil),  // 13: fedfence.v1.RefusalCount
+	(*Round)(nil),         // 14: fedfence.v1.Round
+	(*CountEstimate)(nil), // 15: fedfence.v1.CountEstimate
+	(*Query)(nil),         // 16: fedfence.v1.Query
+	(*ClippedShare)(nil),  // 17: fedfence.v1.ClippedShare
+	(*Version)(nil),       // 18: fedfence.v1.Version
+	nil,                   // 19: fedfence.v1.Study.CompensationPaidEntry
+	nil,                   // 20: fedfence.v1.Study.CompensationReservedEntry
 }
 var file_fedfence_v1_study_proto_depIdxs = []int32{
 	4,  // 0: fedfence.v1.Terms.scope:type_name -> fedfence.v1.Scope
@@ -2022,22 +2188,26 @@ var file_fedfence_v1_study_proto_depIdxs = []int32{
 	1,  // 9: fedfence.v1.Study.review_state:type_name -> fedfence.v1.ReviewState
 	6,  // 10: fedfence.v1.Study.pending_terms:type_name -> fedfence.v1.Terms
 	9,  // 11: fedfence.v1.Study.last_review:type_name -> fedfence.v1.Review
-	15, // 12: fedfence.v1.Study.pending_query:type_name -> fedfence.v1.Query
-	7,  // 13: fedfence.v1.Study.pending_config:type_name -> fedfence.v1.RoundConfig
-	7,  // 14: fedfence.v1.Study.next_config:type_name -> fedfence.v1.RoundConfig
-	18, // 15: fedfence.v1.Study.compensation_paid:type_name -> fedfence.v1.Study.CompensationPaidEntry
-	13, // 16: fedfence.v1.RoundCounts.refused:type_name -> fedfence.v1.RefusalCount
-	3,  // 17: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
-	6,  // 18: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
-	12, // 19: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
-	15, // 20: fedfence.v1.Round.query:type_name -> fedfence.v1.Query
-	16, // 21: fedfence.v1.Round.clipped_share:type_name -> fedfence.v1.ClippedShare
-	7,  // 22: fedfence.v1.Version.config:type_name -> fedfence.v1.RoundConfig
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 12: fedfence.v1.Study.pending_query:type_name -> fedfence.v1.Query
+	16, // 13: fedfence.v1.Study.initial_query:type_name -> fedfence.v1.Query
+	7,  // 14: fedfence.v1.Study.pending_config:type_name -> fedfence.v1.RoundConfig
+	7,  // 15: fedfence.v1.Study.next_config:type_name -> fedfence.v1.RoundConfig
+	19, // 16: fedfence.v1.Study.compensation_paid:type_name -> fedfence.v1.Study.CompensationPaidEntry
+	20, // 17: fedfence.v1.Study.compensation_reserved:type_name -> fedfence.v1.Study.CompensationReservedEntry
+	13, // 18: fedfence.v1.RoundCounts.refused:type_name -> fedfence.v1.RefusalCount
+	3,  // 19: fedfence.v1.Round.state:type_name -> fedfence.v1.RoundState
+	6,  // 20: fedfence.v1.Round.terms:type_name -> fedfence.v1.Terms
+	12, // 21: fedfence.v1.Round.counts:type_name -> fedfence.v1.RoundCounts
+	16, // 22: fedfence.v1.Round.query:type_name -> fedfence.v1.Query
+	17, // 23: fedfence.v1.Round.clipped_share:type_name -> fedfence.v1.ClippedShare
+	15, // 24: fedfence.v1.Round.contributor_estimate:type_name -> fedfence.v1.CountEstimate
+	7,  // 25: fedfence.v1.Version.config:type_name -> fedfence.v1.RoundConfig
+	15, // 26: fedfence.v1.Version.contributor_estimate:type_name -> fedfence.v1.CountEstimate
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_study_proto_init() }
@@ -2045,14 +2215,14 @@ func file_fedfence_v1_study_proto_init() {
 	if File_fedfence_v1_study_proto != nil {
 		return
 	}
-	file_fedfence_v1_study_proto_msgTypes[13].OneofWrappers = []any{}
+	file_fedfence_v1_study_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_study_proto_rawDesc), len(file_fedfence_v1_study_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

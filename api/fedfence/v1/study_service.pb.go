@@ -34,7 +34,9 @@ type CreateStudyRequest struct {
 	Config *RoundConfig `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
 	Paused bool         `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
 	// A safetensors file of finite F32 tensors. It becomes version 0.
-	InitialModel  []byte `protobuf:"bytes,7,opt,name=initial_model,json=initialModel,proto3" json:"initial_model,omitempty"`
+	InitialModel []byte `protobuf:"bytes,7,opt,name=initial_model,json=initialModel,proto3" json:"initial_model,omitempty"`
+	// A persistent query that must be published before training begins, such as statistics that standardize the inputs.
+	InitialQuery  *Query `protobuf:"bytes,60,opt,name=initial_query,json=initialQuery,proto3" json:"initial_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +116,13 @@ func (x *CreateStudyRequest) GetPaused() bool {
 func (x *CreateStudyRequest) GetInitialModel() []byte {
 	if x != nil {
 		return x.InitialModel
+	}
+	return nil
+}
+
+func (x *CreateStudyRequest) GetInitialQuery() *Query {
+	if x != nil {
+		return x.InitialQuery
 	}
 	return nil
 }
@@ -244,7 +253,7 @@ func (x *AmendTermsRequest) GetConfig() *RoundConfig {
 type AmendTermsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Study *Study                 `protobuf:"bytes,1,opt,name=study,proto3" json:"study,omitempty"`
-	// Mandates that cover the previous terms.
+	// Mandates that cover the previous terms. All three counts are 0 with study.counts_withheld.
 	CoveringCount uint32 `protobuf:"varint,2,opt,name=covering_count,json=coveringCount,proto3" json:"covering_count,omitempty"`
 	// Those of them that do not cover the new terms, once approved.
 	UncoveredCount uint32 `protobuf:"varint,3,opt,name=uncovered_count,json=uncoveredCount,proto3" json:"uncovered_count,omitempty"`
@@ -1023,9 +1032,14 @@ func (x *ExcludeMandatesResponse) GetPosition() uint64 {
 }
 
 type ListStudiesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 for the first page, and then next_id. 0 asks for all studies at once, which fails above 4 MiB.
+	FirstId     uint32 `protobuf:"varint,1,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	OmitsClosed bool   `protobuf:"varint,2,opt,name=omits_closed,json=omitsClosed,proto3" json:"omits_closed,omitempty"`
+	// As in GetAuditRequest. The studies then also lack last_round.
+	KnownTermsPosition *uint64 `protobuf:"varint,3,opt,name=known_terms_position,json=knownTermsPosition,proto3,oneof" json:"known_terms_position,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListStudiesRequest) Reset() {
@@ -1058,10 +1072,34 @@ func (*ListStudiesRequest) Descriptor() ([]byte, []int) {
 	return file_fedfence_v1_study_service_proto_rawDescGZIP(), []int{18}
 }
 
+func (x *ListStudiesRequest) GetFirstId() uint32 {
+	if x != nil {
+		return x.FirstId
+	}
+	return 0
+}
+
+func (x *ListStudiesRequest) GetOmitsClosed() bool {
+	if x != nil {
+		return x.OmitsClosed
+	}
+	return false
+}
+
+func (x *ListStudiesRequest) GetKnownTermsPosition() uint64 {
+	if x != nil && x.KnownTermsPosition != nil {
+		return *x.KnownTermsPosition
+	}
+	return 0
+}
+
 type ListStudiesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Studies       []*Study               `protobuf:"bytes,1,rep,name=studies,proto3" json:"studies,omitempty"`
-	Cluster       *ClusterInfo           `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ID order. A page has about 256 KiB.
+	Studies []*Study     `protobuf:"bytes,1,rep,name=studies,proto3" json:"studies,omitempty"`
+	Cluster *ClusterInfo `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// 0 on the last page.
+	NextId        uint32 `protobuf:"varint,3,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1108,6 +1146,13 @@ func (x *ListStudiesResponse) GetCluster() *ClusterInfo {
 		return x.Cluster
 	}
 	return nil
+}
+
+func (x *ListStudiesResponse) GetNextId() uint32 {
+	if x != nil {
+		return x.NextId
+	}
+	return 0
 }
 
 type GetStudyRequest struct {
@@ -1765,7 +1810,7 @@ var File_fedfence_v1_study_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffedfence/v1/study_service.proto\x12\vfedfence.v1\x1a\x17fedfence/v1/study.proto\"\xf6\x01\n" +
+	"\x1ffedfence/v1/study_service.proto\x12\vfedfence.v1\x1a\x17fedfence/v1/study.proto\"\xaf\x02\n" +
 	"\x12CreateStudyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x12\n" +
@@ -1774,7 +1819,8 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\x05terms\x18\x04 \x01(\v2\x12.fedfence.v1.TermsR\x05terms\x120\n" +
 	"\x06config\x18\x05 \x01(\v2\x18.fedfence.v1.RoundConfigR\x06config\x12\x16\n" +
 	"\x06paused\x18\x06 \x01(\bR\x06paused\x12#\n" +
-	"\rinitial_model\x18\a \x01(\fR\finitialModel\"?\n" +
+	"\rinitial_model\x18\a \x01(\fR\finitialModel\x127\n" +
+	"\rinitial_query\x18< \x01(\v2\x12.fedfence.v1.QueryR\finitialQuery\"?\n" +
 	"\x13CreateStudyResponse\x12(\n" +
 	"\x05study\x18\x01 \x01(\v2\x12.fedfence.v1.StudyR\x05study\"\xc2\x01\n" +
 	"\x11AmendTermsRequest\x12\x1d\n" +
@@ -1832,11 +1878,16 @@ const file_fedfence_v1_study_service_proto_rawDesc = "" +
 	"\aindexes\x18\x03 \x03(\rR\aindexes\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\"5\n" +
 	"\x17ExcludeMandatesResponse\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x14\n" +
-	"\x12ListStudiesRequest\"w\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xa2\x01\n" +
+	"\x12ListStudiesRequest\x12\x19\n" +
+	"\bfirst_id\x18\x01 \x01(\rR\afirstId\x12!\n" +
+	"\fomits_closed\x18\x02 \x01(\bR\vomitsClosed\x125\n" +
+	"\x14known_terms_position\x18\x03 \x01(\x04H\x00R\x12knownTermsPosition\x88\x01\x01B\x17\n" +
+	"\x15_known_terms_position\"\x90\x01\n" +
 	"\x13ListStudiesResponse\x12,\n" +
 	"\astudies\x18\x01 \x03(\v2\x12.fedfence.v1.StudyR\astudies\x122\n" +
-	"\acluster\x18\x02 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\"B\n" +
+	"\acluster\x18\x02 \x01(\v2\x18.fedfence.v1.ClusterInfoR\acluster\x12\x17\n" +
+	"\anext_id\x18\x03 \x01(\rR\x06nextId\"B\n" +
 	"\x0fGetStudyRequest\x12\x10\n" +
 	"\x02id\x18\x01 \x01(\rH\x00R\x02id\x12\x14\n" +
 	"\x04name\x18\x02 \x01(\tH\x00R\x04nameB\a\n" +
@@ -1948,8 +1999,8 @@ var file_fedfence_v1_study_service_proto_goTypes = []any{
 	(*WatchRoundsResponse)(nil),     // 31: fedfence.v1.WatchRoundsResponse
 	(*Terms)(nil),                   // 32: fedfence.v1.Terms
 	(*RoundConfig)(nil),             // 33: fedfence.v1.RoundConfig
-	(*Study)(nil),                   // 34: fedfence.v1.Study
-	(*Query)(nil),                   // 35: fedfence.v1.Query
+	(*Query)(nil),                   // 34: fedfence.v1.Query
+	(*Study)(nil),                   // 35: fedfence.v1.Study
 	(*Review)(nil),                  // 36: fedfence.v1.Review
 	(*ClusterInfo)(nil),             // 37: fedfence.v1.ClusterInfo
 	(StudyState)(0),                 // 38: fedfence.v1.StudyState
@@ -1959,63 +2010,64 @@ var file_fedfence_v1_study_service_proto_goTypes = []any{
 var file_fedfence_v1_study_service_proto_depIdxs = []int32{
 	32, // 0: fedfence.v1.CreateStudyRequest.terms:type_name -> fedfence.v1.Terms
 	33, // 1: fedfence.v1.CreateStudyRequest.config:type_name -> fedfence.v1.RoundConfig
-	34, // 2: fedfence.v1.CreateStudyResponse.study:type_name -> fedfence.v1.Study
-	32, // 3: fedfence.v1.AmendTermsRequest.terms:type_name -> fedfence.v1.Terms
-	33, // 4: fedfence.v1.AmendTermsRequest.config:type_name -> fedfence.v1.RoundConfig
-	34, // 5: fedfence.v1.AmendTermsResponse.study:type_name -> fedfence.v1.Study
-	35, // 6: fedfence.v1.RequestQueryRequest.query:type_name -> fedfence.v1.Query
-	36, // 7: fedfence.v1.ReviewStudyRequest.review:type_name -> fedfence.v1.Review
-	34, // 8: fedfence.v1.ReviewStudyResponse.study:type_name -> fedfence.v1.Study
-	32, // 9: fedfence.v1.ListTermsResponse.terms:type_name -> fedfence.v1.Terms
-	37, // 10: fedfence.v1.GetClusterInfoResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	38, // 11: fedfence.v1.SetStudyStateRequest.state:type_name -> fedfence.v1.StudyState
-	34, // 12: fedfence.v1.SetStudyStateResponse.study:type_name -> fedfence.v1.Study
-	39, // 13: fedfence.v1.RollBackStudyResponse.version:type_name -> fedfence.v1.Version
-	34, // 14: fedfence.v1.ListStudiesResponse.studies:type_name -> fedfence.v1.Study
-	37, // 15: fedfence.v1.ListStudiesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	34, // 16: fedfence.v1.GetStudyResponse.study:type_name -> fedfence.v1.Study
-	37, // 17: fedfence.v1.GetStudyResponse.cluster:type_name -> fedfence.v1.ClusterInfo
-	39, // 18: fedfence.v1.GetVersionResponse.version:type_name -> fedfence.v1.Version
-	39, // 19: fedfence.v1.ListVersionsResponse.versions:type_name -> fedfence.v1.Version
-	40, // 20: fedfence.v1.ListRoundsResponse.rounds:type_name -> fedfence.v1.Round
-	40, // 21: fedfence.v1.WatchRoundsResponse.rounds:type_name -> fedfence.v1.Round
-	0,  // 22: fedfence.v1.StudyService.CreateStudy:input_type -> fedfence.v1.CreateStudyRequest
-	2,  // 23: fedfence.v1.StudyService.AmendTerms:input_type -> fedfence.v1.AmendTermsRequest
-	12, // 24: fedfence.v1.StudyService.SetStudyState:input_type -> fedfence.v1.SetStudyStateRequest
-	14, // 25: fedfence.v1.StudyService.RollBackStudy:input_type -> fedfence.v1.RollBackStudyRequest
-	16, // 26: fedfence.v1.StudyService.ExcludeMandates:input_type -> fedfence.v1.ExcludeMandatesRequest
-	4,  // 27: fedfence.v1.StudyService.RequestQuery:input_type -> fedfence.v1.RequestQueryRequest
-	6,  // 28: fedfence.v1.StudyService.ReviewStudy:input_type -> fedfence.v1.ReviewStudyRequest
-	18, // 29: fedfence.v1.StudyService.ListStudies:input_type -> fedfence.v1.ListStudiesRequest
-	20, // 30: fedfence.v1.StudyService.GetStudy:input_type -> fedfence.v1.GetStudyRequest
-	8,  // 31: fedfence.v1.StudyService.ListTerms:input_type -> fedfence.v1.ListTermsRequest
-	10, // 32: fedfence.v1.StudyService.GetClusterInfo:input_type -> fedfence.v1.GetClusterInfoRequest
-	22, // 33: fedfence.v1.StudyService.GetVersion:input_type -> fedfence.v1.GetVersionRequest
-	24, // 34: fedfence.v1.StudyService.ListVersions:input_type -> fedfence.v1.ListVersionsRequest
-	26, // 35: fedfence.v1.StudyService.GetModel:input_type -> fedfence.v1.GetModelRequest
-	28, // 36: fedfence.v1.StudyService.ListRounds:input_type -> fedfence.v1.ListRoundsRequest
-	30, // 37: fedfence.v1.StudyService.WatchRounds:input_type -> fedfence.v1.WatchRoundsRequest
-	1,  // 38: fedfence.v1.StudyService.CreateStudy:output_type -> fedfence.v1.CreateStudyResponse
-	3,  // 39: fedfence.v1.StudyService.AmendTerms:output_type -> fedfence.v1.AmendTermsResponse
-	13, // 40: fedfence.v1.StudyService.SetStudyState:output_type -> fedfence.v1.SetStudyStateResponse
-	15, // 41: fedfence.v1.StudyService.RollBackStudy:output_type -> fedfence.v1.RollBackStudyResponse
-	17, // 42: fedfence.v1.StudyService.ExcludeMandates:output_type -> fedfence.v1.ExcludeMandatesResponse
-	5,  // 43: fedfence.v1.StudyService.RequestQuery:output_type -> fedfence.v1.RequestQueryResponse
-	7,  // 44: fedfence.v1.StudyService.ReviewStudy:output_type -> fedfence.v1.ReviewStudyResponse
-	19, // 45: fedfence.v1.StudyService.ListStudies:output_type -> fedfence.v1.ListStudiesResponse
-	21, // 46: fedfence.v1.StudyService.GetStudy:output_type -> fedfence.v1.GetStudyResponse
-	9,  // 47: fedfence.v1.StudyService.ListTerms:output_type -> fedfence.v1.ListTermsResponse
-	11, // 48: fedfence.v1.StudyService.GetClusterInfo:output_type -> fedfence.v1.GetClusterInfoResponse
-	23, // 49: fedfence.v1.StudyService.GetVersion:output_type -> fedfence.v1.GetVersionResponse
-	25, // 50: fedfence.v1.StudyService.ListVersions:output_type -> fedfence.v1.ListVersionsResponse
-	27, // 51: fedfence.v1.StudyService.GetModel:output_type -> fedfence.v1.GetModelResponse
-	29, // 52: fedfence.v1.StudyService.ListRounds:output_type -> fedfence.v1.ListRoundsResponse
-	31, // 53: fedfence.v1.StudyService.WatchRounds:output_type -> fedfence.v1.WatchRoundsResponse
-	38, // [38:54] is the sub-list for method output_type
-	22, // [22:38] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	34, // 2: fedfence.v1.CreateStudyRequest.initial_query:type_name -> fedfence.v1.Query
+	35, // 3: fedfence.v1.CreateStudyResponse.study:type_name -> fedfence.v1.Study
+	32, // 4: fedfence.v1.AmendTermsRequest.terms:type_name -> fedfence.v1.Terms
+	33, // 5: fedfence.v1.AmendTermsRequest.config:type_name -> fedfence.v1.RoundConfig
+	35, // 6: fedfence.v1.AmendTermsResponse.study:type_name -> fedfence.v1.Study
+	34, // 7: fedfence.v1.RequestQueryRequest.query:type_name -> fedfence.v1.Query
+	36, // 8: fedfence.v1.ReviewStudyRequest.review:type_name -> fedfence.v1.Review
+	35, // 9: fedfence.v1.ReviewStudyResponse.study:type_name -> fedfence.v1.Study
+	32, // 10: fedfence.v1.ListTermsResponse.terms:type_name -> fedfence.v1.Terms
+	37, // 11: fedfence.v1.GetClusterInfoResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	38, // 12: fedfence.v1.SetStudyStateRequest.state:type_name -> fedfence.v1.StudyState
+	35, // 13: fedfence.v1.SetStudyStateResponse.study:type_name -> fedfence.v1.Study
+	39, // 14: fedfence.v1.RollBackStudyResponse.version:type_name -> fedfence.v1.Version
+	35, // 15: fedfence.v1.ListStudiesResponse.studies:type_name -> fedfence.v1.Study
+	37, // 16: fedfence.v1.ListStudiesResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	35, // 17: fedfence.v1.GetStudyResponse.study:type_name -> fedfence.v1.Study
+	37, // 18: fedfence.v1.GetStudyResponse.cluster:type_name -> fedfence.v1.ClusterInfo
+	39, // 19: fedfence.v1.GetVersionResponse.version:type_name -> fedfence.v1.Version
+	39, // 20: fedfence.v1.ListVersionsResponse.versions:type_name -> fedfence.v1.Version
+	40, // 21: fedfence.v1.ListRoundsResponse.rounds:type_name -> fedfence.v1.Round
+	40, // 22: fedfence.v1.WatchRoundsResponse.rounds:type_name -> fedfence.v1.Round
+	0,  // 23: fedfence.v1.StudyService.CreateStudy:input_type -> fedfence.v1.CreateStudyRequest
+	2,  // 24: fedfence.v1.StudyService.AmendTerms:input_type -> fedfence.v1.AmendTermsRequest
+	12, // 25: fedfence.v1.StudyService.SetStudyState:input_type -> fedfence.v1.SetStudyStateRequest
+	14, // 26: fedfence.v1.StudyService.RollBackStudy:input_type -> fedfence.v1.RollBackStudyRequest
+	16, // 27: fedfence.v1.StudyService.ExcludeMandates:input_type -> fedfence.v1.ExcludeMandatesRequest
+	4,  // 28: fedfence.v1.StudyService.RequestQuery:input_type -> fedfence.v1.RequestQueryRequest
+	6,  // 29: fedfence.v1.StudyService.ReviewStudy:input_type -> fedfence.v1.ReviewStudyRequest
+	18, // 30: fedfence.v1.StudyService.ListStudies:input_type -> fedfence.v1.ListStudiesRequest
+	20, // 31: fedfence.v1.StudyService.GetStudy:input_type -> fedfence.v1.GetStudyRequest
+	8,  // 32: fedfence.v1.StudyService.ListTerms:input_type -> fedfence.v1.ListTermsRequest
+	10, // 33: fedfence.v1.StudyService.GetClusterInfo:input_type -> fedfence.v1.GetClusterInfoRequest
+	22, // 34: fedfence.v1.StudyService.GetVersion:input_type -> fedfence.v1.GetVersionRequest
+	24, // 35: fedfence.v1.StudyService.ListVersions:input_type -> fedfence.v1.ListVersionsRequest
+	26, // 36: fedfence.v1.StudyService.GetModel:input_type -> fedfence.v1.GetModelRequest
+	28, // 37: fedfence.v1.StudyService.ListRounds:input_type -> fedfence.v1.ListRoundsRequest
+	30, // 38: fedfence.v1.StudyService.WatchRounds:input_type -> fedfence.v1.WatchRoundsRequest
+	1,  // 39: fedfence.v1.StudyService.CreateStudy:output_type -> fedfence.v1.CreateStudyResponse
+	3,  // 40: fedfence.v1.StudyService.AmendTerms:output_type -> fedfence.v1.AmendTermsResponse
+	13, // 41: fedfence.v1.StudyService.SetStudyState:output_type -> fedfence.v1.SetStudyStateResponse
+	15, // 42: fedfence.v1.StudyService.RollBackStudy:output_type -> fedfence.v1.RollBackStudyResponse
+	17, // 43: fedfence.v1.StudyService.ExcludeMandates:output_type -> fedfence.v1.ExcludeMandatesResponse
+	5,  // 44: fedfence.v1.StudyService.RequestQuery:output_type -> fedfence.v1.RequestQueryResponse
+	7,  // 45: fedfence.v1.StudyService.ReviewStudy:output_type -> fedfence.v1.ReviewStudyResponse
+	19, // 46: fedfence.v1.StudyService.ListStudies:output_type -> fedfence.v1.ListStudiesResponse
+	21, // 47: fedfence.v1.StudyService.GetStudy:output_type -> fedfence.v1.GetStudyResponse
+	9,  // 48: fedfence.v1.StudyService.ListTerms:output_type -> fedfence.v1.ListTermsResponse
+	11, // 49: fedfence.v1.StudyService.GetClusterInfo:output_type -> fedfence.v1.GetClusterInfoResponse
+	23, // 50: fedfence.v1.StudyService.GetVersion:output_type -> fedfence.v1.GetVersionResponse
+	25, // 51: fedfence.v1.StudyService.ListVersions:output_type -> fedfence.v1.ListVersionsResponse
+	27, // 52: fedfence.v1.StudyService.GetModel:output_type -> fedfence.v1.GetModelResponse
+	29, // 53: fedfence.v1.StudyService.ListRounds:output_type -> fedfence.v1.ListRoundsResponse
+	31, // 54: fedfence.v1.StudyService.WatchRounds:output_type -> fedfence.v1.WatchRoundsResponse
+	39, // [39:55] is the sub-list for method output_type
+	23, // [23:39] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_study_service_proto_init() }
@@ -2024,6 +2076,7 @@ func file_fedfence_v1_study_service_proto_init() {
 		return
 	}
 	file_fedfence_v1_study_proto_init()
+	file_fedfence_v1_study_service_proto_msgTypes[18].OneofWrappers = []any{}
 	file_fedfence_v1_study_service_proto_msgTypes[20].OneofWrappers = []any{
 		(*GetStudyRequest_Id)(nil),
 		(*GetStudyRequest_Name)(nil),

@@ -3,11 +3,13 @@ import json
 import subprocess
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 import fedfence
-from fedfence.encoding import encode_base64
+from fedfence.connection import Connection
+from fedfence.encoding import Reader, encode_base64
 
 ROOT = Path(__file__).parents[3]
 # It only ends a test that hangs.
@@ -58,7 +60,7 @@ class Cluster:
             "name": name,
             "title": "Test",
             "terms": TERMS,
-            "schedule": {"round_duration": "1500ms"},
+            "schedule": {"round_duration": "1500ms", "version_limit": 0},
             "cohort_size": 10,
             "min_contributors": 1,
             "clip_norm": 1,
@@ -89,11 +91,23 @@ class Cluster:
 
     def download_version(self, study, number):
         path = self.directory / f"{study.name}-{number}.safetensors"
-        return self.run_command("model", "get", study.id, "--version", number, "--output", path, "--optimizer-state")
+        auditor = self.cluster_file.parent / "credentials/auditor.pem"
+        return self.run_command(
+            "model",
+            "get",
+            study.id,
+            "--version",
+            number,
+            "--output",
+            path,
+            "--optimizer-state",
+            "--credential",
+            auditor,
+        )
 
 
-def run_cluster(started):
-    command = [started.binary, "up", "--cluster", started.cluster_file.parent, "--aggregators=2"]
+def run_cluster(started, aggregator_count=2):
+    command = [started.binary, "up", "--cluster", started.cluster_file.parent, f"--aggregators={aggregator_count}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert any("is ready" in line for line in process.stdout)
@@ -127,3 +141,28 @@ def identity_file(tmp_path):
 @pytest.fixture
 def patient(cluster, identity_file):
     return cluster.enroll_patient(identity_file)
+
+
+@pytest.fixture
+def request_log(monkeypatch):
+    """Each accepted request."""
+    requests, exchange_messages = [], Connection._exchange_messages
+
+    def log_request(connection, path, body, headers):
+        entry = SimpleNamespace(path=path, socket=connection.sock, is_resumed=connection.sock.session_reused)
+        entry.study_count, entry.upload = 0, body if path == "/v2/upload" else b""
+        if path == "/v3/session":
+            reader = Reader(body)
+            (size,), _, proof = reader.read_struct("H"), reader.read_prefixed(), reader.read_prefixed()
+            (entry.study_count,), entry.upload, entry.has_token = (
+                reader.read_struct("5xB"),
+                body[2 + size :],
+                len(proof) == 16,
+            )
+        status, response = exchange_messages(connection, path, body, headers)
+        if status == 200:
+            requests.append(entry)
+        return status, response
+
+    monkeypatch.setattr(Connection, "_exchange_messages", log_request)
+    return requests

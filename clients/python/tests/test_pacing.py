@@ -2,28 +2,30 @@ import random
 import socket
 import ssl
 import struct
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from conftest import TIMEOUT_SECONDS
 
-from fedfence import RefusalError
-from fedfence.connection import Link
-from fedfence.device import Device
-from fedfence.device_messages import MandateSigner
+from fedfence.connection import Connection, Link
+from fedfence.device_messages import Appointment
 from fedfence.keys import PrivateKey
-from fedfence.pacer import Appointment, Pacer
+from fedfence.schedule import Schedule, StudySchedule
 from fedfence.server_list import Server, ServerDirectory
-from fedfence.transport import ServerGroup
+from fedfence.session import Session
+from fedfence.transport import RetryableError, ServerGroup
 
 ROUND_SECONDS = 3600
 
 
-def build_group(role, addresses):
+def build_group(role, addresses, attempt_timeout_seconds=TIMEOUT_SECONDS):
     servers = [Server(role, f"{role}-{index}", address) for index, address in enumerate(addresses)]
     link = Link(role, ServerDirectory(servers, None), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
-    return ServerGroup(link, TIMEOUT_SECONDS)
+    return ServerGroup(link, attempt_timeout_seconds)
 
 
 def build_appointment(fallback_round_count):
@@ -44,44 +46,80 @@ def test_declined_device_does_not_retry_and_keeps_its_proof(fallback_round_count
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
         listener.settimeout(TIMEOUT_SECONDS)
         client_hello = executor.submit(decline_handshake, listener)
-        device = Device(build_group("aggregator", [f"127.0.0.1:{listener.getsockname()[1]}"]), lambda: None)
+        client = SimpleNamespace(
+            cluster_id=bytes(16), aggregators=build_group("aggregator", [f"127.0.0.1:{listener.getsockname()[1]}"])
+        )
         start_time = time.monotonic()
-        device.pacer.set_appointment(build_appointment(fallback_round_count), start_time)
-        signer = MandateSigner(bytes(16), PrivateKey.generate_random(), 1, 0)
-        with pytest.raises(RefusalError, match="not_due"):
-            device.request_assignment(signer, b"", start_time + TIMEOUT_SECONDS, lambda: None)
+        study = StudySchedule(1, build_appointment(fallback_round_count), start_time, start_time)
+        session = Session(client, PrivateKey.generate_random(), Schedule({7: study}))
+        session.adopt_memberships({7: (SimpleNamespace(index=0, position=1), b"")})
+        session.send_check_in(start_time + TIMEOUT_SECONDS, lambda: None)
+    assert [result.answer.code for result in session.results] == ["not_due"]
     assert b"\x08http/1.1\x0cstandby/abcd" in client_hello.result()
-    assert round((device.pacer.check_in_time - start_time) / ROUND_SECONDS, 6) in expected_round_counts
-    assert (device.pacer.appointment.proof, device.pacer.take_standby_token()) == (b"proof", b"")
+    assert round((study.check_in_time - start_time) / ROUND_SECONDS, 6) in expected_round_counts
+    assert (study.appointment.proof, study.appointment.standby_token) == (b"proof", b"")
+    assert len(study.choose_handshake_token()) == 16
+    assert study.choose_handshake_token() != study.choose_handshake_token()
+
+
+def test_congestion_costs_two_connections_and_suspends_all_studies():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        aggregators = build_group("aggregator", [f"127.0.0.1:{listener.getsockname()[1]}"] * 32, 0.01)
+        client = SimpleNamespace(cluster_id=bytes(16), aggregators=aggregators, discover_aggregators=lambda _: None)
+        start_time = time.monotonic()
+        studies = {
+            index: StudySchedule(1, build_appointment(0), start_time + 60 * index, start_time + 60 * index)
+            for index in range(10)
+        }
+        session = Session(client, PrivateKey.generate_random(), Schedule(studies))
+        session.adopt_memberships(dict.fromkeys(studies, (SimpleNamespace(index=0, position=1), b"")))
+        with patch.object(Connection, "connect", autospec=True, side_effect=Connection.connect) as connect:
+            session.send_check_in(start_time + TIMEOUT_SECONDS, lambda: None)
+    assert connect.call_count == 2
+    assert session.get_next_time() == pytest.approx(start_time + ROUND_SECONDS)
 
 
 @pytest.mark.parametrize(("offline_round_count", "is_standby"), [(0, True), (3, True), (4, False)])
 def test_missed_standby_appointment_repeats_until_its_fallback(offline_round_count, is_standby):
-    pacer, reply_time = Pacer(), time.monotonic() - 2 - offline_round_count * ROUND_SECONDS
-    pacer.set_appointment(build_appointment(5), reply_time)
-    assert pacer.get_check_in_time(0, 0) - reply_time == pytest.approx((offline_round_count + 1) * ROUND_SECONDS)
-    assert bool(pacer.appointment.fallback_ms) == is_standby
+    study = StudySchedule(1, build_appointment(5), 0, 0)
+    study.miss_appointment(2 + offline_round_count * ROUND_SECONDS)
+    assert (study.check_in_time, study.is_standby) == ((offline_round_count + 1) * ROUND_SECONDS, is_standby)
 
 
-def test_write_backs_off_only_while_every_reachable_replica_is_overloaded(monkeypatch):
-    # The attempts alternate between two replicas.
-    outcomes = iter(["congested"] * 8 + ["connected", "congested", "unreachable"])
-    backoff_bounds = []
+def test_write_retries_within_two_seconds_however_long_it_has_waited(monkeypatch):
+    clock_seconds, delay_bounds, wait_flags = [0.0], [], []
+    errors = iter([ConnectionResetError(), RetryableError("no majority"), *[ConnectionResetError()] * 4])
 
-    def record_bound(minimum, maximum):
-        # The delay after an ordinary failure has a positive minimum.
-        if minimum == 0:
-            backoff_bounds[-1] = maximum
+    def record_bound(_, maximum):
+        delay_bounds[-1] = maximum
         return 0
 
     def send_write(connection):
-        if (outcome := next(outcomes, None)) is None:
+        wait_flags.append(connection.waits_for_majority)
+        if (error := next(errors, None)) is None:
             return "receipt"
-        backoff_bounds.append(0)
-        connection.is_congested, connection.has_connected = outcome == "congested", outcome == "connected"
-        raise ConnectionResetError
+        clock_seconds[0] += 4
+        delay_bounds.append(0)
+        connection.was_shed = True
+        raise error
 
     monkeypatch.setattr(random, "uniform", record_bound)
-    ledgers = build_group("ledger", ["unused:1", "unused:2"])
-    assert ledgers.retry_write(send_write, time.monotonic() + TIMEOUT_SECONDS) == "receipt"
-    assert backoff_bounds == [0, 4, 4, 16, 16, 32, 32, 32, 0, 0, 32]
+    monkeypatch.setattr(time, "monotonic", lambda: clock_seconds[0])
+    assert build_group("ledger", ["unused:1"]).retry_write(send_write, 3600) == "receipt"
+    assert delay_bounds == [0.5, 1, 1.5, 2, 2, 2]
+    assert wait_flags == [False] * 2 + [True] * 5
+
+
+@pytest.mark.parametrize(("replica_count", "expected_timeouts"), [(3, [112, 56]), (5, [112, 56, 56])])
+def test_write_waits_in_the_queues_of_a_majority(replica_count, expected_timeouts):
+    timeout_factors, has_ended = [], threading.Event()
+
+    def send_write(connection):
+        timeout_factors.append(round(connection.handshake_timeout_seconds / 0.01))
+        # A further attempt would start within the short wait.
+        has_ended.wait(0.2 if len(timeout_factors) >= len(expected_timeouts) else TIMEOUT_SECONDS)
+
+    ledgers = build_group("ledger", [f"unused:{index + 1}" for index in range(replica_count)], 0.01)
+    ledgers.retry_write(send_write, time.monotonic() + TIMEOUT_SECONDS)
+    has_ended.set()
+    assert sorted(timeout_factors, reverse=True) == expected_timeouts

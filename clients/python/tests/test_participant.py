@@ -11,7 +11,7 @@ import pytest
 import safetensors.numpy
 from conftest import TERMS, TIMEOUT_SECONDS, wait_until
 
-import fedfence.device
+import fedfence.device_messages
 from fedfence import (
     BudgetExhaustedError,
     InvalidDataError,
@@ -26,7 +26,6 @@ from fedfence import (
     UnavailableError,
     load_model,
 )
-from fedfence.connection import Connection
 
 
 def run_round(participant, *, repeats_late_round=True):
@@ -47,22 +46,6 @@ def run_round(participant, *, repeats_late_round=True):
 
 def build_participant(patient, study, fit=lambda parameters, config: (parameters, 1, {}), fields=("x",)):
     return Participant.wrap_client(patient, study, SimpleNamespace(fit=fit), fields=fields)
-
-
-@pytest.fixture
-def request_log(monkeypatch):
-    """The path, body, socket and TLS resumption of each accepted device request."""
-    requests, exchange_messages = [], Connection._exchange_messages
-
-    def log_request(connection, path, body, headers):
-        entry = SimpleNamespace(path=path, body=body, socket=connection.sock, is_resumed=connection.sock.session_reused)
-        status, response = exchange_messages(connection, path, body, headers)
-        if path.startswith("/v2/") and status == 200:
-            requests.append(entry)
-        return status, response
-
-    monkeypatch.setattr(Connection, "_exchange_messages", log_request)
-    return requests
 
 
 def test_flower_client_trains_a_fedadam_study_on_the_rounds_fields_only(cluster, identity_file, request_log):
@@ -89,7 +72,7 @@ def test_flower_client_trains_a_fedadam_study_on_the_rounds_fields_only(cluster,
     check_in, upload = request_log[-2:]
     assert check_in.is_resumed
     assert check_in.socket is upload.socket
-    assert check_in.body[9 + len(patient.device_key.public_key)] == 16, "the proof is a token"
+    assert check_in.has_token
 
     wait_until(lambda: run_round(participant) and len(patient.get_audit().contributions) >= 2)
     assert [item.version for item in patient.get_audit(page_size=1).contributions][-2:] == [2, 1]
@@ -110,11 +93,11 @@ def test_flower_client_trains_a_fedadam_study_on_the_rounds_fields_only(cluster,
     ],
 )
 def test_no_data_is_read_for_an_assignment_outside_the_mandate(study, patient, monkeypatch, changes, expected):
-    parse_assignment = fedfence.device.parse_assignment
+    parse_task = fedfence.device_messages.parse_task
     monkeypatch.setattr(
-        fedfence.device,
-        "parse_assignment",
-        lambda *arguments: dataclasses.replace(parse_assignment(*arguments), **changes),
+        fedfence.device_messages,
+        "parse_task",
+        lambda *arguments: dataclasses.replace(parse_task(*arguments), **changes),
     )
     patient.grant_consent(study)
     with pytest.raises(expected):
@@ -134,7 +117,7 @@ def test_invalid_update_is_not_uploaded(study, patient, request_log):
     patient.grant_consent(study)
     with pytest.raises(InvalidDataError, match="NaN"):
         run_round(build_participant(patient, study, lambda *_: ([[0, np.nan]], 1, {})))
-    assert [request.path for request in request_log] == ["/v2/check-in"]
+    assert not any(request.upload for request in request_log)
 
 
 def test_late_update_is_not_uploaded(study, patient):
@@ -155,7 +138,7 @@ def test_revocation_by_another_process_during_fit_stops_the_device(cluster, stud
     patient.grant_consent(study)
     with pytest.raises(NoMandateError):
         build_participant(patient, study, fit).run_rounds()
-    assert [request.path for request in request_log] == ["/v2/check-in"]
+    assert not any(request.upload for request in request_log)
 
 
 def test_device_recovers_from_an_invalid_token_and_a_closed_connection(study, patient, request_log):
@@ -166,7 +149,7 @@ def test_device_recovers_from_an_invalid_token_and_a_closed_connection(study, pa
 
     patient.grant_consent(study)
     participant = build_participant(patient, study, fit)
-    participant._device._token = bytes(16)
+    patient.schedule_file.update_entries({"token": bytes(16).hex()})
     run_round(participant)
     check_in, upload = request_log[-2:]
     assert check_in.socket is not upload.socket
@@ -228,7 +211,7 @@ def test_device_without_examples_uploads_nothing(study, patient, request_log):
         Participant(patient, study, pytest.fail, pytest.fail, is_eligible=lambda _: False).run_rounds()
     with pytest.raises(NoExamplesError):
         run_round(build_participant(patient, study, lambda parameters, _: (parameters, 0, {})))
-    assert [request.path for request in request_log] == ["/v2/check-in"]
+    assert not any(request.upload for request in request_log)
 
 
 @pytest.fixture
@@ -242,7 +225,7 @@ def test_private_study_gets_zeros_from_failed_training_until_the_budget_is_spent
     patient.grant_consent(private_study)
     with pytest.raises(BudgetExhaustedError):
         build_participant(patient, private_study, lambda *_: 1 / 0).run_rounds()
-    assert {request.body[-4:] for request in request_log if request.path == "/v2/upload"} == {bytes(4)}
+    assert {request.upload[-4:] for request in request_log if request.upload} == {bytes(4)}
     audit = patient.get_audit()
     assert (len(audit.contributions), audit.mandates[0].coverage) == (2, "budget_exhausted")
     assert audit.spent_epsilon == pytest.approx(4)
@@ -260,15 +243,15 @@ def test_device_counts_the_budget_that_a_restored_ledger_lost(private_study, pat
 
 @pytest.mark.parametrize("changes_terms", [False, True])
 def test_no_data_is_read_for_less_noise_than_was_signed(private_study, patient, monkeypatch, changes_terms):
-    charge, parse_assignment = private_study.terms.privacy.charge, fedfence.device.parse_assignment
+    charge, parse_task = private_study.terms.privacy.charge, fedfence.device_messages.parse_task
     changes = {"charge": charge + 1}
     if changes_terms:
         document = private_study.terms.document.replace(charge.to_bytes(8, "big"), (charge + 1).to_bytes(8, "big"))
         changes |= {"terms_document": document, "terms_hash": fedfence.Terms.parse_document(document).compute_hash()}
     monkeypatch.setattr(
-        fedfence.device,
-        "parse_assignment",
-        lambda *arguments: dataclasses.replace(parse_assignment(*arguments), **changes),
+        fedfence.device_messages,
+        "parse_task",
+        lambda *arguments: dataclasses.replace(parse_task(*arguments), **changes),
     )
     patient.grant_consent(private_study)
     with pytest.raises(NotPermittedError):

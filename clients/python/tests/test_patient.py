@@ -86,6 +86,13 @@ def test_recovery_code_replaces_the_key(cluster, study, patient, tmp_path):
         patient.grant_consent(study)
 
 
+def test_recovery_code_is_not_sent_as_an_enrollment_code(patient, tmp_path):
+    secret = patient.create_recovery_code()
+    for code in [secret, secret[:150], secret[:59], "code: " + secret[:100], secret[:80] + ":" + "04" * 24]:
+        with pytest.raises(InvalidDataError, match="was not sent"):
+            Patient.enroll_identity(patient.client, tmp_path / "new.json", code=code)
+
+
 def test_grant_does_not_undo_a_revocation_from_another_device(study, patient, identity_file, tmp_path):
     patient.grant_consent(study)
     other = Patient(patient.client, shutil.copy(identity_file, tmp_path / "copy.json"))
@@ -180,9 +187,11 @@ def test_linked_device_follows_the_patients_mandates(cluster, study, patient, tm
         LinkedPatient(patient.client, path)
     fingerprint = compute_fingerprint(patient._identity.patient_key.public_key)
     assert prepare_device_file(path, pairing_code=f"01 {patient.id.hex()} {fingerprint.hex()}") == key_text
-    linked = LinkedPatient(patient.client, path, sync_interval_seconds=0)
+    linked = LinkedPatient(patient.client, path)
     assert linked.get_mandate(study.id) == patient.get_mandate(study.id) is not None
+    assert linked.sync_mandates() == patient.list_mandates()
     patient.revoke_consent(study)
+    assert linked.sync_mandates() == []
     assert linked.get_mandate(study.id) is None
 
 

@@ -60,6 +60,35 @@ def test_statistics_standardize_the_evaluation_of_a_flower_client(cluster, patie
     assert [item["value"] for item in estimates] == pytest.approx([7, 3, 4], rel=1e-12)
 
 
+def test_deviation_is_exact_in_a_wide_range(cluster, patient):
+    study = cluster.create_study({"weights": [3.0]}, paused=True)
+    patient.grant_consent(study)
+    records = {"x": range(20, 31), "y": range(-1_000_000_000, -999_999_989)}
+    participant = Participant(patient, study, pytest.fail, pytest.fail, read_records=lambda _: records)
+    result = run_query(
+        cluster, study, participant, "statistics", "--column=x=0:1e9", "--column=y=-1e9:0", "--standardize"
+    )
+    assert [column["deviation"]["value"] for column in result["columns"]] == pytest.approx([math.sqrt(10)] * 2)
+    standardization = fedfence.load_standardization(cluster.download_version(study, result["version"])["file"])
+    assert list(standardization.values()) == pytest.approx([25, math.sqrt(10), -999_999_995, math.sqrt(10)], rel=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("classes", "probabilities", "expected"),
+    [
+        ("a,b", [0.1, 0.4, 0.35, 0.8], {"accuracy": 0.75, "auc": 0.75, "mean_predicted": 0.4125, "mean_observed": 0.5}),
+        ("a,b,c", [[0.7, 0.2, 0.1]] * 3 + [[0.3, 0.6, 0.1]], {"accuracy": 0.75, "auc": 27 / 32}),
+    ],
+)
+def test_probabilities_give_the_figures_of_a_classifier(cluster, patient, classes, probabilities, expected):
+    study = cluster.create_study({"weights": [3.0]}, paused=True)
+    patient.grant_consent(study)
+    client = SimpleNamespace(evaluate=lambda *_: (1, 4, {"labels": [0, 0, 1, 1], "probabilities": probabilities}))
+    participant = Participant.wrap_client(patient, study, client, fields=["x"])
+    metrics = run_query(cluster, study, participant, "evaluate", f"--classes={classes}")["metrics"]
+    assert {metric["name"]: metric["value"] for metric in metrics} == pytest.approx(expected | {"loss": 1})
+
+
 def test_private_payloads_follow_the_protocol(cluster, patient, monkeypatch):
     study = cluster.create_study({"weights": [0.0]}, terms=PRIVATE_TERMS, max_weight=1, paused=True)
     patient.grant_consent(study)
@@ -75,7 +104,10 @@ def test_private_payloads_follow_the_protocol(cluster, patient, monkeypatch):
     run_query(cluster, study, participant, *STATISTICS_COMMAND)
     assert payloads[-1] * 4 * math.sqrt(5) == pytest.approx([4, 1, -0.6, 0.28, 2, 1, 1, 1, 1, 1], abs=1e-3)
     run_query(cluster, study, participant, "evaluate")
-    assert payloads[-1] * math.sqrt(2) == pytest.approx([1, 1], abs=1e-3)
+    assert payloads[-1] * math.sqrt(3) == pytest.approx([1, 1, 1], abs=1e-3)
+    client.evaluate = lambda *_: (1, 2, {"labels": [0, 1], "probabilities": [0.5, 0.9]})
+    run_query(cluster, study, participant, "evaluate", "--classes=no,yes")
+    assert payloads[-1] * math.sqrt(8) == pytest.approx([1, -0.5, 0, 0.4, 0, 1, 0, 0, 0, 0, 0, 1], abs=1e-3)
     cluster.run_command("study", "resume", study.id)
     wait_until(lambda: not run_round(participant).training_error)
     assert payloads[-1] == pytest.approx([math.sqrt(15) / 4, 1 / 4], abs=1e-3)
@@ -84,7 +116,7 @@ def test_private_payloads_follow_the_protocol(cluster, patient, monkeypatch):
 @pytest.mark.parametrize(
     ("kind", "column", "expected"),
     [
-        ("statistics/2", '"name": "x"', UnsupportedQueryError),
+        ("statistics/3", '"name": "x"', UnsupportedQueryError),
         ("statistics/1", '"name": "x", "log": true', UnsupportedQueryError),
         ("statistics/1", '"name": "x", "min": 1', UnsupportedQueryError),
         ("statistics/1", '"name": "hiv_status"', NotPermittedError),
@@ -92,9 +124,9 @@ def test_private_payloads_follow_the_protocol(cluster, patient, monkeypatch):
 )
 def test_no_data_is_read_for_an_unknown_query(study, patient, monkeypatch, kind, column, expected):
     changes = {"query_kind": kind, "query_definition": f'{{"columns": [{{{column}, "max": 1}}]}}', "parameter_count": 4}
-    parse = fedfence.device.parse_assignment
+    parse = fedfence.device_messages.parse_task
     monkeypatch.setattr(
-        fedfence.device, "parse_assignment", lambda *arguments: dataclasses.replace(parse(*arguments), **changes)
+        fedfence.device_messages, "parse_task", lambda *arguments: dataclasses.replace(parse(*arguments), **changes)
     )
     patient.grant_consent(study)
     with pytest.raises(expected):

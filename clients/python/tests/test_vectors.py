@@ -18,9 +18,16 @@ from fedfence.consent import (
     encode_device_revocation,
     encode_key_authorization,
 )
-from fedfence.device_messages import MandateSigner, encode_mandate_request, parse_assignment
+from fedfence.device_messages import (
+    Appointment,
+    MandateSigner,
+    StudyCheckIn,
+    encode_mandate_request,
+    encode_session_check_in,
+    parse_assignment,
+    parse_session_reply,
+)
 from fedfence.keys import compute_fingerprint, verify_signature
-from fedfence.pacer import Appointment
 
 DOCUMENT = (ROOT / "docs/device-protocol.md").read_text(encoding="utf-8")
 VECTORS = {name: bytes.fromhex(digits) for name, digits in re.findall(r"(?m)^(\w+):\n((?:  [0-9a-f]+\n)+)", DOCUMENT)}
@@ -33,7 +40,9 @@ TERMS_HASH = b"\x77" * 32
 GRANT = Grant(HEADER, 7, 9, SCOPE, TIME_MS, (KEY.public_key,), TERMS_HASH)
 
 
-def test_encoded_bytes_equal_the_vectors():
+def test_encoded_bytes_equal_the_vectors(monkeypatch):
+    # The device of the vectors supports no optional encoding.
+    monkeypatch.setattr("fedfence.device_messages._ALL_ENCODINGS", 0)
     signer = MandateSigner(HEADER.cluster_id, KEY, study_id=7, mandate_index=5)
     payload = np.array([8192, -4096], "<i2").tobytes()
     recovery_code = encode_recovery_code(HEADER.patient_id, 1, PrivateKey("p256", b"\x44" * 32))
@@ -43,15 +52,18 @@ def test_encoded_bytes_equal_the_vectors():
         "grant_signature": KEY.sign_message(GRANT.encode_bytes()),
         "revocation": Revocation(HEADER, 7).encode_bytes(),
         "audit_request": encode_audit_request(HEADER, TIME_MS),
-        "check_in_body": signer.encode_check_in_v2(None, TERMS_HASH, b"\x88"),
-        "upload_body": signer.encode_upload(parse_assignment(VECTORS["assignment"]), 2, payload, 1),
+        "check_in_body": signer.encode_check_in(b"", TERMS_HASH, b"\x88"),
+        "session_body": encode_session_check_in(
+            HEADER.cluster_id, KEY, b"", 30, [StudyCheckIn(7, 5, True, 2000, TERMS_HASH, b"\x88")]
+        ),
+        "upload_body": signer.encode_upload(parse_assignment(VECTORS["assignment"])[2], 2, payload, 1),
         "device_revocation": encode_device_revocation(HEADER, 7, 9),
         "key_authorization": encode_key_authorization(HEADER, KEY.public_key),
         "device_key_text": bytes.fromhex(format_device_key(KEY.public_key)),
         "mandate_request": encode_mandate_request(HEADER.cluster_id, HEADER.patient_id, KEY.public_key),
         "p256_public_key": PrivateKey("p256", b"\x44" * 32).public_key,
     }
-    parsed_only = {"assignment", "pairing_code", "p256_grant_signature"}
+    parsed_only = {"assignment", "session_reply", "pairing_code", "p256_grant_signature"}
     assert actual == {name: vector for name, vector in VECTORS.items() if name not in parsed_only}
 
 
@@ -61,9 +73,11 @@ def test_vectors_parse():
         HEADER.patient_id,
         compute_fingerprint(KEY.public_key),
     )
-    assert vars(parse_assignment(VECTORS["assignment"])) == {
+    token, appointment, assignment = parse_assignment(VECTORS["assignment"])
+    assert (token, appointment) == (b"\x66" * 16, Appointment(90_000, 5000, 40_000, "a", b"\x88"))
+    assert parse_session_reply(VECTORS["session_reply"]) == (token, 9, {7: (appointment, assignment)})
+    assert vars(assignment) == {
         "ticket": b"\x55" * 16,
-        "token": b"\x66" * 16,
         "time_ms": TIME_MS - 60_000,
         "round": 3,
         "close_time_ms": TIME_MS - 30_000,
@@ -75,7 +89,6 @@ def test_vectors_parse():
         "clip_norm": 1,
         "max_weight": 100,
         "model": b"",
-        "appointment": Appointment(90_000, 5000, 40_000, "a", b"\x88"),
         "terms_document": b"",
         "terms_hash": TERMS_HASH,
         "charge": 0,
@@ -84,6 +97,7 @@ def test_vectors_parse():
         "learning_rate": 0,
         "query_kind": "",
         "query_definition": b"",
+        "encodings": 0,
     }
 
 

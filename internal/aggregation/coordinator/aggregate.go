@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -16,8 +17,10 @@ type aggregate struct {
 	manifest    *roaring.Bitmap
 	sum         tensor.Sum
 	totalWeight uint64
-	// terms are the replies that sum includes.
-	terms []*fedfencev1.CollectResponse
+	// estimate is nil unless it replaces totalWeight in all that a researcher reads.
+	estimate *fedfencev1.CountEstimate
+	// summands are the replies that sum includes.
+	summands []*fedfencev1.CollectResponse
 	// difference, unless it is nil, receives every change of sum.
 	difference tensor.Sum
 }
@@ -28,9 +31,12 @@ func newAggregate(format tensor.UpdateFormat, noise []int64) *aggregate {
 	return a
 }
 
+// getDivisor returns the divisor of the mean. A version reveals it, because each change is a multiple of its inverse.
+func (a *aggregate) getDivisor() uint64 { return cmp.Or(uint64(a.estimate.GetValue()), a.totalWeight) }
+
 // replacePartials makes a the union of partials. It reads only the sums that have changed since the last call.
 func (a *aggregate) replacePartials(partials []partialAggregate) error {
-	var terms []*fedfencev1.CollectResponse
+	var summands []*fedfencev1.CollectResponse
 	a.manifest, a.totalWeight = roaring.New(), 0
 	for _, p := range partials {
 		if a.manifest.Intersects(p.contributors) {
@@ -38,25 +44,25 @@ func (a *aggregate) replacePartials(partials []partialAggregate) error {
 		}
 		a.manifest.Or(p.contributors)
 		a.totalWeight += p.response.GetTotalWeight()
-		terms = append(terms, p.terms...)
+		summands = append(summands, p.summands...)
 	}
 	a.manifest.RunOptimize()
-	if err := a.mergeTerms(a.terms, terms, -1); err != nil {
+	if err := a.mergeSummands(a.summands, summands, -1); err != nil {
 		return err
 	}
-	previous := a.terms
-	a.terms = terms
-	return a.mergeTerms(terms, previous, 1)
+	previous := a.summands
+	a.summands = summands
+	return a.mergeSummands(summands, previous, 1)
 }
 
-// mergeTerms adds sign times each of terms that is not among skipped.
-func (a *aggregate) mergeTerms(terms, skipped []*fedfencev1.CollectResponse, sign int64) error {
-	for _, term := range terms {
+// mergeSummands adds sign times each of summands that is not among skipped.
+func (a *aggregate) mergeSummands(summands, skipped []*fedfencev1.CollectResponse, sign int64) error {
+	for _, summand := range summands {
 		for _, sum := range []tensor.Sum{a.sum, a.difference} {
-			if sum == nil || slices.Contains(skipped, term) {
+			if sum == nil || slices.Contains(skipped, summand) {
 				continue
 			}
-			if err := a.format.MergeShare(sum, term, sign); err != nil {
+			if err := a.format.MergeShare(sum, summand, sign); err != nil {
 				return fmt.Errorf("merge an aggregator's share: %w", err)
 			}
 		}

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"math"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
 
@@ -10,7 +12,12 @@ func (p *publication) measureClippedShare() *fedfencev1.ClippedShare {
 	format, contributorCount := p.aggregate.format, p.aggregate.manifest.GetCardinality()
 	switch {
 	case format.HasClippingIndicator:
-		return format.EstimateClippedShare(p.aggregate.sum, contributorCount)
+		share := format.EstimateClippedShare(p.aggregate.sum, p.aggregate.getDivisor())
+		if estimate := p.aggregate.estimate; estimate != nil {
+			// The share's distance from one half has the relative error of the divisor.
+			share.Margin = math.Hypot(share.Margin, (share.Value-0.5)*float64(estimate.Margin)/float64(estimate.Value))
+		}
+		return share
 	case !format.RevealsClipping():
 		return nil
 	}

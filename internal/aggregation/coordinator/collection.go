@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -33,8 +34,8 @@ type partialAggregate struct {
 	peer                                      view.Peer
 	response                                  *fedfencev1.CollectResponse
 	contributors, accepted, excluded, clipped *roaring.Bitmap
-	// terms are the replies whose sums add up to that of contributors: a whole one, and then differences.
-	terms []*fedfencev1.CollectResponse
+	// summands are the replies whose sums add up to that of contributors: a whole one, and then differences.
+	summands []*fedfencev1.CollectResponse
 }
 
 func parsePartial(previous partialAggregate, response *fedfencev1.CollectResponse) (partialAggregate, error) {
@@ -49,10 +50,10 @@ func parsePartial(previous partialAggregate, response *fedfencev1.CollectRespons
 		accepted: parse(response.GetAccepted()), excluded: parse(response.GetExcluded()), clipped: parse(response.GetClipped()),
 	}
 	if response.GetIsDifference() {
-		p.terms = previous.terms
+		p.summands = previous.summands
 	}
 	if len(response.GetSum())+len(response.GetPackedSum()) > 0 {
-		p.terms = append(p.terms, response)
+		p.summands = append(p.summands, response)
 	}
 	return p, errors.Join(errs...)
 }
@@ -104,7 +105,7 @@ func (c *collection) collectShares(ctx context.Context) error {
 	bitmapsOnly := len(c.partials) > 1 && c.partials[0].response == nil
 	for range maxPassCount + len(c.partials) {
 		stable, err := c.runPass(ctx, bitmapsOnly)
-		if err != nil {
+		if err != nil || bitmapsOnly && !slices.ContainsFunc(c.partials, func(p partialAggregate) bool { return !p.accepted.IsEmpty() }) {
 			return err
 		}
 		isLimited := c.limitContributors()
@@ -146,7 +147,7 @@ func (c *collection) runPass(ctx context.Context, bitmapsOnly bool) (stable bool
 			StudyId: c.study.GetId(), Round: c.study.GetLastRound().GetNumber(),
 			Omitted: consent.MarshalBitmap(roaring.And(taken, p.accepted)), BitmapsOnly: bitmapsOnly, AcceptsPackedSum: true, WeightCap: c.weightCap,
 		}}
-		if len(p.terms) > 0 {
+		if len(p.summands) > 0 {
 			calls[i].Request.BaseContributors, calls[i].Request.BaseProcessId = p.response.GetContributors(), p.response.GetProcessId()
 		}
 		taken.Or(p.accepted)

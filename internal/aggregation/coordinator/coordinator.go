@@ -86,8 +86,14 @@ type Driver struct {
 	// failedAt is when a step last failed. The next decision waits for a
 	// quorum-confirmed read after it, which settles an unknown outcome and paces retries.
 	failedAt time.Time
-	noise    roundNoise
+	// acquiredRound is the next round's number at the last acquisition.
+	acquiredRound uint64
+	isIdle        bool
+	noise         roundNoise
 }
+
+// IsIdle reports whether the last RunStep can be followed up only by a change of the study or of the candidates for coordination.
+func (d *Driver) IsIdle() bool { return d.isIdle }
 
 // NewDriver returns the driver of a study.
 func (c *Coordinator) NewDriver(studyID uint32) *Driver {
@@ -101,6 +107,7 @@ const UntilViewChanges = time.Hour
 // after the returned time, or earlier when the view changes.
 func (d *Driver) RunStep(ctx context.Context) time.Duration {
 	v := d.config.View
+	d.isIdle = false
 	timeMs, fresh := v.GetTime(d.config.Environment.ReadClock())
 	if !fresh || v.GetPosition() < d.awaitedPosition || !v.GetConfirmedAt().After(d.failedAt) {
 		return UntilViewChanges
@@ -111,11 +118,15 @@ func (d *Driver) RunStep(ctx context.Context) time.Duration {
 	var err error
 	switch {
 	case !NeedsCoordinator(study, timeMs):
+		d.isIdle = true
 	case study.GetCoordinator() != d.config.Name:
-		if d.shouldAcquire(study, roundIsOpen) {
-			err = d.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{
-				AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: d.studyID, CurrentEpoch: study.GetEpoch()},
-			}})
+		if d.isIdle = !d.shouldAcquire(study, roundIsOpen); d.isIdle {
+			break
+		}
+		if err = d.commitCommand(ctx, &fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{
+			AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: d.studyID, CurrentEpoch: study.GetEpoch()},
+		}}); err == nil {
+			d.acquiredRound = round.GetNumber() + 1
 		}
 	case !roundIsOpen && timeMs < consent.GetEarliestOpenTime(study):
 		return convertWait(consent.GetEarliestOpenTime(study) - timeMs)

@@ -15,6 +15,7 @@ import (
 // the noise nor the updates' values, so the round costs each contributor one charge.
 type roundNoise struct {
 	round, charge uint64
+	seed          privacy.Seed
 	values        []int64
 }
 
@@ -32,11 +33,23 @@ func (d *Driver) prepareNoise(study *fedfencev1.Study) error {
 	if err != nil {
 		return fmt.Errorf("draw noise seed: %w", err)
 	}
-	d.noise = roundNoise{round, format.Charge, privacy.SampleNoise(seed, format.Charge, format.ParameterCount)}
+	d.noise = roundNoise{round, format.Charge, seed, privacy.SampleNoise(seed, format.Charge, format.ParameterCount)}
 	return nil
 }
 
 func (d *Driver) discardNoise() {
 	clear(d.noise.values)
 	d.noise = roundNoise{}
+}
+
+// estimateContributors returns nil unless the round must hide its number of contributors.
+// Like the sum, the count has the same noise in all attempts.
+func (p *publication) estimateContributors() *fedfencev1.CountEstimate {
+	if !p.round.GetEstimatesCount() {
+		return nil
+	}
+	limits, config := p.round.GetTerms().GetPrivacy(), p.study.GetConfig()
+	value, margin := privacy.EstimateCount(p.noise.seed, p.aggregate.manifest.GetCardinality(),
+		limits.GetBudget()/limits.GetCharge(), config.GetMinContributorCount(), config.GetCohortSize())
+	return &fedfencev1.CountEstimate{Value: value, Margin: margin}
 }

@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -29,22 +32,26 @@ func listCandidates(presence view.Presence) []string {
 	return eligible
 }
 
-// shouldAcquire reports whether this aggregator should take the study from its
-// coordinator. Studies are dealt to the candidates in turn. A study moves at
-// once if its coordinator is no candidate, and otherwise only between rounds.
+// chooseCoordinator uses rendezvous hashing, so a candidate that leaves or returns moves only its own studies.
+func chooseCoordinator(studyID uint32, candidates []string) string {
+	computeScore := func(name string) []byte {
+		return new(sha256.Sum256(binary.BigEndian.AppendUint32([]byte(name), studyID)))[:]
+	}
+	return slices.MaxFunc(candidates, func(a, b string) int { return bytes.Compare(computeScore(a), computeScore(b)) })
+}
+
+// shouldAcquire reports whether this aggregator should take the study from its coordinator.
+// A study moves at once if its coordinator is no candidate, and otherwise only between rounds.
 // Presence comes from the ledger leader, so two aggregators that cannot reach
 // each other still agree on who coordinates.
 func (d *Driver) shouldAcquire(study *fedfencev1.Study, roundIsOpen bool) bool {
 	presence := d.config.View.GetPresence()
 	candidates := listCandidates(presence)
-	if len(candidates) == 0 || candidates[int(study.GetId())%len(candidates)] != d.config.Name {
-		return false
-	}
-	if !roundIsOpen {
-		return true
-	}
-	_, known := presence.FindAggregator(study.GetCoordinator())
-	return (known || presence.Complete) && !slices.Contains(candidates, study.GetCoordinator())
+	_, isKnown := presence.FindAggregator(study.GetCoordinator())
+	isVacant := (isKnown || presence.Complete) && !slices.Contains(candidates, study.GetCoordinator())
+	// An aggregator that chooses differently, as one of an earlier release does, must not keep a round from opening.
+	mayMove := !roundIsOpen && d.acquiredRound <= study.GetLastRound().GetNumber()
+	return (isVacant || mayMove) && len(candidates) > 0 && chooseCoordinator(study.GetId(), candidates) == d.config.Name
 }
 
 // suspendCoordination declines coordination for resignationTime.

@@ -51,9 +51,9 @@ type publication struct {
 	attemptCount uint32
 	// holdsLate is set once a retry has outlasted the longest hold. The hold then begins just before staging.
 	holdsLate bool
-	// holders have staged the last candidate, and the terms of its derivation.
-	holders    []*fedfencev1.ModelHolder
-	termHashes [][]byte
+	// holders have staged the last candidate, and the summands of its derivation.
+	holders       []*fedfencev1.ModelHolder
+	summandHashes [][]byte
 }
 
 // finishRound publishes or aborts the study's closed round.
@@ -68,7 +68,7 @@ func (d *Driver) finishRound(ctx context.Context, study *fedfencev1.Study) (err 
 		collection: newCollection(d.config.Environment, study, d.config.View.GetPresence()),
 	}
 	if p.isOverdue() {
-		return p.abortRound(ctx, "publication deadline missed", nil)
+		return p.abortRound(ctx, consent.ReasonDeadlineMissed, nil)
 	}
 	file, err := d.config.Environment.FetchParentModel(ctx, p.round)
 	if err != nil {
@@ -138,7 +138,7 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 	counts, excluded := p.collection.countMandates(result.manifest)
 	counts.Expired = p.countExpired(excluded)
 	if count, minimum := result.manifest.GetCardinality(), p.study.GetConfig().GetMinContributorCount(); count < uint64(minimum) {
-		reason := fmt.Sprintf("%d contributors, below the minimum of %d", count, minimum)
+		reason := fmt.Sprintf(consent.ReasonTooFewFormat, count, minimum)
 		if counts.GetOutliers() > 0 {
 			reason += fmt.Sprintf(", without %d whose statistics are outliers", counts.GetOutliers())
 		}
@@ -147,7 +147,9 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		}
 		return nil, p.abortRound(ctx, reason, counts)
 	}
-	model, err := p.parent.ComputeChild(p.round.GetQuery(), result.sum, result.totalWeight, result.format, p.study.GetConfig().GetFedAdam())
+	result.estimate = p.estimateContributors()
+	adam := tensor.DecayFedAdam(p.study.GetConfig().GetFedAdam(), p.round.GetParentVersion())
+	model, err := p.parent.ComputeChild(p.round.GetQuery(), result.sum, result.getDivisor(), result.format, adam)
 	if err != nil {
 		return nil, p.abortRound(ctx, err.Error(), counts)
 	}
@@ -172,7 +174,7 @@ func (p *publication) attemptPublish(ctx context.Context) (*roaring.Bitmap, erro
 		ModelHash: modelHash[:], ModelHolders: holders,
 		Manifest: consent.MarshalBitmap(result.manifest), TotalWeight: result.totalWeight, Counts: counts,
 		Charge: p.noise.charge, MaxScaleExponent: p.study.GetConfig().GetMaxScaleExponent(),
-		QueryPosition: p.round.GetQuery().GetPosition(), WeightCap: p.collection.weightCap,
+		QueryPosition: p.round.GetQuery().GetPosition(), WeightCap: p.collection.weightCap, ContributorEstimate: result.estimate,
 		ClippedShare: clippedShare, NextClipNorm: tensor.AdaptClipNorm(p.study.GetConfig(), clippedShare),
 	}}})
 }

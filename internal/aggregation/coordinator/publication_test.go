@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"log/slog"
 	"slices"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
@@ -28,6 +31,7 @@ type stormEnvironment struct {
 	collectTime, stagingTime time.Duration
 	now, holdStart, holdEnd  time.Duration
 	stagedSum                tensor.Sum
+	derivation               *fedfencev1.ModelDerivation
 	published                *fedfencev1.Publish
 }
 
@@ -68,9 +72,10 @@ func (e *stormEnvironment) StageModel(_ context.Context, request *fedfencev1.Sta
 		e.now += e.stagingTime
 		return nil, nil
 	}
-	term := request.GetDerivation().GetLastTerm()
-	e.now += e.stagingTime * time.Duration(len(term)) / time.Duration(len(e.parent))
-	return nil, e.stagedSum.AddPacked(term, 1)
+	e.derivation = request.GetDerivation()
+	summand := request.GetDerivation().GetLastTerm()
+	e.now += e.stagingTime * time.Duration(len(summand)) / time.Duration(len(e.parent))
+	return nil, e.stagedSum.AddPacked(summand, 1)
 }
 
 func (e *stormEnvironment) RequestHold(_ context.Context, request *fedfencev1.HoldRequest) (*fedfencev1.HoldResponse, error) {
@@ -92,15 +97,45 @@ func (e *stormEnvironment) CommitCommand(_ context.Context, command *fedfencev1.
 	}}, nil
 }
 
+func (e *stormEnvironment) DrawNoiseSeed(*fedfencev1.Study) (privacy.Seed, error) {
+	return privacy.Seed{2}, nil
+}
+
+func (e *stormEnvironment) newDriver() *Driver {
+	v := view.New()
+	v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{ClockConfirmed: true, Aggregators: []*fedfencev1.AggregatorPresence{{Name: "only"}}}, e.ReadClock(), e.ReadClock())
+	return New(Config{Name: "only", View: v, Environment: e, Logger: slog.New(slog.DiscardHandler)}).NewDriver(1)
+}
+
+func TestModelAndDerivationDivideByTheContributorEstimate(t *testing.T) {
+	parent, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{stormParameterCount}}}, make([]float32, stormParameterCount), nil)
+	require.NoError(t, err)
+	e := &stormEnvironment{t: t, parent: parent, stagedSum: make(tensor.Sum, stormParameterCount)}
+	limits := &fedfencev1.Privacy{Budget: 35e9, Charge: 1e9}
+	require.NoError(t, e.newDriver().finishRound(t.Context(), &fedfencev1.Study{
+		Id: 1, ParameterCount: stormParameterCount, Config: &fedfencev1.RoundConfig{DurationMs: 1, CohortSize: 1000, ClipNorm: tensor.MaxQuantized},
+		LastRound: &fedfencev1.Round{Number: 1, EstimatesCount: true, Terms: &fedfencev1.Terms{Document: []byte("terms"), Privacy: limits}},
+	}))
+	estimate := e.published.GetContributorEstimate().GetValue()
+	require.EqualValues(t, stormMandateCount, e.published.GetTotalWeight())
+	require.NotEqualValues(t, stormMandateCount, estimate)
+	require.EqualValues(t, estimate, e.derivation.GetTotalWeight())
+	var values []float32
+	for _, noise := range privacy.SampleNoise(privacy.Seed{2}, limits.GetCharge(), stormParameterCount) {
+		values = append(values, float32(float64(stormMandateCount+noise)/float64(estimate)))
+	}
+	expected, err := binary.Append(slices.Clip(parent[:len(parent)-4*len(values)]), binary.LittleEndian, values)
+	require.NoError(t, err)
+	require.Equal(t, sha256.Sum256(expected), [32]byte(e.published.GetModelHash()))
+}
+
 func TestLargeModelIsPublishedAtOneRevocationPerSecond(t *testing.T) {
 	parent, err := tensor.BuildModel([]tensor.Tensor{{Name: "weights", Shape: []uint64{stormParameterCount}}}, make([]float32, stormParameterCount), nil)
 	require.NoError(t, err)
 	for name, collectTime := range map[string]time.Duration{"retry within a hold": 100 * time.Millisecond, "retry beyond a hold": 850 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			e := &stormEnvironment{t: t, parent: parent, collectTime: collectTime, stagingTime: 10 * time.Second, stagedSum: make(tensor.Sum, stormParameterCount)}
-			v := view.New()
-			v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{ClockConfirmed: true, Aggregators: []*fedfencev1.AggregatorPresence{{Name: "only"}}}, e.ReadClock(), e.ReadClock())
-			driver := New(Config{Name: "only", View: v, Environment: e, Logger: slog.New(slog.DiscardHandler)}).NewDriver(1)
+			driver := e.newDriver()
 			require.NoError(t, driver.finishRound(t.Context(), &fedfencev1.Study{
 				Id: 1, ParameterCount: stormParameterCount, LastRound: &fedfencev1.Round{Number: 1, Terms: &fedfencev1.Terms{Document: []byte("terms")}},
 				Config: &fedfencev1.RoundConfig{DurationMs: 180_000, CohortSize: stormMandateCount, MinContributorCount: 20, ClipNorm: 1},

@@ -25,9 +25,9 @@ func (p *publication) stageModel(ctx context.Context, model, modelHash []byte) (
 		packed := unstaged.PackValues()
 		clear(a.difference)
 		hash := sha256.Sum256(packed)
-		p.termHashes = append(p.termHashes, hash[:])
+		p.summandHashes = append(p.summandHashes, hash[:])
 		request.Derivation = &fedfencev1.ModelDerivation{
-			ModelHash: modelHash, TotalWeight: a.totalWeight, TermHashes: slices.Clip(p.termHashes), LastTerm: packed, TermHolders: p.holders,
+			ModelHash: modelHash, TotalWeight: a.getDivisor(), TermHashes: slices.Clip(p.summandHashes), LastTerm: packed, TermHolders: p.holders,
 			Query: p.round.GetQuery(),
 		}
 	}

@@ -19,7 +19,7 @@ func (c *collection) updateWeightCap() bool {
 	}
 	c.weightCap = weightCap
 	for i := range c.partials {
-		c.partials[i].terms = nil
+		c.partials[i].summands = nil
 	}
 	return true
 }

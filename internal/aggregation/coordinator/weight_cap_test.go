@@ -29,10 +29,10 @@ func TestExcludedWeightLeavesNoCap(t *testing.T) {
 	response := &fedfencev1.CollectResponse{WeightCounts: map[uint32]uint32{3: 10, 9: 10, 1000: 1}}
 	c := &collection{
 		study:    &fedfencev1.Study{LastRound: &fedfencev1.Round{Terms: &fedfencev1.Terms{Document: []byte{0}}}},
-		partials: []partialAggregate{{response: response, terms: []*fedfencev1.CollectResponse{response}}},
+		partials: []partialAggregate{{response: response, summands: []*fedfencev1.CollectResponse{response}}},
 	}
 	require.True(t, c.updateWeightCap())
-	require.Empty(t, c.partials[0].terms)
+	require.Empty(t, c.partials[0].summands)
 	require.False(t, c.updateWeightCap())
 	delete(response.WeightCounts, 1000)
 	require.True(t, c.updateWeightCap())

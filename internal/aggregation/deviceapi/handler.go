@@ -8,37 +8,28 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// Handler decides requests. *aggregator.Aggregator implements it.
+// Handler decides requests. *round.Aggregator implements it.
 type Handler interface {
-	CheckIn(ctx context.Context, body []byte) (round.Selection, *protocol.Refusal)
-	CheckInV2(ctx context.Context, body []byte) (round.Selection, *protocol.Refusal)
-	RefuseExcessCheckIn(body []byte) *protocol.Refusal
-	RefuseExcessCheckInV2(body []byte) *protocol.Refusal
+	CheckInSession(ctx context.Context, request *protocol.SessionCheckIn) (round.Reply, *protocol.Refusal)
+	CheckIn(ctx context.Context, body []byte) (round.Reply, *protocol.Refusal)
 	ScreenUpload(prefix []byte, bodySize int) *protocol.Refusal
-	ScreenUploadV2(prefix []byte, bodySize int) *protocol.Refusal
 	HandleUpload(body []byte) *protocol.Refusal
-	HandleUploadV2(body []byte) *protocol.Refusal
 	HandleParsedUpload(header *protocol.Upload, payload *retention.Buffer) *protocol.Refusal
 }
 
-// route maps a path to methods of Handler. It has either those of a check-in or those of an upload.
+// route maps a path to the method that reads and decides its request body.
 type route struct {
 	path        string
 	maxBodySize int
-
-	checkIn             func(Handler, context.Context, []byte) (round.Selection, *protocol.Refusal)
-	refuseExcessCheckIn func(Handler, []byte) *protocol.Refusal
-
-	parseUpload  func([]byte) (protocol.Upload, error)
-	screenUpload func(Handler, []byte, int) *protocol.Refusal
-	handleUpload func(Handler, []byte) *protocol.Refusal
+	receiveBody func(*session, *requestBuffers) (round.Reply, *protocol.Refusal)
 }
 
 var routes = []route{
-	{path: protocol.CheckInPathV2, maxBodySize: maxCheckInSize, checkIn: Handler.CheckInV2, refuseExcessCheckIn: Handler.RefuseExcessCheckInV2},
-	{path: protocol.UploadPathV2, maxBodySize: maxUploadSize, parseUpload: protocol.ParseUploadV2, screenUpload: Handler.ScreenUploadV2, handleUpload: Handler.HandleUploadV2},
-	{path: protocol.CheckInPath, maxBodySize: maxCheckInSize, checkIn: Handler.CheckIn, refuseExcessCheckIn: Handler.RefuseExcessCheckIn},
-	{path: protocol.UploadPath, maxBodySize: maxUploadSize, parseUpload: protocol.ParseUpload, screenUpload: Handler.ScreenUpload, handleUpload: Handler.HandleUpload},
+	{protocol.SessionPath, maxRequestSize, (*session).receiveSessionCheckIn},
+	{protocol.UploadPath, maxUploadSize, func(s *session, buffers *requestBuffers) (round.Reply, *protocol.Refusal) {
+		return round.Reply{}, s.receiveUpload(buffers)
+	}},
+	{protocol.CheckInPath, maxCheckInSize, (*session).receiveCheckIn},
 }
 
 // findRoute returns nil for an unknown path.

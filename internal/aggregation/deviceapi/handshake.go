@@ -1,9 +1,9 @@
 package deviceapi
 
 import (
-	"crypto/tls"
 	"errors"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -13,13 +13,15 @@ var errDeclined = errors.New("the round does not need the device, or the link ha
 // with the first input is ignored, and its check-in gets a refusal instead.
 func (s *session) runHandshake() error {
 	clientHello, err := s.conn.PeekInput()
-	if token := protocol.FindStandbyToken(clientHello); token != nil && s.DeclinesToken != nil && s.DeclinesToken(token) {
+	if s.DeclinesHandshake != nil && s.DeclinesHandshake(protocol.FindStandbyToken(clientHello), len(clientHello)) {
+		// This samples the round trip, without which a link that declines every device would seem idle.
+		s.conn.MarkBusy()
 		// A reset in place of an alert saves three of seven packets.
 		s.conn.ResetOnClose()
 		s.metrics.declinedHandshakes.Inc()
 		return errDeclined
 	}
-	if s.tls = tls.Server(s.conn, s.TLS); err == nil {
+	if s.tls = netconn.NewTLSServer(s.conn, s.TLS); err == nil {
 		err = s.tls.Handshake()
 	}
 	switch {

@@ -20,7 +20,7 @@ func TestOnlyDeclinedTokensEndTheHandshakeAndOutcomesAreCounted(t *testing.T) {
 	require.NoError(t, err)
 	address, config := listener.Addr().String(), NewConfig(nodes.Aggregators[0], 0)
 	config.Handler, config.Metrics, config.AdjustsCoreCount = mockHandler{}, registry, false
-	config.DeclinesToken = func(token []byte) bool { return string(token) == "surplus" }
+	config.DeclinesHandshake = func(token []byte, _ int) bool { return string(token) == "surplus" }
 	var server errgroup.Group
 	server.Go(func() error { return ServeListener(t.Context(), listener, config) })
 	t.Cleanup(func() { require.NoError(t, server.Wait()) })

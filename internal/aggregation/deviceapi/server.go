@@ -1,5 +1,5 @@
 // Package deviceapi serves check-ins and uploads over HTTP/1.1 and TLS. It owns
-// connections, timeouts and the memory of uploads in transit; package aggregator
+// connections, timeouts and the memory of uploads in transit; package round
 // makes every decision about a request.
 package deviceapi
 
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
@@ -42,8 +43,8 @@ type Config struct {
 	Handler Handler
 	// TLS must not be used elsewhere: ServeListener changes it.
 	TLS *tls.Config
-	// DeclinesToken, if not nil, reports whether to reset a connection whose ClientHello has this standby token.
-	DeclinesToken func(token []byte) bool
+	// DeclinesHandshake, if not nil, reports whether to reset a connection whose ClientHello has this token, which may be nil.
+	DeclinesHandshake func(token []byte, helloBytes int) bool
 	// UploadBudgetBytes bounds the memory of the uploads that are being received.
 	UploadBudgetBytes int64
 	// Retention, if not nil, supplies that memory, so that the Handler can retain a payload without a copy.
@@ -53,9 +54,10 @@ type Config struct {
 	BallastBytes int64
 	// StallTimeout replaces netconn.StallTimeout if it is not 0.
 	StallTimeout time.Duration
-	// AdjustsCoreCount, HasUrgentWork and ReportLoad are those of poller.Config.
+	// AdjustsCoreCount, HasUrgentWork, FinishBatch and ReportLoad are those of poller.Config.
 	AdjustsCoreCount bool
 	HasUrgentWork    func() bool
+	FinishBatch      func()
 	ReportLoad       func(poller.Load)
 	Metrics          prometheus.Registerer
 	// ServerList may be nil.
@@ -78,6 +80,7 @@ type server struct {
 	uploadBudget    *admission.Budget
 	ticketUploads   *admission.KeyedLimit[protocol.MAC]
 	connectionLimit int
+	retryLimiter    *rate.Limiter
 	metrics         *metrics
 	bufferPool      sync.Pool
 }
@@ -93,7 +96,7 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 	connectionLimit := max(fileCount-reservedFileCount, fileCount/2)
 	config.Retention = cmp.Or(config.Retention, new(retention.Store))
 	s := &server{
-		Config: config, ctx: ctx, connectionLimit: connectionLimit,
+		Config: config, ctx: ctx, connectionLimit: connectionLimit, retryLimiter: newRetryLimiter(),
 		uploadBudget:  admission.NewBudget(max(config.UploadBudgetBytes, maxUploadSize)),
 		ticketUploads: admission.NewKeyedLimit[protocol.MAC](maxUploadsPerTicket),
 		metrics:       newMetrics(config.Metrics),
@@ -103,7 +106,7 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 	config.TLS.DynamicRecordSizingDisabled = true
 	if err := poller.ServeListener(ctx, listener, poller.Config{
 		NewSession: s.newSession, MaxConnectionCount: connectionLimit, AdjustsCoreCount: config.AdjustsCoreCount, HasUrgentWork: config.HasUrgentWork,
-		ReportLoad:   config.ReportLoad,
+		FinishBatch: config.FinishBatch, ReportLoad: config.ReportLoad,
 		StallTimeout: cmp.Or(config.StallTimeout, netconn.StallTimeout), IdleTimeout: idleTimeout,
 	}); err != nil {
 		return fmt.Errorf("serve device port: %w", err)

@@ -36,14 +36,12 @@ var (
 // mockHandler answers a check-in with its body and the task, and accepts uploads that consist of the letter u.
 type mockHandler struct{}
 
-func (mockHandler) CheckIn(_ context.Context, body []byte) (round.Selection, *protocol.Refusal) {
+func (mockHandler) CheckIn(_ context.Context, body []byte) (round.Reply, *protocol.Refusal) {
 	if string(body) == shortTaskRequest {
-		return round.Selection{Task: shortTask}, nil
+		return round.Reply{Parts: [][]byte{nil, shortTask}}, nil
 	}
-	return round.Selection{Prefix: bytes.Clone(body), Task: task}, nil
+	return round.Reply{Parts: [][]byte{bytes.Clone(body), task}}, nil
 }
-
-func (mockHandler) RefuseExcessCheckIn([]byte) *protocol.Refusal { return round.RefuseOverload() }
 
 func (mockHandler) ScreenUpload(prefix []byte, _ int) *protocol.Refusal {
 	if prefix[0] != 'u' {
@@ -63,18 +61,11 @@ func (h mockHandler) HandleParsedUpload(_ *protocol.Upload, payload *retention.B
 	return h.HandleUpload(bytes.Join(payload.GetParts(), nil))
 }
 
-func (h mockHandler) CheckInV2(ctx context.Context, body []byte) (round.Selection, *protocol.Refusal) {
-	return h.CheckIn(ctx, append([]byte("v2 "), body...))
-}
-
-func (mockHandler) RefuseExcessCheckInV2([]byte) *protocol.Refusal {
-	return round.RefuseOverload()
-}
-
-func (mockHandler) ScreenUploadV2([]byte, int) *protocol.Refusal { return nil }
-
-func (mockHandler) HandleUploadV2([]byte) *protocol.Refusal {
-	return &protocol.Refusal{Code: protocol.CodeWrongTerms}
+func (mockHandler) CheckInSession(_ context.Context, request *protocol.SessionCheckIn) (round.Reply, *protocol.Refusal) {
+	if request.StayMs == protocol.AlwaysOn {
+		return round.Reply{}, &protocol.Refusal{Code: protocol.CodeStaleView}
+	}
+	return round.Reply{Parts: [][]byte{bytes.Clone(request.Proof)}, HasAssignment: len(request.Studies) > 0}, nil
 }
 
 type connection struct {
@@ -137,8 +128,8 @@ func (c connection) receiveResponse(t *testing.T) (protocol.RefusalCode, []byte)
 
 func TestOneConnectionServesPipelinedAndRefusedRequests(t *testing.T) {
 	c := startServer(t)(t)
-	c.sendText(t, formatRequest(protocol.CheckInPath, "first")+formatRequest(protocol.CheckInPathV2, "second"))
-	for _, prefix := range []string{"first", "v2 second"} {
+	c.sendText(t, formatRequest(protocol.CheckInPath, "first")+formatRequest(protocol.CheckInPath, "second"))
+	for _, prefix := range []string{"first", "second"} {
 		_, body := c.receiveResponse(t)
 		require.True(t, bytes.Equal(append([]byte(prefix), task...), body))
 	}
@@ -148,7 +139,7 @@ func TestOneConnectionServesPipelinedAndRefusedRequests(t *testing.T) {
 		expected   protocol.RefusalCode
 	}{
 		{protocol.UploadPath, "u", ""},
-		{protocol.UploadPathV2, "x", protocol.CodeWrongTerms},
+		{protocol.SessionPath, "x", protocol.CodeMalformed},
 		{protocol.UploadPath, large, ""},
 		{protocol.UploadPath, "x" + large, protocol.CodeBadTicket},
 		{protocol.UploadPath, large + "x", protocol.CodeBadSignature},
@@ -161,15 +152,46 @@ func TestOneConnectionServesPipelinedAndRefusedRequests(t *testing.T) {
 	}
 }
 
+func TestUploadAndCheckInShareARequest(t *testing.T) {
+	key, err := protocol.GenerateKey(protocol.Ed25519)
+	require.NoError(t, err)
+	checkIn := protocol.SessionCheckIn{Key: key.PublicKey(), Proof: []byte("0123456789abcdef"), Studies: []protocol.StudyCheckIn{{Study: 1}}}
+	c, large := startServer(t)(t), strings.Repeat("u", 1<<20)
+	for upload, expected := range map[string]protocol.RefusalCode{"x": protocol.CodeBadTicket, large + "x": protocol.CodeBadSignature} {
+		c.sendText(t, formatRequest(protocol.SessionPath, string(checkIn.Append(nil))+upload))
+		code, _ := c.receiveResponse(t)
+		require.Equal(t, expected, code)
+	}
+	// A refusal means that nothing changed, so an accepted upload never gets that of its check-in.
+	refusedCheckIn := checkIn
+	refusedCheckIn.StayMs = protocol.AlwaysOn
+	for upload, expected := range map[string]protocol.RefusalCode{"": protocol.CodeStaleView, "u": ""} {
+		c.sendText(t, formatRequest(protocol.SessionPath, string(refusedCheckIn.Append(nil))+upload))
+		code, _ := c.receiveResponse(t)
+		require.Equal(t, expected, code)
+	}
+	// The connection outlasts each request that has an assignment.
+	for i, upload := range []string{"", "u", large, "u"} {
+		if i == 3 {
+			checkIn.Studies = nil
+		}
+		c.sendText(t, formatRequest(protocol.SessionPath, string(checkIn.Append(nil))+upload, "Connection: close\r\n"))
+		_, body := c.receiveResponse(t)
+		require.Equal(t, checkIn.Proof, body)
+	}
+	_, err = c.reader.ReadByte()
+	require.ErrorIs(t, err, io.EOF)
+}
+
 func TestRequestWithoutFramingIsRefusedAndEndsTheConnection(t *testing.T) {
 	dial := startServer(t)
 	for request, expected := range map[string]protocol.RefusalCode{
-		"GET /v1/check-in HTTP/1.1\r\nHost: a\r\n\r\n":                                  protocol.CodeMalformed,
-		formatRequest("/v1/other", "u"):                                                 protocol.CodeMalformed,
+		"GET /v2/check-in HTTP/1.1\r\nHost: a\r\n\r\n":                                  protocol.CodeMalformed,
+		formatRequest("/v1/upload", "u"):                                                protocol.CodeMalformed,
 		formatRequest(protocol.UploadPath, ""):                                          protocol.CodeMalformed,
 		formatRequest(protocol.UploadPath, "u", "X: "+strings.Repeat("x", 5000)+"\r\n"): protocol.CodeMalformed,
-		"POST /v1/upload HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n":     protocol.CodeMalformed,
-		"POST /v1/upload HTTP/1.1\r\nHost: a\r\nContent-Length: 99999999999\r\n\r\n":    protocol.CodeTooLarge,
+		"POST /v2/upload HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n":     protocol.CodeMalformed,
+		"POST /v2/upload HTTP/1.1\r\nHost: a\r\nContent-Length: 99999999999\r\n\r\n":    protocol.CodeTooLarge,
 		formatRequest(protocol.UploadPath, "u", "Connection: close\r\n"):                "",
 	} {
 		c := dial(t)

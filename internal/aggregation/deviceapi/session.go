@@ -41,7 +41,9 @@ type requestBuffers struct {
 	// the next request cannot be found.
 	unreadSize int
 	body       []byte
-	output     []byte
+	// checkIn holds a check-in while body holds the upload that follows it.
+	checkIn []byte
+	output  []byte
 }
 
 // monitoredReader tells a failed connection from a malformed header, which the parser's errors do not.
@@ -92,7 +94,7 @@ func (s *session) serveRequests() error {
 }
 
 func (s *session) serveRequest(buffers *requestBuffers) error {
-	path, selection, refusal := s.handleRequest(buffers)
+	path, reply, refusal := s.handleRequest(buffers)
 	s.metrics.countRequest(path, refusal)
 	// A client that is still sending would see a reset instead of the refusal.
 	if buffers.unreadSize > 0 {
@@ -101,8 +103,10 @@ func (s *session) serveRequest(buffers *requestBuffers) error {
 		}
 	}
 	occupancy := float64(s.conn.GetOpenCount()) / float64(s.connectionLimit)
-	keepAlive := buffers.unreadSize >= 0 && !buffers.header.ConnectionClose() && keepsConnection(occupancy, &buffers.header)
-	if err := s.writeResponse(buffers, selection, refusal, keepAlive); err != nil {
+	// A device that asks for the close does not know yet that it has a turn.
+	isNeeded := !buffers.header.ConnectionClose() || reply.HasAssignment && path == protocol.SessionPath
+	keepAlive := buffers.unreadSize >= 0 && isNeeded && keepsConnection(occupancy, &buffers.header)
+	if err := s.writeResponse(buffers, reply, refusal, keepAlive); err != nil {
 		return err
 	}
 	if keepAlive {
@@ -111,27 +115,33 @@ func (s *session) serveRequest(buffers *requestBuffers) error {
 	return errors.Join(errDone, s.tls.CloseWrite())
 }
 
-func (s *session) writeResponse(buffers *requestBuffers, selection round.Selection, refusal *protocol.Refusal, keepAlive bool) error {
-	status, contentType, body := http.StatusOK, "application/octet-stream", selection.Prefix
+func (s *session) writeResponse(buffers *requestBuffers, reply round.Reply, refusal *protocol.Refusal, keepAlive bool) error {
+	status, contentType := http.StatusOK, "application/octet-stream"
 	if refusal != nil {
-		var err error
-		if body, err = json.Marshal(refusal); err != nil {
+		body, err := json.Marshal(refusal)
+		if err != nil {
 			return err
 		}
-		status, contentType = refusal.HTTPStatus(), "application/json"
+		status, contentType, reply.Parts = refusal.HTTPStatus(), "application/json", [][]byte{body}
 	}
 	out := strconv.AppendInt(append(buffers.output, "HTTP/1.1 "...), int64(status), 10)
 	out = append(append(out, ' '), http.StatusText(status)...)
 	out = append(append(out, "\r\nContent-Type: "...), contentType...)
-	out = strconv.AppendInt(append(out, "\r\nContent-Length: "...), int64(len(body)+len(selection.Task)), 10)
+	out = strconv.AppendInt(append(out, "\r\nContent-Length: "...), int64(reply.GetSize()), 10)
 	if encoded := s.ServerList.GetUpdate(string(buffers.header.Peek(protocol.ServerListHeader))); encoded != "" {
 		out = append(append(out, "\r\n"+protocol.ServerListHeader+": "...), encoded...)
 	}
 	if !keepAlive {
 		out = append(out, "\r\nConnection: close"...)
 	}
-	// The connection joins both writes into one system call, so the task is never copied here.
-	for _, part := range [][]byte{append(append(out, "\r\n\r\n"...), body...), selection.Task} {
+	if out = append(out, "\r\n\r\n"...); len(reply.Parts) > 0 {
+		out, reply.Parts = append(out, reply.Parts[0]...), reply.Parts[1:]
+	}
+	if _, err := s.tls.Write(out); err != nil {
+		return err
+	}
+	// The connection joins the writes into one system call, so a task is never copied here.
+	for _, part := range reply.Parts {
 		if _, err := s.tls.Write(part); err != nil {
 			return err
 		}

@@ -50,7 +50,8 @@ func TestSlowUploadsHoldNoMemoryThatTheyHaveNotFilled(t *testing.T) {
 
 func TestTimeoutWithinARequestIsRetryable(t *testing.T) {
 	t.Parallel()
-	dial, request := startServerWithOptions(t, time.Second, nil), formatUpload(1, 100_000)
+	// The timeout also applies to each handshake, which can take over a second on a busy machine.
+	dial, request := startServerWithOptions(t, 5*time.Second, nil), formatUpload(1, 100_000)
 	var stalled []connection
 	for _, size := range []int{10, 100, 1000, len(request) - 1} {
 		stalled = append(stalled, dial(t))

@@ -16,35 +16,42 @@ const (
 	budgetTimeout = 10 * time.Second
 	// maxUploadsPerTicket keeps one device from filling the budget. It allows for attempts that a broken link left behind.
 	maxUploadsPerTicket = 4
+	// maxReceiveWindowSize is what a link of 400 Mbit/s delivers between two polls.
+	maxReceiveWindowSize = 1 << 20
 )
 
-func (s *session) receiveUpload(buffers *requestBuffers, r *route, size int) *protocol.Refusal {
+func (s *session) receiveUpload(buffers *requestBuffers) *protocol.Refusal {
+	size := buffers.unreadSize
 	if refusal := buffers.readPrefix(min(size, protocol.MaxUploadHeaderSize)); refusal != nil {
 		return refusal
 	}
-	if refusal := r.screenUpload(s.Handler, buffers.body, size); refusal != nil {
+	if refusal := s.Handler.ScreenUpload(buffers.body, size); refusal != nil {
 		return refusal
 	}
 	// An upload of one block is outside the budget, as the connection's own buffers are.
 	if size > retention.BlockSize {
-		return s.receiveLargeUpload(buffers, r)
+		return s.receiveLargeUpload(buffers)
 	}
 	prefixSize := len(buffers.body)
 	buffers.body = slices.Grow(buffers.body, size-prefixSize)[:size]
 	if refusal := buffers.readBody(buffers.body[prefixSize:]); refusal != nil {
 		return refusal
 	}
-	return r.handleUpload(s.Handler, buffers.body)
+	return s.Handler.HandleUpload(buffers.body)
 }
 
-func (s *session) receiveLargeUpload(buffers *requestBuffers, r *route) *protocol.Refusal {
-	header, _ := r.parseUpload(buffers.body) // The handler has accepted this header.
-	if !s.ticketUploads.TryAcquire(header.Ticket) {
+func (s *session) receiveLargeUpload(buffers *requestBuffers) *protocol.Refusal {
+	header, _ := protocol.ParseUpload(buffers.body) // The handler has accepted this header.
+	if !s.ticketUploads.TryAcquire(header.Ticket, 1) {
 		return round.RefuseOverload()
 	}
-	defer s.ticketUploads.Release(header.Ticket)
+	defer s.ticketUploads.Release(header.Ticket, 1)
 	reservation := s.uploadBudget.NewReservation(s.conn, int64(buffers.unreadSize))
 	defer reservation.Release()
+	// The socket of an upload that waits for the budget must not buffer it instead.
+	if !s.uploadBudget.IsHalfFull() {
+		s.conn.GrowReceiveWindow(min(buffers.unreadSize, maxReceiveWindowSize))
+	}
 	payload := s.Retention.NewBuffer()
 	defer payload.ReleaseBlocks()
 	if refusal := s.readPayload(buffers, reservation, header.Payload, payload); refusal != nil {
@@ -56,10 +63,12 @@ func (s *session) receiveLargeUpload(buffers *requestBuffers, r *route) *protoco
 // readPayload appends prefix and the rest of the body to payload. It takes each block only when the previous one is full.
 func (s *session) readPayload(buffers *requestBuffers, reservation *admission.Reservation, prefix []byte, payload *retention.Buffer) *protocol.Refusal {
 	for ; buffers.unreadSize > 0; prefix = nil {
-		ctx, cancel := context.WithTimeout(s.ctx, budgetTimeout)
-		err := reservation.Grow(ctx, retention.BlockSize)
-		if cancel(); err != nil {
-			return round.RefuseOverload()
+		if !reservation.TryGrow(retention.BlockSize) {
+			ctx, cancel := context.WithTimeout(s.ctx, budgetTimeout)
+			err := reservation.Grow(ctx, retention.BlockSize)
+			if cancel(); err != nil {
+				return round.RefuseOverload()
+			}
 		}
 		part := payload.AppendPart(min(len(prefix)+buffers.unreadSize, retention.BlockSize))
 		if refusal := buffers.readBody(part[copy(part, prefix):]); refusal != nil {

@@ -1,9 +1,6 @@
 package retention
 
-import (
-	"crypto/sha256"
-	"sync"
-)
+import "sync"
 
 // heapBlocks serves Buffers while the store's budget is used up.
 var heapBlocks = sync.Pool{New: func() any { return new([BlockSize]byte) }}
@@ -44,16 +41,6 @@ func (b *Buffer) GetParts() [][]byte { return b.parts }
 
 // GetSize returns the number of bytes in all parts.
 func (b *Buffer) GetSize() int { return b.size }
-
-// ComputeHash returns the SHA-256 of the content.
-func (b *Buffer) ComputeHash() (hash [sha256.Size]byte) {
-	digest := sha256.New()
-	for _, part := range b.parts {
-		digest.Write(part)
-	}
-	digest.Sum(hash[:0])
-	return hash
-}
 
 // ReleaseBlocks frees the buffer's memory, unless a Log has taken it.
 func (b *Buffer) ReleaseBlocks() {

@@ -2,7 +2,6 @@ package retention
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -21,7 +20,7 @@ func TestBuffersAreRetainedWithoutACopyUntilTheBudgetIsUsedUp(t *testing.T) {
 		for part := range slices.Chunk(payload, BlockSize) {
 			copy(buffer.AppendPart(len(part)), part)
 		}
-		require.Equal(t, sha256.Sum256(payload), buffer.ComputeHash())
+		require.Equal(t, payload, slices.Concat(buffer.GetParts()...))
 		return buffer, payload
 	}
 	var entries []Entry

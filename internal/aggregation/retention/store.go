@@ -41,7 +41,6 @@ func NewStore(budgetBytes int64, spillDirectory string) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes for retained updates: %w", blockCount*BlockSize, err)
 	}
-	adviseHugePages(store.region)
 	for i := blockCount; i > 0; i-- {
 		store.free = append(store.free, store.region[(i-1)*BlockSize:(i-1)*BlockSize:i*BlockSize])
 	}

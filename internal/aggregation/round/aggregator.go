@@ -56,11 +56,14 @@ type Aggregator struct {
 	config   Config
 	macs     *authenticator
 	draining atomic.Bool
+	// drainPosition, if not 0, is the last open position of a round that selects here.
+	drainPosition atomic.Uint64
 
-	scheduleKey      *rotatingScheduleKey
-	benchmarkKey     schedule.Key
-	meter            schedule.Meter
-	overloadRefusals refusalCounter
+	scheduleKey  atomic.Pointer[schedule.Key]
+	benchmarkKey schedule.Key
+	meter        schedule.Meter
+	// freshTimeMs is the latest time at which BookingSync found the view fresh.
+	freshTimeMs atomic.Int64
 	// isInSnapshot and hasChangedStudies belong to ApplyChanges.
 	isInSnapshot, hasChangedStudies bool
 
@@ -75,11 +78,13 @@ type Aggregator struct {
 
 // New returns an aggregator without rounds.
 func New(config Config) *Aggregator {
-	return &Aggregator{
-		config: config, macs: newAuthenticator(config.MACKey, config.Cluster), scheduleKey: newRotatingScheduleKey(config.ScheduleKey),
+	a := &Aggregator{
+		config: config, macs: newAuthenticator(config.MACKey, config.Cluster),
 		benchmarkKey: schedule.NewBenchmarkKey(config.Cluster),
 		rounds:       make(map[uint32]*round), schedules: make(map[uint32]*studySchedule), knownQuotas: make(map[uint32]*fedfencev1.SavedQuota),
 	}
+	a.scheduleKey.Store(new(schedule.NewKey(config.ScheduleKey)))
+	return a
 }
 
 // ApplyChanges applies the next message of the consent stream to the view, subtracts
@@ -150,9 +155,12 @@ func (a *Aggregator) getOpenRound(studyID uint32) (*fedfencev1.Study, *round) {
 	return study, r
 }
 
-// StartDrain makes the aggregator refuse check-ins and uploads with a retryable
-// error. It keeps answering collections.
-func (a *Aggregator) StartDrain() { a.draining.Store(true) }
+// StartDrain makes the aggregator refuse check-ins and uploads with a retryable error. It keeps answering collections.
+// Without a successor that devices could use instead, it still serves the rounds that were open at the first call.
+func (a *Aggregator) StartDrain(hasSuccessor bool) {
+	a.drainPosition.CompareAndSwap(0, a.config.View.GetPosition())
+	a.draining.Store(hasSuccessor)
+}
 
 // HoldsUpdates reports whether an open round has an accepted update here.
 func (a *Aggregator) HoldsUpdates() bool {
@@ -168,7 +176,7 @@ func (a *Aggregator) HoldsUpdates() bool {
 
 // Close discards all rounds.
 func (a *Aggregator) Close() {
-	a.StartDrain()
+	a.StartDrain(true)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, r := range a.rounds {

@@ -135,7 +135,7 @@ func TestUploadIsRefusedOnceItCannotCount(t *testing.T) {
 		"deadline":   {func(f *fixture) { f.advanceTime(durationMs * time.Millisecond) }, protocol.CodeRoundClosed},
 		"collection": {func(f *fixture) { f.requireShare(nil) }, protocol.CodeRoundClosed},
 		"stale view": {func(f *fixture) { f.now = f.now.Add(view.FreshnessBound) }, protocol.CodeStaleView},
-		"drain":      {func(f *fixture) { f.StartDrain() }, protocol.CodeUnavailable},
+		"drain":      {func(f *fixture) { f.StartDrain(true) }, protocol.CodeUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newSmallFixture(t)

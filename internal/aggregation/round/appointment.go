@@ -4,57 +4,68 @@ import (
 	"crypto/hmac"
 	"encoding/binary"
 	"math"
-	"math/rand/v2"
 	"slices"
 
-	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// visit is the check-in of a device that a mandate names.
+// visit is a session's check-in for one study.
 type visit struct {
+	*session
 	*studyPlan
-	schedule *schedule.Schedule
-	patient  view.Patient
-	draw     schedule.Draw
+	schedule.Visit
+	schedule *studySchedule
 }
 
-// bookNext books the patient's next appointment.
-func (v *visit) bookNext(isSelected bool, timeMs int64) schedule.Booking {
-	request := schedule.Visit{Patient: v.patient.Index, IsSelected: isSelected, CoverageEndMs: v.patient.CoverageEndMs, Draw: v.draw}
-	if privacy := consent.GetPrivacy(v.study.GetTerms()); privacy.IsPrivate() {
-		request.ContributionLimit = int(min(privacy.Budget/privacy.Charge, math.MaxInt32))
+func (a *Aggregator) newVisit(s *session, p *studyPlan, patient view.Patient) schedule.Visit {
+	key := a.scheduleKey.Load()
+	if p.study.GetBenchmarkCluster() {
+		key = &a.benchmarkKey // Later turns keep the phase of the first appointments.
 	}
-	return v.schedule.BookNext(request, timeMs)
+	v := schedule.Visit{Patient: patient.Index, Round: p.Round, Draw: key.ComputeDraw(s.device, p.Round), StayMs: s.stayMs, CoverageEndMs: patient.CoverageEndMs}
+	if privacy := consent.GetPrivacy(p.study.GetTerms()); privacy.IsPrivate() {
+		v.ContributionLimit = int(min(privacy.Budget/privacy.Charge, math.MaxInt32))
+	}
+	return v
 }
 
 // newAppointment returns the appointment that tells the device of booking.
 func (a *Aggregator) newAppointment(v *visit, booking schedule.Booking, timeMs int64) protocol.Appointment {
-	appointment := v.NewAppointment(booking, timeMs, v.allocation.ChooseServer(v.draw))
-	a.scheduleKey.AddToken(&appointment, v.study.GetId(), v.patient.Index, booking)
-	record := schedule.AppendRecord(make([]byte, 0, schedule.RecordSize), v.patient.Index, booking)
+	standby := v.schedule.PlanStandby(v.Visit, booking, timeMs)
+	if v.takesOneToken {
+		standby.Count = min(standby.Count, 1)
+	}
+	appointment := v.NewAppointment(booking.TimeMs, standby, timeMs)
+	appointment.Aggregator = v.allocation.ChooseServer(v.Draw)
+	a.scheduleKey.Load().AddTokens(&appointment, v.study.GetId(), v.Patient, standby, timeMs)
+	record := schedule.AppendRecord(make([]byte, 0, schedule.RecordSize), v.Patient, booking)
 	mac := a.macs.computeProofMAC(v.study.GetId(), record)
 	appointment.Proof = slices.Concat(record, mac[:])
 	return appointment
 }
 
-// DeclinesToken reports whether to end the handshake of a device that offers a token. A standby device
-// is declined unless its round needs it, and any other only if the link has no capacity for it.
-func (a *Aggregator) DeclinesToken(encrypted []byte) bool {
-	token, isSecret := a.scheduleKey.ParseToken(encrypted)
+// DeclinesHandshake counts a handshake, and reports whether to end it. A connection without a token may carry an upload, and is never declined.
+func (a *Aggregator) DeclinesHandshake(token []byte, helloBytes int) bool {
+	isDeclined := token != nil && a.declinesToken(token)
+	a.meter.RecordHandshake(helloBytes, isDeclined)
+	return isDeclined
+}
+
+// declinesToken declines a standby device unless its round needs it, and a turn if the link has no capacity for a selection.
+// A device without a valid token needs a new appointment, so it is declined only if the link has no capacity for its handshake.
+func (a *Aggregator) declinesToken(encrypted []byte) bool {
+	token, isSecret := a.scheduleKey.Load().ParseToken(encrypted)
 	isFirst := false
 	if !isSecret {
-		if token, isFirst = a.benchmarkKey.ParseToken(encrypted); !isFirst {
-			return false
-		}
+		token, isFirst = a.benchmarkKey.ParseToken(encrypted)
 	}
 	timeMs, fresh := a.config.View.GetTime(a.config.Environment.ReadClock())
 	study, r := a.getOpenRound(token.StudyID)
-	if isFirst && !study.GetBenchmarkCluster() || isSecret && !token.IsCurrent(timeMs, study.GetConfig().GetDurationMs()) {
-		return false
+	if isValid := isFirst && study.GetBenchmarkCluster() || isSecret && token.IsCurrent(timeMs, study.GetConfig().GetDurationMs()); !isValid {
+		return !a.meter.HasHandshakeCapacity(timeMs)
 	}
 	if !fresh || study == nil {
 		return token.IsStandby || !a.meter.AdmitsHandshake(timeMs)
@@ -77,8 +88,8 @@ func (a *Aggregator) parseProof(v *visit, proof []byte) schedule.Booking {
 		return schedule.Booking{}
 	}
 	mac := a.macs.computeProofMAC(v.study.GetId(), proof[:schedule.RecordSize])
-	patient, booking := schedule.ParseRecord([schedule.RecordSize]byte(proof))
-	if !hmac.Equal(mac[:], proof[schedule.RecordSize:]) || patient != v.patient.Index {
+	patient, booking := schedule.ParseRecord(proof[:schedule.RecordSize])
+	if !hmac.Equal(mac[:], proof[schedule.RecordSize:]) || patient != v.Patient {
 		return schedule.Booking{}
 	}
 	return booking
@@ -93,36 +104,9 @@ func (a *authenticator) computeProofMAC(study uint32, record []byte) protocol.MA
 }
 
 // newUnbookedAppointment returns an appointment for a device that no round can select at present.
-// Such devices return no more often than covered ones, so a storm of revocations adds no load.
-func (p *studyPlan) newUnbookedAppointment(timeMs int64) protocol.Appointment {
-	// returnGapMs is the mean time between the returns of a study's devices.
-	const returnGapMs = 2
-	spreadMs := max(2*returnGapMs*int64(p.coveredCount), retryJitterMs)
-	if !p.isRunning {
-		return p.NewAppointment(schedule.Booking{TimeMs: timeMs + minRetryMs + rand.Int64N(p.limitIdleDelay(spreadMs)+1)}, timeMs, "")
+func (v *visit) newUnbookedAppointment(timeMs int64) protocol.Appointment {
+	if !v.isRunning {
+		return v.NewAppointment(v.schedule.chooseIdleTime(v.studyPlan, timeMs), schedule.Standby{}, timeMs)
 	}
-	laterRoundCount := max(p.coveredCount/max(p.CohortSize, 1)-1, 0)
-	return p.NewAppointment(schedule.Booking{TimeMs: p.NextOpenMs + int64(laterRoundCount)*p.PeriodMs + rand.Int64N(min(p.DurationMs/4, spreadMs)+1)}, timeMs, "")
-}
-
-// limitIdleDelay returns the longest time between the check-ins of a device while its study opens no rounds.
-// A query opens a single round without notice. If all devices fit in the cohort, each must reach that in time
-// to answer. Otherwise about one cohort returns per round, as in training.
-func (p *studyPlan) limitIdleDelay(spreadMs int64) int64 {
-	// maxSmallStudyMs bounds the delay in a study with few devices and long rounds.
-	const maxSmallStudyMs = 60_000
-	if p.study.GetState() != fedfencev1.StudyState_STUDY_STATE_CLOSED {
-		rotationCount := max(float64(p.coveredCount)/float64(max(p.CohortSize, 1)), 1)
-		spreadMs = min(spreadMs, int64((0.75+2*(rotationCount-1))*float64(p.DurationMs)))
-	}
-	return max(min(p.DurationMs/2, maxSmallStudyMs), spreadMs)
-}
-
-// attachAppointment also sets the retry time, which is all that a device of version 1 reads.
-func attachAppointment(refusal *protocol.Refusal, request *protocol.CheckIn, appointment protocol.Appointment) *protocol.Refusal {
-	refusal.RetryAfterMs = int64(appointment.DelayMs)
-	if request.V2 {
-		refusal.Appointment = &appointment
-	}
-	return refusal
+	return v.NewAppointment(v.schedule.GetUnbookedTime(v.Draw, timeMs), schedule.Standby{}, timeMs)
 }

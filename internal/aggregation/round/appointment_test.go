@@ -2,6 +2,7 @@ package round
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,37 +29,43 @@ func (f *fixture) advanceTo(timeMs int64) {
 	f.advanceTime(time.UnixMilli(timeMs).Sub(f.now))
 }
 
-// sendCheckInV2 returns the appointment of the reply, and its refusal code if it has one.
-func (f *fixture) sendCheckInV2(mandate uint32, key *protocol.PrivateKey, proof []byte) (protocol.Appointment, protocol.RefusalCode) {
+// requestAppointment returns the appointment of the reply, and its refusal code if it has one.
+func (f *fixture) requestAppointment(mandate uint32, key *protocol.PrivateKey, proof []byte) (protocol.Appointment, protocol.RefusalCode) {
 	request := f.newCheckIn(mandate, key)
-	request.V2, request.AppointmentProof = true, proof
-	selection, refusal := f.CheckInV2(context.Background(), request.Append(nil))
+	request.AppointmentProof = proof
+	selection, refusal := f.CheckIn(context.Background(), request.Append(nil))
 	if refusal != nil {
 		require.NotNil(f.t, refusal.Appointment, refusal.Message)
 		return *refusal.Appointment, refusal.Code
 	}
-	assignment, err := protocol.ParseAssignmentV2(append(selection.Prefix, selection.Task...))
+	assignment, err := protocol.ParseAssignment(slices.Concat(selection.Parts...))
 	require.NoError(f.t, err)
 	return assignment.Appointment, ""
 }
 
-const waitingMandate = 10
+func getSelectionCount(appointment protocol.Appointment) int {
+	_, booking := schedule.ParseRecord(appointment.Proof[:schedule.RecordSize])
+	return int(booking.SelectionCount)
+}
+
+const waitingMandate = 1
 
 // newBookedFixture returns an aggregator at which the patients have checked in, and the appointment of waitingMandate.
 func newBookedFixture(t *testing.T) (f *fixture, appointment protocol.Appointment) {
 	f = newSmallFixture(t)
 	f.cohortSize = 2
 	f.openContendedRound(1)
-	for mandate := range uint32(waitingMandate + 1) {
-		appointment, _ = f.sendCheckInV2(mandate, f.keys[mandate], nil)
+	// The patient has a turn, and is then ahead of the others.
+	appointment, code := f.requestAppointment(waitingMandate, f.keys[waitingMandate], nil)
+	require.Empty(t, code)
+	for mandate := range uint32(expiringMandate) {
+		f.requestAppointment(mandate, f.keys[mandate], nil)
 	}
-	require.Greater(t, appointment.DelayMs, uint32(2*durationMs))
 	return f, appointment
 }
 
-func TestNothingAdvancesAnAppointment(t *testing.T) {
+func TestRegrantAndMoreDevicesGainNoTurn(t *testing.T) {
 	f, appointment := newBookedFixture(t)
-	dueMs := openTimeMs + int64(appointment.DelayMs)
 	// The patient grants again, to two other devices.
 	first, second := f.keys[0].PublicKey().Fingerprint(), f.keys[1].PublicKey().Fingerprint()
 	f.applyNextMessage(&fedfencev1.FollowResponse{
@@ -68,20 +75,12 @@ func TestNothingAdvancesAnAppointment(t *testing.T) {
 			GrantPosition: f.position, ExpiryMs: 1 << 50, DeviceFingerprints: append(first[:], second[:]...),
 		}},
 	})
-	for _, timeMs := range []int64{openTimeMs + durationMs, dueMs - 2} {
-		f.advanceTo(timeMs)
-		for _, key := range f.keys[:2] {
-			repeated, code := f.sendCheckInV2(mandateCount, key, nil)
-			require.Equal(t, protocol.CodeNotDue, code)
-			require.Equal(t, dueMs, timeMs+int64(repeated.DelayMs))
-		}
-		_, refusal := f.sendCheckIn(f.newCheckIn(mandateCount, f.keys[0]))
-		requireRefusal(t, protocol.CodeCohortFull, refusal)
-		require.Equal(t, dueMs, timeMs+refusal.RetryAfterMs, "version 1")
+	f.advanceTo(openTimeMs + durationMs)
+	for _, key := range f.keys[:2] {
+		repeated, code := f.requestAppointment(mandateCount, key, nil)
+		require.Equal(t, protocol.CodeNotDue, code)
+		require.Equal(t, getSelectionCount(appointment), getSelectionCount(repeated))
 	}
-	f.advanceTime(2 * time.Millisecond)
-	_, refusal := f.sendCheckIn(f.newCheckIn(mandateCount, f.keys[0]))
-	require.Nil(t, refusal)
 }
 
 func TestProofRestoresOnlyItsOwnAppointment(t *testing.T) {
@@ -100,63 +99,20 @@ func TestProofRestoresOnlyItsOwnAppointment(t *testing.T) {
 	} {
 		restarted := newSmallFixture(t)
 		restarted.openContendedRound(2)
-		_, code := restarted.sendCheckInV2(test.mandate, restarted.keys[test.mandate], test.proof)
-		require.Equal(t, test.isHonored, code == protocol.CodeNotDue, name)
+		repeated, code := restarted.requestAppointment(test.mandate, restarted.keys[test.mandate], test.proof)
+		earlierCount := getSelectionCount(repeated)
+		if code == "" {
+			earlierCount--
+		}
+		require.Equal(t, test.isHonored, earlierCount == 1, name)
 	}
-}
-
-func listGrantedLimits(*fedfencev1.ReturnQuotaRequest) []*fedfencev1.QuotaLimit {
-	return []*fedfencev1.QuotaLimit{{ProcessId: 9, SelectedLimit: 1}}
-}
-
-func TestAggregatorLearnsTheLimitsBeforeItsFirstSelection(t *testing.T) {
-	f, coordinator := newSmallFixture(t), newSmallFixture(t)
-	f.openContendedRound(1)
-	coordinator.openContendedRound(1)
-	bookingSync := f.NewBookingSync("successor")
-	for _, expectsLimits := range []bool{true, false} {
-		f.advanceTime(syncIntervalMs * time.Millisecond)
-		call := bookingSync.StartCalls()[0]
-		response, err := coordinator.SyncBookings(call.Request, listGrantedLimits)
-		require.NoError(t, err)
-		require.Equal(t, expectsLimits, response.GetStudies()[0].GetQuota() != nil)
-		require.NoError(t, bookingSync.FinishCall(call, response))
-		require.Len(t, f.ReturnQuota(&fedfencev1.ReturnQuotaRequest{StudyId: 1, Round: 1}).GetUsage().GetKnownLimits(), 1)
-	}
-}
-
-func TestBookingsReachEveryAggregatorThroughARestartedCoordinator(t *testing.T) {
-	source, appointment := newBookedFixture(t)
-	other := newSmallFixture(t)
-	other.openContendedRound(1)
-	syncs := map[*fixture]*BookingSync{source: source.NewBookingSync("source"), other: other.NewBookingSync("other")}
-	exchangeBookings := func(f, coordinator *fixture) {
-		f.advanceTime(syncIntervalMs * time.Millisecond)
-		calls := syncs[f].StartCalls()
-		require.Len(t, calls, 1)
-		response, err := coordinator.SyncBookings(calls[0].Request, listGrantedLimits)
-		require.NoError(t, err)
-		require.NoError(t, syncs[f].FinishCall(calls[0], response))
-	}
-	var coordinator *fixture
-	for processID := range uint64(2) {
-		coordinator = newSmallFixture(t)
-		coordinator.config.ProcessID = processID + 1
-		exchangeBookings(source, coordinator)
-		exchangeBookings(source, coordinator)
-	}
-	exchangeBookings(other, coordinator)
-	other.openContendedRound(2)
-	repeated, code := other.sendCheckInV2(waitingMandate, other.keys[waitingMandate], nil)
-	require.Equal(t, protocol.CodeNotDue, code)
-	require.Equal(t, appointment.DelayMs-durationMs, repeated.DelayMs)
 }
 
 func TestOnlyACongestedLinkDeclinesADeviceAtItsTurn(t *testing.T) {
 	f := newSmallFixture(t)
 	f.openContendedRound(1)
-	appointment, _ := f.sendCheckInV2(0, f.keys[0], nil)
-	require.Zero(t, appointment.FallbackMs)
+	appointment := protocol.Appointment{DelayMs: durationMs}
+	f.scheduleKey.Load().AddTokens(&appointment, 1, 0, schedule.Standby{}, openTimeMs)
 	token := appointment.StandbyToken
 	f.advanceTo(openTimeMs + int64(appointment.DelayMs))
 	congestLink := func() {
@@ -164,36 +120,34 @@ func TestOnlyACongestedLinkDeclinesADeviceAtItsTurn(t *testing.T) {
 			f.meter.AddSample(schedule.Sample{Interval: time.Second, AcceptedCount: 50, RoundTripCount: 50, LossCount: 20})
 		}
 		f.meter.AdmitsHandshake(f.now.UnixMilli())
-		f.meter.RecordSelection(1 << 30)
+		f.meter.RecordSelection(1<<30, 0)
 	}
 	congestLink()
-	require.False(t, f.DeclinesToken(token), "the round lacks its minimum")
+	require.False(t, f.declinesToken(token), "the round lacks its minimum")
 	f.meter = schedule.Meter{}
-	_, code := f.sendCheckInV2(0, f.keys[0], nil)
+	_, code := f.requestAppointment(0, f.keys[0], nil)
 	require.Empty(t, code)
-	require.False(t, f.DeclinesToken(token), "the link is idle")
+	require.False(t, f.declinesToken(token), "the link is idle")
 	congestLink()
-	require.True(t, f.DeclinesToken(token))
-	require.False(t, f.DeclinesToken(token[1:]))
-	require.False(t, f.DeclinesToken(make([]byte, len(token))))
+	require.True(t, f.declinesToken(token))
+	require.False(t, f.declinesToken(token[1:]))
+	require.False(t, f.declinesToken(make([]byte, len(token))))
 	f.advanceTime(durationMs / 2 * time.Millisecond)
-	require.False(t, f.DeclinesToken(token), "the token is replayed")
+	require.False(t, f.declinesToken(token), "the token is replayed")
+	for range 100 {
+		require.False(t, f.DeclinesHandshake(nil, 400), "the connection may carry an upload")
+	}
+	require.True(t, f.DeclinesHandshake(token, 400), "the link has no capacity for a handshake")
+	require.True(t, f.DeclinesHandshake(make([]byte, len(token)), 400))
 }
 
-func TestCohortOfAPausedStudyReturnsWithinTheRoundOfAQuery(t *testing.T) {
-	const cohortSize, roundMs = 10_000, 20_000
-	for rotationCount, minCount := range map[int]int{1: cohortSize, 5: cohortSize / 3} {
-		p := &studyPlan{
-			Plan:  schedule.Plan{Timing: schedule.Timing{DurationMs: roundMs, PeriodMs: roundMs}, CohortSize: cohortSize},
-			study: &fedfencev1.Study{State: fedfencev1.StudyState_STUDY_STATE_PAUSED}, coveredCount: rotationCount * cohortSize,
-		}
-		// All devices have just checked in.
-		returnCount := 0
-		for range p.coveredCount {
-			if p.newUnbookedAppointment(openTimeMs).DelayMs < roundMs*4/5 {
-				returnCount++
-			}
-		}
-		require.GreaterOrEqual(t, returnCount, minCount)
-	}
+func TestDemandFollowsTheSizeOfTheSentTask(t *testing.T) {
+	f := newSmallFixture(t)
+	f.openContendedRound(1)
+	_, code := f.requestAppointment(0, f.keys[0], nil)
+	require.Empty(t, code)
+	study, r := f.getOpenRound(1)
+	timeMs, _ := f.CheckAdmission()
+	_, plan := f.getPlan(study, timeMs+planLifetimeMs)
+	require.Equal(t, len(*r.task.Load())+r.format.GetPayloadSize(), plan.getDemand().TransferBytes)
 }

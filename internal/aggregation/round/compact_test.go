@@ -43,3 +43,44 @@ func TestCompactUpdatesAreBoundedAndLeaveNoResidue(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, slices.Repeat(tensor.Sum{121}, format.ParameterCount).AppendEncoding(nil), response.GetSum())
 }
+
+func TestEncodingsNeedTheDeviceAndEveryAggregator(t *testing.T) {
+	const parameterCount = 1000
+	f := newFixture(t, t.TempDir(), parameterCount)
+	var err error
+	f.model, err = tensor.BuildModel([]tensor.Tensor{{Name: "weight", Shape: []uint64{parameterCount}}}, make([]float32, parameterCount), nil)
+	require.NoError(t, err)
+	study := f.newStudy(2)
+	study.LastRound.Terms.Privacy = &fedfencev1.Privacy{Budget: 10, Charge: 1}
+	f.applyNextMessage(&fedfencev1.FollowResponse{Studies: []*fedfencev1.Study{study}})
+	key, all := f.keys[0].PublicKey(), protocol.AllEncodings
+	token := f.macs.computeToken(key.Fingerprint())
+	for _, test := range []struct{ device, peer, expected protocol.Encodings }{{0xff, all, all}, {0, all, 0}, {all, 0, 0}} {
+		f.config.View.ConfirmFreshness(&fedfencev1.HeartbeatResponse{
+			TimeMs: openTimeMs, ClockConfirmed: true, Aggregators: []*fedfencev1.AggregatorPresence{{Name: "peer", Encodings: uint32(test.peer)}},
+		}, f.now, f.now)
+		body, refusal := f.CheckInSession(t.Context(), &protocol.SessionCheckIn{
+			Key: key, Proof: token[:], StayMs: protocol.AlwaysOn, Encodings: test.device, Studies: []protocol.StudyCheckIn{{Study: 1, IsDue: true}},
+		})
+		require.Nil(t, refusal)
+		reply, err := protocol.ParseSessionReply(slices.Concat(body.Parts...))
+		require.NoError(t, err)
+		require.Equal(t, test.expected, reply.Outcomes[0].Encodings)
+		require.Equal(t, test.expected == 0, bytes.Equal(f.model, reply.Outcomes[0].Assignment.Model))
+		require.Equal(t, f.model, tensor.DecodeDownload(reply.Outcomes[0].Assignment.Model))
+	}
+}
+
+func TestSignatureBindsTheHashFunction(t *testing.T) {
+	f := newFixture(t, t.TempDir(), 2)
+	for mandate, usesBLAKE3 := range []bool{false, true} {
+		upload := f.newUpload(uint32(mandate), 1, 100)
+		upload.UsesBLAKE3 = usesBLAKE3
+		body := f.signUpload(upload, f.keys[mandate])
+		upload.UsesBLAKE3 = !usesBLAKE3
+		requireRefusal(t, protocol.CodeBadSignature, f.HandleUpload(upload.Append(nil)))
+		require.Nil(t, f.HandleUpload(body))
+		body[len(body)-2]++
+		requireRefusal(t, protocol.CodeBadSignature, f.HandleUpload(body))
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,9 +38,11 @@ type fixture struct {
 	*Aggregator
 	t              require.TestingT
 	now            time.Time
+	quotaDelay     time.Duration
 	position       uint64
 	cohortSize     uint32
 	parameterCount int
+	model          []byte
 	keys           []*protocol.PrivateKey
 }
 
@@ -49,18 +52,21 @@ func (*fixture) VerifySignature(m protocol.SignedMessage) bool {
 	return m.Key.Verify(m.Message, m.Signature)
 }
 
-func (*fixture) FetchParentModel(context.Context, *fedfencev1.Round) ([]byte, error) {
-	return model, nil
+func (f *fixture) FetchParentModel(context.Context, *fedfencev1.Round) ([]byte, error) {
+	return f.model, nil
 }
 
 func (f *fixture) RequestQuota(context.Context, *fedfencev1.RequestQuotaRequest) (*fedfencev1.RequestQuotaResponse, error) {
+	if f.quotaDelay > 0 {
+		f.now = f.now.Add(f.quotaDelay)
+	}
 	return &fedfencev1.RequestQuotaResponse{SelectedLimit: f.cohortSize, CohortFull: true}, nil
 }
 
 func newFixture(t require.TestingT, spillDirectory string, parameterCount int) *fixture {
 	store, err := retention.NewStore(0, spillDirectory)
 	require.NoError(t, err)
-	f := &fixture{t: t, now: time.UnixMilli(openTimeMs), position: 100, cohortSize: mandateCount, parameterCount: parameterCount}
+	f := &fixture{t: t, now: time.UnixMilli(openTimeMs), position: 100, cohortSize: mandateCount, parameterCount: parameterCount, model: model}
 	f.Aggregator = New(Config{Cluster: cluster, View: view.New(), Retention: store, Environment: f})
 	message := &fedfencev1.FollowResponse{
 		Scopes:  []*fedfencev1.Scope{consent.ConvertScopeToProto(scope)},
@@ -123,7 +129,7 @@ func (f *fixture) sendCheckIn(request *protocol.CheckIn) (*protocol.Assignment, 
 	if refusal != nil {
 		return nil, refusal
 	}
-	assignment, err := protocol.ParseAssignment(append(selection.Prefix, selection.Task...))
+	assignment, err := protocol.ParseAssignment(slices.Concat(selection.Parts...))
 	require.NoError(f.t, err)
 	return assignment, nil
 }

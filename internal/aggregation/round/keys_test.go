@@ -12,11 +12,11 @@ import (
 func TestRotationKeepsOnlyTheTicketsOfTheOpenRound(t *testing.T) {
 	f := newSmallFixture(t)
 	upload, device := f.newUpload(0, 1, 1), f.keys[0].PublicKey().Fingerprint()
-	token, laterTicket, draw := f.macs.computeToken(device), f.macs.computeTicket(device, 1, 2, 0), f.scheduleKey.ComputeDraw(device, 2)
+	token, laterTicket, draw := f.macs.computeToken(device), f.macs.computeTicket(device, 1, 2, 0), f.scheduleKey.Load().ComputeDraw(device, 2)
 	f.RotateKeys([32]byte{1}, [32]byte{2})
 
 	require.Nil(t, f.sendUpload(upload))
-	require.NotEqual(t, draw, f.scheduleKey.ComputeDraw(device, 2))
+	require.NotEqual(t, draw, f.scheduleKey.Load().ComputeDraw(device, 2))
 	_, refusal := f.sendCheckIn(&protocol.CheckIn{Study: 1, Key: f.keys[0].PublicKey(), Proof: token[:]})
 	requireRefusal(t, protocol.CodeBadSignature, refusal)
 

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -20,12 +22,21 @@ const (
 	maxLoadLifetimeMs = 10_000
 	// minCohortFactor times a study's minimum contributor count is the least that a shortage leaves it, to allow for dropout.
 	minCohortFactor = 3
+	// An outage affects more than 1/outageDivisor of a round's duration or cohort. Lesser interruptions may happen in every round.
+	outageDivisor = 50
 )
 
 // studySchedule is one study's appointments, with the plan that they follow.
 type studySchedule struct {
 	*schedule.Schedule
 	plan atomic.Pointer[studyPlan]
+	// meanTransferBytes is the size of a download and an upload, which depends on the model, the terms and the devices.
+	meanTransferBytes atomic.Int64
+	// unavailableCount counts the latest round's check-ins for which this aggregator could not get the model or quota.
+	unavailableCount, outageEndMs atomic.Int64
+
+	// pushed belongs to BookingSync.
+	pushed pushedState
 
 	// mu serializes the replacement of plan.
 	mu               sync.Mutex
@@ -34,23 +45,42 @@ type studySchedule struct {
 	// load outlives a plan, because computing it reads every other study.
 	load         schedule.Load
 	loadExpiryMs int64
+	// idleQueueEndMs is the latest time that this aggregator has named while the study opens no rounds.
+	idleQueueEndMs float64
 }
 
 // studyPlan is immutable.
 type studyPlan struct {
 	schedule.Plan
-	study        *fedfencev1.Study
-	allocation   schedule.Allocation
-	coveredCount int
+	study         *fedfencev1.Study
+	allocation    schedule.Allocation
+	coveredCount  int
+	transferBytes int
+	// serverCount is the number of ready aggregators, and at least 1.
+	serverCount int
 	// guaranteedCount is the number of selections per round that this aggregator makes even on a congested link.
 	guaranteedCount int
 	isRunning       bool
-	expiryMs        int64
+	// isFull is set once the bookings show that the latest round has its cohort.
+	isFull   bool
+	expiryMs int64
 }
 
 func (p *studyPlan) getDemand() schedule.Demand {
-	downloadBytes, updateBytes := tensor.EstimateTransferSizes(int(p.study.GetParameterCount()))
-	return schedule.Demand{Timing: p.Timing, DeviceCount: min(p.CohortSize, p.coveredCount), TransferBytes: downloadBytes + updateBytes}
+	return schedule.Demand{Timing: p.Timing, DeviceCount: min(p.CohortSize, p.coveredCount), TransferBytes: p.transferBytes}
+}
+
+// recordTransfer adds a selection to the moving average. Concurrent calls may lose a sample.
+func (s *studySchedule) recordTransfer(transferBytes int) {
+	const sampleCount = 16
+	mean := cmp.Or(s.meanTransferBytes.Load(), int64(transferBytes))
+	s.meanTransferBytes.Store(mean + (int64(transferBytes)-mean)/sampleCount)
+}
+
+// estimateTransferBytes assumes the smallest encodings until the study's first selection here.
+func (s *studySchedule) estimateTransferBytes(study *fedfencev1.Study) int {
+	downloadBytes, updateBytes := tensor.EstimateTransferSizes(int(study.GetParameterCount()))
+	return cmp.Or(int(s.meanTransferBytes.Load()), downloadBytes+updateBytes)
 }
 
 func (a *Aggregator) findSchedule(studyID uint32) *studySchedule {
@@ -125,25 +155,29 @@ func (a *Aggregator) updateCoverage(message *fedfencev1.FollowResponse) {
 }
 
 // getPlan returns the study's schedule and its current plan.
-func (a *Aggregator) getPlan(study *fedfencev1.Study, timeMs int64) (*schedule.Schedule, *studyPlan) {
+func (a *Aggregator) getPlan(study *fedfencev1.Study, timeMs int64) (*studySchedule, *studyPlan) {
 	s := a.getOrAddSchedule(study.GetId())
 	isCurrent := func(p *studyPlan) bool { return p != nil && p.study == study && timeMs < p.expiryMs }
 	if p := s.plan.Load(); isCurrent(p) {
-		return s.Schedule, p
+		return s, p
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	previous := s.plan.Load()
 	if isCurrent(previous) || previous != nil && uint64(previous.Round) > study.GetLastRound().GetNumber() {
-		return s.Schedule, previous
+		return s, previous
 	}
+	ready := a.config.View.GetPresence().ListReady()
 	p := &studyPlan{
 		Plan:  schedule.Plan{Timing: s.predictTiming(study, timeMs), CohortSize: int(study.GetConfig().GetCohortSize()), Capacity: schedule.Unlimited},
-		study: study, coveredCount: s.GetStatus().CoveredCount,
+		study: study, coveredCount: s.GetStatus().CoveredCount, serverCount: max(len(ready), 1), transferBytes: s.estimateTransferBytes(study),
 		isRunning: study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN || consent.CheckOpensRounds(study, timeMs) == nil,
 	}
+	if p.OutageEndMs = a.findOutageEnd(s, study, timeMs); previous != nil && previous.Round != p.Round {
+		s.unavailableCount.Store(0)
+	}
 	if p.expiryMs = min(timeMs+planLifetimeMs, p.NextOpenMs); p.isRunning {
-		a.allocateCapacity(s, p, timeMs)
+		a.allocateCapacity(s, p, ready, timeMs)
 		if study.GetBenchmarkCluster() && p.Round <= 1 && !s.hasFirstBookings {
 			s.hasFirstBookings = true
 			a.addFirstBookings(s, study)
@@ -151,10 +185,19 @@ func (a *Aggregator) getPlan(study *fedfencev1.Study, timeMs int64) (*schedule.S
 	}
 	if p.isRunning || previous == nil {
 		s.SetPlan(p.Plan, timeMs)
-		p.coveredCount = s.GetStatus().CoveredCount
 	}
+	status := s.GetStatus()
+	p.coveredCount, p.isFull = status.CoveredCount, status.SelectedCount >= p.CohortSize
 	s.plan.Store(p)
-	return s.Schedule, p
+	return s, p
+}
+
+// findOutageEnd returns the time since which the process has been able to select for the study.
+func (a *Aggregator) findOutageEnd(s *studySchedule, study *fedfencev1.Study, timeMs int64) int64 {
+	if timeMs-a.freshTimeMs.Load() > max(2*maxPushIntervalMs, int64(study.GetConfig().GetDurationMs())/outageDivisor) {
+		s.outageEndMs.Store(timeMs)
+	}
+	return s.outageEndMs.Load()
 }
 
 func (s *studySchedule) predictTiming(study *fedfencev1.Study, timeMs int64) schedule.Timing {
@@ -166,7 +209,7 @@ func (s *studySchedule) predictTiming(study *fedfencev1.Study, timeMs int64) sch
 	return s.predictor.PredictTiming(times, consent.GetEarliestOpenTime(study), int64(study.GetConfig().GetDurationMs()), timeMs)
 }
 
-func (a *Aggregator) allocateCapacity(s *studySchedule, p *studyPlan, timeMs int64) {
+func (a *Aggregator) allocateCapacity(s *studySchedule, p *studyPlan, ready []view.Peer, timeMs int64) {
 	convertLimit := func(limit *fedfencev1.ResourceLimit) schedule.Limit {
 		return schedule.Limit{
 			Rate: limit.GetRate(), Saturated: time.Duration(limit.GetSaturatedMs()) * time.Millisecond,
@@ -174,25 +217,26 @@ func (a *Aggregator) allocateCapacity(s *studySchedule, p *studyPlan, timeMs int
 		}
 	}
 	var servers []schedule.Server
-	hasLimit := false
-	for _, peer := range a.config.View.GetPresence().ListReady() {
+	for _, peer := range ready {
 		servers = append(servers, schedule.Server{Name: peer.Name, CPU: convertLimit(peer.CPULimit), Link: convertLimit(peer.LinkLimit)})
-		hasLimit = hasLimit || peer.CPULimit != nil || peer.LinkLimit != nil
 	}
-	if (hasLimit || p.Round == 0) && (timeMs >= s.loadExpiryMs || s.load == schedule.Load{}) {
+	if p.coveredCount > 0 && (timeMs >= s.loadExpiryMs || s.load == schedule.Load{}) {
 		s.load, s.loadExpiryMs = a.computeLoad(p), timeMs+min(p.DurationMs/2, maxLoadLifetimeMs)
 	}
 	minCount := minCohortFactor * int(p.study.GetConfig().GetMinContributorCount())
 	p.allocation = schedule.AllocateCapacity(p.getDemand(), minCount, s.load, servers)
-	p.Capacity, p.AssumedLoad, p.guaranteedCount = p.allocation.Capacity, p.allocation.AssumedLoad, minCount/max(len(servers), 1)+1
+	p.Capacity, p.AssumedLoad, p.guaranteedCount = p.allocation.Capacity, p.allocation.AssumedLoad, minCount/p.serverCount+1
 }
 
 func (a *Aggregator) computeLoad(p *studyPlan) schedule.Load {
+	studyIDs := a.config.View.ListLiveStudyIDs()
+	demands := append(make([]schedule.Demand, 0, len(studyIDs)), p.getDemand())
 	a.mu.RLock()
-	demands := append(make([]schedule.Demand, 0, len(a.schedules)), p.getDemand())
-	for studyID, s := range a.schedules {
-		if other := s.plan.Load(); other != nil && other.isRunning && studyID != p.study.GetId() {
-			demands = append(demands, other.getDemand())
+	for _, studyID := range studyIDs {
+		if s := a.schedules[studyID]; s != nil && studyID != p.study.GetId() {
+			if other := s.plan.Load(); other != nil && other.isRunning {
+				demands = append(demands, other.getDemand())
+			}
 		}
 	}
 	a.mu.RUnlock()
@@ -202,8 +246,8 @@ func (a *Aggregator) computeLoad(p *studyPlan) schedule.Load {
 // addFirstBookings adds the appointments that a benchmark's devices have without a check-in.
 func (a *Aggregator) addFirstBookings(s *studySchedule, study *fedfencev1.Study) {
 	devices, config := a.config.View.ListFirstDevices(study.GetId()), study.GetConfig()
-	first := schedule.NewFirstAppointments(&protocol.Cluster{ID: a.config.Cluster}, study.GetId(), config.GetCohortSize(), config.GetDurationMs(), len(devices))
-	first.AddBookings(s.Schedule, devices, study.GetStartTimeMs())
+	first := schedule.NewFirstAppointments(&protocol.Cluster{ID: a.config.Cluster}, study.GetId(), config.GetCohortSize(), config.GetDurationMs(), len(devices), study.GetStartTimeMs())
+	first.AddBookings(s.Schedule, devices)
 }
 
 // GetMeter returns the meter of this aggregator's capacity, which the caller supplies with samples.

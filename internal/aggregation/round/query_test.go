@@ -19,6 +19,6 @@ func TestUpdateFromTrainingIsRefusedInTheRoundOfAQuery(t *testing.T) {
 	upload := f.newTicketedUpload(0, 1, 1)
 	requireRefusal(t, protocol.CodeBadSignature, f.sendUpload(upload))
 	requireRefusal(t, protocol.CodeBadSignature, f.sendScaledUpload(0, 1, 1, 0))
-	upload.V2, upload.QueryKind = true, "statistics/1"
-	require.Nil(t, f.HandleUploadV2(f.signUpload(upload, f.keys[0])))
+	upload.QueryKind = "statistics/1"
+	require.Nil(t, f.HandleUpload(f.signUpload(upload, f.keys[0])))
 }

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"context"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -77,15 +78,20 @@ func (a *Aggregator) addKnownQuota(studyID uint32, known *fedfencev1.SavedQuota)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if known.GetRound() > a.knownQuotas[studyID].GetRound() {
+	if isNewerQuota(known, a.knownQuotas[studyID]) {
 		a.knownQuotas[studyID] = known
 	}
 }
 
-func (a *Aggregator) getKnownQuotaRound(studyID uint32) uint64 {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	return a.knownQuotas[studyID].GetRound()
+// isNewerQuota orders the limits of one round by their sum, so that a successor rather overestimates what was granted.
+func isNewerQuota(quota, other *fedfencev1.SavedQuota) bool {
+	sumLimits := func(saved *fedfencev1.SavedQuota) (sum uint64) {
+		for _, limit := range saved.GetLimits() {
+			sum += uint64(limit.GetSelectedLimit())
+		}
+		return sum
+	}
+	return cmp.Or(cmp.Compare(quota.GetRound(), other.GetRound()), cmp.Compare(sumLimits(quota), sumLimits(other))) > 0
 }
 
 // ReturnQuota gives up the unused quota of a round and reports the used quota.

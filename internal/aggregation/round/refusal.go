@@ -11,6 +11,8 @@ import (
 const (
 	minRetryMs    = 100
 	retryJitterMs = 400
+	// unknownStudyDelayMs is short, because the study may be newer than the view.
+	unknownStudyDelayMs = 2000
 )
 
 func newRefusal(code protocol.RefusalCode, format string, arguments ...any) *protocol.Refusal {
@@ -41,14 +43,34 @@ func (r *round) refuseRoundClosed(timeMs int64) *protocol.Refusal {
 	return r.refuseUntilNextRound(protocol.CodeRoundClosed, "the round's upload deadline has passed", timeMs)
 }
 
-func (r *round) refuseExcessDevice(timeMs int64) *protocol.Refusal {
-	return r.refuseUntilNextRound(protocol.CodeCohortFull, "this aggregator has no capacity for more devices in the open round", timeMs)
+// RefuseOverload returns the refusal for a request that the server has no capacity for.
+func RefuseOverload() *protocol.Refusal {
+	return newTemporaryRefusal(protocol.CodeOverloaded, "this aggregator is at capacity")
 }
 
-func refuseNotDue(request *protocol.CheckIn) *protocol.Refusal {
-	refusal := newRefusal(protocol.CodeNotDue, "the patient's appointment is later")
-	if !request.V2 {
-		refusal.Code = protocol.CodeCohortFull
+// newRetryAppointment returns an appointment at any aggregator, after at least minDelayMs.
+func newRetryAppointment(minDelayMs, roundMs int64) protocol.Appointment {
+	return protocol.Appointment{DelayMs: uint32(minDelayMs + rand.Int64N(max(retryJitterMs, roundMs/16))), WindowMs: uint32(roundMs), RoundMs: uint32(roundMs)}
+}
+
+var outcomeMessages = map[protocol.RefusalCode]string{
+	protocol.CodeNoOpenRound: "the study has no open round",
+	protocol.CodeRoundClosed: "the round's upload deadline has passed, or is too near",
+	protocol.CodeNotCovered:  "the key has no mandate with this index that covers the open round",
+	protocol.CodeCohortFull:  "the cohort of the open round is full, or this aggregator has no capacity for more devices",
+	protocol.CodeNotDue:      "the patient's appointment is later",
+}
+
+// convertOutcome returns the refusal of a protocol.CheckIn.
+func convertOutcome(outcome protocol.StudyOutcome) *protocol.Refusal {
+	switch outcome.Code {
+	case protocol.CodeUnknownStudy:
+		return newRefusal(outcome.Code, "study %d does not exist", outcome.Study)
+	case protocol.CodeUnavailable:
+		return newTemporaryRefusal(outcome.Code, "this aggregator cannot fetch the round's model, or cannot reach its coordinator")
+	default:
+		return &protocol.Refusal{
+			Code: outcome.Code, Message: outcomeMessages[outcome.Code], RetryAfterMs: int64(outcome.Appointment.DelayMs), Appointment: &outcome.Appointment,
+		}
 	}
-	return refusal
 }

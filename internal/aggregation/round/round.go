@@ -14,7 +14,7 @@ import (
 )
 
 // maxPendingBytes of payloads take a few milliseconds to add.
-const maxPendingBytes = 4 << 20
+const maxPendingBytes = 32 << 20
 
 // round is one aggregator's share of an open round.
 type round struct {
@@ -23,9 +23,9 @@ type round struct {
 	coverage       consent.Round
 	parameterCount int
 	format         tensor.UpdateFormat
-	// task is nil until the first selection needs it.
-	task atomic.Pointer[encodedTask]
-	// taskMutex is held while task is encoded, which must not delay the consent stream.
+	// task and roundedTask, which is for protocol.EncodingRoundedModels, are nil until a selection needs them.
+	task, roundedTask atomic.Pointer[[]byte]
+	// taskMutex is held while a task is encoded, which must not delay the consent stream.
 	taskMutex sync.Mutex
 	// statisticScales is nil until the first upload needs it. taskMutex guards it.
 	statisticScales []float64
@@ -107,7 +107,7 @@ func (r *round) addUpdate(
 		r.clipped.Add(upload.Mandate)
 	}
 	r.pending = append(r.pending, tensor.WeightedUpdate{Parts: payload.GetParts(), ScaleExponent: upload.ScaleExponent, Weight: int64(upload.Weight)})
-	if !entry.IsUncopied() || len(r.pending)*payload.GetSize() >= maxPendingBytes {
+	if !entry.IsUncopied() || len(r.pending) == tensor.MaxBatchLength || len(r.pending)*payload.GetSize() >= maxPendingBytes {
 		r.addPendingUpdates()
 	}
 	r.totalWeight += uint64(upload.Weight)

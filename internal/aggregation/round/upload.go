@@ -18,29 +18,7 @@ import (
 // holds, given the first protocol.MaxUploadHeaderSize bytes of its body. A server
 // calls it before it reads a large body, so only selected devices can occupy memory.
 func (a *Aggregator) ScreenUpload(prefix []byte, bodySize int) *protocol.Refusal {
-	return a.screenUpload(protocol.ParseUpload, prefix, bodySize)
-}
-
-// ScreenUploadV2 is ScreenUpload for a body of protocol.UploadPathV2.
-func (a *Aggregator) ScreenUploadV2(prefix []byte, bodySize int) *protocol.Refusal {
-	return a.screenUpload(protocol.ParseUploadV2, prefix, bodySize)
-}
-
-// HandleUpload verifies an upload request body and adds its update to the round's sum.
-// A refused upload changes nothing. body is not used after the call.
-func (a *Aggregator) HandleUpload(body []byte) *protocol.Refusal {
-	return a.handleUpload(protocol.ParseUpload, body)
-}
-
-// HandleUploadV2 is HandleUpload for a body of protocol.UploadPathV2.
-func (a *Aggregator) HandleUploadV2(body []byte) *protocol.Refusal {
-	return a.handleUpload(protocol.ParseUploadV2, body)
-}
-
-type uploadParser func(body []byte) (protocol.Upload, error)
-
-func (a *Aggregator) screenUpload(parse uploadParser, prefix []byte, bodySize int) *protocol.Refusal {
-	upload, err := parse(prefix)
+	upload, err := protocol.ParseUpload(prefix)
 	if err != nil {
 		return newRefusal(protocol.CodeMalformed, "%v", err)
 	}
@@ -48,8 +26,10 @@ func (a *Aggregator) screenUpload(parse uploadParser, prefix []byte, bodySize in
 	return a.recordUploadRefusal(&upload, refusal)
 }
 
-func (a *Aggregator) handleUpload(parse uploadParser, body []byte) *protocol.Refusal {
-	upload, err := parse(body)
+// HandleUpload verifies an upload request body and adds its update to the round's sum.
+// A refused upload changes nothing. body is not used after the call.
+func (a *Aggregator) HandleUpload(body []byte) *protocol.Refusal {
+	upload, err := protocol.ParseUpload(body)
 	if err != nil {
 		return newRefusal(protocol.CodeMalformed, "%v", err)
 	}
@@ -68,7 +48,7 @@ func (a *Aggregator) acceptUpload(upload *protocol.Upload, payload *retention.Bu
 	}
 	upload.QueryKind = r.info.GetQuery().GetKind()
 	// The hash comes first, because it is slow enough to load the payload into the cache at no cost.
-	signed := upload.EncodeSignedMessage(a.config.Cluster, payload.ComputeHash())
+	signed := upload.EncodeSignedMessage(a.config.Cluster, upload.HashPayload(payload.GetParts()))
 	isValid, isClipped := r.format.MeasureNorm(payload.GetParts(), upload.ScaleExponent)
 	if !isValid {
 		return newRefusal(protocol.CodeNormExceeded, "the update's L2 norm exceeds the study's bound of %d steps", int64(tensor.MaxQuantized)<<upload.ScaleExponent)
@@ -111,7 +91,7 @@ func (a *Aggregator) admitUpload(upload *protocol.Upload, payloadSize int) (*rou
 		return nil, newRefusal(protocol.CodeWrongParent, "the parent model hash is not that of version %d", r.info.GetParentVersion())
 	case upload.TermsVersion != r.info.GetTerms().GetVersion():
 		return nil, newRefusal(protocol.CodeWrongTerms, "the update names terms version %d, but the round has %d", upload.TermsVersion, r.info.GetTerms().GetVersion())
-	case payloadSize != r.format.GetPayloadSize() && payloadSize != r.format.GetCompactPayloadSize():
+	case !r.format.IsValidPayloadSize(payloadSize):
 		return nil, refuseWrongLength(r.format, payloadSize)
 	case upload.Weight == 0 || upload.Weight > r.format.MaxWeight:
 		return nil, newRefusal(protocol.CodeBadWeight, "the weight is %d, expected 1 to %d", upload.Weight, r.format.MaxWeight)

@@ -35,11 +35,11 @@ func (f *fixture) newTicketedUpload(mandate, weight uint32, value int16) *protoc
 
 func (f *fixture) sendScaledUpload(mandate, weight uint32, value int16, scaleExponent uint8) *protocol.Refusal {
 	upload := f.newTicketedUpload(mandate, weight, value)
-	upload.V2, upload.ScaleExponent = true, scaleExponent
-	return f.HandleUploadV2(f.signUpload(upload, f.keys[mandate]))
+	upload.ScaleExponent = scaleExponent
+	return f.HandleUpload(f.signUpload(upload, f.keys[mandate]))
 }
 
-func TestUploadsOfBothVersionsAndAnyScaleShareOneSum(t *testing.T) {
+func TestUploadsOfAnyScaleShareOneSum(t *testing.T) {
 	f := newScaledFixture(t, nil)
 	require.Nil(t, f.sendUpload(f.newTicketedUpload(0, 2, 1)))
 	require.Nil(t, f.sendScaledUpload(1, 3, -5, 4))

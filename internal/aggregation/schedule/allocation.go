@@ -68,7 +68,7 @@ func ComputeLoad(study Demand, demands []Demand) (load Load) {
 		timesMs[i] = study.getWindowTime(1, (float64(i)+0.5)/windowSampleCount)
 	}
 	for _, d := range demands {
-		startMs, lengthMs, overlapCount := d.getWindowTime(1, 0), max(d.scaleDuration(d.getWindowLength()), 1), 0
+		startMs, lengthMs, overlapCount := d.getWindowTime(1, 0), max(d.getWindowMs(), 1), 0
 		for _, timeMs := range timesMs {
 			if ((timeMs-startMs)%d.PeriodMs+d.PeriodMs)%d.PeriodMs < lengthMs {
 				overlapCount++

@@ -24,10 +24,10 @@ func newSaturatedServer(name string, rate float64) Server {
 }
 
 func TestShortageShrinksOverlappingCohortsEqually(t *testing.T) {
-	// The first three studies ask for 2,025 devices per second together. The last has its window to itself.
+	// The first three studies ask for 1,884 devices per second together. The last has its window to itself.
 	demands := []Demand{newDemand(6000, 0), newDemand(2000, 0), newDemand(100, 0), newDemand(1000, 5000)}
 	servers := []Server{newSaturatedServer("a", 300), newSaturatedServer("b", 105)}
-	for i, expected := range []int{1200, 400, 60, Unlimited} {
+	for i, expected := range []int{1290, 430, 60, Unlimited} {
 		require.InDelta(t, expected, AllocateCapacity(demands[i], 60, ComputeLoad(demands[i], demands), servers).Capacity, 1)
 	}
 }
@@ -47,7 +47,7 @@ func TestSlowAggregatorGetsFewerDevices(t *testing.T) {
 	for i := range 1000 {
 		counts[allocation.ChooseServer(Draw{Server: (float64(i) + 0.5) / 1000})]++
 	}
-	require.Equal(t, map[string]int{"a": 450, "slow": 100, "c": 450}, counts)
+	require.Equal(t, map[string]int{"a": 446, "slow": 108, "c": 446}, counts)
 	require.NotEmpty(t, AllocateCapacity(newDemand(0, 0), 1, Load{}, []Server{newSaturatedServer("a", 1)}).ChooseServer(Draw{Server: 0.5}))
 }
 
@@ -59,7 +59,7 @@ func TestStallDoesNotLowerTheCPUCapacity(t *testing.T) {
 			sample.InputDelay, count = time.Second, 10
 		}
 		for range count {
-			m.RecordSelection(0)
+			m.RecordSelection(0, 0)
 		}
 		m.AddSample(sample)
 	}
@@ -67,7 +67,7 @@ func TestStallDoesNotLowerTheCPUCapacity(t *testing.T) {
 	require.Equal(t, Limit{Rate: 1000, Saturated: 2 * time.Second}, cpu)
 	require.Zero(t, link.Rate)
 	for range 12 {
-		m.RecordSelection(0)
+		m.RecordSelection(0, 0)
 		m.AddSample(Sample{Interval: time.Second, InputDelay: time.Minute})
 	}
 	cpu, _ = m.GetLimits()
@@ -77,7 +77,7 @@ func TestStallDoesNotLowerTheCPUCapacity(t *testing.T) {
 func TestRareBurstsDoNotAddUpToAShortage(t *testing.T) {
 	var m Meter
 	for i := range 1000 {
-		m.RecordSelection(0)
+		m.RecordSelection(0, 0)
 		m.AddSample(Sample{Interval: sampleInterval, InputDelay: time.Duration(i%10/9) * time.Second})
 	}
 	cpu, _ := m.GetLimits()
@@ -104,7 +104,7 @@ func (l *simulatedLink) offerLoad(duration time.Duration) (utilization float64, 
 			l.nowMs++
 			l.RecordCheckIn()
 			if l.queueBytes += connectionBytes; l.HasLinkCapacity(l.nowMs) {
-				l.RecordSelection(testTransferBytes)
+				l.RecordSelection(testTransferBytes-uploadBytes, uploadBytes)
 				l.queueBytes += testTransferBytes - uploadBytes
 				l.uploadCounts[l.nowMs+1000+l.random.Int64N(8000)]++
 			}

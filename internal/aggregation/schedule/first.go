@@ -2,90 +2,63 @@ package schedule
 
 import (
 	"crypto/sha256"
-	"math/rand/v2"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// FirstAppointments are those that a study's patients get if they check in, in
-// a fixed pseudorandom order, before its first round. In a benchmark cluster the
-// aggregators and the load generators both compute them, which spares the setup
-// millions of check-ins. Their key is therefore public.
+// FirstAppointments are those that a study's patients prefer if they check in before its
+// first round. In a benchmark cluster the aggregators and the load generators both compute
+// them, which spares the setup millions of check-ins. Their key is therefore public.
 type FirstAppointments struct {
 	// AssumedLoad is that of the study's Allocation. A higher value only omits standby appointments.
 	AssumedLoad float64
 
-	key                       Key
-	studyID                   uint32
-	aggregators               []protocol.Server
-	timing                    Timing
-	cohortSize, enrolledCount int
-	// ranks holds the order of the check-ins, by mandate index.
-	ranks []uint32
+	key           Key
+	studyID       uint32
+	aggregators   []protocol.Server
+	plan          Plan
+	enrolledCount int
 }
 
-// NewBenchmarkKey returns the key of FirstAppointments.
+// NewBenchmarkKey returns the key of a benchmark cluster.
 func NewBenchmarkKey(cluster protocol.ClusterID) Key { return NewKey(sha256.Sum256(cluster[:])) }
 
-// NewFirstAppointments returns the first appointments of a study with enrolledCount patients.
-func NewFirstAppointments(cluster *protocol.Cluster, studyID, cohortSize, durationMs uint32, enrolledCount int) *FirstAppointments {
+// NewFirstAppointments returns the first appointments of a study with enrolledCount patients, which starts at ledger time startTimeMs.
+func NewFirstAppointments(cluster *protocol.Cluster, studyID, cohortSize, durationMs uint32, enrolledCount int, startTimeMs int64) *FirstAppointments {
 	return &FirstAppointments{
-		key: NewBenchmarkKey(cluster.ID), studyID: studyID, aggregators: cluster.Aggregators,
-		timing:     Timing{DurationMs: int64(durationMs), PeriodMs: int64(durationMs)},
-		cohortSize: int(cohortSize), enrolledCount: enrolledCount, ranks: shuffleRanks(enrolledCount),
+		key: NewBenchmarkKey(cluster.ID), studyID: studyID, aggregators: cluster.Aggregators, enrolledCount: enrolledCount,
+		plan: Plan{Timing: Timing{NextOpenMs: startTimeMs, DurationMs: int64(durationMs), PeriodMs: int64(durationMs)}, CohortSize: int(cohortSize)},
 	}
-}
-
-// shuffleRanks spreads consecutive mandates, which belong to one load generator, over the rounds.
-// A greater count changes at most one earlier rank per added mandate, so an aggregator
-// that has seen a few later grants still agrees with the generators on the others.
-func shuffleRanks(count int) []uint32 {
-	random, ranks := rand.NewPCG(0, 0), make([]uint32, count)
-	for i := range ranks {
-		j := random.Uint64() % uint64(i+1)
-		ranks[i] = ranks[j]
-		ranks[j] = uint32(i)
-	}
-	return ranks
 }
 
 // Get returns the appointment of a mandate's device. Its delay counts from the study's start time.
 func (f *FirstAppointments) Get(mandateIndex uint32, device protocol.ID) protocol.Appointment {
-	draw := f.key.ComputeDraw(device, 0)
-	booking := f.getBooking(mandateIndex, draw)
-	appointment := f.timing.NewAppointment(booking, 0, f.aggregators[int(draw.Server*float64(len(f.aggregators)))].Name)
-	f.key.AddToken(&appointment, f.studyID, mandateIndex, booking)
+	draw, plan := f.key.ComputeDraw(device, 0), f.plan
+	plan.AssumedLoad = f.AssumedLoad
+	turnMs := f.getTurnTime(draw)
+	standby := plan.planStandby(turnMs, plan.getStandbyRate(f.getLevel(), float64(f.enrolledCount)), draw)
+	appointment := plan.NewAppointment(turnMs, standby, plan.NextOpenMs)
+	appointment.Aggregator = f.aggregators[int(draw.Server*float64(len(f.aggregators)))].Name
+	f.key.AddTokens(&appointment, f.studyID, mandateIndex, standby, plan.NextOpenMs)
 	return appointment
 }
 
 // AddBookings adds to s the bookings that correspond to the results of Get. devices is indexed by mandate.
-func (f *FirstAppointments) AddBookings(s *Schedule, devices []protocol.ID, startTimeMs int64) {
+func (f *FirstAppointments) AddBookings(s *Schedule, devices []protocol.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for index, device := range devices {
-		booking := f.getBooking(uint32(index), f.key.ComputeDraw(device, 0))
-		booking.TimeMs += startTimeMs
-		s.mergeBooking(uint32(index), booking)
+		s.mergeBooking(uint32(index), Booking{TimeMs: f.getTurnTime(f.key.ComputeDraw(device, 0))}, false)
 	}
 }
 
-// getBooking returns a booking whose time counts from the study's start.
-func (f *FirstAppointments) getBooking(mandateIndex uint32, draw Draw) Booking {
-	if f.enrolledCount <= f.cohortSize {
-		return Booking{TimeMs: f.timing.getUncontendedTime(f.enrolledCount, draw.Time)}
+func (f *FirstAppointments) getLevel() level {
+	return level{rate: min(float64(f.plan.CohortSize)/float64(f.enrolledCount), 1)}
+}
+
+func (f *FirstAppointments) getTurnTime(draw Draw) int64 {
+	if f.enrolledCount <= f.plan.CohortSize {
+		return f.plan.getUncontendedTime(f.enrolledCount, draw.Time)
 	}
-	plan := Plan{Timing: f.timing, CohortSize: f.cohortSize}
-	rank := int(f.ranks[mandateIndex])
-	slot, firstStandbyEnd := 1+rank/f.cohortSize, f.cohortSize+plan.getStandbyLimit(1, initialAttendance)
-	b := Booking{TimeMs: plan.getTurnTime(slot, draw.Time)}
-	switch {
-	case slot == 1:
-	case rank < firstStandbyEnd:
-		if plan.AssumedLoad = f.AssumedLoad; rank < f.cohortSize+plan.getStandbyLimit(1, initialAttendance) {
-			plan.setStandbyTime(&b, 1, draw)
-		}
-	case rank < max((slot-1)*f.cohortSize, firstStandbyEnd)+plan.getStandbyLimit(slot-1, initialAttendance):
-		plan.setStandbyTime(&b, slot-1, draw)
-	}
-	return b
+	return f.plan.getTurnTime(f.getLevel().findPreferredTurn(f.plan.Timing, 0, 0, draw))
 }

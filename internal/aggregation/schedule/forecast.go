@@ -3,189 +3,132 @@ package schedule
 import "math"
 
 const (
-	// rebookingFactor times the cohort size may have their turn in the next round if the excess has waited.
-	// An error in the forecast of such devices then delays none of them.
-	rebookingFactor = 1.05
-	// lateTopUpFraction of the devices that a round will still select are counted on to top up the next.
-	// Top-ups then happen late in the window, when the forecast is most accurate.
-	lateTopUpFraction = 0.3
-	// A forecast's lower bound is deviationCount standard deviations, and then stormAllowance of it, below its mean.
-	deviationCount, stormAllowance = 3, 0.02
-	// minAbsence keeps a variance in the forecast when every device has attended so far.
-	minAbsence = 0.05
-	// headFraction is the part of a window for devices that waited. A cohort fills after it.
-	headFraction = 0.7
-
-	// initialAttendance is assumed before a study's first round.
-	initialAttendance = 1
-	// initialWeight is the number of appointments as which initialAttendance counts.
-	initialWeight = 2
 	minAttendance = 0.05
-	// replicationDelayMs is the mean age of an aggregator's knowledge of all check-ins.
-	replicationDelayMs = 100
-	// returnPriorCount devices that never return are added to the measured ones.
-	returnPriorCount = 10
-	// lateForecastFraction discounts the forecast of late devices, because too high a forecast leaves a round short.
-	lateForecastFraction = 0.9
+	// After a round with highAttendance, a device counts as absent only after minAbsenceMs, however short the round.
+	highAttendance, minAbsenceMs = 0.95, 250
+	// priorCount is the least number of devices as which an earlier estimate counts.
+	priorCount = 2
+	// returnDiscount lowers the forecast of overdue devices, because too high a forecast leaves a round short.
+	returnDiscount = 0.9
+	// deviationCount standard deviations are allowed for chance.
+	deviationCount = 2
+	// concurrentFraction of a cohort is what other aggregators book before this one knows of it.
+	concurrentFraction = 0.02
 )
 
-// history is what a Schedule has measured in earlier rounds.
+// history is what a Schedule has measured in the previous round.
 type history struct {
 	// attendance counts as weight appointments in the estimate for the latest round.
 	attendance, weight float64
-	// latencyMs is the smoothed time from an appointment to its check-in at this aggregator.
-	latencyMs float64
-	// missedCount is the number of missed appointments when the latest round opened.
-	missedCount int
-	// returnFractions has the part of those devices that is expected in each half of a round.
-	returnFractions [2]float64
+	// attendanceRound is the round at whose opening this aggregator or another measured attendance.
+	attendanceRound uint32
+	// standbyCount devices came to this aggregator on standby, and latestStandbyCount in the latest round.
+	standbyCount, latestStandbyCount int
+	// levelRate is the smoothed increase of the level per round.
+	levelRate float64
+	// overdueCount patients were overdue when the latest round opened. returnFractions has the part that is expected, by kind.
+	overdueCount    float64
+	returnFractions [len(returnFlags)]float64
 }
 
-func (h *history) recordLatency(latencyMs int64) {
-	const gain = 1.0 / 64
-	h.latencyMs += gain * (float64(latencyMs) - h.latencyMs)
+// recordRound takes the counts of a round that has ended, and the number of overdue patients after it.
+// An outage must not lower the attendance, because a low attendance admits patients beyond maxLead.
+func (h *history) recordRound(ended *counts, overdueCount int, hadOutage bool) {
+	if ended.selected > 0 && !hadOutage {
+		h.attendance = h.estimateAttendance(float64(ended.attended), float64(ended.countBooked(0)))
+		h.weight, h.attendanceRound = max(float64(ended.attended)/8, priorCount), ended.Round+1
+	}
+	for kind, count := range ended.returned {
+		h.returnFractions[kind] = h.getReturnFraction(count)
+	}
+	h.overdueCount, h.standbyCount, h.latestStandbyCount = float64(overdueCount), h.latestStandbyCount, 0
 }
 
-// recordRound takes the counts of a round that has ended, and the number of missed appointments after it.
-func (h *history) recordRound(ended *counts, missedCount int) {
-	if sampleCount := ended.attended + ended.booked.getCount(0); sampleCount > 0 {
-		h.attendance = h.estimateAttendance(float64(ended.attended), float64(ended.booked.getCount(0)))
-		h.weight = max(float64(ended.attended)/2, initialWeight)
-	}
-	for half, lateCount := range ended.late {
-		h.returnFractions[half] = lateForecastFraction * min(float64(lateCount)/float64(h.missedCount+returnPriorCount), 1)
-	}
-	h.missedCount = missedCount
+func (h *history) getReturnFraction(returnedCount int) float64 {
+	return returnDiscount * min(float64(returnedCount)/(h.overdueCount+priorCount), 1)
 }
 
 func (h *history) estimateAttendance(attendedCount, absentCount float64) float64 {
 	return max((attendedCount+h.attendance*h.weight)/(attendedCount+absentCount+h.weight), minAttendance)
 }
 
-// forecast describes the devices that have their turn in the latest round.
+// forecast describes the latest round and the next.
 type forecast struct {
-	// attendance is estimated from sampleCount devices that came.
-	attendance, sampleCount float64
-	// remainingCount of them are still expected, and lateCount that missed an earlier round.
-	remainingCount, lateCount float64
+	// absence is 1 - attendance, or more while that is uncertain.
+	attendance, absence float64
+	// remainingCount devices are still expected in the latest round, which has vacantCount turns left.
+	remainingCount, vacantCount float64
+	// punctualCount of the remaining devices have their turn in it, and unscheduledCount come when they wake.
+	punctualCount, unscheduledCount float64
+	// nextNeededCount is the number of appointments that fills the next round.
+	nextNeededCount float64
 }
 
-// getLowerBound returns the number of devices that come almost certainly if meanCount are expected.
-func (f forecast) getLowerBound(meanCount float64) float64 {
-	variance := (1 - f.attendance + minAbsence + 1/f.sampleCount) * meanCount * (1 + meanCount/f.sampleCount)
-	return max((1-stormAllowance)*meanCount-deviationCount*math.Sqrt(max(variance, 0)), 0)
+// isShort reports whether the devices still to come may not fill the latest round.
+func (f forecast) isShort() bool {
+	// With absence, the forecast also errs in proportion to its size.
+	const relativeError = 0.2
+	return f.vacantCount > max((1-relativeError*f.absence)*f.remainingCount-deviationCount*math.Sqrt(f.absence*f.remainingCount), 0)
 }
 
-func (s *Schedule) forecastArrivals(nowMs int64) forecast {
-	c := &s.counts
-	absentCount, attendedCount := c.countDue(&c.bins, nowMs), float64(c.attended)
-	// By Little's law, this many of the devices that seem absent are still connecting, or have checked in at another aggregator.
-	connectingCount := 0.0
-	elapsedMs := nowMs - c.OpenMs - c.scaleDuration(windowStart)
-	turnsMs := c.scaleDuration(c.getWindowLength() * s.plan.getTurnFraction())
-	if elapsedMs > 0 && elapsedMs < turnsMs {
-		rate := attendedCount / float64(elapsedMs)
-		unreplicatedCount := min(replicationDelayMs*rate, float64(s.plan.CohortSize)/SyncCohortDivisor)
-		connectingCount = min(s.history.latencyMs*rate+unreplicatedCount, absentCount)
+func (s *Schedule) forecastArrivals(nowMs int64) (f forecast) {
+	c, h, turnCount := &s.counts, &s.history, float64(s.plan.getTurnCount())
+	// A device that seems absent may be connecting, or have checked in at another aggregator.
+	startMs, windowMs := c.OpenMs+c.scaleDuration(windowStart), float64(c.getWindowMs())
+	delayMs := int64((1 - turnFraction) / 3 * windowMs)
+	absenceMs := delayMs
+	if c.Round > 1 && h.attendance > highAttendance {
+		absenceMs = max(delayMs, minAbsenceMs)
 	}
-	attendance := s.history.estimateAttendance(attendedCount+connectingCount, absentCount-connectingCount)
-	return forecast{
-		attendance: attendance, sampleCount: attendedCount + s.history.weight,
-		remainingCount: connectingCount + attendance*(float64(c.booked.getCount(0))-absentCount),
-		lateCount:      s.forecastLate(0, c.OpenMs, c.OpenMs+c.scaleDuration(windowStart)+turnsMs, nowMs),
+	f.attendance = h.estimateAttendance(float64(c.attended), c.countAbsent(nowMs-absenceMs))
+	if f.absence = 1 - f.attendance; c.Round == 1 {
+		f.absence = max(f.absence, min(minSpareCount/float64(c.attended+1)/4, 1))
 	}
-}
-
-// getTurnCount returns the number of patients that a round can select.
-func (s *Schedule) getTurnCount() int { return max(min(s.plan.CohortSize, s.plan.Capacity), 1) }
-
-func (s *Schedule) fitsAllPatients() bool { return s.counts.covered <= s.getTurnCount() }
-
-// getLateAdmissionFraction returns the part of late and new devices that the latest round needs.
-// Admitting the first to come instead would favor those that poll.
-func (s *Schedule) getLateAdmissionFraction(nowMs int64) float64 {
-	c, f := &s.counts, s.forecastArrivals(nowMs)
-	shortage := float64(s.plan.CohortSize-c.selected) - f.getLowerBound(f.remainingCount)
-	return shortage / max(f.getLowerBound(f.lateCount), 1)
-}
-
-// forecastLate returns the number of late devices still to come in one half of the latest round, between startMs and endMs.
-func (s *Schedule) forecastLate(half int, startMs, endMs, nowMs int64) float64 {
-	total, remainingFraction := s.history.returnFractions[half]*float64(s.history.missedCount), float64(endMs-nowMs)/float64(max(endMs-startMs, 1))
-	return max(min(total-float64(s.counts.late[half]), total*remainingFraction), 0)
-}
-
-// chooseTime sets the times of the booking that replaces previous.
-func (s *Schedule) chooseTime(b *Booking, previous Booking, visit Visit, nowMs int64) {
-	c, draw, hasWaited := &s.counts, visit.Draw, !visit.IsSelected && previous.TimeMs != 0
-	if s.fitsAllPatients() {
-		b.TimeMs = s.plan.getUncontendedTime(c.covered, draw.Time)
-		return
+	f.punctualCount = f.attendance * (float64(c.countBooked(0)) - c.countAbsent(nowMs-delayMs))
+	f.vacantCount = turnCount - float64(c.selected)
+	// An always-on device repeats the offset of its missed turn. The others come throughout the round.
+	forecastReturns := func(kind int, endMs int64) float64 {
+		return h.returnFractions[kind] * h.overdueCount * min(max(float64(endMs-nowMs)/float64(max(endMs-startMs, 1)), 0), 1)
 	}
+	endMs := c.GetSelectionEndMs(0, false)
+	if f.unscheduledCount = forecastReturns(1, endMs); h.returnFractions[1] == 0 {
+		f.unscheduledCount = min(float64(int64(c.returned[1])*max(endMs-nowMs, 0))/float64(max(nowMs-c.OpenMs, 1)), turnCount/3)
+	}
+	f.remainingCount = f.punctualCount + f.unscheduledCount + forecastReturns(0, startMs+int64(turnFraction*windowMs))
 	if s.plan.Capacity < s.plan.CohortSize {
 		// Absence may now be the aggregators' own shedding, which overbooking would increase.
-		// Late devices replace the absent, because a reduced round admits them at once.
-		reservedCount := c.missed
-		if hasWaited {
-			reservedCount = 0
-		}
-		slot := s.findVacancy(s.getTurnCount(), reservedCount)
-		b.TimeMs = s.plan.getWindowTime(slot, draw.Time)
-		s.addRecoveryStandby(b, slot, draw)
-		return
+		f.nextNeededCount = turnCount - float64(c.overdue[0])
+		return f
 	}
-	f := s.forecastArrivals(nowMs)
-	// The devices that miss this round are part of the next one.
-	nextLateCount := s.history.returnFractions[0] * (float64(c.missed+c.booked.getCount(0)) - f.lateCount - f.remainingCount)
-	nextLimit := max((float64(s.plan.CohortSize)-max(nextLateCount, 0))/f.attendance, float64(s.plan.CohortSize))
-	var slot int
-	if hasWaited {
-		slot = s.findVacancy(int(math.Ceil(rebookingFactor*nextLimit)), 0)
-	} else {
-		slot = s.findVacancy(int(math.Round(nextLimit)), s.forecastReserve(f.remainingCount, nowMs)+s.getDelayReserve(previous, nowMs))
-	}
-	fraction := draw.Time
-	if hasWaited && slot == 1 {
-		fraction *= headFraction
-	}
-	b.TimeMs = s.plan.getTurnTime(slot, fraction)
-	s.addStandby(b, slot, f.attendance, draw)
+	nextOverdueCount := max(float64(c.overdue[0]+c.overdue[1]+c.countBooked(0))-f.remainingCount, 0)
+	returnFraction := max(h.returnFractions[0]+h.returnFractions[1], h.getReturnFraction(c.returned[1]))
+	spareCount := 2 * deviationCount * math.Sqrt((1-f.attendance)*turnCount)
+	f.nextNeededCount = (turnCount + spareCount - returnFraction*nextOverdueCount) / f.attendance
+	return f
 }
 
-// forecastReserve returns the number of vacancies to leave for the devices that will still come during the latest round.
-func (s *Schedule) forecastReserve(remainingCount float64, nowMs int64) int {
-	c := &s.counts
-	middleMs, vacantCount := c.OpenMs+c.scaleDuration(attendanceEnd), float64(max(s.plan.CohortSize-c.selected, 0))
-	lateCount := s.forecastLate(0, c.OpenMs, middleMs, nowMs) + s.forecastLate(1, middleMs, c.NextOpenMs, nowMs)
-	return int(max(remainingCount+lateCount-vacantCount, 0) + lateTopUpFraction*min(vacantCount, remainingCount))
-}
-
-// getDelayReserve returns the part of the reserve that has elapsed since a turn. A device that delays its check-in thus gains no top-up.
-func (s *Schedule) getDelayReserve(turn Booking, nowMs int64) int {
-	c := &s.counts
-	if c.findSlot(turn.TimeMs) != 0 {
-		return 0
-	}
-	delayFraction := float64(max(nowMs-turn.TimeMs, 0)) / float64(c.DurationMs) / (c.getWindowLength() * s.plan.getTurnFraction())
-	return int(lateTopUpFraction * min(delayFraction, 1) * float64(s.plan.CohortSize))
-}
-
-// findVacancy returns the slot of the vacancy that follows the first reservedCount vacancies. Slots after
-// the next hold one appointment per turn: a patient who is absent comes later, and still takes a turn.
-func (s *Schedule) findVacancy(nextLimit, reservedCount int) int {
-	if reservedCount -= max(nextLimit-s.counts.booked.getCount(1), 0); reservedCount < 0 {
-		return 1
-	}
-	limit := s.getTurnCount()
-	s.fullThroughSlot = max(s.fullThroughSlot, 1)
-	for s.counts.booked.getCount(s.fullThroughSlot+1) >= limit {
-		s.fullThroughSlot++
-	}
-	slot := s.fullThroughSlot + 1
-	for ; slot < len(s.counts.booked); slot++ {
-		if reservedCount -= max(limit-s.counts.booked[slot], 0); reservedCount < 0 {
-			return slot
+// needsTopUp reports whether the next round needs a patient with the given lead, whose turn would be later. Vacancies
+// are left to the devices still to come, the more the greater the lead, so the patients with the fewest turns fill them.
+func (s *Schedule) needsTopUp(f forecast, lead float64) bool {
+	surplusCount := max(f.remainingCount-max(f.vacantCount, 0), 0)
+	reservedCount := surplusCount + min(max((lead+maxLead)/(maxLead+maxLag), 0), 1)*max(f.punctualCount-surplusCount, 0)
+	if s.counts.Round != s.shortageRound {
+		reservedCount += concurrentFraction * float64(s.plan.getTurnCount())
+		if lead -= s.getLevel().rate; lead > maxLead && !s.needsLead(lead) {
+			// Standby makes up for chance, as far as it comes.
+			reservedCount += min(deviationCount*math.Sqrt(float64(min(s.plan.CohortSize, minSpareCount))), float64(s.history.standbyCount))
 		}
 	}
-	return slot + reservedCount/limit
+	return f.nextNeededCount-float64(s.counts.countBooked(1)) > reservedCount
+}
+
+// needsLead reports whether the online patients with a lower lead may be too few for a cohort.
+// Even without absence, a few of them are booked for a later round.
+func (s *Schedule) needsLead(lead float64) bool {
+	attendance, patientCount := s.history.attendance, s.counts.covered-priorCount
+	if lead <= maxLead+1 {
+		patientCount -= s.census.aheadCount
+	}
+	cohortSize := float64(s.plan.CohortSize)
+	return attendance*float64(patientCount) < cohortSize+max((1-attendance)*s.plan.getSpareCount(), math.Sqrt(cohortSize))
 }

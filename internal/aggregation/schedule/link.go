@@ -20,9 +20,9 @@ const (
 	minNearbyCount = 12
 
 	// engageCount consecutive findings of congestion start the limit, so that neither a burst nor chance reduces a cohort.
-	engageCount = 3
+	engageCount, severeEngageCount = 3, 2
 	// The limit's relative change per second is -(decreaseRate + decreaseGain*t) after t seconds of congestion.
-	// Without congestion it is increaseRate, plus increaseGain*t at t seconds after probeDelay.
+	// Without congestion it is increaseRate, plus increaseGain*t after probeDelay plus t seconds at the limit.
 	// The limit then stays within a tenth of a constant capacity, and triples within 15 s.
 	decreaseRate, decreaseGain = 0.06, 0.15
 	increaseRate, increaseGain = 0.025, 0.025
@@ -32,10 +32,16 @@ const (
 	onsetDecay                     = 0.9
 	// drainFraction of the limit applies during congestion, which empties the queue without lowering the limit as much.
 	drainFraction = 0.8
+	// A queue above severeDelay stops downloads. A full one would make the view stale, and every refused upload would be sent again.
+	severeDelay = 50 * time.Millisecond
 	// minDownloadFraction of the limit is left for models, so that refusals cannot displace all selections.
 	minDownloadFraction = 0.2
-	minBytesPerSecond   = 100_000
-	meanTime            = 4 * time.Second
+	// minHandshakeFraction of the limit is left for handshakes, however many uploads arrive.
+	minHandshakeFraction = 0.2
+	// handshakeDebtTime absorbs the variance of arrivals, so that only a lasting excess of handshakes is declined.
+	handshakeDebtTime = 500 * time.Millisecond
+	minBytesPerSecond = 100_000
+	meanTime          = 4 * time.Second
 	// burstTime of unused limit may be spent at once.
 	burstTime = 100 * time.Millisecond
 	// maxDebtTime of the limit may be spent in advance on devices that have finished their handshakes.
@@ -50,6 +56,8 @@ type congestionDetector struct {
 	nearbyCount int
 	baseLoss    float64
 	baseMedian  time.Duration
+	// queueingDelay is that of the latest decision, or of a faster connection since.
+	queueingDelay time.Duration
 	// pending accumulates samples until they suffice for a decision.
 	pending Sample
 }
@@ -59,6 +67,7 @@ func (d *congestionDetector) addSample(sample Sample) {
 		d.congestedCount = 0
 		return
 	}
+	d.queueingDelay = min(d.queueingDelay, sample.MinRoundTrip-d.baseMedian)
 	p := &d.pending
 	if p.RoundTripCount == 0 || sample.MinRoundTrip < p.MinRoundTrip {
 		p.MinRoundTrip = sample.MinRoundTrip
@@ -92,45 +101,57 @@ func (d *congestionDetector) addSample(sample Sample) {
 	if d.congestedCount++; roundTrip <= d.baseMedian+maxQueueingDelay && loss <= lossFactor*d.baseLoss+minLossFraction {
 		d.congestedCount = 0
 	}
-	*p = Sample{}
+	d.queueingDelay, *p = p.MinRoundTrip-d.baseMedian, Sample{}
 }
 
-// linkControl limits an aggregator's downloads with a token bucket, whose rate follows congestion.
+func (d *congestionDetector) isSevere() bool {
+	return d.congestedCount > 0 && d.queueingDelay > severeDelay
+}
+
+// linkControl limits an aggregator's downloads and handshakes with token buckets, whose rates follow congestion. See journal/narrow-links.md.
 type linkControl struct {
 	congestionDetector
-	limit Limit
-	// rate bounds all traffic in bytes per second, or is 0 for no limit.
-	rate, tokens float64
-	refillTimeMs int64
+	downloads, handshakes tokenBucket
+	limit                 Limit
+	// rate bounds all traffic but declined handshakes in bytes per second, or is 0 for no limit.
+	rate float64
 	// usedRate is the recent traffic, meanRate that of the last seconds, and otherRate the part of usedRate that is not models.
 	usedRate, meanRate, otherRate float64
+	// requestRate is the part of otherRate that does not come with a handshake, mostly uploads.
+	requestRate float64
 	// onsetRate is the highest limit at the start of a congestion, less onsetDecay for each later one.
 	onsetRate float64
 	// congestedTime is the length of the current congestion.
 	congestedTime time.Duration
+	// probeTime is the time at the limit since the recovery from the last congestion.
+	probeTime time.Duration
 }
 
 // addSample counts uploads when they arrive. Charging them at selection, seconds earlier, makes the limit oscillate.
-func (l *linkControl) addSample(sample Sample, checkInCount, downloadBytes int) {
+func (l *linkControl) addSample(sample Sample, counts trafficCounts) {
 	l.congestionDetector.addSample(sample)
 	seconds := sample.Interval.Seconds()
-	otherRate := float64(sample.ReceivedBytes+int64(sample.AcceptedCount*handshakeBytes+checkInCount*replyBytes)) / seconds
+	handshakeCount := max(sample.AcceptedCount-counts.declinedCount, 0)
+	receivedBytes := max(sample.ReceivedBytes-int64(counts.declinedBytes), 0)
+	otherRate := float64(receivedBytes+int64(handshakeCount*handshakeBytes+counts.checkInCount*replyBytes)) / seconds
+	l.requestRate += (max(otherRate-float64(handshakeCount*connectionBytes)/seconds, 0) - l.requestRate) / 2
 	l.otherRate += (otherRate - l.otherRate) / 2
-	l.usedRate += (float64(downloadBytes)/seconds + otherRate - l.usedRate) / 2
+	l.usedRate += (float64(counts.downloadBytes)/seconds + otherRate - l.usedRate) / 2
 	l.meanRate += (l.usedRate - l.meanRate) * min(seconds/meanTime.Seconds(), 1)
 	if l.congestedTime += sample.Interval; l.congestedCount == 0 {
 		l.congestedTime = 0
 	}
-	if l.rate == 0 && l.congestedCount >= engageCount {
-		l.rate, l.meanRate, l.onsetRate, l.tokens = max(l.usedRate, minBytesPerSecond), l.usedRate, l.usedRate, 0
+	if l.rate == 0 && (l.congestedCount >= engageCount || l.congestedCount >= severeEngageCount && l.isSevere()) {
+		l.rate, l.meanRate, l.onsetRate = max(l.usedRate, minBytesPerSecond), l.usedRate, l.usedRate
+		l.downloads.tokens, l.handshakes.tokens = 0, 0
 	}
 	if l.rate > 0 && l.congestedCount > 0 {
 		l.limit.recordSaturation(max(min(l.meanRate, l.rate), minBytesPerSecond), sample.Interval)
-		if l.congestedTime == sample.Interval {
+		if l.probeTime = 0; l.congestedTime == sample.Interval {
 			l.onsetRate = max(l.rate, l.onsetRate*onsetDecay)
 		}
 		// A limit below the traffic that it cannot stop would only take longer to rise again.
-		l.rate = max(l.rate*math.Exp(-(decreaseRate+decreaseGain*min(l.congestedTime, meanTime).Seconds())*seconds), min(l.otherRate, l.rate), minBytesPerSecond)
+		l.rate = max(l.rate*math.Exp(-(decreaseRate+decreaseGain*min(l.congestedTime, meanTime).Seconds())*seconds), min(l.requestRate, l.rate), minBytesPerSecond)
 		return
 	}
 	switch l.limit.recordSlack(sample.Interval); {
@@ -139,9 +160,11 @@ func (l *linkControl) addSample(sample Sample, checkInCount, downloadBytes int) 
 	case l.rate > 0 && l.usedRate > 0.9*l.rate:
 		// The limit itself prevents congestion, so the time at the limit counts as saturated.
 		l.limit.Saturated += sample.Interval
-		l.rate *= math.Exp((increaseRate + increaseGain*max(l.limit.Unsaturated-probeDelay, 0).Seconds()) * seconds)
+		l.rate *= math.Exp((increaseRate + increaseGain*max(l.probeTime-probeDelay, 0).Seconds()) * seconds)
 		if l.rate < l.onsetRate*recoveryFraction {
 			l.rate *= math.Exp(recoveryRate * seconds)
+		} else {
+			l.probeTime += sample.Interval
 		}
 	}
 	if l.limit.Rate > 0 {
@@ -151,13 +174,26 @@ func (l *linkControl) addSample(sample Sample, checkInCount, downloadBytes int) 
 
 // hasTokens is true for any positive balance, so that a model of any size passes at the limit's average rate.
 func (l *linkControl) hasTokens(nowMs int64, debtTime time.Duration) bool {
-	rate := l.rate
-	if l.congestedCount > 0 {
-		rate *= drainFraction
-	}
+	rate := l.getCurrentRate()
 	downloadRate := max(rate-l.otherRate, minDownloadFraction*rate)
-	if nowMs > l.refillTimeMs {
-		l.tokens, l.refillTimeMs = min(l.tokens+downloadRate*float64(nowMs-l.refillTimeMs)/1000, downloadRate*burstTime.Seconds()), nowMs
+	return l.downloads.refillTokens(downloadRate, nowMs, debtTime) && !l.isSevere() || l.rate == 0
+}
+
+// hasHandshakeTokens bounds the handshakes that end in a refusal, which can fill a link without any download.
+func (l *linkControl) hasHandshakeTokens(nowMs int64) bool {
+	rate := l.getCurrentRate()
+	handshakeRate := max((1-minDownloadFraction)*rate-l.requestRate, minHandshakeFraction*rate)
+	if l.isSevere() {
+		handshakeRate = minHandshakeFraction * rate
 	}
-	return l.rate == 0 || l.tokens > -downloadRate*debtTime.Seconds()
+	// Connections without a token are never declined, and must not leave a debt that outlasts them.
+	l.handshakes.tokens = max(l.handshakes.tokens, -2*handshakeRate*handshakeDebtTime.Seconds())
+	return l.handshakes.refillTokens(handshakeRate, nowMs, handshakeDebtTime) || l.rate == 0
+}
+
+func (l *linkControl) getCurrentRate() float64 {
+	if l.congestedCount > 0 {
+		return drainFraction * l.rate
+	}
+	return l.rate
 }

@@ -44,6 +44,7 @@ type Sample struct {
 	MinRoundTrip, MedianRoundTrip time.Duration
 	// LossCount of those handshakes had a retransmission.
 	LossCount int
+	Ledger    LedgerLoad
 }
 
 // Limit is the throughput of a resource when it was last saturated. The zero Limit was never saturated.
@@ -65,21 +66,27 @@ func (l *Limit) recordSlack(interval time.Duration) {
 	l.Saturated, l.Unsaturated = max(l.Saturated-interval/slackDivisor, 0), l.Unsaturated+interval
 }
 
+// trafficCounts are those since the last sample.
+type trafficCounts struct {
+	checkInCount, selectedCount, declinedCount  int
+	downloadBytes, transferBytes, declinedBytes int
+}
+
 // Meter measures the capacity of one aggregator's CPU and link. It is safe for concurrent use.
 //
 // A saturated CPU sheds load by itself, because connections wait in the kernel.
-// A saturated link delays revocations too, so the Meter also limits transfers.
+// A saturated link delays revocations too, as do cores that a replica shares, so the Meter also limits selections.
 type Meter struct {
 	mu sync.Mutex
-	// The counts are those since the last sample.
-	checkInCount, selectedCount, transferBytes int
+	trafficCounts
 
 	cpu        Limit
 	cpuCost    float64
 	cpuElapsed time.Duration
 	cpuRates   [cpuRateCount]float64
 
-	link linkControl
+	link  linkControl
+	yield yieldControl
 }
 
 // RecordCheckIn counts a check-in, whatever its outcome.
@@ -89,31 +96,49 @@ func (m *Meter) RecordCheckIn() {
 	m.checkInCount++
 }
 
-// AdmitsHandshake reports whether the link can carry another selection at nowMs.
+// RecordHandshake counts a connection whose ClientHello had helloBytes.
+func (m *Meter) RecordHandshake(helloBytes int, isDeclined bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if isDeclined {
+		m.declinedCount++
+		m.declinedBytes += helloBytes
+	} else {
+		m.link.handshakes.tokens -= connectionBytes
+	}
+}
+
+// HasHandshakeCapacity reports whether the link has room for a handshake that may yield only a new appointment.
+func (m *Meter) HasHandshakeCapacity(nowMs int64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.link.hasHandshakeTokens(nowMs)
+}
+
+// AdmitsHandshake reports whether the link and the replicas have room for another selection at nowMs.
 func (m *Meter) AdmitsHandshake(nowMs int64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.link.hasTokens(nowMs, 0)
+	return m.link.hasHandshakeTokens(nowMs) && m.link.hasTokens(nowMs, 0) && m.yield.hasTokens(nowMs, 0)
 }
 
 // HasLinkCapacity is AdmitsHandshake for a device whose handshake is already paid for, which has priority.
 func (m *Meter) HasLinkCapacity(nowMs int64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.link.hasTokens(nowMs, maxDebtTime)
+	return m.link.hasTokens(nowMs, maxDebtTime) && m.yield.hasTokens(nowMs, maxDebtTime)
 }
 
-// RecordSelection counts a selection whose download and upload have transferBytes together.
-func (m *Meter) RecordSelection(transferBytes int) {
+// RecordSelection counts a selection with its download, and the upload that will follow.
+func (m *Meter) RecordSelection(downloadBytes, updateBytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.selectedCount++
-	m.transferBytes += transferBytes
-	m.link.tokens -= float64(getDownloadBytes(transferBytes))
+	m.downloadBytes += downloadBytes
+	m.transferBytes += downloadBytes + updateBytes
+	m.yield.tokens -= getCPUCost(1, downloadBytes+updateBytes)
+	m.link.downloads.tokens -= float64(downloadBytes)
 }
-
-// getDownloadBytes relies on a model's parameters having twice the size of an update's.
-func getDownloadBytes(transferBytes int) int { return transferBytes * 2 / 3 }
 
 // AddSample ends an interval.
 func (m *Meter) AddSample(sample Sample) {
@@ -135,8 +160,9 @@ func (m *Meter) AddSample(sample Sample) {
 	if 2*sample.AcceptQueueLength > sample.AcceptedCount && sample.InputDelay >= busyInputDelay {
 		sample.LossCount = 0 // A full listen queue drops packets too.
 	}
-	m.link.addSample(sample, m.checkInCount, getDownloadBytes(m.transferBytes))
-	m.checkInCount, m.selectedCount, m.transferBytes = 0, 0, 0
+	m.link.addSample(sample, m.trafficCounts)
+	m.yield.addSample(sample.Ledger, m.link.congestedCount > 0, getCPUCost(m.selectedCount, m.transferBytes), sample.Interval)
+	m.trafficCounts = trafficCounts{}
 }
 
 // estimateCPURate returns the mean throughput if input has waited throughout several periods, and otherwise
@@ -161,5 +187,8 @@ func getCPUCost(selectedCount, transferBytes int) float64 {
 func (m *Meter) GetLimits() (cpu, link Limit) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.yield.limit.Saturated > m.cpu.Saturated {
+		return m.yield.limit, m.link.limit
+	}
 	return m.cpu, m.link.limit
 }

@@ -8,7 +8,10 @@ import (
 	"testing"
 )
 
-var seedCount = flag.Uint64("seed-count", 150, "number of random workloads")
+var (
+	seedCount            = flag.Uint64("seed-count", 150, "number of random workloads")
+	hasFirstAppointments = flag.Bool("first-appointments", false, "start the random workloads as a benchmark does")
+)
 
 // drawScenario returns a workload within the bounds that docs/traffic.md states.
 func drawScenario(seed uint64) scenario {
@@ -30,6 +33,7 @@ func drawScenario(seed uint64) scenario {
 	case 2:
 		s.selectedStormFraction = 0.6 * random.Float64()
 	}
+	s.hasFirstAppointments = *hasFirstAppointments
 	return s
 }
 

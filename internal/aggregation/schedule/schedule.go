@@ -1,9 +1,10 @@
 // Package schedule decides when and where each device checks in.
 //
-// A study's Schedule is a queue of patients, stored as one appointment each. A
-// selected patient goes to the end of the queue, and one who came but was not
-// selected to its head. A patient has one entry, whatever the number of devices,
-// check-ins and regrants, so none of these raises the patient's share.
+// A study's Schedule holds one Booking per patient: a count of turns and the next
+// appointment. The count bounds the rounds in which that appointment may be (level.go).
+// Among them, all of a device's studies prefer the same times (alignment.go). Forecasts
+// top up the next round (forecast.go), and standby fills the open one (standby.go).
+// More devices, check-ins or regrants do not give a patient a second Booking.
 //
 // A Meter measures one aggregator's capacity, and AllocateCapacity divides the
 // capacity of all aggregators among studies.
@@ -26,7 +27,12 @@ type Plan struct {
 	Capacity int
 	// AssumedLoad is that of the Allocation.
 	AssumedLoad float64
+	// OutageEndMs is the time since which this aggregator has been able to select without interruption.
+	OutageEndMs int64
 }
+
+// getTurnCount returns the number of patients that a round can select.
+func (p Plan) getTurnCount() int { return max(min(p.CohortSize, p.Capacity), 1) }
 
 // Unlimited is the capacity of aggregators that have not been saturated.
 const Unlimited = math.MaxInt32
@@ -38,13 +44,9 @@ type Coverage = iter.Seq2[uint32, int64]
 // entry is a booking with what this aggregator's view says of its mandate.
 type entry struct {
 	Booking
-	isCovered, expiresFirst bool
+	isCovered bool
 	// hasNewMandate is set if the grant followed the latest round's open, so that it covers only later rounds.
 	hasNewMandate bool
-}
-
-func (e *entry) replaceBooking(b Booking) entry {
-	return entry{Booking: b, isCovered: e.isCovered, hasNewMandate: e.hasNewMandate}
 }
 
 // Schedule holds the appointments of one study. A patient's index is that of
@@ -61,15 +63,16 @@ type Schedule struct {
 	// isClosed is set once the study selects no more.
 	isClosed bool
 	history  history
-	// fullThroughSlot caches that the slots from 2 to it have no vacancy.
-	fullThroughSlot int
-	changes         changeLog
-	changeCount     uint64
+	// shortageRound is the latest round during which standby could not have filled the next one.
+	shortageRound uint32
+	census        census
+	changes       []uint32
+	changeCount   uint64
 }
 
 // New returns an empty schedule. It iterates over coverage about once per round, with its lock held.
 func New(coverage Coverage) *Schedule {
-	return &Schedule{coverage: coverage, history: history{attendance: initialAttendance, weight: initialWeight}, changes: changeLog{start: 1}}
+	return &Schedule{coverage: coverage, history: history{attendance: 1, weight: priorCount}}
 }
 
 // SetPlan must be called before the first check-in, and after each change of the plan.
@@ -79,24 +82,26 @@ func (s *Schedule) SetPlan(plan Plan, nowMs int64) {
 	if plan.Round < s.plan.Round {
 		return // A concurrent caller has read a newer view.
 	}
-	if plan.CohortSize != s.plan.CohortSize || plan.Capacity != s.plan.Capacity {
-		s.fullThroughSlot = 0
-	}
 	s.plan = plan
 	// A recount reads every entry, so it ignores a round that opens slightly late.
 	const maxShift = 0.08
 	shiftMs := plan.NextOpenMs - s.counts.NextOpenMs
-	if !s.isCounted || plan.Round != s.counts.Round || plan.DurationMs != s.counts.DurationMs || max(shiftMs, -shiftMs) > plan.scaleDuration(maxShift) {
+	isNewRound := plan.Round != s.counts.Round
+	if !s.isCounted || isNewRound || plan.DurationMs != s.counts.DurationMs || max(shiftMs, -shiftMs) > plan.scaleDuration(maxShift) {
 		s.recountEntries(nowMs)
 	}
+	s.updateLevel(isNewRound)
 }
 
 func (s *Schedule) recountEntries(nowMs int64) {
 	previous := s.counts
-	s.counts, s.isCounted, s.fullThroughSlot = counts{Timing: s.plan.Timing}, true, 0
+	s.counts, s.isCounted = counts{Timing: s.plan.Timing}, true
 	for i := range s.entries {
 		e := &s.entries[i]
 		e.isCovered, e.hasNewMandate = false, e.hasNewMandate && previous.Round == s.counts.Round
+		if e.isAssumed() && previous.windowed > previous.attended {
+			e.TimeMs = 0 // Most devices did not get their FirstAppointments.
+		}
 	}
 	for patient, endMs := range s.coverage {
 		s.getEntry(patient).setCoverage(endMs, nowMs)
@@ -105,12 +110,14 @@ func (s *Schedule) recountEntries(nowMs int64) {
 		s.counts.addEntry(e, 1)
 	}
 	if previous.Round != s.counts.Round {
-		s.history.recordRound(&previous, s.counts.missed)
+		s.history.recordRound(&previous, s.counts.overdue[0], s.plan.OutageEndMs > previous.OpenMs)
 	}
 }
 
 func (e *entry) setCoverage(endMs, nowMs int64) {
-	e.isCovered, e.expiresFirst = endMs > nowMs, endMs <= e.TimeMs
+	if e.isCovered, e.Flags = endMs > nowMs, e.Flags&^flagExpiresFirst; endMs <= e.TimeMs {
+		e.Flags |= flagExpiresFirst
+	}
 }
 
 func (s *Schedule) getEntry(patient uint32) *entry {
@@ -125,11 +132,19 @@ func (s *Schedule) replaceEntry(e *entry, next entry) {
 	if s.isCounted {
 		s.counts.addEntry(*e, -1)
 		s.counts.addEntry(next, 1)
-		if slot := s.counts.findSlot(e.TimeMs); slot > 1 {
-			s.fullThroughSlot = min(s.fullThroughSlot, slot-1)
-		}
 	}
 	*e = next
+}
+
+func (s *Schedule) replaceBooking(e *entry, b Booking) {
+	s.replaceEntry(e, entry{b, e.isCovered, e.hasNewMandate})
+}
+
+// fitsAllPatients reports whether a round may need every patient who is online.
+func (s *Schedule) fitsAllPatients() bool {
+	onlineCount := s.history.attendance * float64(s.counts.covered)
+	onlineCount -= deviationCount * math.Sqrt((1-s.history.attendance)*onlineCount)
+	return s.counts.covered <= s.plan.getTurnCount() || s.plan.Capacity == Unlimited && onlineCount <= float64(s.plan.CohortSize)
 }
 
 // SetCoverage records a grant that covers rounds until endMs. With endMs 0 it records the end of a mandate,
@@ -144,6 +159,7 @@ func (s *Schedule) SetCoverage(patient uint32, endMs int64) {
 	next := *e
 	next.setCoverage(endMs, 0)
 	next.hasNewMandate = next.isCovered
+	s.startAtLevel(&next)
 	s.replaceEntry(e, next)
 }
 
@@ -160,13 +176,13 @@ func (s *Schedule) ReloadCoverage(nowMs int64) {
 func (s *Schedule) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.isClosed, s.entries, s.changes = true, nil, changeLog{start: s.changes.getEnd()}
+	s.isClosed, s.entries, s.changes = true, nil, nil
 }
 
 // Status describes a Schedule.
 type Status struct {
-	// CoveredCount is the number of patients who could be selected.
-	CoveredCount int
+	// CoveredCount is the number of patients who could be selected, and SelectedCount that in the latest round.
+	CoveredCount, SelectedCount int
 	// ChangeCount is the number of bookings that were made or merged.
 	ChangeCount uint64
 }
@@ -175,118 +191,5 @@ type Status struct {
 func (s *Schedule) GetStatus() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Status{s.counts.covered, s.changeCount}
-}
-
-// Verdict is the result of CheckAppointment.
-type Verdict int
-
-const (
-	// NotDue means that the patient's appointment is later, and stands.
-	NotDue Verdict = iota
-	// AlreadySelected means that the patient is in the latest round's cohort, and has the next appointment.
-	AlreadySelected
-	// Admit means that the patient may join the open round. The caller then calls BookNext.
-	Admit
-	// Rebook means that the caller calls BookNext without a selection.
-	Rebook
-)
-
-// CheckAppointment judges a check-in, and returns the patient's booking. presented is
-// the booking of the device's verified proof, or zero. It replaces an older entry.
-func (s *Schedule) CheckAppointment(patient uint32, presented Booking, draw Draw, nowMs int64) (Verdict, Booking) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.mergeBooking(patient, presented) {
-		s.changes.addPatient(patient)
-	}
-	b, c := s.entries[patient].Booking, &s.counts
-	switch {
-	case b.Round == c.Round && b.Flags&flagSelected != 0:
-		return AlreadySelected, b
-	case s.fitsAllPatients():
-		// Nobody competes, so an early device takes nothing from another.
-		return Admit, b
-	case c.getStandbyTime(b) > nowMs:
-		return NotDue, b
-	case nowMs < c.OpenMs+c.scaleDuration(selectionEnd) && s.admitsDevice(b, draw, nowMs):
-		return Admit, b
-	default:
-		return Rebook, b
-	}
-}
-
-// admitsDevice judges a device whose turn or standby appointment is due.
-func (s *Schedule) admitsDevice(b Booking, draw Draw, nowMs int64) bool {
-	if b.TimeMs > nowMs {
-		return s.admitsStandby(nowMs)
-	}
-	return s.counts.findSlot(b.TimeMs) == 0 || draw.Admission < s.getLateAdmissionFraction(nowMs)
-}
-
-// Visit is a check-in that needs a new appointment.
-type Visit struct {
-	Patient    uint32
-	IsSelected bool
-	// CoverageEndMs is the time at which the mandate stops covering rounds.
-	CoverageEndMs int64
-	// ContributionLimit is the number of contributions that the study's privacy budget allows, or 0 for any number.
-	ContributionLimit int
-	Draw              Draw
-}
-
-// BookNext returns the patient's next appointment.
-func (s *Schedule) BookNext(visit Visit, nowMs int64) Booking {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	e, c := s.getEntry(visit.Patient), &s.counts
-	previous := e.Booking
-	next := Booking{Round: c.Round, SelectionCount: previous.SelectionCount}
-	if previous.Round == c.Round {
-		next.Revision, next.Flags = previous.Revision+1, previous.Flags&^flagExpiresFirst
-	}
-	isNewSelection := visit.IsSelected && next.Flags&flagSelected == 0
-	if c.getStandbyTime(previous) > nowMs && !isNewSelection {
-		return previous
-	}
-	if !e.hasNewMandate {
-		next.Flags |= s.recordArrival(previous, nowMs)
-	}
-	if isNewSelection {
-		next.Flags |= flagSelected
-		next.SelectionCount = min(next.SelectionCount, math.MaxUint16-1) + 1
-		if visit.ContributionLimit > 0 && int(next.SelectionCount) >= visit.ContributionLimit {
-			next.Flags |= flagMayExhaustBudget
-		}
-	}
-	// The forecast must see this check-in, and not the appointment that it ends.
-	s.replaceEntry(e, e.replaceBooking(next))
-	if previous.TimeMs <= nowMs || isNewSelection || s.fitsAllPatients() {
-		s.chooseTime(&next, previous, visit, nowMs)
-	} else if next.TimeMs = previous.TimeMs; c.findSlot(next.TimeMs) > 1 && s.lacksStandby(1, s.forecastArrivals(nowMs).attendance) {
-		// A standby device that was not selected keeps its turn.
-		s.plan.setStandbyTime(&next, 1, visit.Draw)
-	}
-	if visit.CoverageEndMs <= next.TimeMs {
-		next.Flags |= flagExpiresFirst
-	}
-	s.replaceEntry(e, e.replaceBooking(next))
-	s.changes.addPatient(visit.Patient)
-	s.changeCount++
-	return next
-}
-
-// recordArrival returns the flag that tells whether a check-in at nowMs kept the turn of b.
-func (s *Schedule) recordArrival(b Booking, nowMs int64) Flags {
-	c := &s.counts
-	switch slot := c.findSlot(b.TimeMs); {
-	case slot > 0 || b.TimeMs == 0:
-		return 0
-	case nowMs > c.OpenMs+c.scaleDuration(attendanceEnd):
-		return flagLateInSecondHalf
-	case slot == missedSlot:
-		return flagLateInFirstHalf
-	}
-	s.history.recordLatency(max(nowMs-b.TimeMs, 0))
-	return flagAttended
+	return Status{s.counts.covered, s.counts.selected, s.changeCount}
 }

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +13,7 @@ import (
 func requireFullCohorts(t *testing.T, e *exchange, firstRound int) {
 	for round := firstRound; round <= e.roundCount; round++ {
 		r := e.rounds[round]
-		require.GreaterOrEqual(t, 100*r.firstHalfCount, 99*min(e.cohortSize, r.supply), "round %d with seed %d: %+v", round, e.seed, e.rounds)
+		require.GreaterOrEqual(t, 100*r.firstHalfCount, 99*min(e.cohortSize, r.supply), "round %d with seed %d: %v in %v", round, e.seed, e.rounds[max(round-3, 0):round+1], e.scenario)
 	}
 }
 
@@ -44,6 +43,7 @@ var cohortScenarios = map[string]scenario{
 	"storm on all":           {patientCount: 6000, availability: 1, stormRound: 3, stormFraction: 0.12},
 	"storm on offline":       {patientCount: 6000, availability: 0.6, stormRound: 2, stormFraction: 0.06},
 	"storm on selected":      {patientCount: 4000, availability: 1, stormRound: 2, selectedStormFraction: 0.5},
+	"mobile.json":            {patientCount: 2500, availability: 0.6, contributionLimit: 2, roundCount: 6, hasFirstAppointments: true, assumedLoad: 0.03},
 	"one contribution":       {patientCount: 2000, availability: 1, contributionLimit: 1},
 	"two contributions":      {patientCount: 2500, availability: 0.6, contributionLimit: 2, roundCount: 6},
 }
@@ -63,12 +63,17 @@ func TestCohortsFillFromTheFirstRound(t *testing.T) {
 
 func TestRotationIsEvenAndOverbookingBounded(t *testing.T) {
 	e := runScenario(scenario{patientCount: 4000, cohortSize: 500, roundCount: 40, availability: 1}, 1)
-	require.Zero(t, e.earlyCount)
 	arrivalCount := 0
-	for _, r := range e.rounds[2:] {
+	// The standby of the first round lasts until each device's first turn, but causes no further handshake.
+	for _, r := range e.rounds[2:9] {
+		arrivalCount += r.checkInCount
+	}
+	require.LessOrEqual(t, arrivalCount, 7*625)
+	arrivalCount = 0
+	for _, r := range e.rounds[9:] {
 		arrivalCount += r.checkInCount + r.declinedCount
 	}
-	require.LessOrEqual(t, arrivalCount, 39*625)
+	require.LessOrEqual(t, arrivalCount, 32*625)
 	require.Less(t, e.getCheckInRatio(1), 1.1)
 	patientCounts := make(map[int]int)
 	for _, d := range e.devices {
@@ -78,22 +83,25 @@ func TestRotationIsEvenAndOverbookingBounded(t *testing.T) {
 	require.Greater(t, patientCounts[4]+patientCounts[5]+patientCounts[6], 3960, "patients by number of selections: %v", patientCounts)
 }
 
-func TestPollingGainsNothing(t *testing.T) {
+func TestPollingGainsLittleAmongOfflineDevices(t *testing.T) {
 	for _, s := range []scenario{{patientCount: 280, availability: 1}, {patientCount: 500, availability: 0.6}, {patientCount: 1200, availability: 0.3}} {
 		s.cohortSize, s.roundCount, s.pollerCount = 200, 40, 30
 		e := runScenario(s, 1)
-		require.Less(t, getMeanShare(e.devices[:s.pollerCount]), 1.2*getMeanShare(e.devices[s.pollerCount:]), "%+v", s)
+		require.Less(t, getMeanShare(e.devices[:s.pollerCount]), getMeanShare(e.devices[s.pollerCount:])+2, "%+v", s)
 	}
 }
 
 func TestAppointmentsSurviveTheLossOfEverySchedule(t *testing.T) {
 	e := runScenario(scenario{patientCount: 5000, cohortSize: 500, roundCount: 20, availability: 1, onOpen: func(e *exchange, round int) {
 		if round == 4 {
-			e.restartSchedules()
+			e.restartSchedules(nil)
+		}
+		// A rotation takes 10 rounds. Without their proofs, 133 devices get three turns in it.
+		if round == 11 {
+			require.False(t, slices.ContainsFunc(e.devices, func(d device) bool { return d.selectedCount > 2 }))
 		}
 	}}, 1)
 	requireFullCohorts(t, e, 1)
-	require.Zero(t, e.earlyCount)
 	require.Less(t, e.getCheckInRatio(16), 1.15)
 }
 
@@ -107,55 +115,41 @@ func TestCohortsFillAfterAnOutage(t *testing.T) {
 	}
 }
 
+func TestStudyThatNeedsEveryOnlinePatientFillsAfterARestart(t *testing.T) {
+	e := runScenario(scenario{patientCount: 700, cohortSize: 500, roundCount: 8, availability: 0.6, onOpen: func(e *exchange, round int) {
+		if e.isDown = round == 5; e.isDown {
+			e.addEvent(e.nowMs+testDurationMs/3, func() { e.endOutage(true) })
+		}
+	}}, 1)
+	requireFullCohorts(t, e, 6)
+}
+
 func TestCohortsFollowCapacity(t *testing.T) {
 	e := runScenario(scenario{patientCount: 3000, cohortSize: 600, roundCount: 30, availability: 1, onOpen: func(e *exchange, round int) {
 		if e.plan.Capacity = Unlimited; round < 20 {
 			e.plan.Capacity = 200
 		}
 	}}, 1)
-	for _, r := range e.rounds[8:20] {
-		require.InDelta(t, 200, r.checkInCount, 20)
+	limitedRounds, totalCount := e.rounds[8:20], 0
+	for _, r := range limitedRounds {
+		require.InDelta(t, 205, r.checkInCount, 25)
+		totalCount += r.checkInCount
 	}
+	require.LessOrEqual(t, totalCount, 220*len(limitedRounds))
 	requireFullCohorts(t, e, 23)
 }
 
-func TestFirstAppointmentsEqualThoseOfCheckIns(t *testing.T) {
-	cluster := &protocol.Cluster{Aggregators: []protocol.Server{{Name: "a"}, {Name: "b"}}}
-	for _, patientCount := range []int{80, 1000} {
-		first := NewFirstAppointments(cluster, 1, 100, testDurationMs, patientCount)
-		e := &exchange{devices: make([]device, patientCount), plan: Plan{first.timing, 100, Unlimited, 0}}
-		e.plan.NextOpenMs = testStartMs
-		e.restartSchedules()
-		devices, patientsByRank := make([]protocol.ID, patientCount), make([]uint32, patientCount)
-		for patient := range uint32(patientCount) {
-			devices[patient], patientsByRank[first.ranks[patient]] = getDeviceID(patient), patient
-		}
-		for _, patient := range patientsByRank {
-			booking := e.schedules[0].BookNext(Visit{patient, false, neverMs, 0, first.key.ComputeDraw(devices[patient], 0)}, 1)
-			require.Equal(t, e.plan.NewAppointment(booking, testStartMs, "").DelayMs, first.Get(patient, devices[patient]).DelayMs)
-		}
-		first.AddBookings(e.schedules[1], devices, testStartMs)
-		require.True(t, slices.EqualFunc(e.schedules[0].entries, e.schedules[1].entries, func(a, b entry) bool { return a.TimeMs == b.TimeMs && a.StandbyLead == b.StandbyLead }))
-	}
-}
-
-func TestReaderBehindTheChangeLogConverges(t *testing.T) {
+func TestReaderOfAllRecordsHasTheSameCounts(t *testing.T) {
 	e := runScenario(scenario{patientCount: 500, cohortSize: 100, roundCount: 3, availability: 1}, 1)
-	source, cursor := e.schedules[0], Cursor{Sequence: 1}
-	for range maxLoggedCount {
-		source.changes.addPatient(0)
-	}
+	source := e.schedules[0]
 	reader := New(source.coverage)
 	reader.SetPlan(e.plan, e.nowMs)
-	for source.CountChanges(cursor) > 0 {
-		var records []byte
-		records, cursor = source.ReadChanges(cursor, 7)
-		require.NoError(t, reader.MergeRecords(records, false))
+	for patients := source.ListPatients(); !patients.IsEmpty(); {
+		require.NoError(t, reader.MergeRecords(source.TakeRecords(patients, 7), RecordSize, false))
 	}
 	require.True(t, slices.Equal(source.entries, reader.entries))
 	require.Equal(t, source.counts, reader.counts)
-	all, _ := source.ReadChanges(Cursor{}, math.MaxInt)
-	require.ErrorContains(t, reader.MergeRecords(slices.Delete(all, 0, 1), false), "expected a multiple of 20")
+	require.ErrorContains(t, reader.MergeRecords(make([]byte, 43), RecordSize, false), "expected a multiple of 23")
 }
 
 func TestSlowPublicationCausesFewEarlyCheckIns(t *testing.T) {
@@ -214,4 +208,61 @@ func TestSmallFirstCohortFillsOnBusyAggregators(t *testing.T) {
 	for seed := range uint64(100) {
 		requireFullCohorts(t, runScenario(scenario{patientCount: 150, cohortSize: 15, roundCount: 3, availability: 0.6, assumedLoad: 0.25}, seed), 1)
 	}
+}
+
+func TestCohortFillsSoonAfterMostDevicesGoOffline(t *testing.T) {
+	const offlineRound = 40
+	e := runScenario(scenario{patientCount: 8000, cohortSize: 300, roundCount: 60, availability: 1, onOpen: func(e *exchange, round int) {
+		if round == offlineRound {
+			e.offlineCount = 7200
+		}
+	}}, 1)
+	for _, r := range e.rounds[offlineRound+2:] {
+		require.GreaterOrEqual(t, r.selectedCount, 297, "%v", e.rounds[offlineRound:])
+	}
+}
+
+func TestLaterBookingOfAStaleAggregatorErasesNoTurn(t *testing.T) {
+	current, stale := Booking{TimeMs: 1, Round: 7, TurnCount: 3}, Booking{TimeMs: 2, Round: 8, TurnCount: 1}
+	for _, order := range [][2]Booking{{current, stale}, {stale, current}} {
+		s := New(nil)
+		require.NoError(t, s.MergeRecords(AppendRecord(AppendRecord(nil, 0, order[0]), 0, order[1]), RecordSize, false))
+		require.Equal(t, Booking{TimeMs: 2, Round: 8, TurnCount: 3}, s.entries[0].Booking)
+	}
+}
+
+func TestDevicesThatLeftBeforeAnOutageDoNotStopTheOthers(t *testing.T) {
+	for name, s := range map[string]scenario{
+		"long windows": {wakePatterns: []wakePattern{{0.1, 3, 0.1}}}, "short windows": {wakePatterns: []wakePattern{{0.1, 0.7, 0.1}}},
+		"no proofs": {omitsProofs: true},
+	} {
+		s.patientCount, s.cohortSize, s.roundCount, s.availability = 1000, 50, 80, 1
+		s.onOpen = func(e *exchange, round int) {
+			if round == 20 {
+				e.offlineCount = 900
+			}
+			if e.isDown = round == 22; e.isDown {
+				e.addEvent(e.nowMs+testDurationMs/2, func() { e.endOutage(true) })
+			}
+		}
+		// The remaining devices return within one rotation of 20 rounds.
+		rounds := runScenario(s, 1).rounds
+		for round, r := range rounds {
+			if round >= 60 {
+				require.GreaterOrEqual(t, r.selectedCount, 40, "%s: %v", name, rounds)
+			} else if round >= 30 && !s.omitsProofs {
+				require.GreaterOrEqual(t, r.selectedCount, 25, "%s: %v", name, rounds)
+			}
+		}
+	}
+}
+
+func TestCheckInBeyondTheBoundNeedsItsProofAndTheLatestRound(t *testing.T) {
+	e := runScenario(scenario{patientCount: 700, cohortSize: 500, roundCount: 5, availability: 0.6}, 1)
+	s, visit := e.schedules[0], Visit{Round: e.plan.Round, StayMs: protocol.AlwaysOn}
+	proof := Booking{TimeMs: e.nowMs, Round: e.plan.Round, Revision: 9, TurnCount: 100}
+	require.Equal(t, Admit, s.CheckVisit(visit, proof, e.nowMs), "the round needs every online patient")
+	require.Equal(t, NotDue, s.CheckVisit(visit, Booking{}, e.nowMs))
+	visit.Round--
+	require.Equal(t, NotDue, s.CheckVisit(visit, proof, e.nowMs))
 }

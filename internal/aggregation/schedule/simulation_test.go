@@ -3,12 +3,11 @@ package schedule
 import (
 	"cmp"
 	"container/heap"
-	"encoding/binary"
 	"math"
 	"math/rand/v2"
-	"time"
 
-	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -35,26 +34,21 @@ type scenario struct {
 	// From stormRound on, these fractions of all and of selected patients revoke in each round.
 	stormRound                           int
 	stormFraction, selectedStormFraction float64
-	// The first pollerCount devices check in at every aggregator ten times a second.
+	// The first pollerCount devices check in at every aggregator 50 times in a round.
 	pollerCount int
+	// With omitsProofs, no device returns the proof of its appointment.
+	omitsProofs bool
 	// The first delayingCount devices check in at the end of the round's turns instead of at their appointments.
 	delayingCount int
 	assumedLoad   float64
+	// With hasFirstAppointments, always-on devices do not check in before the first round.
+	hasFirstAppointments bool
+	// With isColdStart, they start during the first round.
+	isColdStart bool
+	// wakePatterns apply to the last devices.
+	wakePatterns []wakePattern
 	// onOpen runs before each round opens.
 	onOpen func(e *exchange, round int)
-}
-
-type device struct {
-	pacer client.Pacer
-	proof Booking
-	token Token
-	// checkInMs is the time of the next check-in, and turnMs that of the device's turn.
-	checkInMs, turnMs int64
-	grantRound        int
-	hasEnded          bool
-	selectedRound     int
-	selectedCount     int
-	contributionCount int
 }
 
 type event struct {
@@ -77,27 +71,25 @@ func (q *eventQueue) Pop() any {
 // roundResult has the terms of the benchmark's cohort invariant.
 type roundResult struct{ supply, firstHalfCount, selectedCount, checkInCount, declinedCount int }
 
-// exchange simulates one study on three aggregators that exchange bookings four times a second.
+// exchange simulates one study on three aggregators.
 type exchange struct {
 	scenario
-	seed      uint64
-	random    *rand.Rand
-	key       Key
-	nowMs     int64
-	events    eventQueue
-	plan      Plan
-	devices   []device
-	schedules [3]*Schedule
-	// sent and received are the cursors between schedules[0] and each other schedule.
-	sent, received [3]Cursor
-	nextSyncMs     [3]int64
-	predictor      Predictor
-	round          RoundTimes
-	planExpiryMs   int64
-	isDown         bool
+	seed         uint64
+	random       *rand.Rand
+	key          Key
+	nowMs        int64
+	events       eventQueue
+	plan         Plan
+	devices      []device
+	schedules    [3]*Schedule
+	predictor    Predictor
+	round        RoundTimes
+	planExpiryMs int64
+	isDown       bool
 	// rounds[0] is the time before the first round.
-	rounds     []roundResult
-	earlyCount int
+	rounds []roundResult
+	// The first offlineCount devices are offline in every round.
+	offlineCount int
 }
 
 func runScenario(s scenario, seed uint64) *exchange {
@@ -110,12 +102,22 @@ func runScenario(s scenario, seed uint64) *exchange {
 		plan: Plan{CohortSize: s.cohortSize, Capacity: Unlimited, AssumedLoad: s.assumedLoad},
 	}
 	e.plan.Timing = e.predictor.PredictTiming(e.round, testStartMs, cmp.Or(s.durationMs, testDurationMs), e.nowMs)
-	e.restartSchedules()
-	for _, patient := range e.random.Perm(s.patientCount) {
-		e.sendCheckIn(uint32(patient), e.schedules[0])
+	e.restartSchedules(nil)
+	first := NewFirstAppointments(testCluster, 1, uint32(s.cohortSize), uint32(e.plan.DurationMs), s.patientCount, testStartMs)
+	if first.key, first.AssumedLoad = e.key, s.assumedLoad; s.hasFirstAppointments {
+		var devices []protocol.ID
+		for patient := range uint32(s.patientCount) {
+			devices = append(devices, getDeviceID(patient))
+		}
+		for _, schedule := range e.schedules {
+			first.AddBookings(schedule, devices)
+		}
 	}
-	e.repeatEvent(25, e.syncSchedules)
-	e.repeatEvent(100, e.pollAggregators)
+	for _, patient := range e.random.Perm(s.patientCount) {
+		e.startDevice(uint32(patient), first)
+	}
+	e.repeatEvent(GetSyncIntervalMs(e.plan.DurationMs), e.syncSchedules)
+	e.repeatEvent(max(100, e.plan.DurationMs/50), e.pollAggregators)
 	e.addEvent(testStartMs, e.openRound)
 	for len(e.rounds) <= s.roundCount+1 {
 		next := heap.Pop(&e.events).(event)
@@ -135,9 +137,8 @@ func (e *exchange) repeatEvent(intervalMs int64, run func()) {
 	e.addEvent(e.nowMs+intervalMs, func() { e.repeatEvent(intervalMs, run) })
 }
 
-// restartSchedules loses every aggregator's bookings.
-func (e *exchange) restartSchedules() {
-	e.sent, e.received = [3]Cursor{}, [3]Cursor{}
+// restartSchedules leaves every aggregator with only savedRecords.
+func (e *exchange) restartSchedules(savedRecords []byte) {
 	for i := range e.schedules {
 		e.schedules[i] = New(func(yield func(uint32, int64) bool) {
 			for patient, d := range e.devices {
@@ -146,27 +147,37 @@ func (e *exchange) restartSchedules() {
 				}
 			}
 		})
+		if err := e.schedules[i].MergeRecords(savedRecords, RecordSize, false); err != nil {
+			panic(err)
+		}
 		e.schedules[i].SetPlan(e.plan, e.nowMs)
 	}
 }
 
-func copyChanges(from, to *Schedule, cursor *Cursor, isRelayed bool) {
-	var records []byte
-	records, *cursor = from.ReadChanges(*cursor, math.MaxInt)
-	if err := to.MergeRecords(records, isRelayed); err != nil {
-		panic(err)
+func (e *exchange) endOutage(isRestart bool) {
+	e.isDown, e.plan.OutageEndMs = false, e.nowMs
+	if e.updatePlan(); isRestart {
+		e.syncSchedules()
+		e.restartSchedules(e.schedules[0].TakeRecords(e.schedules[0].ListPatients(), math.MaxInt))
 	}
 }
 
-func (e *exchange) syncSchedules() {
-	for i := 1; i < len(e.schedules); i++ {
-		if e.nowMs < e.nextSyncMs[i] && e.schedules[i].CountChanges(e.sent[i]) < max(e.cohortSize/SyncCohortDivisor, 8) {
-			continue
+func pushChanges(from *Schedule, isRelayed bool, receivers ...*Schedule) {
+	if patients := roaring.BitmapOf(from.TakeChanges()...); !patients.IsEmpty() {
+		records := from.TakeRecords(patients, math.MaxInt)
+		for _, to := range receivers {
+			if err := to.MergeRecords(records, RecordSize, isRelayed); err != nil {
+				panic(err)
+			}
 		}
-		e.nextSyncMs[i] = e.nowMs + 250
-		copyChanges(e.schedules[i], e.schedules[0], &e.sent[i], true)
-		copyChanges(e.schedules[0], e.schedules[i], &e.received[i], false)
 	}
+}
+
+// syncSchedules has the coordinator push between the other two.
+func (e *exchange) syncSchedules() {
+	pushChanges(e.schedules[1], true, e.schedules[0])
+	pushChanges(e.schedules[0], false, e.schedules[1:]...)
+	pushChanges(e.schedules[2], true, e.schedules[0])
 }
 
 func (e *exchange) openRound() {
@@ -190,13 +201,18 @@ func (e *exchange) openRound() {
 		e.onOpen(e, round)
 	}
 	e.updatePlan()
+	for patient := range e.devices {
+		e.countOpportunity(&e.devices[patient])
+	}
 	e.addEvent(e.nowMs+e.plan.DurationMs/4, e.measureSupply)
 	e.addEvent(e.round.CloseMs+e.random.Int64N(e.maxOpenDelayMs+1), e.openRound)
 }
 
 func (e *exchange) updatePlan() {
 	e.plan.Timing = e.predictor.PredictTiming(e.round, testStartMs, e.plan.DurationMs, e.nowMs)
-	e.planExpiryMs = e.plan.NextOpenMs
+	if e.planExpiryMs = e.plan.NextOpenMs; e.isDown {
+		e.plan.OutageEndMs = e.nowMs
+	}
 	for _, s := range e.schedules {
 		s.SetPlan(e.plan, e.nowMs)
 	}
@@ -235,101 +251,14 @@ func (e *exchange) endMandate(patient uint32) {
 	}
 }
 
-func (e *exchange) isOnline(patient uint32) bool {
-	round := e.round.Number
-	if e.nowMs >= e.round.CloseMs {
-		round++
-	}
-	return e.key.ComputeDraw(getDeviceID(^patient), round).Admission < e.availability
-}
-
 func (e *exchange) pollAggregators() {
 	for patient := range uint32(e.pollerCount) {
 		for _, s := range e.schedules {
-			if e.isOnline(patient) {
+			// Every fourth device polls once in a round, when standby comes.
+			isWaiting := patient%4 == 3 && (e.devices[patient].proof.Round == e.plan.Round || e.nowMs < e.plan.OpenMs+e.plan.getLastArrivalMs()*3/4)
+			if e.isOnline(patient) && !e.isDown && !isWaiting {
 				e.sendCheckIn(patient, s)
 			}
 		}
 	}
-}
-
-// planCheckIn follows the device's pacer.
-func (e *exchange) planCheckIn(patient uint32) {
-	d, latencyMs := &e.devices[patient], e.random.Int64N(e.maxLagMs+1)
-	if e.durationMs == 0 {
-		if latencyMs = 240; patient%10 == 9 {
-			latencyMs *= 10
-		}
-	}
-	timeMs := d.pacer.GetCheckInTime(time.UnixMilli(e.nowMs)).UnixMilli()
-	if d.checkInMs == timeMs {
-		return
-	}
-	d.checkInMs = timeMs
-	e.addEvent(timeMs+latencyMs, func() {
-		if d.checkInMs == timeMs {
-			e.keepAppointment(patient)
-		}
-	})
-}
-
-func (e *exchange) keepAppointment(patient uint32) {
-	d, s := &e.devices[patient], e.schedules[e.random.IntN(len(e.schedules))]
-	switch endMs := e.plan.OpenMs + e.plan.scaleDuration(windowStart+e.plan.getWindowLength()*e.plan.getTurnFraction()); {
-	case int(patient) < e.delayingCount && d.turnMs <= e.nowMs && e.nowMs < endMs:
-		e.addEvent(endMs, func() { e.keepAppointment(patient) })
-	case e.isDown || !e.isOnline(patient) || d.hasEnded && e.regrants:
-		d.pacer.MissAppointment(time.UnixMilli(e.nowMs))
-		e.planCheckIn(patient)
-	case d.hasEnded:
-	case d.turnMs > e.nowMs && !s.NeedsStandby(d.token, false, e.nowMs):
-		e.rounds[e.plan.Round].declinedCount++
-		e.setAppointment(patient, Booking{TimeMs: d.turnMs})
-	default:
-		e.sendCheckIn(patient, s)
-	}
-}
-
-func (e *exchange) setAppointment(patient uint32, booking Booking) {
-	d, appointment := &e.devices[patient], e.plan.NewAppointment(booking, e.nowMs, "")
-	e.key.AddToken(&appointment, 1, patient, booking)
-	d.token, _ = e.key.ParseToken(appointment.StandbyToken)
-	d.turnMs = booking.TimeMs
-	d.pacer.SetAppointment(appointment, time.UnixMilli(e.nowMs))
-	e.planCheckIn(patient)
-}
-
-func getDeviceID(patient uint32) (id protocol.ID) {
-	binary.BigEndian.PutUint32(id[8:], patient)
-	return id
-}
-
-func (e *exchange) sendCheckIn(patient uint32, s *Schedule) {
-	d, round := &e.devices[patient], int(e.plan.Round)
-	result := &e.rounds[round]
-	result.checkInCount++
-	draw := e.key.ComputeDraw(getDeviceID(patient), e.plan.Round)
-	verdict, booking := s.CheckAppointment(patient, d.proof, draw, e.nowMs)
-	isSelected := verdict == Admit && e.coversRound(patient) && e.nowMs < e.round.CloseMs && result.selectedCount < e.cohortSize
-	if isSelected && d.selectedRound != round {
-		d.selectedRound = round
-		d.selectedCount++
-		if result.selectedCount++; e.nowMs < e.plan.OpenMs+e.plan.DurationMs/2 {
-			result.firstHalfCount++
-		}
-		if round >= e.stormRound && e.random.Float64() < e.selectedStormFraction {
-			e.addEvent(e.nowMs+e.random.Int64N(e.plan.DurationMs/2), func() { e.revokeMandate(patient) })
-		}
-		if e.nowMs < d.checkInMs {
-			e.earlyCount++
-		}
-	}
-	if verdict != NotDue {
-		booking = s.BookNext(Visit{patient, isSelected, neverMs, e.contributionLimit, draw}, e.nowMs)
-	}
-	// A polling device hides its proof, to use any aggregator's stale entry.
-	if int(patient) >= e.pollerCount {
-		d.proof = booking
-	}
-	e.setAppointment(patient, booking)
 }

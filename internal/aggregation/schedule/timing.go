@@ -2,22 +2,15 @@ package schedule
 
 import (
 	"cmp"
-	"crypto/aes"
-	"crypto/cipher"
-	"encoding/binary"
-	"fmt"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// Times within a round, as fractions of its duration.
 const (
-	// windowStart allows for a round that opens later than predicted.
+	// A round's window of appointments begins after windowStart of its duration, which allows for a round that opens late.
 	windowStart = 0.02
-	// attendanceEnd ends the part of a round in which a device counts as present.
-	attendanceEnd = 0.5
-	// selectionEnd leaves a selected device time to train.
-	selectionEnd = 0.75
+	// turnFraction of the window holds the turns. In the rest, standby replaces the last absent devices.
+	turnFraction = 0.85
 )
 
 // Timing holds a study's latest round and the prediction of the next ones, in ledger time.
@@ -39,17 +32,27 @@ type Timing struct {
 
 func (t Timing) scaleDuration(fraction float64) int64 { return int64(fraction * float64(t.DurationMs)) }
 
-// getLastArrivalMs returns the time from a round's open to its last appointment. The margin before attendanceEnd
+// getLastArrivalMs returns the time from a round's open to its last appointment. The margin before the middle
 // absorbs delays that do not depend on the round's duration: a busy device or server, a retry, and a slow link.
 func (t Timing) getLastArrivalMs() int64 {
 	const busyDelayMs, slowLinkDelayMs = 500, 2000
 	marginMs := max(min(t.DurationMs/4, busyDelayMs), min(t.DurationMs/20, slowLinkDelayMs), t.DurationMs/100)
-	return t.scaleDuration(attendanceEnd) - marginMs
+	return t.DurationMs/2 - marginMs
 }
 
-func (t Timing) getWindowLength() float64 {
-	return (float64(t.getLastArrivalMs())/float64(t.DurationMs) - windowStart) / standbyEnd
+func (t Timing) getWindowMs() int64 { return t.getLastArrivalMs() - t.scaleDuration(windowStart) }
+
+// GetSelectionEndMs returns the time until which the latest round selects a device whose last turn took workMs, or 0 if that is unknown.
+func (t Timing) GetSelectionEndMs(workMs uint32, isAlwaysOn bool) int64 {
+	marginMs := t.DurationMs / 10
+	if isAlwaysOn {
+		marginMs = t.DurationMs / 4 // The device loses nothing by waiting for the next round.
+	}
+	return t.OpenMs + t.DurationMs - min(max(marginMs, 3*int64(workMs)/2), t.DurationMs/2)
 }
+
+// getAppointmentWindowMs returns how late a check-in may be.
+func (t Timing) getAppointmentWindowMs() int64 { return max(t.DurationMs/4, 1) }
 
 // missedSlot holds the times before the latest round.
 const missedSlot = -1
@@ -69,14 +72,19 @@ func (t Timing) findSlot(timeMs int64) int {
 
 // getWindowTime returns the time at fraction of the check-in window of a positive slot.
 func (t Timing) getWindowTime(slot int, fraction float64) int64 {
-	return t.NextOpenMs + int64(slot-1)*t.PeriodMs + t.scaleDuration(windowStart+t.getWindowLength()*fraction)
+	return t.NextOpenMs + int64(slot-1)*t.PeriodMs + t.scaleDuration(windowStart) + int64(fraction*float64(t.getWindowMs()))
+}
+
+// getTurnTime returns the time at fraction of the turns of a slot.
+func (t Timing) getTurnTime(slot int, fraction float64) int64 {
+	return t.getWindowTime(slot, fraction*turnFraction)
 }
 
 // getUncontendedTime is getWindowTime in slot 1 for a study that selects all its patientCount
 // patients. Their order decides nothing, so a small study needs no more than a moment.
 func (t Timing) getUncontendedTime(patientCount int, fraction float64) int64 {
 	const minStartMs, gapMs = 100, 5
-	windowMs := t.scaleDuration(t.getWindowLength())
+	windowMs := t.getWindowMs()
 	lengthMs := min(int64(patientCount)*gapMs, windowMs)
 	// The time to publish a large model varies by more than minStartMs, and an early device must connect again.
 	varianceMs := min(2*max(t.UsualPeriodMs-t.DurationMs, 0), (windowMs-lengthMs)/2)
@@ -86,16 +94,18 @@ func (t Timing) getUncontendedTime(patientCount int, fraction float64) int64 {
 // maxDelayMs keeps a delay within its 32 bits. A device that comes early only gets its appointment again.
 const maxDelayMs = 7 * 24 * 60 * 60 * 1000
 
-// NewAppointment returns the next appointment of b for a reply at nowMs, without a proof or a token.
-func (t Timing) NewAppointment(b Booking, nowMs int64, aggregator string) protocol.Appointment {
-	timeMs := t.getStandbyTime(b)
-	if timeMs <= nowMs || timeMs-nowMs >= maxDelayMs {
-		timeMs = b.TimeMs
+// NewAppointment returns the first appointment for a turn in a reply at nowMs, without an aggregator, a proof or tokens.
+func (t Timing) NewAppointment(turnMs int64, standby Standby, nowMs int64) protocol.Appointment {
+	timeMs := standby.TimeMs
+	if standby.Count == 0 || turnMs-nowMs >= maxDelayMs {
+		timeMs = turnMs
+	}
+	fallbackMs, roundMs := (turnMs-timeMs)/int64(max(standby.Count, 1)), t.getRepeatIntervalMs(turnMs)
+	if fallbackMs > 2*t.PeriodMs {
+		roundMs = (roundMs + t.getRepeatIntervalMs(timeMs)) / 2 // The standby appointment may repeat too.
 	}
 	return protocol.Appointment{
-		DelayMs: uint32(min(max(timeMs-nowMs, 0)+1, maxDelayMs)), WindowMs: uint32(max(t.scaleDuration(selectionEnd-attendanceEnd), 1)),
-		RoundMs:    uint32((t.getRepeatIntervalMs(timeMs) + t.getRepeatIntervalMs(b.TimeMs)) / 2),
-		Aggregator: aggregator, FallbackMs: uint32(b.TimeMs - timeMs),
+		DelayMs: uint32(min(max(timeMs-nowMs, 0)+1, maxDelayMs)), WindowMs: uint32(t.getAppointmentWindowMs()), RoundMs: uint32(roundMs), FallbackMs: uint32(fallbackMs),
 	}
 }
 
@@ -104,37 +114,6 @@ func (t Timing) NewAppointment(b Booking, nowMs int64, aggregator string) protoc
 func (t Timing) getRepeatIntervalMs(timeMs int64) int64 {
 	const assumedOpenDelayMs, repetitionCount = 30, 10
 	periodMs := cmp.Or(t.UsualPeriodMs, t.DurationMs+min(assumedOpenDelayMs, t.DurationMs/20))
-	offsetMs := min(max(timeMs-t.NextOpenMs, 0)%t.PeriodMs, t.scaleDuration(attendanceEnd))
-	return periodMs + (t.scaleDuration(attendanceEnd/2)-offsetMs)/repetitionCount
-}
-
-// Key is a pseudorandom function that orders the devices of a round. It is safe for concurrent use.
-type Key struct{ block cipher.Block }
-
-// NewKey returns the function with the given secret.
-func NewKey(secret [32]byte) Key {
-	block, err := aes.NewCipher(secret[:])
-	if err != nil {
-		panic(fmt.Sprintf("AES with a key of 32 bytes: %v", err))
-	}
-	return Key{block}
-}
-
-// Draw holds independent numbers that are uniform in [0, 1).
-type Draw struct {
-	// Time selects the time within a window, and Server the aggregator.
-	Time, Server float64
-	// Admission selects the late devices that a short round takes.
-	Admission float64
-}
-
-// ComputeDraw returns the draw of a device during a round. Repeating a check-in repeats the draw.
-func (k Key) ComputeDraw(device protocol.ID, round uint32) Draw {
-	var numbers [3]float64
-	binary.BigEndian.PutUint32(device[:], binary.BigEndian.Uint32(device[:])^round)
-	k.block.Encrypt(device[:], device[:])
-	for i := range numbers {
-		numbers[i] = float64(binary.BigEndian.Uint32(device[4*i:])) / (1 << 32)
-	}
-	return Draw{numbers[0], numbers[1], numbers[2]}
+	offsetMs := min(max(timeMs-t.NextOpenMs, 0)%t.PeriodMs, t.DurationMs/2)
+	return periodMs + (t.DurationMs/4-offsetMs)/repetitionCount
 }

@@ -33,24 +33,31 @@ func (t Token) IsCurrent(nowMs int64, durationMs uint32) bool {
 	return max(ageMs, -ageMs) <= int64(durationMs/4)+tokenNonceMask
 }
 
-// AddToken encrypts a Token into the appointment, with the patient as a further nonce, and 30 zero bits as a check.
-func (k Key) AddToken(appointment *protocol.Appointment, studyID, patient uint32, b Booking) {
-	timeMs := (uint32(b.TimeMs)-appointment.FallbackMs)&^tokenNonceMask | appointment.DelayMs&tokenNonceMask
-	kind := turnKind
-	if 2*int64(appointment.FallbackMs) > 3*int64(appointment.RoundMs) {
-		kind = distantStandbyKind
-	} else if appointment.FallbackMs > 0 {
-		kind = standbyKind
+// AddTokens encrypts a Token for each standby appointment, or else for the turn, in a reply at nowMs.
+// The patient is a further nonce, and 30 zero bits are a check.
+func (k Key) AddTokens(appointment *protocol.Appointment, studyID, patient uint32, standby Standby, nowMs int64) {
+	if standby.NeedsReply {
+		return
 	}
-	token := make([]byte, aes.BlockSize)
-	for i, number := range [...]uint32{studyID, patient, timeMs, kind} {
-		binary.BigEndian.PutUint32(token[4*i:], number)
+	standbyCount := min(standby.Count, int(appointment.FallbackMs))
+	appointment.StandbyToken = make([]byte, max(standbyCount, 1)*aes.BlockSize)
+	for i := range max(standbyCount, 1) {
+		timeMs := (uint32(nowMs)+appointment.DelayMs+uint32(i)*appointment.FallbackMs)&^tokenNonceMask | appointment.DelayMs&tokenNonceMask
+		kind := turnKind
+		if leadMs := int64(standbyCount-i) * int64(appointment.FallbackMs); 2*leadMs > 3*int64(appointment.RoundMs) {
+			kind = distantStandbyKind
+		} else if leadMs > 0 {
+			kind = standbyKind
+		}
+		token := appointment.StandbyToken[i*aes.BlockSize:]
+		for j, number := range [...]uint32{studyID, patient, timeMs, kind} {
+			binary.BigEndian.PutUint32(token[4*j:], number)
+		}
+		k.block.Encrypt(token, token)
 	}
-	k.block.Encrypt(token, token)
-	appointment.StandbyToken = token
 }
 
-// ParseToken is the inverse of AddToken.
+// ParseToken is the inverse of AddTokens.
 func (k Key) ParseToken(encrypted []byte) (Token, bool) {
 	if len(encrypted) != aes.BlockSize {
 		return Token{}, false

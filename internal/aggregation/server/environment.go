@@ -12,9 +12,9 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
-	"github.com/vuong-health-commons/fedfence/internal/aggregation/deviceapi"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/batchverify"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -28,7 +28,7 @@ const (
 // environment implements aggregator.Environment and coordinator.Environment over the network.
 type environment struct {
 	*server
-	verifier deviceapi.BatchVerifier
+	verifier batchverify.Verifier
 	// flights merges concurrent model fetches and quota requests for one round.
 	flights singleflight.Group
 	// models maps a study ID to its latest *cachedModel.

@@ -5,52 +5,88 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
 	// retryDelay separates attempts that failed at once, such as dials to a replica that is down.
 	retryDelay = 25 * time.Millisecond
+	// overlapDelay is the longest time between two heartbeats on a slow link.
+	overlapDelay = 400 * time.Millisecond
 	// streamSilenceTimeout ends a consent stream. Replicas send a message every second.
 	streamSilenceTimeout = 5 * time.Second
 )
 
-// runHeartbeats keeps the view fresh and the aggregator present until ctx ends.
+// runHeartbeats keeps the view fresh and the aggregator present until ctx ends. A slow heartbeat does not
+// delay the next: consecutive ones would let the view become stale at a latency of half the freshness bound.
 func (s *server) runHeartbeats(ctx context.Context) {
-	failing := false
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var latestStartTime, confirmedAt time.Time
+	type result struct {
+		heartbeatAttempt
+		startTime   time.Time
+		hasPresence bool
+	}
+	results, timer, failing := make(chan result), time.NewTimer(0), false
+	defer timer.Stop()
 	for {
-		request := &fedfencev1.HeartbeatRequest{KnownPosition: s.view.GetPosition(), NodeTrustPosition: s.config.GetTrustPosition()}
-		// An aggregator whose view is stale can neither admit nor coordinate, so it does not claim to be ready.
-		if _, fresh := s.view.GetTime(time.Now()); fresh {
-			request.Presence = &fedfencev1.AggregatorPresence{
-				Name: s.config.Name, PeerAddress: s.config.PeerAddress, DeviceAddress: s.config.Address,
-				DeclinesCoordination: s.coordinator.DeclinesCoordination(), SecretGeneration: s.config.GetSecrets().Generation,
-			}
-			request.Presence.CpuLimit, request.Presence.LinkLimit = s.aggregator.GetResourceLimits()
-		}
-		requestedAt := time.Now()
-		response, err := s.ledger.sendHeartbeat(ctx, request)
-		delay := retryDelay
-		if err == nil {
-			s.applyTrust(response.GetNodeTrust())
-			s.view.ConfirmFreshness(response, requestedAt, time.Now())
-			s.config.ServerList.ConfirmList(response)
-			if request.Presence != nil {
-				delay = view.HeartbeatInterval - time.Since(requestedAt)
-			}
-		}
-		if failing != (err != nil) && ctx.Err() == nil {
-			failing = !failing
-			s.config.Logger.Info("ledger reachability changed", "reachable", !failing, "error", err)
-		}
-		if timeutil.Sleep(ctx, delay) != nil {
+		select {
+		case <-ctx.Done():
 			return
+		case <-timer.C:
+			request := s.newHeartbeatRequest()
+			r := result{startTime: time.Now(), hasPresence: request.Presence != nil}
+			// Without an answer for this long, the ledger is not merely slow, and more calls would not help.
+			if latestStartTime = r.startTime; time.Since(confirmedAt) < 2*view.FreshnessBound {
+				timer.Reset(overlapDelay)
+			}
+			calls.Go(func() {
+				r.response, r.requestedAt, r.err = s.ledger.sendHeartbeat(ctx, request)
+				select {
+				case results <- r:
+				case <-ctx.Done():
+				}
+			})
+		case r := <-results:
+			delay := retryDelay
+			if r.err == nil && r.requestedAt.After(confirmedAt) {
+				confirmedAt = r.requestedAt
+				s.applyTrust(r.response.GetNodeTrust())
+				s.view.ConfirmFreshness(r.response, r.requestedAt, time.Now())
+				s.config.ServerList.ConfirmList(r.response)
+				if r.hasPresence {
+					delay = view.HeartbeatInterval - time.Since(r.requestedAt)
+				}
+			}
+			if !r.startTime.Equal(latestStartTime) {
+				continue
+			}
+			if timer.Reset(delay); failing != (r.err != nil) && ctx.Err() == nil {
+				failing = !failing
+				s.config.Logger.Info("ledger reachability changed", "reachable", !failing, "error", r.err)
+			}
 		}
 	}
+}
+
+func (s *server) newHeartbeatRequest() *fedfencev1.HeartbeatRequest {
+	request := &fedfencev1.HeartbeatRequest{KnownPosition: s.view.GetPosition(), NodeTrustPosition: s.config.GetTrustPosition()}
+	// An aggregator whose view is stale can neither admit nor coordinate, so it does not claim to be ready.
+	if _, fresh := s.view.GetTime(time.Now()); fresh {
+		request.Presence = &fedfencev1.AggregatorPresence{
+			Name: s.config.Name, PeerAddress: s.config.PeerAddress, DeviceAddress: s.config.Address, Encodings: uint32(protocol.AllEncodings),
+			DeclinesCoordination: s.coordinator.DeclinesCoordination(), SecretGeneration: s.config.GetSecrets().Generation,
+		}
+		request.Presence.CpuLimit, request.Presence.LinkLimit = s.aggregator.GetResourceLimits()
+	}
+	return request
 }
 
 // runStream applies the consent stream until ctx ends.

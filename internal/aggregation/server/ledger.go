@@ -13,13 +13,14 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
-	// heartbeatTimeout leaves time to try two more replicas within the freshness bound.
-	heartbeatTimeout = 500 * time.Millisecond
+	// hedgeDelay lets a heartbeat take two more paths before its aggregator stops counting as ready.
+	hedgeDelay = 300 * time.Millisecond
 	// leaderAvoidTime is how long after a failure the leader is reached through another replica.
 	leaderAvoidTime = 5 * time.Second
 	// maxMessageBytes admits the sum of the largest model: 8 bytes for each of 16 Mi parameters.
@@ -68,13 +69,17 @@ func (l *ledgerLink) getReplicaLocked(address string) *replica {
 	if i := slices.IndexFunc(l.replicas, func(r *replica) bool { return r.address == address }); i >= 0 {
 		return l.replicas[i]
 	}
-	r := &replica{
+	r := l.newReplica(address)
+	l.replicas = append(l.replicas, r)
+	return r
+}
+
+func (l *ledgerLink) newReplica(address string) *replica {
+	return &replica{
 		address: address,
 		rounds:  fedfencev1connect.NewRoundServiceClient(node.ProgressClient{Client: l.httpClient}, "https://"+address, clientOptions),
 		studies: fedfencev1connect.NewStudyServiceClient(node.ProgressClient{Client: l.httpClient}, "https://"+address, clientOptions),
 	}
-	l.replicas = append(l.replicas, r)
-	return r
 }
 
 func (l *ledgerLink) getReplica(address string) *replica {
@@ -107,28 +112,88 @@ func (l *ledgerLink) startCall(ctx context.Context, timeout time.Duration) (*rep
 	return current.replica, ctx, func() { stop(); cancel() }
 }
 
-// sendHeartbeat makes one heartbeat call, and chooses the replica for later calls by its outcome.
-func (l *ledgerLink) sendHeartbeat(ctx context.Context, request *fedfencev1.HeartbeatRequest) (*fedfencev1.HeartbeatResponse, error) {
-	r, ctx, cancel := l.startCall(ctx, heartbeatTimeout)
+// heartbeatAttempt is the outcome of one call.
+type heartbeatAttempt struct {
+	*replica
+	requestedAt time.Time
+	response    *fedfencev1.HeartbeatResponse
+	err         error
+}
+
+// sendHeartbeat returns the first response and the time of its request, and chooses the replica for later calls.
+// A slow attempt stays open while others are added, so load or an election alone ends no call in progress.
+func (l *ledgerLink) sendHeartbeat(ctx context.Context, request *fedfencev1.HeartbeatRequest) (*fedfencev1.HeartbeatResponse, time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, view.FreshnessBound)
 	defer cancel()
-	response, err := r.rounds.Heartbeat(ctx, request)
+	l.mu.Lock()
+	// idle holds the replicas without an open attempt: the current one, and then the others by their last failure.
+	idle := slices.DeleteFunc(slices.Clone(l.replicas), func(r *replica) bool { return r == l.current.replica })
+	slices.SortStableFunc(idle, compareFailureTimes)
+	idle = slices.Insert(idle, 0, l.current.replica)
+	l.mu.Unlock()
+	attempts, hedge := make(chan heartbeatAttempt, len(idle)), time.NewTimer(hedgeDelay)
+	defer hedge.Stop()
+	startAttempt := func() {
+		if hedge.Reset(hedgeDelay); len(idle) > 0 {
+			attempt := heartbeatAttempt{replica: idle[0], requestedAt: time.Now()}
+			idle = idle[1:]
+			go func() {
+				attempt.response, attempt.err = attempt.rounds.Heartbeat(ctx, request)
+				attempts <- attempt
+			}()
+		}
+	}
+	startAttempt()
+	for failureCount := 0; ; {
+		select {
+		case <-hedge.C:
+			startAttempt()
+		case attempt := <-attempts:
+			if l.recordAttempt(attempt); attempt.err == nil {
+				return attempt.response, attempt.requestedAt, nil
+			}
+			idle = append(idle, attempt.replica)
+			switch failureCount++; {
+			case failureCount < cap(attempts):
+				startAttempt()
+			case len(idle) < cap(attempts):
+				hedge.Reset(retryDelay)
+			default:
+				return nil, time.Time{}, fmt.Errorf("heartbeat to %s: %w", attempt.address, attempt.err)
+			}
+		}
+	}
+}
+
+func compareFailureTimes(a, b *replica) int { return a.failedAt.Compare(b.failedAt) }
+
+// recordAttempt leaves the current replica if it has failed, if a later attempt has passed it, or for the leader.
+func (l *ledgerLink) recordAttempt(attempt heartbeatAttempt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err != nil {
-		r.failedAt = time.Now()
-		l.startSessionLocked(slices.MinFunc(l.replicas, func(a, b *replica) int { return a.failedAt.Compare(b.failedAt) }))
-		return nil, fmt.Errorf("heartbeat to %s: %w", r.address, err)
+	next := attempt.replica
+	if attempt.err != nil {
+		if attempt.failedAt = time.Now(); next != l.current.replica {
+			return
+		}
+		l.startSessionLocked(slices.MinFunc(l.replicas, compareFailureTimes))
+		return
 	}
-	for _, member := range response.GetMembers() {
+	if next != l.current.replica {
+		l.current.failedAt = time.Now()
+	}
+	for _, member := range attempt.response.GetMembers() {
 		if protocol.IsGateway(member.GetName()) {
 			continue
 		}
 		known := l.getReplicaLocked(member.GetAddress())
-		if member.GetName() == response.GetLeader() && known != r && time.Since(known.failedAt) > leaderAvoidTime {
-			l.startSessionLocked(known)
+		if member.GetName() == attempt.response.GetLeader() && time.Since(known.failedAt) > leaderAvoidTime {
+			next = known
 		}
 	}
-	return response, nil
+	if next != l.current.replica {
+		l.startSessionLocked(next)
+	}
 }
 
 // stageModel sends the request to every voter and returns once a majority has

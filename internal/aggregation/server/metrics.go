@@ -46,8 +46,8 @@ func convertSaturation(limit schedule.Limit) float64 {
 func (s *server) getMaxOverdueSeconds() float64 {
 	timeMs, _ := s.view.GetTime(time.Now())
 	var overdueMs int64
-	for _, studyID := range s.view.ListStudyIDs() {
-		if round := s.view.GetStudy(studyID).GetLastRound(); round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
+	for _, study := range s.view.ListLiveStudies() {
+		if round := study.GetLastRound(); round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
 			overdueMs = max(overdueMs, timeMs-round.GetCloseTimeMs())
 		}
 	}

@@ -53,8 +53,8 @@ func (s peerService) ReturnQuota(_ context.Context, request *fedfencev1.ReturnQu
 	return response, nil
 }
 
-func (s peerService) SyncBookings(_ context.Context, request *fedfencev1.SyncBookingsRequest) (*fedfencev1.SyncBookingsResponse, error) {
-	response, err := s.aggregator.SyncBookings(request, s.coordinator.ListGrantedLimits)
+func (s peerService) PushBookings(_ context.Context, request *fedfencev1.PushBookingsRequest) (*fedfencev1.PushBookingsResponse, error) {
+	response, err := s.bookingSync.ReceiveBookings(request)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}

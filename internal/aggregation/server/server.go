@@ -13,8 +13,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sync/errgroup"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/coordinator"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/deviceapi"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
@@ -49,16 +51,19 @@ type server struct {
 	view        *view.View
 	aggregator  *round.Aggregator
 	coordinator *coordinator.Coordinator
+	bookingSync *round.BookingSync
 	ledger      *ledgerLink
+	loads       *ledgerLoads
 	peers       *peerClients
 	files       *stateFiles
 	environment *environment
+	ownership   *ownershipLog
 }
 
 func newServer(config *node.Config, store *retention.Store, files *stateFiles) *server {
 	s := &server{config: config, files: files, view: view.New(), ledger: newLedgerLink(config.NewPeerClient(pki.RoleLedger), config.Cluster.Ledgers)}
 	s.peers = &peerClients{localName: config.Name, local: peerService{s}, httpClient: config.NewPeerClient(pki.RoleAggregator)}
-	s.environment = &environment{server: s}
+	s.environment, s.ownership = &environment{server: s}, newOwnershipLog(config.Name, config.Logger, config.Metrics)
 	macKey, scheduleKey := deriveKeys(config.GetSecrets())
 	s.aggregator = round.New(round.Config{
 		Cluster: config.Cluster.ID, MACKey: macKey, ProcessID: rand.Uint64(),
@@ -66,6 +71,7 @@ func newServer(config *node.Config, store *retention.Store, files *stateFiles) *
 		View: s.view, Retention: store, Environment: savingEnvironment{s.environment},
 	})
 	s.coordinator = coordinator.New(coordinator.Config{Name: config.Name, View: s.view, Environment: s.environment, Logger: config.Logger})
+	s.bookingSync = s.aggregator.NewBookingSync(config.Name, s.coordinator.ListGrantedLimits)
 	return s
 }
 
@@ -89,8 +95,9 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 		return err
 	}
 	s := newServer(config, store, files)
+	s.loads = newLedgerLoads(deviceListener.Addr().(*net.TCPAddr).IP.IsLoopback())
 	s.restoreState()
-	devicePort.DeclinesToken = s.aggregator.DeclinesToken
+	devicePort.DeclinesHandshake, devicePort.FinishBatch = s.aggregator.DeclinesHandshake, s.environment.verifier.FinishBatch
 	defer s.aggregator.Close()
 	defer s.ledger.httpClient.CloseIdleConnections()
 	defer s.peers.httpClient.CloseIdleConnections()
@@ -109,6 +116,7 @@ func RunNode(ctx context.Context, config *node.Config, options Options, deviceLi
 	defer stopServing()
 	tasks, serving := errgroup.WithContext(serving)
 	tasks.Go(func() error { s.runHeartbeats(serving); return nil })
+	tasks.Go(func() error { s.runLoadWatches(serving, tasks); return nil })
 	tasks.Go(func() error { s.runStream(serving); return nil })
 	tasks.Go(func() error { s.runBookingSync(serving, tasks); return nil })
 	tasks.Go(func() error { s.runBookingSaves(serving); return nil })
@@ -144,13 +152,15 @@ func (s *server) checkReadiness() error {
 
 // runDrivers runs one goroutine per study, so that a slow study delays no other.
 func (s *server) runDrivers(ctx context.Context, tasks *errgroup.Group) {
-	started := make(map[uint32]bool)
-	for {
+	var knownIDs []uint32
+	for started := roaring.New(); ; {
 		changed := s.view.WatchChanges()
-		for _, studyID := range s.view.ListStudyIDs() {
-			if !started[studyID] {
-				started[studyID] = true
-				tasks.Go(func() error { s.runDriver(ctx, studyID); return nil })
+		if studyIDs := s.view.ListLiveStudyIDs(); !slices.Equal(studyIDs, knownIDs) {
+			knownIDs = studyIDs
+			for _, studyID := range studyIDs {
+				if started.CheckedAdd(studyID) {
+					tasks.Go(func() error { s.runDriver(ctx, studyID); return nil })
+				}
 			}
 		}
 		select {
@@ -164,10 +174,17 @@ func (s *server) runDrivers(ctx context.Context, tasks *errgroup.Group) {
 func (s *server) runDriver(ctx context.Context, studyID uint32) {
 	driver, timer := s.coordinator.NewDriver(studyID), time.NewTimer(coordinator.UntilViewChanges)
 	defer timer.Stop()
-	for {
-		changed := s.view.WatchStudy(studyID)
-		timer.Reset(driver.RunStep(ctx))
+	for known := (*fedfencev1.Study)(nil); !view.HasEnded(s.view.GetStudy(studyID)); {
+		changed, confirmed := s.view.WatchStudy(studyID), s.view.WatchConfirmations()
+		if study := s.view.GetStudy(studyID); study != nil {
+			s.ownership.recordChange(known, study)
+			known = study
+		}
+		if timer.Reset(driver.RunStep(ctx)); driver.IsIdle() {
+			confirmed = nil
+		}
 		select {
+		case <-confirmed:
 		case <-changed:
 		case <-timer.C:
 		case <-ctx.Done():
@@ -178,9 +195,10 @@ func (s *server) runDriver(ctx context.Context, studyID uint32) {
 
 func (s *server) drainRounds(ctx context.Context) {
 	s.config.Logger.Info("draining; a second signal stops at once and loses the accepted updates")
-	s.aggregator.StartDrain()
+	s.aggregator.StartDrain(s.coordinator.HasSuccessor())
 	s.coordinator.DisableCoordination()
 	for (s.aggregator.HoldsUpdates() || s.awaitsSuccessor()) && timeutil.Sleep(ctx, drainPollInterval) == nil {
+		s.aggregator.StartDrain(s.coordinator.HasSuccessor())
 		if time.Since(s.view.GetConfirmedAt()) > drainStaleTimeout {
 			s.config.Logger.Warn("drain abandoned because no ledger majority is reachable")
 			return
@@ -191,8 +209,7 @@ func (s *server) drainRounds(ctx context.Context) {
 // awaitsSuccessor reports whether this aggregator coordinates a running study that another would take over.
 func (s *server) awaitsSuccessor() bool {
 	timeMs, _ := s.view.GetTime(time.Now())
-	return s.coordinator.HasSuccessor() && slices.ContainsFunc(s.view.ListStudyIDs(), func(studyID uint32) bool {
-		study := s.view.GetStudy(studyID)
+	return s.coordinator.HasSuccessor() && slices.ContainsFunc(s.view.ListLiveStudies(), func(study *fedfencev1.Study) bool {
 		return study.GetCoordinator() == s.config.Name && coordinator.NeedsCoordinator(study, timeMs)
 	})
 }

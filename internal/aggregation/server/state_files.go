@@ -17,6 +17,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 )
@@ -24,7 +25,9 @@ import (
 // The files of one study.
 const (
 	// bookingsFile holds schedule records, followed by their CRC-32.
-	bookingsFile = "%d.bookings"
+	bookingsFile = "%d.turns"
+	// format1BookingsFile has records of format 1. The next save replaces it.
+	format1BookingsFile = "%d.bookings"
 	// quotaFile holds one SavedQuota per block of the latest round. Protobuf merges them when it parses the file.
 	quotaFile = "%d.quota"
 	// temporaryFile becomes a bookingsFile.
@@ -92,12 +95,10 @@ func (s *server) restoreFile(name string) error {
 		return err
 	}
 	var studyID uint32
-	if _, err := fmt.Sscanf(name, bookingsFile, &studyID); err == nil {
-		size := len(data) - crc32.Size
-		if size < 0 || crc32.ChecksumIEEE(data[:size]) != binary.BigEndian.Uint32(data[size:]) {
-			return fmt.Errorf("the checksum of %d bytes does not match", len(data))
+	for format, recordSize := range map[string]int{bookingsFile: schedule.RecordSize, format1BookingsFile: schedule.Format1RecordSize} {
+		if _, err := fmt.Sscanf(name, format, &studyID); err == nil {
+			return restoreBookings(s.aggregator.GetSchedule(studyID), data, recordSize)
 		}
-		return s.aggregator.GetSchedule(studyID).MergeRecords(data[:size], false)
 	}
 	if _, err := fmt.Sscanf(name, quotaFile, &studyID); err != nil {
 		return fmt.Errorf("unknown file name: %w", err)
@@ -108,6 +109,14 @@ func (s *server) restoreFile(name string) error {
 	}
 	s.aggregator.SetKnownQuota(studyID, known)
 	return nil
+}
+
+func restoreBookings(bookings *schedule.Schedule, data []byte, recordSize int) error {
+	size := len(data) - crc32.Size
+	if size < 0 || crc32.ChecksumIEEE(data[:size]) != binary.BigEndian.Uint32(data[size:]) {
+		return fmt.Errorf("the checksum of %d bytes does not match", len(data))
+	}
+	return bookings.MergeRecords(data[:size], recordSize, false)
 }
 
 // runBookingSaves saves changed bookings until ctx ends, and then once more. It also discards closed studies.
@@ -135,12 +144,12 @@ func (s *server) runBookingSaves(ctx context.Context) {
 // discardClosedStudy frees the memory and the files of a study if it is closed and its last round has ended.
 func (s *server) discardClosedStudy(studyID uint32) (isDiscarded bool) {
 	study := s.view.GetStudy(studyID)
-	if study.GetState() != fedfencev1.StudyState_STUDY_STATE_CLOSED || study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
+	if !view.HasEnded(study) {
 		return false
 	}
 	s.aggregator.DiscardSchedule(study)
 	s.environment.models.Delete(studyID)
-	for _, format := range []string{bookingsFile, quotaFile} {
+	for _, format := range []string{bookingsFile, format1BookingsFile, quotaFile} {
 		if err := os.Remove(s.files.getPath(format, studyID)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.config.Logger.Warn("file of a closed study not removed", "study_id", studyID, "error", err)
 		}
@@ -157,15 +166,16 @@ func (f *stateFiles) saveBookings(studyID uint32, bookings *schedule.Schedule) e
 	if err := errors.Join(writeBookings(file, bookings), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), f.getPath(bookingsFile, studyID))
+	if err := os.Rename(file.Name(), f.getPath(bookingsFile, studyID)); err != nil {
+		return err
+	}
+	return os.RemoveAll(f.getPath(format1BookingsFile, studyID))
 }
 
 func writeBookings(file io.Writer, bookings *schedule.Schedule) error {
 	checksum := crc32.NewIEEE()
-	var records []byte
-	for cursor := (schedule.Cursor{}); cursor.Sequence == 0 || cursor.UnreadCount > 0; {
-		records, cursor = bookings.ReadChanges(cursor, savedChunkCount)
-		if _, err := io.MultiWriter(file, checksum).Write(records); err != nil {
+	for patients := bookings.ListPatients(); !patients.IsEmpty(); {
+		if _, err := io.MultiWriter(file, checksum).Write(bookings.TakeRecords(patients, savedChunkCount)); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"encoding/binary"
+	"hash/crc32"
 	"log/slog"
 	"math"
 	"os"
@@ -18,6 +20,13 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+func readRecords(bookings *schedule.Schedule) []byte {
+	if patients := bookings.ListPatients(); !patients.IsEmpty() {
+		return bookings.TakeRecords(patients, math.MaxInt)
+	}
+	return nil
+}
+
 func TestSavedBookingsAreRestoredUnlessCorrupt(t *testing.T) {
 	const studyID = 7
 	config := &node.Config{DataDirectory: t.TempDir(), Cluster: new(protocol.Cluster), Logger: slog.New(slog.DiscardHandler)}
@@ -26,15 +35,14 @@ func TestSavedBookingsAreRestoredUnlessCorrupt(t *testing.T) {
 		require.NoError(t, err)
 		s := &server{config: config, files: files, aggregator: round.New(round.Config{View: view.New()})}
 		s.restoreState()
-		records, _ := s.aggregator.GetSchedule(studyID).ReadChanges(schedule.Cursor{}, math.MaxInt)
-		return s, records
+		return s, readRecords(s.aggregator.GetSchedule(studyID))
 	}
 	var expected []byte
-	for patient := uint32(2*savedChunkCount + 1); patient > 0; patient-- {
-		expected = schedule.AppendRecord(expected, patient, schedule.Booking{TimeMs: int64(patient), Round: 3, Revision: 2, StandbyLead: 900})
+	for patient := range uint32(2*savedChunkCount + 1) {
+		expected = schedule.AppendRecord(expected, patient, schedule.Booking{TimeMs: int64(patient), Round: 3, Revision: 2, TurnCount: 900})
 	}
 	s, _ := startServer()
-	require.NoError(t, s.aggregator.GetSchedule(studyID).MergeRecords(expected, false))
+	require.NoError(t, s.aggregator.GetSchedule(studyID).MergeRecords(expected, schedule.RecordSize, false))
 	require.NoError(t, s.files.saveBookings(studyID, s.aggregator.GetSchedule(studyID)))
 	_, restored := startServer()
 	require.Equal(t, expected, restored)
@@ -62,11 +70,29 @@ func TestClosedStudyLosesItsBookingsAndFilesAfterItsLastRound(t *testing.T) {
 			Config: &fedfencev1.RoundConfig{DurationMs: 1000}, LastRound: &fedfencev1.Round{Number: 1, State: state},
 		}}}))
 		bookings := s.aggregator.GetSchedule(1)
-		require.NoError(t, bookings.MergeRecords(schedule.AppendRecord(nil, 0, schedule.Booking{TimeMs: 5}), false))
+		require.NoError(t, bookings.MergeRecords(schedule.AppendRecord(nil, 0, schedule.Booking{TimeMs: 5, Round: 1}), schedule.RecordSize, false))
 		s.runBookingSaves(canceled)
 		entries, err := os.ReadDir(files.directory)
 		require.NoError(t, err)
 		require.Len(t, entries, 2*expectedCount)
-		require.Equal(t, expectedCount, bookings.CountChanges(schedule.Cursor{}))
+		require.Len(t, readRecords(bookings), expectedCount*schedule.RecordSize)
+	}
+}
+
+func TestBookingsOfFormat1AreMigrated(t *testing.T) {
+	config := &node.Config{DataDirectory: t.TempDir(), Cluster: new(protocol.Cluster)}
+	files, err := openStateFiles(config)
+	require.NoError(t, err)
+	// Patient 9 has 4 selections, an appointment at time 5000 from round 3, and a standby lead of 900.
+	record := []byte{0, 0, 0, 9, 0, 4, 0, 0, 0, 0, 0x13, 0x88, 0, 0, 0, 3, 2, 1, 3, 0x84}
+	path := files.getPath(format1BookingsFile, 7)
+	require.NoError(t, os.WriteFile(path, binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(record)), 0o600))
+	for range 2 {
+		s := &server{config: config, files: files, aggregator: round.New(round.Config{View: view.New()})}
+		s.restoreState()
+		records := readRecords(s.aggregator.GetSchedule(7))
+		require.Equal(t, schedule.AppendRecord(nil, 9, schedule.Booking{TimeMs: 5000, Round: 3, SelectionCount: 4, Revision: 2, Flags: 1}), records)
+		require.NoError(t, files.saveBookings(7, s.aggregator.GetSchedule(7)))
+		require.NoFileExists(t, path)
 	}
 }

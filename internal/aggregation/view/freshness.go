@@ -53,8 +53,9 @@ func (v *View) ConfirmFreshness(reply *fedfencev1.HeartbeatResponse, requestedAt
 		v.advancePosition(v.current.position)
 	}
 	v.clock.addSample(reply, requestedAt, repliedAt)
-	v.presence = v.presence.mergeHeartbeat(reply)
-	v.notifyWatchers(true)
+	previous := v.presence
+	v.presence = previous.mergeHeartbeat(reply)
+	v.notifyWatchers(true, !previous.hasSameReadiness(v.presence))
 }
 
 // GetConfirmedAt returns a moment such that the view has every write that was

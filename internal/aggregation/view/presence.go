@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -24,6 +25,8 @@ type Peer struct {
 	DeclinesCoordination bool
 	// CPULimit and LinkLimit are nil unless the resource has been saturated.
 	CPULimit, LinkLimit *fedfencev1.ResourceLimit
+	// encodings are those that the aggregator supports.
+	encodings protocol.Encodings
 	// silence is for how long a ledger leader has listened without hearing from it.
 	silence time.Duration
 }
@@ -51,7 +54,7 @@ func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
 			Name: reported.GetName(), PeerAddress: reported.GetPeerAddress(),
 			DeclinesCoordination: reported.GetDeclinesCoordination(),
 			CPULimit:             reported.GetCpuLimit(), LinkLimit: reported.GetLinkLimit(),
-			silence: time.Duration(reported.GetAgeMs()) * time.Millisecond,
+			silence: time.Duration(reported.GetAgeMs()) * time.Millisecond, encodings: protocol.Encodings(reported.GetEncodings()),
 		})
 	}
 	for _, known := range p.Aggregators {
@@ -64,6 +67,12 @@ func (p Presence) mergeHeartbeat(reply *fedfencev1.HeartbeatResponse) Presence {
 	return next
 }
 
+func (p Presence) hasSameReadiness(other Presence) bool {
+	return p.Complete == other.Complete && slices.EqualFunc(p.Aggregators, other.Aggregators, func(a, b Peer) bool {
+		return a.Name == b.Name && a.IsReady() == b.IsReady() && a.DeclinesCoordination == b.DeclinesCoordination
+	})
+}
+
 // FindAggregator returns the aggregator with the given name.
 func (p Presence) FindAggregator(name string) (Peer, bool) {
 	i := slices.IndexFunc(p.Aggregators, func(peer Peer) bool { return peer.Name == name })
@@ -71,6 +80,15 @@ func (p Presence) FindAggregator(name string) (Peer, bool) {
 		return Peer{}, false
 	}
 	return p.Aggregators[i], true
+}
+
+// GetCommonEncodings returns the encodings that all aggregators support. A device may upload to any of them.
+func (p Presence) GetCommonEncodings() protocol.Encodings {
+	encodings := protocol.AllEncodings
+	for _, peer := range p.Aggregators {
+		encodings &= peer.encodings
+	}
+	return encodings
 }
 
 // ListReady returns the ready aggregators, sorted by name.

@@ -39,8 +39,11 @@ type state struct {
 	// complete is false until the first message with a position.
 	complete bool
 	studies  map[uint32]*study
+	// liveIDs holds the studies that have not ended, in ascending order.
+	liveIDs []uint32
 	// closeTimesMs holds the close times of the open rounds in ascending order.
 	closeTimesMs []int64
+	grants       recentGrants
 }
 
 type study struct {
@@ -101,7 +104,7 @@ func (v *View) ApplyMessage(message *fedfencev1.FollowResponse) error {
 	v.pending.position, v.pending.complete = message.GetPosition(), true
 	replaced := v.current != v.pending
 	v.current = v.pending
-	v.notifyWatchers(v.advancePosition(v.current.position) || replaced)
+	v.notifyWatchers(v.advancePosition(v.current.position), replaced)
 	return nil
 }
 
@@ -110,6 +113,11 @@ func (s *state) applyMessage(message *fedfencev1.FollowResponse) error {
 		study := s.getOrAddStudy(info.GetId())
 		s.replaceCloseTime(study.info.GetLastRound(), info.GetLastRound())
 		study.setInfo(info)
+		if index, isListed := slices.BinarySearch(s.liveIDs, info.GetId()); isListed && HasEnded(info) {
+			s.liveIDs = slices.Delete(s.liveIDs, index, index+1)
+		} else if !isListed && !HasEnded(info) {
+			s.liveIDs = slices.Insert(s.liveIDs, index, info.GetId())
+		}
 	}
 	scopes := make([]protocol.Scope, len(message.GetScopes()))
 	for i, scope := range message.GetScopes() {
@@ -122,6 +130,9 @@ func (s *state) applyMessage(message *fedfencev1.FollowResponse) error {
 		study := s.getOrAddStudy(mandate.GetStudyId())
 		if err := study.devices.setDevices(mandate.GetIndex(), mandate.GetIndex()-mandate.GetFirstIndexOffset(), mandate.GetDeviceFingerprints()); err != nil {
 			return err
+		}
+		for fingerprint := range slices.Chunk(mandate.GetDeviceFingerprints(), fingerprintSize) {
+			s.grants.addGrant(protocol.ID(fingerprint), mandate.GetGrantPosition())
 		}
 		study.mandates.GrantMandate(mandate.GetIndex(), consent.Mandate{
 			Scope: scopes[mandate.GetScopeIndex()], GrantPosition: mandate.GetGrantPosition(), ExpiryMs: mandate.GetExpiryMs(),
@@ -159,6 +170,31 @@ func (v *View) ListStudyIDs() []uint32 {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return slices.Sorted(maps.Keys(v.current.studies))
+}
+
+// ListLiveStudyIDs returns, in ascending order, the IDs of the studies that have not ended.
+func (v *View) ListLiveStudyIDs() []uint32 {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return slices.Clone(v.current.liveIDs)
+}
+
+// ListLiveStudies returns, in the order of their IDs, the results of GetStudy that are not closed or have an open round.
+func (v *View) ListLiveStudies() []*fedfencev1.Study {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	studies := make([]*fedfencev1.Study, 0, len(v.current.liveIDs))
+	for _, id := range v.current.liveIDs {
+		if info := v.current.studies[id].info; info.GetLastRound().GetOpenPosition() <= v.current.position {
+			studies = append(studies, info)
+		}
+	}
+	return studies
+}
+
+// HasEnded reports whether a study is closed and has no open round, which is final.
+func HasEnded(study *fedfencev1.Study) bool {
+	return study.GetState() == fedfencev1.StudyState_STUDY_STATE_CLOSED && study.GetLastRound().GetState() != fedfencev1.RoundState_ROUND_STATE_OPEN
 }
 
 // AuthorizesDevice reports whether the mandate names the device and covers round at ledger time timeMs.

@@ -182,6 +182,9 @@ func TestStudyWatcherIgnoresOtherStudies(t *testing.T) {
 	require.False(t, isClosed(first), "the change has no position yet")
 	advanceToPosition(t, v, 10)
 	require.Equal(t, []bool{true, false, true}, []bool{isClosed(first), isClosed(second), isClosed(all)})
+	confirmed := v.WatchConfirmations()
 	v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{}, start, start)
+	require.Equal(t, []bool{true, false}, []bool{isClosed(confirmed), isClosed(second)})
+	v.ConfirmFreshness(&fedfencev1.HeartbeatResponse{Aggregators: []*fedfencev1.AggregatorPresence{{Name: "a"}}}, start, start)
 	require.True(t, isClosed(second))
 }

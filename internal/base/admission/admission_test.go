@@ -13,26 +13,26 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// enqueueWaiter sends value to admitted once it has a slot.
-func enqueueWaiter(ctx context.Context, s *Semaphore, class Class, value int, admitted chan<- int) {
+// enqueueWaiter sends value to admitted once it has a turn.
+func enqueueWaiter(ctx context.Context, gate *CPUGate, class Class, value int, admitted chan<- int) {
 	go func() {
-		if s.Acquire(ctx, class, func() {}) == nil {
+		if gate.AwaitTurn(ctx, class) == nil {
 			admitted <- value
 		}
 	}()
 	synctest.Wait()
 }
 
-func TestSemaphoreServesEachClassByItsWeight(t *testing.T) {
+func TestCPUGateServesEachClassByItsWeight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, admitted, totalWeight := NewSemaphore(0), make(chan int), 0
+		gate, admitted, totalWeight := new(CPUGate), make(chan int), 0
 		for class := Bulk; class >= 0; class-- {
 			totalWeight += classWeights[class]
 			for range 100 {
-				enqueueWaiter(t.Context(), s, class, int(class), admitted)
+				enqueueWaiter(t.Context(), gate, class, int(class), admitted)
 			}
 		}
-		s.Release(totalWeight)
+		gate.admitBatch(totalWeight)
 		var counts [classCount]int
 		for range totalWeight {
 			counts[<-admitted]++
@@ -41,22 +41,22 @@ func TestSemaphoreServesEachClassByItsWeight(t *testing.T) {
 	})
 }
 
-func TestSemaphoreServesInOrderAndForgetsCanceledWaiters(t *testing.T) {
+func TestCPUGateServesInOrderAndForgetsCanceledWaiters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, admitted := NewSemaphore(0), make(chan int)
+		gate, admitted := new(CPUGate), make(chan int)
 		canceled, cancel := context.WithCancel(t.Context())
 		for index := range 3 {
-			enqueueWaiter(canceled, s, Revocation, -1, admitted)
-			enqueueWaiter(t.Context(), s, Revocation, index, admitted)
+			enqueueWaiter(canceled, gate, Revocation, -1, admitted)
+			enqueueWaiter(t.Context(), gate, Revocation, index, admitted)
 		}
 		cancel()
 		synctest.Wait()
 		for expectedIndex := range 3 {
-			s.Release(1)
+			gate.admitBatch(1)
 			require.Equal(t, expectedIndex, <-admitted)
 		}
-		s.Release(1)
-		require.Equal(t, []bool{true, false}, []bool{s.TryAcquire(), s.TryAcquire()})
+		gate.admitBatch(1)
+		require.Equal(t, []error{nil, context.Canceled}, []error{gate.AwaitTurn(canceled, Read), gate.AwaitTurn(canceled, Read)})
 	})
 }
 
@@ -74,9 +74,9 @@ func TestCPUGateAdmitsEveryCaller(t *testing.T) {
 
 func TestKeyedLimitIsPerKeyAndForgetsUnusedKeys(t *testing.T) {
 	limit := NewKeyedLimit[string](1)
-	require.Equal(t, []bool{true, false, true}, []bool{limit.TryAcquire("a"), limit.TryAcquire("a"), limit.TryAcquire("b")})
-	limit.Release("a")
-	limit.Release("b")
+	require.Equal(t, []bool{true, false, true}, []bool{limit.TryAcquire("a", 1), limit.TryAcquire("a", 1), limit.TryAcquire("b", 1)})
+	limit.Release("a", 1)
+	limit.Release("b", 1)
 	require.Empty(t, limit.counts)
 }
 
@@ -112,5 +112,47 @@ func TestPartialTransfersStayWithinTheBudgetAndAllFinish(t *testing.T) {
 		transfers.Wait()
 		require.EqualValues(t, limitBytes, budget.freeBytes)
 		require.Empty(t, budget.holders)
+	})
+}
+
+func TestWaiterEvictsOnlyTheExpiredLeasesThatItNeedsAndSmallOnesGoFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, startTime := NewBudget(100), time.Now()
+		evictedSizes, grantedSizes := make(chan int64, 3), make(chan int64, 2)
+		for _, size := range []int64{10, 60, 30} {
+			lease := new(Lease)
+			reservation := budget.NewReservation(lease, size)
+			require.True(t, reservation.TryGrow(size))
+			lease.BeginTransfer(func() {
+				evictedSizes <- size
+				reservation.Release()
+			})
+		}
+		for _, size := range []int64{35, 20} {
+			go func() {
+				assert.NoError(t, budget.NewReservation(new(Lease), size).Grow(t.Context(), size))
+				grantedSizes <- size
+			}()
+			synctest.Wait()
+		}
+		budget.mutex.Lock()
+		assert.EqualValues(t, 20, budget.waiters[0].remainingBytes)
+		budget.mutex.Unlock()
+		require.EqualValues(t, 55, <-grantedSizes+<-grantedSizes)
+		require.Equal(t, leaseDuration, time.Since(startTime))
+		require.EqualValues(t, 60, <-evictedSizes)
+		require.Empty(t, evictedSizes)
+	})
+}
+
+func TestWaiterThatBecomesFirstTakesFreeMemoryAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(100)
+		require.True(t, budget.NewReservation(new(Lease), 60).TryGrow(60))
+		go func() { _ = budget.NewReservation(new(Lease), 50).Grow(t.Context(), 50) }()
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		require.NoError(t, budget.NewReservation(new(Lease), 30).Grow(ctx, 30))
 	})
 }

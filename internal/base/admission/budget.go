@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 )
 
 // EvictionInterval is the time between two searches for stalled connections, while a resource has waiters.
 const EvictionInterval = 100 * time.Millisecond
+
+// queueTimePerByte postpones a waiter by 1 s for each 4 MB, so small transfers pass large ones without starving them.
+const queueTimePerByte = 250 * time.Nanosecond
 
 // Holder is the connection of a Reservation.
 type Holder interface {
@@ -21,14 +25,14 @@ type Holder interface {
 // arrive, so a slow one displaces no other with memory that it has not filled.
 //
 // A transfer grows only while the free memory would let it finish, as in the banker's
-// algorithm, so partial transfers cannot deadlock. While any waits, stalled ones are evicted.
+// algorithm, so partial transfers cannot deadlock. While any waits, stalled ones are evicted, the largest first.
 type Budget struct {
 	limitBytes int64
 
 	mutex     sync.Mutex
 	freeBytes int64
 	holders   map[*Reservation]struct{}
-	// waiters have started transfers first, those nearest to their end first, and then the others in order of arrival.
+	// waiters have started transfers first, those nearest to their end first, and then the others by queueTime.
 	waiters      []*Reservation
 	evictionTime time.Time
 }
@@ -46,6 +50,7 @@ type Reservation struct {
 	// granted receives a value when a waiter has been charged requestedBytes.
 	requestedBytes int64
 	granted        chan struct{}
+	queueTime      time.Time
 }
 
 // NewReservation returns an empty reservation that is charged at most maxBytes, and at most the whole budget.
@@ -72,25 +77,40 @@ func (r *Reservation) Grow(ctx context.Context, byteCount int64) error {
 	}
 }
 
+// TryGrow is Grow, but reports false instead of waiting.
+func (r *Reservation) TryGrow(byteCount int64) bool {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	return r.chargeIfFree(byteCount)
+}
+
+func (r *Reservation) chargeIfFree(byteCount int64) bool {
+	b := r.budget
+	r.requestedBytes = min(byteCount, r.remainingBytes)
+	if r.remainingBytes > b.freeBytes || r.chargedBytes == 0 && len(b.waiters) > 0 && r.remainingBytes >= b.waiters[0].remainingBytes/2 {
+		return false
+	}
+	r.chargeRequestedBytes()
+	return true
+}
+
 func (r *Reservation) chargeOrEnqueue(byteCount int64) (isCharged bool) {
 	b := r.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	r.requestedBytes = min(byteCount, r.remainingBytes)
-	if r.remainingBytes <= b.freeBytes && (r.chargedBytes > 0 || len(b.waiters) == 0 || r.remainingBytes < b.waiters[0].remainingBytes/2) {
-		r.chargeRequestedBytes()
+	if r.chargeIfFree(byteCount) {
 		return true
 	}
-	index := len(b.waiters)
-	if r.chargedBytes > 0 {
-		index, _ = slices.BinarySearchFunc(b.waiters, r, func(waiter, r *Reservation) int {
-			if waiter.chargedBytes == 0 {
-				return 1
-			}
-			return cmp.Compare(waiter.remainingBytes, r.remainingBytes)
-		})
+	var arrivalTime time.Time
+	if r.chargedBytes == 0 {
+		arrivalTime = time.Now()
 	}
+	r.queueTime = arrivalTime.Add(time.Duration(r.remainingBytes) * queueTimePerByte)
+	index := sort.Search(len(b.waiters), func(i int) bool { return b.waiters[i].queueTime.After(r.queueTime) })
 	r.granted, b.waiters = make(chan struct{}, 1), slices.Insert(b.waiters, index, r)
+	if index == 0 {
+		b.wakeWaiters()
+	}
 	return false
 }
 
@@ -109,6 +129,19 @@ func (r *Reservation) leaveQueue() {
 	defer b.mutex.Unlock()
 	b.waiters = slices.DeleteFunc(b.waiters, func(waiter *Reservation) bool { return waiter == r })
 	b.wakeWaiters()
+}
+
+// TryShrink returns the charged bytes beyond byteCount. It reports false, and changes nothing, if more must be charged.
+func (r *Reservation) TryShrink(byteCount int64) bool {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if byteCount = min(byteCount, b.limitBytes); byteCount > r.chargedBytes {
+		return false
+	}
+	b.freeBytes, r.chargedBytes = b.freeBytes+r.chargedBytes-byteCount, byteCount
+	b.wakeWaiters()
+	return true
 }
 
 // Release returns all charged bytes, and ends the reservation.
@@ -132,17 +165,32 @@ func (b *Budget) wakeWaiters() {
 	}
 }
 
-func (b *Budget) evictStalledHolders() {
-	var holders []Holder
+// IsHalfFull reports whether at least half of the budget is charged.
+func (b *Budget) IsHalfFull() bool {
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.freeBytes <= b.limitBytes/2
+}
+
+// evictStalledHolders evicts no more than the waiters need.
+func (b *Budget) evictStalledHolders() {
+	var candidates []Reservation
+	b.mutex.Lock()
+	missingBytes := -b.freeBytes
 	if now := time.Now(); now.Sub(b.evictionTime) >= EvictionInterval/2 {
 		b.evictionTime = now
 		for r := range b.holders {
-			holders = append(holders, r.holder)
+			candidates = append(candidates, *r)
+		}
+		for _, r := range b.waiters {
+			missingBytes += r.remainingBytes
 		}
 	}
 	b.mutex.Unlock()
-	for _, holder := range holders {
-		holder.EvictIfStalled()
+	slices.SortFunc(candidates, func(a, b Reservation) int { return cmp.Compare(b.chargedBytes, a.chargedBytes) })
+	for _, r := range candidates {
+		if missingBytes > 0 && r.holder.EvictIfStalled() {
+			missingBytes -= r.chargedBytes
+		}
 	}
 }

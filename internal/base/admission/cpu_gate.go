@@ -1,9 +1,31 @@
+// Package admission decides which of a server's waiting requests gets a core, a slot or memory.
 package admission
 
 import (
+	"container/list"
 	"context"
 	"runtime"
+	"sync"
 )
+
+// Class is a kind of work. Earlier classes have priority, and each has a minimum share.
+// Heartbeats and the calls of rounds have none, because they never wait.
+type Class int
+
+const (
+	// Revocation is a patient's or a registrar's revocation.
+	Revocation Class = iota
+	// ConsentWrite is any other write.
+	ConsentWrite
+	// Read is an audit or another read.
+	Read
+	// Bulk is a batch, an export or the transfer of a model.
+	Bulk
+	classCount
+)
+
+// classWeights are the shares of the classes that have waiters.
+var classWeights = [classCount]int{Revocation: 32, ConsentWrite: 12, Read: 4, Bulk: 1}
 
 // BatchSizePerCore is the number of requests made runnable at once, about 3 ms of
 // handshakes. It bounds how long the process's other goroutines wait for a core.
@@ -13,9 +35,15 @@ const BatchSizePerCore = 16
 // and would delay heartbeats by seconds. It admits one batch of requests, and the
 // next only once a core is idle again. See journal/front-end.md.
 type CPUGate struct {
-	turns *Semaphore
 	// exhausted has capacity 1.
 	exhausted chan struct{}
+
+	mutex sync.Mutex
+	// At least one of the counts is 0.
+	freeCount, waiterCount int
+	// waiters holds channels of capacity 1, in the order of service.
+	waiters [classCount]list.List
+	credits [classCount]int
 }
 
 // StartCPUGate returns a gate that admits requests until ctx ends.
@@ -25,7 +53,7 @@ func StartCPUGate(ctx context.Context) (*CPUGate, error) {
 		return nil, err
 	}
 	batchSize := BatchSizePerCore * runtime.GOMAXPROCS(0)
-	g := &CPUGate{turns: NewSemaphore(batchSize), exhausted: make(chan struct{}, 1)}
+	g := &CPUGate{exhausted: make(chan struct{}, 1)}
 	go func() {
 		defer yielder.Close()
 		for {
@@ -34,24 +62,72 @@ func StartCPUGate(ctx context.Context) (*CPUGate, error) {
 				return
 			case <-g.exhausted:
 			}
-			for g.turns.GetWaiterCount() > 0 {
+			for hasWaiters := true; hasWaiters; hasWaiters = g.admitBatch(batchSize) {
 				_ = yielder.WaitForIdleCore() // A failure only admits the batch early.
-				g.turns.Release(batchSize)
 			}
 		}
 	}()
 	return g, nil
 }
 
-// TryEnter reports whether the caller may compute without waiting.
-func (g *CPUGate) TryEnter() bool { return g.turns.TryAcquire() }
-
 // AwaitTurn returns when the caller may compute for about a millisecond, or with the error of ctx.
 func (g *CPUGate) AwaitTurn(ctx context.Context, class Class) error {
-	return g.turns.Acquire(ctx, class, func() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	// The last turn already asks for the next batch, so no request waits unless they arrive in a burst.
+	if g.freeCount <= 1 {
 		select {
 		case g.exhausted <- struct{}{}:
 		default:
 		}
-	})
+	}
+	if g.freeCount > 0 {
+		g.freeCount--
+		return nil
+	}
+	granted := make(chan struct{}, 1)
+	waiter := g.waiters[class].PushBack(granted)
+	g.waiterCount++
+	g.mutex.Unlock()
+	select {
+	case <-granted:
+		g.mutex.Lock()
+		return nil
+	case <-ctx.Done():
+	}
+	if g.mutex.Lock(); len(granted) > 0 {
+		return nil
+	}
+	g.waiters[class].Remove(waiter)
+	g.waiterCount--
+	return ctx.Err()
+}
+
+// admitBatch replaces the free turns with turnCount, and reports whether callers still wait.
+func (g *CPUGate) admitBatch(turnCount int) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for g.freeCount = turnCount; g.waiterCount > 0 && g.freeCount > 0; g.freeCount-- {
+		waiters := &g.waiters[g.chooseClass()]
+		waiters.Remove(waiters.Front()).(chan struct{}) <- struct{}{}
+		g.waiterCount--
+	}
+	return g.waiterCount > 0
+}
+
+// chooseClass is a smooth weighted round robin over the classes that have waiters.
+func (g *CPUGate) chooseClass() Class {
+	chosen, totalWeight := classCount, 0
+	for class := range classCount {
+		if g.waiters[class].Len() == 0 {
+			continue
+		}
+		g.credits[class] += classWeights[class]
+		totalWeight += classWeights[class]
+		if chosen == classCount || g.credits[class] > g.credits[chosen] {
+			chosen = class
+		}
+	}
+	g.credits[chosen] -= totalWeight
+	return chosen
 }

@@ -14,22 +14,22 @@ func NewKeyedLimit[Key comparable](limit int) *KeyedLimit[Key] {
 	return &KeyedLimit[Key]{limit: limit, counts: make(map[Key]int)}
 }
 
-// TryAcquire takes a slot of key if one is free.
-func (l *KeyedLimit[Key]) TryAcquire(key Key) bool {
+// TryAcquire takes slotCount slots of key if they are free.
+func (l *KeyedLimit[Key]) TryAcquire(key Key, slotCount int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.counts[key] == l.limit {
+	if l.counts[key]+slotCount > l.limit {
 		return false
 	}
-	l.counts[key]++
+	l.counts[key] += slotCount
 	return true
 }
 
-// Release returns a slot of key.
-func (l *KeyedLimit[Key]) Release(key Key) {
+// Release returns slotCount slots of key.
+func (l *KeyedLimit[Key]) Release(key Key, slotCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.counts[key]--; l.counts[key] == 0 {
+	if l.counts[key] -= slotCount; l.counts[key] == 0 {
 		delete(l.counts, key)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+	"kernel.org/pub/linux/libs/security/libcap/psx"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	sliceNs = 500_000
 	// loweredNice gives a thread a ninth of the usual weight.
 	loweredNice = 10
+	// timerSlackNs is the resolution that Go's timers have in an idle process anyway.
+	timerSlackNs = 1_000_000
 )
 
 // RequestShortSlices lets the process's threads preempt others when they wake, from Linux 6.12. Their share of the CPU stays the same.
@@ -24,6 +27,12 @@ func RequestShortSlices() error {
 // LowerPriority reduces the process's share of a saturated CPU. It keeps a priority that is lower already.
 func LowerPriority() error {
 	return updateThreads(func(attributes *unix.SchedAttr) { attributes.Nice = max(attributes.Nice, loweredNice) })
+}
+
+// CoalesceTimers lets the timers of all threads expire up to timerSlackNs late. Otherwise the Go runtime's
+// monitor thread wakes every 20 µs after each idle period. See journal/replica-wakeups.md.
+func CoalesceTimers() {
+	_, _, _ = psx.Syscall3(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, timerSlackNs, 0) // A failure costs only CPU time.
 }
 
 // updateThreads changes every thread that has the default policy. Later threads inherit the change.

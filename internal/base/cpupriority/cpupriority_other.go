@@ -7,3 +7,6 @@ func RequestShortSlices() error { return nil }
 
 // LowerPriority does nothing.
 func LowerPriority() error { return nil }
+
+// CoalesceTimers does nothing.
+func CoalesceTimers() {}

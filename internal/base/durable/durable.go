@@ -94,3 +94,20 @@ func MkdirAll(path string, mode os.FileMode) error {
 	}
 	return SyncDirectory(parent)
 }
+
+// LostAndFoundName is that of the directory that mkfs creates at the root of a volume.
+const LostAndFoundName = "lost+found"
+
+// ListNames returns the entries of a directory other than LostAndFoundName. A missing directory has none.
+func ListNames(directory string) (names []string, err error) {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if entry.Name() != LostAndFoundName {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}

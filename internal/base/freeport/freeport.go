@@ -8,10 +8,13 @@
 package freeport
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
+	"syscall"
 )
 
 const (
@@ -32,27 +35,47 @@ func (p *Pool) ReserveAddress() (string, error) {
 	start := rand.IntN(portCount)
 	for offset := range portCount {
 		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(start+offset)%portCount)
-		if lastErr = p.ReserveFixedAddress(address); lastErr == nil {
+		if lastErr = p.bindUDP(address); lastErr != nil {
+			continue
+		}
+		if lastErr = checkTCP(address); lastErr == nil {
 			return address, nil
 		}
 	}
 	return "", fmt.Errorf("no free loopback port from %d to %d: %w", firstPort, firstPort+portCount-1, lastErr)
 }
 
-// ReserveFixedAddress reserves a given host:port. It fails if the address is reserved or has a TCP listener.
+// ReserveFixedAddress keeps ReserveAddress from returning a given host:port. It fails if the address
+// cannot be bound. Another pool may hold the reservation already: that is how an address is handed over.
 func (p *Pool) ReserveFixedAddress(address string) error {
-	socket, err := net.ListenPacket("udp", address)
-	if err != nil {
+	if err := p.bindUDP(address); err != nil && !errors.Is(err, syscall.EADDRINUSE) {
 		return err
 	}
-	listener, err := net.Listen("tcp", address)
+	return checkTCP(address)
+}
+
+func (p *Pool) bindUDP(address string) error {
+	socket, err := net.ListenPacket("udp", address)
 	if err != nil {
-		_ = socket.Close()
 		return err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sockets = append(p.sockets, socket)
+	return nil
+}
+
+func checkTCP(address string) error {
+	// A child that is forked meanwhile would keep the listener open until its exec.
+	// On other systems, net takes this lock itself, and it is not reentrant.
+	if runtime.GOOS == "linux" {
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
 	return listener.Close()
 }
 

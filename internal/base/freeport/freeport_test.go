@@ -3,6 +3,7 @@ package freeport
 import (
 	"net"
 	"net/netip"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,18 +29,17 @@ func TestPoolsReturnDistinctBindablePorts(t *testing.T) {
 	}
 }
 
-func TestReserveRefusesReservedAndListeningPorts(t *testing.T) {
+func TestFixedAddressIsHandedOverUnlessItHasAListener(t *testing.T) {
 	var first, second Pool
-	defer second.ReleaseAddresses()
+	defer first.ReleaseAddresses()
 	address, err := first.ReserveAddress()
 	require.NoError(t, err)
-	require.Error(t, second.ReserveFixedAddress(address))
+	require.NoError(t, second.ReserveFixedAddress(address))
+	second.ReleaseAddresses()
+	require.ErrorIs(t, second.bindUDP(address), syscall.EADDRINUSE, "the first reservation ended")
 
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
-	first.ReleaseAddresses()
-	require.Error(t, second.ReserveFixedAddress(address))
-
-	require.NoError(t, listener.Close())
-	require.NoError(t, second.ReserveFixedAddress(address))
+	defer listener.Close()
+	require.ErrorIs(t, second.ReserveFixedAddress(address), syscall.EADDRINUSE)
 }

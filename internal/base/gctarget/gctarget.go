@@ -14,7 +14,7 @@ const (
 	defaultPercent = 100
 	// minPercent keeps the cost of collection proportional to allocation. Under a
 	// fixed memory limit, a heap that outgrew the limit would be collected continuously.
-	minPercent = 25
+	minPercent = 12
 	// headroomBytes is the heap growth between collections while neither percentage bounds it.
 	headroomBytes = 512 << 20
 )

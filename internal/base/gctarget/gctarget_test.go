@@ -9,7 +9,7 @@ import (
 )
 
 func TestPercentIsBounded(t *testing.T) {
-	for liveBytes, expected := range map[uint64]int{0: 100, 512 << 20: 100, 1 << 30: 50, 2 << 30: 25, 1 << 40: 25} {
+	for liveBytes, expected := range map[uint64]int{0: 100, 512 << 20: 100, 1 << 30: 50, 2 << 30: 25, 4 << 30: 12, 1 << 40: 12} {
 		require.Equal(t, expected, computePercent(liveBytes), "liveBytes=%d", liveBytes)
 	}
 }

@@ -32,3 +32,14 @@ func GetDescriptor(socket syscall.Conn) int {
 	}
 	return descriptor
 }
+
+// FindDescriptor is GetDescriptor for a connection whose wrappers have a NetConn method. It returns -1 if there is no socket.
+func FindDescriptor(conn net.Conn) int {
+	switch conn := conn.(type) {
+	case syscall.Conn:
+		return GetDescriptor(conn)
+	case interface{ NetConn() net.Conn }:
+		return FindDescriptor(conn.NetConn())
+	}
+	return -1
+}

@@ -38,6 +38,8 @@ type rawConn struct {
 	reads, writes direction
 }
 
+func (c *rawConn) NetConn() net.Conn { return c.Conn }
+
 // direction holds the arguments and results of a call, so that it needs no closure.
 type direction struct {
 	mutex   sync.Mutex

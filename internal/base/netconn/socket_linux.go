@@ -3,6 +3,7 @@ package netconn
 import (
 	"errors"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,12 +11,17 @@ import (
 // deferAcceptSeconds is how long the kernel keeps a silent connection from the server.
 const deferAcceptSeconds = 5
 
+// ReadTCPInfo returns the zero value after an error. Its system call is raw: see UseRawCalls.
+func ReadTCPInfo(descriptor int) (info unix.TCPInfo) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, _ = unix.RawSyscall6(
+		unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info
+}
+
 // ReadTCPState returns the state of the socket with this descriptor.
 func ReadTCPState(descriptor int) TCPState {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return TCPState{IsClosed: true}
-	}
+	info := ReadTCPInfo(descriptor)
 	// A peer that reads nothing still acknowledges window probes.
 	outputIdleMs := info.Last_data_sent
 	if info.Unacked > 0 {
@@ -24,9 +30,10 @@ func ReadTCPState(descriptor int) TCPState {
 	return TCPState{
 		IsClosed:  info.State != unix.BPF_TCP_ESTABLISHED,
 		RoundTrip: time.Duration(info.Rtt) * time.Microsecond, MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
-		InputIdleTime: time.Duration(info.Last_data_recv) * time.Millisecond,
-		HasOutput:     info.Unacked > 0 || info.Notsent_bytes > 0, OutputIdleTime: time.Duration(outputIdleMs) * time.Millisecond,
-		RetransmissionCount: int(info.Total_retrans),
+		RoundTripDeviation: time.Duration(info.Rttvar) * time.Microsecond,
+		InputIdleTime:      time.Duration(info.Last_data_recv) * time.Millisecond,
+		HasOutput:          info.Unacked > 0 || info.Notsent_bytes > 0, OutputIdleTime: time.Duration(outputIdleMs) * time.Millisecond,
+		RetransmissionCount: int(info.Total_retrans), DuplicateCount: int(info.Dsack_dups),
 	}
 }
 

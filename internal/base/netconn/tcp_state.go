@@ -6,12 +6,13 @@ import "time"
 type TCPState struct {
 	// IsClosed is set once the peer has closed or reset the connection.
 	IsClosed bool
-	// RoundTrip is smoothed.
-	RoundTrip, MinRoundTrip time.Duration
+	// RoundTrip and its mean deviation are smoothed.
+	RoundTrip, RoundTripDeviation, MinRoundTrip time.Duration
 	// InputIdleTime is the time since the last data arrived.
 	InputIdleTime time.Duration
 	// HasOutput is set while written bytes are unacknowledged. OutputIdleTime is the time since they last advanced.
-	HasOutput           bool
-	OutputIdleTime      time.Duration
-	RetransmissionCount int
+	HasOutput      bool
+	OutputIdleTime time.Duration
+	// The peer has reported DuplicateCount of the retransmitted segments as duplicates.
+	RetransmissionCount, DuplicateCount int
 }

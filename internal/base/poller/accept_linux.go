@@ -49,13 +49,7 @@ func (l *loop) acceptConnections(limit int) (count int) {
 }
 
 // readBacklog returns the length of the listen queue.
-func (l *loop) readBacklog() int {
-	info, err := unix.GetsockoptTCPInfo(l.listener, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return int(info.Unacked)
-}
+func (l *loop) readBacklog() int { return int(netconn.ReadTCPInfo(l.listener).Unacked) }
 
 func (l *loop) acceptDescriptor() (int, unix.Errno) {
 	descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(l.listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)

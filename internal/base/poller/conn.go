@@ -32,6 +32,8 @@ type Config struct {
 	// HasUrgentWork, if not nil, reports whether other goroutines of the process need a core without delay.
 	// On Linux, ServeListener then runs fewer sessions at once, which costs more CPU time for each.
 	HasUrgentWork func() bool
+	// FinishBatch, if not nil, is called after the sessions of all waiting input have started, on Linux.
+	FinishBatch func()
 	// ReportLoad, if not nil, is called about every 250 ms, on Linux. It must not block.
 	ReportLoad func(Load)
 	// Interactive, if not nil, replaces the poll interval and the listen queue, on Linux.
@@ -46,6 +48,9 @@ type Interactive struct {
 	// ClaimsPriority reports whether a connection that begins with firstBytes may pass the other pending
 	// ones, and use a reserve of slots. Anyone can send such bytes, so the session must call SetRank.
 	ClaimsPriority func(firstBytes []byte) bool
+	// GetQueueDelay, if not nil, returns the queueing delay of a link that the sessions share. While it
+	// is high, connections without priority stay pending and start at a reduced rate. It must not block.
+	GetQueueDelay func() time.Duration
 }
 
 // idleError is temporary, so crypto/tls passes it on and keeps the connection usable.

@@ -3,6 +3,7 @@ package poller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 	"time"
@@ -11,34 +12,45 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// epollSet is the epoll instance of a loop.
+// epollSet is the epoll instance of a loop. Its waits are in the Go runtime's poller,
+// because a blocking system call makes the runtime's monitor thread wake about 50 times.
 type epollSet struct {
 	epoll int
-	// file is nil unless the Go runtime polls the instance. Its threads then wake for every event, but none blocks for the loop.
+	// outer is epoll itself, and the runtime's threads then wake for every event.
+	// Or it is a second instance, which reports the first only during a wait.
+	outer int
+	// file owns outer.
 	file *os.File
 	raw  syscall.RawConn
 }
 
-// openEpollSet returns a set whose waits in the runtime, if isPolledByRuntime, end early with ctx.
-func openEpollSet(ctx context.Context, isPolledByRuntime bool) (epollSet, error) {
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil || !isPolledByRuntime {
-		return epollSet{epoll: epoll}, os.NewSyscallError("epoll_create1", err)
+// openEpollSet returns a set whose waits end early with ctx.
+func openEpollSet(ctx context.Context, wakesForEveryEvent bool) (e epollSet, err error) {
+	if e.outer, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return e, os.NewSyscallError("epoll_create1", err)
 	}
-	nonblockErr := unix.SetNonblock(epoll, true)
-	file := os.NewFile(uintptr(epoll), "epoll")
-	raw, err := file.SyscallConn()
+	nonblockErr := unix.SetNonblock(e.outer, true)
+	file := os.NewFile(uintptr(e.outer), "epoll")
+	e.epoll, e.file = e.outer, file
+	if e.raw, err = file.SyscallConn(); err == nil && !wakesForEveryEvent {
+		if e.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
+			err = e.watchInnerSet(unix.EPOLL_CTL_ADD, 0)
+		}
+	}
 	if err = errors.Join(nonblockErr, err); err != nil {
-		return epollSet{}, errors.Join(err, file.Close())
+		e.closeEpollSet()
+		return e, fmt.Errorf("open epoll set: %w", err)
 	}
 	context.AfterFunc(ctx, func() { _ = file.SetReadDeadline(time.Now()) }) // It fails after the close.
-	return epollSet{epoll: epoll, file: file, raw: raw}, nil
+	return e, nil
+}
+
+func (e *epollSet) watchInnerSet(operation int, events uint32) error {
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(e.outer, operation, e.epoll, &unix.EpollEvent{Events: events}))
 }
 
 func (e *epollSet) closeEpollSet() {
-	if e.file != nil {
-		_ = e.file.Close()
-	} else {
+	if _ = e.file.Close(); e.epoll != e.outer {
 		closeDescriptor(e.epoll)
 	}
 }
@@ -49,15 +61,20 @@ func (e *epollSet) pollEvents(events []unix.EpollEvent, timeout time.Duration) (
 	if timeout == 0 {
 		return e.takeEvents(events), nil
 	}
-	if e.file != nil {
-		err = errors.Join(e.file.SetReadDeadline(time.Now().Add(timeout)), e.raw.Read(func(uintptr) bool {
-			count = e.takeEvents(events)
-			return count > 0
-		}))
-	} else if count = e.takeEvents(events); count == 0 {
-		count, err = unix.EpollWait(e.epoll, events, int(timeout.Milliseconds()))
+	if e.epoll != e.outer {
+		if count = e.takeEvents(events); count > 0 {
+			return count, nil
+		}
+		if err := e.watchInnerSet(unix.EPOLL_CTL_MOD, unix.EPOLLIN); err != nil {
+			return 0, err
+		}
+		defer func() { err = errors.Join(err, e.watchInnerSet(unix.EPOLL_CTL_MOD, 0)) }()
 	}
-	if errors.Is(err, unix.EINTR) || errors.Is(err, os.ErrDeadlineExceeded) {
+	err = errors.Join(e.file.SetReadDeadline(time.Now().Add(timeout)), e.raw.Read(func(uintptr) bool {
+		count = e.takeEvents(events)
+		return count > 0
+	}))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return 0, nil
 	}
 	return count, os.NewSyscallError("epoll_wait", err)

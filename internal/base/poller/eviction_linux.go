@@ -75,7 +75,12 @@ func (s *socket) closeIfBehind(progress *netconn.Progress, timeout time.Duration
 	if !progress.IsStalled(s.descriptor, timeout) {
 		return false
 	}
+	s.EvictConnection()
+	return true
+}
+
+// EvictConnection closes the connection as after a timeout. Any goroutine may call it.
+func (s *socket) EvictConnection() {
 	s.hasTimedOut.Store(true)
 	s.loop.notifyConnection(s.owner)
-	return true
 }

@@ -11,6 +11,9 @@ type Load struct {
 	// InputDelay is the longest period in which input waited for a core without interruption.
 	// Unlike CPUTime, it also shows a shortage that other processes cause.
 	InputDelay time.Duration
+	// StartDelay is the mean time from a connection's first bytes to the start of its session, or the
+	// age of the oldest pending connection if that is longer. Only an Interactive port measures it.
+	StartDelay time.Duration
 	// AcceptQueueLength is the longest that the listen queue was.
 	AcceptQueueLength int
 	// AcceptedCount is the number of new connections.

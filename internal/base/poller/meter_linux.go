@@ -27,6 +27,18 @@ type meter struct {
 	mutex     sync.Mutex
 	samples   []time.Duration
 	lossCount int
+	// startCount sessions have waited for totalStartDelay.
+	startCount      int
+	totalStartDelay time.Duration
+}
+
+// recordStart takes a connection whose session has read nothing yet.
+func (m *meter) recordStart(descriptor int) {
+	delay := netconn.ReadTCPState(descriptor).InputIdleTime
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.startCount++
+	m.totalStartDelay += delay
 }
 
 // offerSample takes a connection that has just finished its handshake.
@@ -52,6 +64,7 @@ func (m *meter) finishInterval() Load {
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	load.StartDelay, m.totalStartDelay, m.startCount = m.totalStartDelay/time.Duration(max(m.startCount, 1)), 0, 0
 	if load.SampleCount = len(m.samples); load.SampleCount == 0 {
 		return load
 	}

@@ -7,11 +7,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 )
 
 const (
-	// minPendingTime passes before a pending connection is closed. From that delay its client infers overload, and backs off.
+	// minPendingTime passes before a pending connection is closed. From that delay its client infers overload.
 	minPendingTime = 500 * time.Millisecond
 	// acceptsPerSession bounds the share of a saturated server's time that goes to connections which it
 	// then closes. Beyond it the kernel drops connection requests, at no cost to this process.
@@ -32,6 +33,7 @@ type pendingQueue struct {
 	hasBacklog bool
 	// dropsRequests is the state of netconn.DropOrdinaryRequests.
 	dropsRequests bool
+	pacer         admission.Pacer
 	firstBytes    [4 << 10]byte
 }
 
@@ -58,10 +60,18 @@ func (l *loop) getReserveCount() int { return max(2, l.config.MaxConnectionCount
 // admitConnections starts at most limit sessions, and returns their number. Claimants get half of them if others wait too.
 func (l *loop) admitConnections(limit int) int {
 	q := &l.pending
+	var queueDelay time.Duration
+	if getDelay := l.config.Interactive.GetQueueDelay; getDelay != nil {
+		queueDelay = getDelay()
+	}
+	q.pacer.RefillTokens(time.Now(), queueDelay)
 	count := l.acceptPendingConnections(limit)
+	q.pacer.TakeTokens(count)
 	l.limitBacklog()
 	count += l.admitNewest(&q.claimants, true, (limit-count+1)/2)
-	count += l.admitNewest(&q.ordinary, false, limit-count)
+	ordinaryCount := l.admitNewest(&q.ordinary, false, min(limit-count, q.pacer.GetTokenCount()))
+	q.pacer.TakeTokens(ordinaryCount)
+	count += ordinaryCount
 	count += l.admitNewest(&q.claimants, true, limit-count)
 	if !q.isEmpty() {
 		l.missingSlotCount = max(l.missingSlotCount, len(q.ordinary)+len(q.claimants)-l.getFreeSlotCount())
@@ -89,7 +99,7 @@ func (l *loop) acceptPendingConnections(limit int) (count int) {
 		case errno != 0:
 			q.hasBacklog = errno != unix.EAGAIN
 			return count
-		case q.isEmpty() && count < limit && l.getFreeSlotCount() > 0:
+		case q.isEmpty() && count < min(limit, q.pacer.GetTokenCount()) && l.getFreeSlotCount() > 0:
 			l.addConnection(descriptor, false)
 			count++
 		case l.config.Interactive.ClaimsPriority(peekBytes(descriptor, q.firstBytes[:])):
@@ -104,7 +114,10 @@ func (l *loop) acceptPendingConnections(limit int) (count int) {
 // limitBacklog keeps the listen queue short. A long one would delay claimants too, and a full one would drop them.
 func (l *loop) limitBacklog() {
 	q := &l.pending
-	if mustDrop := q.hasBacklog && (q.dropsRequests || l.readBacklog() > shortBacklogPerCore*l.coreCount); mustDrop != q.dropsRequests {
+	isBacklogLong := q.hasBacklog && (q.dropsRequests || l.readBacklog() > shortBacklogPerCore*l.coreCount)
+	// A client whose pending connection is closed opens another, which costs a congested link eight times as much as a dropped request.
+	isQueueFull := q.pacer.IsCongested() && len(q.ordinary) >= l.config.Interactive.MaxPendingCount
+	if mustDrop := isBacklogLong || isQueueFull; mustDrop != q.dropsRequests {
 		q.dropsRequests = mustDrop
 		_ = netconn.DropOrdinaryRequests(l.listener, mustDrop) // Without the filter, the queue fills.
 	}
@@ -130,6 +143,26 @@ func (l *loop) admitNewest(list *[]pendingConnection, areClaimants bool, limit i
 		}
 	}
 	return count
+}
+
+// closeAbandonedConnections frees the descriptors of clients that have left, usually after another server's answer.
+func (q *pendingQueue) closeAbandonedConnections() {
+	polled := make([]unix.PollFd, len(q.ordinary))
+	for i, c := range q.ordinary {
+		polled[i] = unix.PollFd{Fd: int32(c.descriptor), Events: unix.POLLRDHUP}
+	}
+	if count, _ := unix.Poll(polled, 0); count <= 0 {
+		return
+	}
+	remaining := q.ordinary[:0]
+	for i, c := range q.ordinary {
+		if polled[i].Revents == 0 {
+			remaining = append(remaining, c)
+		} else {
+			closeDescriptor(c.descriptor)
+		}
+	}
+	q.ordinary = remaining
 }
 
 func (q *pendingQueue) closeConnections() {

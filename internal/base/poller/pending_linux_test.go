@@ -75,3 +75,31 @@ func TestFullPendingQueueClosesTheOldestAndServesTheNewest(t *testing.T) {
 		require.NoError(t, readByte(conn, time.Minute))
 	}
 }
+
+func TestCongestedLinkKeepsAFullPendingQueueAndFreesAbandonedConnections(t *testing.T) {
+	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	address := listener.Addr().String()
+	l := &loop{listener: netconn.GetDescriptor(listener), coreCount: 1, config: Config{MaxConnectionCount: 100, Interactive: &Interactive{
+		MaxPendingCount: 2, ClaimsPriority: func([]byte) bool { return false }, GetQueueDelay: func() time.Duration { return time.Second },
+	}}}
+	defer l.pending.closeConnections()
+	// Slots are free, but the pacer has no tokens for the duration of the test.
+	l.pending.pacer.RefillTokens(time.Now(), 0)
+	l.pending.pacer.TakeTokens(1 << 40)
+	first := dialAndSendByte(t, address)
+	dialAndSendByte(t, address)
+	require.Eventually(t, func() bool {
+		l.pending.hasBacklog = true
+		return l.admitConnections(10) == 0 && l.pending.dropsRequests
+	}, time.Minute, time.Millisecond)
+	require.Len(t, l.pending.ordinary, 2)
+
+	require.NoError(t, first.Close())
+	require.Eventually(t, func() bool {
+		l.pending.closeAbandonedConnections()
+		return l.admitConnections(10) == 0 && !l.pending.dropsRequests
+	}, time.Minute, time.Millisecond)
+	require.Len(t, l.pending.ordinary, 1)
+}

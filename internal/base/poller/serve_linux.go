@@ -167,6 +167,9 @@ func (l *loop) dispatchEvents(events []unix.EpollEvent, batchSize int) bool {
 	} else if acceptable {
 		batchSize -= l.acceptConnections(batchSize)
 	}
+	if l.config.FinishBatch != nil && !isFull && len(events) > 0 {
+		l.workers.enqueue(callback(l.config.FinishBatch))
+	}
 	return isFull || batchSize == 0
 }
 
@@ -176,6 +179,9 @@ func (l *loop) finishInterval(age time.Duration) {
 		l.sweptAt = age
 		l.sweepConnections()
 	}
+	if l.config.Interactive != nil && len(l.pending.ordinary) >= l.config.Interactive.MaxPendingCount {
+		l.pending.closeAbandonedConnections()
+	}
 	if l.missingSlotCount > 0 {
 		l.evictConnections(l.missingSlotCount)
 		l.missingSlotCount = 0
@@ -183,6 +189,9 @@ func (l *loop) finishInterval(age time.Duration) {
 	load := l.meter.finishInterval()
 	load.Interval, load.CoreCount, l.reportedAt = age-l.reportedAt, l.coreCount, age
 	load.OpenCount, load.HandshakeCount = int(l.openCount.Load()), int(l.handshakeCount.Load())
+	if len(l.pending.ordinary) > 0 {
+		load.StartDelay = max(load.StartDelay, time.Since(l.pending.ordinary[0].acceptTime))
+	}
 	if l.config.ReportLoad != nil {
 		l.config.ReportLoad(load)
 	}

@@ -71,11 +71,17 @@ func (*socket) HasClientLeft() bool { return false }
 // EvictIfStalled implements admission.Holder. Only Config.StallTimeout applies here.
 func (*socket) EvictIfStalled() bool { return false }
 
+// GrowReceiveWindow does nothing here.
+func (*socket) GrowReceiveWindow(int) {}
+
 // ResetOnClose does nothing here: the connection closes as usual.
 func (*socket) ResetOnClose() {}
 
 // EvictIfBehind evicts nothing, as EvictIfStalled.
 func (*socket) EvictIfBehind(*netconn.Progress) bool { return false }
+
+// EvictConnection evicts nothing, as EvictIfStalled.
+func (*socket) EvictConnection() {}
 
 // SetRank does nothing here: all connections are equal.
 func (*socket) SetRank(Rank) error { return nil }

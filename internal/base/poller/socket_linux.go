@@ -197,6 +197,16 @@ func (s *socket) sendLastBytes(flush func() error) {
 	unix.RawSyscallNoError(unix.SYS_SHUTDOWN, uintptr(s.descriptor), unix.SHUT_WR, 0)
 }
 
+// GrowReceiveWindow lets the client send byteCount bytes between two polls. Otherwise the window starts
+// at 64 KiB, and each one costs an update and a wakeup. Unlike SO_RCVBUF, SO_RCVLOWAT leaves autotuning on.
+func (s *socket) GrowReceiveWindow(byteCount int) {
+	for _, lowWaterMark := range [...]int32{int32(byteCount), 1} {
+		// After a failure the window grows as usual.
+		_, _, _ = unix.RawSyscall6(
+			unix.SYS_SETSOCKOPT, uintptr(s.descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&lowWaterMark)), unsafe.Sizeof(lowWaterMark), 0)
+	}
+}
+
 // ResetOnClose makes the close end the connection with a single packet.
 func (s *socket) ResetOnClose() {
 	linger := unix.Linger{Onoff: 1}

@@ -16,6 +16,13 @@ type connection struct {
 	isQueued bool
 }
 
+// task is a *connection or a callback.
+type task interface{ runOnWorker(*worker) }
+
+type callback func()
+
+func (f callback) runOnWorker(*worker) { f() }
+
 // worker is a goroutine that runs sessions. Workers are reused, most recent
 // first, because growing a new stack for a TLS handshake costs as much as a system call.
 type worker struct {
@@ -32,7 +39,7 @@ type workerPool struct {
 
 	mu sync.Mutex
 	// queue[head:] waits for a worker.
-	queue                   []*connection
+	queue                   []task
 	head                    int
 	idle                    []*worker
 	hasSpareWorker, stopped bool
@@ -56,13 +63,13 @@ func (l *loop) notifyConnection(c *connection) {
 	}
 }
 
-func (p *workerPool) enqueue(c *connection) {
+func (p *workerPool) enqueue(t task) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.head > len(p.queue)/2 {
 		p.queue, p.head = slices.Delete(p.queue, 0, p.head), 0
 	}
-	p.queue = append(p.queue, c)
+	p.queue = append(p.queue, t)
 	p.ensureSpareLocked()
 }
 
@@ -78,26 +85,26 @@ func (p *workerPool) ensureSpareLocked() {
 	}
 	p.running.Go(func() {
 		w := &worker{resume: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
-		for c := p.dequeue(w, true); c != nil; c = p.dequeue(w, false) {
-			c.runSession(w)
+		for t := p.dequeue(w, true); t != nil; t = p.dequeue(w, false) {
+			t.runOnWorker(w)
 		}
 	})
 }
 
-// dequeue waits for the next connection, and returns nil if the worker should end.
-func (p *workerPool) dequeue(w *worker, isSpare bool) *connection {
+// dequeue waits for the next task, and returns nil if the worker should end.
+func (p *workerPool) dequeue(w *worker, isSpare bool) task {
 	for {
 		p.mu.Lock()
 		if isSpare {
 			p.hasSpareWorker = false
 		}
 		if p.head < len(p.queue) {
-			c := p.queue[p.head]
+			t := p.queue[p.head]
 			p.queue[p.head] = nil
 			p.head++
 			p.ensureSpareLocked()
 			p.mu.Unlock()
-			return c
+			return t
 		}
 		if p.stopped || len(p.idle) == maxIdleWorkerCount {
 			p.mu.Unlock()
@@ -111,13 +118,16 @@ func (p *workerPool) dequeue(w *worker, isSpare bool) *connection {
 	}
 }
 
-func (c *connection) runSession(w *worker) {
+func (c *connection) runOnWorker(w *worker) {
 	c.mu.Lock()
 	c.isQueued, c.wake = false, w.wake
 	c.mu.Unlock()
 	c.loop.sessionCount.Add(1)
 	defer c.loop.sessionCount.Add(-1)
 	if c.session == nil {
+		if c.loop.config.Interactive != nil {
+			c.loop.meter.recordStart(c.descriptor)
+		}
 		c.session = c.loop.config.NewSession(&c.Conn)
 	}
 	for c.waitsForClient.Store(false); c.session() == nil; c.waitsForClient.Store(false) {

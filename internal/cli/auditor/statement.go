@@ -42,8 +42,9 @@ func NewStatementCommand() *cobra.Command {
 such as cents. A version counts in the period in which it was published.
 A period that extends beyond the export, or beyond ledger time, is an error.
 
-A study's statement has mandate indexes, but no patient IDs. The statement of a
-ledger export has both, is computed offline, and is printed only if the export verifies.`,
+A study's statement has mandate indexes for a reviewer or auditor, and only totals for
+its owner or an operator. The statement of a ledger export also has patient IDs,
+is computed offline, and is printed only if the export verifies.`,
 		Example: "  fedfence statement patient.json --from 2030-01-01 --to 2030-02-01\n  fedfence statement --study rare-arrhythmia --json",
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			statement, err := newStatement(cmd)
@@ -65,7 +66,7 @@ ledger export has both, is computed offline, and is printed only if the export v
 		},
 	}
 	patient.AddSubjectFlag(cmd)
-	cmd.Flags().StringVar(&study, "study", "", "`name` or ID of a study (its owner, an auditor or an operator)")
+	cmd.Flags().StringVar(&study, "study", "", "`name` or ID of a study (its owner, a reviewer, an auditor or an operator)")
 	cmd.Flags().StringVar(&exportPath, "export", "", "ledger export `file`, for all patients and studies")
 	cmd.MarkFlagsMutuallyExclusive(patient.PatientFlag, "study", "export")
 	cmd.Flags().String("from", "", "start `time` of the period: a date in UTC or an RFC 3339 time (default: the first version)")
@@ -123,13 +124,17 @@ func addStudyContributions(cmd *cobra.Command, statement *audit.Statement, nameO
 		if err != nil {
 			return err
 		}
+		if study.GetCountsWithheld() {
+			return fmt.Errorf("the amounts that study %s has paid would reveal which patients are eligible: "+
+				"'fedfence study show' prints an upper bound, and a reviewer, auditor or operator can print the statement with --credential", study.GetName())
+		}
 		rounds, err := exchange.ListRounds(ctx, study.GetId(), 1)
 		if err != nil {
 			return err
 		}
 		var progress command.StageProgress
 		defer progress.FinishStage()
-		advance := progress.StartStage("reading manifests", len(rounds))
+		advance := progress.StartStage("reading versions", len(rounds))
 		for _, round := range rounds {
 			advance(1)
 			statement.Position = max(round.GetOpenPosition(), round.GetEndPosition())
@@ -139,6 +144,10 @@ func addStudyContributions(cmd *cobra.Command, statement *audit.Statement, nameO
 			version, err := exchange.GetVersion(ctx, study.GetId(), round.GetParentVersion()+1)
 			if err != nil {
 				return err
+			}
+			if len(version.GetManifest()) == 0 {
+				statement.AddTotal(study, version, consent.ConvertRoundFromProto(round).Scope)
+				continue
 			}
 			manifest, err := client.ParseManifest(version)
 			if err != nil {

@@ -23,7 +23,7 @@ func newBenchRecordCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		recorder, err := run.CreateHistory(historyPath, 0, 1, 0)
+		recorder, err := run.CreateHistory(config.HistoryFile{Path: historyPath, Count: 1})
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"syscall"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -128,4 +130,9 @@ func ParseLedgerTime(cmd *cobra.Command, flagName string) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("--%s is a duration from ledger time: %w", flagName, err)
 	}
 	return ParseTime(flagName, GetFlag(cmd, flagName), now)
+}
+
+// IsLoopbackCluster reports whether only this machine can reach the cluster's servers.
+func IsLoopbackCluster(description *protocol.Cluster) bool {
+	return node.AreOnLoopback(slices.Concat(description.Ledgers, description.Gateways, description.Aggregators))
 }

@@ -56,6 +56,8 @@ type ProvenVersion struct {
 	StudyID   uint32 `json:"study_id"`
 	Version   uint64 `json:"version"`
 	ModelHash string `json:"model_hash"`
+	// ManifestCommitment is empty for version 0 and for a rollback.
+	ManifestCommitment string `json:"manifest_commitment"`
 }
 
 func NewDocumentRecord(path command.UserText, document *audit.Document) DocumentRecord {
@@ -92,11 +94,13 @@ func newProvenRecord(receipt *audit.Receipt) *provenRecord {
 			proven.Granted.Terms = new(newTermsRecord(receipt.Terms, 0, grant.TermsHash))
 		}
 	} else if publish := signed.GetPublish(); publish != nil {
-		proven.Published = &ProvenVersion{publish.GetStudyId(), publish.GetParentVersion() + 1, hex.EncodeToString(publish.GetModelHash())}
+		proven.Published = &ProvenVersion{
+			publish.GetStudyId(), publish.GetParentVersion() + 1, hex.EncodeToString(publish.GetModelHash()), hex.EncodeToString(receipt.LeafHash[:]),
+		}
 	} else if rollback := signed.GetRollback(); rollback != nil {
-		proven.Published = &ProvenVersion{rollback.GetStudyId(), record.GetVersion(), hex.EncodeToString(rollback.GetModelHash())}
+		proven.Published = &ProvenVersion{rollback.GetStudyId(), record.GetVersion(), hex.EncodeToString(rollback.GetModelHash()), ""}
 	} else if create := signed.GetCreateStudy(); create != nil {
-		proven.Published = &ProvenVersion{record.GetStudyId(), 0, hex.EncodeToString(create.GetModelHash())}
+		proven.Published = &ProvenVersion{record.GetStudyId(), 0, hex.EncodeToString(create.GetModelHash()), ""}
 	}
 	return proven
 }
@@ -134,6 +138,9 @@ func (p *provenRecord) printText(writer io.Writer) {
 			grant.MandateIndex, command.FormatTime(grant.ExpiryMs), grant.Purpose, command.JoinValues(grant.Fields), command.FormatMoney(grant.Compensation, grant.Currency))
 	case version != nil:
 		fmt.Fprintf(writer, "Version:\t%d, SHA-256 %s\n", version.Version, version.ModelHash)
+		if version.ManifestCommitment != "" {
+			fmt.Fprintf(writer, "Manifest commitment:\t%s\n", version.ManifestCommitment)
+		}
 	case p.Kind != "key_authorization":
 		command.PrintSection(writer, "Last version that includes the patient", "STUDY\tVERSION", p.LastVersions, func(last LastVersionRecord) string {
 			if last.Version == 0 {

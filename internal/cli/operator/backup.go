@@ -20,8 +20,8 @@ func NewBackupCommand() *cobra.Command {
 		Use:   "backup DIRECTORY",
 		Short: "Copy the ledger and all models of a running cluster (auditor)",
 		Long: `Copy every record and model to DIRECTORY while the cluster serves. A later run with
-the same DIRECTORY adds only what is new. A backup holds no key, but it links
-patients to studies: it needs the auditor's credential, and must be kept private.`,
+the same DIRECTORY adds only what is new. A backup links patients to studies, and holds
+the object store's encryption keys: it needs the auditor's credential, and must be kept private.`,
 		Args: command.RequireArguments(1, 1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			return command.RunWithClient(cmd, pki.RoleAuditor, func(ctx context.Context, auditor *client.Client) error {
@@ -38,11 +38,15 @@ patients to studies: it needs the auditor's credential, and must be kept private
 			})
 		},
 	}
-	cmd.Flags().Duration(command.TimeoutFlag, 24*time.Hour, "how long to retry before failing")
-	command.AddCredentialFlag(cmd, pki.RoleAuditor)
+	addBackupFlags(cmd, pki.RoleAuditor)
 	command.AddJSONFlag(cmd)
-	cmd.AddCommand(newBackupVerifyCommand(), newBackupExtendCommand())
+	cmd.AddCommand(newBackupVerifyCommand(), newBackupExtendCommand(), newBackupRepairCommand(), newBackupAcceptLossCommand())
 	return cmd
+}
+
+func addBackupFlags(cmd *cobra.Command, role pki.Role) {
+	cmd.Flags().Duration(command.TimeoutFlag, 24*time.Hour, "how long to retry before failing")
+	command.AddCredentialFlag(cmd, role)
 }
 
 // runBackupStages shows the progress of run, and prints the manifest that it returns.

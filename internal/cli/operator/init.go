@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -92,7 +91,7 @@ func printNewCluster(cmd *cobra.Command, description *protocol.Cluster, planned 
 	return command.PrintResult(cmd, result, func(writer io.Writer) {
 		fmt.Fprintf(writer, "Created cluster %s in %s.\n\n", description.ID, directory)
 		printProvisionedNodes(writer, result.Nodes...)
-		if isLoopbackCluster(description) {
+		if command.IsLoopbackCluster(description) {
 			fmt.Fprintf(writer, "\nStart all nodes with: fedfence up --cluster %s\n", command.QuoteArgument(directory))
 		} else {
 			fmt.Fprintln(writer, "\nCopy each node directory to its machine. Clients need only cluster.json and their credential.")
@@ -136,13 +135,6 @@ func parseNode(role pki.Role, addresses string) provision.Node {
 
 func bootstrapLedger(config *node.Config) error {
 	return replica.BootstrapDirectory(vfs.Default, config.DataDirectory, config.Name, config.ListLedgerMembers())
-}
-
-func isLoopbackCluster(description *protocol.Cluster) bool {
-	return !slices.ContainsFunc(slices.Concat(description.Ledgers, description.Aggregators), func(server protocol.Server) bool {
-		address, err := netip.ParseAddrPort(server.Address)
-		return err != nil || !address.Addr().IsLoopback()
-	})
 }
 
 func describeProvisionedNode(directory, name string, planned provision.Node) provisionedNode {

@@ -41,7 +41,7 @@ func runInitAdd(cmd *cobra.Command, arguments []string) error {
 	switch {
 	case len(arguments) == 2:
 		planned = parseNode(role, arguments[1])
-	case !isLoopbackCluster(description):
+	case !command.IsLoopbackCluster(description):
 		return errors.New("HOST:PORT is required, because the cluster has nodes on other machines")
 	default:
 		var ports freeport.Pool

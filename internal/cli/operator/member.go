@@ -42,6 +42,8 @@ type MemberRecord struct {
 	UploadedSegmentCount uint64 `json:"uploaded_segment_count"`
 	MissingSegmentCount  uint64 `json:"missing_segment_count"`
 	MissingModelCount    uint64 `json:"missing_model_count"`
+	LostSegmentCount     uint64 `json:"lost_segment_count"`
+	LostModelCount       uint64 `json:"lost_model_count"`
 	disconnectedMembers  []string
 }
 
@@ -74,10 +76,8 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 		role, detail = "no_leader", "it cannot complete a linearizable read"
 	case protocol.IsGateway(member.GetName()):
 		role = gatewayRole
-	case status.GetMissingModelCount() > 0 || status.GetMissingSegmentCount() > 0:
-		detail = fmt.Sprintf("copying %d older models and %d segments", status.GetMissingModelCount(), status.GetMissingSegmentCount())
 	case status.GetModelsMissing():
-		detail = "copying models"
+		detail = describeMissingHistory(status)
 	case status.GetLeader() == member.GetName():
 		role = "leader"
 	default:
@@ -91,6 +91,7 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 		Incarnation: member.GetIncarnation(), Detail: command.UserText(detail), disconnectedMembers: status.GetDisconnectedMembers(),
 		SegmentCount: status.GetSegmentCount(), LocalSegmentCount: status.GetLocalSegmentCount(), UploadedSegmentCount: status.GetUploadedSegmentCount(),
 		MissingSegmentCount: status.GetMissingSegmentCount(), MissingModelCount: status.GetMissingModelCount(),
+		LostSegmentCount: status.GetLostSegmentCount(), LostModelCount: status.GetLostModelCount(),
 	}
 }
 

@@ -58,7 +58,7 @@ func runRestore(cmd *cobra.Command, backupDirectory string, options *initOptions
 	command.PrintPreview(cmd, func(writer io.Writer) {
 		fmt.Fprintf(writer, `Restored the ledger through %s. Every mandate is suspended.
 Everything after that is lost:
-  - The registrar must repeat later key rotations and account closures before the cluster is public: those keys are valid again.
+  - Each registrar must run 'fedfence patient reapply' before the cluster is public. Until then, keys that were replaced later are valid again.
   - Researchers must repeat later amendments, exclusions, rollbacks, pauses and closures, and reviewers later suspensions.
   - Patients need the new cluster.json, and then grant again. Everyone else needs a new credential.
 

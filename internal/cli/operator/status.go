@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,15 +30,19 @@ type StatusRecord struct {
 	TimeMs      int64              `json:"time_ms"`
 	Ledgers     []replicaRecord    `json:"ledgers"`
 	Aggregators []aggregatorRecord `json:"aggregators"`
+	// unrecoveredNames are members, other than gateways, that are not Recovered.
+	unrecoveredNames []string
 }
 
 type replicaRecord struct {
-	Name              command.UserText `json:"name"`
-	Address           command.UserText `json:"address"`
-	State             string           `json:"state"`
-	Term              uint64           `json:"term"`
-	Position          uint64           `json:"position"`
-	ClockConfirmed    bool             `json:"clock_confirmed"`
+	Name           command.UserText `json:"name"`
+	Address        command.UserText `json:"address"`
+	State          string           `json:"state"`
+	Term           uint64           `json:"term"`
+	Position       uint64           `json:"position"`
+	ClockConfirmed bool             `json:"clock_confirmed"`
+	// Recovered is set if the replica votes, or is a gateway, and has its copy of all history.
+	Recovered         bool             `json:"recovered"`
 	Detail            command.UserText `json:"detail"`
 	ClusterVersion    uint32           `json:"cluster_version"`
 	MaxClusterVersion uint32           `json:"max_cluster_version"`
@@ -54,18 +59,24 @@ func NewStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show the state of every ledger replica and aggregator",
-		Long:  "Show the state of every ledger replica and aggregator. The exit status is 1 if no ledger majority answers.",
-		Args:  command.RequireArguments(0, 0),
+		Long: `Show the state of every ledger replica and aggregator. The exit status is 0 only if a ledger
+majority answers, and every replica confirms that it votes, has the same records, and has its copy of all history.`,
+		Args: command.RequireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return command.RunWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
 				record, err := getStatus(ctx, exchange)
 				if _, unavailable := errors.AsType[*client.UnavailableError](err); err != nil && !unavailable {
 					return err
 				}
-				if printErr := command.PrintResult(cmd, record, record.printText); printErr != nil || err == nil {
-					return printErr
+				switch {
+				case err != nil:
+					err = errors.New("no ledger majority answered, so consent cannot change and no version can be published")
+				case slices.ContainsFunc(record.Ledgers, func(r replicaRecord) bool { return r.State == "diverged" }):
+					err = errors.New("the records of the replicas differ: 'fedfence member list' names them")
+				case len(record.unrecoveredNames) > 0:
+					err = fmt.Errorf("history lacks its full number of copies, so replace no other disk. Not recovered: %s", command.UserText(strings.Join(record.unrecoveredNames, ", ")))
 				}
-				return errors.New("no ledger majority answered, so consent cannot change and no version can be published")
+				return cmp.Or(command.PrintResult(cmd, record, record.printText), err)
 			})
 		},
 	}
@@ -84,12 +95,19 @@ func getStatus(ctx context.Context, exchange *client.Client) (StatusRecord, erro
 	replicas := make([]replicaRecord, len(servers))
 	var group sync.WaitGroup
 	for i, server := range servers {
-		group.Go(func() { replicas[i] = getReplicaRecord(ctx, exchange, server) })
+		group.Go(func() { replicas[i] = getReplicaRecord(ctx, exchange, server, status.GetMembers()) })
 	}
 	group.Wait()
+	var unrecoveredNames []string
+	for _, member := range status.GetMembers() {
+		isRecovered := slices.ContainsFunc(replicas, func(r replicaRecord) bool { return r.Recovered && string(r.Name) == member.GetName() })
+		if !isRecovered && !protocol.IsGateway(member.GetName()) {
+			unrecoveredNames = append(unrecoveredNames, member.GetName())
+		}
+	}
 	return StatusRecord{
 		ClusterID: description.ID, HasMajority: err == nil, Leader: command.UserText(status.GetLeader()), Position: status.GetPosition(),
-		TimeMs: status.GetTimeMs(), Ledgers: replicas, Aggregators: listAggregatorRecords(description, status),
+		TimeMs: status.GetTimeMs(), Ledgers: replicas, Aggregators: listAggregatorRecords(description, status), unrecoveredNames: unrecoveredNames,
 	}, err
 }
 
@@ -100,14 +118,20 @@ func getReplicaStatus(ctx context.Context, exchange *client.Client, name string)
 	return status, cmp.Or(attemptErr, err)
 }
 
-func getReplicaRecord(ctx context.Context, exchange *client.Client, server protocol.Server) replicaRecord {
-	status, err := getReplicaStatus(ctx, exchange, server.Name)
+func getReplicaRecord(ctx context.Context, exchange *client.Client, server protocol.Server, members []*fedfencev1.Member) replicaRecord {
+	status, err := getSettledStatus(ctx, exchange, server.Name)
 	record := replicaRecord{
 		Name: command.UserText(server.Name), Address: command.UserText(server.Address), Term: status.GetTerm(), Position: status.GetPosition(),
 		ClockConfirmed: status.GetClockConfirmed(), Detail: command.UserText(status.GetRecoveryState()),
 	}
 	if err == nil {
 		record.ClusterVersion, record.MaxClusterVersion = max(status.GetClusterVersion(), 1), max(status.GetMaxClusterVersion(), 1)
+	}
+	if status.GetServing() {
+		record.Detail = cmp.Or(record.Detail, command.UserText(describeMissingHistory(status)))
+		record.Recovered = !status.GetModelsMissing() && slices.ContainsFunc(members, func(member *fedfencev1.Member) bool {
+			return member.GetRaftId() == status.GetMember().GetRaftId() && (member.GetVoter() || protocol.IsGateway(server.Name))
+		})
 	}
 	switch {
 	case err != nil:

@@ -56,9 +56,13 @@ of its devices, and only the patient can grant it again.
 }
 
 func revokeAsDevice(ctx context.Context, cmd *cobra.Command, exchange *client.Client, device *identity.Device, study uint32) error {
-	receipts, err := exchange.NewLinkedPatient(*device.Pairing, device.DeviceKey).RevokeMandates(ctx, study)
+	patient, err := device.NewLinkedPatient(exchange)
 	if err != nil {
-		return fmt.Errorf("%w\nThe ledger has acknowledged %d revocations, and other mandates may still be in force", err, len(receipts))
+		return err
+	}
+	receipts, err := patient.RevokeMandates(ctx, study)
+	if err != nil {
+		return fmt.Errorf("%w\nThe ledger has acknowledged %d revocations, and other mandates may still be in force. Repeat the command, or let 'fedfence device run' finish it", err, len(receipts))
 	}
 	convertReceipt := func(receipt *fedfencev1.Receipt) receiptRecord {
 		return newReceiptRecord(device.Pairing.Patient, receipt)

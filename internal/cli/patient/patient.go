@@ -24,7 +24,7 @@ func NewPatientCommand() *cobra.Command {
 		newPatientInviteCommand(), newPatientInviteAllCommand(), newPatientCloseCommand(),
 		newPatientEnrollCommand(), newPatientGrantCommand(), newPatientRevokeCommand(), newPatientAuditCommand(),
 		newPatientReceiptCommand(), newPatientFHIRCommand(), newPatientRotateKeyCommand(),
-		newPatientRecoveryCodeCommand(), newPatientRecoverCommand())
+		newPatientRecoveryCodeCommand(), newPatientRecoverCommand(), newPatientReapplyCommand())
 	command.AddCredentialFlag(cmd, pki.RoleRegistrar)
 	return command.AddRemoteFlags(cmd)
 }
@@ -90,6 +90,7 @@ func runWithUnsavedPatient(cmd *cobra.Command, path string, run func(context.Con
 		if err != nil {
 			return err
 		}
+		patient.PersistStateWith(nil)
 		return run(ctx, loaded, patient)
 	})
 }

@@ -25,7 +25,7 @@ type auditStudyRecord struct {
 	SignedTerms []display.TermsRecord `json:"signed_terms"`
 	// Amendments are those since the patient's first grant.
 	Amendments []auditAmendmentRecord `json:"amendments"`
-	// Exclusion is nil unless the study's owner has excluded the patient.
+	// Exclusion is nil unless the patient is excluded.
 	Exclusion *exclusionRecord `json:"exclusion"`
 }
 
@@ -89,7 +89,7 @@ func (s *auditStudyRecord) addTerms(study *fedfencev1.AuditStudy, mandates []Aud
 
 func (s *auditStudyRecord) printTerms(writer io.Writer, language string) {
 	if e := s.Exclusion; e != nil {
-		fmt.Fprintf(writer, "\nThe researcher excluded you from %s at position %d, %s.\n", s.StudyName, e.Position, command.FormatTime(e.TimeMs))
+		fmt.Fprintf(writer, "\nYou were excluded from %s at position %d, %s.\n", s.StudyName, e.Position, command.FormatTime(e.TimeMs))
 	}
 	for _, terms := range s.SignedTerms {
 		fmt.Fprintf(writer, "\nTerms of a mandate for %s:\n", s.StudyName)

@@ -41,6 +41,7 @@ be undone. A patient who returns enrolls under a new patient ID.
 				if err != nil {
 					return fmt.Errorf("%w\nThe ledger has NOT acknowledged the closure", err)
 				}
+				logAccountChange(cmd, accountChange{PatientID: id, TimeMs: receipt.GetTimeMs(), IsClosure: true})
 				record := RevocationRecord{newReceiptRecord(id, receipt), closureNotice}
 				return command.PrintResult(cmd, record, func(writer io.Writer) {
 					fmt.Fprintf(writer, "Closed the account at position %d. Mandates ended: %d.\n%s\n", record.Position, len(record.Ended), record.Notice)

@@ -69,9 +69,11 @@ func issueInvitation(cmd *cobra.Command, patientID string) (record InvitationRec
 			return err
 		}
 		// The first code shows that the ledger accepts the arguments. Disabling the key cancels it.
-		if _, err := exchange.DisablePatientKey(ctx, *rotatedPatient); err != nil {
+		receipt, err := exchange.DisablePatientKey(ctx, *rotatedPatient)
+		if err != nil {
 			return err
 		}
+		logAccountChange(cmd, accountChange{PatientID: *rotatedPatient, TimeMs: receipt.GetTimeMs()})
 		issued, err = exchange.IssueEnrollmentCode(ctx, rotatedPatient, lifetime)
 		return err
 	}); err != nil {

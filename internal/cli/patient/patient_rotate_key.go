@@ -26,6 +26,7 @@ patient keeps their audit history, and grants again with the new file.`,
 			if err != nil {
 				return err
 			}
+			logAccountChange(cmd, accountChange{PatientID: id, TimeMs: record.TimeMs})
 			return command.PrintResult(cmd, record, func(writer io.Writer) {
 				fmt.Fprintf(writer, "Rotated the key at position %d. Mandates ended: %d.\n%s holds key generation %d. Keep it private, and back it up.\n",
 					record.Position, len(record.Ended), record.IdentityFile, record.KeyGeneration)

@@ -47,6 +47,7 @@ once the rounds that hold its updates have ended. A second signal stops it at on
 				config.Logger.Info("the aggregator keeps its CPU priority", "error", err)
 			}
 		}
+		cpupriority.CoalesceTimers()
 		options := server.Options{MemoryBudgetBytes: int64(*memoryBudgetMiB) << 20}
 		return server.RunNode(cmd.Context(), config, options, deviceListener, peerListener)
 	}

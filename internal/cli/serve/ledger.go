@@ -5,7 +5,6 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/base/cpupriority"
 	"github.com/vuong-health-commons/fedfence/internal/base/gctarget"
-	"github.com/vuong-health-commons/fedfence/internal/base/sysmon"
 	"github.com/vuong-health-commons/fedfence/internal/cli/auditor"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/server"
 	"github.com/vuong-health-commons/fedfence/internal/node"
@@ -33,8 +32,8 @@ finishes those in progress, and exits.`,
 		if err := cpupriority.RequestShortSlices(); err != nil {
 			config.Logger.Info("the replica keeps the default scheduler slice", "error", err)
 		}
+		cpupriority.CoalesceTimers()
 		gctarget.StartAdjusting()
-		go sysmon.OccupySpareProcessor(cmd.Context())
 		return server.RunNode(cmd.Context(), config)
 	}
 	return cmd

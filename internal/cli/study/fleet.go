@@ -94,7 +94,7 @@ func runFleet(cmd *cobra.Command, flags fleetFlags) error {
 		return err
 	}
 	for target, options := range map[**client.Client]client.Options{
-		&flags.config.DeviceClient: {},
+		&flags.config.DeviceClient: {StateDirectory: client.InMemory},
 		&flags.config.Reader:       {Credential: &researcher},
 		&flags.config.Registrar:    {Credential: registrar},
 	} {

@@ -58,6 +58,7 @@ func (f *fleetFlags) loadStudy(cmd *cobra.Command) (study fleet.Study, err error
 
 func (f *fleetFlags) checkOpensRounds(described *fedfencev1.GetStudyResponse) error {
 	switch err := consent.CheckOpensRounds(described.GetStudy(), described.GetCluster().GetTimeMs()); {
+	case errors.Is(err, consent.ErrPrivacyBudgets): // The fleet's grants resume the study.
 	case !errors.Is(err, consent.ErrStudyPaused) && !errors.Is(err, consent.ErrVersionLimit):
 		return err
 	case !f.awaitsQueries:

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -17,23 +18,29 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 type ModelRecord struct {
-	StudyID          uint32           `json:"study_id"`
-	Version          uint64           `json:"version"`
-	Round            uint64           `json:"round"`
-	TermsVersion     uint32           `json:"terms_version"`
-	ModelHash        string           `json:"model_hash"`
-	ParentModelHash  string           `json:"parent_model_hash"`
-	OpenPosition     uint64           `json:"open_position"`
-	PinnedPosition   uint64           `json:"pinned_position"`
-	PublishTimeMs    int64            `json:"publish_time_ms"`
-	ContributorCount uint32           `json:"contributor_count"`
-	TotalWeight      uint64           `json:"total_weight"`
-	Manifest         []uint32         `json:"manifest"`
-	File             command.UserText `json:"file"`
+	StudyID          uint32 `json:"study_id"`
+	Version          uint64 `json:"version"`
+	Round            uint64 `json:"round"`
+	TermsVersion     uint32 `json:"terms_version"`
+	ModelHash        string `json:"model_hash"`
+	ParentModelHash  string `json:"parent_model_hash"`
+	OpenPosition     uint64 `json:"open_position"`
+	PinnedPosition   uint64 `json:"pinned_position"`
+	PublishTimeMs    int64  `json:"publish_time_ms"`
+	ContributorCount uint32 `json:"contributor_count"`
+	TotalWeight      uint64 `json:"total_weight"`
+	// CountsWithheld means that ContributorCount and TotalWeight are the value of ContributorEstimate, or 0 if that is nil.
+	CountsWithheld      bool            `json:"counts_withheld"`
+	ContributorEstimate *query.Estimate `json:"contributor_estimate"`
+	// Manifest is nil if the credential may read only ManifestCommitment.
+	Manifest           []uint32         `json:"manifest"`
+	ManifestCommitment string           `json:"manifest_commitment"`
+	File               command.UserText `json:"file"`
 	// SourceVersion is nil unless the version is a rollback.
 	SourceVersion *uint64 `json:"source_version"`
 	// FileHash differs from ModelHash if the optimizer state was removed, or federated means and scales were written into the spec.
@@ -62,8 +69,8 @@ func newModelGetCommand() *cobra.Command {
 					return err
 				}
 				return command.PrintResult(cmd, record, func(writer io.Writer) {
-					fmt.Fprintf(writer, "File:\t%s\nVersion:\t%d\nSHA-256:\t%s\nPinned position:\t%d\nContributors:\t%d\n",
-						record.File, record.Version, record.FileHash, record.PinnedPosition, record.ContributorCount)
+					fmt.Fprintf(writer, "File:\t%s\nVersion:\t%d\nSHA-256:\t%s\nPinned position:\t%d\nContributors:\t%s\n",
+						record.File, record.Version, record.FileHash, record.PinnedPosition, record.formatContributors())
 					if record.SourceVersion != nil {
 						fmt.Fprintf(writer, "Rollback to version:\t%d\n", *record.SourceVersion)
 					}
@@ -81,6 +88,13 @@ func newModelGetCommand() *cobra.Command {
 	return cmd
 }
 
+func (r ModelRecord) formatContributors() string {
+	if r.CountsWithheld {
+		return r.ContributorEstimate.String()
+	}
+	return fmt.Sprint(r.ContributorCount)
+}
+
 func downloadModel(ctx context.Context, exchange *client.Client, nameOrID string, number uint64, keepsOptimizerState bool) (ModelRecord, []byte, error) {
 	study, err := exchange.FindStudy(ctx, nameOrID)
 	if err != nil {
@@ -90,8 +104,10 @@ func downloadModel(ctx context.Context, exchange *client.Client, nameOrID string
 	if err != nil {
 		return ModelRecord{}, nil, err
 	}
-	manifest, err := client.ParseManifest(version)
-	if err != nil {
+	var indexes []uint32
+	if manifest, err := client.ParseManifest(version); err == nil {
+		indexes = append([]uint32{}, manifest.ToArray()...)
+	} else if !errors.Is(err, client.ErrManifestWithheld) {
 		return ModelRecord{}, nil, err
 	}
 	model, err := exchange.GetModel(ctx, study.GetId(), version.GetNumber())
@@ -102,9 +118,8 @@ func downloadModel(ctx context.Context, exchange *client.Client, nameOrID string
 		return ModelRecord{}, nil, fmt.Errorf("model has hash %x, but version %d records %x", model.GetModelHash(), version.GetNumber(), version.GetModelHash())
 	}
 	file := model.GetModel()
-	// A version of a study from cluster version 1 must still equal the file that was saved then.
-	if !keepsOptimizerState && study.GetConfig().GetMaxScaleExponent() > 0 {
-		if file, err = train.EmbedStandardization(tensor.RemoveOptimizerState(file)); err != nil {
+	if !keepsOptimizerState {
+		if file, err = train.ExportModel(study, file); err != nil {
 			return ModelRecord{}, nil, err
 		}
 	}
@@ -113,7 +128,9 @@ func downloadModel(ctx context.Context, exchange *client.Client, nameOrID string
 		SourceVersion: version.SourceVersion,
 		ModelHash:     hex.EncodeToString(version.GetModelHash()), ParentModelHash: hex.EncodeToString(version.GetParentModelHash()),
 		OpenPosition: version.GetOpenPosition(), PinnedPosition: version.GetPinnedPosition(), PublishTimeMs: version.GetPublishTimeMs(),
-		ContributorCount: version.GetContributorCount(), TotalWeight: version.GetTotalWeight(), Manifest: append([]uint32{}, manifest.ToArray()...),
+		ContributorCount: version.GetContributorCount(), TotalWeight: version.GetTotalWeight(), CountsWithheld: study.GetCountsWithheld(),
+		ContributorEstimate: convertCountEstimate(version.GetContributorEstimate()),
+		Manifest:            indexes, ManifestCommitment: hex.EncodeToString(version.GetManifestCommitment()),
 		File: command.UserText(fmt.Sprintf("%s-v%d.safetensors", study.GetName(), version.GetNumber())), FileHash: fmt.Sprintf("%x", sha256.Sum256(file)),
 	}, file, nil
 }

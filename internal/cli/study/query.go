@@ -30,33 +30,47 @@ Like any round, it publishes a version, pays its contributors, and costs each of
 contribution of the privacy budget. After an interruption, 'study results' shows the result.`
 )
 
-// queryBuilder returns the query for a study, given its head version. spec is nil unless the model is built in.
-type queryBuilder func(study *fedfencev1.Study, spec *train.Spec, limit query.RecordLimit) (*fedfencev1.Query, error)
+// studyHead is a study with its head version.
+type studyHead struct {
+	study *fedfencev1.Study
+	// spec is nil unless the model is built in.
+	spec       *train.Spec
+	parameters []float32
+}
+
+// queryOptions are the flags that all queries have.
+type queryOptions struct {
+	query.RecordLimit
+	isBasic bool
+}
+
+type queryBuilder func(studyHead, queryOptions) (*fedfencev1.Query, error)
 
 // addQueryAction makes cmd request the query of build, wait for its round, and print the result.
 func addQueryAction(cmd *cobra.Command, build queryBuilder) *cobra.Command {
-	var limit query.RecordLimit
-	cmd.Flags().Uint32Var(&limit.MaxRecordCount, "max-records", 0,
+	var options queryOptions
+	cmd.Flags().BoolVar(&options.isBasic, "basic", false, "use version 1 of the query, which older devices answer too, and which has fewer figures")
+	cmd.Flags().Uint32Var(&options.MaxRecordCount, "max-records", 0,
 		"a device's records count as at most `N` (default: 1 in a private study, and otherwise no limit)")
 	cmd.Long, cmd.Args = cmd.Short+".\n"+queryHelp, command.RequireArguments(1, 1)
 	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
 		return command.RunWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) error {
-			study, spec, err := findStudyAndSpec(ctx, exchange, arguments[0])
+			head, err := findStudyHead(ctx, exchange, arguments[0])
 			if err != nil {
 				return err
 			}
-			if consent.GetPrivacy(study.GetTerms()).IsPrivate() {
-				limit.MaxRecordCount = max(limit.MaxRecordCount, 1)
+			if consent.GetPrivacy(head.study.GetTerms()).IsPrivate() {
+				options.MaxRecordCount = max(options.MaxRecordCount, 1)
 			}
-			requested, err := build(study, spec, limit)
+			requested, err := build(head, options)
 			if err != nil {
 				return err
 			}
-			round, err := runQuery(ctx, cmd, exchange, study, requested)
+			round, err := runQuery(ctx, cmd, exchange, head.study, requested)
 			if err != nil {
 				return err
 			}
-			record, err := fetchResultRecord(ctx, exchange, round, spec)
+			record, err := fetchResultRecord(ctx, exchange, round, head.spec)
 			if err != nil {
 				return err
 			}
@@ -66,21 +80,20 @@ func addQueryAction(cmd *cobra.Command, build queryBuilder) *cobra.Command {
 	return cmd
 }
 
-// findStudyAndSpec returns the Spec of the head version, or nil unless the model is built in.
-func findStudyAndSpec(ctx context.Context, exchange *client.Client, nameOrID string) (*fedfencev1.Study, *train.Spec, error) {
+func findStudyHead(ctx context.Context, exchange *client.Client, nameOrID string) (studyHead, error) {
 	study, err := exchange.FindStudy(ctx, nameOrID)
 	if err != nil {
-		return nil, nil, err
+		return studyHead{}, err
 	}
-	head, err := fleet.ReadModel(ctx, exchange, study, study.GetHeadVersion())
+	model, err := fleet.ReadModel(ctx, exchange, study, study.GetHeadVersion())
 	if err != nil {
-		return nil, nil, err
+		return studyHead{}, err
 	}
-	spec, err := train.ParseSpec(head)
+	spec, err := train.ParseSpec(model)
 	if errors.Is(err, train.ErrNoSpec) {
 		err = nil
 	}
-	return study, spec, err
+	return studyHead{study, spec, model.Parameters}, err
 }
 
 // runQuery returns the published round of a new query.
@@ -109,8 +122,7 @@ func runQuery(
 	if index < 0 {
 		return nil, fmt.Errorf("no round has the query at position %d", position)
 	} else if round := rounds[index]; round.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
-		return nil, fmt.Errorf("round %d was aborted, at no cost, after selecting %d devices: %s",
-			round.GetNumber(), round.GetCounts().GetSelected(), round.GetAbortReason())
+		return nil, fmt.Errorf("round %d was aborted, at no cost: %s", round.GetNumber(), round.GetAbortReason())
 	}
 	return rounds[index], nil
 }

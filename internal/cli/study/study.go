@@ -30,6 +30,8 @@ func NewStudyCommand() *cobra.Command {
 	return command.AddRemoteFlags(cmd)
 }
 
+const withheldCountsNotice = "Exact counts would reveal which patients are eligible, so only reviewers, auditors and operators get them."
+
 type StudyRecord struct {
 	ID                 uint32              `json:"id"`
 	Name               command.UserText    `json:"name"`
@@ -54,6 +56,8 @@ type StudyRecord struct {
 	CompensationBudget   uint64 `json:"compensation_budget"`
 	CompensationPaid     uint64 `json:"compensation_paid"`
 	ExcludedPatientCount uint32 `json:"excluded_patient_count"`
+	// CountsWithheld means that CompensationPaid is an upper bound, and that the counts of rounds are 0.
+	CountsWithheld bool `json:"counts_withheld"`
 	// NextChanges are approved, and apply once the open round ends.
 	NextChanges    []display.ChangeRecord `json:"next_config_changes"`
 	ParameterCount uint32                 `json:"parameter_count"`
@@ -82,10 +86,11 @@ type ReviewRecord struct {
 }
 
 type fedAdamRecord struct {
-	LearningRate float64 `json:"learning_rate"`
-	Beta1        float64 `json:"beta1"`
-	Beta2        float64 `json:"beta2"`
-	Tau          float64 `json:"tau"`
+	LearningRate  float64 `json:"learning_rate"`
+	Beta1         float64 `json:"beta1"`
+	Beta2         float64 `json:"beta2"`
+	Tau           float64 `json:"tau"`
+	DecayVersions uint32  `json:"decay_versions"`
 }
 
 func parseStudyRecord(study *fedfencev1.Study) (StudyRecord, error) {
@@ -108,10 +113,10 @@ func parseStudyRecord(study *fedfencev1.Study) (StudyRecord, error) {
 		NextChanges:    listConfigChanges(config, study.GetNextConfig(), terms.Currency, terms.Currency),
 		PendingChanges: listAmendedKeys(study, study.GetPendingTerms(), study.GetPendingConfig()), PendingHash: computePendingHash(study),
 	}
-	record.ServerOptimizer = tensor.FedAvgName
+	record.ServerOptimizer, record.CountsWithheld = tensor.FedAvgName, study.GetCountsWithheld()
 	if adam := config.GetFedAdam(); adam != nil {
 		record.ServerOptimizer = tensor.FedAdamName
-		record.FedAdam = &fedAdamRecord{adam.GetLearningRate(), adam.GetBeta1(), adam.GetBeta2(), adam.GetTau()}
+		record.FedAdam = &fedAdamRecord{adam.GetLearningRate(), adam.GetBeta1(), adam.GetBeta2(), adam.GetTau(), adam.GetDecayVersions()}
 	}
 	if study.GetLastRound() != nil {
 		record.LastRound = new(newRoundRecord(study.GetLastRound()))
@@ -191,6 +196,9 @@ func (s StudyRecord) printSettings(writer io.Writer) {
 	fmt.Fprintf(writer, "Optimizer:\t%s", s.ServerOptimizer)
 	if adam := s.FedAdam; adam != nil {
 		fmt.Fprintf(writer, ", learning rate %v, beta1 %v, beta2 %v, tau %v", adam.LearningRate, adam.Beta1, adam.Beta2, adam.Tau)
+		if adam.DecayVersions > 0 {
+			fmt.Fprintf(writer, ", decay over %d versions", adam.DecayVersions)
+		}
 	}
 	fmt.Fprintf(writer, "\nHead:\tversion %d, SHA-256 %s\n", s.HeadVersion, s.HeadModelHash)
 	if s.VersionLimit > 0 {
@@ -199,8 +207,7 @@ func (s StudyRecord) printSettings(writer io.Writer) {
 	if s.DeviceLearningRate > 0 {
 		fmt.Fprintf(writer, "Devices:\tlearning rate %v\n", s.DeviceLearningRate)
 	}
-	fmt.Fprintf(writer, "Paid:\t%s (budget: %s)\n",
-		command.FormatMoney(s.CompensationPaid, s.Terms.Currency), formatBudget(s.CompensationBudget, s.Terms.Currency))
+	s.printPayments(writer)
 	if s.ExcludedPatientCount > 0 {
 		fmt.Fprintf(writer, "Excluded patients:\t%d\n", s.ExcludedPatientCount)
 	}
@@ -210,6 +217,31 @@ func (s StudyRecord) printSettings(writer io.Writer) {
 	if round := s.LastRound; round != nil {
 		fmt.Fprintf(writer, "Last round:\t%d, %s, deadline %s\n", round.Number, round.formatState(), command.FormatTime(round.CloseTimeMs))
 	}
+}
+
+func (s StudyRecord) printPayments(writer io.Writer) {
+	paid, budget := command.FormatMoney(s.CompensationPaid, s.Terms.Currency), formatBudget(s.CompensationBudget, s.Terms.Currency)
+	switch reserved := s.source.GetCompensationReserved()[s.Terms.Currency]; {
+	case s.CountsWithheld:
+		fmt.Fprintf(writer, "Paid:\tat most %s, which is a full cohort for each version (budget: %s)\n\t%s\n", paid, budget, withheldCountsNotice)
+	case reserved > 0:
+		fmt.Fprintf(writer, "Paid:\t%s (budget: %s, of which versions have reserved %s)\n", paid, budget, command.FormatMoney(reserved, s.Terms.Currency))
+	default:
+		fmt.Fprintf(writer, "Paid:\t%s (budget: %s)\n", paid, budget)
+	}
+}
+
+// convertCountEstimate returns nil for nil.
+func convertCountEstimate(estimate *fedfencev1.CountEstimate) *query.Estimate {
+	if estimate == nil {
+		return nil
+	}
+	return &query.Estimate{Value: float64(estimate.GetValue()), Margin: float64(estimate.GetMargin())}
+}
+
+// formatContributors prefers the estimate, which may be nil.
+func formatContributors(count uint64, estimate *query.Estimate) string {
+	return cmp.Or(estimate, &query.Estimate{Value: float64(count)}).String()
 }
 
 type roundRecord struct {
@@ -227,8 +259,9 @@ type roundRecord struct {
 	ExcludedCount uint32           `json:"excluded_count"`
 	AbortReason   command.UserText `json:"abort_reason"`
 	// Kind is training, statistics or evaluation.
-	Kind         string          `json:"kind"`
-	ClippedShare *query.Estimate `json:"clipped_share"`
+	Kind                string          `json:"kind"`
+	ClippedShare        *query.Estimate `json:"clipped_share"`
+	ContributorEstimate *query.Estimate `json:"contributor_estimate"`
 }
 
 func newRoundRecord(round *fedfencev1.Round) roundRecord {
@@ -239,7 +272,7 @@ func newRoundRecord(round *fedfencev1.Round) roundRecord {
 		CloseTimeMs: round.GetCloseTimeMs(), EndPosition: round.GetEndPosition(), EndTimeMs: round.GetEndTimeMs(),
 		SelectedCount: counts.GetSelected(), AcceptedCount: counts.GetAccepted(), ExcludedCount: counts.GetExcluded(),
 		AbortReason: command.UserText(round.GetAbortReason()), ClippedShare: convertShare(round.GetClippedShare()),
-		Kind: cmp.Or(query.FormatKind(round.GetQuery().GetKind()), "training"),
+		Kind: cmp.Or(query.FormatKind(round.GetQuery().GetKind()), "training"), ContributorEstimate: convertCountEstimate(round.GetContributorEstimate()),
 	}
 }
 

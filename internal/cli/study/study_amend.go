@@ -1,6 +1,7 @@
 package study
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,9 @@ type AmendmentRecord struct {
 	CoveringCount           uint32                 `json:"covering_count"`
 	UncoveredCount          uint32                 `json:"uncovered_count"`
 	EditorialUncoveredCount uint32                 `json:"editorial_uncovered_count"`
-	Submitted               bool                   `json:"submitted"`
+	// CountsWithheld means that the three counts are 0, because they would reveal which patients are eligible.
+	CountsWithheld bool `json:"counts_withheld"`
+	Submitted      bool `json:"submitted"`
 	// Applied is set once the amendment is approved.
 	Applied bool `json:"applied"`
 }
@@ -52,8 +55,9 @@ The model, the kind of server optimizer and whether the study is private cannot 
 }
 
 func amendStudy(cmd *cobra.Command, path string, isDryRun, isEditorial bool) error {
-	if isEditorial && findLocalCredential(cmd, pki.RoleReviewer) == "" {
-		return errors.New("--editorial needs the reviewer's credential in the cluster directory: omit it, and ask the reviewer for 'fedfence study approve --editorial'")
+	if isEditorial && findLocalReviewer(cmd) == "" {
+		return errors.New("--editorial needs the reviewer's credential in the directory of a loopback cluster: " +
+			"omit it, and ask the reviewer for 'fedfence study approve --editorial'")
 	}
 	file, err := studyfile.LoadFile(path)
 	if err != nil {
@@ -118,12 +122,27 @@ func (a *AmendmentRecord) previewAmendment(ctx context.Context, exchange *client
 			return nil, err
 		}
 	}
+	if err := checkEvaluationBudget(ctx, exchange, study, request); err != nil {
+		return nil, err
+	}
 	if err := a.extractChanges(study, request); err != nil {
 		return nil, err
 	}
 	request.DryRun = true
 	_, err = a.sendRequest(ctx, exchange, request)
 	return request, err
+}
+
+// checkEvaluationBudget applies checkVersionLimit to an amendment under which training needs more of the patients' budgets.
+func checkEvaluationBudget(ctx context.Context, exchange *client.Client, study *fedfencev1.Study, request *fedfencev1.AmendTermsRequest) error {
+	config, approved := request.GetConfig(), consent.GetApprovedConfig(study)
+	hasSameSupply := proto.Equal(request.GetTerms().GetPrivacy(), study.GetTerms().GetPrivacy()) &&
+		consent.RevealsEligibility(request.GetTerms()) == consent.RevealsEligibility(study.GetTerms())
+	if approved.GetVersionLimit() == 0 || hasSameSupply && config.GetVersionLimit() <= approved.GetVersionLimit() && config.GetCohortSize() <= approved.GetCohortSize() {
+		return nil
+	}
+	progress, err := exchange.GetRoundProgress(ctx, study.GetId())
+	return cmp.Or(err, checkVersionLimit(request.GetTerms(), config, progress.GetMandates().GetCovering()))
 }
 
 // extractChanges lists the changes of request, and removes its terms or its configuration if they have none.
@@ -151,12 +170,17 @@ func (a *AmendmentRecord) extractChanges(study *fedfencev1.Study, request *fedfe
 func (a *AmendmentRecord) sendRequest(ctx context.Context, exchange *client.Client, request *fedfencev1.AmendTermsRequest) (*fedfencev1.Study, error) {
 	response, err := exchange.AmendTerms(ctx, request)
 	a.CoveringCount, a.UncoveredCount, a.EditorialUncoveredCount = response.GetCoveringCount(), response.GetUncoveredCount(), response.GetEditorialUncoveredCount()
+	a.CountsWithheld = response.GetStudy().GetCountsWithheld()
 	return response.GetStudy(), err
 }
 
 func (a *AmendmentRecord) printText(writer io.Writer) {
 	fmt.Fprintln(writer, "Changes:")
 	display.PrintChanges(writer, a.Changes)
+	if a.CountsWithheld {
+		fmt.Fprintf(writer, "\n%s\n", withheldCountsNotice)
+		return
+	}
 	fmt.Fprintf(writer, "\nMandates that would stop covering the study: %d of %d.\n", a.UncoveredCount, a.CoveringCount)
 	if a.EditorialUncoveredCount != a.UncoveredCount {
 		fmt.Fprintf(writer, "If the reviewer marks the changes of text as editorial: %d.\n", a.EditorialUncoveredCount)

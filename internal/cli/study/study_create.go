@@ -1,9 +1,9 @@
 package study
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -20,7 +20,7 @@ func newStudyCreateCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "create STUDY.yaml",
 		Short: "Create a study from its terms, schedule and initial model",
-		Long: `Create a study from a file like this one. docs/cli.md lists all keys.
+		Long: `Create a study from a file like this one. docs/study-files.md lists all keys.
 The study is private by default, and patients see it once a reviewer approves it.
 
   name: rare-arrhythmia
@@ -51,6 +51,10 @@ func createStudy(cmd *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
+	forecast, err := forecastEvaluation(request)
+	if err := cmp.Or(err, checkVersionLimit(request.GetTerms(), request.GetConfig(), 0)); err != nil {
+		return err
+	}
 	study, err := command.FetchWithClient(cmd, pki.RoleResearcher, func(ctx context.Context, exchange *client.Client) (*fedfencev1.Study, error) {
 		if err := checkUtility(ctx, exchange, request.GetTerms(), request.GetConfig(), request.GetInitialModel()); err != nil {
 			return nil, err
@@ -65,9 +69,7 @@ func createStudy(cmd *cobra.Command, path string) error {
 	}
 	return printStudy(cmd, study, func(writer io.Writer, record StudyRecord) {
 		record.printText(writer, display.GetLanguage(cmd))
-		if limits := record.Terms.Privacy; limits != nil {
-			fmt.Fprintf(writer, "\nThe privacy budget allows %d full rounds for every %d patients who grant.\n", limits.MaxContributions, record.CohortSize)
-		}
+		printForecast(writer, study, forecast)
 	})
 }
 

@@ -1,6 +1,8 @@
 package study
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,35 +10,48 @@ import (
 	"github.com/spf13/cobra"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/training/train"
 	"github.com/vuong-health-commons/fedfence/model/query"
 )
 
-// defaultMaxLoss bounds a device's mean loss in a private study. It is the cross-entropy of guessing among 55 classes.
-const defaultMaxLoss = 4
-
 func newStudyEvaluateCommand() *cobra.Command {
-	var metrics []string
+	var metrics, classes []string
 	cmd := &cobra.Command{
 		Use:     "evaluate STUDY",
 		Short:   "Score the latest version on the devices' held-out records",
 		Example: "  fedfence study evaluate heart\n  fedfence study evaluate my-network --metric accuracy --metric loss=0:2",
 	}
 	cmd.Flags().StringArrayVar(&metrics, "metric", nil,
-		"a mean that the devices' code returns, as `NAME`=MIN:MAX, or NAME for 0:1 (repeatable; loss=0:4 is always included)")
-	return addQueryAction(cmd, func(_ *fedfencev1.Study, spec *train.Spec, limit query.RecordLimit) (*fedfencev1.Query, error) {
-		evaluation := &query.Evaluation{Metrics: []query.Metric{{Name: query.MetricLoss, Range: query.Range{Max: defaultMaxLoss}}}}
-		if spec != nil {
-			evaluation = spec.NewEvaluation()
+		"a mean that the devices' code returns, as `NAME`=MIN:MAX, or NAME for 0:1 (repeatable; loss is always included)")
+	cmd.Flags().StringSliceVar(&classes, "classes", nil,
+		"the `NAMES` of your own model's classes, for AUC, calibration and a confusion matrix; the devices' code must return probabilities")
+	return addQueryAction(cmd, func(head studyHead, options queryOptions) (*fedfencev1.Query, error) {
+		if classes != nil && (head.spec != nil || options.isBasic) {
+			return nil, errors.New("--classes excludes --basic, and a built-in model has its own")
 		}
-		evaluation.RecordLimit = limit
+		evaluation := planEvaluation(head, classes).NewEvaluation(head.parameters)
+		evaluation.RecordLimit = options.RecordLimit
+		// Without classes or clamping, version 2 of the query adds nothing.
+		if options.isBasic || evaluation.Classes == nil && options.MaxRecordCount == 0 {
+			evaluation.IsDetailed, evaluation.Edges = false, nil
+		}
 		for _, text := range metrics {
-			if err := addMetric(evaluation, text, spec != nil); err != nil {
+			if err := addMetric(evaluation, text, head.spec != nil); err != nil {
 				return nil, err
 			}
 		}
 		return query.EncodeDefinition(evaluation)
 	})
+}
+
+// planEvaluation expects the devices of the last round, which can be far fewer than the cohort.
+func planEvaluation(head studyHead, classes []string) train.EvaluationPlan {
+	round := head.study.GetLastRound()
+	return train.EvaluationPlan{
+		Spec: head.spec, Classes: classes, Charge: consent.GetPrivacy(head.study.GetTerms()).Charge,
+		DeviceCount: cmp.Or(round.GetContributorEstimate().GetValue(), round.GetCounts().GetAccepted(), head.study.GetConfig().GetCohortSize()),
+	}
 }
 
 // addMetric adds the value of a --metric flag to evaluation, or changes the range of a metric that it has.
@@ -47,6 +62,8 @@ func addMetric(evaluation *query.Evaluation, text string, isBuiltIn bool) error 
 	switch {
 	case name == "" || hasRange && !isRange:
 		return fmt.Errorf("--metric is %q, expected a name, or a name and a range such as loss=0:2", text)
+	case name == query.MetricAccuracy && evaluation.Classes != nil:
+		return nil // It follows from the confusion matrix.
 	case index < 0 && isBuiltIn:
 		return fmt.Errorf("--metric names %q, which the built-in model does not compute", name)
 	case index < 0:

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 type exclusionRecord struct {
@@ -24,10 +24,11 @@ func newStudyExcludeCommand() *cobra.Command {
 	var reason string
 	cmd := &cobra.Command{
 		Use:   "exclude STUDY MANDATE_INDEX... --reason TEXT",
-		Short: "Permanently exclude the patients of misbehaving mandates",
+		Short: "Permanently exclude the patients of misbehaving mandates (reviewer)",
 		Long: `Exclude the patients of up to 1,000 mandates from the study. No later version includes them,
 not even that of the open round, and a new grant does not change that. They keep what they
-earned, and their audits show the exclusion. 'fedfence statement --study' lists mandate indexes.`,
+earned, and their audits show the exclusion. With the reviewer's credential,
+'fedfence statement --study' and 'fedfence model get --json' list mandate indexes.`,
 		Args: command.RequireArguments(2, math.MaxInt),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			indexes, err := command.ParseValues(arguments[1:], parseMandateIndex)
@@ -43,6 +44,7 @@ earned, and their audits show the exclusion. 'fedfence statement --study' lists 
 	}
 	cmd.Flags().StringVar(&reason, "reason", "", "`text` for the auditors")
 	_ = cmd.MarkFlagRequired("reason") // The flag exists.
+	command.AddCredentialFlag(cmd, pki.RoleReviewer)
 	command.AddYesFlag(cmd)
 	return cmd
 }
@@ -56,8 +58,12 @@ func parseMandateIndex(text string) (uint32, error) {
 }
 
 func excludeMandates(cmd *cobra.Command, nameOrID string, indexes []uint32, reason string) error {
-	return runAsOwner(cmd, nameOrID, func(ctx context.Context, owner *client.Client, study *fedfencev1.Study) error {
-		position, err := owner.ExcludeMandates(ctx, study.GetId(), indexes, reason)
+	return command.RunWithClient(cmd, pki.RoleReviewer, func(ctx context.Context, reviewer *client.Client) error {
+		study, err := reviewer.FindStudy(ctx, nameOrID)
+		if err != nil {
+			return err
+		}
+		position, err := reviewer.ExcludeMandates(ctx, study.GetId(), indexes, reason)
 		if err != nil {
 			return err
 		}

@@ -25,6 +25,8 @@ type ResultRecord struct {
 	Standardizes   bool   `json:"standardizes"`
 	// UsesTrainingRecords marks the evaluation of a built-in model that holds no records out.
 	UsesTrainingRecords bool `json:"uses_training_records"`
+	// ContributorEstimate is nil if ContributorCount is exact.
+	ContributorEstimate *query.Estimate `json:"contributor_estimate"`
 	query.Report
 }
 
@@ -54,11 +56,11 @@ func newStudyResultsCommand() *cobra.Command {
 }
 
 func listResultRecords(ctx context.Context, exchange *client.Client, nameOrID string) ([]ResultRecord, error) {
-	study, spec, err := findStudyAndSpec(ctx, exchange, nameOrID)
+	head, err := findStudyHead(ctx, exchange, nameOrID)
 	if err != nil {
 		return nil, err
 	}
-	rounds, err := exchange.ListRounds(ctx, study.GetId(), 1)
+	rounds, err := exchange.ListRounds(ctx, head.study.GetId(), 1)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +69,7 @@ func listResultRecords(ctx context.Context, exchange *client.Client, nameOrID st
 		if round.GetQuery() == nil || round.GetState() != fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
 			continue
 		}
-		record, err := fetchResultRecord(ctx, exchange, round, spec)
+		record, err := fetchResultRecord(ctx, exchange, round, head.spec)
 		if err != nil {
 			return nil, err
 		}
@@ -83,14 +85,14 @@ func fetchResultRecord(ctx context.Context, exchange *client.Client, round *fedf
 	}
 	return ResultRecord{
 		StudyID: round.GetStudyId(), Round: round.GetNumber(), Version: round.GetParentVersion() + 1, PinnedPosition: round.GetEndPosition(),
-		Standardizes: round.GetQuery().GetPersistent(), Report: *report,
-		UsesTrainingRecords: report.Kind == query.KindEvaluation && spec != nil && spec.HoldoutShare == 0,
+		Standardizes: round.GetQuery().GetPersistent(), Report: *report, ContributorEstimate: convertCountEstimate(round.GetContributorEstimate()),
+		UsesTrainingRecords: len(report.Metrics) > 0 && spec != nil && spec.HoldoutShare == 0,
 	}, nil
 }
 
 func (r ResultRecord) printText(writer io.Writer) {
-	fmt.Fprintf(writer, "Version %d: %s on %d devices, pinned at position %d.\n",
-		r.Version, query.FormatKind(r.Kind), r.ContributorCount, r.PinnedPosition)
+	fmt.Fprintf(writer, "Version %d: %s on %s devices, pinned at position %d.\n",
+		r.Version, query.FormatKind(r.Kind), formatContributors(r.ContributorCount, r.ContributorEstimate), r.PinnedPosition)
 	for _, note := range r.ListNotes() {
 		fmt.Fprintln(writer, note)
 	}

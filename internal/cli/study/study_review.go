@@ -112,10 +112,19 @@ func findLocalCredential(cmd *cobra.Command, role pki.Role) string {
 	return path
 }
 
-// approveLocally approves the submitted terms of study if the cluster directory holds the reviewer's
-// credential. It says on standard error whether it did, and returns the study's state afterwards.
+// findLocalReviewer returns the path of the reviewer's credential in the directory of a loopback cluster, which has no
+// real patients. It returns "" for any other cluster, in which a person must review each study.
+func findLocalReviewer(cmd *cobra.Command) string {
+	if description, err := command.LoadCluster(cmd); err != nil || !command.IsLoopbackCluster(description) {
+		return ""
+	}
+	return findLocalCredential(cmd, pki.RoleReviewer)
+}
+
+// approveLocally approves the submitted terms of study if findLocalReviewer returns a credential.
+// It says on standard error whether it did, and returns the study's state afterwards.
 func approveLocally(cmd *cobra.Command, study *fedfencev1.Study, submitted *fedfencev1.Terms, isEditorial bool) (*fedfencev1.Study, error) {
-	path, pendingNotice := findLocalCredential(cmd, pki.RoleReviewer), fmt.Sprintf("The terms take effect once a reviewer runs 'fedfence study approve %s'", study.GetName())
+	path, pendingNotice := findLocalReviewer(cmd), fmt.Sprintf("The terms take effect once a reviewer runs 'fedfence study approve %s'", study.GetName())
 	if path == "" {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Submitted for review. %s.\n", pendingNotice)
 		return study, nil

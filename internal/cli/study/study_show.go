@@ -115,10 +115,16 @@ func (s StudyHistoryRecord) printText(writer io.Writer, language string) {
 	if s.Rounds == nil {
 		return
 	}
-	fmt.Fprintln(writer, "\nROUND\tDEADLINE\tSELECTED\tACCEPTED\tEXCLUDED\tKIND\tCLIPPED\tRESULT")
+	countHeadings := "SELECTED\tACCEPTED\tEXCLUDED"
+	if s.CountsWithheld {
+		countHeadings = "CONTRIBUTORS"
+	}
+	fmt.Fprintf(writer, "\nROUND\tDEADLINE\t%s\tKIND\tCLIPPED\tRESULT\n", countHeadings)
 	for _, round := range s.Rounds {
 		counts := fmt.Sprintf("%d\t%d\t%d", round.SelectedCount, round.AcceptedCount, round.ExcludedCount)
-		if round.EndPosition == 0 {
+		if s.CountsWithheld {
+			counts = round.ContributorEstimate.String()
+		} else if round.EndPosition == 0 {
 			counts = "-\t-\t-"
 		}
 		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%s\t%s\n",

@@ -13,9 +13,9 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
-	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
 	"github.com/vuong-health-commons/fedfence/internal/training/fleet"
 	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/model/query"
 )
 
@@ -40,8 +40,8 @@ func newStudyStatisticsCommand() *cobra.Command {
 	return addQueryAction(cmd, flags.buildQuery)
 }
 
-func (f *statisticsFlags) buildQuery(study *fedfencev1.Study, spec *train.Spec, limit query.RecordLimit) (*fedfencev1.Query, error) {
-	columns, err := f.listColumns(spec)
+func (f *statisticsFlags) buildQuery(head studyHead, options queryOptions) (*fedfencev1.Query, error) {
+	columns, err := f.listColumns(head.spec)
 	if err != nil {
 		return nil, err
 	}
@@ -50,8 +50,8 @@ func (f *statisticsFlags) buildQuery(study *fedfencev1.Study, spec *train.Spec, 
 			columns[i].BinCount = f.binCount
 		}
 	}
-	statistics := &query.Statistics{RecordLimit: limit, Columns: columns}
-	terms, err := client.ParseStudyTerms(study)
+	statistics := &query.Statistics{RecordLimit: options.RecordLimit, Columns: columns, OmitsExactMoments: options.isBasic}
+	terms, err := client.ParseStudyTerms(head.study)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func (f *statisticsFlags) listColumns(spec *train.Spec) ([]query.Column, error) 
 
 func parseColumn(text string, spec *train.Spec) (query.Column, error) {
 	name, values, hasValues := strings.Cut(text, "=")
-	column := query.Column{Name: csvfile.CleanText(name)}
+	column := query.Column{Name: cells.CleanText(name)}
 	if spec != nil {
 		modelColumns := spec.ListStatisticsColumns()
 		index := slices.IndexFunc(modelColumns, func(other query.Column) bool { return other.Name == column.Name })
@@ -92,8 +92,10 @@ func parseColumn(text string, spec *train.Spec) (query.Column, error) {
 	}
 	if bounds, isRange := parseRange(values); isRange {
 		column.Range = bounds
-	} else if column.Categories = command.ConvertValues(strings.Split(values, ","), csvfile.CleanText); len(column.Categories) < 2 {
+	} else if column.Categories = command.ConvertValues(strings.Split(values, ","), cells.CleanText); len(column.Categories) < 2 {
 		return column, fmt.Errorf("--column is %q, expected a range such as age=20:90, or categories such as sex=F,M", text)
+	} else if spec != nil {
+		return column, spec.CheckCategories(column.Name, column.Categories)
 	}
 	return column, nil
 }

@@ -4,6 +4,7 @@ package diagnosis
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -34,7 +35,7 @@ func DiagnosePublicStudy(described *fedfencev1.GetStudyResponse) *fedfencev1.Get
 }
 
 // DiagnoseStudy returns every condition that affects a study's progress, the blocking ones first.
-// endedRound is the last round that ended, or nil.
+// endedRound is the last round that ended, or nil. Both must hold only what the reader may see, because messages quote them.
 func DiagnoseStudy(progress *fedfencev1.GetRoundProgressResponse, endedRound *fedfencev1.Round) []*fedfencev1.Diagnostic {
 	var d diagnostics
 	study := progress.GetStudy()
@@ -45,8 +46,8 @@ func DiagnoseStudy(progress *fedfencev1.GetRoundProgressResponse, endedRound *fe
 	d.checkReview(study)
 	d.checkLimits(study, progress.GetTimeMs())
 	if progress.GetMandates() != nil {
-		d.checkAggregators(progress)
-		d.checkPatients(study, progress.GetMandates())
+		d.checkServers(progress)
+		d.checkPatients(progress, endedRound)
 	}
 	d.checkLastRound(study, progress.GetTimeMs())
 	d.checkEndedRound(endedRound)
@@ -92,15 +93,24 @@ func (d *diagnostics) checkLimits(study *fedfencev1.Study, timeMs int64) {
 	if limit := consent.GetApprovedConfig(study).GetVersionLimit(); isTraining && limit != 0 && study.GetHeadVersion() >= limit {
 		d.addBlocking("version_limit", "The study has reached its version limit of %d. Amend schedule.version_limit to continue.", limit)
 	}
+	if isTraining && study.GetPrivacyBudgetsSpent() {
+		d.addBlocking("privacy_budgets_spent", "Too few patients have privacy budget left, so no training round opens. Training resumes when "+
+			"a patient joins, or signs an amendment with a higher budget. Statistics and evaluation still run, on the patients who have budget left.")
+	}
 	if cost := consent.ComputeMaxRoundCost(config, terms); study.GetNextConfig() == nil && !consent.CanPay(study, terms, cost) {
 		formatAmount := func(amount uint64) string { return protocol.FormatMoney(amount, terms.GetScope().GetCurrency()) }
 		d.addBlocking("compensation_budget",
 			"The compensation budget is exhausted: %s of %s are paid, and a round costs up to %s. Amend compensation_budget to continue.",
 			formatAmount(consent.GetCompensationPaid(study, terms)), formatAmount(config.GetCompensationBudget()), formatAmount(cost))
+	} else if study.GetNextConfig() == nil && !consent.CanPay(study, terms, consent.ComputeRequiredFunds(study)) {
+		d.addBlocking("compensation_budget", "The rest of the compensation budget is reserved for 'fedfence study evaluate'. Amend compensation_budget to train further.")
 	}
 }
 
-func (d *diagnostics) checkAggregators(progress *fedfencev1.GetRoundProgressResponse) {
+func (d *diagnostics) checkServers(progress *fedfencev1.GetRoundProgressResponse) {
+	if progress.GetLacksDiskSpace() {
+		d.addBlocking("disk_reserve", "The ledger stores no model, because its remaining disk space is reserved for consent writes. An operator must add space.")
+	}
 	if progress.GetReadyAggregatorCount() == 0 {
 		d.addBlocking("no_aggregator", "No aggregator is running or can reach the ledger. An operator can check them with 'fedfence status'.")
 	} else if capacity := progress.GetCohortCapacity(); capacity != 0 {
@@ -109,10 +119,28 @@ func (d *diagnostics) checkAggregators(progress *fedfencev1.GetRoundProgressResp
 	}
 }
 
-func (d *diagnostics) checkPatients(study *fedfencev1.Study, counts *fedfencev1.MandateCounts) {
-	if minimum := study.GetConfig().GetMinContributorCount(); counts.GetCovering() < minimum && consent.IsPublic(study) {
+func (d *diagnostics) checkPatients(progress *fedfencev1.GetRoundProgressResponse, endedRound *fedfencev1.Round) {
+	study, counts := progress.GetStudy(), progress.GetMandates()
+	minimum, lacksContributors := study.GetConfig().GetMinContributorCount(), consent.HasTooFewContributors(endedRound.GetAbortReason())
+	if progress.GetFollowsRestore() && counts.GetTotal() > 0 && counts.GetCovering() < minimum {
+		d.addBlocking("restored", "The ledger was restored from a backup, which suspended every mandate. Patients contribute again once they sign again.")
+	}
+	switch {
+	case !consent.IsPublic(study), study.GetPrivacyBudgetsSpent() && study.GetPendingQuery() == nil:
+	case study.GetCountsWithheld() && counts.GetTotal() < minimum:
+		d.addBlocking("too_few_patients", "Too few patients have signed: %d, and a version needs %d eligible ones.", counts.GetTotal(), minimum)
+	case study.GetCountsWithheld():
+		if lacksContributors {
+			d.addBlocking("too_few_devices", "Too few devices contributed to round %d. The others are offline or have no eligible records, "+
+				"or their patients %s. A reviewer or operator can read the counts.", endedRound.GetNumber(), listPatientCauses(study))
+		}
+	case counts.GetCovering() < minimum:
 		d.addBlocking("too_few_patients", "Too few patients can contribute: %d, and a version needs %d. Mandates ended: %d. Excluded: %d.",
 			counts.GetCovering(), minimum, counts.GetEnded(), counts.GetExcluded())
+	case lacksContributors && max(endedRound.GetCounts().GetSelected(), progress.GetCounts().GetSelected()) < minimum:
+		d.addBlocking("too_few_devices", "Too few devices checked in for round %d: %d, and a version needs %d. "+
+			"Patients who can contribute: %d. Their devices are offline, or have no eligible records.",
+			endedRound.GetNumber(), endedRound.GetCounts().GetSelected(), minimum, counts.GetCovering())
 	}
 	if count := counts.GetSignatureRequired(); count > 0 {
 		d.addWarning("signature_required", "Patients who contribute again only once they sign the amended terms: %d.", count)
@@ -120,6 +148,18 @@ func (d *diagnostics) checkPatients(study *fedfencev1.Study, counts *fedfencev1.
 	if count := counts.GetBudgetExhausted(); count > 0 {
 		d.addWarning("privacy_budget", "Patients whose privacy budget is exhausted: %d. A higher one needs an amendment that they sign.", count)
 	}
+}
+
+// listPatientCauses names why mandates may not cover the study, from public values only.
+func listPatientCauses(study *fedfencev1.Study) string {
+	causes := []string{"have no active mandate"}
+	if limits := consent.GetPrivacy(study.GetTerms()); !limits.AllowsContribution(study.GetHeadVersion() * limits.Charge) {
+		causes = slices.Insert(causes, 0, "have spent their privacy budgets")
+	}
+	if study.GetTerms().GetVersion() > 1 {
+		causes = append(causes, "have not signed the amended terms")
+	}
+	return strings.Join(causes, " or ")
 }
 
 // checkLastRound reports only a delay that no blocking condition so far explains.

@@ -35,12 +35,6 @@ func ComputeEpsilon(rhoUnits uint64) float64 {
 	return convertRho(float64(rhoUnits) / unitsPerRho)
 }
 
-// ComputeReplacementEpsilon is ComputeEpsilon for any change of a patient's updates,
-// which has twice the sensitivity and so four times the rho.
-func ComputeReplacementEpsilon(rhoUnits uint64) float64 {
-	return convertRho(4 * float64(rhoUnits) / unitsPerRho)
-}
-
 // convertRho minimizes the paper's bound over the Renyi order alpha = 1 + x:
 //
 //	epsilon = alpha*rho + log(1 - 1/alpha) - log(alpha*Delta)/(alpha - 1)

@@ -28,7 +28,7 @@ func TestEpsilonMatchesIndependentValues(t *testing.T) {
 		require.InEpsilon(t, c.bound, ComputeEpsilon(c.rhoUnits), 1e-10)
 		require.Greater(t, ComputeEpsilon(c.rhoUnits), c.gaussian)
 	}
-	require.InEpsilon(t, 8.39514264595, ComputeReplacementEpsilon(250_000_000), 1e-10)
+	require.InEpsilon(t, 8.39514264595, ComputeEpsilon(4*250_000_000), 1e-10)
 	require.Zero(t, ComputeEpsilon(0))
 }
 

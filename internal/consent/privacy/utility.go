@@ -25,14 +25,26 @@ func (p Plan) ComputeNoiseRatio() float64 {
 	return p.computeNoiseNorm() / float64(p.CohortSize)
 }
 
+// ComputeNoiseDeviation returns the standard deviation of the noise in each value of a sum, in clip norms. charge must be positive.
+func ComputeNoiseDeviation(charge uint64) float64 { return float64(ComputeSigma(charge)) / Sensitivity }
+
 // computeNoiseNorm is in multiples of the clip norm.
 func (p Plan) computeNoiseNorm() float64 {
-	return float64(ComputeSigma(p.Charge)) / Sensitivity * math.Sqrt(float64(p.ParameterCount))
+	return ComputeNoiseDeviation(p.Charge) * math.Sqrt(float64(p.ParameterCount))
 }
 
 // ComputeMinCohortSize returns the least CohortSize that CheckUtility accepts. Charge must be positive.
 func (p Plan) ComputeMinCohortSize() uint32 {
 	return uint32(math.Ceil(p.computeNoiseNorm() / MaxNoiseRatio))
+}
+
+// ComputeMinContributorCount returns the count below which a version would undo more training than it adds. It
+// is at most half of the cohort, so that dropout does not stall a study. Charge must be positive.
+func (p Plan) ComputeMinContributorCount() uint32 {
+	// A round may have four times the noise of a full cohort, or this ratio if that is more.
+	const harmlessNoiseRatio = 0.1
+	count := min(p.CohortSize/4, uint32(math.Ceil(p.computeNoiseNorm()/harmlessNoiseRatio)))
+	return min(max(count, p.ComputeMinCohortSize()), p.CohortSize/2)
 }
 
 func (p Plan) isUsable() bool { return p.Charge == 0 || p.CohortSize >= p.ComputeMinCohortSize() }

@@ -17,6 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/floor"
+	"github.com/vuong-health-commons/fedfence/internal/harness/evidence"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/harness/report"
 )
@@ -40,7 +41,8 @@ type Options struct {
 	// ProfileDirectory, if set, receives each server's CPU profile of the timed phase.
 	ProfileDirectory string
 	// WorkDirectory, if set, must not exist, and keeps the servers' data and
-	// logs. Otherwise they are in a temporary directory that the run deletes.
+	// logs. Otherwise they are in a temporary directory that the run deletes,
+	// except for the history and the logs of a failed run.
 	WorkDirectory string
 }
 
@@ -61,14 +63,19 @@ type localRun struct {
 
 // RunWorkload runs the workload. A violation or a missed expectation is a result in the
 // report. An error means that the run could not be completed.
-func RunWorkload(ctx context.Context, run *config.Run, options Options) (_ Report, err error) {
+func RunWorkload(ctx context.Context, run *config.Run, options Options) (result Report, err error) {
 	l := &localRun{Options: options, run: run}
 	if err := l.applyDefaults(); err != nil {
 		return nil, err
 	}
 	if options.WorkDirectory == "" {
 		l.WorkDirectory, err = os.MkdirTemp("", "fedfence-bench-")
-		defer func() { err = errors.Join(err, os.RemoveAll(l.WorkDirectory)) }()
+		defer func() {
+			if ctx.Err() == nil && (err != nil || (!result.IsPassing() && l.HistoryPath == "" && !l.Floor)) {
+				err = errors.Join(err, evidence.KeepFiles(l.WorkDirectory))
+			}
+			err = errors.Join(err, os.RemoveAll(l.WorkDirectory))
+		}()
 	} else {
 		err = os.Mkdir(l.WorkDirectory, 0o700)
 	}
@@ -138,16 +145,18 @@ func (l *localRun) buildReport() (Report, error) {
 		}
 	}
 	slog.Info("checking the history")
-	result, err := report.BuildFromHistory(h)
-	if err != nil {
-		return nil, err
-	}
-	result.AddClockWarning(history.Time(time.Now().UnixMicro()).Sub(history.ReadClock()))
-	return result, nil
+	return report.BuildFromHistory(h)
 }
 
-// getEndTime returns the end of the timed phase.
-func (l *localRun) getEndTime() time.Time { return time.UnixMicro(int64(l.run.GetTimedPhase().End)) }
+// createHistory creates the file that follows those of the generators.
+func (l *localRun) createHistory() (*history.Recorder, error) {
+	return l.run.CreateHistory(config.HistoryFile{Path: l.getHistoryPath(l.ShardCount), Index: l.ShardCount, Count: l.ShardCount + 1})
+}
+
+// getEndTime returns the end of the timed phase, with a monotonic reading.
+func (l *localRun) getEndTime() time.Time {
+	return time.Now().Add(l.run.GetTimedPhase().End.Sub(history.ReadClock()))
+}
 
 func (l *localRun) getWorkloadPath() string     { return filepath.Join(l.WorkDirectory, "workload.json") }
 func (l *localRun) getClusterDirectory() string { return filepath.Join(l.WorkDirectory, "cluster") }

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
@@ -45,6 +46,13 @@ func runBench(t *testing.T, commands ...[]string) error {
 }
 
 func runForReport(t *testing.T, arguments ...string) map[string]any {
+	result := runWithoutUsage(t, arguments...)
+	require.Positive(t, result["server_cpu_seconds"])
+	return result
+}
+
+// runWithoutUsage returns the report of a passing run that need not have measured its servers.
+func runWithoutUsage(t *testing.T, arguments ...string) map[string]any {
 	path := filepath.Join(t.TempDir(), "report.json")
 	require.NoError(t, runBench(t, append(arguments, "--report", path)))
 	data, err := os.ReadFile(path)
@@ -52,7 +60,6 @@ func runForReport(t *testing.T, arguments ...string) map[string]any {
 	var result map[string]any
 	require.NoError(t, json.Unmarshal(data, &result))
 	require.Positive(t, result["published_update_count"])
-	require.Positive(t, result["server_cpu_seconds"])
 	return result
 }
 
@@ -86,6 +93,28 @@ func TestSlowLinksOfflineDevicesAndContributionLimitsApply(t *testing.T) {
 	require.Less(t, len(onlineMandates), 50)
 }
 
+func TestFailedRunKeepsItsHistoryAndLogs(t *testing.T) {
+	binary, directory := clustertest.BuildBinary(t), t.TempDir()
+	t.Setenv("TMPDIR", directory)
+	w, err := workload.LoadFile("testdata/mobile.json")
+	require.NoError(t, err)
+	w.DurationSeconds = 1 // No round closes.
+	path := filepath.Join(directory, "workload.json")
+	require.NoError(t, jsonfile.WriteValue(path, w, 0o600))
+	failure := runCommand(t.Context(), binary, "bench", path)
+	histories, err := filepath.Glob(filepath.Join(directory, "*", "*.history"))
+	require.NoError(t, err)
+	require.Len(t, histories, 2)
+	require.ErrorContains(t, failure, filepath.Dir(histories[0]))
+	require.FileExists(t, filepath.Join(filepath.Dir(histories[0]), "ledger-0.log"))
+	require.ErrorContains(t, runBench(t, append([]string{"check"}, histories...)), "published no version")
+}
+
+// The file is from "fedfence bench testdata/mobile.json" of release 1f132b5.
+func TestHistoryOfFormatVersion3StillPasses(t *testing.T) {
+	require.Equal(t, 49.0, runForReport(t, "check", "testdata/version3.history")["published_update_count"])
+}
+
 func TestFloorAccumulatesUpdates(t *testing.T) {
 	require.Equal(t, true, runForReport(t, tinyWorkload, "--floor")["floor"])
 }
@@ -103,7 +132,9 @@ func TestSeparateStepsHaveNoViolation(t *testing.T) {
 		return newStep(name, append(arguments, "--shard-count=2", "--shard-index="+index, "--state", getPath(index+".state"))...)
 	}
 	require.NoError(t, runBench(t, newShardStep("setup", "0"), newShardStep("setup", "1")))
-	require.NoError(t, runBench(t, newShardStep("setup", "1")), "setup must be repeatable")
+	for _, index := range []string{"1", "0"} {
+		require.NoError(t, runBench(t, newShardStep("setup", index)), "setup must be repeatable")
+	}
 
 	getStartFlag := func() string {
 		return "--start-time-ms=" + strconv.FormatInt(time.Now().Add(3*time.Second).UnixMilli(), 10)
@@ -138,4 +169,8 @@ func TestShardCountKeepsConnectionsBelowTheLimit(t *testing.T) {
 	require.Equal(t, 1, chooseShardCount(w, 120_000))
 	require.Equal(t, 2, chooseShardCount(w, 119_999))
 	require.Equal(t, 6, chooseShardCount(w, 100), "the aggregators keep no more connections")
+	w.ConsentEvents = []workload.ConsentEvent{{DurationSeconds: 100, PatientCount: 100_000}}
+	require.Equal(t, 1, chooseShardCount(w, 120_000))
+	w.Faults = []workload.Fault{{Target: workload.TargetLedgerMajority, DurationSeconds: 50}}
+	require.Equal(t, 3, chooseShardCount(w, 120_000), "50,000 waiting writes have three connections each")
 }

@@ -49,8 +49,10 @@ func CollectEvidence(ctx context.Context, run *config.Run, options CollectOption
 	if err != nil {
 		return err
 	}
-	// The evidence has local times, so the offset is part of their uncertainty.
-	recorder, err := run.CreateHistory(options.HistoryPath, options.ShardCount, options.ShardCount+1, clock.Offset.Abs()+clock.Uncertainty)
+	history.AdjustClock(clock.Offset)
+	recorder, err := run.CreateHistory(config.HistoryFile{
+		Path: options.HistoryPath, Index: options.ShardCount, Count: options.ShardCount + 1, ClockUncertainty: clock.Uncertainty, FollowsClockSteps: true,
+	})
 	if err != nil {
 		return err
 	}

@@ -79,12 +79,17 @@ func (l *localRun) runWorkload(ctx context.Context, servers *localcluster.Cluste
 	if err := waitUntilReady(ctx, servers); err != nil {
 		return fmt.Errorf("after setup: %w", err)
 	}
-	recorder, err := l.run.CreateHistory(l.getHistoryPath(l.ShardCount), l.ShardCount, l.ShardCount+1, 0)
+	recorder, err := l.createHistory()
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, recorder.Close()) }()
 
+	clock, err := l.run.MeasureClock(ctx)
+	if err != nil {
+		return err
+	}
+	history.AdjustClock(clock.Offset) // The wall clock may have stepped during setup.
 	l.run.StartTimeMs = time.Now().Add(minStartDelay + setupDuration/setupPerStartDelay).UnixMilli()
 	slog.Info("starting the timed phase", "setup_duration", setupDuration.Round(time.Millisecond),
 		"duration_seconds", l.run.Workload.DurationSeconds, "shard_count", l.ShardCount)

@@ -38,7 +38,7 @@ func (l *localRun) runFloor(ctx context.Context) (err error) {
 	if err := l.run.LoadCluster(l.getClusterDirectory()); err != nil {
 		return err
 	}
-	recorder, err := l.run.CreateHistory(l.getHistoryPath(l.ShardCount), l.ShardCount, l.ShardCount+1, 0)
+	recorder, err := l.createHistory()
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
-	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 )
@@ -25,7 +24,7 @@ func takeProfiles(ctx context.Context, servers *localcluster.Cluster, phase hist
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return fmt.Errorf("create profile directory: %w", err)
 	}
-	if err := (config.Clock{}).WaitUntil(ctx, phase.Start); err != nil {
+	if err := history.WaitUntil(ctx, phase.Start); err != nil {
 		return err
 	}
 	var group sync.WaitGroup

@@ -33,7 +33,28 @@ func chooseShardCount(w *workload.Workload, connectionLimit int) int {
 	}
 	// The excess leaves room for connections that wait in a listen queue or go to the ledger.
 	maxShardCount := w.AggregatorCount + max(w.AggregatorCount, 3)
-	return min(max(1, int(math.Ceil(connectionCount/float64(connectionLimit)))), maxShardCount)
+	connectionCount = min(connectionCount, float64(maxShardCount*connectionLimit)) + estimateWriteConnections(w)
+	return max(1, int(math.Ceil(connectionCount/float64(connectionLimit))))
+}
+
+// estimateWriteConnections returns the connections of the consent writes that wait during the longest outage of
+// the ledger, and of those that arrive within so short a time that they may all wait for a link or a core.
+func estimateWriteConnections(w *workload.Workload) (connectionCount float64) {
+	const connectionsPerWrite, maxBurstSeconds = 3, 20
+	var outageSeconds workload.Seconds
+	for _, fault := range w.Faults {
+		if fault.Target == workload.TargetLedgerMajority || fault.Target == workload.TargetLedgerAll {
+			outageSeconds = max(outageSeconds, fault.DurationSeconds)
+		}
+	}
+	for _, event := range w.ConsentEvents {
+		waitingFraction := 1.0
+		if event.DurationSeconds > max(outageSeconds, maxBurstSeconds) {
+			waitingFraction = float64(outageSeconds / event.DurationSeconds)
+		}
+		connectionCount += connectionsPerWrite * waitingFraction * float64(event.PatientCount)
+	}
+	return connectionCount
 }
 
 // newCommand returns "fedfence bench STEP" with the run's workload and flags.

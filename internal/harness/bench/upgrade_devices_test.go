@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/setup"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
@@ -21,12 +21,12 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// The cohort is half of the devices, so after the upgrade they depend on retry_after_ms for their appointments.
+// The cohort is half of the devices, so they depend on their appointments.
 const (
 	releasedDeviceCount = 8
 	releasedStudyFile   = `name: devices
 title: Devices
-terms: {purpose: research, fields: [beat_labels, ecg_waveform, rr_intervals], compensation: 5, currency: USD, description: Test}
+terms: {purpose: research, fields: [beat_labels, ecg_waveform, rr_intervals], compensation: 5, currency: USD, description: Test, privacy: none}
 schedule: {round_duration: 2s}
 cohort_size: 4
 min_contributors: 1
@@ -45,7 +45,7 @@ func startReleasedDevices(t *testing.T, servers *localcluster.Cluster) (patients
 	require.NoError(t, os.WriteFile(studyPath, []byte(releasedStudyFile), 0o600))
 	output, err := newCommand("study", "create", studyPath).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	studies, err := registrar.ListStudies(t.Context())
+	study, err := registrar.FindStudy(t.Context(), "devices")
 	require.NoError(t, err)
 	for range releasedDeviceCount {
 		id := protocol.NewID()
@@ -55,7 +55,7 @@ func startReleasedDevices(t *testing.T, servers *localcluster.Cluster) (patients
 		require.NoError(t, err)
 		patient, devicePath := registrar.NewPatient(id, key), filepath.Join(servers.Directory, id.String())
 		deviceKey := readDeviceKey(t, newCommand("device", "key", devicePath, "--json"))
-		_, err = patient.Grant(t.Context(), client.NewGrantRequest(studies[0], setup.DistantExpiryMs, deviceKey))
+		_, err = patient.Grant(t.Context(), client.NewGrantRequest(study, setup.DistantExpiryMs, deviceKey))
 		require.NoError(t, err)
 		code, err := protocol.Pairing{Patient: id, KeyFingerprint: key.PublicKey().Fingerprint()}.MarshalText()
 		require.NoError(t, err)
@@ -78,12 +78,18 @@ func readDeviceKey(t *testing.T, command *exec.Cmd) protocol.PublicKey {
 	return key
 }
 
+// requireContributionsAfter waits, because the load ends five rounds after the upgrade, and a device can go longer without a turn.
 func requireContributionsAfter(t *testing.T, patients []*client.Patient, after time.Time) {
 	for index, patient := range patients {
-		audit, err := patient.GetAudit(t.Context())
-		require.NoError(t, err)
-		later := slices.DeleteFunc(slices.Clone(audit.GetContributions()), func(c *fedfencev1.Contribution) bool { return c.GetPublishTimeMs() < after.UnixMilli() })
-		t.Logf("released device %d has %d contributions, %d of them after the upgrade", index, len(audit.GetContributions()), len(later))
-		require.NotEmpty(t, later)
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			audit, err := patient.GetAudit(t.Context())
+			require.NoError(collect, err)
+			var offsetsSeconds []int64
+			for _, contribution := range audit.GetContributions() {
+				offsetsSeconds = append(offsetsSeconds, (contribution.GetPublishTimeMs()-after.UnixMilli())/1000)
+			}
+			t.Logf("released device %d has contributions at %v s after the upgrade", index, offsetsSeconds)
+			require.Positive(collect, slices.Max(append(offsetsSeconds, 0)))
+		}, 16*time.Second, time.Second)
 	}
 }

@@ -2,11 +2,10 @@ package bench
 
 import (
 	"flag"
-	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,9 +24,7 @@ import (
 )
 
 const (
-	upgradeWorkload = "testdata/upgrade.json"
-	// Released aggregators give no appointments, so every device checks in during every round.
-	// Those connections exceed the file descriptors of one generator process.
+	upgradeWorkload   = "testdata/upgrade.json"
 	upgradeShardCount = 4
 )
 
@@ -46,7 +43,7 @@ func TestFilesOfFormatVersion2StillOpen(t *testing.T) {
 	require.NoError(t, err)
 	run.Cluster = &protocol.Cluster{ID: h.Cluster}
 	mandateCount := 0
-	require.NoError(t, setup.ReadState("testdata/version2.state", run, plan.New(run.Workload, plan.Shard{Count: 1}),
+	require.NoError(t, setup.ReadState("testdata/version2.state", run, plan.New(run.Workload, plan.Shard{Count: 1}), 0,
 		func(batch *setup.Batch) { mandateCount += len(batch.Mandates) }))
 	require.Equal(t, 70, mandateCount)
 }
@@ -56,24 +53,16 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		t.Skip("requires -released-binary")
 	}
 	currentBinary := clustertest.BuildBinary(t)
-	// The released generator ignores retry_after_ms, so it follows the protocol only if every round selects every device.
-	t.Run("released_clients", func(t *testing.T) {
-		document, err := os.ReadFile(upgradeWorkload)
-		require.NoError(t, err)
-		path := filepath.Join(t.TempDir(), "workload.json")
-		document = regexp.MustCompile(`"cohort_size": \d+`).ReplaceAll(document, []byte(`"cohort_size": 40000`))
-		require.NoError(t, os.WriteFile(path, document, 0o600))
-		runRollingUpgrade(t, *releasedBinary, path, "--scale=0.15")
-	})
-	t.Run("current_clients", func(t *testing.T) { runRollingUpgrade(t, currentBinary, upgradeWorkload) })
+	t.Run("released_clients", func(t *testing.T) { runRollingUpgrade(t, *releasedBinary) })
+	t.Run("current_clients", func(t *testing.T) { runRollingUpgrade(t, currentBinary) })
 }
 
-func runRollingUpgrade(t *testing.T, clientBinary string, workloadArguments ...string) {
+func runRollingUpgrade(t *testing.T, clientBinary string) {
 	servers := clustertest.StartCluster(t, localcluster.Options{Executable: *releasedBinary, AggregatorCount: 3})
 	getPath := func(name string) string { return filepath.Join(servers.Directory, name) }
 	runStep := func(binary, name string, arguments ...string) error {
-		step := []string{"bench", name, "--cluster", servers.Directory, "--shard-count", strconv.Itoa(upgradeShardCount)}
-		return runCommand(t.Context(), binary, slices.Concat(step, workloadArguments, arguments)...)
+		step := []string{"bench", name, upgradeWorkload, "--cluster", servers.Directory, "--shard-count", strconv.Itoa(upgradeShardCount)}
+		return runCommand(t.Context(), binary, slices.Concat(step, arguments)...)
 	}
 	runShards := func(binary, name string, listArguments func(index string) []string) error {
 		var shards errgroup.Group
@@ -85,8 +74,8 @@ func runRollingUpgrade(t *testing.T, clientBinary string, workloadArguments ...s
 		}
 		return shards.Wait()
 	}
-	patients := startReleasedDevices(t, servers)
 	require.NoError(t, runShards(*releasedBinary, "setup", func(string) []string { return nil }))
+	patients := startReleasedDevices(t, servers) // Setup requires an empty ledger.
 	start := "--start-time-ms=" + strconv.FormatInt(time.Now().Add(2*time.Second).UnixMilli(), 10)
 	var load errgroup.Group
 	load.Go(func() error {
@@ -96,7 +85,8 @@ func runRollingUpgrade(t *testing.T, clientBinary string, workloadArguments ...s
 	// A version that is published after this time is from a round that opened after the upgrade.
 	upgradedTime := time.Now().Add(3 * time.Second)
 	require.NoError(t, load.Wait())
-	require.NoError(t, runStep(clientBinary, "collect", start, "--faults", getPath("faults"), "--history", getPath("ledger.history")))
+	require.NoError(t, runStep(clientBinary, "collect", start, "--faults", getPath("faults"),
+		"--noise-seeds", strings.Join(servers.ListNoiseSeedFiles(), ","), "--history", getPath("ledger.history")))
 
 	historyPaths, err := filepath.Glob(getPath("*.history"))
 	require.NoError(t, err)
@@ -126,7 +116,7 @@ func upgradeNodes(t *testing.T, servers *localcluster.Cluster) (faults []map[str
 		startMs := time.Now().UnixMilli()
 		require.NoError(t, servers.UpgradeNode(name, clustertest.BuildBinary(t)))
 		endMs := time.Now().UnixMilli()
-		faults = append(faults, map[string]any{"action": "crash", "servers": []string{name}, "start_ms": startMs, "applied_ms": endMs, "end_ms": endMs})
+		faults = append(faults, describeCrash(name, startMs, endMs))
 		require.NoError(t, waitUntilReady(t.Context(), servers))
 	}
 	return faults

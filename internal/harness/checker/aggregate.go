@@ -102,7 +102,7 @@ func (c *checker) addIncludedUpdate(v *version, upload *history.Upload) {
 // regenerateSums computes the sums of all versions on all cores. In each study,
 // the version with the most excluded updates, which is the most likely to hold a
 // residue, gets every coordinate.
-func regenerateSums(seed uint64, studies []*study) {
+func regenerateSums(formatVersion uint8, seed uint64, studies []*study) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var mergeMutex sync.Mutex
@@ -117,7 +117,7 @@ func regenerateSums(seed uint64, studies []*study) {
 			v.allocateSums(v == designated)
 			for updates := range slices.Chunk(v.seededUpdates, updatesPerTask) {
 				group.Go(func() error {
-					partialSums := sumSeededUpdates(seed, v, updates)
+					partialSums := sumSeededUpdates(formatVersion, seed, v, updates)
 					mergeMutex.Lock()
 					defer mergeMutex.Unlock()
 					for i, sum := range partialSums {
@@ -132,12 +132,12 @@ func regenerateSums(seed uint64, studies []*study) {
 	_ = group.Wait() // No task fails.
 }
 
-func sumSeededUpdates(seed uint64, v *version, updates []seededUpdate) []int64 {
+func sumSeededUpdates(formatVersion uint8, seed uint64, v *version, updates []seededUpdate) []int64 {
 	r, s := v.round, v.round.study
 	coordinates := history.SampleCoordinates(seed, s.id, r.number, s.parameterCount)
 	sums, payload := make([]int64, len(v.sums)), make([]byte, 2*len(v.sums))
 	for _, included := range updates {
-		update := history.NewSeededUpdate(seed, s.id, r.number, included.mandate, s.parameterCount)
+		update := history.NewSeededUpdate(formatVersion, seed, s.id, r.number, included.mandate, s.parameterCount)
 		if v.isComplete {
 			update.FillPayload(payload)
 			addPayload(sums, payload, included.multiplier)

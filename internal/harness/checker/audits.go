@@ -158,8 +158,8 @@ func (c *checker) isSameMandate(actual *fedfencev1.AuditMandate, m *mandate, con
 		endPosition = 0
 	}
 	// A server's clock may differ from ledger time by the margin, in either direction.
-	mayBeActive := observation.during.Start < history.ConvertLedgerTime(m.expiryMs)
-	mayBeExpired := observation.during.End >= history.ConvertLedgerTime(m.expiryMs-2*expiryMarginMs)
+	mayBeActive := observation.during.Start < c.boundLedgerTime(m.expiryMs).End
+	mayBeExpired := observation.during.End >= c.boundLedgerTime(m.expiryMs-2*expiryMarginMs).Start
 	var isStateRight bool
 	switch actual.GetState() {
 	case fedfencev1.MandateState_MANDATE_STATE_ACTIVE:

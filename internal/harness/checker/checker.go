@@ -5,6 +5,41 @@
 // Each section of the history is read once. Memory is about 40 bytes per ledger
 // record, 64 per mandate, 40 per patient and 8 per included update. Evidence that
 // is missing violates the invariant that needs it.
+//
+// The invariants are:
+//
+//  1. Every acknowledged consent write is at its acknowledged position, and positions agree with real time.
+//  2. A version is pinned after every revocation acknowledged before its round closed. A version that a read did not
+//     show, after a revocation was acknowledged, does not include that mandate.
+//  3. The same mandate covers each included update at the open position and at the pinned position. It signs the
+//     round's approved terms or wider ones, and its patient's budget allows the charge.
+//  4. No manifest has an invalid update, an unselected device or a patient twice.
+//  5. A model is the aggregate of exactly its manifest's updates and the round's noise, bit for bit: in 64 coordinates
+//     of every version, and in all coordinates of at least one version per study.
+//  6. A study's versions form one chain, on which all servers agree.
+//  7. Audits match the manifests, and keep the contributions made before a revocation.
+//  8. An aggregator without a ledger majority publishes nothing, and admits nothing after its freshness bound.
+//  9. No replica that can reach a majority refuses a valid consent write.
+//  10. A round outside recovery windows selects at most 101% of cohort_size, rounded up, and in its first half at least
+//     min_cohort_fraction of min(cohort_size, supply). The minimum applies if that half ends in the timed phase.
+//  11. Every study publishes a version.
+//  12. No patient is in more of a study's versions than max_contributions.
+//
+// For supply, the checker draws ceil(1.25 * cohort_size / availability_fraction) patients from all who enrolled before
+// the round opened, and counts those who are online and covered a quarter into the round. It does not depend on whom
+// the servers invite.
+//
+// With wake_patterns, all selections count toward the minimum, and supply is three quarters of the covered patients
+// with an opportunity. It then applies from a study's fifth round, to the rounds that close in the timed phase.
+//
+// Clients record a monotonic clock. If the servers' wall clocks step, a generator records the step and the checker
+// converts ledger times, with the same tolerances. A round whose selection overlaps the step, or the 2 s after it is
+// noticed, has no minimum. A step in the seconds before time 0 ends the run with an error.
+//
+// Fair shares count the patients who keep one mandate in a study for the whole run, and the rounds that close in the
+// timed phase. A patient has an opportunity in a round if their device is awake at some time in its first three
+// quarters. Their fair share is min(opportunities, L), where L makes the study's shares add up to those patients'
+// selections. If no L does, shares equal opportunities. A class without a share is skipped.
 package checker
 
 import (
@@ -25,6 +60,7 @@ const (
 )
 
 type checker struct {
+	formatVersion uint8
 	violationLog
 	run     *history.Run
 	outages []history.Outage
@@ -48,7 +84,7 @@ func CheckHistory(h *history.History) (*Result, error) {
 		return nil, err
 	}
 	c := &checker{
-		run: run, outages: run.ListOutages(), uncertainties: make([]time.Duration, run.ShardCount),
+		formatVersion: h.GetFormatVersion(), run: run, outages: run.ListOutages(), uncertainties: make([]time.Duration, run.ShardCount),
 		unacknowledgedWrites: make(map[uint64]sendTime), isolations: make(map[string][]isolation),
 	}
 	c.ledger = newLedger(&c.violationLog)
@@ -63,7 +99,7 @@ func CheckHistory(h *history.History) (*Result, error) {
 		}
 	}
 	if !run.RecordedUpdates {
-		regenerateSums(run.Seed, studies)
+		regenerateSums(c.formatVersion, run.Seed, studies)
 	}
 	if err := h.ScanEvents(history.ModelSection, c.observeEvent); err != nil {
 		return nil, err
@@ -78,6 +114,7 @@ func CheckHistory(h *history.History) (*Result, error) {
 	for _, s := range studies {
 		c.checkVersionEvidence(s)
 		c.checkContributionLimit(s)
+		c.findSleepingMembers(s)
 		for _, r := range s.rounds {
 			c.checkSelection(r, windows)
 		}
@@ -111,6 +148,10 @@ func (c *checker) declareStudies() []*study {
 
 func (c *checker) observeEvent(shard *history.Shard, event history.Event) {
 	c.uncertainties[shard.ShardIndex] = shard.ClockUncertainty
+	if operation, ok := event.(history.Operation); ok && shard.FollowsClockSteps {
+		offset := -c.run.ClockSteps.SumSizes()
+		operation.GetRequest().ShiftTimes(offset, offset)
+	}
 	switch event := event.(type) {
 	case *history.LedgerRecord:
 		c.ledger.applyRecord(event.Record)
@@ -131,7 +172,17 @@ func (c *checker) observeEvent(shard *history.Shard, event history.Event) {
 	}
 }
 
-// widenAttempt returns an interval of ledger time that certainly contains the attempt.
+// boundLedgerTime returns the interval of the run's clock in which ledger time may have been timeMs.
+func (c *checker) boundLedgerTime(timeMs int64) history.Interval {
+	return c.run.ClockSteps.BoundLedgerTime(history.ConvertLedgerTime(timeMs))
+}
+
+// boundTimeAt returns the interval of the run's clock in which a fraction of r may have elapsed.
+func (c *checker) boundTimeAt(r *round, fraction float64) history.Interval {
+	return c.run.ClockSteps.BoundLedgerTime(r.getTimeAt(fraction))
+}
+
+// widenAttempt returns an interval of the run's clock that certainly contains the attempt.
 func widenAttempt(shard *history.Shard, attempt history.Attempt) history.Interval {
 	return history.Interval{Start: attempt.Sent.Add(-shard.ClockUncertainty), End: attempt.Received.Add(shard.ClockUncertainty)}
 }

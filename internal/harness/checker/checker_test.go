@@ -18,7 +18,7 @@ func TestCorrectHistoryPasses(t *testing.T) {
 	require.Equal(t, []Round{{
 		Open: history.ConvertLedgerTime(openMs), Close: history.ConvertLedgerTime(closeMs), Published: history.ConvertLedgerTime(publishMs),
 		Readable: history.ConvertLedgerTime(readMs + 1), WasReachable: true,
-		AttainableCount: 4, SelectedCount: 4, FirstHalfSelectedCount: 4, ParameterCount: parameterCount,
+		AttainableCount: 4, SelectedCount: 4, TimelySelectedCount: 4, ParameterCount: parameterCount,
 		ContributorCount: 3, EligibleCount: 3, IncludedEligibleCount: 3, ExcludedCount: 1,
 	}}, result.Rounds[1])
 }

@@ -38,10 +38,10 @@ func (c *checker) observeCheckIn(shard *history.Shard, checkIn *history.CheckIn)
 	last := checkIn.GetLastAttempt()
 	if isSelected {
 		r.selected.Add(checkIn.Mandate)
-		if max(selection.Sent, selection.Received.Add(-checkIn.LinkAllowance)) <= r.getTimeAt(0.5) {
+		if max(selection.Sent, selection.Received.Add(-checkIn.LinkAllowance)) <= c.boundTimeAt(r, 0.5).End {
 			r.selectedInFirstHalf.Add(checkIn.Mandate)
 		}
-	} else if last.Outcome == history.Canceled || checkIn.Attempts[0].Started >= r.getCloseTime() || c.isEarlyCheckIn(r, last) {
+	} else if last.Outcome == history.Canceled || checkIn.Attempts[0].Started >= c.boundTimeAt(r, 1).Start || c.isEarlyCheckIn(r, last) {
 		// The generator, not the exchange, ended this check-in or sent it outside the round.
 		return
 	}
@@ -58,8 +58,8 @@ func (c *checker) observeCheckIn(shard *history.Shard, checkIn *history.CheckIn)
 // The same refusal later in a round, or of a round that opened too late to close in the timed phase, is a stall.
 func (c *checker) isEarlyCheckIn(r *round, attempt history.Attempt) bool {
 	const maxOpeningDelay = 100 * time.Millisecond
-	return attempt.Code == string(protocol.CodeNoOpenRound) && attempt.Sent < r.getTimeAt(0).Add(maxOpeningDelay) &&
-		r.getCloseTime() <= c.run.Phase.End
+	return attempt.Code == string(protocol.CodeNoOpenRound) && attempt.Sent < c.boundTimeAt(r, 0).End.Add(maxOpeningDelay) &&
+		c.boundTimeAt(r, 1).Start <= c.run.Phase.End
 }
 
 // isCoveredUntil reports whether a mandate covered r from its open position through a ledger time.
@@ -91,7 +91,7 @@ func (c *checker) observeUpload(shard *history.Shard, upload *history.Upload) {
 		endTimeMs = c.ledger.timeMs
 	}
 	isCovered := c.ledger.findCoverageGap(r, upload.Mandate, r.endPosition, endTimeMs) == ""
-	if isCovered && !upload.IsResend && upload.Scheduled.Add(upload.LinkAllowance+eligibilityMargin) <= r.getCloseTime() {
+	if isCovered && !upload.IsResend && upload.Scheduled.Add(upload.LinkAllowance+eligibilityMargin) <= c.boundTimeAt(r, 1).Start {
 		r.eligible.Add(upload.Mandate)
 	}
 	if isAccepted && !isCovered {

@@ -81,16 +81,16 @@ func (c *checker) checkAdmissions(shard *history.Shard, operation string, reques
 // checkPublisherHadMajority checks that no publication both began and ended while its
 // coordinator was isolated. One that was in flight when the fault began may commit.
 func (c *checker) checkPublisherHadMajority(v *version) {
-	stamped := history.ConvertLedgerTime(v.round.endTimeMs)
-	began := max(min(v.round.getCloseTime(), stamped), stamped.Add(-freshnessBound))
+	stamped := c.boundLedgerTime(v.round.endTimeMs)
+	began := max(min(c.boundTimeAt(v.round, 1).Start, stamped.Start), stamped.Start.Add(-freshnessBound))
 	for _, isolated := range c.listIsolations(v.publisher) {
 		// A leader without a majority may stamp an entry that commits after the outage.
-		ended := stamped.Add(ledgerTimeResolution)
+		ended := stamped.End.Add(ledgerTimeResolution)
 		if isolated.isOutage {
 			ended = v.firstSeen
 		}
 		if isolated.Start < began && ended < isolated.End {
-			c.addViolation(Freshness, "%s published %v %v after it lost the ledger majority", v.publisher, v, stamped.Sub(isolated.Start))
+			c.addViolation(Freshness, "%s published %v %v after it lost the ledger majority", v.publisher, v, stamped.Start.Sub(isolated.Start))
 		}
 	}
 }

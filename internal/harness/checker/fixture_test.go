@@ -183,7 +183,7 @@ func buildModels(t *testing.T, b behavior) (initial, published []byte) {
 	require.NoError(t, err)
 	sum, payload := make(tensor.Sum, parameterCount), make([]byte, 2*parameterCount)
 	for _, mandate := range b.summed {
-		history.NewSeededUpdate(seed, 1, 1, mandate, parameterCount).FillPayload(payload)
+		history.NewSeededUpdate(history.FormatVersion, seed, 1, 1, mandate, parameterCount).FillPayload(payload)
 		sum.AddUpdate(payload, 1)
 	}
 	if b.terms.Privacy.IsPrivate() && !b.omitsNoise {

@@ -65,7 +65,7 @@ func (c *checker) checkLinearizability(studies []*study) {
 	}
 	for _, s := range studies {
 		group.Go(func() error {
-			requireLinearizable(VersionChain, listVersionOperations(s), "version reads of study %d", s.id)
+			requireLinearizable(VersionChain, c.listVersionOperations(s), "version reads of study %d", s.id)
 			return nil
 		})
 	}
@@ -109,11 +109,11 @@ func (c *checker) listWriteOperations(subject patient) []porcupine.Operation {
 	return operations
 }
 
-func listVersionOperations(s *study) []porcupine.Operation {
+func (c *checker) listVersionOperations(s *study) []porcupine.Operation {
 	var operations []porcupine.Operation
 	for _, v := range s.versions[1:] {
 		// No client calls Publish. It takes effect after its round opens and before the version is seen.
-		during := history.Interval{Start: history.ConvertLedgerTime(v.round.openTimeMs), End: v.firstSeen}
+		during := history.Interval{Start: c.boundLedgerTime(v.round.openTimeMs).Start, End: v.firstSeen}
 		operations = append(operations, newOperation(chainWrite{v.number - 1, v.number}, during))
 	}
 	for i := 0; i < len(s.reads); i += len(s.reads)/maxSampledReadCount + 1 {

@@ -12,7 +12,7 @@ type member struct {
 	// spent is the sum of the charges of the versions that include the patient.
 	spent             uint64
 	contributionCount uint32
-	// exclusionPosition is 0 unless the study's owner has excluded the patient.
+	// exclusionPosition is 0 unless the patient is excluded.
 	exclusionPosition position
 }
 

@@ -72,7 +72,11 @@ func (r *round) isOptimizerStep(parent, child *model, coordinate int, mean float
 		return child.hasValue(coordinate, parent.getValue(coordinate)+mean)
 	}
 	first, second := s.parameterCount+coordinate, 2*s.parameterCount+coordinate
-	change := float64(adam.GetLearningRate()*child.getValue(first)) / (math.Sqrt(child.getValue(second)) + adam.GetTau())
+	learningRate := adam.GetLearningRate()
+	if count := adam.GetDecayVersions(); count > 0 {
+		learningRate *= max(1-float64(parent.version)/float64(count), 0.1)
+	}
+	change := float64(learningRate*child.getValue(first)) / (math.Sqrt(child.getValue(second)) + adam.GetTau())
 	return child.hasValue(first, float64(adam.GetBeta1()*parent.getValue(first))+float64((1-adam.GetBeta1())*mean)) &&
 		child.hasValue(second, float64(adam.GetBeta2()*parent.getValue(second))+float64((1-adam.GetBeta2())*float64(mean*mean))) &&
 		child.hasValue(coordinate, parent.getValue(coordinate)+change)

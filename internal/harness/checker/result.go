@@ -17,20 +17,23 @@ type Result struct {
 	Run                     *history.Run
 	// Rounds holds the rounds of each declared study. Round n has index n-1.
 	Rounds map[uint32][]Round
+	// Shares has an element for each wake pattern, and a last one for the devices that are always awake.
+	Shares []ClassShare
 }
 
 // Round is what the history shows about one round.
 type Round struct {
 	Open, Close history.Time
-	// Published is the ledger time of the publication, or 0 if there was none.
+	// Published is the time of the publication, or 0 if there was none.
 	Published history.Time
 	// Readable is when a client first received the version and its manifest, or history.Never.
 	Readable history.Time
 	// WasReachable is set if devices checked in or there was no supply, and every check-in got a final answer.
 	WasReachable bool
 	// AttainableCount is the smaller of the cohort size and the supply, or 0 if the round has no minimum selection.
-	AttainableCount                       int
-	SelectedCount, FirstHalfSelectedCount int
+	AttainableCount float64
+	// TimelySelectedCount is the part of SelectedCount that counts toward the minimum selection.
+	SelectedCount, TimelySelectedCount int
 	// ParameterCount is 0 unless the round was published.
 	ParameterCount   int
 	ContributorCount int
@@ -71,25 +74,26 @@ func (r *Result) sumOverRounds(getCount func(Round) int) int {
 func (c *checker) buildResult(studies []*study, unfencedCount int) *Result {
 	result := &Result{
 		ViolationCount: c.violationCount, Violations: c.listViolations(), UnfencedRevocationCount: unfencedCount,
-		Run: c.run, Rounds: make(map[uint32][]Round),
+		Run: c.run, Rounds: make(map[uint32][]Round), Shares: make([]ClassShare, len(c.run.WakePatterns)+1),
 	}
 	for _, s := range studies {
+		c.addFairShares(s, result.Shares)
 		for _, r := range s.rounds {
-			result.Rounds[s.id] = append(result.Rounds[s.id], summarizeRound(r))
+			result.Rounds[s.id] = append(result.Rounds[s.id], c.summarizeRound(r))
 		}
 	}
 	return result
 }
 
-func summarizeRound(r *round) Round {
+func (c *checker) summarizeRound(r *round) Round {
 	summary := Round{
-		Open: history.ConvertLedgerTime(r.openTimeMs), Close: r.getCloseTime(), Readable: history.Never,
+		Open: c.boundTimeAt(r, 0).Start, Close: c.boundTimeAt(r, 1).End, Readable: history.Never,
 		WasReachable:  (r.checkInCount > 0 || (r.isSupplyKnown && r.attainableCount == 0)) && r.unansweredCheckInCount == 0,
-		EligibleCount: int(r.eligible.GetCardinality()), AttainableCount: int(r.attainableCount),
-		SelectedCount: int(r.selected.GetCardinality()), FirstHalfSelectedCount: int(r.selectedInFirstHalf.GetCardinality()),
+		EligibleCount: int(r.eligible.GetCardinality()), AttainableCount: r.attainableCount,
+		SelectedCount: int(r.selected.GetCardinality()), TimelySelectedCount: int(c.countTimelySelections(r)),
 	}
 	if v := r.version; v != nil {
-		summary.Published, summary.Readable = history.ConvertLedgerTime(r.endTimeMs), v.firstRead
+		summary.Published, summary.Readable = c.boundLedgerTime(r.endTimeMs).End, v.firstRead
 		summary.ContributorCount = int(v.manifest.GetCardinality())
 		summary.ParameterCount = r.study.parameterCount
 		summary.IncludedEligibleCount = int(v.manifest.AndCardinality(&r.eligible))

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
@@ -54,8 +56,10 @@ type round struct {
 	// memberCount is the length of study.members at the open position.
 	memberCount int
 	// attainableCount is the smaller of the cohort size and the supply, if isSupplyKnown.
-	attainableCount uint64
+	attainableCount float64
 	isSupplyKnown   bool
+	// sleepingMembers holds the indexes of the members who have no opportunity in the round.
+	sleepingMembers roaring.Bitmap
 	deviceTraffic
 }
 
@@ -66,7 +70,9 @@ type version struct {
 	modelHash   []byte
 	manifest    *roaring.Bitmap
 	totalWeight uint64
-	publisher   string
+	// leafHash is the commitment to the manifest.
+	leafHash  tlog.Hash
+	publisher string
 	// sourceVersion is set in a rollback, whose round has the number 0 and lasts for one position.
 	sourceVersion *uint64
 	versionEvidence
@@ -159,7 +165,7 @@ func (l *ledger) applyStudyRecord(record *fedfencev1.Record) {
 	case *fedfencev1.Command_OpenRound:
 		l.applyOpenRound(command.OpenRound)
 	case *fedfencev1.Command_Publish:
-		l.applyPublish(command.Publish, record.GetCommand().GetActor())
+		l.applyPublish(record)
 	case *fedfencev1.Command_AbortRound:
 		l.endRound(command.AbortRound)
 	}
@@ -239,12 +245,14 @@ func (l *ledger) endRound(command roundCommand) *round {
 	return r
 }
 
-func (l *ledger) applyPublish(publish *fedfencev1.Publish, publisher string) {
+func (l *ledger) applyPublish(record *fedfencev1.Record) {
+	publish, publisher := record.GetCommand().GetPublish(), record.GetCommand().GetActor()
 	r := l.endRound(publish)
 	if r == nil {
 		return
 	}
-	v := &version{round: r, modelHash: publish.GetModelHash(), totalWeight: publish.GetTotalWeight(), publisher: publisher}
+	leaf, _ := proto.Marshal(record) // A record that was decoded always encodes.
+	v := &version{round: r, modelHash: publish.GetModelHash(), totalWeight: publish.GetTotalWeight(), leafHash: tlog.RecordHash(leaf), publisher: publisher}
 	r.version = v
 	r.study.appendVersion(v)
 	if publish.GetParentVersion() != r.parentVersion {

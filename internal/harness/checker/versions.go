@@ -12,9 +12,9 @@ import (
 type versionEvidence struct {
 	// firstRead is when a client first received the version and its manifest, by that client's clock.
 	firstRead history.Time
-	// firstSeen is a ledger time by which the version certainly existed.
+	// firstSeen is a time by which the version certainly existed.
 	firstSeen history.Time
-	// lastAbsence is a ledger time after which a read showed that the version did not exist.
+	// lastAbsence is a time after which a read showed that the version did not exist.
 	lastAbsence                  history.Time
 	versionServers, modelServers []string
 	isModelChecked               bool
@@ -48,8 +48,14 @@ func (c *checker) observeVersionRead(shard *history.Shard, read *history.Version
 				attempt.Server, read.Version.GetNumber(), s.id, difference)
 			return
 		}
-		v.firstRead, v.firstSeen = min(v.firstRead, attempt.Received), min(v.firstSeen, observation.during.End)
-		v.versionServers = addName(v.versionServers, attempt.Server)
+		v.firstSeen = min(v.firstSeen, observation.during.End)
+		if !hasOnlyCommitment(read.Version) {
+			v.versionServers = addName(v.versionServers, attempt.Server)
+		}
+		// A generator that writes an earlier format reads as the researcher, and so gets no manifest.
+		if !hasOnlyCommitment(read.Version) || c.formatVersion < 4 {
+			v.firstRead = min(v.firstRead, attempt.Received)
+		}
 		if observation.minHead = v.number; read.IsHead {
 			observation.maxHead = v.number
 		}
@@ -67,6 +73,11 @@ func (c *checker) observeVersionRead(shard *history.Shard, read *history.Version
 	s.reads = append(s.reads, observation)
 }
 
+// hasOnlyCommitment reports whether version is the reply to a researcher.
+func hasOnlyCommitment(version *fedfencev1.Version) bool {
+	return len(version.GetManifest()) == 0 && len(version.GetManifestCommitment()) > 0
+}
+
 // findVersionDifference names the first field in which a reply differs from expected, or returns "".
 func findVersionDifference(s *study, expected *version, read *history.VersionRead) string {
 	actual := read.Version
@@ -80,7 +91,12 @@ func findVersionDifference(s *study, expected *version, read *history.VersionRea
 	}
 	r := expected.round
 	manifest, err := parseManifest(actual.GetManifest())
-	switch {
+	if hasOnlyCommitment(actual) {
+		manifest, err = expected.manifest, nil
+	}
+	switch commitment := actual.GetManifestCommitment(); {
+	case len(commitment) > 0 && !bytes.Equal(commitment, expected.leafHash[:]):
+		return "manifest commitment"
 	case !bytes.Equal(actual.GetParentModelHash(), s.versions[expected.number-1].modelHash):
 		return "parent model hash"
 	case actual.GetRound() != r.number || actual.GetTermsVersion() != r.terms.version || actual.GetCharge() != r.terms.charge:

@@ -31,8 +31,8 @@ const (
 	Freshness
 	// WriteAvailability: a replica that can reach a majority refuses no valid consent write.
 	WriteAvailability
-	// CohortSelection: a round outside the recovery windows selects, in its first half, at
-	// least min_cohort_fraction of the smaller of its cohort size and its supply. In all,
+	// CohortSelection: a round outside the recovery windows selects at least min_cohort_fraction of
+	// the smaller of its cohort size and its supply: without wake patterns, in its first half. In all,
 	// it selects at most 101% of its cohort size.
 	CohortSelection
 	// Progress: every study publishes a version.

@@ -40,7 +40,7 @@ func (c *checker) observeWrite(shard *history.Shard, write *history.ConsentWrite
 	}
 }
 
-// getEarliestSend and getLatestAcknowledgement bound the times of a write in ledger time.
+// getEarliestSend and getLatestAcknowledgement bound the times of a write on the run's clock.
 func (c *checker) getEarliestSend(e *entry) history.Time {
 	return e.sent.Add(-c.uncertainties[e.shard])
 }
@@ -146,10 +146,10 @@ func (c *checker) checkFences(studies []*study) int {
 		// lastAbsence is the latest time at which a read shows that the version did not exist.
 		var lastAbsence history.Time
 		for _, v := range s.listTrainedVersions() {
-			r := v.round
-			if later := revocations.findEarliestAfter(r.endPosition); later.time < r.getCloseTime() {
+			r, closeTime := v.round, c.boundTimeAt(v.round, 1).Start
+			if later := revocations.findEarliestAfter(r.endPosition); later.time < closeTime {
 				c.addViolation(RevocationFence, "%v is pinned at position %d, before the revocation at position %d, which was acknowledged %v before the round closed",
-					v, r.endPosition, later.position, r.getCloseTime().Sub(later.time))
+					v, r.endPosition, later.position, closeTime.Sub(later.time))
 			}
 			lastAbsence = max(lastAbsence, v.lastAbsence)
 			for index := range roaring.Values(v.manifest) {

@@ -19,6 +19,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/harness/checker"
 	"github.com/vuong-health-commons/fedfence/internal/harness/evidence"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
@@ -83,8 +84,10 @@ type demo struct {
 	storm                                  *storm
 	// studyIDs has the main study first.
 	studyIDs []uint32
-	result   Result
-	spending spending
+	// parameterCounts has an element for each of studyIDs.
+	parameterCounts []int
+	result          Result
+	spending        spending
 
 	outputMutex sync.Mutex
 }
@@ -128,7 +131,12 @@ func RunScenario(ctx context.Context, options Options) (_ *Result, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	defer func() {
+		if ctx.Err() == nil && (err != nil || d.result.ViolationCount > 0) {
+			err = errors.Join(err, evidence.KeepFiles(directory))
+		}
+		err = errors.Join(err, os.RemoveAll(directory))
+	}()
 	historyPath := filepath.Join(directory, "demo.history")
 	if err := d.runCluster(ctx, plans, filepath.Join(directory, "cluster"), historyPath); err != nil {
 		return nil, err
@@ -168,6 +176,13 @@ func (d *demo) runCluster(ctx context.Context, plans []studyPlan, directory, his
 		return err
 	}
 	defer func() { err = errors.Join(err, d.recorder.Close()) }()
+	run := &config.Run{Cluster: d.cluster.Description}
+	clock, err := run.MeasureClock(ctx)
+	if err != nil {
+		return err
+	}
+	clock.Offset = 0                                           // The demo records history.ReadClock, so an earlier step is recorded too.
+	go func() { _ = run.TrackClock(ctx, clock, d.recorder) }() // It cannot fail on loopback without a start time.
 	var registrar, operator *client.Client
 	for role, target := range map[pki.Role]**client.Client{
 		"": &d.devices, pki.RoleRegistrar: &registrar, pki.RoleResearcher: &d.researcher, pki.RoleAuditor: &d.auditor,
@@ -197,6 +212,7 @@ func (d *demo) newClient(role pki.Role) (*client.Client, error) {
 		}
 		options.Credential = &credential
 	}
+	options.StateDirectory = client.InMemory
 	return client.New(d.cluster.Description, options)
 }
 
@@ -208,7 +224,7 @@ func (d *demo) enrollPatients(ctx context.Context, operator, registrar *client.C
 		return fmt.Errorf("mark benchmark cluster: %w", err)
 	}
 	d.fleet, err = fleet.EnrollDevices(ctx, fleet.Config{
-		DeviceClient: d.devices, Registrar: registrar, Reader: d.researcher, Algorithm: protocol.Ed25519,
+		DeviceClient: d.devices, Registrar: registrar, Reader: d.auditor, Algorithm: protocol.Ed25519,
 		Seed: d.options.Seed, DropoutFraction: dropoutFraction, MaxConnectionCount: fleet.ChooseConnectionCount(),
 		OnGrant: d.recordGrant, OnParticipation: d.recordParticipation,
 	}, d.data.deviceCount)
@@ -220,7 +236,7 @@ func (d *demo) enrollPatients(ctx context.Context, operator, registrar *client.C
 		if err != nil {
 			return err
 		}
-		d.studyIDs = append(d.studyIDs, study.GetId())
+		d.studyIDs, d.parameterCounts = append(d.studyIDs, study.GetId()), append(d.parameterCounts, int(study.GetParameterCount()))
 	}
 	d.spending = d.newSpending()
 	return nil

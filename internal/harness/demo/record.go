@@ -33,21 +33,23 @@ func (d *demo) recordGrant(write *fedfencev1.SignedPayload, receipt *fedfencev1.
 }
 
 func (d *demo) recordParticipation(p fleet.Participation) {
-	checkInCount := slices.IndexFunc(p.Attempts, func(attempt client.Attempt) bool { return attempt.Operation != p.Attempts[0].Operation })
-	if checkInCount < 0 {
-		checkInCount = len(p.Attempts)
+	checkIn := &history.CheckIn{Study: p.Study, Round: cmp.Or(p.Round, p.LatestRound), Mandate: p.Mandate}
+	checkIn.Scheduled = history.ConvertTime(p.CheckInAttempts[0].StartTime)
+	// After a selection, Err is that of the training or the upload.
+	refusal := p.Err
+	if p.Round > 0 {
+		refusal = nil
 	}
-	d.recorder.RecordEvent(&history.CheckIn{
-		Request: convertAttempts(p.Attempts[:checkInCount]), Study: p.Study, Round: cmp.Or(p.Round, p.LatestRound), Mandate: p.Mandate,
-	})
+	checkIn.SetCheckInAttempts(p.CheckInAttempts, refusal, history.ConvertTime)
+	d.recorder.RecordEvent(checkIn)
 	if p.Upload == nil {
 		return
 	}
 	upload := &history.Upload{
-		Request: convertAttempts(p.Attempts[checkInCount:]), Study: p.Study, Round: p.Round, Mandate: p.Mandate,
+		Request: convertAttempts(p.UploadAttempts), Study: p.Study, Round: p.Round, Mandate: p.Mandate,
 		Weight: p.Upload.Weight, ScaleExponent: p.Upload.ScaleExponent,
 	}
-	upload.AttachPayload(d.options.Seed, p.ParentVersion, p.Upload.Payload)
+	upload.AttachPayload(d.options.Seed, p.ParentVersion, history.ExpandPayload(p.Upload.Payload, d.parameterCounts[slices.Index(d.studyIDs, p.Study)]))
 	d.recorder.RecordEvent(upload)
 	if p.Uploaded && p.Study == d.studyIDs[0] {
 		d.storm.recordUpload(p.Round, p.DeviceIndex)

@@ -102,7 +102,7 @@ func planStudies(options Options) ([]studyPlan, error) {
 	definition := train.Definition{Architecture: "mlp", Preset: train.PresetBeats}
 	if !options.WithoutPrivacy {
 		definition.HiddenSize = privateHiddenSize
-		definition = definition.AddPrivateDefaults(clipNorm)
+		definition = definition.AddPrivateDefaults()
 	}
 	arrhythmia, err := definition.BuildSpec("")
 	if err != nil {
@@ -156,7 +156,10 @@ func (d *demo) buildRequest(index int, plan studyPlan, memberCount int) (request
 			return nil, budget, err
 		}
 		if plan.fedAdam != nil {
-			config.FedAdam = plan.spec.NewPrivateFedAdam(plan.clipNorm, budget.Charge, config.GetCohortSize())
+			defaults := train.PrivatePlan{
+				Spec: plan.spec, ClipNorm: plan.clipNorm, Charge: budget.Charge, CohortSize: config.GetCohortSize(), VersionCount: uint32(config.GetVersionLimit()),
+			}
+			plan.spec.LearningRate, config.FedAdam = defaults.ComputeLearningRate(), defaults.NewFedAdam()
 			config.FedAdam.Beta1 = plan.fedAdam.GetBeta1()
 		}
 	}

@@ -6,6 +6,17 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+// The streams are above every study ID and mandate index, so they differ from those of seeded updates.
+const (
+	availabilityStream = 1<<32 + iota
+	rankStream
+	wakeClassStream
+	wakeWindowStream
+)
+
+// convertToFraction maps uniform bits to a uniform value in [0, 1).
+func convertToFraction(bits uint64) float64 { return float64(bits>>11) / (1 << 53) }
+
 // PatientKey is the part of a patient's ID on which draws depend.
 type PatientKey uint64
 
@@ -20,14 +31,12 @@ type RoundDraws struct{ availabilityKey, rankKey uint64 }
 
 // NewRoundDraws returns the draws of a round.
 func NewRoundDraws(seed uint64, study uint32, round uint64) RoundDraws {
-	// The streams are above every mandate index, so they differ from those of seeded updates.
-	const availabilityStream, rankStream = 1 << 32, 1<<32 + 1
 	return RoundDraws{deriveKey(seed, uint64(study), round, availabilityStream), deriveKey(seed, uint64(study), round, rankStream)}
 }
 
 // IsOnline reports whether the patient's device is online, which it is with probability availabilityFraction.
 func (d RoundDraws) IsOnline(patient PatientKey, availabilityFraction float64) bool {
-	return float64(deriveKey(d.availabilityKey, uint64(patient))>>11)/(1<<53) < availabilityFraction
+	return convertToFraction(deriveKey(d.availabilityKey, uint64(patient))) < availabilityFraction
 }
 
 // DrawRank returns a uniform value. The patients with the n lowest values are a uniform sample of size n.

@@ -14,8 +14,8 @@ var errTruncatedEvent = errors.New("event is truncated")
 // once, for both directions. After the first error, decoding yields zero values.
 type codec struct {
 	isDecoding bool
-	// isVersion2 omits the fields that format version 3 added.
-	isVersion2 bool
+	// formatVersion selects the fields of an event.
+	formatVersion uint8
 	// data is the output so far, or the remaining input.
 	data []byte
 	// previousTime is the base of the next time, which is stored as a difference.
@@ -152,12 +152,12 @@ func codeMessage[T any, P interface {
 }
 
 func (c *codec) encodeEvent(event Event) {
-	c.data = append(c.data, byte(event.getKind()))
+	c.formatVersion, c.data = FormatVersion, append(c.data, byte(event.getKind()))
 	event.codeFields(c)
 }
 
 func decodeEvents(data []byte, formatVersion uint8) ([]Event, error) {
-	c := codec{isDecoding: true, isVersion2: formatVersion == 2, data: data, strings: make(map[string]string)}
+	c := codec{isDecoding: true, formatVersion: formatVersion, data: data, strings: make(map[string]string)}
 	var events []Event
 	for len(c.data) > 0 {
 		eventKind := int(c.data[0])

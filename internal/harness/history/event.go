@@ -10,11 +10,12 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// Header describes a shard. The shards of one run differ only in ShardIndex
-// and ClockUncertainty.
+// Header describes a shard. The shards of one run differ only in ShardIndex,
+// ClockUncertainty and FollowsClockSteps.
 type Header struct {
 	Cluster protocol.ClusterID `json:"cluster"`
 	Seed    uint64             `json:"seed"`
@@ -24,7 +25,9 @@ type Header struct {
 	// ClockUncertainty bounds the difference between this shard's clock and
 	// ledger time. It is 0 if the generator and the servers share a machine.
 	ClockUncertainty time.Duration `json:"clock_uncertainty_ns"`
-	LedgerCount      int           `json:"ledger_count"`
+	// FollowsClockSteps is set if the shard's clock was set to ledger time after the run's ClockSteps.
+	FollowsClockSteps bool `json:"follows_clock_steps,omitempty"`
+	LedgerCount       int  `json:"ledger_count"`
 	// RecoveryBound is the workload's max_recovery_seconds.
 	RecoveryBound time.Duration `json:"recovery_bound_ns"`
 	// RecordedUpdates is set if uploads carry their values (Upload.AttachPayload).
@@ -33,6 +36,8 @@ type Header struct {
 	// CohortRule is set if every enrolled device follows its appointments for the whole
 	// timed phase. Otherwise a round is compared with the devices that checked in.
 	CohortRule *CohortRule `json:"cohort_rule,omitempty"`
+	// WakePatterns are those of the workload.
+	WakePatterns []workload.WakePattern `json:"wake_patterns,omitempty"`
 	// Workload is the workload document. A run without one has no report.
 	Workload       json.RawMessage `json:"workload,omitempty"`
 	ConnectionMode string          `json:"connection_mode,omitempty"`
@@ -160,6 +165,9 @@ type Fault struct {
 	Action string
 	// Ledgers and Aggregators are the names of the affected servers.
 	Ledgers, Aggregators []string
+	// Scheduled is the workload's time for the fault, or 0. Only the recovery window begins then, so that
+	// the delay of the injection does not decide whether it covers a round that closes at that time.
+	Scheduled Time
 	// Start precedes the injection, and Applied follows it.
 	Start, Applied Time
 	// End is the time immediately before the fault's removal, or 0 if it was never removed.
@@ -181,6 +189,10 @@ type GeneratorCounts struct {
 	SkippedArrivalCount uint64
 	// DeviceConnectionCount counts the connections that devices opened to aggregators.
 	DeviceConnectionCount uint64
+	// DeviceByteCount counts the bytes that devices sent to and received from any server, TLS included.
+	DeviceByteCount uint64
+	// DeviceLedgerCallCount counts the requests of devices to replicas and gateways, retries included.
+	DeviceLedgerCallCount uint64
 	// ExhaustedDialCount counts the dials for which the generator had no free port or file descriptor.
 	ExhaustedDialCount uint64
 	// MaxSchedulerLag is the longest delay of a task that was due in the timed phase, sent or not.

@@ -8,7 +8,7 @@ package history
 const (
 	magic = "fedfence-history"
 	// FormatVersion is the version of the file format and of the seeded updates.
-	FormatVersion    = 3
+	FormatVersion    = 4
 	minFormatVersion = 2
 
 	blockPrefixSize = 9
@@ -21,7 +21,7 @@ const (
 type Section uint8
 
 const (
-	// RunSection holds Study, TimedPhase, Fault, ServerUsage, GeneratorCounts and NoiseSeed.
+	// RunSection holds Study, TimedPhase, Fault, ServerUsage, GeneratorCounts, NoiseSeed and ClockStep.
 	RunSection Section = iota
 	// ControlSection holds ConsentWrite, VersionRead, Audit and RoundNotice.
 	ControlSection
@@ -54,6 +54,7 @@ const (
 	ledgerRecordKind
 	modelReadKind
 	noiseSeedKind
+	clockStepKind
 )
 
 var kinds = [...]struct {
@@ -74,6 +75,7 @@ var kinds = [...]struct {
 	ledgerRecordKind:    {LedgerSection, func() Event { return new(LedgerRecord) }},
 	modelReadKind:       {ModelSection, func() Event { return new(ModelRead) }},
 	noiseSeedKind:       {RunSection, func() Event { return new(NoiseSeed) }},
+	clockStepKind:       {RunSection, func() Event { return new(ClockStep) }},
 }
 
 func (*Study) getKind() kind           { return studyKind }
@@ -90,6 +92,7 @@ func (*Upload) getKind() kind          { return uploadKind }
 func (*LedgerRecord) getKind() kind    { return ledgerRecordKind }
 func (*ModelRead) getKind() kind       { return modelReadKind }
 func (*NoiseSeed) getKind() kind       { return noiseSeedKind }
+func (*ClockStep) getKind() kind       { return clockStepKind }
 
 func (c *codec) codeRequest(request *Request) {
 	c.codeTime(&request.Scheduled)
@@ -103,7 +106,7 @@ func (c *codec) codeRequest(request *Request) {
 		codeInteger(c, &attempt.Outcome)
 		c.codeString(&attempt.Code)
 	}
-	if !c.isVersion2 {
+	if c.formatVersion >= 3 {
 		codeInteger(c, &request.LinkAllowance)
 	}
 }
@@ -112,7 +115,7 @@ func (e *Study) codeFields(c *codec) {
 	codeInteger(c, &e.ID)
 	c.codeString(&e.Group)
 	codeInteger(c, &e.GroupIndex)
-	if !c.isVersion2 {
+	if c.formatVersion >= 3 {
 		codeInteger(c, &e.MaxContributions)
 	}
 }
@@ -129,6 +132,9 @@ func (e *Fault) codeFields(c *codec) {
 	c.codeTime(&e.Start)
 	c.codeTime(&e.Applied)
 	c.codeTime(&e.End)
+	if c.formatVersion >= 4 {
+		c.codeTime(&e.Scheduled)
+	}
 }
 
 func (e *ServerUsage) codeFields(c *codec) {
@@ -139,11 +145,21 @@ func (e *ServerUsage) codeFields(c *codec) {
 
 func (e *GeneratorCounts) codeFields(c *codec) {
 	codeInteger(c, &e.SkippedArrivalCount)
-	if !c.isVersion2 {
+	if c.formatVersion >= 3 {
 		codeInteger(c, &e.DeviceConnectionCount)
 		codeInteger(c, &e.ExhaustedDialCount)
 		codeInteger(c, &e.MaxSchedulerLag)
 	}
+	if c.formatVersion >= 4 {
+		codeInteger(c, &e.DeviceByteCount)
+		codeInteger(c, &e.DeviceLedgerCallCount)
+	}
+}
+
+func (e *ClockStep) codeFields(c *codec) {
+	c.codeTime(&e.Start)
+	c.codeTime(&e.End)
+	codeInteger(c, &e.Size)
 }
 
 func (e *NoiseSeed) codeFields(c *codec) {
@@ -196,7 +212,7 @@ func (e *Upload) codeFields(c *codec) {
 	c.codeBool(&e.IsResend)
 	c.codeBytes(&e.Values)
 	c.codeBool(&e.HasAllValues)
-	if !c.isVersion2 {
+	if c.formatVersion >= 3 {
 		codeInteger(c, &e.ScaleExponent)
 	}
 }

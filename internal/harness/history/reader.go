@@ -46,6 +46,9 @@ type History struct {
 	shards []*Shard
 }
 
+// GetFormatVersion returns the format version of the history's files.
+func (h *History) GetFormatVersion() uint8 { return h.shards[0].formatVersion }
+
 // OpenShards validates the framing of each file, and that the files are all the shards of one run.
 func OpenShards(paths ...string) (*History, error) {
 	if len(paths) == 0 {
@@ -64,7 +67,7 @@ func OpenShards(paths ...string) (*History, error) {
 	for index, shard := range h.shards {
 		h.ClockUncertainty = max(h.ClockUncertainty, shard.ClockUncertainty)
 		expected := h.Header
-		expected.ShardIndex, expected.ClockUncertainty = shard.ShardIndex, shard.ClockUncertainty
+		expected.ShardIndex, expected.ClockUncertainty, expected.FollowsClockSteps = shard.ShardIndex, shard.ClockUncertainty, shard.FollowsClockSteps
 		if !reflect.DeepEqual(shard.Header, expected) {
 			return nil, fmt.Errorf("histories %s and %s are from different runs: their headers differ", h.shards[0].path, shard.path)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -12,28 +13,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
-
-// Time is a client's time in Unix microseconds.
-type Time int64
-
-// clockAnchor ties the monotonic clock to the wall clock once, so that a step
-// of the wall clock cannot reorder the events of a process.
-var clockAnchor = time.Now()
-
-// ReadClock returns the current time.
-func ReadClock() Time { return ConvertTime(time.Now()) }
-
-// ConvertTime converts t, by its monotonic reading if it has one.
-func ConvertTime(t time.Time) Time { return Time(clockAnchor.Add(t.Sub(clockAnchor)).UnixMicro()) }
-
-// ConvertLedgerTime converts ledger time in Unix milliseconds.
-func ConvertLedgerTime(timeMs int64) Time { return Time(timeMs * 1000) }
-
-// Add returns t plus duration.
-func (t Time) Add(duration time.Duration) Time { return t + Time(duration.Microseconds()) }
-
-// Sub returns t minus earlier.
-func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t-earlier) * time.Microsecond }
 
 // Outcome is how an attempt ended.
 type Outcome uint8
@@ -114,6 +93,12 @@ type Request struct {
 // AppendAttempt appends a client's attempt, with its times converted by convertTime.
 func (r *Request) AppendAttempt(attempt client.Attempt, convertTime func(time.Time) Time) {
 	outcome, code := classifyError(attempt.Err)
+	if attempt.WasResent && attempt.Operation == "Upload" && (outcome == Refused || outcome == Unavailable) {
+		// The refusal applies only to the second copy. The aggregator may have accepted the first.
+		first := attempt
+		first.Err, first.ReplyTime = io.ErrUnexpectedEOF, attempt.SendTime
+		r.AppendAttempt(first, convertTime)
+	}
 	sent, index := convertTime(attempt.SendTime), len(r.Attempts)
 	for index > 0 && r.Attempts[index-1].Sent > sent {
 		index--
@@ -122,6 +107,33 @@ func (r *Request) AppendAttempt(attempt client.Attempt, convertTime func(time.Ti
 		Server: attempt.Server, Outcome: outcome, Code: code,
 		Started: convertTime(attempt.StartTime), Sent: sent, Received: convertTime(attempt.ReplyTime),
 	})
+}
+
+// SetCheckInAttempts sets the attempts of a request that checked in for several studies.
+// studyErr, the result for the study of c, replaces the outcome of a successful attempt.
+func (c *CheckIn) SetCheckInAttempts(attempts []client.Attempt, studyErr error, convertTime func(time.Time) Time) {
+	for i, attempt := range attempts {
+		// An aggregator without sessions answers study by study, so a failed attempt may include a selection.
+		if attempt.Err == nil || (studyErr == nil && i == len(attempts)-1) {
+			attempt.Err = studyErr
+		}
+		c.AppendAttempt(attempt, convertTime)
+	}
+}
+
+// ShiftTimes adds sendOffset to the scheduled time and to the start of each attempt, and receiveOffset to its end.
+func (r *Request) ShiftTimes(sendOffset, receiveOffset time.Duration) {
+	r.Scheduled = r.Scheduled.Add(sendOffset)
+	for i := range r.Attempts {
+		attempt := &r.Attempts[i]
+		attempt.Started, attempt.Sent, attempt.Received = attempt.Started.Add(sendOffset), attempt.Sent.Add(sendOffset), attempt.Received.Add(receiveOffset)
+	}
+}
+
+// Operation is an event that embeds a Request.
+type Operation interface {
+	Event
+	GetRequest() *Request
 }
 
 // GetRequest returns the Request of an event that embeds one.

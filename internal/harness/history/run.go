@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -37,6 +38,7 @@ type Run struct {
 	Faults     []Fault
 	Usage      []ServerUsage
 	NoiseSeeds []NoiseSeed
+	ClockSteps ClockSteps
 	GeneratorCounts
 }
 
@@ -60,7 +62,11 @@ func (h *History) ReadRun() (*Run, error) {
 			run.Usage = append(run.Usage, *event)
 		case *NoiseSeed:
 			run.NoiseSeeds = append(run.NoiseSeeds, *event)
+		case *ClockStep:
+			run.ClockSteps = append(run.ClockSteps, *event)
 		case *GeneratorCounts:
+			run.DeviceByteCount += event.DeviceByteCount
+			run.DeviceLedgerCallCount += event.DeviceLedgerCallCount
 			run.SkippedArrivalCount += event.SkippedArrivalCount
 			run.DeviceConnectionCount += event.DeviceConnectionCount
 			run.ExhaustedDialCount += event.ExhaustedDialCount
@@ -86,11 +92,12 @@ func (h *History) ReadRun() (*Run, error) {
 func (r *Run) ListRecoveryWindows() Intervals {
 	var windows Intervals
 	for _, fault := range r.Faults {
+		start := cmp.Or(fault.Scheduled, fault.Start)
 		if fault.Action == ActionCrash && len(fault.Ledgers)+len(fault.Aggregators) == 1 {
 			windows = append(windows,
-				Interval{fault.Start, fault.Start.Add(r.RecoveryBound)}, Interval{fault.End, fault.End.Add(r.RecoveryBound)})
+				Interval{start, start.Add(r.RecoveryBound)}, Interval{fault.End, fault.End.Add(r.RecoveryBound)})
 		} else {
-			windows = append(windows, Interval{fault.Start, fault.End.Add(r.RecoveryBound)})
+			windows = append(windows, Interval{start, fault.End.Add(r.RecoveryBound)})
 		}
 	}
 	return windows

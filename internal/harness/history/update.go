@@ -12,8 +12,9 @@ const (
 	// MaxNorm is the bound on the L2 norm of a quantized update.
 	MaxNorm = math.MaxInt16
 
-	// From minCompactParameterCount on, seeded values must fit 4 bits, because devices round any others randomly.
-	minCompactParameterCount = 1 << 16
+	// Seeded values must fit the factors of a compact payload, because devices round any others randomly. Those
+	// have 8 bits from compactFormatVersion on. From minLargeParameterCount on, they may have 4.
+	compactFormatVersion, minLargeParameterCount = 4, 1 << 16
 
 	// laneOnes has a 1 in each of the four 16-bit lanes of a word.
 	laneOnes     = 0x0001_0001_0001_0001
@@ -47,10 +48,12 @@ type SeededUpdate struct {
 }
 
 // NewSeededUpdate returns the update for a model of 1 to 2^27 parameters.
-func NewSeededUpdate(seed uint64, study uint32, round uint64, mandate uint32, parameterCount int) SeededUpdate {
+func NewSeededUpdate(formatVersion uint8, seed uint64, study uint32, round uint64, mandate uint32, parameterCount int) SeededUpdate {
 	maxMagnitude := max(2, uint(MaxNorm/math.Sqrt(float64(parameterCount))))
-	if parameterCount >= minCompactParameterCount {
+	if parameterCount >= minLargeParameterCount {
 		maxMagnitude = min(maxMagnitude, 8)
+	} else if formatVersion >= compactFormatVersion {
+		maxMagnitude = min(maxMagnitude, 128)
 	}
 	bias := uint64(1) << (bits.Len(maxMagnitude) - 1)
 	return SeededUpdate{
@@ -101,19 +104,10 @@ func ExpandPayload(payload []byte, parameterCount int) []byte {
 	if len(payload) >= 2*parameterCount {
 		return payload
 	}
-	blockLength, values := factorByteCount, make([]byte, 0, 2*parameterCount)
-	if len(payload) < parameterCount {
-		blockLength *= 2
-	}
+	values := make([]byte, 0, 2*parameterCount)
 	for i := range parameterCount {
-		block := payload[i/blockLength*(stepSize+factorByteCount):]
-		factor := int8(block[stepSize+i%factorByteCount])
-		if i%blockLength >= factorByteCount {
-			factor >>= 4
-		} else if blockLength > factorByteCount {
-			factor = factor << 4 >> 4
-		}
-		values = binary.LittleEndian.AppendUint16(values, binary.LittleEndian.Uint16(block)*uint16(factor))
+		block := payload[i/factorByteCount*(stepSize+factorByteCount):]
+		values = binary.LittleEndian.AppendUint16(values, binary.LittleEndian.Uint16(block)*uint16(int8(block[stepSize+i%factorByteCount])))
 	}
 	return values
 }

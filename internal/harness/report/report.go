@@ -1,5 +1,37 @@
 // Package report computes a benchmark's figures from its history, and judges
-// them against the workload's expectations. docs/benchmarks.md defines each key.
+// them against the workload's expectations. docs/benchmarks.md defines those and the main keys.
+// The other keys are:
+//
+//   - generator_warnings: Signs that a generator limited the run: a lag above 20 ms at p99 or 1 s at most, or no free
+//     port or file descriptor. Also each step of ledger time.
+//   - selected_device_count, checked_cohort_count, lowest_cohort_fraction: All selections, the rounds that have a
+//     minimum in invariant 10, and the lowest fraction among them.
+//   - fair_share_fractions, lowest_fair_share_fraction: As in expectations: by class, and the lowest.
+//   - connections_per_update: Connections that devices opened to aggregators, divided by on_time_update_count.
+//   - device_bytes_per_update: Bytes that devices sent to and received from any server, TLS included, divided by
+//     on_time_update_count.
+//   - device_ledger_call_count: Calls of devices to replicas and gateways, retries included. Patients' writes and
+//     audits do not count.
+//   - goodput_megabits_per_second: Parameters downloaded and updates included in on-time versions, without headers,
+//     over the whole timed phase.
+//   - rounds: For each round that closed: its study, open time, counts, and whether it was on time.
+//   - published_version_count, published_update_count, on_time_update_count: In the timed phase.
+//   - excluded_update_count: Accepted, then removed for consent.
+//   - expected_round_count, on_time_round_fraction, included_update_fraction: As in expectations.
+//   - acknowledged_revocation_count, unacknowledged_write_count, unanswered_audit_count, skipped_arrival_count: Consent
+//     traffic. An unacknowledged write or an unanswered audit fails the run.
+//   - unfenced_revocation_count: Acknowledged revocations that precede, in the ledger, a version that includes a
+//     mandate which they ended.
+//   - publish_p99_ms, revocation_p99_ms, audit_p99_ms: Outside recovery windows.
+//   - publish, revocation, audit: count, p50_ms, p99_ms and max_ms, and the same under with_recovery_windows.
+//   - max_recovery_seconds, recovery_seconds_by_fault: The worst observed, overall and for each fault.
+//   - retried_device_request_counts: Attempts that were not final, by cause.
+//   - peak_server_rss_bytes: The largest server process, setup included.
+//   - servers: CPU time and peak memory by server.
+//   - max_connection_wait_ms: The longest wait for a pooled connection. Near or above 1,000, the run spared attempts a
+//     timeout that per-device attempts have.
+//   - generator_lag_p99_ms: Actual minus scheduled send time. A high value means that the generator's machine was the
+//     limit.
 package report
 
 import (
@@ -33,6 +65,7 @@ type Report struct {
 	IncludedUpdateFraction      float64 `json:"included_update_fraction"`
 	SelectedDeviceCount         int     `json:"selected_device_count"`
 	LowestCohortFraction        float64 `json:"lowest_cohort_fraction"`
+	CheckedCohortCount          int     `json:"checked_cohort_count"`
 	ConnectionsPerUpdate        float64 `json:"connections_per_update"`
 	GoodputMegabitsPerSecond    float64 `json:"goodput_megabits_per_second"`
 	UnansweredAuditCount        int     `json:"unanswered_audit_count"`
@@ -40,6 +73,12 @@ type Report struct {
 	UnacknowledgedWriteCount    int     `json:"unacknowledged_write_count"`
 	UnfencedRevocationCount     int     `json:"unfenced_revocation_count"`
 	SkippedArrivalCount         uint64  `json:"skipped_arrival_count"`
+
+	DeviceBytesPerUpdate    float64 `json:"device_bytes_per_update"`
+	DeviceLedgerCallCount   uint64  `json:"device_ledger_call_count"`
+	LowestFairShareFraction float64 `json:"lowest_fair_share_fraction"`
+	// FairShareFractions has the selections divided by the fair shares of each wake class that has a share.
+	FairShareFractions map[string]float64 `json:"fair_share_fractions"`
 
 	PublishP99Ms      float64 `json:"publish_p99_ms"`
 	RevocationP99Ms   float64 `json:"revocation_p99_ms"`
@@ -97,6 +136,11 @@ func BuildFromHistory(h *history.History) (*Report, error) {
 	}
 	r.measureServers(result.Run.Usage)
 	r.measureGenerators(result.Run.GeneratorCounts)
+	for _, step := range result.Run.ClockSteps {
+		r.GeneratorWarnings = append(r.GeneratorWarnings, fmt.Sprintf("ledger time stepped by %v at %v, which changed the length of the open rounds",
+			step.Size.Round(time.Millisecond), step.Start.Sub(result.Run.Phase.Start).Round(time.Millisecond)))
+	}
+	r.measureFairness(result.Shares)
 	r.checkExpectations(w.Expectations)
 	return r, nil
 }
@@ -118,7 +162,9 @@ func (r *Report) measureGenerators(counts history.GeneratorCounts) {
 	const maxLagP99Ms, maxSchedulerLag = 20, time.Second
 	if r.OnTimeUpdateCount > 0 {
 		r.ConnectionsPerUpdate = float64(counts.DeviceConnectionCount) / float64(r.OnTimeUpdateCount)
+		r.DeviceBytesPerUpdate = float64(counts.DeviceByteCount) / float64(r.OnTimeUpdateCount)
 	}
+	r.DeviceLedgerCallCount = counts.DeviceLedgerCallCount
 	r.GeneratorWarnings = []string{}
 	if r.GeneratorLagP99Ms > maxLagP99Ms || counts.MaxSchedulerLag > maxSchedulerLag {
 		r.GeneratorWarnings = append(r.GeneratorWarnings, fmt.Sprintf("generators lagged by %.0f ms or more: give them more cores, or lower --scale",
@@ -140,6 +186,7 @@ func (r *Report) checkExpectations(expected workload.Expectations) {
 	requireAtMost := func(key string, actual, limit float64) { check(key, actual, limit, actual <= limit) }
 	requireAtLeast("min_on_time_round_fraction", r.OnTimeRoundFraction, expected.MinOnTimeRoundFraction)
 	requireAtLeast("min_included_update_fraction", r.IncludedUpdateFraction, expected.MinIncludedUpdateFraction)
+	requireAtLeast("min_fair_share_fraction", r.LowestFairShareFraction, expected.MinFairShareFraction)
 	requireAtMost("max_publish_p99_ms", r.PublishP99Ms, expected.MaxPublishP99Ms)
 	requireAtMost("max_revocation_p99_ms", r.RevocationP99Ms, expected.MaxRevocationP99Ms)
 	requireAtMost("max_recovery_seconds", r.MaxRecoverySeconds, float64(expected.MaxRecoverySeconds))
@@ -151,16 +198,6 @@ func (r *Report) checkExpectations(expected workload.Expectations) {
 		r.MissedExpectations = append(r.MissedExpectations, fmt.Sprintf("%d consent writes were never acknowledged", r.UnacknowledgedWriteCount))
 	}
 	r.ExpectationsMet = len(r.MissedExpectations) == 0
-}
-
-// AddClockWarning adds a warning if the wall clock, which ledger time follows, has moved by step
-// relative to the monotonic clock, which clients record. It excuses no violation.
-func (r *Report) AddClockWarning(step time.Duration) {
-	const minReportedStep = 10 * time.Millisecond
-	if step.Abs() >= minReportedStep {
-		r.GeneratorWarnings = append(r.GeneratorWarnings, fmt.Sprintf(
-			"the wall clock stepped by %v during the run, as after a suspension, so clients' times and ledger time disagree", step.Round(time.Millisecond)))
-	}
 }
 
 // IsPassing reports whether the run has no violation and meets every expectation.

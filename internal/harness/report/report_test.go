@@ -17,7 +17,7 @@ func newPublishedRound(closeMs, lagMs int64, includedCount int) checker.Round {
 	return checker.Round{
 		Close: convertMs(closeMs), Published: convertMs(closeMs + 1), Readable: convertMs(closeMs + lagMs), WasReachable: true,
 		ContributorCount: includedCount, EligibleCount: 100, IncludedEligibleCount: includedCount, ExcludedCount: 1,
-		AttainableCount: 200, FirstHalfSelectedCount: includedCount, SelectedCount: 140, ParameterCount: 20_000,
+		AttainableCount: 200, TimelySelectedCount: includedCount, SelectedCount: 140, ParameterCount: 20_000,
 	}
 }
 
@@ -53,7 +53,7 @@ func TestRoundFiguresMatchHandComputedValues(t *testing.T) {
 	require.InEpsilon(t, 2000, r.PublishP99Ms, 0.001)
 	require.InDelta(t, 190.0/5, r.UpdatesPerServerCPUSecond, 1e-9)
 	require.InDelta(t, 0.3, r.LowestCohortFraction, 1e-9)
-	require.InDelta(t, 4, r.GoodputMegabitsPerSecond, 1e-9)
+	require.InDelta(t, (2*140*10_000+190*20_410)*8/60e6, r.GoodputMegabitsPerSecond, 1e-9)
 	require.EqualValues(t, 7, r.PeakServerRSSBytes)
 }
 
@@ -95,17 +95,24 @@ func TestLinkAllowanceIsSubtractedFromLatencies(t *testing.T) {
 
 func TestOverloadedGeneratorIsReported(t *testing.T) {
 	r := &Report{OnTimeUpdateCount: 10}
-	r.measureGenerators(history.GeneratorCounts{DeviceConnectionCount: 17})
+	r.measureGenerators(history.GeneratorCounts{DeviceConnectionCount: 17, DeviceByteCount: 9000})
+	require.InDelta(t, 900, r.DeviceBytesPerUpdate, 1e-9)
 	require.InDelta(t, 1.7, r.ConnectionsPerUpdate, 1e-9)
 	require.Empty(t, r.GeneratorWarnings)
 	r.measureGenerators(history.GeneratorCounts{MaxSchedulerLag: 3 * time.Second, ExhaustedDialCount: 5})
 	require.Len(t, r.GeneratorWarnings, 2)
 	require.Contains(t, r.GeneratorWarnings[0], "by 3000 ms")
 	require.Contains(t, r.GeneratorWarnings[1], "for 5 dials")
-	r.AddClockWarning(time.Millisecond)
-	r.AddClockWarning(-5 * time.Second)
-	require.Len(t, r.GeneratorWarnings, 3)
-	require.Contains(t, r.GeneratorWarnings[2], "stepped by -5s")
+}
+
+func TestLowestFairShareSkipsClassesWithoutOpportunitiesAndFailsTheRun(t *testing.T) {
+	r := new(Report)
+	r.measureFairness([]checker.ClassShare{{SelectionCount: 30, FairShare: 40}, {}, {SelectionCount: 60, FairShare: 50}})
+	require.Equal(t, map[string]float64{"wake_patterns[0]": 0.75, "always_awake": 1.2}, r.FairShareFractions)
+	for limit, isMet := range map[float64]bool{0.75: true, 0.76: false} {
+		r.checkExpectations(workload.Expectations{MinFairShareFraction: limit})
+		require.Equal(t, isMet, r.IsPassing())
+	}
 }
 
 func TestEachMissedExpectationFailsTheRun(t *testing.T) {

@@ -37,7 +37,7 @@ func (r *Report) measureRequests(h *history.History, run *history.Run) error {
 }
 
 func (m *requestMeter) observeEvent(event history.Event, phaseEnd history.Time) {
-	operation, ok := event.(interface{ GetRequest() *history.Request })
+	operation, ok := event.(history.Operation)
 	if !ok || operation.GetRequest().Scheduled < m.start {
 		return
 	}

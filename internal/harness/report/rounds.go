@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -78,7 +79,26 @@ func (r *Report) measureRounds(w *workload.Workload, result *checker.Result) err
 
 func (r *Report) countSelections(round checker.Round) {
 	r.SelectedDeviceCount += round.SelectedCount
-	r.LowestCohortFraction = min(r.LowestCohortFraction, getFraction(round.FirstHalfSelectedCount, round.AttainableCount))
+	if round.AttainableCount > 0 {
+		r.CheckedCohortCount++
+		r.LowestCohortFraction = min(r.LowestCohortFraction, float64(round.TimelySelectedCount)/round.AttainableCount)
+	}
+}
+
+func (r *Report) measureFairness(shares []checker.ClassShare) {
+	r.LowestFairShareFraction, r.FairShareFractions = 1, make(map[string]float64)
+	for class, share := range shares {
+		name := "always_awake"
+		if class < len(shares)-1 {
+			name = fmt.Sprintf("wake_patterns[%d]", class)
+		}
+		if share.FairShare > 0 {
+			r.FairShareFractions[name] = float64(share.SelectionCount) / share.FairShare
+		}
+	}
+	if len(r.FairShareFractions) > 0 {
+		r.LowestFairShareFraction = slices.Min(slices.Collect(maps.Values(r.FairShareFractions)))
+	}
 }
 
 func (r *Report) countVersion(round checker.Round, isOnTime bool, phaseDuration workload.Seconds) {
@@ -88,6 +108,9 @@ func (r *Report) countVersion(round checker.Round, isOnTime bool, phaseDuration 
 	if isOnTime {
 		r.OnTimeUpdateCount += round.ContributorCount
 		downloadBytes, updateBytes := tensor.EstimateTransferSizes(round.ParameterCount)
+		if round.ParameterCount >= tensor.MinCompressedValueCount {
+			downloadBytes /= 2
+		}
 		transferBytes := downloadBytes*round.SelectedCount + updateBytes*round.ContributorCount
 		r.GoodputMegabitsPerSecond += float64(transferBytes) * 8 / 1e6 / float64(phaseDuration)
 	}

@@ -24,8 +24,12 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	addLine("Updates per server CPU second", "%.0f (%s connections, scale %v)", r.UpdatesPerServerCPUSecond, r.ConnectionMode, r.Scale)
 	addLine("Versions", "%d (%.2f%% of %d expected rounds on time)", r.PublishedVersionCount, 100*r.OnTimeRoundFraction, r.ExpectedRoundCount)
 	addLine("Updates", "%d (%.2f%% of eligible), %d excluded for consent", r.PublishedUpdateCount, 100*r.IncludedUpdateFraction, r.ExcludedUpdateCount)
-	addLine("Selected devices", "%d (lowest cohort fraction %.3f)", r.SelectedDeviceCount, r.LowestCohortFraction)
-	addLine("Device traffic", "%.2f connections per update, goodput %.1f Mbit/s", r.ConnectionsPerUpdate, r.GoodputMegabitsPerSecond)
+	addLine("Selected devices", "%d (lowest cohort fraction %.3f in %d rounds)", r.SelectedDeviceCount, r.LowestCohortFraction, r.CheckedCohortCount)
+	addLine("Device traffic", "%.2f connections and %.0f bytes per update, %d ledger calls, goodput %.1f Mbit/s",
+		r.ConnectionsPerUpdate, r.DeviceBytesPerUpdate, r.DeviceLedgerCallCount, r.GoodputMegabitsPerSecond)
+	for _, class := range slices.Sorted(maps.Keys(r.FairShareFractions)) {
+		addLine("Fair share fraction", "%.3f for %s", r.FairShareFractions[class], class)
+	}
 	addLine("Revocations", "%d acknowledged", r.AcknowledgedRevocationCount)
 	addLatency("Round close to version", r.Publish)
 	addLatency("Revocation", r.Revocation)

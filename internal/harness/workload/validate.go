@@ -18,6 +18,7 @@ const (
 	// maxParameterCount leaves room for the header in a model file of 64 MiB.
 	maxParameterCount = 16_777_190
 	minRoundSeconds   = 0.1
+	minAwakeSeconds   = 0.01
 	// maxContributions exceeds the number of rounds of the longest run.
 	maxContributions     = 10_000_000
 	maxRoundTripMs       = 60_000
@@ -88,6 +89,7 @@ func (w *Workload) ValidateFields() error {
 	checkRange(v, "invalid_fraction", w.DeviceBehavior.InvalidFraction, 0, 1)
 	v.checkPositive("availability_fraction", w.DeviceBehavior.AvailabilityFraction, 1)
 	w.validateLinks(v)
+	w.validateWakePatterns(v)
 
 	for i, event := range w.ConsentEvents {
 		v.prefix = fmt.Sprintf("consent_events[%d].", i)
@@ -106,6 +108,7 @@ func (w *Workload) ValidateFields() error {
 	checkRange(v, "max_recovery_seconds", w.Expectations.MaxRecoverySeconds, 0, maxSeconds)
 	checkRange(v, "max_audit_p99_ms", w.Expectations.MaxAuditP99Ms, 0, 1000*maxSeconds)
 	checkRange(v, "min_cohort_fraction", w.Expectations.MinCohortFraction, 0, 1)
+	checkRange(v, "min_fair_share_fraction", w.Expectations.MinFairShareFraction, 0, 1)
 	return v.err
 }
 
@@ -118,9 +121,26 @@ func (w *Workload) validateLinks(v *validator) {
 		checkRange(v, "kilobits_per_second", link.KilobitsPerSecond, 1, maxKilobitsPerSecond)
 		fractionSum += link.Fraction
 	}
+	v.checkFractionSum("links", fractionSum)
+}
+
+func (w *Workload) validateWakePatterns(v *validator) {
+	fractionSum := 0.0
+	for i, pattern := range w.DeviceBehavior.WakePatterns {
+		v.prefix = fmt.Sprintf("device_behavior.wake_patterns[%d].", i)
+		checkRange(v, "fraction", pattern.Fraction, 0, 1)
+		checkRange(v, "awake_seconds", pattern.AwakeSeconds, minAwakeSeconds, maxSeconds)
+		checkRange(v, "mean_sleep_seconds", pattern.MeanSleepSeconds, 0, maxSeconds)
+		fractionSum += pattern.Fraction
+	}
+	v.checkFractionSum("wake_patterns", fractionSum)
+}
+
+// checkFractionSum checks the shares of the list device_behavior.key.
+func (v *validator) checkFractionSum(key string, fractionSum float64) {
 	const roundingError = 1e-9
 	if v.prefix = "device_behavior."; fractionSum > 1+roundingError {
-		v.rejectKey("links", "has fractions that sum to %v, expected at most 1", fractionSum)
+		v.rejectKey(key, "has fractions that sum to %v, expected at most 1", fractionSum)
 	}
 }
 

@@ -61,6 +61,16 @@ type DeviceBehavior struct {
 	// AvailabilityFraction is the probability that a device is online for a round.
 	AvailabilityFraction float64 `json:"availability_fraction" default:"1"`
 	Links                []Link  `json:"links" default:"[]"`
+	// WakePatterns describes the devices that are not always awake.
+	WakePatterns []WakePattern `json:"wake_patterns" default:"[]"`
+}
+
+// WakePattern is the schedule of a Fraction of the devices, which run only in
+// execution windows of AwakeSeconds, separated by exponential sleeps.
+type WakePattern struct {
+	Fraction         float64 `json:"fraction"`
+	AwakeSeconds     Seconds `json:"awake_seconds"`
+	MeanSleepSeconds Seconds `json:"mean_sleep_seconds"`
 }
 
 // Link is the slow network link of a Fraction of the patients.
@@ -173,6 +183,7 @@ type Expectations struct {
 	MaxRecoverySeconds        Seconds `json:"max_recovery_seconds"`
 	MaxAuditP99Ms             float64 `json:"max_audit_p99_ms" default:"1000"`
 	MinCohortFraction         float64 `json:"min_cohort_fraction" default:"0.99"`
+	MinFairShareFraction      float64 `json:"min_fair_share_fraction" default:"0"`
 }
 
 // Study is one study of a StudyGroup.

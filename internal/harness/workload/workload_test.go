@@ -23,6 +23,7 @@ func loadExample(t testing.TB, name string) (*Workload, string) {
 func TestParseNamesTheInvalidInput(t *testing.T) {
 	_, valid := loadExample(t, "faults.json")
 	const link = `{"fraction":0.6,"round_trip_ms":1,"kilobits_per_second":64}`
+	const pattern = `{"fraction":0.6,"awake_seconds":5,"mean_sleep_seconds":145}`
 	for _, test := range []struct{ old, replacement, expected string }{
 		{`"seed":4,`, ``, `missing key "seed"`},
 		{`"seed":4,`, `"seed":4,"seed":4,`, `duplicate key "seed"`},
@@ -51,6 +52,9 @@ func TestParseNamesTheInvalidInput(t *testing.T) {
 		{`"min_cohort_fraction":0.99`, `"min_cohort_fraction":2`, `expectations.min_cohort_fraction is 2`},
 		{`"links":[]`, `"links":[{"fraction":1,"round_trip_ms":1}]`, `missing key "device_behavior.links[0].kilobits_per_second"`},
 		{`"links":[]`, `"links":[` + link + `,` + link + `]`, `links has fractions that sum to 1.2`},
+		{`"wake_patterns":[]`, `"wake_patterns":[{"fraction":1,"awake_seconds":0,"mean_sleep_seconds":1}]`, `wake_patterns[0].awake_seconds is 0`},
+		{`"wake_patterns":[]`, `"wake_patterns":[` + pattern + `,` + pattern + `]`, `wake_patterns has fractions that sum to 1.2`},
+		{`"min_fair_share_fraction":0`, `"min_fair_share_fraction":2`, `expectations.min_fair_share_fraction is 2`},
 		{valid, `[]`, `the top-level value is [], expected an object`},
 		{valid, valid + strings.Repeat(" ", MaxFileSize), `size limit`},
 	} {
@@ -61,8 +65,8 @@ func TestParseNamesTheInvalidInput(t *testing.T) {
 
 func TestOmittedKeysHaveDefaults(t *testing.T) {
 	w, _ := loadExample(t, "smoke.json")
-	require.Equal(t, Expectations{1, 0.99, 1000, 50, 4, 1000, 0.99}, w.Expectations)
-	require.Equal(t, DeviceBehavior{0.3, 0.25, 0.05, 0.02, 0.004, 1, []Link{}}, w.DeviceBehavior)
+	require.Equal(t, Expectations{1, 0.99, 1000, 50, 4, 1000, 0.99, 0}, w.Expectations)
+	require.Equal(t, DeviceBehavior{0.3, 0.25, 0.05, 0.02, 0.004, 1, []Link{}, []WakePattern{}}, w.DeviceBehavior)
 	require.Greater(t, float64(w.StudyGroups[0].MaxContributions), maxSeconds/minRoundSeconds)
 }
 

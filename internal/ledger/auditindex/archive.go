@@ -62,3 +62,6 @@ func findPackedEntry(packed []byte, block, slot uint32) (mask uint64, previousBl
 	}
 	return mask, previousBlock, nil
 }
+
+// GetKeyRange returns the bounds of all summaries and tiles.
+func GetKeyRange() (start, end []byte) { return []byte{summaryTable}, []byte{tileTable + 1} }

@@ -69,7 +69,7 @@ func lockDirectory(directory string) (io.Closer, error) {
 	if err := durable.MkdirAll(directory, directoryMode); err != nil {
 		return nil, err
 	}
-	names, err := vfs.Default.List(directory)
+	names, err := durable.ListNames(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -156,6 +156,20 @@ func (m *Manifest) addModels(ctx context.Context, directory string, origin sourc
 	})
 }
 
+// recoverModels copies the models that an earlier source lacked.
+func (m *Manifest) recoverModels(ctx context.Context, directory string, origin source, startStage StartStage) error {
+	if len(m.LostModels) == 0 {
+		return nil
+	}
+	models, err := m.listModels(ctx, directory, startStage)
+	if err != nil {
+		return err
+	}
+	models = slices.DeleteFunc(models, func(model modelReference) bool { return !m.isLost(model) })
+	m.LostModels = nil
+	return m.addModels(ctx, directory, origin, models, startStage("lost models", len(models)))
+}
+
 func forEachModel(ctx context.Context, models []modelReference, advance func(int), run func(context.Context, modelReference) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(modelConcurrency)
@@ -182,7 +196,11 @@ func copyModel(ctx context.Context, directory string, origin source, model model
 	if sha256.Sum256(data) != model.hash {
 		return fmt.Errorf("fetched %v does not match the hash in its record", model)
 	}
-	path := getModelPath(directory, model.hash)
+	return writeModel(directory, model.hash, data)
+}
+
+func writeModel(directory string, hash protocol.Hash, data []byte) error {
+	path := getModelPath(directory, hash)
 	if err := durable.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
 		return err
 	}

@@ -26,9 +26,10 @@ const (
 
 // modelReference is a version and the hash of its model.
 type modelReference struct {
-	studyID uint32
-	version uint64
-	hash    protocol.Hash
+	studyID       uint32
+	version       uint64
+	hash          protocol.Hash
+	publishTimeMs int64
 }
 
 func (r modelReference) String() string {
@@ -37,7 +38,7 @@ func (r modelReference) String() string {
 
 // appendModelReference appends the version that record creates, if any.
 func appendModelReference(models []modelReference, record *fedfencev1.Record) []modelReference {
-	var model modelReference
+	model := modelReference{publishTimeMs: record.GetTimeMs()}
 	if create := record.GetCommand().GetCreateStudy(); create != nil {
 		model.studyID = record.GetStudyId()
 		copy(model.hash[:], create.GetModelHash())
@@ -95,6 +96,10 @@ func (m *Manifest) scanRecords(ctx context.Context, directory string, startStage
 	return models, nil
 }
 
+func (m *Manifest) listModels(ctx context.Context, directory string, startStage StartStage) ([]modelReference, error) {
+	return m.scanRecords(ctx, directory, startStage, func([]*fedfencev1.Record) error { return nil })
+}
+
 func scanSegment(path, expectedHash string, handle func([]*fedfencev1.Record) error) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -134,7 +139,7 @@ func VerifyFiles(ctx context.Context, directory string, startStage StartStage) (
 	if err != nil {
 		return nil, err
 	}
-	models, err := manifest.scanRecords(ctx, directory, startStage, func([]*fedfencev1.Record) error { return nil })
+	models, err := manifest.listModels(ctx, directory, startStage)
 	if err != nil {
 		return nil, err
 	}

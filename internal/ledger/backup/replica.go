@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -16,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
@@ -54,11 +54,11 @@ func ExtendFromReplica(ctx context.Context, directory string, config *node.Confi
 		if origin.modelPaths, err = indexModelFiles(origin.modelDirectory); err != nil {
 			return err
 		}
-		if origin.objects, err = objectstore.LoadStore(config.ObjectStorePath, config.Cluster.ID); err != nil {
+		if origin.objects, err = objectstore.LoadStore(config.ObjectStorePath, config.Cluster.ID, origin.state.ListArchiveKeys); err != nil {
 			return err
 		}
 		lostCount := len(manifest.LostModels)
-		if manifest.LostModels, err = origin.recoverModels(ctx, directory, manifest.LostModels); err != nil {
+		if err := manifest.recoverModels(ctx, directory, origin, startStage); err != nil {
 			return err
 		}
 		switch position := origin.state.GetState().Position; {
@@ -77,6 +77,7 @@ func openReplicaCopy(config *node.Config, directory string) (*storage.Storage, e
 	skipUnused := vfs.CloneSkip(func(path string) bool {
 		return path == filepath.Join(config.DataDirectory, node.ModelDirectoryName) ||
 			path == filepath.Join(config.DataDirectory, storage.QuarantineDirectoryName) ||
+			path == filepath.Join(config.DataDirectory, durable.LostAndFoundName) ||
 			filepath.Base(path) == lockName // Closing any descriptor of a file releases its lock.
 	})
 	if _, err := vfs.Clone(vfs.Default, vfs.Default, config.DataDirectory, directory, skipUnused); err != nil {
@@ -188,26 +189,6 @@ func (s replicaSource) deriveModel(ctx context.Context, model modelReference) ([
 		return nil, err
 	}
 	return modelstore.DeriveModel(vfs.Default, s.modelDirectory, study, version, func() ([]byte, error) {
-		return s.fetchModel(ctx, modelReference{model.studyID, model.version - 1, protocol.Hash(version.GetParentModelHash())})
+		return s.fetchModel(ctx, modelReference{studyID: model.studyID, version: model.version - 1, hash: protocol.Hash(version.GetParentModelHash())})
 	})
-}
-
-// recoverModels copies the models that an earlier source lacked to the backup in directory, and returns the hashes that remain lost.
-func (s replicaSource) recoverModels(ctx context.Context, directory string, lostHashes []string) (remaining []string, err error) {
-	for _, text := range lostHashes {
-		var model modelReference
-		hash, _ := hex.DecodeString(text) // A malformed hash matches no file.
-		copy(model.hash[:], hash)
-		for _, study := range s.state.ListStudies() {
-			if bytes.Equal(study.GetHeadModelHash(), hash) {
-				model.studyID, model.version = study.GetId(), study.GetHeadVersion()
-			}
-		}
-		if err := copyModel(ctx, directory, s, model); errors.Is(err, modelstore.ErrMissing) {
-			remaining = append(remaining, text)
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return remaining, nil
 }

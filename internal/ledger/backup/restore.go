@@ -98,7 +98,7 @@ func (r *restorer) restoreModels(ctx context.Context, config *node.Config, state
 		if err = errors.Join(err, context.Cause(ctx)); err != nil {
 			return nil, err
 		}
-		model := modelReference{studyID, number, protocol.Hash(version.GetModelHash())}
+		model := modelReference{studyID: studyID, version: number, hash: protocol.Hash(version.GetModelHash())}
 		if r.isLost(model) {
 			return nil, modelstore.ErrMissing
 		}

@@ -27,22 +27,39 @@ type source interface {
 // position at or after every write acknowledged before the call. auditor must have that role.
 func UpdateDirectory(ctx context.Context, directory string, auditor *client.Client, startStage StartStage) (*Manifest, error) {
 	return updateManifest(directory, auditor.Cluster(), func(manifest *Manifest) error {
-		return manifest.addContent(ctx, directory, clusterSource{auditor}, startStage)
+		if err := manifest.recoverModels(ctx, directory, clusterSource{auditor: auditor, isRetry: true}, startStage); err != nil {
+			return err
+		}
+		return manifest.addContent(ctx, directory, clusterSource{auditor: auditor}, startStage)
 	})
 }
 
 // clusterSource is a running cluster.
-type clusterSource struct{ auditor *client.Client }
+type clusterSource struct {
+	auditor *client.Client
+	// isRetry is set for models that were lost before. Any failure leaves them lost, so that the backup of consent proceeds.
+	isRetry bool
+}
 
 func (s clusterSource) exportRecords(ctx context.Context, afterPosition uint64, handle func(*fedfencev1.Record) error) error {
 	return s.auditor.ExportRecords(ctx, afterPosition, handle, client.MaxAttempts(maxAttemptCount))
 }
 
 func (s clusterSource) fetchModel(ctx context.Context, model modelReference) ([]byte, error) {
-	response, err := s.auditor.GetModel(ctx, model.studyID, model.version, client.MaxAttempts(maxAttemptCount))
-	if unavailable, ok := errors.AsType[*client.UnavailableError](err); ok && ctx.Err() == nil &&
-		!slices.ContainsFunc(unavailable.ServerErrors, func(err error) bool { return connect.CodeOf(err) != connect.CodeDataLoss }) {
+	// One attempt at each server identifies a lost model, without the delays of the retries.
+	servers := s.auditor.Cluster().ListServers().Ledgers
+	response, err := s.auditor.GetModel(ctx, model.studyID, model.version, client.MaxAttempts(len(servers)))
+	if err != nil && !s.isRetry && !isDataLoss(err) {
+		response, err = s.auditor.GetModel(ctx, model.studyID, model.version, client.MaxAttempts(maxAttemptCount))
+	}
+	if err != nil && ctx.Err() == nil && (s.isRetry || isDataLoss(err)) {
 		return nil, modelstore.ErrMissing
 	}
 	return response.GetModel(), err
+}
+
+// isDataLoss needs that code from only one server, which gives it after all replicas have answered.
+func isDataLoss(err error) bool {
+	unavailable, ok := errors.AsType[*client.UnavailableError](err)
+	return ok && slices.ContainsFunc(unavailable.ServerErrors, func(err error) bool { return connect.CodeOf(err) == connect.CodeDataLoss })
 }

@@ -70,7 +70,9 @@ func (f derivationFiles) findEarlierTerms(derivation *fedfencev1.ModelDerivation
 }
 
 // computeModel returns the model that derivation defines, if it matches the derivation's hash.
-func (f derivationFiles) computeModel(derivation *fedfencev1.ModelDerivation, parentFile []byte, study *fedfencev1.Study, charge uint64) ([]byte, error) {
+func (f derivationFiles) computeModel(
+	derivation *fedfencev1.ModelDerivation, parentFile []byte, parentVersion uint64, study *fedfencev1.Study, charge uint64,
+) ([]byte, error) {
 	paths, err := f.findEarlierTerms(derivation)
 	if err != nil {
 		return nil, err
@@ -90,7 +92,8 @@ func (f derivationFiles) computeModel(derivation *fedfencev1.ModelDerivation, pa
 	if err = errors.Join(err, sum.AddPacked(derivation.GetLastTerm(), 1)); err != nil {
 		return nil, err
 	}
-	model, err := parent.ComputeChild(derivation.GetQuery(), sum, derivation.GetTotalWeight(), format, study.GetConfig().GetFedAdam())
+	adam := tensor.DecayFedAdam(study.GetConfig().GetFedAdam(), parentVersion)
+	model, err := parent.ComputeChild(derivation.GetQuery(), sum, derivation.GetTotalWeight(), format, adam)
 	if hash := sha256.Sum256(model); err == nil && !bytes.Equal(hash[:], derivation.GetModelHash()) {
 		return nil, fmt.Errorf("derived model has the hash %x, expected %x", hash, derivation.GetModelHash())
 	}
@@ -116,7 +119,7 @@ func (s *Store) StageDerivation(ctx context.Context, studyID uint32, round uint6
 		if err != nil {
 			return err
 		}
-		if _, err := files.computeModel(derivation, parent, study, tensor.NewRoundFormat(study).Charge); err != nil {
+		if _, err := files.computeModel(derivation, parent, study.GetLastRound().GetParentVersion(), study, tensor.NewRoundFormat(study).Charge); err != nil {
 			return err
 		}
 	}
@@ -150,7 +153,7 @@ func DeriveModel(fileSystem vfs.FS, directory string, study *fedfencev1.Study, v
 	// An amendment may have changed the study's configuration since the version's round.
 	study = proto.CloneOf(study)
 	derivation.ModelHash, study.Config = version.GetModelHash(), cmp.Or(version.GetConfig(), study.GetConfig())
-	return files.computeModel(derivation, parent, study, version.GetCharge())
+	return files.computeModel(derivation, parent, version.GetNumber()-1, study, version.GetCharge())
 }
 
 // rebuildModel returns a version's model from other local files: a rollback's source, or a derivation and its parent.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 )
 
 const (
@@ -18,6 +19,8 @@ type progress struct {
 	FormatVersion int                      `json:"format_version"`
 	Studies       map[uint32]studyProgress `json:"studies"`
 	Scrub         scrubCursor              `json:"scrub"`
+	// ObjectScrubIndex counts through the uploaded models of all studies.
+	ObjectScrubIndex uint64 `json:"object_scrub_index,omitempty"`
 	// ObjectStoreID names the object store whose copies Studies counts.
 	ObjectStoreID string `json:"object_store_id,omitempty"`
 }
@@ -32,8 +35,33 @@ type studyProgress struct {
 	// ArchivedVersion is the last version whose file ArchiveModels has deleted.
 	ArchivedVersion uint64 `json:"archived_version,omitempty"`
 	// UploadedVersion and EvictedVersion are the first versions that UploadModels has yet to upload and to delete.
-	UploadedVersion uint64 `json:"uploaded_version,omitempty"`
+	UploadedVersion uint64 `json:"encrypted_version,omitempty"`
 	EvictedVersion  uint64 `json:"evicted_version,omitempty"`
+	// MissingVersions were found without a copy, and LostVersions are those of them that no source had.
+	MissingVersions versionSet `json:"missing_versions,omitempty"`
+	LostVersions    versionSet `json:"lost_versions,omitempty"`
+	// RetriedUploads are versions before UploadedVersion that need another upload.
+	RetriedUploads versionSet `json:"retried_uploads,omitempty"`
+}
+
+// versionSet is sorted and immutable.
+type versionSet []uint64
+
+func (v versionSet) hasVersion(number uint64) bool {
+	_, found := slices.BinarySearch(v, number)
+	return found
+}
+
+// setVersion returns a set that has number if and only if isMember.
+func (v versionSet) setVersion(number uint64, isMember bool) versionSet {
+	switch index, found := slices.BinarySearch(v, number); {
+	case found == isMember:
+		return v
+	case found:
+		return slices.Concat(v[:index], v[index+1:])
+	default:
+		return slices.Concat(v[:index], versionSet{number}, v[index:])
+	}
 }
 
 // scrubCursor is the next model to verify.

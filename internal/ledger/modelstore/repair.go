@@ -2,10 +2,13 @@ package modelstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +28,10 @@ func (m committedModel) matchesHash(data []byte) bool {
 	return bytes.Equal(hash[:], m.version.GetModelHash())
 }
 
+func (m committedModel) getHash() [sha256.Size]byte {
+	return [sha256.Size]byte(m.version.GetModelHash())
+}
+
 func (m committedModel) String() string {
 	return fmt.Sprintf("study %d, version %d", m.version.GetStudyId(), m.version.GetNumber())
 }
@@ -34,6 +41,9 @@ func (s *Store) fetchModel(ctx context.Context, model committedModel) ([]byte, e
 	data, err := s.fetchCopy(ctx, model)
 	if err != nil && model.version.SourceVersion != nil {
 		data, _, err = s.ReadModel(ctx, model.version.GetStudyId(), model.version.GetSourceVersion())
+	}
+	if errors.Is(err, ErrMissing) {
+		s.setLost(model)
 	}
 	return data, err
 }
@@ -84,19 +94,23 @@ func (s *Store) storeFetchedModel(model committedModel, data []byte) error {
 		return fmt.Errorf("store model of %v: %w", model, err)
 	}
 	s.repairCount.Add(1)
+	s.setMissing(model, false)
+	s.repeatUpload(model)
 	return nil
 }
 
-// repairModel replaces the local copy, unless an intact object suffices.
-// A model that every replica has lost is
-// logged and is not an error: it must not block the promotion of a learner, and
-// the scrub tries it again.
-func (s *Store) repairModel(ctx context.Context, model committedModel) error {
+// repairModel replaces the local copy, unless an intact object suffices. checkInterval is that of
+// objectstore.Store.CheckObject. A lost model is counted and is not an error: it must not block the promotion of a learner.
+func (s *Store) repairModel(ctx context.Context, model committedModel, checkInterval time.Duration) error {
 	if !s.needsLocalCopy(model) {
-		if _, err := s.readObject(ctx, model); !errors.Is(err, ErrMissing) {
+		if found, err := s.hasObject(ctx, model, checkInterval); err != nil {
 			return err
+		} else if found {
+			s.setMissing(model, false)
+			return nil
 		}
 	}
+	s.setMissing(model, true)
 	if err := s.config.CheckDiskSpace(0); err != nil {
 		return fmt.Errorf("repair model of %v: %w", model, err)
 	}
@@ -105,7 +119,6 @@ func (s *Store) repairModel(ctx context.Context, model committedModel) error {
 		data, err = s.deriveFromFetchedParent(ctx, model, err)
 	}
 	if errors.Is(err, ErrMissing) {
-		s.config.Logger.Error("no replica has an intact copy of a model: restore the file from a backup", "path", model.path)
 		return nil
 	}
 	if err != nil {
@@ -141,31 +154,12 @@ func (s *Store) RepairHeadModels(ctx context.Context) error {
 			return err
 		}
 		if isStored, _ := s.ensureStored(model); !isStored {
-			if err := s.repairModel(ctx, model); err != nil {
+			if err := s.repairModel(ctx, model, 0); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-// CountMissingModels returns an upper bound of the models before each study's head that
-// RepairNewVersions has yet to fetch. It is exact for a backlog of at most repairPageSize versions.
-func (s *Store) CountMissingModels() (missingCount uint64) {
-	for _, study := range s.config.Ledger.ListStudies() {
-		next := s.skipArchived(study.GetId(), s.getProgress(study.GetId()).NextVersion)
-		backlogCount := study.GetHeadVersion() - min(next, study.GetHeadVersion())
-		if missingCount += backlogCount; backlogCount == 0 || backlogCount > repairPageSize {
-			continue
-		}
-		models, _ := s.listCommittedModels(study, next, int(backlogCount)) // After an error, all count as missing.
-		for _, model := range models {
-			if _, err := s.config.FS.Stat(model.path); err == nil {
-				missingCount--
-			}
-		}
-	}
-	return missingCount
 }
 
 // RepairNewVersions fetches the missing models among the versions that no
@@ -174,11 +168,43 @@ func (s *Store) CountMissingModels() (missingCount uint64) {
 func (s *Store) RepairNewVersions(ctx context.Context) error {
 	var firstErr error
 	for _, study := range s.config.Ledger.ListStudies() {
-		if err := s.repairStudy(ctx, study); firstErr == nil {
-			firstErr = err
+		firstErr = cmp.Or(firstErr, s.repairStudy(ctx, study))
+	}
+	return firstErr
+}
+
+// RepairLastVersions fetches the missing models of each study from its head down to firstVersions[study ID].
+// Peers that recover too fetch upward from there, so the last versions have the fewest copies.
+func (s *Store) RepairLastVersions(ctx context.Context, firstVersions map[uint32]uint64) (firstErr error) {
+	for studyID, first := range firstVersions {
+		study := s.findStudy(studyID)
+		first = s.skipArchived(studyID, max(first, s.getProgress(studyID).NextVersion, 1))
+		for end := study.GetHeadVersion() + 1; end > first; {
+			count := min(end-first, repairPageSize)
+			end -= count
+			models, err := s.listCommittedModels(study, end, int(count))
+			slices.Reverse(models)
+			if err = cmp.Or(err, s.repairModels(ctx, study, models)); err != nil {
+				firstErr = cmp.Or(firstErr, err)
+				break
+			}
 		}
 	}
 	return firstErr
+}
+
+func (s *Store) repairModels(ctx context.Context, study *fedfencev1.Study, models []committedModel) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(min(1+maxParallelFetchBytes/getModelSize(study), maxParallelFetches))
+	for _, model := range models {
+		if groupCtx.Err() != nil {
+			break
+		}
+		if isStored, _ := s.ensureStored(model); !isStored {
+			group.Go(func() error { return s.repairModel(groupCtx, model, 0) })
+		}
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error {
@@ -194,14 +220,7 @@ func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error 
 		if len(models) == 0 {
 			return fmt.Errorf("study %d, version %d: %w", study.GetId(), next, ErrNotCommitted)
 		}
-		group, groupCtx := errgroup.WithContext(ctx)
-		group.SetLimit(min(1+maxParallelFetchBytes/getModelSize(study), maxParallelFetches))
-		for _, model := range models {
-			if isStored, _ := s.ensureStored(model); !isStored {
-				group.Go(func() error { return s.repairModel(groupCtx, model) })
-			}
-		}
-		if err := group.Wait(); err != nil {
+		if err := s.repairModels(ctx, study, models); err != nil {
 			return err
 		}
 		next += uint64(len(models))

@@ -1,12 +1,19 @@
 package modelstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 )
 
+// ScrubBytesPerSecond is the rate for ScrubNextModel: 45 GB a day. A request to another server costs one second.
+const ScrubBytesPerSecond = 512 << 10
+
 // ScrubNextModel verifies one model and repairs it if necessary. Successive
-// calls cycle through all committed models. It returns the bytes that it read,
+// calls cycle through the committed models that have their own files. It returns the bytes that it read,
 // by which the caller paces it, and whether it completed a cycle.
 func (s *Store) ScrubNextModel(ctx context.Context) (sizeBytes int, cycleComplete bool, err error) {
 	cursor, cycleComplete := s.advanceScrubCursor()
@@ -17,11 +24,65 @@ func (s *Store) ScrubNextModel(ctx context.Context) (sizeBytes int, cycleComplet
 	if err != nil {
 		return 0, cycleComplete, err
 	}
-	data, err := s.readVerifiedModel(model)
-	if err != nil {
-		return getModelSize(s.findStudy(cursor.StudyID)), cycleComplete, s.repairModel(ctx, model)
+	sizeBytes, err = s.verifyModel(ctx, model, 0)
+	return sizeBytes, cycleComplete, err
+}
+
+func (s *Store) verifyModel(ctx context.Context, model committedModel, checkInterval time.Duration) (sizeBytes int, err error) {
+	data, err := s.readOrRebuildFile(model)
+	if err != nil && !s.isArchived(model) { // Segments have their own scrub.
+		return ScrubBytesPerSecond, s.repairModel(ctx, model, checkInterval)
 	}
-	return len(data), cycleComplete, nil
+	s.setMissing(model, false)
+	return len(data), nil
+}
+
+// ScrubObjects checks the objects of the next uploaded models, in a cycle of one call per passInterval.
+func (s *Store) ScrubObjects(ctx context.Context, passInterval time.Duration) error {
+	cursors, checkInterval := s.selectScrubbedObjects(passInterval)
+	var firstErr error
+	for _, cursor := range cursors {
+		err := s.scrubObject(ctx, cursor, checkInterval)
+		if firstErr = cmp.Or(firstErr, err); errors.Is(err, objectstore.ErrUnreachable) {
+			break
+		}
+	}
+	return firstErr
+}
+
+func (s *Store) selectScrubbedObjects(passInterval time.Duration) (cursors []scrubCursor, checkInterval time.Duration) {
+	studies := s.config.Ledger.ListStudies()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var totalCount uint64
+	for _, study := range studies {
+		totalCount += s.progress.Studies[study.GetId()].UploadedVersion
+	}
+	checkCount, checkInterval := objectstore.PlanScrub(int(totalCount), passInterval)
+	for range checkCount {
+		index := s.progress.ObjectScrubIndex % totalCount
+		cursor := scrubCursor{1, index}
+		for ; cursor.Version >= s.progress.Studies[cursor.StudyID].UploadedVersion; cursor.StudyID++ {
+			cursor.Version -= s.progress.Studies[cursor.StudyID].UploadedVersion
+		}
+		cursors, s.progress.ObjectScrubIndex = append(cursors, cursor), (index+1)%totalCount
+	}
+	return cursors, checkInterval
+}
+
+func (s *Store) scrubObject(ctx context.Context, cursor scrubCursor, checkInterval time.Duration) error {
+	model, err := s.getCommittedModel(cursor.StudyID, cursor.Version)
+	if err != nil {
+		return err
+	}
+	if _, err := s.config.FS.Stat(model.path); err != nil {
+		return s.repairModel(ctx, model, checkInterval)
+	}
+	found, err := s.hasObject(ctx, model, checkInterval)
+	if err == nil && !found {
+		s.repeatUpload(model)
+	}
+	return err
 }
 
 // advanceScrubCursor returns the model to verify, and whether it is the last of a cycle.
@@ -32,7 +93,7 @@ func (s *Store) advanceScrubCursor() (current scrubCursor, isLast bool) {
 	current.StudyID = max(current.StudyID, 1)
 	switch {
 	case current.Version < s.findStudy(current.StudyID).GetHeadVersion():
-		s.progress.Scrub = scrubCursor{current.StudyID, s.skipArchived(current.StudyID, current.Version+1)}
+		s.progress.Scrub = scrubCursor{current.StudyID, s.skipArchived(current.StudyID, max(current.Version+1, s.progress.Studies[current.StudyID].EvictedVersion))}
 	case s.findStudy(current.StudyID+1) != nil:
 		s.progress.Scrub = scrubCursor{current.StudyID + 1, 0}
 	default:

@@ -22,7 +22,7 @@
 //     either refused or visible to the cleanup of its round.
 //
 // The package starts no background work and reads no clock: its owner calls
-// PrepareDirectories, DeleteEndedCandidates, RepairHeadModels, RepairNewVersions, ScrubNextModel,
+// PrepareDirectories, DeleteEndedCandidates, RepairHeadModels, RepairNewVersions, RetryMissingModels, ScrubNextModel,
 // ArchiveModels, UploadModels and SaveProgress.
 package modelstore
 

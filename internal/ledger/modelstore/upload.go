@@ -1,80 +1,114 @@
 package modelstore
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 )
 
-// UploadModels copies new models to Config.Objects, and deletes the local copies that it
-// need not retain, each directly after it has verified the object.
-func (s *Store) UploadModels(ctx context.Context) error {
+// UploadModels copies new models to Config.Objects, and deletes the local copies that it need not retain, each
+// directly after it has verified the object. It returns the first error, and continues after any but objectstore.ErrUnreachable.
+func (s *Store) UploadModels(ctx context.Context) (firstErr error) {
 	for _, study := range s.config.Ledger.ListStudies() {
 		if s.isArchivable(study) {
 			continue // Its models are uploaded as segments.
 		}
-		cursor := s.getProgress(study.GetId())
-		err := s.visitModels(study, cursor.UploadedVersion, cursor.NextVersion, func(model committedModel) (bool, error) {
-			if _, err := s.uploadModel(ctx, model); err != nil {
-				return false, err
-			}
-			s.updateProgress(study.GetId(), func(p *studyProgress) { p.UploadedVersion++ })
-			return true, nil
-		})
-		if err != nil {
-			return err
-		}
-		// The last stored model stays: it is the head, or the parent of a derivation.
-		err = s.visitModels(study, cursor.EvictedVersion, min(max(cursor.NextVersion, 1)-1, study.GetHeadVersion()),
-			func(model committedModel) (bool, error) { return s.evictModel(ctx, model) })
-		if err != nil {
+		err := s.uploadStudy(ctx, study)
+		if firstErr = cmp.Or(firstErr, err); errors.Is(err, objectstore.ErrUnreachable) {
 			return err
 		}
 	}
-	return nil
+	return firstErr
 }
 
-// visitModels visits the applied versions from first up to, but excluding, end, while visit returns true.
-func (s *Store) visitModels(study *fedfencev1.Study, first, end uint64, visit func(committedModel) (bool, error)) error {
-	for number, continues := first, true; continues && number < min(end, study.GetHeadVersion()+1); number++ {
+func (s *Store) uploadStudy(ctx context.Context, study *fedfencev1.Study) (firstErr error) {
+	// visitVersion reports whether a cursor may pass the version.
+	visitVersion := func(number uint64, isEvicted bool) bool {
 		model, err := s.getCommittedModel(study.GetId(), number)
-		if err != nil {
+		if firstErr = cmp.Or(firstErr, err); err != nil || errors.Is(firstErr, objectstore.ErrUnreachable) || isEvicted && s.needsLocalCopy(model) {
+			return false
+		}
+		if err = s.uploadModel(ctx, model, isEvicted); errors.Is(err, objectstore.ErrUnreachable) {
+			firstErr = err
+			return false
+		} else if err != nil && firstErr == nil {
+			firstErr = fmt.Errorf("upload model of %v: %w", model, err)
+		}
+		s.updateProgress(study.GetId(), func(p *studyProgress) { p.RetriedUploads = p.RetriedUploads.setVersion(number, err != nil) })
+		return true
+	}
+	cursor := s.getProgress(study.GetId())
+	uploadVersion := func(number uint64) bool {
+		return number < cursor.EvictedVersion && visitVersion(number, true) || visitVersion(number, false)
+	}
+	for _, number := range cursor.RetriedUploads {
+		uploadVersion(number)
+	}
+	for number := cursor.UploadedVersion; number < min(cursor.NextVersion, study.GetHeadVersion()+1) && uploadVersion(number); number++ {
+		s.updateProgress(study.GetId(), func(p *studyProgress) { p.UploadedVersion++ })
+	}
+	// The last stored model stays: it is the head, or the parent of a derivation.
+	for number := cursor.EvictedVersion; number+1 < min(cursor.NextVersion, study.GetHeadVersion()+1) && visitVersion(number, true); number++ {
+		s.updateProgress(study.GetId(), func(p *studyProgress) { p.EvictedVersion++ })
+	}
+	return firstErr
+}
+
+// uploadModel leaves a model without any copy to the repair. It overwrites
+// an unencrypted object only once it has a local copy again.
+func (s *Store) uploadModel(ctx context.Context, model committedModel, isEvicted bool) error {
+	if _, err := s.config.FS.Stat(model.path); err != nil {
+		isEncrypted, err := s.config.Objects.CheckObject(ctx, model.getHash(), 0)
+		if isEncrypted || errors.Is(err, objectstore.ErrArchived) {
+			return nil
+		}
+		data, err := s.readObject(ctx, model)
+		if errors.Is(err, ErrMissing) {
+			s.setMissing(model, true)
+			return nil
+		} else if err != nil {
 			return err
 		}
-		if continues, err = visit(model); err != nil {
-			return fmt.Errorf("upload model of %v: %w", model, err)
+		if err := s.storeFetchedModel(model, data); err != nil {
+			return err
 		}
 	}
-	return nil
-}
-
-// uploadModel returns false if there is no intact local copy. The scrub repairs that.
-func (s *Store) uploadModel(ctx context.Context, model committedModel) (bool, error) {
-	data, _ := s.readStoredModel(model)
-	if data == nil {
-		return false, ctx.Err()
+	err := s.config.Objects.WriteObject(ctx, model.getHash(), func() ([]byte, error) { return s.readStoredModel(model) })
+	if err != nil || !isEvicted {
+		return err
 	}
-	return true, s.config.Objects.WriteObject(ctx, data)
+	return errors.Join(s.config.FS.Remove(model.path), durablevfs.SyncDirectory(s.config.FS, s.config.FS.PathDir(model.path)))
 }
 
-// evictModel returns false for a model that is too recent.
-func (s *Store) evictModel(ctx context.Context, model committedModel) (bool, error) {
-	if s.needsLocalCopy(model) {
+// hasObject is objectstore.Store.CheckObject for a model without a local copy.
+func (s *Store) hasObject(ctx context.Context, model committedModel, checkInterval time.Duration) (bool, error) {
+	isMissing := s.getProgress(model.version.GetStudyId()).MissingVersions.hasVersion(model.version.GetNumber())
+	if isMissing {
+		checkInterval = objectstore.FullReadInterval // The header of a corrupt object may be intact.
+	}
+	isEncrypted, err := s.config.Objects.CheckObject(ctx, model.getHash(), checkInterval)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return false, nil
+	case errors.Is(err, objectstore.ErrArchived):
+		return !isMissing, nil
+	case err == nil && !isEncrypted:
+		s.repeatUpload(model)
 	}
-	isUploaded, err := s.uploadModel(ctx, model)
-	if err == nil && isUploaded {
-		err = errors.Join(s.config.FS.Remove(model.path), durablevfs.SyncDirectory(s.config.FS, s.config.FS.PathDir(model.path)))
-	}
-	if err == nil {
-		s.updateProgress(model.version.GetStudyId(), func(p *studyProgress) { p.EvictedVersion++ })
-	}
-	return true, err
+	return err == nil, err
+}
+
+func (s *Store) repeatUpload(model committedModel) {
+	s.updateProgress(model.version.GetStudyId(), func(p *studyProgress) {
+		p.RetriedUploads = p.RetriedUploads.setVersion(model.version.GetNumber(), model.version.GetNumber() < p.UploadedVersion)
+	})
 }
 
 // needsLocalCopy is false if an intact object suffices.
@@ -85,7 +119,7 @@ func (s *Store) needsLocalCopy(model committedModel) bool {
 }
 
 func (s *Store) readObject(ctx context.Context, model committedModel) ([]byte, error) {
-	data, err := s.config.Objects.ReadObject(ctx, [sha256.Size]byte(model.version.GetModelHash()))
+	data, err := s.config.Objects.ReadObject(ctx, model.getHash())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrMissing
 	}
@@ -100,7 +134,9 @@ func (s *Store) resetObjectProgress() {
 	}
 	if s.progress.ObjectStoreID != "" && s.progress.ObjectStoreID != id {
 		for studyID := range s.progress.Studies {
-			s.updateProgress(studyID, func(p *studyProgress) { p.NextVersion, p.UploadedVersion, p.EvictedVersion = 0, 0, 0 })
+			s.updateProgress(studyID, func(p *studyProgress) {
+				p.NextVersion, p.UploadedVersion, p.EvictedVersion, p.RetriedUploads = 0, 0, 0, nil
+			})
 		}
 	}
 	s.progress.ObjectStoreID = id

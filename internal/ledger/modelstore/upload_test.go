@@ -1,10 +1,13 @@
 package modelstore
 
 import (
+	"crypto/sha256"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore/objectstoretest"
 )
 
@@ -15,7 +18,7 @@ func TestModelIsDeletedOnlyAfterVerification(t *testing.T) {
 	f.publishModel([]byte("first"))
 	f.publishModel([]byte("head"))
 	require.NoError(t, f.RepairNewVersions(t.Context()))
-	require.ErrorIs(t, f.UploadModels(t.Context()), objectstoretest.ErrUnreachable)
+	require.ErrorIs(t, f.UploadModels(t.Context()), objectstore.ErrUnreachable)
 	f.requireFiles(string(initialModel), "first", "head")
 
 	objects.IsUnreachable = false
@@ -35,10 +38,35 @@ func TestModelIsDeletedOnlyAfterVerification(t *testing.T) {
 
 	objects.IsUnreachable = true
 	_, _, err := f.ReadModel(t.Context(), studyID, 1)
-	require.ErrorIs(t, err, objectstoretest.ErrUnreachable)
+	require.ErrorIs(t, err, objectstore.ErrUnreachable)
 
 	// The fixture reopens without an object store.
 	require.NoError(t, f.SaveProgress())
 	f.crashAndReopen()
 	require.EqualValues(t, 2, f.CountMissingModels())
+}
+
+func TestOneFailingObjectBlocksNoOtherModel(t *testing.T) {
+	f, objects := newStudyFixture(t), &objectstoretest.MemoryStore{ArchivedHash: sha256.Sum256(initialModel)}
+	f.config.Objects = objects
+	f.publishModel([]byte("first"))
+	f.publishModel([]byte("head"))
+	require.NoError(t, f.RepairNewVersions(t.Context()))
+	for range 2 {
+		require.ErrorIs(t, f.UploadModels(t.Context()), objectstore.ErrArchived)
+		f.requireFiles(string(initialModel), "head")
+	}
+	clear(objects.ArchivedHash[:])
+	require.NoError(t, f.UploadModels(t.Context()))
+	f.requireFiles("head")
+
+	objects.Objects.Clear()
+	require.NoError(t, f.ScrubObjects(t.Context(), time.Second))
+	require.Len(t, f.ListLostModels(), 1)
+	require.NoError(t, f.ScrubObjects(t.Context(), time.Hour))
+	require.Len(t, f.ListLostModels(), 2)
+	// The head still has its file, so it is uploaded again.
+	require.NoError(t, f.UploadModels(t.Context()))
+	_, err := objects.ReadObject(t.Context(), sha256.Sum256([]byte("head")))
+	require.NoError(t, err)
 }

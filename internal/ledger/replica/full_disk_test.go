@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -52,4 +54,25 @@ func TestFullDiskStopsReplicaAndLosesNothing(t *testing.T) {
 			require.ErrorIs(t, err, os.ErrNotExist, "a full disk was taken for corruption")
 		})
 	}
+}
+
+// smallDisk has 256 MiB, of which 32 MiB are the reserve.
+type smallDisk struct {
+	vfs.FS
+	usedBytes atomic.Uint64
+}
+
+func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 256 << 20, AvailBytes: 256<<20 - d.usedBytes.Load()}, nil
+}
+
+func TestClusterLacksSpaceOnceAMajorityHasOnlyItsReserve(t *testing.T) {
+	t.Parallel()
+	servers := newTestCluster(t, 3, func(config *replica.Config) { config.FS = &smallDisk{FS: vfs.Default} }).listByRole()
+	for _, server := range servers[:2] {
+		server.config.FS.(*smallDisk).usedBytes.Store(230 << 20)
+	}
+	require.Eventually(t, func() bool { return errors.Is(servers[2].CheckClusterDiskSpace(0), replica.ErrDiskReserved) }, time.Minute, 10*time.Millisecond)
+	servers[0].config.FS.(*smallDisk).usedBytes.Store(0)
+	require.Eventually(t, func() bool { return servers[2].CheckClusterDiskSpace(0) == nil }, time.Minute, 10*time.Millisecond)
 }

@@ -39,3 +39,14 @@ func (r *Replica) TransferLeadership(timeout time.Duration) {
 		}
 	}
 }
+
+// CheckClusterDiskSpace is CheckDiskSpace that also fails unless a majority of the voters has space beyond the reserve.
+func (r *Replica) CheckClusterDiskSpace(sizeBytes int64) error {
+	r.lockCore()
+	hasSpace := r.core.HasMajorityDiskSpace()
+	r.mutex.Unlock()
+	if !hasSpace {
+		return ErrDiskReserved
+	}
+	return r.CheckDiskSpace(sizeBytes)
+}

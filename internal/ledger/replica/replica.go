@@ -96,7 +96,9 @@ type Replica struct {
 	applies chan *core.ApplyTask
 	flushes chan struct{}
 
-	serving atomic.Bool
+	serving         atomic.Bool
+	congestion      atomic.Pointer[core.Congestion]
+	isLinkSaturated atomic.Bool
 
 	// mutex guards the remaining fields.
 	mutex         sync.Mutex
@@ -143,12 +145,13 @@ func Start(config Config) (*Replica, error) {
 		startedAt: time.Now(),
 		storage:   store,
 		ledger:    store.GetLedger(),
-		transport: transport.New(config.Dial, config.Logger),
 		writes:    make(chan *core.WriteTask, 1),
 		applies:   make(chan *core.ApplyTask, 1),
 		flushes:   make(chan struct{}, 1),
 		waiters:   map[uint64]chan *peerv1.Response{},
 	}
+	r.congestion.Store(&core.Congestion{TimeoutFactor: 1})
+	r.transport = transport.New(config.Dial, func(timeout time.Duration) time.Duration { return r.congestion.Load().ScaleTimeout(timeout) }, config.Logger)
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
 	r.close = sync.OnceValue(r.releaseResources)
 	r.core, err = core.New(core.Config{
@@ -215,6 +218,19 @@ func (r *Replica) ListMembers() []*v1.Member {
 // IsServing reports whether recovery is complete.
 func (r *Replica) IsServing() bool {
 	return r.serving.Load() && r.lifetime.Err() == nil
+}
+
+// GetQueueDelay returns the queueing delay of a round trip between this replica and the leader. It does not block.
+func (r *Replica) GetQueueDelay() time.Duration {
+	return r.congestion.Load().QueueDelay
+}
+
+// GetLinkDelay is GetQueueDelay while this replica's link is saturated, and otherwise 0: less traffic would not shorten any other delay.
+func (r *Replica) GetLinkDelay() time.Duration {
+	if !r.isLinkSaturated.Load() {
+		return 0
+	}
+	return r.GetQueueDelay()
 }
 
 // GetStatus describes the replica from local state.

@@ -84,7 +84,14 @@ func (r *Replica) startWorkers() {
 	startWorker(r, r.applies, r.applyEntries)
 	startWorker(r, r.flushes, r.flushLedger)
 	r.startPeriodicWorker(core.TickInterval, func() error {
-		r.stepCore(r.core.AdvanceTick)
+		r.stepCore(func() {
+			r.core.AdvanceTick()
+			r.congestion.Store(new(r.core.GetCongestion()))
+		})
+		return nil
+	})
+	r.startPeriodicWorker(2*core.TickInterval, func() error {
+		r.isLinkSaturated.Store(r.transport.DetectSaturation())
 		return nil
 	})
 	r.startPeriodicWorker(maintenanceInterval, r.maintainDisk)
@@ -142,6 +149,8 @@ func (r *Replica) flushLedger(struct{}) error {
 
 func (r *Replica) maintainDisk() error {
 	r.storage.AdjustBallast()
+	isReserved := r.storage.CheckDiskSpace(0) != nil
+	r.stepCore(func() { r.core.SetDiskReserved(isReserved) })
 	if err := r.storage.PrepareSegment(); err != nil {
 		// The log allocates the segment itself when it needs it, and fails then.
 		r.config.Logger.Warn("preparing a log segment failed", "error", err)

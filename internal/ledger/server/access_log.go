@@ -10,6 +10,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/accesslog"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/disclosure"
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -35,8 +36,7 @@ func newAccessLogs(config *node.Config) map[pki.Role]*accesslog.Log {
 // a person's entry must first reach the operating system. Aggregators never wait, so no disk delays a round.
 func (s *server) recordAccess(ctx context.Context, access *fedfencev1.Access) error {
 	caller := getCaller(ctx)
-	credential, _ := ctx.Value(credentialKey{}).(*fedfencev1.Credential)
-	access.Reader, access.SerialNumber = caller.String(), fmt.Sprintf("%x", credential.GetSerialNumber())
+	access.Reader, access.SerialNumber = caller.String(), fmt.Sprintf("%x", getAdmittedCall(ctx).credential.GetSerialNumber())
 	err := s.appendAccess(caller.Role, access)
 	if caller.Role != pki.RoleAggregator && (err != nil || s.accessLogs[caller.Role].WriteEntries() != nil) {
 		return errAccessLog
@@ -56,6 +56,14 @@ func (s *server) recordAudit(ctx context.Context, request *fedfencev1.GetAuditRe
 
 func (s *server) recordVersionAccess(ctx context.Context, resource string, studyID uint32, version uint64) error {
 	return s.recordAccess(ctx, &fedfencev1.Access{Resource: resource, StudyId: studyID, Version: version})
+}
+
+// recordManifestAccess logs nothing for a caller who gets only the commitment.
+func (s *server) recordManifestAccess(ctx context.Context, studyID uint32, version uint64) error {
+	if !disclosure.CanReadManifests(getCaller(ctx)) {
+		return nil
+	}
+	return s.recordVersionAccess(ctx, protocol.ResourceManifest, studyID, version)
 }
 
 func (s *server) appendAccess(role pki.Role, access *fedfencev1.Access) error {

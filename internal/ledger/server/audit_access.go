@@ -3,19 +3,14 @@ package server
 import (
 	"cmp"
 	"context"
+	"strconv"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// maxAuditsPerPatient bounds a patient's audits and receipts in progress, their transfer
-// included. It is thus the patient's share of the audit slots and of the memory for responses.
-const maxAuditsPerPatient = 8
-
-var errAuditShare = newUnavailableError("the patient has too many audits in progress")
-
-// runAudit calls read in an audit slot, with the patient whose history the caller may read, and logs the read
+// runAudit calls read with the patient whose history the caller may read, and logs the read
 // of resource. The caller must discard what read produced if runAudit returns an error.
 func (s *server) runAudit(ctx context.Context, request *fedfencev1.GetAuditRequest, resource string, read func(protocol.PatientID) error) error {
 	var subject protocol.PatientID
@@ -35,13 +30,10 @@ func (s *server) runAuthorizedRead(ctx context.Context, request *fedfencev1.GetA
 		if err != nil {
 			return err
 		}
-		if call, hasResponse := ctx.Value(admittedCallKey{}).(*admittedCall); hasResponse {
-			if !s.patientAudits.TryAcquire(signed.Patient) {
-				return errAuditShare
-			}
-			call.releases = append(call.releases, func() { s.patientAudits.Release(signed.Patient) })
+		if err := getAdmittedCall(ctx).chargeCaller(string(signed.Patient[:]) + strconv.Itoa(int(signed.KeyGeneration))); err != nil {
+			return err
 		}
-		err = s.readInAuditSlot(ctx, signed.Patient, read)
+		err = read(signed.Patient)
 		// After a rotation during the wait or the read, the result may hold records that follow it.
 		return cmp.Or(s.checkKeyGeneration(signed), err)
 	case *fedfencev1.GetAuditRequest_PatientId:
@@ -55,13 +47,9 @@ func (s *server) runAuthorizedRead(ctx context.Context, request *fedfencev1.GetA
 		if err := s.awaitBarrier(ctx); err != nil {
 			return err
 		}
-		return s.readInAuditSlot(ctx, patient, read)
+		return read(patient)
 	}
 	return rejectRequest(reasonInvalidArgument, "neither signed_request nor patient_id is set")
-}
-
-func (s *server) readInAuditSlot(ctx context.Context, patient protocol.PatientID, read func(protocol.PatientID) error) error {
-	return runInSlot(ctx, s.auditSlots, func() error { return read(patient) })
 }
 
 // authorizeSignedAudit includes the read barrier, so that a rotated key is refused on every replica.

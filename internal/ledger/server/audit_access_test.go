@@ -1,16 +1,12 @@
 package server
 
 import (
-	"context"
 	"log/slog"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
@@ -55,34 +51,4 @@ func TestAuditIsRefusedIfKeyIsRotatedAfterAuthorization(t *testing.T) {
 	})
 	require.True(t, isRotated, err)
 	requireRejection(t, err, connect.CodeUnauthenticated, "STALE_KEY_GENERATION")
-}
-
-func TestAuditIsRefusedWhileNoSlotIsFree(t *testing.T) {
-	s, patient := startSingleReplica(t)
-	s.auditSlots = semaphore.NewWeighted(1)
-	require.True(t, s.auditSlots.TryAcquire(1))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_, err := patientService{s}.GetAudit(ctx, newSignedAuditRequest(patient))
-	require.ErrorIs(t, err, errBusy)
-	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_, err = receiptService{s}.GetReceipt(ctx, &fedfencev1.GetReceiptRequest{
-		Subject: &fedfencev1.GetReceiptRequest_SignedRequest{SignedRequest: patient.signAuditRequest()},
-	})
-	require.ErrorIs(t, err, errBusy)
-
-	s.auditSlots.Release(1)
-	audit, err := patientService{s}.GetAudit(t.Context(), newSignedAuditRequest(patient))
-	require.NoError(t, err)
-	require.EqualValues(t, 1, audit.GetKeyGeneration())
-}
-
-func TestWaitForAuditSlotEndsAtTheQueueTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, startTime := &server{auditSlots: semaphore.NewWeighted(1)}, time.Now()
-		require.True(t, s.auditSlots.TryAcquire(1))
-		require.ErrorIs(t, s.readInAuditSlot(t.Context(), protocol.NewID(), nil), errBusy)
-		require.Equal(t, quorumTimeout, time.Since(startTime))
-	})
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const exportMessageBytes = 256 << 10
-
 type auditorService struct{ *server }
 
 func (s auditorService) ExportRecords(ctx context.Context, request *fedfencev1.ExportRecordsRequest, stream *connect.ServerStream[fedfencev1.ExportRecordsResponse]) error {
@@ -28,18 +26,14 @@ func (s auditorService) ExportRecords(ctx context.Context, request *fedfencev1.E
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		var records [][]byte
-		readRecords := func() (err error) {
-			records, err = s.ledger.ListLeaves(position, endPosition, exportMessageBytes)
+		if err := sendMessage(ctx, s.server, stream, func(message *fedfencev1.ExportRecordsResponse) (err error) {
+			if message.Records, err = s.ledger.ListLeaves(position, endPosition, slotBytes); err == nil {
+				position += uint64(len(message.Records))
+			}
+			return err
+		}); err != nil {
 			return err
 		}
-		if err := s.runWithSegments(ctx, func() error { return runInSlot(ctx, s.scanSlots, readRecords) }); err != nil {
-			return err
-		}
-		if err := stream.Send(&fedfencev1.ExportRecordsResponse{Records: records}); err != nil {
-			return err
-		}
-		position += uint64(len(records))
 	}
 	return nil
 }

@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
@@ -41,28 +43,23 @@ type patientRequest struct {
 // local state is valid. A failure may be due to an enrollment that this replica
 // has not applied, so every failure is checked again after a read barrier.
 func (s *server) authenticatePayloads(ctx context.Context, payloads []*fedfencev1.SignedPayload) ([]*patientRequest, error) {
-	requests := make([]*patientRequest, len(payloads))
+	requests, parsed := make([]*patientRequest, len(payloads)), make([]*patientRequest, 0, len(payloads))
 	for i, signed := range payloads {
-		requests[i] = &patientRequest{signed: signed}
-	}
-	if err := forEachBatch(ctx, s.verifier, requests, func(batch []*patientRequest) {
-		s.verifySignatures(s.parsePayloads(batch))
-	}); err != nil {
-		return nil, err
-	}
-	var failed []*patientRequest
-	for _, request := range requests {
-		if request.rejection == badSignature {
-			failed = append(failed, request)
+		if requests[i] = s.parseRequest(signed); requests[i].rejection == nil {
+			parsed = append(parsed, requests[i])
 		}
 	}
+	if err := s.verifySignatures(ctx, parsed); err != nil {
+		return nil, err
+	}
+	failed := slices.DeleteFunc(parsed, func(request *patientRequest) bool { return request.rejection == nil })
 	if len(failed) == 0 {
 		return requests, nil
 	}
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
 	}
-	if err := forEachBatch(ctx, s.verifier, failed, s.verifySignatures); err != nil {
+	if err := s.verifySignatures(ctx, failed); err != nil {
 		return nil, err
 	}
 	for _, request := range failed {
@@ -73,42 +70,66 @@ func (s *server) authenticatePayloads(ctx context.Context, payloads []*fedfencev
 	return requests, nil
 }
 
-// parsePayloads returns the requests that are well formed and for this cluster.
-func (s *server) parsePayloads(requests []*patientRequest) []*patientRequest {
-	parsed := make([]*patientRequest, 0, len(requests))
-	for _, request := range requests {
-		payload, err := protocol.ParsePayload(request.signed.GetPayload())
-		switch signatureSize := len(request.signed.GetSignature()); {
-		case err != nil:
-			request.rejection = newRejection(reasonInvalidArgument, "%v", err)
-		case payload.GetHeader().Cluster != s.cluster:
-			request.rejection = newRejection(reasonInvalidArgument, "payload is signed for cluster %v, but this is cluster %v", payload.GetHeader().Cluster, s.cluster)
-		case signatureSize != protocol.SignatureSize:
-			request.rejection = newRejection(reasonInvalidArgument, "signature has %d bytes, expected %d", signatureSize, protocol.SignatureSize)
-		default:
-			request.payload = payload
-			parsed = append(parsed, request)
-		}
+// parseRequest rejects a payload that is malformed or for another cluster.
+func (s *server) parseRequest(signed *fedfencev1.SignedPayload) *patientRequest {
+	payload, err := protocol.ParsePayload(signed.GetPayload())
+	request := &patientRequest{signed: signed, payload: payload}
+	switch signatureSize := len(signed.GetSignature()); {
+	case err != nil:
+		request.rejection = newRejection(reasonInvalidArgument, "%v", err)
+	case payload.GetHeader().Cluster != s.cluster:
+		request.rejection = newRejection(reasonInvalidArgument, "payload is signed for cluster %v, but this is cluster %v", payload.GetHeader().Cluster, s.cluster)
+	case signatureSize != protocol.SignatureSize:
+		request.rejection = newRejection(reasonInvalidArgument, "signature has %d bytes, expected %d", signatureSize, protocol.SignatureSize)
 	}
-	return parsed
+	return request
 }
 
-func (s *server) verifySignatures(requests []*patientRequest) {
+// verifySignatures verifies many requests in parallel, and a single one on the caller's goroutine, without one of batchCores.
+func (s *server) verifySignatures(ctx context.Context, requests []*patientRequest) error {
+	// Here the cost per Ed25519 signature stops falling. It also bounds the time for which one batch occupies a core.
+	const batchSize = 64
+	if len(requests) == 1 {
+		if !s.verifier.VerifySignature(s.loadSignedMessage(requests[0])) {
+			requests[0].rejection = badSignature
+		}
+		return nil
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	for batch := range slices.Chunk(requests, batchSize) {
+		if err := s.batchCores.Acquire(ctx, 1); err != nil {
+			return errBusy
+		}
+		group.Go(func() {
+			defer s.batchCores.Release(1)
+			s.verifyBatch(batch)
+		})
+	}
+	return nil
+}
+
+func (s *server) verifyBatch(requests []*patientRequest) {
 	messages := make([]protocol.SignedMessage, len(requests))
 	for i, request := range requests {
-		key, err := s.ledger.GetSigningKey(request.payload, request.signed.GetSignerKey())
-		request.rejection, request.readErr = nil, nil
-		if err != nil {
-			key, request.rejection = dummyKey, badSignature
-			if !errors.Is(err, statemachine.ErrNotFound) {
-				request.readErr = err
-			}
-		}
-		messages[i] = protocol.SignedMessage{Key: key, Message: request.signed.GetPayload(), Signature: request.signed.GetSignature()}
+		messages[i] = s.loadSignedMessage(request)
 	}
-	for i, valid := range s.verifier.verifyAll(messages) {
+	for i, valid := range protocol.VerifyBatch(messages) {
 		if !valid {
 			requests[i].rejection = badSignature
 		}
 	}
+}
+
+// loadSignedMessage reads the signer's key. Without one it rejects request, and uses dummyKey.
+func (s *server) loadSignedMessage(request *patientRequest) protocol.SignedMessage {
+	key, err := s.ledger.GetSigningKey(request.payload, request.signed.GetSignerKey())
+	request.rejection, request.readErr = nil, nil
+	if err != nil {
+		key, request.rejection = dummyKey, badSignature
+		if !errors.Is(err, statemachine.ErrNotFound) {
+			request.readErr = err
+		}
+	}
+	return protocol.SignedMessage{Key: key, Message: request.signed.GetPayload(), Signature: request.signed.GetSignature()}
 }

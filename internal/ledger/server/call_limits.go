@@ -1,109 +1,86 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net/http"
 
-	"golang.org/x/sync/semaphore"
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/base/admission"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
-	"github.com/vuong-health-commons/fedfence/internal/node/pki"
-	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
-const (
-	// A message of at most unchargedBytes bypasses the budgets, so that single writes never wait for one.
-	unchargedBytes = smallRequestBytes
-	// publicBudgetBytes bounds the memory of large requests of public procedures, and separately that of their responses.
-	publicBudgetBytes = 128 << 20
-	// roleBudgetBytes bounds the memory of the other responses to each role.
-	roleBudgetBytes = 4 * responseMemoryFactor * tensor.MaxModelSize
-	// responseMemoryFactor is the memory of a message and its encoding, per encoded byte.
-	responseMemoryFactor = 3
-	// maxConcurrentPublicReads bounds the responses that exist before they are charged.
-	maxConcurrentPublicReads = 256
+var (
+	errInterrupted = newUnavailableError("the connection stalled or closed during the request")
+	errCallerShare = newUnavailableError("the caller has too many calls of this kind in progress")
 )
 
-var errInterrupted = newUnavailableError("the connection stalled or closed during the request")
-
-// callLimits are the slots and memory budgets that calls compete for. Single consent writes need none.
-type callLimits struct {
-	roleSlots                       map[slotKey]*semaphore.Weighted
-	roleResponses                   map[pki.Role]*admission.Budget
-	publicReadSlots                 *semaphore.Weighted
-	publicRequests, publicResponses *admission.Budget
-}
-
-type slotKey struct {
-	procedure string
-	role      pki.Role
-}
-
-func newCallLimits() *callLimits {
-	l := &callLimits{
-		roleSlots: make(map[slotKey]*semaphore.Weighted), roleResponses: make(map[pki.Role]*admission.Budget),
-		publicReadSlots: semaphore.NewWeighted(maxConcurrentPublicReads),
-		publicRequests:  admission.NewBudget(publicBudgetBytes), publicResponses: admission.NewBudget(publicBudgetBytes),
-	}
-	for procedure, p := range policies {
-		for _, role := range p.roles {
-			l.roleResponses[role] = admission.NewBudget(roleBudgetBytes)
-			if p.maxConcurrentPerRole > 0 {
-				l.roleSlots[slotKey{procedure, role}] = semaphore.NewWeighted(p.maxConcurrentPerRole)
-			}
-		}
-	}
-	return l
-}
-
-func isConsentWrite(procedure string) bool {
-	return procedure == rpc.PatientServiceWriteProcedure || procedure == rpc.PatientServiceWriteBatchProcedure
-}
-
-// admittedCall holds the resources of one call until its response is sent.
+// admittedCall holds what one call has taken from its pool, until its response is sent.
 type admittedCall struct {
-	// Each limit is nil unless it applies.
-	slots               *semaphore.Weighted
-	requests, responses *admission.Budget
+	policy
+	*pool
 
-	hasSlot  bool
-	releases []func()
+	// caller is empty until the call counts toward its caller's share.
+	caller                       string
+	hasSlot, hasBarrier, isLarge bool
+	request, response            *admission.Reservation
+	// waitsForMajority is set by protocol.WaitHeader.
+	waitsForMajority bool
+	// credential is nil unless the call needs that of a client role.
+	credential *fedfencev1.Credential
+	// lease holds the response of a caller without a certificate.
+	lease admission.Lease
 }
 
 type admittedCallKey struct{}
 
-func (l *callLimits) newCall(procedure string, role pki.Role) *admittedCall {
-	switch {
-	case isConsentWrite(procedure):
-		return &admittedCall{requests: l.publicRequests}
-	case policies[procedure].public:
-		return &admittedCall{slots: l.publicReadSlots, requests: l.publicRequests, responses: l.publicResponses}
+// getAdmittedCall returns a call without limits if ctx is not that of a request.
+func getAdmittedCall(ctx context.Context) *admittedCall {
+	if call, found := ctx.Value(admittedCallKey{}).(*admittedCall); found {
+		return call
 	}
-	return &admittedCall{slots: l.roleSlots[slotKey{procedure, role}], responses: l.roleResponses[role]}
+	return &admittedCall{policy: policy{lane: nodeLane}, pool: new(pool)}
 }
 
-func acquireSlot(ctx context.Context, slots *semaphore.Weighted) error {
-	if slots.TryAcquire(1) {
+// chargeCaller counts the call toward the share of the first caller who is authenticated for it.
+func (c *admittedCall) chargeCaller(caller string) error {
+	if c.caller != "" || c.callers == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
-	defer cancel()
-	if slots.Acquire(ctx, 1) != nil {
+	if !c.callers.TryAcquire(caller, 1) {
+		return errCallerShare
+	}
+	c.caller = caller
+	return nil
+}
+
+// waitInQueue returns errBusy if acquire takes half of the call's timeout. A consent write is never refused.
+func (c *admittedCall) waitInQueue(ctx context.Context, amount int64, acquire func(context.Context, int64) error) error {
+	if c.lane != consentLane {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(c.timeout/2, quorumTimeout))
+		defer cancel()
+	}
+	if acquire(ctx, amount) != nil {
 		return errBusy
 	}
 	return nil
 }
 
-// acquireSlot does nothing if the call has or needs no further slot.
-func (c *admittedCall) acquireSlot(ctx context.Context) error {
+func (c *admittedCall) acquireSlot(ctx context.Context) (err error) {
 	if c.slots == nil || c.hasSlot {
 		return nil
 	}
-	err := acquireSlot(ctx, c.slots)
+	if !c.slots.TryAcquire(1) {
+		err = c.waitInQueue(ctx, 1, c.slots.Acquire)
+	}
 	c.hasSlot = err == nil
 	return err
 }
@@ -115,35 +92,143 @@ func (c *admittedCall) releaseSlot() {
 	}
 }
 
-// chargeResponse waits until a response of encodedBytes fits the budget.
-func (c *admittedCall) chargeResponse(ctx context.Context, encodedBytes int) error {
-	if encodedBytes <= unchargedBytes {
-		return nil
+// tryReserveResponse replaces the call's memory with that for a response of encodedBytes.
+// If the pool lacks it, the call has none, and must pass missingBytes to awaitMemory.
+func (c *admittedCall) tryReserveResponse(ctx context.Context, encodedBytes int) (missingBytes int64, err error) {
+	memoryBytes, holder := int64(encodedBytes)*responseMemoryFactor, admission.Holder(&c.lease)
+	if encodedBytes > slotBytes && c.caller != "" && c.isPublic {
+		if c.isLarge = c.isLarge || c.callers.TryAcquire(c.caller, largeCallCount); !c.isLarge {
+			return 0, errCallerShare
+		}
+		memoryBytes = min(memoryBytes, c.lane.memoryBytes/2)
 	}
-	memoryBytes := int64(encodedBytes) * responseMemoryFactor
-	reservation := c.responses.NewReservation(httpserver.GetCall(ctx), memoryBytes)
-	c.releases = append(c.releases, reservation.Release)
-	if reservation.Grow(ctx, memoryBytes) != nil {
-		return errBusy
+	if c.response != nil && c.response.TryShrink(memoryBytes) {
+		return 0, nil
 	}
-	return nil
+	if c.releaseMemory(); c.memory == nil || encodedBytes <= unchargedBytes {
+		return 0, nil
+	}
+	if !c.isPublic {
+		holder = httpserver.GetCall(ctx)
+	}
+	if c.response = c.memory.NewReservation(holder, memoryBytes); c.response.TryGrow(memoryBytes) {
+		return 0, nil
+	}
+	return memoryBytes, nil
+}
+
+// awaitMemory gives up the call's slot while it waits, so calls that need less memory still pass.
+func (c *admittedCall) awaitMemory(ctx context.Context, missingBytes int64) error {
+	c.releaseSlot()
+	if err := c.waitInQueue(ctx, missingBytes, c.response.Grow); err != nil {
+		return err
+	}
+	return c.acquireSlot(ctx)
+}
+
+// reserveResponse precedes the building of a response of up to encodedBytes.
+func (c *admittedCall) reserveResponse(ctx context.Context, encodedBytes int) error {
+	missingBytes, err := c.tryReserveResponse(ctx, encodedBytes)
+	if missingBytes == 0 {
+		return err
+	}
+	return c.awaitMemory(ctx, missingBytes)
+}
+
+func (c *admittedCall) releaseMemory() {
+	if held := cmp.Or(c.request, c.response); held != nil {
+		held.Release()
+	}
+	c.request, c.response = nil, nil
 }
 
 func (c *admittedCall) releaseResources() {
 	c.releaseSlot()
-	for _, release := range c.releases {
-		release()
+	c.releaseMemory()
+}
+
+func (c *admittedCall) finishCall() {
+	if c.releaseResources(); c.caller != "" {
+		c.callers.Release(c.caller, 1)
+	}
+	if c.isLarge {
+		c.callers.Release(c.caller, largeCallCount)
 	}
 }
 
+// readWithinMemory is for a read whose size only its rows can tell. Whenever the read
+// exceeds its memory, it ends, reserves more and begins again. At most it gets the whole pool.
+func readWithinMemory[T any](ctx context.Context, s *server, read func(*reader.Reader) (T, error)) (T, error) {
+	call := getAdmittedCall(ctx)
+	for maxBytes := slotBytes; int64(maxBytes)*responseMemoryFactor < call.lane.memoryBytes; {
+		value, err := read(s.ledger.LimitRowBytes(maxBytes))
+		if !errors.Is(err, reader.ErrRowBytes) {
+			return value, err
+		}
+		maxBytes *= 4
+		if err := call.reserveResponse(ctx, maxBytes); err != nil {
+			return *new(T), err
+		}
+	}
+	return read(s.ledger.Reader)
+}
+
+// sendMessage builds and sends one message of a stream, with the slot and the memory of a unary call.
+func sendMessage[T any](ctx context.Context, s *server, stream *connect.ServerStream[T], build func(*T) error) error {
+	defer getAdmittedCall(ctx).releaseResources()
+	response, err := s.buildWithSegments(ctx, func() (connect.AnyResponse, error) {
+		message := new(T)
+		return connect.NewResponse(message), build(message)
+	})
+	if err != nil {
+		return err
+	}
+	return stream.Send(response.Any().(*T))
+}
+
+// buildWithSegments is buildResponse, and holds no slot while it fetches a segment that build lacks.
+func (s *server) buildWithSegments(ctx context.Context, build func() (connect.AnyResponse, error)) (response connect.AnyResponse, err error) {
+	err = s.runWithSegments(ctx, func() (err error) {
+		response, err = getAdmittedCall(ctx).buildResponse(ctx, build)
+		return err
+	})
+	return response, err
+}
+
+// buildResponse calls build in a slot, and reserves the memory of its message. After an error the call holds neither.
+func (c *admittedCall) buildResponse(ctx context.Context, build func() (connect.AnyResponse, error)) (response connect.AnyResponse, err error) {
+	for err = c.acquireSlot(ctx); err == nil && response == nil; {
+		var missingBytes int64
+		if response, err = build(); err == nil && c.memory != nil {
+			missingBytes, err = c.tryReserveResponse(ctx, proto.Size(response.Any().(proto.Message)))
+		}
+		if missingBytes == 0 {
+			break
+		}
+		if c.isPublic && c.lane.beginsWithBarrier {
+			response = nil // No share bounds the public's waiting reads, so they build their messages again.
+		}
+		err = c.awaitMemory(ctx, missingBytes)
+	}
+	if err != nil {
+		c.releaseResources()
+		return nil, err
+	}
+	return response, nil
+}
+
+func isConsentWrite(procedure string) bool {
+	return procedure == rpc.PatientServiceWriteProcedure || procedure == rpc.PatientServiceWriteBatchProcedure
+}
+
 func (c *admittedCall) wrapBody(r *http.Request) io.ReadCloser {
-	body, maxBytes := &requestBody{ReadCloser: r.Body, ctx: r.Context()}, int64(policies[r.URL.Path].maxRequestBytes)
+	body, maxBytes := &requestBody{ReadCloser: r.Body, ctx: r.Context()}, int64(c.maxRequestBytes)
 	if r.ContentLength >= 0 {
 		maxBytes = min(maxBytes, r.ContentLength)
 	}
-	if c.requests != nil && maxBytes > unchargedBytes {
-		body.reservation = c.requests.NewReservation(httpserver.GetCall(body.ctx), maxBytes)
-		c.releases = append(c.releases, body.reservation.Release)
+	if c.memory != nil && maxBytes > unchargedBytes {
+		body.reservation = c.memory.NewReservation(httpserver.GetCall(body.ctx), maxBytes*requestMemoryFactor)
+		c.request = body.reservation
 	}
 	return body
 }
@@ -160,7 +245,7 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 		return 0, errInterrupted
-	case count > 0 && b.reservation != nil && b.reservation.Grow(b.ctx, int64(count)) != nil:
+	case count > 0 && b.reservation != nil && b.reservation.Grow(b.ctx, int64(count)*requestMemoryFactor) != nil:
 		return 0, errBusy
 	}
 	return count, err

@@ -125,18 +125,37 @@ func TestReplicaWithoutMajorityIsUnavailable(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestConcurrentVerificationReturnsEachCallersResult(t *testing.T) {
-	key, err := protocol.GenerateKey(protocol.Ed25519)
-	require.NoError(t, err)
-	signature, err := key.Sign([]byte{0})
-	require.NoError(t, err)
-	verifier := newSignatureVerifier(1)
-	var group sync.WaitGroup
-	for i := range 5 * verificationBatchSize {
-		message := protocol.SignedMessage{Key: key.PublicKey(), Message: []byte{byte(i % 3)}, Signature: signature}
-		group.Go(func() { assert.Equal(t, i%3 == 0, verifier.verifyOne(message)) })
+func TestWriteWithWaitHeaderOutlastsAnOutage(t *testing.T) {
+	t.Parallel()
+	for name, isRecovering := range map[string]bool{"serving": false, "recovering": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t)
+			c.createStudy()
+			patient := c.addParticipant()
+			c.stopFuncs[1]()
+			c.stopFuncs[2]()
+			if isRecovering {
+				c.stopFuncs[0]()
+				c.restartNode(0)
+				c.waitUntil(func() bool {
+					_, err := c.connectAs(pki.RoleOperator, 0).GetReplicaStatus(c.ctx, &fedfencev1.GetReplicaStatusRequest{})
+					return err == nil
+				})
+			}
+			ctx, call := connect.NewClientContext(c.ctx)
+			call.RequestHeader().Set(protocol.WaitHeader, "1")
+			var group errgroup.Group
+			group.Go(func() error {
+				_, err := c.connectAs("", 0).Write(ctx, &fedfencev1.WriteRequest{Write: patient.signRevocation()})
+				return err
+			})
+			_, err := c.sendWrite(0, patient.signRevocation())
+			require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+			c.restartNode(1)
+			require.NoError(t, group.Wait())
+		})
 	}
-	group.Wait()
 }
 
 // BenchmarkBulkLoad sends b.N batches of enrollments and then of grants, eight at a time.

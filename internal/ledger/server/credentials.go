@@ -2,39 +2,11 @@ package server
 
 import (
 	"context"
-	"net/http"
-	"slices"
-
-	"connectrpc.com/connect"
+	"crypto/x509"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
-
-// refuseRevokedCredentials checks the credential of a client role on each call and
-// before each write of its response, so a revocation also ends open connections and streams.
-func (s *server) refuseRevokedCredentials(next http.Handler) http.Handler {
-	errorWriter, translator := connect.NewErrorWriter(), errorTranslator{s.logger}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		procedure := r.URL.Path
-		// A patient's signature alone authorizes a consent write, whoever relays it.
-		if isConsentWrite(procedure) || !slices.Contains(pki.ClientRoles, getCaller(r.Context()).Role) {
-			next.ServeHTTP(w, r)
-			return
-		}
-		certificate := r.TLS.VerifiedChains[0][0]
-		credential := &fedfencev1.Credential{
-			SerialNumber: certificate.SerialNumber.Bytes(), Holder: getCaller(r.Context()).String(), ExpiryMs: certificate.NotAfter.UnixMilli(),
-		}
-		if err := s.admitCredential(r.Context(), policies[procedure], credential); err != nil {
-			_ = errorWriter.Write(w, r, translator.translateError(procedure, err)) // The client has disconnected.
-			return
-		}
-		next.ServeHTTP(credentialWriter{w, s, credential}, r.WithContext(context.WithValue(r.Context(), credentialKey{}, credential)))
-	})
-}
-
-type credentialKey struct{}
 
 // setCaller names the caller in command. With the credential, the state machine
 // orders the command against revocations, and learns of the certificate.
@@ -42,15 +14,19 @@ func (s *server) setCaller(ctx context.Context, command *fedfencev1.Command) {
 	caller := getCaller(ctx)
 	command.Actor, command.Credential = caller.Name, nil
 	if caller.Role != pki.RoleRegistrar && s.ledger.GetState().HasCredentialRegistry() {
-		command.Credential, _ = ctx.Value(credentialKey{}).(*fedfencev1.Credential)
+		command.Credential = getAdmittedCall(ctx).credential
 	}
 }
 
 // admitCredential spares a read a second barrier: its response is checked after its
 // own. Every procedure that changes state admits one role, and gets a barrier here.
-func (s *server) admitCredential(ctx context.Context, p policy, credential *fedfencev1.Credential) error {
+func (s *server) admitCredential(ctx context.Context, call *admittedCall, certificate *x509.Certificate) error {
+	credential := &fedfencev1.Credential{
+		SerialNumber: certificate.SerialNumber.Bytes(), Holder: getCaller(ctx).String(), ExpiryMs: certificate.NotAfter.UnixMilli(),
+	}
+	call.credential = credential
 	// A certificate that looks revoked by name may have a registration that this replica has not applied.
-	if (len(p.roles) == 1 || s.ledger.IsCredentialRevoked(credential)) && !p.servedWhileRecovering {
+	if (len(call.roles) == 1 || s.ledger.IsCredentialRevoked(credential)) && !call.servedWhileRecovering {
 		if err := s.awaitBarrier(ctx); err != nil {
 			return err
 		}
@@ -61,21 +37,3 @@ func (s *server) admitCredential(ctx context.Context, p policy, credential *fedf
 	}
 	return nil
 }
-
-// credentialWriter aborts a response whose credential is revoked. The client's retry learns the cause.
-type credentialWriter struct {
-	http.ResponseWriter
-	server     *server
-	credential *fedfencev1.Credential
-}
-
-func (w credentialWriter) Write(data []byte) (int, error) {
-	if w.server.ledger.IsCredentialRevoked(w.credential) {
-		// Returning an error would end the body normally, and an empty body is a valid message.
-		panic(http.ErrAbortHandler)
-	}
-	return w.ResponseWriter.Write(data)
-}
-
-// Flush implements http.Flusher. The next Write reports a failure.
-func (w credentialWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }

@@ -33,11 +33,9 @@ func (s operatorService) RevokeCredential(ctx context.Context, request *fedfence
 	return &fedfencev1.RevokeCredentialResponse{}, nil
 }
 
-func (s operatorService) ListRevokedCredentials(ctx context.Context, _ *fedfencev1.ListRevokedCredentialsRequest) (*fedfencev1.ListRevokedCredentialsResponse, error) {
-	if err := s.awaitBarrier(ctx); err != nil {
-		return nil, err
-	}
-	return s.ledger.ListRevokedCredentials(), nil
+func (s operatorService) ListRevokedCredentials(_ context.Context, request *fedfencev1.ListRevokedCredentialsRequest) (*fedfencev1.ListRevokedCredentialsResponse, error) {
+	const pageLength = 10_000
+	return s.ledger.ListRevokedCredentials(request.GetFirstSerialNumber(), pageLength), nil
 }
 
 func (s operatorService) RegisterCredential(ctx context.Context, request *fedfencev1.RegisterCredentialRequest) (*fedfencev1.RegisterCredentialResponse, error) {

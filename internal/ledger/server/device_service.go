@@ -1,15 +1,18 @@
 package server
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 type deviceService struct{ *server }
 
-func (s deviceService) ListDeviceMandates(ctx context.Context, request *fedfencev1.ListDeviceMandatesRequest) (response *fedfencev1.ListDeviceMandatesResponse, err error) {
+func (s deviceService) ListDeviceMandates(ctx context.Context, request *fedfencev1.ListDeviceMandatesRequest) (*fedfencev1.ListDeviceMandatesResponse, error) {
 	patient, err := protocol.IDFromBytes(request.GetPatientId())
 	if err != nil {
 		return nil, rejectRequest(reasonInvalidArgument, "patient_id: %v", err)
@@ -21,13 +24,18 @@ func (s deviceService) ListDeviceMandates(ctx context.Context, request *fedfence
 	if !key.Verify(protocol.EncodeMandateRequest(s.cluster, patient, key), request.GetSignature()) {
 		return nil, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_BAD_SIGNATURE, "signature is not device_key's signature of this request for cluster %v", s.cluster)
 	}
-	if err := s.awaitBarrier(ctx); err != nil {
+	if err := getAdmittedCall(ctx).chargeCaller(string(patient[:]) + string(key)); err != nil {
 		return nil, err
 	}
-	err = runInSlot(ctx, s.scanSlots, func() (err error) {
-		nowMs, _ := s.replica.GetLedgerTime()
-		response, err = s.ledger.ListDeviceMandates(ctx, patient, key, nowMs)
-		return err
+	nowMs, _ := s.replica.GetLedgerTime()
+	response, err := readWithinMemory(ctx, s.server, func(r *reader.Reader) (*fedfencev1.ListDeviceMandatesResponse, error) {
+		return r.ListDeviceMandates(patient, key, nowMs)
 	})
+	for _, mandate := range response.GetMandates() {
+		terms := mandate.GetSignedTerms()
+		if slices.ContainsFunc(request.GetKnownTermsHashes(), func(hash []byte) bool { return bytes.Equal(hash, terms.GetHash()) }) {
+			mandate.SignedTerms = &fedfencev1.Terms{Version: terms.GetVersion(), Hash: terms.GetHash()}
+		}
+	}
 	return response, err
 }

@@ -1,11 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"strings"
 
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -50,15 +50,11 @@ func (c enrollmentCode) formatText() string {
 	return c.registrar + ":" + protocol.FormatBase32(append(c.encodeBody(), c.mac...), enrollmentGroupWidth)
 }
 
-// parseEnrollmentCode ignores case, white space, and punctuation among the digits. It does not check the MAC.
+// parseEnrollmentCode does not check the MAC.
 func parseEnrollmentCode(text string) (enrollmentCode, error) {
-	registrar, digits, _ := strings.Cut(strings.Join(strings.Fields(text), ""), ":")
-	data, err := protocol.ParseBase32(digits)
-	if err != nil || len(data) != enrollmentBodySize+enrollmentMACSize || data[0] != enrollmentCodeVersion {
-		return enrollmentCode{}, errors.New("code is malformed, expected the registrar's name, a colon, and 48 letters and digits")
+	registrar, data, err := protocol.SplitEnrollmentCode(text)
+	if err != nil || data[0] != enrollmentCodeVersion {
+		return enrollmentCode{}, cmp.Or(err, errors.New("code is malformed: its first digits name an unknown format version"))
 	}
-	return enrollmentCode{
-		registrar: strings.ToLower(registrar), expirySeconds: binary.BigEndian.Uint32(data[1:]),
-		patient: protocol.ID(data[5:]), mac: data[enrollmentBodySize:],
-	}, nil
+	return enrollmentCode{registrar, binary.BigEndian.Uint32(data[1:]), protocol.ID(data[5:]), data[enrollmentBodySize:]}, nil
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"syscall"
 
 	"connectrpc.com/connect"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 )
@@ -74,11 +74,8 @@ func rejectRequest(reason fedfencev1.RejectionReason, format string, arguments .
 	return newRejectionError(newRejection(reason, format, arguments...))
 }
 
-// errorTranslator is the interceptor that gives the errors of lower layers
-// their codes. An unexpected error is logged, and its text is withheld.
-type errorTranslator struct{ logger *slog.Logger }
-
-func (t errorTranslator) translateError(procedure string, err error) error {
+// translateError gives the errors of lower layers their codes. An unexpected error is logged, and its text is withheld.
+func (s *server) translateError(procedure string, err error) error {
 	var coded *connect.Error
 	switch {
 	case err == nil:
@@ -100,27 +97,10 @@ func (t errorTranslator) translateError(procedure string, err error) error {
 		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_ALREADY_EXISTS, "%v", err)
 	case errors.Is(err, modelstore.ErrMissing):
 		return connect.NewError(connect.CodeDataLoss, err)
-	case errors.Is(err, replica.ErrInvalidMembership), errors.Is(err, statemachine.ErrInvalidPageToken):
+	case errors.Is(err, replica.ErrInvalidMembership), errors.Is(err, reader.ErrInvalidPageToken):
 		return rejectRequest(reasonInvalidArgument, "%v", err)
 	}
 	// The fault is in this replica's storage, so another replica may succeed.
-	t.logger.Error("request failed", "procedure", procedure, "error", err)
+	s.logger.Error("request failed", "procedure", procedure, "error", err)
 	return newUnavailableError("replica failed internally, and its log has the cause")
-}
-
-func (t errorTranslator) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		response, err := next(ctx, request)
-		return response, t.translateError(request.Spec().Procedure, err)
-	}
-}
-
-func (t errorTranslator) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
-	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return t.translateError(conn.Spec().Procedure, next(ctx, conn))
-	}
-}
-
-func (errorTranslator) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
-	return next
 }

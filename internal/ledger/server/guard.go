@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
@@ -16,11 +17,11 @@ type guard struct {
 	server      *server
 	next        http.Handler
 	errorWriter *connect.ErrorWriter
-	limits      *callLimits
+	pools       pools
 }
 
 func newGuard(s *server, next http.Handler) *guard {
-	return &guard{server: s, next: next, errorWriter: connect.NewErrorWriter(), limits: newCallLimits()}
+	return &guard{server: s, next: next, errorWriter: connect.NewErrorWriter()}
 }
 
 func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -29,7 +30,7 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.server.activeCount.Add(1)
 	defer g.server.activeCount.Add(-1)
 	if err := g.serveRequest(w, r); err != nil {
-		_ = g.errorWriter.Write(w, r, err) // The client has disconnected.
+		_ = g.errorWriter.Write(w, r, g.server.translateError(r.URL.Path, err)) // The client has disconnected.
 	}
 }
 
@@ -43,8 +44,13 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 	if err := g.server.checkServing(p); err != nil {
 		return err
 	}
-	call := g.limits.newCall(procedure, role)
-	defer call.releaseResources()
+	call := &admittedCall{policy: p, pool: g.pools.getPool(p.lane, role)}
+	defer call.finishCall()
+	if slices.Contains(pki.ClientRoles, role) && p.lane != consentLane {
+		if err := call.chargeCaller(getCaller(r.Context()).Name); err != nil {
+			return err
+		}
+	}
 	ctx := context.WithValue(r.Context(), admittedCallKey{}, call)
 	if p.timeout == 0 {
 		var cancel context.CancelFunc
@@ -52,18 +58,43 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 		defer cancel()
 		defer context.AfterFunc(g.server.draining, cancel)()
 	}
-	r = r.WithContext(ctx)
-	// The slack lets Connect report the exact limit for a message just above it.
-	r.Body = http.MaxBytesReader(w, call.wrapBody(r), int64(p.maxRequestBytes)+1024)
-	// Other calls take their slot after the body has arrived, so that a slow link holds none.
-	if p.timeout == 0 || p.maxRequestBytes > unchargedBytes {
-		if err := call.acquireSlot(ctx); err != nil {
+	// A patient's signature alone authorizes a consent write, whoever relays it.
+	if slices.Contains(pki.ClientRoles, role) && !isConsentWrite(procedure) {
+		if err := g.server.admitCredential(ctx, call, r.TLS.VerifiedChains[0][0]); err != nil {
 			return err
 		}
 	}
-	g.next.ServeHTTP(w, r)
+	r = r.WithContext(ctx)
+	// The slack lets Connect report the exact limit for a message just above it.
+	r.Body = http.MaxBytesReader(w, call.wrapBody(r), int64(p.maxRequestBytes)+1024)
+	g.next.ServeHTTP(&guardedWriter{w, g.server, call, httpserver.GetCall(ctx)}, r)
 	return nil
 }
+
+// guardedWriter receives each message of a call once it is encoded.
+type guardedWriter struct {
+	http.ResponseWriter
+	server   *server
+	call     *admittedCall
+	transfer *httpserver.Call
+}
+
+func (w *guardedWriter) Write(data []byte) (int, error) {
+	// The revocation of a credential also ends its open calls and streams. The client's retry learns the cause.
+	if w.call.credential != nil && w.server.ledger.IsCredentialRevoked(w.call.credential) {
+		// Returning an error would end the body normally, and an empty body is a valid message.
+		panic(http.ErrAbortHandler)
+	}
+	// A slow link holds no slot.
+	if w.call.releaseSlot(); w.call.response != nil {
+		w.call.lease.BeginTransfer(w.transfer.EvictConnection)
+		defer w.call.lease.EndTransfer()
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// Flush implements http.Flusher. The next Write reports a failure.
+func (w *guardedWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
 
 // checkServing returns an error if the replica's state rules out a call with policy p.
 func (s *server) checkServing(p policy) error {

@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -17,10 +18,8 @@ const (
 	maintenanceInterval  = time.Second
 	recoveryPollInterval = maintenanceInterval / 10
 	progressSaveInterval = time.Minute
-	// The scrub verifies at most this much per maintenanceInterval, whatever the
-	// size of the store: 345,000 small models or 45 GB a day.
+	// scrubModelsPerInterval is 345,000 a day, whatever the size of the store.
 	scrubModelsPerInterval = 4
-	scrubBytesPerInterval  = 512 << 10
 	errorLogInterval       = 30 * time.Second
 )
 
@@ -40,6 +39,7 @@ func (m *modelMaintainer) runUntilDone(ctx context.Context) {
 	loops.Go(func() { m.repeatPass(ctx, "head models", maintenanceInterval, m.maintainHeadModels) })
 	if !protocol.IsGateway(m.name) {
 		loops.Go(func() { m.repeatPass(ctx, "older models", maintenanceInterval, m.maintainOlderModels) })
+		loops.Go(func() { m.repeatPass(ctx, "model scrub", maintenanceInterval, m.scrubModels) })
 	}
 	loops.Go(func() { m.repeatPass(ctx, "segments", maintenanceInterval, m.maintainSegments) })
 	if m.objects != nil {
@@ -91,22 +91,19 @@ func (m *modelMaintainer) maintainHeadModels(ctx context.Context) error {
 }
 
 func (m *modelMaintainer) maintainOlderModels(ctx context.Context) error {
+	if !m.canFetchHistory() {
+		return errRecovering
+	}
+	if m.models.CountMissingModels() > 0 {
+		for _, response := range m.surveyPeers(ctx) {
+			_ = m.models.RepairLastVersions(ctx, response.GetFirstMissingVersions()) // RepairNewVersions reports what still fails.
+		}
+	}
+	err := m.runWithSegments(ctx, func() error { return m.models.RepairNewVersions(ctx) })
 	if !m.replica.IsServing() {
 		return errRecovering
 	}
-	return errors.Join(m.runWithSegments(ctx, func() error { return m.models.RepairNewVersions(ctx) }), m.scrubModels(ctx),
-		m.runWithSegments(ctx, func() error { return m.models.ArchiveModels(ctx) }))
-}
-
-func (s *server) uploadHistory(ctx context.Context) error {
-	if !s.replica.IsServing() {
-		return errRecovering
-	}
-	err := s.segments.UploadSegments(ctx, s.listSegments(), time.Now())
-	if protocol.IsGateway(s.name) {
-		return err
-	}
-	return errors.Join(err, s.models.UploadModels(ctx))
+	return errors.Join(err, m.runWithSegments(ctx, func() error { return m.models.ArchiveModels(ctx) }))
 }
 
 func (m *modelMaintainer) deleteAbandonedModels() error {
@@ -125,21 +122,17 @@ func (m *modelMaintainer) deleteAbandonedModels() error {
 }
 
 func (m *modelMaintainer) scrubModels(ctx context.Context) error {
-	m.scrubDebtBytes = max(0, m.scrubDebtBytes-scrubBytesPerInterval)
-	for count := 0; count < scrubModelsPerInterval && m.scrubDebtBytes < scrubBytesPerInterval; count++ {
+	if !m.replica.IsServing() {
+		return errRecovering
+	}
+	retryErr := m.models.RetryMissingModels(ctx)
+	m.scrubDebtBytes = max(0, m.scrubDebtBytes-modelstore.ScrubBytesPerSecond)
+	for count := 0; count < scrubModelsPerInterval && m.scrubDebtBytes < modelstore.ScrubBytesPerSecond; count++ {
 		sizeBytes, cycleComplete, err := m.models.ScrubNextModel(ctx)
 		m.scrubDebtBytes += sizeBytes
 		if err != nil || cycleComplete {
-			return err
+			return errors.Join(retryErr, err)
 		}
 	}
-	return nil
-}
-
-// countMissingModels is 0 on a gateway, which keeps no copies of models.
-func (s *server) countMissingModels() uint64 {
-	if protocol.IsGateway(s.name) {
-		return 0
-	}
-	return s.models.CountMissingModels()
+	return retryErr
 }

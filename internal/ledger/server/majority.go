@@ -2,31 +2,55 @@ package server
 
 import (
 	"context"
+	"sync"
 	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 )
 
-const leaderCheckInterval = quorumTimeout / 5
+const (
+	leaderCheckInterval = quorumTimeout / 5
+	// Above maxIdleQueueDelay, the load on the link may be what hides the leader.
+	maxIdleQueueDelay = 50 * time.Millisecond
+)
 
-// runWhileMajorityIsReachable calls work with a context that ends once the replica has had no leader
-// for quorumTimeout. A leader without a majority steps down, so load alone never ends it.
-func (s *server) runWhileMajorityIsReachable(ctx context.Context, work func(context.Context) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer time.AfterFunc(leaderCheckInterval, func() {
-		var leaderlessTime time.Duration
-		for ticks := time.Tick(leaderCheckInterval); ctx.Err() == nil; {
-			if leaderlessTime += leaderCheckInterval; s.hasLeader() {
-				leaderlessTime = 0
-			} else if leaderlessTime >= quorumTimeout {
-				cancel(errNoMajority)
-			}
-			select {
-			case <-ticks:
-			case <-ctx.Done():
+// majorityMonitor ends the calls for which the replica has had no leader for quorumTimeout.
+// A leader without a majority steps down, so load alone never ends one.
+type majorityMonitor struct {
+	mutex sync.Mutex
+	// leaderlessTimes has a key for each call in progress.
+	leaderlessTimes map[*context.CancelCauseFunc]time.Duration
+}
+
+func (m *majorityMonitor) runUntilDone(ctx context.Context, mayHaveLeader func() bool) {
+	for timeutil.Sleep(ctx, leaderCheckInterval) == nil {
+		isLeaderless := !mayHaveLeader()
+		m.mutex.Lock()
+		for cancel := range m.leaderlessTimes {
+			if m.leaderlessTimes[cancel] += leaderCheckInterval; !isLeaderless {
+				m.leaderlessTimes[cancel] = 0
+			} else if m.leaderlessTimes[cancel] > quorumTimeout {
+				(*cancel)(errNoMajority)
 			}
 		}
-	}).Stop()
+		m.mutex.Unlock()
+	}
+}
+
+// runWhileReachable calls work with a context that the monitor may end, unless the call has protocol.WaitHeader.
+func (m *majorityMonitor) runWhileReachable(ctx context.Context, work func(context.Context) error) error {
+	if getAdmittedCall(ctx).waitsForMajority {
+		return work(ctx)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	m.mutex.Lock()
+	m.leaderlessTimes[&cancel] = 0
+	m.mutex.Unlock()
 	err := work(ctx)
+	m.mutex.Lock()
+	delete(m.leaderlessTimes, &cancel)
+	m.mutex.Unlock()
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

@@ -2,15 +2,20 @@ package server
 
 import (
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // metrics have no label for a patient, so they reveal no membership.
 type metrics struct {
 	writeSeconds    prometheus.Histogram
+	queueSeconds    prometheus.Gauge
 	delayedWrites   prometheus.Counter
 	accessLogErrors prometheus.Counter
 	backupTime      prometheus.Gauge
@@ -21,13 +26,17 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 	addGauge := func(name, help string, read func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}
+	addBooleanGauge := func(name, help string, read func() bool) {
+		addGauge(name, help, func() float64 {
+			if read() {
+				return 1
+			}
+			return 0
+		})
+	}
 	// The replica registers its own gauges for leadership, recovery and position.
-	addGauge("has_quorum", "1 while this replica serves and has a leader. A leader without a majority steps down.", func() float64 {
-		if s.hasLeader() {
-			return 1
-		}
-		return 0
-	})
+	addBooleanGauge("has_quorum", "1 while this replica serves and has a leader. A leader without a majority steps down.", s.hasLeader)
+	addBooleanGauge("object_store_failing", "1 if an upload or a check of an object failed in the last pass.", s.isObjectStoreFailing.Load)
 	addGauge("active_requests", "Control API calls and streams in progress.", func() float64 { return float64(s.activeCount.Load()) })
 	addGauge("disk_free_bytes", "Available space on the file system of the data directory.", func() float64 {
 		usage, err := vfs.Default.GetDiskUsage(dataDirectory)
@@ -36,10 +45,18 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 		}
 		return float64(usage.AvailBytes)
 	})
-	addGauge("missing_models", "Older models that this replica has yet to fetch.", func() float64 { return float64(s.countMissingModels()) })
-	addGauge("segments", "Segments that the ledger refers to.", func() float64 { return float64(len(s.listSegments())) })
-	addGauge("missing_segments", "Segments that this replica has yet to fetch.", func() float64 { return float64(s.countSegmentCopies().Missing) })
-	addGauge("uploaded_segments", "Segments that this replica has verified in the object store.", func() float64 { return float64(s.countSegmentCopies().Uploaded) })
+	addHistoryGauge := func(name, help string, getCount func(*fedfencev1.ReplicaStatus) uint64) {
+		addGauge(name, help, func() float64 { return float64(getCount(s.describeHistory(new(fedfencev1.ReplicaStatus)))) })
+	}
+	addHistoryGauge("missing_models", "Older models that this replica has yet to fetch.", (*fedfencev1.ReplicaStatus).GetMissingModelCount)
+	addHistoryGauge("lost_models", "Missing models that neither a replica nor the object store has.", (*fedfencev1.ReplicaStatus).GetLostModelCount)
+	addHistoryGauge("segments", "Segments that the ledger refers to.", (*fedfencev1.ReplicaStatus).GetSegmentCount)
+	addHistoryGauge("missing_segments", "Segments that this replica has yet to fetch.", (*fedfencev1.ReplicaStatus).GetMissingSegmentCount)
+	addHistoryGauge("lost_segments", "Missing segments that neither a replica nor the object store has.", (*fedfencev1.ReplicaStatus).GetLostSegmentCount)
+	addHistoryGauge("uploaded_segments", "Segments that this replica has verified in the object store.", (*fedfencev1.ReplicaStatus).GetUploadedSegmentCount)
+	addGauge("disconnected_gateways", "Gateways among the members with which this replica has no direct connection.", func() float64 {
+		return float64(len(slices.DeleteFunc(s.replica.GetStatus().GetDisconnectedMembers(), func(name string) bool { return !protocol.IsGateway(name) })))
+	})
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "segment_repairs_total", Help: "Segments fetched from other replicas or the object store."},
 		func() float64 { return float64(s.segments.GetRepairCount()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "model_repairs_total", Help: "Model files fetched from other replicas."},
@@ -55,6 +72,9 @@ func (s *server) registerMetrics(registry prometheus.Registerer, dataDirectory s
 		writeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "consent_write_seconds", Help: "Time from the arrival of a single grant or revocation to its acknowledgement.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 15),
+		}),
+		queueSeconds: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "consent_queue_seconds", Help: "Time that a consent write now waits for a core or a link. Aggregators yield above 0.02.",
 		}),
 		delayedWrites: factory.NewCounter(prometheus.CounterOpts{
 			Name: "rate_limited_requests_total", Help: "Consent requests whose patient exceeded the write rate limit.",

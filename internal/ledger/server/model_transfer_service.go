@@ -7,6 +7,13 @@ import (
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
+const (
+	// Initial models, which their lanes limit to 8, leave a third of stagingSlotCount to rounds.
+	stagingSlotCount      = 96
+	largeStagingSlotCount = 8
+	maxSmallModelBytes    = 256 << 10
+)
+
 type modelTransferService struct{ *server }
 
 func (s modelTransferService) StageInitialModel(ctx context.Context, request *fedfencev1.StageInitialModelRequest) (*fedfencev1.StageInitialModelResponse, error) {
@@ -37,8 +44,19 @@ func (s *server) stageModel(ctx context.Context, sizeBytes int, stage func() err
 	if !serving {
 		return nil, errRecovering
 	}
+	slotCount := int64(largeStagingSlotCount)
 	if sizeBytes <= maxSmallModelBytes {
-		return holder, runInSlot(ctx, s.smallStagingSlots, stage)
+		slotCount = 1
 	}
-	return holder, runInSlot(ctx, s.stagingSlots, stage)
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	if s.stagingSlots.Acquire(ctx, slotCount) != nil {
+		return nil, errBusy
+	}
+	defer s.stagingSlots.Release(slotCount)
+	return holder, stage()
+}
+
+func (s modelTransferService) CheckDiskSpace(_ context.Context, request *fedfencev1.CheckDiskSpaceRequest) (*fedfencev1.CheckDiskSpaceResponse, error) {
+	return &fedfencev1.CheckDiskSpaceResponse{LacksSpace: s.replica.CheckDiskSpace(request.GetSizeBytes()) != nil}, nil
 }

@@ -9,12 +9,8 @@ import (
 type operatorService struct{ *server }
 
 func (s operatorService) GetReplicaStatus(context.Context, *fedfencev1.GetReplicaStatusRequest) (*fedfencev1.GetReplicaStatusResponse, error) {
-	status := s.replica.GetStatus()
+	status := s.describeHistory(s.replica.GetStatus())
 	status.SecretGeneration = s.node.GetSecrets().Generation
-	status.MissingModelCount = s.countMissingModels()
-	counts := s.countSegmentCopies()
-	status.SegmentCount, status.LocalSegmentCount, status.UploadedSegmentCount, status.MissingSegmentCount = counts.Total, counts.Local, counts.Uploaded, counts.Missing
-	status.ModelsMissing = status.GetModelsMissing() || status.GetMissingModelCount() > 0 || counts.Missing > 0
 	return &fedfencev1.GetReplicaStatusResponse{Status: status}, nil
 }
 

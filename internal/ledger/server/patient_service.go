@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -26,7 +27,11 @@ func (s patientService) Write(ctx context.Context, request *fedfencev1.WriteRequ
 	if err != nil {
 		return nil, err
 	}
-	if rejection := outcomes[0].GetRejection(); rejection != nil {
+	if rejection := outcomes[0].GetRejection(); rejection.GetReason() == fedfencev1.RejectionReason_REJECTION_REASON_QUOTA_EXCEEDED {
+		// The ledger has not stored this rejection, so another attempt of the grant may still apply.
+		// A batch returns it, because an error would withhold the receipts of other patients.
+		return nil, newUnavailableError(rejection.GetMessage())
+	} else if rejection != nil {
 		return nil, newRejectionError(rejection)
 	}
 	s.metrics.writeSeconds.Observe(time.Since(startTime).Seconds())
@@ -59,7 +64,7 @@ func (s patientService) commitWrites(ctx context.Context, writes []*fedfencev1.S
 	}
 	outcomes := make([]*fedfencev1.WriteOutcome, len(requests))
 	commands := make([]*fedfencev1.Command, 0, len(requests))
-	patients := make([]protocol.PatientID, 0, len(requests))
+	accounts := make([]account, 0, len(requests))
 	for i, request := range requests {
 		command, rejection := buildConsentCommand(request)
 		if rejection != nil {
@@ -67,12 +72,16 @@ func (s patientService) commitWrites(ctx context.Context, writes []*fedfencev1.S
 			continue
 		}
 		commands = append(commands, command)
-		patients = append(patients, request.payload.GetHeader().Patient)
+		accounts = append(accounts, getSignerAccount(request.payload))
 	}
 	if len(commands) == 0 {
 		return outcomes, nil
 	}
-	if err := s.awaitWriteTokens(ctx, patients, commands, s.awaitBarrier, s.proposeCommands); err != nil {
+	charges, err := s.computeCharges(accounts, commands)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.awaitWriteTokens(ctx, charges, commands, s.awaitBarrier, s.proposeCommands); err != nil {
 		return nil, err
 	}
 	results, err := s.proposeCommands(ctx, commands...)
@@ -122,12 +131,17 @@ func (s patientService) GetAudit(ctx context.Context, request *fedfencev1.GetAud
 	var audit *fedfencev1.GetAuditResponse
 	err := s.runAudit(ctx, request, protocol.ResourceAudit, func(patient protocol.PatientID) (err error) {
 		nowMs, _ := s.replica.GetLedgerTime()
-		audit, err = s.ledger.GetAudit(ctx, patient, nowMs, request.GetPageSize(), request.GetPageToken())
+		audit, err = readWithinMemory(ctx, s.server, func(r *reader.Reader) (*fedfencev1.GetAuditResponse, error) {
+			return r.GetAudit(ctx, patient, nowMs, request.GetPageSize(), request.GetPageToken())
+		})
 		if errors.Is(err, statemachine.ErrNotFound) {
 			return rejectRequest(reasonNotFound, "patient_id is not enrolled")
 		}
 		return err
 	})
+	if err == nil && request.KnownTermsPosition != nil {
+		err = s.compactAudit(audit, request.GetKnownTermsPosition())
+	}
 	if err != nil {
 		return nil, err
 	}

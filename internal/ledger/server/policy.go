@@ -12,6 +12,8 @@ import (
 
 // policy is what the guard enforces for one procedure.
 type policy struct {
+	// lane has the slots and the memory for which the call competes.
+	lane *lane
 	// public admits every caller, also one without a certificate.
 	public bool
 	// roles are admitted. The service may restrict them further, never widen them.
@@ -20,9 +22,6 @@ type policy struct {
 	// timeout bounds the whole call. It is unset for a stream, in which each
 	// write has its own deadline.
 	timeout time.Duration
-	// maxConcurrentPerRole makes further calls wait. 0 means no limit. Each role
-	// has its own slots, so that a researcher cannot starve the aggregators.
-	maxConcurrentPerRole int64
 	// servedWhileRecovering marks a procedure that needs no current state: it answers locally or is relayed.
 	servedWhileRecovering bool
 }
@@ -59,67 +58,74 @@ var (
 // policies is the only source of access rules by role. A procedure that it
 // does not list is refused for every caller.
 var policies = map[string]policy{
-	rpc.PatientServiceWriteProcedure:      {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, servedWhileRecovering: true},
-	rpc.PatientServiceWriteBatchProcedure: {public: true, maxRequestBytes: batchRequestBytes, timeout: longTimeout},
-	rpc.PatientServiceGetAuditProcedure:   {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.PatientServiceWriteProcedure:      {lane: consentLane, public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, servedWhileRecovering: true},
+	rpc.PatientServiceWriteBatchProcedure: {lane: consentLane, public: true, maxRequestBytes: batchRequestBytes, timeout: longTimeout},
+	rpc.PatientServiceGetAuditProcedure:   {lane: patientLane, public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
-	rpc.RegistrarServiceEnrollPatientsProcedure:   {roles: registrars, maxRequestBytes: 256 << 10, timeout: longTimeout},
-	rpc.RegistrarServiceRevokePatientProcedure:    {roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.RegistrarServiceRotatePatientKeyProcedure: {roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.RegistrarServiceEnrollPatientsProcedure:   {lane: commandLane, roles: registrars, maxRequestBytes: 256 << 10, timeout: longTimeout},
+	rpc.RegistrarServiceRevokePatientProcedure:    {lane: consentLane, roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.RegistrarServiceRotatePatientKeyProcedure: {lane: consentLane, roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
-	rpc.EnrollmentServiceIssueEnrollmentCodeProcedure:  {roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.EnrollmentServiceIssueEnrollmentCodesProcedure: {roles: registrars, maxRequestBytes: 64 << 10, timeout: shortTimeout},
-	rpc.EnrollmentServiceRedeemEnrollmentCodeProcedure: {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.EnrollmentServiceIssueEnrollmentCodeProcedure:  {lane: lookupLane, roles: registrars, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.EnrollmentServiceIssueEnrollmentCodesProcedure: {lane: scanLane, roles: registrars, maxRequestBytes: 64 << 10, timeout: shortTimeout},
+	rpc.EnrollmentServiceRedeemEnrollmentCodeProcedure: {lane: consentLane, public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
-	rpc.DeviceServiceListDeviceMandatesProcedure: {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.ProgressServiceGetRoundProgressProcedure: {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 8},
+	rpc.DeviceServiceListDeviceMandatesProcedure: {lane: deviceLane, public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.ProgressServiceGetRoundProgressProcedure: {lane: transferLane, roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
-	rpc.StudyServiceCreateStudyProcedure:     {roles: researchers, maxRequestBytes: modelRequestBytes, timeout: transferTimeout, maxConcurrentPerRole: 4},
-	rpc.StudyServiceAmendTermsProcedure:      {roles: researchers, maxRequestBytes: termsRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 2},
-	rpc.StudyServiceSetStudyStateProcedure:   {roles: researchers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.StudyServiceRollBackStudyProcedure:   {roles: researchers, maxRequestBytes: smallRequestBytes, timeout: transferTimeout, maxConcurrentPerRole: 2},
-	rpc.StudyServiceExcludeMandatesProcedure: {roles: researchers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 2},
-	rpc.StudyServiceRequestQueryProcedure:    {roles: researchers, maxRequestBytes: termsRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 2},
-	rpc.StudyServiceReviewStudyProcedure:     {roles: reviewers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.StudyServiceGetClusterInfoProcedure:  {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.StudyServiceListTermsProcedure:       {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.StudyServiceListStudiesProcedure:     {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.StudyServiceGetStudyProcedure:        {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.StudyServiceGetVersionProcedure:      {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 256},
-	rpc.StudyServiceListVersionsProcedure:    {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 64},
-	rpc.StudyServiceListRoundsProcedure:      {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 64},
-	rpc.StudyServiceGetModelProcedure:        {roles: modelReaders, maxRequestBytes: smallRequestBytes, timeout: transferTimeout, maxConcurrentPerRole: 4},
-	rpc.StudyServiceWatchRoundsProcedure:     {roles: studyReaders, maxRequestBytes: smallRequestBytes, maxConcurrentPerRole: 1024},
+	rpc.StudyServiceCreateStudyProcedure:     {lane: commandLane, roles: researchers, maxRequestBytes: modelRequestBytes, timeout: transferTimeout},
+	rpc.StudyServiceAmendTermsProcedure:      {lane: commandLane, roles: researchers, maxRequestBytes: termsRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceSetStudyStateProcedure:   {lane: commandLane, roles: researchers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceRollBackStudyProcedure:   {lane: transferLane, roles: researchers, maxRequestBytes: smallRequestBytes, timeout: transferTimeout},
+	rpc.StudyServiceExcludeMandatesProcedure: {lane: commandLane, roles: reviewers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceRequestQueryProcedure:    {lane: commandLane, roles: researchers, maxRequestBytes: termsRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceReviewStudyProcedure:     {lane: commandLane, roles: reviewers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceGetClusterInfoProcedure:  {lane: lookupLane, public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceListTermsProcedure:       {lane: scanLane, public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceListStudiesProcedure:     {lane: scanLane, public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceGetStudyProcedure:        {lane: lookupLane, public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceGetVersionProcedure:      {lane: lookupLane, roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceListVersionsProcedure:    {lane: scanLane, roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceListRoundsProcedure:      {lane: scanLane, roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.StudyServiceGetModelProcedure:        {lane: transferLane, roles: modelReaders, maxRequestBytes: smallRequestBytes, timeout: transferTimeout},
+	rpc.StudyServiceWatchRoundsProcedure:     {lane: lookupLane, roles: studyReaders, maxRequestBytes: smallRequestBytes},
 
-	rpc.RoundServiceFollowProcedure:     {roles: aggregators, maxRequestBytes: smallRequestBytes},
-	rpc.RoundServiceHeartbeatProcedure:  {roles: aggregators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.RoundServiceCommitProcedure:     {roles: aggregators, maxRequestBytes: manifestRequestBytes, timeout: shortTimeout},
-	rpc.RoundServiceHoldProcedure:       {roles: aggregators, maxRequestBytes: manifestRequestBytes, timeout: shortTimeout},
-	rpc.RoundServiceStageModelProcedure: {roles: aggregators, maxRequestBytes: modelstore.MaxDerivationBytes, timeout: transferTimeout},
+	rpc.RoundServiceFollowProcedure:     {lane: nodeLane, roles: aggregators, maxRequestBytes: smallRequestBytes},
+	rpc.RoundServiceWatchLoadProcedure:  {lane: nodeLane, roles: aggregators, maxRequestBytes: smallRequestBytes},
+	rpc.RoundServiceHeartbeatProcedure:  {lane: nodeLane, roles: aggregators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.RoundServiceCommitProcedure:     {lane: nodeLane, roles: aggregators, maxRequestBytes: manifestRequestBytes, timeout: shortTimeout},
+	rpc.RoundServiceHoldProcedure:       {lane: nodeLane, roles: aggregators, maxRequestBytes: manifestRequestBytes, timeout: shortTimeout},
+	rpc.RoundServiceStageModelProcedure: {lane: nodeLane, roles: aggregators, maxRequestBytes: modelstore.MaxDerivationBytes, timeout: transferTimeout},
 
-	rpc.OperatorServiceGetReplicaStatusProcedure: {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, servedWhileRecovering: true},
-	rpc.OperatorServiceGetClusterStatusProcedure: {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.OperatorServiceAddMemberProcedure:        {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.OperatorServiceRemoveMemberProcedure:     {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.OperatorServiceGetReplicaStatusProcedure: {lane: statusLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, servedWhileRecovering: true},
+	rpc.OperatorServiceGetClusterStatusProcedure: {lane: statusLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.OperatorServiceAddMemberProcedure:        {lane: commandLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.OperatorServiceRemoveMemberProcedure:     {lane: commandLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
-	rpc.OperatorServiceRevokeCredentialProcedure:       {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.OperatorServiceRegisterCredentialProcedure:     {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.OperatorServiceMarkBenchmarkClusterProcedure:   {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.OperatorServiceListRevokedCredentialsProcedure: {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.OperatorServiceRevokeCredentialProcedure:       {lane: commandLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.OperatorServiceRegisterCredentialProcedure:     {lane: commandLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.OperatorServiceMarkBenchmarkClusterProcedure:   {lane: commandLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.OperatorServiceListRevokedCredentialsProcedure: {lane: scanLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
-	rpc.SecurityServiceRotateSecretProcedure:    {roles: operators, maxRequestBytes: batchRequestBytes, timeout: shortTimeout},
-	rpc.SecurityServiceGetNodeTrustProcedure:    {roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.SecurityServiceListAccessesProcedure:    {roles: logReaders, maxRequestBytes: smallRequestBytes, timeout: longTimeout, maxConcurrentPerRole: 2},
-	rpc.SecurityServiceListMemberNamesProcedure: {roles: logReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.SecurityServiceReportBackupProcedure:    {roles: auditors, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.SecurityServiceRotateSecretProcedure:    {lane: commandLane, roles: operators, maxRequestBytes: batchRequestBytes, timeout: shortTimeout},
+	rpc.SecurityServiceGetNodeTrustProcedure:    {lane: lookupLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.SecurityServiceListAccessesProcedure:    {lane: scanLane, roles: logReaders, maxRequestBytes: smallRequestBytes, timeout: longTimeout},
+	rpc.SecurityServiceListMemberNamesProcedure: {lane: lookupLane, roles: logReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.SecurityServiceReportBackupProcedure:    {lane: statusLane, roles: auditors, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
-	rpc.ReceiptServiceGetReceiptProcedure:        {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.ReceiptServiceGetVersionReceiptProcedure: {roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 16},
-	rpc.ReceiptServiceGetCheckpointProcedure:     {public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.ReceiptServiceGetReceiptProcedure:        {lane: patientLane, public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.ReceiptServiceGetVersionReceiptProcedure: {lane: scanLane, roles: studyReaders, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.ReceiptServiceGetCheckpointProcedure:     {lane: lookupLane, public: true, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
-	rpc.AuditorServiceExportRecordsProcedure: {roles: auditors, maxRequestBytes: smallRequestBytes, maxConcurrentPerRole: 4},
+	rpc.HistoryServiceListMissingHistoryProcedure: {lane: statusLane, roles: ledgers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, servedWhileRecovering: true},
+	rpc.HistoryServiceListLostHistoryProcedure:    {lane: statusLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.HistoryServiceAcceptHistoryLossProcedure:  {lane: commandLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
+	rpc.HistoryServiceRepairHistoryProcedure:      {lane: commandLane, roles: operators, maxRequestBytes: maxRepairBytes, timeout: transferTimeout},
 
-	rpc.ModelTransferServiceStageInitialModelProcedure: {roles: ledgers, maxRequestBytes: modelRequestBytes, timeout: transferTimeout},
-	rpc.ModelTransferServiceFetchSegmentProcedure:      {roles: ledgers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, maxConcurrentPerRole: 8, servedWhileRecovering: true},
-	rpc.ModelTransferServiceFetchModelProcedure:        {roles: ledgers, maxRequestBytes: smallRequestBytes, timeout: transferTimeout, maxConcurrentPerRole: 8, servedWhileRecovering: true},
+	rpc.AuditorServiceExportRecordsProcedure: {lane: scanLane, roles: auditors, maxRequestBytes: smallRequestBytes},
+
+	rpc.ModelTransferServiceStageInitialModelProcedure: {lane: stagingLane, roles: ledgers, maxRequestBytes: modelRequestBytes, timeout: transferTimeout},
+	rpc.ModelTransferServiceCheckDiskSpaceProcedure:    {lane: nodeLane, roles: ledgers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, servedWhileRecovering: true},
+	rpc.ModelTransferServiceFetchSegmentProcedure:      {lane: transferLane, roles: ledgers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, servedWhileRecovering: true},
+	rpc.ModelTransferServiceFetchModelProcedure:        {lane: transferLane, roles: ledgers, maxRequestBytes: smallRequestBytes, timeout: transferTimeout, servedWhileRecovering: true},
 }

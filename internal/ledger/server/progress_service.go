@@ -3,7 +3,10 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -11,11 +14,11 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/consent/diagnosis"
 	"github.com/vuong-health-commons/fedfence/internal/consent/roundcount"
-	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/disclosure"
 )
 
 const (
-	// progressTimeout is the wait for one aggregator.
+	// progressTimeout is the wait for one aggregator or replica.
 	progressTimeout = time.Second
 	// aggregatorTimeoutMs without a heartbeat make an aggregator count as not ready.
 	aggregatorTimeoutMs = 2000
@@ -49,17 +52,48 @@ func (s *progressService) GetRoundProgress(ctx context.Context, request *fedfenc
 			response.ReadyAggregatorCount++
 		}
 	}
+	lacksDiskSpace := make(chan bool, 1)
+	go func() { lacksDiskSpace <- s.lacksDiskSpace(ctx, study) }()
 	if study.GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
 		s.addRoundCounts(ctx, response, aggregators)
 		endedNumber--
 	}
+	response.LacksDiskSpace = <-lacksDiskSpace
 	response.TimeMs, _ = s.replica.GetLedgerTime()
-	return response, runInSlot(ctx, s.scanSlots, func() error {
-		rounds, err := s.ledger.ListRounds(study.GetId(), endedNumber, 1)
-		response.Mandates = s.countMandates(study, response.GetTimeMs())
-		response.Diagnostics = diagnosis.DiagnoseStudy(response, cmp.Or(rounds...))
-		return err
-	})
+	return response, s.addDiagnostics(ctx, response, endedNumber)
+}
+
+func (s *progressService) addDiagnostics(ctx context.Context, response *fedfencev1.GetRoundProgressResponse, endedNumber uint64) error {
+	study := response.GetStudy()
+	rounds, roundsErr := s.ledger.ListRounds(study.GetId(), endedNumber, 1)
+	head, headErr := s.ledger.ListVersions(study.GetId(), study.GetHeadVersion(), 1)
+	response.Mandates = s.countMandates(study, response.GetTimeMs())
+	response.FollowsRestore = s.ledger.GetRestorePosition() > cmp.Or(head...).GetPinnedPosition()
+	// The filter cannot redact text, so diagnostics derive only from what has passed it.
+	progress, progressErr := disclosure.FilterMessage(s.newFilter(ctx), response)
+	endedRound, err := disclosure.FilterMessage(s.newFilter(ctx), cmp.Or(rounds...))
+	response.Diagnostics = diagnosis.DiagnoseStudy(progress, endedRound)
+	return errors.Join(roundsErr, headErr, progressErr, err)
+}
+
+// lacksDiskSpace reports whether the voters that would refuse the study's model leave no majority. It counts none that does not answer.
+func (s *progressService) lacksDiskSpace(ctx context.Context, study *fedfencev1.Study) bool {
+	const parameterBytes = 4
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	request := &fedfencev1.CheckDiskSpaceRequest{SizeBytes: parameterBytes * int64(study.GetParameterCount())}
+	voters := slices.DeleteFunc(slices.Clone(s.replica.ListMembers()), func(member *fedfencev1.Member) bool { return !member.GetVoter() })
+	var group sync.WaitGroup
+	var refusingCount atomic.Int64
+	for _, voter := range voters {
+		group.Go(func() {
+			if response, _ := s.newTransferClient(voter).CheckDiskSpace(ctx, request); response.GetLacksSpace() {
+				refusingCount.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	return 2*int(refusingCount.Load()) >= max(len(voters), 1)
 }
 
 // listAggregators waits while a new leader has had no time to receive any heartbeat.
@@ -87,12 +121,8 @@ func (s *progressService) countMandates(study *fedfencev1.Study, timeMs int64) *
 
 func (s *progressService) addRoundCounts(ctx context.Context, response *fedfencev1.GetRoundProgressResponse, aggregators []*fedfencev1.AggregatorPresence) {
 	round, tally := response.GetStudy().GetLastRound(), roundcount.NewTally()
-	response.UploadsWithheld = getCaller(ctx).Role == pki.RoleResearcher && round.GetTerms().GetPrivacy().GetCharge() > 0
 	for _, share := range s.fetchShares(ctx, aggregators, round) {
 		response.CohortCapacity = max(response.GetCohortCapacity(), share.GetCohortCapacity())
-		if share != nil && response.UploadsWithheld {
-			share = &fedfencev1.GetProgressResponse{Selected: share.GetSelected()}
-		}
 		if share == nil || tally.AddShare(share) != nil {
 			response.UnreachableAggregatorCount++
 		}

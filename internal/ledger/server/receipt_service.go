@@ -6,6 +6,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/audit"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/disclosure"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -32,7 +33,7 @@ func (s receiptService) GetReceipt(ctx context.Context, request *fedfencev1.GetR
 			return err
 		}
 		response.LastVersions = content.GetLastVersions()
-		response.Receipt, err = s.issueReceipt(request.GetPosition(), content)
+		response.Receipt, err = s.issueReceipt(ctx, request.GetPosition(), content)
 		return err
 	})
 	if err != nil {
@@ -44,30 +45,32 @@ func (s receiptService) GetReceipt(ctx context.Context, request *fedfencev1.GetR
 func (s receiptService) GetVersionReceipt(ctx context.Context, request *fedfencev1.GetVersionReceiptRequest) (*fedfencev1.GetVersionReceiptResponse, error) {
 	number, err := studyService(s).resolveVersion(ctx, request.GetStudyId(), request.Number)
 	if err == nil {
-		err = s.recordVersionAccess(ctx, protocol.ResourceManifest, request.GetStudyId(), number)
+		err = s.recordManifestAccess(ctx, request.GetStudyId(), number)
 	}
 	if err != nil {
 		return nil, err
 	}
 	response := new(fedfencev1.GetVersionReceiptResponse)
-	return response, runInSlot(ctx, s.scanSlots, func() error {
-		study, studyErr := s.ledger.GetStudy(request.GetStudyId())
-		version, err := s.ledger.GetVersion(request.GetStudyId(), number)
-		if err = errors.Join(err, studyErr); err != nil {
-			return err
-		}
-		response.Receipt, err = s.issueReceipt(version.GetPinnedPosition(), &fedfencev1.ReceiptContent{StudyName: study.GetName()})
-		return err
-	})
+	study, studyErr := s.ledger.GetStudy(request.GetStudyId())
+	version, err := s.ledger.GetVersion(request.GetStudyId(), number)
+	if err = errors.Join(err, studyErr); err != nil {
+		return response, err
+	}
+	response.Receipt, err = s.issueReceipt(ctx, version.GetPinnedPosition(), &fedfencev1.ReceiptContent{StudyName: study.GetName()})
+	return response, err
 }
 
 // issueReceipt completes content with the record at position.
-func (s receiptService) issueReceipt(position uint64, content *fedfencev1.ReceiptContent) (string, error) {
+func (s receiptService) issueReceipt(ctx context.Context, position uint64, content *fedfencev1.ReceiptContent) (string, error) {
 	leaves, err := s.ledger.ListLeaves(position-1, position, 0)
 	if err != nil {
 		return "", err
 	}
-	content.Record = leaves[0]
+	if content.Record = leaves[0]; !disclosure.CanReadManifests(getCaller(ctx)) {
+		if err := audit.WithholdManifest(content); err != nil {
+			return "", err
+		}
+	}
 	size := s.ledger.GetState().Position
 	secrets, err := s.getSecrets()
 	if err != nil {
@@ -77,26 +80,21 @@ func (s receiptService) issueReceipt(position uint64, content *fedfencev1.Receip
 	return string(receipt), err
 }
 
-func (s receiptService) GetCheckpoint(ctx context.Context, request *fedfencev1.GetCheckpointRequest) (*fedfencev1.GetCheckpointResponse, error) {
-	if err := s.awaitBarrier(ctx); err != nil {
-		return nil, err
-	}
+func (s receiptService) GetCheckpoint(_ context.Context, request *fedfencev1.GetCheckpointRequest) (*fedfencev1.GetCheckpointResponse, error) {
 	response := new(fedfencev1.GetCheckpointResponse)
-	return response, runInSlot(ctx, s.scanSlots, func() error {
-		size, earlierSize := s.ledger.GetState().Position, request.GetEarlierSize()
-		secrets, err := s.getSecrets()
-		if err != nil {
-			return err
-		}
-		checkpoint, err := audit.SignTree(secrets.CheckpointSigner, s.ledger, size)
-		response.Checkpoint = string(checkpoint)
-		if err != nil || earlierSize == 0 || earlierSize >= size {
-			return err
-		}
-		proof, err := s.ledger.ProveConsistency(earlierSize, size)
-		for _, hash := range proof {
-			response.ConsistencyProof = append(response.ConsistencyProof, hash[:])
-		}
-		return err
-	})
+	size, earlierSize := s.ledger.GetState().Position, request.GetEarlierSize()
+	secrets, err := s.getSecrets()
+	if err != nil {
+		return response, err
+	}
+	checkpoint, err := audit.SignTree(secrets.CheckpointSigner, s.ledger, size)
+	response.Checkpoint = string(checkpoint)
+	if err != nil || earlierSize == 0 || earlierSize >= size {
+		return response, err
+	}
+	proof, err := s.ledger.ProveConsistency(earlierSize, size)
+	for _, hash := range proof {
+		response.ConsistencyProof = append(response.ConsistencyProof, hash[:])
+	}
+	return response, err
 }

@@ -17,6 +17,9 @@ func (s registrarService) EnrollPatients(ctx context.Context, request *fedfencev
 	for i, enrollment := range request.GetEnrollments() {
 		commands[i] = &fedfencev1.Command{Actor: actor, Kind: &fedfencev1.Command_Enroll{Enroll: enrollment}}
 	}
+	if err := s.admitCommands(ctx, commands...); err != nil {
+		return nil, err
+	}
 	results, err := s.proposeCommands(ctx, commands...)
 	if err != nil {
 		return nil, err

@@ -18,8 +18,12 @@ import (
 
 const (
 	// relayTimeout outlasts an election. It applies only while no leader is known, because a leader's delay is load.
-	relayTimeout       = 800 * time.Millisecond
-	relayRetryInterval = 50 * time.Millisecond
+	relayTimeout  = 800 * time.Millisecond
+	minRelayDelay = 50 * time.Millisecond
+	maxRelayDelay = 400 * time.Millisecond
+	// maxRelayCount bounds the relayed writes in progress. A node's calls pass the leader's
+	// queues, so a relayed backlog would delay the very recovery that ends the relaying.
+	maxRelayCount = 64
 )
 
 // relayWrite passes a consent write to a serving replica while this one recovers,
@@ -29,21 +33,29 @@ func (s *server) relayWrite(ctx context.Context, request *fedfencev1.WriteReques
 	if getCaller(ctx).Role == pki.RoleLedger {
 		return nil, errRecovering
 	}
-	for leaderSeenTime := (time.Time{}); ; {
-		leader := s.replica.GetStatus().GetLeader()
-		if response, err := s.relayToEachMember(ctx, request, leader); !errors.Is(err, errRecovering) {
-			return response, err
+	var response *fedfencev1.WriteResponse
+	err := s.majority.runWhileReachable(ctx, func(ctx context.Context) (err error) {
+		// A backlog waits here without polling.
+		if err := s.relaySlots.Acquire(ctx, 1); err != nil {
+			return err
 		}
-		if leader != "" || s.replica.GetStatus().GetLeader() != "" {
-			leaderSeenTime = time.Now()
+		defer s.relaySlots.Release(1)
+		for delay := minRelayDelay; !s.replica.IsServing(); delay = min(2*delay, maxRelayDelay) {
+			if s.draining.Err() != nil || ctx.Err() != nil {
+				return errRecovering
+			}
+			if response, err = s.relayToEachMember(ctx, request, s.replica.GetStatus().GetLeader()); !errors.Is(err, errRecovering) {
+				return err
+			}
+			_ = timeutil.Sleep(ctx, delay)
 		}
-		if time.Since(leaderSeenTime) > quorumTimeout || s.draining.Err() != nil || timeutil.Sleep(ctx, relayRetryInterval) != nil {
-			return nil, errRecovering
-		}
-		if s.replica.IsServing() {
-			return patientService{s}.Write(ctx, request)
-		}
+		// Otherwise the whole backlog would become runnable at once, ahead of Raft.
+		return s.cpuGate.AwaitTurn(ctx, classifyRequest(consentLane, request))
+	})
+	if response == nil && err == nil {
+		return patientService{s}.Write(ctx, request)
 	}
+	return response, err
 }
 
 // relayToEachMember returns errRecovering if no member gave a final answer.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"testing"
@@ -76,9 +77,16 @@ func TestRelayedWriteWaitsForAKnownLeader(t *testing.T) {
 	defer r.Close()
 	require.NoError(t, r.ReadBarrier(t.Context()))
 	s := &server{name: "ledger-1", replica: r, peerClient: &http.Client{Transport: slowLeader{}}, draining: t.Context()}
+	s.createLimiters()
 
 	_, err = s.relayToEachMember(t.Context(), new(fedfencev1.WriteRequest), "")
 	require.ErrorIs(t, err, errRecovering, "without a leader, relayTimeout applies")
-	_, err = s.relayWrite(t.Context(), new(fedfencev1.WriteRequest))
+	_, err = s.relayToEachMember(t.Context(), new(fedfencev1.WriteRequest), "ledger-0")
 	require.NoError(t, err)
+
+	require.True(t, s.relaySlots.TryAcquire(maxRelayCount))
+	ctx, cancel := context.WithTimeout(t.Context(), minRelayDelay)
+	defer cancel()
+	_, err = s.relayWrite(ctx, new(fedfencev1.WriteRequest))
+	require.ErrorIs(t, err, context.DeadlineExceeded, "further writes wait at this replica")
 }

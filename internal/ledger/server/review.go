@@ -4,6 +4,7 @@ import (
 	"context"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 )
 
 func (s studyService) ReviewStudy(ctx context.Context, request *fedfencev1.ReviewStudyRequest) (*fedfencev1.ReviewStudyResponse, error) {
@@ -17,20 +18,13 @@ func (s studyService) ReviewStudy(ctx context.Context, request *fedfencev1.Revie
 }
 
 func (s studyService) ListTerms(ctx context.Context, request *fedfencev1.ListTermsRequest) (*fedfencev1.ListTermsResponse, error) {
-	if err := s.awaitBarrier(ctx); err != nil {
-		return nil, err
-	}
-	response := new(fedfencev1.ListTermsResponse)
-	return response, runInSlot(ctx, s.scanSlots, func() (err error) {
-		response.Terms, err = s.ledger.ListTerms(request.GetStudyId(), request.GetFirstVersion(), maxTermsListCount)
-		return err
+	terms, err := readWithinMemory(ctx, s.server, func(r *reader.Reader) ([]*fedfencev1.Terms, error) {
+		return r.ListTerms(request.GetStudyId(), request.GetFirstVersion(), maxTermsListCount)
 	})
+	return &fedfencev1.ListTermsResponse{Terms: terms}, err
 }
 
-func (s studyService) GetClusterInfo(ctx context.Context, _ *fedfencev1.GetClusterInfoRequest) (*fedfencev1.GetClusterInfoResponse, error) {
-	if err := s.awaitBarrier(ctx); err != nil {
-		return nil, err
-	}
+func (s studyService) GetClusterInfo(_ context.Context, _ *fedfencev1.GetClusterInfoRequest) (*fedfencev1.GetClusterInfoResponse, error) {
 	return &fedfencev1.GetClusterInfoResponse{Cluster: s.getClusterInfo()}, nil
 }
 

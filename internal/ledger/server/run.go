@@ -33,6 +33,10 @@ const (
 	flushTimeout = 250 * time.Millisecond
 	// maxConnectionCount bounds the memory of connections at about 500 MB.
 	maxConnectionCount = 10_000
+	// maxExtraPendingCount bounds the kernel's memory for connections that wait for their handshake at about 200 MB.
+	maxExtraPendingCount = 50_000
+	// reservedFileCount descriptors, or half of a lower limit, are left to storage and to peers.
+	reservedFileCount = 3_000
 )
 
 // RunNode serves one ledger node at config.ListenAddress. When ctx ends, it hands
@@ -70,6 +74,9 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
+	go s.majority.runUntilDone(serving, func() bool {
+		return s.replica.GetStatus().GetLeader() != "" || s.replica.GetQueueDelay() > maxIdleQueueDelay
+	})
 	httpServer, err := s.newHTTPServer(serving, config)
 	if err != nil {
 		return err
@@ -124,7 +131,7 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 	}
 	s.applyTrust()
 	var err error
-	if s.objects, err = objectstore.LoadStore(config.ObjectStorePath, config.Cluster.ID); err != nil {
+	if s.objects, err = objectstore.LoadStore(config.ObjectStorePath, config.Cluster.ID, s.ledger.ListArchiveKeys); err != nil {
 		return nil, err
 	}
 	if s.segments, err = segment.NewReplicator(s.ledger.GetSegmentStore(), s.listSegmentPeers, s.objects); err != nil {
@@ -162,11 +169,12 @@ func (s *server) newHTTPServer(ctx context.Context, config *node.Config) (*https
 	if s.cpuGate, err = admission.StartCPUGate(ctx); err != nil {
 		return nil, err
 	}
+	connectionCount := min(fileLimit/2, maxConnectionCount)
 	return httpserver.New(httpserver.Config{
 		Handler: config.RefuseRevokedNodes(config.ServerList.WrapHandler(s.newHandler())),
 		TLS:     config.NewServerTLSConfig(), StallTimeout: config.StallTimeout, Logger: s.logger,
-		// Half of the file descriptors are left to storage and to peers.
-		MaxConnectionCount: min(fileLimit/2, maxConnectionCount),
+		MaxConnectionCount: connectionCount, GetQueueDelay: s.replica.GetLinkDelay, ReportLoad: s.reportLoad,
+		ExtraPendingCount: min(max(fileLimit-connectionCount-reservedFileCount, 0), maxExtraPendingCount),
 		NodeProtocols: map[string]func(*tls.Conn, pki.Identity){replica.ALPN: func(conn *tls.Conn, identity pki.Identity) {
 			if identity.Role == pki.RoleLedger {
 				defer config.WatchRevocation(identity, func() { _ = conn.NetConn().Close() })()

@@ -31,10 +31,7 @@ func (s securityService) RotateSecret(ctx context.Context, request *fedfencev1.R
 	return &fedfencev1.RotateSecretResponse{Position: record.GetPosition()}, err
 }
 
-func (s securityService) GetNodeTrust(ctx context.Context, _ *fedfencev1.GetNodeTrustRequest) (*fedfencev1.GetNodeTrustResponse, error) {
-	if err := s.awaitBarrier(ctx); err != nil {
-		return nil, err
-	}
+func (s securityService) GetNodeTrust(_ context.Context, _ *fedfencev1.GetNodeTrustRequest) (*fedfencev1.GetNodeTrustResponse, error) {
 	return &fedfencev1.GetNodeTrustResponse{Trust: s.ledger.GetState().NodeTrust}, nil
 }
 
@@ -64,15 +61,7 @@ func (s securityService) ListAccesses(ctx context.Context, request *fedfencev1.L
 			return nil, err
 		}
 	}
-	// The barrier is for the caller's credential, which may be revoked.
-	if err := s.awaitBarrier(ctx); err != nil {
-		return nil, err
-	}
-	var page *fedfencev1.ListAccessesResponse
-	err := runInSlot(ctx, s.scanSlots, func() (err error) {
-		page, err = log.ReadPage(request)
-		return err
-	})
+	page, err := log.ReadPage(request)
 	if errors.Is(err, accesslog.ErrInvalidPageToken) {
 		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
 	}

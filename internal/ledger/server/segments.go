@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -33,9 +34,15 @@ func (s *server) listSegmentPeers() (sources []segment.Source) {
 		sources = append(sources, func(ctx context.Context, reference segment.Reference) ([]byte, error) {
 			client, data := s.newTransferClient(member), make([]byte, 0, reference.SizeBytes)
 			for offset := uint64(0); offset < reference.SizeBytes; offset += segmentRangeBytes {
+				// Consent writes and reads get the cores first.
+				if err := s.cpuGate.AwaitTurn(ctx, admission.Bulk); err != nil {
+					return nil, err
+				}
 				rangeCtx, cancel := context.WithTimeout(ctx, shortTimeout)
 				response, err := client.FetchSegment(rangeCtx, &fedfencev1.FetchSegmentRequest{Hash: reference.Hash[:], Offset: uint32(offset)})
-				if cancel(); err != nil {
+				if cancel(); connect.CodeOf(err) == connect.CodeNotFound {
+					return nil, fs.ErrNotExist
+				} else if err != nil {
 					return nil, fmt.Errorf("replica %s: %w", member.GetName(), err)
 				}
 				data = append(data, response.GetData()...)
@@ -62,21 +69,12 @@ func (s *server) runWithSegments(ctx context.Context, read func() error) error {
 		}):
 			if result.Err == nil {
 				continue
+			} else if errors.Is(result.Err, segment.ErrLost) {
+				return connect.NewError(connect.CodeDataLoss, result.Err)
 			}
 		case <-ctx.Done():
 		}
 		return newUnavailableError(fmt.Sprintf("replica has not obtained an intact copy of segment %v", missing.Reference.Hash))
-	}
-}
-
-// fetchMissingSegments is an interceptor outside scheduleCalls, so that a call holds no CPU slot while it waits.
-func (s *server) fetchMissingSegments(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
-		err = s.runWithSegments(ctx, func() (err error) {
-			response, err = next(ctx, request)
-			return err
-		})
-		return response, err
 	}
 }
 
@@ -89,13 +87,23 @@ func (s *server) listSegments() []segment.Reference {
 }
 
 func (s *server) maintainSegments(ctx context.Context) error {
-	if !s.replica.IsServing() {
+	if !s.canFetchHistory() {
 		return errRecovering
 	}
 	references := s.listSegments()
-	return errors.Join(s.segments.RepairSegments(ctx, references), s.segments.ScrubSegments(ctx, references))
+	err := s.segments.RepairSegments(ctx, references, func() func(segment.Hash) int {
+		lackingCounts := make(map[uint64]int)
+		for _, response := range s.surveyPeers(ctx) {
+			for _, prefix := range response.GetSegmentHashPrefixes() {
+				lackingCounts[prefix]++
+			}
+		}
+		return func(hash segment.Hash) int { return lackingCounts[getHashPrefix(hash)] }
+	})
+	return errors.Join(err, s.segments.ScrubSegments(references))
 }
 
-func (s *server) countSegmentCopies() segment.CopyCounts {
-	return s.segments.CountCopies(s.listSegments())
+// canFetchHistory is true as soon as the state names the peers, which is before a wiped replica serves.
+func (s *server) canFetchHistory() bool {
+	return s.replica.IsServing() || len(s.listOtherReplicas()) > 0
 }

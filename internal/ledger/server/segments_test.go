@@ -113,7 +113,7 @@ func TestMissingAndCorruptSegmentsAreRepaired(t *testing.T) {
 
 func TestStalledObjectStoreDelaysNoWriteAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	settings, _ := objectstoretest.StartSeaweedFS(t)
+	settings := objectstoretest.StartSeaweedFS(t).Settings
 	target, err := url.Parse(settings.Endpoint)
 	require.NoError(t, err)
 	resumed := make(chan struct{})
@@ -124,7 +124,7 @@ func TestStalledObjectStoreDelaysNoWriteAndLosesNothing(t *testing.T) {
 	}))
 	defer proxy.Close()
 	defer resumeProxy()
-	settings.Endpoint, settings.LocalDays = proxy.URL, new(uint16(0))
+	settings.Endpoint = proxy.URL
 	c := startCluster(t, func(config *node.Config) {
 		require.NoError(t, jsonfile.WriteValue(config.ObjectStorePath, settings, 0o600))
 	})

@@ -1,8 +1,8 @@
 // Package server serves the control API of one ledger replica.
 //
 // A request passes four layers. The guard applies the procedure's policy (role
-// and size) before any byte of the body is read. scheduleCalls gives the decoded
-// request its turn, by priority. The service authorizes what depends on the message
+// and size) before any byte of the body is read. The interceptor gives the decoded
+// request its turn in its lane. The service authorizes what depends on the message
 // (study ownership, a patient's signature) and turns it into commands or reads.
 // The replica orders commands and confirms reads with a majority.
 package server
@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/batchverify"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -47,10 +49,11 @@ type server struct {
 	models   *modelstore.Store
 	segments *segment.Replicator
 	// objects is nil without an object store.
-	objects        objectstore.Store
-	segmentFetches singleflight.Group
-	peerClient     *http.Client
-	metrics        *metrics
+	objects              objectstore.Store
+	isObjectStoreFailing atomic.Bool
+	segmentFetches       singleflight.Group
+	peerClient           *http.Client
+	metrics              *metrics
 	// seeds are the members that the cluster file lists.
 	seeds []*fedfencev1.Member
 	// node has the secrets, which getSecrets brings up to date.
@@ -58,44 +61,39 @@ type server struct {
 	accessLogs map[pki.Role]*accesslog.Log
 
 	aggregatorClient *http.Client
+	// revealsEligibility maps a termsKey to the result of classifyStudy.
+	revealsEligibility sync.Map
 
-	verifier      *signatureVerifier
-	writeLimiter  *writeLimiter
-	cpuGate       *admission.CPUGate
-	patientAudits *admission.KeyedLimit[protocol.PatientID]
+	verifier *batchverify.Verifier
+	quotas   rateTables
+	cpuGate  *admission.CPUGate
+	// batchCores bounds the cores that verify batches, and leaves one to single writes and to Raft.
+	batchCores *semaphore.Weighted
 	// bulkSlots bounds the commands of batches that are proposed and not yet applied. Further
 	// batches wait here, where they delay no single write.
 	bulkSlots *semaphore.Weighted
-	// scanSlots bounds the cores that exports and other scans occupy.
-	scanSlots *semaphore.Weighted
-	// auditSlots bounds the audits that read the ledger. An audit is short, and holds its slot mostly while it waits for a core or a lock.
-	auditSlots *semaphore.Weighted
 	// stagingSlots bounds the model writes that compete with the Raft log for the disk.
-	// Small models have more slots, because their cost is fsyncs, which the file system merges.
-	stagingSlots, smallStagingSlots *semaphore.Weighted
+	// A small model takes fewer, because its cost is fsyncs, which the file system merges.
+	stagingSlots *semaphore.Weighted
+	relaySlots   *semaphore.Weighted
 
+	majority        majorityMonitor
+	nextDelayReport atomic.Pointer[delayReport]
 	// draining ends when the node begins to shut down.
 	draining    context.Context
 	activeCount atomic.Int64
 }
 
-const (
-	auditSlotsPerCore          = 8
-	maxConcurrentStagings      = 8
-	maxConcurrentSmallStagings = 64
-	maxSmallModelBytes         = 256 << 10
-)
-
 func (s *server) createLimiters() {
+	s.nextDelayReport.Store(newDelayReport())
+	s.majority.leaderlessTimes = make(map[*context.CancelCauseFunc]time.Duration)
 	coreCount := runtime.GOMAXPROCS(0)
-	s.verifier = newSignatureVerifier(coreCount)
-	s.writeLimiter = newWriteLimiter()
-	s.patientAudits = admission.NewKeyedLimit[protocol.PatientID](maxAuditsPerPatient)
+	// Verification is about a third of a write's cost. More slots would only shrink the batches.
+	s.verifier = batchverify.NewImmediate(max(1, coreCount/3))
+	s.batchCores = semaphore.NewWeighted(int64(max(1, coreCount-1)))
 	s.bulkSlots = semaphore.NewWeighted(4 * maxBatchCount)
-	s.scanSlots = semaphore.NewWeighted(int64(max(1, coreCount/2)))
-	s.auditSlots = semaphore.NewWeighted(int64(auditSlotsPerCore * coreCount))
-	s.stagingSlots = semaphore.NewWeighted(maxConcurrentStagings)
-	s.smallStagingSlots = semaphore.NewWeighted(maxConcurrentSmallStagings)
+	s.stagingSlots = semaphore.NewWeighted(stagingSlotCount)
+	s.relaySlots = semaphore.NewWeighted(maxRelayCount)
 }
 
 func (s *server) newHandler() http.Handler {
@@ -106,7 +104,7 @@ func (s *server) newHandler() http.Handler {
 			return []connect.HandlerOption{connect.WithReadMaxBytes(policies[spec.Procedure].maxRequestBytes)}
 		}),
 		limitRequestValues(),
-		connect.WithInterceptors(errorTranslator{s.logger}, connect.UnaryInterceptorFunc(s.fetchMissingSegments), connect.UnaryInterceptorFunc(s.scheduleCalls)),
+		connect.WithInterceptors(interceptor{s}),
 	)
 	mux := http.NewServeMux()
 	mux.Handle(fedfencev1connect.NewPatientServiceHandler(patientService{s}, options))
@@ -118,10 +116,11 @@ func (s *server) newHandler() http.Handler {
 	mux.Handle(fedfencev1connect.NewRoundServiceHandler(roundService{s}, options))
 	mux.Handle(fedfencev1connect.NewOperatorServiceHandler(operatorService{s}, options))
 	mux.Handle(fedfencev1connect.NewSecurityServiceHandler(securityService{s}, options))
+	mux.Handle(fedfencev1connect.NewHistoryServiceHandler(historyService{s}, options))
 	mux.Handle(fedfencev1connect.NewAuditorServiceHandler(auditorService{s}, options))
 	mux.Handle(fedfencev1connect.NewReceiptServiceHandler(receiptService{s}, options))
 	mux.Handle(fedfencev1connect.NewModelTransferServiceHandler(modelTransferService{s}, options))
-	return pki.WrapHandler(newGuard(s, s.refuseRevokedCredentials(mux)))
+	return pki.WrapHandler(newGuard(s, mux))
 }
 
 // getCaller returns the zero Identity for a caller without a certificate.
@@ -130,9 +129,23 @@ func getCaller(ctx context.Context) pki.Identity {
 	return identity
 }
 
-// awaitBarrier makes the local reads that follow it linearizable.
+// awaitBarrier makes the local reads that follow it linearizable. A call that only reads needs one barrier.
 func (s *server) awaitBarrier(ctx context.Context) error {
-	return s.runWhileMajorityIsReachable(ctx, s.replica.ReadBarrier)
+	call := getAdmittedCall(ctx)
+	if call.hasBarrier {
+		return nil
+	}
+	var err error
+	if interval := call.lane.barrierInterval; interval == 0 {
+		err = s.majority.runWhileReachable(ctx, s.replica.ReadBarrier)
+	} else {
+		// Closing the replica ends the barrier.
+		err = call.barrier.awaitBarrier(ctx, interval, func() error { return s.majority.runWhileReachable(context.Background(), s.replica.ReadBarrier) })
+	}
+	if call.lane.beginsWithBarrier {
+		call.hasBarrier = err == nil
+	}
+	return err
 }
 
 func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Command) ([]*fedfencev1.Result, error) {
@@ -144,26 +157,11 @@ func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Co
 		s.replica.AwaitApplyCapacity(ctx)
 	}
 	var results []*fedfencev1.Result
-	err := s.runWhileMajorityIsReachable(ctx, func(ctx context.Context) (err error) {
-		if err = s.awaitClusterVersion(ctx, commands); err == nil {
-			results, err = s.replica.ProposeCommands(ctx, commands...)
-		}
+	err := s.majority.runWhileReachable(ctx, func(ctx context.Context) (err error) {
+		results, err = s.replica.ProposeCommands(ctx, commands...)
 		return err
 	})
 	return results, err
-}
-
-// awaitClusterVersion keeps a lagging replica from refusing a command for a cluster version that is already committed.
-func (s *server) awaitClusterVersion(ctx context.Context, commands []*fedfencev1.Command) error {
-	if s.ledger.GetState().ClusterVersion == statemachine.MaxClusterVersion {
-		return nil
-	}
-	for _, command := range commands {
-		if s.ledger.CheckProposal(command) != nil {
-			return s.replica.ReadBarrier(ctx)
-		}
-	}
-	return nil
 }
 
 // proposeAsCaller proposes a command in the name of the caller's credential.
@@ -172,6 +170,9 @@ func (s *server) proposeAsCaller(ctx context.Context, command *fedfencev1.Comman
 	s.setCaller(ctx, command)
 	if rejection := statemachine.ValidateCommand(s.cluster, command); rejection != nil {
 		return &fedfencev1.Result{Rejection: rejection}, nil
+	}
+	if err := s.admitCommands(ctx, command); err != nil {
+		return nil, err
 	}
 	results, err := s.proposeCommands(ctx, command)
 	if err != nil {
@@ -190,13 +191,4 @@ func (s *server) commitAsCaller(ctx context.Context, command *fedfencev1.Command
 		return nil, newRejectionError(rejection)
 	}
 	return result.GetRecord(), nil
-}
-
-// runInSlot calls work while it holds one of slots.
-func runInSlot(ctx context.Context, slots *semaphore.Weighted, work func() error) error {
-	if err := acquireSlot(ctx, slots); err != nil {
-		return err
-	}
-	defer slots.Release(1)
-	return work()
 }

@@ -6,7 +6,9 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"syscall"
 	"testing"
 	"time"
 
@@ -85,7 +87,7 @@ func TestUnreadAuditsOfOnePatientAreBoundedAndDelayNoOther(t *testing.T) {
 	c.createStudy()
 	patient, other := c.addParticipant(), c.addParticipant()
 	revocations := new(fedfencev1.WriteBatchRequest)
-	for range writeBurstCount - 1 {
+	for range patientWriteQuota.burst - 1 {
 		revocations.Writes = append(revocations.Writes, patient.signRevocation())
 	}
 	_, err := c.connectAs("", 0).WriteBatch(c.ctx, revocations)
@@ -116,4 +118,47 @@ func TestUnreadAuditsOfOnePatientAreBoundedAndDelayNoOther(t *testing.T) {
 		_, err := c.getAudit(0, patient.signAuditRequest())
 		return err == nil
 	})
+}
+
+func TestSlowReadersOfTheCatalogDoNotBlockOthers(t *testing.T) {
+	t.Parallel()
+	const studyCount = 7
+	c := startCluster(t)
+	terms := c.encodeTerms(1, newLargeTerms())
+	for index := range uint32(studyCount) {
+		request := c.newStudyRequest()
+		request.Name, request.Terms = fmt.Sprint("study", index), terms
+		_, err := c.connectAs(pki.RoleResearcher, 0).CreateStudy(c.ctx, request)
+		require.NoError(t, err)
+		_, err = c.connectAs(pki.RoleReviewer, 0).ReviewStudy(c.ctx, &fedfencev1.ReviewStudyRequest{RequestId: newRequestID(), Review: &fedfencev1.Review{
+			StudyId: index + 1, Decision: fedfencev1.ReviewDecision_REVIEW_DECISION_APPROVE, TermsHash: terms.GetHash(),
+		}})
+		require.NoError(t, err)
+	}
+
+	// Each reader takes 20 KB a second, so none is stalled. Together they need more than the lane's memory.
+	client := c.NewHTTPClient(t, "", pki.RoleLedger)
+	transport, dialer := client.Transport.(*http.Transport), net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096)
+		})
+	}}
+	transport.ForceAttemptHTTP2, transport.DialContext = false, dialer.DialContext
+	for range 2 + int(scanLane.memoryBytes)/responseMemoryFactor/studyCount/proto.Size(terms) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.getURL(0)+rpc.StudyServiceListStudiesProcedure, nil)
+		require.NoError(t, err)
+		request.Header.Set("Content-Type", "application/proto")
+		response, err := client.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		go func(body io.Reader) {
+			for err := error(nil); err == nil; time.Sleep(50 * time.Millisecond) {
+				_, err = io.CopyN(io.Discard, body, 1000)
+			}
+		}(response.Body)
+	}
+	list, err := c.connectAs("", 0).ListStudies(c.ctx, new(fedfencev1.ListStudiesRequest))
+	require.NoError(t, err)
+	require.Len(t, list.GetStudies(), studyCount)
 }

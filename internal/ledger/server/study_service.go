@@ -27,8 +27,11 @@ func (s studyService) CreateStudy(ctx context.Context, request *fedfencev1.Creat
 	if err := s.awaitBarrier(ctx); err != nil {
 		return nil, err
 	}
-	// If the name exists, the ledger returns the record of the original request, or refuses.
-	if _, err := s.ledger.GetStudyByName(request.GetName()); err != nil {
+	// After any other outcome of the check, the ledger returns the record of the original request, or refuses.
+	if s.ledger.CheckCommand(command).GetReason() == fedfencev1.RejectionReason_REJECTION_REASON_MODEL_NOT_DURABLE {
+		if err := s.admitInitialModel(ctx, len(file)); err != nil {
+			return nil, err
+		}
 		staging := &fedfencev1.StageInitialModelRequest{StudyName: request.GetName(), Model: file}
 		if create.ModelHolders, err = s.stageOnMajority(ctx, staging); err != nil {
 			return nil, err
@@ -68,15 +71,10 @@ func (s studyService) AmendTerms(ctx context.Context, request *fedfencev1.AmendT
 	if err != nil {
 		return nil, err
 	}
-	if err := runInSlot(ctx, s.scanSlots, func() (err error) {
-		nowMs, _ := s.replica.GetLedgerTime()
-		if amend.Terms == nil {
-			response = &fedfencev1.AmendTermsResponse{CoveringCount: s.ledger.CountMandates(study, nowMs).GetCovering()}
-			return nil
-		}
-		response, err = s.ledger.CountAmendmentImpact(study.GetId(), amend.GetTerms(), nowMs)
-		return err
-	}); err != nil {
+	nowMs, _ := s.replica.GetLedgerTime()
+	if amend.Terms == nil {
+		response = &fedfencev1.AmendTermsResponse{CoveringCount: s.ledger.CountMandates(study, nowMs).GetCovering()}
+	} else if response, err = s.ledger.CountAmendmentImpact(study.GetId(), amend.GetTerms(), nowMs); err != nil {
 		return nil, err
 	}
 	response.Study = study

@@ -13,7 +13,7 @@ func (s studyService) RollBackStudy(ctx context.Context, request *fedfencev1.Rol
 		return nil, err
 	}
 	// Reading the model proves that an intact copy exists. Without one, no round could follow the rollback.
-	if _, rollback.ModelHash, err = s.models.ReadModel(ctx, rollback.StudyId, rollback.SourceVersion); err != nil {
+	if _, rollback.ModelHash, err = s.readModel(ctx, rollback.StudyId, rollback.SourceVersion); err != nil {
 		return nil, err
 	}
 	record, err := s.commitAsCaller(ctx, &fedfencev1.Command{

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/disclosure"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -41,56 +41,15 @@ func (s studyService) readAuthorizedStudy(ctx context.Context, id uint32) (*fedf
 	if err != nil {
 		return nil, err
 	}
-	if caller := getCaller(ctx); !isReader(caller, study) {
+	if caller := getCaller(ctx); !disclosure.IsReader(caller, study) {
 		return nil, rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_NOT_OWNER, "researcher %s does not own study %d", caller.Name, id)
 	}
 	return study, nil
 }
 
-// isReader narrows the roles that the policy admitted: a researcher reads only their own studies.
-func isReader(caller pki.Identity, study *fedfencev1.Study) bool {
-	return caller.Role != pki.RoleResearcher || caller.Name == study.GetOwner()
-}
-
-// redactStudy returns what caller may see of study, or nil. Patients see nothing that no reviewer has approved.
-func redactStudy(caller pki.Identity, study *fedfencev1.Study) *fedfencev1.Study {
-	switch {
-	case study == nil || slices.Contains(modelReaders, caller.Role) && isReader(caller, study):
-		return study
-	case !consent.IsPublic(study):
-		return nil
-	}
-	study = proto.CloneOf(study)
-	study.PendingTerms, study.PendingConfig, study.LastReview = nil, nil, nil
-	study.PendingQuery = nil
-	if round := study.GetLastRound(); round != nil {
-		if round.ClippedShare = nil; round.Query != nil {
-			round.Query.Definition = nil
-		}
-		round.Terms.Document = nil // It would double the reply to a phone.
-	}
-	return study
-}
-
-func (s studyService) ListStudies(ctx context.Context, _ *fedfencev1.ListStudiesRequest) (*fedfencev1.ListStudiesResponse, error) {
-	if err := s.awaitBarrier(ctx); err != nil {
-		return nil, err
-	}
-	response := &fedfencev1.ListStudiesResponse{Cluster: s.getClusterInfo()}
-	for _, study := range s.ledger.ListStudies() {
-		if visible := redactStudy(getCaller(ctx), study); visible != nil {
-			response.Studies = append(response.Studies, visible)
-		}
-	}
-	return response, nil
-}
-
 func (s studyService) GetStudy(ctx context.Context, request *fedfencev1.GetStudyRequest) (*fedfencev1.GetStudyResponse, error) {
 	if request.GetStudy() == nil {
 		return nil, rejectRequest(reasonInvalidArgument, "neither id nor name is set")
-	}
-	if err := s.awaitBarrier(ctx); err != nil {
-		return nil, err
 	}
 	// The only error is ErrNotFound, with a nil study.
 	study, _ := s.ledger.GetStudy(request.GetId())
@@ -99,7 +58,7 @@ func (s studyService) GetStudy(ctx context.Context, request *fedfencev1.GetStudy
 		study, _ = s.ledger.GetStudyByName(key.Name)
 		name = fmt.Sprintf("%.80q", key.Name)
 	}
-	if study = redactStudy(getCaller(ctx), study); study == nil {
+	if !disclosure.IsVisible(getCaller(ctx), study) {
 		return nil, rejectRequest(reasonNotFound, "study %s does not exist, or is not approved", name)
 	}
 	return &fedfencev1.GetStudyResponse{Study: study, Cluster: s.getClusterInfo()}, nil
@@ -128,7 +87,7 @@ func (s studyService) GetVersion(ctx context.Context, request *fedfencev1.GetVer
 	if err != nil {
 		return nil, err
 	}
-	return &fedfencev1.GetVersionResponse{Version: version}, s.recordVersionAccess(ctx, protocol.ResourceManifest, request.GetStudyId(), number)
+	return &fedfencev1.GetVersionResponse{Version: version}, s.recordManifestAccess(ctx, request.GetStudyId(), number)
 }
 
 func (s studyService) GetModel(ctx context.Context, request *fedfencev1.GetModelRequest) (*fedfencev1.GetModelResponse, error) {
@@ -141,12 +100,25 @@ func (s studyService) GetModel(ctx context.Context, request *fedfencev1.GetModel
 			return nil, err
 		}
 	}
-	model, hash, err := s.models.ReadModel(ctx, studyID, number)
+	model, hash, err := s.readModel(ctx, studyID, number)
 	if err != nil {
 		return nil, err
 	}
 	response := &fedfencev1.GetModelResponse{Version: number, ModelHash: hash, Model: model}
 	return response, s.recordVersionAccess(ctx, protocol.ResourceModel, studyID, number)
+}
+
+// readModel first reserves the memory for a model of an existing study.
+func (s *server) readModel(ctx context.Context, studyID uint32, version uint64) (model, hash []byte, err error) {
+	study, _ := s.ledger.GetStudy(studyID)
+	sizeBytes := 4 * int(study.GetParameterCount())
+	if study.GetConfig().GetFedAdam() != nil {
+		sizeBytes *= 3 // The file also has two moments of each parameter.
+	}
+	if err := getAdmittedCall(ctx).reserveResponse(ctx, sizeBytes+slotBytes); err != nil {
+		return nil, nil, err
+	}
+	return s.models.ReadModel(ctx, studyID, version)
 }
 
 // listRequest is a ListVersionsRequest or a ListRoundsRequest.
@@ -156,7 +128,7 @@ type listRequest interface {
 	GetLimit() uint32
 }
 
-func listPage[T any](ctx context.Context, s studyService, request listRequest, list func(uint32, uint64, int) ([]T, error)) (page []T, err error) {
+func listPage[T any](ctx context.Context, s studyService, request listRequest, list func(*reader.Reader, uint32, uint64, int) ([]T, error)) ([]T, error) {
 	limit := int(request.GetLimit())
 	if limit > maxListCount {
 		return nil, rejectRequest(reasonInvalidArgument, "limit is %d, expected at most %d", limit, maxListCount)
@@ -167,15 +139,13 @@ func listPage[T any](ctx context.Context, s studyService, request listRequest, l
 	if _, err := s.readAuthorizedStudy(ctx, request.GetStudyId()); err != nil {
 		return nil, err
 	}
-	err = runInSlot(ctx, s.scanSlots, func() (err error) {
-		page, err = list(request.GetStudyId(), request.GetFirstNumber(), limit)
-		return err
+	return readWithinMemory(ctx, s.server, func(r *reader.Reader) ([]T, error) {
+		return list(r, request.GetStudyId(), request.GetFirstNumber(), limit)
 	})
-	return page, err
 }
 
 func (s studyService) ListVersions(ctx context.Context, request *fedfencev1.ListVersionsRequest) (*fedfencev1.ListVersionsResponse, error) {
-	versions, err := listPage(ctx, s, request, s.ledger.ListVersions)
+	versions, err := listPage(ctx, s, request, (*reader.Reader).ListVersions)
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +153,7 @@ func (s studyService) ListVersions(ctx context.Context, request *fedfencev1.List
 }
 
 func (s studyService) ListRounds(ctx context.Context, request *fedfencev1.ListRoundsRequest) (*fedfencev1.ListRoundsResponse, error) {
-	rounds, err := listPage(ctx, s, request, s.ledger.ListRounds)
+	rounds, err := listPage(ctx, s, request, (*reader.Reader).ListRounds)
 	if err != nil {
 		return nil, err
 	}
@@ -194,30 +164,27 @@ func (s studyService) WatchRounds(ctx context.Context, request *fedfencev1.Watch
 	caller, position := getCaller(ctx), request.GetAfterPosition()
 	for s.hasLeader() {
 		studiesChanged := s.ledger.WatchStudies()
-		var rounds []*fedfencev1.Round
-		err := s.runWithSegments(ctx, func() (err error) {
-			rounds, position, err = s.ledger.ListRoundEvents(position, maxListCount)
+		isComplete := false
+		if err := sendMessage(ctx, s.server, stream, func(message *fedfencev1.WatchRoundsResponse) (err error) {
+			endPosition := s.ledger.GetState().Position
+			message.Rounds, position, err = s.ledger.ListRoundEvents(position, slotBytes)
+			message.Position, isComplete = position, position >= endPosition
+			message.Rounds = slices.DeleteFunc(message.Rounds, func(round *fedfencev1.Round) bool {
+				study, _ := s.ledger.GetStudy(round.GetStudyId()) // A nil study has no owner.
+				return !disclosure.IsReader(caller, study)
+			})
 			return err
-		})
-		if err != nil {
+		}); err != nil {
 			return err
 		}
-		waitInterval := watchKeepaliveInterval
-		if len(rounds) >= maxListCount {
-			waitInterval = 0
-		}
-		rounds = slices.DeleteFunc(rounds, func(round *fedfencev1.Round) bool {
-			study, _ := s.ledger.GetStudy(round.GetStudyId()) // A nil study has no owner.
-			return !isReader(caller, study)
-		})
-		if err := stream.Send(&fedfencev1.WatchRoundsResponse{Rounds: rounds, Position: position}); err != nil {
-			return err
+		if !isComplete {
+			continue
 		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-studiesChanged:
-		case <-time.After(waitInterval):
+		case <-time.After(watchKeepaliveInterval):
 		}
 	}
 	return errNoLeader

@@ -34,7 +34,7 @@ func buildCreation(request *fedfencev1.CreateStudyRequest) (*fedfencev1.CreateSt
 	hash := sha256.Sum256(initial.File)
 	create := &fedfencev1.CreateStudy{
 		Name: request.GetName(), Title: cmp.Or(request.GetTitle(), terms.Texts[0].Title), Config: initial.Config,
-		Paused: request.GetPaused(), ParameterCount: uint32(initial.ParameterCount), ModelHash: hash[:],
+		Paused: request.GetPaused(), ParameterCount: uint32(initial.ParameterCount), ModelHash: hash[:], InitialQuery: request.GetInitialQuery(),
 	}
 	create.Terms, err = consent.EncodeTerms(cmp.Or(request.GetTerms().GetVersion(), 1), terms)
 	return create, initial.File, err

@@ -2,8 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,77 +14,33 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const (
-	// A patient may send writeBurstCount writes at once, and then one per writeInterval.
-	writeInterval   = 10 * time.Millisecond
-	writeBurstCount = 200
-	// maxTokenDeficit caps the delay that one large batch causes afterwards.
-	maxTokenDeficit = 2 * time.Second
-	// A patient may add writeBurstBytes to the ledger at once, which is thousands of
-	// writes, and then 256 bytes per second, or 22 MB per day, at each replica.
-	byteInterval    = time.Second / 256
-	writeBurstBytes = 4 << 20
-	// recordOverheadBytes stands for the index rows and Merkle nodes of a record.
-	recordOverheadBytes = 256
-	// uncheckedDebt is the byte debt up to which a repeated write is charged too, which saves a lookup.
-	uncheckedDebt        = writeBurstBytes / 16 * byteInterval
-	limiterRetryInterval = 50 * time.Millisecond
-)
+const limiterRetryInterval = 50 * time.Millisecond
 
-var errWriteRate = newUnavailableError("the patient's other writes exceeded the rate limit until this one was canceled")
+var errWriteRate = newUnavailableError("the caller's other writes exceeded the rate limit until this one was canceled")
 
-// writeLimiter limits the number of each patient's writes, for CPU time, and their size, for disk space.
-type writeLimiter struct {
-	mutex         sync.Mutex
-	counts, bytes *rateTable
+// getSignerAccount keeps a replaced key and a device from using the quota of the patient's current key.
+func getSignerAccount(payload protocol.Payload) account {
+	revocation, isRevocation := payload.(*protocol.Revocation)
+	return account{patient: payload.GetHeader().Patient, keyGeneration: payload.GetHeader().KeyGeneration, isSecondary: isRevocation && revocation.IsByDevice()}
 }
 
-func newWriteLimiter() *writeLimiter {
-	return &writeLimiter{counts: newRateTable(), bytes: newRateTable()}
-}
-
-// writeCharge is the cost of one write. byteCount is 0 if the ledger holds it already.
-type writeCharge struct {
-	patient   protocol.PatientID
-	byteCount int
-}
-
-// takeTokens applies all charges, unless one of their buckets is empty.
-func (l *writeLimiter) takeTokens(charges []writeCharge, now time.Time) bool {
-	const burstDuration = writeBurstCount * writeInterval
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, c := range charges {
-		if l.counts.getDebt(c.patient, now) >= burstDuration || c.byteCount > 0 && l.bytes.getDebt(c.patient, now) >= writeBurstBytes*byteInterval {
-			return false
+// computeCharges lets neither retries nor a third party's replays, of accepted or of rejected writes, use up a patient's quota.
+func (s *server) computeCharges(accounts []account, commands []*fedfencev1.Command) ([]charge, error) {
+	charges := make([]charge, 0, 2*len(accounts))
+	for i, a := range accounts {
+		byteCount := proto.Size(commands[i]) + patientByteQuota.overheadBytes
+		// Most writes are the first of their patient in a long time, and need no lookup.
+		if s.quotas.isInUse(patientByteQuota, a) || slices.ContainsFunc(accounts[:i], func(other account) bool { return other.patient == a.patient }) {
+			isRecorded, recordErr := s.ledger.IsRecorded(commands[i])
+			isRejected, rejectionErr := s.ledger.IsWriteRejected(commands[i])
+			if err := errors.Join(recordErr, rejectionErr); err != nil {
+				return nil, err
+			}
+			if a.isSecondary = a.isSecondary || isRecorded || isRejected; isRecorded {
+				byteCount = 0
+			}
 		}
-	}
-	for _, c := range charges {
-		l.counts.raiseDebt(c.patient, min(l.counts.getDebt(c.patient, now)+writeInterval, burstDuration+maxTokenDeficit), now)
-		l.bytes.raiseDebt(c.patient, l.bytes.getDebt(c.patient, now)+time.Duration(c.byteCount)*byteInterval, now)
-	}
-	return true
-}
-
-func (l *writeLimiter) getByteDebt(patient protocol.PatientID) time.Duration {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.bytes.getDebt(patient, time.Now())
-}
-
-// computeCharges lets neither retries nor a third party's replays use up a patient's bytes.
-func (s *server) computeCharges(patients []protocol.PatientID, commands []*fedfencev1.Command) ([]writeCharge, error) {
-	charges := make([]writeCharge, len(patients))
-	for i, patient := range patients {
-		charges[i] = writeCharge{patient, proto.Size(commands[i]) + recordOverheadBytes}
-		if s.writeLimiter.getByteDebt(patient) <= uncheckedDebt && !slices.Contains(patients[:i], patient) {
-			continue
-		}
-		if isRecorded, err := s.ledger.IsRecorded(commands[i]); err != nil {
-			return nil, err
-		} else if isRecorded {
-			charges[i].byteCount = 0
-		}
+		charges = append(charges, charge{patientWriteQuota, a, 1}, charge{patientByteQuota, a, byteCount})
 	}
 	return charges, nil
 }
@@ -94,12 +50,8 @@ type proposeFunc func(context.Context, ...*fedfencev1.Command) ([]*fedfencev1.Re
 // awaitWriteTokens delays authenticated writes while one of their patients floods
 // the ledger, except revocations that end a mandate. If commands has both kinds, it
 // proposes those revocations at once. Proposing them again returns their records.
-func (s *server) awaitWriteTokens(ctx context.Context, patients []protocol.PatientID, commands []*fedfencev1.Command, awaitBarrier func(context.Context) error, propose proposeFunc) error {
-	charges, err := s.computeCharges(patients, commands)
-	if err != nil {
-		return err
-	}
-	for attempt := 0; !s.writeLimiter.takeTokens(charges, time.Now()); attempt++ {
+func (s *server) awaitWriteTokens(ctx context.Context, charges []charge, commands []*fedfencev1.Command, awaitBarrier func(context.Context) error, propose proposeFunc) error {
+	for attempt := 0; !s.quotas.takeTokens(charges, time.Now()); attempt++ {
 		if attempt == 0 {
 			s.metrics.delayedWrites.Inc()
 			// Stale state could hide the mandate that a revocation ends.
@@ -130,7 +82,7 @@ func (s *server) awaitWriteTokens(ctx context.Context, patients []protocol.Patie
 func (s *server) selectExemptRevocations(commands []*fedfencev1.Command) (exempt []*fedfencev1.Command, err error) {
 	ended := make(map[[2]uint32]bool)
 	for _, command := range commands {
-		if command.GetRevocation() == nil {
+		if !isRevocation(command) {
 			continue
 		}
 		mandates := s.ledger.FindEndedMandates(command)

@@ -2,10 +2,12 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -17,15 +19,15 @@ import (
 )
 
 func TestWriteLimiterIsPerPatientAndRefills(t *testing.T) {
-	limiter, now := newWriteLimiter(), time.Now()
-	flooding, other := []writeCharge{{protocol.NewID(), 1}}, []writeCharge{{protocol.NewID(), 1}}
-	for range writeBurstCount {
+	limiter, now := new(rateTables), time.Now()
+	flooding, other := []charge{{patientWriteQuota, account{patient: protocol.NewID()}, 1}}, []charge{{patientWriteQuota, account{patient: protocol.NewID()}, 1}}
+	for range patientWriteQuota.burst {
 		require.True(t, limiter.takeTokens(flooding, now))
 	}
 	require.False(t, limiter.takeTokens(flooding, now))
 	require.True(t, limiter.takeTokens(other, now))
-	require.True(t, limiter.takeTokens(flooding, now.Add(writeInterval)))
-	require.False(t, limiter.takeTokens(flooding, now.Add(writeInterval)))
+	require.True(t, limiter.takeTokens(flooding, now.Add(patientWriteQuota.interval)))
+	require.False(t, limiter.takeTokens(flooding, now.Add(patientWriteQuota.interval)))
 }
 
 func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
@@ -60,8 +62,15 @@ func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
 	_, err = state.ApplyEntry(entry)
 	require.NoError(t, err)
 	require.Equal(t, c.getPosition(), state.GetState().Position)
-	s := &server{ledger: state, writeLimiter: newWriteLimiter(), metrics: &metrics{delayedWrites: prometheus.NewCounter(prometheus.CounterOpts{})}}
-	s.writeLimiter.counts.raiseDebt(patient.id, time.Hour, time.Now())
+	s := &server{ledger: state, metrics: &metrics{delayedWrites: prometheus.NewCounter(prometheus.CounterOpts{})}}
+	primary := account{patient: patient.id, keyGeneration: 1}
+	exhaustQuota := func(q *quota) {
+		s.quotas.tables = nil
+		for _, a := range []account{primary, {patient: patient.id, keyGeneration: 1, isSecondary: true}} {
+			s.quotas.getTable(q, time.Now()).raiseDebt(a, 1000*time.Hour, time.Now())
+		}
+	}
+	exhaustQuota(patientWriteQuota)
 	var proposed []*fedfencev1.Command
 	awaitTokens := func(revocations ...*fedfencev1.SignedPayload) error {
 		ctx, cancel := context.WithTimeout(c.ctx, 2*limiterRetryInterval)
@@ -70,7 +79,9 @@ func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
 		for _, revocation := range revocations {
 			commands = append(commands, &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: revocation}})
 		}
-		return s.awaitWriteTokens(ctx, slices.Repeat([]protocol.PatientID{patient.id}, len(commands)), commands, func(context.Context) error { return nil },
+		charges, err := s.computeCharges(slices.Repeat([]account{primary}, len(commands)), commands)
+		require.NoError(t, err)
+		return s.awaitWriteTokens(ctx, charges, commands, func(context.Context) error { return nil },
 			func(_ context.Context, exempt ...*fedfencev1.Command) ([]*fedfencev1.Result, error) {
 				proposed = exempt
 				return make([]*fedfencev1.Result, len(exempt)), nil
@@ -86,8 +97,7 @@ func TestOnlyRevocationThatEndsMandateBypassesWriteLimiter(t *testing.T) {
 	require.Same(t, ending, proposed[0].GetRevocation())
 
 	// Beyond the byte rate, only a write that adds a record and ends no mandate waits.
-	s.writeLimiter = newWriteLimiter()
-	s.writeLimiter.bytes.raiseDebt(patient.id, 1000*time.Hour, time.Now())
+	exhaustQuota(patientByteQuota)
 	require.NoError(t, awaitTokens(ending))
 	require.NoError(t, awaitTokens(oldRevocation))
 	require.ErrorIs(t, awaitTokens(ending, patient.signRevocation()), errWriteRate)
@@ -97,28 +107,99 @@ func TestRevocationDoesNotExemptItsBatchFromWriteLimiter(t *testing.T) {
 	c := startCluster(t)
 	c.createStudy()
 	patient := c.addParticipant()
-	conflictingGrants := slices.Repeat([]*fedfencev1.SignedPayload{patient.signGrant(0)}, maxBatchCount)
+	grants := slices.Repeat([]*fedfencev1.SignedPayload{patient.signGrant(c.getPosition())}, maxBatchCount)
 	revocations := []*fedfencev1.SignedPayload{patient.signRevocation(), patient.signRevocation()}
 
 	startTime := time.Now()
-	_, err := c.connectAs("", 0).WriteBatch(c.ctx, &fedfencev1.WriteBatchRequest{Writes: conflictingGrants})
+	_, err := c.connectAs("", 0).WriteBatch(c.ctx, &fedfencev1.WriteBatchRequest{Writes: grants})
 	require.NoError(t, err)
 	response, err := c.connectAs("", 0).WriteBatch(c.ctx, &fedfencev1.WriteBatchRequest{Writes: revocations})
 	require.NoError(t, err)
-	require.GreaterOrEqual(t, time.Since(startTime), maxTokenDeficit)
+	require.GreaterOrEqual(t, time.Since(startTime), patientWriteQuota.maxDebt-patientWriteQuota.getBurstDuration())
 	require.Len(t, response.GetOutcomes()[0].GetReceipt().GetEnded(), 1)
 	require.Equal(t, response.GetOutcomes()[0].GetReceipt().GetPosition()+1, response.GetOutcomes()[1].GetReceipt().GetPosition())
 }
 
 func TestOnePatientAddsAtMost27MegabytesPerDay(t *testing.T) {
-	limiter, startTime, totalBytes := newWriteLimiter(), time.Now(), 0
-	largeGrant := []writeCharge{{protocol.NewID(), 6000}}
+	limiter, startTime, totalBytes := new(rateTables), time.Now(), 0
+	largeGrant := []charge{{patientByteQuota, account{patient: protocol.NewID()}, 6000}}
 	for elapsed := time.Duration(0); elapsed < 24*time.Hour; elapsed += 100 * time.Millisecond {
 		if limiter.takeTokens(largeGrant, startTime.Add(elapsed)) {
-			totalBytes += largeGrant[0].byteCount
-		} else if totalBytes < writeBurstBytes {
+			totalBytes += largeGrant[0].amount
+		} else if totalBytes < int(patientByteQuota.burst) {
 			t.Fatalf("a write was delayed after %d bytes, within the burst", totalBytes)
 		}
 	}
 	require.InDelta(t, 26.3e6, totalBytes, 0.1e6)
+}
+
+func TestRejectedWritesDoNotDelayAGrantOfTheCurrentKey(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.createStudy()
+	for _, keyGeneration := range []uint32{2, 1} {
+		patient := c.addParticipant()
+		var receipt *fedfencev1.Receipt
+		if keyGeneration == 2 {
+			rotation, err := c.connectAs(pki.RoleRegistrar, 0).RotatePatientKey(c.ctx, &fedfencev1.RotatePatientKeyRequest{
+				RequestId: newRequestID(), PatientId: patient.id[:], PublicKey: patient.key.PublicKey(),
+			})
+			require.NoError(t, err)
+			receipt = rotation.GetReceipt()
+		} else {
+			receipt, _ = c.sendWrite(0, patient.signRevocation())
+		}
+		payload, err := protocol.ParsePayload(patient.signGrant(receipt.GetPosition()).GetPayload())
+		require.NoError(t, err)
+		valid := payload.(*protocol.Grant)
+		rejected := *valid
+		valid.KeyGeneration, rejected.PreviousPosition, rejected.Scope.Fields = keyGeneration, 0, nil
+		for i := range protocol.MaxFieldCount {
+			rejected.Scope.Fields = append(rejected.Scope.Fields, fmt.Sprintf("f%063d", i))
+		}
+		for _, count := range []int{100, maxBatchCount - 100} {
+			_, err = c.connectAs("", 0).WriteBatch(c.ctx, &fedfencev1.WriteBatchRequest{
+				Writes: slices.Repeat([]*fedfencev1.SignedPayload{patient.signPayload(&rejected)}, count),
+			})
+			require.NoError(t, err)
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, waitTimeout)
+		_, err = c.connectAs("", 0).Write(ctx, &fedfencev1.WriteRequest{Write: patient.signPayload(valid)})
+		cancel()
+		require.NoError(t, err, "key generation %d", keyGeneration)
+	}
+}
+
+func TestRejectedGrantsNeverCauseTheRefusalOfAValidOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.createStudy()
+	patient := c.newPatient(protocol.Ed25519)
+	c.enrollPatients(patient)
+	c.reviewStudy(fedfencev1.ReviewDecision_REVIEW_DECISION_SUSPEND, nil)
+	valid, excess, batch := patient.signGrant(0), patient.signGrant(0), new(fedfencev1.WriteBatchRequest)
+	for index := range maxBatchCount {
+		if batch.Writes = append(batch.Writes, patient.signGrant(0)); index == maxBatchCount/2 {
+			valid = patient.signGrant(0)
+		}
+	}
+	response, err := c.connectAs("", 0).WriteBatch(c.ctx, batch)
+	require.NoError(t, err)
+	require.Equal(t, fedfencev1.RejectionReason_REJECTION_REASON_STUDY_NOT_ACTIVE, response.GetOutcomes()[maxBatchCount-1].GetRejection().GetReason())
+	_, excessErr := c.sendWrite(1, excess)
+
+	c.reviewStudy(fedfencev1.ReviewDecision_REVIEW_DECISION_REINSTATE, nil)
+	receipt, err := c.sendWrite(1, valid)
+	require.NoError(t, err)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(excessErr), "a rejection that is not stored must not be final")
+	require.ErrorContains(t, excessErr, "suspended")
+
+	other := c.newPatient(protocol.Ed25519)
+	c.enrollPatients(other)
+	c.reviewStudy(fedfencev1.ReviewDecision_REVIEW_DECISION_SUSPEND, nil)
+	batch.Writes = []*fedfencev1.SignedPayload{patient.signGrant(receipt.GetPosition()), other.signRevocation()}
+	response, err = c.connectAs("", 2).WriteBatch(c.ctx, batch)
+	require.NoError(t, err)
+	require.Equal(t, fedfencev1.RejectionReason_REJECTION_REASON_QUOTA_EXCEEDED, response.GetOutcomes()[0].GetRejection().GetReason())
+	require.NotNil(t, response.GetOutcomes()[1].GetReceipt(), "one patient's quota must not withhold another's receipt")
 }

@@ -8,6 +8,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -37,7 +38,10 @@ func (r rules) checkAmendTerms(c *command, amend *fedfencev1.AmendTerms) *fedfen
 	if err := validateAmendment(study, amend, c.terms); err != nil {
 		return newRejection(reasonInvalidArgument, "%v", err)
 	}
-	return nil
+	if consent.IsPublic(study) {
+		return nil
+	}
+	return r.checkUnapprovedQuota(c.Actor, len(amend.Terms.GetDocument())-getTermsBytes(study), 0)
 }
 
 // validateAmendment checks the terms and the configuration that an approval would combine. terms is nil if the amendment has none.
@@ -90,8 +94,8 @@ func submitForReview(study *fedfencev1.Study, amend *fedfencev1.AmendTerms) {
 func (l *Ledger) CountAmendmentImpact(studyID uint32, next *fedfencev1.Terms, timeMs int64) (*fedfencev1.AmendTermsResponse, error) {
 	return readStore(l, func(s *store) (*fedfencev1.AmendTermsResponse, error) {
 		previous, covering := new(fedfencev1.Terms), roaring.New()
-		err := readRow(s.db, getTermsKey(studyID, next.Version-1), func(value []byte) error { return parseMessage(termsTable, value, previous) })
-		if errors.Is(err, ErrNotFound) {
+		err := schema.ReadRow(s.db, schema.GetTermsKey(studyID, next.Version-1), func(value []byte) error { return schema.ParseMessage(schema.TermsTable, value, previous) })
+		if errors.Is(err, schema.ErrNotFound) {
 			return new(fedfencev1.AmendTermsResponse), nil // The study has never had terms in effect.
 		}
 		if err != nil {
@@ -99,7 +103,7 @@ func (l *Ledger) CountAmendmentImpact(studyID uint32, next *fedfencev1.Terms, ti
 		}
 		round, timeMs := consent.NewFutureRound(previous), max(timeMs, s.head.Load().TimeMs)
 		// Scanning the in-memory index instead would block ApplyEntry.
-		err = scanMandates(s.db, mandateRowTable.newKey().addUint32(studyID), func(_, index uint32, mandate consent.Mandate) error {
+		err = schema.ScanMandates(s.db, schema.MandateRowTable.NewKey().AddUint32(studyID), func(_, index uint32, mandate consent.Mandate) error {
 			if mandate.CoversRound(round, timeMs) {
 				covering.Add(index)
 			}

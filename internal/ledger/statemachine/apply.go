@@ -3,6 +3,7 @@ package statemachine
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -11,6 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
 // Entry is a committed Raft entry. The ledger retains what it refers to.
@@ -39,8 +42,8 @@ type transaction struct {
 	batchErr error
 	// accepted holds this entry's records, which the database does not have yet, by identity key.
 	accepted map[string]*fedfencev1.Record
-	// rejections likewise holds this entry's rows of rejectedGrantTable and rejectedCallTable.
-	rejections map[string]fedfencev1.RejectionReason
+	// rejections likewise holds this entry's rows of final rejections.
+	rejections map[string][]byte
 	// authorizationCounts counts this entry's rows of authorizedKeyTable, by patient and key generation.
 	authorizationCounts map[string]int
 	// ownsStudies is set once head.studies is no longer shared with the previous head.
@@ -70,6 +73,9 @@ func (l *Ledger) ApplyEntry(entry Entry) ([]*fedfencev1.Result, error) {
 	if entry.Index <= previous.AppliedIndex {
 		return nil, fmt.Errorf("apply entry: index %d does not exceed applied_index %d", entry.Index, previous.AppliedIndex)
 	}
+	s.compactions.recordCommands(len(commands))
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
 	t := beginTransaction(s, previous, entry)
 	if err := t.finishBatch(t.applyCommands(entry.ClusterVersion, commands, results)); err != nil {
 		// The in-memory tables may be ahead of the database.
@@ -82,7 +88,7 @@ func (l *Ledger) ApplyEntry(entry Entry) ([]*fedfencev1.Result, error) {
 	if t.ownsStudies || t.NodeTrust != previous.NodeTrust {
 		l.announceStudyChange()
 	}
-	if t.completedBlock || t.Position/spanLength != previous.Position/spanLength || t.ClusterVersion != previous.ClusterVersion {
+	if t.completedBlock || t.Position/archive.SpanLength != previous.Position/archive.SpanLength || t.ClusterVersion != previous.ClusterVersion {
 		s.wakeAuditIndexer()
 	}
 	return results, nil
@@ -138,18 +144,18 @@ func beginTransaction(s *store, previous *head, entry Entry) *transaction {
 	}
 	if entry.Membership != nil {
 		t.Membership = proto.CloneOf(entry.Membership)
-		t.setMessage(membershipTable.newKey(), t.Membership)
+		t.setMessage(schema.MembershipTable.NewKey(), t.Membership)
 	}
 	if entry.Metadata != nil {
 		t.Metadata = bytes.Clone(entry.Metadata)
-		t.setRow(metadataTable.newKey(), t.Metadata)
+		t.setRow(schema.MetadataTable.NewKey(), t.Metadata)
 	}
 	return t
 }
 
 // finishBatch commits the batch unless err is set, and releases it.
 func (t *transaction) finishBatch(err error) error {
-	t.setRow(progressTable.newKey(), appendProgress(t.buffer[:0], t.State))
+	t.setRow(schema.ProgressTable.NewKey(), appendProgress(t.buffer[:0], t.State))
 	if err = errors.Join(err, t.batchErr); err == nil {
 		err = t.batch.Commit(pebble.NoSync)
 	}
@@ -195,7 +201,7 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 		rejection, err = t.keepGrantRejected(c, rejection)
 	case c.authorizedKey != nil && rejection == nil:
 		rejection, err = t.checkAuthorizedKeyCount(c)
-	case c.isStudyCall():
+	case IsStudyCall(c.Command):
 		rejection, err = t.keepCallRejected(c, rejection)
 	}
 	if rejection != nil || err != nil {
@@ -205,10 +211,10 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 	record := &fedfencev1.Record{FormatVersion: t.ClusterVersion, Position: t.Position, TimeMs: t.TimeMs, Command: c.recorded}
 	t.executeCommand(c, record)
 	if c.GetEnroll() == nil { // The row of the patient's first key identifies an enrollment.
-		t.setRow(c.identityKey, bigEndian.AppendUint64(t.buffer[:0], record.Position))
+		t.setRow(c.identityKey, binary.BigEndian.AppendUint64(t.buffer[:0], record.Position))
 	}
 	t.accepted[string(c.identityKey)] = record
-	t.setMessage(getRecordKey(record.Position), record)
+	t.setMessage(schema.GetRecordKey(record.Position), record)
 	t.appendLeaf(t.buffer)
 	return record, nil, nil
 }
@@ -217,7 +223,7 @@ func (t *transaction) applyCommand(c *command) (*fedfencev1.Record, *fedfencev1.
 // accepted before. It reads only memory.
 func (t *transaction) canBeRepetition(c *command) bool {
 	if c.GetRevocation() != nil {
-		return t.store.patients.getPatient(c.patient).hasRevocation(c.consentStudy)
+		return t.store.patients.getPatient(c.patient).getLink(c.consentStudy).revocations.mayContain(newIdentityFilter(c.identityKey))
 	}
 	// An accepted enrollment or grant falsifies its own precondition forever.
 	return c.grant == nil && c.GetEnroll() == nil
@@ -229,22 +235,22 @@ func (t *transaction) findOriginalRecord(c *command) (*fedfencev1.Record, error)
 		return record, nil
 	}
 	var position uint64
-	err := readRow(t.store.db, c.identityKey, func(value []byte) error {
+	err := schema.ReadRow(t.store.db, c.identityKey, func(value []byte) error {
 		if len(value) < 8 {
-			return newMalformedRowError(table(c.identityKey[0]))
+			return schema.NewMalformedRowError(schema.Table(c.identityKey[0]))
 		}
-		position = bigEndian.Uint64(value)
+		position = binary.BigEndian.Uint64(value)
 		return nil
 	})
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, schema.ErrNotFound) {
 		return nil, nil
 	}
 	if err != nil {
 		return nil, err
 	}
 	var record *fedfencev1.Record
-	err = readRequiredRow(t.store.db.DB, getRecordKey(position), func(value []byte) (err error) {
-		record, err = recordRow(value).parseOriginal(c.recorded)
+	err = schema.ReadRequiredRow(t.store.db.DB, schema.GetRecordKey(position), func(value []byte) (err error) {
+		record, err = schema.RecordRow(value).ParseOriginal(c.recorded)
 		return err
 	})
 	return record, err
@@ -259,34 +265,22 @@ func isRepetition(message, original *fedfencev1.Command) bool {
 	case message.GetEnroll() != nil:
 		return bytes.Equal(message.GetEnroll().PublicKey, original.GetEnroll().GetPublicKey())
 	}
-	return proto.Equal(removeAttemptFields(message), removeAttemptFields(original))
+	return proto.Equal(schema.RemoveAttemptFields(message), schema.RemoveAttemptFields(original))
 }
 
-func removeAttemptFields(message *fedfencev1.Command) *fedfencev1.Command {
-	message = proto.CloneOf(message)
-	message.Credential = nil
-	if create := message.GetCreateStudy(); create != nil {
-		create.ModelHolders = nil
-	}
-	if publish := message.GetPublish(); publish != nil {
-		publish.ModelHolders = nil
-	}
-	return message
-}
-
-func (t *transaction) setRow(k key, value []byte) {
+func (t *transaction) setRow(k schema.Key, value []byte) {
 	if err := t.batch.Set(k, value, nil); err != nil && t.batchErr == nil {
 		t.batchErr = err
 	}
 }
 
 // setMessage leaves the serialized message in t.buffer.
-func (t *transaction) setMessage(k key, message proto.Message) {
-	t.buffer = appendMessage(t.buffer[:0], message)
+func (t *transaction) setMessage(k schema.Key, message proto.Message) {
+	t.buffer = schema.AppendMessage(t.buffer[:0], message)
 	t.setRow(k, t.buffer)
 }
 
-func (t *transaction) deleteRow(k key) {
+func (t *transaction) deleteRow(k schema.Key) {
 	if err := t.batch.Delete(k, nil); err != nil && t.batchErr == nil {
 		t.batchErr = err
 	}

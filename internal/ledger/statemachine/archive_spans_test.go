@@ -18,8 +18,10 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -81,11 +83,11 @@ func hashReads(t *testing.T, l *Ledger, size uint64) []byte {
 		addValue(l.ProveInclusion(position, size))
 		addValue(l.ProveConsistency(position, size))
 		addValue(l.GetVersion(1, position/3))
-		rounds, throughPosition, err := l.ListRoundEvents(position-1, 100)
+		rounds, throughPosition, err := l.ListRoundEvents(position-1, 10_000)
 		addValue([]any{rounds, min(throughPosition, size)}, err)
 	}
 	for patient := range byte(testPatientCount) {
-		page, err := l.GetAudit(t.Context(), protocol.PatientID{patient}, 0, maxAuditPageSize, nil)
+		page, err := l.GetAudit(t.Context(), protocol.PatientID{patient}, 0, math.MaxUint32, nil)
 		addValue([]any{page.GetMandates(), page.GetRevocations(), page.GetContributions()}, err)
 	}
 	return digest.Sum(nil)
@@ -121,8 +123,8 @@ func TestSpanMigrationChangesNoReadAfterACrashAtAnySegment(t *testing.T) {
 	}
 }
 
-func listLiveRows(t *testing.T, l *Ledger, prefix table) (rows []string) {
-	require.NoError(t, scanPrefix(l.current.Load().db, prefix.newKey(), func(_ key, value []byte) error {
+func listLiveRows(t *testing.T, l *Ledger, prefix schema.Table) (rows []string) {
+	require.NoError(t, schema.ScanPrefix(l.current.Load().db, prefix.NewKey(), func(_ schema.Key, value []byte) error {
 		rows = append(rows, string(value))
 		return nil
 	}))
@@ -137,27 +139,27 @@ func TestSegmentsDoNotDependOnTheOrderOfArchiving(t *testing.T) {
 	applyEntries(t, other, m.entries[:len(m.entries)-1])
 	// At cluster version 1 the ledger's own archiver is idle.
 	for range 2 {
-		require.NoError(t, (&archiver{store: other.current.Load()}).writeSegment(recordSeries, (*segmentBuilder).moveRecords))
+		require.NoError(t, archive.NewArchiver(other.current.Load().db).WriteSegment(archive.RecordSeries))
 	}
 	m.migrateSpans(t)
 	(&machine{ledger: other, entries: m.entries}).migrateSpans(t)
 	require.ElementsMatch(t, m.ledger.ListSegments(), other.ListSegments())
-	require.Equal(t, listLiveRows(t, m.ledger, recordTable), listLiveRows(t, other, recordTable))
+	require.Equal(t, listLiveRows(t, m.ledger, schema.RecordTable), listLiveRows(t, other, schema.RecordTable))
 }
 
 func TestLiveStateAnswersEveryRepetitionWithoutSegments(t *testing.T) {
 	m := newSpannedLedger(t)
-	records, err := m.ledger.ListRecords(0, 2*spanLength, math.MaxInt)
+	records, err := m.ledger.ListRecords(0, 2*archive.SpanLength, math.MaxInt)
 	require.NoError(t, err)
 	m.migrateSpans(t)
 	require.NoError(t, m.ledger.Close())
 	require.NoError(t, m.fileSystem.RemoveAll("state/segments"))
 	m.openLedger(t)
 
-	wholeRows := slices.DeleteFunc(listLiveRows(t, m.ledger, recordTable)[:len(records)], func(row string) bool { return recordRow(row).isResult() })
+	wholeRows := slices.DeleteFunc(listLiveRows(t, m.ledger, schema.RecordTable)[:len(records)], func(row string) bool { return schema.RecordRow(row).IsResult() })
 	require.Len(t, wholeRows, 3, "the active grants of patients 0 and 3, and the head version of study 2")
-	require.Len(t, listLiveRows(t, m.ledger, versionTable), 19*auditindex.BlockSize-spanLength+3)
-	require.Less(t, len(listLiveRows(t, m.ledger, treeHashTable)), spanLength/8)
+	require.Len(t, listLiveRows(t, m.ledger, schema.VersionTable), 19*auditindex.BlockSize-archive.SpanLength+3)
+	require.Less(t, len(listLiveRows(t, m.ledger, schema.TreeHashTable)), archive.SpanLength/8)
 
 	for _, original := range records {
 		altered := proto.CloneOf(original.Command)
@@ -178,14 +180,14 @@ func TestLiveStateAnswersEveryRepetitionWithoutSegments(t *testing.T) {
 			require.Equal(t, reasonAlreadyExists, results[1].GetRejection().GetReason(), results[1])
 		}
 	}
-	mandates, err := m.ledger.ListDeviceMandates(t.Context(), protocol.PatientID{}, m.key, 0)
+	mandates, err := m.ledger.ListDeviceMandates(protocol.PatientID{}, m.key, 0)
 	require.NoError(t, err)
 	require.Len(t, mandates.GetMandates(), 1)
 	_, err = m.ledger.SendChanges(t.Context(), 1, func(*fedfencev1.FollowResponse) error { return nil })
 	require.NoError(t, err)
 
 	_, auditErr := m.ledger.GetAudit(t.Context(), protocol.PatientID{1}, 0, 0, nil)
-	_, proofErr := m.ledger.ProveInclusion(1, spanLength)
+	_, proofErr := m.ledger.ProveInclusion(1, archive.SpanLength)
 	_, versionsErr := m.ledger.ListVersions(1, 0, 2)
 	_, roundsErr := m.ledger.ListRounds(1, 0, 1)
 	_, _, eventsErr := m.ledger.ListRoundEvents(0, 1)
@@ -243,26 +245,26 @@ func TestRecordsOfLaterKindsAreArchivedBeforeTheirBlock(t *testing.T) {
 	s.approveAmendment(newTerms(scopes[0], protocol.Privacy{Budget: 1000, Charge: 1}, ""), false)
 	mandate := s.grantMandate()
 	s.commitLaterKinds(mandate)
-	for range spanLength {
+	for range archive.SpanLength {
 		s.commitOperation(s.newWrite(t, 1, 1, nil, 0))
 	}
-	expected, err := s.ledger.ListLeaves(0, spanLength, math.MaxInt)
+	expected, err := s.ledger.ListLeaves(0, archive.SpanLength, math.MaxInt)
 	require.NoError(t, err)
-	require.NoError(t, (&archiver{store: s.ledger.current.Load()}).writeSegment(recordSeries, (*segmentBuilder).moveRecords))
-	for range (1 + retainedBlockCount) * auditindex.BlockSize {
+	require.NoError(t, archive.NewArchiver(s.ledger.current.Load().db).WriteSegment(archive.RecordSeries))
+	for range (1 + archive.RetainedBlockCount) * auditindex.BlockSize {
 		s.commitOperation(s.openVersion(mandate))
 	}
 	require.Eventually(t, func() bool { return len(s.ledger.ListSegments()) == 2 }, time.Minute, time.Millisecond)
 
-	actual, err := s.ledger.ListLeaves(0, spanLength, math.MaxInt)
+	actual, err := s.ledger.ListLeaves(0, archive.SpanLength, math.MaxInt)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 	for _, leaf := range expected[:50] {
-		original, err := recordRow(leaf).parseRecord()
+		original, err := schema.RecordRow(leaf).ParseRecord()
 		require.NoError(t, err)
 		require.True(t, proto.Equal(original, s.commitOperation(operation{command: original.Command})), "position %d", original.Position)
 	}
-	wholeRows := slices.DeleteFunc(listLiveRows(t, s.ledger, recordTable)[:spanLength], func(row string) bool { return recordRow(row).isResult() })
+	wholeRows := slices.DeleteFunc(listLiveRows(t, s.ledger, schema.RecordTable)[:archive.SpanLength], func(row string) bool { return schema.RecordRow(row).IsResult() })
 	require.Len(t, wholeRows, 3, "the active grant, the rollback and the key authorization")
 }
 
@@ -279,7 +281,7 @@ func (c logChannel) Write(record []byte) (int, error) {
 
 func TestRowThatCannotBeArchivedStopsNoRevocation(t *testing.T) {
 	m := newSpannedLedger(t)
-	require.NoError(t, m.ledger.current.Load().db.Set(getRecordKey(1), []byte{resultMarker}, pebble.NoSync))
+	require.NoError(t, m.ledger.current.Load().db.Set(schema.GetRecordKey(1), []byte{schema.ResultMarker}, pebble.NoSync))
 	require.NoError(t, m.ledger.Close())
 	options, records := m.ledger.options, make(logChannel, 1)
 	options.Logger = slog.New(slog.NewTextHandler(records, nil))

@@ -15,8 +15,10 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -27,7 +29,7 @@ func newAgedMachine(t *testing.T) *machine {
 	m := newMachine(t)
 	t.Cleanup(func() { require.NoError(t, m.ledger.Close()) })
 	m.applyOperations(t, true, m.newWrite(t, 0, 1, &scopes[0], 1<<40))
-	for step := range (archivableBlockCount + retainedBlockCount) * auditindex.BlockSize {
+	for step := range (archivableBlockCount + archive.RetainedBlockCount) * auditindex.BlockSize {
 		if patient := 1 + step/50%3; step%50 == 0 {
 			m.applyOperations(t, true, m.newWrite(t, patient, 1, &scopes[0], 1<<40), m.newWrite(t, 1+patient%3, 1, nil, 0))
 		}
@@ -35,7 +37,7 @@ func newAgedMachine(t *testing.T) *machine {
 	}
 	require.Eventually(t, func() bool {
 		blockCount, _ := auditindex.ReadBlockCount(m.ledger.current.Load().db, 1)
-		return blockCount == archivableBlockCount+retainedBlockCount
+		return blockCount == archivableBlockCount+archive.RetainedBlockCount
 	}, time.Minute, time.Millisecond)
 	require.NoError(t, m.ledger.Close())
 	m.openLedger(t)
@@ -131,7 +133,7 @@ func TestSnapshotWorksWithoutItsSegments(t *testing.T) {
 	require.NoError(t, err)
 	page, err := wiped.GetAudit(t.Context(), protocol.PatientID{}, 0, 0, nil)
 	require.NoError(t, err)
-	require.Len(t, page.GetContributions(), defaultFirstPageSize)
+	require.Len(t, page.GetContributions(), reader.DefaultFirstPageSize)
 	require.Equal(t, m.log.getHeadVersion(1), page.GetMandates()[0].GetContributionCount())
 
 	_, auditErr := wiped.GetAudit(t.Context(), protocol.PatientID{}, 0, 0, page.GetNextPageToken())
@@ -150,7 +152,7 @@ func TestSnapshotWorksWithoutItsSegments(t *testing.T) {
 
 func TestArchivedTilesAgreeWithTheManifests(t *testing.T) {
 	g := newSmallStudy(t, 600)
-	for range (retainedBlockCount + 2) * auditindex.BlockSize {
+	for range (archive.RetainedBlockCount + 2) * auditindex.BlockSize {
 		g.publishVersion()
 	}
 	require.Eventually(t, func() bool { return len(g.ledger.ListSegments()) == 2 }, time.Minute, time.Millisecond)
@@ -169,7 +171,7 @@ func TestArchivedTilesAgreeWithTheManifests(t *testing.T) {
 		}
 	}
 	for index, patient := range g.patients {
-		page, err := g.ledger.GetAudit(t.Context(), patient, 0, maxAuditPageSize, nil)
+		page, err := g.ledger.GetAudit(t.Context(), patient, 0, reader.MaxAuditPageSize, nil)
 		require.NoError(t, err)
 		var actual []uint64
 		for _, contribution := range page.GetContributions() {

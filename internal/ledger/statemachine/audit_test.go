@@ -13,15 +13,23 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
+func (m *machine) newAuditReader(windowSize int) *reader.Reader {
+	r := *m.ledger.Reader
+	r.Limits.AuditWindowSize = windowSize
+	return &r
+}
+
 // readAudit merges all pages, and calls betweenPages after each. size limits both windows and pages, unless it is 0.
 func (m *machine) readAudit(t require.TestingT, patient int, size uint32, betweenPages func()) *fedfencev1.GetAuditResponse {
-	limit := int(cmp.Or(size, auditWindowSize))
+	limit := cmp.Or(int(size), m.ledger.Limits.AuditWindowSize)
 	merged := new(fedfencev1.GetAuditResponse)
 	for token := []byte{}; token != nil; betweenPages() {
-		page, err := m.ledger.readAuditPage(context.Background(), protocol.PatientID{byte(patient)}, 0, auditLimits{limit, limit}, token)
+		page, err := m.newAuditReader(limit).GetAudit(context.Background(), protocol.PatientID{byte(patient)}, 0, uint32(limit), token)
 		require.NoError(t, err)
 		require.LessOrEqual(t, max(len(page.GetMandates())+len(page.GetRevocations()), len(page.GetContributions())), limit)
 		token, page.NextPageToken = page.GetNextPageToken(), nil
@@ -53,11 +61,9 @@ func (m *machine) compareLastVersions(t require.TestingT, patient int, revocatio
 		}
 		content, err := m.ledger.DescribeConsentEvent(context.Background(), id, revocation.GetPosition())
 		require.NoError(t, err)
-		fromSmallWindows, err := readSnapshot(m.ledger, func(reader snapshot) ([]*fedfencev1.LastVersion, error) {
-			return listLastVersions(context.Background(), reader, id, revocation.GetStudyId(), revocation.GetPosition(), 2)
-		})
+		fromSmallWindows, err := m.newAuditReader(2).DescribeConsentEvent(context.Background(), id, revocation.GetPosition())
 		require.NoError(t, err)
-		for _, lastVersions := range [][]*fedfencev1.LastVersion{content.GetLastVersions(), fromSmallWindows} {
+		for _, lastVersions := range [][]*fedfencev1.LastVersion{content.GetLastVersions(), fromSmallWindows.GetLastVersions()} {
 			actual := make(map[uint32]uint64)
 			for _, last := range lastVersions {
 				actual[last.GetStudyId()] = last.GetVersion()
@@ -107,18 +113,18 @@ func TestAuditPagesDescribeThePositionOfTheFirst(t *testing.T) {
 
 func FuzzAuditPageToken(f *testing.F) {
 	m := newBusyMachine(f)
-	limits, own := auditLimits{windowSize: 3, pageSize: 20}, m.log.listContributions(0)
+	own := m.log.listContributions(0)
 	for patient := range byte(2) {
 		for token := []byte{}; token != nil; {
 			f.Add(token)
-			page, err := m.ledger.readAuditPage(f.Context(), protocol.PatientID{patient}, 0, limits, token)
+			page, err := m.newAuditReader(3).GetAudit(f.Context(), protocol.PatientID{patient}, 0, 20, token)
 			require.NoError(f, err)
 			token = page.GetNextPageToken()
 		}
 	}
 	f.Fuzz(func(t *testing.T, token []byte) {
-		page, err := m.ledger.readAuditPage(t.Context(), protocol.PatientID{}, 0, limits, token)
-		if errors.Is(err, ErrInvalidPageToken) {
+		page, err := m.newAuditReader(3).GetAudit(t.Context(), protocol.PatientID{}, 0, 20, token)
+		if errors.Is(err, reader.ErrInvalidPageToken) {
 			return
 		}
 		require.NoError(t, err)
@@ -167,7 +173,7 @@ func TestTreeAgreesWithTlogAcrossARestart(t *testing.T) {
 		require.NoError(t, tlog.CheckTree(consistency, int64(size), root, index+1, expectedRoot))
 	}
 	_, err = m.ledger.GetTreeHash(size + 1)
-	require.ErrorIs(t, err, ErrNotFound)
+	require.ErrorIs(t, err, schema.ErrNotFound)
 	_, err = m.ledger.ListLeaves(size, size+1, 0)
-	require.ErrorIs(t, err, ErrNotFound)
+	require.ErrorIs(t, err, schema.ErrNotFound)
 }

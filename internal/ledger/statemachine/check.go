@@ -80,7 +80,9 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 		if r.findStudyByName(kind.CreateStudy.Name) != nil {
 			return newRejection(reasonAlreadyExists, "a study named %q already exists", kind.CreateStudy.Name)
 		}
-		return cmp.Or(r.checkDocument(c), r.checkModelHolders(kind.CreateStudy.ModelHolders))
+		return cmp.Or(r.checkDocument(c),
+			r.checkUnapprovedQuota(c.Actor, studyOverheadBytes+len(kind.CreateStudy.Terms.GetDocument()), kind.CreateStudy.ParameterCount),
+			r.checkModelHolders(kind.CreateStudy.ModelHolders))
 	case *fedfencev1.Command_AmendTerms:
 		return r.checkAmendTerms(c, kind.AmendTerms)
 	case *fedfencev1.Command_RequestQuery:
@@ -88,7 +90,7 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 	case *fedfencev1.Command_Rollback:
 		return r.checkRollback(c.Actor, kind.Rollback)
 	case *fedfencev1.Command_ExcludeMandates:
-		return r.checkExclusion(c.Actor, kind.ExcludeMandates)
+		return r.checkExclusion(c.Command, kind.ExcludeMandates)
 	case *fedfencev1.Command_SetStudyState:
 		return r.checkOwner(c.Actor, kind.SetStudyState.StudyId)
 	case *fedfencev1.Command_AcquireEpoch:

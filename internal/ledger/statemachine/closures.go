@@ -1,7 +1,10 @@
 package statemachine
 
 import (
+	"encoding/binary"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -20,17 +23,17 @@ func (t *transaction) closeAccount(patient protocol.PatientID) {
 	if _, isClosed := t.store.closureTimes[patient]; !isClosed {
 		timeMs := max(t.TimeMs, 1) // An audit has 0 for an open account.
 		t.store.closureTimes[patient] = timeMs
-		t.setRow(closureTable.newKey().addBytes(patient[:]), bigEndian.AppendUint64(t.buffer[:0], uint64(timeMs)))
+		t.setRow(schema.ClosureTable.NewKey().AddBytes(patient[:]), binary.BigEndian.AppendUint64(t.buffer[:0], uint64(timeMs)))
 	}
 }
 
 func (s *store) loadClosures() error {
 	s.closureTimes = make(map[protocol.PatientID]int64)
-	return scanPrefix(s.db, closureTable.newKey(), func(k key, value []byte) error {
-		if len(k) != 1+patientIDSize || len(value) != 8 {
-			return newMalformedRowError(closureTable)
+	return schema.ScanPrefix(s.db, schema.ClosureTable.NewKey(), func(k schema.Key, value []byte) error {
+		if len(k) != 1+schema.PatientIDSize || len(value) != 8 {
+			return schema.NewMalformedRowError(schema.ClosureTable)
 		}
-		s.closureTimes[protocol.PatientID(k[1:])] = int64(bigEndian.Uint64(value))
+		s.closureTimes[protocol.PatientID(k[1:])] = int64(binary.BigEndian.Uint64(value))
 		return nil
 	})
 }

@@ -16,8 +16,10 @@ const (
 	initialClusterVersion = 1
 	// signedTermsVersion adds terms documents, review, privacy budgets and the credential registry.
 	signedTermsVersion = 2
+	// QuotaClusterVersion bounds what callers store. It gates every command, field and rule that version 2 lacks.
+	QuotaClusterVersion = 3
 	// MaxClusterVersion is the latest version that this build applies.
-	MaxClusterVersion = signedTermsVersion
+	MaxClusterVersion = QuotaClusterVersion
 )
 
 // ErrUnsupported means that only a newer build can interpret an entry or the
@@ -26,10 +28,16 @@ var ErrUnsupported = errors.New("this build is too old")
 
 // fieldVersions has each field of a command that the initial cluster version lacks.
 var fieldVersions = map[protoreflect.FullName]uint32{
+	"fedfence.v1.CreateStudy.initial_query":       QuotaClusterVersion,
+	"fedfence.v1.FedAdam.decay_versions":          QuotaClusterVersion,
+	"fedfence.v1.RoundConfig.reserves_query_cost": QuotaClusterVersion,
+
 	"fedfence.v1.Command.review":                   signedTermsVersion,
 	"fedfence.v1.Command.register_credential":      signedTermsVersion,
 	"fedfence.v1.Command.mark_benchmark_cluster":   signedTermsVersion,
 	"fedfence.v1.Command.rotate_secret":            signedTermsVersion,
+	"fedfence.v1.Command.accept_history_loss":      QuotaClusterVersion,
+	"fedfence.v1.Command.add_archive_key":          QuotaClusterVersion,
 	"fedfence.v1.RegistrarRevoke.closes_account":   signedTermsVersion,
 	"fedfence.v1.Command.credential":               signedTermsVersion,
 	"fedfence.v1.Command.rollback":                 signedTermsVersion,
@@ -56,6 +64,7 @@ var fieldVersions = map[protoreflect.FullName]uint32{
 	"fedfence.v1.Publish.next_clip_norm":           signedTermsVersion,
 	"fedfence.v1.Publish.weight_cap":               signedTermsVersion,
 	"fedfence.v1.RoundCounts.outliers":             signedTermsVersion,
+	"fedfence.v1.Publish.contributor_estimate":     QuotaClusterVersion,
 	"fedfence.v1.Publish.charge":                   signedTermsVersion,
 	"fedfence.v1.Publish.max_scale_exponent":       signedTermsVersion,
 	"fedfence.v1.Command.key_authorization":        signedTermsVersion,
@@ -91,6 +100,10 @@ func findRequiredVersion(message *fedfencev1.Command) (uint32, error) {
 
 // findValueVersion returns the first cluster version that permits the command's values in its fields.
 func findValueVersion(message *fedfencev1.Command) uint32 {
+	if message.GetExcludeMandates() != nil && isFromReviewer(message) ||
+		protocol.HasTermsFormat2(message.GetCreateStudy().GetTerms().GetDocument()) || protocol.HasTermsFormat2(message.GetAmendTerms().GetTerms().GetDocument()) {
+		return QuotaClusterVersion
+	}
 	if revoke := message.GetRevokeCredential(); revoke != nil && len(revoke.SerialNumber) == 0 || protocol.IsTermsGrant(message.GetGrant().GetPayload()) {
 		return signedTermsVersion
 	}

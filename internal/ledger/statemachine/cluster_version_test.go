@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -53,7 +54,7 @@ func TestUnknownCommandOrVersionHaltsAndChangesNothing(t *testing.T) {
 		entry.Index = state.AppliedIndex + 1
 		_, err := s.ledger.ApplyEntry(entry)
 		require.ErrorIs(t, err, ErrUnsupported)
-		require.NotErrorIs(t, err, ErrCorrupt)
+		require.NotErrorIs(t, err, schema.ErrCorrupt)
 		require.Equal(t, state, s.ledger.GetState())
 	}
 	require.Contains(t, s.ledger.CheckProposal(nestedField).GetMessage(), "fedfence.v1.ModelHolder has an unknown field")
@@ -101,7 +102,7 @@ func TestNewerStoredFormatIsUnsupportedAndNotCorrupt(t *testing.T) {
 	for name, change := range map[string]func(*testing.T, *machine){
 		"state": func(t *testing.T, m *machine) {
 			row := appendProgress(nil, State{ClusterVersion: MaxClusterVersion + 1})
-			require.NoError(t, m.ledger.current.Load().db.Set(progressTable.newKey(), row, pebble.NoSync))
+			require.NoError(t, m.ledger.current.Load().db.Set(schema.ProgressTable.NewKey(), row, pebble.NoSync))
 		},
 		"database": func(t *testing.T, m *machine) {
 			directory := m.ledger.getPath(m.ledger.storeName)
@@ -117,7 +118,7 @@ func TestNewerStoredFormatIsUnsupportedAndNotCorrupt(t *testing.T) {
 			require.NoError(t, m.ledger.Close())
 			_, err := Open(m.ledger.options)
 			require.ErrorIs(t, err, ErrUnsupported)
-			require.NotErrorIs(t, err, ErrCorrupt)
+			require.NotErrorIs(t, err, schema.ErrCorrupt)
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -37,11 +38,11 @@ type command struct {
 	recorded *fedfencev1.Command
 	// identityKey is the key of a row that exists once the command is accepted,
 	// and whose value begins with the position of its record.
-	identityKey key
+	identityKey schema.Key
 
 	// patient is set for the commands that concern one patient.
 	patient protocol.PatientID
-	// keyGeneration is the one that signed a grant or revocation.
+	// KeyGeneration is the one that signed a grant or revocation.
 	keyGeneration uint32
 	// endsMandates is set if the command ends the patient's active mandates for consentStudy.
 	endsMandates bool
@@ -138,7 +139,7 @@ func (c *command) parseFields(cluster protocol.ClusterID) error {
 	if err := protocol.ValidateText("actor", c.Actor, 1, maxActorBytes); err != nil {
 		return err
 	}
-	c.identityKey = requestTable.newKey().addBytes(c.RequestId).addBytes([]byte(c.Actor))
+	c.identityKey = schema.RequestTable.NewKey().AddBytes(c.RequestId).AddBytes([]byte(c.Actor))
 	return c.parseRequest(cluster)
 }
 
@@ -170,7 +171,7 @@ func (c *command) parseWrite(cluster protocol.ClusterID, signed *fedfencev1.Sign
 		return errors.New("signer_key is empty, expected the device key of a device revocation")
 	}
 	writeID := protocol.ComputeWriteID(signed.GetPayload())
-	c.identityKey = writeTable.newKey().addBytes(writeID[:])
+	c.identityKey = schema.WriteTable.NewKey().AddBytes(writeID[:])
 	c.patient, c.keyGeneration, c.endsMandates = header.Patient, header.KeyGeneration, c.authorizedKey == nil
 	return nil
 }
@@ -181,7 +182,7 @@ func (c *command) parseEnroll(enroll *fedfencev1.Enroll) error {
 	}
 	err := errors.Join(protocol.ValidateText("actor", c.Actor, 1, maxActorBytes), c.parsePatient(enroll.GetPatientId()),
 		protocol.PublicKey(enroll.GetPublicKey()).Validate())
-	c.identityKey = getPatientKeyKey(c.patient, 1)
+	c.identityKey = schema.GetPatientKeyKey(c.patient, 1)
 	return err
 }
 
@@ -224,6 +225,10 @@ func (c *command) parseRequest(cluster protocol.ClusterID) (err error) {
 		return validateRestore(cluster, kind.Restore)
 	case *fedfencev1.Command_RevokeCredential:
 		return validateRevokeCredential(kind.RevokeCredential)
+	case *fedfencev1.Command_AcceptHistoryLoss:
+		return validateHistoryLoss(kind.AcceptHistoryLoss)
+	case *fedfencev1.Command_AddArchiveKey:
+		return validateArchiveKey(kind.AddArchiveKey)
 	case *fedfencev1.Command_RotateSecret:
 		return validateRotateSecret(kind.RotateSecret)
 	case *fedfencev1.Command_RegisterCredential:
@@ -252,7 +257,7 @@ func (c *command) parseCreateStudy(create *fedfencev1.CreateStudy) (err error) {
 	}
 	config := addConfigDefaults(create.Config)
 	c.terms, err = parseTerms(create.Terms)
-	switch err = errors.Join(err, validateRoundConfig(config), validateModelHash(create.ModelHash)); {
+	switch err = errors.Join(err, validateRoundConfig(config), validateModelHash(create.ModelHash), validateInitialQuery(create.InitialQuery)); {
 	case err != nil:
 		return err
 	case c.terms == nil:

@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -21,17 +22,24 @@ func (s script) newRollback(source uint64) operation {
 
 func (s script) newExclusion(indexes ...uint32) operation {
 	exclusion := &fedfencev1.ExcludeMandates{StudyId: privateStudy, Indexes: indexes, Reason: "test"}
-	return s.newRequest(privateStudy, &fedfencev1.Command{Kind: &fedfencev1.Command_ExcludeMandates{ExcludeMandates: exclusion}})
+	return s.newRequest(privateStudy, newExclusionCommand(exclusion))
+}
+
+func newExclusionCommand(exclusion *fedfencev1.ExcludeMandates) *fedfencev1.Command {
+	return &fedfencev1.Command{
+		Credential: &fedfencev1.Credential{SerialNumber: []byte{1}, Holder: "reviewer/actor", ExpiryMs: 1 << 50},
+		Kind:       &fedfencev1.Command_ExcludeMandates{ExcludeMandates: exclusion},
+	}
 }
 
 func TestRollbackAbortsTheOpenRoundAndExtendsTheChain(t *testing.T) {
 	s := newScript(t)
 	s.commitOperation(s.openVersion(0))
 	s.requireRejected(s.newRollback(1), reasonInvalidArgument, "expected a version before the head")
-	for _, foreign := range []operation{s.newRollback(0), s.newExclusion(0)} {
-		foreign.command.Actor = "other"
-		s.requireRejected(foreign, reasonNotOwner, "does not own")
-	}
+	foreign, byOwner := s.newRollback(0), s.newExclusion(0)
+	foreign.command.Actor, byOwner.command.Credential.Holder = "other", "researcher/actor"
+	s.requireRejected(foreign, reasonNotOwner, "does not own")
+	s.requireRejected(byOwner, reasonInvalidArgument, "expected a reviewer")
 	publication, rollback := s.openVersion(0), s.newRollback(0)
 	record := s.commitOperation(rollback)
 	require.EqualValues(t, 2, s.commitOperation(rollback).Version, "a retry adds no version")
@@ -53,7 +61,7 @@ func TestRollbacksKeepTotalsThroughArchivalRestartAndReplay(t *testing.T) {
 	s := newScript(t)
 	s.approveAmendment(newTerms(scopes[0], protocol.Privacy{Budget: 1000, Charge: 1}, ""), false)
 	mandate := s.grantMandate()
-	const contributionCount = (archivableBlockCount + retainedBlockCount) * auditindex.BlockSize / 2
+	const contributionCount = (archivableBlockCount + archive.RetainedBlockCount) * auditindex.BlockSize / 2
 	for range contributionCount {
 		s.commitOperation(s.openVersion(mandate))
 		s.commitOperation(s.newRollback(0))
@@ -95,7 +103,7 @@ func TestExclusionFencesTheOpenRoundAndEveryLaterGrant(t *testing.T) {
 	audit := s.readAudit(t, 0, 0, func() {})
 	require.Equal(t, exclusion.Position, audit.Studies[0].Exclusion.GetPosition())
 	require.Equal(t, fedfencev1.Coverage_COVERAGE_EXCLUDED, audit.Mandates[2].Coverage)
-	require.True(t, proto.Equal(&fedfencev1.MandateCounts{Covering: 1, Excluded: 1}, s.ledger.CountMandates(s.getStudy(), 0)))
+	require.True(t, proto.Equal(&fedfencev1.MandateCounts{Covering: 1, Excluded: 1, Total: 2}, s.ledger.CountMandates(s.getStudy(), 0)))
 
 	// The fence does not depend on the retirement.
 	s.ledger.current.Load().mandates[privateStudy-1].active.GrantMandate(3, consent.Mandate{Scope: scopes[0], GrantPosition: granted.Position, ExpiryMs: 1 << 40})
@@ -143,7 +151,7 @@ func BenchmarkCorrections(b *testing.B) {
 				for range maxExcludedIndexCount {
 					exclusion.Indexes = append(exclusion.Indexes, g.random.Uint32N(uint32(patientCount)))
 				}
-				g.applyCommands(g.newRequest(&fedfencev1.Command{Kind: &fedfencev1.Command_ExcludeMandates{ExcludeMandates: exclusion}}))
+				g.applyCommands(g.newRequest(newExclusionCommand(exclusion)))
 			}
 		})
 	}

@@ -1,14 +1,17 @@
 package statemachine
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -108,7 +111,7 @@ func (t *transaction) registerCredential(credential *fedfencev1.Credential) {
 	if t.credentials.registered[string(credential.SerialNumber)] != nil {
 		return
 	}
-	t.setMessage(registrationTable.newKey().addBytes(credential.SerialNumber), credential)
+	t.setMessage(schema.RegistrationTable.NewKey().AddBytes(credential.SerialNumber), credential)
 	t.updateCredentials(credential.Holder, func(r *credentialRegistry) { r.registered[string(credential.SerialNumber)] = credential })
 }
 
@@ -121,8 +124,8 @@ func (t *transaction) revokeCredential(revoke *fedfencev1.RevokeCredential) {
 		revokeSerialNumber := func(serial []byte) {
 			r.revoked[string(serial)] = holder
 			delete(r.registered, string(serial))
-			t.setRow(credentialTable.newKey().addBytes(serial), []byte(holder))
-			t.deleteRow(registrationTable.newKey().addBytes(serial))
+			t.setRow(schema.CredentialTable.NewKey().AddBytes(serial), []byte(holder))
+			t.deleteRow(schema.RegistrationTable.NewKey().AddBytes(serial))
 		}
 		if len(revoke.SerialNumber) > 0 {
 			revokeSerialNumber(revoke.SerialNumber)
@@ -134,27 +137,27 @@ func (t *transaction) revokeCredential(revoke *fedfencev1.RevokeCredential) {
 			}
 		}
 		r.nameRevocationCounts[holder]++
-		t.setRow(revokedHolderTable.newKey().addBytes([]byte(holder)), bigEndian.AppendUint32(nil, r.nameRevocationCounts[holder]))
+		t.setRow(schema.RevokedHolderTable.NewKey().AddBytes([]byte(holder)), binary.BigEndian.AppendUint32(nil, r.nameRevocationCounts[holder]))
 	})
 }
 
 func loadCredentials(reader pebble.Reader) (*credentialRegistry, error) {
 	r := &credentialRegistry{make(map[string]string), make(map[string]*fedfencev1.Credential), make(map[string]uint32)}
 	return r, errors.Join(
-		scanPrefix(reader, credentialTable.newKey(), func(k key, value []byte) error {
+		schema.ScanPrefix(reader, schema.CredentialTable.NewKey(), func(k schema.Key, value []byte) error {
 			r.revoked[string(k[1:])] = string(value)
 			return nil
 		}),
-		scanPrefix(reader, registrationTable.newKey(), func(k key, value []byte) error {
+		schema.ScanPrefix(reader, schema.RegistrationTable.NewKey(), func(k schema.Key, value []byte) error {
 			credential := new(fedfencev1.Credential)
 			r.registered[string(k[1:])] = credential
-			return parseMessage(registrationTable, value, credential)
+			return schema.ParseMessage(schema.RegistrationTable, value, credential)
 		}),
-		scanPrefix(reader, revokedHolderTable.newKey(), func(k key, value []byte) error {
+		schema.ScanPrefix(reader, schema.RevokedHolderTable.NewKey(), func(k schema.Key, value []byte) error {
 			if len(value) != 4 {
-				return newMalformedRowError(revokedHolderTable)
+				return schema.NewMalformedRowError(schema.RevokedHolderTable)
 			}
-			r.nameRevocationCounts[string(k[1:])] = bigEndian.Uint32(value)
+			r.nameRevocationCounts[string(k[1:])] = binary.BigEndian.Uint32(value)
 			return nil
 		}))
 }
@@ -169,11 +172,33 @@ func (l *Ledger) CountRevocations(holder string) int {
 	return l.getHead().credentials.countRevocations(holder)
 }
 
-// ListRevokedCredentials returns the revoked serial numbers and holders, each in ascending order.
-func (l *Ledger) ListRevokedCredentials() *fedfencev1.ListRevokedCredentialsResponse {
+// CountAuditorRevocations is the sum of CountRevocations over all auditors.
+func (l *Ledger) CountAuditorRevocations() (count uint32) {
+	const holderPrefix = "auditor/"
+	r := l.getHead().credentials
+	for holder, nameCount := range r.nameRevocationCounts {
+		if strings.HasPrefix(holder, holderPrefix) {
+			count += nameCount
+		}
+	}
+	for _, holder := range r.revoked {
+		if strings.HasPrefix(holder, holderPrefix) {
+			count++
+		}
+	}
+	return count
+}
+
+// ListRevokedCredentials returns one page of the revoked serial numbers and holders, each in ascending order.
+func (l *Ledger) ListRevokedCredentials(firstSerialNumber []byte, pageLength int) *fedfencev1.ListRevokedCredentialsResponse {
 	r, list := l.getHead().credentials, new(fedfencev1.ListRevokedCredentialsResponse)
 	for _, serial := range slices.Sorted(maps.Keys(r.revoked)) {
-		list.SerialNumbers = append(list.SerialNumbers, []byte(serial))
+		if len(list.SerialNumbers) == pageLength {
+			list.NextSerialNumber = []byte(serial)
+			return list
+		} else if serial >= string(firstSerialNumber) {
+			list.SerialNumbers = append(list.SerialNumbers, []byte(serial))
+		}
 	}
 	holders := make(map[string]*fedfencev1.RevokedHolder)
 	for _, name := range slices.Sorted(maps.Keys(r.nameRevocationCounts)) {

@@ -46,7 +46,7 @@ func TestRevocationByNameCoversUnknownCertificates(t *testing.T) {
 	require.True(t, s.ledger.IsCredentialRevoked(unknown))
 	require.False(t, s.ledger.IsCredentialRevoked(later))
 	require.False(t, s.ledger.IsCredentialRevoked(&fedfencev1.Credential{SerialNumber: []byte{4}, Holder: "auditor/actor"}))
-	list := s.ledger.ListRevokedCredentials()
+	list := s.ledger.ListRevokedCredentials(nil, 100)
 	require.Equal(t, [][]byte{{1}}, list.SerialNumbers)
 	require.Equal(t, [][]byte{{3}}, list.Holders[0].ValidSerialNumbers)
 	s.requireAccepted(s.newOwnerRevocation())

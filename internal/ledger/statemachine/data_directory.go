@@ -14,6 +14,8 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
 // The ledger's directory holds a lock file, the segments, one subdirectory per store, and a
@@ -25,8 +27,6 @@ const (
 	markerName           = "store"
 	storeNamePrefix      = "store-"
 )
-
-var errReplaced = errors.New("ledger state was replaced by a snapshot")
 
 func (l *Ledger) getPath(name string) string { return l.options.FS.PathJoin(l.options.Directory, name) }
 
@@ -100,7 +100,7 @@ func (l *Ledger) removeOtherStores(currentName string, isNew bool) error {
 			continue
 		}
 		if isNew {
-			return fmt.Errorf("%w: %s exists, but the marker file is missing", ErrCorrupt, name)
+			return fmt.Errorf("%w: %s exists, but the marker file is missing", schema.ErrCorrupt, name)
 		}
 		if err := l.options.FS.RemoveAll(l.getPath(name)); err != nil {
 			return err
@@ -130,7 +130,7 @@ func classifyOpenError(err error) error {
 		return fmt.Errorf("%w: %w", ErrUnsupported, err)
 	}
 	if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return fmt.Errorf("%w: %w", schema.ErrCorrupt, err)
 	}
 	return err
 }
@@ -161,7 +161,7 @@ func (l *Ledger) CreateCheckpoint(ctx context.Context, directory string) (State,
 		}
 		state, err := l.readCheckpointState(directory, s.stop)
 		if err != nil {
-			return State{}, errors.Join(fmt.Errorf("read checkpoint %s: %w", directory, err), l.options.FS.RemoveAll(directory))
+			return State{}, errors.Join(fmt.Errorf("read checkpoint %s: %w", directory, s.reportError(err)), l.options.FS.RemoveAll(directory))
 		}
 		return state, nil
 	})
@@ -190,8 +190,8 @@ func (l *Ledger) RestoreCheckpoint(directory string, appliedIndex uint64) error 
 		return ErrClosed
 	}
 	previous, previousPath, name := l.current.Load(), l.getPath(l.storeName), l.getNextStoreName()
-	previous.catalog.modelMutex.Lock()
-	defer previous.catalog.modelMutex.Unlock()
+	previous.modelMutex.Lock()
+	defer previous.modelMutex.Unlock()
 	next, err := l.importStore(directory, name, appliedIndex)
 	if err != nil {
 		return errors.Join(fmt.Errorf("restore checkpoint %s: %w", directory, err), l.options.FS.RemoveAll(l.getPath(name)))
@@ -205,7 +205,7 @@ func (l *Ledger) RestoreCheckpoint(directory string, appliedIndex uint64) error 
 	l.storeName = name
 	l.swapMutex.Lock()
 	l.current.Store(next)
-	previous.stop(errReplaced)
+	previous.stop(reader.ErrReplaced)
 	l.swapMutex.Unlock()
 	l.announceStudyChange()
 	l.retirements.Go(func() {
@@ -230,9 +230,9 @@ func (l *Ledger) importStore(directory, name string, appliedIndex uint64) (*stor
 		return nil, err
 	}
 	if actual := s.head.Load().AppliedIndex; actual != appliedIndex {
-		return nil, errors.Join(fmt.Errorf("%w: applied_index is %d, expected %d", ErrCorrupt, actual, appliedIndex), s.closeDatabase())
+		return nil, errors.Join(fmt.Errorf("%w: applied_index is %d, expected %d", schema.ErrCorrupt, actual, appliedIndex), s.closeDatabase())
 	}
-	if err := s.inheritModelSegments(l.current.Load()); err != nil {
+	if err := s.inheritModels(l.current.Load()); err != nil {
 		return nil, errors.Join(err, s.closeDatabase())
 	}
 	return s, nil

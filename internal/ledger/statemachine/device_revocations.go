@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -19,12 +20,12 @@ func (r rules) checkDeviceRevocation(c *command) *fedfencev1.Rejection {
 
 // findGrantedDevice returns ErrNotFound unless revocation names a grant of its patient and study that names deviceKey.
 func findGrantedDevice(reader pebble.Reader, revocation *protocol.Revocation, deviceKey protocol.PublicKey) error {
-	return readRow(reader, getHistoryKey(revocation.Patient, revocation.GrantPosition), func(value []byte) error {
-		if event, err := parseConsentEvent(value); err != nil || !event.isGrant || event.study != revocation.Study {
-			return cmp.Or(err, ErrNotFound)
+	return schema.ReadRow(reader, schema.GetHistoryKey(revocation.Patient, revocation.GrantPosition), func(value []byte) error {
+		if event, err := schema.ParseConsentEvent(value); err != nil || !event.IsGrant || event.Study != revocation.Study {
+			return cmp.Or(err, schema.ErrNotFound)
 		}
-		if _, grant, err := readGrant(reader, revocation.GrantPosition); err != nil || !grant.NamesDevice(deviceKey) {
-			return cmp.Or(err, ErrNotFound)
+		if _, grant, err := schema.ReadGrant(reader, revocation.GrantPosition); err != nil || !grant.NamesDevice(deviceKey) {
+			return cmp.Or(err, schema.ErrNotFound)
 		}
 		return nil
 	})

@@ -1,13 +1,16 @@
 package statemachine
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -20,8 +23,22 @@ func validateExclusion(exclusion *fedfencev1.ExcludeMandates) error {
 	return protocol.ValidateText("reason", exclusion.Reason, 1, maxCommentBytes)
 }
 
-func (r rules) checkExclusion(actor string, exclusion *fedfencev1.ExcludeMandates) *fedfencev1.Rejection {
-	if rejection := r.checkOwner(actor, exclusion.StudyId); rejection != nil {
+func isFromReviewer(message *fedfencev1.Command) bool {
+	return strings.HasPrefix(message.GetCredential().GetHolder(), "reviewer/")
+}
+
+func (r rules) checkExcluder(message *fedfencev1.Command, studyID uint32) *fedfencev1.Rejection {
+	switch {
+	case r.ClusterVersion < QuotaClusterVersion:
+		return r.checkOwner(message.Actor, studyID)
+	case !isFromReviewer(message):
+		return newRejection(reasonInvalidArgument, "credential has the holder %q, expected a reviewer", message.GetCredential().GetHolder())
+	}
+	return r.checkStudyNotClosed(studyID)
+}
+
+func (r rules) checkExclusion(message *fedfencev1.Command, exclusion *fedfencev1.ExcludeMandates) *fedfencev1.Rejection {
+	if rejection := r.checkExcluder(message, exclusion.StudyId); rejection != nil {
 		return rejection
 	}
 	if index := slices.Max(exclusion.Indexes); int(index) >= len(r.getMandates(exclusion.StudyId).firstIndexes) {
@@ -37,7 +54,7 @@ func (t *transaction) excludePatients(study *fedfencev1.Study, indexes []uint32,
 	for _, index := range indexes {
 		if first := m.firstIndexes[index]; m.exclusions[first] == nil {
 			m.setExclusion(first, exclusion)
-			t.setMessage(exclusionTable.newKey().addUint32(study.Id).addUint32(first), exclusion)
+			t.setMessage(schema.ExclusionTable.NewKey().AddUint32(study.Id).AddUint32(first), exclusion)
 			if m.active.ContainsMandate(first) {
 				active.Add(first)
 			}
@@ -81,12 +98,12 @@ func (m *mandateTable) findExcluded(mandates *roaring.Bitmap) *roaring.Bitmap {
 }
 
 func (m *mandateTable) loadExclusions(reader pebble.Reader, studyID uint32) error {
-	return scanPrefix(reader, exclusionTable.newKey().addUint32(studyID), func(k key, value []byte) error {
+	return schema.ScanPrefix(reader, schema.ExclusionTable.NewKey().AddUint32(studyID), func(k schema.Key, value []byte) error {
 		if len(k) != 1+4+4 {
-			return newMalformedRowError(exclusionTable)
+			return schema.NewMalformedRowError(schema.ExclusionTable)
 		}
 		exclusion := new(fedfencev1.Exclusion)
-		m.setExclusion(bigEndian.Uint32(k[5:]), exclusion)
-		return parseMessage(exclusionTable, value, exclusion)
+		m.setExclusion(binary.BigEndian.Uint32(k[5:]), exclusion)
+		return schema.ParseMessage(schema.ExclusionTable, value, exclusion)
 	})
 }

@@ -2,13 +2,14 @@ package statemachine
 
 import (
 	"cmp"
-	"slices"
+	"encoding/binary"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
 // executeCommand makes the changes of a command that passed its checks, and completes its record.
@@ -31,7 +32,7 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 	case *fedfencev1.Command_AmendTerms:
 		t.updateStudy(kind.AmendTerms.StudyId, func(study *fedfencev1.Study) { t.amendStudy(study, kind.AmendTerms) })
 	case *fedfencev1.Command_RequestQuery:
-		t.updateStudy(kind.RequestQuery.StudyId, func(study *fedfencev1.Study) { t.requestQuery(study, kind.RequestQuery.Query) })
+		t.updateStudy(kind.RequestQuery.StudyId, func(study *fedfencev1.Study) { study.PendingQuery = t.assignQueryPosition(kind.RequestQuery.Query) })
 	case *fedfencev1.Command_Rollback:
 		t.updateStudy(kind.Rollback.StudyId, func(study *fedfencev1.Study) { record.Version = t.rollBackStudy(study, kind.Rollback) })
 	case *fedfencev1.Command_ExcludeMandates:
@@ -62,6 +63,10 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 		if kind.RegistrarRevoke.ClosesAccount {
 			t.closeAccount(c.patient)
 		}
+	case *fedfencev1.Command_AcceptHistoryLoss:
+		t.acceptHistoryLoss(kind.AcceptHistoryLoss)
+	case *fedfencev1.Command_AddArchiveKey:
+		t.addArchiveKey(kind.AddArchiveKey)
 	case *fedfencev1.Command_RotateSecret:
 		t.rotateSecret(kind.RotateSecret)
 	case *fedfencev1.Command_RevokeCredential:
@@ -70,7 +75,7 @@ func (t *transaction) executeCommand(c *command, record *fedfencev1.Record) {
 		t.registerCredential(kind.RegisterCredential)
 	case *fedfencev1.Command_MarkBenchmarkCluster:
 		t.IsBenchmark = true
-		t.setRow(benchmarkTable.newKey(), nil)
+		t.setRow(schema.BenchmarkTable.NewKey(), nil)
 	}
 }
 
@@ -80,8 +85,9 @@ func (t *transaction) addPatientKey(c *command, publicKey []byte) uint32 {
 	if generation == 1 {
 		t.store.patientCount.Add(1)
 	}
+	t.deleteRejectedGrants(c.patient)
 	t.store.keys.setKey(c.patient, generation, publicKey)
-	t.setRow(getPatientKeyKey(c.patient, generation), append(bigEndian.AppendUint64(t.buffer[:0], t.Position), publicKey...))
+	t.setRow(schema.GetPatientKeyKey(c.patient, generation), append(binary.BigEndian.AppendUint64(t.buffer[:0], t.Position), publicKey...))
 	return generation
 }
 
@@ -92,36 +98,19 @@ func (t *transaction) changeConsent(c *command, record *fedfencev1.Record) {
 	for _, ended := range record.Ended {
 		t.removeMandate(ended.StudyId, ended.Index)
 	}
-	event := consentEvent{study: c.consentStudy}
+	event := schema.ConsentEvent{Study: c.consentStudy}
 	if grant := c.grant; grant != nil {
-		event.isGrant, event.index = true, t.addMandate(grant)
-		record.Granted = &fedfencev1.MandateRef{StudyId: grant.Study, Index: event.index}
-		if mandates := t.getMandates(grant.Study); mandates.getExclusion(event.index) != nil {
-			t.retireMandates(grant.Study, roaring.BitmapOf(event.index), record)
-		} else if mandates.getSpent(event.index) > 0 {
-			t.retireExhausted(grant.Study, roaring.BitmapOf(event.index), record)
+		event.IsGrant, event.Index = true, t.addMandate(grant)
+		t.resumeTraining(grant.Study)
+		record.Granted = &fedfencev1.MandateRef{StudyId: grant.Study, Index: event.Index}
+		if mandates := t.getMandates(grant.Study); mandates.getExclusion(event.Index) != nil {
+			t.retireMandates(grant.Study, roaring.BitmapOf(event.Index), record)
+		} else if mandates.getSpent(event.Index) > 0 {
+			t.retireExhausted(grant.Study, roaring.BitmapOf(event.Index), record)
 		}
 	}
-	t.store.patients.getPatient(c.patient).addEvent(t.Position, event)
-	t.setRow(historyTable.newKey().addBytes(c.patient[:]).addUint64(t.Position), event.appendValue(t.buffer[:0]))
-}
-
-// setStudy stores a new study, or replaces one, without changing what earlier heads refer to.
-func (t *transaction) setStudy(study *fedfencev1.Study) {
-	if !t.ownsStudies {
-		t.studies, t.ownsStudies = slices.Clone(t.studies), true
-	}
-	if t.getStudy(study.Id) == nil {
-		t.studies = append(t.studies, studyHead{})
-	}
-	t.studies[study.Id-1] = studyHead{study, t.Position}
-	t.setMessage(studyTable.newKey().addUint32(study.Id), study)
-}
-
-func (t *transaction) updateStudy(id uint32, update func(*fedfencev1.Study)) {
-	study := proto.CloneOf(t.getStudy(id))
-	update(study)
-	t.setStudy(study)
+	t.store.patients.getPatient(c.patient).addEvent(t.Position, event, newIdentityFilter(c.identityKey))
+	t.setRow(schema.GetHistoryKey(c.patient, t.Position), event.AppendValue(t.buffer[:0]))
 }
 
 func (t *transaction) createStudy(owner string, create *fedfencev1.CreateStudy) uint32 {
@@ -129,6 +118,7 @@ func (t *transaction) createStudy(owner string, create *fedfencev1.CreateStudy) 
 		Id: uint32(len(t.studies) + 1), Name: create.Name, Title: create.Title, Owner: owner,
 		Terms: proto.CloneOf(create.Terms), Config: addConfigDefaults(create.Config), State: studyActive,
 		ParameterCount: create.ParameterCount, HeadModelHash: create.ModelHash, BenchmarkCluster: t.IsBenchmark,
+		InitialQuery: t.assignQueryPosition(create.InitialQuery),
 	}
 	study.Terms.Version = 1
 	if create.Paused {

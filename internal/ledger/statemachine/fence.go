@@ -95,5 +95,8 @@ func checkRoundKind(study *fedfencev1.Study, publish *fedfencev1.Publish) *fedfe
 	case !(next >= 0 && next <= math.MaxFloat32) || next > 0 && study.Config.TargetClippedShare == 0:
 		return newRejection(reasonInvalidArgument, "next_clip_norm is %g, expected 0, or with a target_clipped_share a positive float32", next)
 	}
+	if e := publish.ContributorEstimate; e != nil && (!study.LastRound.EstimatesCount || e.Value == 0 || e.Value > study.Config.CohortSize) {
+		return newRejection(reasonInvalidArgument, "contributor_estimate is %d, expected none, or with estimates_count 1 to %d", e.Value, study.Config.CohortSize)
+	}
 	return nil
 }

@@ -1,11 +1,20 @@
 package statemachine
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// From cluster version 3, these bound the stored rejections of one key generation of a patient, and of one certificate.
+const (
+	maxRejectedGrantCount = 1_000
+	maxRejectedCallCount  = 10_000
 )
 
 // keepGrantRejected returns the final rejection of a new grant whose check gave rejection. Either may be nil.
@@ -14,28 +23,73 @@ import (
 // and terms can be reverted, so such an attempt would create a mandate that the patient does not know of.
 // The ledger therefore stores each rejection whose cause can end, and repeats it. A restore
 // needs none of them, because it changes the cluster ID.
+//
+// A rejection beyond maxRejectedGrantCount is not stored, and gets reasonQuotaExceeded. That is
+// not final: the server reports an unknown outcome, and the grant may apply once the cause ends.
 func (t *transaction) keepGrantRejected(c *command, rejection *fedfencev1.Rejection) (*fedfencev1.Rejection, error) {
 	reason := rejection.GetReason()
 	canCauseEnd := reason == reasonStudyNotActive || reason == reasonTermsChanged || reason == reasonNotFound
 	if t.ClusterVersion < signedTermsVersion || !canCauseEnd && (rejection != nil || !t.store.hasRejectedGrant[c.patient]) {
 		return rejection, nil
 	}
-	k := rejectedGrantTable.newKey().addBytes(c.patient[:]).addBytes(c.identityKey[1:])
-	if canCauseEnd {
-		t.store.hasRejectedGrant[c.patient] = true
-		t.storeRejection(k, reason)
-		return rejection, nil
-	}
-	reason, err := t.findRejection(k)
-	if reason == 0 {
+	k, countKey := c.getRejectionKey(), getRejectedGrantCountKey(c.patient)
+	var storedReason uint8
+	var rowCount uint32
+	if err := errors.Join(t.readRejectionRow(k, &storedReason), t.readRejectionRow(countKey, &rowCount)); err != nil {
 		return nil, err
 	}
-	return newRejection(reason, "this grant for study %d was rejected before, which is final: sign a new grant", c.grant.Study), err
+	switch {
+	case !canCauseEnd && storedReason != 0:
+		return newRejection(fedfencev1.RejectionReason(storedReason), "this grant for study %d was rejected before, which is final: sign a new grant", c.grant.Study), nil
+	case !canCauseEnd:
+		return nil, nil
+	case storedReason == 0 && rowCount >= maxRejectedGrantCount:
+		return newRejection(reasonQuotaExceeded, "this key has %d rejected grants, so the grant waits until this cause ends: %s", rowCount, rejection.Message), nil
+	case storedReason == 0 && t.ClusterVersion >= QuotaClusterVersion:
+		t.setRejectionRow(countKey, rowCount+1)
+	}
+	t.store.hasRejectedGrant[c.patient] = true
+	t.setRejectionRow(k, uint8(reason))
+	return rejection, nil
 }
 
-// isStudyCall reports whether the command is a researcher's or a reviewer's.
-func (c *command) isStudyCall() bool {
-	switch c.Kind.(type) {
+func (c *command) getRejectionKey() schema.Key {
+	return schema.RejectedGrantTable.NewKey().AddBytes(c.patient[:]).AddBytes(c.identityKey[1:])
+}
+
+func getRejectedGrantCountKey(patient protocol.PatientID) schema.Key {
+	return schema.GrantCountTable.NewKey().AddBytes(patient[:])
+}
+
+// IsWriteRejected reports whether a patient's write fails CheckCommand, or is a grant with a final rejection.
+func (l *Ledger) IsWriteRejected(message *fedfencev1.Command) (bool, error) {
+	if rejection := l.CheckCommand(message); rejection != nil || message.GetGrant() == nil {
+		return rejection != nil, nil
+	}
+	c, _ := parseCommand(l.options.Cluster, message) // It has passed CheckCommand.
+	return readStore(l, func(s *store) (bool, error) {
+		var storedReason uint8
+		err := (&transaction{rules: rules{store: s}}).readRejectionRow(c.getRejectionKey(), &storedReason)
+		return storedReason != 0, err
+	})
+}
+
+// deleteRejectedGrants follows a key rotation, after which the patient's earlier grants are stale forever.
+func (t *transaction) deleteRejectedGrants(patient protocol.PatientID) {
+	if t.ClusterVersion < QuotaClusterVersion || !t.store.hasRejectedGrant[patient] {
+		return
+	}
+	prefix := schema.RejectedGrantTable.NewKey().AddBytes(patient[:])
+	t.batchErr = cmp.Or(t.batchErr, t.batch.DeleteRange(prefix, prefix.GetPrefixEnd(), nil))
+	countKey := getRejectedGrantCountKey(patient)
+	t.setRejectionRow(countKey, uint32(0)) // For the later commands of this entry.
+	t.deleteRow(countKey)
+	delete(t.store.hasRejectedGrant, patient)
+}
+
+// IsStudyCall reports whether the command is a researcher's or a reviewer's.
+func IsStudyCall(message *fedfencev1.Command) bool {
+	switch message.Kind.(type) {
 	case *fedfencev1.Command_CreateStudy, *fedfencev1.Command_AmendTerms, *fedfencev1.Command_SetStudyState,
 		*fedfencev1.Command_Review, *fedfencev1.Command_Rollback, *fedfencev1.Command_ExcludeMandates, *fedfencev1.Command_RequestQuery:
 		return true
@@ -50,48 +104,62 @@ func (t *transaction) keepCallRejected(c *command, rejection *fedfencev1.Rejecti
 	if t.ClusterVersion < signedTermsVersion || rejection.GetReason() == reasonModelNotDurable {
 		return rejection, nil
 	}
-	hash := sha256.Sum256(appendMessage(nil, removeAttemptFields(c.Command)))
-	k := rejectedCallTable.newKey().addBytes(hash[:])
-	if rejection != nil {
-		t.storeRejection(k, rejection.Reason)
-		return rejection, nil
-	}
-	reason, err := t.findRejection(k)
-	if reason == 0 {
+	hash := sha256.Sum256(schema.AppendMessage(nil, schema.RemoveAttemptFields(c.Command)))
+	k := schema.RejectedCallTable.NewKey().AddBytes(hash[:])
+	countKey := schema.RejectionCountTable.NewKey().AddBytes(c.Credential.GetSerialNumber())
+	var storedReason uint8
+	var rowCount uint32
+	if err := errors.Join(t.readRejectionRow(k, &storedReason), t.readRejectionRow(countKey, &rowCount)); err != nil {
 		return nil, err
 	}
-	return newRejection(reason, "request_id %x was rejected before, which is final: send a new request", c.RequestId), err
-}
-
-func (t *transaction) storeRejection(k key, reason fedfencev1.RejectionReason) {
-	if t.rejections == nil {
-		t.rejections = make(map[string]fedfencev1.RejectionReason)
-	}
-	t.rejections[string(k)] = reason
-	t.setRow(k, []byte{byte(reason)})
-}
-
-// findRejection returns 0 if the command with the row key k was never rejected.
-func (t *transaction) findRejection(k key) (fedfencev1.RejectionReason, error) {
-	reason := t.rejections[string(k)]
-	err := readRow(t.store.db, k, func(value []byte) error {
-		if len(value) != 1 {
-			return newMalformedRowError(table(k[0]))
+	switch {
+	case rowCount >= maxRejectedCallCount:
+		// The count never falls, so this rejection is final without a row.
+		return newRejection(reasonQuotaExceeded, "the ledger has rejected %d commands of the credential with serial number %x, "+
+			"and accepts no further one: an operator can issue a new credential", rowCount, c.Credential.GetSerialNumber()), nil
+	case rejection != nil:
+		t.setRejectionRow(k, uint8(rejection.Reason))
+		if storedReason == 0 && t.ClusterVersion >= QuotaClusterVersion {
+			t.setRejectionRow(countKey, rowCount+1)
 		}
-		reason = fedfencev1.RejectionReason(value[0])
-		return nil
-	})
-	if errors.Is(err, ErrNotFound) {
-		err = nil
+	case storedReason != 0:
+		return newRejection(fedfencev1.RejectionReason(storedReason), "request_id %x was rejected before, which is final: send a new request", c.RequestId), nil
 	}
-	return reason, err
+	return rejection, nil
+}
+
+// setRejectionRow stores a value of fixed size, which the entry's later commands can read.
+func (t *transaction) setRejectionRow(k schema.Key, value any) {
+	if t.rejections == nil {
+		t.rejections = make(map[string][]byte)
+	}
+	row, err := binary.Append(nil, binary.BigEndian, value)
+	t.rejections[string(k)], t.batchErr = row, cmp.Or(t.batchErr, err)
+	t.setRow(k, row)
+}
+
+// readRejectionRow leaves value unchanged if there is no row.
+func (t *transaction) readRejectionRow(k schema.Key, value any) error {
+	parseRow := func(row []byte) error {
+		if size, err := binary.Decode(row, binary.BigEndian, value); err != nil || size != len(row) {
+			return schema.NewMalformedRowError(schema.Table(k[0]))
+		}
+		return nil
+	}
+	if row, found := t.rejections[string(k)]; found {
+		return parseRow(row)
+	}
+	if err := schema.ReadRow(t.store.db, k, parseRow); !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	return nil
 }
 
 func (s *store) loadRejectedGrants() error {
 	s.hasRejectedGrant = make(map[protocol.PatientID]bool)
-	return scanPrefix(s.db, rejectedGrantTable.newKey(), func(k key, _ []byte) error {
-		if len(k) != 1+patientIDSize+len(protocol.Hash{}) {
-			return newMalformedRowError(rejectedGrantTable)
+	return schema.ScanPrefix(s.db, schema.RejectedGrantTable.NewKey(), func(k schema.Key, _ []byte) error {
+		if len(k) != 1+schema.PatientIDSize+len(protocol.Hash{}) {
+			return schema.NewMalformedRowError(schema.RejectedGrantTable)
 		}
 		s.hasRejectedGrant[protocol.PatientID(k[1:])] = true
 		return nil

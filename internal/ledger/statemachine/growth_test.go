@@ -15,6 +15,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -132,9 +133,12 @@ func (g *generatedStudy) revokeMandate() {
 		index = g.random.IntN(len(g.patients))
 	}
 	g.active[index/64] &^= 1 << (index % 64)
-	g.applyCommands(&fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{
-		Revocation: g.signPayload(&protocol.Revocation{Header: g.newHeader(g.patients[index]), Study: 1}),
-	}})
+	g.applyCommands(g.newRevocation(g.patients[index], 1))
+}
+
+func (g *generatedStudy) newRevocation(patient protocol.PatientID, study uint32) *fedfencev1.Command {
+	revocation := g.signPayload(&protocol.Revocation{Header: g.newHeader(patient), Study: study})
+	return &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: revocation}}
 }
 
 // drawManifest includes each active mandate independently. Each binary digit
@@ -180,6 +184,26 @@ func (g *generatedStudy) measureTableSize() float64 {
 	return float64(db.Metrics().Total().TablesSize)
 }
 
+func TestArchivedTilesLeaveTheDatabaseFiles(t *testing.T) {
+	group := workload.StudyGroup{Name: "study", EnrolledCount: 20_000, CohortSize: 10_000, ParameterCount: 1, RoundSeconds: 1}
+	g := newGeneratedStudy(t, loadCommons(t), group, lastingPrivacy)
+	for range group.EnrolledCount {
+		g.addPatient()
+	}
+	// A block's tiles have 8 random bytes per mandate.
+	const blockCount, blockBytes = 20, 8 * 20_000
+	for range blockCount {
+		for range auditindex.BlockSize {
+			g.publishVersion()
+		}
+		require.NoError(t, g.ledger.AwaitArchival(t.Context()))
+		g.measureTableSize()
+		sizeBytes, err := g.ledger.current.Load().db.EstimateDiskUsage(auditindex.GetKeyRange())
+		require.NoError(t, err)
+		require.Less(t, sizeBytes, uint64(6*blockBytes))
+	}
+}
+
 // BenchmarkFirstAuditPage reads audits of uniformly drawn patients after a year
 // of one "chronic" study, in which half of the patients are replaced. It needs 7 GB of disk space.
 func BenchmarkFirstAuditPage(b *testing.B) {
@@ -212,7 +236,7 @@ func BenchmarkFirstAuditPage(b *testing.B) {
 		page, err := g.ledger.GetAudit(b.Context(), g.patients[g.random.IntN(len(g.patients))], 0, 0, nil)
 		latencies = append(latencies, time.Since(start))
 		require.NoError(b, err)
-		require.Len(b, page.GetContributions(), int(min(page.GetMandates()[0].GetContributionCount(), defaultFirstPageSize)))
+		require.Len(b, page.GetContributions(), int(min(page.GetMandates()[0].GetContributionCount(), reader.DefaultFirstPageSize)))
 		contributionCount += int(page.GetMandates()[0].GetContributionCount())
 	}
 	slices.Sort(latencies)

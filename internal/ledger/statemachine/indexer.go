@@ -1,33 +1,57 @@
 package statemachine
 
 import (
+	"context"
+	"errors"
 	"log/slog"
-	"math"
+	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
 // runAuditIndexer adds complete blocks of versions to the audit index, and archives old rows, outside
 // ApplyEntry, until the store stops. No answer depends on its progress, only an audit's cost.
 func (s *store) runAuditIndexer(logger *slog.Logger) {
-	archiver := &archiver{store: s, firstPosition: math.MaxUint64}
+	archiver, blockCounts := archive.NewArchiver(s.db), make(map[uint32]uint64)
+	archiveRows := func(h *head) (bool, error) {
+		// Replicas of the initial cluster version cannot read a snapshot with archived rows.
+		if h.ClusterVersion < signedTermsVersion {
+			return false, nil
+		}
+		found, err := archiver.ArchiveNextSegment(archive.Head{Position: h.Position, TimeMs: h.TimeMs, Studies: h.listStudiesChangedAfter(0)})
+		if found {
+			err = errors.Join(err, archiver.CompactRecords(s.lifetime, s.flushBatches), archiver.CompactStudyRows(s.lifetime, s.flushBatches))
+		}
+		return found, err
+	}
 	for {
+		position := s.head.Load().Position
 		for _, entry := range s.head.Load().studies {
-			if err := s.indexStudy(entry.study.Id, entry.study.HeadVersion); err != nil {
-				logger.Error("build audit index", "study_id", entry.study.Id, "error", s.reportError(err))
+			id, blockCount := entry.study.Id, entry.study.HeadVersion/auditindex.BlockSize
+			if blockCount == blockCounts[id] {
+				continue
+			}
+			if err := s.indexStudy(id, entry.study.HeadVersion); err != nil {
+				logger.Error("build audit index", "study_id", id, "error", err)
+			} else {
+				blockCounts[id] = blockCount
 			}
 		}
-		if found, err := archiver.archiveNextSegment(); s.getFailure() != nil {
+		found, err := archiveRows(s.head.Load())
+		if s.getFailure() != nil {
 			return
 		} else if err != nil {
 			// Every replica archives the same rows, so a row that cannot be archived must not stop
 			// the store. Pebble's listener still reports a damaged file.
 			logger.Error("archive history", "error", err)
-		} else if found {
+		}
+		if found && err == nil {
 			s.wakeAuditIndexer()
+		} else {
+			s.archiverPosition.Store(position)
 		}
 		select {
 		case <-s.indexSignal:
@@ -35,6 +59,16 @@ func (s *store) runAuditIndexer(logger *slog.Logger) {
 			return
 		}
 	}
+}
+
+// AwaitArchival returns once each segment that is due is written, or has failed. The ledger must have no other user.
+func (l *Ledger) AwaitArchival(ctx context.Context) (err error) {
+	const pollInterval = 10 * time.Millisecond
+	for s := l.current.Load(); err == nil && s.archiverPosition.Load() < l.GetState().Position; {
+		s.wakeAuditIndexer()
+		err = errors.Join(timeutil.Sleep(ctx, pollInterval), s.getFailure())
+	}
+	return err
 }
 
 func (s *store) wakeAuditIndexer() {
@@ -55,30 +89,14 @@ func (s *store) indexStudy(studyID uint32, headVersion uint64) error {
 func (s *store) indexBlock(studyID, block uint32) error {
 	var versions [auditindex.BlockSize]auditindex.Version
 	for i := range versions {
-		row, err := readBlockVersion(s.db, studyID, block, i)
+		row, err := schema.ReadBlockVersion(s.db, studyID, block, i)
 		if err != nil {
 			return err
 		}
-		versions[i].Compensation = row.compensation
-		if versions[i].Manifest, err = readManifest(s.db, row.PinnedPosition); err != nil {
+		versions[i].Compensation = row.Compensation
+		if versions[i].Manifest, err = schema.ReadManifest(s.db, row.PinnedPosition); err != nil {
 			return err
 		}
 	}
 	return auditindex.AddBlock(s.db.DB, studyID, block, &versions)
-}
-
-// readManifest is for versions that are not archived. It does not validate the bitmap again: ApplyEntry did, and Pebble verifies checksums.
-func readManifest(reader pebble.Reader, pinnedPosition uint64) (*roaring.Bitmap, error) {
-	record, err := readRecord(reader, pinnedPosition)
-	if err != nil {
-		return nil, err
-	}
-	manifest := roaring.New()
-	if record.Command.GetRollback() != nil {
-		return manifest, nil
-	}
-	if _, err := manifest.FromBuffer(record.Command.GetPublish().GetManifest()); err != nil {
-		return nil, newMalformedRowError(recordTable)
-	}
-	return manifest, nil
 }

@@ -11,8 +11,8 @@
 //     boundary, at or after the last FlushEntries, and the caller applies the rest again.
 //   - A command is first checked, which changes nothing, and then executed,
 //     which cannot be rejected.
-//   - The batch is committed before its head is published. A reader that loads
-//     a head therefore finds every row through that position.
+//   - A snapshot has the head, the rows and the in-memory tables of one entry. Package reader
+//     answers reads from snapshots, and no error of a read stops the store.
 //   - ApplyEntry waits only for readers of the in-memory tables, which do work
 //     proportional to one patient or one manifest, and no I/O.
 //   - Open and ApplyEntry read no segment. Other reads can fail with a *segment.MissingError.
@@ -36,16 +36,17 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // Errors that callers test with errors.Is.
 var (
-	ErrNotFound = errors.New("not found")
-	// ErrCorrupt means that stored data is damaged. The state must be replaced from another replica.
-	ErrCorrupt          = errors.New("ledger state is corrupt")
-	ErrClosed           = errors.New("ledger is closed")
-	ErrInvalidPageToken = errors.New("page_token is not from an earlier page of this audit")
+	ErrNotFound = schema.ErrNotFound
+	// ErrCorrupt means that stored data is damaged. If it stops the store, the state must be replaced from another replica.
+	ErrCorrupt = schema.ErrCorrupt
+	ErrClosed  = errors.New("ledger is closed")
 )
 
 // closeFlushTimeout bounds the flush in Close, which a full disk would block forever.
@@ -81,6 +82,10 @@ type State struct {
 	IsBenchmark    bool
 	// NodeTrust is nil before the first rotation of a secret. It must not be modified.
 	NodeTrust *fedfencev1.NodeTrust
+	// ArchiveKeys encrypt the object store, oldest first. They must not be modified.
+	ArchiveKeys []*fedfencev1.ArchiveKey
+	// AcceptedLosses has each item that a HistoryLoss names. It must not be modified.
+	AcceptedLosses map[HistoryItem]bool
 }
 
 // GetClusterInfo describes the ledger at nowMs or at ledger time, whichever is later.
@@ -102,6 +107,8 @@ type studyHead struct {
 	study *fedfencev1.Study
 	// changePosition is at or after the last record that changed study.
 	changePosition uint64
+	// hasPartRows is set if the row of study omits its studyParts.
+	hasPartRows bool
 }
 
 // getStudy returns nil for an unknown ID.
@@ -114,8 +121,8 @@ func (h *head) getStudy(id uint32) *fedfencev1.Study {
 
 // Ledger is one replica's state machine. All methods are safe for concurrent use.
 type Ledger struct {
+	*reader.Reader
 	options  Options
-	limits   streamLimits
 	segments *segment.Store
 
 	// writeMutex serializes ApplyEntry, RestoreCheckpoint and Close, and guards the next three fields.
@@ -144,7 +151,8 @@ func Open(options Options) (*Ledger, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	l := &Ledger{options: options, limits: defaultStreamLimits}
+	l := &Ledger{options: options}
+	l.Reader = reader.New(snapshotSource{l})
 	l.studiesChanged.Store(new(make(chan struct{})))
 	if err := l.openDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger in %s: %w", options.Directory, err), l.closeDirectory())
@@ -185,7 +193,7 @@ func (l *Ledger) acquireStore() (*store, error) {
 	return s, nil
 }
 
-// readStore runs read on the current store.
+// readStore runs read on the current store. An error of read does not stop the store.
 func readStore[T any](l *Ledger, read func(*store) (T, error)) (T, error) {
 	s, err := l.acquireStore()
 	if err != nil {
@@ -193,11 +201,13 @@ func readStore[T any](l *Ledger, read func(*store) (T, error)) (T, error) {
 		return zero, err
 	}
 	defer s.releaseReference()
-	value, err := read(s)
-	return value, s.reportError(err)
+	return read(s)
 }
 
 func (l *Ledger) getHead() *head { return l.current.Load().head.Load() }
+
+// GetFailure returns the error that stopped the current store, or nil.
+func (l *Ledger) GetFailure() error { return l.current.Load().getFailure() }
 
 // GetState returns the state after the last applied entry.
 func (l *Ledger) GetState() State { return l.getHead().State }

@@ -1,19 +1,17 @@
 package statemachine
 
 import (
-	"bytes"
+	"encoding/binary"
 	"errors"
 	"runtime"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
-
-const patientIDSize = len(protocol.PatientID{})
 
 // loadTables builds the head and the in-memory tables from the database.
 func (s *store) loadTables() error {
@@ -22,16 +20,22 @@ func (s *store) loadTables() error {
 		return err
 	}
 	h := &head{State: state, superseded: make(chan struct{})}
-	err = scanPrefix(s.db, studyTable.newKey(), func(_ key, value []byte) error {
+	err = schema.ScanPrefix(s.db, schema.StudyTable.NewKey(), func(_ schema.Key, value []byte) error {
 		study := new(fedfencev1.Study)
-		if err := parseMessage(studyTable, value, study); err != nil {
+		if err := schema.ParseMessage(schema.StudyTable, value, study); err != nil {
 			return err
 		}
 		if state.ClusterVersion == initialClusterVersion {
 			clearLaterFields(study.ProtoReflect())
 		}
-		if h.studies = append(h.studies, studyHead{study, state.Position}); h.getStudy(study.Id) != study {
-			return newRowError(studyTable, "missing")
+		hasPartRows := study.Terms == nil
+		if hasPartRows {
+			if err := loadParts(s.db, study); err != nil {
+				return err
+			}
+		}
+		if h.studies = append(h.studies, studyHead{study, state.Position, hasPartRows}); h.getStudy(study.Id) != study {
+			return schema.NewRowError(schema.StudyTable, "missing")
 		}
 		return nil
 	})
@@ -39,6 +43,12 @@ func (s *store) loadTables() error {
 		return err
 	}
 	if h.credentials, err = loadCredentials(s.db); err != nil {
+		return err
+	}
+	if h.ArchiveKeys, err = loadArchiveKeys(s.db); err != nil {
+		return err
+	}
+	if h.AcceptedLosses, err = loadAcceptedLosses(s.db); err != nil {
 		return err
 	}
 	if h.NodeTrust, err = loadNodeTrust(s.db); err != nil {
@@ -79,29 +89,6 @@ func (s *store) loadTables() error {
 	return group.Wait()
 }
 
-func readState(reader pebble.Reader) (State, error) {
-	state := State{Membership: new(fedfencev1.Membership), ClusterVersion: initialClusterVersion}
-	err := readRow(reader, progressTable.newKey(), func(value []byte) error { return parseProgress(value, &state) })
-	if errors.Is(err, ErrNotFound) {
-		// Every entry writes the row, so the database must be empty.
-		return state, scanRows(reader, nil, nil, func(key, []byte) error { return newRowError(progressTable, "missing") })
-	}
-	if err != nil {
-		return state, err
-	}
-	return state, scanRows(reader, membershipTable.newKey(), benchmarkTable.newKey().getPrefixEnd(), func(k key, value []byte) error {
-		switch table(k[0]) {
-		case membershipTable:
-			return parseMessage(membershipTable, value, state.Membership)
-		case metadataTable:
-			state.Metadata = bytes.Clone(value)
-		default:
-			state.IsBenchmark = true
-		}
-		return nil
-	})
-}
-
 // loadShard loads the patients whose IDs begin with the byte shard. It
 // returns a summary of their grants for each study.
 func (s *store) loadShard(h *head, shard byte) (grants []grantSummary, err error) {
@@ -113,25 +100,25 @@ func (s *store) loadShard(h *head, shard byte) (grants []grantSummary, err error
 	}
 	grants = make([]grantSummary, len(h.studies))
 	recordIndex := uint32(1)
-	err = scanHistory(s.db, historyTable.newKey().addBytes([]byte{shard}), func(id protocol.PatientID, position uint64, event consentEvent) error {
+	err = schema.ScanHistory(s.db, schema.HistoryTable.NewKey().AddBytes([]byte{shard}), func(id protocol.PatientID, position uint64, event schema.ConsentEvent) error {
 		for recordIndex <= keys.records.length && keys.records.getElement(recordIndex).id != id {
 			recordIndex++
 		}
 		if recordIndex > keys.records.length {
-			return newRowError(patientKeyTable, "missing")
+			return schema.NewRowError(schema.PatientKeyTable, "missing")
 		}
 		patient := patientLinks{keys.records.getElement(recordIndex), &links}
-		if event.isGrant {
-			if h.getStudy(event.study) == nil {
-				return newRowError(studyTable, "missing")
+		if event.IsGrant {
+			if h.getStudy(event.Study) == nil {
+				return schema.NewRowError(schema.StudyTable, "missing")
 			}
-			summary := &grants[event.study-1]
-			summary.indexLimit = max(summary.indexLimit, event.index+1)
-			if previous := patient.getLink(event.study); previous.hasGrant {
-				summary.regrants = append(summary.regrants, regrant{event.index, previous.index})
+			summary := &grants[event.Study-1]
+			summary.indexLimit = max(summary.indexLimit, event.Index+1)
+			if previous := patient.getLink(event.Study); previous.hasGrant {
+				summary.regrants = append(summary.regrants, regrant{event.Index, previous.index})
 			}
 		}
-		patient.addEvent(position, event)
+		patient.addEvent(position, event, anyIdentity)
 		return nil
 	})
 	if err != nil {
@@ -146,11 +133,11 @@ func (s *store) loadShard(h *head, shard byte) (grants []grantSummary, err error
 // loadKeys appends the shard's records to keys, in patient order.
 func (s *store) loadKeys(shard byte, keys *keyShard) error {
 	var record *patientRecord
-	return scanPrefix(s.db, patientKeyTable.newKey().addBytes([]byte{shard}), func(k key, value []byte) error {
-		if len(k) != 1+patientIDSize+4 || len(value) < 8 || protocol.PublicKey(value[8:]).Algorithm() == 0 {
-			return newMalformedRowError(patientKeyTable)
+	return schema.ScanPrefix(s.db, schema.PatientKeyTable.NewKey().AddBytes([]byte{shard}), func(k schema.Key, value []byte) error {
+		if len(k) != 1+schema.PatientIDSize+4 || len(value) < 8 || protocol.PublicKey(value[8:]).Algorithm() == 0 {
+			return schema.NewMalformedRowError(schema.PatientKeyTable)
 		}
-		id, generation := protocol.PatientID(k[1:]), bigEndian.Uint32(k[1+patientIDSize:])
+		id, generation := protocol.PatientID(k[1:]), binary.BigEndian.Uint32(k[1+schema.PatientIDSize:])
 		if record == nil || record.id != id {
 			record = keys.records.getElement(keys.records.appendElement(patientRecord{id: id}))
 		}
@@ -159,21 +146,10 @@ func (s *store) loadKeys(shard byte, keys *keyShard) error {
 	})
 }
 
-// scanHistory visits the consent events whose keys begin with prefix.
-func scanHistory(reader pebble.Reader, prefix key, visit func(patient protocol.PatientID, position uint64, event consentEvent) error) error {
-	return scanPrefix(reader, prefix, func(k key, value []byte) error {
-		event, err := parseConsentEvent(value)
-		if err != nil || len(k) != 1+patientIDSize+8 {
-			return newMalformedRowError(historyTable)
-		}
-		return visit(protocol.PatientID(k[1:]), bigEndian.Uint64(k[1+patientIDSize:]), event)
-	})
-}
-
 func (s *store) loadMandates(studyID uint32) error {
 	// A local copy, because adjacent studies share cache lines.
 	var active consent.Index
-	err := scanMandates(s.db, mandateRowTable.newKey().addUint32(studyID), func(_, index uint32, mandate consent.Mandate) error {
+	err := schema.ScanMandates(s.db, schema.MandateRowTable.NewKey().AddUint32(studyID), func(_, index uint32, mandate consent.Mandate) error {
 		active.GrantMandate(index, mandate)
 		return nil
 	})
@@ -183,8 +159,8 @@ func (s *store) loadMandates(studyID uint32) error {
 
 // checkMandateStudies returns an error if a mandate's row is outside the key ranges of the studies.
 func (s *store) checkMandateStudies(h *head) error {
-	rejectRow := func(key, []byte) error { return newRowError(studyTable, "missing") }
+	rejectRow := func(schema.Key, []byte) error { return schema.NewRowError(schema.StudyTable, "missing") }
 	return errors.Join(
-		scanRows(s.db, mandateRowTable.newKey(), mandateRowTable.newKey().addUint32(1), rejectRow),
-		scanRows(s.db, mandateRowTable.newKey().addUint32(uint32(len(h.studies))+1), mandateRowTable.newKey().getPrefixEnd(), rejectRow))
+		schema.ScanRows(s.db, schema.MandateRowTable.NewKey(), schema.MandateRowTable.NewKey().AddUint32(1), rejectRow),
+		schema.ScanRows(s.db, schema.MandateRowTable.NewKey().AddUint32(uint32(len(h.studies))+1), schema.MandateRowTable.NewKey().GetPrefixEnd(), rejectRow))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -27,7 +28,7 @@ func describeTables(s *store, patients []protocol.PatientID) []any {
 		entry := s.patients.getPatient(patient)
 		publicKey, generation := s.keys.getCurrentKey(patient)
 		description = append(description, publicKey, generation, entry.getKeyGeneration(), entry.getLastPosition(1),
-			entry.hasRevocation(1), entry.hasRevocation(protocol.AllStudies))
+			entry.getLink(1).revocations != 0, entry.getLink(protocol.AllStudies).revocations != 0)
 		for _, mandate := range entry.listActiveMandates(protocol.AllStudies) {
 			description = append(description, mandate.StudyId, mandate.Index)
 		}
@@ -67,17 +68,17 @@ func TestLoadedTablesEqualAppliedTables(t *testing.T) {
 }
 
 func TestOpenRejectsRowWithoutItsPatientOrStudy(t *testing.T) {
-	for name, k := range map[string]key{
-		"event of an unknown patient": getHistoryKey(protocol.PatientID{0x80}, 1),
-		"mandate of study 0":          getMandateKey(0, 0),
-		"mandate of an unknown study": getMandateKey(2, 0),
+	for name, k := range map[string]schema.Key{
+		"event of an unknown patient": schema.GetHistoryKey(protocol.PatientID{0x80}, 1),
+		"mandate of study 0":          schema.GetMandateKey(0, 0),
+		"mandate of an unknown study": schema.GetMandateKey(2, 0),
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newSmallStudy(t, 4*shardCount)
-			require.NoError(t, g.ledger.current.Load().db.Set(k, consentEvent{study: 1}.appendValue(nil), pebble.NoSync))
+			require.NoError(t, g.ledger.current.Load().db.Set(k, schema.ConsentEvent{Study: 1}.AppendValue(nil), pebble.NoSync))
 			require.NoError(t, g.ledger.Close())
 			_, err := Open(g.options)
-			require.ErrorIs(t, err, ErrCorrupt)
+			require.ErrorIs(t, err, schema.ErrCorrupt)
 		})
 	}
 }

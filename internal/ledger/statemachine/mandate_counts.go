@@ -38,5 +38,6 @@ func (l *Ledger) CountMandates(study *fedfencev1.Study, timeMs int64) *fedfencev
 		}
 		isCounted[m.firstIndexes[index]] = true
 	}
+	counts.Total = counts.Excluded + counts.BudgetExhausted + counts.Ended + counts.Covering + counts.SignatureRequired
 	return counts
 }

@@ -9,6 +9,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -28,6 +29,8 @@ type mandateTable struct {
 	firstIndexes []uint32
 	// spent is indexed by first index. Elements beyond its length are 0.
 	spent []uint64
+	// maxSpent is the largest element of spent.
+	maxSpent uint64
 	// exclusions has the excluded patients, by first index.
 	exclusions map[uint32]*fedfencev1.Exclusion
 }
@@ -43,7 +46,7 @@ func (m *mandateTable) getSpent(index uint32) uint64 {
 // findExhausted returns the mandates to which privacy allows no further contribution.
 func (m *mandateTable) findExhausted(mandates *roaring.Bitmap, privacy protocol.Privacy) *roaring.Bitmap {
 	exhausted := roaring.New()
-	if privacy.IsPrivate() {
+	if !privacy.AllowsContribution(m.maxSpent) {
 		mandates.Iterate(func(index uint32) bool {
 			if !privacy.AllowsContribution(m.getSpent(index)) {
 				exhausted.Add(index)
@@ -52,6 +55,11 @@ func (m *mandateTable) findExhausted(mandates *roaring.Bitmap, privacy protocol.
 		})
 	}
 	return exhausted
+}
+
+func (m *mandateTable) addSpent(firstIndex uint32, charge uint64) {
+	m.spent[firstIndex] += charge
+	m.maxSpent = max(m.maxSpent, m.spent[firstIndex])
 }
 
 func (m *mandateTable) extendSpent() {
@@ -63,7 +71,7 @@ func (t *transaction) chargeManifest(version *fedfencev1.Version, manifest *roar
 	m := t.getMandates(version.StudyId)
 	m.extendSpent()
 	manifest.Iterate(func(index uint32) bool {
-		m.spent[m.firstIndexes[index]] += version.Charge
+		m.addSpent(m.firstIndexes[index], version.Charge)
 		return true
 	})
 	t.storeSpent(version.StudyId, version.Number)
@@ -77,7 +85,7 @@ func (t *transaction) storeSpent(studyID uint32, versionNumber uint64) {
 		for _, spent := range m.spent[chunk*spentChunkLength : min((chunk+1)*spentChunkLength, len(m.spent))] {
 			t.buffer = binary.AppendUvarint(t.buffer, spent)
 		}
-		t.setRow(spentTable.newKey().addUint32(studyID).addUint32(uint32(chunk)), t.buffer)
+		t.setRow(schema.SpentTable.NewKey().AddUint32(studyID).AddUint32(uint32(chunk)), t.buffer)
 	}
 }
 
@@ -87,29 +95,29 @@ func (m *mandateTable) loadSpent(reader pebble.Reader, study *fedfencev1.Study) 
 		return nil
 	}
 	m.extendSpent()
-	if err := scanPrefix(reader, spentTable.newKey().addUint32(study.Id), m.parseSpentChunk); err != nil {
+	if err := schema.ScanPrefix(reader, schema.SpentTable.NewKey().AddUint32(study.Id), m.parseSpentChunk); err != nil {
 		return err
 	}
 	for age := range min(study.HeadVersion, spentStorePeriod) {
-		var row versionRow
-		if err := readRequiredRow(reader, getVersionKey(study.Id, study.HeadVersion-age), row.parseValue); err != nil {
+		var row schema.VersionRow
+		if err := schema.ReadRequiredRow(reader, schema.GetVersionKey(study.Id, study.HeadVersion-age), row.ParseValue); err != nil {
 			return err
 		}
 		if row.SourceVersion != nil {
 			continue
 		}
-		manifest, err := readManifest(reader, row.PinnedPosition)
+		manifest, err := schema.ReadManifest(reader, row.PinnedPosition)
 		if err != nil {
 			return err
 		}
 		if manifest.IsEmpty() || int(manifest.Maximum()) >= len(m.firstIndexes) {
-			return newRowError(historyTable, "missing")
+			return schema.NewRowError(schema.HistoryTable, "missing")
 		}
 		manifest.Iterate(func(index uint32) bool {
 			first := m.firstIndexes[index]
 			// The subtraction can wrap, which keeps the remainder: the period divides 2^64.
 			if chunkAge := (study.HeadVersion - uint64(first/spentChunkLength)) % spentStorePeriod; age < chunkAge {
-				m.spent[first] += row.Charge
+				m.addSpent(first, row.Charge)
 			}
 			return true
 		})
@@ -117,16 +125,17 @@ func (m *mandateTable) loadSpent(reader pebble.Reader, study *fedfencev1.Study) 
 	return nil
 }
 
-func (m *mandateTable) parseSpentChunk(k key, value []byte) error {
+func (m *mandateTable) parseSpentChunk(k schema.Key, value []byte) error {
 	if len(k) != 1+4+4 {
-		return newMalformedRowError(spentTable)
+		return schema.NewMalformedRowError(schema.SpentTable)
 	}
-	for i := int(bigEndian.Uint32(k[5:])) * spentChunkLength; len(value) > 0; i++ {
+	for i := int(binary.BigEndian.Uint32(k[5:])) * spentChunkLength; len(value) > 0; i++ {
 		spent, size := binary.Uvarint(value)
 		if size <= 0 || i >= len(m.spent) {
-			return newMalformedRowError(spentTable)
+			return schema.NewMalformedRowError(schema.SpentTable)
 		}
-		m.spent[i], value = spent, value[size:]
+		m.addSpent(uint32(i), spent)
+		value = value[size:]
 	}
 	return nil
 }
@@ -171,14 +180,14 @@ func (t *transaction) addMandate(grant *protocol.Grant) uint32 {
 		m.firstIndexes[index] = m.firstIndexes[previous.index]
 	}
 	m.active.GrantMandate(index, consent.Mandate{Scope: grant.Scope, GrantPosition: t.Position, ExpiryMs: grant.ExpiryMs})
-	t.setRow(getMandateKey(grant.Study, index), newMandateRow(grant, index, t.Position).appendValue(t.buffer[:0]))
+	t.setRow(schema.GetMandateKey(grant.Study, index), schema.NewMandateRow(grant, index, t.Position).AppendValue(t.buffer[:0]))
 	return index
 }
 
 // removeMandate makes the mandate cover no round. It may have been removed before.
 func (t *transaction) removeMandate(studyID, index uint32) {
 	t.getMandates(studyID).active.EndMandate(index)
-	t.deleteRow(getMandateKey(studyID, index))
+	t.deleteRow(schema.GetMandateKey(studyID, index))
 }
 
 // retireMandates ends the coverage of mandates that their patients have not ended.

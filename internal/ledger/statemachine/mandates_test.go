@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -34,7 +36,7 @@ func TestSpentBudgetsLoadAtEveryVersion(t *testing.T) {
 		}
 		transaction := beginTransaction(store, store.head.Load(), Entry{})
 		transaction.Position += study.HeadVersion
-		transaction.setMessage(getRecordKey(transaction.Position), &fedfencev1.Record{Command: &fedfencev1.Command{
+		transaction.setMessage(schema.GetRecordKey(transaction.Position), &fedfencev1.Record{Command: &fedfencev1.Command{
 			Kind: &fedfencev1.Command_Publish{Publish: &fedfencev1.Publish{Manifest: consent.MarshalBitmap(manifest)}},
 		}})
 		transaction.addVersion(version, 0)
@@ -44,6 +46,7 @@ func TestSpentBudgetsLoadAtEveryVersion(t *testing.T) {
 		loaded := mandateTable{firstIndexes: table.firstIndexes}
 		require.NoError(t, loaded.loadSpent(store.db, study))
 		require.Equal(t, expected, loaded.spent, "version %d", study.HeadVersion)
+		require.Equal(t, slices.Max(expected), loaded.maxSpent)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -38,8 +39,8 @@ func BenchmarkTableMemory(b *testing.B) {
 	for b.Loop() {
 		g := newGeneratedStudy(b, commons, commons.StudyGroups[0], lastingPrivacy)
 		g.copyStudy(2)
-		ids, order := g.drawBytes(patientIDSize*patientCount), g.random.Perm(mandateCount)
-		getID := func(i int) []byte { return ids[i%patientCount*patientIDSize:][:patientIDSize] }
+		ids, order := g.drawBytes(schema.PatientIDSize*patientCount), g.random.Perm(mandateCount)
+		getID := func(i int) []byte { return ids[i%patientCount*schema.PatientIDSize:][:schema.PatientIDSize] }
 		measureCommands := func(name string, count int, buildCommand func(i int) *fedfencev1.Command) {
 			startBytes, startNs := readUsage()
 			for first := 0; first < count; first += batchSize {

@@ -114,7 +114,7 @@ func (log naiveLog) isExhausted(patient int, study uint32, terms *fedfencev1.Ter
 	return terms.GetPrivacy() != nil && log.getSpent(patient, study)+terms.Privacy.Charge > terms.Privacy.Budget
 }
 
-// isRetired reports whether the grant at grantPosition has at some time had no budget
+// IsRetired reports whether the grant at GrantPosition has at some time had no budget
 // left, or has been passed by terms that would cover it although the previous ones did not.
 func (log naiveLog) isRetired(grantPosition int) bool {
 	o := log[grantPosition-1]
@@ -155,7 +155,7 @@ func (log naiveLog) decideReview(review *fedfencev1.Review) fedfencev1.Rejection
 	return 0
 }
 
-// getCoverage describes the active mandate at grantPosition.
+// getCoverage describes the active mandate at GrantPosition.
 func (log naiveLog) getCoverage(grantPosition int) fedfencev1.Coverage {
 	o := log[grantPosition-1]
 	switch terms := log.getTerms(o.study); {

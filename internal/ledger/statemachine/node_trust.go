@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -87,19 +88,19 @@ func (t *transaction) rotateSecret(rotation *fedfencev1.RotateSecret) {
 		trust.CheckpointKeys = append(trust.CheckpointKeys, key)
 	}
 	t.NodeTrust = trust
-	t.setMessage(nodeTrustTable.newKey(), trust)
+	t.setMessage(schema.NodeTrustTable.NewKey(), trust)
 }
 
 // resetNodeTrust follows a restore, whose cluster has a new certificate authority, new secrets and the first node names again.
 func (t *transaction) resetNodeTrust() {
 	t.NodeTrust = nil
-	t.deleteRow(nodeTrustTable.newKey())
+	t.deleteRow(schema.NodeTrustTable.NewKey())
 }
 
 func loadNodeTrust(reader pebble.Reader) (*fedfencev1.NodeTrust, error) {
 	trust := new(fedfencev1.NodeTrust)
-	err := readRow(reader, nodeTrustTable.newKey(), func(value []byte) error { return parseMessage(nodeTrustTable, value, trust) })
-	if errors.Is(err, ErrNotFound) {
+	err := schema.ReadRow(reader, schema.NodeTrustTable.NewKey(), func(value []byte) error { return schema.ParseMessage(schema.NodeTrustTable, value, trust) })
+	if errors.Is(err, schema.ErrNotFound) {
 		return nil, nil
 	}
 	return trust, err

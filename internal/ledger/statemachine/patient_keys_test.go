@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -19,7 +20,7 @@ func TestKeyTableFindsEveryPatientWhileOneShardGrows(t *testing.T) {
 	}
 	for generation := range uint32(3) {
 		for i := range patients {
-			bigEndian.PutUint32(patients[i][12:], uint32(i))
+			binary.BigEndian.PutUint32(patients[i][12:], uint32(i))
 			publicKey, currentGeneration := table.getCurrentKey(patients[i])
 			require.Equal(t, generation, currentGeneration)
 			require.Equal(t, string(buildKey(i, generation)), string(publicKey))

@@ -1,38 +1,15 @@
 package statemachine
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
-
-// consentEvent is a grant or a revocation in a patient's history.
-type consentEvent struct {
-	// study is protocol.AllStudies for a revocation of all mandates.
-	study   uint32
-	isGrant bool
-	// index is that of the granted mandate.
-	index uint32
-}
-
-func (e consentEvent) appendValue(out []byte) []byte {
-	out = bigEndian.AppendUint32(out, e.study)
-	if e.isGrant {
-		out = bigEndian.AppendUint32(out, e.index)
-	}
-	return out
-}
-
-func parseConsentEvent(value []byte) (consentEvent, error) {
-	switch len(value) {
-	case 4:
-		return consentEvent{study: bigEndian.Uint32(value)}, nil
-	case 8:
-		return consentEvent{study: bigEndian.Uint32(value), isGrant: true, index: bigEndian.Uint32(value[4:])}, nil
-	}
-	return consentEvent{}, newMalformedRowError(historyTable)
-}
 
 // patientTable holds what ApplyEntry must know about each patient's consent, so that a grant reads no row.
 type patientTable struct {
@@ -45,11 +22,6 @@ type patientTable struct {
 type patientLinks struct {
 	record *patientRecord
 	links  *pagedArray[studyLink]
-}
-
-// newPatientLinks returns an empty list outside any table, in which to replay a history.
-func newPatientLinks() patientLinks {
-	return patientLinks{new(patientRecord), new(pagedArray[studyLink])}
 }
 
 func (t *patientTable) getPatient(id protocol.PatientID) patientLinks {
@@ -70,9 +42,29 @@ type studyLink struct {
 	index    uint32
 	hasGrant bool
 	isActive bool
-	// hasRevocation is set if any event that named the study was a revocation.
-	hasRevocation bool
+	// hasEarlierEvents is set if more than one event named the study.
+	hasEarlierEvents bool
+	// revocations has the revocations that named the study.
+	revocations identityFilter
 }
+
+// identityFilter is a Bloom filter of commands. Disk reads would delay all writes, so
+// ApplyEntry looks for the original of a revocation only if the filter may contain it.
+type identityFilter uint8
+
+// anyIdentity stands for a revocation that was loaded from the history, which lacks identities.
+const anyIdentity = ^identityFilter(0)
+
+// newIdentityFilter takes a command's identityKey. That of a signed write ends with a hash.
+func newIdentityFilter(k schema.Key) identityFilter {
+	if len(k) == 0 {
+		return anyIdentity
+	}
+	hash := k[len(k)-3:]
+	return 1<<(hash[0]%8) | 1<<(hash[1]%8) | 1<<(hash[2]%8)
+}
+
+func (f identityFilter) mayContain(other identityFilter) bool { return f&other == other }
 
 // getKeyGeneration returns 0 for an unknown patient.
 func (t patientLinks) getKeyGeneration() uint32 { return t.record.key.generation }
@@ -116,8 +108,17 @@ func (t patientLinks) getLastPosition(study uint32) uint64 {
 	return max(t.getLink(protocol.AllStudies).position, t.getLink(study).position)
 }
 
-// hasRevocation reports whether a revocation of the patient named study, which may be protocol.AllStudies.
-func (t patientLinks) hasRevocation(study uint32) bool { return t.getLink(study).hasRevocation }
+// listEvents returns the patient's whole history, or false if the links lack a part of it.
+func (t patientLinks) listEvents() (events []reader.HistoryEvent, isComplete bool) {
+	for link := range t.iterateLinks() {
+		if link.hasEarlierEvents {
+			return nil, false
+		}
+		events = append(events, reader.HistoryEvent{Position: link.position, ConsentEvent: schema.ConsentEvent{Study: link.study, IsGrant: link.hasGrant, Index: link.index}})
+	}
+	slices.SortFunc(events, func(a, b reader.HistoryEvent) int { return cmp.Compare(a.Position, b.Position) })
+	return events, true
+}
 
 // listActiveMandates returns the patient's active mandates for study, or for
 // protocol.AllStudies, in study order.
@@ -132,21 +133,21 @@ func (t patientLinks) listActiveMandates(study uint32) []*fedfencev1.MandateRef 
 }
 
 // addEvent applies an enrolled patient's next event.
-func (t patientLinks) addEvent(position uint64, event consentEvent) {
-	if event.study == protocol.AllStudies {
+func (t patientLinks) addEvent(position uint64, event schema.ConsentEvent, identity identityFilter) {
+	if event.Study == protocol.AllStudies {
 		for i := t.record.firstLink; i != 0; i = t.links.getElement(i).next {
 			t.links.getElement(i).isActive = false
 		}
 	}
-	reference, link := t.seekLink(event.study)
+	reference, link := t.seekLink(event.Study)
 	if link == nil {
-		*reference = t.links.appendElement(studyLink{study: event.study, next: *reference})
+		*reference = t.links.appendElement(studyLink{study: event.Study, next: *reference})
 		link = t.links.getElement(*reference)
 	}
-	link.position, link.isActive = position, event.isGrant
-	if event.isGrant {
-		link.index, link.hasGrant = event.index, true
+	link.position, link.isActive, link.hasEarlierEvents = position, event.IsGrant, link.position != 0
+	if event.IsGrant {
+		link.index, link.hasGrant = event.Index, true
 	} else {
-		link.hasRevocation = true
+		link.revocations |= identity
 	}
 }

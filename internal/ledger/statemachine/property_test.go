@@ -18,6 +18,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -84,7 +85,7 @@ func (m *machine) openLedger(t require.TestingT) {
 	m.ledger, err = Open(Options{FS: m.fileSystem, Directory: "state", Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	// Small limits make the stream split its messages and send snapshots.
-	m.ledger.limits = streamLimits{messageBytes: 150, minSnapshotBacklog: 8, cachedEffectCount: 3}
+	m.ledger.Limits = reader.Limits{AuditWindowSize: 1000, MessageBytes: 150, MinSnapshotBacklog: 8, CachedEffectCount: 3}
 }
 
 func (m *machine) newID() protocol.ID {

@@ -1,10 +1,13 @@
 package statemachine
 
 import (
+	"errors"
+
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
 func (r rules) checkQueryRequest(actor string, request *fedfencev1.RequestQuery) *fedfencev1.Rejection {
@@ -23,7 +26,20 @@ func (r rules) checkQueryRequest(actor string, request *fedfencev1.RequestQuery)
 	return rejectInactiveStudy(study, consent.CheckOpensRounds(study, r.TimeMs))
 }
 
-func (t *transaction) requestQuery(study *fedfencev1.Study, query *fedfencev1.Query) {
-	study.PendingQuery = proto.CloneOf(query)
-	study.PendingQuery.Position = t.Position
+func validateInitialQuery(query *fedfencev1.Query) error {
+	switch {
+	case query == nil:
+		return nil
+	case !query.Persistent:
+		return errors.New("initial_query.persistent is false, expected true")
+	}
+	return tensor.ValidateQuery(query)
+}
+
+// assignQueryPosition returns a copy of query, which may be nil, with the position of the current record.
+func (t *transaction) assignQueryPosition(query *fedfencev1.Query) *fedfencev1.Query {
+	if query = proto.CloneOf(query); query != nil {
+		query.Position = t.Position
+	}
+	return query
 }

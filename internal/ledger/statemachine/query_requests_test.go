@@ -36,3 +36,51 @@ func TestQueryTakesExactlyTheNextRound(t *testing.T) {
 	s.commitOperation(s.newReview(privateStudy, decisionSuspend, false))
 	s.requireRejected(s.newQueryRequest(), reasonStudyNotActive, "suspended")
 }
+
+func TestTrainingLeavesTheCostOfAQuery(t *testing.T) {
+	s := newScript(t)
+	s.approveConfig(func(c *fedfencev1.RoundConfig) { c.CohortSize, c.CompensationBudget, c.ReservesQueryCost = 1, 20, true })
+	s.commitOperation(s.openVersion(0))
+	s.requireRejected(s.newOpening(), reasonStudyNotActive, "cannot pay a full round")
+	position := s.commitOperation(s.newQueryRequest()).Position
+	answer := s.openVersion(0)
+	answer.command.GetPublish().QueryPosition = position
+	s.commitOperation(answer)
+}
+
+func TestInitialQueryRepeatsUntilItIsPublished(t *testing.T) {
+	const id = privateStudy + 1
+	s := newScript(t)
+	creation := s.newCreation(id, encodeTerms(1, newTerms(scopes[0], initialPrivacy, "")))
+	create := creation.command.GetCreateStudy()
+	create.InitialQuery = s.newQueryRequest().command.GetRequestQuery().Query
+	s.requireRejected(creation, reasonInvalidArgument, "initial_query.persistent is false")
+	create.InitialQuery.Persistent = true
+	initialPosition := s.requireAccepted(s.newRequest(id, creation.command)).Position
+	s.requireAccepted(s.newReview(id, decisionApprove, false))
+	s.commitOperation(s.newWrite(t, 1, id, &scopes[0], 1<<40))
+	s.commitOperation(s.newRequest(id, &fedfencev1.Command{Kind: &fedfencev1.Command_AcquireEpoch{AcquireEpoch: &fedfencev1.AcquireEpoch{StudyId: id}}}))
+	var round uint64
+	openRound := func(expectedPosition uint64) {
+		round++
+		s.commitOperation(s.newRequest(id, &fedfencev1.Command{Kind: &fedfencev1.Command_OpenRound{OpenRound: &fedfencev1.OpenRound{StudyId: id, Epoch: 1, Round: round}}}))
+		require.Equal(t, expectedPosition, s.ledger.ListStudies()[id-1].LastRound.Query.GetPosition(), "round %d", round)
+	}
+	publishAnswer := func(parentVersion, queryPosition uint64) {
+		command := s.openVersion(0).command
+		publish := command.GetPublish()
+		publish.StudyId, publish.Epoch, publish.Round, publish.ParentVersion, publish.QueryPosition = id, 1, round, parentVersion, queryPosition
+		s.commitOperation(s.newRequest(id, command))
+	}
+	openRound(initialPosition)
+	s.commitOperation(s.newRequest(id, &fedfencev1.Command{Kind: &fedfencev1.Command_AbortRound{AbortRound: &fedfencev1.AbortRound{StudyId: id, Epoch: 1, Round: round, Reason: "test"}}}))
+	s.restartLedger()
+	openRound(initialPosition)
+	request := s.newQueryRequest().command
+	request.GetRequestQuery().StudyId = id
+	requestPosition := s.commitOperation(s.newRequest(id, request)).Position
+	publishAnswer(0, initialPosition)
+	openRound(requestPosition)
+	publishAnswer(1, requestPosition)
+	openRound(0)
+}

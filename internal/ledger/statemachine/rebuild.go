@@ -1,18 +1,16 @@
 package statemachine
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
-
-// RestoreNotice is part of the audit of each patient whom a restore affected.
-const RestoreNotice = "This ledger was restored from a backup, and what happened after the backup is not in this audit. " +
-	"A revocation may have been lost, so every mandate was suspended. Nothing trains on your data until you grant again."
 
 const (
 	// ReplayTerm is the Raft term of the entries that ReplayRecords applies.
@@ -112,7 +110,7 @@ func (t *transaction) suspendMandates() {
 		t.changeConsent(&command{patient: patient, consentStudy: protocol.AllStudies}, new(fedfencev1.Record))
 	}
 	t.store.restorePosition = t.Position
-	t.setRow(restoreTable.newKey(), bigEndian.AppendUint64(t.buffer[:0], t.Position))
+	t.setRow(schema.RestoreTable.NewKey(), binary.BigEndian.AppendUint64(t.buffer[:0], t.Position))
 }
 
 // isFirstAfterRestore reports whether a grant that names no previous write may follow
@@ -122,15 +120,22 @@ func (r rules) isFirstAfterRestore(grant *protocol.Grant, lastPosition uint64) b
 }
 
 func (s *store) loadRestorePosition() error {
-	err := readRow(s.db, restoreTable.newKey(), func(value []byte) error {
+	err := schema.ReadRow(s.db, schema.RestoreTable.NewKey(), func(value []byte) error {
 		if len(value) != 8 {
-			return newMalformedRowError(restoreTable)
+			return schema.NewMalformedRowError(schema.RestoreTable)
 		}
-		s.restorePosition = bigEndian.Uint64(value)
+		s.restorePosition = binary.BigEndian.Uint64(value)
 		return nil
 	})
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, schema.ErrNotFound) {
 		return nil
 	}
 	return err
+}
+
+// GetRestorePosition returns the position of the last restore from a backup, or 0.
+func (l *Ledger) GetRestorePosition() uint64 {
+	r := l.lockRules()
+	defer r.store.tableMutex.RUnlock()
+	return r.store.restorePosition
 }

@@ -13,6 +13,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -91,7 +92,7 @@ func changePayload[T protocol.Payload](t *testing.T, change func(T)) func(*fedfe
 		if signed == nil {
 			signed = command.GetRevocation()
 		}
-		payload, err := parseRecordedPayload[T](signed)
+		payload, err := schema.ParseRecordedPayload[T](signed)
 		require.NoError(t, err)
 		change(payload)
 		signed.Payload, err = payload.Marshal()
@@ -220,6 +221,7 @@ func TestEachRejectionNamesItsCauseAndChangesNothing(t *testing.T) {
 			require.Nil(t, m.applyCommand(t, valid[test.kind], true).GetRejection())
 		})
 	}
+	delete(untested, int32(reasonQuotaExceeded)) // See quota_test.go.
 	require.Empty(t, untested, "rejection reasons without a test case")
 }
 
@@ -228,7 +230,7 @@ func FuzzApply(f *testing.F) {
 	m, valid := newRejectionMachine(f)
 	require.NoError(f, m.ledger.Close())
 	for _, kind := range slices.Sorted(maps.Keys(valid)) {
-		f.Add(appendMessage(nil, valid[kind]))
+		f.Add(schema.AppendMessage(nil, valid[kind]))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		command := new(fedfencev1.Command)
@@ -248,21 +250,21 @@ func FuzzApply(f *testing.F) {
 // FuzzParseRow requires that each row which parses has exactly one encoding.
 func FuzzParseRow(f *testing.F) {
 	f.Add(appendProgress(nil, State{Position: 1, ClusterVersion: MaxClusterVersion}))
-	f.Add(consentEvent{study: 1, isGrant: true}.appendValue(nil))
-	f.Add(mandateRow{fingerprints: make([]byte, fingerprintSize), scope: []byte{1}}.appendValue(nil))
-	f.Add(versionRow{&fedfencev1.Version{Number: 1}, 5}.appendValue(nil))
+	f.Add(schema.ConsentEvent{Study: 1, IsGrant: true}.AppendValue(nil))
+	f.Add(schema.MandateRow{Fingerprints: make([]byte, schema.FingerprintSize), Scope: []byte{1}}.AppendValue(nil))
+	f.Add(schema.VersionRow{Version: &fedfencev1.Version{Number: 1}, Compensation: 5}.AppendValue(nil))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if state := new(State); parseProgress(value, state) == nil {
 			require.Equal(t, value, appendProgress(nil, *state))
 		}
-		if event, err := parseConsentEvent(value); err == nil {
-			require.Equal(t, value, event.appendValue(nil))
+		if event, err := schema.ParseConsentEvent(value); err == nil {
+			require.Equal(t, value, event.AppendValue(nil))
 		}
-		if row, err := parseMandateRow(getMandateKey(1, 1), value); err == nil {
-			require.Equal(t, value, row.appendValue(nil))
+		if row, err := schema.ParseMandateRow(schema.GetMandateKey(1, 1), value); err == nil {
+			require.Equal(t, value, row.AppendValue(nil))
 		}
-		if row := new(versionRow); row.parseValue(value) == nil {
-			require.Equal(t, value[:8], row.appendValue(nil)[:8])
+		if row := new(schema.VersionRow); row.ParseValue(value) == nil {
+			require.Equal(t, value[:8], row.AppendValue(nil)[:8])
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -110,7 +111,7 @@ func (t *transaction) reviewStudy(study *fedfencev1.Study, review *fedfencev1.Re
 }
 
 func (t *transaction) approveTerms(study *fedfencev1.Study, isEditorial bool, record *fedfencev1.Record) {
-	next, terms := study.PendingTerms, parseStoredTerms(study.PendingTerms)
+	next, terms := schema.CopyShallow(study.PendingTerms), parseStoredTerms(study.PendingTerms)
 	next.ConsentPosition, next.ApprovalPosition, next.ApprovalTimeMs, next.Editorial = t.Position, t.Position, t.TimeMs, isEditorial
 	if consent.IsPublic(study) && protocol.KeepsConsent(parseStoredTerms(study.Terms), terms, isEditorial) {
 		next.ConsentPosition = study.Terms.ConsentPosition

@@ -68,6 +68,11 @@ func (t *transaction) payContributors(study *fedfencev1.Study, terms *fedfencev1
 	if study.CompensationPaid == nil {
 		study.CompensationPaid = make(map[string]uint64)
 	}
+	if study.LastRound.GetEstimatesCount() {
+		reserved := consent.ComputeReservedCompensation(study)
+		reserved[terms.Scope.Currency] += max(amount, consent.ComputeMaxRoundCost(study.Config, terms))
+		study.CompensationReserved = reserved
+	}
 	// Only a study without a budget can reach the bound.
 	study.CompensationPaid[terms.Scope.Currency] = min(consent.GetCompensationPaid(study, terms)+amount, math.MaxInt64)
 }

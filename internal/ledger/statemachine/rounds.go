@@ -2,13 +2,14 @@ package statemachine
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/RoaringBitmap/roaring/v2"
-	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
 func (r rules) checkEpoch(studyID uint32, epoch uint64) *fedfencev1.Rejection {
@@ -52,7 +53,8 @@ func (r rules) checkOpenRound(actor string, open *fedfencev1.OpenRound) *fedfenc
 		return newRejection(reasonWrongRound, "round %d of study %d is still open", last.Number, study.Id)
 	case open.Round != last.GetNumber()+1:
 		return newRejection(reasonWrongRound, "round is %d, expected %d", open.Round, last.GetNumber()+1)
-	case cause != nil:
+	// Spent budgets only make a round useless, and a coordinator of cluster version 2 would retry a rejection forever.
+	case cause != nil && !errors.Is(cause, consent.ErrPrivacyBudgets):
 		return rejectInactiveStudy(study, cause)
 	case r.clockConfirmed && r.TimeMs < study.StartTimeMs:
 		return newRejection(reasonStudyNotActive, "study %d has start_time_ms %d, and ledger time is %d", study.Id, study.StartTimeMs, r.TimeMs)
@@ -86,8 +88,10 @@ func (r rules) checkRound(studyID uint32, epoch, round uint64) *fedfencev1.Rejec
 func (t *transaction) openRound(study *fedfencev1.Study) {
 	study.LastRound = &fedfencev1.Round{
 		StudyId: study.Id, Number: study.LastRound.GetNumber() + 1, State: roundOpen, Terms: study.Terms,
-		ParentVersion: study.HeadVersion, ParentModelHash: study.HeadModelHash, Query: study.PendingQuery,
+		ParentVersion: study.HeadVersion, ParentModelHash: study.HeadModelHash, Query: cmp.Or(study.PendingQuery, study.InitialQuery),
 		OpenPosition: t.Position, OpenTimeMs: t.TimeMs, CloseTimeMs: t.TimeMs + int64(study.Config.DurationMs),
+		// Budgets that were spent under earlier criteria affect every later count.
+		EstimatesCount: study.LastRound.GetEstimatesCount() || t.ClusterVersion >= QuotaClusterVersion && consent.RevealsEligibility(study.Terms),
 	}
 	t.setRound(study.LastRound)
 }
@@ -101,18 +105,23 @@ func (t *transaction) endRound(study *fedfencev1.Study, state fedfencev1.RoundSt
 	round := study.LastRound
 	round.State, round.Counts, round.EndPosition, round.EndTimeMs = state, counts, t.Position, t.TimeMs
 	t.setRound(round)
-	if round.Query != nil {
+	if round.Query.GetPosition() == study.PendingQuery.GetPosition() {
 		study.PendingQuery = nil
 	}
+	if round.Query.GetPersistent() && state != roundAborted {
+		study.InitialQuery = nil
+	}
 	activateConfig(study)
+	study.PrivacyBudgetsSpent = t.areBudgetsSpent(study)
 }
 
-// setRound stores a round without the document of its terms, which termsTable holds once.
+// setRound stores a round without the document of its terms, which TermsTable holds once.
 func (t *transaction) setRound(round *fedfencev1.Round) {
-	round = proto.CloneOf(round)
+	round = schema.CopyShallow(round)
+	round.Terms = schema.CopyShallow(round.Terms)
 	round.Terms.Document = nil
-	t.setMessage(roundTable.newKey().addUint32(round.StudyId).addUint64(round.Number), round)
-	t.setRow(roundEventTable.newKey().addUint64(t.Position), t.buffer)
+	t.setMessage(schema.RoundTable.NewKey().AddUint32(round.StudyId).AddUint64(round.Number), round)
+	t.setRow(schema.RoundEventTable.NewKey().AddUint64(t.Position), t.buffer)
 }
 
 func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev1.Publish, manifest *roaring.Bitmap) {
@@ -126,6 +135,7 @@ func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev
 	if t.ClusterVersion >= signedTermsVersion {
 		version.Config, version.QueryKind = study.Config, round.Query.GetKind()
 	}
+	round.ContributorEstimate, version.ContributorEstimate = publish.ContributorEstimate, publish.ContributorEstimate
 	t.payContributors(study, round.Terms, version.ContributorCount)
 	t.addVersion(version, round.Terms.Scope.Compensation)
 	if version.Charge != 0 {
@@ -136,7 +146,7 @@ func (t *transaction) publishVersion(study *fedfencev1.Study, publish *fedfencev
 // addVersion pins a version at the current record.
 func (t *transaction) addVersion(version *fedfencev1.Version, compensation uint64) {
 	version.PinnedPosition, version.PublishTimeMs = t.Position, t.TimeMs
-	t.setRow(getVersionKey(version.StudyId, version.Number), versionRow{version, compensation}.appendValue(t.buffer[:0]))
+	t.setRow(schema.GetVersionKey(version.StudyId, version.Number), schema.VersionRow{Version: version, Compensation: compensation}.AppendValue(t.buffer[:0]))
 	if version.Number > 0 && version.Number%auditindex.BlockSize == 0 {
 		t.completedBlock = true
 	}

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,19 +11,24 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
-	memTableBytes = 16 << 20
+	// memTableBytes holds the rows of the entries between two of a replica's flushes.
+	memTableBytes = 32 << 20
+	// cacheBytes includes the memtables, which Pebble charges to its block cache.
+	cacheBytes = 192 << 20
 	// diskFullRetryDelay precedes the one retry of a write that found no space. The replica
 	// releases its ballast meanwhile, and Pebble would otherwise repeat a failed flush without a pause.
 	diskFullRetryDelay = 500 * time.Millisecond
@@ -31,11 +37,13 @@ const (
 // store is one Pebble database with the in-memory tables loaded from it.
 // RestoreCheckpoint replaces the store as a whole.
 type store struct {
-	db   *database
-	head atomic.Pointer[head]
-	// segments outlives the store.
-	segments *segment.Store
-	catalog  catalog
+	db          *archive.Database
+	compactions *compactionScheduler
+	head        atomic.Pointer[head]
+	// commitMutex is held from an entry's first change of a table until its head is published. A snapshot opens under its read lock.
+	commitMutex sync.RWMutex
+	// modelMutex orders ArchiveModels against the replacement of the store.
+	modelMutex sync.Mutex
 
 	// lifetime ends, with a cause, when the store fails, is replaced or is closed.
 	lifetime context.Context
@@ -44,9 +52,11 @@ type store struct {
 	references sync.WaitGroup
 	// indexSignal wakes the audit indexer.
 	indexSignal chan struct{}
+	// archiverPosition is the last position at which no segment was due.
+	archiverPosition atomic.Uint64
 
-	patientCount  atomic.Int64
-	recentEffects recentEffects
+	patientCount atomic.Int64
+	readCaches   reader.Caches
 
 	// tableMutex guards the next five fields, which can be one entry ahead of head.
 	tableMutex sync.RWMutex
@@ -56,17 +66,13 @@ type store struct {
 	mandates []mandateTable
 	// restorePosition is that of the last restore from a backup, or 0.
 	restorePosition uint64
-	// hasRejectedGrant holds the patients with a row in rejectedGrantTable.
+	// hasRejectedGrant holds the patients with a row in RejectedGrantTable.
 	hasRejectedGrant map[protocol.PatientID]bool
 	// closureTimes has the ledger time at which each closed account was closed.
 	closureTimes map[protocol.PatientID]int64
 
 	// keys, too, can be one entry ahead of head.
 	keys keyTable
-
-	// summaries and manifests serve audits.
-	summaries versionCache[versionSummary]
-	manifests versionCache[*roaring.Bitmap]
 
 	// frontier holds the roots of the Merkle tree's maximal complete subtrees,
 	// from left to right. Only ApplyEntry uses it.
@@ -79,43 +85,55 @@ func newPebbleOptions(options Options, onCorruption func(error)) *pebble.Options
 		Logger:                      pebbleLogger{options.Logger},
 		FormatMajorVersion:          pebble.FormatVirtualSSTables,
 		DisableWAL:                  true,
-		CacheSize:                   maxCacheBytes,
+		CacheSize:                   cacheBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		// A compaction backlog slows reads rather than stopping revocations.
 		L0StopWritesThreshold:      1000,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		// A flush writes one file on each side of splitAtRecords.
+		TargetFileSizes: [7]int64{memTableBytes, 8 << 20},
+		FlushSplitBytes: 1 << 30,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				onCorruption(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
+				onCorruption(fmt.Errorf("%w: file %s: %w", schema.ErrCorrupt, info.Path, info.Details))
 			},
 		},
 	}
 	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	pebbleOptions.Experimental.SpanPolicyFunc = splitAtRecords
+	// A storm deletes mandates all over their table, which these compactions would rewrite again and again.
+	pebbleOptions.Experimental.TombstoneDenseCompactionThreshold = -1
+	// The backlog that compactionScheduler allows takes no second core.
+	pebbleOptions.Experimental.L0CompactionConcurrency, pebbleOptions.Experimental.CompactionDebtConcurrency = 2*maxDeferredFlushCount, 8<<30
 	return pebbleOptions
+}
+
+// splitAtRecords starts a file at the first record. The key range of a recent file then
+// excludes all older records, so reading one of those does not visit it.
+func splitAtRecords(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	if records := schema.RecordTable.NewKey(); bytes.Compare(startKey, records) < 0 {
+		endKey = records
+	}
+	return pebble.SpanPolicy{}, endKey, nil
 }
 
 // openStore opens and loads the database in directory, and starts its audit indexer.
 func openStore(options Options, segments *segment.Store, directory string, mustExist bool) (*store, error) {
-	s := &store{db: &database{segments: segments}, segments: segments, indexSignal: make(chan struct{}, 1)}
-	s.summaries.slotCount, s.manifests.slotCount = cachedSummaryCount, auditindex.BlockSize
+	s := &store{compactions: newCompactionScheduler(), indexSignal: make(chan struct{}, 1)}
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	pebbleOptions := newPebbleOptions(options, s.stop)
 	pebbleOptions.ErrorIfNotExists = mustExist
-	cache := newCacheSizer(pebbleOptions)
-	defer pebbleOptions.Cache.Unref() // The database has its own reference.
-	var err error
-	if s.db.DB, err = pebble.Open(directory, pebbleOptions); err != nil {
+	pebbleOptions.Experimental.CompactionScheduler, pebbleOptions.EventListener.FlushEnd = s.compactions, s.compactions.recordFlush
+	db, err := pebble.Open(directory, pebbleOptions)
+	if err != nil {
 		s.stop(err)
 		return nil, classifyOpenError(err)
 	}
-	// Loading reads each block once, so it gets the smallest cache.
-	cache.resizeCache(s)
-	if err := cmp.Or(s.loadTables(), s.catalog.loadRows(s.db)); err != nil {
+	s.db, err = archive.LoadDatabase(db, segments)
+	if err := cmp.Or(s.loadTables(), err); err != nil {
 		return nil, errors.Join(s.reportError(err), s.closeDatabase())
 	}
-	cache.resizeCache(s)
-	s.references.Go(func() { cache.resizeAfterFlushes(s) })
 	s.references.Go(func() { s.runAuditIndexer(options.Logger) })
 	return s, nil
 }
@@ -138,10 +156,10 @@ func (s *store) reportError(err error) error {
 	if err == nil {
 		return nil
 	}
-	if !errors.Is(err, ErrCorrupt) && (pebble.IsCorruptionError(err) || errors.Is(err, auditindex.ErrCorrupt)) {
-		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	if !errors.Is(err, schema.ErrCorrupt) && (pebble.IsCorruptionError(err) || errors.Is(err, auditindex.ErrCorrupt)) {
+		err = fmt.Errorf("%w: %w", schema.ErrCorrupt, err)
 	}
-	if errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, schema.ErrCorrupt) {
 		s.stop(err)
 	}
 	return err

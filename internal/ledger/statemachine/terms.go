@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -88,32 +88,5 @@ func checkSignedTerms(grant *protocol.Grant, terms *fedfencev1.Terms) *fedfencev
 
 func (t *transaction) setTerms(study *fedfencev1.Study, terms *fedfencev1.Terms) {
 	study.Terms = terms
-	t.setMessage(getTermsKey(study.Id, terms.Version), terms)
-}
-
-// ListTerms returns up to limit versions of a study's terms that have been in effect, from firstVersion.
-func (l *Ledger) ListTerms(studyID, firstVersion uint32, limit int) ([]*fedfencev1.Terms, error) {
-	return readStore(l, func(s *store) ([]*fedfencev1.Terms, error) {
-		end := termsTable.newKey().addUint32(studyID).getPrefixEnd()
-		return listRows(s.db, getTermsKey(studyID, firstVersion), end, limit, func(_ key, value []byte) (*fedfencev1.Terms, error) {
-			terms := new(fedfencev1.Terms)
-			return terms, parseMessage(termsTable, value, terms)
-		})
-	})
-}
-
-// listTermsSince returns the terms that were current at a grant's position, and
-// all later ones. The initial cluster version's terms have no positions, so the
-// last of them stands for all.
-func listTermsSince(reader pebble.Reader, study *fedfencev1.Study, grantPosition uint64) ([]*fedfencev1.Terms, error) {
-	list := []*fedfencev1.Terms{study.Terms}
-	for terms := study.Terms; terms.ApprovalPosition > grantPosition; list = append(list, terms) {
-		k := getTermsKey(study.Id, terms.Version-1)
-		terms = new(fedfencev1.Terms)
-		if err := readMessage(reader, k, terms); err != nil {
-			return nil, err
-		}
-	}
-	slices.Reverse(list)
-	return list, nil
+	t.setMessage(schema.GetTermsKey(study.Id, terms.Version), terms)
 }

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"log/slog"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -11,6 +12,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -89,8 +91,8 @@ func (m *machine) replayRecords(t require.TestingT) *Ledger {
 // listDerivedRows returns the rows that depend only on the records.
 func listDerivedRows(t require.TestingT, l *Ledger) map[string]string {
 	rows := make(map[string]string)
-	require.NoError(t, scanRows(l.current.Load().db, metadataTable.newKey().getPrefixEnd(), nil, func(k key, value []byte) error {
-		if table(k[0]) != rejectedGrantTable && table(k[0]) != rejectedCallTable {
+	require.NoError(t, schema.ScanRows(l.current.Load().db, schema.MetadataTable.NewKey().GetPrefixEnd(), nil, func(k schema.Key, value []byte) error {
+		if !slices.Contains(rejectionTables, schema.Table(k[0])) {
 			rows[string(k)] = string(value)
 		}
 		return nil
@@ -140,7 +142,7 @@ func TestOnlyASignatureRaisesTheBudget(t *testing.T) {
 			mandate = s.grantMandate()
 			s.requireAccepted(s.newPublication(mandate))
 			s.requireFenced(mandate)
-			listed, err := s.ledger.ListDeviceMandates(t.Context(), protocol.PatientID{}, s.key, 0)
+			listed, err := s.ledger.ListDeviceMandates(protocol.PatientID{}, s.key, 0)
 			require.NoError(t, err)
 			require.EqualValues(t, 30, listed.Mandates[0].Spent)
 			require.Equal(t, fedfencev1.Coverage_COVERAGE_BUDGET_EXHAUSTED, listed.Mandates[0].Coverage)
@@ -152,7 +154,8 @@ func TestOnlyASignatureRaisesTheBudget(t *testing.T) {
 func TestFenceChecksTheBudgetOfAMandateThatWasNotRetired(t *testing.T) {
 	s := newScript(t)
 	s.requireAccepted(s.newPublication(0))
-	s.ledger.current.Load().mandates[privateStudy-1].spent[0] = initialPrivacy.Budget - initialPrivacy.Charge + 1
+	mandates := &s.ledger.current.Load().mandates[privateStudy-1]
+	mandates.addSpent(0, initialPrivacy.Budget-initialPrivacy.Charge+1-mandates.spent[0])
 	s.requireFenced(0)
 }
 

@@ -8,15 +8,16 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // raiseClusterVersion migrates the state. It precedes the entry's commands, so the database is current.
 func (t *transaction) raiseClusterVersion(version uint32) error {
-	if version <= t.ClusterVersion {
+	previous := t.ClusterVersion
+	if t.ClusterVersion = max(previous, version); previous >= signedTermsVersion || version < signedTermsVersion {
 		return nil
 	}
-	t.ClusterVersion = version
 	for _, entry := range t.studies {
 		study := proto.CloneOf(entry.study)
 		if err := errors.Join(t.addDocuments(study), t.addCompensationPaid(study)); err != nil {
@@ -32,13 +33,13 @@ func (t *transaction) raiseClusterVersion(version uint32) error {
 func (t *transaction) addDocuments(study *fedfencev1.Study) error {
 	for i := range study.Terms.Version {
 		stored := new(fedfencev1.Terms)
-		if err := readMessage(t.store.db, getTermsKey(study.Id, i+1), stored); err != nil {
+		if err := schema.ReadMessage(t.store.db, schema.GetTermsKey(study.Id, i+1), stored); err != nil {
 			return err
 		}
 		scope := consent.ConvertScopeFromProto(stored.Scope)
 		terms, err := consent.EncodeTerms(stored.Version, protocol.NewScopeTerms(scope, study.Title, stored.Description, study.Config.MinContributorCount))
 		if err != nil {
-			return newMalformedRowError(termsTable)
+			return schema.NewMalformedRowError(schema.TermsTable)
 		}
 		if t.setTerms(study, terms); study.LastRound.GetTerms().GetVersion() == terms.Version {
 			study.LastRound.Terms = terms
@@ -50,11 +51,11 @@ func (t *transaction) addDocuments(study *fedfencev1.Study) error {
 // addCompensationPaid sums what the study's versions paid, so that a later budget counts them.
 func (t *transaction) addCompensationPaid(study *fedfencev1.Study) error {
 	terms := new(fedfencev1.Terms)
-	return scanPrefix(t.store.db, versionTable.newKey().addUint32(study.Id), func(_ key, value []byte) error {
-		var row versionRow
-		err := row.parseValue(value)
+	return schema.ScanPrefix(t.store.db, schema.VersionTable.NewKey().AddUint32(study.Id), func(_ schema.Key, value []byte) error {
+		var row schema.VersionRow
+		err := row.ParseValue(value)
 		if err == nil && row.TermsVersion != terms.Version {
-			err = readMessage(t.store.db, getTermsKey(study.Id, row.TermsVersion), terms)
+			err = schema.ReadMessage(t.store.db, schema.GetTermsKey(study.Id, row.TermsVersion), terms)
 		}
 		t.payContributors(study, terms, row.GetContributorCount())
 		return err

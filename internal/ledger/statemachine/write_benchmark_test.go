@@ -27,10 +27,7 @@ func BenchmarkSustainedWrites(b *testing.B) {
 				Scope: scopes[0], ExpiryMs: 1 << 42, DeviceKeys: []protocol.PublicKey{key.PublicKey()},
 			})}}
 		}
-		newRevocation := func(index int) *fedfencev1.Command {
-			revocation := &protocol.Revocation{Header: g.newHeader(g.patients[index]), Study: 1}
-			return &fedfencev1.Command{Kind: &fedfencev1.Command_Revocation{Revocation: g.signPayload(revocation)}}
-		}
+		newRevocation := func(index int) *fedfencev1.Command { return g.newRevocation(g.patients[index], 1) }
 		g.measureWrites(b, "enrollment", patientCount, func(index int) *fedfencev1.Command {
 			g.patients = append(g.patients, protocol.PatientID(g.drawBytes(16)))
 			enrollment := &fedfencev1.Enroll{PatientId: g.patients[index][:], PublicKey: key.PublicKey()}
@@ -49,6 +46,8 @@ func (g *generatedStudy) measureWrites(b *testing.B, unit string, count int, new
 	startTime, startCPUTime := time.Now(), timeutil.ReadCPUTime()
 	g.applyWrites(count, newCommand)
 	b.ReportMetric(float64(time.Since(startTime).Microseconds())/float64(count), "µs/"+unit)
+	b.ReportMetric(float64((timeutil.ReadCPUTime()-startCPUTime).Microseconds())/float64(count), "undeferred-CPU-µs/"+unit)
+	g.waitForCompactions()
 	b.ReportMetric(float64((timeutil.ReadCPUTime()-startCPUTime).Microseconds())/float64(count), "CPU-µs/"+unit)
 }
 

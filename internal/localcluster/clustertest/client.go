@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 // NewClient returns a client that is closed when the test ends.
 func NewClient(t testing.TB, description *protocol.Cluster, options client.Options) *client.Client {
 	t.Helper()
+	options.StateDirectory = cmp.Or(options.StateDirectory, client.InMemory)
 	created, err := client.New(description, options)
 	require.NoError(t, err)
 	t.Cleanup(created.Close)

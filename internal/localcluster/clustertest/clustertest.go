@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -82,6 +83,7 @@ func StartCluster(t testing.TB, options localcluster.Options) *localcluster.Clus
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
+	options.Ports = NewPortPool(t)
 	options.LedgerCount = cmp.Or(options.LedgerCount, 3)
 	options.AggregatorCount = cmp.Or(options.AggregatorCount, 2)
 	options.GOMAXPROCS = cmp.Or(options.GOMAXPROCS, 2)
@@ -95,6 +97,11 @@ func StartCluster(t testing.TB, options localcluster.Options) *localcluster.Clus
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	started, err := localcluster.StartNodes(ctx, options)
+	// A reservation leaves the TCP port free, so another process can bind it before the node does.
+	if err != nil && strings.Contains(err.Error(), syscall.EADDRINUSE.Error()) {
+		t.Logf("starting the cluster again after: %v", err)
+		started, err = localcluster.StartNodes(ctx, options)
+	}
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if err := started.StopNodes(); err != nil {

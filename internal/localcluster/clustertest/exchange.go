@@ -14,7 +14,7 @@ import (
 
 const (
 	// TestTimeout only ends a test that hangs.
-	TestTimeout = 5 * time.Minute
+	TestTimeout = 3 * time.Minute
 	// PollInterval is the delay between two evaluations of a condition.
 	PollInterval = 20 * time.Millisecond
 )

@@ -78,6 +78,13 @@ func (c *Call) EvictIfStalled() bool {
 	return c != nil && c.isWaiting.Load() && c.connection.socket.EvictIfBehind(&c.progress)
 }
 
+// EvictConnection closes the connection of the call.
+func (c *Call) EvictConnection() {
+	if c != nil {
+		c.connection.socket.EvictConnection()
+	}
+}
+
 func (c *Call) transferBytes(transfer func([]byte) (int, error), data []byte) (int, error) {
 	c.BeginWait()
 	defer c.EndWait()

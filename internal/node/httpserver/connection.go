@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/base/poller"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
@@ -65,7 +66,7 @@ func (c *connection) runSession() (err error) {
 	case c.tls != nil:
 		return c.serveSmallCalls()
 	}
-	c.tls = tls.Server(c, c.server.config.TLS)
+	c.tls = netconn.NewTLSServer(c, c.server.config.TLS)
 	if err := c.tls.Handshake(); err != nil {
 		// Any client can cause handshake errors, so they are not worth a warning.
 		c.server.config.Logger.Debug("TLS handshake failed", "error", err)

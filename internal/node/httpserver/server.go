@@ -47,6 +47,12 @@ type Config struct {
 	NodeProtocols map[string]func(*tls.Conn, pki.Identity)
 	// MaxConnectionCount bounds the connections of all clients but nodes. It is at least 2.
 	MaxConnectionCount int
+	// ExtraPendingCount further connections may wait for their handshake. Each costs only a descriptor.
+	ExtraPendingCount int
+	// GetQueueDelay is that of poller.Interactive.
+	GetQueueDelay func() time.Duration
+	// ReportLoad is that of poller.Config.
+	ReportLoad func(poller.Load)
 	// StallTimeout replaces netconn.StallTimeout if it is not 0. It also closes idle connections.
 	StallTimeout time.Duration
 	Logger       *slog.Logger
@@ -123,10 +129,13 @@ func (s *Server) ServeListener(listener net.Listener) error {
 	pendingCount := max(1, s.config.MaxConnectionCount/pendingDivisor)
 	return poller.ServeListener(s.lifetime, tcp, poller.Config{
 		NewSession: s.newSession, MaxConnectionCount: s.config.MaxConnectionCount - pendingCount,
-		StallTimeout: s.config.StallTimeout, IdleTimeout: s.config.StallTimeout,
-		Interactive: &poller.Interactive{MaxPendingCount: pendingCount, ClaimsPriority: func(clientHello []byte) bool {
-			return s.config.TLS != nil && bytes.Contains(clientHello, []byte(protocol.CredentialALPN))
-		}},
+		StallTimeout: s.config.StallTimeout, IdleTimeout: s.config.StallTimeout, ReportLoad: s.config.ReportLoad,
+		Interactive: &poller.Interactive{
+			MaxPendingCount: pendingCount + s.config.ExtraPendingCount, GetQueueDelay: s.config.GetQueueDelay,
+			ClaimsPriority: func(clientHello []byte) bool {
+				return s.config.TLS != nil && bytes.Contains(clientHello, []byte(protocol.CredentialALPN))
+			},
+		},
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -61,11 +60,11 @@ func validateCounts(ledgerCount, aggregatorCount int) error {
 
 // lockEmptyDirectory creates the nodes directory, which only one concurrent caller can do.
 func lockEmptyDirectory(directory string) error {
-	entries, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	names, err := durable.ListNames(directory)
+	if err != nil {
 		return fmt.Errorf("create cluster directory: %w", err)
 	}
-	if len(entries) > 0 {
+	if len(names) > 0 {
 		return fmt.Errorf("cluster directory %s is not empty, and is never overwritten: choose another with --cluster", directory)
 	}
 	if err := durable.MkdirAll(directory, secretDirectoryMode); err != nil {

@@ -1,64 +1,90 @@
 package csvfile
 
 import (
+	"cmp"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
 
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// SelectRows returns the table of the rows that meet all criteria. It may have none.
-// Only the file and the criteria decide that, because eligibility must not depend on a model.
-func (t *Table) SelectRows(criteria []protocol.Criterion) (*Table, error) {
-	if len(criteria) == 0 {
-		return t, nil
-	}
-	var indexes []int
-	var numberColumns []NumberColumn
+// Filter holds criteria, and their columns in one table.
+type Filter struct {
+	table    *Table
+	criteria []protocol.Criterion
+	indexes  []int
+}
+
+// NewFilter finds the column of each criterion.
+func (t *Table) NewFilter(criteria []protocol.Criterion) (*Filter, error) {
+	filter := &Filter{table: t, criteria: criteria}
 	for _, criterion := range criteria {
 		found, err := t.FindColumns([]string{criterion.Column})
 		if err != nil {
 			return nil, fmt.Errorf("eligibility criterion %q: %w", criterion, err)
 		}
-		if limit, isNumber := protocol.ParseCellNumber(criterion.Value); isNumber {
-			numberColumns = append(numberColumns, NumberColumn{Index: found[0], Magnitude: math.Abs(limit), IsMissing: IsMissing})
-		}
-		indexes = append(indexes, found[0])
+		filter.indexes = append(filter.indexes, found[0])
 	}
-	decimalSeparator, err := t.FindDecimalSeparator(numberColumns)
-	if err != nil {
-		return nil, err
-	}
-	selected := *t
-	selected.isSelected = func(row Row) bool {
-		for i, criterion := range criteria {
-			if cell, err := row.ReadCell(indexes[i]); err != nil || !criterion.MatchesCell(normalizeCell(cell, decimalSeparator, criterion)) {
-				return false
-			}
-		}
-		return true
-	}
-	return &selected, nil
+	return filter, nil
 }
 
-// normalizeCell returns the form that criterion.MatchesCell takes.
-func normalizeCell(cell, decimalSeparator string, criterion protocol.Criterion) string {
-	switch value, isNumber := parseFloat(cell, decimalSeparator); {
-	case cell == criterion.Value:
-		return cell
-	case IsMissing(cell):
-		return ""
-	case isNumber:
-		return strconv.FormatFloat(value, 'g', -1, 64)
+// ListNumberColumns returns known, followed by the other columns that the criteria read as numbers.
+func (f *Filter) ListNumberColumns(known []NumberColumn) []NumberColumn {
+	for i, index := range f.indexes {
+		if f.criteria[i].IsOrdering() && !slices.ContainsFunc(known, func(column NumberColumn) bool { return column.Index == index }) {
+			known = append(known, NumberColumn{Index: index, IsMissing: cells.IsMissing})
+		}
 	}
-	return cell
+	return known
+}
+
+// SelectRows returns the table of the rows that meet all criteria. It may have none.
+// missingValues has further codes of a missing value, which meets no criterion, by column index.
+func (f *Filter) SelectRows(decimalSeparator string, missingValues map[int][]string) *Table {
+	selected := *f.table
+	selected.selectRow = func(row Row) (isSelected bool, rowErr error) {
+		// A row that one criterion excludes may have any other cells, or lack them.
+		for i, criterion := range f.criteria {
+			if f.indexes[i] >= len(row.cells) {
+				continue
+			}
+			cell, err := row.ReadCell(f.indexes[i])
+			if cells.FindValue(missingValues[f.indexes[i]], cell) >= 0 && cell != criterion.Value {
+				return false, nil
+			}
+			if err == nil && !criterion.MatchesLocalCell(cell, decimalSeparator) {
+				// A number with the other decimal separator is an error, and not merely ineligible.
+				if criterion.IsOrdering() {
+					err = checkDecimalSeparator(cell, decimalSeparator)
+				}
+				if err == nil {
+					return false, nil
+				}
+			}
+			if err != nil {
+				rowErr = fmt.Errorf("eligibility criterion %q: %w", criterion, err)
+			}
+		}
+		return true, rowErr
+	}
+	return &selected
+}
+
+func (f *Filter) hasRow(decimalSeparator string) (hasRow bool, err error) {
+	err = f.SelectRows(decimalSeparator, nil).ForEachRow(func(Row) error {
+		hasRow = true
+		return nil
+	})
+	return hasRow && err == nil, err
 }
 
 // HasEligibleRow reports whether a row of the file at path meets the criteria of terms.
 // It is an error if the file lacks a column that terms name.
-func HasEligibleRow(path string, terms *protocol.Terms) (hasRow bool, err error) {
+//
+// Eligibility must not depend on a model, which holds the study's decimal separator. Where the file
+// leaves that open, a row counts if it is eligible in either reading, and each round then selects the right rows.
+func HasEligibleRow(path string, terms *protocol.Terms) (bool, error) {
 	var columns []string
 	for _, field := range terms.Fields {
 		columns = slices.Concat(columns, field.Columns)
@@ -77,15 +103,22 @@ func HasEligibleRow(path string, terms *protocol.Terms) (hasRow bool, err error)
 	if err != nil {
 		return false, err
 	}
-	if _, err := table.FindColumns(columns); err != nil {
+	indexes, columnErr := table.FindColumns(columns)
+	filter, err := table.NewFilter(terms.Criteria)
+	if err := cmp.Or(columnErr, err); err != nil {
 		return false, err
 	}
-	if table, err = table.SelectRows(terms.Criteria); err != nil {
-		return false, err
+	var signedColumns []NumberColumn
+	for _, index := range indexes {
+		signedColumns = append(signedColumns, NumberColumn{Index: index, IsMissing: cells.IsMissing})
 	}
-	err = table.ForEachRow(func(Row) error {
-		hasRow = true
-		return nil
-	})
-	return hasRow, err
+	if separator, err := table.FindDecimalSeparator(filter.ListNumberColumns(signedColumns)); err == nil {
+		return filter.hasRow(separator)
+	}
+	hasPointRow, pointErr := filter.hasRow(cells.DecimalPoint)
+	hasCommaRow, commaErr := filter.hasRow(cells.DecimalComma)
+	if commaErr != nil {
+		return hasPointRow, pointErr
+	}
+	return hasPointRow || hasCommaRow, nil
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"strings"
+
+	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
 // NumberColumn is a column whose cells are numbers.
@@ -41,13 +43,13 @@ type columnSyntax struct {
 }
 
 func (c *columnSyntax) addCell(cell string, line int) {
-	hasPoint, hasComma := strings.Contains(cell, DecimalPoint), strings.Contains(cell, DecimalComma)
+	hasPoint, hasComma := strings.Contains(cell, cells.DecimalPoint), strings.Contains(cell, cells.DecimalComma)
 	if !hasPoint && !hasComma {
 		c.hasInteger = true
 		return
 	}
-	_, hasPointSyntax := parseFloat(cell, DecimalPoint)
-	_, hasCommaSyntax := parseFloat(cell, DecimalComma)
+	_, hasPointSyntax := cells.ParseNumber(cell, cells.DecimalPoint)
+	_, hasCommaSyntax := cells.ParseNumber(cell, cells.DecimalComma)
 	switch current := (occurrence{line, cell}); {
 	case hasPointSyntax && hasCommaSyntax:
 		use := &c.point
@@ -68,7 +70,7 @@ func (c *columnSyntax) addCell(cell string, line int) {
 // It ignores cells that are not numbers.
 func (t *Table) FindDecimalSeparator(columns []NumberColumn) (string, error) {
 	syntaxes := make([]columnSyntax, len(columns))
-	err := t.ForEachRow(func(row Row) error {
+	err := t.SelectCompleteRows().ForEachRow(func(row Row) error {
 		for i, column := range columns {
 			if cell := row.cells[column.Index]; !column.IsMissing(cell) {
 				syntaxes[i].addCell(cell, row.Line)
@@ -81,8 +83,8 @@ func (t *Table) FindDecimalSeparator(columns []NumberColumn) (string, error) {
 	}
 	var point, comma separatorUse
 	for i, column := range columns {
-		syntaxes[i].point.applyMagnitude(DecimalPoint, column.Magnitude)
-		syntaxes[i].comma.applyMagnitude(DecimalComma, column.Magnitude)
+		syntaxes[i].point.applyMagnitude(cells.DecimalPoint, column.Magnitude)
+		syntaxes[i].comma.applyMagnitude(cells.DecimalComma, column.Magnitude)
 		point.mergeUse(syntaxes[i].point)
 		comma.mergeUse(syntaxes[i].comma)
 	}
@@ -93,19 +95,19 @@ func (t *Table) FindDecimalSeparator(columns []NumberColumn) (string, error) {
 	for i, syntax := range syntaxes {
 		if found := cmp.Or(syntax.point.findUnresolved(point, syntax.hasInteger), syntax.comma.findUnresolved(comma, syntax.hasInteger)); found.line != 0 {
 			return "", fmt.Errorf("line %d: column %q: the separator in %q may separate decimals or thousands: remove thousands separators, or set the model's decimal_separator to %q or %q",
-				found.line, t.Names[columns[i].Index], found.cell, DecimalPoint, DecimalComma)
+				found.line, t.Names[columns[i].Index], found.cell, cells.DecimalPoint, cells.DecimalComma)
 		}
 	}
 	if comma.decimal.line != 0 {
-		return DecimalComma, nil
+		return cells.DecimalComma, nil
 	}
-	return DecimalPoint, nil
+	return cells.DecimalPoint, nil
 }
 
 // applyMagnitude takes an ambiguous number as a decimal if, as thousands, it
 // would be at least 100 times magnitude. A device's file may have only that number.
 func (u *separatorUse) applyMagnitude(separator string, magnitude float64) {
-	if value, ok := parseFloat(u.ambiguous.cell, separator); ok && !u.isGrouping && magnitude > 0 && 1000*math.Abs(value) >= 100*magnitude {
+	if value, ok := cells.ParseNumber(u.ambiguous.cell, separator); ok && !u.isGrouping && magnitude > 0 && 1000*math.Abs(value) >= 100*magnitude {
 		u.decimal = cmp.Or(u.decimal, u.ambiguous)
 	}
 }

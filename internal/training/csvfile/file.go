@@ -20,6 +20,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
 const (
@@ -75,7 +77,8 @@ func readText(path string) (string, error) {
 	if text.Len() > MaxTextSize {
 		return "", fmt.Errorf("file exceeds the limit of %d bytes of text", MaxTextSize)
 	}
-	return norm.NFC.String(lineEndings.Replace(text.String())), nil
+	// Each of several concatenated files may begin with a byte order mark.
+	return norm.NFC.String(strings.ReplaceAll(lineEndings.Replace(text.String()), "\n\uFEFF", "\n")), nil
 }
 
 // splitFirstRow returns the first non-empty row, split by the separator that gives it the most cells.
@@ -94,12 +97,12 @@ func (f *File) splitFirstRow() (widest Row, separator byte) {
 func (f *File) FindTable(expectedNames, columnOrder []string) (*Table, error) {
 	table, matchCount := f.findHeader(expectedNames)
 	// A data row can hold one name as a value, such as the class "stroke" of the column "stroke".
-	if matchCount > 1 || matchCount == 1 && (len(table.Names) != len(columnOrder) || !slices.ContainsFunc(table.Names, IsNumber)) {
+	if matchCount > 1 || matchCount == 1 && (len(table.Names) != len(columnOrder) || !slices.ContainsFunc(table.Names, cells.IsNumber)) {
 		return table, nil
 	}
 	row, separator := f.splitFirstRow()
 	switch {
-	case !slices.ContainsFunc(row.cells, IsNumber):
+	case !slices.ContainsFunc(row.cells, cells.IsNumber):
 		return nil, fmt.Errorf("line %d: no header names the column %q: the first row is %.40q%s",
 			row.Line, expectedNames[0], row.cells[:min(len(row.cells), 20)], describeEncoding(row.cells))
 	case len(columnOrder) == 0:
@@ -137,7 +140,7 @@ func (f *File) findHeader(expectedNames []string) (best *Table, bestMatchCount i
 			if isBetter && width > dataWidth {
 				best, bestMatchCount = &Table{Names: slices.Clone(row.cells), header: row.cells, firstLine: row.Line, body: *scanner}, len(matches)
 			}
-			if slices.ContainsFunc(row.cells, IsNumber) {
+			if slices.ContainsFunc(row.cells, cells.IsNumber) {
 				dataWidth = max(dataWidth, width)
 			}
 		}

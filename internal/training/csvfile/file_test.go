@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
 func readTable(t *testing.T, content string) (*Table, error) {
@@ -106,7 +108,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 func parseNumbers(t *testing.T, rows string) (values []float32, err error) {
 	table, err := readTable(t, "age|other\n"+rows)
 	require.NoError(t, err)
-	separator, err := table.FindDecimalSeparator([]NumberColumn{{Index: 0, IsMissing: IsMissing}, {Index: 1, IsMissing: IsMissing}})
+	separator, err := table.FindDecimalSeparator([]NumberColumn{{Index: 0, IsMissing: cells.IsMissing}, {Index: 1, IsMissing: cells.IsMissing}})
 	if err != nil {
 		return nil, err
 	}

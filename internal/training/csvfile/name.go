@@ -5,11 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 )
-
-// CleanText returns text in the form of a cell: in Unicode NFC, without surrounding white space.
-func CleanText(text string) string { return strings.TrimSpace(norm.NFC.String(text)) }
 
 // FoldName returns name in lower case, with an underscore for each run of white space.
 func FoldName(name string) string {
@@ -24,7 +21,7 @@ func CollapseName(name string) string { return FoldName(strings.ReplaceAll(name,
 // selects. It compares by FoldName only if nothing matches as written, so
 // folding never adds columns to a match.
 func (t *Table) MatchColumns(pattern string) []string {
-	pattern = CleanText(pattern)
+	pattern = cells.CleanText(pattern)
 	folded := FoldName(pattern)
 	// Names precede patterns, because a name such as "mass [kg]" is also a pattern.
 	if indexes, err := t.FindColumns([]string{pattern}); err == nil && pattern != "" {

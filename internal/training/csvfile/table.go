@@ -19,8 +19,8 @@ type Table struct {
 	firstLine int
 	// body is positioned at the first data row.
 	body scanner
-	// isSelected is nil unless SelectRows made the table.
-	isSelected func(Row) bool
+	// selectRow, if set, reports the rows that ForEachRow handles. It also receives rows that lack cells.
+	selectRow func(Row) (bool, error)
 }
 
 // FindColumns returns the index of the column that each of names denotes: the one
@@ -54,29 +54,47 @@ func (t *Table) FindColumns(names []string) ([]int, error) {
 // ForEachRow calls handle with each data row, which has a cell for each of Names.
 // An error of handle is prefixed with the line number.
 func (t *Table) ForEachRow(handle func(Row) error) error {
-	minWidth, width := len(t.Names), len(t.Names)
-	if t.header != nil {
-		minWidth = countCells(t.header)
-	}
-	scanner := t.body
+	scanner, minWidth := t.body, t.countRequiredCells()
 	var structure structureCheck
 	for row, ok := scanner.scanRow(); ok; row, ok = scanner.scanRow() {
 		// Concatenated exports repeat their header.
-		if slices.Equal(row.cells, t.header) {
+		if t.header != nil && slices.EqualFunc(row.cells[:countCells(row.cells)], t.header[:minWidth], strings.EqualFold) {
 			continue
 		}
-		if len(row.cells) < minWidth || countCells(row.cells) > width {
-			return fmt.Errorf("line %d: row has %d cells, but line %d has %d (separator %q)", row.Line, len(row.cells), t.firstLine, minWidth, scanner.separator)
-		}
-		row.cells = append(row.cells, make([]string, max(0, width-len(row.cells)))...)
-		if structure.addRow(row); t.isSelected != nil && !t.isSelected(row) {
-			continue
-		}
-		if err := handle(row); err != nil {
+		structure.addRow(row)
+		if err := t.handleRow(row, minWidth, handle); err != nil {
 			return fmt.Errorf("line %d: %w", row.Line, err)
 		}
 	}
 	return structure.checkRows()
+}
+
+func (t *Table) countRequiredCells() int {
+	if t.header != nil {
+		return countCells(t.header)
+	}
+	return len(t.Names)
+}
+
+func (t *Table) handleRow(row Row, minWidth int, handle func(Row) error) error {
+	isTooWide := countCells(row.cells) > len(t.Names)
+	if t.selectRow != nil && !isTooWide {
+		if isSelected, err := t.selectRow(row); !isSelected || err != nil {
+			return err
+		}
+	}
+	if isTooWide || len(row.cells) < minWidth {
+		return fmt.Errorf("row has %d cells, but line %d has %d (separator %q)", len(row.cells), t.firstLine, minWidth, t.body.separator)
+	}
+	row.cells = append(row.cells, make([]string, max(0, len(t.Names)-len(row.cells)))...)
+	return handle(row)
+}
+
+// SelectCompleteRows returns the table without the rows that lack cells.
+func (t *Table) SelectCompleteRows() *Table {
+	selected, minWidth := *t, t.countRequiredCells()
+	selected.selectRow = func(row Row) (bool, error) { return len(row.cells) >= minWidth, nil }
+	return &selected
 }
 
 // structureCheck finds the errors that show only after the last row.

@@ -4,25 +4,21 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/training/train"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-var errDropout = errors.New("device dropped out")
-
-// Participation is one device's check-in with what followed it.
+// Participation is one device's check-in for one study, with what followed it.
 type Participation struct {
 	client.Outcome
-	DeviceIndex    int
-	Study, Mandate uint32
-	// LatestRound is the study's round when the check-in began.
+	Err         error
+	DeviceIndex int
+	// LatestRound is the study's round when the device's session began.
 	LatestRound uint64
-	// Attempts are those of the check-in, followed by those of the upload.
-	Attempts []client.Attempt
 }
 
 type device struct {
@@ -31,79 +27,96 @@ type device struct {
 	publicKey protocol.PublicKey
 	patient   *client.Patient
 	device    *client.Device
+	// studyStarts is nil until the device runs. It receives the round duration of each study that starts.
+	studyStarts chan time.Duration
 }
 
-// member is a device in one study.
-type member struct {
-	*Fleet
-	study       *studyState
-	deviceIndex int
-	random      *rand.Rand
-	participant client.Participant[struct{}]
-}
-
-// runMember keeps a device's appointments in a study until ctx or its part in the study ends.
-// It is client.Participant.Run with a bound on the connections of the whole fleet.
-func (f *Fleet) runMember(ctx context.Context, study *studyState, d *device) {
-	m := &member{
-		Fleet: f, study: study, deviceIndex: d.index, random: rand.New(rand.NewPCG(f.config.Seed, uint64(study.GetId())<<32+uint64(d.index))),
-		participant: client.Participant[struct{}]{Patient: d.patient, Device: d.device, Study: study.GetId()},
-	}
-	m.participant.IsEligible = func(*protocol.Terms) (bool, error) { return study.ReadTable(d.index).CountRows() > 0, nil }
-	// A device has no appointment at first. It starts in the first half of the round.
-	delay := time.Duration(m.random.Float64() * float64(study.GetConfig().GetDurationMs()) / 2 * float64(time.Millisecond))
-	for timeutil.Sleep(ctx, delay) == nil && f.connections.Acquire(ctx, 1) == nil {
-		outcome, err := m.participateInRound(ctx)
-		f.connections.Release(1)
-		if errors.Is(err, client.ErrNoMandate) || errors.Is(err, client.ErrMandateExpired) || errors.Is(err, client.ErrBudgetExhausted) ||
-			errors.Is(err, client.ErrNotEligible) {
-			study.stoppedCount.Add(1)
+// runDevice is client.Participant.Run with a bound on the connections of the whole fleet.
+func (f *Fleet) runDevice(ctx context.Context, d *device) {
+	random, latestRounds := rand.New(rand.NewPCG(f.config.Seed, uint64(d.index))), map[uint32]uint64{}
+	participant := f.newParticipant(d, latestRounds)
+	for next := time.Now().Add(client.MandateReadInterval); ; {
+		select {
+		case round := <-d.studyStarts:
+			// A device has no appointment at first. It starts in the first half of the round.
+			next = time.Now().Add(min(time.Until(next), time.Duration(random.Float64()*float64(round)/2)))
+			continue
+		case <-time.After(time.Until(next)):
+		case <-ctx.Done():
+		}
+		if f.connections.Acquire(ctx, 1) != nil {
 			return
 		}
-		if isFailure(err) {
-			study.latestRound.Load().recordFailure(err)
+		clear(latestRounds)
+		for id, study := range f.studies {
+			if round := study.latestRound.Load(); round != nil && !study.isFinished.Load() {
+				latestRounds[id] = round.number
+			}
 		}
-		delay = time.Until(outcome.NextCheckIn)
+		// With its state in memory, a session fails only when ctx ends.
+		next, _ = participant.RunSession(contextWithoutDeadline{ctx})
+		f.connections.Release(1)
 	}
 }
 
-func (m *member) participateInRound(ctx context.Context) (_ client.Outcome, err error) {
-	mandate, _ := m.participant.Patient.GetMandate(m.study.GetId())
-	result := Participation{DeviceIndex: m.deviceIndex, Study: m.study.GetId(), Mandate: mandate.Index, LatestRound: m.study.latestRound.Load().number}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	m.participant.CallOptions = []client.CallOption{client.Observe(func(attempt client.Attempt) {
-		result.Attempts = append(result.Attempts, attempt)
-		// Participate would wait for a round while it holds one of the fleet's connections.
-		if isIdleRefusal(attempt.Err) {
-			cancel(attempt.Err)
+// contextWithoutDeadline keeps a session from taking the deadline of the whole run for its execution window.
+type contextWithoutDeadline struct{ context.Context }
+
+func (contextWithoutDeadline) Deadline() (time.Time, bool) { return time.Time{}, false }
+
+// newParticipant serves the studies in latestRounds for which the device has rows.
+func (f *Fleet) newParticipant(d *device, latestRounds map[uint32]uint64) *client.Participant[struct{}] {
+	seed := rand.NewPCG(uint64(d.index), f.config.Seed).Uint64()
+	dropoutRandoms := map[uint32]*rand.Rand{}
+	for id, study := range f.studies {
+		if _, isMember := slices.BinarySearch(study.memberIndexes, d.index); !isMember {
+			continue
 		}
-	})}
-	train.Device{Random: m.random, ReadTable: func(*train.Spec, *train.Task) (*train.Table, error) {
-		if m.random.Float64() < m.config.DropoutFraction {
-			// After an error alone, the device of a private study would upload zeros.
-			cancel(errDropout)
-			return nil, errDropout
+		if _, hasMandate := d.patient.GetMandate(id); hasMandate && study.ReadTable(d.index).CountRows() > 0 {
+			dropoutRandoms[id] = rand.New(rand.NewPCG(seed, uint64(id)))
+		} else {
+			study.stoppedCount.Add(1)
 		}
-		return m.study.ReadTable(m.deviceIndex), nil
-	}}.ServeRounds(&m.participant)
-	result.Outcome, err = m.participant.Participate(ctx)
-	if m.config.OnParticipation != nil && len(result.Attempts) > 0 {
-		m.config.OnParticipation(result)
 	}
-	return result.Outcome, err
+	var stoppedStudies []uint32
+	participant := &client.Participant[struct{}]{
+		Patient: d.patient, Device: d.device, AllStudies: true,
+		SkipsStudy: func(study uint32) bool {
+			_, isRunning := latestRounds[study]
+			return !isRunning || dropoutRandoms[study] == nil
+		},
+		IsEligible:    func(*protocol.Terms) (bool, error) { return true, nil },
+		DeclinesRound: func(study uint32) bool { return dropoutRandoms[study].Float64() < f.config.DropoutFraction },
+		OnOutcome: func(outcome client.Outcome, err error) {
+			if !outcome.IsStopped {
+				f.recordParticipation(Participation{outcome, err, d.index, latestRounds[outcome.Study]})
+			} else if !slices.Contains(stoppedStudies, outcome.Study) {
+				stoppedStudies = append(stoppedStudies, outcome.Study)
+				f.studies[outcome.Study].stoppedCount.Add(1)
+			}
+		},
+	}
+	train.Device{Seed: seed, ReadTable: func(_ *train.Spec, task *train.Task) (*train.Table, error) {
+		return f.studies[task.Study].ReadTable(d.index), nil
+	}}.ServeRounds(participant)
+	return participant
 }
 
-// isIdleRefusal reports whether err tells the device when to return to a study without an open round.
-func isIdleRefusal(err error) bool {
-	refusal, ok := errors.AsType[*protocol.Refusal](err)
-	return ok && refusal.Code == protocol.CodeNoOpenRound && refusal.Appointment != nil
+func (f *Fleet) recordParticipation(participation Participation) {
+	study := f.studies[participation.Study]
+	if isFailure(participation.Err) {
+		study.latestRound.Load().recordFailure(participation.Err)
+	}
+	if f.config.OnParticipation != nil && len(participation.CheckInAttempts) > 0 {
+		f.config.OnParticipation(participation)
+	}
 }
 
 // isFailure is false for the errors that end participations in a healthy round.
 func isFailure(err error) bool {
-	if refusal, ok := errors.AsType[*protocol.Refusal](err); ok && (refusal.Code == protocol.CodeCohortFull || refusal.Code == protocol.CodeNotDue) {
-		return false
+	if refusal, ok := errors.AsType[*protocol.Refusal](err); ok {
+		return refusal.Code != protocol.CodeCohortFull && refusal.Code != protocol.CodeNotDue && refusal.Code != protocol.CodeNoOpenRound
 	}
-	return err != nil && !isIdleRefusal(err) && !errors.Is(err, errDropout) && !errors.Is(err, client.ErrNoExamples)
+	return err != nil && !errors.Is(err, client.ErrDeclined) && !errors.Is(err, client.ErrNoExamples) &&
+		!errors.Is(err, client.ErrNoMandate) && !errors.Is(err, client.ErrMandateExpired) && !errors.Is(err, client.ErrBudgetExhausted)
 }

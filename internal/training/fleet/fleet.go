@@ -1,7 +1,7 @@
 // Package fleet simulates patients' devices. It reaches the exchange only
 // through the public client library, as an app on a phone does.
 //
-// A device has its own key, mandates, TLS session and data, and a goroutine per study.
+// A device has its own key, mandates, TLS session and data, and one goroutine.
 // It is idle until its appointment, and holds a socket only from its check-in to its upload.
 package fleet
 
@@ -41,7 +41,7 @@ func ChooseConnectionCount() int {
 
 // Config describes a fleet.
 type Config struct {
-	// DeviceClient has no credential. Registrar enrolls the patients, and
+	// DeviceClient has no credential, and keeps its state client.InMemory. Registrar enrolls the patients, and
 	// Reader is any client that may read the studies' rounds and models.
 	DeviceClient, Registrar, Reader *client.Client
 
@@ -106,15 +106,17 @@ type Fleet struct {
 type studyState struct {
 	Study
 	members []*device
+	// memberIndexes is in ascending order.
+	memberIndexes []int
 	// grantPosition is the position of the last grant. A mandate covers only
 	// the rounds that open after it, so the fleet ignores earlier ones.
 	grantPosition uint64
 	latestRound   atomic.Pointer[openRound]
 	// stoppedCount counts the members whose mandate or privacy budget has ended.
 	stoppedCount atomic.Int64
-	// publishedCount and stopMembers belong to followRounds.
+	isFinished   atomic.Bool
+	// publishedCount belongs to followRounds.
 	publishedCount uint64
-	stopMembers    context.CancelFunc
 }
 
 // EnrollDevices creates deviceCount devices, and enrolls a new patient for each.
@@ -175,7 +177,9 @@ func (f *Fleet) GrantMandates(ctx context.Context, study Study, deviceIndexes []
 	for _, d := range state.members {
 		mandate, _ := d.patient.GetMandate(study.GetId())
 		state.grantPosition = max(state.grantPosition, mandate.Position)
+		state.memberIndexes = append(state.memberIndexes, d.index)
 	}
+	slices.Sort(state.memberIndexes)
 	f.studies[study.GetId()] = state
 	return nil
 }

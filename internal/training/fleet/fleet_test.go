@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -121,6 +122,7 @@ func TestFleetTrainsWithConsentingDevicesWithinBudgetAndConnectionLimit(t *testi
 		require.NoError(t, err)
 		revoked = append(revoked, receipt.GetEnded()[0].GetIndex())
 	}
+	auditor := clustertest.NewRoleClient(t, servers, pki.RoleAuditor)
 	_, err = config.Reader.SetStudyState(ctx, study.GetId(), fedfencev1.StudyState_STUDY_STATE_ACTIVE, 0)
 	require.NoError(t, err)
 
@@ -133,7 +135,9 @@ func TestFleetTrainsWithConsentingDevicesWithinBudgetAndConnectionLimit(t *testi
 	}), ErrTooFewDevices)
 	contributionCounts := make([]int, deviceCount)
 	for _, result := range published {
-		manifest, err := client.ParseManifest(result.Version)
+		version, err := auditor.GetVersion(ctx, study.GetId(), result.Version.GetNumber())
+		require.NoError(t, err)
+		manifest, err := client.ParseManifest(version)
 		require.NoError(t, err)
 		require.False(t, slices.ContainsFunc(revoked, manifest.Contains))
 		require.NotEqual(t, result.Version.GetParentModelHash(), result.Version.GetModelHash())
@@ -166,7 +170,8 @@ func TestDeviceOfAPausedStudyHoldsNoConnectionWhileItWaits(t *testing.T) {
 		Reader:       clustertest.NewRoleClient(t, servers, pki.RoleResearcher),
 		Algorithm:    protocol.Ed25519, MaxConnectionCount: 1,
 		OnParticipation: func(p Participation) {
-			if !isIdleRefusal(p.Attempts[len(p.Attempts)-1].Err) || !p.NextCheckIn.After(p.Attempts[0].StartTime) {
+			refusal, isRefused := errors.AsType[*protocol.Refusal](p.Err)
+			if !isRefused || refusal.Code != protocol.CodeNoOpenRound || !p.NextCheckIn.After(p.CheckInAttempts[0].StartTime) {
 				return
 			}
 			if _, isRepeated := refused.Swap(p.DeviceIndex, true); !isRepeated && refusedCount.Add(1) == deviceCount {

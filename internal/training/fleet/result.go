@@ -75,8 +75,13 @@ func (r *RoundResult) FormatCounts() string {
 	if r.Version == nil {
 		return line + "aborted: " + r.Round.GetAbortReason()
 	}
-	counts := r.Round.GetCounts()
-	return line + fmt.Sprintf("version %3d  pinned position %5d  included %3d  excluded %3d  dropped out %3d",
-		r.Version.GetNumber(), r.Version.GetPinnedPosition(), r.Version.GetContributorCount(),
+	line += fmt.Sprintf("version %3d  pinned position %5d", r.Version.GetNumber(), r.Version.GetPinnedPosition())
+	counts, estimate := r.Round.GetCounts(), r.Round.GetContributorEstimate()
+	if counts == nil && estimate == nil {
+		return line
+	} else if counts == nil {
+		return line + fmt.Sprintf("  included %3d ± %d", estimate.GetValue(), estimate.GetMargin())
+	}
+	return line + fmt.Sprintf("  included %3d  excluded %3d  dropped out %3d", r.Version.GetContributorCount(),
 		counts.GetExcluded(), max(0, int64(counts.GetSelected())-int64(counts.GetAccepted())))
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -99,13 +100,13 @@ func (f *Fleet) followRounds(ctx context.Context, results chan<- *RoundResult) e
 			study.publishedCount++
 		}
 		isFinished, err := f.isStudyFinished(ctx, study, notice)
-		if errors.Is(err, consent.ErrCompensationBudget) {
+		if isFinished && err != nil {
 			budgetErr = err
 		} else if err != nil {
 			return err
 		}
 		if isFinished {
-			study.stopMembers()
+			study.isFinished.Store(true)
 			delete(unfinished, study.GetId())
 		}
 		if len(unfinished) == 0 {
@@ -120,7 +121,7 @@ func (f *Fleet) followRounds(ctx context.Context, results chan<- *RoundResult) e
 }
 
 // isStudyFinished reports whether the fleet leaves a study after an ended round. It reads the study again,
-// because an amendment or a rollback can move its end. An exhausted compensation budget is also an error.
+// because an amendment or a rollback can move its end. An exhausted budget is also an error.
 func (f *Fleet) isStudyFinished(ctx context.Context, study *studyState, ended *fedfencev1.Round) (bool, error) {
 	if study.VersionCount > 0 && study.publishedCount == study.VersionCount {
 		return true, nil
@@ -133,13 +134,19 @@ func (f *Fleet) isStudyFinished(ctx context.Context, study *studyState, ended *f
 	if errors.Is(cause, consent.ErrCompensationBudget) {
 		return true, fmt.Errorf("study %s: %w", study.GetName(), cause)
 	}
+	if errors.Is(cause, consent.ErrPrivacyBudgets) {
+		return true, fmt.Errorf("%w: a version of study %s needs %d", ErrTooFewDevices, study.GetName(), current.GetConfig().GetMinContributorCount())
+	}
 	return errors.Is(cause, consent.ErrVersionLimit) && !study.AwaitsQueries, nil
 }
 
 func (f *Fleet) startMembers(ctx context.Context, members *sync.WaitGroup, study *studyState) {
-	ctx, study.stopMembers = context.WithCancel(ctx)
 	for _, d := range study.members {
-		members.Go(func() { f.runMember(ctx, study, d) })
+		if d.studyStarts == nil {
+			d.studyStarts = make(chan time.Duration, len(f.studies))
+			members.Go(func() { f.runDevice(ctx, d) })
+		}
+		d.studyStarts <- time.Duration(study.GetConfig().GetDurationMs()) * time.Millisecond
 	}
 }
 

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"strconv"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/training/train"
 )
 
 // BuildAmendment returns the request that gives study the file's terms and configuration. It refuses a file
@@ -20,7 +22,7 @@ func (f *File) BuildAmendment(study *fedfencev1.Study, initialModel []byte) (*fe
 		return nil, fmt.Errorf("%s: %w", f.path, err)
 	}
 	approved := consent.GetApprovedConfig(study)
-	request, err := f.buildRequest(initialModel, approved.GetFedAdam())
+	request, err := f.buildRequest(&amendedStudy{initialModel, approved, cmp.Or(study.GetTerms().GetMinContributorCount(), approved.GetMinContributorCount())})
 	if err = cmp.Or(err, f.checkPausedKey(study)); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.path, err)
 	}
@@ -72,6 +74,10 @@ func compareModels(actualFile, expectedFile []byte) (learningRate float64, err e
 			learningRate, err = strconv.ParseFloat(fmt.Sprint(actualSpec.LearningRate), 64)
 		}
 		actualSpec.Version, actualSpec.LearningRate = expectedSpec.Version, expectedSpec.LearningRate
+		ignoreRounding(&actualSpec.Label, expectedSpec.Label)
+		for i := range min(len(actualSpec.Features), len(expectedSpec.Features)) {
+			ignoreRounding(&actualSpec.Features[i], expectedSpec.Features[i])
+		}
 	}
 	switch {
 	case !reflect.DeepEqual(actualSpec, expectedSpec):
@@ -82,4 +88,11 @@ func compareModels(actualFile, expectedFile []byte) (learningRate float64, err e
 		return 0, errors.New("its metadata differs from that of version 0")
 	}
 	return learningRate, err
+}
+
+// ignoreRounding gives actual the statistics of expected if it can be their rounding. Earlier releases stored exact ones.
+func ignoreRounding(actual *train.Column, expected train.Column) {
+	if math.Abs(float64(actual.Mean-expected.Mean)) <= float64(actual.Scale)/2 {
+		actual.Mean, actual.Scale = expected.Mean, expected.Scale
+	}
 }

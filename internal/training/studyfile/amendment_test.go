@@ -30,7 +30,7 @@ func TestAmendmentCarriesTheConfiguration(t *testing.T) {
 		{"model:", "server_optimizer: fedavg\nmodel:", func(c *config) { c.FedAdam = nil }},
 		{"model:", "compensation_budget: 50_000_000_000\nmodel:", func(c *config) { c.CompensationBudget = 5e10 }},
 		// The default learning rate of a private study is proportional to the clip norm.
-		{"clip_norm: 0.5", "clip_norm: 0.6", func(c *config) { c.ClipNorm, c.DeviceLearningRate = 0.6, 2 }},
+		{"clip_norm: 0.5", "clip_norm: 0.6", func(c *config) { c.ClipNorm, c.DeviceLearningRate = 0.6, 0.252 }},
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(strings.Replace(builtIn, test.original, test.replacement, 1)), 0o600))
 		file, err := studyfile.LoadFile(path)

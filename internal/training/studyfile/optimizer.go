@@ -11,10 +11,11 @@ type optimizer struct {
 	Name string `yaml:"server_optimizer"`
 	// The pointers tell an absent key from 0, which is a valid decay.
 	FedAdam *struct {
-		LearningRate *float64 `yaml:"learning_rate"`
-		Beta1        *float64 `yaml:"beta1"`
-		Beta2        *float64 `yaml:"beta2"`
-		Tau          *float64 `yaml:"tau"`
+		LearningRate  *float64     `yaml:"learning_rate"`
+		Beta1         *float64     `yaml:"beta1"`
+		Beta2         *float64     `yaml:"beta2"`
+		Tau           *float64     `yaml:"tau"`
+		DecayVersions *wholeNumber `yaml:"decay_versions"`
 	} `yaml:"fedadam"`
 }
 
@@ -36,6 +37,9 @@ func (o optimizer) buildFedAdam(defaults *fedfencev1.FedAdam) (*fedfencev1.FedAd
 		if value != nil {
 			*target = *value
 		}
+	}
+	if o.FedAdam.DecayVersions != nil {
+		adam.DecayVersions = uint32(*o.FedAdam.DecayVersions)
 	}
 	return adam, tensor.ValidateFedAdam(adam)
 }

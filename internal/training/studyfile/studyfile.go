@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
-	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
@@ -39,11 +38,11 @@ type definition struct {
 	Paused   *bool           `yaml:"paused"`
 	Terms    termsDefinition `yaml:"terms"`
 	Schedule struct {
-		RoundDuration duration    `yaml:"round_duration"`
-		VersionLimit  wholeNumber `yaml:"version_limit"`
+		RoundDuration duration     `yaml:"round_duration"`
+		VersionLimit  *wholeNumber `yaml:"version_limit"`
 	} `yaml:"schedule"`
 	CohortSize          wholeNumber  `yaml:"cohort_size"`
-	MinContributorCount wholeNumber  `yaml:"min_contributors"`
+	MinContributorCount *wholeNumber `yaml:"min_contributors"`
 	ClipNorm            *float64     `yaml:"clip_norm"`
 	MaxWeight           wholeNumber  `yaml:"max_weight"`
 	MaxWeightShare      float64      `yaml:"max_weight_share"`
@@ -54,6 +53,7 @@ type definition struct {
 	Optimizer           optimizer    `yaml:",inline"`
 	Model               struct {
 		File             string `yaml:"file"`
+		Standardizes     *bool  `yaml:"standardize"`
 		train.Definition `yaml:",inline"`
 	} `yaml:"model"`
 }
@@ -70,7 +70,7 @@ func LoadFile(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := definition{MinContributorCount: protocol.DefaultMinContributorCount, MaxWeight: defaultMaxWeight, ReportsClipping: true}
+	d := definition{MaxWeight: defaultMaxWeight, ReportsClipping: true}
 	if err = d.decodeYAML(data); err == nil {
 		err = d.validateParameters()
 	}
@@ -85,7 +85,7 @@ func (f *File) GetStudyName() string { return f.definition.Name }
 
 // BuildCreateRequest returns the request that creates the study, with all defaults filled in.
 func (f *File) BuildCreateRequest() (*fedfencev1.CreateStudyRequest, error) {
-	request, err := f.buildRequest(nil, nil)
+	request, err := f.buildRequest(nil)
 	if weight := request.GetConfig().GetMaxWeight(); weight > 1 && request.GetTerms().GetPrivacy() != nil {
 		err = fmt.Errorf("max_weight is %d, but every update of a private study has weight 1: remove the key, or write 'privacy: none' under terms", weight)
 	}
@@ -105,6 +105,12 @@ func CheckUtility(terms *fedfencev1.Terms, config *fedfencev1.RoundConfig, initi
 	return privacy.CheckUtility(privacy.Plan{
 		Budget: amounts.Budget, Charge: amounts.Charge, ParameterCount: model.CountTrainedValues(), CohortSize: config.GetCohortSize(),
 	})
+}
+
+// PlanEvaluation describes the evaluation of a full cohort of the study that request creates.
+func PlanEvaluation(request *fedfencev1.CreateStudyRequest) (train.EvaluationPlan, error) {
+	_, spec, err := parseModel(request.GetInitialModel())
+	return train.EvaluationPlan{Spec: spec, DeviceCount: request.GetConfig().GetCohortSize(), Charge: consent.GetPrivacy(request.GetTerms()).Charge}, err
 }
 
 // goTypeRewrites replace the Go types in the decoder's messages.
@@ -162,10 +168,10 @@ func (d *definition) validateParameters() error {
 	}); err != nil {
 		return err
 	}
-	switch {
-	case d.MinContributorCount == 0 || d.MinContributorCount > d.CohortSize:
-		return fmt.Errorf("min_contributors is %d (the default is %d), expected 1 to cohort_size, which is %d",
-			d.MinContributorCount, protocol.DefaultMinContributorCount, d.CohortSize)
+	switch minCount := *cmp.Or(d.MinContributorCount, new(wholeNumber(protocol.DefaultMinContributorCount))); {
+	case minCount == 0 || minCount > d.CohortSize:
+		return fmt.Errorf("min_contributors is %d (the default is at least %d), expected 1 to cohort_size, which is %d",
+			minCount, protocol.DefaultMinContributorCount, d.CohortSize)
 	case !(d.getClipNorm() > 0) || math.IsInf(d.getClipNorm(), 0):
 		return fmt.Errorf("clip_norm is %v, expected a positive finite number", d.getClipNorm())
 	case d.MaxWeight == 0 || d.MaxWeight > math.MaxUint16:
@@ -178,64 +184,58 @@ func (d *definition) getClipNorm() float64 {
 	return *cmp.Or(d.ClipNorm, new(float64(train.PrivateClipNorm)))
 }
 
-// getVersionLimit defaults to a limit under which training cannot spend the contribution that evaluating a holdout needs.
-func (d *definition) getVersionLimit(terms *fedfencev1.Terms, spec *train.Spec) uint64 {
-	privacy := consent.GetPrivacy(terms)
-	if d.Schedule.VersionLimit != 0 || !privacy.IsPrivate() || spec == nil || spec.HoldoutShare == 0 {
-		return uint64(d.Schedule.VersionLimit)
-	}
-	return privacy.Budget/privacy.Charge - 1
-}
-
-// buildRequest takes the initial model and the optimizer of an amended study as defaults. Both are nil for a new study.
-func (f *File) buildRequest(studyModel []byte, studyAdam *fedfencev1.FedAdam) (*fedfencev1.CreateStudyRequest, error) {
+// buildRequest takes nil for a new study.
+func (f *File) buildRequest(amended *amendedStudy) (*fedfencev1.CreateStudyRequest, error) {
 	d := &f.definition
-	model, err := d.buildModel(filepath.Dir(f.path), studyModel)
+	b := &builder{definition: d, amended: amended}
+	file, err := d.buildModel(filepath.Dir(f.path), amended)
 	if err != nil {
 		return nil, fmt.Errorf("model: %w", err)
 	}
-	_, spec, err := parseModel(model)
-	if err != nil {
+	if b.model, b.spec, err = parseModel(file); err != nil {
 		return nil, fmt.Errorf("model.file: %w", err)
 	}
-	terms, err := d.Terms.buildTerms(d.Title, uint32(d.MinContributorCount), spec)
+	if b.privacy, err = d.Terms.Privacy.buildPrivacy(); err != nil {
+		return nil, fmt.Errorf("terms: privacy: %w", err)
+	}
+	terms, err := d.Terms.buildTerms(d.Title, b.chooseMinContributorCount(), b.privacy, b.spec)
 	if err != nil {
 		return nil, fmt.Errorf("terms: %w", err)
 	}
-	var privateAdam *fedfencev1.FedAdam
-	if charge := terms.GetPrivacy().GetCharge(); charge > 0 && spec != nil {
-		privateAdam = cmp.Or(proto.CloneOf(studyAdam), spec.NewPrivateFedAdam(d.getClipNorm(), charge, uint32(d.CohortSize)))
+	config := &fedfencev1.RoundConfig{
+		DurationMs: uint32(time.Duration(d.Schedule.RoundDuration).Milliseconds()), VersionLimit: b.chooseVersionLimit(),
+		CohortSize: uint32(d.CohortSize), MinContributorCount: terms.GetMinContributorCount(), ClipNorm: d.getClipNorm(), MaxWeight: uint32(d.MaxWeight),
+		DeviceLearningRate: d.DeviceLearningRate, CompensationBudget: uint64(d.CompensationBudget),
+		MaxWeightShare: d.MaxWeightShare, TargetClippedShare: d.TargetClippedShare, ReportsClipping: d.ReportsClipping && b.privacy.IsPrivate(),
+	}
+	config.ReservesQueryCost = b.reservesQueryCost(config, terms)
+	request := &fedfencev1.CreateStudyRequest{Name: d.Name, Paused: d.Paused != nil && *d.Paused, InitialModel: file, Terms: terms, Config: config}
+	if b.privacy.IsPrivate() && b.spec != nil {
+		err = b.addTrainingDefaults(request)
 	} else if d.ClipNorm == nil {
-		return nil, errors.New("clip_norm is missing: only a private study of a built-in model has a default")
+		err = errors.New("clip_norm is missing: only a private study of a built-in model has a default")
 	}
-	fedAdam, err := d.Optimizer.buildFedAdam(privateAdam)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		config.FedAdam, err = d.Optimizer.buildFedAdam(config.GetFedAdam())
 	}
-	return &fedfencev1.CreateStudyRequest{
-		Name: d.Name, Paused: d.Paused != nil && *d.Paused, InitialModel: model, Terms: terms,
-		Config: &fedfencev1.RoundConfig{
-			DurationMs: uint32(time.Duration(d.Schedule.RoundDuration).Milliseconds()), VersionLimit: d.getVersionLimit(terms, spec),
-			CohortSize: uint32(d.CohortSize), MinContributorCount: uint32(d.MinContributorCount),
-			ClipNorm: d.getClipNorm(), MaxWeight: uint32(d.MaxWeight), FedAdam: fedAdam,
-			DeviceLearningRate: d.DeviceLearningRate, CompensationBudget: uint64(d.CompensationBudget),
-			MaxWeightShare: d.MaxWeightShare, TargetClippedShare: d.TargetClippedShare, ReportsClipping: d.ReportsClipping && terms.GetPrivacy() != nil,
-		},
-	}, nil
+	return request, err
 }
 
-func (d *definition) buildModel(directory string, defaultModel []byte) ([]byte, error) {
-	switch path, isBuiltIn := d.Model.File, !reflect.ValueOf(d.Model.Definition).IsZero(); {
-	case path == "" && !isBuiltIn:
-		return defaultModel, checkRequiredKeys(map[string]bool{"file or architecture": defaultModel == nil})
+func (d *definition) isBuiltIn() bool { return !reflect.ValueOf(d.Model.Definition).IsZero() }
+
+func (d *definition) buildModel(directory string, amended *amendedStudy) ([]byte, error) {
+	switch path := d.Model.File; {
+	case path == "" && !d.isBuiltIn() && amended != nil:
+		return amended.initialModel, nil
+	case path == "" && !d.isBuiltIn():
+		return nil, checkRequiredKeys(map[string]bool{"file or architecture": true})
 	case path == "":
 		builtIn := d.Model.Definition
 		if !d.Terms.Privacy.isNone {
-			builtIn = builtIn.AddPrivateDefaults(d.getClipNorm())
+			builtIn = builtIn.AddPrivateDefaults()
 		}
-		model, _, err := builtIn.BuildInitialModel(directory)
-		return model, err
-	case isBuiltIn:
+		return builtIn.BuildInitialModel(directory)
+	case d.isBuiltIn():
 		return nil, errors.New("file excludes the keys of a built-in architecture")
 	case filepath.IsAbs(path):
 		return readLimitedFile(path, tensor.MaxModelSize)

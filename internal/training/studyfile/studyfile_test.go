@@ -65,13 +65,15 @@ func TestLoadSortsFieldsAndFillsDefaults(t *testing.T) {
 		require.NoError(t, err)
 		terms, err := consent.EncodeTerms(1, &protocol.Terms{
 			Purpose: "sleep_research", Fields: []protocol.Field{{Name: "motion", Columns: []string{"motion"}}, {Name: "pulse", Columns: []string{"pulse"}}},
-			Compensation: 10, Currency: "EUR", MinContributorCount: 20, Privacy: protocol.Privacy{Budget: protocol.DefaultPrivacyBudget, Charge: protocol.DefaultPrivacyCharge},
+			Compensation: 10, Currency: "EUR", MinContributorCount: 115, Privacy: protocol.Privacy{Budget: protocol.DefaultPrivacyBudget, Charge: protocol.DefaultPrivacyCharge},
 			Texts: []protocol.Text{{Language: "und", Title: "Sleep stages", Description: "Trains on your nights."}},
 		})
 		require.NoError(t, err)
 		expected := &fedfencev1.CreateStudyRequest{
 			Name: "sleep", InitialModel: model, Terms: terms,
-			Config: &fedfencev1.RoundConfig{DurationMs: 90_000, CohortSize: 1000, MinContributorCount: 20, ClipNorm: 0.5, MaxWeight: 1, ReportsClipping: true},
+			Config: &fedfencev1.RoundConfig{
+				DurationMs: 90_000, CohortSize: 1000, MinContributorCount: 115, ClipNorm: 0.5, MaxWeight: 1, VersionLimit: 34, ReportsClipping: true, ReservesQueryCost: true,
+			},
 		}
 		require.True(t, proto.Equal(expected, request), "request: %v", request)
 	}
@@ -86,7 +88,7 @@ func TestBuiltInModelSuppliesTheFields(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestPrivateStudyWithAHoldoutKeepsAContributionForItsEvaluation(t *testing.T) {
+func TestPrivateStudyKeepsAContributionForItsEvaluation(t *testing.T) {
 	definition := strings.Replace(validDefinition, "file: initial.safetensors", "{architecture: logistic, preset: ecg_beats, holdout: 0.2}", 1)
 	definition = strings.Replace(definition, "  fields: [pulse, motion]\n", "", 1)
 	for _, test := range []struct {
@@ -97,7 +99,8 @@ func TestPrivateStudyWithAHoldoutKeepsAContributionForItsEvaluation(t *testing.T
 		{"EUR", "EUR\n  privacy: {epsilon: 4, max_contributions: 10}", 9},
 		{"EUR", "EUR\n  privacy: none", 0},
 		{"1m30s", "1m30s\n  version_limit: 500", 500},
-		{", holdout: 0.2", "", 0},
+		{"1m30s", "1m30s\n  version_limit: 0", 0},
+		{", holdout: 0.2", "", 34},
 	} {
 		path, _ := writeStudy(t, strings.Replace(definition, test.original, test.replacement, 1))
 		request, err := loadRequest(path)

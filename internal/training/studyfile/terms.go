@@ -9,12 +9,12 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
-	"golang.org/x/text/unicode/norm"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
 	"github.com/vuong-health-commons/fedfence/internal/training/train"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -37,6 +37,7 @@ type textDefinition struct {
 	Description  string            `yaml:"description"`
 	PurposeLabel string            `yaml:"purpose_label"`
 	FieldLabels  map[string]string `yaml:"field_labels"`
+	ColumnLabels map[string]string `yaml:"column_labels"`
 }
 
 // fieldColumns maps data fields to exact column names. In the form of a list, it names no columns.
@@ -86,18 +87,16 @@ func (p privacyDefinition) buildPrivacy() (amounts protocol.Privacy, err error) 
 }
 
 // buildTerms takes the Spec of a built-in model, or nil.
-func (d termsDefinition) buildTerms(title string, minContributorCount uint32, spec *train.Spec) (_ *fedfencev1.Terms, err error) {
+func (d termsDefinition) buildTerms(title string, minContributorCount uint32, amounts protocol.Privacy, spec *train.Spec) (_ *fedfencev1.Terms, err error) {
 	terms := &protocol.Terms{Purpose: d.Purpose, Compensation: uint64(d.Compensation), Currency: d.Currency, MinContributorCount: minContributorCount}
-	if terms.Privacy, err = d.Privacy.buildPrivacy(); err != nil {
-		return nil, fmt.Errorf("privacy: %w", err)
-	}
+	terms.Privacy = amounts
 	if terms.Fields, err = d.buildFields(spec); err != nil {
 		return nil, err
 	}
 	if terms.Criteria, err = d.buildCriteria(spec); err != nil {
 		return nil, fmt.Errorf("eligibility: %w", err)
 	}
-	if terms.Texts, err = d.buildTexts(title, terms.Fields); err != nil {
+	if terms.Texts, err = d.buildTexts(title, terms); err != nil {
 		return nil, err
 	}
 	return consent.EncodeTerms(1, terms)
@@ -105,17 +104,12 @@ func (d termsDefinition) buildTerms(title string, minContributorCount uint32, sp
 
 func (d termsDefinition) buildCriteria(spec *train.Spec) (criteria []protocol.Criterion, err error) {
 	for _, text := range d.Eligibility {
-		criterion, err := protocol.ParseCriterion(norm.NFC.String(text))
+		criterion, err := protocol.ParseCriterion(text)
+		if err == nil && spec != nil {
+			err = spec.CheckCriterion(criterion)
+		}
 		if err != nil {
 			return nil, err
-		}
-		// A misspelled category would show only after patients have signed.
-		if spec != nil {
-			isValue := func(category string) bool { return protocol.AreCellsEqual(category, criterion.Value) }
-			categories := spec.Categories[criterion.Column]
-			if criterion.Operator == "=" && categories != nil && !slices.ContainsFunc(categories, isValue) {
-				return nil, fmt.Errorf("%q names none of the column's categories %.40q", criterion, categories)
-			}
 		}
 		criteria = append(criteria, criterion)
 	}
@@ -158,7 +152,7 @@ func (d termsDefinition) buildFields(spec *train.Spec) (fields []protocol.Field,
 }
 
 // buildTexts requires complete translations, so that no patient reads part of the terms in another language.
-func (d termsDefinition) buildTexts(title string, fields []protocol.Field) ([]protocol.Text, error) {
+func (d termsDefinition) buildTexts(title string, terms *protocol.Terms) ([]protocol.Text, error) {
 	if d.Language == "" && len(d.Translations) > 0 {
 		return nil, errors.New("translations require the key language, which names that of the original text, such as en")
 	}
@@ -169,7 +163,10 @@ func (d termsDefinition) buildTexts(title string, fields []protocol.Field) ([]pr
 	for _, language := range slices.Sorted(maps.Keys(d.Translations)) {
 		text := d.Translations[language].Text.buildText(language, d.Translations[language].Title)
 		isMissing := map[string]bool{"title": text.Title == "", "description": text.Description == "", "purpose_label": text.PurposeLabel == ""}
-		for _, field := range fields {
+		for _, criterion := range terms.Criteria {
+			isMissing["column_labels."+criterion.Column] = text.ColumnLabels[criterion.Column] == ""
+		}
+		for _, field := range terms.Fields {
 			isMissing["field_labels."+field.Name] = text.FieldLabels[field.Name] == ""
 		}
 		if err := checkRequiredKeys(isMissing); err != nil {
@@ -182,12 +179,15 @@ func (d termsDefinition) buildTexts(title string, fields []protocol.Field) ([]pr
 
 // buildText normalizes the text, so that an editor that stores accents differently does not cause an amendment.
 func (d textDefinition) buildText(language, title string) protocol.Text {
-	normalizeText := func(text string) string { return norm.NFC.String(strings.TrimSpace(text)) }
-	labels := make(map[string]string)
-	for field, label := range d.FieldLabels {
-		labels[field] = normalizeText(label)
+	cleanLabels := func(labels map[string]string) map[string]string {
+		cleaned := make(map[string]string)
+		for name, label := range labels {
+			cleaned[cells.CleanText(name)] = cells.CleanText(label)
+		}
+		return cleaned
 	}
 	return protocol.Text{
-		Language: language, Title: normalizeText(title), Description: normalizeText(d.Description), PurposeLabel: normalizeText(d.PurposeLabel), FieldLabels: labels,
+		Language: language, Title: cells.CleanText(title), Description: cells.CleanText(d.Description), PurposeLabel: cells.CleanText(d.PurposeLabel),
+		FieldLabels: cleanLabels(d.FieldLabels), ColumnLabels: cleanLabels(d.ColumnLabels),
 	}
 }

@@ -126,3 +126,23 @@ func TestAmendmentAppliesOrRefusesEveryChange(t *testing.T) {
 		require.Equal(t, test.expectedKey, differences[0].Key)
 	}
 }
+
+// Release 1f132b5 stored the exact statistics of the sample.
+func TestAmendmentAcceptsAStudyWithExactStatistics(t *testing.T) {
+	path, _ := writeStudy(t, strings.Replace(validDefinition, "file: initial.safetensors", tableModel, 1))
+	request, requestErr := loadRequest(path)
+	file, fileErr := studyfile.LoadFile(path)
+	metadata, metadataErr := tensor.ReadMetadata(request.GetInitialModel())
+	spec, err := train.DecodeSpec(metadata)
+	require.NoError(t, errors.Join(requestErr, fileErr, metadataErr, err))
+	amendShiftedStudy := func(shift float32) error {
+		spec.Features[0].Mean += shift * spec.Features[0].Scale
+		spec.Features[0].Scale *= 0.9
+		initial, err := spec.BuildModel(0)
+		require.NoError(t, err)
+		_, err = file.BuildAmendment(&fedfencev1.Study{Terms: request.GetTerms(), Config: request.GetConfig()}, initial)
+		return err
+	}
+	require.NoError(t, amendShiftedStudy(0.4))
+	require.ErrorContains(t, amendShiftedStudy(2), "their statistics")
+}

@@ -2,6 +2,7 @@ package train
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -10,7 +11,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
 const (
@@ -19,32 +20,24 @@ const (
 	maxInferredClassCount = 10
 )
 
-var (
-	wholeNumberPattern = regexp.MustCompile(`^(-?[0-9]+)[.,]0+$`)
-	markupPattern      = regexp.MustCompile(`</?[a-z]+>|&[a-z]+;`)
-	// missingWordPattern matches text that some data sets use for a missing value, and others for a class.
-	missingWordPattern = regexp.MustCompile(`(?i)^(unk|unknown|missing|\.|-{2,}|[–—])$`)
-)
+var markupPattern = regexp.MustCompile(`</?[a-z]+>|&[a-z]+;`)
 
-// normalizeClass makes 1.0 and 1 the same class, and TRUE and true. Codes such as 007 or 250.10 stay text.
-func normalizeClass(cell string) string {
-	if match := wholeNumberPattern.FindStringSubmatch(cell); match != nil {
-		return match[1]
-	}
-	if strings.EqualFold(cell, "true") || strings.EqualFold(cell, "false") {
-		return strings.ToLower(cell)
-	}
-	return cell
-}
-
-// normalizeClasses returns the values of a study file as a sorted set, in the form of normalizeClass.
+// normalizeClasses returns values as a sorted set. Among whole numbers 1.0 becomes 1,
+// unless that would merge codes such as 250.0 and 250.00.
 func normalizeClasses(values []string) []string {
-	classes := make([]string, len(values))
-	for i, value := range values {
-		classes[i] = normalizeClass(csvfile.CleanText(value))
+	exact, trimmed, areCodes := map[string]bool{}, map[string]bool{}, false
+	for _, value := range values {
+		exact[cells.NormalizeValue(value)] = true
 	}
-	slices.Sort(classes)
-	return slices.Compact(classes)
+	for value := range exact {
+		integer, isWholeNumber := cells.TrimZeroDecimals(value)
+		areCodes = areCodes || !isWholeNumber && !lacksDigit(value) || trimmed[integer] && len(integer) > 1
+		trimmed[integer] = true
+	}
+	if areCodes {
+		return slices.Sorted(maps.Keys(exact))
+	}
+	return slices.Sorted(maps.Keys(trimmed))
 }
 
 // listClasses returns the sorted classes of the label, or nil for regression.
@@ -58,16 +51,16 @@ func (d Definition) listClasses(label distinctValues) ([]string, error) {
 		return nil, nil
 	case d.Task == "" && len(classes) > maxInferredClassCount && !slices.ContainsFunc(classes, lacksDigit):
 		return nil, fmt.Errorf("line %d: label column %q has %s distinct values such as %.40q: write numbers without units, or set task: %s",
-			label.firstLines[classes[0]], d.Label, formatValueCount(len(classes)), classes[0], taskClassification)
+			label.findFirstLine(classes[0]), d.Label, formatValueCount(len(classes)), classes[0], taskClassification)
 	case len(classes) < 2 || len(classes) > maxClassCount:
 		return nil, fmt.Errorf("label column %q has %s distinct values, expected 2 to %d classes", d.Label, formatValueCount(len(classes)), maxClassCount)
 	case d.Classes != nil:
 		return classes, nil
 	}
-	hasNumber := slices.ContainsFunc(classes, csvfile.IsNumber)
+	hasNumber := slices.ContainsFunc(classes, cells.IsNumber)
 	for _, class := range classes {
-		if hasNumber && lacksDigit(class) || missingWordPattern.MatchString(class) || missingCodePattern.MatchString(class) {
-			return nil, fmt.Errorf("line %d: the label %.40q may be a class or a missing value: list it under missing_values, or list all values under classes", label.firstLines[class], class)
+		if hasNumber && lacksDigit(class) || cells.IsUnknown(class) || isMissingCode(class) {
+			return nil, fmt.Errorf("line %d: the label %.40q may be a class or a missing value: list it under missing_values, or list all values under classes", label.findFirstLine(class), class)
 		}
 	}
 	return classes, label.checkSpellings("classes")
@@ -75,18 +68,22 @@ func (d Definition) listClasses(label distinctValues) ([]string, error) {
 
 func lacksDigit(value string) bool { return !strings.ContainsAny(value, "0123456789") }
 
+func foldSpelling(class string) string {
+	return strings.Trim(strings.ToLower(norm.NFKC.String(markupPattern.ReplaceAllString(class, ""))), ".*_ ")
+}
+
 // checkSpellings rejects classes such as "High" and "high." that may be one class.
 // They are not merged, because the genotypes AA and Aa are two.
 func (v distinctValues) checkSpellings(listKey string) error {
 	spellings := map[string]string{}
 	for _, class := range v.listValues() {
 		if strings.ContainsFunc(class, unicode.IsControl) {
-			return fmt.Errorf("line %d: column %q: %.40q has a control character: remove it, or list all values under %s", v.firstLines[class], v.column, class, listKey)
+			return fmt.Errorf("line %d: column %q: %.40q has a control character: remove it, or list all values under %s", v.findFirstLine(class), v.column, class, listKey)
 		}
-		key := strings.Trim(strings.ToLower(norm.NFKC.String(markupPattern.ReplaceAllString(class, ""))), ".*_ ")
+		key := foldSpelling(class)
 		if other, ok := spellings[key]; ok {
 			return fmt.Errorf("line %d: column %q: %.40q resembles %.40q on line %d: use one spelling, or list all values under %s",
-				v.firstLines[class], v.column, class, other, v.firstLines[other], listKey)
+				v.findFirstLine(class), v.column, class, other, v.findFirstLine(other), listKey)
 		}
 		spellings[key] = class
 	}
@@ -99,7 +96,7 @@ func (v distinctValues) checkSpellings(listKey string) error {
 func isQuantity(values []string) bool {
 	numberCount, integerCount := 0, 0
 	for _, value := range values {
-		if csvfile.IsNumber(value) {
+		if cells.IsNumber(value) {
 			numberCount++
 		}
 		if _, err := strconv.Atoi(value); err == nil {

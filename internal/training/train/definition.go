@@ -10,6 +10,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -22,42 +23,42 @@ const (
 // Definition is a researcher's description of a built-in model. A zero value selects the default.
 type Definition struct {
 	// Architecture is mlp, linear, or logistic (a linear classifier).
-	Architecture string  `json:"architecture" yaml:"architecture"`
-	HiddenSize   int     `json:"hidden_size" yaml:"hidden_size"`
-	LearningRate float32 `json:"learning_rate" yaml:"learning_rate"`
-	BatchSize    int     `json:"batch_size" yaml:"batch_size"`
-	EpochCount   int     `json:"epochs" yaml:"epochs"`
+	Architecture string  `yaml:"architecture"`
+	HiddenSize   int     `yaml:"hidden_size"`
+	LearningRate float32 `yaml:"learning_rate"`
+	BatchSize    int     `yaml:"batch_size"`
+	EpochCount   int     `yaml:"epochs"`
 	// Seed determines the initial weights.
-	Seed uint64 `json:"seed" yaml:"seed"`
+	Seed uint64 `yaml:"seed"`
 	// HoldoutShare is the part of each device's records that only evaluation reads.
-	HoldoutShare float64 `json:"holdout" yaml:"holdout"`
+	HoldoutShare float64 `yaml:"holdout"`
 
 	// Preset is PresetBeats, which replaces all keys below.
-	Preset string `json:"preset" yaml:"preset"`
+	Preset string `yaml:"preset"`
 	// SampleData is the path of a CSV file that supplies the columns, the
 	// classes and the statistics. Every device receives those.
 	// Without it, the columns are those under Ranges and Categories.
-	SampleData string `json:"sample_data" yaml:"sample_data"`
+	SampleData string `yaml:"sample_data"`
 	// Columns names the columns of a sample file without a header.
-	Columns []string `json:"columns" yaml:"columns"`
+	Columns []string `yaml:"columns"`
 	// Label is a column, or a comparison such as "num > 0", which has the classes false and true.
-	Label string `json:"label" yaml:"label"`
+	Label string `yaml:"label"`
 	// Task is classification or regression. By default the label's values decide.
-	Task string `json:"task" yaml:"task"`
+	Task string `yaml:"task"`
 	// Classes lists the values of Label. By default they are those of the sample.
-	Classes []string `json:"classes" yaml:"classes"`
+	Classes []string `yaml:"classes"`
 	// Fields maps each data field to column names or path.Match patterns. By
 	// default every column is a field of its own.
-	Fields map[string][]string `json:"fields" yaml:"fields"`
+	Fields map[string][]string `yaml:"fields"`
 	// Categories lists the values of categorical features, by column name or
 	// pattern. By default a column of a few words has those of the sample.
-	Categories map[string][]string `json:"categories" yaml:"categories"`
+	Categories map[string][]string `yaml:"categories"`
 	// Ranges lists the expected minimum and maximum of numeric columns, by column name or pattern.
-	Ranges map[string][]float64 `json:"ranges" yaml:"ranges"`
+	Ranges map[string][]float64 `yaml:"ranges"`
 	// MissingValues lists codes such as -999 or UNK, by column name or pattern.
-	MissingValues MissingValues `json:"missing_values" yaml:"missing_values"`
+	MissingValues MissingValues `yaml:"missing_values"`
 	// DecimalSeparator is "." or ",", for all files. By default the numbers of each file determine it.
-	DecimalSeparator string `json:"decimal_separator" yaml:"decimal_separator"`
+	DecimalSeparator string `yaml:"decimal_separator"`
 }
 
 // MissingValues maps column names or patterns to the codes of a missing value.
@@ -74,15 +75,13 @@ func (m *MissingValues) UnmarshalYAML(node *yaml.Node) error {
 	return err
 }
 
-// BuildInitialModel returns the initial model file and the sorted data fields that it
-// reads. A relative SampleData is resolved against directory.
-func (d Definition) BuildInitialModel(directory string) (model []byte, fields []string, err error) {
+// BuildInitialModel returns the initial model file. A relative SampleData is resolved against directory.
+func (d Definition) BuildInitialModel(directory string) ([]byte, error) {
 	spec, err := d.BuildSpec(directory)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	model, err = spec.BuildModel(d.Seed)
-	return model, spec.ListFields(), err
+	return spec.BuildModel(d.Seed)
 }
 
 // BuildSpec returns the Spec that BuildInitialModel stores in the model.
@@ -155,7 +154,7 @@ func (d *Definition) resolveThreshold(spec *Spec) error {
 	if !strings.ContainsAny(d.Label, "<=>") {
 		return nil
 	}
-	threshold, err := protocol.ParseCriterion(csvfile.CleanText(d.Label))
+	threshold, err := protocol.ParseCriterion(cells.CleanText(d.Label))
 	if err != nil {
 		return fmt.Errorf("label: %w", err)
 	}

@@ -19,8 +19,8 @@ type Device struct {
 	ReadTable func(*Spec, *Task) (*Table, error)
 	// HoldoutSalt must differ between patients, and never change. It may be nil only for a table whose rows never move.
 	HoldoutSalt []byte
-	// Random orders the training rows.
-	Random *rand.Rand
+	// Seed orders the training rows, together with the study and the round.
+	Seed uint64
 }
 
 // ServeRounds makes d answer the participant's rounds of every kind.
@@ -55,7 +55,7 @@ func (d Device) trainModel(_ context.Context, task *Task) (client.Update, error)
 		data[field] = table.ReadField(field)
 	}
 	spec.LearningRate = cmp.Or(float32(task.LearningRate), spec.LearningRate)
-	delta, rowCount, err := spec.ComputeDelta(task.Parameters, data, d.Random)
+	delta, rowCount, err := spec.ComputeDelta(task.Parameters, data, rand.New(rand.NewPCG(d.Seed, uint64(task.Study)<<32+task.Round)))
 	return client.Update{Delta: delta, Weight: uint32(rowCount)}, err
 }
 

@@ -2,7 +2,6 @@ package train
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,7 +64,7 @@ func TestDeviceSplitsItsRowsAndReadsOnlyTheColumnsOfTheTerms(t *testing.T) {
 	model, err := tensor.ParseModel(file)
 	require.NoError(t, err)
 	task := &Task{Parameters: model.Parameters, Metadata: model.Metadata, Columns: spec.ListFieldColumns()}
-	device := Device{Random: rand.New(rand.NewPCG(1, 0))}
+	device := Device{Seed: 1}
 	device.ReadTable = func(*Spec, *Task) (*Table, error) { return GenerateBeats(1, 0, 1, 100), nil }
 	update, err := device.trainModel(t.Context(), task)
 	require.NoError(t, err)

@@ -87,6 +87,7 @@ func (e *Evaluator) forEachOutput(parameters []float32, handle func(outputs []fl
 
 func (e *Evaluator) evaluateClassifier(parameters []float32) Metrics {
 	var predictions []float32
+	var details []query.Prediction
 	means := map[string]float64{}
 	confusion := map[[2]int]float64{}
 	rowShare := 1 / float64(len(e.examples.targets))
@@ -96,13 +97,18 @@ func (e *Evaluator) evaluateClassifier(parameters []float32) Metrics {
 		predictions = append(predictions, float32(predicted))
 		confusion[[2]int{int(target), predicted}]++
 		applySoftmax(outputs)
+		probabilities := make([]float64, len(outputs))
+		for i, output := range outputs {
+			probabilities[i] = float64(output)
+		}
+		details = append(details, query.Prediction{ActualClass: int(target), Probabilities: probabilities})
 		means[query.MetricLoss] -= rowShare * math.Log(float64(max(outputs[int(target)], math.SmallestNonzeroFloat32)))
 	})
 	for cell, count := range confusion {
 		means[query.FormatConfusionName(cell[0], cell[1])] = rowShare * count
 	}
 	metrics := scoreClasses(e.spec.Classes, e.examples.targets, predictions)
-	means[query.MetricAccuracy], metrics.Scores = metrics.Accuracy, query.Scores{RecordCount: len(predictions), Metrics: means}
+	means[query.MetricAccuracy], metrics.Scores = metrics.Accuracy, query.Scores{RecordCount: len(predictions), Metrics: means, Predictions: details}
 	return metrics
 }
 

@@ -2,50 +2,103 @@ package train
 
 import (
 	"cmp"
+	"math"
+	"slices"
 	"strconv"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/consent/privacy"
-	"github.com/vuong-health-commons/fedfence/model/tensor"
+	"github.com/vuong-health-commons/fedfence/model/query"
 )
 
-// The defaults of a built-in model in a private study. journal/private-training.md derives them.
+// The defaults of a built-in model in a private study. journal/private-defaults.md derives them.
 const (
-	// PrivateClipNorm is the default clip norm.
+	// PrivateClipNorm is the default clip norm. The other defaults train equally at any value.
 	PrivateClipNorm   = 0.03
 	privateHiddenSize = 16
-	// clippedGradientNorm is the gradient norm from which updates are clipped. Noise grows with the
-	// clip norm, so an update far below it wastes the patient's budget.
-	clippedGradientNorm = 0.3
+	// beatGradientBound clips nearly every update of PresetBeats. That finds more of the
+	// rare classes of beats, which are on few devices, at the cost of calibration.
+	beatGradientBound = 0.3
 )
 
-// AddPrivateDefaults returns d with the defaults of a private study: a small model, and one
-// step on all rows of a device, at a rate that fits clipNorm.
-func (d Definition) AddPrivateDefaults(clipNorm float64) Definition {
+// AddPrivateDefaults returns d with a small model, and with one step on all rows of a device.
+func (d Definition) AddPrivateDefaults() Definition {
 	if d.Architecture == "mlp" {
 		d.HiddenSize = cmp.Or(d.HiddenSize, privateHiddenSize)
 	}
 	if d.BatchSize == 0 && d.EpochCount <= 1 {
-		d.BatchSize, d.LearningRate = maxBatchSize, cmp.Or(d.LearningRate, float32(clipNorm/clippedGradientNorm))
+		d.BatchSize = maxBatchSize
 	}
 	return d
 }
 
-// NewPrivateFedAdam returns the default server optimizer of a private study. Its
-// steps do not depend on clipNorm, and shrink as the share of noise in a round grows.
-func (s *Spec) NewPrivateFedAdam(clipNorm float64, charge uint64, cohortSize uint32) *fedfencev1.FedAdam {
-	maxLearningRate := 0.03
-	if len(s.Classes) == 0 {
-		maxLearningRate = 0.01
-	}
-	noiseRatio := privacy.Plan{Charge: charge, ParameterCount: s.countParameters(), CohortSize: cohortSize}.ComputeNoiseRatio()
-	adam := tensor.NewFedAdam()
-	adam.LearningRate, adam.Tau = roundSetting(min(maxLearningRate, 0.015/noiseRatio)), roundSetting(clipNorm/300)
-	return adam
+// PrivatePlan chooses the settings that depend on a study's noise.
+type PrivatePlan struct {
+	Spec       *Spec
+	ClipNorm   float64
+	Charge     uint64
+	CohortSize uint32
+	// VersionCount is the number of versions within which training must converge.
+	VersionCount uint32
 }
 
-// roundSetting keeps two significant digits, because researchers read and copy the value.
-func roundSetting(value float64) float64 {
-	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(value, 'g', 2, 64), 64)
+// countAveragedRounds is bounded, so that the rate stays moderate for any VersionCount.
+func (p PrivatePlan) countAveragedRounds() float64 { return float64(min(max(p.VersionCount, 10), 100)) }
+
+// computeSignalLevel grows with the logarithm of the signal-to-noise ratio of the whole
+// training. At the default budget it is 1.8 for a cohort of 100, and 4.8 for one of 2,000.
+func (p PrivatePlan) computeSignalLevel() float64 {
+	ratio := float64(p.CohortSize) * math.Sqrt(p.countAveragedRounds()) / privacy.ComputeNoiseDeviation(p.Charge)
+	return min(max(math.Log(ratio/12), 1.2), 8)
+}
+
+// computeGradientBound returns the gradient norm from which updates are clipped. Noise grows with it. But clipping
+// discounts the records that the model predicts badly, and so makes the model overconfident.
+func (p PrivatePlan) computeGradientBound() float64 {
+	if p.Spec.Preset == PresetBeats {
+		return beatGradientBound
+	}
+	return p.computeSignalLevel() / 3 * math.Sqrt(float64(1+len(p.Spec.Features)+p.Spec.HiddenSize))
+}
+
+// ComputeLearningRate returns the devices' rate.
+func (p PrivatePlan) ComputeLearningRate() float32 {
+	return float32(roundToDigits(p.ClipNorm/p.computeGradientBound()/float64(p.Spec.EpochCount), 2))
+}
+
+// NewFedAdam returns the server optimizer. Its early steps are long, and its last ones average out the noise.
+func (p PrivatePlan) NewFedAdam() *fedfencev1.FedAdam {
+	tau := roundToDigits(p.ClipNorm/300, 2)
+	if p.Spec.Preset == PresetBeats {
+		// A closer fit of the training beats finds fewer ventricular beats in other patients.
+		noiseRatio := privacy.Plan{Charge: p.Charge, ParameterCount: p.Spec.countParameters(), CohortSize: p.CohortSize}.ComputeNoiseRatio()
+		return &fedfencev1.FedAdam{LearningRate: roundToDigits(min(0.03, 0.015/noiseRatio), 2), Beta2: 0.99, Tau: tau}
+	}
+	// A low beta2 forgets the large first gradients, which would otherwise slow the fit of a rare outcome.
+	learningRate, beta2 := p.computeSignalLevel()/3.5/math.Sqrt(p.countAveragedRounds()), 0.4
+	if p.Spec.HiddenSize > 0 {
+		learningRate, beta2 = learningRate/2, 0.9
+	}
+	return &fedfencev1.FedAdam{LearningRate: roundToDigits(learningRate, 2), Beta2: beta2, Tau: tau, DecayVersions: p.VersionCount}
+}
+
+// NewStandardizingQuery returns the statistics that replace the means and scales assumed from ranges. It
+// returns nil if no column is numeric, or if the noise would make those statistics no better than the ranges.
+func (p PrivatePlan) NewStandardizingQuery() (standardizing *fedfencev1.Query, err error) {
+	// maxMeanError is a standard error, in halves of a column's range.
+	const maxMeanError = 0.1
+	columns := slices.DeleteFunc(p.Spec.ListStatisticsColumns(), func(column query.Column) bool { return len(column.Categories) > 0 })
+	meanError := privacy.ComputeNoiseDeviation(p.Charge) * math.Sqrt(float64(1+2*len(columns))) / float64(p.CohortSize)
+	if len(columns) > 0 && meanError <= maxMeanError {
+		if standardizing, err = query.EncodeDefinition(&query.Statistics{RecordLimit: query.RecordLimit{MaxRecordCount: 1}, Columns: columns}); err == nil {
+			standardizing.Persistent = true
+		}
+	}
+	return standardizing, err
+}
+
+// roundToDigits keeps few significant digits, because researchers read and copy the value.
+func roundToDigits(value float64, digitCount int) float64 {
+	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(value, 'g', digitCount, 64), 64)
 	return rounded
 }

@@ -16,12 +16,14 @@ func TestPrivateDefaultsTrainTheSmallestAcceptedCohortAtAnyClipNorm(t *testing.T
 	require.NoError(t, err)
 	for _, clipNorm := range []float64{0.0001, PrivateClipNorm, 10} {
 		definition := Definition{Architecture: "mlp", SampleData: "../../../examples/table/sample.csv", Label: "risk"}
-		spec, err := definition.AddPrivateDefaults(clipNorm).BuildSpec("")
+		spec, err := definition.AddPrivateDefaults().BuildSpec("")
 		require.NoError(t, err)
 		table, err := spec.LoadFile(definition.SampleData)
 		require.NoError(t, err)
 		cohortSize := privacy.Plan{Charge: charge, ParameterCount: spec.countParameters()}.ComputeMinCohortSize()
-		study := newOfflineStudy(t, spec, &fedfencev1.RoundConfig{ClipNorm: clipNorm, FedAdam: spec.NewPrivateFedAdam(clipNorm, charge, cohortSize)}, charge, 0)
+		plan := PrivatePlan{spec, clipNorm, charge, cohortSize, privacy.DefaultMaxContributions}
+		spec.LearningRate = plan.ComputeLearningRate()
+		study := newOfflineStudy(t, spec, &fedfencev1.RoundConfig{ClipNorm: clipNorm, FedAdam: plan.NewFedAdam()}, charge, 0)
 		cohort := make([]map[string]FieldValues, cohortSize)
 		for i := range cohort {
 			cohort[i] = map[string]FieldValues{}
@@ -66,12 +68,16 @@ func (s *offlineStudy) publishVersion(cohort []map[string]FieldValues) {
 		_, _ = s.random.Read(seed[:])
 		sum = privacy.SampleNoise(seed, s.format.Charge, len(sum))
 	}
+	parent, err := tensor.BuildModel(s.head.Tensors, s.head.Parameters, nil)
+	require.NoError(s.t, err)
+	download, err := tensor.ParseModel(tensor.DecodeDownload(tensor.NewDownloadFormat(s.format, uint32(len(cohort)), s.adam).EncodeDownload(parent)))
+	require.NoError(s.t, err)
 	for _, data := range cohort {
-		delta, _, err := s.spec.ComputeDelta(s.head.Parameters, data, rand.New(s.random))
+		delta, _, err := s.spec.ComputeDelta(download.Parameters, data, rand.New(s.random))
 		require.NoError(s.t, err)
 		payload, exponent, err := s.head.EncodeUpdate(delta, s.format.ClipNorm, s.format.MaxScaleExponent, s.format.Charge > 0)
 		require.NoError(s.t, err)
-		s.format.AddUpdate(sum, payload, exponent, 1)
+		s.format.AddUpdate(sum, s.format.CompactPayload(payload, exponent), exponent, 1)
 	}
 	file, err := s.head.ApplyAggregate(sum, uint64(len(cohort)), s.format, s.adam)
 	require.NoError(s.t, err)

@@ -59,22 +59,3 @@ func (s *Spec) formatCells(table *Table, names []string) (map[string][]string, e
 	}
 	return cellsByColumn, nil
 }
-
-// NewEvaluation asks for all that Metrics.Scores holds.
-func (s *Spec) NewEvaluation() *query.Evaluation {
-	newMetric := func(name string, maximum float64) query.Metric {
-		return query.Metric{Name: name, Range: query.Range{Max: maximum}}
-	}
-	// A range ends at four times the loss of a model that has learned nothing.
-	const maxLossRatio = 4
-	if len(s.Classes) == 0 {
-		return &query.Evaluation{Metrics: []query.Metric{newMetric(query.MetricSquaredError, maxLossRatio*math.Pow(float64(s.Label.Scale), 2))}}
-	}
-	evaluation := &query.Evaluation{Metrics: []query.Metric{
-		newMetric(query.MetricLoss, maxLossRatio*math.Log(float64(len(s.Classes)))), newMetric(query.MetricAccuracy, 1),
-	}}
-	if len(s.Classes) <= query.MaxClassCount {
-		evaluation.Classes = s.Classes
-	}
-	return evaluation
-}

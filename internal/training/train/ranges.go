@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/model/query"
 )
 
@@ -18,7 +19,7 @@ func (d Definition) describeWithoutSample(spec *Spec) error {
 	}
 	source := &csvfile.Table{Names: slices.Concat([]string{d.Label}, slices.Collect(maps.Keys(d.Ranges)), slices.Collect(maps.Keys(d.Categories)))}
 	for i, name := range source.Names {
-		source.Names[i] = csvfile.CleanText(name)
+		source.Names[i] = cells.CleanText(name)
 	}
 	source.Names = slices.Compact(slices.Sorted(slices.Values(source.Names)))
 	if i := slices.IndexFunc(source.Names, func(name string) bool { return strings.Contains(name, "*") }); i >= 0 {

@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -19,10 +20,10 @@ var fieldNamePattern = regexp.MustCompile(`[a-z][a-z0-9]*|[0-9]+`)
 func (d Definition) describeSample(spec *Spec, file *csvfile.File) error {
 	var columnOrder []string
 	for _, name := range d.Columns {
-		columnOrder = append(columnOrder, csvfile.CleanText(name))
+		columnOrder = append(columnOrder, cells.CleanText(name))
 	}
 	findTable := func() (*csvfile.Table, error) {
-		return file.FindTable(append([]string{csvfile.CleanText(d.Label)}, columnOrder...), columnOrder)
+		return file.FindTable(append([]string{cells.CleanText(d.Label)}, columnOrder...), columnOrder)
 	}
 	// A column may have a name such as "BMI > 30".
 	if source, err := findTable(); err != nil || len(source.MatchColumns(d.Label)) == 0 {
@@ -56,7 +57,7 @@ func (d Definition) explainDefaultFields(err error) error {
 
 // describeColumns sets the label, one feature for each other column of a field, and the column order.
 func (d Definition) describeColumns(spec *Spec, source *csvfile.Table) error {
-	indexes, err := source.FindColumns([]string{csvfile.CleanText(d.Label)})
+	indexes, err := source.FindColumns([]string{cells.CleanText(d.Label)})
 	if err != nil {
 		return err
 	}

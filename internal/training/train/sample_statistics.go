@@ -1,11 +1,11 @@
 package train
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"regexp"
 	"slices"
-	"strconv"
 
 	"gonum.org/v1/gonum/stat"
 )
@@ -40,8 +40,7 @@ func (s *Spec) fitStatistics(table *Table) error {
 // findMissingCode returns a value such as -999 that is the only negative one, or
 // is further from the other values than those are from each other.
 func findMissingCode(values []float32) (string, bool) {
-	formatValue := func(value float32) string { return strconv.FormatFloat(float64(value), 'f', -1, 32) }
-	isCode := func(value float32) bool { return missingCodePattern.MatchString(formatValue(value)) }
+	isCode := func(value float32) bool { return missingCodePattern.MatchString(formatNumber(value)) }
 	distinct := slices.Compact(slices.Sorted(slices.Values(values)))
 	others := slices.DeleteFunc(slices.Clone(distinct), isCode)
 	if len(others) == 0 {
@@ -50,21 +49,29 @@ func findMissingCode(values []float32) (string, bool) {
 	lowest, highest := others[0], others[len(others)-1]
 	for _, extreme := range []float32{distinct[0], distinct[len(distinct)-1]} {
 		if max(lowest-extreme, extreme-highest) > highest-lowest || extreme < 0 && lowest >= 0 {
-			return formatValue(extreme), true
+			return formatNumber(extreme), true
 		}
 	}
 	return "", false
 }
 
-// fitStandardization takes the values that are not missing.
+// fitStandardization takes the values that are not missing. Every device receives the result, so it is rounded:
+// to about an eighth of the deviation, and in a small sample, where one row has more effect, to up to twice it.
 func (c *Column) fitStandardization(values []float32) {
 	encoded := make([]float64, len(values))
 	for i, value := range values {
 		encoded[i] = float64(c.encodeValue(value))
 	}
-	mean, variance := stat.PopMeanVariance(encoded, nil)
-	c.Mean, c.Scale = float32(mean), float32(math.Sqrt(variance))
-	if !(c.Scale > 0) {
-		c.Scale = 1
+	mean, deviation := stat.PopMeanStdDev(encoded, nil)
+	if slices.Min(encoded) == slices.Max(encoded) {
+		deviation = cmp.Or(math.Abs(mean)/2, 1)
 	}
+	step := math.Exp2(math.Round(math.Log2(deviation * min(max(16/float64(len(values)), 0.125), 2))))
+	if c.CategoryNumber > 0 {
+		step = min(step, 0.5)
+	}
+	roundValue := func(value float64) float32 {
+		return float32(min(max(step*math.Round(value/step), -math.MaxFloat32), math.MaxFloat32))
+	}
+	c.Mean, c.Scale = roundValue(mean), cmp.Or(roundValue(max(deviation, step)), 1)
 }

@@ -1,6 +1,8 @@
 package train
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,13 +20,35 @@ func buildSampleSpec(t *testing.T, text, keys string) (*Spec, error) {
 	return spec, nil
 }
 
+// listMeans returns the exact mean of each input, as the model reads the sample.
 func listMeans(t *testing.T, text, keys string) (means []float32) {
 	spec, err := buildSampleSpec(t, text, keys)
 	require.NoError(t, err)
+	table, err := spec.LoadFile(writeFile(t, text))
+	require.NoError(t, err)
 	for _, feature := range spec.Features {
-		means = append(means, feature.Mean)
+		var sum float32
+		values := slices.DeleteFunc(slices.Clone(table.ReadField(feature.Field)[feature.Name]), isNaN)
+		for _, value := range values {
+			sum += feature.encodeValue(value)
+		}
+		means = append(means, sum/float32(len(values)))
 	}
 	return means
+}
+
+func TestModelHasOnlyRoundedStatisticsOfTheSample(t *testing.T) {
+	describeSample := func(rows string) Column {
+		spec, err := buildSampleSpec(t, "x,y\n"+rows, "task: regression")
+		require.NoError(t, err)
+		return Column{Mean: spec.Features[0].Mean, Scale: spec.Features[0].Scale}
+	}
+	require.Equal(t, Column{Mean: 128, Scale: 128}, describeSample("173.4,0\n"))
+	require.Equal(t, Column{Mean: 176, Scale: 16}, describeSample("161.2,0\n179.7,1\n"))
+	// Exact statistics of these two samples would reveal the last row.
+	rows := strings.Repeat("161.2,0\n179.1,1\n", 100)
+	require.Equal(t, Column{Mean: 170, Scale: 9}, describeSample(rows))
+	require.Equal(t, describeSample(rows), describeSample(rows+"193.4,1\n"))
 }
 
 func TestPatternIsNotWidened(t *testing.T) {

@@ -3,10 +3,12 @@ package train
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
 // maxInferredCategoryCount is the most distinct words of a feature that count as categories and not as free text.
@@ -22,7 +24,20 @@ type distinctValues struct {
 	cellCount  int
 }
 
-func (v distinctValues) listValues() []string { return slices.Sorted(maps.Keys(v.firstLines)) }
+func (v distinctValues) listValues() []string {
+	return normalizeClasses(slices.Collect(maps.Keys(v.firstLines)))
+}
+
+// findFirstLine takes one of listValues.
+func (v distinctValues) findFirstLine(value string) int {
+	first := math.MaxInt
+	for cell, line := range v.firstLines {
+		if cells.HasValue(cell, value) {
+			first = min(first, line)
+		}
+	}
+	return first
+}
 
 func formatValueCount(count int) string {
 	if count > maxClassCount {
@@ -45,7 +60,7 @@ func (s *Spec) collectValues(source *csvfile.Table) ([]distinctValues, error) {
 		values := &columns[columnIndex]
 		if len(values.firstLines) <= maxClassCount && !readers[columnIndex].isMissing(cell) {
 			values.cellCount++
-			if value := normalizeClass(cell); values.firstLines[value] == 0 {
+			if value := cells.NormalizeValue(cell); values.firstLines[value] == 0 {
 				values.firstLines[value] = line
 			}
 		}
@@ -137,7 +152,7 @@ func (v distinctValues) inferCategories() ([]string, error) {
 	values := v.listValues()
 	hasDigit := slices.ContainsFunc(values, func(value string) bool { return !lacksDigit(value) })
 	switch {
-	case len(values) == 0 || slices.ContainsFunc(values, csvfile.IsNumber):
+	case len(values) == 0 || slices.ContainsFunc(values, cells.IsNumber):
 		return nil, nil
 	case len(values) == 1 && slices.Contains(booleanCategories, values[0]):
 		return booleanCategories, nil

@@ -98,8 +98,8 @@ func TestFedAvgLearnsRegression(t *testing.T) {
 	table, err := spec.LoadFile(path)
 	require.NoError(t, err)
 	evaluator := spec.NewEvaluator(table)
-	// The initial model predicts the mean, so its error is the standard deviation.
-	require.InEpsilon(t, spec.Label.Scale, evaluator.EvaluateParameters(model.Parameters).RMSE, 1e-4)
+	// The initial model predicts the mean, so its error is the standard deviation. Both are rounded.
+	require.InEpsilon(t, spec.Label.Scale, evaluator.EvaluateParameters(model.Parameters).RMSE, 0.02)
 	name, value := evaluator.EvaluateParameters(runFedAvg(t, spec, model.Parameters, table.SplitRecords(20), 40)).ComputeSummary()
 	require.Equal(t, "RMSE", name)
 	require.Less(t, value, 0.1)

@@ -17,7 +17,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -62,7 +62,7 @@ type Spec struct {
 	Categories map[string][]string `json:"categories,omitempty"`
 	// Ranges are those that the study file declares for numeric columns.
 	Ranges map[string]query.Range `json:"ranges,omitempty"`
-	// MissingValues are each column's codes for a missing value, besides those of csvfile.IsMissing.
+	// MissingValues are each column's codes for a missing value, besides those of cells.IsMissing.
 	MissingValues map[string][]string `json:"missing_values,omitempty"`
 	// DecimalSeparator is "." or ",". If it is empty, the numbers of each file determine it.
 	DecimalSeparator string `json:"decimal_separator,omitempty"`
@@ -161,8 +161,8 @@ func (s *Spec) validateSpec() error {
 }
 
 func validateDecimalSeparator(separator string) error {
-	if separator != "" && separator != csvfile.DecimalPoint && separator != csvfile.DecimalComma {
-		return fmt.Errorf("decimal_separator is %q, expected %q or %q", separator, csvfile.DecimalPoint, csvfile.DecimalComma)
+	if separator != "" && separator != cells.DecimalPoint && separator != cells.DecimalComma {
+		return fmt.Errorf("decimal_separator is %q, expected %q or %q", separator, cells.DecimalPoint, cells.DecimalComma)
 	}
 	return nil
 }

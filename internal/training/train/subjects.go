@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -13,7 +14,7 @@ import (
 // of their first occurrence. The table of a subject without an eligible, labeled row is empty.
 func (s *Spec) LoadSubjects(path, subjectColumn string, criteria ...protocol.Criterion) (all *Table, subjects []*Table, err error) {
 	all, err = s.loadFile(path, nil, func(source *csvfile.Table) (*Table, error) {
-		indexes, err := source.FindColumns([]string{csvfile.CleanText(subjectColumn)})
+		indexes, err := source.FindColumns([]string{cells.CleanText(subjectColumn)})
 		if err != nil {
 			return nil, err
 		}
@@ -37,15 +38,15 @@ func (s *Spec) LoadSubjects(path, subjectColumn string, criteria ...protocol.Cri
 // groupRows returns, for each distinct value of a column, the indexes in lines of its rows.
 func groupRows(source *csvfile.Table, columnIndex int, lines []int) (groups [][]int, err error) {
 	groupIndexes := map[string]int{}
-	err = source.ForEachRow(func(row csvfile.Row) error {
+	err = source.SelectCompleteRows().ForEachRow(func(row csvfile.Row) error {
 		subject, err := row.ReadCell(columnIndex)
-		if err == nil && csvfile.IsMissing(subject) {
+		if err == nil && cells.IsMissing(subject) {
 			err = errors.New("the subject is missing")
 		}
 		if err != nil {
 			return fmt.Errorf("column %q: %w", source.Names[columnIndex], err)
 		}
-		subject = normalizeClass(subject)
+		subject, _ = cells.TrimZeroDecimals(subject)
 		if _, isKnown := groupIndexes[subject]; !isKnown {
 			groupIndexes[subject], groups = len(groups), append(groups, nil)
 		}

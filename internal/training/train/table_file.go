@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -29,6 +30,13 @@ func (s *Spec) LoadFile(path string, criteria ...protocol.Criterion) (*Table, er
 		table.recordStarts, err = findRecordStarts(source, table.lines)
 		return table, err
 	})
+}
+
+// LoadRecords is LoadFile for records from a program, whose numbers have a decimal point.
+func (s *Spec) LoadRecords(names []string, records [][]string, criteria []protocol.Criterion) (*Table, error) {
+	withPoint := *s
+	withPoint.DecimalSeparator = cells.DecimalPoint
+	return withPoint.loadTable(csvfile.NewTable(names, records), criteria)
 }
 
 // adaptNames returns source with the column names in the form of s.Version.
@@ -75,7 +83,7 @@ func listNames(columns []Column) []string {
 }
 
 func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion) (*Table, error) {
-	eligible, err := source.SelectRows(criteria)
+	filter, err := source.NewFilter(criteria)
 	if err != nil {
 		return nil, err
 	}
@@ -85,10 +93,15 @@ func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion) (
 	}
 	decimalSeparator := s.DecimalSeparator
 	if decimalSeparator == "" {
-		if decimalSeparator, err = source.FindDecimalSeparator(listNumberColumns(readers)); err != nil {
+		if decimalSeparator, err = source.FindDecimalSeparator(filter.ListNumberColumns(listNumberColumns(readers))); err != nil {
 			return nil, err
 		}
 	}
+	missingValues := map[int][]string{}
+	for _, reader := range readers {
+		missingValues[reader.cellIndex] = reader.missingValues
+	}
+	eligible := filter.SelectRows(decimalSeparator, missingValues)
 	table, values := newTable(s.listTableColumns()), make([]float32, len(readers))
 	err = forEachCell(eligible, readers, func(columnIndex int, cell string, line int) (err error) {
 		values[columnIndex], err = readers[columnIndex].parseCell(cell, decimalSeparator)

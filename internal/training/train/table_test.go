@@ -30,7 +30,7 @@ func newSampleDefinition(t *testing.T) Definition {
 
 // buildModel returns the model and the Spec as a device parses them.
 func buildModel(t testing.TB, definition Definition) (*tensor.Model, *Spec) {
-	file, _, err := definition.BuildInitialModel("")
+	file, err := definition.BuildInitialModel("")
 	require.NoError(t, err)
 	model, err := tensor.ParseModel(file)
 	require.NoError(t, err)
@@ -45,7 +45,7 @@ func TestDefinitionMapsColumnsToFields(t *testing.T) {
 	require.Len(t, model.Parameters, 4*(3+1)+2*(4+1))
 	require.Equal(t, []string{"demographics", "outcome", "vitals"}, spec.ListFields())
 	require.Equal(t, []string{"ill", "well"}, spec.Classes)
-	require.Equal(t, Column{Name: "Age", Field: "demographics", Mean: 50, Scale: 10}, spec.Features[0])
+	require.Equal(t, Column{Name: "Age", Field: "demographics", Mean: 48, Scale: 16}, spec.Features[0])
 
 	table, err := spec.LoadFile(definition.SampleData)
 	require.NoError(t, err)
@@ -134,7 +134,7 @@ func TestDefinitionErrors(t *testing.T) {
 	} {
 		definition := newSampleDefinition(t)
 		change(&definition)
-		_, _, err := definition.BuildInitialModel("")
+		_, err := definition.BuildInitialModel("")
 		require.ErrorContains(t, err, message)
 	}
 }

@@ -126,7 +126,7 @@ func (d *Dashboard) serveState(ctx context.Context, writer http.ResponseWriter, 
 		return err
 	}
 	endedCount := progress.GetStudy().GetLastRound().GetNumber()
-	if progress.GetCounts() != nil {
+	if progress.GetStudy().GetLastRound().GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN {
 		endedCount--
 	}
 	first, limit := computePage(1, min(lastRound, endedCount))
@@ -171,15 +171,21 @@ func (d *Dashboard) serveModel(ctx context.Context, writer http.ResponseWriter, 
 	if !ok {
 		return nil
 	}
-	response, err := d.reader.GetModel(ctx, d.studyID, version)
-	if err != nil {
-		return err
-	}
-	file, err := train.EmbedStandardization(response.GetModel())
+	file, err := d.exportModel(ctx, version)
 	if err != nil {
 		return err
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	_, _ = writer.Write(file) // The browser has disconnected.
 	return nil
+}
+
+// exportModel returns the file that "fedfence model get" saves.
+func (d *Dashboard) exportModel(ctx context.Context, version uint64) ([]byte, error) {
+	study, studyErr := d.reader.GetStudy(ctx, d.studyID)
+	response, err := d.reader.GetModel(ctx, d.studyID, version)
+	if err = cmp.Or(studyErr, err); err != nil {
+		return nil, err
+	}
+	return train.ExportModel(study, response.GetModel())
 }

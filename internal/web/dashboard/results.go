@@ -22,6 +22,8 @@ type queryIndex struct {
 type queryEntry struct {
 	Version uint64 `json:"version"`
 	Kind    string `json:"kind"`
+	// CountMargin is 0 if the result's contributor count is exact.
+	CountMargin uint32 `json:"countMargin"`
 }
 
 // listQueries reads at most one more page of rounds, so that a long study does not delay the dashboard.
@@ -35,7 +37,7 @@ func (d *Dashboard) listQueries(ctx context.Context) ([]queryEntry, error) {
 			index.scannedNumber = round.GetNumber()
 		}
 		if kind := round.GetQuery().GetKind(); kind != "" && round.GetState() == fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
-			index.entries = append(index.entries, queryEntry{round.GetParentVersion() + 1, query.FormatKind(kind)})
+			index.entries = append(index.entries, queryEntry{round.GetParentVersion() + 1, query.FormatKind(kind), round.GetContributorEstimate().GetMargin()})
 		}
 	}
 	return append([]queryEntry{}, index.entries...), err

@@ -111,10 +111,10 @@ func (d *Dashboard) evaluateNextVersion(ctx context.Context) bool {
 	if len(missing) == 0 {
 		return false
 	}
-	response, err := d.reader.GetModel(readCtx, d.studyID, missing[0])
+	file, err := d.exportModel(readCtx, missing[0])
 	if err != nil {
 		return false
 	}
-	d.series.evaluateVersion(ctx, missing[0], response.GetModel())
+	d.series.evaluateVersion(ctx, missing[0], file)
 	return true
 }

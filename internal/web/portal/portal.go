@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/web"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -19,9 +20,10 @@ import (
 // Portal is the portal of one cluster.
 type Portal struct {
 	http.Handler
-	// writer has its own connections, so that a revocation never waits behind audits.
-	reader, writer *client.Client
-	healthChecks   singleflight.Group
+	// Each class has its own connections and memory, so that a revocation
+	// never waits behind audits, nor an audit behind lists of studies.
+	lister, reader, writer relayClass
+	healthChecks           singleflight.Group
 }
 
 // New returns the portal of cluster. It opens no connection.
@@ -32,8 +34,9 @@ func New(cluster *protocol.Cluster) (*Portal, error) {
 		return nil, err
 	}
 	p := new(Portal)
-	for _, target := range []**client.Client{&p.reader, &p.writer} {
-		if *target, err = client.New(cluster, client.Options{Connections: client.Pooled}); err != nil {
+	for _, target := range []*relayClass{&p.lister, &p.reader, &p.writer} {
+		target.responseMemory = admission.NewBudget(maxBufferedBytes)
+		if target.Client, err = client.New(cluster, client.Options{Connections: client.Pooled}); err != nil {
 			return nil, err
 		}
 	}
@@ -52,6 +55,7 @@ func New(cluster *protocol.Cluster) (*Portal, error) {
 
 // Close closes the idle connections to the ledger.
 func (p *Portal) Close() {
+	p.lister.Close()
 	p.reader.Close()
 	p.writer.Close()
 }

@@ -2,16 +2,21 @@ package portal
 
 import (
 	"encoding/json"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/node/nodetest"
+	"github.com/vuong-health-commons/fedfence/internal/web"
 )
 
 // newRequestSender returns a function that calls the portal of a cluster whose nodes do not run.
@@ -43,4 +48,27 @@ func TestEveryCachedFileIsServedWithThePolicy(t *testing.T) {
 		require.Equal(t, http.StatusOK, response.Code, path)
 		require.Contains(t, response.Header().Get("Content-Security-Policy"), "default-src 'none'", path)
 	}
+}
+
+func TestUnreadResponseYieldsItsMemory(t *testing.T) {
+	body := make([]byte, 32<<20)
+	class := relayClass{responseMemory: admission.NewBudget(int64(len(body)))}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		class.sendResponse(request.Context(), writer, http.StatusOK, body)
+	})
+	go func() { _ = web.ServeListener(t.Context(), listener, handler, nil) }()
+	unread, err := http.Get("http://" + listener.Addr().String())
+	require.NoError(t, err)
+	defer unread.Body.Close()
+	require.Eventually(t, func() bool {
+		response, err := http.Get("http://" + listener.Addr().String())
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		byteCount, _ := io.Copy(io.Discard, response.Body)
+		return byteCount == int64(len(body))
+	}, 30*time.Second, time.Millisecond)
 }

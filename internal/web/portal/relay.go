@@ -11,6 +11,8 @@ import (
 	"time"
 
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/admission"
 	"github.com/vuong-health-commons/fedfence/internal/web"
 )
 
@@ -22,9 +24,18 @@ const (
 	// A browser must accept each responseChunkBytes of a response within responseChunkTimeout.
 	responseChunkBytes   = 32 << 10
 	responseChunkTimeout = 3 * time.Minute
+	// maxBufferedBytes bounds the responses of several chunks that one relayClass holds for slow browsers.
+	maxBufferedBytes = 256 << 20
+	// memoryTimeout is short, because a response that waits for an eviction is in memory already.
+	memoryTimeout = 3 * admission.EvictionInterval
 	// healthTimeout spans several elections.
 	healthTimeout = 3 * time.Second
 )
+
+type relayClass struct {
+	*client.Client
+	responseMemory *admission.Budget
+}
 
 var relayedProcedures = []string{
 	rpc.EnrollmentServiceRedeemEnrollmentCodeProcedure,
@@ -51,6 +62,9 @@ func (p *Portal) relayCall(writer http.ResponseWriter, request *http.Request, pr
 	ctx, cancel := context.WithTimeout(request.Context(), getRelayTimeout(request))
 	defer cancel()
 	exchange := p.reader
+	if procedure == rpc.StudyServiceListStudiesProcedure {
+		exchange = p.lister
+	}
 	if procedure == rpc.PatientServiceWriteProcedure {
 		exchange = p.writer
 	}
@@ -61,6 +75,24 @@ func (p *Portal) relayCall(writer http.ResponseWriter, request *http.Request, pr
 		web.WriteError(writer, http.StatusServiceUnavailable, "unavailable", "no ledger majority answered before the timeout, and the outcome of a write is unknown")
 		return
 	}
+	exchange.sendResponse(ctx, writer, statusCode, response)
+}
+
+// sendResponse makes room for a large response by ending those of slow browsers.
+func (c relayClass) sendResponse(ctx context.Context, writer http.ResponseWriter, statusCode int, response []byte) {
+	var lease admission.Lease
+	if sizeBytes := int64(len(response)); sizeBytes > responseChunkBytes {
+		reservation := c.responseMemory.NewReservation(&lease, sizeBytes)
+		defer reservation.Release()
+		ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
+		defer cancel()
+		if reservation.Grow(ctx, sizeBytes) != nil {
+			web.WriteError(writer, http.StatusServiceUnavailable, "unavailable", "the portal is sending too many large responses: retry later")
+			return
+		}
+	}
+	lease.BeginTransfer(func() { web.AbortConnection(ctx) })
+	defer lease.EndTransfer()
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(statusCode)
 	for chunk := range slices.Chunk(response, responseChunkBytes) {

@@ -38,7 +38,7 @@ func TestAccessLogNamesEachReaderAcrossNodes(t *testing.T) {
 	_, auditErr := e.Registrar.GetPatientAudit(e.Context, p.id, atGateway)
 	_, receiptErr := e.Auditor.GetPatientReceipt(e.Context, p.id, audit.GetMandates()[0].GetGrantPosition(), atReplica)
 	_, modelErr := e.Researcher.GetModel(e.Context, studyID, 0, atReplica)
-	_, manifestErr := e.Researcher.GetVersion(e.Context, studyID, 0, atReplica)
+	_, manifestErr := e.Auditor.GetVersion(e.Context, studyID, 0, atReplica)
 	exportErr := e.Auditor.ExportRecords(e.Context, 0, func(*fedfencev1.Record) error { return nil }, atReplica)
 	require.NoError(t, errors.Join(ownErr, auditErr, receiptErr, modelErr, manifestErr, exportErr))
 	// The entries of staff need no orderly shutdown.
@@ -48,7 +48,7 @@ func TestAccessLogNamesEachReaderAcrossNodes(t *testing.T) {
 	patientReads := []access{{"gateway-0", "registrar/registrar", "audit", id, 0}, {"ledger-0", "auditor/auditor", "receipt", id, 0}}
 	modelRead := access{"ledger-0", "researcher/researcher", "model", "", studyID}
 	require.ElementsMatch(t, slices.Concat(patientReads, []access{
-		modelRead, {"ledger-0", "researcher/researcher", "manifest", "", studyID}, {"ledger-0", "auditor/auditor", "export", "", 0},
+		modelRead, {"ledger-0", "auditor/auditor", "manifest", "", studyID}, {"ledger-0", "auditor/auditor", "export", "", 0},
 	}), slices.DeleteFunc(e.listAccesses("--from", "1d"), func(a access) bool { return a.Resource == "access-log" }))
 	require.ElementsMatch(t, append(patientReads, access{"gateway-0", "patient", "audit", id, 0}), e.listAccesses("--patient", id))
 	require.Equal(t, []access{modelRead}, e.listAccesses("--reader", "researcher/researcher", "--resource", "model"))

@@ -2,8 +2,6 @@ package operations
 
 import (
 	"encoding/json"
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
@@ -14,22 +12,18 @@ import (
 
 	"github.com/vuong-health-commons/fedfence/internal/base/testprogram"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
+	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 )
 
 func (e *exchange) readMetrics(name string) string {
-	response, err := http.Get("http://" + e.GetMetricsAddress(name) + "/metrics")
-	require.NoError(e.T, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(e.T, err)
-	return string(body)
+	return clustertest.ReadMetrics(e.T, e.Cluster, name)
 }
 
 func TestEveryMetricInTheAlertsAndTheManualExists(t *testing.T) {
 	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1})
 	e.createStudy(e.Researcher, "study")
 	exported := e.readMetrics("ledger-0") + e.readMetrics("aggregator-0")
-	for _, path := range []string{"deploy/prometheus/alerts.yml", "docs/operations.md"} {
+	for _, path := range []string{"deploy/prometheus/alerts.yml", "docs/recovery.md", "docs/traffic.md"} {
 		text, err := os.ReadFile("../../../" + path)
 		require.NoError(t, err)
 		names := regexp.MustCompile(`\b(fedfence|process)_\w+`).FindAllString(string(text), -1)
@@ -85,4 +79,11 @@ func TestMetricsFollowAbortsAndBackups(t *testing.T) {
 	e.waitForMetric("ledger-0", "fedfence_ledger_backup_timestamp_seconds 0")
 	e.createBackup(t.TempDir())
 	e.waitForMetric("ledger-0", `fedfence_ledger_backup_timestamp_seconds \S+e\+09`)
+}
+
+func TestLeaderCountsADeadGateway(t *testing.T) {
+	e := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1, GatewayCount: 1})
+	e.waitForMetric("ledger-0", "fedfence_ledger_disconnected_gateways 0")
+	require.NoError(t, e.KillNode("gateway-0"))
+	e.waitForMetric("ledger-0", "fedfence_ledger_disconnected_gateways 1")
 }

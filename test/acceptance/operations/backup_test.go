@@ -163,3 +163,15 @@ func TestBackupExtendedFromASurvivorKeepsAcknowledgedWrites(t *testing.T) {
 		require.Equal(t, expectedModel.GetModel(), model.GetModel())
 	}
 }
+
+func TestNewVolumesAreAccepted(t *testing.T) {
+	createVolume := func() string {
+		directory := t.TempDir()
+		require.NoError(t, os.Mkdir(filepath.Join(directory, "lost+found"), 0))
+		return directory
+	}
+	clustertest.RequireOutput(t, createVolume(), "init")
+	e, backup := startExchange(t, localcluster.Options{LedgerCount: 1, AggregatorCount: 1}), createVolume()
+	e.createBackup(backup)
+	clustertest.RequireOutput(t, createVolume(), "restore", backup)
+}

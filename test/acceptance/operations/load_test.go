@@ -119,7 +119,7 @@ func (e *exchange) runDevice(ctx context.Context, log *eventLog, p *patient) {
 		checkIn.Round = selection.Round
 		event := &history.Upload{Study: studyID, Round: selection.Round, Mandate: mandate.Index, Weight: 1}
 		upload := selection.NewUpload(1, make([]byte, 2*parameterCount))
-		history.NewSeededUpdate(seed, studyID, selection.Round, mandate.Index, parameterCount).FillPayload(upload.Payload)
+		history.NewSeededUpdate(history.FormatVersion, seed, studyID, selection.Round, mandate.Index, parameterCount).FillPayload(upload.Payload)
 		assert.NoError(e.T, device.SignUpload(upload))
 		_ = selection.Upload(ctx, upload, evidence.StartRequest(&event.Request)) // The event has the outcome.
 		log.addEvent(checkIn)

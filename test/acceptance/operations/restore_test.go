@@ -11,7 +11,6 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/harness/checker"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
@@ -27,9 +26,7 @@ func (e *exchange) createBackup(directory string) (position uint64) {
 
 // startRestoredCluster restores a backup with one aggregator, and starts the new cluster.
 func startRestoredCluster(t *testing.T, backupDirectory string, ledgerCount int, arguments ...string) *exchange {
-	var ports freeport.Pool
-	defer ports.ReleaseAddresses()
-	nodes, err := provision.PlanNodes(ledgerCount, 1, ports.ReserveAddress)
+	nodes, err := provision.PlanNodes(ledgerCount, 1, clustertest.NewPortPool(t).ReserveAddress)
 	require.NoError(t, err)
 	arguments = append(arguments, "--aggregator-address", nodes[ledgerCount].Address+","+nodes[ledgerCount].PeerAddress)
 	for _, ledger := range nodes[:ledgerCount] {
@@ -37,7 +34,6 @@ func startRestoredCluster(t *testing.T, backupDirectory string, ledgerCount int,
 	}
 	directory := t.TempDir()
 	clustertest.RequireJSON[any](t, directory, append([]string{"restore", backupDirectory}, arguments...)...)
-	ports.ReleaseAddresses()
 	return startExchange(t, localcluster.Options{Directory: directory})
 }
 

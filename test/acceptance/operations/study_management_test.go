@@ -52,7 +52,7 @@ func TestAmendedAndCorrectedStudyPassesEveryAudit(t *testing.T) {
 	})
 	stopLoad()
 	require.Empty(t, e.checkHistory(start, log.events).Violations)
-	require.Contains(t, clustertest.RequireOutput(t, e.Directory, "patient", "audit", "--patient", patients[0].id.String()), "excluded you")
+	require.Contains(t, clustertest.RequireOutput(t, e.Directory, "patient", "audit", "--patient", patients[0].id.String()), "You were excluded")
 
 	directory := t.TempDir()
 	receipt := clustertest.RequireOutput(t, e.Directory, "model", "receipt", "study", "--version", fmt.Sprint(rollback), "-o", directory+"/receipt")
@@ -61,6 +61,7 @@ func TestAmendedAndCorrectedStudyPassesEveryAudit(t *testing.T) {
 	restored := startRestoredCluster(t, directory+"/backup", 1)
 	require.Equal(t, e.getModel(1), restored.getModel(rollback))
 	require.EqualValues(t, 1, restored.getStudy().GetExcludedPatientCount())
+	require.Regexp(t, "Not publishing: +The ledger was restored", clustertest.RequireOutput(t, restored.Directory, "study", "show", "study"))
 	clustertest.RequireOutput(t, restored.Directory, "ledger", "export", "-o", directory+"/export")
 	for _, source := range []string{"--study=study", "--export=" + directory + "/export"} {
 		statement := clustertest.RequireJSON[struct{ Totals map[string]uint64 }](t, restored.Directory, "statement", source)

@@ -11,34 +11,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuong-health-commons/fedfence/internal/base/freeport"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
 )
 
 // ExtractArchive returns a temporary directory with the files of an archive in ../testdata.
 func ExtractArchive(t *testing.T, archivePath string) string {
+	require.FileExists(t, archivePath) // go test then caches no result across a change of the archive.
 	directory := t.TempDir()
-	archive, err := os.Open(archivePath)
-	require.NoError(t, err)
-	defer archive.Close()
-	command := exec.Command("tar", "-xzf", "-", "-C", directory)
-	command.Stdin = archive
-	output, err := command.CombinedOutput()
+	output, err := exec.Command("tar", "-xf", archivePath, "-C", directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return directory
-}
-
-// FindFreeAddresses returns count distinct loopback addresses.
-func FindFreeAddresses(t *testing.T, count int) (addresses []string) {
-	var ports freeport.Pool
-	defer ports.ReleaseAddresses()
-	for range count {
-		address, err := ports.ReserveAddress()
-		require.NoError(t, err)
-		addresses = append(addresses, address)
-	}
-	return addresses
 }
 
 // StartStoredCluster moves the nodes of an extracted archive to free ports, and starts
@@ -47,7 +30,7 @@ func StartStoredCluster(t *testing.T, archiveDirectory string) *localcluster.Clu
 	const firstStoredPort, storedPortCount = 17400, 5
 	executable, directory := clustertest.BuildBinary(t), filepath.Join(archiveDirectory, "cluster")
 	var replacements, routeArguments []string
-	for index, address := range FindFreeAddresses(t, storedPortCount) {
+	for index, address := range clustertest.ReserveAddresses(t, storedPortCount) {
 		stored := fmt.Sprintf("127.0.0.1:%d", firstStoredPort+index)
 		replacements, routeArguments = append(replacements, stored, address), append(routeArguments, "--route", stored+"="+address)
 	}

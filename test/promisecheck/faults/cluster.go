@@ -24,7 +24,8 @@ const (
 	recoveryTimeout = time.Minute
 )
 
-// Cluster is a running cluster whose nodes reach each other through proxies.
+// Cluster is a running cluster. With a fault schedule its nodes reach each other through
+// proxies in this process, so each stall of the recorder also delays their messages.
 type Cluster struct {
 	*localcluster.Cluster
 
@@ -51,7 +52,7 @@ func StartCluster(ctx context.Context, t *trace.Trace, program, directory string
 	c := &Cluster{trace: t, program: program}
 	c.Cluster, err = localcluster.StartNodes(ctx, localcluster.Options{
 		Executable: program, Directory: directory, LedgerCount: ledgerCount, AggregatorCount: aggregatorCount, GatewayCount: gatewayCount,
-		Proxies: true, RestartOnExit: true, OnRestart: c.recordExit,
+		Proxies: t.HasFaultSchedule, RestartOnExit: true, OnRestart: c.recordExit,
 		// With no memory budget, the first aggregator retains its updates on disk.
 		NodeArguments: map[string][]string{"aggregator-0": {"--memory-budget-mib", "0"}},
 	})

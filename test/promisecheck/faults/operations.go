@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -51,7 +52,7 @@ var upgradeFaultNames = []string{"partition-minority", "wipe-minority", "kill-le
 
 const segmentDirectory = "state/segments"
 
-// UpgradeNodes follows "Rolling upgrade" of docs/operations.md, with a fault in each mix of releases.
+// UpgradeNodes follows "Rolling upgrade" of docs/operators.md, with a fault in each mix of releases.
 func (c *Cluster) UpgradeNodes(ctx context.Context, program string, seed uint64) error {
 	c.program = program
 	random := rand.New(rand.NewPCG(seed, 1))
@@ -61,7 +62,7 @@ func (c *Cluster) UpgradeNodes(ctx context.Context, program string, seed uint64)
 			return err
 		}
 		name := upgradeFaultNames[i%len(upgradeFaultNames)]
-		if i == len(c.ledgers)-1 {
+		if i == len(c.ledgers)+len(c.gateways)-1 {
 			name = "kill-all" // It races with the entry that raises the cluster version.
 		} else if err := c.waitForRecovery(ctx); err != nil {
 			return err
@@ -70,7 +71,23 @@ func (c *Cluster) UpgradeNodes(ctx context.Context, program string, seed uint64)
 			return fmt.Errorf("after the upgrade of %s: %w", n.Name, err)
 		}
 	}
-	return c.runCommand("credential", "issue", "reviewer", "reviewer", "--output", filepath.Join(c.Directory, "credentials", "reviewer.pem"))
+	return nil
+}
+
+// UseObjectStore gives every replica a copy of an object-store.json, and restarts them.
+func (c *Cluster) UseObjectStore(ctx context.Context, settingsPath string) error {
+	settings, err := os.ReadFile(settingsPath)
+	if err != nil {
+		return err
+	}
+	replicas := c.addGateways(c.ledgers)
+	c.stopNodes(c.KillNode, replicas...)
+	for _, n := range replicas {
+		err = errors.Join(err, os.WriteFile(filepath.Join(c.GetDataDirectory(n.Name), "..", "object-store.json"), settings, 0o600))
+	}
+	c.startStoppedNodes(replicas...)
+	c.trace.HasObjectStore = true
+	return errors.Join(err, c.waitForRecovery(ctx))
 }
 
 func (c *Cluster) runCommand(arguments ...string) error {

@@ -26,6 +26,7 @@ var recoveryScenarios = []scenario{
 		})
 	}},
 	{"recovery-of-every-disk-when-safe", (*injection).replaceEveryDisk},
+	{"recovery-of-every-disk-when-healthy", (*injection).wipeEveryDiskWhenHealthy},
 }
 
 func (f *injection) sleepDuringRecovery() {
@@ -52,6 +53,22 @@ func (f *injection) replaceEveryDisk() {
 		}
 		f.killNodes(group...)
 		_ = f.checkSafeToStop(f.listOtherReplicas(group)[:len(f.majority)-len(group)], len(group), 0)
+		f.restartWithChange(f.wipeData, group...)
+	}
+	f.recordFault(trace.Fault{Begin: begin})
+}
+
+// wipeEveryDiskWhenHealthy relies only on the exit status of `fedfence status`.
+func (f *injection) wipeEveryDiskWhenHealthy() {
+	begin := f.trace.GetElapsedTime()
+	for group := range slices.Chunk(f.ledgers, len(f.minority)) {
+		err := f.runCommand("status")
+		for start := time.Now(); err != nil && time.Since(start) < recoveryTimeout; err = f.runCommand("status") {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if f.err = errors.Join(f.err, err); f.err != nil {
+			return
+		}
 		f.restartWithChange(f.wipeData, group...)
 	}
 	f.recordFault(trace.Fault{Begin: begin})

@@ -99,7 +99,7 @@ func (c *checker) checkExactModel(s *study, version *v1.Version, choices [][]tra
 		parent = slices.Concat(header, data)
 	}
 	c.expectCondition("P6/bit-exact", parent != nil && matchesAnyChoice(choices, nil, func(uploads []trace.Upload) bool {
-		model, totalWeight := computeModel(s, s.getRoundConfig(version.GetRound()), parent, uploads)
+		model, totalWeight := computeModel(s, version, parent, uploads)
 		return totalWeight == version.GetTotalWeight() && sha256.Sum256(model) == protocol.Hash(version.GetModelHash())
 	}), "study %d version %d is not the aggregate of its manifest's updates (parent model of %d bytes)",
 		s.GetId(), version.GetNumber(), len(parent))
@@ -145,7 +145,8 @@ func computeWeightCap(uploads []trace.Upload, maxShare float64) uint32 {
 
 // computeModel implements "The aggregate" of docs/architecture.md and "Server
 // optimizers" of docs/training.md. The float64 conversions prevent fused multiply-add instructions.
-func computeModel(s *study, config *v1.RoundConfig, parent []byte, uploads []trace.Upload) (model []byte, totalWeight uint64) {
+func computeModel(s *study, version *v1.Version, parent []byte, uploads []trace.Upload) (model []byte, totalWeight uint64) {
+	config := version.GetConfig()
 	sums, maxExponent := make([]int64, s.GetParameterCount()), uint8(config.GetMaxScaleExponent())
 	if s.GetTerms().GetPrivacy() != nil {
 		maxExponent = 0
@@ -163,6 +164,11 @@ func computeModel(s *study, config *v1.RoundConfig, parent []byte, uploads []tra
 	if adam != nil {
 		rowCount = 3
 	}
+	totalWeight = cmp.Or(uint64(version.GetContributorEstimate().GetValue()), totalWeight)
+	learningRate := adam.GetLearningRate()
+	if adam.GetDecayVersions() > 0 {
+		learningRate *= max(1-float64(version.GetNumber()-1)/float64(adam.GetDecayVersions()), 0.1)
+	}
 	model = slices.Clone(parent)
 	data, step := model[len(model)-4*rowCount*count:], math.Ldexp(config.GetClipNorm()/math.MaxInt16, -int(maxExponent))
 	// update stores the float32 nearest to decay * value + change, and returns it.
@@ -177,7 +183,7 @@ func computeModel(s *study, config *v1.RoundConfig, parent []byte, uploads []tra
 		if adam != nil {
 			first := update(count+i, adam.GetBeta1(), float64((1-adam.GetBeta1())*change))
 			second := update(2*count+i, adam.GetBeta2(), float64((1-adam.GetBeta2())*float64(change*change)))
-			change = float64(adam.GetLearningRate()*first) / (math.Sqrt(second) + adam.GetTau())
+			change = float64(learningRate*first) / (math.Sqrt(second) + adam.GetTau())
 		}
 		update(i, 1, change)
 	}

@@ -67,7 +67,7 @@ func (c *checker) checkAuditMandates(audit trace.Audit, p *patient, windowEnd ui
 		actual := listed[m.record.GetPosition()]
 		expected := &v1.AuditMandate{
 			Mandate: m.reference, StudyName: c.studies[m.Study].GetName(), ExpiryMs: m.ExpiryMs, State: v1.MandateState_MANDATE_STATE_ACTIVE,
-			Scope: convertScope(m.Scope), TermsHash: getTermsHash(m.Grant),
+			Scope: convertScope(m.Scope), TermsHash: m.TermsHash[:],
 			TermsVersion:  c.studies[m.Study].getReviewState(m.record.GetPosition()).message.GetVersion(),
 			GrantPosition: m.record.GetPosition(), GrantTimeMs: m.record.GetTimeMs(),
 		}
@@ -83,10 +83,6 @@ func (c *checker) checkAuditMandates(audit trace.Audit, p *patient, windowEnd ui
 			expected.State = v1.MandateState_MANDATE_STATE_EXPIRED
 		default:
 			expected.Coverage = m.getCoverage(c.studies[m.Study], position)
-		}
-		// Release 116244a sends no cluster description, and neither of these fields.
-		if audit.Response.GetCluster() == nil && audit.FirstSend < c.UpgradeEnd {
-			expected.TermsVersion, expected.Coverage = 0, v1.Coverage_COVERAGE_UNSPECIFIED
 		}
 		for _, contribution := range m.contributions {
 			if contribution.GetPinnedPosition() <= position {

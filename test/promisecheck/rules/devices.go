@@ -11,7 +11,7 @@ import (
 
 func (c *checker) checkDevices() {
 	for _, checkIn := range c.CheckIns {
-		c.countCall("CheckIn", checkIn.Call)
+		c.countCall(map[bool]string{false: "CheckIn", true: "session-CheckIn"}[checkIn.IsInSession], checkIn.Call)
 		if checkIn.Outcome != trace.Succeeded {
 			continue
 		}
@@ -24,7 +24,7 @@ func (c *checker) checkDevices() {
 			task.Scope.Compensation == scope.GetCompensation() && task.Scope.Currency == scope.GetCurrency(),
 			"%+v assigned %+v, but the log has round %v", checkIn.Call, task, round)
 		c.checkAssignedConfig(checkIn, round, s.getRoundConfig(task.Round))
-		hasTermsHash := s.isFromVersion1() || bytes.Equal(task.TermsHash[:], round.GetTerms().GetHash())
+		hasTermsHash := bytes.Equal(task.TermsHash[:], round.GetTerms().GetHash())
 		c.expectCondition("P7/assignment-names-terms", hasTermsHash && task.Charge == round.GetTerms().GetPrivacy().GetCharge() &&
 			(task.Charge == 0 || task.MaxWeight == 1 && task.MaxScaleExponent == 0), "%+v assigned %+v, but the round has the terms %v", checkIn.Call, task, round.GetTerms())
 		c.checkAdmission(checkIn.Call, s, task.Round, checkIn.Mandate, checkIn.Key)

@@ -111,11 +111,6 @@ func (p *patient) getKeyGeneration(position uint64) uint32 {
 	return uint32(sort.Search(len(p.keyPositions), func(i int) bool { return p.keyPositions[i] > position }))
 }
 
-// isFromVersion1 reports whether the study was created at cluster version 1, without a review or a terms document.
-func (s *study) isFromVersion1() bool {
-	return s.GetReviewState() == v1.ReviewState_REVIEW_STATE_UNSPECIFIED
-}
-
 func (s *study) getRoundConfig(number uint64) *v1.RoundConfig {
 	return getElement(s.roundConfigs, number-1)
 }

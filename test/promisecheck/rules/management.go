@@ -29,7 +29,7 @@ func countMaxContributors(config *v1.RoundConfig) int {
 // isPayable reports whether the rest of the budget in config pays for contributorCount updates under terms.
 func (s *study) isPayable(config *v1.RoundConfig, terms *v1.Terms, contributorCount int) bool {
 	total := s.compensationPaid[terms.GetScope().GetCurrency()] + uint64(contributorCount)*terms.GetScope().GetCompensation()
-	return s.isFromVersion1() || total <= config.GetCompensationBudget()
+	return total <= config.GetCompensationBudget()
 }
 
 func (c *checker) payContributors(s *study, round *v1.Round, contributorCount int) {

@@ -53,8 +53,13 @@ func (c *checker) checkReplicas() {
 	for _, replica := range c.Replicas {
 		status := replica.Status
 		c.report.Counts["segments"] = max(c.report.Counts["segments"], int(status.GetSegmentCount()))
+		copyCount := status.GetLocalSegmentCount()
+		if c.HasObjectStore {
+			copyCount = status.GetUploadedSegmentCount()
+		}
+		c.expectCondition("P1/merkle-roots-agree", status.GetDivergedMembers() == nil, "%s differs from %v", replica.Name, status.GetDivergedMembers())
 		c.expectCondition("segments/all-copies",
-			status != nil && !status.GetModelsMissing() && status.GetLocalSegmentCount() == status.GetSegmentCount(),
+			status != nil && !status.GetModelsMissing() && copyCount == status.GetSegmentCount() && status.GetLostModelCount()+status.GetLostSegmentCount() == 0,
 			"%s lacks models or segments after the last fault: %v", replica.Name, status)
 		if rotation := getElement(c.ledgerRotations, uint64(len(c.ledgerRotations))-1).GetCommand().GetRotateSecret(); rotation != nil {
 			c.expectCondition("nodes/secret-is-adopted", status.GetSecretGeneration() == rotation.GetGeneration(),
@@ -81,7 +86,7 @@ func (c *checker) checkAccessLog(replica trace.Replica) {
 	}
 	intactSince := c.FaultsEnd
 	if c.HasFaultSchedule {
-		intactSince = c.UpgradeEnd
+		intactSince = 0
 	}
 	for _, loss := range c.DiskLosses {
 		if loss.Node == replica.Name {
@@ -98,7 +103,7 @@ func (c *checker) checkAccessLog(replica trace.Replica) {
 		switch {
 		case read.Operation == "GetModel":
 			requireEntry(read.Call, entry{resource: "model", study: read.Study, version: read.ModelVersion})
-		case read.Operation == "GetVersion":
+		case read.Operation == "GetVersion" && !read.IsByOwner:
 			requireEntry(read.Call, entry{resource: "manifest", study: read.Study, version: getElement(read.Versions, 0).GetNumber()})
 		case len(read.RecordHashes) > 0:
 			requireEntry(read.Call, entry{resource: "export"})

@@ -17,8 +17,7 @@ func (c *checker) checkPrivateModel(s *study, version *v1.Version, uploads []tra
 	if !isServed {
 		return
 	}
-	config := s.getRoundConfig(version.GetRound())
-	expected, totalWeight := computeModel(s, config, parent, uploads)
+	expected, totalWeight := computeModel(s, version, parent, uploads)
 	noise := make([]float64, s.GetParameterCount())
 	for i := range noise {
 		readValue := func(model []byte) float64 {
@@ -26,7 +25,7 @@ func (c *checker) checkPrivateModel(s *study, version *v1.Version, uploads []tra
 		}
 		noise[i] = readValue(actual) - readValue(expected)
 	}
-	c.checkNoise(s, version, noise, config.GetClipNorm()/float64(totalWeight))
+	c.checkNoise(s, version, noise, version.GetConfig().GetClipNorm()/float64(totalWeight))
 }
 
 // checkNoise is statistical, because the cluster discloses no seed. One update changes the noisy values by at most sensitivity.

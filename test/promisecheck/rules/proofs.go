@@ -85,3 +85,9 @@ func (c *checker) verifyProof(proof trace.Proof) (*v1.ReceiptContent, error) {
 	path, rootHash := hashes[:len(hashes)-1], hashes[len(hashes)-1]
 	return content, errors.Join(failure, contentErr, tlog.CheckRecord(path, int64(size), rootHash, int64(proof.Position-1), tlog.RecordHash(content.GetRecord())))
 }
+
+func computeLeafHash(record *v1.Record) []byte {
+	leaf, _ := proto.Marshal(record) // A record that was decoded always encodes.
+	hash := tlog.RecordHash(leaf)
+	return hash[:]
+}

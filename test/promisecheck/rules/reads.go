@@ -65,16 +65,26 @@ func (c *checker) checkVersions(read trace.Read, s *study, known uint64) {
 			number = actual.GetNumber()
 			c.checkVersionNumber(read, number, s.getHead(known))
 		}
-		expected := getElement(s.versions, number)
+		expected, hasCommitments := getElement(s.versions, number), c.getRecord(known).GetFormatVersion() >= disclosureClusterVersion
+		if read.IsByOwner && hasCommitments {
+			c.expectCondition("P8/no-manifest-for-researcher", actual.GetManifest() == nil, "%+v returned the manifest of version %d", read.Call, number)
+		}
+		omitsManifest := isList || read.IsByOwner && actual.GetManifest() == nil
 		// Only the model of version 0 is specified. Equal bitmaps may differ in their encoding.
 		isEqual := bytes.Equal(actual.GetModelHash(), expected.GetModelHash()) && actual.GetNumber() == number
 		if isEqual && number > 0 {
 			normalized := proto.CloneOf(actual)
 			normalized.Manifest = expected.GetManifest()
+			if actual.GetManifestCommitment() == nil && (isList || !hasCommitments) {
+				normalized.ManifestCommitment = expected.GetManifestCommitment() // Lists and earlier releases omit it.
+			}
+			if c.checkWithheldCounts(read, known, hasExactCount(actual), actual) {
+				normalized.ContributorCount, normalized.TotalWeight = expected.GetContributorCount(), expected.GetTotalWeight()
+			}
 			if actual.GetRound() == 0 {
 				normalized.SourceVersion = new(actual.GetSourceVersion()) // A saved trace omits a pointer to 0.
 			}
-			isEqual = proto.Equal(normalized, expected) && (isList || slices.Equal(parseManifest(actual.GetManifest()), parseManifest(expected.GetManifest())))
+			isEqual = proto.Equal(normalized, expected) && (omitsManifest || slices.Equal(parseManifest(actual.GetManifest()), parseManifest(expected.GetManifest())))
 		}
 		c.expectCondition("P3/version-matches-log", isEqual, "%+v returned %v, expected %v", read.Call, actual, expected)
 	}
@@ -88,13 +98,11 @@ func (c *checker) checkRounds(read trace.Read, s *study, known uint64) {
 		if expected != nil {
 			if actual.GetState() == v1.RoundState_ROUND_STATE_OPEN && expected.GetEndPosition() > known {
 				expected.State, expected.EndPosition, expected.EndTimeMs, expected.ClippedShare = actual.GetState(), 0, 0, nil
+				expected.ContributorEstimate = nil
 			}
 			expected.Counts, expected.AbortReason = actual.GetCounts(), actual.GetAbortReason()
-			if s.isFromVersion1() {
-				// Only cluster version 2 derives these fields.
-				expected.Terms.Hash, expected.Terms.MinContributorCount = actual.GetTerms().GetHash(), actual.GetTerms().GetMinContributorCount()
-			}
 		}
+		c.checkWithheldCounts(read, known, hasDeviceCounts(actual), actual)
 		c.expectCondition("linearizable/rounds", proto.Equal(actual, expected), "%+v returned %v, expected %v", read.Call, actual, expected)
 	}
 }

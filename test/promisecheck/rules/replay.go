@@ -44,10 +44,6 @@ func newStudy(created *v1.Study) *study {
 		pendingDocument: created.GetPendingTerms().GetDocument(), compensationPaid: map[string]uint64{},
 	}
 	s.Epoch, s.PendingConfig = 0, nil
-	if s.isFromVersion1() {
-		s.Terms.MinContributorCount = s.GetConfig().GetMinContributorCount()
-		s.reviews = []reviewState{{message: s.GetTerms()}}
-	}
 	return s
 }
 
@@ -94,7 +90,7 @@ func (c *checker) applyGrant(record *v1.Record, p *patient, grant *protocol.Gran
 		"position %d is a grant after the closure at %d", record.GetPosition(), p.closure.GetPosition())
 	state := s.getReviewState(notEnded)
 	c.expectCondition("review/no-grant", state.isRunning(), "position %d is a grant for a study that is suspended or not approved", record.GetPosition())
-	c.expectCondition("P7/grant-signs-current-terms", bytes.Equal(getTermsHash(grant), state.message.GetHash()),
+	c.expectCondition("P7/grant-signs-current-terms", bytes.Equal(grant.TermsHash[:], state.message.GetHash()),
 		"grant at position %d signs other terms than the current ones", record.GetPosition())
 	m := &mandate{
 		Grant: grant, patient: p, record: record, endPosition: notEnded, uncoveredPosition: notEnded,
@@ -105,14 +101,6 @@ func (c *checker) applyGrant(record *v1.Record, p *patient, grant *protocol.Gran
 	c.endMandates(record, p, grant.Study, v1.MandateState_MANDATE_STATE_SUPERSEDED)
 	s.mandates, p.mandates, p.active[grant.Study] = append(s.mandates, m), append(p.mandates, m), m
 	c.report.Counts["log/grants"]++
-}
-
-// getTermsHash returns nil for a grant of format 1.
-func getTermsHash(grant *protocol.Grant) []byte {
-	if grant.TermsHash == (protocol.Hash{}) {
-		return nil
-	}
-	return grant.TermsHash[:]
 }
 
 func (c *checker) applyRevocation(record *v1.Record, p *patient, kind v1.RevocationKind, study uint32) {
@@ -199,11 +187,16 @@ func (c *checker) openRound(record *v1.Record, s *study) {
 	c.expectCondition("credentials/no-round-without-owner", !s.GetOwnerRevoked(), "position %d opens a round of a study whose owner is revoked", record.GetPosition())
 	config := proto.CloneOf(s.GetConfig())
 	config.MinContributorCount = state.message.GetMinContributorCount()
-	c.expectCondition("compensation/round-is-payable", s.isPayable(config, state.message, countMaxContributors(config)),
+	payableCount := countMaxContributors(config)
+	if config.GetReservesQueryCost() && s.GetPendingQuery() == nil {
+		payableCount *= 2
+	}
+	c.expectCondition("compensation/round-is-payable", s.isPayable(config, state.message, payableCount),
 		"position %d opens a round that the budget of %v cannot pay after %v", record.GetPosition(), config, s.compensationPaid)
 	s.roundConfigs = append(s.roundConfigs, config)
 	s.rounds = append(s.rounds, &v1.Round{
-		StudyId: s.GetId(), Number: open.GetRound(), State: v1.RoundState_ROUND_STATE_OPEN, Terms: state.message, Query: s.GetPendingQuery(),
+		StudyId: s.GetId(), Number: open.GetRound(), State: v1.RoundState_ROUND_STATE_OPEN, Terms: state.message,
+		Query: cmp.Or(s.GetPendingQuery(), s.GetInitialQuery()), EstimatesCount: s.revealsEligibility() && record.GetFormatVersion() >= disclosureClusterVersion,
 		ParentVersion: head.GetNumber(), ParentModelHash: head.GetModelHash(), OpenPosition: record.GetPosition(),
 		OpenTimeMs: record.GetTimeMs(), CloseTimeMs: record.GetTimeMs() + int64(s.GetConfig().GetDurationMs()),
 	})
@@ -215,8 +208,11 @@ func (c *checker) endRound(record *v1.Record, s *study, epoch, number uint64, st
 		"position %d ends round %d in state %v with epoch %d, expected an open round and epoch %d", record.GetPosition(), number, round.GetState(), epoch, s.GetEpoch()) {
 		round.State, round.EndPosition, round.EndTimeMs = state, record.GetPosition(), record.GetTimeMs()
 	}
-	if round.GetQuery() != nil {
+	if round.GetQuery() == s.GetPendingQuery() {
 		s.PendingQuery = nil
+	}
+	if round.GetQuery().GetPersistent() && state == v1.RoundState_ROUND_STATE_PUBLISHED {
+		s.InitialQuery = nil
 	}
 	return round
 }
@@ -239,11 +235,11 @@ func (c *checker) publishVersion(record *v1.Record, s *study) {
 		StudyId: s.GetId(), Number: head.GetNumber() + 1, Round: publish.GetRound(), TermsVersion: round.GetTerms().GetVersion(),
 		ModelHash: publish.GetModelHash(), ParentModelHash: head.GetModelHash(), OpenPosition: round.GetOpenPosition(), PinnedPosition: position,
 		PublishTimeMs: record.GetTimeMs(), ContributorCount: uint32(len(indexes)), TotalWeight: publish.GetTotalWeight(), Manifest: publish.GetManifest(),
-		Charge: round.GetTerms().GetPrivacy().GetCharge(), QueryKind: round.GetQuery().GetKind(),
+		Charge: round.GetTerms().GetPrivacy().GetCharge(), QueryKind: round.GetQuery().GetKind(), ManifestCommitment: computeLeafHash(record),
+		Config: config, ContributorEstimate: publish.GetContributorEstimate(),
 	}
-	if record.GetFormatVersion() != 1 {
-		version.Config = config
-	}
+	c.checkEstimate(round, version)
+	round.ContributorEstimate = publish.GetContributorEstimate()
 	round.ClippedShare, s.Config.ClipNorm = publish.GetClippedShare(), cmp.Or(publish.GetNextClipNorm(), s.GetConfig().GetClipNorm())
 	c.payContributors(s, round, len(indexes))
 	s.versions = append(s.versions, version)

@@ -159,7 +159,7 @@ func (c *checker) checkAuditStudies(audit trace.Audit, p *patient, windowEnd uin
 	position, listed := audit.Response.GetPosition(), audit.Response.GetStudies()
 	for id, s := range c.studies {
 		first := getElement(p.mandates, uint64(slices.IndexFunc(p.mandates, func(m *mandate) bool { return m.Study == id })))
-		if first == nil || first.record.GetPosition() > windowEnd || s.isFromVersion1() {
+		if first == nil || first.record.GetPosition() > windowEnd {
 			continue
 		}
 		actual := getElement(listed, uint64(slices.IndexFunc(listed, func(study *v1.AuditStudy) bool { return study.GetStudyId() == id })))

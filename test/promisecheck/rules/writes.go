@@ -85,7 +85,6 @@ func (c *checker) checkReceipt(write trace.Write) {
 func (c *checker) checkRejection(write trace.Write, firstSend time.Duration) {
 	record := c.writeRecords[sha256.Sum256(write.Payload)]
 	reason := write.Rejection.GetReason()
-	dependsOnStudy := reason == v1.RejectionReason_REJECTION_REASON_TERMS_CHANGED || reason == v1.RejectionReason_REJECTION_REASON_STUDY_NOT_ACTIVE
 	c.expectCondition("P1/rejected-is-absent", record == nil, "%+v was rejected, but is at position %d", write.Call, record.GetPosition())
 	if write.Forged {
 		return
@@ -94,7 +93,7 @@ func (c *checker) checkRejection(write trace.Write, firstSend time.Duration) {
 	payload, err := protocol.ParsePayload(write.Payload)
 	switch grant, isGrant := payload.(*protocol.Grant); {
 	case err != nil:
-	case isGrant && dependsOnStudy:
+	case isGrant && dependsOnStudy(reason):
 		// The ledger repeats such a rejection for every later copy of the grant.
 		isJustified = c.mayHaveHeld(c.studies[grant.Study], firstSend, write.Reply, func(state reviewState) bool {
 			if reason == v1.RejectionReason_REJECTION_REASON_STUDY_NOT_ACTIVE {
@@ -117,6 +116,10 @@ func (c *checker) checkRejection(write trace.Write, firstSend time.Duration) {
 			current == p.getPreviousPosition(grant.Study, max(current, c.getKnownPosition(write.LastSend)))
 	}
 	c.expectCondition("P4/refusal-is-justified", isJustified, "authorized write was refused: %+v", write.Call)
+}
+
+func dependsOnStudy(reason v1.RejectionReason) bool {
+	return reason == v1.RejectionReason_REJECTION_REASON_TERMS_CHANGED || reason == v1.RejectionReason_REJECTION_REASON_STUDY_NOT_ACTIVE
 }
 
 // checkLedgerTime bounds ledger time with the recorder's clock. A record is

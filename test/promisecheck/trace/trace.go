@@ -17,7 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const formatVersion = 4
+const formatVersion = 5
 
 // Trace is the record of one run. Every time.Duration in it is monotonic time since Start.
 type Trace struct {
@@ -26,6 +26,8 @@ type Trace struct {
 	ClockTolerance time.Duration
 	// HasFaultSchedule is false if another program injected the faults.
 	HasFaultSchedule bool
+	// HasObjectStore means that replicas upload their segments, and may delete them.
+	HasObjectStore bool
 	// UpgradeEnd is when all nodes ran the current build. It is 0 without an upgrade. FaultsEnd follows the last fault.
 	UpgradeEnd, FaultsEnd time.Duration
 	// MaxStall is the longest time for which the recorder waited for a CPU. It explains, but never excuses, a delay.
@@ -137,6 +139,8 @@ type Read struct {
 	Number   uint64
 	Versions []*v1.Version
 	Rounds   []*v1.Round
+	// IsByOwner is false for the auditor's reads.
+	IsByOwner bool
 	// ModelVersion and ModelHash describe the model received.
 	ModelVersion uint64
 	ModelHash    protocol.Hash
@@ -154,6 +158,7 @@ type CheckIn struct {
 	// RefusalCode is set for a final refusal.
 	RefusalCode protocol.RefusalCode
 	Appointment protocol.Appointment
+	IsInSession bool
 }
 
 // Upload is one update. GenerateUpdate restores its values from Seed.
@@ -188,7 +193,7 @@ type Fault struct {
 // Disruption spans a scenario that restarts all aggregators or separates them, and its recovery.
 type Disruption struct {
 	Begin, End time.Duration
-	// MaxGainedTurnCount is the number of early selections that it permits for each patient and study.
+	// MaxGainedTurnCount is the number of additional selections that it permits for each patient and study.
 	MaxGainedTurnCount int
 }
 

@@ -35,17 +35,15 @@ func (r *run) runActors(ctx context.Context, wait func() error) error {
 	}
 	for _, replica := range r.listReplicas() {
 		for range 3 {
-			g.startActor(30*time.Millisecond, 1, r.newReader(replica.Name).runStep)
+			g.startActor(30*time.Millisecond, 1, r.limitConcurrency(r.newReader(replica.Name).runStep))
 		}
 	}
 	g.startActor(500*time.Millisecond, peakWriteFactor, r.writeBatch)
-	if !r.isBeforeUpgrade {
-		g.startActor(3*time.Second, 1, r.changeStudy)
-		g.startActor(500*time.Millisecond, 1, r.reviewPrivateStudy)
-		g.startActor(500*time.Millisecond, 1, r.manageStudy)
-		g.startActor(50*time.Millisecond, 1, r.sendRevokedCall)
-		g.startActor(300*time.Millisecond, 1, r.sendForbiddenCall)
-	}
+	g.startActor(3*time.Second, 1, r.changeStudy)
+	g.startActor(500*time.Millisecond, 1, r.reviewPrivateStudy)
+	g.startActor(500*time.Millisecond, 1, r.manageStudy)
+	g.startActor(50*time.Millisecond, 1, r.sendRevokedCall)
+	g.startActor(300*time.Millisecond, 1, r.sendForbiddenCall)
 	return wait()
 }
 
@@ -68,17 +66,35 @@ func (g *actorGroup) startActor(meanInterval time.Duration, peakFactor int64, st
 	})
 }
 
+func (r *run) acquireSlot() (release func()) {
+	_ = r.slots.Acquire(context.Background(), 1) // The context never ends.
+	return func() { r.slots.Release(1) }
+}
+
+func (r *run) limitConcurrency(step func(context.Context, *rand.Rand)) func(context.Context, *rand.Rand) {
+	return func(ctx context.Context, random *rand.Rand) {
+		defer r.acquireSlot()()
+		step(ctx, random)
+	}
+}
+
 func (g *actorGroup) startPatient(index int, p *patient) {
 	// One patient in 20 writes so often that every fault interrupts writes.
 	meanInterval := 2500 * time.Millisecond
 	if index%20 == 19 {
 		meanInterval = 50 * time.Millisecond
 	}
-	g.startActor(meanInterval, peakWriteFactor, p.runStep)
+	g.startActor(meanInterval, peakWriteFactor, g.limitConcurrency(p.runStep))
+	var devices []*device
 	for _, study := range g.trace.Studies {
 		if study.GetId() != g.archivedStudy || index < archivedStudyDeviceCount {
-			g.startActor(time.Duration(study.GetConfig().GetDurationMs())*time.Millisecond/3, peakCheckInFactor, p.newDevice(study).runStep)
+			d := p.newDevice(study)
+			devices = append(devices, d)
+			g.startActor(time.Duration(d.roundMs)*time.Millisecond/3, peakCheckInFactor, d.runStep)
 		}
+	}
+	if index%5 == 0 {
+		g.startActor(2*time.Second, peakCheckInFactor, (&sessionDevice{patient: p, studies: devices}).runStep)
 	}
 }
 

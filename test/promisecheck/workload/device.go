@@ -7,6 +7,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -19,10 +21,10 @@ import (
 // and scopes, so only the servers keep its updates out of versions.
 type device struct {
 	*patient
-	study   uint32
-	devices [2]*client.Device
-	// lastRound is the latest round for which the device has uploaded.
-	lastRound uint64
+	study, roundMs uint32
+	devices        [2]*client.Device
+	// uploadedRounds has a key for each round for which the device has uploaded.
+	uploadedRounds sync.Map
 }
 
 // defect makes an upload invalid, before or after it is signed.
@@ -44,10 +46,6 @@ var defects = []defect{
 	{"excess weight", false, func(u *protocol.Upload, maxWeight uint32) { u.Weight = maxWeight + 1 }},
 	{"short payload", false, func(u *protocol.Upload, _ uint32) { u.Payload = u.Payload[2:] }},
 	{"long payload", false, func(u *protocol.Upload, _ uint32) { u.Payload = append(u.Payload, 0, 0) }},
-}
-
-// version2Defects alter the fields that API version 1 lacks.
-var version2Defects = []defect{
 	{"excess scale exponent", false, func(u *protocol.Upload, _ uint32) { u.ScaleExponent = 32 }},
 	{"query kind", false, func(u *protocol.Upload, _ uint32) { u.QueryKind = "evaluation/1" }},
 }
@@ -67,9 +65,6 @@ var normDefects = []defect{
 
 func selectDefect(random *rand.Rand, selection *client.Selection) *defect {
 	applicable := slices.Clone(defects)
-	if selection.NewUpload(1, nil).V2 {
-		applicable = append(applicable, version2Defects...)
-	}
 	if !isExactQuery(selection) {
 		applicable = append(applicable, normDefects...)
 	}
@@ -81,7 +76,7 @@ func isExactQuery(selection *client.Selection) bool {
 }
 
 func (p *patient) newDevice(study *v1.Study) *device {
-	return &device{patient: p, study: study.GetId(), devices: [2]*client.Device{
+	return &device{patient: p, study: study.GetId(), roundMs: study.GetConfig().GetDurationMs(), devices: [2]*client.Device{
 		p.client.NewDevice(p.deviceKeys[0]), p.client.NewDevice(p.deviceKeys[1]),
 	}}
 }
@@ -101,30 +96,42 @@ func (d *device) runStep(ctx context.Context, random *rand.Rand) {
 	keyIndex := random.IntN(2)
 	event := trace.CheckIn{Study: d.study, Mandate: mandate, Key: d.deviceKeys[keyIndex].PublicKey()}
 	var selection *client.Selection
-	event.Call = d.recordCall(func(observe client.CallOption) (err error) {
+	var err error
+	event.Call = d.recordCall(func(observe client.CallOption) error {
+		defer d.acquireSlot()()
 		selection, err = d.devices[keyIndex].CheckIn(ctx, d.study, mandate, observe, client.MaxAttempts(1))
-		if refusal, ok := errors.AsType[*protocol.Refusal](err); ok && !refusal.IsRetryable() {
-			if event.RefusalCode = refusal.Code; refusal.Appointment != nil {
-				event.Appointment = *refusal.Appointment
-			}
-		}
 		return err
 	})
-	if selection != nil {
+	if d.recordCheckIn(event, selection, err); selection != nil {
+		d.runTurn(ctx, random, d.devices[keyIndex], selection)
+	}
+}
+
+func (r *run) recordCheckIn(event trace.CheckIn, selection *client.Selection, err error) {
+	switch refusal, isRefusal := errors.AsType[*protocol.Refusal](err); {
+	case selection != nil:
 		event.Task, event.Appointment = selection.Task, selection.Appointment
 		event.Task.Model = nil
-		defer selection.Disconnect()
+	case isRefusal && !refusal.IsRetryable() && !strings.Contains(refusal.Message, "declined the appointment's handshake"):
+		if event.RefusalCode = refusal.Code; refusal.Appointment != nil {
+			event.Appointment = *refusal.Appointment
+		}
+	case event.IsInSession:
+		event.Outcome = trace.Unknown // A retryable refusal, or a declined handshake, which has no reply.
 	}
-	trace.AppendEvent(d.trace, &d.trace.CheckIns, event)
-	if selection == nil || selection.Round == d.lastRound {
+	trace.AppendEvent(r.trace, &r.trace.CheckIns, event)
+}
+
+func (d *device) runTurn(ctx context.Context, random *rand.Rand, signer *client.Device, selection *client.Selection) {
+	defer selection.Disconnect()
+	if _, hasUploaded := d.uploadedRounds.LoadOrStore(selection.Round, true); hasUploaded {
 		return
 	}
-	d.lastRound = selection.Round
 	sleepUnlessCanceled(ctx, time.Duration(1.1*random.Float64()*float64(time.Until(selection.GetDeadline()))))
 
 	seed, otherServer := random.Uint64(), client.StartAt(selectRandomElement(random, d.cluster.Aggregators).Name)
 	upload := func(seed uint64, invalid *defect, options ...client.CallOption) {
-		d.sendUpload(ctx, d.devices[keyIndex], selection, seed, invalid, options)
+		d.sendUpload(ctx, signer, selection, seed, invalid, options)
 	}
 	switch percent := random.IntN(100); {
 	case percent < 8:

@@ -69,7 +69,7 @@ func (p *patient) runStep(ctx context.Context, random *rand.Rand) {
 			p.sendWrite(ctx, p.signGrant(id, baseScope, defaultLifetime))
 		}
 	}
-	if !p.isBeforeUpgrade && random.IntN(10) == 0 {
+	if random.IntN(10) == 0 {
 		p.runKeyStep(ctx, random)
 	}
 	study := selectRandomElement(random, p.trace.Studies).GetId()
@@ -135,7 +135,6 @@ func (p *patient) signGrant(study uint32, scope protocol.Scope, lifetime time.Du
 	return p.signPayload(p.newGrant(study, scope, lifetime))
 }
 
-// newGrant has format 1 for a study from cluster version 1.
 func (p *patient) newGrant(study uint32, scope protocol.Scope, lifetime time.Duration) *protocol.Grant {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -144,14 +143,11 @@ func (p *patient) newGrant(study uint32, scope protocol.Scope, lifetime time.Dur
 	if len(p.signed)%8 == 7 {
 		keys = keys[:1]
 	}
-	grant := &protocol.Grant{
+	return &protocol.Grant{
 		Header: p.newHeader(), Study: study, PreviousPosition: max(p.positions[study], p.positions[protocol.AllStudies]),
 		Scope: scope, ExpiryMs: time.Now().Add(lifetime).UnixMilli(), DeviceKeys: keys,
+		TermsHash: protocol.ComputeTermsHash(p.currentTerms[study].Load().GetDocument()),
 	}
-	if document := p.currentTerms[study].Load().GetDocument(); len(document) > 0 {
-		grant.TermsHash = protocol.ComputeTermsHash(document)
-	}
-	return grant
 }
 
 func (p *patient) listMandates(study uint32) []mandate {

@@ -37,13 +37,19 @@ func (r *reader) runStep(ctx context.Context, random *rand.Rand) {
 	number := selectRandomElement(random, []uint64{client.HeadVersion, head + 1, random.Uint64N(head + 1)})
 	switch percent := random.IntN(100); {
 	case percent < 35:
-		r.readVersion(ctx, study, number)
+		r.readVersion(ctx, r.auditor, study, number)
+		if study != r.privateStudy {
+			r.readVersion(ctx, r.researcher, study, number)
+		}
 	case percent < 70:
 		r.readModel(ctx, study, number)
 	case percent < 80:
 		r.listVersions(ctx, study, head)
 	case percent < 87:
-		r.listRounds(ctx, study, head)
+		r.listRounds(ctx, r.auditor, study, head)
+		if study == r.criteriaStudy {
+			r.listRounds(ctx, r.researcher, study, head)
+		}
 	case percent < 95:
 		r.exportRecords(ctx, func(trace.LogRecord) {})
 	default:
@@ -61,10 +67,10 @@ func (r *reader) recordRead(event *trace.Read, send func(options ...client.CallO
 	trace.AppendEvent(r.trace, &r.trace.Reads, *event)
 }
 
-func (r *reader) readVersion(ctx context.Context, study uint32, number uint64) {
-	event := trace.Read{Study: study, Number: number}
+func (r *reader) readVersion(ctx context.Context, caller *client.Client, study uint32, number uint64) {
+	event := trace.Read{Study: study, Number: number, IsByOwner: caller != r.auditor}
 	r.recordRead(&event, func(options ...client.CallOption) error {
-		version, err := r.auditor.GetVersion(ctx, study, number, options...)
+		version, err := caller.GetVersion(ctx, study, number, options...)
 		if err == nil {
 			event.Versions = []*v1.Version{version}
 		}
@@ -91,10 +97,10 @@ func (r *reader) listVersions(ctx context.Context, study uint32, firstNumber uin
 	})
 }
 
-func (r *reader) listRounds(ctx context.Context, study uint32, firstNumber uint64) {
-	event := trace.Read{Study: study, Number: max(firstNumber, 1)}
+func (r *reader) listRounds(ctx context.Context, caller *client.Client, study uint32, firstNumber uint64) {
+	event := trace.Read{Study: study, Number: max(firstNumber, 1), IsByOwner: caller != r.auditor}
 	r.recordRead(&event, func(options ...client.CallOption) (err error) {
-		event.Rounds, err = r.auditor.ListRounds(ctx, study, event.Number, options...)
+		event.Rounds, err = caller.ListRounds(ctx, study, event.Number, options...)
 		return err
 	})
 }
@@ -142,12 +148,14 @@ func (r *run) readFinalState(ctx context.Context) error {
 			reader.options = []client.CallOption{client.OnlyAt(ledger.Name)}
 			for _, study := range r.trace.Studies {
 				reader.listVersions(readCtx, study.GetId(), 0)
-				reader.listRounds(readCtx, study.GetId(), 1)
+				reader.listRounds(readCtx, r.auditor, study.GetId(), 1)
 				for number := range reader.heads[study.GetId()] + 1 {
-					reader.readVersion(readCtx, study.GetId(), number)
+					reader.readVersion(readCtx, r.auditor, study.GetId(), number)
 					reader.readModel(readCtx, study.GetId(), number)
 				}
 			}
+			reader.listRounds(readCtx, r.researcher, r.criteriaStudy, 1)
+			reader.readVersion(readCtx, r.researcher, r.criteriaStudy, client.HeadVersion)
 			for _, id := range r.trace.Patients[:len(r.patients)+1] {
 				reader.readAudit(readCtx, id)
 			}
@@ -194,7 +202,10 @@ func (r *run) sendForbiddenCall(ctx context.Context, random *rand.Rand) {
 		case 7:
 			_, err = caller.RollBackStudy(ctx, r.privateStudy, 0, observe)
 		case 8:
-			_, err = caller.ExcludeMandates(ctx, r.privateStudy, []uint32{0}, "Not the owner.", observe)
+			if r.isBeforeUpgrade {
+				study = r.privateStudy // Cluster version 2 admits the owner.
+			}
+			_, err = caller.ExcludeMandates(ctx, study, []uint32{0}, "Not a reviewer.", observe)
 		case 9:
 			_, err = caller.RequestQuery(ctx, r.privateStudy, statisticsQuery, observe)
 		case 10:

@@ -29,7 +29,8 @@ func (r *run) listTrustedReplicas(ctx context.Context) []protocol.Server {
 func (r *run) waitForHistory(ctx context.Context, server string) (last *v1.ReplicaStatus) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	for (last == nil || last.GetModelsMissing() || last.GetMissingSegmentCount() > 0) && sleepUnlessCanceled(ctx, 100*time.Millisecond) {
+	isUploading := func() bool { return r.trace.HasObjectStore && last.GetUploadedSegmentCount() < last.GetSegmentCount() }
+	for (last == nil || last.GetModelsMissing() || last.GetMissingSegmentCount() > 0 || isUploading()) && sleepUnlessCanceled(ctx, 100*time.Millisecond) {
 		if status, err := r.operator.GetReplicaStatus(ctx, server); err == nil {
 			last = status
 		}

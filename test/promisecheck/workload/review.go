@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
@@ -34,7 +35,10 @@ func (r *run) reviewPrivateStudy(ctx context.Context, random *rand.Rand) {
 		// The owner cannot end a suspension.
 		_, _ = r.owner.client.SetStudyState(ctx, id, v1.StudyState_STUDY_STATE_ACTIVE, 0)
 		sleepUnlessCanceled(ctx, faultDuration)
+		sendGrants := selectRandomElement(random, r.batchPatients).prepareGrantBurst(ctx, id)
+		sendGrants()
 		r.sendReview(ctx, &v1.Review{StudyId: id, Decision: v1.ReviewDecision_REVIEW_DECISION_REINSTATE})
+		sendGrants()
 	case 3:
 		// The remainder of an exhausted budget suffices for this charge.
 		amend(approve, false, func(terms *protocol.Terms) { terms.Privacy.Charge = privateCharge / 2 })
@@ -48,11 +52,26 @@ func (r *run) reviewPrivateStudy(ctx context.Context, random *rand.Rand) {
 		})
 	default:
 		r.rollBackStudy(ctx, random, r.owner.client, id)
-		r.excludePatient(ctx, random, r.owner.client, id)
+		r.excludePatient(ctx, random, r.reviewer, id)
 		r.requestQuery(ctx, r.owner.client, id)
 	}
 	sleepUnlessCanceled(ctx, time.Second)
 	r.reviewCount.Add(1)
+}
+
+// prepareGrantBurst signs many grants, and returns a function that sends them all.
+func (p *patient) prepareGrantBurst(ctx context.Context, study uint32) (sendGrants func()) {
+	grants := make([]*v1.SignedPayload, 80)
+	for i := range grants {
+		grants[i] = requireNoError(client.Sign(p.newGrant(study, baseScope, defaultLifetime+time.Duration(i)*time.Second), p.key))
+	}
+	return func() {
+		var senders sync.WaitGroup
+		for _, grant := range grants {
+			senders.Go(func() { p.sendWrite(ctx, grant) })
+		}
+		senders.Wait()
+	}
 }
 
 // changeStudy amends the scope or the description of one study, or pauses it, and restores it later.

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -45,32 +47,34 @@ const compensationBudget = 1e15
 
 var fedAdam = &v1.FedAdam{LearningRate: 0.01, Beta1: 0.9, Beta2: 0.99, Tau: 0.001}
 
-// createVersion1Studies keeps weights within three times their mean, so that no release caps them.
-func (r *run) createVersion1Studies(ctx context.Context) error {
-	scope := &v1.Scope{Purpose: baseScope.Purpose, Fields: baseScope.Fields, Compensation: baseScope.Compensation, Currency: baseScope.Currency}
-	for _, optimizer := range []*v1.FedAdam{nil, fedAdam} {
-		created, err := r.researcher.CreateStudy(ctx, &v1.CreateStudyRequest{
-			Name: "promise-check-" + protocol.NewID().String(), Title: "Promise check", InitialModel: newModel(37),
-			Terms: &v1.Terms{Scope: scope, Description: "A study from cluster version 1."},
-			Config: &v1.RoundConfig{
-				DurationMs: 2000, CohortSize: uint32(4 * len(r.patients)), MinContributorCount: 5, ClipNorm: 0.3, MaxWeight: 3, FedAdam: optimizer,
-			},
-		})
-		if err != nil {
-			return err
-		}
-		r.addStudy(created)
+// createStudy creates and approves a study with terms. It completes request.
+func (r *run) createStudy(ctx context.Context, owner *client.Client, terms *protocol.Terms, request *v1.CreateStudyRequest) (id uint32, err error) {
+	terms.MinContributorCount = cmp.Or(request.GetConfig().GetMinContributorCount(), protocol.DefaultMinContributorCount)
+	request.Name, request.Terms = "promise-check-"+protocol.NewID().String(), requireNoError(client.EncodeTerms(1, terms))
+	request.Config.CompensationBudget = compensationBudget
+	created, err := owner.CreateStudy(ctx, request)
+	if err != nil {
+		return 0, err
 	}
-	return nil
-}
-
-func (r *run) addStudy(created *v1.Study) {
 	r.trace.Studies, r.currentTerms[created.GetId()] = append(r.trace.Studies, created), new(atomic.Pointer[v1.Terms])
 	r.currentTerms[created.GetId()].Store(created.GetTerms())
+	r.sendReview(ctx, client.NewApproval(created))
+	return created.GetId(), nil
+}
+
+// createDecayingStudy needs cluster version 3. The study starts with a query, and its learning rate decays.
+func (r *run) createDecayingStudy(ctx context.Context) error {
+	optimizer, query := proto.CloneOf(fedAdam), proto.CloneOf(statisticsQuery)
+	optimizer.DecayVersions, query.Persistent = 20, true
+	_, err := r.createStudy(ctx, r.researcher, newTerms(baseScope), &v1.CreateStudyRequest{
+		Config:       &v1.RoundConfig{DurationMs: 3000, CohortSize: uint32(4 * len(r.patients)), MinContributorCount: 3, ClipNorm: 1, FedAdam: optimizer},
+		InitialModel: newModel(29), InitialQuery: query,
+	})
+	return err
 }
 
 // createStudies uses parameter counts that are not multiples of a vector width.
-func (r *run) createStudies(ctx context.Context) error {
+func (r *run) createStudies(ctx context.Context) (err error) {
 	cohortSize := uint32(4 * len(r.patients))
 	if err := r.issueOwnerCredential(ctx); err != nil {
 		return err
@@ -90,6 +94,7 @@ func (r *run) createStudies(ctx context.Context) error {
 		// Most patients of this study must wait for their appointments.
 		{new(uint32), 13, &v1.RoundConfig{DurationMs: 2000, CohortSize: cohortSize / 40, MinContributorCount: 2, ClipNorm: 1}},
 		{&r.managedStudy, 67, &v1.RoundConfig{DurationMs: 1000, CohortSize: cohortSize, MinContributorCount: 3, ClipNorm: 1, FedAdam: fedAdam}},
+		{&r.criteriaStudy, 1033, &v1.RoundConfig{DurationMs: 3000, CohortSize: cohortSize, MinContributorCount: 3, ClipNorm: 1}},
 		{&r.archivedStudy, 5, &v1.RoundConfig{
 			DurationMs: 200, CohortSize: cohortSize, MinContributorCount: 1, ClipNorm: 1, TargetClippedShare: 0.125,
 		}},
@@ -98,22 +103,17 @@ func (r *run) createStudies(ctx context.Context) error {
 			continue
 		}
 		terms, researcher := newTerms(baseScope), r.researcher
-		terms.MinContributorCount = cmp.Or(study.config.GetMinContributorCount(), protocol.DefaultMinContributorCount)
-		study.config.CompensationBudget = compensationBudget
-		if study.id == &r.privateStudy {
+		switch study.id {
+		case &r.privateStudy:
 			terms.Privacy, researcher = protocol.Privacy{Budget: privateCharge * 5 / 2, Charge: privateCharge}, r.owner.client
+		case &r.criteriaStudy:
+			terms.Privacy = protocol.Privacy{Budget: privateCharge * 625, Charge: privateCharge}
+			terms.Criteria = []protocol.Criterion{{Column: "age", Operator: ">=", Value: "40"}}
 		}
-		request = &v1.CreateStudyRequest{
-			Name: "promise-check-" + protocol.NewID().String(), Terms: requireNoError(client.EncodeTerms(1, terms)),
-			Config: study.config, InitialModel: newModel(study.parameterCount),
-		}
-		created, err := researcher.CreateStudy(ctx, request)
-		if err != nil {
+		request = &v1.CreateStudyRequest{Config: study.config, InitialModel: newModel(study.parameterCount)}
+		if *study.id, err = r.createStudy(ctx, researcher, terms, request); err != nil {
 			return err
 		}
-		*study.id = created.GetId()
-		r.addStudy(created)
-		r.sendReview(ctx, client.NewApproval(created))
 	}
 	request.Name += "-pending"
 	unapproved, err := r.researcher.CreateStudy(ctx, request)

@@ -3,15 +3,19 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
@@ -28,9 +32,12 @@ type Options struct {
 	ClusterDirectory string
 	PatientCount     int
 	Seed             uint64
+	// MaxConcurrency, if not 0, bounds the polls and the steps of patients and readers that run at once. Otherwise
+	// they can saturate this process, which then sends most uploads after their deadlines.
+	MaxConcurrency int64
 	// CreatesSegments adds a study with rounds of 200 ms, whose history reaches segments in about a minute.
 	CreatesSegments bool
-	// UpgradeCluster is set if the cluster has version 1. It is called under load, and must issue the reviewer's credential.
+	// UpgradeCluster is set if the cluster has version 2. It is called under load.
 	UpgradeCluster func() error
 }
 
@@ -48,8 +55,9 @@ type run struct {
 	reviewCount, managementCount atomic.Int64
 	isPeak                       atomic.Bool
 	isBeforeUpgrade              bool
+	slots                        *semaphore.Weighted
 
-	amendedStudy, privateStudy, managedStudy, archivedStudy, unapprovedStudy uint32
+	amendedStudy, privateStudy, managedStudy, archivedStudy, criteriaStudy, unapprovedStudy uint32
 
 	startPosition           uint64
 	patients, batchPatients []*patient
@@ -59,7 +67,8 @@ type run struct {
 // reads the final state from every replica. The argument of injectFaults starts and ends peak traffic.
 func ApplyLoad(ctx context.Context, t *trace.Trace, options Options, injectFaults func(setPeak func(bool)) error) error {
 	r := &run{trace: t, options: options, currentTerms: map[uint32]*atomic.Pointer[v1.Terms]{}}
-	if err := runSetupSteps(ctx, r.connectClients, r.enrollPatients); err != nil {
+	r.slots = semaphore.NewWeighted(cmp.Or(options.MaxConcurrency, math.MaxInt64))
+	if err := runSetupSteps(ctx, r.connectClients, r.enrollPatients, r.createStudies, r.grantAllStudies, r.useEveryKindOfKey); err != nil {
 		return err
 	}
 	if options.UpgradeCluster != nil {
@@ -67,7 +76,7 @@ func ApplyLoad(ctx context.Context, t *trace.Trace, options Options, injectFault
 			return err
 		}
 	}
-	if err := runSetupSteps(ctx, r.connectReviewer, r.createStudies, r.grantAllStudies, r.useEveryKindOfKey); err != nil {
+	if err := runSetupSteps(ctx, r.createDecayingStudy, r.grantAllStudies); err != nil {
 		return err
 	}
 	err := r.runActors(ctx, func() error {
@@ -80,12 +89,10 @@ func ApplyLoad(ctx context.Context, t *trace.Trace, options Options, injectFault
 	return errors.Join(err, r.readFinalState(ctx))
 }
 
-// loadDuringUpgrade uses only what cluster version 1 offers. Its studies continue in the rest of the run.
+// loadDuringUpgrade uses only what cluster version 2 offers. Its studies continue in the rest of the run.
 func (r *run) loadDuringUpgrade(ctx context.Context) error {
+	r.excludePatient(ctx, rand.New(rand.NewPCG(r.options.Seed, 0)), r.researcher, r.managedStudy)
 	r.isBeforeUpgrade = true
-	if err := runSetupSteps(ctx, r.createVersion1Studies, r.grantAllStudies); err != nil {
-		return err
-	}
 	err := r.runActors(ctx, r.options.UpgradeCluster)
 	r.isBeforeUpgrade, r.trace.UpgradeEnd = false, r.trace.GetElapsedTime()
 	return err
@@ -110,12 +117,6 @@ func (r *run) newRoleClient(role string) (*client.Client, error) {
 	return client.New(r.cluster, client.Options{Credential: credential})
 }
 
-// connectReviewer is separate from connectClients, because cluster version 1 has no reviewer.
-func (r *run) connectReviewer(context.Context) (err error) {
-	r.reviewer, err = r.newRoleClient("reviewer")
-	return err
-}
-
 func (r *run) connectClients(context.Context) (err error) {
 	directory := r.options.ClusterDirectory
 	if r.cluster, err = protocol.LoadCluster(filepath.Join(directory, "cluster.json")); err != nil {
@@ -131,6 +132,7 @@ func (r *run) connectClients(context.Context) (err error) {
 	}
 	r.registrar, r.researcher = collectError(r.newRoleClient("registrar")), collectError(r.newRoleClient("researcher"))
 	r.auditor, r.operator = collectError(r.newRoleClient("auditor")), collectError(r.newRoleClient("operator"))
+	r.reviewer = collectError(r.newRoleClient("reviewer"))
 	loadKeyPair := func(name string) tls.Certificate {
 		pair, loadErr := tls.LoadX509KeyPair(filepath.Join(directory, name), filepath.Join(directory, name))
 		err = errors.Join(err, loadErr)
@@ -206,26 +208,31 @@ func (r *run) recordPatientCall(send func(options ...client.CallOption) error) (
 // recordCall runs send, which must pass the option to exactly one call of the client library.
 func (r *run) recordCall(send func(observe client.CallOption) error) trace.Call {
 	var call trace.Call
-	err := send(client.Observe(func(attempt client.Attempt) {
-		call.Operation, call.Server = attempt.Operation, attempt.Server
-		call.LastSend, call.Reply = attempt.SendTime.Sub(r.trace.Start), attempt.ReplyTime.Sub(r.trace.Start)
-		start := attempt.StartTime.Sub(r.trace.Start)
-		if call.AttemptCount++; call.AttemptCount == 1 {
-			call.Start, call.FirstSend = start, call.LastSend
-		}
-		// The attempts of a consent write overlap, and are reported as they end.
-		call.Start, call.FirstSend = min(call.Start, start), min(call.FirstSend, call.LastSend)
-	}))
+	recordOutcome(&call, send(client.Observe(func(attempt client.Attempt) { r.recordAttempt(&call, attempt) })))
+	return call
+}
+
+func (r *run) recordAttempt(call *trace.Call, attempt client.Attempt) {
+	call.Operation, call.Server = attempt.Operation, attempt.Server
+	call.LastSend, call.Reply = attempt.SendTime.Sub(r.trace.Start), attempt.ReplyTime.Sub(r.trace.Start)
+	start := attempt.StartTime.Sub(r.trace.Start)
+	if call.AttemptCount++; call.AttemptCount == 1 {
+		call.Start, call.FirstSend = start, call.LastSend
+	}
+	// The attempts of a consent write overlap, and are reported as they end.
+	call.Start, call.FirstSend = min(call.Start, start), min(call.FirstSend, call.LastSend)
+}
+
+func recordOutcome(call *trace.Call, err error) {
 	if err == nil {
 		call.Outcome = trace.Succeeded
-		return call
+		return
 	}
 	call.Error, call.Rejection = err.Error(), client.GetRejection(err)
 	// The library makes no attempt if a call names a revoked node.
 	if _, unavailable := errors.AsType[*client.UnavailableError](err); !unavailable && call.AttemptCount > 0 {
 		call.Outcome = trace.Refused
 	}
-	return call
 }
 
 // sleepUnlessCanceled reports whether duration passed before ctx ended.

@@ -28,13 +28,15 @@ const (
 type Priority int32
 
 const (
-	// Rounds, and every other command that is not a consent write.
+	// Rounds, and operators' commands.
 	Priority_PRIORITY_UNSPECIFIED Priority = 0
-	// Revocations that end a mandate.
+	// Revocations that end a mandate, and suspensions of a study.
 	Priority_PRIORITY_REVOCATION Priority = 1
 	Priority_PRIORITY_CONSENT    Priority = 2
 	// Batches of enrollments and of other consent writes.
 	Priority_PRIORITY_BULK Priority = 3
+	// The commands of researchers and reviewers.
+	Priority_PRIORITY_STUDY Priority = 4
 )
 
 // Enum value maps for Priority.
@@ -44,12 +46,14 @@ var (
 		1: "PRIORITY_REVOCATION",
 		2: "PRIORITY_CONSENT",
 		3: "PRIORITY_BULK",
+		4: "PRIORITY_STUDY",
 	}
 	Priority_value = map[string]int32{
 		"PRIORITY_UNSPECIFIED": 0,
 		"PRIORITY_REVOCATION":  1,
 		"PRIORITY_CONSENT":     2,
 		"PRIORITY_BULK":        3,
+		"PRIORITY_STUDY":       4,
 	}
 )
 
@@ -272,8 +276,10 @@ type Probe struct {
 	// The highest cluster version that the sender can apply. 0 means 1.
 	MaxClusterVersion uint32 `protobuf:"varint,25,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// A recent Merkle root of the sender, and its root at the position of the recipient's last one.
-	Root          *TreeRoot `protobuf:"bytes,26,opt,name=root,proto3" json:"root,omitempty"`
-	EchoRoot      *TreeRoot `protobuf:"bytes,27,opt,name=echo_root,json=echoRoot,proto3" json:"echo_root,omitempty"`
+	Root     *TreeRoot `protobuf:"bytes,26,opt,name=root,proto3" json:"root,omitempty"`
+	EchoRoot *TreeRoot `protobuf:"bytes,27,opt,name=echo_root,json=echoRoot,proto3" json:"echo_root,omitempty"`
+	// Only the reserve for consent writes is left on the sender's disk.
+	DiskReserved  bool `protobuf:"varint,70,opt,name=disk_reserved,json=diskReserved,proto3" json:"disk_reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +501,13 @@ func (x *Probe) GetEchoRoot() *TreeRoot {
 		return x.EchoRoot
 	}
 	return nil
+}
+
+func (x *Probe) GetDiskReserved() bool {
+	if x != nil {
+		return x.DiskReserved
+	}
+	return false
 }
 
 // TreeRoot is the Merkle root of the records through position.
@@ -1368,7 +1381,7 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\tresponses\x18\a \x03(\v2\x1a.fedfence.peer.v1.ResponseR\tresponses\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb7\b\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xdc\b\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
@@ -1403,7 +1416,8 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\blog_lost\x18\x18 \x01(\bR\alogLost\x12.\n" +
 	"\x13max_cluster_version\x18\x19 \x01(\rR\x11maxClusterVersion\x12.\n" +
 	"\x04root\x18\x1a \x01(\v2\x1a.fedfence.peer.v1.TreeRootR\x04root\x127\n" +
-	"\techo_root\x18\x1b \x01(\v2\x1a.fedfence.peer.v1.TreeRootR\bechoRoot\":\n" +
+	"\techo_root\x18\x1b \x01(\v2\x1a.fedfence.peer.v1.TreeRootR\bechoRoot\x12#\n" +
+	"\rdisk_reserved\x18F \x01(\bR\fdiskReserved\":\n" +
 	"\bTreeRoot\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xcf\x03\n" +
@@ -1479,12 +1493,13 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes*f\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes*z\n" +
 	"\bPriority\x12\x18\n" +
 	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13PRIORITY_REVOCATION\x10\x01\x12\x14\n" +
 	"\x10PRIORITY_CONSENT\x10\x02\x12\x11\n" +
-	"\rPRIORITY_BULK\x10\x03B\xc9\x01\n" +
+	"\rPRIORITY_BULK\x10\x03\x12\x12\n" +
+	"\x0ePRIORITY_STUDY\x10\x04B\xc9\x01\n" +
 	"\x14com.fedfence.peer.v1B\tPeerProtoP\x01ZDgithub.com/vuong-health-commons/fedfence/api/fedfence/peer/v1;peerv1\xa2\x02\x03FPX\xaa\x02\x10Fedfence.Peer.V1\xca\x02\x10Fedfence\\Peer\\V1\xe2\x02\x1cFedfence\\Peer\\V1\\GPBMetadata\xea\x02\x12Fedfence::Peer::V1b\x06proto3"
 
 var (

@@ -39,9 +39,9 @@ const (
 	// AggregatorServiceReturnQuotaProcedure is the fully-qualified name of the AggregatorService's
 	// ReturnQuota RPC.
 	AggregatorServiceReturnQuotaProcedure = "/fedfence.v1.AggregatorService/ReturnQuota"
-	// AggregatorServiceSyncBookingsProcedure is the fully-qualified name of the AggregatorService's
-	// SyncBookings RPC.
-	AggregatorServiceSyncBookingsProcedure = "/fedfence.v1.AggregatorService/SyncBookings"
+	// AggregatorServicePushBookingsProcedure is the fully-qualified name of the AggregatorService's
+	// PushBookings RPC.
+	AggregatorServicePushBookingsProcedure = "/fedfence.v1.AggregatorService/PushBookings"
 	// AggregatorServiceCollectProcedure is the fully-qualified name of the AggregatorService's Collect
 	// RPC.
 	AggregatorServiceCollectProcedure = "/fedfence.v1.AggregatorService/Collect"
@@ -56,8 +56,8 @@ type AggregatorServiceClient interface {
 	RequestQuota(context.Context, *v1.RequestQuotaRequest) (*v1.RequestQuotaResponse, error)
 	// ReturnQuota makes an aggregator give up its unused quota.
 	ReturnQuota(context.Context, *v1.ReturnQuotaRequest) (*v1.ReturnQuotaResponse, error)
-	// SyncBookings exchanges new appointments with the coordinator of some studies, which relays them.
-	SyncBookings(context.Context, *v1.SyncBookingsRequest) (*v1.SyncBookingsResponse, error)
+	// PushBookings sends new appointments to the coordinator of their study, or from it to the other aggregators.
+	PushBookings(context.Context, *v1.PushBookingsRequest) (*v1.PushBookingsResponse, error)
 	// Collect closes the round on an aggregator and returns its share. It is idempotent.
 	Collect(context.Context, *v1.CollectRequest) (*v1.CollectResponse, error)
 	// GetProgress returns an aggregator's share of the counts, and leaves the
@@ -88,10 +88,10 @@ func NewAggregatorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(aggregatorServiceMethods.ByName("ReturnQuota")),
 			connect.WithClientOptions(opts...),
 		),
-		syncBookings: connect.NewClient[v1.SyncBookingsRequest, v1.SyncBookingsResponse](
+		pushBookings: connect.NewClient[v1.PushBookingsRequest, v1.PushBookingsResponse](
 			httpClient,
-			baseURL+AggregatorServiceSyncBookingsProcedure,
-			connect.WithSchema(aggregatorServiceMethods.ByName("SyncBookings")),
+			baseURL+AggregatorServicePushBookingsProcedure,
+			connect.WithSchema(aggregatorServiceMethods.ByName("PushBookings")),
 			connect.WithClientOptions(opts...),
 		),
 		collect: connect.NewClient[v1.CollectRequest, v1.CollectResponse](
@@ -113,7 +113,7 @@ func NewAggregatorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 type aggregatorServiceClient struct {
 	requestQuota *connect.Client[v1.RequestQuotaRequest, v1.RequestQuotaResponse]
 	returnQuota  *connect.Client[v1.ReturnQuotaRequest, v1.ReturnQuotaResponse]
-	syncBookings *connect.Client[v1.SyncBookingsRequest, v1.SyncBookingsResponse]
+	pushBookings *connect.Client[v1.PushBookingsRequest, v1.PushBookingsResponse]
 	collect      *connect.Client[v1.CollectRequest, v1.CollectResponse]
 	getProgress  *connect.Client[v1.GetProgressRequest, v1.GetProgressResponse]
 }
@@ -136,9 +136,9 @@ func (c *aggregatorServiceClient) ReturnQuota(ctx context.Context, req *v1.Retur
 	return nil, err
 }
 
-// SyncBookings calls fedfence.v1.AggregatorService.SyncBookings.
-func (c *aggregatorServiceClient) SyncBookings(ctx context.Context, req *v1.SyncBookingsRequest) (*v1.SyncBookingsResponse, error) {
-	response, err := c.syncBookings.CallUnary(ctx, connect.NewRequest(req))
+// PushBookings calls fedfence.v1.AggregatorService.PushBookings.
+func (c *aggregatorServiceClient) PushBookings(ctx context.Context, req *v1.PushBookingsRequest) (*v1.PushBookingsResponse, error) {
+	response, err := c.pushBookings.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -169,8 +169,8 @@ type AggregatorServiceHandler interface {
 	RequestQuota(context.Context, *v1.RequestQuotaRequest) (*v1.RequestQuotaResponse, error)
 	// ReturnQuota makes an aggregator give up its unused quota.
 	ReturnQuota(context.Context, *v1.ReturnQuotaRequest) (*v1.ReturnQuotaResponse, error)
-	// SyncBookings exchanges new appointments with the coordinator of some studies, which relays them.
-	SyncBookings(context.Context, *v1.SyncBookingsRequest) (*v1.SyncBookingsResponse, error)
+	// PushBookings sends new appointments to the coordinator of their study, or from it to the other aggregators.
+	PushBookings(context.Context, *v1.PushBookingsRequest) (*v1.PushBookingsResponse, error)
 	// Collect closes the round on an aggregator and returns its share. It is idempotent.
 	Collect(context.Context, *v1.CollectRequest) (*v1.CollectResponse, error)
 	// GetProgress returns an aggregator's share of the counts, and leaves the
@@ -197,10 +197,10 @@ func NewAggregatorServiceHandler(svc AggregatorServiceHandler, opts ...connect.H
 		connect.WithSchema(aggregatorServiceMethods.ByName("ReturnQuota")),
 		connect.WithHandlerOptions(opts...),
 	)
-	aggregatorServiceSyncBookingsHandler := connect.NewUnaryHandlerSimple(
-		AggregatorServiceSyncBookingsProcedure,
-		svc.SyncBookings,
-		connect.WithSchema(aggregatorServiceMethods.ByName("SyncBookings")),
+	aggregatorServicePushBookingsHandler := connect.NewUnaryHandlerSimple(
+		AggregatorServicePushBookingsProcedure,
+		svc.PushBookings,
+		connect.WithSchema(aggregatorServiceMethods.ByName("PushBookings")),
 		connect.WithHandlerOptions(opts...),
 	)
 	aggregatorServiceCollectHandler := connect.NewUnaryHandlerSimple(
@@ -221,8 +221,8 @@ func NewAggregatorServiceHandler(svc AggregatorServiceHandler, opts ...connect.H
 			aggregatorServiceRequestQuotaHandler.ServeHTTP(w, r)
 		case AggregatorServiceReturnQuotaProcedure:
 			aggregatorServiceReturnQuotaHandler.ServeHTTP(w, r)
-		case AggregatorServiceSyncBookingsProcedure:
-			aggregatorServiceSyncBookingsHandler.ServeHTTP(w, r)
+		case AggregatorServicePushBookingsProcedure:
+			aggregatorServicePushBookingsHandler.ServeHTTP(w, r)
 		case AggregatorServiceCollectProcedure:
 			aggregatorServiceCollectHandler.ServeHTTP(w, r)
 		case AggregatorServiceGetProgressProcedure:
@@ -244,8 +244,8 @@ func (UnimplementedAggregatorServiceHandler) ReturnQuota(context.Context, *v1.Re
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.AggregatorService.ReturnQuota is not implemented"))
 }
 
-func (UnimplementedAggregatorServiceHandler) SyncBookings(context.Context, *v1.SyncBookingsRequest) (*v1.SyncBookingsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.AggregatorService.SyncBookings is not implemented"))
+func (UnimplementedAggregatorServiceHandler) PushBookings(context.Context, *v1.PushBookingsRequest) (*v1.PushBookingsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.AggregatorService.PushBookings is not implemented"))
 }
 
 func (UnimplementedAggregatorServiceHandler) Collect(context.Context, *v1.CollectRequest) (*v1.CollectResponse, error) {

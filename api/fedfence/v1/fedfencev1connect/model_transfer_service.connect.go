@@ -42,6 +42,9 @@ const (
 	// ModelTransferServiceFetchSegmentProcedure is the fully-qualified name of the
 	// ModelTransferService's FetchSegment RPC.
 	ModelTransferServiceFetchSegmentProcedure = "/fedfence.v1.ModelTransferService/FetchSegment"
+	// ModelTransferServiceCheckDiskSpaceProcedure is the fully-qualified name of the
+	// ModelTransferService's CheckDiskSpace RPC.
+	ModelTransferServiceCheckDiskSpaceProcedure = "/fedfence.v1.ModelTransferService/CheckDiskSpace"
 )
 
 // ModelTransferServiceClient is a client for the fedfence.v1.ModelTransferService service.
@@ -55,6 +58,8 @@ type ModelTransferServiceClient interface {
 	// FetchSegment returns up to 1 MiB of the called replica's own copy of a segment of
 	// history, or NOT_FOUND. The caller verifies the whole segment.
 	FetchSegment(context.Context, *v1.FetchSegmentRequest) (*v1.FetchSegmentResponse, error)
+	// CheckDiskSpace tells whether the called replica could store a model without its disk reserve.
+	CheckDiskSpace(context.Context, *v1.CheckDiskSpaceRequest) (*v1.CheckDiskSpaceResponse, error)
 }
 
 // NewModelTransferServiceClient constructs a client for the fedfence.v1.ModelTransferService
@@ -86,6 +91,12 @@ func NewModelTransferServiceClient(httpClient connect.HTTPClient, baseURL string
 			connect.WithSchema(modelTransferServiceMethods.ByName("FetchSegment")),
 			connect.WithClientOptions(opts...),
 		),
+		checkDiskSpace: connect.NewClient[v1.CheckDiskSpaceRequest, v1.CheckDiskSpaceResponse](
+			httpClient,
+			baseURL+ModelTransferServiceCheckDiskSpaceProcedure,
+			connect.WithSchema(modelTransferServiceMethods.ByName("CheckDiskSpace")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -94,6 +105,7 @@ type modelTransferServiceClient struct {
 	stageInitialModel *connect.Client[v1.StageInitialModelRequest, v1.StageInitialModelResponse]
 	fetchModel        *connect.Client[v1.FetchModelRequest, v1.FetchModelResponse]
 	fetchSegment      *connect.Client[v1.FetchSegmentRequest, v1.FetchSegmentResponse]
+	checkDiskSpace    *connect.Client[v1.CheckDiskSpaceRequest, v1.CheckDiskSpaceResponse]
 }
 
 // StageInitialModel calls fedfence.v1.ModelTransferService.StageInitialModel.
@@ -123,6 +135,15 @@ func (c *modelTransferServiceClient) FetchSegment(ctx context.Context, req *v1.F
 	return nil, err
 }
 
+// CheckDiskSpace calls fedfence.v1.ModelTransferService.CheckDiskSpace.
+func (c *modelTransferServiceClient) CheckDiskSpace(ctx context.Context, req *v1.CheckDiskSpaceRequest) (*v1.CheckDiskSpaceResponse, error) {
+	response, err := c.checkDiskSpace.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ModelTransferServiceHandler is an implementation of the fedfence.v1.ModelTransferService service.
 type ModelTransferServiceHandler interface {
 	// StageInitialModel fsyncs a candidate for version 0 of a study on the called replica.
@@ -134,6 +155,8 @@ type ModelTransferServiceHandler interface {
 	// FetchSegment returns up to 1 MiB of the called replica's own copy of a segment of
 	// history, or NOT_FOUND. The caller verifies the whole segment.
 	FetchSegment(context.Context, *v1.FetchSegmentRequest) (*v1.FetchSegmentResponse, error)
+	// CheckDiskSpace tells whether the called replica could store a model without its disk reserve.
+	CheckDiskSpace(context.Context, *v1.CheckDiskSpaceRequest) (*v1.CheckDiskSpaceResponse, error)
 }
 
 // NewModelTransferServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -161,6 +184,12 @@ func NewModelTransferServiceHandler(svc ModelTransferServiceHandler, opts ...con
 		connect.WithSchema(modelTransferServiceMethods.ByName("FetchSegment")),
 		connect.WithHandlerOptions(opts...),
 	)
+	modelTransferServiceCheckDiskSpaceHandler := connect.NewUnaryHandlerSimple(
+		ModelTransferServiceCheckDiskSpaceProcedure,
+		svc.CheckDiskSpace,
+		connect.WithSchema(modelTransferServiceMethods.ByName("CheckDiskSpace")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fedfence.v1.ModelTransferService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ModelTransferServiceStageInitialModelProcedure:
@@ -169,6 +198,8 @@ func NewModelTransferServiceHandler(svc ModelTransferServiceHandler, opts ...con
 			modelTransferServiceFetchModelHandler.ServeHTTP(w, r)
 		case ModelTransferServiceFetchSegmentProcedure:
 			modelTransferServiceFetchSegmentHandler.ServeHTTP(w, r)
+		case ModelTransferServiceCheckDiskSpaceProcedure:
+			modelTransferServiceCheckDiskSpaceHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -188,4 +219,8 @@ func (UnimplementedModelTransferServiceHandler) FetchModel(context.Context, *v1.
 
 func (UnimplementedModelTransferServiceHandler) FetchSegment(context.Context, *v1.FetchSegmentRequest) (*v1.FetchSegmentResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.ModelTransferService.FetchSegment is not implemented"))
+}
+
+func (UnimplementedModelTransferServiceHandler) CheckDiskSpace(context.Context, *v1.CheckDiskSpaceRequest) (*v1.CheckDiskSpaceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.ModelTransferService.CheckDiskSpace is not implemented"))
 }

@@ -48,8 +48,8 @@ const (
 type ReceiptServiceClient interface {
 	// GetReceipt proves one of a patient's own grants or revocations. It is authorized like GetAudit.
 	GetReceipt(context.Context, *v1.GetReceiptRequest) (*v1.GetReceiptResponse, error)
-	// GetVersionReceipt proves a version. The receipt contains the manifest, so
-	// the caller must be a reader of the study.
+	// GetVersionReceipt proves a version to a reader of the study. Only the receipt of a
+	// reviewer or auditor contains the manifest. Any other has the commitment to it.
 	GetVersionReceipt(context.Context, *v1.GetVersionReceiptRequest) (*v1.GetVersionReceiptResponse, error)
 	// GetCheckpoint signs the current tree. It needs no credential.
 	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error)
@@ -125,8 +125,8 @@ func (c *receiptServiceClient) GetCheckpoint(ctx context.Context, req *v1.GetChe
 type ReceiptServiceHandler interface {
 	// GetReceipt proves one of a patient's own grants or revocations. It is authorized like GetAudit.
 	GetReceipt(context.Context, *v1.GetReceiptRequest) (*v1.GetReceiptResponse, error)
-	// GetVersionReceipt proves a version. The receipt contains the manifest, so
-	// the caller must be a reader of the study.
+	// GetVersionReceipt proves a version to a reader of the study. Only the receipt of a
+	// reviewer or auditor contains the manifest. Any other has the commitment to it.
 	GetVersionReceipt(context.Context, *v1.GetVersionReceiptRequest) (*v1.GetVersionReceiptResponse, error)
 	// GetCheckpoint signs the current tree. It needs no credential.
 	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error)

@@ -43,6 +43,8 @@ const (
 	RoundServiceHoldProcedure = "/fedfence.v1.RoundService/Hold"
 	// RoundServiceStageModelProcedure is the fully-qualified name of the RoundService's StageModel RPC.
 	RoundServiceStageModelProcedure = "/fedfence.v1.RoundService/StageModel"
+	// RoundServiceWatchLoadProcedure is the fully-qualified name of the RoundService's WatchLoad RPC.
+	RoundServiceWatchLoadProcedure = "/fedfence.v1.RoundService/WatchLoad"
 )
 
 // RoundServiceClient is a client for the fedfence.v1.RoundService service.
@@ -59,6 +61,9 @@ type RoundServiceClient interface {
 	Hold(context.Context, *v1.HoldRequest) (*v1.HoldResponse, error)
 	// StageModel fsyncs a candidate model of an open round on the called replica.
 	StageModel(context.Context, *v1.StageModelRequest) (*v1.StageModelResponse, error)
+	// WatchLoad tells an aggregator when to yield to the called replica. The first message names the
+	// replica's cores. Others follow every 250 ms, but only while consent writes are delayed.
+	WatchLoad(context.Context, *v1.WatchLoadRequest) (*connect.ServerStreamForClient[v1.WatchLoadResponse], error)
 }
 
 // NewRoundServiceClient constructs a client for the fedfence.v1.RoundService service. By default,
@@ -102,6 +107,12 @@ func NewRoundServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(roundServiceMethods.ByName("StageModel")),
 			connect.WithClientOptions(opts...),
 		),
+		watchLoad: connect.NewClient[v1.WatchLoadRequest, v1.WatchLoadResponse](
+			httpClient,
+			baseURL+RoundServiceWatchLoadProcedure,
+			connect.WithSchema(roundServiceMethods.ByName("WatchLoad")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -112,6 +123,7 @@ type roundServiceClient struct {
 	commit     *connect.Client[v1.CommitRequest, v1.CommitResponse]
 	hold       *connect.Client[v1.HoldRequest, v1.HoldResponse]
 	stageModel *connect.Client[v1.StageModelRequest, v1.StageModelResponse]
+	watchLoad  *connect.Client[v1.WatchLoadRequest, v1.WatchLoadResponse]
 }
 
 // Follow calls fedfence.v1.RoundService.Follow.
@@ -155,6 +167,11 @@ func (c *roundServiceClient) StageModel(ctx context.Context, req *v1.StageModelR
 	return nil, err
 }
 
+// WatchLoad calls fedfence.v1.RoundService.WatchLoad.
+func (c *roundServiceClient) WatchLoad(ctx context.Context, req *v1.WatchLoadRequest) (*connect.ServerStreamForClient[v1.WatchLoadResponse], error) {
+	return c.watchLoad.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // RoundServiceHandler is an implementation of the fedfence.v1.RoundService service.
 type RoundServiceHandler interface {
 	// Follow streams consent and study changes. It proves completeness, never
@@ -169,6 +186,9 @@ type RoundServiceHandler interface {
 	Hold(context.Context, *v1.HoldRequest) (*v1.HoldResponse, error)
 	// StageModel fsyncs a candidate model of an open round on the called replica.
 	StageModel(context.Context, *v1.StageModelRequest) (*v1.StageModelResponse, error)
+	// WatchLoad tells an aggregator when to yield to the called replica. The first message names the
+	// replica's cores. Others follow every 250 ms, but only while consent writes are delayed.
+	WatchLoad(context.Context, *v1.WatchLoadRequest, *connect.ServerStream[v1.WatchLoadResponse]) error
 }
 
 // NewRoundServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -208,6 +228,12 @@ func NewRoundServiceHandler(svc RoundServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(roundServiceMethods.ByName("StageModel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	roundServiceWatchLoadHandler := connect.NewServerStreamHandlerSimple(
+		RoundServiceWatchLoadProcedure,
+		svc.WatchLoad,
+		connect.WithSchema(roundServiceMethods.ByName("WatchLoad")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fedfence.v1.RoundService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RoundServiceFollowProcedure:
@@ -220,6 +246,8 @@ func NewRoundServiceHandler(svc RoundServiceHandler, opts ...connect.HandlerOpti
 			roundServiceHoldHandler.ServeHTTP(w, r)
 		case RoundServiceStageModelProcedure:
 			roundServiceStageModelHandler.ServeHTTP(w, r)
+		case RoundServiceWatchLoadProcedure:
+			roundServiceWatchLoadHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -247,4 +275,8 @@ func (UnimplementedRoundServiceHandler) Hold(context.Context, *v1.HoldRequest) (
 
 func (UnimplementedRoundServiceHandler) StageModel(context.Context, *v1.StageModelRequest) (*v1.StageModelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.RoundService.StageModel is not implemented"))
+}
+
+func (UnimplementedRoundServiceHandler) WatchLoad(context.Context, *v1.WatchLoadRequest, *connect.ServerStream[v1.WatchLoadResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.RoundService.WatchLoad is not implemented"))
 }

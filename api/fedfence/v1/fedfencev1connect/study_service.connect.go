@@ -87,7 +87,7 @@ type StudyServiceClient interface {
 	SetStudyState(context.Context, *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error)
 	// Role: the owning researcher. See Rollback.
 	RollBackStudy(context.Context, *v1.RollBackStudyRequest) (*v1.RollBackStudyResponse, error)
-	// Role: the owning researcher. See the command ExcludeMandates.
+	// Role: reviewer. See the command ExcludeMandates.
 	ExcludeMandates(context.Context, *v1.ExcludeMandatesRequest) (*v1.ExcludeMandatesResponse, error)
 	// Role: the owning researcher. See Query.
 	RequestQuery(context.Context, *v1.RequestQueryRequest) (*v1.RequestQueryResponse, error)
@@ -395,7 +395,7 @@ type StudyServiceHandler interface {
 	SetStudyState(context.Context, *v1.SetStudyStateRequest) (*v1.SetStudyStateResponse, error)
 	// Role: the owning researcher. See Rollback.
 	RollBackStudy(context.Context, *v1.RollBackStudyRequest) (*v1.RollBackStudyResponse, error)
-	// Role: the owning researcher. See the command ExcludeMandates.
+	// Role: reviewer. See the command ExcludeMandates.
 	ExcludeMandates(context.Context, *v1.ExcludeMandatesRequest) (*v1.ExcludeMandatesResponse, error)
 	// Role: the owning researcher. See Query.
 	RequestQuery(context.Context, *v1.RequestQueryRequest) (*v1.RequestQueryResponse, error)

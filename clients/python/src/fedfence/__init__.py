@@ -14,17 +14,19 @@ from fedfence.errors import (
     NotPermittedError,
     RefusalError,
     RejectionError,
+    TrainingCodeError,
     UnavailableError,
     UnsupportedQueryError,
 )
 from fedfence.keys import PrivateKey
 from fedfence.linked_patient import LinkedPatient, prepare_device_file
 from fedfence.model import load_model, save_model
-from fedfence.participant import Outcome, Participant
+from fedfence.participant import Participant, ParticipantGroup
 from fedfence.patient import Patient
 from fedfence.privacy import Privacy
 from fedfence.receipt import Receipt
 from fedfence.scope import Scope
+from fedfence.session_loop import Outcome
 from fedfence.standardization import load_standardization
 from fedfence.terms import Terms, Text
 from fedfence.training import FitClient
@@ -50,6 +52,7 @@ __all__ = [
     "NotPermittedError",
     "Outcome",
     "Participant",
+    "ParticipantGroup",
     "Patient",
     "Privacy",
     "PrivateKey",
@@ -60,6 +63,7 @@ __all__ = [
     "Study",
     "Terms",
     "Text",
+    "TrainingCodeError",
     "UnavailableError",
     "UnsupportedQueryError",
     "load_model",

@@ -1,35 +1,103 @@
-"""Comparisons of the values in a patient's records, for eligibility criteria and statistics."""
+"""One cell of a patient's records, for eligibility criteria and statistics. It is text, or a number that was parsed.
+
+model/cells/testdata/vectors.json specifies the reading of text, for this module and for Go.
+"""
 
 import math
+import numbers
 import operator
 import re
+import unicodedata
+from collections.abc import Sequence
 from typing import Any
 
+from fedfence.errors import InvalidDataError
+
+_MISSING_MARKERS = ("", "?", "na", "n/a", "#n/a", "nan", "null")
+_UNKNOWN_PATTERN = re.compile(r"(?i)unk|unknown|missing|not (known|reported|recorded|available)|\.|--+|[\u2013\u2014]")
 _NUMBER_PATTERN = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]+)?")
+_WHOLE_NUMBER_PATTERN = re.compile(r"(0|-?[1-9][0-9]*)(?:[.,]0+)?")
+_GROUPING_MARKS = "'\u2019 \u00a0\u1680\u2000-\u200a\u202f\u205f\u3000"
+_GROUPED_NUMBERS = {
+    decimal: re.compile(rf"[+-]?[1-9][0-9]{{0,2}}(?:([{other}{_GROUPING_MARKS}])[0-9]{{3}})+(?:[{decimal}][0-9]+)?")
+    for decimal, other in ((".", ","), (",", "."))
+}
 _ORDERINGS = {"<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
 
 
 def is_missing(cell: Any) -> bool:
-    """Return whether `cell` is empty text, None, NaN, or the NA or NaT of pandas."""
-    return not cell if isinstance(cell, str) else str(cell) in ("None", "nan", "NaN", "<NA>", "NaT")
+    """Return whether `cell` is empty, a marker such as NA, None, NaN, or the NA or NaT of pandas."""
+    if isinstance(cell, str):
+        return cell.strip().lower() in _MISSING_MARKERS
+    return str(cell) in ("None", "nan", "NaN", "<NA>", "NaT")
 
 
-def parse_number(cell: Any) -> float | None:
-    """Return None unless `cell` is a finite number, or the text of one with a decimal point."""
-    text = str(cell)
+def _normalize_value(cell: Any) -> str:
+    text = unicodedata.normalize("NFC", str(cell)).strip().replace("\u2212", "-")
+    return text.lower() if text.lower() in ("true", "false") else text
+
+
+def _remove_grouping(text: str, decimal_separator: str) -> str:
+    match = _GROUPED_NUMBERS[decimal_separator].fullmatch(text)
+    return text.replace(match[1], "") if match else text
+
+
+def parse_number(cell: Any, decimal_separator: str = ".") -> float | None:
+    """Return None unless `cell` is a finite number, or the text of one, with or without thousands separators."""
+    text = _remove_grouping(_normalize_value(cell), decimal_separator)
+    if decimal_separator != "." and "." in text:
+        return None
+    text = text.replace(decimal_separator, ".")
     return float(text) if _NUMBER_PATTERN.fullmatch(text) and math.isfinite(float(text)) else None
 
 
-def are_cells_equal(cell: Any, constant: str) -> bool:
-    """Compare two numbers by value, true and false in any case, and any other text exactly."""
-    if (number := parse_number(cell)) is not None:
-        return number == parse_number(constant)
-    return str(cell).lower() == constant.lower() if constant.lower() in ("true", "false") else str(cell) == constant
+def _replace_decimal_comma(text: str) -> str:
+    return text if parse_number(text, ",") is None else text.replace(",", ".")
 
 
-def meets_criterion(cell: Any, comparison: str, constant: str) -> bool:
-    """A missing value meets no criterion."""
-    if comparison in ("=", "!="):
-        return not is_missing(cell) and are_cells_equal(cell, constant) == (comparison == "=")
-    number = parse_number(cell)
-    return number is not None and bool(_ORDERINGS[comparison](number, float(constant)))
+def find_value(values: Sequence[str], cell: Any) -> int:
+    """Return the index of the value that `cell` has, or -1. Text is compared exactly, but 1.0 may be 1, and 0,5 0.5."""
+    if not isinstance(cell, str) and is_missing(cell):
+        return -1
+    if isinstance(cell, numbers.Real) and (number := parse_number(cell)) is not None:
+        # Parsing has removed the leading and trailing zeros that distinguish codes.
+        matches = [value for value in values if parse_number(value) == number]
+        if len(matches) > 1:
+            raise InvalidDataError(f"a number cannot distinguish the codes {matches}: read the column as text")
+        return values.index(matches[0]) if matches else -1
+    text, normalized = _normalize_value(cell), [_normalize_value(value) for value in values]
+    if text not in normalized and (match := _WHOLE_NUMBER_PATTERN.fullmatch(text)):
+        text = match[1]
+    if text not in normalized and parse_number(text) is None:
+        text = _replace_decimal_comma(text)
+    return normalized.index(text) if text in normalized else -1
+
+
+def may_be_code(comparison: str, value: str) -> bool:
+    """Return whether a criterion is != with a number, or = with one that is not a plain integer, such as 345.10."""
+    is_integer = (match := _WHOLE_NUMBER_PATTERN.fullmatch(value)) and match[1] == value
+    return (comparison == "!=" or (comparison == "=" and not is_integer)) and parse_number(value) is not None
+
+
+def meets_criterion(
+    cell: Any, comparison: str, value: str, decimal_separator: str = ".", *, is_numeric: bool = False
+) -> bool:
+    """An unknown cell meets no criterion, unless it is `value` itself. Only numbers are ordered.
+
+    With `is_numeric`, a value such as 2.5 equals the cell 2.50. Terms of format 1 were signed with that meaning.
+    """
+    if not isinstance(cell, str):
+        decimal_separator = "."
+    number = parse_number(cell, decimal_separator)
+    if comparison in _ORDERINGS:
+        if number is None and any(parse_number(cell, separator) is not None for separator in _GROUPED_NUMBERS):
+            raise InvalidDataError(f"a number does not have the decimal_separator {decimal_separator!r}")
+        return number is not None and bool(_ORDERINGS[comparison](number, float(value)))
+    if is_numeric and may_be_code(comparison, value) and number == parse_number(value):
+        return comparison == "="
+    if isinstance(cell, str) and _WHOLE_NUMBER_PATTERN.fullmatch(value):
+        cell = _remove_grouping(_normalize_value(cell), decimal_separator)
+    spellings = [cell, _replace_decimal_comma(cell)] if decimal_separator == "," else [cell]
+    if any(find_value([value], spelling) == 0 for spelling in spellings):
+        return comparison == "="
+    return comparison == "!=" and not (is_missing(cell) or _UNKNOWN_PATTERN.fullmatch(_normalize_value(cell)))

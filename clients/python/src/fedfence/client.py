@@ -1,6 +1,7 @@
 """The connection to a cluster, and calls to its ledger."""
 
 import json
+import math
 import ssl
 import time
 from contextlib import suppress
@@ -16,7 +17,7 @@ from fedfence.revoked_nodes import RevokedNodes
 from fedfence.scope import Scope
 from fedfence.server_list import Server, ServerDirectory
 from fedfence.terms import Terms
-from fedfence.transport import RetryableError, ServerGroup
+from fedfence.transport import RetryableError, RetryBudget, ServerGroup
 
 # Values of fedfence.v1.RejectionReason that a patient's requests can get.
 _REJECTION_REASONS = {
@@ -76,6 +77,7 @@ class Client:
         `server_list_file` keeps the server list, which the client learns from responses, across restarts.
         """
         self.timeout_seconds = timeout_seconds
+        self.cluster_file = Path(cluster_file).resolve()
 
         def list_servers(role: str) -> list[Server]:
             if not cluster[f"{role}s"]:
@@ -98,18 +100,20 @@ class Client:
             self.ledgers = build_group("ledger", credential_file)
             self.aggregators = build_group("aggregator", None)
 
-    def discover_aggregators(self) -> None:
+    def discover_aggregators(self, deadline: float = math.inf) -> None:
         """Get the server list from the ledger after no aggregator has served a check-in."""
         if self.directory.is_discovery_due():
             path, headers = "/fedfence.v1.StudyService/GetClusterInfo", {"Content-Type": "application/json"}
             with suppress(UnavailableError):
                 self.ledgers.retry_request(
                     lambda connection: connection.post_request(path, b"{}", headers),
-                    time.monotonic() + self.timeout_seconds,
-                    retry_budget=_DISCOVERY_ATTEMPT_COUNT,
+                    min(deadline, time.monotonic() + self.timeout_seconds),
+                    retry_budget=RetryBudget(_DISCOVERY_ATTEMPT_COUNT),
                 )
 
-    def call_ledger(self, procedure: str, request: JsonObject) -> JsonObject:
+    def call_ledger(
+        self, procedure: str, request: JsonObject, *, deadline: float = math.inf, retry_budget: float = math.inf
+    ) -> JsonObject:
         """Call a unary procedure of the control API, such as "StudyService/ListStudies", in Connect JSON."""
         path, body = f"/fedfence.v1.{procedure}", json.dumps(request).encode()
 
@@ -125,13 +129,19 @@ class Client:
                 raise RetryableError(f"response has HTTP status {status} and is not Connect JSON") from None
             raise error
 
-        deadline = time.monotonic() + self.timeout_seconds
+        deadline = min(deadline, time.monotonic() + self.timeout_seconds)
         if procedure in _CONSENT_WRITES:
             return self.ledgers.retry_write(send_request, deadline)
-        return self.ledgers.retry_request(send_request, deadline)
+        return self.ledgers.retry_request(send_request, deadline, retry_budget=RetryBudget(retry_budget))
 
     def list_studies(self) -> list[Study]:
-        return [_parse_study(study) for study in self.call_ledger("StudyService/ListStudies", {}).get("studies", [])]
+        studies: list[Study] = []
+        first_id = 1
+        while first_id:
+            page = self.call_ledger("StudyService/ListStudies", {"firstId": first_id})
+            studies.extend(_parse_study(study) for study in page.get("studies", []))
+            first_id = page.get("nextId", 0)
+        return studies
 
     def get_study(self, name_or_id: str | int) -> Study:
         request = {"name" if isinstance(name_or_id, str) else "id": name_or_id}

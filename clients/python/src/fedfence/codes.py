@@ -1,4 +1,4 @@
-"""The texts that a patient copies: device keys, pairing codes and recovery codes."""
+"""The texts that a patient copies: enrollment codes, device keys, pairing codes and recovery codes."""
 
 import base64
 import hashlib
@@ -11,6 +11,8 @@ from fedfence.errors import InvalidDataError
 from fedfence.keys import PrivateKey
 
 _CHECKSUM_SIZE = 3
+_MAX_REGISTRAR_LENGTH = 64
+_ENROLLMENT_DIGIT_COUNT = 48
 _RECOVERY_FORMAT_VERSION = 1
 _CROCKFORD_TABLE = str.maketrans("ABCDEFGHIJKLMNOPQRSTUVWXYZ234567", "0123456789ABCDEFGHJKMNPQRSTVWXYZ")
 
@@ -19,8 +21,22 @@ def _append_checksum(data: bytes) -> bytes:
     return data + hashlib.sha256(data).digest()[:_CHECKSUM_SIZE]
 
 
+def check_enrollment_code(code: str) -> None:
+    """Refuse text of any other form, which may hold a private key."""
+    registrar, _, digits = "".join(code.split()).partition(":")
+    if len(registrar) > _MAX_REGISTRAR_LENGTH or sum(map(str.isalnum, digits)) != _ENROLLMENT_DIGIT_COUNT:
+        raise InvalidDataError(
+            "code is malformed, expected the registrar's name, a colon, and 48 letters and digits. "
+            "It was not sent, because it may be part of a recovery code, which is secret"
+        )
+
+
 def format_device_key(public_key: bytes) -> str:
     return _append_checksum(public_key).hex()
+
+
+def format_pairing_code(patient_id: bytes, key_fingerprint: bytes) -> str:
+    return _append_checksum(b"\x02" + patient_id + key_fingerprint).hex()
 
 
 def parse_pairing_code(code: str) -> tuple[bytes, bytes]:

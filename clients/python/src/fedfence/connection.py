@@ -16,6 +16,8 @@ _ROUND_TRIPS_PER_TIMEOUT = 3
 # 64 kbit/s, less a fifth for packet headers.
 _MIN_BYTES_PER_SECOND = 6400
 _MAX_RECORD_SIZE = 16 << 10
+_MIN_QUEUE_SECONDS = 0.25
+_WAIT_HEADER = "Fedfence-Wait"
 # With these two marks, a client that has a credential passes the patients who wait at an overloaded replica.
 _CREDENTIAL_ALPN = "fedfence-node"
 _PRIORITY_HOP_LIMIT = 255
@@ -75,21 +77,29 @@ class Connection(http.client.HTTPConnection):
         self.server = server
         # How long a step may make no progress, before the allowances for the link.
         self.timeout_seconds = 0.0
+        # Unless 0, these replace that timeout and its allowances during the TCP and the TLS handshake.
+        self.dial_timeout_seconds = self.handshake_timeout_seconds = 0.0
+        # Asks a replica without a majority to keep a consent write instead of refusing it.
+        self.waits_for_majority = False
         # On the monotonic clock: the end of the latest step, and the start of the latest response.
         self.progress_time = self.response_time = time.monotonic()
         # The next handshake offers this token, if it is not empty.
         self.standby_token = b""
+        # With a token that no aggregator issued, a late reset counts as congestion, and not as a decline.
+        self.is_token_random = False
         self._link = link
         self._revoked_count = 0
-        self.has_connected = self.is_congested = self._is_aborted = False
+        self.was_dialed = self.has_connected = self.was_shed = self._is_aborted = False
 
     def connect(self) -> None:
         link, start_time = self._link, time.monotonic()
-        self.timeout, self._revoked_count = self._compute_timeout(0), len(link.directory.revoked.names)
+        self._revoked_count = len(link.directory.revoked.names)
+        self.timeout = self._compute_timeout(0, self.dial_timeout_seconds)
         self._open_socket()
+        self.was_dialed = True
         dial_time = self.progress_time = time.monotonic()
         link.round_trip_seconds = max(link.round_trip_seconds, dial_time - start_time)
-        self.sock.settimeout(self._compute_timeout(0))
+        self.sock.settimeout(self._compute_timeout(0, self.handshake_timeout_seconds))
         standby_token, self.standby_token = self.standby_token, b""
         try:
             self.sock = link.wrap_socket(self.sock, standby_token)
@@ -97,12 +107,12 @@ class Connection(http.client.HTTPConnection):
             link.directory.revoked.check_peer(self.sock)
         except OSError as error:
             self.close()
-            if standby_token and isinstance(error, ConnectionResetError | ssl.SSLEOFError | ssl.SSLZeroReturnError):
+            # An overloaded server closes connections that have waited.
+            was_queued = time.monotonic() - dial_time >= dial_time - start_time + _MIN_QUEUE_SECONDS
+            self.was_shed = was_queued and not isinstance(error, TimeoutError)
+            may_be_declined = standby_token and not (self.is_token_random and self.was_shed)
+            if may_be_declined and isinstance(error, ConnectionResetError | ssl.SSLEOFError | ssl.SSLZeroReturnError):
                 raise HandshakeDeclinedError from error
-            # A lost SYN delays the dial by 1 s, and an overloaded server closes connections that have waited.
-            dial_seconds = dial_time - start_time
-            was_queued = time.monotonic() - dial_time >= dial_seconds + 0.25
-            self.is_congested = dial_seconds >= 1 if isinstance(error, TimeoutError) else was_queued
             raise
         self.has_connected = True
         self.progress_time = time.monotonic()
@@ -139,16 +149,18 @@ class Connection(http.client.HTTPConnection):
         self.connect()
         return self._exchange_messages(path, body, headers)
 
-    def _compute_timeout(self, byte_count: int) -> float:
+    def _compute_timeout(self, byte_count: int, fixed_seconds: float = 0.0) -> float:
         if self._is_aborted:
             raise ConnectionAbortedError("the call has ended")
         allowance = _ROUND_TRIPS_PER_TIMEOUT * self._link.round_trip_seconds + byte_count / _MIN_BYTES_PER_SECOND
-        return self.timeout_seconds + allowance
+        return fixed_seconds or self.timeout_seconds + allowance
 
     def _exchange_messages(self, path: str, body: bytes, headers: dict[str, str]) -> tuple[int, bytes]:
         tls_socket = cast(ssl.SSLSocket, self.sock)
         # Neither buffered bytes of the request nor a part of a TLS record show as progress.
         tls_socket.settimeout(self._compute_timeout(len(body) + _MAX_RECORD_SIZE))
+        if self.waits_for_majority:
+            headers = headers | {_WAIT_HEADER: "1"}
         try:
             self.request("POST", path, body, headers | {SERVER_LIST_HEADER: self._link.directory.get_tag()})
         except (ConnectionError, ssl.SSLError) as write_error:

@@ -89,6 +89,9 @@ class ConsentState:
             raise InvalidDataError(f"state lacks the signed terms of study {study_id}")
         return Mandate(consent.mandate_index, consent.position, grant)
 
+    def list_mandates(self) -> list[Mandate]:
+        return [mandate for study_id in self.studies if (mandate := self.get_mandate(study_id))]
+
     def list_unacknowledged_revocations(self, study_id: int | None = None) -> list[SignedPayload]:
         """Return those that affect the study, or all if `study_id` is None."""
         return [

@@ -1,155 +1,158 @@
-"""Check-ins and uploads. This module does not check consent: Participant does."""
+"""The requests of one device key, on one connection to an aggregator. This module does not check consent."""
 
 import json
-import random
+import math
+import threading
 import time
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Sequence
 from http import HTTPStatus
+from typing import TypeVar
 
-from fedfence.connection import Connection, HandshakeDeclinedError
-from fedfence.device_messages import Assignment, MandateSigner, parse_assignment
-from fedfence.encoding import decode_base64
-from fedfence.errors import InvalidDataError, RefusalError, UnavailableError
-from fedfence.pacer import Appointment, Pacer
-from fedfence.transport import RetryableError, ServerGroup
+from fedfence.client import Client
+from fedfence.connection import Connection
+from fedfence.device_messages import (
+    Appointment,
+    MandateSigner,
+    SessionReply,
+    StudyCheckIn,
+    StudyOutcome,
+    encode_session_check_in,
+    parse_assignment,
+    parse_session_reply,
+)
+from fedfence.errors import InvalidDataError, RefusalError
+from fedfence.keys import PrivateKey
+from fedfence.transport import RetryableError, RetryBudget
 
-_CONTENT_TYPE = {"Content-Type": "application/octet-stream"}
-_CHECK_IN_RETRY_BUDGET = 5
-_UPLOAD_RETRY_BUDGET = 8
+# A second aggregator replaces a dead one, and more timeouts would feed a congestion.
+CHECK_IN_RETRY_BUDGET = RetryBudget(failure_count=5, congestion_count=2)
+UPLOAD_RETRY_BUDGET = RetryBudget(failure_count=8, congestion_count=4)
+
+_Result = TypeVar("_Result")
 
 
-@dataclass(frozen=True)
-class Selection:
-    """A device's membership in one cohort. The caller must close `connection`."""
-
-    assignment: Assignment
-    connection: Connection
-    receive_time: float
-    download_seconds: float
-
-    def compute_training_deadline(self) -> float:
-        """A private study must get an upload, so time is reserved for one."""
-        close_time = self.convert_ledger_time(self.assignment.close_time_ms)
-        reserved_seconds = (close_time - self.receive_time) / 10 + self.download_seconds
-        return close_time - reserved_seconds if self.assignment.charge else close_time
-
-    def convert_ledger_time(self, time_ms: int) -> float:
-        """Return a time on the monotonic clock. It does not depend on the wall clock."""
-        return self.receive_time + (time_ms - self.assignment.time_ms) / 1000
+class _ScheduledRefusalError(RefusalError):
+    appointment: Appointment
 
 
 class Device:
-    def __init__(self, aggregators: ServerGroup, discover_aggregators: Callable[[], None]) -> None:
-        self._discover_aggregators = discover_aggregators
-        self.pacer = Pacer()
-        self._aggregators = aggregators
-        self._token: bytes | None = None
+    def __init__(self, client: Client, key: PrivateKey, window_end_time: float = math.inf) -> None:
+        self.token = b""
+        # Either Connection or Fedfence-Idle, for the next request.
+        self.reuse_headers: dict[str, str] = {}
+        self._client = client
+        self._key = key
+        self._window_end_time = window_end_time
+        self._connection: Connection | None = None
 
-    def request_assignment(
-        self, signer: MandateSigner, terms_hash: bytes, deadline: float, check_cancellation: Callable[[], None]
-    ) -> Selection:
-        """Check in, and schedule the next check-in. A device that is not selected gets a RefusalError."""
-        pacer, appointment = self.pacer, self.pacer.appointment
-        headers = _CONTENT_TYPE | {"Fedfence-Idle": str(appointment.round_ms // 4)}
+    def close_connection(self) -> None:
+        if self._connection:
+            self._connection.close()
 
-        def send_check_in(connection: Connection, api_version: int = 2) -> Selection:
-            connection.standby_token = pacer.take_standby_token()
-            if api_version == 1:
-                request = signer.encode_check_in(self._token)
-            else:
-                request = signer.encode_check_in_v2(self._token, terms_hash, appointment.proof)
-            status, body = connection.post_request(f"/v{api_version}/check-in", request, headers)
-            if status == HTTPStatus.OK:
-                return self._accept_assignment(body, api_version, connection)
-            refusal, next_appointment = _parse_refusal(status, body)
-            if refusal.code == "malformed" and api_version > 1:
-                # During a rolling upgrade, an aggregator may not know the path yet.
-                return send_check_in(connection, 1)
-            if refusal.code == "bad_signature" and self._token:
-                self._token = None
-                return send_check_in(connection, api_version)
-            if next_appointment:
-                pacer.set_appointment(next_appointment, connection.response_time)
-            elif status >= HTTPStatus.INTERNAL_SERVER_ERROR:
-                raise RetryableError(
-                    str(refusal), refusal.retry_after_ms / 1000, is_failure=refusal.code != "no_open_round"
-                )
-            else:
-                pacer.postpone_check_in(refusal.retry_after_ms)
-            raise refusal
+    def retry_request(
+        self,
+        send_request: Callable[[Connection], _Result],
+        deadline: float,
+        retry_budget: RetryBudget,
+        server_name: str,
+        check_cancellation: Callable[[], None],
+    ) -> _Result:
+        """Start on the open connection, or else at `server_name`. The end of the execution window aborts an attempt."""
 
-        try:
-            return self._aggregators.retry_request(
-                send_check_in,
-                deadline,
-                # A standby device's turn is later anyway, so a retry would only add to an overload.
-                retry_budget=1 if appointment.fallback_ms else _CHECK_IN_RETRY_BUDGET,
-                first_server_name=appointment.aggregator,
-                keep_connection=True,
-                check_cancellation=check_cancellation,
-            )
-        except HandshakeDeclinedError:
-            pacer.record_declined_handshake()
-            raise RefusalError("not_due", "the aggregator declined the appointment's handshake") from None
-        except UnavailableError:
-            pacer.record_failure()
-            self._discover_aggregators()
-            raise
+        def send_attempt(connection: Connection) -> _Result:
+            self._connection = connection
+            timer = threading.Timer(self._window_end_time - time.monotonic(), connection.abort_request)
+            if self._window_end_time < math.inf:
+                timer.start()
+            try:
+                return send_request(connection)
+            except InvalidDataError as error:
+                raise RetryableError(str(error)) from error
+            finally:
+                timer.cancel()
 
-    def _accept_assignment(self, body: bytes, api_version: int, connection: Connection) -> Selection:
-        try:
-            assignment = parse_assignment(body, api_version)
-        except InvalidDataError as invalid:
-            raise RetryableError(str(invalid)) from invalid
-        self._token = assignment.token
-        if assignment.appointment and assignment.appointment.round_ms:
-            self.pacer.set_appointment(assignment.appointment, connection.response_time)
-        else:
-            # An aggregator that gives no appointments selects at the start of the next round.
-            self.pacer.postpone_check_in(
-                100 + (assignment.close_time_ms - assignment.time_ms) * random.uniform(1, 1.25)
-            )
-        return Selection(assignment, connection, connection.response_time, time.monotonic() - connection.response_time)
-
-    def upload_update(self, selection: Selection, body: bytes, check_cancellation: Callable[[], None]) -> None:
-        """Send `body` first to the aggregator that selected the device, and retry until the round closes."""
-
-        def send_upload(connection: Connection) -> None:
-            status, response = connection.post_request(
-                f"/v{selection.assignment.api_version}/upload", body, _CONTENT_TYPE | {"Connection": "close"}
-            )
-            if status != HTTPStatus.OK:
-                refusal, _ = _parse_refusal(status, response)
-                raise refusal if status < HTTPStatus.INTERNAL_SERVER_ERROR else RetryableError(str(refusal))
-
-        deadline = selection.convert_ledger_time(selection.assignment.close_time_ms)
-        check_cancellation()
-        if (overrun_seconds := time.monotonic() - deadline) >= 0:
-            raise UnavailableError(f"training ended {overrun_seconds:.1f} s after the round's upload deadline")
-        self._aggregators.retry_request(
-            send_upload,
-            deadline,
-            retry_budget=_UPLOAD_RETRY_BUDGET,
-            kept_connection=selection.connection,
+        return self._client.aggregators.retry_request(
+            send_attempt,
+            min(deadline, self._window_end_time),
+            retry_budget=retry_budget,
+            first_server_name=server_name,
+            kept_connection=self._connection if self._connection and self._connection.sock else None,
+            keep_connection=True,
             check_cancellation=check_cancellation,
         )
 
+    def send_upload(self, connection: Connection, upload: bytes) -> None:
+        self._post_request(connection, "/v2/upload", upload)
 
-def _parse_refusal(status: int, body: bytes) -> tuple[RefusalError, Appointment | None]:
+    def send_check_in(
+        self, connection: Connection, studies: Sequence[StudyCheckIn], upload: bytes = b""
+    ) -> SessionReply:
+        """A reply also means that `upload`, if any, was accepted."""
+
+        def encode_body() -> bytes:
+            stay_seconds = self._window_end_time - time.monotonic()
+            return (
+                encode_session_check_in(self._client.cluster_id, self._key, self.token, stay_seconds, studies) + upload
+            )
+
+        try:
+            body = self._post_with_token(connection, "/v3/session", encode_body, "bad_token")
+        except RefusalError as refusal:
+            if refusal.code != "malformed":
+                raise
+            # During a rolling upgrade, an aggregator may not know the path yet.
+            if upload:
+                self.send_upload(connection, upload)
+            due = [study for study in studies if study.is_due and not upload]
+            outcomes = {study.study_id: self._check_in_separately(connection, study) for study in due}
+            return SessionReply(self.token, 0, outcomes)
+        reply = SessionReply(self.token, 0, {}) if upload and not body else parse_session_reply(body)
+        self.token = reply.token
+        return reply
+
+    def _check_in_separately(self, connection: Connection, study: StudyCheckIn) -> StudyOutcome:
+        def encode_body() -> bytes:
+            signer = MandateSigner(self._client.cluster_id, self._key, study.study_id, study.mandate_index)
+            return signer.encode_check_in(self.token, study.terms_hash, study.appointment_proof)
+
+        try:
+            body = self._post_with_token(connection, "/v2/check-in", encode_body, "bad_signature")
+        except _ScheduledRefusalError as refusal:
+            return StudyOutcome(refusal.appointment, refusal)
+        except RefusalError as refusal:
+            return StudyOutcome(Appointment(), refusal)
+        self.token, appointment, assignment = parse_assignment(body)
+        return StudyOutcome(appointment, assignment)
+
+    def _post_with_token(
+        self, connection: Connection, path: str, encode_body: Callable[[], bytes], invalid_token_code: str
+    ) -> bytes:
+        try:
+            return self._post_request(connection, path, encode_body())
+        except RefusalError as refusal:
+            if refusal.code != invalid_token_code or not self.token:
+                raise
+        self.token = b""
+        return self._post_request(connection, path, encode_body())
+
+    def _post_request(self, connection: Connection, path: str, body: bytes) -> bytes:
+        headers = {"Content-Type": "application/octet-stream"} | self.reuse_headers
+        status, response = connection.post_request(path, body, headers)
+        if status != HTTPStatus.OK:
+            raise _parse_refusal(status, response)
+        return response
+
+
+def _parse_refusal(status: int, body: bytes) -> RefusalError | RetryableError:
     try:
         content = json.loads(body)
-        refusal = RefusalError(content["code"], content["message"], int(content.get("retry_after_ms", 0)))
-        if (item := content.get("appointment")) is None:
-            return refusal, None
-        return refusal, Appointment(
-            delay_ms=item["delay_ms"],
-            window_ms=item["window_ms"],
-            round_ms=item["round_ms"],
-            aggregator=item.get("aggregator", ""),
-            proof=decode_base64(item.get("proof", "")),
-            fallback_ms=item.get("fallback_ms", 0),
-            standby_token=decode_base64(item.get("standby_token", "")),
-        )
+        code, message, retry_after_ms = content["code"], content["message"], int(content.get("retry_after_ms", 0))
+        if "appointment" in content:
+            refusal = _ScheduledRefusalError(code, message, retry_after_ms)
+            refusal.appointment = Appointment.parse_json(content["appointment"])
+            return refusal
     except (KeyError, TypeError, ValueError):
-        raise RetryableError(f"response has HTTP status {status} and a body that is not a refusal") from None
+        return RetryableError(f"response has HTTP status {status} and a body that is not a refusal")
+    if status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+        return RetryableError(f"{code}: {message}", retry_after_ms / 1000, is_failure=code != "no_open_round")
+    return RefusalError(code, message, retry_after_ms)

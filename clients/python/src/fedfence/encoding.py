@@ -62,6 +62,10 @@ class Reader:
     def read_prefixed(self) -> bytes:
         return self.read_bytes(self.read_bytes(1)[0])
 
+    def read_long(self) -> bytes:
+        """Read bytes that follow a 32-bit length."""
+        return self.read_bytes(self.read_struct("I")[0])
+
     def read_text(self) -> str:
         return self.read_prefixed().decode("ascii", errors="replace")
 

@@ -4,6 +4,7 @@ from pathlib import Path
 
 from fedfence.audit import fetch_audit
 from fedfence.client import Client
+from fedfence.codes import check_enrollment_code
 from fedfence.encoding import decode_base64, encode_base64
 from fedfence.errors import RejectionError
 from fedfence.files import lock_file
@@ -12,6 +13,8 @@ from fedfence.identity import Identity
 
 def enroll_identity(client: Client, path: Path, code: str | None, algorithm: str) -> None:
     """The keys are on disk before the ledger hears of them, so a lost reply never loses a registered key."""
+    if code is not None:
+        check_enrollment_code(code)
     with lock_file(path, client.timeout_seconds):
         identity = Identity.load_file(path, client) if path.exists() else Identity.generate_keys(client, algorithm)
         if identity.state.key_generation > 0 or identity.content.get("replaces_key"):

@@ -1,5 +1,6 @@
 """The exceptions of the library."""
 
+import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -10,6 +11,10 @@ class FedfenceError(Exception):
 
 class InvalidDataError(FedfenceError, ValueError):
     """A file, a message, an argument or an update violates its format."""
+
+
+class TrainingCodeError(InvalidDataError):
+    """The training code has a defect that does not depend on the patient's records. Nothing was uploaded."""
 
 
 class UnavailableError(FedfenceError):
@@ -74,7 +79,7 @@ def report_malformed(source: str) -> Iterator[None]:
         yield
     except KeyError as error:
         raise InvalidDataError(f"{source} lacks the key {error}") from error
-    except (AttributeError, IndexError, RecursionError, TypeError, ValueError) as error:
+    except (AttributeError, IndexError, RecursionError, TypeError, ValueError, zlib.error) as error:
         raise InvalidDataError(f"{source} is invalid: {error}") from error
 
 

@@ -49,7 +49,8 @@ def parse_model(file: bytes) -> Model:
     header, metadata, data_start = parse_header(file)
     with report_malformed("safetensors model"):
         tensors, offset = {}, 0
-        for name, entry in sorted(header.items(), key=lambda item: (item[1]["data_offsets"], item[0])):
+        # Adjacent empty tensors have equal offsets, so they keep the order of the header.
+        for name, entry in sorted(header.items(), key=lambda item: item[1]["data_offsets"]):
             start, end = entry["data_offsets"]
             if start != offset or end < start:
                 raise InvalidDataError(f"tensor {name!r} has data_offsets {[start, end]}, expected a start at {offset}")

@@ -17,6 +17,7 @@ from fedfence.files import FilePath, lock_file
 from fedfence.identity import Identity
 from fedfence.keys import PrivateKey
 from fedfence.receipt import Receipt, send_write
+from fedfence.schedule_file import ScheduleFile
 from fedfence.spending import SpendingFile
 
 # A stuck process that holds the identity file's lock delays a revocation by this much.
@@ -34,18 +35,19 @@ class Patient:
 
     def __init__(self, client: Client, identity_file: FilePath) -> None:
         self.client = client
-        self._path = Path(identity_file).resolve()
-        self._identity = Identity.load_file(self._path, client)
+        self.path = Path(identity_file).resolve()
+        self._identity = Identity.load_file(self.path, client)
         if self._identity.state.key_generation == 0:
-            raise InvalidDataError(f"the ledger has not acknowledged the key in {self._path}: repeat the enrollment")
+            raise InvalidDataError(f"the ledger has not acknowledged the key in {self.path}: repeat the enrollment")
         self.id = self._identity.patient_id
         self.device_key = self._identity.device_key
-        self.spending_file = SpendingFile(self._path, client, self.id, self.device_key)
+        self.spending_file = SpendingFile(self.path, client, self.id, self.device_key)
+        self.schedule_file = ScheduleFile(self.path, client.cluster_id, self.id, self.device_key.public_key)
         # Revocations that are not in the file yet. They stop training even if the file cannot be written.
         self._pending_revocations: list[SignedPayload] = []
         self._mutex = threading.Lock()
-        # By study ID: the content of the identity file, and the verified mandate in it.
-        self._mandate_cache: dict[int, tuple[bytes, Mandate | None]] = {}
+        # The content of the identity file, its verified mandates, and whether it has a pending revocation.
+        self._cache: tuple[bytes | None, list[Mandate], bool] = None, [], False
 
     @classmethod
     def enroll_identity(
@@ -66,14 +68,24 @@ class Patient:
 
     def get_mandate(self, study_id: int) -> Mandate | None:
         """Return the study's mandate, unless the file has a revocation or a later write. It may have expired."""
+        return next((mandate for mandate in self.list_mandates() if mandate.grant.study_id == study_id), None)
+
+    def list_mandates(self) -> list[Mandate]:
+        return list(self._read_consent()[0])
+
+    def has_pending_revocations(self) -> bool:
+        return self._read_consent()[1]
+
+    def _read_consent(self) -> tuple[list[Mandate], bool]:
         # A waiting Participant polls this. A modification time is too coarse to reveal every revocation.
-        has_pending_revocation, content = bool(self._pending_revocations), self._path.read_bytes()
-        cached_content, mandate = self._mandate_cache.get(study_id, (None, None))
-        if content != cached_content or has_pending_revocation:
-            mandate = self._load_identity().state.get_mandate(study_id)
-            if self._path.read_bytes() == content:
-                self._mandate_cache[study_id] = content, mandate
-        return mandate
+        has_unsaved_revocation, content = bool(self._pending_revocations), self.path.read_bytes()
+        cached_content, mandates, is_revoking = self._cache
+        if content != cached_content or has_unsaved_revocation:
+            state = self._load_identity().state
+            mandates, is_revoking = state.list_mandates(), bool(state.list_unacknowledged_revocations())
+            if self.path.read_bytes() == content:
+                self._cache = content, mandates, is_revoking
+        return mandates, is_revoking
 
     def grant_consent(
         self,
@@ -149,7 +161,7 @@ class Patient:
         return self.revoke_consent(ALL_STUDIES)
 
     def resend_revocations(self, study_id: int | None = None) -> list[Receipt]:
-        """Send the revocations that have no receipt, of one study or of all. Call it when the program starts."""
+        """Send the revocations that have no receipt, of one study or of all. Every session does this too."""
         writes = self._load_identity().state.list_unacknowledged_revocations(study_id)
         return [self._send_revocation(signed) for signed in writes]
 
@@ -172,9 +184,9 @@ class Patient:
 
     def _load_identity(self) -> Identity:
         with self._mutex:
-            identity = Identity.load_file(self._path, self.client)
+            identity = Identity.load_file(self.path, self.client)
             if identity.patient_key.public_key != self._identity.patient_key.public_key:
-                raise InvalidDataError(f"{self._path} now holds the keys of another identity")
+                raise InvalidDataError(f"{self.path} now holds the keys of another identity")
             identity.state.remove_unacknowledged(*self._pending_revocations)
             identity.state.unacknowledged += self._pending_revocations
             self._identity = identity
@@ -182,10 +194,10 @@ class Patient:
 
     @contextmanager
     def _update_identity(self, lock_timeout_seconds: float) -> Iterator[Identity]:
-        with lock_file(self._path, lock_timeout_seconds):
+        with lock_file(self.path, lock_timeout_seconds):
             identity = self._load_identity()
             yield identity
-            identity.save_file(self._path)
+            identity.save_file(self.path)
 
     def _send_grant(self, signed: SignedPayload) -> Receipt:
         try:

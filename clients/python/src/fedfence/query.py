@@ -4,20 +4,24 @@ import json
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from fractions import Fraction
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedfence.cells import are_cells_equal, is_missing, parse_number
+from fedfence.cells import find_value, is_missing, parse_number
 from fedfence.errors import InvalidDataError, UnsupportedQueryError
-
-STATISTICS_KIND, EVALUATION_KIND = "statistics/1", "evaluation/1"
 
 # Indexes in the values of one column.
 MISSING_INDEX, FIRST_MOMENT_INDEX, SECOND_MOMENT_INDEX, _FIRST_BIN_INDEX = range(4)
 _OTHER_CATEGORY_INDEX, _FIRST_CATEGORY_INDEX = 1, 2
 _BIN_EDGE_TOLERANCE = 1e-9
+_BINARY_CLASS_COUNT = 2
+
+# A column with a wider range also has its sum and its sum of squares as integers, which are split into limbs.
+_MAX_NORMALIZED_WIDTH = 2000
+_LIMB_BITS, _SUM_LIMB_COUNT = 24, 6
 
 
 @dataclass(frozen=True)
@@ -54,9 +58,8 @@ class Column(Variable):
     def sum_cells(self, cells: Iterable[Any], max_records: int) -> list[float]:
         sums = [0.0] * self.count_values()
         for cell in cells:
-            if self.categories and not is_missing(cell):
-                numbered = enumerate(self.categories, _FIRST_CATEGORY_INDEX)
-                sums[next((i for i, name in numbered if are_cells_equal(cell, name)), _OTHER_CATEGORY_INDEX)] += 1
+            if self.categories and ((index := find_value(self.categories, cell)) >= 0 or not is_missing(cell)):
+                sums[_FIRST_CATEGORY_INDEX + index if index >= 0 else _OTHER_CATEGORY_INDEX] += 1
             elif (value := parse_number(cell)) is None:
                 sums[MISSING_INDEX] += 1
             else:
@@ -68,14 +71,51 @@ class Column(Variable):
                     sums[_FIRST_BIN_INDEX + min(int(position + _BIN_EDGE_TOLERANCE), self.bins - 1)] += 1
         return sums
 
+    def _compute_unit(self) -> Fraction:
+        return Fraction(2) ** (math.frexp(self.max - self.min)[1] - 64)
+
+    def encode_exact_moments(self, cells: Iterable[Any]) -> list[float]:
+        unit = self._compute_unit()
+        integers = [int(Fraction(value) / unit) for cell in cells if (value := parse_number(cell)) is not None]
+        square_sum = sum(integer * integer for integer in integers)
+        return _split_limbs(sum(integers), _SUM_LIMB_COUNT) + _split_limbs(square_sum, 2 * _SUM_LIMB_COUNT)
+
+    def decode_exact_moments(self, limbs: Sequence[float], count: int) -> tuple[float, float]:
+        """Return the mean and the deviation."""
+        total, square_sum = (
+            sum(int(limb) << _LIMB_BITS * index for index, limb in enumerate(part))
+            for part in (limbs[:_SUM_LIMB_COUNT], limbs[_SUM_LIMB_COUNT:])
+        )
+        factor = self._compute_unit() / count
+        return float(total * factor), math.sqrt(max(square_sum * count - total * total, 0)) * float(factor)
+
+
+def _split_limbs(number: int, count: int) -> list[float]:
+    limbs = []
+    for _ in range(count - 1):
+        number, limb = divmod(number, 1 << _LIMB_BITS)
+        limbs.append(float(limb))
+    return [*limbs, float(number)]
+
 
 @dataclass(frozen=True)
 class Statistics:
     columns: Sequence[Column]
+    version: int
     max_records: int = 0
 
+    def is_valid(self) -> bool:
+        return bool(self.columns) and all(column.is_valid() for column in self.columns)
+
+    def has_exact_moments(self, column: Column) -> bool:
+        is_wide = not column.categories and column.max - column.min > _MAX_NORMALIZED_WIDTH
+        return self.version > 1 and not self.max_records and is_wide
+
+    def count_column_values(self, column: Column) -> int:
+        return column.count_values() + 3 * _SUM_LIMB_COUNT * self.has_exact_moments(column)
+
     def count_values(self) -> int:
-        return 1 + sum(column.count_values() for column in self.columns)
+        return 1 + sum(map(self.count_column_values, self.columns))
 
     def compute_values(self, cells_by_column: Mapping[str, Iterable[Any]]) -> NDArray[np.float64]:
         cells = {column.name: list(cells_by_column[column.name]) for column in self.columns}
@@ -85,6 +125,8 @@ class Statistics:
         values, max_squared_norm = [float(record_count)], 1
         for column in self.columns:
             values += column.sum_cells(cells[column.name], self.max_records)
+            if self.has_exact_moments(column):
+                values += column.encode_exact_moments(cells[column.name])
             max_squared_norm += 1 if column.categories else 2 + min(column.bins, 1)
         return _scale_values(values, record_count, self.max_records, max_squared_norm)
 
@@ -92,24 +134,76 @@ class Statistics:
 @dataclass(frozen=True)
 class Evaluation:
     metrics: Sequence[Variable]
+    version: int
     classes: Sequence[str] = ()
+    edges: Sequence[float] = ()
     max_records: int = 0
 
+    def _has_histogram(self) -> bool:
+        return self.version > 1 and bool(self.classes)
+
+    def _is_binary(self) -> bool:
+        return self._has_histogram() and len(self.classes) == _BINARY_CLASS_COUNT
+
+    def is_valid(self) -> bool:
+        if self._has_histogram() != bool(self.edges) or list(self.edges) != sorted(self.edges):
+            return False
+        if self.edges and not (len(self.classes) > 1 and self.edges[0] > 0 and self.edges[-1] < 1):
+            return False
+        return bool(self.metrics) and all(metric.is_valid() for metric in self.metrics)
+
+    def _count_scalars(self) -> int:
+        return 1 + (1 if self.version == 1 else 2) * len(self.metrics) + self._is_binary()
+
     def count_values(self) -> int:
-        return 1 + len(self.metrics) + len(self.classes) ** 2
+        matrix_size = 0 if self._is_binary() else len(self.classes) ** 2
+        return self._count_scalars() + matrix_size + 2 * (len(self.edges) + 1) * self._has_histogram()
 
     def compute_values(self, record_count: int, means: Mapping[str, Any]) -> NDArray[np.float64]:
         if record_count <= 0:
             return np.zeros(self.count_values())
-        values = [1.0]
+        values, clamped_shares = [1.0], []
         for metric in self.metrics:
             if math.isnan(mean := float(means.get(metric.name, math.nan))):
                 raise InvalidDataError(f"evaluate returned NaN or nothing for the metric {metric.name!r}")
             values.append(metric.normalize_value(mean, self.max_records))
-        indexes = range(len(self.classes))
-        values += [float(means.get(f"confusion_{row}_{column}", 0)) for row in indexes for column in indexes]
-        max_squared_norm = 1 + len(self.metrics) + min(len(self.classes), 1)
+            clamped_shares.append(float(self.max_records > 0 and mean != metric.clamp_value(mean)))
+        if self.version > 1:
+            values += clamped_shares
+        if self._has_histogram():
+            values += self._summarize_predictions(*self._read_predictions(record_count, means))
+            max_squared_norm = 2 * self._count_scalars() + (0 if self._is_binary() else 2)
+        else:
+            indexes = range(len(self.classes))
+            values += [float(means.get(f"confusion_{row}_{column}", 0)) for row in indexes for column in indexes]
+            max_squared_norm = self._count_scalars() + min(len(self.classes), 1)
         return record_count * _scale_values(values, record_count, self.max_records, max_squared_norm)
+
+    def _read_predictions(self, record_count: int, metrics: Mapping[str, Any]) -> tuple[NDArray[Any], NDArray[Any]]:
+        labels, probabilities = (np.asarray(metrics.get(key, ()), np.float64) for key in ("labels", "probabilities"))
+        if probabilities.ndim == 1:
+            probabilities = np.column_stack([1 - probabilities, probabilities])
+        has_shapes = labels.shape == (record_count,) and probabilities.shape == (record_count, len(self.classes))
+        has_classes = np.isin(labels, range(len(self.classes))).all()
+        if not (has_shapes and has_classes and probabilities.min() >= 0 and probabilities.max() <= 1):
+            raise InvalidDataError(
+                f"evaluate must return, for each record, a class index below {len(self.classes)} in the metric "
+                "'labels', and as many values from 0 to 1 in the metric 'probabilities'"
+            )
+        return labels.astype(int), probabilities
+
+    def _summarize_predictions(self, labels: NDArray[Any], probabilities: NDArray[Any]) -> list[float]:
+        """Return the values that follow those of the metrics, as means over the records."""
+        record_count, size = probabilities.shape
+        gain, bin_count = math.sqrt(self._count_scalars()) if self.max_records else 1, len(self.edges) + 1
+        bins = np.searchsorted(self.edges, probabilities) + bin_count * (labels[:, None] == np.arange(size))
+        if self._is_binary():
+            histogram = np.bincount(bins[:, 1], minlength=2 * bin_count) / record_count
+            return [2 * probabilities[:, 1].mean() - 1, *(gain * histogram)]
+        histogram = np.bincount(bins.ravel(), minlength=2 * bin_count) / record_count
+        histogram[:bin_count] /= size - 1
+        matrix = np.bincount(labels * size + probabilities.argmax(axis=1), minlength=size * size) / record_count
+        return [*(gain * matrix), *histogram]
 
 
 def _scale_values(sums: list[float], record_count: int, max_records: int, max_squared_norm: int) -> NDArray[np.float64]:
@@ -121,14 +215,13 @@ def parse_query(kind: str, definition: bytes | str, value_count: int) -> Statist
     query: Statistics | Evaluation
     try:
         fields = json.loads(definition)
-        if kind == STATISTICS_KIND:
-            query = Statistics([Column(**column) for column in fields.pop("columns")], **fields)
-        elif kind == EVALUATION_KIND:
-            query = Evaluation([Variable(**metric) for metric in fields.pop("metrics")], **fields)
+        if kind in {"statistics/1", "statistics/2"}:
+            query = Statistics([Column(**column) for column in fields.pop("columns")], int(kind[-1]), **fields)
+        elif kind in {"evaluation/1", "evaluation/2"}:
+            query = Evaluation([Variable(**metric) for metric in fields.pop("metrics")], int(kind[-1]), **fields)
         else:
-            raise UnsupportedQueryError(f"query has the kind {kind!r}, expected {STATISTICS_KIND} or {EVALUATION_KIND}")
-        variables = query.columns if isinstance(query, Statistics) else query.metrics
-        if not (variables and all(variable.is_valid() for variable in variables) and query.max_records >= 0):
+            raise UnsupportedQueryError(f"query has the kind {kind!r}, expected statistics or evaluation, 1 or 2")
+        if not (query.is_valid() and query.max_records >= 0):
             raise UnsupportedQueryError("query definition has no column or metric, or an invalid value")
         if query.count_values() != value_count:
             raise UnsupportedQueryError(f"query definition has {query.count_values()} values, expected {value_count}")

@@ -63,11 +63,21 @@ class ServerDirectory:
                 revoked.learn_revocations(cached)
         # One attribute, so that threads see a list together with its tag.
         self._current = servers, _compute_tag(_encode_list(servers, revoked))
-        self._is_outage_new = False
+        self._is_outage_new = self._has_response = False
         self._discovery_time = 0.0
 
     def get_tag(self) -> str:
         return self._current[1]
+
+    def encode_servers(self) -> str:
+        return _encode_list(self._current[0], self.revoked)
+
+    def restore_servers(self, encoded: str, *, delays_discovery: bool = False) -> None:
+        """Take a result of encode_servers from an earlier process, unless a server has answered this one."""
+        self.revoked.learn_revocations(encoded)
+        if not self._has_response and (servers := _parse_servers(encoded)):
+            self._current = servers, _compute_tag(_encode_list(servers, self.revoked))
+            self._is_outage_new = delays_discovery
 
     def order_servers(self, role: str) -> list[Server]:
         """Return the servers of `role` in the order of a call's attempts, which is random among those of one kind."""
@@ -87,6 +97,7 @@ class ServerDirectory:
     def learn_servers(self, sender: Server, encoded: str) -> None:
         """Take the header of a response from `sender`, which TLS has authenticated."""
         self._is_outage_new |= sender.role == "aggregator"
+        self._has_response = True
         if not encoded:
             return
         servers, has_new_revocation = _parse_servers(encoded), self.revoked.learn_revocations(encoded)
@@ -97,7 +108,7 @@ class ServerDirectory:
             return
         if self._cache_path:
             with suppress(OSError):
-                write_file(self._cache_path, _encode_list(self._current[0], self.revoked).encode())
+                write_file(self._cache_path, self.encode_servers().encode())
 
     def is_discovery_due(self) -> bool:
         """Return True at once if no aggregator has ever answered, and otherwise after a random delay."""

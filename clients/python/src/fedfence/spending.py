@@ -1,13 +1,13 @@
 """A device's own count of the privacy budget, in the file that the Go library uses too."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from fedfence.client import Client
 from fedfence.consent import Mandate, SignedPayload
-from fedfence.device_messages import encode_mandate_request
+from fedfence.device_messages import MAX_STUDY_COUNT, encode_mandate_request
 from fedfence.encoding import JsonObject, encode_base64, get_integer
 from fedfence.errors import BudgetExhaustedError, NotPermittedError, report_malformed
 from fedfence.files import FORMAT_VERSION, lock_file, read_json_file, write_json_file
@@ -18,12 +18,15 @@ from fedfence.terms import Terms
 _LOCK_TIMEOUT_SECONDS = 10.0
 
 
-def list_device_mandates(client: Client, patient_id: bytes, device_key: PrivateKey) -> JsonObject:
+def list_device_mandates(
+    client: Client, patient_id: bytes, device_key: PrivateKey, known_terms_hashes: Iterable[bytes] = (), **limits: float
+) -> JsonObject:
+    """The response omits the documents of `known_terms_hashes`. `limits` are those of Client.call_ledger."""
     signature = device_key.sign_message(encode_mandate_request(client.cluster_id, patient_id, device_key.public_key))
-    request = {"patientId": patient_id, "deviceKey": device_key.public_key, "signature": signature}
-    return client.call_ledger(
-        "DeviceService/ListDeviceMandates", {key: encode_base64(value) for key, value in request.items()}
-    )
+    fields = {"patientId": patient_id, "deviceKey": device_key.public_key, "signature": signature}
+    request: JsonObject = {key: encode_base64(value) for key, value in fields.items()}
+    request["knownTermsHashes"] = list(map(encode_base64, known_terms_hashes))[:MAX_STUDY_COUNT]
+    return client.call_ledger("DeviceService/ListDeviceMandates", request, **limits)
 
 
 @dataclass
@@ -77,6 +80,11 @@ class SpendingFile:
             _check_budget(privacy, spending.spent)
             spending.spent += privacy.charge
             spending.cluster_id = cluster_id
+
+    def refund_charge(self, mandate: Mandate, privacy: Privacy) -> None:
+        """Reverse charge_budget for a contribution of which nothing was sent."""
+        with self._update_spending(mandate) as spending:
+            spending.spent = max(spending.unrecorded, spending.spent - privacy.charge)
 
     def check_remaining_budget(self, mandate: Mandate, privacy: Privacy) -> None:
         """Raise a BudgetExhaustedError if the ledger confirms the device's own count of that."""

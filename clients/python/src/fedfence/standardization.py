@@ -28,13 +28,20 @@ def parse_standardization(metadata: Mapping[str, str]) -> dict[str, float]:
     with report_malformed(f"model metadata {_METADATA_KEY}"):
         result = json.loads(metadata[_METADATA_KEY])
         query = parse_query(result["kind"], json.dumps(result["definition"]), len(result["sums"]))
-        for column in query.columns if isinstance(query, Statistics) else ():
-            sums = result["sums"][offset : (offset := offset + column.count_values())]
-            if not column.categories:
+        if not isinstance(query, Statistics):
+            return {}
+        for column in query.columns:
+            sums = result["sums"][offset : (offset := offset + query.count_column_values(column))]
+            if column.categories:
+                continue
+            radius, count = (column.max - column.min) / 2, result["sums"][0] - sums[MISSING_INDEX]
+            if query.has_exact_moments(column) and count >= 1:
+                mean, scale = column.decode_exact_moments(sums[column.count_values() :], int(count))
+            else:
                 mean, scale = _estimate_normalized(sums, result["sums"][0], result["noise_deviation"])
-                radius = (column.max - column.min) / 2
-                standardization[f"mean.{column.name}"] = column.min + radius * (mean + 1)
-                standardization[f"scale.{column.name}"] = radius * scale
+                mean, scale = column.min + radius * (mean + 1), radius * scale
+            standardization[f"mean.{column.name}"] = mean
+            standardization[f"scale.{column.name}"] = scale or radius * _ASSUMED_SCALE
     return standardization
 
 

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from fedfence.errors import InvalidDataError
+from fedfence.errors import TrainingCodeError
 from fedfence.model import ORDER_KEY, Model
 
 _SUFFIX_RANKS = {"weight": -5, "bias": -4, "running_mean": -3, "running_var": -2, "num_batches_tracked": -1}
@@ -41,7 +41,7 @@ def _match_shapes(model: Model, shapes: Sequence[tuple[int, ...]]) -> list[str]:
             if [model.tensors[name].shape for name in names] == shapes[len(order) : len(order) + len(names)]
         ]
         if len({re.sub(r"\d+", "0", layer) for layer in candidates}) != 1:
-            raise InvalidDataError(
+            raise TrainingCodeError(
                 f"array {len(order)} of get_parameters matches the layers {candidates} of the model, expected one: "
                 "pass tensor_names=list(model.state_dict()) to the Participant"
             )

@@ -8,11 +8,13 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedfence.device import Selection
+from fedfence.code_errors import check_method, has_method
+from fedfence.compact import parse_download
 from fedfence.device_messages import Assignment
-from fedfence.errors import InvalidDataError, NoExamplesError, UnsupportedQueryError
-from fedfence.model import Model, parse_model
+from fedfence.errors import InvalidDataError, NoExamplesError, TrainingCodeError, UnsupportedQueryError
+from fedfence.model import Model
 from fedfence.query import Evaluation
+from fedfence.session import Selection
 from fedfence.standardization import parse_standardization
 from fedfence.tensor_order import find_tensor_order
 from fedfence.update import compute_delta, encode_delta, encode_digits, quantize_delta
@@ -64,10 +66,10 @@ class ClientCall:
         keeps_file_order: bool,
     ) -> "ClientCall":
         assignment = selection.assignment
-        model = parse_model(assignment.model)
+        model = parse_download(assignment.model)
         names = tensor_names or (list(model.tensors) if keeps_file_order else find_tensor_order(model, client))
         if sorted(names) != sorted(model.tensors):
-            raise InvalidDataError(f"tensor_names is {names}, expected each of {list(model.tensors)} once")
+            raise TrainingCodeError(f"tensor_names is {names}, expected each of {list(model.tensors)} once")
         config = config | {
             "server_round": assignment.round,
             "parent_version": assignment.parent_version,
@@ -82,7 +84,7 @@ class ClientCall:
         assignment, names = self.assignment, self.tensor_names
         if (count := sum(tensor.size for tensor in self.model.tensors.values())) != assignment.parameter_count:
             raise InvalidDataError(f"model has {count} parameters, expected {assignment.parameter_count}")
-        trained, example_count, metrics = self.client.fit(self._copy_arrays(), self.config)
+        trained, example_count, metrics = self._call_method("fit")
         if example_count <= 0:
             raise NoExamplesError(f"fit reported {example_count} examples")
         if not isinstance(trained, Mapping):
@@ -95,11 +97,18 @@ class ClientCall:
         return Update(payload, scale_exponent, weight, norm_ratio, metrics)
 
     def evaluate_model(self, evaluation: Evaluation) -> Update:
-        if not hasattr(self.client, "evaluate"):
+        if not has_method(self.client, "evaluate"):
             raise UnsupportedQueryError("round evaluates the model, and the client has no method evaluate")
-        loss, example_count, metrics = self.client.evaluate(self._copy_arrays(), self.config)
+        loss, example_count, metrics = self._call_method("evaluate")
         means = {**metrics, "loss": loss}
         return encode_answer(evaluation.compute_values(int(example_count), means), self.assignment, means)
+
+    def _call_method(self, name: str) -> Sequence[Any]:
+        check_method(self.client, name)
+        result = getattr(self.client, name)(self._copy_arrays(), dict(self.config))
+        if not isinstance(result, Sequence) or len(result) != 3:
+            raise InvalidDataError(f"{name} must return 3 values: its result, the number of examples, and metrics")
+        return result
 
     def _copy_arrays(self) -> list[Any]:
         # The copies allow fit to train in place. A float16 tensor is the rounded download of a float32 one.

@@ -9,6 +9,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import closing
+from dataclasses import dataclass
 from typing import TypeVar
 
 from fedfence.connection import Connection, Link
@@ -24,6 +25,14 @@ _SLOW_WRITE_FACTOR = 0.75
 # A backlog's connections must not grow with the number of gateways.
 _MAX_OPEN_ATTEMPT_COUNT = 3
 _WRITE_TIMEOUT_FACTOR = 3.5
+# The timeout of a write's TLS handshake, which waits in the queue of a busy replica, is doubled this often.
+_QUEUE_DOUBLING_COUNT = 4
+_TIMEOUTS_PER_DIAL_DOUBLING = 16
+# The bound of a write's retry delay is its age divided by _WRITE_AGE_DIVISOR.
+_WRITE_AGE_DIVISOR = 8
+_MAX_WRITE_DELAY_SECONDS = 2.0
+# While a majority is down, the bound for each replica that holds the write and will commit it.
+_OUTAGE_RETRY_BOUND_SECONDS = 3.0
 # How long calls avoid starting at a server that gave no answer.
 _SERVER_COOLDOWN_SECONDS = 2.0
 _POLL_SECONDS = 0.5
@@ -40,6 +49,20 @@ class RetryableError(Exception):
         self.is_failure = is_failure
 
 
+class CongestionError(UnavailableError):
+    """A call has spent its budget of attempts that timed out or that a server shed."""
+
+
+@dataclass(frozen=True)
+class RetryBudget:
+    failure_count: float = math.inf
+    # Only this many of the failures may be timeouts or shed connections.
+    congestion_count: float = math.inf
+    # The last such attempt keeps its position in the server's queue until this time on the monotonic clock.
+    reply_deadline: float = -math.inf
+
+
+_UNLIMITED_BUDGET = RetryBudget()
 _RETRYABLE_ERRORS = (RetryableError, OSError, http.client.HTTPException)
 
 
@@ -67,19 +90,19 @@ class ServerGroup:
         send_request: Callable[[Connection], _Result],
         deadline: float,
         *,
-        retry_budget: float = math.inf,
+        retry_budget: RetryBudget = _UNLIMITED_BUDGET,
         first_server_name: str = "",
         kept_connection: Connection | None = None,
         keep_connection: bool = False,
         check_cancellation: Callable[[], None] = lambda: None,
     ) -> _Result:
-        """Call `send_request` on one server after another, until a final answer or `retry_budget` failures.
+        """Call `send_request` on one server after another, until a final answer or the end of `retry_budget`.
 
         No attempt starts after `deadline` on the monotonic clock. The first uses `kept_connection`, if set.
         With `keep_connection`, a success leaves its connection open.
         """
         errors: dict[Server, str] = {}
-        failure_count = timeout_count = 0
+        failure_count = timeout_count = congestion_count = 0
         rotation = Rotation(self._order_servers(kept_connection.server.name if kept_connection else first_server_name))
         while True:
             server = rotation.take_server()
@@ -88,6 +111,8 @@ class ServerGroup:
                 break
             connection, kept_connection = kept_connection or Connection(self._link, server), None
             connection.timeout_seconds, is_kept = _double_duration(self._attempt_timeout_seconds, timeout_count), False
+            if congestion_count == retry_budget.congestion_count - 1:
+                connection.timeout_seconds = self._compute_last_timeout(min(deadline, retry_budget.reply_deadline))
             try:
                 result = send_request(connection)
                 is_kept = keep_connection
@@ -96,11 +121,14 @@ class ServerGroup:
                 _return_server(rotation, server, connection, error)
                 retry_time = self._record_failure(server, error, errors, failure_count)
                 timeout_count += isinstance(error, TimeoutError)
+                congestion_count += isinstance(error, TimeoutError) or connection.was_shed
                 failure_count += not isinstance(error, RetryableError) or error.is_failure
             finally:
                 if not is_kept:
                     connection.close()
-            if failure_count >= retry_budget:
+            if congestion_count >= retry_budget.congestion_count:
+                raise CongestionError(*_build_unavailable_error(errors).args)
+            if failure_count >= retry_budget.failure_count:
                 break
             sleep_until(min(deadline, retry_time), check_cancellation)
         raise _build_unavailable_error(errors)
@@ -118,27 +146,34 @@ class ServerGroup:
 
         rotation, retry_time = Rotation(self._order_servers("")), 0.0
         errors: dict[Server, str] = {}
+        is_stopped: dict[Server, bool] = {}
         attempts: list[Connection] = []
-        # For each reachable server, the consecutive handshakes that failed through overload.
-        congestion_counts, backoff_time = dict.fromkeys(rotation.idle_servers, 0), 0.0
-        timeout_count, timeout_seconds = 0, _WRITE_TIMEOUT_FACTOR * self._attempt_timeout_seconds
+        extended_attempt: Connection | None = None
+        first_time, timeout_count, dialed_timeout_count, was_refused = time.monotonic(), 0, 0, False
+        # Attempts at a majority of the replicas include one at a member of any majority that can commit.
+        majority_count = len(rotation.idle_servers) // 2 + 1
+        max_open_count = min(majority_count, _MAX_OPEN_ATTEMPT_COUNT)
         slow_seconds = _SLOW_WRITE_FACTOR * self._attempt_timeout_seconds
         try:
             while (now := time.monotonic()) < deadline:
                 start_time = min(retry_time, attempts[-1].progress_time + slow_seconds) if attempts else retry_time
-                start_time = max(start_time, backoff_time)
-                can_start = bool(rotation.idle_servers) and len(attempts) < _MAX_OPEN_ATTEMPT_COUNT
+                can_start = len(attempts) < max_open_count
                 if can_start and now >= start_time:
                     connection, retry_time = Connection(self._link, rotation.take_server()), math.inf
-                    # Only one attempt has a longer timeout, so that the write resumes soon after an outage.
-                    is_extended = all(other.timeout_seconds == timeout_seconds for other in attempts)
-                    connection.timeout_seconds = _double_duration(timeout_seconds, timeout_count * is_extended)
+                    connection.waits_for_majority = was_refused or bool(attempts)
+                    if extended_attempt in attempts or max_open_count == 1:
+                        self._set_write_timeouts(connection, 0, dialed_timeout_count)
+                    else:
+                        # One attempt keeps its position in a queue. Others are replaced, in case an outage lost it.
+                        extended_attempt = connection
+                        dial_doubling_count = timeout_count // _TIMEOUTS_PER_DIAL_DOUBLING
+                        self._set_write_timeouts(connection, dial_doubling_count, _MAX_DOUBLING_COUNT)
                     attempts.append(connection)
                     errors.setdefault(connection.server, "no answer")
                     threading.Thread(target=run_attempt, args=[connection], daemon=True).start()
                     continue
                 try:
-                    wake_time = min(deadline, start_time if can_start else now + timeout_seconds)
+                    wake_time = min(deadline, start_time if can_start else now + _POLL_SECONDS)
                     connection, result = results.get(timeout=wake_time - now)
                 except queue.Empty:
                     continue
@@ -149,18 +184,31 @@ class ServerGroup:
                     raise result
                 _return_server(rotation, connection.server, connection, result)
                 timeout_count += isinstance(result, TimeoutError)
-                is_repeated = bool(attempts) and connection.server not in congestion_counts
+                dialed_timeout_count += isinstance(result, TimeoutError) and connection.was_dialed
+                was_refused |= isinstance(result, RetryableError)
                 failure_time = self._record_failure(connection.server, result, errors, 0)
-                retry_time = min(retry_time, time.monotonic() + 1 if is_repeated else failure_time)
-                count = congestion_counts.pop(connection.server, 0)
-                if connection.is_congested or connection.has_connected:
-                    congestion_counts[connection.server] = count + 1 if connection.is_congested else 0
-                level = _compute_congestion_level(list(congestion_counts.values()))
-                backoff_time = time.monotonic() + random.uniform(0, _double_duration(1, 2 * level)) if level else 0.0
+                bound_seconds = min((time.monotonic() - first_time) / _WRITE_AGE_DIVISOR, _MAX_WRITE_DELAY_SECONDS)
+                is_stopped[connection.server] = isinstance(result, ConnectionRefusedError)
+                if sum(is_stopped.values()) >= majority_count:
+                    bound_seconds = max(bound_seconds, len(attempts) * _OUTAGE_RETRY_BOUND_SECONDS)
+                if bound_seconds > _FIRST_RETRY_BOUND_SECONDS and not isinstance(result, TimeoutError):
+                    failure_time = time.monotonic() + random.uniform(bound_seconds / 2, bound_seconds)
+                retry_time = min(retry_time, failure_time)
         finally:
             for connection in attempts:
                 connection.abort_request()
         raise _build_unavailable_error(errors)
+
+    def _compute_last_timeout(self, deadline: float) -> float:
+        """Like a write's timeout, it exceeds the longest supported round trip."""
+        max_seconds = _double_duration(self._attempt_timeout_seconds, _MAX_DOUBLING_COUNT)
+        return max(_WRITE_TIMEOUT_FACTOR * self._attempt_timeout_seconds, min(deadline - time.monotonic(), max_seconds))
+
+    def _set_write_timeouts(self, connection: Connection, dial_doubling_count: int, doubling_count: int) -> None:
+        seconds = _WRITE_TIMEOUT_FACTOR * self._attempt_timeout_seconds
+        connection.dial_timeout_seconds = _double_duration(seconds, dial_doubling_count)
+        connection.handshake_timeout_seconds = _double_duration(seconds, _QUEUE_DOUBLING_COUNT + doubling_count)
+        connection.timeout_seconds = _double_duration(seconds, doubling_count)
 
     def _order_servers(self, first_server_name: str) -> list[Server]:
         servers, now = self._link.directory.order_servers(self._link.role), time.monotonic()
@@ -182,14 +230,8 @@ class ServerGroup:
 
 
 def _return_server(rotation: Rotation, server: Server, connection: Connection, error: Exception) -> None:
-    was_busy = connection.has_connected or connection.is_congested
+    was_busy = connection.has_connected or connection.was_shed
     rotation.return_server(server, was_busy=was_busy, has_refused=isinstance(error, RetryableError))
-
-
-def _compute_congestion_level(failure_counts: list[int]) -> int:
-    """Return 0 unless `_MAX_OPEN_ATTEMPT_COUNT` of the reachable servers, or all of them, are overloaded."""
-    required_count = max(1, min(len(failure_counts), _MAX_OPEN_ATTEMPT_COUNT))
-    return sum(failure_counts) // required_count if sum(map(bool, failure_counts)) >= required_count else 0
 
 
 def _build_unavailable_error(errors: dict[Server, str]) -> UnavailableError:

@@ -87,3 +87,32 @@ func TestBadListNamesItsLine(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestDamagedIdentifierIsRefused(t *testing.T) {
+	for _, id := range []string{"7.90881E+11", "7,90881E+11", "8E+11", "#N/A", "#REF!", "#DIV/0!", "#NAME?", "#####", "NULL", "unknown", "12-Mar", "\u200b"} {
+		_, err := ReadList(writeFile(t, "mrn;name\n1;An\n"+id+";Lan\n"), "mrn")
+		require.ErrorContains(t, err, "line 3", id)
+		require.ErrorContains(t, err, "export the column again", id)
+	}
+}
+
+func TestSpellingsOfOneIdentifierAreRefused(t *testing.T) {
+	for first, second := range map[string]string{
+		"00123": "123", "124": "124.0", "BN-001": "bn 1", "079 088 001": "079088001", "1234": "1.234", "'0125": "0125",
+		`="0126"`: "0126", "127": "１２７", "128": "12\u200b8", "Vũ Hòa": "VŨ  HOÀ", "O'Neil": "O’Neil",
+	} {
+		_, err := ReadList(writeFile(t, "mrn;name\n"+first+";An\n"+second+";An\n"), "mrn")
+		require.ErrorContains(t, err, "resembles", first)
+	}
+	list, err := ReadList(writeFile(t, "mrn\n1-23\n12-3\n1e5\n#15\nHòa\nHóa\n0\n"), "mrn")
+	require.NoError(t, err)
+	require.Equal(t, 7, list.CountRows())
+}
+
+func TestRepeatedHeaderIsNoPatient(t *testing.T) {
+	list, err := ReadList(writeFile(t, "\uFEFFmã,name\r\n1,An\r\n\uFEFF\"Mã\",Name\r\n2,Lan\r\n"), "ma\u0303")
+	require.NoError(t, err)
+	require.Equal(t, 2, list.CountRows())
+	_, err = ReadList(writeFile(t, "mrn,name\n1,An\nname,mrn\nLan,2\n"), "mrn")
+	require.ErrorContains(t, err, "line 3: row is another header")
+}

@@ -3,12 +3,15 @@
 package invitation
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/spreadsheet"
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -41,6 +44,7 @@ func ReadList(path, keyColumn string) (*List, error) {
 	if err != nil {
 		return nil, err
 	}
+	keyColumn = cells.CleanText(keyColumn)
 	table, err := file.FindTable([]string{keyColumn}, nil)
 	if err != nil {
 		return nil, err
@@ -59,23 +63,24 @@ func ReadList(path, keyColumn string) (*List, error) {
 	if list.keyIndex = slices.Index(copiedIndexes, keyIndexes[0]); list.keyIndex < 0 {
 		return nil, fmt.Errorf("column %q is one that this command writes, expected your own identifier of each patient", keyColumn)
 	}
-	lineByKey, patientIndex := make(map[string]int), slices.Index(table.Names, patientIDColumn)
+	identifiers, patientIndex := make(identifierSet), slices.Index(table.Names, patientIDColumn)
 	lineByPatient := make(map[protocol.PatientID]int)
 	return list, table.ForEachRow(func(source csvfile.Row) error {
 		parsed, err := parseRow(source, copiedIndexes, patientIndex)
 		if err != nil {
 			return err
 		}
-		key := parsed.cells[list.keyIndex]
-		switch {
-		case key == "":
-			return fmt.Errorf("column %q is empty", keyColumn)
-		case lineByKey[key] != 0:
-			return fmt.Errorf("column %q is %.40q, as on line %d: remove one of the rows", keyColumn, key, lineByKey[key])
-		case lineByPatient[parsed.patient] != 0:
-			return fmt.Errorf("column %q is %v, as on line %d", patientIDColumn, parsed.patient, lineByPatient[parsed.patient])
+		key, _ := source.ReadCell(keyIndexes[0]) // parseRow has validated it.
+		if slices.ContainsFunc(table.Names, func(name string) bool { return name != "" && strings.EqualFold(name, key) }) {
+			return errors.New("row is another header: give concatenated lists the same columns in the same order")
 		}
-		list.rows, lineByKey[key], lineByPatient[parsed.patient] = append(list.rows, parsed), source.Line, source.Line
+		if err := identifiers.addIdentifier(key, source.Line); err != nil {
+			return fmt.Errorf("column %q %w", keyColumn, err)
+		}
+		if line := lineByPatient[parsed.patient]; line != 0 {
+			return fmt.Errorf("column %q is %v, as on line %d", patientIDColumn, parsed.patient, line)
+		}
+		list.rows, lineByPatient[parsed.patient] = append(list.rows, parsed), source.Line
 		return nil
 	})
 }

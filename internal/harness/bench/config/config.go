@@ -51,6 +51,8 @@ type Run struct {
 	Cluster *protocol.Cluster
 	// StartTimeMs is time 0 of the workload in ledger time. It is 0 during setup.
 	StartTimeMs int64
+	// DevicesHoldPatientKeys is set by a state file of format version 2, whose grants name the patients' own keys.
+	DevicesHoldPatientKeys bool
 
 	unscaled         *workload.Workload
 	clusterDirectory string
@@ -112,24 +114,35 @@ func (r *Run) NewClient(role pki.Role, options client.Options) (_ *client.Client
 	return client.New(r.Cluster, options)
 }
 
-// CreateHistory creates file fileIndex of a history that has fileCount files.
-func (r *Run) CreateHistory(path string, fileIndex, fileCount int, clockUncertainty time.Duration) (*history.Recorder, error) {
+// HistoryFile describes one file of a history that has Count files.
+type HistoryFile struct {
+	Path         string
+	Index, Count int
+	// ClockUncertainty and FollowsClockSteps are those of history.Header.
+	ClockUncertainty  time.Duration
+	FollowsClockSteps bool
+}
+
+// CreateHistory creates one file of the run's history.
+func (r *Run) CreateHistory(file HistoryFile) (*history.Recorder, error) {
 	document, err := r.EncodeWorkload()
 	if err != nil {
 		return nil, err
 	}
-	return history.CreateShard(path, history.Header{
-		Cluster:          r.Cluster.ID,
-		Seed:             uint64(r.Workload.Seed),
-		ShardIndex:       fileIndex,
-		ShardCount:       fileCount,
-		ClockUncertainty: clockUncertainty,
-		LedgerCount:      len(r.Cluster.Ledgers),
-		RecoveryBound:    r.Workload.Expectations.MaxRecoverySeconds.ConvertToDuration(),
-		RecordedUpdates:  r.Train,
+	return history.CreateShard(file.Path, history.Header{
+		Cluster:           r.Cluster.ID,
+		Seed:              uint64(r.Workload.Seed),
+		ShardIndex:        file.Index,
+		ShardCount:        file.Count,
+		ClockUncertainty:  file.ClockUncertainty,
+		FollowsClockSteps: file.FollowsClockSteps,
+		LedgerCount:       len(r.Cluster.Ledgers),
+		RecoveryBound:     r.Workload.Expectations.MaxRecoverySeconds.ConvertToDuration(),
+		RecordedUpdates:   r.Train,
 		CohortRule: &history.CohortRule{
 			MinFraction: r.Workload.Expectations.MinCohortFraction, AvailabilityFraction: r.Workload.DeviceBehavior.AvailabilityFraction,
 		},
+		WakePatterns:   r.Workload.DeviceBehavior.WakePatterns,
 		Workload:       document,
 		ConnectionMode: r.Connections.String(),
 		Scale:          r.Scale,

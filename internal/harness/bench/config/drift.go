@@ -1,13 +1,9 @@
 package config
 
 import (
-	"context"
 	"sort"
 	"sync"
 	"time"
-
-	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 const (
@@ -59,31 +55,4 @@ func (d *driftCurve) approachTarget(getTime func() time.Time, target time.Durati
 	now := getTime()
 	value := d.computeValue(now)
 	d.ramps = append(d.ramps, driftRamp{now, value, min(max(target-value, -maxDriftStep), maxDriftStep)})
-}
-
-// TrackDrift keeps clock within its uncertainty of ledger time until ctx ends.
-// Two machines drift apart by tens of milliseconds in a run of ten minutes.
-func (r *Run) TrackDrift(ctx context.Context, clock Clock) error {
-	if clock.drift == nil {
-		return nil
-	}
-	operator, err := r.NewClient(pki.RoleOperator, client.Options{})
-	if err != nil {
-		return err
-	}
-	defer operator.Close()
-	ticker := time.NewTicker(driftSampleInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
-		// A sample that fails or is slow, as during a fault, is skipped.
-		offset, halfTrip, err := sampleOffset(ctx, operator)
-		if err == nil && halfTrip <= clock.Uncertainty-clockAllowance+maxExtraHalfTrip {
-			clock.drift.approachTarget(time.Now, offset-clock.Offset)
-		}
-	}
 }

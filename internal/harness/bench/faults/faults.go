@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
@@ -78,8 +77,8 @@ func (in *Injector) InjectFaults(ctx context.Context, phase history.TimedPhase, 
 }
 
 func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, phase history.TimedPhase, recorder *history.Recorder) error {
-	var clock config.Clock
-	if err := clock.WaitUntil(ctx, phase.Start.Add(fault.StartSeconds.ConvertToDuration())); err != nil {
+	startTime := phase.Start.Add(fault.StartSeconds.ConvertToDuration())
+	if err := history.WaitUntil(ctx, startTime); err != nil {
 		return err
 	}
 	names := in.resolveTarget(ctx, fault.Target)
@@ -88,7 +87,7 @@ func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, phase
 		return nil
 	}
 	slog.Info("injecting fault", "time_seconds", fault.StartSeconds, "action", fault.Action, "target", fault.Target, "servers", names)
-	event := &history.Fault{Action: string(fault.Action), Ledgers: names, Start: history.ReadClock()}
+	event := &history.Fault{Action: string(fault.Action), Ledgers: names, Scheduled: startTime, Start: history.ReadClock()}
 	if getRole(fault.Target) == pki.RoleAggregator {
 		event.Ledgers, event.Aggregators = nil, names
 	}
@@ -104,7 +103,7 @@ func (in *Injector) injectFault(ctx context.Context, fault workload.Fault, phase
 		}
 	}
 	event.Applied = history.ReadClock()
-	if err := clock.WaitUntil(ctx, min(phase.End, phase.Start.Add((fault.StartSeconds+fault.DurationSeconds).ConvertToDuration()))); err != nil {
+	if err := history.WaitUntil(ctx, min(phase.End, phase.Start.Add((fault.StartSeconds+fault.DurationSeconds).ConvertToDuration()))); err != nil {
 		return err
 	}
 	event.End = history.ReadClock()

@@ -3,16 +3,17 @@ package floor
 import (
 	"context"
 	"crypto/sha256"
+	"math"
 	"sync"
 	"time"
 
-	"github.com/vuong-health-commons/fedfence/internal/aggregation/deviceapi"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/round"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/plan"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/setup"
 	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
+	"github.com/vuong-health-commons/fedfence/internal/node/batchverify"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -37,11 +38,11 @@ type study struct {
 	round *floorRound
 }
 
-// handler implements deviceapi.Handler. It selects every device, and serves only version 2.
+// handler implements deviceapi.Handler. It selects every device for each study that is due.
 type handler struct {
 	run      *config.Run
 	studies  []*study
-	verifier deviceapi.BatchVerifier
+	verifier batchverify.Verifier
 }
 
 func newHandler(run *config.Run) (*handler, error) {
@@ -51,7 +52,7 @@ func newHandler(run *config.Run) (*handler, error) {
 		if err != nil {
 			return nil, err
 		}
-		format := tensor.UpdateFormat{ParameterCount: definition.ParameterCount, Charge: protocol.DefaultPrivacyCharge}
+		format := tensor.UpdateFormat{ParameterCount: definition.ParameterCount, ClipNorm: setup.ClipNorm, Charge: protocol.DefaultPrivacyCharge}
 		h.studies = append(h.studies, &study{Study: definition, format: format, model: model, modelHash: sha256.Sum256(model)})
 	}
 	return h, nil
@@ -61,19 +62,7 @@ func newRefusal(code protocol.RefusalCode) *protocol.Refusal {
 	return &protocol.Refusal{Code: code, Message: "refused by the floor server"}
 }
 
-func (*handler) CheckIn(context.Context, []byte) (round.Selection, *protocol.Refusal) {
-	return round.Selection{}, newRefusal(protocol.CodeMalformed)
-}
-
-func (*handler) RefuseExcessCheckIn([]byte) *protocol.Refusal { return round.RefuseOverload() }
-
-func (*handler) RefuseExcessCheckInV2([]byte) *protocol.Refusal { return round.RefuseOverload() }
-
 func (*handler) ScreenUpload([]byte, int) *protocol.Refusal { return nil }
-
-func (*handler) ScreenUploadV2([]byte, int) *protocol.Refusal { return nil }
-
-func (*handler) HandleUpload([]byte) *protocol.Refusal { return newRefusal(protocol.CodeMalformed) }
 
 // getOpenRound replaces a round that has closed, and with it the round's sum.
 func (h *handler) getOpenRound(studyID uint32) (*study, *floorRound, *protocol.Refusal) {
@@ -91,27 +80,47 @@ func (h *handler) getOpenRound(studyID uint32) (*study, *floorRound, *protocol.R
 		task := protocol.Task{
 			Round: number, CloseTimeMs: GetRound(h.run, s.Study, number).GetCloseTimeMs(), TermsVersion: 1, Scope: setup.GetScope(),
 			ParentVersion: number - 1, ParentModelHash: s.modelHash, ParameterCount: uint32(s.ParameterCount),
-			ClipNorm: setup.ClipNorm, MaxWeight: plan.MaxWeight, Charge: s.format.Charge, Model: tensor.EncodeDownload(s.model),
+			ClipNorm: setup.ClipNorm, MaxWeight: plan.MaxWeight, Charge: s.format.Charge,
+			Model: tensor.NewDownloadFormat(s.format, uint32(s.CohortSize), nil).EncodeDownload(s.model),
 		}
-		s.round = &floorRound{number: number, task: task.AppendV2(nil), sum: make(tensor.Sum, s.ParameterCount)}
+		s.round = &floorRound{number: number, task: task.Append(nil), sum: make(tensor.Sum, s.ParameterCount)}
 	}
 	return s, s.round, nil
 }
 
-func (h *handler) CheckInV2(_ context.Context, body []byte) (round.Selection, *protocol.Refusal) {
-	checkIn, err := protocol.ParseCheckInV2(body)
+func (h *handler) CheckIn(_ context.Context, body []byte) (round.Reply, *protocol.Refusal) {
+	checkIn, err := protocol.ParseCheckIn(body)
 	if err != nil {
-		return round.Selection{}, newRefusal(protocol.CodeMalformed)
+		return round.Reply{}, newRefusal(protocol.CodeMalformed)
 	}
 	_, r, refusal := h.getOpenRound(checkIn.Study)
 	if refusal != nil {
-		return round.Selection{}, refusal
+		return round.Reply{}, refusal
 	}
-	return round.Selection{Prefix: (&protocol.Assignment{TimeMs: time.Now().UnixMilli()}).AppendPrefixV2(body[:0]), Task: r.task}, nil
+	return round.Reply{Parts: [][]byte{(&protocol.Assignment{TimeMs: time.Now().UnixMilli()}).AppendPrefix(body[:0]), r.task}}, nil
 }
 
-func (h *handler) HandleUploadV2(body []byte) *protocol.Refusal {
-	upload, err := protocol.ParseUploadV2(body)
+func (h *handler) CheckInSession(_ context.Context, request *protocol.SessionCheckIn) (reply round.Reply, _ *protocol.Refusal) {
+	part := (&protocol.SessionReply{TimeMs: time.Now().UnixMilli()}).AppendHeader(nil)
+	for _, checkIn := range request.Studies {
+		if !checkIn.IsDue {
+			continue
+		}
+		// The generator has the times of the turns, so the appointment is after the run.
+		outcome := protocol.StudyOutcome{Study: checkIn.Study, Encodings: protocol.AllEncodings, Appointment: protocol.Appointment{DelayMs: math.MaxInt32}}
+		s, r, refusal := h.getOpenRound(checkIn.Study)
+		if refusal != nil {
+			return round.Reply{}, refusal
+		}
+		outcome.Assignment, outcome.Appointment.RoundMs = new(protocol.Assignment), uint32(s.RoundSeconds.ConvertToDuration().Milliseconds())
+		reply, part = round.Reply{Parts: append(reply.Parts, outcome.AppendPrefix(part, len(r.task)), r.task), HasAssignment: true}, nil
+	}
+	reply.Parts = append(reply.Parts, part)
+	return reply, nil
+}
+
+func (h *handler) HandleUpload(body []byte) *protocol.Refusal {
+	upload, err := protocol.ParseUpload(body)
 	if err != nil {
 		return newRefusal(protocol.CodeMalformed)
 	}
@@ -127,10 +136,10 @@ func (h *handler) HandleParsedUpload(upload *protocol.Upload, payload *retention
 		return newRefusal(protocol.CodeRoundClosed)
 	case upload.ParentModelHash != s.modelHash:
 		return newRefusal(protocol.CodeWrongParent)
-	case payload.GetSize() != s.format.GetCompactPayloadSize():
+	case !s.format.IsValidPayloadSize(payload.GetSize()):
 		return newRefusal(protocol.CodeWrongLength)
 	case !h.verifier.VerifySignature(protocol.SignedMessage{
-		Key: upload.Key, Message: upload.EncodeSignedMessage(h.run.Cluster.ID, payload.ComputeHash()), Signature: upload.Signature[:],
+		Key: upload.Key, Message: upload.EncodeSignedMessage(h.run.Cluster.ID, upload.HashPayload(payload.GetParts())), Signature: upload.Signature[:],
 	}):
 		return newRefusal(protocol.CodeBadSignature)
 	}

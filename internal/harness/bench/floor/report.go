@@ -67,7 +67,7 @@ func (r *Report) measureDevices(run *config.Run, h *history.History) error {
 	lags := report.NewDistribution()
 	var checkInCount, selectedCount, eligibleCount, includedCount int
 	err := h.ScanEvents(history.DeviceSection, func(_ *history.Shard, event history.Event) {
-		if request := event.(interface{ GetRequest() *history.Request }).GetRequest(); len(request.Attempts) > 0 {
+		if request := event.(history.Operation).GetRequest(); len(request.Attempts) > 0 {
 			lags.AddDuration(request.Attempts[0].Started.Sub(request.Scheduled))
 		}
 		if checkIn, ok := event.(*history.CheckIn); ok && checkIn.GetLastAttempt().Outcome != history.Canceled {

@@ -3,6 +3,10 @@
 // any federated aggregator must: it serves the model, and hashes, batch-verifies and
 // accumulates updates. It has no ledger, tickets, appointments, retention or peers.
 // Rounds follow a fixed schedule, and the model never changes.
+//
+// Devices run the usual sessions, at turns that the generator rotates through the initial patients and aligns across
+// studies. The figure counts valid acknowledged updates in the rounds that close in the timed phase. It fails if
+// selected_fraction, the share of check-ins that got a model, is below min_cohort_fraction.
 package floor
 
 import (

@@ -15,10 +15,11 @@ import (
 // aggregator's node directory, until ctx ends.
 func ServeDevices(ctx context.Context, run *config.Run, aggregator *node.Config) error {
 	port := deviceapi.NewConfig(aggregator, server.DefaultMemoryBudgetBytes)
-	var err error
-	if port.Handler, err = newHandler(run); err != nil {
+	handler, err := newHandler(run)
+	if err != nil {
 		return err
 	}
+	port.Handler, port.FinishBatch = handler, handler.verifier.FinishBatch
 	listener, err := netconn.ListenTCP(ctx, aggregator.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("open device port: %w", err)

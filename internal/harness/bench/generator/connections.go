@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,6 +20,8 @@ const sweepInterval = 500 * time.Millisecond
 type connectionSet struct {
 	// maxCount reserves file descriptors for consent writes.
 	maxCount int
+	// byteCount counts the bytes that all connections sent and received.
+	byteCount atomic.Uint64
 
 	mutex       sync.Mutex
 	connections map[*deviceConn]struct{}
@@ -28,6 +31,18 @@ type connectionSet struct {
 type deviceConn struct {
 	*net.TCPConn
 	set *connectionSet
+}
+
+func (c *deviceConn) Read(buffer []byte) (int, error) {
+	count, err := c.TCPConn.Read(buffer)
+	c.set.byteCount.Add(uint64(count))
+	return count, err
+}
+
+func (c *deviceConn) Write(data []byte) (int, error) {
+	count, err := c.TCPConn.Write(data)
+	c.set.byteCount.Add(uint64(count))
+	return count, err
 }
 
 func (c *deviceConn) Close() error {

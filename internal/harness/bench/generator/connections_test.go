@@ -20,7 +20,7 @@ func TestDialerCountsExhaustionAndReleasesConnectionsThatTheServerClosed(t *test
 	require.NoError(t, err)
 	d.deviceConnections.maxCount = 1
 
-	conn, err := d.dialThroughLink(t.Context(), "tcp", address)
+	conn, err := d.dialAsDevice(t.Context(), "tcp", address)
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
@@ -28,15 +28,18 @@ func TestDialerCountsExhaustionAndReleasesConnectionsThatTheServerClosed(t *test
 	require.NoError(t, err)
 	require.NoError(t, accepted.Close())
 	d.deviceConnections.releaseClosedConnections()
-	_, err = d.dialThroughLink(t.Context(), "tcp", address)
+	_, err = d.dialAsDevice(t.Context(), "tcp", address)
 	require.ErrorIs(t, err, syscall.EMFILE, "the first connection has unread bytes")
 
 	reply, err := io.ReadAll(conn)
 	require.NoError(t, err)
 	require.Equal(t, "reply", string(reply))
 	d.deviceConnections.releaseClosedConnections()
-	conn, err = d.dialThroughLink(t.Context(), "tcp", address)
+	conn, err = d.dialAsDevice(t.Context(), "tcp", address)
+	require.NoError(t, err)
+	_, err = io.WriteString(conn, "request")
 	require.NoError(t, err)
 	require.NoError(t, conn.Close())
+	require.EqualValues(t, len("reply")+len("request"), d.deviceConnections.byteCount.Load())
 	require.Equal(t, []uint64{2, 1}, []uint64{d.deviceConnectionCount.Load(), d.exhaustedCount.Load()})
 }

@@ -49,23 +49,32 @@ func newDialer(cluster *protocol.Cluster) (*dialer, error) {
 	return d, nil
 }
 
-func (d *dialer) dialThroughLink(ctx context.Context, network, address string) (net.Conn, error) {
-	if link, ok := ctx.Value(linkContextKey{}).(*slowlink.Link); ok {
-		return link.WrapDialer(d.dialDirectly)(ctx, network, address)
+// wrapWithLink returns a function that dials through the slow link of its context, if there is one.
+func wrapWithLink(dial slowlink.DialFunc) slowlink.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if link, ok := ctx.Value(linkContextKey{}).(*slowlink.Link); ok {
+			return link.WrapDialer(dial)(ctx, network, address)
+		}
+		return dial(ctx, network, address)
 	}
-	return d.dialDirectly(ctx, network, address)
 }
 
-func (d *dialer) dialDirectly(ctx context.Context, network, address string) (net.Conn, error) {
-	target, dial := d.targets[address], dialServer
-	if target.isAggregator {
-		dial = d.deviceConnections.dialConnection
+func (d *dialer) dialAsPatient(ctx context.Context, network, address string) (net.Conn, error) {
+	return d.dialTarget(ctx, dialServer, network, address)
+}
+
+func (d *dialer) dialAsDevice(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := d.dialTarget(ctx, d.deviceConnections.dialConnection, network, address)
+	if err == nil && d.targets[address].isAggregator {
+		d.deviceConnectionCount.Add(1)
 	}
-	conn, err := dial(ctx, network, cmp.Or(target.resolvedAddress, address))
+	return conn, err
+}
+
+func (d *dialer) dialTarget(ctx context.Context, dial slowlink.DialFunc, network, address string) (net.Conn, error) {
+	conn, err := dial(ctx, network, cmp.Or(d.targets[address].resolvedAddress, address))
 	if errno, _ := errors.AsType[syscall.Errno](err); slices.Contains(exhaustionErrors, errno) {
 		d.exhaustedCount.Add(1)
-	} else if err == nil && target.isAggregator {
-		d.deviceConnectionCount.Add(1)
 	}
 	return conn, err
 }

@@ -37,7 +37,7 @@ func (s step) handleArrival(arrivalIndex int) {
 	event := s.selector.event
 	var memberships []*membership
 	if arrival := event.Arrivals[arrivalIndex]; event.Action != workload.ActionGrant {
-		s.patient, memberships = s.population.selectPatient(s.selector, s.getLedgerTimeMs())
+		s.patient, memberships = s.population.selectPatient(s.selector, s.clock.ReadLedgerTime().UnixMilli())
 	} else if arrival.Member != plan.NoCandidate {
 		m := &s.population.studies[arrival.Study].memberships[arrival.Member]
 		s.patient, memberships = m.patient, []*membership{m}
@@ -64,12 +64,9 @@ func (s step) handleArrival(arrivalIndex int) {
 
 func (s step) readAudit() {
 	simulatedDevice := s.getDevice(s.patient)
-	if simulatedDevice == nil {
-		return
-	}
-	event := history.Audit{Request: s.newRequest(s.scheduled), Patient: simulatedDevice.ID}
+	event := history.Audit{Request: s.newRequest(s.scheduled), Patient: simulatedDevice.patientID}
 	// A failure is recorded as attempts without a response.
-	event.Response, _ = simulatedDevice.getPatient().GetAuditPage(simulatedDevice.attachLink(s.drainContext), 0, nil, s.clock.ObserveRequest(&event.Request))
+	event.Response, _ = simulatedDevice.getAccount().portal.GetAuditPage(simulatedDevice.attachLink(s.drainContext), 0, nil, s.clock.ObserveRequest(&event.Request))
 	event.LinkAllowance = simulatedDevice.link.ComputeAllowance(proto.Size(event.Response))
 	s.recorder.RecordEvent(&event)
 }
@@ -123,16 +120,13 @@ func (s step) replaceMandate(m *membership, alternation int) {
 // sendGrant signs and sends a grant that satisfies the study's terms, after edit has changed it.
 func (s step) sendGrant(m *membership, satisfiesTerms bool, edit func(*protocol.Grant)) error {
 	simulatedDevice := s.getDevice(s.patient)
-	if simulatedDevice == nil {
-		return errGeneratorFailed
-	}
-	grant := simulatedDevice.NewGrant(s.run.Cluster.ID, m.study.created)
+	grant := simulatedDevice.getAccount().NewGrant(s.run.Cluster.ID, m.study.created, simulatedDevice.key.PublicKey())
 	_, grant.PreviousPosition = s.population.getMandate(m)
 	edit(grant)
 	write, receipt, err := s.sendPayload(simulatedDevice, grant)
 	if err == nil {
 		s.population.applyGrant(m, mandate{receipt.GetPosition(), grant.ExpiryMs, write, receipt.GetGranted().GetIndex(), satisfiesTerms})
-		s.startDevice(m, time.Now())
+		simulatedDevice.requestMandates()
 	}
 	return err
 }
@@ -141,10 +135,7 @@ func (s step) sendGrant(m *membership, satisfiesTerms bool, edit func(*protocol.
 func (s step) revokeMandates(studyID uint32, memberships ...*membership) {
 	defer s.population.endWrite(memberships...)
 	simulatedDevice := s.getDevice(s.patient)
-	if simulatedDevice == nil {
-		return
-	}
-	_, receipt, err := s.sendPayload(simulatedDevice, &protocol.Revocation{Header: simulatedDevice.NewHeader(s.run.Cluster.ID), Study: studyID})
+	_, receipt, err := s.sendPayload(simulatedDevice, &protocol.Revocation{Header: simulatedDevice.getAccount().NewHeader(s.run.Cluster.ID), Study: studyID})
 	if err != nil {
 		return
 	}
@@ -167,7 +158,7 @@ func (s step) revokeMandates(studyID uint32, memberships ...*membership) {
 
 // sendPayload signs payload and sends it until it is acknowledged or rejected.
 func (s step) sendPayload(simulatedDevice *simulatedDevice, payload protocol.Payload) (*fedfencev1.SignedPayload, *fedfencev1.Receipt, error) {
-	write, err := client.Sign(payload, simulatedDevice.Key)
+	write, err := client.Sign(payload, simulatedDevice.getAccount().Key)
 	if err != nil {
 		s.failRun(err)
 		return nil, nil, err
@@ -175,8 +166,8 @@ func (s step) sendPayload(simulatedDevice *simulatedDevice, payload protocol.Pay
 	_, isRevocation := payload.(*protocol.Revocation)
 	event := history.ConsentWrite{Request: s.newRequest(s.scheduled), ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation}
 	duplicate := s.population.drawDuplicate(s.selector, s.plan)
-	receipt, err := simulatedDevice.getPatient().Send(simulatedDevice.attachLink(s.drainContext), write, client.Observe(func(attempt client.Attempt) {
-		event.AppendAttempt(attempt, s.clock.ConvertToLedgerTime)
+	receipt, err := simulatedDevice.getAccount().portal.Send(simulatedDevice.attachLink(s.drainContext), write, client.Observe(func(attempt client.Attempt) {
+		event.AppendAttempt(attempt, s.clock.ConvertToRunTime)
 		// The duplicate goes to another server, so it waits until the first is known.
 		if duplicate.IsSent && attempt.Number == 1 {
 			resend := s
@@ -211,7 +202,7 @@ func (s step) resendWrite(simulatedDevice *simulatedDevice, write *fedfencev1.Si
 	event := history.ConsentWrite{
 		Request: s.newRequest(s.scheduled), ID: protocol.ComputeWriteID(write.GetPayload()), IsRevocation: isRevocation, IsResend: true,
 	}
-	receipt, _ := simulatedDevice.getPatient().Send(simulatedDevice.attachLink(s.drainContext), write, append(options, s.clock.ObserveRequest(&event.Request))...)
+	receipt, _ := simulatedDevice.getAccount().portal.Send(simulatedDevice.attachLink(s.drainContext), write, append(options, s.clock.ObserveRequest(&event.Request))...)
 	event.Position, event.LinkAllowance = receipt.GetPosition(), simulatedDevice.link.ComputeAllowance(proto.Size(write)+proto.Size(receipt))
 	s.recorder.RecordEvent(&event)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/consent"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/plan"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/setup"
@@ -29,6 +28,8 @@ type openedRound struct {
 	number    uint64
 	closeTime time.Time
 }
+
+func (s *study) getRoundMs() uint32 { return uint32(s.RoundSeconds.ConvertToDuration().Milliseconds()) }
 
 // getRoundAt returns the number of the round that is open at now, or else of the next one.
 func (s *study) getRoundAt(now time.Time) uint64 {
@@ -68,11 +69,8 @@ type mandate struct {
 type membership struct {
 	patient *patient
 	study   *study
-	// pacer belongs to the device's scheduled or running check-in, once isDeviceStarted is set.
-	pacer           client.Pacer
-	isDeviceStarted atomic.Bool
-	// chargedCount is the device's own count of its contributions, which includes every upload that it sent.
-	chargedCount atomic.Int32
+	// deviceMandate is guarded by simulatedDevice.mandateMutex.
+	deviceMandate deviceMandate
 
 	// The fields below are guarded by population.mutex.
 	// latest has position 0 until the first grant is acknowledged.
@@ -115,8 +113,8 @@ func newPopulation(p *plan.Plan, studies []setup.Study) *population {
 	for i, planned := range p.Studies {
 		s := &study{Study: planned, created: studies[i], memberships: make([]membership, len(planned.Members))}
 		for j, member := range planned.Members {
-			owner := &pop.patients[pop.getLocalIndex(member.Patient)]
-			s.memberships[j] = membership{patient: owner, study: s, pacer: client.Pacer{TermsHash: &s.created.TermsHash}}
+			owner := &pop.patients[pop.getLocalIndex(member)]
+			s.memberships[j] = membership{patient: owner, study: s}
 			owner.memberships = append(owner.memberships, &s.memberships[j])
 		}
 		pop.studies = append(pop.studies, s)

@@ -17,9 +17,9 @@ import (
 // reads its versions, so the number of reads does not grow with the shard count.
 type roundWatcher struct {
 	*generator
-	researcher  *client.Client
-	studiesByID map[uint32]*study
-	reads       sync.WaitGroup
+	researcher, auditor *client.Client
+	studiesByID         map[uint32]*study
+	reads               sync.WaitGroup
 
 	mutex sync.Mutex
 	// awaited holds the owned studies whose open round closes in the timed phase.
@@ -28,9 +28,9 @@ type roundWatcher struct {
 	changed chan struct{}
 }
 
-func newRoundWatcher(g *generator, researcher *client.Client) *roundWatcher {
+func newRoundWatcher(g *generator, researcher, auditor *client.Client) *roundWatcher {
 	w := &roundWatcher{
-		generator: g, researcher: researcher,
+		generator: g, researcher: researcher, auditor: auditor,
 		studiesByID: make(map[uint32]*study), awaited: make(map[*study]bool), changed: make(chan struct{}, 1),
 	}
 	for _, s := range g.population.studies {
@@ -45,7 +45,7 @@ func (w *roundWatcher) startStudies(ctx context.Context) error {
 		if !w.plan.Shard.OwnsIndex(s.Index) {
 			continue
 		}
-		startTimeMs := w.getStartTimeMs(s)
+		startTimeMs := w.run.StartTimeMs + s.FirstOpenSeconds.ConvertToDuration().Milliseconds()
 		if _, err := w.researcher.SetStudyState(ctx, s.created.ID, fedfencev1.StudyState_STUDY_STATE_ACTIVE, startTimeMs); err != nil {
 			return fmt.Errorf("start study %d: %w", s.created.ID, err)
 		}
@@ -87,20 +87,20 @@ func (w *roundWatcher) handleRound(round *fedfencev1.Round) error {
 	if s == nil {
 		return nil
 	}
-	now, closeTime := time.Now(), history.ConvertLedgerTime(round.GetCloseTimeMs())
+	now, closeTime := time.Now(), w.clock.ConvertToLocalTime(round.GetCloseTimeMs())
 	isOpen := round.GetState() == fedfencev1.RoundState_ROUND_STATE_OPEN
 	if w.plan.Shard.OwnsIndex(s.Index) {
-		w.recorder.RecordEvent(&history.RoundNotice{Received: w.clock.ConvertToLedgerTime(now), Round: round})
+		w.recorder.RecordEvent(&history.RoundNotice{Received: w.clock.ConvertToRunTime(now), Round: round})
 		if round.GetState() == fedfencev1.RoundState_ROUND_STATE_PUBLISHED {
 			w.reads.Go(func() { w.readVersion(s, round.GetParentVersion()+1, now) })
 		}
-		w.setStudyAwaited(s, isOpen && closeTime <= w.run.GetTimedPhase().End)
+		w.setStudyAwaited(s, isOpen && !closeTime.After(w.endTime))
 		if isOpen {
-			w.scheduleHeadReads(s, w.clock.ConvertToLocalTime(closeTime))
+			w.scheduleHeadReads(s, closeTime)
 		}
 	}
 	if isOpen {
-		s.lastOpened.Store(&openedRound{round.GetNumber(), w.clock.ConvertToLocalTime(closeTime)})
+		s.lastOpened.Store(&openedRound{round.GetNumber(), closeTime})
 	} else {
 		s.endedRound.Store(round.GetNumber())
 	}
@@ -132,10 +132,12 @@ func (w *roundWatcher) scheduleHeadReads(s *study, closeTime time.Time) {
 
 func (w *roundWatcher) readVersion(s *study, number uint64, scheduled time.Time) {
 	event := history.VersionRead{Request: w.newRequest(scheduled), Study: s.created.ID, IsHead: number == client.HeadVersion}
+	reader := w.researcher
 	if !event.IsHead {
-		event.Number = number
+		// Only an auditor gets the manifest.
+		event.Number, reader = number, w.auditor
 	}
 	// A failure is recorded as attempts without a version.
-	event.Version, _ = w.researcher.GetVersion(w.drainContext, s.created.ID, number, w.clock.ObserveRequest(&event.Request))
+	event.Version, _ = reader.GetVersion(w.drainContext, s.created.ID, number, w.clock.ObserveRequest(&event.Request))
 	w.recorder.RecordEvent(&event)
 }

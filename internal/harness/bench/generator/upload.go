@@ -25,6 +25,7 @@ type participation struct {
 	*generator
 	membership      *membership
 	simulatedDevice *simulatedDevice
+	activity        activity
 	selection       *client.Selection
 	behavior        plan.Behavior
 	// trained is the result of SGD. A seeded update is generated when it is sent.
@@ -49,6 +50,11 @@ func (p *participation) scheduleUpload() {
 	if p.behavior.IsStraggler {
 		scheduled = p.getCloseTime().Add(p.behavior.UploadDelay - s.RoundSeconds.ConvertToDuration())
 	}
+	// The end of the execution window drops the connection, and the upload is neither sent nor eligible.
+	if !p.activity.isAwakeAt(scheduled.Add(p.computeLinkAllowance())) {
+		context.AfterFunc(p.activity.ctx, p.selection.Disconnect)
+		return
+	}
 	p.deviceTasks.addTask(task{
 		time: scheduled,
 		run:  func() { p.uploadUpdate(scheduled) },
@@ -59,8 +65,13 @@ func (p *participation) scheduleUpload() {
 	})
 }
 
+func (p *participation) computeLinkAllowance() time.Duration {
+	_, updateBytes := tensor.EstimateTransferSizes(int(p.selection.ParameterCount))
+	return p.simulatedDevice.link.ComputeAllowance(updateBytes)
+}
+
 func (p *participation) getCloseTime() time.Time {
-	return p.clock.ConvertToLocalTime(history.ConvertLedgerTime(p.selection.CloseTimeMs))
+	return p.clock.ConvertToLocalTime(p.selection.CloseTimeMs)
 }
 
 func (p *participation) trainModel() error {
@@ -85,8 +96,7 @@ func (p *participation) newUploadEvent(scheduled time.Time) *history.Upload {
 		Weight:   1,
 		Validity: validityByDefect[p.behavior.Defect],
 	}
-	_, updateBytes := tensor.EstimateTransferSizes(int(p.selection.ParameterCount))
-	event.LinkAllowance = p.simulatedDevice.link.ComputeAllowance(updateBytes)
+	event.LinkAllowance = p.computeLinkAllowance()
 	if p.trained != nil {
 		event.AttachPayload(uint64(p.run.Workload.Seed), p.selection.ParentVersion, history.ExpandPayload(p.trained, int(p.selection.ParameterCount)))
 	}
@@ -100,9 +110,8 @@ func (p *participation) uploadUpdate(scheduled time.Time) {
 		p.failRun(err)
 		return
 	}
-	p.membership.chargedCount.Add(1)
-	if duplicate := p.behavior.Duplicate; duplicate.IsSent {
-		resendTime := scheduled.Add(duplicate.Delay)
+	p.simulatedDevice.chargeBudget(p.membership)
+	if resendTime := scheduled.Add(p.behavior.Duplicate.Delay); p.behavior.Duplicate.IsSent && p.activity.isAwakeAt(resendTime) {
 		p.deviceTasks.addTask(task{time: resendTime, run: func() {
 			event := p.newUploadEvent(resendTime)
 			event.IsResend = true
@@ -118,8 +127,8 @@ func (p *participation) buildUpload() (*protocol.Upload, error) {
 	if payload == nil {
 		parameterCount := int(p.selection.ParameterCount)
 		payload = make([]byte, 2*parameterCount)
-		history.NewSeededUpdate(uint64(p.run.Workload.Seed), p.selection.Study, p.selection.Round, p.selection.Mandate, parameterCount).FillPayload(payload)
-		payload = p.selection.CompactPayload(payload, 0) // Seeded values of a large model are small enough to stay exact.
+		history.NewSeededUpdate(history.FormatVersion, uint64(p.run.Workload.Seed), p.selection.Study, p.selection.Round, p.selection.Mandate, parameterCount).FillPayload(payload)
+		payload = p.selection.CompactPayload(payload, 0) // Seeded values are small enough to stay exact.
 	}
 	upload := p.selection.NewUpload(1, payload)
 	switch p.behavior.Defect {
@@ -141,11 +150,11 @@ func (p *participation) buildUpload() (*protocol.Upload, error) {
 // sendUpload gives the first attempt its full timeout, also after the round's
 // close, and retries only until the close.
 func (p *participation) sendUpload(upload *protocol.Upload, event *history.Upload, options ...client.CallOption) {
-	ctx, cancel := context.WithCancel(p.simulatedDevice.attachLink(p.phaseContext))
+	ctx, cancel := context.WithCancel(p.activity.ctx)
 	defer cancel()
 	var closeTimer *time.Timer
 	err := p.selection.Upload(ctx, upload, append(options, client.Observe(func(attempt client.Attempt) {
-		event.AppendAttempt(attempt, p.clock.ConvertToLedgerTime)
+		event.AppendAttempt(attempt, p.clock.ConvertToRunTime)
 		if attempt.Err != nil && closeTimer == nil {
 			closeTimer = time.AfterFunc(time.Until(p.getCloseTime()), cancel)
 		}

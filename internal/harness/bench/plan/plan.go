@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -33,22 +35,13 @@ func (s Shard) ValidateIndex() error {
 // OwnsIndex reports whether the patient, arrival or study with this index belongs to the shard.
 func (s Shard) OwnsIndex(index int) bool { return index%s.Count == s.Index }
 
-// Member is a patient who enrolls in a study at some time of the run.
-type Member struct {
-	Patient uint32
-	// rank is the order of enrollment among the study's members of all shards.
-	rank uint32
-}
-
 // Study is one shard's part of a study.
 type Study struct {
 	workload.Study
-	// Members are in order of enrollment. Setup enrolls the first InitialCount,
+	// Members are patient indexes in order of enrollment. Setup enrolls the first InitialCount,
 	// and grant events the others.
-	Members      []Member
+	Members      []uint32
 	InitialCount int
-	// grantTimes holds the sorted times of the study's grant arrivals in all shards.
-	grantTimes []time.Duration
 }
 
 // Arrival is one arrival of a consent event.
@@ -114,6 +107,20 @@ func (p *Plan) CountPatients() int {
 	return (p.Workload.Population.PatientCount - p.Shard.Index + p.Shard.Count - 1) / p.Shard.Count
 }
 
+// VisitPatients calls visit concurrently for each of the shard's patients. localIndex is below CountPatients.
+func (p *Plan) VisitPatients(visit func(localIndex int, patient uint32)) {
+	workerCount := runtime.GOMAXPROCS(0)
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for i := worker; i < p.CountPatients(); i += workerCount {
+				visit(i, uint32(i*p.Shard.Count+p.Shard.Index))
+			}
+		})
+	}
+	workers.Wait()
+}
+
 // drawArrivals fills p.Events, except for grant arrivals, which it returns by study.
 func (p *Plan) drawArrivals() [][]grantArrival {
 	grantsByStudy := make([][]grantArrival, len(p.Studies))
@@ -172,12 +179,12 @@ func (p *Plan) drawFreePatient(random *rand.Rand, skew float64, isFree func(pati
 func (p *Plan) drawInitialMembers(study *Study, enrolled *bitset.BitSet) {
 	random := p.newRandom(streamEnrollment, uint64(study.Index))
 	isFree := func(patient int) bool { return !enrolled.Test(uint(patient)) }
-	for rank := range study.EnrolledCount {
+	for range study.EnrolledCount {
 		// A free patient exists because enrolled_count <= patient_count.
 		patient, _ := p.drawFreePatient(random, p.Workload.Population.ActivitySkew, isFree)
 		enrolled.Set(uint(patient))
 		if p.Shard.OwnsIndex(patient) {
-			study.Members = append(study.Members, Member{uint32(patient), uint32(rank)})
+			study.Members = append(study.Members, uint32(patient))
 		}
 	}
 	study.InitialCount = len(study.Members)
@@ -206,8 +213,7 @@ func (p *Plan) drawGrantees(study *Study, enrolled *bitset.BitSet, grants []gran
 		grantees.AddInt(patient)
 		if p.Shard.OwnsIndex(patient) {
 			event.Arrivals = append(event.Arrivals, Arrival{grant.time, study.Index, len(study.Members)})
-			study.Members = append(study.Members, Member{uint32(patient), uint32(study.EnrolledCount + len(study.grantTimes))})
+			study.Members = append(study.Members, uint32(patient))
 		}
-		study.grantTimes = append(study.grantTimes, grant.time)
 	}
 }

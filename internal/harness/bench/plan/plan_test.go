@@ -25,22 +25,17 @@ func newWorkload(patientCount, enrolledCount, cohortSize, grantCount int) *workl
 // draws is the union of all shards' draws.
 type draws struct {
 	members      []uint32
-	checkIns     map[uint32]time.Duration
 	arrivalTimes []time.Duration
 }
 
-func mergeShards(t require.TestingT, w *workload.Workload, shardCount int, openTime time.Duration) draws {
-	merged := draws{checkIns: make(map[uint32]time.Duration)}
+func mergeShards(t require.TestingT, w *workload.Workload, shardCount int) draws {
+	var merged draws
 	for index := range shardCount {
 		p := New(w, Shard{index, shardCount})
 		study := p.Studies[0]
 		for _, member := range study.Members {
-			require.True(t, p.Shard.OwnsIndex(int(member.Patient)))
-			merged.members = append(merged.members, member.Patient)
-		}
-		for _, checkIn := range p.DrawCheckIns(study, 1, openTime) {
-			require.Less(t, checkIn.Offset, 8*time.Second/3)
-			merged.checkIns[study.Members[checkIn.Member].Patient] = checkIn.Offset
+			require.True(t, p.Shard.OwnsIndex(int(member)))
+			merged.members = append(merged.members, member)
 		}
 		for _, event := range p.Events {
 			for _, arrival := range event.Arrivals {
@@ -62,27 +57,26 @@ func TestShardsPartitionOnePlan(t *testing.T) {
 		w.Seed = rapid.Int64().Draw(t, "seed")
 		memberCount := min(patientCount, enrolledCount+grantCount)
 
-		whole := mergeShards(t, w, 1, time.Minute)
-		require.Equal(t, whole, mergeShards(t, w, rapid.IntRange(2, 9).Draw(t, "shard_count"), time.Minute))
+		whole := mergeShards(t, w, 1)
+		require.Equal(t, whole, mergeShards(t, w, rapid.IntRange(2, 9).Draw(t, "shard_count")))
 		require.Len(t, whole.members, memberCount)
 		require.Len(t, slices.Compact(whole.members), memberCount)
 		require.Len(t, whole.arrivalTimes, 2*grantCount)
-		require.Len(t, whole.checkIns, min(cohortSize, memberCount))
-		require.Len(t, mergeShards(t, w, 1, 0).checkIns, min(cohortSize, enrolledCount))
 	})
 }
 
-func TestMembersCheckInEquallyOften(t *testing.T) {
-	const roundCount = 4000
-	p := New(newWorkload(1000, 100, 20, 0), Shard{0, 1})
-	counts := make([]int, 100)
-	for round := range uint64(roundCount) {
-		for _, checkIn := range p.DrawCheckIns(p.Studies[0], round, 0) {
-			counts[checkIn.Member]++
+func TestFloorTurnsGiveEachRoundItsCohort(t *testing.T) {
+	const round = 8 * time.Second
+	p := New(newWorkload(100_000, 35_000, 10_000, 0), Shard{0, 1})
+	counts := make([]int, 20)
+	for _, patient := range p.Studies[0].Members {
+		for turn := p.FindFloorTurn(p.Studies[0], patient, 0); int(turn/round) < len(counts); turn = p.FindFloorTurn(p.Studies[0], patient, uint64(turn/round)+1) {
+			require.Less(t, turn%round, round/3)
+			counts[turn/round]++
 		}
 	}
 	for _, count := range counts {
-		require.Equal(t, roundCount/5, count)
+		require.InEpsilon(t, 10_000, count, 0.03)
 	}
 }
 
@@ -93,7 +87,7 @@ func getFraction[T any](values []T, matches func(T) bool) float64 {
 
 func TestEnrollmentAndArrivalsFollowTheirDistributions(t *testing.T) {
 	p := New(newWorkload(10_000_000, 20_000, 1, 20_000), Shard{0, 1})
-	isInFirstQuarter := func(member Member) bool { return member.Patient < 2_500_000 }
+	isInFirstQuarter := func(member uint32) bool { return member < 2_500_000 }
 	require.InDelta(t, 0.5, getFraction(p.Studies[0].Members[:20_000], isInFirstQuarter), 0.02)
 	require.InDelta(t, 0.25, getFraction(p.Studies[0].Members[20_000:], isInFirstQuarter), 0.02)
 

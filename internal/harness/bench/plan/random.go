@@ -10,10 +10,11 @@ const (
 	streamGrantee
 	streamArrival
 	streamLink
-	streamCheckInTime
+	streamFloorTurn
 	streamBehavior
 	streamEventChoices
 	streamTrainingData
+	streamReadPhase
 )
 
 // mixBits is the SplitMix64 output function.

@@ -3,35 +3,25 @@ package plan
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 )
 
-// CheckIn is a planned check-in.
-type CheckIn struct {
-	// Offset is measured from the opening of the round.
-	Offset time.Duration
-	// Member is an index into Study.Members.
-	Member int
+// FindFloorTurn returns the time, from the study's first opening, of a patient's first turn after a round.
+// As with appointments, selection rotates through the enrolled patients, a patient's turns are
+// aligned across studies, and the cohort arrives in the first third of the round.
+func (p *Plan) FindFloorTurn(study *Study, patient uint32, afterRound uint64) time.Duration {
+	random := p.newRandom(streamFloorTurn, uint64(patient))
+	// Turn k is in the round with the index floor((k + phase) * period).
+	phase, period := random.Float64(), max(1, float64(study.EnrolledCount)/float64(study.CohortSize))
+	index := math.Floor((math.Ceil(float64(afterRound)/period-phase) + phase) * period)
+	return (workload.Seconds(index+random.Float64()/3) * study.RoundSeconds).ConvertToDuration()
 }
 
-// DrawCheckIns returns the shard's part of the cohort of a round that opens at openTime, for
-// the floor, which gives no appointments. As with appointments, selection rotates through
-// the enrolled patients, and the cohort arrives in the first third of the round.
-func (p *Plan) DrawCheckIns(study *Study, round uint64, openTime time.Duration) []CheckIn {
-	grantCount, _ := slices.BinarySearch(study.grantTimes, openTime)
-	memberCount, cohortSize := uint64(study.EnrolledCount+grantCount), uint64(study.CohortSize)
-	window := uint64(study.RoundSeconds.ConvertToDuration() / 3)
-	var checkIns []CheckIn
-	for i, member := range study.Members {
-		if rank := uint64(member.rank); rank < memberCount && (rank+round*cohortSize)%memberCount < cohortSize {
-			offset := p.hashKeys(streamCheckInTime, uint64(study.Index), round, uint64(member.Patient)) % window
-			checkIns = append(checkIns, CheckIn{time.Duration(offset), i})
-		}
-	}
-	return checkIns
+// DrawReadPhase returns the time of a device's first periodic read of the ledger.
+func (p *Plan) DrawReadPhase(patient uint32, interval time.Duration) time.Duration {
+	return time.Duration(p.hashKeys(streamReadPhase, uint64(patient)) % uint64(interval))
 }
 
 // Defect is what makes an upload invalid.

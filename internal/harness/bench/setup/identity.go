@@ -11,21 +11,51 @@ import (
 // DistantExpiryMs is 2100-01-01, the expiry of mandates that outlast the run.
 const DistantExpiryMs = 4_102_444_800_000
 
-// Identity is a simulated patient's ID and key. The patient's device has the same key.
+// Identity is a simulated patient's ID and key.
 type Identity struct {
 	ID  protocol.PatientID
 	Key *protocol.PrivateKey
 }
 
-// DeriveIdentity returns the identity of the patient with the given index.
-func DeriveIdentity(run *config.Run, patient uint32) (Identity, error) {
-	input := binary.BigEndian.AppendUint64([]byte("fedfence/bench-patient/1"), uint64(run.Workload.Seed))
+const (
+	patientDomain = "fedfence/bench-patient/1"
+	deviceDomain  = "fedfence/bench-device/1"
+)
+
+func deriveSeed(run *config.Run, domain string, patient uint32) [32]byte {
+	input := binary.BigEndian.AppendUint64([]byte(domain), uint64(run.Workload.Seed))
 	seed := sha256.Sum256(binary.BigEndian.AppendUint32(input, patient))
 	// Clearing the top bit keeps a P-256 scalar below the group order.
 	seed[0] &= 0x7f
+	return seed
+}
+
+func deriveKey(run *config.Run, domain string, patient uint32) *protocol.PrivateKey {
+	key, err := protocol.NewPrivateKey(run.KeyAlgorithm, deriveSeed(run, domain, patient))
+	if err != nil {
+		panic(err) // The algorithm is validated, and the seed is a valid scalar.
+	}
+	return key
+}
+
+// DerivePatientID returns the ID of the patient with the given index.
+func DerivePatientID(run *config.Run, patient uint32) protocol.PatientID {
+	seed := deriveSeed(run, patientDomain, patient)
 	digest := sha256.Sum256(seed[:])
-	key, err := protocol.NewPrivateKey(run.KeyAlgorithm, seed)
-	return Identity{ID: protocol.PatientID(digest[:len(protocol.PatientID{})]), Key: key}, err
+	return protocol.PatientID(digest[:len(protocol.PatientID{})])
+}
+
+// DeriveIdentity returns the identity of the patient with the given index.
+func DeriveIdentity(run *config.Run, patient uint32) Identity {
+	return Identity{DerivePatientID(run, patient), deriveKey(run, patientDomain, patient)}
+}
+
+// DeriveDeviceKey returns the key of that patient's linked device.
+func DeriveDeviceKey(run *config.Run, patient uint32) *protocol.PrivateKey {
+	if run.DevicesHoldPatientKeys {
+		return deriveKey(run, patientDomain, patient)
+	}
+	return deriveKey(run, deviceDomain, patient)
 }
 
 // NewHeader returns the header of a new payload of the patient.
@@ -34,13 +64,13 @@ func (i Identity) NewHeader(cluster protocol.ClusterID) protocol.Header {
 }
 
 // NewGrant returns a first grant that satisfies the study's terms and outlasts the run.
-func (i Identity) NewGrant(cluster protocol.ClusterID, study Study) *protocol.Grant {
+func (i Identity) NewGrant(cluster protocol.ClusterID, study Study, deviceKey protocol.PublicKey) *protocol.Grant {
 	return &protocol.Grant{
 		Header:     i.NewHeader(cluster),
 		Study:      study.ID,
 		TermsHash:  study.TermsHash,
 		Scope:      GetScope(),
 		ExpiryMs:   DistantExpiryMs,
-		DeviceKeys: []protocol.PublicKey{i.Key.PublicKey()},
+		DeviceKeys: []protocol.PublicKey{deviceKey},
 	}
 }

@@ -4,13 +4,11 @@
 package setup
 
 import (
-	"bufio"
+	"bytes"
 	"context"
-	"encoding/gob"
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +18,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/plan"
-	"github.com/vuong-health-commons/fedfence/internal/harness/history"
+	"github.com/vuong-health-commons/fedfence/internal/harness/evidence"
 	"github.com/vuong-health-commons/fedfence/internal/harness/workload"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
@@ -50,6 +48,16 @@ type loader struct {
 	plan      *plan.Plan
 	registrar *client.Client
 	studies   []Study
+	// patients is indexed by the patient index divided by the shard count.
+	patients []*enrolledPatient
+	// patientsByID is the order of the writes. The ledger's rows of a patient are in that order too, which saves it compactions.
+	patientsByID []*enrolledPatient
+}
+
+// enrolledPatient keeps the keys, each of which costs as much as a signature, for all of a patient's grants.
+type enrolledPatient struct {
+	Identity
+	deviceKey protocol.PublicKey
 }
 
 // PrepareShard returns once all of the shard's initial grants are acknowledged.
@@ -64,18 +72,54 @@ func PrepareShard(ctx context.Context, run *config.Run, options Options) error {
 		clients[role] = created
 	}
 	l := &loader{Options: options, run: run, plan: plan.New(run.Workload, options.Shard), registrar: clients[pki.RoleRegistrar]}
+	l.derivePatients()
 	return durable.WriteStream(options.StatePath, stateFileMode, func(file io.Writer) error {
 		if err := l.prepareStudies(ctx, clients); err != nil {
 			return err
 		}
-		if err := l.runBatches(ctx, l.plan.CountPatients(), l.enrollPatients); err != nil {
+		if err := l.runBatches(ctx, (len(l.patients)+batchSize-1)/batchSize, l.enrollPatients); err != nil {
 			return fmt.Errorf("enroll patients: %w", err)
 		}
-		if err := l.grantInitialMandates(ctx, file); err != nil {
+		batches, err := l.grantInitialMandates(ctx, clients[pki.RoleOperator])
+		if err != nil {
 			return fmt.Errorf("grant initial mandates: %w", err)
 		}
-		return nil
+		return writeState(file, run, options.Shard, batches)
 	})
+}
+
+func comparePatients(a, b *enrolledPatient) int { return bytes.Compare(a.ID[:], b.ID[:]) }
+
+func (l *loader) derivePatients() {
+	l.patients = make([]*enrolledPatient, l.plan.CountPatients())
+	l.plan.VisitPatients(func(localIndex int, patient uint32) {
+		l.patients[localIndex] = &enrolledPatient{DeriveIdentity(l.run, patient), DeriveDeviceKey(l.run, patient).PublicKey()}
+	})
+	l.patientsByID = slices.SortedFunc(slices.Values(l.patients), comparePatients)
+}
+
+func (l *loader) getPatient(studyIndex, memberIndex int) *enrolledPatient {
+	return l.patients[int(l.plan.Studies[studyIndex].Members[memberIndex])/l.Shard.Count]
+}
+
+// planBatches divides the initial mandates into batches, in the order of patientsByID across all studies.
+func (l *loader) planBatches() (batches []*Batch) {
+	for studyIndex, study := range l.plan.Studies {
+		mandates := make([]Mandate, study.InitialCount)
+		for i := range mandates {
+			mandates[i].Member = i
+		}
+		slices.SortFunc(mandates, func(a, b Mandate) int {
+			return comparePatients(l.getPatient(studyIndex, a.Member), l.getPatient(studyIndex, b.Member))
+		})
+		for part := range slices.Chunk(mandates, batchSize) {
+			batches = append(batches, &Batch{Study: studyIndex, Mandates: part})
+		}
+	}
+	slices.SortFunc(batches, func(a, b *Batch) int {
+		return comparePatients(l.getPatient(a.Study, a.Mandates[0].Member), l.getPatient(b.Study, b.Mandates[0].Member))
+	})
+	return batches
 }
 
 func (l *loader) prepareStudies(ctx context.Context, clients map[pki.Role]*client.Client) (err error) {
@@ -90,15 +134,15 @@ func (l *loader) prepareStudies(ctx context.Context, clients map[pki.Role]*clien
 	return err
 }
 
-// runBatches divides [0, count) into batches, and calls send for each.
-func (l *loader) runBatches(ctx context.Context, count int, send func(ctx context.Context, first, limit int) error) error {
+// runBatches calls send for each batch index in [0, count).
+func (l *loader) runBatches(ctx context.Context, count int, send func(ctx context.Context, index int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(l.Concurrency)
-	for first := 0; first < count && groupContext.Err() == nil; first += batchSize {
+	for index := 0; index < count && groupContext.Err() == nil; index++ {
 		group.Go(func() error {
 			batchContext, cancel := context.WithTimeout(groupContext, batchTimeout)
 			defer cancel()
-			return send(batchContext, first, min(first+batchSize, count))
+			return send(batchContext, index)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -107,14 +151,10 @@ func (l *loader) runBatches(ctx context.Context, count int, send func(ctx contex
 	return ctx.Err()
 }
 
-func (l *loader) enrollPatients(ctx context.Context, first, limit int) error {
+func (l *loader) enrollPatients(ctx context.Context, batchIndex int) error {
 	var enrollments []*fedfencev1.Enroll
-	for i := first; i < limit; i++ {
-		identity, err := DeriveIdentity(l.run, uint32(i*l.Shard.Count+l.Shard.Index))
-		if err != nil {
-			return err
-		}
-		enrollments = append(enrollments, &fedfencev1.Enroll{PatientId: identity.ID[:], PublicKey: identity.Key.PublicKey()})
+	for _, patient := range l.patientsByID[batchIndex*batchSize : min((batchIndex+1)*batchSize, len(l.patients))] {
+		enrollments = append(enrollments, &fedfencev1.Enroll{PatientId: patient.ID[:], PublicKey: patient.Key.PublicKey()})
 	}
 	outcomes, err := l.registrar.EnrollPatients(ctx, enrollments)
 	if err != nil {
@@ -132,64 +172,65 @@ func checkOutcomes(outcomes []*fedfencev1.WriteOutcome) error {
 	return nil
 }
 
-func (l *loader) grantInitialMandates(ctx context.Context, file io.Writer) error {
-	output := bufio.NewWriter(file)
-	encoder := gob.NewEncoder(output)
-	header, err := newStateHeader(l.run, l.Shard)
+func (l *loader) grantInitialMandates(ctx context.Context, operator *client.Client) ([]*Batch, error) {
+	statusContext, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	statusBefore, err := operator.GetClusterStatus(statusContext)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := encoder.Encode(header); err != nil {
-		return err
+	clockBefore, err := l.run.MeasureClock(ctx)
+	if err != nil {
+		return nil, err
 	}
-	var encoderMutex sync.Mutex
-	for _, study := range l.plan.Studies {
-		err := l.runBatches(ctx, study.InitialCount, func(ctx context.Context, first, limit int) error {
-			batch, err := l.grantBatch(ctx, study, first, limit)
-			if err != nil {
-				return err
-			}
-			encoderMutex.Lock()
-			defer encoderMutex.Unlock()
-			return encoder.Encode(batch)
-		})
-		if err != nil {
-			return err
+	batches := l.planBatches()
+	if err := l.runBatches(ctx, len(batches), func(ctx context.Context, index int) error { return l.grantBatch(ctx, batches[index]) }); err != nil {
+		return nil, err
+	}
+	clockAfter, err := l.run.MeasureClock(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The offsets differ after drift or a step of ledger time, which may be at any time between them.
+	minOffset := min(clockBefore.Offset-clockBefore.Uncertainty, clockAfter.Offset-clockAfter.Uncertainty)
+	maxOffset := max(clockBefore.Offset+clockBefore.Uncertainty, clockAfter.Offset+clockAfter.Uncertainty)
+	for _, batch := range batches {
+		batch.Request.ShiftTimes(minOffset, maxOffset)
+		if batch.Mandates[0].Position <= statusBefore.GetPosition() {
+			// An earlier setup sent the batch first, at an unknown time. 0 would mean that nobody did.
+			batch.Request.Attempts[0].Started, batch.Request.Attempts[0].Sent = 1, 1
 		}
 	}
-	return output.Flush()
+	return batches, nil
 }
 
-func (l *loader) grantBatch(ctx context.Context, study *plan.Study, first, limit int) (*Batch, error) {
+func (l *loader) grantBatch(ctx context.Context, batch *Batch) error {
+	study := l.plan.Studies[batch.Study]
 	var writes []*fedfencev1.SignedPayload
-	for _, member := range study.Members[first:limit] {
-		identity, err := DeriveIdentity(l.run, member.Patient)
-		if err != nil {
-			return nil, err
-		}
-		grant := identity.NewGrant(l.run.Cluster.ID, l.studies[study.Index])
+	for _, mandate := range batch.Mandates {
+		identity := l.getPatient(batch.Study, mandate.Member)
+		grant := identity.NewGrant(l.run.Cluster.ID, l.studies[study.Index], identity.deviceKey)
 		grant.Nonce = identity.ID // A repeated setup then repeats the same write.
 		write, err := client.Sign(grant, identity.Key)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		writes = append(writes, write)
 	}
-	batch := &Batch{Study: study.Index, FirstMember: first, Request: history.Request{Scheduled: history.ReadClock()}}
-	outcomes, err := l.registrar.WriteBatch(ctx, writes, config.Clock{}.ObserveRequest(&batch.Request))
+	outcomes, err := l.registrar.WriteBatch(ctx, writes, evidence.StartRequest(&batch.Request))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	isReplayed := slices.ContainsFunc(l.plan.Events, func(event *plan.Event) bool {
 		return event.Action == workload.ActionRevokeThenReplayGrant && event.TargetsStudy(study)
 	})
 	for i, outcome := range outcomes {
 		receipt := outcome.GetReceipt()
-		mandate := Mandate{WriteID: protocol.ComputeWriteID(writes[i].GetPayload()), Position: receipt.GetPosition(), Index: receipt.GetGranted().GetIndex()}
+		mandate := &batch.Mandates[i]
+		mandate.WriteID, mandate.Position, mandate.Index = protocol.ComputeWriteID(writes[i].GetPayload()), receipt.GetPosition(), receipt.GetGranted().GetIndex()
 		if isReplayed {
 			mandate.Payload, mandate.Signature = writes[i].GetPayload(), writes[i].GetSignature()
 		}
-		batch.Mandates = append(batch.Mandates, mandate)
 	}
-	return batch, checkOutcomes(outcomes)
+	return checkOutcomes(outcomes)
 }

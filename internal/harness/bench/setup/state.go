@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/harness/bench/plan"
@@ -18,7 +19,7 @@ import (
 
 // A state file hands the result of a shard's setup to its generator. It is a gob
 // stream of one stateHeader and any number of Batch values, in any order.
-const stateFormatVersion = 2
+const stateFormatVersion = 3
 
 // stateHeader holds every input on which the setup of a shard depends.
 type stateHeader struct {
@@ -35,17 +36,21 @@ func newStateHeader(run *config.Run, shard plan.Shard) (stateHeader, error) {
 	return stateHeader{stateFormatVersion, run.Cluster.ID, string(document), run.Scale, run.KeyAlgorithm, shard}, err
 }
 
-// Batch is one request that granted the initial mandates of consecutive members of a study.
+// Batch is one request that granted initial mandates of a study.
 type Batch struct {
-	// Study and FirstMember are indexes into Plan.Studies and Study.Members.
-	Study, FirstMember int
-	// Request has local times, not ledger times.
+	// Study is an index into Plan.Studies.
+	Study int
+	// FirstMember is set only in format version 2, whose batches have consecutive members.
+	FirstMember int
+	// Request has an interval of ledger time that contains each attempt.
 	Request  history.Request
 	Mandates []Mandate
 }
 
 // Mandate is an acknowledged initial grant.
 type Mandate struct {
+	// Member is an index into Study.Members.
+	Member   int
 	WriteID  protocol.Hash
 	Position uint64
 	Index    uint32
@@ -53,21 +58,39 @@ type Mandate struct {
 	Payload, Signature []byte
 }
 
+func writeState(file io.Writer, run *config.Run, shard plan.Shard, batches []*Batch) error {
+	header, err := newStateHeader(run, shard)
+	if err != nil {
+		return err
+	}
+	encoder := gob.NewEncoder(file)
+	if err := encoder.Encode(header); err != nil {
+		return err
+	}
+	for _, batch := range batches {
+		if err := encoder.Encode(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // ReadState calls visit for each batch in a state file. It fails unless the file
-// is the complete result of the setup of the same run and shard.
-func ReadState(path string, run *config.Run, p *plan.Plan, visit func(*Batch)) error {
+// is the complete result of the setup of the same run and shard. clockOffset
+// converts the local times of format version 2 to ledger time.
+func ReadState(path string, run *config.Run, p *plan.Plan, clockOffset time.Duration, visit func(*Batch)) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return fmt.Errorf("read state file: %w", err)
 	}
 	defer file.Close()
-	if err := decodeState(gob.NewDecoder(bufio.NewReader(file)), run, p, visit); err != nil {
+	if err := decodeState(gob.NewDecoder(bufio.NewReader(file)), run, p, clockOffset, visit); err != nil {
 		return fmt.Errorf("read state file %s: %w", path, err)
 	}
 	return nil
 }
 
-func decodeState(decoder *gob.Decoder, run *config.Run, p *plan.Plan, visit func(*Batch)) error {
+func decodeState(decoder *gob.Decoder, run *config.Run, p *plan.Plan, clockOffset time.Duration, visit func(*Batch)) error {
 	expected, err := newStateHeader(run, p.Shard)
 	if err != nil {
 		return err
@@ -80,6 +103,10 @@ func decodeState(decoder *gob.Decoder, run *config.Run, p *plan.Plan, visit func
 	if w, err := workload.ParseJSON([]byte(header.Workload)); err == nil {
 		document, _ := json.Marshal(w) // A parsed workload has only finite numbers.
 		header.Workload = string(document)
+	}
+	isVersion2 := header.FormatVersion == 2
+	if isVersion2 {
+		expected.FormatVersion, run.DevicesHoldPatientKeys = 2, true
 	}
 	if header != expected {
 		return fmt.Errorf("setup ran with another cluster, workload or flag: it had format version %d, cluster %v, scale %v, key algorithm %v and shard %d of %d",
@@ -96,11 +123,19 @@ func decodeState(decoder *gob.Decoder, run *config.Run, p *plan.Plan, visit func
 		} else if err != nil {
 			return err
 		}
-		if batch.Study < 0 || batch.Study >= len(p.Studies) || batch.FirstMember < 0 ||
-			len(batch.Mandates) > p.Studies[batch.Study].InitialCount-batch.FirstMember {
-			return fmt.Errorf("batch at member %d of study %d is outside the workload", batch.FirstMember, batch.Study)
+		for i := range batch.Mandates {
+			mandate := &batch.Mandates[i]
+			if isVersion2 {
+				mandate.Member = batch.FirstMember + i
+			}
+			if batch.Study < 0 || batch.Study >= len(p.Studies) || mandate.Member < 0 || mandate.Member >= p.Studies[batch.Study].InitialCount {
+				return fmt.Errorf("member %d of study %d is outside the workload", mandate.Member, batch.Study)
+			}
 		}
 		missingCount -= len(batch.Mandates)
+		if isVersion2 {
+			batch.Request.ShiftTimes(clockOffset, clockOffset)
+		}
 		visit(batch)
 	}
 	if missingCount != 0 {

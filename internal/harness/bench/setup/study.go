@@ -77,15 +77,12 @@ func listStudies(ctx context.Context, researcher *client.Client, w *workload.Wor
 
 // Study is what patients know of a study that setup created.
 type Study struct {
-	ID uint32
-	// TermsHash is zero at cluster version 1.
+	ID        uint32
 	TermsHash protocol.Hash
-	// HasFirstAppointments is unset if a release without benchmark clusters did the setup.
-	HasFirstAppointments bool
 }
 
 func newStudy(study *fedfencev1.Study) Study {
-	return Study{study.GetId(), client.ComputeStudyTermsHash(study), study.GetBenchmarkCluster()}
+	return Study{study.GetId(), client.ComputeStudyTermsHash(study)}
 }
 
 // FindStudies returns the studies that setup created, by workload.Study.Index.

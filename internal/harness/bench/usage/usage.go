@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vuong-health-commons/fedfence/internal/harness/bench/config"
 	"github.com/vuong-health-commons/fedfence/internal/harness/history"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 )
@@ -24,7 +23,7 @@ type Sampler func() (map[string]localcluster.Usage, error)
 func RecordUsage(ctx context.Context, phase history.TimedPhase, sample Sampler, recorder *history.Recorder) error {
 	var first, last map[string]localcluster.Usage
 	for next := phase.Start; ; next = min(next.Add(sampleInterval), phase.End) {
-		err := config.Clock{}.WaitUntil(ctx, next)
+		err := history.WaitUntil(ctx, next)
 		if err == nil {
 			last, err = sample()
 		}

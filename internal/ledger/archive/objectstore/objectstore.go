@@ -1,16 +1,15 @@
-// Package objectstore keeps segments and models in an S3-compatible bucket, as CLUSTER_ID/SHA256.
+// Package objectstore keeps segments and models in an S3-compatible bucket, encrypted, as CLUSTER_ID/SHA256.
 // It trusts no answer of the server: it verifies what it reads, and reads back what it writes.
+// Replicas need only the permissions to get and to put objects.
 package objectstore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net"
 	"net/url"
@@ -19,18 +18,37 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
 	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+var (
+	// ErrUnreachable means that the server did not answer, so a call for another object would fail too.
+	ErrUnreachable = errors.New("object store is unreachable")
+	// ErrArchived means that the object exists, in a storage class that cannot be read at once.
+	ErrArchived = errors.New("object is in an archive tier")
 )
 
 const (
 	// SettingsFormatVersion is the version of the settings file that this package reads.
 	SettingsFormatVersion = 1
-	defaultLocalDays      = 30
-	transferTimeout       = 2 * time.Minute
+	// FullReadInterval is the mean time between two downloads of an object by CheckObject.
+	FullReadInterval = 30 * 24 * time.Hour
+	defaultLocalDays = 30
+	transferTimeout  = 2 * time.Minute
 	// maxObjectBytes exceeds the largest model and the largest segment.
 	maxObjectBytes = 1 << 30
 )
+
+// PlanScrub returns how many of objectCount objects a pass checks, and the resulting time between two
+// checks of one. That is at most an hour, unless it takes more requests than are worth their price.
+func PlanScrub(objectCount int, passInterval time.Duration) (checkCount int, checkInterval time.Duration) {
+	const maxCheckCount = 32
+	serialDuration := time.Duration(objectCount) * passInterval
+	checkCount = min(int(serialDuration/time.Hour)+1, maxCheckCount)
+	return min(checkCount, objectCount), serialDuration / time.Duration(checkCount)
+}
 
 // Settings is the content of the settings file.
 type Settings struct {
@@ -51,21 +69,30 @@ type Store interface {
 	GetID() string
 	// ReadObject returns verified content. Its error wraps fs.ErrNotExist if the object is absent or corrupt.
 	ReadObject(ctx context.Context, hash [sha256.Size]byte) ([]byte, error)
-	// WriteObject returns nil once it has read the object intact. It does not replace an intact one.
-	WriteObject(ctx context.Context, data []byte) error
+	// CheckObject is ReadObject for a caller that repeats it after checkInterval. It reads only the header,
+	// except in one call per FullReadInterval. With a checkInterval of 0, it never reads more.
+	CheckObject(ctx context.Context, hash [sha256.Size]byte, checkInterval time.Duration) (isEncrypted bool, err error)
+	// WriteObject returns nil once it has read the object intact and encrypted. Otherwise it stores the result of
+	// readContent, which must be durable elsewhere. After a failure it repeats that error for a growing delay.
+	WriteObject(ctx context.Context, hash [sha256.Size]byte, readContent func() ([]byte, error)) error
+	// ListObjects needs the permission to list the bucket.
+	ListObjects(ctx context.Context) ([][sha256.Size]byte, error)
 	// IsRetainedLocally reports whether replicas also keep history of the given ledger time on their disks.
 	IsRetainedLocally(timeMs int64) bool
 }
 
 type bucket struct {
 	Settings
-	client *minio.Client
-	prefix string
+	client                     *minio.Client
+	prefix                     string
+	listKeys                   func() []*fedfencev1.ArchiveKey
+	failedWrites, corruptReads backoffs
 }
 
 // LoadStore returns nil if there is no file at settingsPath. It does not contact the server.
-func LoadStore(settingsPath string, cluster protocol.ClusterID) (Store, error) {
-	b := &bucket{prefix: hex.EncodeToString(cluster[:]) + "/"}
+// listKeys returns all keys, oldest first. The last one encrypts.
+func LoadStore(settingsPath string, cluster protocol.ClusterID, listKeys func() []*fedfencev1.ArchiveKey) (Store, error) {
+	b := &bucket{prefix: hex.EncodeToString(cluster[:]) + "/", listKeys: listKeys}
 	err := jsonfile.ReadValue(settingsPath, SettingsFormatVersion, &b.Settings)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -100,41 +127,4 @@ func (b *bucket) GetID() string {
 
 func (b *bucket) IsRetainedLocally(timeMs int64) bool {
 	return time.Since(time.UnixMilli(timeMs)) < time.Duration(*b.LocalDays)*24*time.Hour
-}
-
-func (b *bucket) getName(hash [sha256.Size]byte) string {
-	return b.prefix + hex.EncodeToString(hash[:])
-}
-
-func (b *bucket) ReadObject(ctx context.Context, hash [sha256.Size]byte) (data []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.Bucket, b.getName(hash), minio.GetObjectOptions{})
-	if err == nil {
-		data, err = io.ReadAll(io.LimitReader(body, maxObjectBytes))
-		err = errors.Join(err, body.Close())
-	}
-	switch {
-	case minio.ToErrorResponse(err).Code == minio.NoSuchKey, err == nil && sha256.Sum256(data) != hash:
-		return nil, fmt.Errorf("object %s in bucket %s is absent or corrupt: %w", b.getName(hash), b.Bucket, fs.ErrNotExist)
-	case err != nil:
-		// Not wrapped: callers would take this timeout for their own.
-		return nil, fmt.Errorf("read object %s in bucket %s: %s", b.getName(hash), b.Bucket, err.Error())
-	}
-	return data, nil
-}
-
-func (b *bucket) WriteObject(ctx context.Context, data []byte) error {
-	hash := sha256.Sum256(data)
-	if _, err := b.ReadObject(ctx, hash); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	putCtx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
-	if _, err := b.client.PutObject(putCtx, b.Bucket, b.getName(hash), bytes.NewReader(data), int64(len(data)), options); err != nil {
-		return fmt.Errorf("write object %s in bucket %s: %w", b.getName(hash), b.Bucket, err)
-	}
-	_, err := b.ReadObject(ctx, hash)
-	return err
 }

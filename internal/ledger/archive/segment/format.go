@@ -11,6 +11,7 @@
 package segment
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -68,6 +69,25 @@ func EncodeSegment(entries []Entry, timeMs int64) (Reference, []byte) {
 	parts[0] = index
 	data := slices.Concat(parts...)
 	return Reference{sha256.Sum256(data), sha256.Sum256(index), uint64(len(data)), uint32(len(entries)), timeMs}, data
+}
+
+// SplitValues returns the values of a verified segment whose Reference is unknown, or nil if data is no segment.
+func SplitValues(data []byte) (values [][]byte) {
+	rest, isSegment := bytes.CutPrefix(data, []byte(formatName))
+	var sizes []int
+	totalSize := 0
+	// The index ends where the remaining bytes are exactly its values.
+	for ; isSegment && len(rest) >= totalSize+indexEntrySize; rest = rest[indexEntrySize:] {
+		sizes = append(sizes, int(binary.BigEndian.Uint32(rest[8:])))
+		totalSize += sizes[len(sizes)-1]
+	}
+	if totalSize != len(rest) {
+		return nil
+	}
+	for _, size := range sizes {
+		values, rest = append(values, rest[:size]), rest[size:]
+	}
+	return values
 }
 
 func readVerifiedRange(file io.ReaderAt, offset int64, sizeBytes uint64, expected Hash) ([]byte, error) {

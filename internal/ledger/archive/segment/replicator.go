@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -12,17 +13,28 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 )
 
 const (
-	// minLocalDuration is how long a segment that a read fetched stays on the disk.
-	minLocalDuration = time.Hour
 	// scrubBytesPerPass is the mean that ScrubSegments verifies.
 	scrubBytesPerPass = 2 << 20
+	// A repair fetches at most this much at once.
+	maxParallelFetches    = 4
+	maxParallelFetchBytes = 64 << 20
+	// planInterval is how long a repair keeps its order. Another disk may be lost meanwhile.
+	planInterval = 5 * time.Second
+	// lostRetriesPerPass bounds the requests for segments that no source had.
+	lostRetriesPerPass = 4
 )
 
-// Source returns another copy of a segment, unverified.
+// ErrLost means that every source answered, and none has an intact copy.
+var ErrLost = errors.New("neither a replica nor the object store has an intact copy")
+
+// Source returns another copy of a segment, unverified. Its error wraps fs.ErrNotExist if it has none.
 type Source func(ctx context.Context, reference Reference) ([]byte, error)
 
 // Replicator gives each segment its copies: one in Store, and one in the object store if there is one.
@@ -34,47 +46,59 @@ type Replicator struct {
 	// preferredSource is the index of the source that last supplied a segment.
 	preferredSource atomic.Int32
 	repairCount     atomic.Uint64
+	// lost has the Hash of each segment whose last repair ended with ErrLost.
+	lost sync.Map
 
-	// objects may be nil. markerDirectory has an empty file, and uploaded the Hash, of each segment verified in it.
-	objects         objectstore.Store
-	markerDirectory string
-	uploaded        sync.Map
+	// objects may be nil.
+	objects objectstore.Store
+	// objectStates maps a Hash to its objectState, unless that is unknownObject.
+	objectStates sync.Map
+	markerMutex  sync.Mutex
 
-	scrubIndex     int
-	scrubDebtBytes int64
+	scrubIndex, objectScrubIndex int
+	scrubDebtBytes               int64
 }
 
 // NewReplicator takes a function that lists the other replicas in a stable order. objects may be nil.
 func NewReplicator(store *Store, listPeers func() []Source, objects objectstore.Store) (*Replicator, error) {
 	// A random start makes the scrub reach every segment despite frequent restarts.
-	r := &Replicator{store: store, listPeers: listPeers, objects: objects, scrubIndex: rand.IntN(1 << 30)}
+	r := &Replicator{store: store, listPeers: listPeers, objects: objects, scrubIndex: rand.IntN(1 << 30), objectScrubIndex: rand.IntN(1 << 30)}
 	if objects == nil {
 		return r, nil
 	}
-	r.markerDirectory = store.fs.PathJoin(store.directory, "uploaded-"+objects.GetID())
-	if err := store.files.CreateDirectory(r.markerDirectory); err != nil {
-		return nil, err
-	}
-	return r, store.loadHashes(r.markerDirectory, &r.uploaded)
-}
-
-func (r *Replicator) isUploaded(reference Reference) bool {
-	_, found := r.uploaded.Load(reference.Hash)
-	return found
-}
-
-func (r *Replicator) needsLocalCopy(reference Reference) bool {
-	return !r.isUploaded(reference) || r.objects.IsRetainedLocally(reference.TimeMs)
+	return r, r.loadObjectStates()
 }
 
 func (r *Replicator) isMissing(reference Reference) bool {
-	return !r.store.hasSegment(reference.Hash) && r.needsLocalCopy(reference)
+	return !r.store.hasSegment(reference.Hash) && (!r.isUploaded(reference) || r.objects.IsRetainedLocally(reference.TimeMs))
+}
+
+// IsLost reports whether a segment is missing, and no source had it at the last attempt that all answered.
+func (r *Replicator) IsLost(reference Reference) bool {
+	_, found := r.lost.Load(reference.Hash)
+	return found && r.isMissing(reference)
+}
+
+// ListMissing returns those of references that need a local copy and have none.
+func (r *Replicator) ListMissing(references []Reference) []Reference {
+	return selectShuffled(references, r.isMissing)
+}
+
+// selectShuffled gives each replica another order, so that they first copy different segments.
+func selectShuffled(references []Reference, isSelected func(Reference) bool) (selected []Reference) {
+	for _, reference := range references {
+		if isSelected(reference) {
+			selected = append(selected, reference)
+		}
+	}
+	rand.Shuffle(len(selected), func(i, j int) { selected[i], selected[j] = selected[j], selected[i] })
+	return selected
 }
 
 // CopyCounts are numbers of segments.
 type CopyCounts struct {
-	// Missing counts those that need a local copy and have none.
-	Total, Local, Uploaded, Missing uint64
+	// Missing counts those that need a local copy and have none. It includes Lost.
+	Total, Local, Uploaded, Missing, Lost uint64
 }
 
 // CountCopies describes the copies of references that this replica knows of.
@@ -83,8 +107,11 @@ func (r *Replicator) CountCopies(references []Reference) CopyCounts {
 	for _, reference := range references {
 		if r.store.hasSegment(reference.Hash) {
 			counts.Local++
-		} else if r.needsLocalCopy(reference) {
+		} else if r.isMissing(reference) {
 			counts.Missing++
+		}
+		if r.IsLost(reference) {
+			counts.Lost++
 		}
 		if r.isUploaded(reference) {
 			counts.Uploaded++
@@ -100,128 +127,97 @@ func (r *Replicator) GetRepairCount() uint64 { return r.repairCount.Load() }
 // succeeded, so that an unreachable one costs one timeout and not one per segment.
 func (r *Replicator) RepairSegment(ctx context.Context, reference Reference) error {
 	// The read that failed may have had a transient cause, or another repair may have finished.
-	if _, err := r.store.readSegment(reference); err == nil {
+	if _, err := r.store.ReadSegment(reference); err == nil {
 		r.store.present.Store(reference.Hash, true)
 		return nil
 	}
 	sources, firstIndex := r.listPeers(), int(r.preferredSource.Load())
 	if r.objects != nil {
-		sources = append(sources, func(ctx context.Context, reference Reference) ([]byte, error) {
-			return r.objects.ReadObject(ctx, reference.Hash)
-		})
+		sources = append(sources, r.readObject)
 	}
-	errs := []error{fmt.Errorf("none of %d sources supplied segment %v", len(sources), reference.Hash)}
-	for offset := 0; offset < len(sources) && ctx.Err() == nil; offset++ {
+	var unanswered []error
+	for offset := range sources {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 		index := (firstIndex + offset) % len(sources)
 		data, err := sources[index](ctx, reference)
-		if err == nil && sha256.Sum256(data) != reference.Hash {
-			err = errHashMismatch
-		}
-		if err == nil {
+		if err == nil && sha256.Sum256(data) == reference.Hash {
 			r.preferredSource.Store(int32(index))
 			r.repairCount.Add(1)
+			r.lost.Delete(reference.Hash)
 			return r.store.WriteSegment(reference, data)
 		}
 		r.preferredSource.Store(int32(index + 1))
-		errs = append(errs, err)
-	}
-	return errors.Join(errs...)
-}
-
-// RepairSegments fetches the missing ones of references, from the last, which audits read most.
-// It returns the first error, after it has tried all.
-func (r *Replicator) RepairSegments(ctx context.Context, references []Reference) (firstErr error) {
-	isObjectStoreUsable := r.objects != nil
-	for _, reference := range slices.Backward(references) {
-		if !r.isMissing(reference) || ctx.Err() != nil {
-			continue
-		}
-		if isObjectStoreUsable && !r.objects.IsRetainedLocally(reference.TimeMs) {
-			err := r.verifyUpload(ctx, reference)
-			if err == nil {
-				continue
-			}
-			isObjectStoreUsable = errors.Is(err, fs.ErrNotExist)
-		}
-		if r.store.checkDiskSpace != nil {
-			if err := r.store.checkDiskSpace(reference.SizeBytes); err != nil {
-				return err
-			}
-		}
-		if err := r.RepairSegment(ctx, reference); firstErr == nil {
-			firstErr = err
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			unanswered = append(unanswered, err)
 		}
 	}
-	return firstErr
-}
-
-func (r *Replicator) setUploaded(reference Reference, isUploaded bool) error {
-	path := r.store.fs.PathJoin(r.markerDirectory, reference.Hash.String())
-	switch {
-	case isUploaded == r.isUploaded(reference):
-		return nil
-	case isUploaded:
-		r.uploaded.Store(reference.Hash, true)
-		return r.store.files.WriteFile(path, nil)
+	if len(unanswered) == 0 {
+		r.lost.Store(reference.Hash, true)
 	}
-	r.uploaded.Delete(reference.Hash)
-	return r.store.fs.Remove(path)
+	return fmt.Errorf("fetch segment %v: %w", reference.Hash, cmp.Or(errors.Join(unanswered...), ErrLost))
 }
 
-// verifyUpload reads the object store's copy, and records whether it is intact.
-func (r *Replicator) verifyUpload(ctx context.Context, reference Reference) error {
-	_, err := r.objects.ReadObject(ctx, reference.Hash)
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(err, r.setUploaded(reference, err == nil))
+// RepairSegments fetches the missing ones of references, first those that the most peers lack too.
+// surveyPeers returns a function that counts those peers. It returns the first error, after it has tried all.
+func (r *Replicator) RepairSegments(ctx context.Context, references []Reference, surveyPeers func() func(Hash) int) error {
+	lostCount := 0
+	pending := slices.DeleteFunc(r.ListMissing(references), func(reference Reference) bool {
+		if !r.IsLost(reference) {
+			return false
+		}
+		lostCount++
+		return lostCount > lostRetriesPerPass
+	})
+	var fetches errgroup.Group
+	fetches.SetLimit(maxParallelFetches)
+	memory := semaphore.NewWeighted(maxParallelFetchBytes)
+	var isObjectStoreFailing atomic.Bool
+	for planTime := (time.Time{}); len(pending) > 0; pending = pending[1:] {
+		if time.Since(planTime) > planInterval && len(pending) > maxParallelFetches {
+			countLackingPeers := surveyPeers()
+			slices.SortStableFunc(pending, func(a, b Reference) int { return countLackingPeers(b.Hash) - countLackingPeers(a.Hash) })
+			planTime = time.Now()
+		}
+		reference, weight := pending[0], int64(min(pending[0].SizeBytes, maxParallelFetchBytes))
+		if err := memory.Acquire(ctx, weight); err != nil {
+			return errors.Join(err, fetches.Wait())
+		}
+		fetches.Go(func() error {
+			defer memory.Release(weight)
+			return r.ensureCopy(ctx, reference, &isObjectStoreFailing)
+		})
 	}
-	return err
+	return fetches.Wait()
 }
 
-// UploadSegments copies local segments to the object store, and deletes the local copies that it need not retain.
-func (r *Replicator) UploadSegments(ctx context.Context, references []Reference, now time.Time) error {
-	for _, reference := range references {
-		if !r.store.hasSegment(reference.Hash) {
-			continue
-		}
-		path, isEvictable := r.store.getPath(reference.Hash), false
-		if !r.objects.IsRetainedLocally(reference.TimeMs) {
-			info, err := r.store.fs.Stat(path)
-			isEvictable = err == nil && now.Sub(info.ModTime()) >= minLocalDuration
-		}
-		if r.isUploaded(reference) && !isEvictable {
-			continue
-		}
-		data, err := r.store.readSegment(reference)
-		if err == nil {
-			err = r.objects.WriteObject(ctx, data)
-		}
-		if err == nil {
-			err = r.setUploaded(reference, true)
-		}
-		if err == nil && isEvictable {
-			err = r.store.fs.Remove(path)
-			r.store.present.Delete(reference.Hash)
-		}
-		if err != nil {
-			return fmt.Errorf("upload segment %v: %w", reference.Hash, err)
+// ensureCopy fetches a segment, unless the object store's copy suffices.
+func (r *Replicator) ensureCopy(ctx context.Context, reference Reference, isObjectStoreFailing *atomic.Bool) error {
+	if r.objects != nil && !isObjectStoreFailing.Load() && !r.objects.IsRetainedLocally(reference.TimeMs) {
+		if err := r.checkObject(ctx, reference, 0); err == nil {
+			return nil
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			isObjectStoreFailing.Store(true)
 		}
 	}
-	return nil
+	if r.store.checkDiskSpace != nil {
+		if err := r.store.checkDiskSpace(reference.SizeBytes); err != nil {
+			return err
+		}
+	}
+	return r.RepairSegment(ctx, reference)
 }
 
-// ScrubSegments verifies the copies of the next of references, in a cycle, and marks damaged ones for repair.
-func (r *Replicator) ScrubSegments(ctx context.Context, references []Reference) (err error) {
+// ScrubSegments verifies the next local copy of references, in a cycle, and marks a damaged one for repair.
+func (r *Replicator) ScrubSegments(references []Reference) (err error) {
 	r.scrubDebtBytes = max(0, r.scrubDebtBytes-scrubBytesPerPass)
-	if len(references) == 0 || r.scrubDebtBytes > 0 {
-		return nil
-	}
-	r.scrubIndex = (r.scrubIndex + 1) % len(references)
-	reference := references[r.scrubIndex]
-	r.scrubDebtBytes = int64(reference.SizeBytes)
-	if r.store.hasSegment(reference.Hash) {
-		_, err = r.store.readSegment(reference)
-	} else if r.isUploaded(reference) {
-		err = r.verifyUpload(ctx, reference)
+	for skipCount := 0; skipCount < len(references) && r.scrubDebtBytes == 0; skipCount++ {
+		r.scrubIndex = (r.scrubIndex + 1) % len(references)
+		if reference := references[r.scrubIndex]; r.store.hasSegment(reference.Hash) {
+			r.scrubDebtBytes = int64(reference.SizeBytes)
+			_, err = r.store.ReadSegment(reference)
+		}
 	}
 	return err
 }

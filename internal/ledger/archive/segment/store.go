@@ -41,15 +41,15 @@ func OpenStore(fileSystem vfs.FS, directory string, checkDiskSpace func(sizeByte
 		return nil, err
 	}
 	s := &Store{fs: fileSystem, directory: directory, files: files, checkDiskSpace: checkDiskSpace}
-	return s, s.loadHashes(directory, &s.present)
+	return s, s.loadHashes(directory, &s.present, true)
 }
 
-// loadHashes adds the Hash of each file in directory that is named by one.
-func (s *Store) loadHashes(directory string, hashes *sync.Map) error {
+// loadHashes maps the Hash of each file in directory that is named by one to value.
+func (s *Store) loadHashes(directory string, hashes *sync.Map, value any) error {
 	names, err := s.fs.List(directory)
 	for _, name := range names {
 		if hash, err := hex.DecodeString(name); err == nil && len(hash) == sha256.Size {
-			hashes.Store(Hash(hash), true)
+			hashes.Store(Hash(hash), value)
 		}
 	}
 	return err
@@ -84,7 +84,8 @@ func (s *Store) ReadValue(reference Reference, key uint64) ([]byte, error) {
 	return s.readVerified(reference, func(file io.ReaderAt) ([]byte, error) { return reference.readValue(file, key) })
 }
 
-func (s *Store) readSegment(reference Reference) ([]byte, error) {
+// ReadSegment returns a whole segment or a *MissingError.
+func (s *Store) ReadSegment(reference Reference) ([]byte, error) {
 	return s.readVerified(reference, func(file io.ReaderAt) ([]byte, error) {
 		return readVerifiedRange(file, 0, reference.SizeBytes, reference.Hash)
 	})

@@ -27,13 +27,14 @@ func TestRetainedLogFollowsTheSlowestMember(t *testing.T) {
 	for name, test := range map[string]struct {
 		patientCount                  int
 		position, lag, unflushedCount uint64
-		isSendingSnapshot             bool
+		isSendingSnapshot, isGateway  bool
 		expectedCount                 uint64
 	}{
 		"long history":       {position: 1e9, expectedCount: entriesPerMiB},
 		"large population":   {position: 5e6, patientCount: 2e6, expectedCount: 32 * entriesPerMiB},
 		"lagging member":     {position: 1e9, lag: 300, expectedCount: 300},
 		"absent member":      {position: 1e9, lag: lastIndex, expectedCount: 40*entriesPerMiB + unusedFlushCount},
+		"gateway":            {position: 1e9, lag: lastIndex, isGateway: true, expectedCount: entriesPerMiB},
 		"snapshot is faster": {lag: lastIndex, expectedCount: entriesPerMiB + unusedFlushCount},
 		"snapshot recipient": {isSendingSnapshot: true, expectedCount: snapshotRetentionFactor * entriesPerMiB},
 		"unflushed entries":  {unflushedCount: 900, expectedCount: 900},
@@ -51,6 +52,9 @@ func TestRetainedLogFollowsTheSlowestMember(t *testing.T) {
 			r.receiveProbe(r.getOrAddPeer("c"), &peerv1.Probe{AppliedIndex: lastIndex - test.lag}, true)
 			if test.isSendingSnapshot {
 				r.snapshotRecipients[3] = true
+			}
+			if test.isGateway {
+				r.name = "gateway-0"
 			}
 			r.FinishFlush(lastIndex - test.unflushedCount)
 			require.Equal(t, test.expectedCount, lastIndex-r.log.getBaseIndex())

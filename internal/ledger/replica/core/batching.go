@@ -16,12 +16,13 @@ const (
 	maxBatchCost        = 512
 	maxUnappliedCost    = 1024
 	maxUnappliedBatches = 64
-	// An entry costs three fsyncs and several messages whatever its size, so small
+	// An entry costs each member an fsync and two messages whatever its size, so small
 	// batches are at least batchInterval apart. That applies only for concurrencyTimeout
 	// after proposals overlapped: a sequential writer has nothing to share an entry with.
-	batchInterval      = 4 * time.Millisecond
+	batchInterval      = 8 * time.Millisecond
 	concurrencyTimeout = 100 * time.Millisecond
-	minUnpacedBytes    = 4 << 10
+	// Every member pays for an entry, so the size of a small batch grows with their number.
+	unpacedBytesPerMember = 1536
 	// At this rate of batches, followers learn of a commit with the next batch.
 	busyInterval = 20 * time.Millisecond
 )
@@ -61,9 +62,10 @@ func (c *Core) queueProposal(request leaderRequest) {
 }
 
 // isPacing reports whether proposals wait only for batchInterval to pass.
-func (b *batching) isPacing(now time.Duration) bool {
-	return b.hasProposals() && now < min(b.proposedAt+batchInterval, b.concurrentUntil) &&
-		b.queue.sizeBytes < minUnpacedBytes && len(b.queue.classes[priorityRound].requests) == 0
+func (c *Core) isPacing() bool {
+	b := &c.leadership.batching
+	return b.hasProposals() && c.now < min(b.proposedAt+batchInterval, b.concurrentUntil) &&
+		b.queue.sizeBytes < unpacedBytesPerMember*len(c.membership.members) && len(b.queue.classes[priorityRound].requests) == 0
 }
 
 // isBatchDue lets proposals collect while the leader's previous write is in flight.
@@ -76,7 +78,7 @@ func (c *Core) isBatchDue() bool {
 	if !b.hasProposals() || c.writes.inFlight != nil || isFull || c.isMembershipChanging() {
 		return false
 	}
-	if b.isPacing(c.now) {
+	if c.isPacing() {
 		c.requestDeadline(b.proposedAt + batchInterval)
 		return false
 	}

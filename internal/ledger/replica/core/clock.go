@@ -24,12 +24,11 @@ type clockSample struct {
 }
 
 // sampleClock reads the peer's wall clock from a probe that completes a round trip.
-func (c *Core) sampleClock(origin *peer, probe *peerv1.Probe) {
-	roundTrip := c.now - time.Duration(probe.EchoMonotonicNs+probe.EchoDelayNs)
+func (c *Core) sampleClock(origin *peer, probe *peerv1.Probe, roundTrip time.Duration) {
 	if roundTrip > maxClockOffset {
 		return
 	}
-	oneWay := max(roundTrip, 0) / 2
+	oneWay := roundTrip / 2
 	origin.clockSample = clockSample{
 		originMs:      probe.WallTimeMs - (c.now - oneWay).Milliseconds(),
 		uncertaintyMs: oneWay.Milliseconds(),

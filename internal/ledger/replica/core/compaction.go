@@ -3,6 +3,8 @@ package core
 import (
 	"math"
 	"time"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // The unflushed entries, their memtable and the retained log are all in memory.
@@ -55,8 +57,12 @@ func (c *Core) FinishFlush(durableIndex uint64) {
 
 // findMinPeerAppliedIndex returns an index through which every other member has
 // reported applying the log. Followers use it too, because any of them may lead next.
+// A gateway never leads, so it keeps no entry for others.
 func (c *Core) findMinPeerAppliedIndex() uint64 {
 	index := uint64(math.MaxUint64)
+	if protocol.IsGateway(c.name) {
+		return index
+	}
 	for _, member := range c.latestMembership.members {
 		if p := c.findPeer(member.Name); p != nil {
 			index = min(index, p.appliedIndex)

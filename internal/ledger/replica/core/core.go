@@ -133,8 +133,10 @@ type Core struct {
 	membership       committedMembership
 	latestMembership committedMembership
 	modelsRepaired   bool
+	isDiskReserved   bool
 
-	peers []*peer
+	peers      []*peer
+	congestion Congestion
 	// clock is the last sample that a majority confirmed. The local wall clock is only one vote.
 	clock    clockSample
 	roots    rootCheck
@@ -158,6 +160,7 @@ func New(config Config, content *raftlog.Content, now time.Duration) (*Core, err
 		identity:           content.Identity,
 		incarnation:        content.Identity.GetIncarnation(),
 		applies:            applyQueue{appliedIndex: state.AppliedIndex},
+		congestion:         Congestion{TimeoutFactor: 1},
 		snapshotRecipients: map[uint64]bool{},
 		requests: requestTable{
 			pending: map[uint64]*pendingRequest{}, waiting: map[uint64]*peerv1.Request{}, unappliedReads: map[uint64]*peerv1.Response{},
@@ -191,6 +194,7 @@ func (c *Core) AdvanceTick() {
 	c.tickCount++
 	c.recordCommitIndex()
 	c.updateClock()
+	c.updateCongestion()
 	c.tickRecovery()
 	c.shareAppliedEntries()
 	if c.node != nil {
@@ -206,7 +210,7 @@ func (c *Core) ReceiveEnvelope(sender string, envelope *peerv1.Envelope) {
 	if sender == c.name || envelope.From == c.name {
 		return
 	}
-	c.getOrAddPeer(sender).directUntil = c.now + linkTimeout
+	c.getOrAddPeer(sender).directUntil = c.now + c.congestion.ScaleTimeout(linkTimeout)
 	if envelope.To != c.name {
 		if recipient := c.findPeer(envelope.To); recipient != nil && envelope.From == sender {
 			c.sendDirectEnvelope(recipient, envelope)
@@ -242,6 +246,7 @@ func (c *Core) TakeOutput() Output {
 	for c.processReady(); c.advanceLeadership(); {
 		c.processReady()
 	}
+	c.sendDueRequests()
 	c.startWrite()
 	c.startApply()
 	c.flushEnvelopes()
@@ -277,13 +282,13 @@ func (c *Core) GetStatus() *v1.ReplicaStatus {
 	}
 	for _, member := range c.latestMembership.members {
 		p := c.findPeer(member.Name)
-		if p == nil || protocol.IsGateway(p.name) {
+		if p == nil {
 			continue
 		}
 		if senders, _ := c.getDirectSenders(p); c.now >= p.directUntil || !slices.Contains(senders, c.name) {
 			status.DisconnectedMembers = append(status.DisconnectedMembers, p.name)
 		}
-		if p.hasDiverged && c.getFreshStatus(p) != nil {
+		if p.hasDiverged && c.getFreshStatus(p) != nil && !protocol.IsGateway(p.name) {
 			status.DivergedMembers = append(status.DivergedMembers, p.name)
 		}
 	}

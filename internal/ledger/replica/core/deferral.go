@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -81,8 +82,13 @@ func (c *Core) hasFasterQuorum(raftID, index uint64) bool {
 }
 
 // tickHeartbeats ticks a leader's Raft node, and sends its heartbeats and all that was deferred.
-func (c *Core) tickHeartbeats() {
-	c.node.Tick()
+func (c *Core) tickHeartbeats(advancesQuorumCheck bool) {
+	if advancesQuorumCheck {
+		c.node.Tick()
+	} else {
+		// Raft takes a local message only from one of its local threads.
+		c.stepLocalMessage(&raftpb.Message{Type: new(raftpb.MsgBeat), From: new(raft.LocalAppendThread)})
+	}
 	c.processReady()
 	for _, p := range c.peers {
 		c.sendDeferredMessages(p)

@@ -16,6 +16,8 @@ const (
 type election struct {
 	silentTicks    int
 	remainingTicks int
+	// Ticks since the last one that counted toward the timeouts.
+	uncountedTicks int
 	// Elections that this replica started since it last had a leader.
 	attemptCount int
 }
@@ -31,10 +33,19 @@ func (c *Core) observeLeader() {
 }
 
 func (c *Core) tickRaft() {
+	// On a congested link only some ticks count toward the timeouts. Another leader would have the same link.
+	c.election.uncountedTicks++
+	advancesTimeouts := c.election.uncountedTicks >= c.congestion.TimeoutFactor
+	if advancesTimeouts {
+		c.election.uncountedTicks = 0
+	}
 	if c.leadership != nil {
 		c.observeLeader()
 		c.tickLeadership()
-		c.tickHeartbeats()
+		c.tickHeartbeats(advancesTimeouts)
+		return
+	}
+	if !advancesTimeouts && c.requests.leader.name != "" {
 		return
 	}
 	c.election.silentTicks++

@@ -12,8 +12,8 @@ import (
 const (
 	// Beyond maxLeaderQueueBytes of unanswered requests the leader drops new ones. Their senders repeat them.
 	maxLeaderQueueBytes = 128 << 20
-	// The leader steps aside if a follower's disk is ahead of its own, or its
-	// ledger applies nothing, for this long.
+	// The leader steps aside if a follower's disk is ahead of its own, or its ledger
+	// applies nothing while a follower's is ahead, for this long.
 	maxWriteLagTicks = 8
 	maxApplyLagTicks = 40
 )
@@ -95,7 +95,8 @@ func (c *Core) tickLeadership() {
 	if successor != nil && c.writes.inFlight != nil {
 		l.writeLagTicks++
 	}
-	if successor != nil && c.applies.started {
+	// If an entry is slow on every replica, each new leader would get its proposal again, and none would answer it.
+	if successor != nil && c.applies.started && c.hasVoterAppliedMore() {
 		l.applyLagTicks++
 	}
 	if successor != nil && (l.writeLagTicks > maxWriteLagTicks || l.applyLagTicks > maxApplyLagTicks) {
@@ -103,6 +104,12 @@ func (c *Core) tickLeadership() {
 		l.writeLagTicks, l.applyLagTicks = 0, 0
 		c.node.TransferLeader(successor.RaftId)
 	}
+}
+
+func (c *Core) hasVoterAppliedMore() bool {
+	return c.membership.findMember(func(member *v1.Member) bool {
+		return member.Voter && c.getFreshStatus(c.findPeer(member.Name)).GetAppliedIndex() > c.applies.appliedIndex
+	}) != nil
 }
 
 func (c *Core) receiveRequest(origin string, request *peerv1.Request) {

@@ -36,6 +36,7 @@ type peer struct {
 	lastProbeAt time.Duration
 	status      *peerv1.Probe
 	clockSample clockSample
+	delay       delayEstimator
 	// echoRoot is this replica's root at the position of the peer's.
 	echoRoot    *peerv1.TreeRoot
 	hasDiverged bool
@@ -45,6 +46,7 @@ type peer struct {
 	deferred           deferredMessages
 	probeSentAt        time.Duration
 	lastAppendResponse appendResponse
+	lastAppend         sentAppend
 }
 
 // observeIncarnation reports whether incarnation is the peer's latest.

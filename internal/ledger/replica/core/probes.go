@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 )
 
@@ -35,6 +37,7 @@ func (c *Core) newProbe() *peerv1.Probe {
 		Leader:            c.leadership != nil,
 		RollbackSuspected: c.identity.RollbackSuspected,
 		MaxClusterVersion: c.config.MaxClusterVersion,
+		DiskReserved:      c.isDiskReserved,
 		LogLost:           c.identity.LogLost,
 		ModelsRepaired:    c.modelsRepaired && c.IsServing(),
 		Term:              c.log.hardState.Term,
@@ -72,7 +75,9 @@ func (c *Core) receiveProbe(origin *peer, probe *peerv1.Probe, isCurrent bool) {
 	c.collectRollbackEvidence(origin, probe)
 	if probe.EchoBootId == c.bootID {
 		origin.status = probe
-		c.sampleClock(origin, probe)
+		roundTrip := max(c.now-time.Duration(probe.EchoMonotonicNs+probe.EchoDelayNs), 0)
+		origin.delay.addSample(roundTrip, c.now)
+		c.sampleClock(origin, probe, roundTrip)
 	}
 	// The answer to a leader shares an envelope with the response to its heartbeat.
 	if isNewBoot || probe.Leader && c.leadership == nil && c.now-origin.probeSentAt >= TickInterval {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,7 +16,7 @@ const MaxProposalBytes = 8 << 20
 
 const (
 	priorityRound = peerv1.Priority_PRIORITY_UNSPECIFIED
-	priorityCount = peerv1.Priority_PRIORITY_BULK + 1
+	priorityCount = peerv1.Priority_PRIORITY_STUDY + 1
 )
 
 // NewProposal returns the request that commits commands in one entry. It may wait
@@ -41,6 +42,10 @@ func NewProposal(state *statemachine.Ledger, commands []*v1.Command) (*peerv1.Re
 	switch {
 	case sizeBytes > MaxProposalBytes:
 		return nil, fmt.Errorf("proposal has %d bytes, above the limit of %d", sizeBytes, MaxProposalBytes)
+	case len(commands) == 1 && commands[0].GetReview().GetDecision() == v1.ReviewDecision_REVIEW_DECISION_SUSPEND:
+		proposal.Priority = peerv1.Priority_PRIORITY_REVOCATION
+	case slices.ContainsFunc(commands, statemachine.IsStudyCall):
+		proposal.Priority = peerv1.Priority_PRIORITY_STUDY
 	case len(proposal.PatientIds) == 0:
 		proposal.Priority = priorityRound
 	case 2*revocationCount >= len(commands):

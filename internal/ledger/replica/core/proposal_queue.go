@@ -1,8 +1,8 @@
 package core
 
 // strides is the virtual time that one unit of cost takes in each class. While all classes
-// wait, rounds go first, and the consent writes share the rest in the ratio 16 : 4 : 1.
-var strides = [priorityCount]uint64{1, 1 << 10, 1 << 12, 1 << 14}
+// wait, rounds go first, and the others share the rest in the ratio 32 : 8 : 2 : 1.
+var strides = [priorityCount]uint64{1, 1 << 10, 1 << 12, 1 << 14, 1 << 15}
 
 // proposalQueue holds the proposals that a leader has not yet put in its log. It is a
 // start-time fair queue: each class keeps a minimum share, and is first in, first out.

@@ -82,7 +82,7 @@ func (c *Core) advanceReads() {
 	if len(r.confirming) > 0 || len(r.waiting) == 0 {
 		return
 	}
-	if b := &c.leadership.batching; b.isPacing(c.now) {
+	if b := &c.leadership.batching; c.isPacing() {
 		// The round shares the envelopes of the next entry.
 		c.requestDeadline(b.proposedAt + batchInterval)
 		return

@@ -24,7 +24,7 @@ func (c *Core) findRelay(recipient *peer) *peer {
 }
 
 func (c *Core) getDirectSenders(p *peer) (names []string, isKnown bool) {
-	if p.lastProbe == nil || c.now-p.lastProbeAt > linkTimeout {
+	if p.lastProbe == nil || c.now-p.lastProbeAt > c.congestion.ScaleTimeout(linkTimeout) {
 		return nil, false
 	}
 	return p.lastProbe.DirectSenders, true

@@ -25,6 +25,7 @@ type requestTable struct {
 	// Confirmed reads that wait for the local ledger.
 	unappliedReads map[uint64]*peerv1.Response
 	leader         leaderID
+	forwarding     forwarding
 }
 
 type pendingRequest struct {
@@ -101,7 +102,7 @@ func (c *Core) followLeaderChange() {
 		return
 	}
 	c.config.Logger.Info("leader changed", "leader", leader.name, "term", c.log.hardState.Term)
-	c.requests.leader = leader
+	c.requests.leader, c.requests.forwarding = leader, forwarding{}
 	c.retryRequests(true)
 }
 
@@ -110,9 +111,11 @@ func (c *Core) retryRequests(all bool) {
 	if c.requests.leader.name == "" {
 		return
 	}
+	// A copy of a request that only waits in a queue would lengthen that queue, and enter the log again.
+	dueTime := c.now - (c.congestion.ScaleTimeout(minRetryInterval) - minRetryInterval)
 	var ids []uint64
 	for id, pending := range c.requests.pending {
-		if all || c.now >= pending.retryAt && !pending.isQueuedAtLeader(c.now) {
+		if all || dueTime >= pending.retryAt && !pending.isQueuedAtLeader(c.now) {
 			ids = append(ids, id)
 		}
 	}
@@ -141,9 +144,7 @@ func (c *Core) sendRequest(pending *pendingRequest) {
 	if leader == c.name {
 		c.receiveRequest(c.name, request)
 	} else if recipient := c.findPeer(leader); recipient != nil {
-		envelope := c.getEnvelope(recipient)
-		envelope.Requests = append(envelope.Requests, request)
-		c.addEnvelopeBytes(recipient, getRequestBytes(request))
+		c.forwardRequest(recipient, request)
 	}
 }
 

@@ -50,6 +50,28 @@ func TestStalledLeaderDiskCausesFailover(t *testing.T) {
 	})
 }
 
+func TestStalledApplyOfTheLeaderCausesFailover(t *testing.T) {
+	forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
+		leader := s.FindLeader()
+		leader.CommandApplyLatency = 10 * time.Second
+		s.requireWriteWithin(3*time.Second, leader)
+		require.NotEqual(t, leader.Name, s.FindLeader().Name)
+		leader.CommandApplyLatency = 0
+	})
+}
+
+func TestSlowApplyOnEveryReplicaCausesNoElection(t *testing.T) {
+	forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
+		term := s.FindLeader().GetStatus().Term
+		for _, replica := range s.Replicas {
+			replica.CommandApplyLatency = 3 * time.Second
+			defer func() { replica.CommandApplyLatency = 0 }()
+		}
+		s.requireWriteWithin(4*time.Second, s.Replicas[0])
+		require.Equal(t, term, s.FindLeader().GetStatus().Term)
+	})
+}
+
 func TestSlowDisksAndLinksCauseNoElection(t *testing.T) {
 	forEachSeed(t, []int{3, 5}, func(t *testing.T, s *simulation) {
 		term := s.FindLeader().GetStatus().Term

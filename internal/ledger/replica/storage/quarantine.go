@@ -21,9 +21,9 @@ func isCorruption(err error) bool {
 	return errors.Is(err, statemachine.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt)
 }
 
-// CheckLedger returns an error if a read or a compaction has found the ledger corrupt. The error is fatal.
+// CheckLedger returns an error if apply or a checksum has found the ledger corrupt. The error is fatal.
 func (s *Storage) CheckLedger() error {
-	if _, err := s.ledger.ListRecords(0, 0, 0); isCorruption(err) {
+	if err := s.ledger.GetFailure(); isCorruption(err) {
 		return s.RecordDamage(err)
 	}
 	return nil

@@ -2,12 +2,16 @@ package transport
 
 import (
 	"bufio"
-	"io"
+	"errors"
 	"net"
+	"os"
+	"time"
 
-	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 )
 
@@ -20,6 +24,8 @@ type sender struct {
 	queue []*peerv1.Envelope
 	// wakeup has capacity 1.
 	wakeup chan struct{}
+	// path is nil while there is no connection.
+	path *pathMonitor
 }
 
 // SendEnvelope queues envelope, which must not be modified afterwards. It never blocks.
@@ -49,7 +55,9 @@ func (t *Transport) SendEnvelope(address string, envelope *peerv1.Envelope) {
 func (t *Transport) runSender(address string, s *sender) {
 	conn, release, err := t.openConnection(address, kindEnvelopes)
 	if err == nil {
+		t.setPathMonitor(s, &pathMonitor{descriptor: netconn.FindDescriptor(conn)})
 		err = t.writeEnvelopes(conn, s)
+		t.setPathMonitor(s, nil)
 		release()
 	}
 	t.logger.Debug("connection to a replica ended", "address", address, "error", err)
@@ -59,10 +67,25 @@ func (t *Transport) runSender(address string, s *sender) {
 	delete(t.senders, address)
 }
 
+// readKeepalives returns once conn has failed, or has been silent for the current timeout.
+func (t *Transport) readKeepalives(conn net.Conn) error {
+	buffer := make([]byte, 16)
+	for receiveTime := time.Now(); ; {
+		if err := conn.SetReadDeadline(time.Now().Add(keepaliveTimeout)); err != nil {
+			return err
+		}
+		if _, err := conn.Read(buffer); err == nil {
+			receiveTime = time.Now()
+		} else if !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(receiveTime) >= t.scaleTimeout(keepaliveTimeout) {
+			return err
+		}
+	}
+}
+
 func (t *Transport) writeEnvelopes(conn net.Conn, s *sender) error {
 	broken := make(chan error, 1)
 	t.goroutines.Go(func() {
-		_, err := io.Copy(io.Discard, &timedConnection{conn: conn, timeout: keepaliveTimeout})
+		err := t.readKeepalives(conn)
 		abortConnection(conn)
 		broken <- err
 	})
@@ -78,7 +101,7 @@ func (t *Transport) writeEnvelopes(conn net.Conn, s *sender) error {
 		batch, s.queue = s.queue, batch[:0]
 		t.mutex.Unlock()
 		for _, envelope := range batch {
-			if _, err := protodelim.MarshalTo(writer, envelope); err != nil {
+			if err := writeEnvelope(writer, envelope); err != nil {
 				return err
 			}
 		}
@@ -87,4 +110,13 @@ func (t *Transport) writeEnvelopes(conn net.Conn, s *sender) error {
 			return err
 		}
 	}
+}
+
+// writeEnvelope is protodelim.MarshalTo without its allocation, which would be half of a leader's garbage.
+func writeEnvelope(writer *bufio.Writer, envelope *peerv1.Envelope) error {
+	data, err := proto.MarshalOptions{}.MarshalAppend(protowire.AppendVarint(writer.AvailableBuffer(), uint64(proto.Size(envelope))), envelope)
+	if err == nil {
+		_, err = writer.Write(data)
+	}
+	return err
 }

@@ -36,7 +36,7 @@ const (
 	keepaliveInterval = 400 * time.Millisecond
 	keepaliveTimeout  = 1500 * time.Millisecond
 	// idleTimeout ends an inbound connection whose sender has gone.
-	idleTimeout = 10 * time.Second
+	idleTimeout = time.Minute
 	// snapshotTimeout bounds each read and write of a snapshot, which may wait for a flush.
 	snapshotTimeout = 30 * time.Second
 )
@@ -53,21 +53,23 @@ type Handler interface {
 
 // Transport is safe for concurrent use.
 type Transport struct {
-	dial   DialFunc
-	logger *slog.Logger
+	dial         DialFunc
+	scaleTimeout func(time.Duration) time.Duration
+	logger       *slog.Logger
 
 	lifetime   context.Context
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 
-	// mutex guards senders and their queues, and orders new goroutines against Close.
+	// mutex guards senders and their fields, and orders new goroutines against Close.
 	mutex   sync.Mutex
 	senders map[string]*sender
 }
 
-// New returns a transport without connections.
-func New(dial DialFunc, logger *slog.Logger) *Transport {
-	t := &Transport{dial: dial, logger: logger, senders: map[string]*sender{}}
+// New returns a transport without connections. scaleTimeout lengthens the timeouts of outgoing connections
+// on a congested link, where a new connection would lose the queued envelopes and be no faster.
+func New(dial DialFunc, scaleTimeout func(time.Duration) time.Duration, logger *slog.Logger) *Transport {
+	t := &Transport{dial: dial, scaleTimeout: scaleTimeout, logger: logger, senders: map[string]*sender{}}
 	t.lifetime, t.stop = context.WithCancel(context.Background())
 	return t
 }
@@ -82,7 +84,7 @@ func (t *Transport) Close() {
 
 // openConnection opens a connection of the given kind, which Close also ends. release closes it.
 func (t *Transport) openConnection(address string, kind byte) (conn net.Conn, release func(), err error) {
-	ctx, cancel := context.WithTimeout(t.lifetime, dialTimeout)
+	ctx, cancel := context.WithTimeout(t.lifetime, t.scaleTimeout(dialTimeout))
 	defer cancel()
 	if conn, err = t.dial(ctx, address); err != nil {
 		return nil, nil, err

@@ -36,7 +36,7 @@ func newLoopback(t *testing.T, handler Handler, blackHoleCount int) (*Transport,
 	require.NoError(t, err)
 	transport := New(func(ctx context.Context, address string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	}, slog.New(slog.DiscardHandler))
+	}, func(timeout time.Duration) time.Duration { return timeout }, slog.New(slog.DiscardHandler))
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			if blackHoleCount--; blackHoleCount >= 0 {

@@ -3,7 +3,7 @@
 import { Pager } from './pager.js';
 import { createPlot, formatMetric } from './plot.js';
 import { renderResults } from './results.js';
-import { formatCount, renderEndedRounds, renderLiveRound } from './rounds.js';
+import { formatCount, formatEstimate, renderEndedRounds, renderLiveRound } from './rounds.js';
 import { decodeBase64, encodeHex } from './shared/bytes.js';
 import { createButton, createElement, createTable, createUserText, renderInto, saveFile, sleep } from './shared/dom.js';
 import { formatEpsilon } from './shared/privacy.js';
@@ -46,9 +46,10 @@ function describePrivacy({ terms: { privacy }, benchmarkCluster }) {
   return benchmarkCluster ? `${description}, void on this benchmark cluster` : description;
 }
 
-function describeBudget({ config, compensationPaid, terms }) {
+function describeBudget({ config, compensationPaid, countsWithheld, terms }) {
   const paidFraction = (compensationPaid[terms.scope.currency] ?? 0) / config.compensationBudget;
-  return Number(config.compensationBudget) > 0 ? `${Math.floor(100 * paidFraction)}% of the compensation budget paid` : 'no compensation budget';
+  if (Number(config.compensationBudget) === 0) return 'no compensation budget';
+  return `${Math.floor(100 * paidFraction)}% of the compensation budget ${countsWithheld ? 'reserved' : 'paid'}`;
 }
 
 function renderHeader(study) {
@@ -96,7 +97,7 @@ function renderVersions(study, versions) {
     ['Model', ({ number }) => createButton(`download-${number}`, 'link', 'Download', () => downloadModel(study, number), { 'aria-label': `Download version ${number}` })],
     ['Published', ({ publishTimeMs }) => new Date(Number(publishTimeMs)).toLocaleString('en', { dateStyle: 'medium', timeStyle: 'medium', hourCycle: 'h23' })],
     ['Round', ({ round, sourceVersion }) => (sourceVersion ? `Rollback to ${sourceVersion}` : Number(round) || '–'), 'number'],
-    ['Contributors', formatIfTrained(({ contributorCount }) => formatCount(contributorCount)), 'number'],
+    ['Contributors', formatIfTrained((version) => (study.countsWithheld ? formatEstimate(version.contributorEstimate) : formatCount(version.contributorCount))), 'number'],
     ['Open position', formatIfTrained(({ openPosition }) => openPosition), 'number'],
     ['Pinned position', ({ pinnedPosition }) => pinnedPosition, 'number'],
     ['SHA-256', ({ modelHash }) => createHash(modelHash)],
@@ -129,7 +130,7 @@ function renderState({ progress, evaluation, queries, endedRoundCount, versions:
   renderResults(queries, async (version) => (await fetchAuthorized(`/api/results/${version}`)).json());
   if (!keepsRows) {
     renderVersions(progress.study, versions);
-    renderEndedRounds(rounds);
+    renderEndedRounds(progress.study, rounds);
     isPageRequested = false;
   }
   pagers.version.updateControls(progress.study.headVersion, keepsRows ? undefined : versions.at(-1).number);

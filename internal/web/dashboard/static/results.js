@@ -1,16 +1,16 @@
 // The results of federated statistics and evaluation.
 
-import { formatCount } from './rounds.js';
+import { formatEstimate } from './rounds.js';
 import { createButton, createElement, createTable, createUserText, renderInto } from './shared/dom.js';
 
 /** A version's result never changes. */
 const resultsByVersion = new Map();
 let selectedVersion;
 
-function createResult({ contributorCount, notes, rows, error }) {
+function createResult({ contributorCount, notes, rows, error }, { countMargin }) {
   if (!rows) return createElement('p', { class: error ? 'banner error' : 'muted' }, error ?? 'Loading…');
   return [
-    createElement('p', { class: 'muted' }, [`Devices: ${formatCount(contributorCount)}.`, ...notes].join(' ')),
+    createElement('p', { class: 'muted' }, [`Devices: ${formatEstimate({ value: contributorCount, margin: countMargin })}.`, ...notes].join(' ')),
     createTable([['Figure', ([name]) => createUserText(name), 'outcome'], ['Value', ([, value]) => value, 'number']], rows),
   ];
 }
@@ -28,7 +28,8 @@ export async function renderResults(queries, fetchResult) {
     createElement('div', { class: 'row' }, queries.toReversed().map(({ version, kind }) => createButton(
       `result-${version}`, '', `Version ${version}: ${kind}`, () => selectVersion(version),
       { 'aria-pressed': String(version === shownVersion) }))),
-    shownVersion ? createResult(result ?? {}) : createElement('p', { class: 'muted' }, "Run 'fedfence study statistics' or 'study evaluate'."));
+    shownVersion ? createResult(result ?? {}, queries.find(({ version }) => version === shownVersion))
+      : createElement('p', { class: 'muted' }, "Run 'fedfence study statistics' or 'study evaluate'."));
   if (!shownVersion || (result && (result.isLoading || result.rows))) return;
   resultsByVersion.set(shownVersion, { ...result, isLoading: true });
   try {

@@ -18,6 +18,7 @@ const REFUSAL_DESCRIPTIONS = {
 };
 
 export const formatCount = (count) => Number(count).toLocaleString('en');
+export const formatEstimate = (estimate) => (estimate ? [estimate.value, estimate.margin].filter(Boolean).map(formatCount).join(' ± ') : '–');
 const formatShare = ({ value, margin }) => `${Math.round(100 * value)}%${margin ? ` ± ${Math.ceil(100 * margin)}` : ''}`;
 const formatSeconds = (seconds) => (seconds < 60 ? `${seconds} s` : `${Math.floor(seconds / 60)} min ${seconds % 60} s`);
 
@@ -48,21 +49,28 @@ function createRoundBadge(remainingMs, diagnostics) {
   return createElement('span', { class: `badge ${isLate ? 'error' : isBlocked ? 'warning' : 'success'}` }, text);
 }
 
+function createLiveCounts(devices, uploadsWithheld) {
+  return [
+    createElement('dl', { class: 'counts' }, (uploadsWithheld ? ['Selected'] : ['Selected', 'Accepted', 'Dropped', 'Excluded']).map((label) =>
+      createElement('div', {}, createElement('dt', {}, label), createElement('dd', { id: `live-${label.toLowerCase()}` }, formatCount(devices[label.toLowerCase()]))))),
+    uploadsWithheld ? createElement('p', { class: 'muted' }, 'A private study shows its uploads once the round has ended.') : createReasonList(devices),
+  ];
+}
+
 export function renderLiveRound({ study, counts, timeMs, unreachableAggregatorCount, uploadsWithheld, mandates, diagnostics }) {
   const round = study.lastRound;
-  const supply = mandates && createElement('p', { class: 'muted' }, `Patients who can contribute: ${formatCount(mandates.covering)}`);
-  if (!counts) {
+  const supply = mandates && createElement('p', { class: 'muted' }, study.countsWithheld
+    ? `Patients who have signed: ${formatCount(mandates.total)}. Exact counts of devices would reveal which of them are eligible, so each version has an estimate.`
+    : `Patients who can contribute: ${formatCount(mandates.covering)}`);
+  if (!mandates || round?.state !== 'ROUND_STATE_OPEN') {
     renderInto('live-round', createElement('h2', {}, round?.state === 'ROUND_STATE_OPEN' ? `Round ${round.number}` : 'No open round'), supply);
     return;
   }
   const remainingMs = round.closeTimeMs - timeMs;
-  const devices = classifyDevices(counts, remainingMs > 0);
   renderInto('live-round',
     createElement('div', { class: 'row spread' }, createElement('h2', {}, `Round ${round.number}`), createRoundBadge(remainingMs, diagnostics)),
     createElement('progress', { max: round.closeTimeMs - round.openTimeMs, value: timeMs - round.openTimeMs, 'aria-label': 'Elapsed part of the round' }),
-    createElement('dl', { class: 'counts' }, (uploadsWithheld ? ['Selected'] : ['Selected', 'Accepted', 'Dropped', 'Excluded']).map((label) =>
-      createElement('div', {}, createElement('dt', {}, label), createElement('dd', { id: `live-${label.toLowerCase()}` }, formatCount(devices[label.toLowerCase()]))))),
-    uploadsWithheld ? createElement('p', { class: 'muted' }, 'A private study shows its uploads once the round has ended.') : createReasonList(devices),
+    counts && createLiveCounts(classifyDevices(counts, remainingMs > 0), uploadsWithheld),
     unreachableAggregatorCount > 0 && createElement('p', { class: 'banner warning' }, `Aggregators that did not answer: ${unreachableAggregatorCount}. Their devices are not counted.`),
     createElement('p', { class: 'muted' },
       `Parent version ${round.parentVersion} · Terms version ${round.terms.version} · Open position ${round.openPosition}`, createElement('br'),
@@ -70,7 +78,7 @@ export function renderLiveRound({ study, counts, timeMs, unreachableAggregatorCo
     supply);
 }
 
-export function renderEndedRounds(rounds) {
+export function renderEndedRounds({ countsWithheld }, rounds) {
   const rows = rounds.filter(({ state }) => state !== 'ROUND_STATE_OPEN').reverse()
     .map((round) => ({ ...round, devices: round.counts && classifyDevices(round.counts, false) }));
   const createCountColumn = (heading) => [heading, ({ devices }) => (devices ? formatCount(devices[heading.toLowerCase()]) : '–'), 'number'];
@@ -78,8 +86,10 @@ export function renderEndedRounds(rounds) {
     ['Round', ({ number }) => number],
     ['Outcome', (round) => (round.state === 'ROUND_STATE_PUBLISHED' ? `Version ${Number(round.parentVersion) + 1}` : `Aborted: ${round.abortReason}`), 'outcome'],
     ['Kind', ({ query }) => query?.kind.split('/')[0] ?? 'training'],
-    ...['Selected', 'Accepted', 'Dropped', 'Excluded'].map(createCountColumn),
+    ...(countsWithheld
+      ? [['Contributors', ({ contributorEstimate }) => formatEstimate(contributorEstimate), 'number']]
+      : ['Selected', 'Accepted', 'Dropped', 'Excluded'].map(createCountColumn)),
     ['Clipped', ({ clippedShare }) => (clippedShare ? formatShare(clippedShare) : '–'), 'number'],
-    ['Reasons', ({ devices }) => devices && createReasonList(devices)],
+    ...(countsWithheld ? [] : [['Reasons', ({ devices }) => devices && createReasonList(devices)]]),
   ], rows));
 }

@@ -35,6 +35,7 @@ export function parseAudit(pages) {
     patientKey: pages[0].patientKey, closureTimeMs: Number(pages[0].closureTimeMs ?? 0),
     authorizedKeys: concatenate('authorizedKeys').map((key) => ({ ...key, ...parseRecord(key), kind: 'KEY_AUTHORIZATION' })),
     exclusions: listExclusions(concatenate('studies')),
+    termsDocuments: Object.fromEntries([...termsByKey.values()].map(({ hash, document }) => [hash, document])),
     amendments: listAmendments(termsByKey),
     spentByStudy: Object.fromEntries(concatenate('studies').reverse().map(({ studyId, spent = '0' }) => [studyId, spent])),
     mandates: concatenate('mandates').map((mandate) => ({

@@ -6,6 +6,7 @@ import { decodeHex, encodeHex } from './shared/bytes.js';
 
 const CROCKFORD_DIGITS = '0123456789ABCDEFGHJKMNPQRSTVWXYZ';
 const CHECKSUM_DIGIT_COUNT = 6;
+const ENROLLMENT_CODE_SIZE = 30;
 const RECOVERY_CODE_LENGTH = 192;
 
 /** Appends the checksum to bytes in hexadecimal. */
@@ -20,6 +21,9 @@ function decodeBase32(text) {
 
 /** Returns the patient ID of an enrollment code: bytes 5 to 20 of those that follow the colon. */
 export const getInvitedPatientId = (code) => decodeBase32(code.split(':').at(-1)).slice(10, 42);
+
+/** Reports whether text has the form of an enrollment code. Any other text may be a secret, and must not be sent. */
+export const isEnrollmentCode = (text) => /^[^:]{1,64}:[^:]+$/.test(text) && decodeBase32(text.split(':')[1]).length === 2 * ENROLLMENT_CODE_SIZE;
 
 /** Returns { key, hasChecksum, isMistyped } with the key in hexadecimal, or null if text is not an Ed25519 or P-256 key. */
 export async function parseDeviceKey(text) {
@@ -42,7 +46,8 @@ export async function generateRecoveryCode({ patientId, keyGeneration }) {
 
 /** Returns { patientId, keyGeneration, privateKey, signerKey }, or null if text is not a recovery code with a valid checksum. */
 export async function parseRecoveryCode(text) {
-  const digits = decodeBase32(text);
+  // In the saved file, an explanation follows the code.
+  const digits = decodeBase32(text.replace(/[^0-9a-z]/gi, '').slice(0, RECOVERY_CODE_LENGTH));
   const [, body, patientId, generation, keyDigits] = digits.match(/^(01(.{32})(.{8})(.{192})).{6}$/) ?? [];
   if (!body || digits !== await appendChecksum(body)) return null;
   const key = await importKey(decodeHex(keyDigits)).catch(() => null);

@@ -33,7 +33,7 @@ export function createCodeInput(name, value) {
     event.target.form.querySelector('button:not([type="button"])').click();
   };
   return createElement('textarea', {
-    id: name, name, rows: 3, maxlength: 300, required: true, autocomplete: 'off', autocapitalize: 'off', spellcheck: 'false',
+    id: name, name, rows: 3, maxlength: 1_000, required: true, autocomplete: 'off', autocapitalize: 'off', spellcheck: 'false',
     onkeydown: submitOnEnter,
   }, value);
 }

@@ -7,7 +7,8 @@ const MIN_TIMEOUT_MS = 20_000;
 const MAX_TIMEOUT_MS = 160_000;
 const MIN_HEDGE_TIMEOUT_MS = 2_000;
 const HEDGE_ROUND_TRIP_COUNT = 5;
-const MAX_RETRY_DELAY_MS = 1_000;
+const FIRST_RETRY_BOUND_MS = 500;
+const MAX_RETRY_BOUND_MS = 2_000;
 
 // timeoutsByPath doubles after each expiry, and follows the latency of each response.
 const timeoutsByPath = new Map();
@@ -81,34 +82,38 @@ export async function callLedger(procedure, request, fixedTimeoutMs) {
   const path = `/fedfence.v1.${procedure}`;
   const sendRequest = (timeoutMs) => fetchText(path, {
     method: 'POST', body: JSON.stringify(request),
-    headers: { 'Content-Type': 'application/json', 'Connect-Timeout-Ms': Math.ceil(fixedTimeoutMs ?? timeoutMs / 2) },
+    // The relay answers before the timeout, which would close the connection.
+    headers: { 'Content-Type': 'application/json', 'Connect-Timeout-Ms': Math.ceil(timeoutMs / 2) },
   }, timeoutMs);
   return parseResponse(path, await (fixedTimeoutMs ? sendRequest(fixedTimeoutMs) : sendWithAdaptiveTimeout(path, sendRequest)));
 }
 
-const getHedgeTimeoutMs = () => Math.max(MIN_HEDGE_TIMEOUT_MS, Math.min(HEDGE_ROUND_TRIP_COUNT * roundTripMs, MIN_TIMEOUT_MS));
+function getHedgeTimeoutMs(failureCount) {
+  return Math.min(Math.max(MIN_HEDGE_TIMEOUT_MS, HEDGE_ROUND_TRIP_COUNT * roundTripMs) * 2 ** failureCount, MIN_TIMEOUT_MS);
+}
 
 /**
  * Repeats makeAttempt(fixedTimeoutMs) while isNeeded returns true. It returns
  * { response } or { rejection }, or null once the request is no longer needed.
  *
  * At most two attempts are open. One has the adaptive timeout, so that it completes
- * on any link. The other is replaced after a few round trips, to notice the end of an outage.
+ * on any link, and waits at the relay for the end of an outage. The other covers the loss of that
+ * connection. Its timeout doubles, so that a backlog does not fill the portal's link with handshakes.
  */
 export async function retryUntilAnswered(isNeeded, makeAttempt) {
   let isAnswered = false;
   const repeatAttempts = async (getFixedTimeoutMs) => {
-    while (!isAnswered && isNeeded()) {
+    for (let failureCount = 0; !isAnswered && isNeeded(); failureCount++) {
       try {
-        return { response: await makeAttempt(getFixedTimeoutMs?.()) };
+        return { response: await makeAttempt(getFixedTimeoutMs?.(failureCount)) };
       } catch (error) {
         if (error instanceof Rejection) return { rejection: error };
       }
-      await sleep(MAX_RETRY_DELAY_MS * Math.random());
+      await sleep(Math.min(FIRST_RETRY_BOUND_MS * 2 ** failureCount, MAX_RETRY_BOUND_MS) * (1 + Math.random()) / 2);
     }
     return null;
   };
-  const answer = await Promise.race([repeatAttempts(), sleep(getHedgeTimeoutMs()).then(() => repeatAttempts(getHedgeTimeoutMs))]);
+  const answer = await Promise.race([repeatAttempts(), sleep(getHedgeTimeoutMs(0)).then(() => repeatAttempts(getHedgeTimeoutMs))]);
   isAnswered = true;
   return answer;
 }

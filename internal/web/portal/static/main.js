@@ -7,7 +7,7 @@ import { saveRoute, startNavigation } from './navigation.js';
 import { restoreRevocations, resumePendingWork } from './patient.js';
 import { observePersistence } from './persistence.js';
 import { resumeRecoverySetup } from './recovery.js';
-import { isOutdated, refreshState } from './refresh.js';
+import { isOutdated, refreshForRoute, refreshState } from './refresh.js';
 import { createButton, createElement, renderInto, sleep } from './shared/dom.js';
 import { getState, openStore } from './store.js';
 import { renderAccount, renderEnrollment } from './view-account.js';
@@ -29,9 +29,27 @@ const SECTION_RENDERERS = [
 let linkCode = null;
 let linkDeviceKey = null;
 
+/** The tab keeps the code until the patient submits it, because the URL loses its fragment. */
+function saveLinkCode(code) {
+  linkCode = code;
+  try {
+    sessionStorage.setItem('linkCode', code);
+  } catch {
+    // The browser blocks storage, which the page reports.
+  }
+}
+
+function loadLinkCode() {
+  try {
+    return sessionStorage.getItem('linkCode') ?? '';
+  } catch {
+    return '';
+  }
+}
+
 function readFragment() {
   const parameters = new URLSearchParams(location.hash.slice(1));
-  linkCode = parameters.get('code');
+  saveLinkCode(parameters.get('code') ?? loadLinkCode());
   linkDeviceKey = parameters.get('device');
   saveRoute();
 }
@@ -57,7 +75,7 @@ function renderPage() {
   const hadFocus = document.activeElement !== document.body;
   renderHeader();
   renderStatus(state, linkCode);
-  renderEnrollment(state, linkCode, () => { linkCode = null; });
+  renderEnrollment(state, linkCode, () => saveLinkCode(''));
   for (const renderSection of SECTION_RENDERERS) renderSection(state);
   if (hadFocus && document.activeElement === document.body) document.querySelector('main').focus({ preventScroll: true });
   if (linkDeviceKey && state.identity && !getOpenDialog()) {
@@ -75,7 +93,10 @@ function registerServiceWorker() {
 
 async function startPortal() {
   readFragment();
-  startNavigation(renderPage, closeDialog);
+  startNavigation(() => {
+    refreshForRoute();
+    renderPage();
+  }, closeDialog);
   ignoreDoubleTaps();
   observePersistence();
   await openStore(() => {

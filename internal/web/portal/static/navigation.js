@@ -42,7 +42,7 @@ function navigateTo(nextRoute) {
   window.scrollTo(0, 0);
 }
 
-export const showView = (view) => navigateTo(createRoute(view));
+export const showView = (view, query = '') => navigateTo({ ...createRoute(view), query });
 export const showPage = (pageIndex) => navigateTo({ ...route, pageIndex, isDialog: false });
 
 export function setQuery(query) {

@@ -5,9 +5,10 @@
 // idempotent, so every tab and every page load resends all that is pending.
 
 import { affectsStudy, applyReceipt } from './audit.js';
+import { isEnrollmentCode } from './codes.js';
 import { generateKey } from './keys.js';
 import { callLedger, retryUntilAnswered } from './ledger.js';
-import { signGrant, signRevocation } from './payload.js';
+import { isSignedForEarlierCluster, signGrant, signRevocation } from './payload.js';
 import { requestPersistence } from './persistence.js';
 import { refreshConfig, refreshState } from './refresh.js';
 import { decodeBase64, encodeBase64, encodeHex } from './shared/bytes.js';
@@ -22,7 +23,7 @@ const startedTasks = new Set();
 /** Starts sending whatever is stored as pending, unless this tab already does. */
 export function resumePendingWork() {
   const { enrollment, pendingWrites } = getState();
-  if (enrollment?.code && !hasStorageFailed()) startTask(enrollment.code, () => redeemCode(enrollment));
+  if (isEnrollmentCode(enrollment?.code ?? '') && !hasStorageFailed()) startTask(enrollment.code, () => redeemCode(enrollment));
   for (const write of pendingWrites) startTask(write.signed.payload, () => sendWrite(write));
 }
 
@@ -124,16 +125,30 @@ export function commitWrite(signed, isNeeded) {
   });
 }
 
+/** A restored cluster rejects what was signed for its predecessor. The patient still wants a revocation, so it is signed again. */
+async function replaceOutdatedRevocation(write) {
+  await retryUntilAnswered(() => isPending(getState(), write), refreshConfig);
+  if (!isPending(getState(), write) || !isSignedForEarlierCluster(write.signed, getState().identity)) return;
+  await revokeConsent(write.studyId, write);
+  await updateState((state) => removePendingWrite(state, write));
+}
+
+function removePendingWrite(state, write) {
+  state.pendingWrites = state.pendingWrites.filter((other) => other.signed.payload !== write.signed.payload);
+}
+
 async function sendWrite(write) {
   const answer = await commitWrite(write.signed, () => isPending(getState(), write));
+  if (answer?.rejection && !write.grant) await replaceOutdatedRevocation(write);
   accessLocalStorage(() => localStorage.removeItem(BACKUP_KEY_PREFIX + write.signed.payload));
   if (!answer) return;
   await updateState((state) => {
     if (!isPending(state, write)) return;
-    state.pendingWrites = state.pendingWrites.filter((other) => other.signed.payload !== write.signed.payload);
+    removePendingWrite(state, write);
     addOutcome(state, write, answer.rejection?.reason ?? 'SAVED');
     if (answer.rejection) return;
     state.acknowledgedPosition = Math.max(state.acknowledgedPosition, Number(answer.response.position));
+    if (write.grant) state.viewedTerms = state.viewedTerms.filter(({ studyId }) => studyId !== write.studyId);
     if (state.audit) applyReceipt(state.audit, write, answer.response);
     if (write.removesKey) Object.assign(state, createEmptyState(), { outcomes: state.outcomes.slice(-1) });
   });

@@ -1,6 +1,6 @@
 // The signed byte formats of docs/device-protocol.md.
 
-import { decodeBase64, decodeHex, encodeBase64 } from './shared/bytes.js';
+import { decodeBase64, decodeHex, encodeBase64, encodeHex } from './shared/bytes.js';
 
 export const ALL_STUDIES = 0;
 export const MAX_DEVICE_COUNT = 8;
@@ -20,6 +20,13 @@ async function signPayload(identity, tag, fields, nonce = crypto.getRandomValues
   const signature = await crypto.subtle.sign({ name: 'ECDSA', hash: 'SHA-256' }, identity.privateKey, payload);
   const signerKey = identity.signerKey && encodeBase64(identity.signerKey);
   return { payload: encodeBase64(payload), signature: encodeBase64(new Uint8Array(signature)), signerKey };
+}
+
+/** Reports whether the patient signed a payload for another cluster than the identity's, which is one before a restore. */
+export function isSignedForEarlierCluster({ payload }, identity) {
+  const [tagSize, ...bytes] = decodeBase64(payload);
+  const [clusterId, , patientId] = encodeHex(bytes.slice(tagSize)).match(/.{32}/g);
+  return patientId === identity?.patientId && clusterId !== identity.clusterId;
 }
 
 /** termsDocument is in base64. A study has none at cluster version 1, which accepts only format 1. */

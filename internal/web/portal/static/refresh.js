@@ -1,6 +1,7 @@
 // Reads from the ledger: the configuration, the audit, the studies and receipts.
 
 import { listActiveMandates, parseAudit } from './audit.js';
+import { fetchStudies, fetchWithKnownTerms, mergeStudies, needsCatalog, storeCatalog } from './catalog.js';
 import { recordLedgerTime } from './clock.js';
 import { callLedger, fetchConfig, Rejection } from './ledger.js';
 import { signAuditRequest } from './payload.js';
@@ -14,6 +15,7 @@ const MAX_PAGE_SIZE = 10_000;
 
 let contributionLimit = 10;
 let isLedgerReachable = true;
+let isCatalogCurrent = false;
 let runningRefresh = Promise.resolve();
 let queuedRefresh = null;
 
@@ -44,25 +46,46 @@ async function callAsPatient(identity, procedure, request) {
   }
 }
 
-export async function fetchAudit(identity) {
-  const pages = [await callAsPatient(identity, 'PatientService/GetAudit', { pageSize: contributionLimit })];
+async function fetchAuditPages(identity, knownTermsPosition) {
+  const pages = [await callAsPatient(identity, 'PatientService/GetAudit', { knownTermsPosition, pageSize: contributionLimit })];
   const eventCount = (pages[0].mandates?.length ?? 0) + (pages[0].revocations?.length ?? 0);
   const needsAllPages = eventCount >= MAX_EVENT_COUNT_PER_PAGE || contributionLimit > MAX_PAGE_SIZE;
   while (needsAllPages && pages.at(-1).nextPageToken) {
-    pages.push(await callAsPatient(identity, 'PatientService/GetAudit', { pageSize: MAX_PAGE_SIZE, pageToken: pages.at(-1).nextPageToken }));
+    pages.push(await callAsPatient(identity, 'PatientService/GetAudit', { knownTermsPosition, pageSize: MAX_PAGE_SIZE, pageToken: pages.at(-1).nextPageToken }));
   }
-  return parseAudit(pages);
+  return pages;
 }
 
+export const fetchAudit = async (identity) => parseAudit(await fetchAuditPages(identity, 0));
+
+/** Fetches the audit and the patient's own studies, usually in one call. */
 async function fetchLedgerState(identity) {
-  const audit = await fetchAudit(identity);
-  // A replica that reports no time, during a rolling upgrade, has just accepted this one.
-  const acceptedTimeMs = getRequestTimeMs();
-  // Listed after the audit, the studies include every study that it names.
-  const { studies = [], cluster = {} } = await callLedger('StudyService/ListStudies', {});
-  const ledgerTimeMs = Number(cluster.timeMs ?? acceptedTimeMs);
+  const listEntries = (pages) => pages.flatMap(({ studies = [] }) => studies);
+  const pages = await fetchWithKnownTerms(getState().audit?.position ?? 0, (position) => fetchAuditPages(identity, position),
+    (fetched) => listEntries(fetched).flatMap(({ terms }) => terms));
+  const audit = parseAudit(pages);
+  const { cluster = {} } = pages[0];
+  // During a rolling upgrade, a replica may report no time and no studies. It has just accepted this time.
+  const ledgerTimeMs = Number(cluster.timeMs ?? getRequestTimeMs());
   recordLedgerTime(ledgerTimeMs);
+  const ownStudies = listEntries(pages).map(({ study }) => study);
+  const studies = ownStudies.every(Boolean) ? ownStudies : await fetchStudies({ omitsClosed: false });
+  for (const { terms } of studies) terms.document ??= audit.termsDocuments[terms.hash];
   return { audit, studies: studies.map((study) => parseStudy(study, ledgerTimeMs)), ledgerTimeMs, isBenchmarkCluster: Boolean(cluster.benchmark), keyProblem: null };
+}
+
+async function refreshCatalog(identity, { audit, ledgerTimeMs }) {
+  const studies = (await fetchStudies({ omitsClosed: true })).map((study) => parseStudy(study, ledgerTimeMs));
+  isCatalogCurrent = true;
+  await updateOwnState(identity, (state) => storeCatalog(state, studies, audit.position));
+}
+
+/** Applies a fetched change, unless the browser's identity has changed since the request. */
+function updateOwnState(identity, mutate) {
+  return updateState((state) => {
+    const isSameIdentity = ['clusterId', 'patientId', 'keyGeneration'].every((key) => state.identity?.[key] === identity?.[key]);
+    if (isSameIdentity) mutate(state);
+  }, { canBeFetchedAgain: true });
 }
 
 /** Adds the devices that other browsers have linked, and completes those that an earlier release stored. */
@@ -75,31 +98,29 @@ function addGrantedDevices({ audit, devices }) {
 
 async function runRefresh() {
   let identity;
-  let mutate;
   try {
     await refreshConfig();
     if (!(identity = getState().identity)) return;
-    const fetched = await fetchLedgerState(identity);
+    const { studies, ...fetched } = await fetchLedgerState(identity);
     isLedgerReachable = true;
-    mutate = (state) => {
+    await updateOwnState(identity, (state) => {
       if (fetched.audit.position < Math.max(state.acknowledgedPosition, state.audit?.position ?? 0)) return;
       Object.assign(state, fetched);
+      mergeStudies(state, studies);
       completeRestore(state);
       addGrantedDevices(state);
-    };
+    });
+    isCatalogCurrent = false;
+    if (needsCatalog(getState())) await refreshCatalog(identity, fetched);
   } catch (error) {
     isLedgerReachable = error instanceof Rejection;
-    mutate = (state) => {
+    await updateOwnState(identity, (state) => {
       // A browser whose key was replaced may be on a lost phone, so it keeps nothing about the patient.
       if (error.reason === 'STALE_KEY_GENERATION') Object.assign(state, createEmptyState(), { keyProblem: 'replaced' });
       else if (error.reason === 'BAD_SIGNATURE' && state.config?.previousClusterIds?.length > 0) state.keyProblem = 'lost';
       else if (isLedgerReachable) state.keyProblem = 'unknown';
-    };
+    });
   }
-  await updateState((state) => {
-    const isSameIdentity = ['clusterId', 'patientId', 'keyGeneration'].every((key) => state.identity?.[key] === identity?.[key]);
-    if (isSameIdentity) mutate(state);
-  }, { canBeFetchedAgain: true });
 }
 
 /**
@@ -114,6 +135,11 @@ export function refreshState() {
   };
   queuedRefresh ??= runningRefresh.then(startRefresh, startRefresh);
   return queuedRefresh;
+}
+
+/** Fetches the open studies if the current view shows them, and the last refresh omitted them. */
+export function refreshForRoute() {
+  if (!isCatalogCurrent && needsCatalog(getState())) refreshState();
 }
 
 export function showMoreContributions() {

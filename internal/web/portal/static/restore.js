@@ -8,8 +8,11 @@ export const getLatestRestore = (audit) => audit?.revocations.findLast(({ kind }
 export function beginRestore(state, clusterId) {
   const { audit, studies, pendingWrites } = state;
   state.identity.clusterId = clusterId;
-  if (audit) state.beforeRestore = { audit, studies, pendingWrites };
-  Object.assign(state, { pendingWrites: [], outcomes: [], audit: null, acknowledgedPosition: 0 });
+  if (audit) state.beforeRestore = { audit, studies, pendingWrites: pendingWrites.filter(({ grant }) => grant) };
+  Object.assign(state, {
+    pendingWrites: pendingWrites.filter(({ grant }) => !grant), viewedTerms: [], outcomes: [], audit: null, acknowledgedPosition: 0,
+    studies: [], catalogPosition: 0,
+  });
 }
 
 /** Replaces beforeRestore with restoreLoss. state must have the audit of the restored cluster. */
@@ -19,7 +22,7 @@ export function completeRestore(state) {
   const { audit, studies, pendingWrites } = state.beforeRestore;
   // The restore record has the first position that the backup lacks.
   const lostEvents = [...listEvents(audit).filter(({ position }) => position >= restore.position).reverse(), ...pendingWrites]
-    .map(({ studyId, scope, grant }) => ({ studyId, isGrant: Boolean(scope ?? grant) }));
+    .map(({ studyId, scope, grant, kind }) => ({ studyId, kind, isGrant: Boolean(scope ?? grant) }));
   for (const { id } of state.studies) {
     const mandate = getLatestMandate(state.audit, id);
     const isRevoked = lostEvents.findLast((event) => affectsStudy(event, id))?.isGrant === false;

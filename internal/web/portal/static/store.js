@@ -22,7 +22,11 @@ export function createEmptyState() {
     // pendingWrites are signed and unacknowledged. outcomes are their results, until dismissed.
     pendingWrites: [],
     outcomes: [],
+    // studies has the patient's own, and the open ones as of catalogPosition, which is 0 until they are fetched.
     studies: [],
+    catalogPosition: 0,
+    // viewedTerms has the studyId and termsDocument of the latest terms that the patient opened and has not signed.
+    viewedTerms: [],
     audit: null,
     // An audit below the position of the latest receipt is outdated.
     acknowledgedPosition: 0,

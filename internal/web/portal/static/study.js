@@ -20,7 +20,7 @@ export function parseStudy(study, ledgerTimeMs) {
   return {
     id: study.id, name: study.name, title: study.title, owner: study.owner, state: study.state.replace('STUDY_STATE_', ''),
     description: study.terms.description, scope: parseScope(study.terms.scope), minContributorCount: study.config.minContributorCount,
-    termsDocument: study.terms.document, isSuspended: study.reviewState === 'REVIEW_STATE_SUSPENDED',
+    termsDocument: study.terms.document, termsHash: study.terms.hash, isSuspended: study.reviewState === 'REVIEW_STATE_SUSPENDED',
     lacksOwner: Boolean(study.ownerRevoked) || Number(study.ownerExpiryMs ?? Infinity) <= ledgerTimeMs,
     inactivity: getInactivity(study, ledgerTimeMs),
   };

@@ -3,6 +3,7 @@
 import { decodeBase64, encodeHex } from './shared/bytes.js';
 
 const TERMS_TAG = 'fedfence/terms/1';
+const LABELED_TERMS_TAG = 'fedfence/terms/2';
 const termsByDocument = new Map();
 
 function decodeDocument(bytes) {
@@ -16,7 +17,8 @@ function decodeDocument(bytes) {
   const readInteger = (byteCount) => BigInt(`0x${encodeHex(readBytes(byteCount))}`);
   const readText = (lengthByteCount = 2) => decoder.decode(readBytes(Number(readInteger(lengthByteCount))));
   const readList = (readElement) => Array.from({ length: Number(readInteger(2)) }, () => readElement());
-  if (readText(1) !== TERMS_TAG) throw new Error(`terms document lacks the domain tag ${TERMS_TAG}`);
+  const tag = readText(1);
+  if (tag !== TERMS_TAG && tag !== LABELED_TERMS_TAG) throw new Error(`terms document has the unknown domain tag ${tag}`);
   const terms = {
     purpose: readText(), compensation: String(readInteger(8)), currency: readText(),
     minContributorCount: Number(readInteger(4)), budget: readInteger(8), charge: readInteger(8),
@@ -26,6 +28,7 @@ function decodeDocument(bytes) {
   terms.texts = readList(() => ({
     language: readText(), title: readText(), description: readText(), purposeLabel: readText(), fieldLabels: terms.fields.map(() => readText()),
   }));
+  for (const text of terms.texts) text.columnLabels = terms.criteria.map(() => (tag === LABELED_TERMS_TAG ? readText() : ''));
   if (offset < bytes.length) throw new Error(`terms document has ${bytes.length - offset} trailing bytes`);
   return terms;
 }
@@ -46,7 +49,7 @@ export function decodeTerms(termsDocument) {
 export function createScopeTerms({ scope, title = '', description = '', minContributorCount }) {
   return {
     ...scope, minContributorCount, budget: 0n, charge: 0n, fields: scope.fields.map((name) => ({ name, columns: [] })), criteria: [],
-    texts: [{ language: 'und', title, description, purposeLabel: '', fieldLabels: [] }],
+    texts: [{ language: 'und', title, description, purposeLabel: '', fieldLabels: [], columnLabels: [] }],
   };
 }
 

@@ -1,33 +1,47 @@
 // The enrollment form, and the account: the patient's ID, recovery codes and key.
 
 import { listActiveMandates } from './audit.js';
+import { isEnrollmentCode } from './codes.js';
 import { createCodeInput, createField } from './controls.js';
 import { openDialog, showStatus } from './dialog.js';
 import { translateKey, translateValue } from './language.js';
 import { enrollWithCode, revokeConsent } from './patient.js';
 import { ALL_STUDIES } from './payload.js';
 import { canInstallApp, installApp, isStoragePersistent, requestPersistence } from './persistence.js';
+import { recoverWithCode } from './recovery.js';
 import { createButton, createElement, renderInto } from './shared/dom.js';
 import { canEnroll, createEmptyState, getState, hasStorageFailed, updateState } from './store.js';
 import { createRecoveryCard } from './view-recovery.js';
 
+// formError has the arguments of translateValue, for text that was not sent to the ledger.
+let formError = null;
+
+/** On a phone this is the only field in view, so it also takes a recovery code. It returns the next formError. */
+async function submitCode(code) {
+  if (isEnrollmentCode(code)) return enrollWithCode(code);
+  const reason = await recoverWithCode(code);
+  return reason && (reason === 'MISTYPED' ? ['enrollRejected.', 'OTHER'] : ['recovery.', reason]);
+}
+
 /** linkCode is the code from the page's URL, and handleSubmit is called when the patient submits any code. */
 export function renderEnrollment(state, linkCode, handleSubmit) {
   const typedCode = document.getElementById('code')?.value;
-  const submitForm = (event) => {
+  const submitForm = async (event) => {
     event.preventDefault();
     handleSubmit();
     // A patient may paste the whole link.
     const code = event.target.elements.code.value.split('#code=').at(-1).trim();
-    if (code) enrollWithCode(code);
+    formError = await submitCode(code);
+    renderEnrollment(getState(), null, handleSubmit);
   };
   const { code, rejectionReason } = state.enrollment ?? {};
+  const error = formError ?? (rejectionReason && ['enrollRejected.', rejectionReason]);
   renderInto('enrollment', canEnroll(state) && createElement('form', { class: 'card stack', onsubmit: submitForm },
     createElement('h2', {}, translateKey('enrollTitle')),
     createElement('p', {}, translateKey('enrollIntroduction')),
-    createField('enrollCode', createCodeInput('code', linkCode ?? code ?? '')),
+    createField('enrollCode', createCodeInput('code', linkCode || code || '')),
     createElement('p', { class: 'muted' }, translateKey('enrollKeyNotice')),
-    rejectionReason && createElement('p', { class: 'form-error', role: 'alert' }, translateValue('enrollRejected.', rejectionReason)),
+    error && createElement('p', { class: 'form-error', role: 'alert' }, translateValue(...error)),
     code && !hasStorageFailed() && createElement('p', { class: 'banner warning', role: 'status' }, translateKey('enrollPending')),
     createElement('button', { id: 'enroll', class: 'primary', disabled: hasStorageFailed() }, translateKey('enroll'))));
   const input = document.getElementById('code');

@@ -65,7 +65,9 @@ export function openDeviceLink(linkKey = '') {
 
 async function openPairingCode(key) {
   const { identity, devices } = getState();
-  const code = await computePairingCode(identity, devices.find((device) => device.key === key).hasChecksum);
+  // A device with a name and without hasChecksum was stored by release 116244a.
+  const { name, hasChecksum = !name } = devices.find((device) => device.key === key);
+  const code = await computePairingCode(identity, hasChecksum);
   openDialog({
     title: translateKey('pairingCode'),
     content: [
@@ -80,6 +82,15 @@ async function openPairingCode(key) {
 function listServedStudies({ audit, pendingWrites }, key) {
   const grants = [...listActiveMandates(audit), ...pendingWrites.map(({ grant }) => grant)];
   return [...new Set(grants.filter((grant) => grant?.deviceKeys.includes(key)).map(({ studyId }) => studyId))];
+}
+
+/**
+ * Reports whether every mandate that named the device has ended. Only such a device can be
+ * removed, and other browsers do not learn of a removal, so none of them selects it by default.
+ */
+export function isDeviceUnused(state, { key, linkPosition }) {
+  return listServedStudies(state, key).length === 0 &&
+    state.audit.mandates.some(({ position, deviceKeys }) => position > linkPosition && deviceKeys.includes(key));
 }
 
 function createStudyList(state, studyIds) {

@@ -8,15 +8,16 @@ import { canEnroll } from './store.js';
 const PAGE_SIZE = 8;
 const SEARCHABLE_VIEWS = ['own', 'find'];
 
-/** Removes case and diacritics, which patients often omit when they type Vietnamese. */
-const normalizeText = (text) => text.normalize('NFKD').toLowerCase().replace(/[\p{M}\p{Cf}]/gu, '').replaceAll('đ', 'd')
-  .replace(/\s+/g, ' ').trim();
+/** Removes case, apostrophes, and diacritics, which patients often omit when they type Vietnamese. */
+const normalizeText = (text) => text.replace(/['’‘ʼ`´]/g, '').normalize('NFKD').toLowerCase().replace(/[\p{M}\p{Cf}]/gu, '').replaceAll('đ', 'd');
 
-/** Returns the items in whose text, as getText returns it, every word of the search occurs. */
+/** Returns the items in whose text, as getText returns it, every word and number of the search occurs. */
 export function filterByQuery(items, getText) {
-  const query = normalizeText(getRoute().query);
-  const hasAllWords = (text) => query.split(' ').every((word) => text.includes(word));
-  return query ? items.filter((item) => hasAllWords(normalizeText(getText(item)))) : items;
+  const words = normalizeText(getRoute().query).match(/[\p{L}\p{N}]+/gu) ?? [];
+  // COVID-19 and COVID 19 both become covid19.
+  const joinWords = (text) => text.replace(/[\p{Pd}./]|\s+(?=\p{N})/gu, '');
+  const hasAllWords = (text) => words.every((word) => text.includes(word));
+  return words.length > 0 ? items.filter((item) => hasAllWords(joinWords(normalizeText(getText(item))))) : items;
 }
 
 /** Returns the items of the view's current page, and the controls that lead to the other pages. */

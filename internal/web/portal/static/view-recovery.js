@@ -14,6 +14,8 @@ let formStatus = null;
 export function renderNewRecoveryCode(state) {
   const { code, publicKey } = state.newRecoveryCode ?? {};
   const deleteCode = () => updateState((stored) => { stored.newRecoveryCode = null; });
+  const downloadCode = () => saveFile('recovery-code.txt',
+    new Blob([`${code}\n\n`, ...translateKey('recoveryFile', { url: location.origin, id: state.identity.patientId }), '\n']));
   const isVisible = isAuthorized(state, publicKey) && ['own', 'account'].includes(getRoute().view);
   renderInto('new-recovery-code', isVisible && createElement('div', { class: 'banner warning stack' },
     createElement('h2', {}, translateKey('saveRecoveryCode')),
@@ -21,7 +23,7 @@ export function renderNewRecoveryCode(state) {
     createCodeBlock('recovery-code', code),
     createElement('div', { class: 'row' },
       createCopyButton('copy-recovery-code', code),
-      createButton('download-recovery-code', '', translateKey('download'), () => saveFile('recovery-code.txt', new Blob([`${code}\n`]))),
+      createButton('download-recovery-code', '', translateKey('download'), downloadCode),
       createButton('confirm-recovery-code', 'primary', translateKey('confirmRecoveryCode'), deleteCode))));
 }
 

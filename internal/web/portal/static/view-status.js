@@ -1,13 +1,14 @@
 // The messages at the top of the page: pending writes, their outcomes, and failures.
 
-import { getLatestMandate, listActiveMandates } from './audit.js';
+import { affectsStudy, listActiveMandates } from './audit.js';
 import { getInvitedPatientId } from './codes.js';
 import { formatCount, formatDate, formatTime, translateKey, translateValue } from './language.js';
 import { ALL_STUDIES } from './payload.js';
-import { isOutdated } from './refresh.js';
+import { isOutdated, refreshState } from './refresh.js';
 import { getLatestRestore } from './restore.js';
 import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
 import { canEnroll, hasStorageFailed, updateState } from './store.js';
+import { openGrant } from './view-grant.js';
 import { getStudyTitle } from './view-terms.js';
 
 export function formatStudy(state, studyId) {
@@ -28,10 +29,15 @@ function createOutcomeBanner(state, outcome, index) {
   // data-id makes renderInto replace the button, and so its listener, when the outcome changes.
   const dismissButton = createButton(`dismiss-${index}`, 'link', translateKey('close'),
     () => updateState((stored) => { stored.outcomes = stored.outcomes.filter(({ id }) => id !== outcome.id); }), { 'data-id': outcome.id });
-  if (outcome.result !== 'SAVED') return createBanner('error', 'rejectedHeading', [translateValue('rejected.', outcome.result, { study })], dismissButton);
-  if (!outcome.isGrant) return createBanner('success', 'savedHeading', [translateKey('savedRevocation', { study }), translateKey('notErased')], dismissButton);
-  const isStillActive = state.audit && getLatestMandate(state.audit, outcome.studyId)?.state === 'ACTIVE';
-  return isStillActive && createBanner('success', 'savedHeading', [translateKey('savedGrant', { study })], dismissButton);
+  if (outcome.result !== 'SAVED') {
+    const reopenButton = outcome.result === 'TERMS_CHANGED' && createButton(`reopen-${index}`, '', translateKey('showChanges'),
+      () => refreshState().then(() => openGrant(outcome.studyId)), { 'data-id': outcome.id });
+    return createBanner('error', 'rejectedHeading', [translateValue('rejected.', outcome.result, { study }), reopenButton].filter(Boolean), dismissButton);
+  }
+  // Another browser or the registrar may have reversed the write since.
+  const isActive = Boolean(state.audit) && listActiveMandates(state.audit).some(({ studyId }) => affectsStudy(outcome, studyId));
+  const paragraphs = outcome.isGrant ? [translateKey('savedGrant', { study }), translateKey('startSooner')] : [translateKey('savedRevocation', { study }), translateKey('notErased')];
+  return isActive === outcome.isGrant && createBanner('success', 'savedHeading', paragraphs, dismissButton);
 }
 
 export const createBenchmarkBanner = (state) => state.isBenchmarkCluster && createBanner('error', 'benchmarkHeading', [translateKey('benchmarkNotice')]);
@@ -41,8 +47,7 @@ function createRestoreBanner({ audit, restoreLoss, dismissedRestorePosition }) {
   const restore = getLatestRestore(audit);
   const isOver = () => restore.position === dismissedRestorePosition || audit.mandates.some(({ position }) => position > restore.position);
   if (!restore || (!restoreLoss && isOver())) return null;
-  const describeEvent = ({ studyId, isGrant }) =>
-    translateKey(isGrant ? 'lostGrant' : 'lostRevocation', { study: formatStudy(restoreLoss, studyId) });
+  const describeEvent = ({ studyId, kind, isGrant }) => translateValue('lost.', isGrant ? 'GRANT' : kind, { study: formatStudy(restoreLoss, studyId) });
   const dismissBanner = () => updateState((state) => Object.assign(state, { restoreLoss: null, dismissedRestorePosition: restore.position }));
   return createBanner('warning', 'restoreHeading', [
     translateKey(listActiveMandates(audit).length === 0 ? 'nothingTrains' : 'onlyResignedTrain'),

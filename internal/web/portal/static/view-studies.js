@@ -3,7 +3,7 @@
 import { affectsStudy, countContributions, getLatestMandate, permitsTerms, sumEarnings } from './audit.js';
 import { openDialog, showStatus } from './dialog.js';
 import { formatCount, formatDate, translateKey, translateValue } from './language.js';
-import { showView } from './navigation.js';
+import { getRoute, showView } from './navigation.js';
 import { revokeConsent } from './patient.js';
 import { ALL_STUDIES } from './payload.js';
 import { createButton, createElement, createUserText, renderInto } from './shared/dom.js';
@@ -12,7 +12,7 @@ import { getDeviceName } from './view-devices.js';
 import { openGrant } from './view-grant.js';
 import { formatEarnings } from './view-history.js';
 import { filterByQuery, selectPage } from './view-navigation.js';
-import { createStudyPrivacy } from './view-privacy.js';
+import { countRemainingContributions, createStudyPrivacy } from './view-privacy.js';
 import { formatStudy } from './view-status.js';
 import { formatPayment, getSearchText, getStudyTitle } from './view-terms.js';
 
@@ -47,9 +47,11 @@ function describeStudy({ audit, pendingWrites, revokedGrantPositions }, study) {
   const mandate = getLatestMandate(audit, study.id);
   const pendingWrite = pendingWrites.findLast((write) => affectsStudy(write, study.id));
   const consentState = getConsentState(study, mandate, pendingWrite);
+  const isRevoked = () => revokedGrantPositions.includes(mandate.position) ||
+    audit.revocations.some((event) => event.kind !== 'RESTORE' && event.position > mandate.position && affectsStudy(event, study.id));
   return {
     study, mandate,
-    consentState: consentState === 'SUSPENDED' && revokedGrantPositions.includes(mandate.position) ? 'REVOKED' : consentState,
+    consentState: consentState === 'SUSPENDED' && isRevoked() ? 'REVOKED' : consentState,
     isInForce: mandate?.state === 'ACTIVE' || Boolean(pendingWrite?.grant),
     canRevoke: pendingWrite ? Boolean(pendingWrite.grant) : mandate?.state === 'ACTIVE',
     canSign: !pendingWrite && isJoinable(study) && !audit.closureTimeMs && !audit.exclusions?.some(({ studyId }) => studyId === study.id),
@@ -68,24 +70,34 @@ function createStudyButtons({ study, mandate, consentState, canRevoke, canSign }
 function createStudyCard(state, entry) {
   const { study, mandate, consentState } = entry;
   const mandates = state.audit.mandates.filter(({ studyId }) => studyId === study.id);
-  const totals = { count: formatCount(countContributions(mandates)), amount: formatEarnings(sumEarnings(mandates)) };
+  const count = countContributions(mandates);
+  const maxCount = mandate ? count + countRemainingContributions(state.audit, study, mandate) : Infinity;
+  const totals = { count: formatCount(count), maxCount: formatCount(maxCount), amount: formatEarnings(sumEarnings(mandates)) };
   const deviceNames = mandate?.state === 'ACTIVE' && mandate.deviceKeys.map((key) => getDeviceName(state, key)).join(', ');
   return createElement('article', { id: `study-${study.id}`, class: 'card stack' },
     createElement('h3', { id: `study-title-${study.id}` }, createUserText(getStudyTitle(study, state.studies))),
     consentState && createElement('p', { class: `badge ${BADGE_CLASSES[consentState] ?? ''}` },
       translateValue('state.', consentState, { date: mandate && formatDate(mandate.expiryMs) })),
     !consentState && study.inactivity && createElement('p', { class: 'badge' }, translateKey(`inactivity.${study.inactivity}`)),
-    createElement('p', { class: 'muted' }, mandate ? translateKey('studyTotals', totals) : formatPayment(study.scope)),
+    createElement('p', { class: 'muted' }, mandate ? translateKey(Number.isFinite(maxCount) ? 'limitedStudyTotals' : 'studyTotals', totals) : formatPayment(study.scope)),
     deviceNames && createElement('p', { class: 'muted' }, translateKey('studyDevices', { names: createUserText(deviceNames) })),
     createStudyPrivacy(state.audit, study, mandate),
     createStudyButtons(entry));
 }
 
-/** Returns the view's current page of the entries that match the search. */
-function createStudyList(state, view, entries, emptyKey) {
-  const { pageItems, pager } = selectPage(view, filterByQuery(entries, ({ study }) => getSearchText(study)));
-  if (pageItems.length > 0) return [pageItems.map((entry) => createStudyCard(state, entry)), pager];
-  return createElement('p', { class: 'card muted' }, translateKey(entries.length > 0 ? 'noMatches' : emptyKey));
+/** Returns the view's current page of the entries that match the search, and a button that leads to the other list's matches. */
+function createStudyList(state, view, entriesByView, emptyKey) {
+  const listMatches = (name) => filterByQuery(entriesByView[name], ({ study }) => getSearchText(study));
+  const { pageItems, pager } = selectPage(view, listMatches(view));
+  const otherView = view === 'own' ? 'find' : 'own';
+  const otherCount = getRoute().query ? listMatches(otherView).length : 0;
+  return [
+    pageItems.length === 0 && createElement('p', { class: 'card muted' }, translateKey(entriesByView[view].length > 0 ? 'noMatches' : emptyKey)),
+    otherCount > 0 && createButton(`matches-${otherView}`, 'link', translateKey(`otherMatches.${otherView}`, { count: formatCount(otherCount) }),
+      () => showView(otherView, getRoute().query)),
+    pageItems.map((entry) => createStudyCard(state, entry)),
+    pager,
+  ];
 }
 
 export function renderStudies(state) {
@@ -93,6 +105,7 @@ export function renderStudies(state) {
   const ownEntries = entries.filter(({ consentState }) => consentState).sort((first, second) => second.isInForce - first.isInForce);
   const openEntries = entries.filter(({ consentState, study }) => !consentState && isJoinable(study) && !state.audit.closureTimeMs)
     .sort((first, second) => Boolean(first.study.inactivity) - Boolean(second.study.inactivity));
+  const entriesByView = { own: ownEntries, find: openEntries };
   // Revoking all needs only the key, so it is offered also when the audit cannot be read.
   const canRevokeAll = !state.pendingWrites.some(({ studyId }) => studyId === ALL_STUDIES) &&
     (!state.audit || ownEntries.some(({ isInForce }) => isInForce));
@@ -101,11 +114,11 @@ export function renderStudies(state) {
     createElement('div', { class: 'row spread' },
       createElement('h2', {}, translateKey('ownStudies')),
       canRevokeAll && createButton('revoke-all', 'danger', translateKey('revokeAll'), () => openRevocation(ALL_STUDIES))),
-    createStudyList(state, 'own', ownEntries, missingAuditKey || 'noOwnStudies'),
+    createStudyList(state, 'own', entriesByView, missingAuditKey || 'noOwnStudies'),
     ownEntries.length === 0 && openEntries.length > 0 && createButton('find-study', 'primary', translateKey('findStudy'), () => showView('find')),
   ]);
   renderInto('open-studies', state.identity && [
     createElement('h2', {}, translateKey('openStudies')),
-    createStudyList(state, 'find', openEntries, missingAuditKey || 'noOpenStudies'),
+    createStudyList(state, 'find', entriesByView, missingAuditKey || (state.catalogPosition ? 'noOpenStudies' : 'loading')),
   ]);
 }

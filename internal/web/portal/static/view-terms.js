@@ -50,10 +50,15 @@ function createColumnList(columns) {
   return createElement('p', { class: 'muted' }, columns.length === 0 ? translateKey('columnsUnlisted') : groupColumns(columns).map(describeGroup));
 }
 
-function describeCriteria({ criteria }) {
+/** A label is only the researcher's description, so the column that the device compares follows it. */
+function describeCriteria({ criteria }, { columnLabels }) {
+  const createItem = ({ column, operator, value }, index) => createElement('li', {},
+    translateValue('criterion.', operator, {
+      column: columnLabels[index] ? createUserText(columnLabels[index]) : createLiteral(column), operator, value: createLiteral(value),
+    }),
+    columnLabels[index] && createColumnList([column]));
   return criteria.length > 0 && [
-    createElement('ul', {}, criteria.map(({ column, operator, value }) =>
-      createElement('li', {}, translateValue('criterion.', operator, { column: createLiteral(column), operator, value: createLiteral(value) })))),
+    createElement('ul', {}, criteria.map(createItem)),
     createElement('p', {}, translateKey('criteriaNotice')),
   ];
 }
@@ -78,7 +83,7 @@ function describeTerms(terms, text) {
     fields: createElement('ul', {}, terms.fields.map(({ name, columns }, index) =>
       createElement('li', { 'data-field': name }, createLabel(text.fieldLabels[index], name), createColumnList(columns)))),
     uses: translateKey('usesNotice'),
-    criteria: describeCriteria(terms),
+    criteria: describeCriteria(terms, text),
     protection: describePrivacy(terms),
     minContributors: terms.minContributorCount &&
       translateKey(terms.minContributorCount === 1 ? 'singleContributorNotice' : 'minContributorsNotice', { count: formatCount(terms.minContributorCount) }),
@@ -109,7 +114,10 @@ function createChangedItems(previousItems, nextItems, suffix) {
 function describeTranslation({ texts }, language) {
   const text = texts.find((other) => other.language === language);
   if (!text) return {};
-  const values = { studyTitle: text.title, description: text.description, purpose: text.purposeLabel, fields: text.fieldLabels.filter(Boolean).join('; ') };
+  const joinLabels = (labels) => labels.filter(Boolean).join('; ');
+  const values = {
+    studyTitle: text.title, description: text.description, purpose: text.purposeLabel, fields: joinLabels(text.fieldLabels), criteria: joinLabels(text.columnLabels),
+  };
   return Object.fromEntries(Object.entries(values).map(([key, value]) => [key, value && createUserText(value)]));
 }
 

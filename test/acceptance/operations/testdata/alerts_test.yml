@@ -51,3 +51,48 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "a cannot write its access log, and refuses the reads of staff."}
+
+  - name: lost history, a disk that is not recovered, and a failing bucket, but no short episode of them
+    interval: 1m
+    input_series:
+      - {series: 'fedfence_ledger_lost_models{instance="a"}', values: 0 0 0 2x8 0x5}
+      - {series: 'fedfence_ledger_lost_segments{instance="a"}', values: 1 0 0 1x8 0x5}
+      - {series: 'fedfence_ledger_missing_models{instance="a"}', values: 0x15}
+      - {series: 'fedfence_ledger_missing_segments{instance="a"}', values: 7x15}
+      - {series: 'fedfence_ledger_missing_models{instance="b"}', values: 0x9 1x2 0x3}
+      - {series: 'fedfence_ledger_missing_segments{instance="b"}', values: 0x15}
+      - {series: 'fedfence_ledger_object_store_failing{instance="a"}', values: 1x4 0 1x10}
+      - {series: 'fedfence_ledger_object_store_failing{instance="b"}', values: 0x8 1x2 0x5}
+    alert_rule_test:
+      - {alertname: FedfenceHistoryLost, eval_time: 1m}
+      - alertname: FedfenceHistoryLost
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No replica or bucket has 3 models and segments. Run 'fedfence backup repair'."}
+      - {alertname: FedfenceHistoryLost, eval_time: 13m}
+      - alertname: FedfenceHistoryIncomplete
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: a lacks 7 models and segments. Replace no other disk.}
+      - alertname: FedfenceObjectStoreFailing
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a cannot upload or check objects, and keeps their local copies."}
+
+  - name: a dead gateway, as the leader sees it
+    interval: 1m
+    input_series:
+      - {series: 'fedfence_ledger_disconnected_gateways{instance="a"}', values: 0x6 1x10}
+      - {series: 'fedfence_ledger_disconnected_gateways{instance="b"}', values: 2x16}
+      - {series: 'fedfence_replica_leader{instance="a"}', values: 1x16}
+      - {series: 'fedfence_replica_leader{instance="b"}', values: 0x16}
+    alert_rule_test:
+      - {alertname: FedfenceGatewayDown, eval_time: 8m}
+      - alertname: FedfenceGatewayDown
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: The leader has no connection with 1 gateways.}

@@ -1,0 +1,262 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// localRetryInterval is the time after which a participant looks again for its first record, or resends a pending revocation.
+const localRetryInterval = 15 * time.Second
+
+// sessionMode says when a participantSession ends.
+type sessionMode int
+
+const (
+	untilCanceled sessionMode = iota
+	untilDeadline
+	untilIdle
+	untilOutcome
+)
+
+// participantSession is the loop of a Participant around a Session, and that Session's handler.
+type participantSession[F any] struct {
+	*Participant[F]
+	mode      sessionMode
+	onOutcome func(Outcome, error)
+
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	session *Session
+	store   sessionStore
+	wakeup  chan struct{}
+	// tasks are the turns in progress and the sender of revocations.
+	tasks                 sync.WaitGroup
+	taskCount             atomic.Int32
+	isRevoking, isUnsaved atomic.Bool
+	// hasOutcome ends the check-ins of untilOutcome.
+	hasOutcome             atomic.Bool
+	saveMutex, reportMutex sync.Mutex
+
+	// mutex guards memberships and the Participant's studies.
+	mutex       sync.Mutex
+	memberships []Membership
+}
+
+func (p *Participant[F]) runSession(ctx context.Context, mode sessionMode, onOutcome func(Outcome, error)) (next time.Time, err error) {
+	if p.Patient == nil || p.Device == nil || (p.ReadField == nil && p.ReadColumns == nil) || p.Trainer == nil {
+		return next, errors.New("participant needs Patient, Device, ReadField or ReadColumns, and Trainer")
+	}
+	if p.AllStudies && (p.Study != 0 || mode == untilOutcome) {
+		return next, errors.New("a participant with AllStudies has no Study, and runs with Run or RunSession")
+	}
+	if err := p.Patient.setDefaultStatePath(p.Device.key.PublicKey()); err != nil {
+		return next, err
+	}
+	s := &participantSession[F]{Participant: p, mode: mode, onOutcome: onOutcome, store: sessionStore{p.Patient, p.Device, p.Study}, wakeup: make(chan struct{}, 1)}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	defer s.cancel(nil)
+	s.openSession()
+	defer s.session.Close()
+	err = s.runLoop()
+	s.tasks.Wait()
+	if mode == untilDeadline && errors.Is(ctx.Err(), context.DeadlineExceeded) && errors.Is(err, context.Cause(ctx)) {
+		err = nil
+	}
+	now := time.Now()
+	if next, _ = s.session.GetNextTime(now); s.isRevoking.Load() {
+		next = now
+	} else if s.Patient.isDurable() && s.Patient.GetState().IsRevocationPending(protocol.AllStudies) {
+		// The ledger has refused it, such as for the caller's quota.
+		next = now.Add(min(next.Sub(now), localRetryInterval))
+	}
+	s.isUnsaved.Store(true)
+	return getLaterTime(next, now), cmp.Or(err, s.saveState())
+}
+
+func (s *participantSession[F]) openSession() {
+	now, state := time.Now(), &s.schedule.state
+	// The monotonic clock stops while a phone sleeps, so the saved times are better than those in memory.
+	if saved, isFound := s.store.loadState(); isFound {
+		*state = saved
+	} else if state.MandateReadTime.IsZero() && s.AllStudies && s.Patient.linked != nil {
+		state.LinkingEndTime = now.Add(linkingPeriod)
+	} else {
+		s.schedule.ScheduleMandateRead(now.Add(MandateReadInterval))
+	}
+	config := SessionConfig{Schedule: &s.schedule, Handler: s, LinkingReadInterval: s.LinkingReadInterval}
+	switch {
+	case s.mode == untilDeadline:
+		config.Deadline, _ = s.ctx.Deadline()
+	case s.mode == untilCanceled && s.AllStudies:
+		s.schedule.ScheduleMandateRead(now)
+	case s.mode == untilOutcome && len(state.Studies) > 0:
+		state.Studies[0].CheckInTime = now
+	}
+	s.session = s.Device.NewSession(config)
+	s.session.comesAtOnce = s.mode != untilCanceled
+}
+
+func (s *participantSession[F]) runLoop() error {
+	var revocationTime time.Time
+	for s.ctx.Err() == nil {
+		// A task that ends after this line also wakes the loop.
+		isIdle := s.taskCount.Load() == 0
+		state, changed, err := s.Patient.watchState()
+		if err != nil {
+			return err
+		}
+		now := time.Now()
+		// A revocation that begins during the session is sent by its caller first.
+		if !state.IsRevocationPending(protocol.AllStudies) {
+			revocationTime = now.Add(localRetryInterval)
+		} else if !now.Before(revocationTime) && s.startRevocations() {
+			revocationTime, isIdle = now.Add(localRetryInterval), false
+		}
+		if s.hasOutcome.Load() {
+			return nil
+		}
+		needsRetry, err := s.adoptMandates(state)
+		if err != nil {
+			return err
+		}
+		next, isInSession := s.session.GetNextTime(time.Now())
+		delay := time.Until(next)
+		if isInSession && delay <= 0 {
+			s.session.RunDueCalls(s.ctx, s.CallOptions...)
+			continue
+		}
+		if isIdle && (!isInSession || s.mode == untilIdle) {
+			return nil
+		}
+		s.reportError(s.saveState())
+		if !isInSession {
+			delay = MandateReadInterval
+		}
+		if needsRetry || state.IsRevocationPending(protocol.AllStudies) {
+			delay = min(delay, localRetryInterval)
+		}
+		select {
+		case <-time.After(delay):
+		case <-changed:
+		case <-s.wakeup:
+		case <-s.ctx.Done():
+		}
+	}
+	return context.Cause(s.ctx)
+}
+
+func (s *participantSession[F]) startTask(run func()) {
+	s.taskCount.Add(1)
+	s.tasks.Go(func() {
+		defer s.HandleScheduleChange()
+		defer s.taskCount.Add(-1)
+		run()
+	})
+}
+
+// startRevocations leaves isRevoking set if the session ends before the ledger answers.
+func (s *participantSession[F]) startRevocations() (isStarted bool) {
+	if !s.Patient.isDurable() || s.isRevoking.Swap(true) {
+		return false
+	}
+	s.startTask(func() {
+		err := s.Patient.sendPendingRevocations(s.ctx)
+		s.isRevoking.Store(errors.As(err, new(*UnavailableError)))
+		s.reportError(err)
+	})
+	return true
+}
+
+func (s *participantSession[F]) saveState() error {
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	if !s.isUnsaved.Swap(false) {
+		return nil
+	}
+	var snapshot scheduleState
+	s.session.updateSchedule(func(state *scheduleState) {
+		snapshot = *state
+		snapshot.Studies = slices.Clone(state.Studies)
+	})
+	return s.store.saveState(snapshot)
+}
+
+func (s *participantSession[F]) reportOutcome(outcome Outcome, err error) {
+	if s.onOutcome != nil {
+		s.reportMutex.Lock()
+		defer s.reportMutex.Unlock()
+		s.onOutcome(outcome, err)
+	}
+}
+
+// reportError passes on a failure that belongs to no study.
+func (s *participantSession[F]) reportError(err error) {
+	if err != nil && s.mode != untilOutcome {
+		s.reportOutcome(Outcome{}, err)
+	}
+}
+
+func (s *participantSession[F]) ListMemberships() []Membership {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.memberships
+}
+
+func (s *participantSession[F]) ReadMandates(ctx context.Context, options ...CallOption) (err error) {
+	s.isUnsaved.Store(true)
+	if s.Patient.linked != nil {
+		_, err = s.Patient.linked.SyncMandates(ctx, options...)
+	}
+	if errors.Is(err, ErrPairingMismatch) {
+		s.cancel(err)
+	} else if ctx.Err() == nil {
+		s.reportError(err)
+	}
+	s.session.updateSchedule(func(state *scheduleState) {
+		// An amendment may have lowered a study's charge.
+		if time.Now().After(state.LinkingEndTime) {
+			state.ExhaustedPositions = nil
+		}
+	})
+	// The loop repeats this, and then handles its error.
+	_, _ = s.adoptMandates(s.Patient.GetState())
+	return err
+}
+
+func (s *participantSession[F]) HandleScheduleChange() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (s *participantSession[F]) HandleResult(result CheckInResult) {
+	s.isUnsaved.Store(true)
+	if s.mode == untilOutcome && !isRefusal(result.Err, protocol.CodeNoOpenRound) {
+		if s.hasOutcome.Store(true); result.Selection != nil {
+			// The upload must not start another turn.
+			result.Selection.session.Store(nil)
+		}
+	}
+	s.startTask(func() {
+		s.reportError(s.saveState())
+		outcome := Outcome{Study: result.Study, Mandate: result.Mandate, CheckInAttempts: result.Attempts}
+		err := s.runTurn(result, &outcome)
+		s.session.updateSchedule(func(state *scheduleState) {
+			if outcome.NextCheckIn = state.addStudy(result.Study).CheckInTime; errors.Is(err, ErrBudgetExhausted) {
+				state.ExhaustedPositions = append(slices.Clip(state.ExhaustedPositions), result.Position)
+			}
+		})
+		s.reportOutcome(outcome, err)
+		if result.Selection != nil {
+			result.Selection.Disconnect()
+		}
+	})
+}

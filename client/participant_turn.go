@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// turn is a Participant's part in one round. It is not modified, because the computation of a private study can outlive it.
+type turn[F any] struct {
+	*Participant[F]
+	study                uint32
+	terms                mandateTerms
+	trainerSlot          chan struct{}
+	expiryTime, deadline time.Time
+}
+
+// runTurn trains and uploads if result has a selection that the patient's mandate permits.
+func (s *participantSession[F]) runTurn(result CheckInResult, outcome *Outcome) error {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	defer cancel(nil)
+	selection := result.Selection
+	if selection != nil {
+		outcome.Round, outcome.ParentVersion, outcome.QueryKind = selection.Round, selection.ParentVersion, selection.QueryKind
+	}
+	mandate, stopWatching, err := s.Patient.watchMandate(result.Study, cancel)
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
+	t, terms, err := s.startTurn(mandate, result)
+	if result.NeedsBudgetCheck && t.terms.current != nil && t.isBudgetExhausted(ctx, t.terms.current.Privacy) {
+		return ErrBudgetExhausted
+	} else if err != nil {
+		return err
+	}
+	if s.DeclinesRound != nil && s.DeclinesRound(result.Study) {
+		return ErrDeclined
+	}
+	return t.contributeUpdate(ctx, selection, terms, outcome)
+}
+
+// startTurn returns the round's terms, after checking the assignment against the mandate.
+func (s *participantSession[F]) startTurn(mandate Mandate, result CheckInResult) (t turn[F], terms *protocol.Terms, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	study, selection := s.studies[result.Study], result.Selection
+	if study == nil || study.mandate.Position != result.Position || mandate.Position != result.Position {
+		return t, nil, ErrNoMandate
+	}
+	t = turn[F]{Participant: s.Participant, study: result.Study, terms: study.terms, trainerSlot: study.trainerSlot}
+	if selection == nil {
+		return t, nil, result.Err
+	}
+	study.expiryTime = selection.convertLedgerTime(mandate.Grant.ExpiryMs - consent.MaxClockOffsetMs)
+	if consent.IsExpired(mandate.Grant.ExpiryMs, selection.TimeMs) {
+		return t, nil, ErrMandateExpired
+	}
+	terms, err = study.terms.checkAssignment(mandate.Grant, selection)
+	t.terms, t.expiryTime, t.deadline = study.terms, study.expiryTime, s.session.limitDeadline(selection.GetDeadline())
+	return t, terms, err
+}
+
+func (t *turn[F]) contributeUpdate(ctx context.Context, selection *Selection, terms *protocol.Terms, outcome *Outcome) error {
+	compute, err := t.chooseComputation(selection, terms)
+	if err != nil {
+		return err
+	}
+	if t.DisconnectWhileTraining {
+		selection.releaseConnection()
+	}
+	ctx, cancelAtExpiry := context.WithDeadlineCause(ctx, t.expiryTime, ErrMandateExpired)
+	defer cancelAtExpiry()
+	ctx, cancelAtDeadline := context.WithDeadline(ctx, t.deadline)
+	defer cancelAtDeadline()
+	if terms.Privacy.IsPrivate() {
+		if err := t.chargeBudget(ctx, terms.Privacy); err != nil {
+			return err
+		}
+	}
+
+	upload, trainingErr := t.buildUpload(ctx, selection, terms, compute)
+	// This cancels ctx if another process has revoked the mandate.
+	t.Patient.GetState()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if upload == nil {
+		return trainingErr
+	}
+	upload.Payload = selection.CompactPayload(upload.Payload, upload.ScaleExponent)
+	if err := t.Device.SignUpload(upload); err != nil {
+		return err
+	}
+	err = selection.Upload(ctx, upload, append(slices.Clip(t.CallOptions), collectAttempts(&outcome.UploadAttempts))...)
+	outcome.Upload, outcome.Uploaded = upload, err == nil
+	if err == nil && trainingErr != nil {
+		err = fmt.Errorf("uploaded zeros: %w", trainingErr)
+	}
+	return err
+}

@@ -1,0 +1,369 @@
+"""The loop around a Session, which all ways of running a participant share."""
+
+import logging
+import math
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import suppress
+from copy import deepcopy
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
+
+from fedfence.consent import ALL_STUDIES, Mandate
+from fedfence.contributor import (
+    NO_MANDATE_MESSAGE,
+    POLL_SECONDS,
+    Contribution,
+    Contributor,
+    build_timeout_error,
+    report_unreadable_mandates,
+    start_thread,
+)
+from fedfence.errors import (
+    BudgetExhaustedError,
+    FedfenceError,
+    NoMandateError,
+    RefusalError,
+    RejectionError,
+    TrainingCodeError,
+    UnavailableError,
+)
+from fedfence.linked_patient import LinkedPatient
+from fedfence.patient import Patient
+from fedfence.schedule import LINKING_PERIOD_SECONDS, LINKING_READ_SECONDS, Schedule
+from fedfence.schedule_file import decode_schedule, encode_schedule
+from fedfence.session import CheckInResult, Selection, Session
+from fedfence.training import Update
+
+# After this time, a device looks again for its first record, or resends a pending revocation.
+_LOCAL_RETRY_SECONDS = 15
+# Bounds how long a read of the mandates delays a check-in.
+_MANDATE_READ_ATTEMPT_COUNT = 4
+_WAITING_REFUSALS = ("no_open_round", "not_due")
+_ROUTINE_REFUSALS = ("cohort_full", "round_closed")
+
+_logger = logging.getLogger("fedfence")
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """An update that an aggregator accepted. The audit shows whether a version includes it."""
+
+    round: int
+    parent_version: int
+    weight: int
+    norm_ratio: float
+    """L2 norm of the update, divided by the study's clip_norm. An update above 1 was scaled down by this factor."""
+    metrics: Any
+    training_error: Exception | None = None
+    """Set if training failed in a private study. The update is then zeros."""
+
+
+class _StopError(Exception):
+    """The caller has set its event, or the session has ended."""
+
+
+@dataclass
+class ServedStudies:
+    """What a Participant or a ParticipantGroup keeps between its sessions."""
+
+    patient: Patient | LinkedPatient
+    # ALL_STUDIES in a group.
+    study_id: int
+    find_contributor: Callable[[Mandate], Contributor | None]
+    # It is used only if the schedule file is unreadable.
+    schedule: Schedule | None = None
+    # By mandate position.
+    contributors: dict[int, Contributor | None] = field(default_factory=dict)
+    # By mandate position: the time until which a group does not serve the study.
+    resume_times: dict[int, float] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class _Turn:
+    mandate: Mandate
+    selection: Selection
+    check_cancellation: Callable[[], None]
+
+
+class SessionLoop:
+    """One run of a participant. The calling thread sends all requests to aggregators, on one connection."""
+
+    def __init__(
+        self, served: ServedStudies, deadline: float = math.inf, stop_event: threading.Event | None = None
+    ) -> None:
+        self._served, self._patient = served, served.patient
+        self._is_group = served.study_id == ALL_STUDIES
+        self._deadline = deadline
+        self._stop_event = stop_event or threading.Event()
+        self._is_closed = self._is_single_round = False
+        self._outcome: Outcome | None = None
+        self._turns: dict[Future[Contribution], _Turn] = {}
+        self._revocation: Future[Any] | None = None
+        self._revocation_time = -math.inf
+
+        # The monotonic clock stops while a device sleeps, so the saved times are better than those in memory.
+        saved, self._key = self._patient.schedule_file.read_entries(), f"schedule/{served.study_id}"
+        schedule = decode_schedule(saved.get(self._key, {}))
+        self._saved_schedule = deepcopy(schedule)
+        self._schedule = served.schedule = schedule or served.schedule or self._create_schedule()
+        self._session = Session(self._patient.client, self._patient.device_key, self._schedule, deadline)
+        with suppress(AttributeError, KeyError, TypeError, ValueError):
+            self._session.device.token = bytes.fromhex(saved["token"])
+            # Reads of the mandates tell a linked device of other aggregators, so a new process need not ask.
+            delays_discovery = isinstance(self._patient, LinkedPatient) and bool(saved["token"])
+            self._patient.client.directory.restore_servers(saved["servers"], delays_discovery=delays_discovery)
+
+    def run_session(self) -> float:
+        """Return the earliest useful time of the next session."""
+        self._run_until(self._deadline, ends_when_idle=True)
+        if self._patient.has_pending_revocations():
+            return time.monotonic()
+        check_in_times = [study.check_in_time for study in self._schedule.studies.values()]
+        return min([self._schedule.mandate_read_time, *check_in_times])
+
+    def run_rounds(self) -> None:
+        self._request_mandates()
+        self._run_until(math.inf)
+
+    def run_round(self, deadline: float) -> Outcome:
+        self._is_single_round = True
+        self._request_mandates()
+        self._run_until(deadline)
+        if self._outcome is None:
+            raise UnavailableError("the device's next appointment is after the timeout")
+        return self._outcome
+
+    def _awaits_grants(self) -> bool:
+        return self._is_group or self._patient.get_mandate(self._served.study_id) is None
+
+    def _create_schedule(self) -> Schedule:
+        schedule, read_time = Schedule(), time.monotonic()
+        if isinstance(self._patient, LinkedPatient) and self._awaits_grants():
+            schedule.linking_end_time = read_time + LINKING_PERIOD_SECONDS
+            read_time = max(self._patient.sync_time, read_time - LINKING_READ_SECONDS)
+        schedule.record_mandate_read(read_time)
+        return schedule
+
+    def _request_mandates(self) -> None:
+        """The start of a long-running participant counts as a request of the app."""
+        patient, now = self._patient, time.monotonic()
+        if (
+            isinstance(patient, LinkedPatient)
+            and now > patient.sync_time + LINKING_READ_SECONDS
+            and self._awaits_grants()
+        ):
+            self._schedule.mandate_read_time = now
+
+    def _run_until(self, end_time: float, *, ends_when_idle: bool = False) -> None:
+        try:
+            with suppress(_StopError):
+                while self._outcome is None and self._run_step(end_time, ends_when_idle):
+                    self._check_stop()
+        except NoMandateError:
+            # The program may exit after this error, whose cause may be a revocation that is not yet sent.
+            while self._revocation and time.monotonic() < end_time and not self._stop_event.is_set():
+                if wait([self._revocation], min(POLL_SECONDS, end_time - time.monotonic())).done:
+                    break
+            raise
+        finally:
+            self._is_closed = True
+            for future, turn in self._turns.items():
+                self._session.end_turn(turn.mandate.grant.study_id, turn.selection, has_upload=False)
+                future.add_done_callback(_discard_contribution)
+            self._session.device.close_connection()
+            self._save_schedule()
+
+    def _run_step(self, end_time: float, ends_when_idle: bool) -> bool:
+        """Do the most urgent work, or wait. Return whether the session continues."""
+        session = self._session
+        with report_unreadable_mandates():
+            self._resend_revocations()
+        self._save_schedule()
+        if session.results:
+            result = session.results.popleft()
+            self._handle_errors(result.mandate, partial(self._start_turn, result))
+            return True
+        if future := next((future for future in self._turns if future.done()), None):
+            turn = self._turns.pop(future)
+            self._handle_errors(turn.mandate, partial(self._finish_turn, turn, future.result))
+            return True
+        if self._schedule.mandate_read_time <= time.monotonic() < end_time:
+            self._read_mandates(end_time)
+        self._adopt_mandates()
+        check_in_time, now = session.get_next_time(), time.monotonic()
+        if now >= end_time:
+            return False
+        if check_in_time <= now:
+            session.send_check_in(end_time, self._check_stop)
+            return True
+        session.close_unneeded_connection()
+        next_time = min(check_in_time, self._schedule.mandate_read_time, end_time)
+        tasks: list[Future[Any]] = [*self._turns, *filter(None, [self._revocation])]
+        if tasks:
+            wait(tasks, min(POLL_SECONDS, next_time - now), FIRST_COMPLETED)
+        elif ends_when_idle and end_time in (next_time, math.inf):
+            return False
+        else:
+            self._stop_event.wait(min(POLL_SECONDS, next_time - now))
+        return True
+
+    def _check_stop(self) -> None:
+        if self._is_closed or self._stop_event.is_set():
+            raise _StopError
+
+    def _save_schedule(self) -> None:
+        if self._schedule != self._saved_schedule:
+            self._saved_schedule = deepcopy(self._schedule)
+            token, servers = self._session.device.token.hex(), self._patient.client.directory.encode_servers()
+            self._patient.schedule_file.update_entries(
+                {"token": token, "servers": servers, self._key: encode_schedule(self._schedule)}
+            )
+
+    def _resend_revocations(self) -> None:
+        now = time.monotonic()
+        if self._revocation and self._revocation.done():
+            if error := self._revocation.exception():
+                _logger.warning("revocation is still pending: %s", error)
+            self._revocation, self._revocation_time = None, now + _LOCAL_RETRY_SECONDS
+        elif not self._patient.has_pending_revocations():
+            # A revocation that begins during the session is sent by its caller first.
+            self._revocation_time = now + _LOCAL_RETRY_SECONDS
+        elif not self._revocation and now >= self._revocation_time:
+            self._revocation = start_thread(self._patient.resend_revocations)
+
+    def _read_mandates(self, deadline: float) -> None:
+        try:
+            if isinstance(self._patient, LinkedPatient):
+                self._patient.sync_mandates(deadline=deadline, retry_budget=_MANDATE_READ_ATTEMPT_COUNT)
+        except (UnavailableError, RejectionError) as error:
+            _logger.warning("mandates were not read: %s", error)
+            self._schedule.record_read_failure(time.monotonic())
+            return
+        if not self._awaits_grants():
+            self._schedule.linking_end_time = time.monotonic()
+        self._schedule.record_mandate_read(time.monotonic())
+
+    def _adopt_mandates(self) -> None:
+        """Tell the session which studies to serve. A single participant gets the reason for which it must stop."""
+        served, memberships = self._served, {}
+
+        def adopt_mandate(mandate: Mandate) -> None:
+            if mandate.position not in served.contributors:
+                served.contributors[mandate.position] = served.find_contributor(mandate)
+            if contributor := served.contributors[mandate.position]:
+                if mandate.position in self._schedule.exhausted_positions:
+                    raise BudgetExhaustedError("patient's privacy budget for the study is spent")
+                contributor.get_mandate()
+                # A turn under a superseded mandate must end before the contributor changes its terms.
+                if mandate.grant.study_id not in self._session.selected_ids:
+                    contributor.adopt_mandate(mandate)
+                memberships[mandate.grant.study_id] = mandate, contributor.compute_terms_hash()
+
+        with report_unreadable_mandates():
+            mandates = self._patient.list_mandates()
+        for mandate in mandates:
+            self._schedule.grant_position = max(self._schedule.grant_position, mandate.position)
+            names_device = self._patient.device_key.public_key in mandate.grant.device_keys
+            if names_device and time.monotonic() >= served.resume_times.get(mandate.position, -math.inf):
+                try:
+                    adopt_mandate(mandate)
+                except Exception as error:
+                    if not self._is_group:
+                        raise
+                    if mandate.position not in served.resume_times:
+                        _logger.warning("study %d is not served: %r", mandate.grant.study_id, error)
+                    served.resume_times[mandate.position] = time.monotonic() + _LOCAL_RETRY_SECONDS
+        if not memberships and not self._is_group:
+            raise NoMandateError(NO_MANDATE_MESSAGE)
+        self._session.adopt_memberships(memberships)
+
+    def _handle_errors(self, mandate: Mandate, run_action: Callable[[], None]) -> None:
+        study_id = mandate.grant.study_id
+        try:
+            run_action()
+        except _StopError:
+            raise
+        except BudgetExhaustedError:
+            # _adopt_mandates reports it.
+            self._schedule.exhausted_positions.append(mandate.position)
+        except Exception as error:
+            code = error.code if isinstance(error, RefusalError) else ""
+            is_training_error = isinstance(error, TrainingCodeError) or not isinstance(error, FedfenceError)
+            if code in _WAITING_REFUSALS:
+                return
+            if self._is_single_round or (is_training_error and not self._is_group):
+                raise
+            if isinstance(error, TrainingCodeError):
+                self._served.resume_times[mandate.position] = math.inf
+            level = logging.INFO if code in _ROUTINE_REFUSALS else logging.WARNING
+            _logger.log(level, "study %d: no update: %s", study_id, error, exc_info=is_training_error)
+
+    def _start_turn(self, result: CheckInResult) -> None:
+        mandate, contributor = result.mandate, self._served.contributors[result.mandate.position]
+        assert contributor
+        if isinstance(result.answer, FedfenceError):
+            if result.needs_budget_check:
+                contributor.check_remaining_budget(mandate)
+            raise result.answer
+
+        def check_cancellation() -> None:
+            self._check_stop()
+            contributor.check_mandate(mandate)
+
+        turn = _Turn(mandate, result.answer, check_cancellation)
+        compute_contribution = partial(contributor.compute_contribution, mandate, result.answer, check_cancellation)
+        if self._is_group:
+            self._turns[start_thread(compute_contribution)] = turn
+        else:
+            self._finish_turn(turn, compute_contribution)
+
+    def _finish_turn(self, turn: _Turn, get_contribution: Callable[[], Contribution]) -> None:
+        study_id, selection, contribution = turn.mandate.grant.study_id, turn.selection, None
+        try:
+            contribution = get_contribution()
+        finally:
+            self._session.end_turn(study_id, selection, has_upload=contribution is not None)
+        is_accepted = False
+        if watchdog := contribution.watchdog:
+            is_accepted = watchdog.stop_process()
+            if time.monotonic() >= selection.compute_training_deadline():
+                # The watchdog may have sent its zeros, with which any other update would conflict.
+                error = contribution.training_error or build_timeout_error()
+                contribution = Contribution(watchdog.upload, Update(b""), error)
+        if contribution.training_error:
+            _logger.warning("training failed, so the update is zeros", exc_info=contribution.training_error)
+        if not is_accepted:
+            if self._is_group:
+                self._adopt_mandates()
+            self._session.send_upload(
+                study_id,
+                selection,
+                contribution.upload,
+                turn.check_cancellation,
+                carries_check_in=not self._is_single_round,
+            )
+        update, assignment = contribution.update, selection.assignment
+        _logger.info(
+            "study %d, round %d: update accepted, at %.3g times clip_norm",
+            study_id,
+            assignment.round,
+            update.norm_ratio,
+        )
+        if self._is_single_round:
+            self._outcome = Outcome(
+                assignment.round,
+                assignment.parent_version,
+                update.weight,
+                update.norm_ratio,
+                update.metrics,
+                contribution.training_error,
+            )
+
+
+def _discard_contribution(future: Future[Contribution]) -> None:
+    if not future.exception() and (watchdog := future.result().watchdog):
+        watchdog.stop_process()

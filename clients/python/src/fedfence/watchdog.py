@@ -1,0 +1,107 @@
+"""A process that uploads a private study's zeros if `fit` holds the GIL past the deadline, or crashes its process."""
+
+import json
+import logging
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from fedfence.client import Client
+from fedfence.consent import Mandate
+from fedfence.device import UPLOAD_RETRY_BUDGET, Device
+from fedfence.encoding import JsonObject
+from fedfence.errors import FedfenceError, NoMandateError
+from fedfence.linked_patient import LinkedPatient
+from fedfence.patient import Patient
+from fedfence.session import Selection
+
+# The process imports the library only this long before the deadline, so it costs little if training ends earlier.
+_STARTUP_SECONDS = 10
+_PROGRAM = """
+import json, sys, time
+job = json.loads(sys.stdin.buffer.readline())
+time.sleep(max(0, job["start_time"] - time.monotonic()))
+sys.path[:] = job["module_paths"]
+from fedfence.watchdog import upload_zeros
+sys.exit(upload_zeros(job, sys.stdin.buffer.read()))
+"""
+
+_logger = logging.getLogger("fedfence")
+
+
+class Watchdog:
+    def __init__(
+        self,
+        patient: Patient | LinkedPatient,
+        mandate: Mandate,
+        selection: Selection,
+        upload: bytes,
+        expiry_time: float,
+    ) -> None:
+        """Send the signed `upload` shortly after the training deadline, unless stop_process comes first."""
+        self.upload = upload
+        self._process: subprocess.Popen[bytes] | None = None
+        training_deadline, deadline = selection.compute_training_deadline(), selection.compute_upload_deadline()
+        job = {
+            "module_paths": [str(Path(path).resolve()) for path in sys.path],
+            "cluster_file": str(patient.client.cluster_file),
+            "servers": patient.client.directory.encode_servers(),
+            "server_name": selection.server_name,
+            "patient_file": str(patient.path),
+            "is_linked": isinstance(patient, LinkedPatient),
+            "study_id": mandate.grant.study_id,
+            "position": mandate.position,
+            # All processes share the monotonic clock.
+            "start_time": training_deadline - _STARTUP_SECONDS,
+            "upload_time": training_deadline + (deadline - training_deadline) / 8,
+            "deadline": min(deadline, expiry_time),
+        }
+        try:
+            if getattr(sys, "frozen", False) or not sys.executable:
+                raise OSError("sys.executable is not a Python interpreter")
+            with tempfile.TemporaryFile() as file:
+                file.writelines([json.dumps(job).encode(), b"\n", upload])
+                file.seek(0)
+                self._process = subprocess.Popen(
+                    [sys.executable, "-c", _PROGRAM],
+                    cwd="/",
+                    stdin=file,
+                    stdout=subprocess.DEVNULL,
+                    stderr=subprocess.DEVNULL,
+                )
+        except OSError as error:
+            _logger.warning("no zeros will be uploaded if fit holds the GIL past the deadline: %s", error)
+
+    def stop_process(self) -> bool:
+        """Return whether an aggregator has accepted the zeros."""
+        if self._process is None:
+            return False
+        self._process.kill()
+        return self._process.wait() == 0
+
+
+def upload_zeros(job: JsonObject, upload: bytes) -> int:
+    """Run in the watchdog's process, and return its exit status."""
+    client = Client(job["cluster_file"])
+    client.directory.restore_servers(job["servers"])
+    patient = (LinkedPatient if job["is_linked"] else Patient)(client, job["patient_file"])
+    device = Device(client, patient.device_key)
+
+    def check_mandate() -> None:
+        if (mandate := patient.get_mandate(job["study_id"])) is None or mandate.position != job["position"]:
+            raise NoMandateError("mandate ended during training")
+
+    time.sleep(max(0, job["upload_time"] - time.monotonic()))
+    with suppress(FedfenceError):
+        device.retry_request(
+            lambda connection: device.send_upload(connection, upload),
+            job["deadline"],
+            UPLOAD_RETRY_BUDGET,
+            job["server_name"],
+            check_mandate,
+        )
+        return 0
+    return 1

@@ -1,0 +1,68 @@
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from fedfence.cells import find_value, is_missing, meets_criterion, parse_number
+from fedfence.errors import InvalidDataError
+from fedfence.query import Column
+from fedfence.scope import Scope
+from fedfence.terms import Terms
+
+VECTORS = json.loads((Path(__file__).parents[3] / "model/cells/testdata/vectors.json").read_bytes())
+
+
+def test_cells_are_read_as_in_go():
+    assert {cell: is_missing(cell) for cell in VECTORS["missing"]} == VECTORS["missing"]
+    for vector in VECTORS["numbers"]:
+        cell = vector["cell"]
+        assert {"cell": cell, "with_point": parse_number(cell), "with_comma": parse_number(cell, ",")} == vector
+    for vector in VECTORS["categories"]:
+        assert {cell: find_value(vector["values"], cell) for cell in vector["indexes"]} == vector["indexes"]
+    for vector in VECTORS["comparisons"]:
+        arguments = vector["operator"], vector["value"], vector["separator"]
+        cells = vector["matching"] + vector["other"]
+        assert [cell for cell in cells if meets_criterion(cell, *arguments)] == vector["matching"]
+
+
+def test_statistics_count_codes_exactly():
+    column = Column("dx", categories=["01882", "1882", "345.1", "345.10"])
+    cells = ["01882"] * 2 + ["1882"] * 6 + ["345.1"] + ["345.10"] * 3 + ["NA", None, "V10"]
+    assert column.sum_cells(cells, 0) == [2, 1, 2, 6, 1, 3]
+    with pytest.raises(InvalidDataError, match="read the column as text"):
+        column.sum_cells([345.1], 0)
+
+
+def test_parsed_numbers_are_compared_by_value():
+    assert meets_criterion(np.float32(2.5), "=", "2.50", ",")
+    assert meets_criterion(1.125, "<", "2", ",")
+    assert meets_criterion(True, "=", "TRUE")
+    assert not meets_criterion(None, "=", "None")
+    with pytest.raises(InvalidDataError, match="decimal_separator"):
+        meets_criterion("0,5", "<", "2")
+
+
+def test_criterion_of_terms_format_1_compares_decimals_by_value():
+    assert not meets_criterion("2.50", "!=", "2.5", is_numeric=True)
+    assert meets_criterion("2.50", "!=", "2.5")
+    assert not meets_criterion("01882", "!=", "1882", is_numeric=True)
+    assert meets_criterion("01882", "!=", "1882")
+
+
+@pytest.mark.parametrize(
+    ("comparison", "value", "expected"),
+    [
+        ("!=", "2.5", False),
+        ("=", "02", False),
+        ("!=", "2", False),
+        ("=", "2", True),
+        (">", "2.5", True),
+        ("=", "high", True),
+    ],
+)
+def test_terms_permit_another_format_only_if_criteria_keep_their_meaning(comparison, value, expected):
+    scope, criteria = Scope("research", frozenset({"dose"}), 0, "USD"), (("dose", comparison, value),)
+    first, second = (Terms(b"\x10fedfence/terms/%d" % number, scope, {}, criteria, 1, None, {}) for number in (1, 2))
+    assert first.permits_terms(first)
+    assert first.permits_terms(second) == second.permits_terms(first) == expected

@@ -1,0 +1,154 @@
+import ctypes
+import json
+import time
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from conftest import TERMS, wait_until
+from test_participant import build_participant, run_round
+
+import fedfence
+from fedfence import InvalidDataError, NoMandateError, Participant, load_model
+
+
+@pytest.fixture(scope="module")
+def private_study(cluster):
+    return create_private_study(cluster, "1500ms")
+
+
+def create_private_study(cluster, round_duration, max_contributions=20, **overrides):
+    return cluster.create_study(
+        {"weights": [0.0, 0.0]},
+        terms=TERMS | {"privacy": {"epsilon": 4, "max_contributions": max_contributions}},
+        max_weight=1,
+        cohort_size=1000,
+        schedule={"round_duration": round_duration, "version_limit": 0},
+        **overrides,
+    )
+
+
+class NumPyClient:
+    """These three classes have the interfaces of Flower's."""
+
+    def fit(self, parameters, config):
+        return [], 0, {}
+
+    def to_client(self):
+        return NumPyClientWrapper(self)
+
+
+class Client:
+    def fit(self, ins):
+        pytest.fail("the library has no FitIns")
+
+
+class NumPyClientWrapper(Client):
+    def __init__(self, numpy_client):
+        self.numpy_client = numpy_client
+
+
+class StepClient(NumPyClient):
+    def fit(self, parameters, config):
+        return [parameters[0] + 0.1], 1, {}
+
+
+def build_client(fit):
+    return SimpleNamespace(fit=fit)
+
+
+def test_adjacent_empty_tensors_keep_their_order(cluster, patient):
+    initial = {"weight": np.ones(2), "z": np.zeros((0, 3)), "a": np.zeros(0)}
+    study = cluster.create_study(initial)
+    patient.grant_consent(study)
+    participant = build_participant(patient, study, lambda *_: (list(initial.values()), 1, {}))
+    wait_until(lambda: run_round(participant).parent_version)
+    assert list(load_model(cluster.download_version(study, 1)["file"])) == list(initial)
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_result_of_to_client_trains(private_study, patient, is_wrapped):
+    patient.grant_consent(private_study)
+    participant = Participant(patient, private_study, lambda _: StepClient().to_client(), str)
+    if is_wrapped:
+        participant = Participant.wrap_client(patient, private_study, StepClient().to_client(), fields=["x"])
+    outcome = run_round(participant)
+    assert outcome.training_error is None
+    assert outcome.norm_ratio > 0
+
+
+@pytest.mark.parametrize(
+    ("build", "message"),
+    [
+        (lambda _: Client(), "has other parameters"),
+        (lambda _: NumPyClient(), "does not implement fit"),
+    ],
+)
+def test_defect_of_the_code_spends_no_budget(private_study, patient, identity_file, request_log, build, message):
+    patient.grant_consent(private_study)
+    with pytest.raises(InvalidDataError, match=message):
+        run_round(Participant(patient, private_study, build, str))
+    assert not any(request.upload for request in request_log)
+    (spending,) = json.loads(identity_file.with_suffix(".json.spent").read_text())["studies"].values()
+    assert spending["spent"] == 0
+
+
+def test_defect_of_the_code_ends_run_rounds(private_study, patient):
+    patient.grant_consent(private_study)
+    with pytest.raises(InvalidDataError, match="has other parameters"):
+        Participant.wrap_client(patient, private_study, Client(), fields=["x"])
+    with pytest.raises(fedfence.TrainingCodeError, match="build_client has other parameters"):
+        Participant(patient, private_study, lambda: StepClient(), str)
+    with pytest.raises(fedfence.TrainingCodeError, match="tensor_names"):
+        Participant.wrap_client(patient, private_study, StepClient(), fields=["x"], tensor_names=["w"]).run_rounds()
+
+
+def test_failure_that_records_can_cause_gives_zeros(private_study, patient):
+    patient.grant_consent(private_study)
+    client, missing_cell = build_client(None), None
+    participant = Participant(patient, private_study, lambda _: client, str)
+    for client.fit, expected in [
+        # The model and the records decide which branch of fit runs, so any defect in one could reveal them.
+        (lambda *_: StepClient().modle, AttributeError),
+        (lambda *_: __import__("absent_module"), ImportError),
+        (lambda parameters, _: (parameters, 1), InvalidDataError),
+        (lambda parameters, _: (2 * parameters, 1, {}), InvalidDataError),
+        (lambda parameters, _: ({"other": parameters[0]}, 1, {}), InvalidDataError),
+        (lambda *_: float(missing_cell), TypeError),
+        (StepClient().fit, type(None)),
+    ]:
+        assert isinstance(run_round(participant).training_error, expected)
+
+
+def test_builder_that_returns_no_client_gives_zeros(private_study, patient):
+    patient.grant_consent(private_study)
+    outcome = run_round(Participant(patient, private_study, lambda _: None, str))
+    assert isinstance(outcome.training_error, fedfence.NoExamplesError)
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_fit_that_holds_the_gil_past_the_deadline_gives_zeros(cluster, patient, identity_file, is_revoked):
+    study, round_numbers = create_private_study(cluster, "5s"), []
+
+    def hold_gil(parameters, config):
+        round_numbers.append(config["server_round"])
+        end_time = time.monotonic() + config["remaining_seconds"] + 1
+        # Unlike CDLL, PyDLL keeps the GIL during a call.
+        libc = ctypes.PyDLL(None)
+        if is_revoked:
+            flags = f"--all --cluster {cluster.cluster_file.parent}"
+            assert libc.system(f"{cluster.binary} patient revoke {identity_file} {flags}".encode()) == 0
+        libc.usleep(int(1e6 * max(0, end_time - time.monotonic())))
+        return [parameters[0] + 0.1], 1, {}
+
+    patient.grant_consent(study)
+    participant = build_participant(patient, study, hold_gil)
+    if is_revoked:
+        with pytest.raises(NoMandateError):
+            run_round(participant)
+    else:
+        # The first turn of a device may begin just before its round closes.
+        run_round(build_participant(patient, study))
+        outcome = run_round(participant, repeats_late_round=False)
+        assert (type(outcome.training_error), outcome.norm_ratio) == (TimeoutError, 0)
+    assert cluster.wait_for_round_end(study, round_numbers[-1])["state"] == ("aborted" if is_revoked else "published")

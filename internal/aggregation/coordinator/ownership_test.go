@@ -1,0 +1,57 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/view"
+)
+
+// findAcquiringDriver returns the one driver among the ready aggregators that acquires study between rounds.
+func findAcquiringDriver(t *testing.T, study *fedfencev1.Study, readyNames []string) *Driver {
+	v, heartbeat := view.New(), &fedfencev1.HeartbeatResponse{LeaderTenureMs: 5000}
+	for _, name := range readyNames {
+		heartbeat.Aggregators = append(heartbeat.Aggregators, &fedfencev1.AggregatorPresence{Name: name})
+	}
+	v.ConfirmFreshness(heartbeat, time.Now(), time.Now())
+	var drivers []*Driver
+	for _, name := range readyNames {
+		if driver := New(Config{Name: name, View: v}).NewDriver(study.GetId()); driver.shouldAcquire(study, false) {
+			drivers = append(drivers, driver)
+		}
+	}
+	require.Len(t, drivers, 1)
+	return drivers[0]
+}
+
+func TestLosingAnAggregatorMovesOnlyItsStudies(t *testing.T) {
+	var names []string
+	for i := range 11 {
+		names = append(names, fmt.Sprint("aggregator-", i))
+	}
+	studyCounts := make(map[string]int)
+	for id := range uint32(400) {
+		study := &fedfencev1.Study{Id: id}
+		name := findAcquiringDriver(t, study, names).config.Name
+		if studyCounts[name]++; name != names[3] {
+			require.Equal(t, name, findAcquiringDriver(t, study, slices.Concat(names[:3], names[4:])).config.Name)
+		}
+	}
+	for _, name := range names {
+		require.InDelta(t, 36, studyCounts[name], 15, name)
+	}
+}
+
+func TestStudyIsTakenFromAReadyCoordinatorOncePerRound(t *testing.T) {
+	study := &fedfencev1.Study{Id: 1, LastRound: &fedfencev1.Round{Number: 4}}
+	driver := findAcquiringDriver(t, study, []string{"a", "b"})
+	study.Coordinator, driver.acquiredRound = map[string]string{"a": "b", "b": "a"}[driver.config.Name], 5
+	require.False(t, driver.shouldAcquire(study, false))
+	study.LastRound.Number++
+	require.True(t, driver.shouldAcquire(study, false))
+}

@@ -1,0 +1,45 @@
+package round
+
+import (
+	"context"
+
+	"github.com/vuong-health-commons/fedfence/model/tensor"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// loadTask returns the round's encoded task, and fetches the model on first use.
+func (a *Aggregator) loadTask(ctx context.Context, r *round, encodings protocol.Encodings) ([]byte, error) {
+	cached := &r.task
+	if encodings&protocol.EncodingRoundedModels != 0 && r.format.Charge > 0 {
+		cached = &r.roundedTask
+	}
+	if task := cached.Load(); task != nil {
+		return *task, nil
+	}
+	model, err := a.config.Environment.FetchParentModel(ctx, r.info)
+	if err != nil {
+		return nil, err
+	}
+	r.taskMutex.Lock()
+	defer r.taskMutex.Unlock()
+	if cached.Load() == nil {
+		download := tensor.NewDownloadFormat(r.format, r.config.GetCohortSize(), tensor.DecayFedAdam(r.config.GetFedAdam(), r.info.GetParentVersion()))
+		if cached != &r.roundedTask {
+			download.NoiseDeviation = 0
+		}
+		task := protocol.Task{
+			Round: r.info.GetNumber(), CloseTimeMs: r.info.GetCloseTimeMs(),
+			TermsVersion: r.info.GetTerms().GetVersion(), Scope: r.coverage.Scope,
+			ParentVersion: r.info.GetParentVersion(), ParentModelHash: protocol.Hash(r.info.GetParentModelHash()),
+			ParameterCount: uint32(r.parameterCount), ClipNorm: r.format.ClipNorm, MaxWeight: r.format.MaxWeight,
+			Charge: r.format.Charge, MaxScaleExponent: r.format.MaxScaleExponent, HasClippingIndicator: r.format.HasClippingIndicator,
+			LearningRate: r.config.GetDeviceLearningRate(), Model: download.EncodeDownload(tensor.RemoveQueryResult(model)),
+		}
+		if query := r.info.GetQuery(); query != nil {
+			task.QueryKind, task.QueryDefinition, task.ParameterCount = query.GetKind(), query.GetDefinition(), query.GetValueCount()
+		}
+		copy(task.TermsHash[:], r.info.GetTerms().GetHash())
+		cached.Store(new(task.Append(nil)))
+	}
+	return *cached.Load(), nil
+}

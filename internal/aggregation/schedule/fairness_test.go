@@ -1,0 +1,139 @@
+package schedule
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// phonePatterns are those of phones.json.
+var phonePatterns = []wakePattern{{0.35, 100.0 / 30, 50.0 / 30}, {0.3, 5.0 / 30, 145.0 / 30}, {0.2, 1, 19}}
+
+// getFairShareFractions returns the measure of a workload's min_fair_share_fraction, by awakeRounds, or 0 for always-on devices.
+func (e *exchange) getFairShareFractions() map[float64]float64 {
+	const resolution = 1000
+	fairLevel := float64(sort.Search(resolution*e.roundCount, func(candidate int) bool {
+		difference := 0
+		for _, d := range e.devices {
+			difference += min(resolution*d.opportunityCount, candidate) - resolution*d.selectedCount
+		}
+		return difference >= 0
+	})) / resolution
+	fractions, shares := make(map[float64]float64), make(map[float64]float64)
+	for _, d := range e.devices {
+		class := 0.0
+		if d.pattern != nil {
+			class = d.pattern.awakeRounds
+		}
+		fractions[class] += float64(d.selectedCount)
+		shares[class] += min(float64(d.opportunityCount), fairLevel)
+	}
+	for class := range fractions {
+		fractions[class] /= shares[class]
+	}
+	return fractions
+}
+
+func TestPhonesGetFairSharesOfFullCohorts(t *testing.T) {
+	for name, patterns := range map[string][]wakePattern{
+		"mixed": phonePatterns, "long windows": {{1, 100.0 / 30, 50.0 / 30}}, "short windows": {{1, 5.0 / 30, 145.0 / 30}},
+	} {
+		for _, size := range [][3]int{{2000, 300, 13}, {7000, 1000, 13}, {15_000, 3000, 13}, {2000, 300, 100}} {
+			t.Run(fmt.Sprint(name, size), func(t *testing.T) {
+				t.Parallel()
+				for seed := range 1 + *seedCount/75 {
+					e := runScenario(scenario{patientCount: size[0], cohortSize: size[1], roundCount: size[2], availability: 1, wakePatterns: patterns, hasFirstAppointments: seed%2 == 1}, seed)
+					// A device with short windows has an opportunity in 17% of the rounds.
+					expected, lowest := min(float64(e.cohortSize), 0.75*0.175*float64(e.patientCount)), math.MaxInt
+					if name != "short windows" {
+						expected = float64(e.cohortSize)
+					}
+					for _, r := range e.rounds[5:] {
+						lowest = min(lowest, r.selectedCount)
+					}
+					fractions := e.getFairShareFractions()
+					t.Logf("%s %v %d: lowest cohort %.2f, check-ins per selection %.2f, fair shares %.2f", name, size, seed, float64(lowest)/expected, e.getCheckInRatio(1), fractions)
+					assert.GreaterOrEqual(t, float64(lowest), 0.95*expected, "%v", e.rounds)
+					for class, fraction := range fractions {
+						assert.GreaterOrEqual(t, fraction, 0.8, class)
+					}
+				}
+			})
+		}
+	}
+}
+
+// getGreatestLead returns by how many turns a polling or lying device is ahead of any honest one.
+func (e *exchange) getGreatestLead() int {
+	honestCount, otherCount := math.MaxInt, 0
+	for patient, d := range e.devices {
+		if patient < e.pollerCount || d.pattern != nil {
+			otherCount = max(otherCount, d.selectedCount)
+		} else {
+			honestCount = min(honestCount, d.selectedCount)
+		}
+	}
+	return otherCount - honestCount
+}
+
+func TestPollingOrLyingGainsAtMostTwoTurns(t *testing.T) {
+	const turnCount = 35
+	for _, size := range [][3]int{{60, 12, 1000}, {70, 20, 2000}, {120, 80, 2000}, {300, 100, 0}, {200, 20, 0}, {2000, 600, 0}} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			s := scenario{patientCount: size[0], cohortSize: size[1], durationMs: int64(size[2]), availability: 1, maxLagMs: 20, maxOpenDelayMs: 30}
+			s.roundCount, s.pollerCount, s.wakePatterns = turnCount*s.patientCount/s.cohortSize, 4, []wakePattern{{0.1, 0.5, 0}, {0.05, 3, 0}}
+			leadCounts := make(map[int]int)
+			s.onOpen = func(e *exchange, _ int) {
+				leadCounts[e.getGreatestLead()]++
+			}
+			for seed := range 1 + *seedCount/150 {
+				s.isColdStart = seed%2 == 1
+				runScenario(s, seed)
+			}
+			assert.LessOrEqual(t, slices.Max(slices.Collect(maps.Keys(leadCounts))), 2, "%v: rounds by the greatest lead: %v", size, leadCounts)
+		})
+	}
+}
+
+// repeatOutages makes the aggregators unreachable for up to maxRoundCount rounds at a time. Half of the outages end with a restart from saved bookings.
+func (e *exchange) repeatOutages(maxRoundCount float64) {
+	if e.isDown {
+		e.endOutage(e.random.IntN(2) == 0)
+	} else {
+		e.isDown = true
+	}
+	e.addEvent(e.nowMs+e.plan.scaleDuration(maxRoundCount*e.random.Float64()), func() { e.repeatOutages(maxRoundCount) })
+}
+
+func TestPollingGainsAtMostTwoTurnsUnderRepeatedFaults(t *testing.T) {
+	for _, size := range [][3]int{{300, 20, 2}, {300, 20, 12}, {70, 20, 2}, {70, 20, 12}, {1000, 300, 4}} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			s := scenario{patientCount: size[0], cohortSize: size[1], roundCount: 200, durationMs: 2000, availability: 1, maxLagMs: 20, maxOpenDelayMs: 30}
+			s.pollerCount, s.wakePatterns = 6, []wakePattern{{0.05, 0.5, 0}}
+			leadCounts := make(map[int]int)
+			s.onOpen = func(e *exchange, round int) {
+				// Outages can keep any one honest device from several turns in a row.
+				honestShare, lead := getMeanShare(e.devices[s.pollerCount:s.patientCount*9/10]), 0.0
+				for patient, d := range e.devices {
+					if patient < s.pollerCount || d.pattern != nil {
+						lead = max(lead, float64(d.selectedCount)-honestShare)
+					}
+				}
+				if leadCounts[int(math.Ceil(lead))]++; round == 5 {
+					e.repeatOutages(float64(size[2]))
+				}
+			}
+			for seed := range *seedCount / 150 {
+				runScenario(s, seed)
+			}
+			assert.LessOrEqual(t, slices.Max(slices.Collect(maps.Keys(leadCounts))), 2, "%v: rounds by the greatest lead: %v", size, leadCounts)
+		})
+	}
+}

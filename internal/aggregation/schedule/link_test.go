@@ -1,0 +1,77 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Full handshakes for all arrivals would need 1.5 times the link, and declines need a third of it.
+func TestHandshakesAloneDoNotFillANarrowLink(t *testing.T) {
+	const bytesPerSecond, arrivalGapMs, helloBytes, declineBytes, modelBytes = 500_000, 4, 400, 700, 4500
+	const warmUpSampleCount, measuredSampleCount = 120, 240
+	for name, turnShare := range map[string]float64{"no valid token": 0, "half at their turn": 0.5, "all at their turn": 1} {
+		var m Meter
+		var nowMs int64
+		var queueBytes, selectedBytes int
+		var meanDelay time.Duration
+		random, uploadCounts := rand.New(rand.NewPCG(1, 1)), make(map[int]int)
+		for range minNearbyCount {
+			m.AddSample(Sample{Interval: sampleInterval, RoundTripCount: minRoundTripCount, MinRoundTrip: time.Millisecond, MedianRoundTrip: time.Millisecond})
+		}
+		for index := range warmUpSampleCount + measuredSampleCount {
+			if index == warmUpSampleCount {
+				selectedBytes, meanDelay = 0, 0
+			}
+			sample := Sample{Interval: sampleInterval, ReceivedBytes: int64(uploadCounts[index] * modelBytes)}
+			queueBytes += int(sample.ReceivedBytes)
+			for range sampleInterval.Milliseconds() / arrivalGapMs {
+				nowMs += arrivalGapMs
+				sample.AcceptedCount++
+				sample.RoundTripCount++
+				isAdmitted := m.HasHandshakeCapacity(nowMs)
+				if random.Float64() < turnShare {
+					isAdmitted = m.AdmitsHandshake(nowMs)
+				}
+				if m.RecordHandshake(helloBytes, !isAdmitted); !isAdmitted {
+					sample.ReceivedBytes += helloBytes
+					queueBytes += declineBytes
+					continue
+				}
+				m.RecordCheckIn()
+				sample.ReceivedBytes += connectionBytes - handshakeBytes - replyBytes
+				if queueBytes += connectionBytes; m.HasLinkCapacity(nowMs) {
+					m.RecordSelection(modelBytes, modelBytes)
+					queueBytes += modelBytes
+					selectedBytes += 2 * modelBytes
+					uploadCounts[index+4+random.IntN(32)]++
+				}
+			}
+			queueBytes = max(queueBytes-int(bytesPerSecond*sampleInterval.Seconds()), 0)
+			delay := time.Duration(queueBytes) * time.Second / bytesPerSecond
+			meanDelay += delay / measuredSampleCount
+			sample.MinRoundTrip, sample.MedianRoundTrip = delay+time.Millisecond, delay+time.Millisecond
+			m.AddSample(sample)
+		}
+		goodput := float64(selectedBytes) / (measuredSampleCount * sampleInterval).Seconds() / bytesPerSecond
+		t.Logf("%s: mean delay %v, goodput %.2f of the link", name, meanDelay, goodput)
+		require.Less(t, meanDelay, 80*time.Millisecond, name)
+		require.Greater(t, goodput, 0.15, name)
+	}
+}
+
+func TestLongQueueStopsDownloadsUntilOneFastRoundTrip(t *testing.T) {
+	var m Meter
+	addSample := func(roundTrip time.Duration, count int) {
+		m.AddSample(Sample{Interval: sampleInterval, RoundTripCount: count, MinRoundTrip: roundTrip, MedianRoundTrip: roundTrip})
+	}
+	addSample(30*time.Millisecond, minRoundTripCount)
+	addSample(130*time.Millisecond, minRoundTripCount)
+	require.True(t, m.HasLinkCapacity(1000), "one sample may be a burst")
+	addSample(130*time.Millisecond, minRoundTripCount)
+	require.False(t, m.HasLinkCapacity(2000))
+	addSample(30*time.Millisecond, 1)
+	require.True(t, m.HasLinkCapacity(3000))
+}

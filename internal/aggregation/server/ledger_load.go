@@ -1,0 +1,96 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/aggregation/schedule"
+	"github.com/vuong-health-commons/fedfence/internal/base/machine"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+)
+
+const (
+	// delayLifetime exceeds the 250 ms between a delayed replica's reports.
+	delayLifetime = 400 * time.Millisecond
+	// watchRetryInterval also applies to a replica whose release lacks WatchLoad.
+	watchRetryInterval = time.Second
+)
+
+// ledgerLoads holds the latest report of each replica and gateway. It is safe for concurrent use.
+type ledgerLoads struct {
+	hasLocalDevices bool
+
+	mu    sync.Mutex
+	meter machine.UtilizationMeter
+	// reports has a key for each address with a WatchLoad call in progress.
+	reports map[string]loadReport
+}
+
+type loadReport struct {
+	sharesCores bool
+	delay       time.Duration
+	receivedAt  time.Time
+}
+
+func newLedgerLoads(hasLocalDevices bool) *ledgerLoads {
+	return &ledgerLoads{hasLocalDevices: hasLocalDevices, meter: machine.UtilizationMeter{Cores: machine.ReadCoreSet()}, reports: make(map[string]loadReport)}
+}
+
+// runLoadWatches keeps a WatchLoad call open to each member until ctx ends.
+func (s *server) runLoadWatches(ctx context.Context, tasks *errgroup.Group) {
+	for l := s.loads; timeutil.Sleep(ctx, watchRetryInterval) == nil; {
+		members := s.view.GetPresence().Replicas
+		l.mu.Lock()
+		for _, member := range members {
+			if _, isWatched := l.reports[member.GetAddress()]; !isWatched {
+				l.reports[member.GetAddress()] = loadReport{}
+				tasks.Go(func() error { l.watchReplica(ctx, s.ledger.newReplica(member.GetAddress())); return nil })
+			}
+		}
+		l.mu.Unlock()
+	}
+}
+
+func (l *ledgerLoads) watchReplica(ctx context.Context, r *replica) {
+	if stream, err := r.rounds.WatchLoad(ctx, new(fedfencev1.WatchLoadRequest)); err == nil {
+		for stream.Receive() {
+			l.addReport(r.address, stream.Msg(), time.Now())
+		}
+		_ = stream.Close()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.reports, r.address)
+}
+
+func (l *ledgerLoads) addReport(address string, message *fedfencev1.WatchLoadResponse, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.reports[address] = loadReport{
+		sharesCores: l.reports[address].sharesCores || l.meter.Cores.Overlaps(machine.CoreSet{BootID: message.GetBootId(), Indexes: message.GetCoreIndexes()}),
+		delay:       time.Duration(message.GetConsentDelayMs()) * time.Millisecond, receivedAt: now,
+	}
+}
+
+// measureLoad returns the load since its last call.
+func (l *ledgerLoads) measureLoad(now time.Time) schedule.LedgerLoad {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	load, sharesCores := schedule.LedgerLoad{CoreCount: len(l.meter.Cores.Indexes), HasLocalDevices: l.hasLocalDevices}, false
+	for _, report := range l.reports {
+		if now.Sub(report.receivedAt) > delayLifetime {
+			report.delay = 0
+		}
+		if load.Delay = max(load.Delay, report.delay); report.sharesCores {
+			load.LocalDelay, sharesCores = max(load.LocalDelay, report.delay), true
+		}
+	}
+	if sharesCores {
+		load.Utilization = l.meter.MeasureUtilization()
+	}
+	return load
+}

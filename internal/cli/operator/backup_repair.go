@@ -1,0 +1,41 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/backup"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+)
+
+func newBackupRepairCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "repair DIRECTORY",
+		Short: "Put lost history back into the running cluster (operator)",
+		Long: `Rebuild the segments and models that 'fedfence status' reports as lost from the backup
+in DIRECTORY, and send them to the replicas. The cluster keeps serving, and no mandate
+is suspended. DIRECTORY needs room for a temporary copy of the ledger without its models.`,
+		Args: command.RequireArguments(1, 1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return command.RunWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
+				var progress command.StageProgress
+				counts, err := backup.RepairCluster(ctx, arguments[0], exchange, progress.StartStage)
+				if progress.FinishStage(); err == nil && counts.RemainingCount > 0 {
+					err = fmt.Errorf("%d segments and models remain lost: the backup is older than they are, or lacks them too. "+
+						"If no other backup has them, run 'fedfence backup accept-loss'", counts.RemainingCount)
+				}
+				return errors.Join(err, command.PrintResult(cmd, counts, func(writer io.Writer) {
+					fmt.Fprintf(writer, "Repaired %d segments and models.\n", counts.RepairedCount)
+				}))
+			})
+		},
+	}
+	addBackupFlags(cmd, pki.RoleOperator)
+	return cmd
+}

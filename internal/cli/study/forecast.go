@@ -1,0 +1,82 @@
+package study
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/consent"
+	"github.com/vuong-health-commons/fedfence/internal/training/studyfile"
+)
+
+// forecastEvaluation describes the margins that 'study evaluate' will have. It returns "" for a study without privacy.
+func forecastEvaluation(request *fedfencev1.CreateStudyRequest) (string, error) {
+	if !consent.GetPrivacy(request.GetTerms()).IsPrivate() {
+		return "", nil
+	}
+	plan, err := studyfile.PlanEvaluation(request)
+	if err != nil {
+		return "", err
+	}
+	metrics, err := plan.PredictMetrics()
+	var margins []string
+	for _, metric := range metrics {
+		if metric.Estimate != nil {
+			margins = append(margins, fmt.Sprintf("%s ± %.2g", metric.Name, metric.Margin))
+		}
+	}
+	subject := fmt.Sprintf("An evaluation on the records of %.0f patients", plan.EstimatePatientCount())
+	if len(margins) == 0 {
+		return subject + " will show only noise. It needs a larger cohort_size or holdout.", err
+	}
+	forecast := fmt.Sprintf("%s will have margins of about: %s.", subject, strings.Join(margins, ", "))
+	if plan.Spec != nil && len(plan.Spec.Classes) == 2 {
+		forecast += " A rare outcome widens that of the AUC."
+	}
+	return forecast, err
+}
+
+// printForecast says how far the budgets of a new study reach.
+func printForecast(writer io.Writer, study *fedfencev1.Study, evaluationForecast string) {
+	config, lines := study.GetConfig(), []string{""}
+	if cost := consent.ComputeMaxRoundCost(config, study.GetTerms()); cost > 0 {
+		lines = append(lines, fmt.Sprintf("The compensation budget pays %d full rounds.", config.GetCompensationBudget()/cost))
+		if config.GetReservesQueryCost() {
+			lines[1] += " Training leaves one of them for an evaluation."
+		}
+		if limit := config.GetVersionLimit(); config.GetCompensationBudget()/cost <= limit {
+			lines[1] += fmt.Sprintf(" All %d versions and an evaluation need compensation_budget: %.0f.", limit, float64(limit+1)*float64(cost))
+		}
+	}
+	if amounts := consent.GetPrivacy(study.GetTerms()); amounts.IsPrivate() {
+		count := amounts.Budget / amounts.Charge
+		line := fmt.Sprintf("The privacy budget allows %d full rounds for every %d patients who grant.", count, config.GetCohortSize())
+		if limit := config.GetVersionLimit(); limit > 0 {
+			line += fmt.Sprintf(" Training stops at version %d, which leaves budget for an evaluation.", limit)
+		} else {
+			line += " Without a version_limit, training can spend what an evaluation needs."
+		}
+		lines = append(lines, line, evaluationForecast)
+	}
+	if len(lines) > 1 {
+		fmt.Fprintln(writer, strings.Join(lines, "\n"))
+	}
+}
+
+// checkVersionLimit refuses a version_limit under which training would spend the last contribution of patientCount patients.
+func checkVersionLimit(terms *fedfencev1.Terms, config *fedfencev1.RoundConfig, patientCount uint32) error {
+	limits, cohortSize := consent.GetPrivacy(terms), config.GetCohortSize()
+	if !limits.IsPrivate() {
+		return nil
+	}
+	remedy := fmt.Sprintf("Amend it once more patients have signed (%d have), raise", patientCount)
+	if consent.RevealsEligibility(terms) {
+		patientCount, remedy = 0, "With eligibility criteria, further signatures may add no contributor. Raise"
+	}
+	if maxLimit := (limits.Budget/limits.Charge - 1) * uint64(max(patientCount, cohortSize)) / uint64(cohortSize); config.GetVersionLimit() > maxLimit {
+		return fmt.Errorf("schedule.version_limit is %d, but patients keep privacy budget for an evaluation only up to version %d. "+
+			"%s max_contributions, or write 0 to let training spend the whole budget", config.GetVersionLimit(), maxLimit, remedy)
+	}
+	return nil
+}

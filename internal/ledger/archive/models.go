@@ -1,0 +1,68 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+)
+
+// getBlock returns the number, from 1, of the block that has a version above 0.
+func getBlock(version uint64) uint32 { return uint32((version-1)/auditindex.BlockSize) + 1 }
+
+// GetModelArchiveRange returns the last version of a study whose model is in a segment, and the last one
+// whose model may be added to one. Both are multiples of auditindex.BlockSize. Version 0 is never archived.
+func (c *catalog) GetModelArchiveRange(studyID uint32) (archivedVersion, archivableVersion uint64) {
+	archivedCount := c.countSegments(series{modelSegment, studyID})
+	archivableCount := max(archivedCount, c.countSegments(series{manifestSegment, studyID}))
+	return uint64(archivedCount) * auditindex.BlockSize, uint64(archivableCount) * auditindex.BlockSize
+}
+
+// WriteModelSegment stores the models of the block that begins at firstVersion.
+func WriteModelSegment(segments *segment.Store, firstVersion uint64, models *[auditindex.BlockSize][]byte, publishTimeMs int64) (segment.Reference, error) {
+	var entries []segment.Entry
+	for offset, model := range models {
+		entries = append(entries, segment.Entry{Key: firstVersion + uint64(offset), Value: model})
+	}
+	reference, data := segment.EncodeSegment(entries, publishTimeMs)
+	return reference, segments.WriteSegment(reference, data)
+}
+
+// AddModelReference adds the segment of the block that has version, unless that block is archived. Calls must not overlap.
+func (d *Database) AddModelReference(studyID uint32, version uint64, reference segment.Reference) error {
+	models, block := series{modelSegment, studyID}, getBlock(version)
+	if count := d.countSegments(models); block <= count {
+		return nil
+	} else if block > count+1 {
+		return fmt.Errorf("archive models of study %d: block is %d, expected at most %d", studyID, block, count+1)
+	}
+	batch := d.NewBatch()
+	return errors.Join(d.commitReference(batch, models, reference), batch.Close())
+}
+
+// ReadModel returns the model of a version that GetModelArchiveRange reports as archived.
+func (d *Database) ReadModel(studyID uint32, version uint64) ([]byte, error) {
+	return readEntry(d, d.segments, pageID{series{modelSegment, studyID}, getBlock(version), version})
+}
+
+// ReadModelReference returns the reference of the segment that has the model of an archived version.
+func (d *Database) ReadModelReference(studyID uint32, version uint64) (segment.Reference, error) {
+	return series{modelSegment, studyID}.readReference(d, getBlock(version))
+}
+
+// InheritModelSegments adds the study's model segments that only previous has. The sender of
+// a snapshot may have archived fewer models than its recipient, which has deleted their files.
+func (d *Database) InheritModelSegments(previous *Database, studyID uint32) error {
+	models := series{modelSegment, studyID}
+	for block := d.countSegments(models) + 1; block <= previous.countSegments(models); block++ {
+		reference, err := models.readReference(previous, block)
+		if err != nil {
+			return err
+		}
+		if err := d.AddModelReference(studyID, uint64(block)*auditindex.BlockSize, reference); err != nil {
+			return err
+		}
+	}
+	return nil
+}

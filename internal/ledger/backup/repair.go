@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+)
+
+// RepairCounts are numbers of segments and models.
+type RepairCounts struct {
+	RepairedCount int `json:"repaired_count"`
+	// RemainingCount counts those that the backup could not supply.
+	RemainingCount int `json:"remaining_count"`
+}
+
+type repairer struct {
+	*Manifest
+	*LostHistory
+	directory     string
+	repairedCount int
+}
+
+// RepairCluster gives the members of a running cluster the history that they
+// report as lost, from the backup in directory. It commits no record.
+func RepairCluster(ctx context.Context, directory string, operator *client.Client, startStage StartStage) (counts RepairCounts, err error) {
+	r := &repairer{directory: directory}
+	if r.Manifest, err = LoadManifest(directory); err != nil {
+		return counts, err
+	}
+	if r.LostHistory, err = ListLostHistory(ctx, operator); len(r.reporters) > 0 {
+		err = errors.Join(err, r.repairModels(ctx, startStage))
+	}
+	if len(r.reporters) > 0 && len(r.segmentTimes) > 0 {
+		err = errors.Join(err, r.repairStateSegments(ctx, startStage))
+	}
+	return RepairCounts{r.repairedCount, len(r.reporters)}, err
+}
+
+// repairItem does nothing unless item is lost and readContent succeeds.
+func (r *repairer) repairItem(ctx context.Context, item statemachine.HistoryItem, readContent func() ([]byte, error)) error {
+	request := new(fedfencev1.RepairHistoryRequest)
+	if r.reporters[item] != nil {
+		request.Data, _ = readContent()
+	}
+	if request.Data == nil {
+		return nil
+	}
+	if item.StudyID != 0 {
+		request.Model = &fedfencev1.LostModel{StudyId: item.StudyID, Version: item.Version}
+	}
+	for _, name := range r.reporters[item] {
+		if err := r.operator.RepairHistory(ctx, name, request, client.MaxAttempts(maxAttemptCount)); err != nil {
+			return fmt.Errorf("repair %s: %w", name, err)
+		}
+	}
+	delete(r.reporters, item)
+	r.repairedCount++
+	return nil
+}
+
+// repairModels sends single models and segments of models, which need no replay.
+func (r *repairer) repairModels(ctx context.Context, startStage StartStage) error {
+	models, err := r.listModels(ctx, r.directory, startStage)
+	chains := make(map[uint32][]modelReference)
+	for ; err == nil && len(models) > 0; models = models[1:] {
+		model := models[0]
+		chains[model.studyID] = append(chains[model.studyID], model)
+		chain := chains[model.studyID]
+		err = r.repairItem(ctx, statemachine.HistoryItem{StudyID: model.studyID, Version: model.version}, func() ([]byte, error) { return readModel(r.directory, model) })
+		if len(chain) > auditindex.BlockSize && model.version%auditindex.BlockSize == 0 && r.segmentTimes[model.publishTimeMs] {
+			err = errors.Join(err, r.repairModelSegment(ctx, chain[len(chain)-auditindex.BlockSize:]))
+		}
+	}
+	return err
+}
+
+func (r *repairer) repairModelSegment(ctx context.Context, block []modelReference) error {
+	var entries []segment.Entry
+	for _, model := range block {
+		data, _ := readModel(r.directory, model) // Without a model, the segment has a hash that no replica reports.
+		entries = append(entries, segment.Entry{Key: model.version, Value: data})
+	}
+	reference, data := segment.EncodeSegment(entries, 0)
+	return r.repairItem(ctx, statemachine.HistoryItem{Hash: reference.Hash}, func() ([]byte, error) { return data, nil })
+}
+
+// repairStateSegments replays the backup, which archives the same segments as the replicas did.
+func (r *repairer) repairStateSegments(ctx context.Context, startStage StartStage) (err error) {
+	lock, err := lockDirectory(r.directory)
+	if err != nil {
+		return err
+	}
+	stateDirectory := filepath.Join(r.directory, replicaCopyName)
+	defer func() { err = errors.Join(err, os.RemoveAll(stateDirectory), lock.Close()) }()
+	state, err := statemachine.Open(statemachine.Options{Directory: stateDirectory, Cluster: r.ListClusterIDs()[0], Logger: slog.Default()})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, state.Close()) }()
+	if _, err = r.scanRecords(ctx, r.directory, startStage, state.ReplayRecords); err == nil {
+		err = state.AwaitArchival(ctx)
+	}
+	for references := state.ListSegments(); err == nil && len(references) > 0; references = references[1:] {
+		err = r.repairItem(ctx, statemachine.HistoryItem{Hash: references[0].Hash}, func() ([]byte, error) { return state.GetSegmentStore().ReadSegment(references[0]) })
+	}
+	return err
+}

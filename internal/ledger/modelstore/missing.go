@@ -1,0 +1,107 @@
+package modelstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+// retriesPerStudy bounds the requests of one RetryMissingModels.
+const retriesPerStudy = 4
+
+// ErrWrongModel means that a file does not have the hash of its version.
+var ErrWrongModel = errors.New("data does not match the hash of the version")
+
+func (s *Store) setMissing(model committedModel, isMissing bool) {
+	s.updateProgress(model.version.GetStudyId(), func(p *studyProgress) {
+		if p.MissingVersions = p.MissingVersions.setVersion(model.version.GetNumber(), isMissing); !isMissing {
+			p.LostVersions = p.LostVersions.setVersion(model.version.GetNumber(), false)
+		}
+	})
+}
+
+func (s *Store) setLost(model committedModel) {
+	studyID, number := model.version.GetStudyId(), model.version.GetNumber()
+	if !s.getProgress(studyID).LostVersions.hasVersion(number) {
+		s.config.Logger.Error("no replica has an intact copy of a model: run 'fedfence backup repair'", "path", model.path)
+	}
+	s.updateProgress(studyID, func(p *studyProgress) {
+		p.MissingVersions, p.LostVersions = p.MissingVersions.setVersion(number, true), p.LostVersions.setVersion(number, true)
+	})
+}
+
+// ListLostModels returns the models that no source had at the last attempt that all answered.
+func (s *Store) ListLostModels() (models []*fedfencev1.LostModel) {
+	for _, study := range s.config.Ledger.ListStudies() {
+		for _, number := range s.getProgress(study.GetId()).LostVersions {
+			models = append(models, &fedfencev1.LostModel{StudyId: study.GetId(), Version: number})
+		}
+	}
+	return models
+}
+
+// ListBacklogs maps the ID of each study whose older models RepairNewVersions has yet to cover to the first such version.
+func (s *Store) ListBacklogs() map[uint32]uint64 {
+	firstVersions := make(map[uint32]uint64)
+	for _, study := range s.config.Ledger.ListStudies() {
+		if next := s.getProgress(study.GetId()).NextVersion; next < study.GetHeadVersion() {
+			firstVersions[study.GetId()] = next
+		}
+	}
+	return firstVersions
+}
+
+// CountMissingModels returns an upper bound of the models that need a file and have none, lost ones included.
+// It omits a head that RepairNewVersions has not covered, and is exact for a backlog of at most repairPageSize versions.
+func (s *Store) CountMissingModels() (missingCount uint64) {
+	for _, study := range s.config.Ledger.ListStudies() {
+		cursor := s.getProgress(study.GetId())
+		for _, number := range cursor.MissingVersions {
+			if number < cursor.NextVersion || number == study.GetHeadVersion() && cursor.LostVersions.hasVersion(number) {
+				missingCount++
+			}
+		}
+		next := s.skipArchived(study.GetId(), cursor.NextVersion)
+		backlogCount := study.GetHeadVersion() - min(next, study.GetHeadVersion())
+		if missingCount += backlogCount; backlogCount == 0 || backlogCount > repairPageSize {
+			continue
+		}
+		models, _ := s.listCommittedModels(study, next, int(backlogCount)) // After an error, all count as missing.
+		for _, model := range models {
+			if _, err := s.config.FS.Stat(model.path); err == nil {
+				missingCount--
+			}
+		}
+	}
+	return missingCount
+}
+
+// RetryMissingModels tries again to fetch some of the models that a repair or the scrub found missing.
+func (s *Store) RetryMissingModels(ctx context.Context) (firstErr error) {
+	for _, study := range s.config.Ledger.ListStudies() {
+		numbers := s.getProgress(study.GetId()).MissingVersions
+		for _, index := range rand.Perm(len(numbers))[:min(len(numbers), retriesPerStudy)] {
+			model, err := s.getCommittedModel(study.GetId(), numbers[index])
+			if err == nil {
+				_, err = s.verifyModel(ctx, model, 0)
+			}
+			firstErr = cmp.Or(firstErr, err)
+		}
+	}
+	return firstErr
+}
+
+// StoreCommittedModel makes data the local copy of a version's model.
+func (s *Store) StoreCommittedModel(studyID uint32, number uint64, data []byte) error {
+	model, err := s.getCommittedModel(studyID, number)
+	if err != nil {
+		return err
+	}
+	if !model.matchesHash(data) {
+		return ErrWrongModel
+	}
+	return s.storeFetchedModel(model, data)
+}

@@ -1,0 +1,124 @@
+package server
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	// maxRepairBytes admits a segment of the largest manifests.
+	maxRepairBytes     = auditindex.BlockSize * manifestRequestBytes
+	maxListedLostCount = 100_000
+	// surveyTimeout is short, because a survey only orders a repair.
+	surveyTimeout = 500 * time.Millisecond
+)
+
+type historyService struct{ *server }
+
+func getHashPrefix(hash segment.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
+
+func (s historyService) ListMissingHistory(context.Context, *fedfencev1.ListMissingHistoryRequest) (*fedfencev1.ListMissingHistoryResponse, error) {
+	response := &fedfencev1.ListMissingHistoryResponse{FirstMissingVersions: s.models.ListBacklogs()}
+	for _, reference := range s.segments.ListMissing(s.listSegments()) {
+		response.SegmentHashPrefixes = append(response.SegmentHashPrefixes, getHashPrefix(reference.Hash))
+	}
+	return response, nil
+}
+
+// surveyPeers returns what each other replica lacks, or nil for one that does not answer.
+func (s *server) surveyPeers(ctx context.Context) []*fedfencev1.ListMissingHistoryResponse {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	members := s.listOtherReplicas()
+	responses := make([]*fedfencev1.ListMissingHistoryResponse, len(members))
+	var calls sync.WaitGroup
+	for i, member := range members {
+		client := fedfencev1connect.NewHistoryServiceClient(s.peerClient, "https://"+member.GetAddress(), connect.WithReadMaxBytes(modelRequestBytes))
+		calls.Go(func() { responses[i], _ = client.ListMissingHistory(ctx, &fedfencev1.ListMissingHistoryRequest{}) })
+	}
+	calls.Wait()
+	return responses
+}
+
+func (s historyService) ListLostHistory(context.Context, *fedfencev1.ListLostHistoryRequest) (*fedfencev1.ListLostHistoryResponse, error) {
+	firstModels, err := s.ledger.ListModelSegments()
+	if err != nil {
+		return nil, err
+	}
+	models := s.models.ListLostModels()
+	response := &fedfencev1.ListLostHistoryResponse{Models: models[:min(len(models), maxListedLostCount)]}
+	for _, reference := range s.listSegments() {
+		if s.segments.IsLost(reference) && len(response.Segments) < maxListedLostCount {
+			response.Segments = append(response.Segments, &fedfencev1.LostSegment{Hash: reference.Hash[:], TimeMs: reference.TimeMs, FirstModel: firstModels[reference.Hash]})
+		}
+	}
+	return response, nil
+}
+
+func (s historyService) RepairHistory(ctx context.Context, request *fedfencev1.RepairHistoryRequest) (*fedfencev1.RepairHistoryResponse, error) {
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	hash := sha256.Sum256(request.GetData())
+	if model := request.GetModel(); model != nil {
+		err := s.models.StoreCommittedModel(model.GetStudyId(), model.GetVersion(), request.GetData())
+		if errors.Is(err, modelstore.ErrNotCommitted) || errors.Is(err, modelstore.ErrWrongModel) {
+			return nil, rejectRequest(reasonNotFound, "study %d has no version %d with model hash %x", model.GetStudyId(), model.GetVersion(), hash)
+		}
+		return &fedfencev1.RepairHistoryResponse{}, err
+	}
+	for _, reference := range s.listSegments() {
+		if reference.Hash == hash {
+			return &fedfencev1.RepairHistoryResponse{}, s.ledger.GetSegmentStore().WriteSegment(reference, request.GetData())
+		}
+	}
+	return nil, rejectRequest(reasonNotFound, "ledger has no segment with hash %x", hash)
+}
+
+func (s historyService) AcceptHistoryLoss(ctx context.Context, request *fedfencev1.AcceptHistoryLossRequest) (*fedfencev1.AcceptHistoryLossResponse, error) {
+	_, err := s.commitAsCaller(ctx, &fedfencev1.Command{RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_AcceptHistoryLoss{AcceptHistoryLoss: request.GetLoss()}})
+	return &fedfencev1.AcceptHistoryLossResponse{}, err
+}
+
+// describeHistory sets the fields of status that count copies. A gateway keeps no models.
+func (s *server) describeHistory(status *fedfencev1.ReplicaStatus) *fedfencev1.ReplicaStatus {
+	state, references := s.ledger.GetState(), s.listSegments()
+	if status.SegmentCount = uint64(len(references)); len(state.AcceptedLosses) > 0 {
+		references = slices.DeleteFunc(slices.Clone(references), func(reference segment.Reference) bool {
+			return state.AcceptedLosses[statemachine.HistoryItem{Hash: reference.Hash}] && s.segments.IsLost(reference)
+		})
+	}
+	counts := s.segments.CountCopies(references)
+	status.LocalSegmentCount, status.UploadedSegmentCount = counts.Local, counts.Uploaded
+	status.MissingSegmentCount, status.LostSegmentCount, status.AcceptedLossCount = counts.Missing, counts.Lost, status.GetSegmentCount()-counts.Total
+	if !protocol.IsGateway(s.name) {
+		lost := s.models.ListLostModels()
+		status.MissingModelCount = max(s.models.CountMissingModels(), uint64(len(lost)))
+		for _, model := range lost {
+			if state.IsModelLossAccepted(model.GetStudyId(), model.GetVersion()) {
+				status.MissingModelCount--
+				status.AcceptedLossCount++
+			} else {
+				status.LostModelCount++
+			}
+		}
+	}
+	status.ModelsMissing = status.GetModelsMissing() || status.GetMissingModelCount() > 0 || counts.Missing > 0
+	status.ObjectStoreFailing = s.isObjectStoreFailing.Load()
+	return status
+}

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/internal/node"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// archiveKeyActor is the same on all replicas, so that their proposals of one key have one identity.
+const archiveKeyActor = "archive"
+
+func (s *server) uploadHistory(ctx context.Context) error {
+	if !s.replica.IsServing() {
+		return errRecovering
+	}
+	references := s.listSegments()
+	if len(references) == 0 && len(s.ledger.ListStudies()) == 0 {
+		return nil // A benchmark cluster's mark must be the first record.
+	}
+	err := s.ensureArchiveKey(ctx)
+	if err == nil {
+		if err = s.segments.UploadSegments(ctx, references, time.Now()); !protocol.IsGateway(s.name) {
+			err = errors.Join(err, s.models.UploadModels(ctx))
+		}
+	}
+	err = errors.Join(err, s.segments.ScrubObjects(ctx, references, maintenanceInterval), s.models.ScrubObjects(ctx, maintenanceInterval))
+	s.isObjectStoreFailing.Store(err != nil)
+	return err
+}
+
+// ensureArchiveKey commits a key, unless there is one that no revoked node or auditor and no earlier cluster has seen.
+// That fails until the cluster version allows it, so nothing is uploaded that a replica could not decrypt.
+func (s *server) ensureArchiveKey(ctx context.Context) error {
+	state := s.ledger.GetState()
+	generation, revocationCount := node.FindRotation(state.NodeTrust, pki.RoleLedger).GetGeneration(), s.ledger.CountAuditorRevocations()
+	if slices.ContainsFunc(state.ArchiveKeys, func(key *fedfencev1.ArchiveKey) bool {
+		return bytes.Equal(key.GetClusterId(), s.cluster[:]) && key.GetSecretGeneration() == generation && key.GetAuditorRevocationCount() == revocationCount
+	}) {
+		return nil
+	}
+	key := &fedfencev1.ArchiveKey{Key: make([]byte, statemachine.ArchiveKeySize), ClusterId: s.cluster[:], SecretGeneration: generation, AuditorRevocationCount: revocationCount}
+	rand.Read(key.Key)
+	requestID := sha256.Sum256(fmt.Append(nil, s.cluster, "/", generation, "/", revocationCount))
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	results, err := s.proposeCommands(ctx, &fedfencev1.Command{
+		RequestId: requestID[:len(protocol.ID{})], Actor: archiveKeyActor, Kind: &fedfencev1.Command_AddArchiveKey{AddArchiveKey: key},
+	})
+	if err == nil {
+		err = s.awaitBarrier(ctx)
+	}
+	if err == nil && len(s.ledger.ListArchiveKeys()) == len(state.ArchiveKeys) {
+		return fmt.Errorf("add an archive key: %s", results[0].GetRejection().GetMessage())
+	}
+	return err
+}

@@ -1,0 +1,37 @@
+package statemachine
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+func TestStudyThatHadCriteriaEstimatesCountsAndReservesFullCohorts(t *testing.T) {
+	s := newScript(t)
+	publication := s.newPublication(0)
+	publication.command.GetPublish().ContributorEstimate = &fedfencev1.CountEstimate{Value: 10}
+	s.requireRejected(publication, reasonInvalidArgument, "contributor_estimate is 10")
+	s.requireAccepted(s.newPublication(0))
+	require.Empty(t, s.getStudy().CompensationReserved)
+
+	compensation := scopes[0].Compensation
+	for i, criteria := range [][]protocol.Criterion{{{Column: scopes[0].Fields[0], Operator: "=", Value: "0"}}, nil} {
+		terms := newTerms(scopes[0], protocol.Privacy{Budget: 1000, Charge: 1}, "")
+		terms.Criteria = criteria
+		s.approveAmendment(terms, false)
+		publication = s.newPublication(s.grantMandate())
+		publication.command.GetPublish().ContributorEstimate = &fedfencev1.CountEstimate{Value: 10}
+		s.requireAccepted(publication)
+		s.restartLedger()
+		require.Equal(t, uint64(i+2)*compensation, s.getStudy().CompensationPaid["USD"])
+		require.Equal(t, uint64(i+2)*11*compensation, s.getStudy().CompensationReserved["USD"])
+	}
+	s.commitOperation(s.newConfigAmendment(func(config *fedfencev1.RoundConfig) { config.CompensationBudget = 4*11*compensation - 1 }))
+	s.commitOperation(s.newRequest(privateStudy, &fedfencev1.Command{Kind: &fedfencev1.Command_Review{
+		Review: &fedfencev1.Review{StudyId: privateStudy, Decision: decisionApprove, Config: s.getStudy().PendingConfig},
+	}}))
+	s.requireRejected(s.newOpening(), reasonStudyNotActive, "cannot pay a full round")
+}

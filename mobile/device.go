@@ -1,0 +1,155 @@
+package mobile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
+	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// AllStudies is the study ID with which RevokeMandates ends every mandate.
+const AllStudies = int64(protocol.AllStudies)
+
+const (
+	pairingFormatVersion = 1
+	maxDurationMs        = math.MaxInt32
+)
+
+var errNotLinked = errors.New("the device is not linked to a patient: call LinkPatient first")
+
+// pairingFile is the content of device.json. The library's other files begin with that name.
+type pairingFile struct {
+	FormatVersion int              `json:"format_version"`
+	Pairing       protocol.Pairing `json:"pairing_code"`
+	// DeviceKey is the text of the key that was linked.
+	DeviceKey string `json:"device_key"`
+}
+
+type linkedPatient struct {
+	*client.LinkedPatient
+	id protocol.PatientID
+}
+
+// Device is a patient's phone. It is safe for use from several threads.
+type Device struct {
+	exchange *client.Client
+	key      *keystoreKey
+	source   RecordSource
+	path     string
+	patient  atomic.Pointer[linkedPatient]
+	// sessionMutex is held by a running Session and by LinkPatient.
+	sessionMutex sync.Mutex
+}
+
+// OpenDevice loads or creates the state in stateDirectory, which must be private to the app.
+// clusterJSON is the text of the exchange's cluster.json. It opens no connection.
+func OpenDevice(clusterJSON, stateDirectory string, signer Signer, source RecordSource) (*Device, error) {
+	if stateDirectory == "" || signer == nil || source == nil {
+		return nil, errors.New("a device needs stateDirectory, signer and source")
+	}
+	cluster, err := protocol.ParseCluster([]byte(clusterJSON), "clusterJSON")
+	if err != nil {
+		return nil, err
+	}
+	d := &Device{source: source, path: filepath.Join(stateDirectory, "device.json")}
+	if d.key, err = newKeystoreKey(signer); err != nil {
+		return nil, err
+	}
+	if d.exchange, err = client.New(cluster, client.Options{StateDirectory: stateDirectory, ServerListPath: d.path + ".servers"}); err != nil {
+		return nil, err
+	}
+	if err := durable.MkdirAll(stateDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	var stored pairingFile
+	if err := jsonfile.ReadValue(d.path, pairingFormatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	// A backup restores the files on another phone, but not the keystore.
+	if stored.DeviceKey == d.GetDeviceKey() {
+		d.adoptPairing(stored.Pairing)
+	}
+	return d, nil
+}
+
+func (d *Device) adoptPairing(pairing protocol.Pairing) {
+	patient := d.exchange.NewLinkedPatient(pairing, d.key)
+	patient.Patient.PersistAt(d.path)
+	d.patient.Store(&linkedPatient{patient, pairing.Patient})
+}
+
+// GetDeviceKey returns the text that the patient enters in the portal.
+func (d *Device) GetDeviceKey() string { return protocol.FormatDeviceKey(d.key.publicKey) }
+
+// IsLinked reports whether LinkPatient has succeeded with this key and state directory.
+func (d *Device) IsLinked() bool { return d.patient.Load() != nil }
+
+// LinkPatient stores the pairing code that the portal shows. For 15 minutes from the next session, sessions read the mandates every 30 s.
+func (d *Device) LinkPatient(pairingCode string) error {
+	stored := pairingFile{FormatVersion: pairingFormatVersion, DeviceKey: d.GetDeviceKey()}
+	if err := stored.Pairing.UnmarshalText([]byte(pairingCode)); err != nil {
+		return err
+	}
+	if !d.sessionMutex.TryLock() {
+		return errSessionRunning
+	}
+	defer d.sessionMutex.Unlock()
+	if d.HasPendingRevocation() && d.patient.Load().id != stored.Pairing.Patient {
+		return errors.New("the previous patient has a pending revocation: run a session first")
+	}
+	if err := errors.Join(client.ResetSessionState(d.path), jsonfile.WriteValue(d.path, stored, 0o600)); err != nil {
+		return err
+	}
+	d.adoptPairing(stored.Pairing)
+	return nil
+}
+
+// SyncMandates reads the mandates from the ledger. Call it when the patient opens the app, never on a timer.
+func (d *Device) SyncMandates(timeoutMs int64) error {
+	return d.callLedger(timeoutMs, func(ctx context.Context, patient *linkedPatient) error {
+		_, err := patient.SyncMandates(ctx)
+		return err
+	})
+}
+
+// RevokeMandates ends the mandate for one study, or for AllStudies, on all of its devices. Training stops at once.
+// If the ledger has not acknowledged it within timeoutMs, it fails, and later sessions send the revocation.
+func (d *Device) RevokeMandates(studyID, timeoutMs int64) error {
+	if studyID < 0 || studyID > math.MaxUint32 {
+		return fmt.Errorf("studyID is %d, expected a study's ID or AllStudies", studyID)
+	}
+	return d.callLedger(timeoutMs, func(ctx context.Context, patient *linkedPatient) error {
+		_, err := patient.RevokeMandates(ctx, uint32(studyID))
+		return err
+	})
+}
+
+// HasPendingRevocation reports whether the ledger has yet to acknowledge a revocation.
+func (d *Device) HasPendingRevocation() bool {
+	patient := d.patient.Load()
+	return patient != nil && patient.Patient.GetState().IsRevocationPending(protocol.AllStudies)
+}
+
+func (d *Device) callLedger(timeoutMs int64, call func(context.Context, *linkedPatient) error) error {
+	patient := d.patient.Load()
+	if patient == nil {
+		return errNotLinked
+	}
+	ctx, cancel := newTimeoutContext(timeoutMs)
+	defer cancel()
+	return call(ctx, patient)
+}
+
+func newTimeoutContext(timeoutMs int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), time.Duration(max(0, min(timeoutMs, maxDurationMs)))*time.Millisecond)
+}

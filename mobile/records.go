@@ -1,0 +1,99 @@
+package mobile
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+// RecordSource gives the library the patient's records. It may be called from several threads.
+type RecordSource interface {
+	// ReadRecords adds each record to records, with one cell for each column in turn. It is asked only for columns
+	// that the patient signed. It adds nothing if the app has no such data. The library applies the eligibility criteria.
+	ReadRecords(records *Records) error
+}
+
+// Records is a table of one study's signed columns. Indexes count from 0.
+type Records struct {
+	study   uint32
+	columns []string
+	cells   []string
+}
+
+// GetStudyID returns the ID of the study.
+func (r *Records) GetStudyID() int64 { return int64(r.study) }
+
+// GetColumnCount returns the number of cells in a record.
+func (r *Records) GetColumnCount() int { return len(r.columns) }
+
+// GetColumnName returns a column's name in the terms.
+func (r *Records) GetColumnName(columnIndex int) (string, error) {
+	return getElement(r.columns, columnIndex, "columnIndex")
+}
+
+// AddText adds the next cell. An empty text is a missing value, and a number has a decimal point.
+func (r *Records) AddText(text string) { r.cells = append(r.cells, text) }
+
+// AddNumber adds the next cell. NaN and the infinities are missing values.
+func (r *Records) AddNumber(value float64) {
+	if math.IsNaN(value) || math.IsInf(value, 0) {
+		r.AddText("")
+	} else {
+		r.AddText(strconv.FormatFloat(value, 'f', -1, 64))
+	}
+}
+
+// GetRecordCount returns the number of complete records.
+func (r *Records) GetRecordCount() int { return len(r.cells) / max(1, len(r.columns)) }
+
+// GetText returns one cell.
+func (r *Records) GetText(recordIndex int, columnName string) (string, error) {
+	columnIndex := slices.Index(r.columns, columnName)
+	if columnIndex < 0 || recordIndex < 0 || recordIndex >= r.GetRecordCount() {
+		return "", fmt.Errorf("recordIndex %d and columnName %q are outside %d records with the columns %q", recordIndex, columnName, r.GetRecordCount(), r.columns)
+	}
+	return r.cells[recordIndex*len(r.columns)+columnIndex], nil
+}
+
+func (r *Records) listRecords() [][]string {
+	return slices.Collect(slices.Chunk(r.cells, len(r.columns)))
+}
+
+// readEligibleRecords returns the records that meet criteria, with the given columns and those of criteria.
+func readEligibleRecords(source RecordSource, study uint32, columns []string, criteria []protocol.Criterion) (*Records, error) {
+	if len(columns) == 0 {
+		return nil, errors.New("the study's terms list no columns")
+	}
+	for _, criterion := range criteria {
+		columns = append(slices.Clip(columns), criterion.Column)
+	}
+	all := &Records{study: study, columns: slices.Compact(slices.Sorted(slices.Values(columns)))}
+	if err := source.ReadRecords(all); err != nil {
+		return nil, fmt.Errorf("read the app's records: %w", err)
+	}
+	if len(all.cells)%len(all.columns) != 0 {
+		return nil, fmt.Errorf("the record source added %d cells, expected a multiple of the %d columns", len(all.cells), len(all.columns))
+	}
+	eligible := &Records{study: study, columns: all.columns}
+	for _, record := range all.listRecords() {
+		if !slices.ContainsFunc(criteria, func(c protocol.Criterion) bool { return !c.MatchesCell(record[slices.Index(all.columns, c.Column)]) }) {
+			eligible.cells = append(eligible.cells, record...)
+		}
+	}
+	return eligible, nil
+}
+
+// selectColumns returns a copy of r with only the named columns.
+func (r *Records) selectColumns(names []string) *Records {
+	selected := &Records{study: r.study, columns: slices.Compact(slices.Sorted(slices.Values(names)))}
+	for i, cell := range r.cells {
+		if _, isSelected := slices.BinarySearch(selected.columns, r.columns[i%len(r.columns)]); isSelected {
+			selected.cells = append(selected.cells, cell)
+		}
+	}
+	return selected
+}

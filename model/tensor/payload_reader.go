@@ -1,0 +1,70 @@
+package tensor
+
+import (
+	"iter"
+	"sync"
+)
+
+// windowLength values stay in the L1 cache, both decoded and as int32 totals. It is a multiple of each block length.
+const windowLength = 4096
+
+type windowBuffer struct {
+	values [quantizedSize * windowLength]byte
+	totals [windowLength]int32
+}
+
+var windowBuffers = sync.Pool{New: func() any { return new(windowBuffer) }}
+
+// payloadReader decodes a plain or compact payload that is split at multiples of CompactBlockSize.
+type payloadReader struct {
+	// part is the unread rest of the part that precedes laterParts.
+	part                             []byte
+	laterParts                       [][]byte
+	index, parameterCount, valueBits int
+}
+
+// newPayloadReader requires that the parts add up to a valid payload size.
+func (f UpdateFormat) newPayloadReader(parts [][]byte) payloadReader {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	return payloadReader{laterParts: parts, parameterCount: f.ParameterCount, valueBits: f.findValueBits(size)}
+}
+
+// readValues returns the index of the next value, and little-endian int16 values from there, which may alias
+// buffer. They are within one window, and are either all parameters or all digits.
+func (r *payloadReader) readValues(buffer *windowBuffer) (index int, values []byte) {
+	for len(r.part) == 0 {
+		r.part, r.laterParts = r.laterParts[0], r.laterParts[1:]
+	}
+	index, maxCount := r.index, windowLength-r.index%windowLength
+	if index < r.parameterCount {
+		maxCount = min(maxCount, r.parameterCount-index)
+	}
+	values, consumedSize := r.part, min(len(r.part), quantizedSize*maxCount)
+	if index < r.parameterCount && r.valueBits < 16 {
+		blockCount := min(len(r.part)/CompactBlockSize, countBlocks(maxCount, r.valueBits))
+		values, consumedSize = buffer.values[:quantizedSize*getBlockLength(r.valueBits)*blockCount], CompactBlockSize*blockCount
+		expandBlocks(values, r.part[:consumedSize], r.valueBits)
+	}
+	if consumedSize == 0 {
+		panic("tensor: payload is not split at a multiple of CompactBlockSize")
+	}
+	values = values[:min(len(values), quantizedSize*maxCount)]
+	r.index, r.part = index+len(values)/quantizedSize, r.part[consumedSize:]
+	return index, values
+}
+
+// iterateValues yields each result of payloadReader.readValues, which is valid until the next iteration.
+func (f UpdateFormat) iterateValues(parts [][]byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		buffer := windowBuffers.Get().(*windowBuffer)
+		defer windowBuffers.Put(buffer)
+		for reader := f.newPayloadReader(parts); reader.index < f.countValues(); {
+			if !yield(reader.readValues(buffer)) {
+				return
+			}
+		}
+	}
+}
