@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"os"
 	"os/exec"
@@ -16,6 +17,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster"
 	"github.com/vuong-health-commons/fedfence/internal/localcluster/clustertest"
+	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -62,16 +64,23 @@ func TestUpRunsItsSuggestedCommandsAndKeepsData(t *testing.T) {
 	for _, arguments := range suggestions {
 		runBinary(arguments...)
 	}
-	interrupt()
 	description, err := protocol.LoadCluster(provision.GetClusterPath(directory))
 	require.NoError(t, err)
-	ports := clustertest.NewPortPool(t)
-	for _, server := range slices.Concat(description.Ledgers, description.Aggregators) {
-		require.NoError(t, ports.ReserveFixedAddress(server.Address), "%s outlived up", server.Name)
-	}
 	portalAddress, err := command.ReadLocalPortalAddress(directory)
 	require.NoError(t, err)
-	require.NoError(t, ports.ReserveFixedAddress(portalAddress))
+	ports, storedAddresses := clustertest.NewPortPool(t), []string{portalAddress}
+	for _, server := range slices.Concat(description.Ledgers, description.Aggregators) {
+		config, err := node.LoadConfig(provision.GetNodePath(directory, server.Name))
+		require.NoError(t, err)
+		storedAddresses = append(storedAddresses, config.Address, cmp.Or(config.PeerAddress, config.Address))
+	}
+	for _, address := range storedAddresses {
+		require.NoError(t, ports.ShareAddress(address))
+	}
+	interrupt()
+	for _, address := range storedAddresses {
+		require.NoError(t, ports.ReserveFixedAddress(address), "the server at %s outlived up", address)
+	}
 
 	_, interrupt = startUpCommand(t, binary)
 	require.Contains(t, runBinary("study", "list"), "rare-arrhythmia")

@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -180,25 +182,57 @@ func TestSessionTicketKeysRotateAndAreSharedWithinARole(t *testing.T) {
 	}
 }
 
+// countAcceptedSockets counts this process's descriptors of connections that were accepted at address.
+func countAcceptedSockets(address string) (count int) {
+	const maxDescriptor = 4096
+	port := int(netip.MustParseAddrPort(address).Port())
+	for descriptor := range maxDescriptor {
+		local, _ := syscall.Getsockname(descriptor) // It is nil for anything but a socket.
+		if bound, ok := local.(*syscall.SockaddrInet4); ok && bound.Port == port {
+			if _, err := syscall.Getpeername(descriptor); err == nil {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 func TestIdleConnectionsOnTheMetricsPortAreBounded(t *testing.T) {
+	const idleCount, maxHeldCount = 400, 100
 	config := nodetest.NewCluster(t, 1, 1).Ledgers[0]
 	config.MetricsAddress = config.Address
 	stop, err := config.StartMetricsServer(nil)
 	require.NoError(t, err)
 	defer stop()
-	var closedCount atomic.Int64
-	for range 400 {
+	// The deadline precedes the stall timeout, so only an eviction closes a connection.
+	deadline := time.Now().Add(netconn.StallTimeout * 3 / 4)
+	sendText := func(text string) net.Conn {
 		conn, err := net.Dial("tcp", config.MetricsAddress)
 		require.NoError(t, err)
-		defer conn.Close()
-		_, _ = io.WriteString(conn, "GET /")
+		t.Cleanup(func() { _ = conn.Close() })
+		_, _ = io.WriteString(conn, text) // The server may have closed the connection.
+		return conn
+	}
+	var closedCount atomic.Int64
+	for range idleCount {
+		conn := sendText("GET /")
 		go func() {
 			_, _ = io.ReadAll(conn)
 			closedCount.Add(1)
 		}()
 	}
-	require.Eventually(t, func() bool { return closedCount.Load() >= 300 }, 5*time.Second, time.Millisecond)
-	response, err := http.Get("http://" + config.MetricsAddress + "/healthz")
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
+	probe, responses := sendText("GET /healthz HTTP/1.0\r\n\r\n"), make(chan string, 1)
+	go func() {
+		response, _ := io.ReadAll(probe)
+		responses <- string(response)
+	}()
+	peakHeldCount := 0
+	for isDone := false; !isDone; time.Sleep(10 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "%d connections were closed, and %d probes ended", closedCount.Load(), len(responses))
+		isDone = len(responses) == 1 && closedCount.Load() >= idleCount-maxHeldCount
+		peakHeldCount = max(peakHeldCount, countAcceptedSockets(config.MetricsAddress))
+	}
+	require.Contains(t, <-responses, " 200 OK")
+	require.Positive(t, peakHeldCount)
+	require.LessOrEqual(t, peakHeldCount, maxHeldCount)
 }

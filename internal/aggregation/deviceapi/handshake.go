@@ -18,7 +18,7 @@ func (s *session) runHandshake() error {
 		s.conn.MarkBusy()
 		// A reset in place of an alert saves three of seven packets.
 		s.conn.ResetOnClose()
-		s.metrics.declinedHandshakes.Inc()
+		s.Metrics.declinedHandshakes.Inc()
 		return errDeclined
 	}
 	if s.tls = netconn.NewTLSServer(s.conn, s.TLS); err == nil {
@@ -26,11 +26,11 @@ func (s *session) runHandshake() error {
 	}
 	switch {
 	case err != nil:
-		s.metrics.failedHandshakes.Inc()
+		s.Metrics.failedHandshakes.Inc()
 	case s.tls.ConnectionState().DidResume:
-		s.metrics.resumedHandshakes.Inc()
+		s.Metrics.resumedHandshakes.Inc()
 	default:
-		s.metrics.fullHandshakes.Inc()
+		s.Metrics.fullHandshakes.Inc()
 	}
 	return err
 }

@@ -19,7 +19,7 @@ func TestOnlyDeclinedTokensEndTheHandshakeAndOutcomesAreCounted(t *testing.T) {
 	listener, err := netconn.ListenTCP(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	address, config := listener.Addr().String(), NewConfig(nodes.Aggregators[0], 0)
-	config.Handler, config.Metrics, config.AdjustsCoreCount = mockHandler{}, registry, false
+	config.Handler, config.Metrics, config.AdjustsCoreCount = mockHandler{}, NewMetrics(registry), false
 	config.DeclinesHandshake = func(token []byte, _ int) bool { return string(token) == "surplus" }
 	var server errgroup.Group
 	server.Go(func() error { return ServeListener(t.Context(), listener, config) })

@@ -6,7 +6,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-type metrics struct {
+// Metrics holds the counters of the device port.
+type Metrics struct {
 	requests *prometheus.CounterVec
 	// acceptedRequests has the frequent series of requests, by path.
 	acceptedRequests map[string]prometheus.Counter
@@ -14,7 +15,8 @@ type metrics struct {
 	fullHandshakes, resumedHandshakes, declinedHandshakes, failedHandshakes prometheus.Counter
 }
 
-func newMetrics(registry prometheus.Registerer) *metrics {
+// NewMetrics registers the counters, so that they are exported before the port is served.
+func NewMetrics(registry prometheus.Registerer) *Metrics {
 	requests := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "fedfence_aggregator_device_requests_total", Help: "Device requests by path and outcome.",
 	}, []string{"path", "outcome"})
@@ -22,7 +24,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		Name: "fedfence_aggregator_device_handshakes_total", Help: "Device connections by the outcome of their TLS handshake.",
 	}, []string{"outcome"})
 	registry.MustRegister(requests, handshakes)
-	m := &metrics{
+	m := &Metrics{
 		requests: requests, acceptedRequests: make(map[string]prometheus.Counter),
 		fullHandshakes: handshakes.WithLabelValues("full"), resumedHandshakes: handshakes.WithLabelValues("resumed"),
 		declinedHandshakes: handshakes.WithLabelValues("declined"), failedHandshakes: handshakes.WithLabelValues("failed"),
@@ -33,7 +35,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	return m
 }
 
-func (m *metrics) countRequest(path string, refusal *protocol.Refusal) {
+func (m *Metrics) countRequest(path string, refusal *protocol.Refusal) {
 	if refusal == nil {
 		m.acceptedRequests[path].Inc()
 	} else {

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/vuong-health-commons/fedfence/internal/aggregation/retention"
@@ -59,7 +58,7 @@ type Config struct {
 	HasUrgentWork    func() bool
 	FinishBatch      func()
 	ReportLoad       func(poller.Load)
-	Metrics          prometheus.Registerer
+	Metrics          *Metrics
 	// ServerList may be nil.
 	ServerList *node.ServerListSource
 }
@@ -67,7 +66,7 @@ type Config struct {
 // NewConfig returns the settings that aggregators and the benchmark's floor share. It lacks the Handler.
 func NewConfig(aggregator *node.Config, memoryBudgetBytes int64) Config {
 	config := Config{
-		TLS: aggregator.NewServerTLSConfig(), AdjustsCoreCount: true, Metrics: aggregator.Metrics, ServerList: &aggregator.ServerList,
+		TLS: aggregator.NewServerTLSConfig(), AdjustsCoreCount: true, Metrics: NewMetrics(aggregator.Metrics), ServerList: &aggregator.ServerList,
 		UploadBudgetBytes: memoryBudgetBytes / uploadBudgetDivisor, BallastBytes: min(memoryBudgetBytes/ballastDivisor, maxBallastBytes),
 	}
 	config.TLS.ClientAuth = tls.NoClientCert
@@ -81,7 +80,6 @@ type server struct {
 	ticketUploads   *admission.KeyedLimit[protocol.MAC]
 	connectionLimit int
 	retryLimiter    *rate.Limiter
-	metrics         *metrics
 	bufferPool      sync.Pool
 }
 
@@ -99,7 +97,6 @@ func ServeListener(ctx context.Context, listener *net.TCPListener, config Config
 		Config: config, ctx: ctx, connectionLimit: connectionLimit, retryLimiter: newRetryLimiter(),
 		uploadBudget:  admission.NewBudget(max(config.UploadBudgetBytes, maxUploadSize)),
 		ticketUploads: admission.NewKeyedLimit[protocol.MAC](maxUploadsPerTicket),
-		metrics:       newMetrics(config.Metrics),
 		bufferPool:    sync.Pool{New: func() any { return newRequestBuffers() }},
 	}
 	// Small first records let a browser start rendering early. A device needs the whole model.

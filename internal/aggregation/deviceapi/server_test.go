@@ -87,7 +87,7 @@ func startServerWithOptions(tb testing.TB, stallTimeout time.Duration, setOption
 	var server errgroup.Group
 	server.Go(func() error {
 		return ServeListener(ctx, listener.(*net.TCPListener), Config{
-			Handler: mockHandler{}, TLS: nodes.Aggregators[0].NewServerTLSConfig(), StallTimeout: stallTimeout, Metrics: prometheus.NewRegistry(),
+			Handler: mockHandler{}, TLS: nodes.Aggregators[0].NewServerTLSConfig(), StallTimeout: stallTimeout, Metrics: NewMetrics(prometheus.NewRegistry()),
 		})
 	})
 	tb.Cleanup(func() { require.NoError(tb, server.Wait()) })

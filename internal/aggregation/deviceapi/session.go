@@ -95,7 +95,7 @@ func (s *session) serveRequests() error {
 
 func (s *session) serveRequest(buffers *requestBuffers) error {
 	path, reply, refusal := s.handleRequest(buffers)
-	s.metrics.countRequest(path, refusal)
+	s.Metrics.countRequest(path, refusal)
 	// A client that is still sending would see a reset instead of the refusal.
 	if buffers.unreadSize > 0 {
 		if _, err := buffers.reader.Discard(buffers.unreadSize); err != nil {

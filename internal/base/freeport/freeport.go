@@ -4,17 +4,21 @@
 // Ports come from below the ephemeral ranges of Linux, macOS and gVisor, so that
 // no outgoing connection takes one while its server is down. A reservation is a UDP
 // socket on the same port number: it excludes other users of this package on the
-// machine, leaves the TCP port free, and ends with the process.
+// machine, leaves the TCP port free, and ends with the process. Pools can share a
+// reservation, which then lasts until the last of them releases it.
 package freeport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"runtime"
+	"os"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -35,7 +39,7 @@ func (p *Pool) ReserveAddress() (string, error) {
 	start := rand.IntN(portCount)
 	for offset := range portCount {
 		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(start+offset)%portCount)
-		if lastErr = p.bindUDP(address); lastErr != nil {
+		if lastErr = p.bindUDP(address, nil); lastErr != nil {
 			continue
 		}
 		if lastErr = checkTCP(address); lastErr == nil {
@@ -45,38 +49,70 @@ func (p *Pool) ReserveAddress() (string, error) {
 	return "", fmt.Errorf("no free loopback port from %d to %d: %w", firstPort, firstPort+portCount-1, lastErr)
 }
 
-// ReserveFixedAddress keeps ReserveAddress from returning a given host:port. It fails if the address
-// cannot be bound. Another pool may hold the reservation already: that is how an address is handed over.
+// ShareAddress keeps ReserveAddress from returning a given host:port, also after
+// another pool that has reserved it is released. The address may have a listener.
+func (p *Pool) ShareAddress(address string) error {
+	err := p.bindUDP(address, func(_, _ string, socket syscall.RawConn) error { return allowSharing(socket) })
+	// A UDP socket that cannot be shared belongs to another program, and also excludes ReserveAddress.
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil
+	}
+	return err
+}
+
+// ReserveFixedAddress is ShareAddress, but fails if a server could not listen at address.
 func (p *Pool) ReserveFixedAddress(address string) error {
-	if err := p.bindUDP(address); err != nil && !errors.Is(err, syscall.EADDRINUSE) {
+	if err := p.ShareAddress(address); err != nil {
 		return err
 	}
 	return checkTCP(address)
 }
 
-func (p *Pool) bindUDP(address string) error {
-	socket, err := net.ListenPacket("udp", address)
+// bindUDP fails if address is reserved, unless control allows sharing before the bind.
+func (p *Pool) bindUDP(address string, control func(network, address string, socket syscall.RawConn) error) error {
+	socket, err := (&net.ListenConfig{Control: control}).ListenPacket(context.Background(), "udp", address)
 	if err != nil {
 		return err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sockets = append(p.sockets, socket)
-	return nil
-}
-
-func checkTCP(address string) error {
-	// A child that is forked meanwhile would keep the listener open until its exec.
-	// On other systems, net takes this lock itself, and it is not reentrant.
-	if runtime.GOOS == "linux" {
-		syscall.ForkLock.RLock()
-		defer syscall.ForkLock.RUnlock()
-	}
-	listener, err := net.Listen("tcp", address)
+	raw, err := socket.(*net.UDPConn).SyscallConn()
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	return allowSharing(raw)
+}
+
+func allowSharing(socket syscall.RawConn) (err error) {
+	controlErr := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+	})
+	return errors.Join(controlErr, err)
+}
+
+// checkTCP binds address as a server would. It does not use net.Listen, which on some systems takes
+// syscall.ForkLock itself. Without that lock, a concurrently forked child holds the socket until its exec.
+func checkTCP(address string) error {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return err
+	}
+	ip := resolved.AddrPort().Addr().Unmap()
+	family, socketAddress := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Port: resolved.Port, Addr: ip.As16()})
+	if ip.Is4() {
+		family, socketAddress = unix.AF_INET, &unix.SockaddrInet4{Port: resolved.Port, Addr: ip.As4()}
+	}
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	descriptor, err := unix.Socket(family, unix.SOCK_STREAM, 0)
+	if err != nil {
+		return os.NewSyscallError("socket", err)
+	}
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+		os.NewSyscallError("bind", unix.Bind(descriptor, socketAddress)),
+		unix.Close(descriptor))
 }
 
 // ReleaseAddresses ends all reservations of the pool.

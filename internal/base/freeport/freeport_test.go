@@ -3,9 +3,12 @@ package freeport
 import (
 	"net"
 	"net/netip"
+	"os/exec"
+	"sync"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -32,14 +35,39 @@ func TestPoolsReturnDistinctBindablePorts(t *testing.T) {
 func TestFixedAddressIsHandedOverUnlessItHasAListener(t *testing.T) {
 	var first, second Pool
 	defer first.ReleaseAddresses()
+	defer second.ReleaseAddresses()
 	address, err := first.ReserveAddress()
 	require.NoError(t, err)
 	require.NoError(t, second.ReserveFixedAddress(address))
 	second.ReleaseAddresses()
-	require.ErrorIs(t, second.bindUDP(address), syscall.EADDRINUSE, "the first reservation ended")
+	require.ErrorIs(t, second.bindUDP(address, nil), syscall.EADDRINUSE, "the first reservation ended")
+	require.NoError(t, second.ReserveFixedAddress(address))
+	first.ReleaseAddresses()
+	require.ErrorIs(t, first.bindUDP(address, nil), syscall.EADDRINUSE, "the second reservation ended with the first")
 
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
 	defer listener.Close()
 	require.ErrorIs(t, second.ReserveFixedAddress(address), syscall.EADDRINUSE)
+}
+
+func TestForkedChildrenHoldNoReservedPort(t *testing.T) {
+	var forks sync.WaitGroup
+	t.Cleanup(forks.Wait)
+	for range 4 {
+		forks.Go(func() {
+			for t.Context().Err() == nil {
+				assert.NoError(t, exec.Command("true").Run())
+			}
+		})
+	}
+	var pool Pool
+	defer pool.ReleaseAddresses()
+	for range 300 {
+		address, err := pool.ReserveAddress()
+		require.NoError(t, err)
+		listener, err := net.Listen("tcp", address)
+		require.NoError(t, err)
+		require.NoError(t, listener.Close())
+	}
 }

@@ -87,7 +87,7 @@ func (l *loop) acceptPendingConnections(limit int) (count int) {
 		if len(q.claimants) > len(q.ordinary) {
 			longer = &q.claimants
 		}
-		if len(q.ordinary)+len(q.claimants) > l.config.Interactive.MaxPendingCount {
+		if len(q.ordinary)+len(q.claimants) >= l.config.Interactive.MaxPendingCount {
 			if now.Sub((*longer)[0].acceptTime) < minPendingTime {
 				break
 			}

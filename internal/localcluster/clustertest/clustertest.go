@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -97,11 +96,6 @@ func StartCluster(t testing.TB, options localcluster.Options) *localcluster.Clus
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	started, err := localcluster.StartNodes(ctx, options)
-	// A reservation leaves the TCP port free, so another process can bind it before the node does.
-	if err != nil && strings.Contains(err.Error(), syscall.EADDRINUSE.Error()) {
-		t.Logf("starting the cluster again after: %v", err)
-		started, err = localcluster.StartNodes(ctx, options)
-	}
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if err := started.StopNodes(); err != nil {
