@@ -17,7 +17,7 @@ func newBackupExtendCommand() *cobra.Command {
 		Use:   "extend DIRECTORY {NODE_DIRECTORY | OBJECT_STORE_FILE}",
 		Short: "Add what a stopped replica or a bucket holds to a backup",
 		Long: `Add the records and models of a stopped ledger replica to the backup in DIRECTORY,
-or start a backup there. Run it for each surviving replica before 'fedfence restore'.
+or start a backup there. Run it for each surviving replica, in any order, before 'fedfence restore'.
 It needs no majority and no credential, and does not change the replica's data.
 
 With an object-store.json, add the models that the backup lacks from that bucket.

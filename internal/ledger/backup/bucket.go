@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -26,7 +27,8 @@ func ExtendFromBucket(ctx context.Context, directory, settingsPath string, start
 	if err != nil {
 		return nil, err
 	}
-	return updateManifest(directory, manifest.Cluster, func(m *Manifest) error {
+	var copyErr error
+	manifest, err = updateManifest(directory, manifest.Cluster, func(m *Manifest) error {
 		models, err := m.scanRecords(ctx, directory, startStage, func(records []*fedfencev1.Record) error {
 			for _, record := range records {
 				if key := record.GetCommand().GetAddArchiveKey(); key != nil {
@@ -44,10 +46,14 @@ func ExtendFromBucket(ctx context.Context, directory, settingsPath string, start
 				missing[hex.EncodeToString(model.hash[:])] = true
 			}
 		}
-		err = copyBucketModels(ctx, directory, objects, missing, startStage)
-		m.LostModels = slices.Sorted(maps.Keys(missing))
-		return err
+		if copyErr = copyBucketModels(ctx, directory, objects, missing, startStage); copyErr == nil {
+			m.LostModels = slices.Sorted(maps.Keys(missing))
+		}
+		// After an error, no further model counts as lost, and a restore must still use those that were found.
+		m.LostModels = slices.DeleteFunc(m.LostModels, func(hash string) bool { return !missing[hash] })
+		return nil
 	})
+	return manifest, errors.Join(err, copyErr)
 }
 
 // copyBucketModels deletes the hexadecimal hash of each model that it finds from missing.
@@ -56,9 +62,12 @@ func copyBucketModels(ctx context.Context, directory string, objects objectstore
 	if err != nil {
 		return err
 	}
+	var archivedErr error
 	for advance := startStage("objects", len(hashes)); len(hashes) > 0 && len(missing) > 0; hashes = hashes[1:] {
 		data, err := objects.ReadObject(ctx, hashes[0])
-		if advance(1); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, objectstore.ErrArchived) {
+		if advance(1); errors.Is(err, objectstore.ErrArchived) {
+			archivedErr = err
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		for _, value := range append(segment.SplitValues(data), data) {
@@ -70,6 +79,9 @@ func copyBucketModels(ctx context.Context, directory string, objects objectstore
 				delete(missing, name)
 			}
 		}
+	}
+	if len(missing) > 0 && archivedErr != nil {
+		return fmt.Errorf("%d models are in no readable object: %w", len(missing), archivedErr)
 	}
 	return nil
 }

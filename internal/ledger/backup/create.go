@@ -13,24 +13,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
-	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const (
-	lockName = "LOCK"
-	// modelConcurrency stays below a replica's limit on the downloads of one role.
-	modelConcurrency = 3
-)
+const lockName = "LOCK"
 
 // updateManifest calls update with the manifest of the locked backup of cluster in directory, and then saves it.
 func updateManifest(directory string, cluster *protocol.Cluster, update func(*Manifest) error) (*Manifest, error) {
@@ -42,26 +35,25 @@ func updateManifest(directory string, cluster *protocol.Cluster, update func(*Ma
 	manifest, err := LoadManifest(directory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		manifest = &Manifest{FormatVersion: formatVersion}
+		manifest = &Manifest{FormatVersion: formatVersion, Cluster: cluster}
 	case err != nil:
 		return nil, err
 	case manifest.Cluster.ID != cluster.ID:
 		return nil, fmt.Errorf("%s is a backup of cluster %s, not of %s: name another directory", directory, manifest.Cluster.ID, cluster.ID)
 	}
-	manifest.Cluster = cluster
+	manifest.Cluster = mergeTrust(cluster, manifest.Cluster)
 	if err := update(manifest); err != nil {
 		return nil, err
 	}
+	manifest.ModelFileCount = new(countModelFiles(directory))
 	return manifest, manifest.writeManifest(directory)
 }
 
-// addContent writes the records of origin that the backup lacks, and their models.
-func (m *Manifest) addContent(ctx context.Context, directory string, origin source, startStage StartStage) error {
-	models, err := m.addSegment(ctx, directory, origin, startStage("records", -1))
-	if err != nil {
-		return err
-	}
-	return m.addModels(ctx, directory, origin, models, startStage("models", len(models)))
+// rescanRecords reads all records, applies their rotations to m.Cluster, and returns their models.
+func (m *Manifest) rescanRecords(ctx context.Context, directory string, startStage StartStage) ([]modelReference, error) {
+	var trust recordedTrust
+	models, err := m.scanRecords(ctx, directory, startStage, trust.addRecords)
+	return models, cmp.Or(err, trust.updateCluster(m.Cluster))
 }
 
 // lockDirectory refuses a directory with other content, and deletes the incomplete files of an interrupted run.
@@ -80,7 +72,7 @@ func lockDirectory(directory string) (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another backup may be using: %w", directory, err)
 	}
-	segmentDirectory := filepath.Dir(getSegmentPath(directory, 0))
+	segmentDirectory := filepath.Join(directory, recordDirectoryName)
 	err = errors.Join(durable.MkdirAll(segmentDirectory, directoryMode), os.RemoveAll(filepath.Join(directory, replicaCopyName)))
 	names, _ = vfs.Default.List(segmentDirectory)
 	for _, name := range names {
@@ -94,115 +86,65 @@ func lockDirectory(directory string) (io.Closer, error) {
 	return lock, nil
 }
 
-func hashRecord(record *fedfencev1.Record) (string, error) {
+// setLastRecord takes nil for an empty backup.
+func (m *Manifest) setLastRecord(record *fedfencev1.Record) error {
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
 	hash := sha256.Sum256(data)
-	return hex.EncodeToString(hash[:]), err
+	m.Position, m.TimeMs, m.LastRecordHash = record.GetPosition(), record.GetTimeMs(), hex.EncodeToString(hash[:])
+	return err
 }
 
-// addSegment writes the records that the backup lacks, and returns the models that they name.
-func (m *Manifest) addSegment(ctx context.Context, directory string, origin source, advance func(int)) (models []modelReference, err error) {
-	var last *fedfencev1.Record
-	digest, path := sha256.New(), getSegmentPath(directory, m.Position+1)
+// addRecords writes the records of origin that the backup lacks, and passes each to observe. The export begins with the record at
+// sharedPosition, which shows that both have one ledger. That is m.Position, unless origin ends before it.
+func (m *Manifest) addRecords(ctx context.Context, directory string, origin source, sharedPosition uint64, observe func(*fedfencev1.Record)) error {
+	shared, err := m.readRecord(directory, sharedPosition)
+	if err != nil {
+		return err
+	}
 	errDiverged := fmt.Errorf("the ledger lacks the last record of the backup, at position %d: keep %s, and back up to another directory", m.Position, directory)
-	var exportErr error
-	err = durable.WriteStream(path, fileMode, func(file io.Writer) error {
-		writer := bufio.NewWriterSize(io.MultiWriter(file, digest), bufferBytes)
-		// The export repeats the backup's last record, which shows that the ledger continues the backup.
-		exportErr = origin.exportRecords(ctx, max(m.Position, 1)-1, func(record *fedfencev1.Record) error {
-			if last = record; record.GetPosition() == m.Position {
-				if hash, err := hashRecord(record); err != nil || hash != m.LastRecordHash {
-					return errors.Join(errDiverged, err)
-				}
-				return nil
+	return m.writeSegment(directory, nil, func(write func(*fedfencev1.Record) error) error {
+		isConfirmed := sharedPosition == 0
+		err := origin.exportRecords(ctx, max(sharedPosition, 1)-1, func(record *fedfencev1.Record) error {
+			if isConfirmed {
+				observe(record)
+				return write(record)
 			}
-			models = appendModelReference(models, record)
-			advance(1)
+			// The encoding of a record depends on the fields that a build knows, so bytes cannot be compared.
+			if isConfirmed = proto.Equal(record, shared); !isConfirmed {
+				return errDiverged
+			}
+			return nil
+		})
+		if err == nil && !isConfirmed {
+			return errDiverged
+		}
+		return err
+	})
+}
+
+// writeSegment appends a segment with the records of export. Only a tail is kept if it is empty: its lastEntry supersedes older tails.
+func (m *Manifest) writeSegment(directory string, lastEntry *EntryID, export func(write func(*fedfencev1.Record) error) error) error {
+	var last *fedfencev1.Record
+	var exportErr error
+	digest, added := sha256.New(), Segment{FirstPosition: m.Position + 1, LastEntry: lastEntry}
+	err := durable.WriteStream(added.getPath(directory), fileMode, func(file io.Writer) error {
+		writer := bufio.NewWriterSize(io.MultiWriter(file, digest), bufferBytes)
+		exportErr = export(func(record *fedfencev1.Record) error {
+			last = record
 			_, err := protodelim.MarshalTo(writer, record)
 			return err
 		})
-		if exportErr == nil && last.GetPosition() < m.Position {
-			exportErr = errDiverged
-		}
 		return errors.Join(exportErr, writer.Flush())
 	})
 	if err != nil {
-		return nil, cmp.Or(exportErr, err)
+		return cmp.Or(exportErr, err)
 	}
-	if last.GetPosition() == m.Position {
-		return nil, os.Remove(path)
+	if last == nil && lastEntry == nil {
+		return os.Remove(added.getPath(directory))
 	}
-	m.Segments = append(m.Segments, Segment{FirstPosition: m.Position + 1, Hash: hex.EncodeToString(digest.Sum(nil))})
-	m.Position, m.TimeMs = last.GetPosition(), last.GetTimeMs()
-	m.LastRecordHash, err = hashRecord(last)
-	return models, err
-}
-
-func (m *Manifest) addModels(ctx context.Context, directory string, origin source, models []modelReference, advance func(int)) error {
-	var lostMutex sync.Mutex
-	return forEachModel(ctx, models, advance, func(ctx context.Context, model modelReference) error {
-		if _, err := readModel(directory, model); err == nil {
-			return nil
-		}
-		err := copyModel(ctx, directory, origin, model)
-		// One lost model must not prevent every later backup of consent.
-		if errors.Is(err, modelstore.ErrMissing) {
-			lostMutex.Lock()
-			defer lostMutex.Unlock()
-			m.LostModels = append(m.LostModels, hex.EncodeToString(model.hash[:]))
-			return nil
-		}
-		return err
-	})
-}
-
-// recoverModels copies the models that an earlier source lacked.
-func (m *Manifest) recoverModels(ctx context.Context, directory string, origin source, startStage StartStage) error {
-	if len(m.LostModels) == 0 {
+	added.Hash = hex.EncodeToString(digest.Sum(nil))
+	if m.Segments = append(m.Segments, added); last == nil {
 		return nil
 	}
-	models, err := m.listModels(ctx, directory, startStage)
-	if err != nil {
-		return err
-	}
-	models = slices.DeleteFunc(models, func(model modelReference) bool { return !m.isLost(model) })
-	m.LostModels = nil
-	return m.addModels(ctx, directory, origin, models, startStage("lost models", len(models)))
-}
-
-func forEachModel(ctx context.Context, models []modelReference, advance func(int), run func(context.Context, modelReference) error) error {
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(modelConcurrency)
-	for _, model := range models {
-		if groupCtx.Err() != nil {
-			break
-		}
-		group.Go(func() error {
-			defer advance(1)
-			return run(groupCtx, model)
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return context.Cause(ctx)
-}
-
-func copyModel(ctx context.Context, directory string, origin source, model modelReference) error {
-	data, err := origin.fetchModel(ctx, model)
-	if err != nil {
-		return fmt.Errorf("fetch %v: %w", model, err)
-	}
-	if sha256.Sum256(data) != model.hash {
-		return fmt.Errorf("fetched %v does not match the hash in its record", model)
-	}
-	return writeModel(directory, model.hash, data)
-}
-
-func writeModel(directory string, hash protocol.Hash, data []byte) error {
-	path := getModelPath(directory, hash)
-	if err := durable.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
-		return err
-	}
-	return durable.WriteFile(path, data, fileMode)
+	return m.setLastRecord(last)
 }

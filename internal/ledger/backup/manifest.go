@@ -3,6 +3,7 @@
 //
 //	manifest.json            what the backup holds, with the hash of each segment
 //	records/FIRST-POSITION   a segment: length-delimited fedfence.v1.Record messages
+//	records/FIRST-TERM-INDEX a tail: a segment of records that a stopped replica did not know to be committed
 //	models/HH/HASH           a safetensors file, named after its SHA-256
 //
 // Records never change, so any prefix of them is a consistent state, and a later
@@ -22,8 +23,9 @@ import (
 )
 
 const (
-	formatVersion = 1
-	manifestName  = "manifest.json"
+	formatVersion       = 1
+	manifestName        = "manifest.json"
+	recordDirectoryName = "records"
 	// Records link patients to studies, so only the owner may read a backup.
 	fileMode      = 0o600
 	directoryMode = 0o700
@@ -34,27 +36,35 @@ type Manifest struct {
 	FormatVersion int `json:"format_version"`
 	// Cluster is the public description of the source. It verifies that cluster's receipts.
 	Cluster *protocol.Cluster `json:"cluster"`
-	// Position, TimeMs and LastRecordHash are those of the last record.
+	// Position, TimeMs and LastRecordHash are those of the last record. Earlier releases need the hash to continue a backup.
 	Position       uint64    `json:"position"`
 	TimeMs         int64     `json:"time_ms"`
 	LastRecordHash string    `json:"last_record_sha256"`
 	Segments       []Segment `json:"segments"`
 	// LostModels are the hashes of published models of which no replica had an intact copy.
 	LostModels []string `json:"lost_models,omitempty"`
+	// ModelFileCount lets a later run notice a deleted model without reading all records. Earlier releases omit it.
+	ModelFileCount *int `json:"model_file_count,omitempty"`
 }
 
 // Segment is a file with the records from FirstPosition.
 type Segment struct {
 	FirstPosition uint64 `json:"first_position"`
 	Hash          string `json:"sha256"`
+	// LastEntry is set for a tail, which is the last segment. It ends the Raft log that had the records.
+	LastEntry *EntryID `json:"last_entry,omitempty"`
 }
 
 // StartStage announces a stage of totalCount steps, or of an unknown number if
 // that is -1. Its result receives completed steps, and is safe for concurrent use.
 type StartStage func(description string, totalCount int) (advance func(count int))
 
-func getSegmentPath(directory string, firstPosition uint64) string {
-	return filepath.Join(directory, "records", fmt.Sprintf("%020d", firstPosition))
+func (s Segment) getPath(directory string) string {
+	name := fmt.Sprintf("%020d", s.FirstPosition)
+	if s.LastEntry != nil {
+		name += fmt.Sprintf("-%d-%d", s.LastEntry.Term, s.LastEntry.Index)
+	}
+	return filepath.Join(directory, recordDirectoryName, name)
 }
 
 func getModelPath(directory string, hash protocol.Hash) string {

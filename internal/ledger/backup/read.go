@@ -76,7 +76,7 @@ func (m *Manifest) scanRecords(ctx context.Context, directory string, startStage
 	advance := startStage("records", int(m.Position))
 	var last *fedfencev1.Record
 	for _, segment := range m.Segments {
-		err := scanSegment(getSegmentPath(directory, segment.FirstPosition), segment.Hash, func(batch []*fedfencev1.Record) error {
+		err := scanSegment(segment.getPath(directory), segment.Hash, func(batch []*fedfencev1.Record) error {
 			for _, record := range batch {
 				if record.GetPosition() != last.GetPosition()+1 {
 					return fmt.Errorf("backup is damaged: position %d follows position %d", record.GetPosition(), last.GetPosition())
@@ -98,6 +98,36 @@ func (m *Manifest) scanRecords(ctx context.Context, directory string, startStage
 
 func (m *Manifest) listModels(ctx context.Context, directory string, startStage StartStage) ([]modelReference, error) {
 	return m.scanRecords(ctx, directory, startStage, func([]*fedfencev1.Record) error { return nil })
+}
+
+// readRecord returns nil for position 0.
+func (m *Manifest) readRecord(directory string, position uint64) (found *fedfencev1.Record, err error) {
+	for _, segment := range slices.Backward(m.Segments) {
+		if segment.FirstPosition > position {
+			continue
+		}
+		err = scanSegment(segment.getPath(directory), segment.Hash, func(batch []*fedfencev1.Record) error {
+			for _, record := range batch {
+				if record.GetPosition() == position {
+					found = record
+				}
+			}
+			return nil
+		})
+		break
+	}
+	if err == nil && found.GetPosition() != position {
+		return nil, fmt.Errorf("backup is damaged: it lacks the record at position %d", position)
+	}
+	return found, err
+}
+
+// hasAllFiles reports whether no file was deleted since the last run of this release. It reads no content.
+func (m *Manifest) hasAllFiles(directory string) bool {
+	return m.ModelFileCount != nil && *m.ModelFileCount == countModelFiles(directory) && !slices.ContainsFunc(m.Segments, func(segment Segment) bool {
+		_, err := os.Stat(segment.getPath(directory))
+		return err != nil
+	})
 }
 
 func scanSegment(path, expectedHash string, handle func([]*fedfencev1.Record) error) error {

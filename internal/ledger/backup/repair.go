@@ -10,6 +10,7 @@ import (
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/segment"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/auditindex"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
@@ -49,7 +50,10 @@ func RepairCluster(ctx context.Context, directory string, operator *client.Clien
 func (r *repairer) repairItem(ctx context.Context, item statemachine.HistoryItem, readContent func() ([]byte, error)) error {
 	request := new(fedfencev1.RepairHistoryRequest)
 	if r.reporters[item] != nil {
-		request.Data, _ = readContent()
+		var err error
+		if request.Data, err = readContent(); durable.IsAccessError(err) {
+			return err
+		}
 	}
 	if request.Data == nil {
 		return nil
@@ -86,7 +90,10 @@ func (r *repairer) repairModels(ctx context.Context, startStage StartStage) erro
 func (r *repairer) repairModelSegment(ctx context.Context, block []modelReference) error {
 	var entries []segment.Entry
 	for _, model := range block {
-		data, _ := readModel(r.directory, model) // Without a model, the segment has a hash that no replica reports.
+		data, err := readModel(r.directory, model) // Without a model, the segment has a hash that no replica reports.
+		if durable.IsAccessError(err) {
+			return err
+		}
 		entries = append(entries, segment.Entry{Key: model.version, Value: data})
 	}
 	reference, data := segment.EncodeSegment(entries, 0)

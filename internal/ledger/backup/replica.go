@@ -45,35 +45,53 @@ func ExtendFromReplica(ctx context.Context, directory string, config *node.Confi
 	return updateManifest(directory, config.Cluster, func(manifest *Manifest) (err error) {
 		copyDirectory := filepath.Join(directory, replicaCopyName)
 		defer func() { err = errors.Join(err, os.RemoveAll(copyDirectory)) }()
-		copied, err := openReplicaCopy(config, copyDirectory)
+		copied, tail, err := openReplicaCopy(config, copyDirectory)
 		if err != nil {
 			return fmt.Errorf("read the data of %s: %w", config.Name, err)
 		}
 		defer copied.Close()
-		origin := replicaSource{state: copied.GetLedger(), modelDirectory: filepath.Join(config.DataDirectory, node.ModelDirectoryName)}
-		if origin.modelPaths, err = indexModelFiles(origin.modelDirectory); err != nil {
-			return err
+		origin := replicaSource{
+			state: copied.GetLedger(), committedPosition: tail.committedPosition, backupDirectory: directory,
+			modelDirectory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), modelPaths: make(map[string][]string),
+		}
+		if err = indexModelFiles(origin.modelDirectory, origin.modelPaths); err != nil {
+			return fmt.Errorf("list the models of %s: %w", config.Name, err)
 		}
 		if origin.objects, err = objectstore.LoadStore(config.ObjectStorePath, config.Cluster.ID, origin.state.ListArchiveKeys); err != nil {
 			return err
 		}
-		lostCount := len(manifest.LostModels)
-		if err := manifest.recoverModels(ctx, directory, origin, startStage); err != nil {
-			return err
-		}
-		switch position := origin.state.GetState().Position; {
-		case position >= manifest.Position:
-			return manifest.addContent(ctx, directory, origin, startStage)
-		case len(manifest.LostModels) == lostCount:
-			return fmt.Errorf("%s ends at position %d, before the backup's position %d: restore the backup as it is", config.Name, position, manifest.Position)
-		}
-		return nil
+		return manifest.addReplica(ctx, directory, config.Cluster, origin, tail, startStage)
 	})
 }
 
-// openReplicaCopy applies the whole log, beyond its stored commit index too:
-// a leader acknowledges an entry before any follower learns that it is committed.
-func openReplicaCopy(config *node.Config, directory string) (*storage.Storage, error) {
+// addReplica adds the committed records of origin, its tail unless the backup has a later one, and its models.
+func (m *Manifest) addReplica(ctx context.Context, directory string, cluster *protocol.Cluster, origin replicaSource, tail *logTail, startStage StartStage) error {
+	previousTail, err := m.removeTail(directory, cluster)
+	if err != nil {
+		return err
+	}
+	advance := startStage("new records", -1)
+	if err := m.addRecords(ctx, directory, origin, min(m.Position, tail.committedPosition), func(*fedfencev1.Record) { advance(1) }); err != nil {
+		return err
+	}
+	if err := origin.exportRange(ctx, tail.committedPosition, origin.state.GetState().Position, func(record *fedfencev1.Record) error {
+		tail.records = append(tail.records, record)
+		return nil
+	}); err != nil {
+		return err
+	}
+	if err := m.addLatestTail(ctx, directory, previousTail, tail); err != nil {
+		return err
+	}
+	models, err := m.rescanRecords(ctx, directory, startStage)
+	if err != nil {
+		return err
+	}
+	return m.addModels(ctx, directory, origin, models, startStage("models", len(models)))
+}
+
+// openReplicaCopy applies the whole log, beyond its stored commit index too. The tail has no records yet.
+func openReplicaCopy(config *node.Config, directory string) (*storage.Storage, *logTail, error) {
 	skipUnused := vfs.CloneSkip(func(path string) bool {
 		return path == filepath.Join(config.DataDirectory, node.ModelDirectoryName) ||
 			path == filepath.Join(config.DataDirectory, storage.QuarantineDirectoryName) ||
@@ -81,39 +99,52 @@ func openReplicaCopy(config *node.Config, directory string) (*storage.Storage, e
 			filepath.Base(path) == lockName // Closing any descriptor of a file releases its lock.
 	})
 	if _, err := vfs.Clone(vfs.Default, vfs.Default, config.DataDirectory, directory, skipUnused); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	copied, log, err := storage.Open(storage.Options{
 		FS: vfs.Default, Directory: directory, Name: config.Name, Cluster: config.Cluster.ID, GetFileID: raftlog.GetSystemFileID, Logger: config.Logger,
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	appliedCount := copied.GetLedger().GetState().AppliedIndex - log.Base.GetIndex()
+	committed := copied.GetLedger().GetState()
+	appliedCount := committed.AppliedIndex - log.Base.GetIndex()
 	if _, err := copied.RunApplyTask(&core.ApplyTask{Entries: log.Entries[appliedCount:]}); err != nil {
-		return nil, errors.Join(err, copied.Close())
+		return nil, nil, errors.Join(err, copied.Close())
 	}
-	return copied, nil
+	last := copied.GetLedger().GetState()
+	return copied, &logTail{lastEntry: EntryID{last.AppliedTerm, last.AppliedIndex}, committedPosition: committed.Position}, nil
 }
 
-// indexModelFiles maps the hexadecimal hash that ends each file name in a model store to the paths with that hash.
-func indexModelFiles(directory string) (map[string][]string, error) {
-	paths := make(map[string][]string)
-	return paths, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
+// indexModelFiles maps the hexadecimal hash that ends each file name under path to the paths with that hash.
+// It follows symbolic links, as the replica does. One without a target is an error: its volume may not be mounted.
+func indexModelFiles(path string, paths map[string][]string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		if _, linkErr := os.Lstat(path); errors.Is(linkErr, fs.ErrNotExist) {
+			return nil
 		}
-		if _, hash, found := strings.Cut(entry.Name(), "-"); found {
+		return err
+	}
+	if !info.IsDir() {
+		if _, hash, found := strings.Cut(filepath.Base(path), "-"); found {
 			paths[hash] = append(paths[hash], path)
 		}
 		return nil
-	})
+	}
+	names, err := durable.ListNames(path)
+	for ; err == nil && len(names) > 0; names = names[1:] {
+		err = indexModelFiles(filepath.Join(path, names[0]), paths)
+	}
+	return err
 }
 
 type replicaSource struct {
-	state          *statemachine.Ledger
-	modelDirectory string
-	modelPaths     map[string][]string
+	state             *statemachine.Ledger
+	committedPosition uint64
+	backupDirectory   string
+	modelDirectory    string
+	modelPaths        map[string][]string
 	// objects is nil without an object store.
 	objects objectstore.Store
 }
@@ -130,8 +161,13 @@ func (s replicaSource) copySegment(ctx context.Context, missing *segment.Missing
 	return s.state.GetSegmentStore().WriteSegment(missing.Reference, data)
 }
 
-func (s replicaSource) exportRecords(ctx context.Context, position uint64, handle func(*fedfencev1.Record) error) error {
-	for lastPosition := s.state.GetState().Position; position < lastPosition; {
+func (s replicaSource) exportRecords(ctx context.Context, afterPosition uint64, handle func(*fedfencev1.Record) error) error {
+	return s.exportRange(ctx, afterPosition, s.committedPosition, handle)
+}
+
+// exportRange passes the records after position, through lastPosition, to handle.
+func (s replicaSource) exportRange(ctx context.Context, position, lastPosition uint64, handle func(*fedfencev1.Record) error) error {
+	for position < lastPosition {
 		records, err := s.state.ListRecords(position, lastPosition, bufferBytes)
 		if missing, isMissing := errors.AsType[*segment.MissingError](err); isMissing {
 			err = s.copySegment(ctx, missing)
@@ -149,46 +185,78 @@ func (s replicaSource) exportRecords(ctx context.Context, position uint64, handl
 	return nil
 }
 
+// fetchModel tries every copy that the replica may have. A failure to read one takes precedence over the absence of the others.
 func (s replicaSource) fetchModel(ctx context.Context, model modelReference) ([]byte, error) {
+	cause := modelstore.ErrMissing
+	for _, readCopy := range []func(context.Context, modelReference) ([]byte, error){s.readModelFile, s.readArchivedModel, s.deriveModel, s.readModelObject} {
+		data, err := readCopy(ctx, model)
+		if err == nil && sha256.Sum256(data) == model.hash {
+			return data, nil
+		} else if err != nil && !errors.Is(err, modelstore.ErrMissing) {
+			cause = err
+		}
+	}
+	return nil, cause
+}
+
+func (s replicaSource) readModelFile(_ context.Context, model modelReference) ([]byte, error) {
+	cause := modelstore.ErrMissing
 	for _, path := range s.modelPaths[hex.EncodeToString(model.hash[:])] {
-		if data, err := os.ReadFile(path); err != nil || sha256.Sum256(data) == model.hash {
-			return data, err
+		if data, err := os.ReadFile(path); err != nil {
+			cause = err
+		} else if sha256.Sum256(data) == model.hash {
+			return data, nil
 		}
 	}
-	if archivedVersion, _ := s.state.GetModelArchiveRange(model.studyID); model.version > 0 && model.version <= archivedVersion {
-		return s.readArchivedModel(ctx, model)
+	return nil, cause
+}
+
+func (s replicaSource) readModelObject(ctx context.Context, model modelReference) ([]byte, error) {
+	if s.objects == nil {
+		return nil, modelstore.ErrMissing
 	}
-	data, err := s.deriveModel(ctx, model)
-	if err != nil && s.objects != nil {
-		if data, err = s.objects.ReadObject(ctx, model.hash); !errors.Is(err, fs.ErrNotExist) {
-			return data, err
-		}
+	data, err := s.objects.ReadObject(ctx, model.hash)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, modelstore.ErrMissing
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", modelstore.ErrMissing, err)
-	}
-	return data, nil
+	return data, err
 }
 
 func (s replicaSource) readArchivedModel(ctx context.Context, model modelReference) ([]byte, error) {
-	data, err := s.state.ReadArchivedModel(model.studyID, model.version)
-	if missing, isMissing := errors.AsType[*segment.MissingError](err); isMissing {
-		if err := s.copySegment(ctx, missing); err != nil {
-			return nil, fmt.Errorf("%w: %w", modelstore.ErrMissing, err)
-		}
-		return s.state.ReadArchivedModel(model.studyID, model.version)
+	if archivedVersion, _ := s.state.GetModelArchiveRange(model.studyID); model.version == 0 || model.version > archivedVersion {
+		return nil, modelstore.ErrMissing
 	}
-	return data, err
+	data, err := s.state.ReadArchivedModel(model.studyID, model.version)
+	missing, isMissing := errors.AsType[*segment.MissingError](err)
+	if !isMissing {
+		return data, err
+	}
+	if err := s.copySegment(ctx, missing); s.objects == nil || errors.Is(err, fs.ErrNotExist) {
+		return nil, modelstore.ErrMissing
+	} else if err != nil {
+		return nil, err
+	}
+	return s.state.ReadArchivedModel(model.studyID, model.version)
 }
 
 // deriveModel computes a large model that the replica had only staged when it stopped.
 func (s replicaSource) deriveModel(ctx context.Context, model modelReference) ([]byte, error) {
 	study, studyErr := s.state.GetStudy(model.studyID)
 	version, err := s.state.GetVersion(model.studyID, model.version)
-	if err = errors.Join(studyErr, err); err != nil {
-		return nil, err
+	if studyErr != nil || err != nil {
+		// The replica ends before the version, or has archived it long after its derivation.
+		return nil, modelstore.ErrMissing
 	}
-	return modelstore.DeriveModel(vfs.Default, s.modelDirectory, study, version, func() ([]byte, error) {
-		return s.fetchModel(ctx, modelReference{studyID: model.studyID, version: model.version - 1, hash: protocol.Hash(version.GetParentModelHash())})
+	var parentErr error
+	data, err := modelstore.DeriveModel(vfs.Default, s.modelDirectory, study, version, func() (data []byte, _ error) {
+		parent := modelReference{studyID: model.studyID, version: model.version - 1, hash: protocol.Hash(version.GetParentModelHash())}
+		if data, parentErr = readModel(s.backupDirectory, parent); parentErr != nil {
+			data, parentErr = s.fetchModel(ctx, parent)
+		}
+		return data, parentErr
 	})
+	if err != nil && parentErr == nil && !durable.IsAccessError(err) {
+		return nil, modelstore.ErrMissing
+	}
+	return data, err
 }

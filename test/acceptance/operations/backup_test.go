@@ -142,7 +142,9 @@ func TestBackupExtendedFromASurvivorKeepsAcknowledgedWrites(t *testing.T) {
 	receipt, err := patients[0].Revoke(lost.Context, studyID)
 	require.NoError(t, errors.Join(err, lost.KillNode("ledger-0"), lost.KillNode("ledger-1")))
 
-	clustertest.RequireFailure(t, "restore the backup as it is", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-2"))
+	// A survivor that ends before the backup changes nothing.
+	require.Equal(t, clustertest.RequireJSON[any](t, lost.Directory, "backup", "verify", earlierBackup),
+		clustertest.RequireJSON[any](t, lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "ledger-2")))
 	clustertest.RequireFailure(t, "has no Raft log", lost.Directory, "backup", "extend", earlierBackup, provision.GetNodePath(lost.Directory, "aggregator-0"))
 	for survivor, directory := range map[string]string{"ledger-0": earlierBackup, "ledger-1": t.TempDir()} {
 		expectedFiles := hashFiles(t, lost.GetDataDirectory(survivor))
