@@ -68,7 +68,7 @@ func (c *Config) NewServerTLSConfig() *tls.Config {
 }
 
 // DialPeer opens a mutual TLS connection to a node of the given role, through
-// Routes. If alpn is not empty, the peer must select one of its protocols. The peer's revocation closes it.
+// Routes. If alpn is not empty, the peer must select one of its protocols. The revocation or expiry of its certificate closes it.
 func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, alpn ...string) (*tls.Conn, error) {
 	if role.GetServerName() == "" {
 		return nil, fmt.Errorf("dial %s: role is %q, expected ledger or aggregator", address, role)
@@ -108,8 +108,10 @@ func (c *Config) DialPeer(ctx context.Context, role pki.Role, address string, al
 		_ = tlsConnection.Close()
 		return nil, fmt.Errorf("dial %s at %s: peer selected none of the protocols %q", role, address, alpn)
 	}
-	peer, _ := pki.GetPeerIdentity(new(tlsConnection.ConnectionState()))
-	revocable.stopWatching = c.WatchRevocation(peer, func() { _ = socket.Close() })
+	state := tlsConnection.ConnectionState()
+	peer, _ := pki.GetPeerIdentity(&state)
+	stopRevocationWatch, stopExpiryTimer := c.WatchRevocation(peer, func() { _ = socket.Close() }), pki.CloseAtExpiry(state, c.ReadClock(), socket)
+	revocable.stopWatching = func() { stopRevocationWatch(); stopExpiryTimer() }
 	return tlsConnection, nil
 }
 

@@ -1694,11 +1694,14 @@ type Command struct {
 	//	*Command_AddArchiveKey
 	//	*Command_AcceptHistoryLoss
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
-	// The certificate of a researcher, reviewer or operator who made the command. The
-	// command is rejected if it is revoked, and otherwise registers it.
-	Credential    *Credential `protobuf:"bytes,20,opt,name=credential,proto3" json:"credential,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The certificate of the person who made the command. The command is rejected if it is
+	// revoked or, from cluster version 3, has expired. Otherwise the command registers it.
+	Credential *Credential `protobuf:"bytes,20,opt,name=credential,proto3" json:"credential,omitempty"`
+	// Set if an enrollment code of the registrar in actor authorizes the command: the number of
+	// revocations of that registrar's credentials when the code was issued. A later one cancels the code.
+	RegistrarRevocationCount *uint32 `protobuf:"varint,21,opt,name=registrar_revocation_count,json=registrarRevocationCount,proto3,oneof" json:"registrar_revocation_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -1973,6 +1976,13 @@ func (x *Command) GetCredential() *Credential {
 		return x.Credential
 	}
 	return nil
+}
+
+func (x *Command) GetRegistrarRevocationCount() uint32 {
+	if x != nil && x.RegistrarRevocationCount != nil {
+		return *x.RegistrarRevocationCount
+	}
+	return 0
 }
 
 type isCommand_Kind interface {
@@ -2512,7 +2522,7 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x0esegment_hashes\x18\x01 \x03(\fR\rsegmentHashes\x12.\n" +
 	"\x06models\x18\x02 \x03(\v2\x16.fedfence.v1.LostModelR\x06models\x129\n" +
 	"\fmodel_blocks\x18\x03 \x03(\v2\x16.fedfence.v1.LostModelR\vmodelBlocks\"\x16\n" +
-	"\x14MarkBenchmarkCluster\"\x82\r\n" +
+	"\x14MarkBenchmarkCluster\"\xe4\r\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x14\n" +
@@ -2550,8 +2560,10 @@ const file_fedfence_v1_record_proto_rawDesc = "" +
 	"\x13accept_history_loss\x18> \x01(\v2\x18.fedfence.v1.HistoryLossH\x00R\x11acceptHistoryLoss\x127\n" +
 	"\n" +
 	"credential\x18\x14 \x01(\v2\x17.fedfence.v1.CredentialR\n" +
-	"credentialB\x06\n" +
-	"\x04kind\"\xec\x02\n" +
+	"credential\x12A\n" +
+	"\x1aregistrar_revocation_count\x18\x15 \x01(\rH\x01R\x18registrarRevocationCount\x88\x01\x01B\x06\n" +
+	"\x04kindB\x1d\n" +
+	"\x1b_registrar_revocation_count\"\xec\x02\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +

@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -82,6 +83,21 @@ func TestLineThatACrashCutShortDamagesNoOther(t *testing.T) {
 	require.EqualValues(t, 1, damagedCount)
 	_, err := log.ReadPage(&fedfencev1.ListAccessesRequest{PageToken: []byte{1}})
 	require.ErrorIs(t, err, ErrInvalidPageToken)
+}
+
+func TestFiltersRevealNothingOfAPatientID(t *testing.T) {
+	log := New(t.TempDir(), 1<<20)
+	require.NoError(t, os.WriteFile(log.getPath(1), []byte(`{"patient_id":"abc1"}`+"\n"+`{"patient_id":"abc1`+"\n"), 0o600))
+	insideLine, err := binary.Append(nil, binary.BigEndian, cursor{FileNumber: 1, Offset: 1})
+	require.NoError(t, err)
+	for _, token := range [][]byte{nil, insideLine} {
+		countDamagedLines := func(reader, resource string) uint32 {
+			_, _, count := readTimes(t, log, &fedfencev1.ListAccessesRequest{PageToken: token, Reader: reader, Resource: resource})
+			return count
+		}
+		require.Equal(t, countDamagedLines("abc2", ""), countDamagedLines("abc1", ""))
+		require.Equal(t, countDamagedLines("", "abc2"), countDamagedLines("", "abc1"))
+	}
 }
 
 func BenchmarkAppendEntry(b *testing.B) {

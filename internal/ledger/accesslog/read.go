@@ -86,11 +86,10 @@ func (s *pageScan) scanFile(path string, offset int64) (scannedBytes int, err er
 }
 
 func (s *pageScan) addLine(line []byte) {
-	// Parsing costs far more than this search, and no valid filter has a character that JSON escapes.
-	for _, text := range []string{s.request.GetPatientId(), s.request.GetReader(), s.request.GetResource()} {
-		if !s.followsDeletion && !bytes.Contains(line, []byte(text)) {
-			return
-		}
+	// Parsing costs far more than this search. It shows in the count of damaged lines and in the response time
+	// whether a line contains the text, so it serves only the filter of callers who may read whole lines.
+	if !s.followsDeletion && !bytes.Contains(line, []byte(s.request.GetPatientId())) {
+		return
 	}
 	entry := new(fedfencev1.Access)
 	if (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(line, entry) != nil {

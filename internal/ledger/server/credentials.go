@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
-	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
 
 // setCaller names the caller in command. With the credential, the state machine
@@ -13,8 +12,9 @@ import (
 func (s *server) setCaller(ctx context.Context, command *fedfencev1.Command) {
 	caller := getCaller(ctx)
 	command.Actor, command.Credential = caller.Name, nil
-	if caller.Role != pki.RoleRegistrar && s.ledger.GetState().HasCredentialRegistry() {
-		command.Credential = getAdmittedCall(ctx).credential
+	// The caller of a redeemed enrollment code is its registrar, whoever sent the request.
+	if credential := getAdmittedCall(ctx).credential; credential.GetHolder() == caller.String() && s.ledger.GetState().HasCredentialRegistry() {
+		command.Credential = credential
 	}
 }
 
@@ -25,6 +25,11 @@ func (s *server) admitCredential(ctx context.Context, call *admittedCall, certif
 		SerialNumber: certificate.SerialNumber.Bytes(), Holder: getCaller(ctx).String(), ExpiryMs: certificate.NotAfter.UnixMilli(),
 	}
 	call.credential = credential
+	// The connection closes at the expiry, but that timer does not follow a step of the clock.
+	if s.node.ReadClock().After(certificate.NotAfter) {
+		return rejectRequest(fedfencev1.RejectionReason_REJECTION_REASON_CREDENTIAL_REVOKED,
+			"the credential with serial number %x expired at %v: an operator can renew it", credential.GetSerialNumber(), certificate.NotAfter)
+	}
 	// A certificate that looks revoked by name may have a registration that this replica has not applied.
 	if (len(call.roles) == 1 || s.ledger.IsCredentialRevoked(credential)) && !call.servedWhileRecovering {
 		if err := s.awaitBarrier(ctx); err != nil {

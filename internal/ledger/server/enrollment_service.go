@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -48,10 +49,10 @@ func (s enrollmentService) RedeemEnrollmentCode(ctx context.Context, request *fe
 	if err := s.awaitSecrets(ctx); err != nil {
 		return nil, err
 	}
-	key := s.deriveCodeKey(code.registrar)
+	revocationCount := s.countRegistrarRevocations(code.registrar)
 	generation := s.ledger.GetKeyGeneration(code.patient)
-	if code.isForGeneration(key, generation+1) {
-		generation, err = s.registerKey(ctx, code, generation+1, request.GetPublicKey())
+	if code.isForGeneration(s.deriveCodeKeyAt(revocationCount), generation+1) {
+		generation, err = s.registerKey(ctx, code, revocationCount, generation+1, request.GetPublicKey())
 	} else {
 		err = s.checkOutdatedCode(code, generation, request.GetPublicKey())
 	}
@@ -78,7 +79,8 @@ func (s enrollmentService) deriveCodeKeyAt(revocationCount int) [32]byte {
 // registerKey returns the generation of the new key. Of concurrent calls for one
 // generation the state machine accepts one: a patient ID enrolls once, and a
 // rotation names its generation. The request ID makes concurrent repetitions one command.
-func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode, generation uint32, publicKey []byte) (uint32, error) {
+// revocationCount is that of the key which verified the code.
+func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode, revocationCount int, generation uint32, publicKey []byte) (uint32, error) {
 	if nowMs, _ := s.replica.GetLedgerTime(); nowMs >= code.getExpiryMs() {
 		rejection := newRejection(fedfencev1.RejectionReason_REJECTION_REASON_REQUEST_EXPIRED, "code expired at %d, and ledger time is %d", code.getExpiryMs(), nowMs)
 		rejection.TimeMs = nowMs
@@ -87,6 +89,9 @@ func (s enrollmentService) registerKey(ctx context.Context, code enrollmentCode,
 	command := &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: &fedfencev1.Enroll{PatientId: code.patient[:], PublicKey: publicKey}}}
 	if generation > 1 {
 		command = code.buildRotation(generation, publicKey)
+	}
+	if s.ledger.GetState().ClusterVersion >= statemachine.QuotaClusterVersion {
+		command.RegistrarRevocationCount = new(uint32(revocationCount))
 	}
 	record, err := s.commitAsCaller(pki.AttachIdentity(ctx, pki.Identity{Role: pki.RoleRegistrar, Name: code.registrar}), command)
 	return record.GetKeyGeneration(), err

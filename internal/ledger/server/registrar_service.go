@@ -12,10 +12,10 @@ func (s registrarService) EnrollPatients(ctx context.Context, request *fedfencev
 	if err := checkBatchCount("enrollments", len(request.GetEnrollments())); err != nil {
 		return nil, err
 	}
-	actor := getCaller(ctx).Name
 	commands := make([]*fedfencev1.Command, len(request.GetEnrollments()))
 	for i, enrollment := range request.GetEnrollments() {
-		commands[i] = &fedfencev1.Command{Actor: actor, Kind: &fedfencev1.Command_Enroll{Enroll: enrollment}}
+		commands[i] = &fedfencev1.Command{Kind: &fedfencev1.Command_Enroll{Enroll: enrollment}}
+		s.setCaller(ctx, commands[i])
 	}
 	if err := s.admitCommands(ctx, commands...); err != nil {
 		return nil, err

@@ -65,8 +65,8 @@ func (s securityService) ListAccesses(ctx context.Context, request *fedfencev1.L
 	if errors.Is(err, accesslog.ErrInvalidPageToken) {
 		return nil, rejectRequest(reasonInvalidArgument, "%v", err)
 	}
-	if err != nil || len(page.GetAccesses()) == 0 {
-		return page, err
+	if err != nil {
+		return nil, err
 	}
 	if callerRole != pki.RoleAuditor {
 		for _, access := range page.GetAccesses() {

@@ -55,10 +55,7 @@ func (r rules) checkCommand(c *command) *fedfencev1.Rejection {
 	if rejection := r.checkClusterVersion(findValueVersion(c.Command)); rejection != nil {
 		return rejection
 	}
-	if c.Credential != nil && r.credentials.isRevoked(c.Credential) {
-		return newRejection(reasonCredentialRevoked, "the credential with serial number %x is revoked", c.Credential.SerialNumber)
-	}
-	if rejection := r.checkNodeTrust(c); rejection != nil {
+	if rejection := cmp.Or(r.checkCredential(c.Credential), r.checkCodeIssuer(c.Command), r.checkNodeTrust(c)); rejection != nil {
 		return rejection
 	}
 	switch kind := c.Kind.(type) {

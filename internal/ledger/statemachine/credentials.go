@@ -20,6 +20,8 @@ const (
 	maxSerialNumberBytes = 20
 	// ownerHolderPrefix precedes Study.owner in the holder of the owner's certificates.
 	ownerHolderPrefix = "researcher/"
+	// registrarHolderPrefix precedes the actor of a redeemed enrollment code in the holder of its certificates.
+	registrarHolderPrefix = "registrar/"
 )
 
 // credentialRegistry is what the ledger knows of client certificates. A published head's registry is immutable.
@@ -81,6 +83,32 @@ func (r *credentialRegistry) describeOwner(owner string) (isRevoked bool, expiry
 		}
 	}
 	return expiryMs == 0 && r.countRevocations(holder) > 0, expiryMs
+}
+
+// checkCredential accepts nil, which is the credential of patients' and nodes' commands.
+func (h *head) checkCredential(credential *fedfencev1.Credential) *fedfencev1.Rejection {
+	switch {
+	case credential == nil:
+	case h.credentials.isRevoked(credential):
+		return newRejection(reasonCredentialRevoked, "the credential with serial number %x is revoked", credential.SerialNumber)
+	case h.ClusterVersion >= QuotaClusterVersion && h.TimeMs > credential.ExpiryMs:
+		return newRejection(reasonCredentialRevoked,
+			"the credential with serial number %x expired at %d, and ledger time is %d", credential.SerialNumber, credential.ExpiryMs, h.TimeMs)
+	}
+	return nil
+}
+
+// CheckCredential returns the rejection that a command with credential would get for it now, or nil. It takes no lock.
+func (l *Ledger) CheckCredential(credential *fedfencev1.Credential) *fedfencev1.Rejection {
+	return l.getHead().checkCredential(credential)
+}
+
+// checkCodeIssuer orders the redemption of an enrollment code against the revocation of its registrar.
+func (r rules) checkCodeIssuer(message *fedfencev1.Command) *fedfencev1.Rejection {
+	if count := message.RegistrarRevocationCount; count != nil && int(*count) != r.credentials.countRevocations(registrarHolderPrefix+message.Actor) {
+		return newRejection(fedfencev1.RejectionReason_REJECTION_REASON_CODE_CANCELLED, "code was cancelled by the revocation of its registrar's credential")
+	}
+	return nil
 }
 
 func (r rules) checkRegistration(credential *fedfencev1.Credential) *fedfencev1.Rejection {

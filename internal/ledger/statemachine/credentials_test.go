@@ -75,3 +75,16 @@ func TestUpgradeStopsTheStudiesOfARevokedOwner(t *testing.T) {
 	s.requireAccepted(s.newResumption(newOwnerCredential(2, 1<<40)))
 	s.requireAccepted(s.newRoundStep(2))
 }
+
+func TestExpiredCredentialIsRejectedFromClusterVersion3(t *testing.T) {
+	for version, isRejected := range map[uint32]bool{signedTermsVersion: false, QuotaClusterVersion: true} {
+		s := script{newMachine(t), t}
+		_, err := s.ledger.ApplyEntry(Entry{Index: s.ledger.GetState().AppliedIndex + 1, ClusterVersion: version, TimeMs: 10_001, ClockConfirmed: true})
+		require.NoError(t, err)
+		revocation := s.newOwnerRevocation(2)
+		revocation.command.Credential = newOwnerCredential(1, 10_000)
+		rejection := s.applyUnmodeled(revocation)[0].GetRejection()
+		require.Equal(t, isRejected, rejection.GetReason() == reasonCredentialRevoked, "version %d: %v", version, rejection)
+		require.NoError(t, s.ledger.Close())
+	}
+}

@@ -100,8 +100,13 @@ func (c *connection) passToHTTPServer(conn net.Conn) error {
 	defer c.isClosed.Store(true)
 	c.server.streamOwners.Store(c, nil)
 	defer c.server.streamOwners.Delete(c)
+	stopExpiryTimer := func() {}
+	defer func() { stopExpiryTimer() }()
 	return c.socket.ServeStream(func(stream net.Conn) {
 		c.Conn = stream
+		if c.tls != nil {
+			stopExpiryTimer = pki.CloseAtExpiry(c.tls.ConnectionState(), c.server.config.TLS.Time(), stream)
+		}
 		c.server.streams.offerConnection(conn)
 	})
 }
