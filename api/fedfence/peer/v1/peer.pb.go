@@ -254,12 +254,17 @@ type Probe struct {
 	Active bool `protobuf:"varint,10,opt,name=active,proto3" json:"active,omitempty"`
 	Leader bool `protobuf:"varint,11,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The sender has evidence that its disk is an older copy.
-	RollbackSuspected bool     `protobuf:"varint,12,opt,name=rollback_suspected,json=rollbackSuspected,proto3" json:"rollback_suspected,omitempty"`
-	ModelsRepaired    bool     `protobuf:"varint,13,opt,name=models_repaired,json=modelsRepaired,proto3" json:"models_repaired,omitempty"`
-	Term              uint64   `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
-	LastEntry         *EntryID `protobuf:"bytes,15,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
-	AppliedIndex      uint64   `protobuf:"varint,16,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	// Upper bound on the ledger position after the sender's whole log is applied. Unset while it has a leader.
+	RollbackSuspected bool `protobuf:"varint,12,opt,name=rollback_suspected,json=rollbackSuspected,proto3" json:"rollback_suspected,omitempty"`
+	ModelsRepaired    bool `protobuf:"varint,13,opt,name=models_repaired,json=modelsRepaired,proto3" json:"models_repaired,omitempty"`
+	// A log write of the sender has been in flight for more than a tick. Its votes and acknowledgements wait for it.
+	WriteSlow bool `protobuf:"varint,80,opt,name=write_slow,json=writeSlow,proto3" json:"write_slow,omitempty"`
+	// The sender is recovering, and would take part in Raft at once if there were no leader.
+	ReadyForElection bool     `protobuf:"varint,81,opt,name=ready_for_election,json=readyForElection,proto3" json:"ready_for_election,omitempty"`
+	Term             uint64   `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
+	LastEntry        *EntryID `protobuf:"bytes,15,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	AppliedIndex     uint64   `protobuf:"varint,16,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// Upper bound on the ledger position after the sender's whole log is applied.
+	// Unset while it has a leader, and both it and the recipient take part in Raft.
 	MaxPosition uint64 `protobuf:"varint,17,opt,name=max_position,json=maxPosition,proto3" json:"max_position,omitempty"`
 	// Highest committed index and ledger position that the sender has heard of.
 	KnownIndex    uint64 `protobuf:"varint,18,opt,name=known_index,json=knownIndex,proto3" json:"known_index,omitempty"`
@@ -401,6 +406,20 @@ func (x *Probe) GetRollbackSuspected() bool {
 func (x *Probe) GetModelsRepaired() bool {
 	if x != nil {
 		return x.ModelsRepaired
+	}
+	return false
+}
+
+func (x *Probe) GetWriteSlow() bool {
+	if x != nil {
+		return x.WriteSlow
+	}
+	return false
+}
+
+func (x *Probe) GetReadyForElection() bool {
+	if x != nil {
+		return x.ReadyForElection
 	}
 	return false
 }
@@ -1381,7 +1400,7 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	"\tresponses\x18\a \x03(\v2\x1a.fedfence.peer.v1.ResponseR\tresponses\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xdc\b\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa9\t\n" +
 	"\x05Probe\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12!\n" +
@@ -1398,7 +1417,10 @@ const file_fedfence_peer_v1_peer_proto_rawDesc = "" +
 	" \x01(\bR\x06active\x12\x16\n" +
 	"\x06leader\x18\v \x01(\bR\x06leader\x12-\n" +
 	"\x12rollback_suspected\x18\f \x01(\bR\x11rollbackSuspected\x12'\n" +
-	"\x0fmodels_repaired\x18\r \x01(\bR\x0emodelsRepaired\x12\x12\n" +
+	"\x0fmodels_repaired\x18\r \x01(\bR\x0emodelsRepaired\x12\x1d\n" +
+	"\n" +
+	"write_slow\x18P \x01(\bR\twriteSlow\x12,\n" +
+	"\x12ready_for_election\x18Q \x01(\bR\x10readyForElection\x12\x12\n" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x128\n" +
 	"\n" +
 	"last_entry\x18\x0f \x01(\v2\x19.fedfence.peer.v1.EntryIDR\tlastEntry\x12#\n" +

@@ -9,20 +9,26 @@ const (
 	applyStallTimeout = 5 * time.Second
 )
 
-// commitHistory holds the commit index at each of the last applyLagTicks ticks.
-type commitHistory [applyLagTicks]uint64
+// commitHistory holds the commit index at each of the last ticks.
+type commitHistory [maxLearnerLagTicks + 1]uint64
 
 func (c *Core) recordCommitIndex() {
-	c.commits[c.tickCount%applyLagTicks] = c.log.hardState.GetCommit()
+	c.commits[c.tickCount%uint64(len(c.commits))] = c.log.hardState.GetCommit()
+}
+
+// getPastCommitIndex returns the commit index of ageTicks before the last tick.
+func (c *Core) getPastCommitIndex(ageTicks uint64) uint64 {
+	count := uint64(len(c.commits))
+	return c.commits[(c.tickCount+count-ageTicks)%count]
 }
 
 // ShouldDelayBulkWrites reports whether replicas have not applied what was committed
 // applyLagTicks ago. Raft paces writes only by the logs, but a new leader serves only after
 // it has applied its log, and a lagging follower cannot verify or read. A silent voter does
-// not count as lagging, and a minority that has stopped applying delays no other replica.
+// not count as lagging, and a minority that has stopped applying, or waits for its log, delays no other replica.
 func (c *Core) ShouldDelayBulkWrites() bool {
-	oldestCommit := c.commits[(c.tickCount+1)%applyLagTicks]
-	if c.applies.appliedIndex < oldestCommit {
+	oldestCommit := c.getPastCommitIndex(applyLagTicks - 1)
+	if c.applies.appliedIndex < oldestCommit && !c.isWriteSlow() {
 		return true
 	}
 	voterCount, stalledCount := 0, 0
@@ -35,7 +41,7 @@ func (c *Core) ShouldDelayBulkWrites() bool {
 		if status := c.getFreshStatus(p); status == nil || status.AppliedIndex >= oldestCommit {
 			continue
 		}
-		if c.now-p.appliedAt < applyStallTimeout {
+		if c.now-p.appliedAt < applyStallTimeout && !p.status.WriteSlow {
 			return true
 		}
 		stalledCount++

@@ -23,7 +23,9 @@ func TestBulkWritesWaitForVotersThatStillApply(t *testing.T) {
 	require.True(t, c.ShouldDelayBulkWrites())
 	c.findPeer("b").status.AppliedIndex = 100
 	require.True(t, c.ShouldDelayBulkWrites(), "one slow voter")
-	c.findPeer("c").appliedAt = -applyStallTimeout
+	c.findPeer("c").status.WriteSlow = true
+	require.False(t, c.ShouldDelayBulkWrites(), "a minority that waits for its log")
+	c.findPeer("c").status.WriteSlow, c.findPeer("c").appliedAt = false, -applyStallTimeout
 	require.False(t, c.ShouldDelayBulkWrites(), "a stalled minority")
 	c.findPeer("b").status.AppliedIndex, c.findPeer("b").appliedAt = 99, -applyStallTimeout
 	require.True(t, c.ShouldDelayBulkWrites(), "a stalled majority")

@@ -116,8 +116,8 @@ func (c *Core) dropsRepeatedAppend(recipient *peer, message *raftpb.Message) boo
 		return false
 	}
 	last := recipient.lastAppend
-	// The echo of a later probe shows that the copy has arrived or is lost.
-	isInTransit := recipient.delay.peak >= doublingDelay && time.Duration(recipient.status.GetEchoMonotonicNs()) <= last.sentAt
+	// The echo of a later probe shows that the copy has arrived or is lost. The response may still wait for the disk.
+	isInTransit := recipient.status.GetWriteSlow() || time.Duration(recipient.status.GetEchoMonotonicNs()) <= last.sentAt
 	if isInTransit && last.term == message.GetTerm() && last.previousIndex == message.GetIndex() {
 		return true
 	}

@@ -125,6 +125,8 @@ type Core struct {
 	writes     writeQueue
 	applies    applyQueue
 	commits    commitHistory
+
+	diskProgress diskProgress
 	// Raft IDs to which the host is sending a snapshot.
 	snapshotRecipients map[uint64]bool
 
@@ -193,6 +195,7 @@ func (c *Core) SetTime(monotonic time.Duration, wallTimeMs int64) {
 func (c *Core) AdvanceTick() {
 	c.tickCount++
 	c.recordCommitIndex()
+	c.tickDiskProgress()
 	c.updateClock()
 	c.updateCongestion()
 	c.tickRecovery()

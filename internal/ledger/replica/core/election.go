@@ -41,6 +41,9 @@ func (c *Core) tickRaft() {
 	}
 	if c.leadership != nil {
 		c.observeLeader()
+		if c.resignUnlessCommitting() {
+			return
+		}
 		c.tickLeadership()
 		c.tickHeartbeats(advancesTimeouts)
 		return
@@ -54,7 +57,7 @@ func (c *Core) tickRaft() {
 		c.commitLatestMembership()
 	}
 	// A replica with a slow disk neither competes for leadership nor times out its own election.
-	if c.writes.inFlight != nil {
+	if c.writes.inFlight != nil || c.isQuorumWriting() {
 		return
 	}
 	c.election.remainingTicks--

@@ -36,14 +36,20 @@ type leadership struct {
 	reads    reads
 	holds    holds
 
-	membershipRequests []leaderRequest
+	membershipRequests []*membershipRequest
 	// Index of the membership for which a successor has been proposed.
 	replacedMembershipIndex uint64
 	acknowledged            map[uint64]acknowledgement
-	commitAtLastTick        uint64
 	proposedVersion         uint32
 
-	writeLagTicks, applyLagTicks int
+	// transferCounts has the transfers that were started to each Raft ID.
+	transferCounts map[uint64]int
+
+	// replicationTicks is how long the fastest follower took to store the entry at lastIndex.
+	lastIndex        uint64
+	replicationTicks int
+
+	writeLagTicks, applyLagTicks, commitDelayTicks int
 }
 
 type leaderRequest struct {
@@ -72,11 +78,12 @@ func (c *Core) updateLeadership() {
 		c.leadership = nil
 	case c.leadership == nil || c.leadership.term != status.GetTerm():
 		c.leadership = &leadership{
-			term:         status.GetTerm(),
-			startedAt:    c.now,
-			senders:      map[uint64]*senderHistory{},
-			active:       map[requestKey]bool{},
-			acknowledged: map[uint64]acknowledgement{},
+			term:           status.GetTerm(),
+			startedAt:      c.now,
+			senders:        map[uint64]*senderHistory{},
+			active:         map[requestKey]bool{},
+			acknowledged:   map[uint64]acknowledgement{},
+			transferCounts: map[uint64]int{},
 		}
 		c.sendProbes()
 	}
@@ -87,22 +94,24 @@ func (c *Core) updateLeadership() {
 func (c *Core) tickLeadership() {
 	l := c.leadership
 	l.deleteSettledRejections()
-	l.commitAtLastTick = c.log.hardState.Commit
 	lastIndex := c.log.getLastEntry().Index
-	successor := c.membership.findMember(func(member *v1.Member) bool {
-		return member.Voter && l.acknowledged[member.RaftId].GetIndex() == lastIndex && c.getFreshStatus(c.findPeer(member.Name)).GetActive()
-	})
-	if successor != nil && c.writes.inFlight != nil {
+	if lastIndex != l.lastIndex {
+		l.lastIndex, l.replicationTicks = lastIndex, 0
+	}
+	if len(c.listFollowersWithEntry(lastIndex)) == 0 {
+		l.replicationTicks++
+		return
+	}
+	if c.writes.inFlight != nil {
 		l.writeLagTicks++
 	}
 	// If an entry is slow on every replica, each new leader would get its proposal again, and none would answer it.
-	if successor != nil && c.applies.started && c.hasVoterAppliedMore() {
+	if c.applies.started && c.hasVoterAppliedMore() {
 		l.applyLagTicks++
 	}
-	if successor != nil && (l.writeLagTicks > maxWriteLagTicks || l.applyLagTicks > maxApplyLagTicks) {
-		c.config.Logger.Warn("transferring leadership because the disk is stalled", "successor", successor.Name)
-		l.writeLagTicks, l.applyLagTicks = 0, 0
-		c.node.TransferLeader(successor.RaftId)
+	// With equally slow disks, the leader lags by up to one write if the entry had to wait for an earlier one.
+	if l.writeLagTicks > maxWriteLagTicks+l.replicationTicks || l.applyLagTicks > maxApplyLagTicks {
+		c.startTransfer(lastIndex, "the disk is stalled")
 	}
 }
 
@@ -148,7 +157,7 @@ func (c *Core) dispatchRequest(request leaderRequest) {
 	case *peerv1.Request_Hold:
 		c.startHold(request)
 	case *peerv1.Request_Join, *peerv1.Request_AddMember, *peerv1.Request_RemoveMember:
-		l.membershipRequests = append(l.membershipRequests, request)
+		l.membershipRequests = append(l.membershipRequests, &membershipRequest{leaderRequest: request})
 	default:
 		c.sendResponse(request, &peerv1.Response{Refusal: "the leader does not know this kind of request"})
 	}

@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,8 +12,22 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-// gatewayClusterVersion is the first cluster version at which no leader would promote a gateway.
-const gatewayClusterVersion = 2
+const (
+	// gatewayClusterVersion is the first cluster version at which no leader would promote a gateway.
+	gatewayClusterVersion = 2
+	// A learner has caught up once it has stored what was committed maxLearnerLagTicks ago.
+	maxLearnerLagTicks = 100
+	// removalTimeout bounds a removal's wait for the remaining voters, and for a successor of the leader.
+	removalTimeout = 5 * time.Second
+)
+
+type membershipRequest struct {
+	leaderRequest
+	// barrierIndex is the empty entry by which a removal finds the voters that can append, or 0.
+	barrierIndex uint64
+	// deadline is set once that entry is committed.
+	deadline time.Duration
+}
 
 // membershipPlan is the leader's next step for a membership request: a change to
 // propose, a response, or neither if the request has to wait. After the change
@@ -38,15 +53,16 @@ func (c *Core) advanceMembership() {
 		return
 	}
 	var plan membershipPlan
-	for len(l.membershipRequests) > 0 {
-		request := l.membershipRequests[0]
-		if plan = c.planMembershipChange(request.Request); plan.response == nil {
-			break
+	for i := 0; i < len(l.membershipRequests) && plan.members == nil; {
+		request := l.membershipRequests[i]
+		if plan = c.planMembershipChange(request); plan.response == nil {
+			i++
+			continue
 		}
-		l.membershipRequests = l.membershipRequests[1:]
-		c.sendResponse(request, plan.response)
+		l.membershipRequests = slices.Delete(l.membershipRequests, i, i+1)
+		c.sendResponse(request.leaderRequest, plan.response)
 	}
-	if len(l.membershipRequests) == 0 {
+	if plan.members == nil {
 		plan = c.planPromotion()
 	}
 	if plan.members != nil && c.node.ProposeConfChange(newConfChange(plan.members)) == nil {
@@ -54,14 +70,14 @@ func (c *Core) advanceMembership() {
 	}
 }
 
-func (c *Core) planMembershipChange(request *peerv1.Request) membershipPlan {
+func (c *Core) planMembershipChange(request *membershipRequest) membershipPlan {
 	switch kind := request.Kind.(type) {
 	case *peerv1.Request_Join:
 		return c.planJoin(kind.Join)
 	case *peerv1.Request_AddMember:
 		return c.planAddition(kind.AddMember)
 	default:
-		return c.planRemoval(request.GetRemoveMember())
+		return c.planRemoval(request)
 	}
 }
 
@@ -125,30 +141,53 @@ func (c *Core) planAddition(member *v1.Member) membershipPlan {
 	return membershipPlan{members: c.membership.listMembersWith(&v1.Member{Name: member.Name, Address: member.Address, RaftId: c.newRaftID()})}
 }
 
-func (c *Core) planRemoval(name string) membershipPlan {
+func (c *Core) planRemoval(request *membershipRequest) membershipPlan {
+	name := request.GetRemoveMember()
 	member := c.membership.findByName(name)
 	if member == nil {
 		return membershipPlan{response: new(peerv1.Response)}
 	}
 	remaining := committedMembership{members: slices.DeleteFunc(slices.Clone(c.membership.members), func(other *v1.Member) bool { return other == member })}
-	var activeVoters []uint64
-	for _, other := range remaining.members {
-		if other.Voter && (other.Name == c.name || c.getFreshStatus(c.findPeer(other.Name)).GetActive()) {
-			activeVoters = append(activeVoters, other.RaftId)
-		}
-	}
-	if len(activeVoters) < remaining.getQuorum() {
-		return planRefusal("removing %s would leave %d reachable voters, and a majority needs %d", name, len(activeVoters), remaining.getQuorum())
+	if count := c.countRemainingVoters(member, 0); count < remaining.getQuorum() {
+		return planRefusal("removing %s would leave %d reachable voters, and a majority needs %d", name, count, remaining.getQuorum())
 	}
 	if c.lowersQuorumBelowMajority(remaining.members) {
 		return planRefusal("removing %s would let fewer than a majority of %d members commit: wait until each learner votes, or remove it first", name, remaining.countVotingMembers())
 	}
-	if name == c.name {
-		// The next leader removes this replica, and can still answer afterwards.
-		c.node.TransferLeader(activeVoters[0])
+	if !c.commitBarrier(request) {
 		return membershipPlan{}
 	}
-	return membershipPlan{members: remaining.members}
+	storingCount, isOverdue := c.countRemainingVoters(member, request.barrierIndex), c.now >= request.deadline
+	switch hasQuorum := storingCount >= remaining.getQuorum(); {
+	case hasQuorum && name != c.name:
+		return membershipPlan{members: remaining.members}
+	case hasQuorum && isOverdue:
+		return planRefusal("%s leads, and no other voter took over within %v", name, removalTimeout)
+	case isOverdue:
+		return planRefusal("removing %s would leave %d voters that store new entries, and a majority needs %d", name, storingCount, remaining.getQuorum())
+	case hasQuorum:
+		// The next leader removes this replica, and can still answer afterwards.
+		c.startTransfer(request.barrierIndex, "the replica is being removed")
+	}
+	return membershipPlan{}
+}
+
+// countRemainingVoters counts the reachable voters other than removed that have the entry at index.
+func (c *Core) countRemainingVoters(removed *v1.Member, index uint64) int {
+	voters := append(c.listFollowersWithEntry(index), c.membership.findByName(c.name))
+	return len(slices.DeleteFunc(voters, func(voter *v1.Member) bool { return voter == removed }))
+}
+
+// commitBarrier proposes the request's empty entry, and reports whether it is committed.
+func (c *Core) commitBarrier(request *membershipRequest) bool {
+	// The log has all of Raft's entries only while no output is pending.
+	if request.barrierIndex == 0 && !c.node.HasReady() && c.node.Propose(nil) == nil {
+		request.barrierIndex = c.log.getLastEntry().Index + 1
+	}
+	if request.deadline == 0 && request.barrierIndex != 0 && c.log.hardState.Commit >= request.barrierIndex {
+		request.deadline = c.now + removalTimeout
+	}
+	return request.deadline != 0
 }
 
 // planPromotion promotes a learner that has caught up, models too.
@@ -159,7 +198,7 @@ func (c *Core) planPromotion() membershipPlan {
 		}
 		p := c.findPeer(member.Name)
 		if status := c.getFreshStatus(p); status.GetModelsRepaired() && status.RaftId == member.RaftId && p.incarnation == member.Incarnation &&
-			c.leadership.acknowledged[member.RaftId].GetIndex() >= c.leadership.commitAtLastTick {
+			c.leadership.acknowledged[member.RaftId].GetIndex() >= max(c.getPastCommitIndex(maxLearnerLagTicks), c.membership.entry.GetIndex()) {
 			voter := proto.CloneOf(member)
 			voter.Voter = true
 			return membershipPlan{members: c.membership.listMembersWith(voter)}

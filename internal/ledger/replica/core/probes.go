@@ -15,9 +15,13 @@ func (c *Core) sendProbes() {
 func (c *Core) sendProbe(recipient *peer) {
 	probe := c.newProbe()
 	probe.RecipientIncarnation, probe.RecipientAppliedIndex = recipient.incarnation, recipient.appliedIndex
+	probe.WriteSlow, probe.ReadyForElection = c.isWriteSlow(), c.isReadyForElection()
 	probe.Root, probe.EchoRoot = c.roots.root, recipient.echoRoot
 	if last := recipient.lastProbe; last != nil {
 		probe.EchoBootId, probe.EchoMonotonicNs, probe.EchoDelayNs = last.BootId, last.MonotonicNs, int64(c.now-recipient.lastProbeAt)
+		if !last.Active {
+			probe.MaxPosition = c.computeMaxPosition()
+		}
 	}
 	if recipient.lastProbe.GetMembershipEntry().GetIndex() < c.latestMembership.entry.GetIndex() {
 		probe.Membership = c.latestMembership.convertToProto()
@@ -47,7 +51,7 @@ func (c *Core) newProbe() *peerv1.Probe {
 		KnownPosition:     c.recovery.knownPosition,
 		MembershipEntry:   c.latestMembership.entry,
 	}
-	if c.findLeader().name == "" {
+	if c.node == nil || c.findLeader().name == "" {
 		probe.MaxPosition = c.computeMaxPosition()
 	}
 	for _, p := range c.peers {

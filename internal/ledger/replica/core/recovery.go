@@ -39,6 +39,8 @@ type recovery struct {
 	description string
 	// When the phase began, and how long phaseCatchingUp may last without progress.
 	startedAt, timeout time.Duration
+	// diskDelay extends timeout by the time for which phaseCatchingUp has waited for the slow disks of a quorum.
+	diskDelay time.Duration
 	// leaderFoundAt is when phaseCatchingUp first had a leader, or 0.
 	leaderFoundAt time.Duration
 	// The identity has an incarnation that was drawn since probing began.
@@ -97,8 +99,12 @@ func (c *Core) tickRecovery() {
 	if r.leaderFoundAt == 0 && c.node.BasicStatus().Lead != raft.None {
 		r.leaderFoundAt = c.now
 	}
-	isLeaderless := c.leadership == nil && time.Duration(c.election.silentTicks)*TickInterval > r.timeout
-	if isLeaderless || r.admission == nil && r.leaderFoundAt != 0 && c.now-r.leaderFoundAt > r.timeout {
+	if c.isQuorumWriting() {
+		r.diskDelay += TickInterval
+	}
+	timeout := r.timeout + r.diskDelay
+	isLeaderless := c.leadership == nil && time.Duration(c.election.silentTicks)*TickInterval > timeout
+	if isLeaderless || r.admission == nil && r.leaderFoundAt != 0 && c.now-r.leaderFoundAt > timeout {
 		r.timeout = min(2*r.timeout, maxRecoveryTimeout)
 		c.startProbing("no leader committed the incarnation in time")
 	}
@@ -209,7 +215,7 @@ func (c *Core) startCatchingUp(term uint64, minCandidateEntry *peerv1.EntryID) {
 	}
 	r := &c.recovery
 	r.phase, r.startedAt, r.description, r.minCandidateEntry = phaseCatchingUp, c.now, "catching up with the leader", minCandidateEntry
-	r.leaderFoundAt = 0
+	r.leaderFoundAt, r.diskDelay = 0, 0
 	c.startRaft()
 	c.sendProbes()
 }

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -18,6 +20,17 @@ type write struct {
 	record *peerv1.LogRecord
 	// Delivered once the record and all earlier ones are durable.
 	messages []*raftpb.Message
+}
+
+// addMessage skips a repeated message. Each heartbeat causes one, for as long as the disk is stalled.
+func (w *write) addMessage(message *raftpb.Message) {
+	const comparedCount = 8
+	isRepeated := slices.ContainsFunc(w.messages[max(0, len(w.messages)-comparedCount):], func(queued *raftpb.Message) bool {
+		return queued.GetIndex() == message.GetIndex() && queued.GetType() == message.GetType() && proto.Equal(queued, message)
+	})
+	if !isRepeated {
+		w.messages = append(w.messages, message)
+	}
 }
 
 func (c *Core) getNextRecord() *peerv1.LogRecord {
@@ -66,7 +79,9 @@ func (c *Core) deliverAfterWrites(messages []*raftpb.Message) {
 		last = c.writes.inFlight
 	}
 	if last != nil {
-		last.messages = append(last.messages, messages...)
+		for _, message := range messages {
+			last.addMessage(message)
+		}
 		return
 	}
 	for _, message := range messages {
@@ -88,7 +103,7 @@ func (c *Core) startWrite() {
 // has no report: the host must stop the replica, since a retried fsync proves nothing.
 func (c *Core) FinishWrite() {
 	finished := c.writes.inFlight
-	c.writes.inFlight = nil
+	c.writes.inFlight, c.diskProgress.writeTicks = nil, 0
 	if c.leadership != nil {
 		c.leadership.writeLagTicks = 0
 	}

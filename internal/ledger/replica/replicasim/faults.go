@@ -32,6 +32,15 @@ func (c *Cluster) RunWithOverlappingRecoveries(duration time.Duration) {
 	f.injectFaults(duration, f.restartFromCopy, f.restartFromCopy, f.overlapRecoveries, f.overlapRecoveries, f.overlapRecoveries, f.endFaults)
 }
 
+// RunWithProcessAndNetworkFaults is RunWithFaults without faults of clocks and disks. It leaves each disk's speed unchanged.
+func (c *Cluster) RunWithProcessAndNetworkFaults(duration time.Duration) {
+	f := &faultInjector{Cluster: c}
+	f.drawFaults(duration, []func(*Replica){
+		f.crashReplica, f.crashReplica, f.crashRandomReplicas, f.pauseReplica, f.IsolateReplica, f.blockLinks, f.resetNetwork, f.degradeNetwork,
+	})
+	f.endProcessAndNetworkFaults()
+}
+
 func (c *Cluster) newFaultInjector() *faultInjector {
 	f := &faultInjector{Cluster: c, images: map[*Replica]DiskImage{}, damaged: map[*Replica]bool{}}
 	for _, replica := range c.Replicas {
@@ -41,11 +50,15 @@ func (c *Cluster) newFaultInjector() *faultInjector {
 }
 
 func (f *faultInjector) injectFaults(duration time.Duration, extraFaults ...func(*Replica)) {
-	c := f.Cluster
-	faults := append([]func(*Replica){
+	f.drawFaults(duration, append([]func(*Replica){
 		f.crashReplica, f.crashReplica, f.crashRandomReplicas, f.pauseReplica, f.stallDisk, f.IsolateReplica, f.blockLinks,
 		f.resetNetwork, f.resetNetwork, f.degradeNetwork, f.skewClock, f.copyDisk, f.damageDisk, f.damageDisk, f.endFaults,
-	}, extraFaults...)
+	}, extraFaults...))
+	f.endFaults(nil)
+}
+
+func (f *faultInjector) drawFaults(duration time.Duration, faults []func(*Replica)) {
+	c := f.Cluster
 	for deadline := c.now + duration; c.now < deadline; c.RunFor(c.DrawDuration(maxFaultInterval)) {
 		target := c.FindLeader()
 		if target == nil || c.Random.IntN(2) == 0 {
@@ -56,7 +69,6 @@ func (f *faultInjector) injectFaults(duration time.Duration, extraFaults ...func
 		}
 		drawElement(c.Random, faults)(target)
 	}
-	f.endFaults(nil)
 }
 
 func drawElement[T any](random *rand.Rand, elements []T) T {
@@ -140,9 +152,15 @@ func (f *faultInjector) overlapRecoveries(target *Replica) {
 }
 
 func (f *faultInjector) endFaults(*Replica) {
-	f.resetNetwork(nil)
 	for _, replica := range f.Replicas {
 		replica.ClockOffset, replica.MinDiskLatency = 0, 0
+	}
+	f.endProcessAndNetworkFaults()
+}
+
+func (f *faultInjector) endProcessAndNetworkFaults() {
+	f.resetNetwork(nil)
+	for _, replica := range f.Replicas {
 		replica.PauseProcess(0)
 		replica.StartProcess()
 	}

@@ -97,9 +97,24 @@ func (p *process) sendMessage(message core.Message) {
 	if recipient == nil {
 		return
 	}
+	for _, data := range message.Envelope.RaftMessages {
+		p.replica.SentRaftMessageCount++
+		recipient.ReceivedRaftBytes += len(data)
+	}
 	c.TransmitMessage(sender, recipient.Name, func() {
 		if target := recipient.process; target != nil {
 			target.stepCore(func() { target.core.ReceiveEnvelope(sender, message.Envelope) })
+		}
+	})
+}
+
+// scheduleSync is scheduleInput for an input that also waits while the disk is stalled.
+func (p *process) scheduleSync(delay time.Duration, input func()) {
+	p.scheduleInput(delay, func() {
+		if p.replica.DiskStalled {
+			p.scheduleSync(core.TickInterval, input)
+		} else {
+			input()
 		}
 	})
 }
@@ -109,7 +124,7 @@ func (p *process) startStorageTasks(output core.Output) {
 	r, c := p.replica, p.replica.cluster
 	if output.Write != nil {
 		p.write = output.Write
-		p.scheduleInput(r.MinDiskLatency+c.DrawDuration(r.MaxDiskLatency), func() {
+		p.scheduleSync(r.MinDiskLatency+c.DrawDuration(r.MaxDiskLatency), func() {
 			p.write = nil
 			if p.writeLog(output.Write) {
 				p.core.FinishWrite()
@@ -127,7 +142,7 @@ func (p *process) startStorageTasks(output core.Output) {
 		p.scheduleInput(r.MaxDiskLatency/4, query(p.storage.GetLedger()))
 	}
 	if output.Flush {
-		p.scheduleInput(r.MinDiskLatency+c.DrawDuration(r.MaxDiskLatency), func() {
+		p.scheduleSync(r.MinDiskLatency+c.DrawDuration(r.MaxDiskLatency), func() {
 			if durableIndex, err := p.storage.FlushLedger(context.Background()); c.checkError(err) {
 				p.core.FinishFlush(durableIndex)
 			}
@@ -184,6 +199,9 @@ func (p *process) sendSnapshot(task core.SnapshotTask) {
 	c, sender := p.replica.cluster, p.replica.Name
 	recipient, isDelivered := c.findReplica(task.Address), false
 	p.scheduleInput(maxSnapshotDuration+c.Network.MinDelay, func() { p.core.FinishSnapshot(task, isDelivered) })
+	if p.replica.DiskStalled || recipient != nil && (recipient.DiskStalled || recipient.RefusesSnapshots) {
+		return
+	}
 	var stream bytes.Buffer
 	if !recipient.IsRunning() || !c.checkError(p.storage.WriteSnapshot(context.Background(), task, &stream)) {
 		return

@@ -18,9 +18,8 @@ var (
 
 type faultRunner func(*replicasim.Cluster, time.Duration)
 
-// runRandomFaults returns a summary of every acknowledgement and of the final state.
-func runRandomFaults(t *testing.T, seed uint64, runFaults faultRunner) string {
-	s := newSimulation(t, seed, []int{3, 5, 3, 5, 3, 3, 1}[seed%7])
+// startRandomLoad sends reads and writes to random replicas until stop is called.
+func (s *simulation) startRandomLoad() (stop func()) {
 	isLoaded := true
 	var sendRequest func()
 	sendRequest = func() {
@@ -35,9 +34,16 @@ func runRandomFaults(t *testing.T, seed uint64, runFaults faultRunner) string {
 		}
 	}
 	sendRequest()
+	return func() { isLoaded = false }
+}
+
+// runRandomFaults returns a summary of every acknowledgement and of the final state.
+func runRandomFaults(t *testing.T, seed uint64, runFaults faultRunner) string {
+	s := newSimulation(t, seed, []int{3, 5, 3, 5, 3, 3, 1}[seed%7])
+	stopLoad := s.startRandomLoad()
 	runFaults(s.Cluster, 20*time.Second)
 	s.waitUntilHealthy()
-	isLoaded = false
+	stopLoad()
 	for _, replica := range s.Replicas {
 		result := s.startWrite(replica, s.newEnrollment(s.newID()))
 		s.waitUntil(recoveryTimeout, result.isAnswered)

@@ -31,6 +31,10 @@ type Replica struct {
 	ClockOffset time.Duration
 	// A disk operation takes MinDiskLatency plus up to MaxDiskLatency.
 	MinDiskLatency, MaxDiskLatency time.Duration
+	// While DiskStalled is set, no log write or flush ends, and snapshots from and to the replica fail.
+	DiskStalled bool
+	// RefusesSnapshots fails the snapshots to the replica, as a disk below its reserve does.
+	RefusesSnapshots bool
 	// CommandApplyLatency is the time that applying one command takes.
 	CommandApplyLatency time.Duration
 	// ModelsMissing keeps a learner from being promoted.
@@ -42,7 +46,7 @@ type Replica struct {
 	// OnHalt, unless nil, takes the error with which the core halts. Otherwise Cluster.Close returns it.
 	OnHalt func(error)
 	// The counts cover all of the replica's processes.
-	ReceivedSnapshotCount, SentRequestCount int
+	ReceivedSnapshotCount, SentRequestCount, ReceivedRaftBytes, SentRaftMessageCount int
 
 	cluster *Cluster
 	disk    *vfs.MemFS

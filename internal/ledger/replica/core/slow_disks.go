@@ -1,0 +1,93 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+)
+
+// Heartbeats and probes need no disk, so answering them does not show that a replica can vote or commit.
+const (
+	// A log write is slow once it has been in flight for slowWriteTicks.
+	slowWriteTicks = 2
+	// A leader that commits nothing for maxCommitDelayTicks steps down, if a recovering voter could then take part.
+	maxCommitDelayTicks = 20
+	// A replica is stalled once it has applied none of its pending entries for stallTicks.
+	stallTicks = 200
+)
+
+// diskProgress counts the ticks for which this replica has waited for disks.
+type diskProgress struct {
+	// writeTicks is the age of the write in flight.
+	writeTicks int
+	// unappliedTicks is how long the log has had entries after appliedIndex.
+	unappliedTicks int
+	appliedIndex   uint64
+}
+
+func (c *Core) tickDiskProgress() {
+	p := &c.diskProgress
+	if c.writes.inFlight != nil {
+		p.writeTicks++
+	}
+	p.unappliedTicks++
+	if applied := c.applies.appliedIndex; applied != p.appliedIndex || applied >= c.log.getLastEntry().Index {
+		p.appliedIndex, p.unappliedTicks = applied, 0
+	}
+}
+
+func (c *Core) isWriteSlow() bool { return c.diskProgress.writeTicks >= slowWriteTicks }
+
+// IsStalled reports whether this replica's disk, or the lack of a majority that can append, has stopped its ledger.
+func (c *Core) IsStalled() bool { return c.diskProgress.unappliedTicks >= stallTicks }
+
+// isQuorumWriting reports whether every quorum of the reachable voters includes one with a slow write. Its vote
+// or acknowledgement follows that write, so a timeout would only discard the answer and cause another write.
+func (c *Core) isQuorumWriting() bool {
+	reachableCount, writingCount := 0, 0
+	for _, member := range c.membership.members {
+		status := c.getFreshStatus(c.findPeer(member.Name))
+		if !member.Voter || status == nil && member.Name != c.name {
+			continue
+		}
+		if status.GetWriteSlow() || member.Name == c.name && c.isWriteSlow() {
+			writingCount++
+		} else if status != nil && !status.Active {
+			continue
+		}
+		reachableCount++
+	}
+	quorum := c.membership.getQuorum()
+	return reachableCount >= quorum && reachableCount-writingCount < quorum
+}
+
+// isReadyForElection reports whether only the presence of a leader keeps this replica out of Raft.
+func (c *Core) isReadyForElection() bool {
+	r := &c.recovery
+	return r.phase == phaseProbing && r.hasIncarnation && c.isStorageIdle() && !c.identity.RollbackSuspected && c.evaluateColdStart().blockingReason == ""
+}
+
+// resignUnlessCommitting reports whether the leader has stepped down. A restarted voter stays out of Raft until
+// the leader commits its incarnation without it, or until there is no leader and evaluateColdStart admits it.
+func (c *Core) resignUnlessCommitting() bool {
+	l, commitIndex := c.leadership, c.log.hardState.Commit
+	waitingVoter := c.membership.findMember(func(member *v1.Member) bool {
+		return member.Voter && c.getFreshStatus(c.findPeer(member.Name)).GetReadyForElection()
+	})
+	l.commitDelayTicks++
+	if waitingVoter == nil || commitIndex != c.getPastCommitIndex(1) || commitIndex == c.log.getLastEntry().Index {
+		l.commitDelayTicks = 0
+	}
+	if l.commitDelayTicks <= maxCommitDelayTicks*c.congestion.TimeoutFactor {
+		return false
+	}
+	c.config.Logger.Warn("stepping down because nothing commits without a recovering voter", "voter", waitingVoter.Name)
+	// The first check marks every follower as inactive, so the second finds no quorum.
+	for range 2 {
+		c.stepLocalMessage(&raftpb.Message{Type: new(raftpb.MsgCheckQuorum), From: new(raft.LocalAppendThread)})
+	}
+	c.processReady()
+	c.sendProbes()
+	return true
+}
