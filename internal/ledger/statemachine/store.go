@@ -32,6 +32,7 @@ const (
 	// diskFullRetryDelay precedes the one retry of a write that found no space. The replica
 	// releases its ballast meanwhile, and Pebble would otherwise repeat a failed flush without a pause.
 	diskFullRetryDelay = 500 * time.Millisecond
+	filterPolicy       = bloom.FilterPolicy(10)
 )
 
 // store is one Pebble database with the in-memory tables loaded from it.
@@ -81,7 +82,7 @@ type store struct {
 
 func newPebbleOptions(options Options, onCorruption func(error)) *pebble.Options {
 	pebbleOptions := &pebble.Options{
-		FS:                          vfs.OnDiskFull(options.FS, func() { time.Sleep(diskFullRetryDelay) }),
+		FS:                          vfs.OnDiskFull(monitoredFS{options.FS, onCorruption}, func() { time.Sleep(diskFullRetryDelay) }),
 		Logger:                      pebbleLogger{options.Logger},
 		FormatMajorVersion:          pebble.FormatVirtualSSTables,
 		DisableWAL:                  true,
@@ -100,7 +101,7 @@ func newPebbleOptions(options Options, onCorruption func(error)) *pebble.Options
 			},
 		},
 	}
-	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	pebbleOptions.Levels[0].FilterPolicy = filterPolicy
 	pebbleOptions.Experimental.SpanPolicyFunc = splitAtRecords
 	// A storm deletes mandates all over their table, which these compactions would rewrite again and again.
 	pebbleOptions.Experimental.TombstoneDenseCompactionThreshold = -1

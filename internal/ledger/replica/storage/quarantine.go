@@ -4,41 +4,70 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	v1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/replica/raftlog"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 )
 
-// damageMarkerName is a file in the state directory that records damage found
-// while running, which the next Open would not necessarily read again.
-const damageMarkerName = "DAMAGED"
+// Files in the state directory record what was found while running, because the next Open would not necessarily read it again.
+const (
+	damageMarkerName      = "DAMAGED"
+	readFailureMarkerName = "UNREADABLE"
+)
 
-func isCorruption(err error) bool {
-	return errors.Is(err, statemachine.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt)
+func isDamage(err error) bool {
+	return errors.Is(err, statemachine.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt) || statemachine.IsReadFailure(err)
 }
 
-// CheckLedger returns an error if apply or a checksum has found the ledger corrupt. The error is fatal.
+// CheckLedger returns an error if the ledger has been found corrupt or unreadable. The error is fatal.
 func (s *Storage) CheckLedger() error {
-	if err := s.ledger.GetFailure(); isCorruption(err) {
+	if err := s.ledger.GetFailure(); isDamage(err) {
 		return s.RecordDamage(err)
+	}
+	if err := s.snapshotDamage.Load(); err != nil {
+		return s.RecordDamage(*err)
 	}
 	return nil
 }
 
-// RecordDamage returns cause, after it has arranged for the next Open to quarantine corrupt state.
+// RecordDamage returns cause. If that is damage, and another replica has the ledger, it first calls MarkDamaged.
 func (s *Storage) RecordDamage(cause error) error {
-	if !isCorruption(cause) || !s.options.HasPeers {
-		return cause
+	isOtherVoter := func(member *v1.Member) bool { return member.Voter && member.Name != s.options.Name }
+	if isDamage(cause) && (s.options.HasPeers || slices.ContainsFunc(s.ledger.GetState().Membership.GetMembers(), isOtherVoter)) {
+		return s.MarkDamaged(cause)
 	}
-	file, err := s.options.FS.Create(s.options.getPath(StateDirectoryName, damageMarkerName), vfs.WriteCategoryUnspecified)
+	return cause
+}
+
+// MarkDamaged returns cause, after it has arranged for the next Open to find the state damaged.
+// After a read failure, which may be transient, that Open reads the files again instead.
+func (s *Storage) MarkDamaged(cause error) error {
+	name := damageMarkerName
+	if statemachine.IsReadFailure(cause) {
+		name = readFailureMarkerName
+	}
+	file, err := s.options.FS.Create(s.options.getPath(StateDirectoryName, name), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = errors.Join(file.Close(), durablevfs.SyncDirectory(s.options.FS, s.options.getPath(StateDirectoryName)))
 	}
 	return errors.Join(cause, err)
+}
+
+func (s *Storage) checkReadFailureMarker() error {
+	fileSystem, path := s.options.FS, s.options.getPath(StateDirectoryName, readFailureMarkerName)
+	if _, err := fileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := statemachine.ReadStoreFiles(fileSystem, s.options.getPath(StateDirectoryName)); err != nil {
+		return err
+	}
+	return fileSystem.Remove(path)
 }
 
 func (s *Storage) checkDamageMarker() error {

@@ -56,7 +56,8 @@ func (s *Storage) AdjustBallast() {
 	case exists && usage.AvailBytes < ballastBytes:
 		s.options.Logger.Warn("the disk is nearly full: releasing the ballast file", "available_bytes", usage.AvailBytes)
 		err = fileSystem.Remove(path)
-	case !exists && usage.AvailBytes > reservedBytes+ballastBytes:
+	case (!exists || !s.hasCreatedBallast.Load()) && usage.AvailBytes > reservedBytes+ballastBytes:
+		s.hasCreatedBallast.Store(true)
 		err = createBallast(fileSystem, path, ballastBytes)
 	default:
 		return

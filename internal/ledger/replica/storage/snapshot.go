@@ -62,7 +62,12 @@ func (s *Storage) SendSnapshot(ctx context.Context, task core.SnapshotTask, writ
 	if _, err := protodelim.MarshalTo(writer, header); err != nil {
 		return err
 	}
-	return fileTransfer{fileSystem, directory, header, replies, writer}.sendFiles()
+	sendErr := fileTransfer{fileSystem, directory, header, replies, writer}.sendFiles()
+	if isDamage(sendErr) {
+		// The checkpoint's tables are links to the ledger's.
+		s.snapshotDamage.Store(&sendErr)
+	}
+	return sendErr
 }
 
 // ReadSnapshot durably stores the output of WriteSnapshot, and returns the header for the core.

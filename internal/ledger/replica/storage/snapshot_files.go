@@ -13,6 +13,7 @@ import (
 
 	peerv1 "github.com/vuong-health-commons/fedfence/api/fedfence/peer/v1"
 	"github.com/vuong-health-commons/fedfence/internal/base/durable/durablevfs"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
 )
 
 const (
@@ -68,6 +69,12 @@ func (t fileTransfer) readLocalFile(destination io.Writer, description *peerv1.S
 	return errors.Join(copyFile(destination, file, description), file.Close())
 }
 
+// verifyLocalFile finds damage that precedes the transfer. Both ends call it, for one file at a
+// time, so that the other end's timeout does not have to cover the whole snapshot.
+func (t fileTransfer) verifyLocalFile(description *peerv1.SnapshotFile) error {
+	return statemachine.VerifyCheckpointFile(t.fs, t.fs.PathJoin(t.directory, description.Name))
+}
+
 func (t fileTransfer) hashLocalFile(description *peerv1.SnapshotFile) ([]byte, error) {
 	digest := sha256.New()
 	err := t.readLocalFile(digest, description)
@@ -83,8 +90,8 @@ func (t fileTransfer) sendFiles() error {
 	}
 	digest := sha256.New()
 	for i, description := range t.header.Files {
-		var err error
-		if heldFlags[i] == 1 {
+		err := t.verifyLocalFile(description)
+		if err == nil && heldFlags[i] == 1 {
 			err = t.offerHash(description, heldFlags[i:i+1])
 		}
 		if err == nil && heldFlags[i] != 1 {
@@ -146,6 +153,9 @@ func (t fileTransfer) receiveFiles(heldFlags []byte) error {
 		}
 		if err == nil {
 			err = t.storeFile(description, heldFlags[i] == 1, digest)
+		}
+		if err == nil {
+			err = t.verifyLocalFile(description)
 		}
 		if err != nil {
 			return err

@@ -59,6 +59,10 @@ type Storage struct {
 	removalMutex  sync.Mutex
 	// partialMutex guards the directory partialName.
 	partialMutex sync.Mutex
+	// snapshotDamage is the damage of the ledger that SendSnapshot has found, if any.
+	snapshotDamage atomic.Pointer[error]
+	// hasCreatedBallast is false until this process has allocated the ballast. A copy of that file has no blocks.
+	hasCreatedBallast atomic.Bool
 }
 
 func (o Options) getPath(names ...string) string {
@@ -108,7 +112,12 @@ func Open(options Options) (*Storage, *raftlog.Content, error) {
 	s := &Storage{options: options, lock: lock}
 	s.AdjustBallast()
 	content, err := s.loadContent()
-	if isCorruption(err) && options.HasPeers {
+	if statemachine.IsReadFailure(err) {
+		// Only a failure that repeats is damage. Closing may fail for the same reason.
+		_ = s.closeData()
+		content, err = s.loadContent()
+	}
+	if isDamage(err) && options.HasPeers {
 		if err = s.quarantineData(err); err == nil {
 			content, err = s.loadContent()
 		}
@@ -121,7 +130,7 @@ func Open(options Options) (*Storage, *raftlog.Content, error) {
 
 func (s *Storage) loadContent() (content *raftlog.Content, err error) {
 	options := s.options
-	if err := cmp.Or(s.checkStartSpace(), s.checkDamageMarker()); err != nil {
+	if err := cmp.Or(s.checkStartSpace(), s.checkDamageMarker(), s.checkReadFailureMarker()); err != nil {
 		return nil, err
 	}
 	if s.log, content, err = options.openLog(); err != nil {
