@@ -41,9 +41,9 @@ func NormalizeValue(text string) string {
 	return text
 }
 
-// TrimZeroDecimals returns 1 for 1 and 1.0. It returns any other value unchanged, with false.
+// TrimZeroDecimals returns 1 for 1 and 1.0. It returns any other value unchanged, with false, also 1,000.
 func TrimZeroDecimals(value string) (trimmed string, isWholeNumber bool) {
-	if match := wholeNumberPattern.FindStringSubmatch(value); match != nil {
+	if match := wholeNumberPattern.FindStringSubmatch(value); match != nil && removeGrouping(value, DecimalPoint) == value {
 		return match[1], true
 	}
 	return value, false

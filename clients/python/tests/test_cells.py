@@ -66,3 +66,16 @@ def test_terms_permit_another_format_only_if_criteria_keep_their_meaning(compari
     first, second = (Terms(b"\x10fedfence/terms/%d" % number, scope, {}, criteria, 1, None, {}) for number in (1, 2))
     assert first.permits_terms(first)
     assert first.permits_terms(second) == second.permits_terms(first) == expected
+
+
+def test_boolean_is_a_number_or_its_own_category():
+    assert [parse_number(cell) for cell in (True, False, np.True_, None)] == [1, 0, 1, None]
+    for cell in (True, np.True_):
+        assert find_value(["false", "true"], cell) == find_value(["0", "1"], cell) == 1
+        assert meets_criterion(cell, ">", "0")
+
+
+@pytest.mark.parametrize("cell", ["55 y", ">89"])
+def test_number_with_a_unit_is_an_error_and_not_ineligible(cell):
+    with pytest.raises(InvalidDataError):
+        meets_criterion(cell, ">=", "40")

@@ -33,46 +33,63 @@ func (t *Table) NewFilter(criteria []protocol.Criterion) (*Filter, error) {
 func (f *Filter) ListNumberColumns(known []NumberColumn) []NumberColumn {
 	for i, index := range f.indexes {
 		if f.criteria[i].IsOrdering() && !slices.ContainsFunc(known, func(column NumberColumn) bool { return column.Index == index }) {
-			known = append(known, NumberColumn{Index: index, IsMissing: cells.IsMissing})
+			known = append(known, NumberColumn{Index: index})
 		}
 	}
 	return known
 }
 
+// Reading is what a model knows about the columns of a table.
+type Reading struct {
+	DecimalSeparator string
+	// MissingCodes are by column index. A missing value meets no criterion.
+	MissingCodes map[int]MissingCodes
+	// IsHeader, unless nil, recognizes a header with other names among the rows that a criterion excludes.
+	IsHeader func(Row) bool
+}
+
 // SelectRows returns the table of the rows that meet all criteria. It may have none.
-// missingValues has further codes of a missing value, which meets no criterion, by column index.
-func (f *Filter) SelectRows(decimalSeparator string, missingValues map[int][]string) *Table {
+func (f *Filter) SelectRows(reading Reading) *Table {
 	selected := *f.table
-	selected.selectRow = func(row Row) (isSelected bool, rowErr error) {
-		// A row that one criterion excludes may have any other cells, or lack them.
-		for i, criterion := range f.criteria {
-			if f.indexes[i] >= len(row.cells) {
-				continue
-			}
-			cell, err := row.ReadCell(f.indexes[i])
-			if cells.FindValue(missingValues[f.indexes[i]], cell) >= 0 && cell != criterion.Value {
-				return false, nil
-			}
-			if err == nil && !criterion.MatchesLocalCell(cell, decimalSeparator) {
-				// A number with the other decimal separator is an error, and not merely ineligible.
-				if criterion.IsOrdering() {
-					err = checkDecimalSeparator(cell, decimalSeparator)
-				}
-				if err == nil {
-					return false, nil
-				}
-			}
-			if err != nil {
-				rowErr = fmt.Errorf("eligibility criterion %q: %w", criterion, err)
-			}
+	selected.selectRow = func(row Row) (bool, error) {
+		isSelected, err := f.matchesRow(row, reading)
+		if !isSelected && reading.IsHeader != nil && len(row.cells) >= f.table.countRequiredCells() && reading.IsHeader(row) &&
+			!slices.ContainsFunc(row.cells, cells.IsNumber) {
+			return false, errOtherHeader
 		}
-		return true, rowErr
+		return isSelected, err
 	}
 	return &selected
 }
 
+// matchesRow returns no error for a row that one criterion excludes. It may have any other cells, or lack them.
+func (f *Filter) matchesRow(row Row, reading Reading) (isMatch bool, rowErr error) {
+	for i, criterion := range f.criteria {
+		if f.indexes[i] >= len(row.cells) {
+			continue
+		}
+		cell, err := row.ReadCell(f.indexes[i])
+		if reading.MissingCodes[f.indexes[i]].MatchesCell(cell, reading.DecimalSeparator) && cell != criterion.Value {
+			return false, nil
+		}
+		if err == nil && !criterion.MatchesLocalCell(cell, reading.DecimalSeparator) {
+			// A number with a unit or with the other decimal separator is an error, and not merely ineligible.
+			if criterion.IsOrdering() && hasDigit(cell) {
+				_, err = ParseNumber(cell, reading.DecimalSeparator)
+			}
+			if err == nil {
+				return false, nil
+			}
+		}
+		if err != nil {
+			rowErr = fmt.Errorf("eligibility criterion %q: %w", criterion, err)
+		}
+	}
+	return true, rowErr
+}
+
 func (f *Filter) hasRow(decimalSeparator string) (hasRow bool, err error) {
-	err = f.SelectRows(decimalSeparator, nil).ForEachRow(func(Row) error {
+	err = f.SelectRows(Reading{DecimalSeparator: decimalSeparator}).ForEachRow(func(Row) error {
 		hasRow = true
 		return nil
 	})
@@ -110,7 +127,7 @@ func HasEligibleRow(path string, terms *protocol.Terms) (bool, error) {
 	}
 	var signedColumns []NumberColumn
 	for _, index := range indexes {
-		signedColumns = append(signedColumns, NumberColumn{Index: index, IsMissing: cells.IsMissing})
+		signedColumns = append(signedColumns, NumberColumn{Index: index})
 	}
 	if separator, err := table.FindDecimalSeparator(filter.ListNumberColumns(signedColumns)); err == nil {
 		return filter.hasRow(separator)

@@ -13,9 +13,8 @@ import (
 type NumberColumn struct {
 	Index int
 	// Magnitude is the typical absolute value in other files, or 0 if it is unknown.
-	Magnitude float64
-	// IsMissing reports the cells that are codes and not measurements.
-	IsMissing func(cell string) bool
+	Magnitude    float64
+	MissingCodes MissingCodes
 }
 
 // occurrence is a cell and its line. The zero value means that there is none.
@@ -34,6 +33,8 @@ type separatorUse struct {
 	hasPaddedAmbiguous bool
 	// isGrouping is set by a number, such as 1.250,5, in which it must separate thousands.
 	isGrouping bool
+	// hasGroupedCode is set by an ambiguous number, such as -9,999, that is a missing value if it has thousands.
+	hasGroupedCode bool
 }
 
 // columnSyntax is what the numbers of one column show about the separators.
@@ -42,7 +43,10 @@ type columnSyntax struct {
 	hasInteger   bool
 }
 
-func (c *columnSyntax) addCell(cell string, line int) {
+func (c *columnSyntax) addCell(cell string, line int, codes MissingCodes) {
+	if cells.IsMissing(cell) || codes.MatchesCell(cell, cells.DecimalPoint) && codes.MatchesCell(cell, cells.DecimalComma) {
+		return
+	}
 	hasPoint, hasComma := strings.Contains(cell, cells.DecimalPoint), strings.Contains(cell, cells.DecimalComma)
 	if !hasPoint && !hasComma {
 		c.hasInteger = true
@@ -52,10 +56,11 @@ func (c *columnSyntax) addCell(cell string, line int) {
 	_, hasCommaSyntax := cells.ParseNumber(cell, cells.DecimalComma)
 	switch current := (occurrence{line, cell}); {
 	case hasPointSyntax && hasCommaSyntax:
-		use := &c.point
+		use, otherSeparator := &c.point, cells.DecimalComma
 		if hasComma {
-			use = &c.comma
+			use, otherSeparator = &c.comma, cells.DecimalPoint
 		}
+		use.hasGroupedCode = use.hasGroupedCode || codes.MatchesCell(cell, otherSeparator)
 		use.ambiguous = cmp.Or(use.ambiguous, current)
 		use.hasPaddedAmbiguous = use.hasPaddedAmbiguous || strings.HasSuffix(cell, "0")
 	case hasPointSyntax:
@@ -72,17 +77,18 @@ func (t *Table) FindDecimalSeparator(columns []NumberColumn) (string, error) {
 	syntaxes := make([]columnSyntax, len(columns))
 	err := t.SelectCompleteRows().ForEachRow(func(row Row) error {
 		for i, column := range columns {
-			if cell := row.cells[column.Index]; !column.IsMissing(cell) {
-				syntaxes[i].addCell(cell, row.Line)
-			}
+			syntaxes[i].addCell(row.cells[column.Index], row.Line, column.MissingCodes)
 		}
 		return nil
 	})
 	if err != nil {
 		return "", err
 	}
-	var point, comma separatorUse
+	// The magnitude of one column says nothing about the numbers of another.
+	var point, comma, provenPoint, provenComma separatorUse
 	for i, column := range columns {
+		provenPoint.mergeUse(syntaxes[i].point)
+		provenComma.mergeUse(syntaxes[i].comma)
 		syntaxes[i].point.applyMagnitude(cells.DecimalPoint, column.Magnitude)
 		syntaxes[i].comma.applyMagnitude(cells.DecimalComma, column.Magnitude)
 		point.mergeUse(syntaxes[i].point)
@@ -93,7 +99,7 @@ func (t *Table) FindDecimalSeparator(columns []NumberColumn) (string, error) {
 			comma.decimal.line, comma.decimal.cell, point.decimal.cell, point.decimal.line)
 	}
 	for i, syntax := range syntaxes {
-		if found := cmp.Or(syntax.point.findUnresolved(point, syntax.hasInteger), syntax.comma.findUnresolved(comma, syntax.hasInteger)); found.line != 0 {
+		if found := cmp.Or(syntax.point.findUnresolved(provenPoint, syntax.hasInteger), syntax.comma.findUnresolved(provenComma, syntax.hasInteger)); found.line != 0 {
 			return "", fmt.Errorf("line %d: column %q: the separator in %q may separate decimals or thousands: remove thousands separators, or set the model's decimal_separator to %q or %q",
 				found.line, t.Names[columns[i].Index], found.cell, cells.DecimalPoint, cells.DecimalComma)
 		}
@@ -107,7 +113,7 @@ func (t *Table) FindDecimalSeparator(columns []NumberColumn) (string, error) {
 // applyMagnitude takes an ambiguous number as a decimal if, as thousands, it
 // would be at least 100 times magnitude. A device's file may have only that number.
 func (u *separatorUse) applyMagnitude(separator string, magnitude float64) {
-	if value, ok := cells.ParseNumber(u.ambiguous.cell, separator); ok && !u.isGrouping && magnitude > 0 && 1000*math.Abs(value) >= 100*magnitude {
+	if value, ok := cells.ParseNumber(u.ambiguous.cell, separator); ok && !u.isGrouping && !u.hasGroupedCode && magnitude > 0 && 1000*math.Abs(value) >= 100*magnitude {
 		u.decimal = cmp.Or(u.decimal, u.ambiguous)
 	}
 }

@@ -113,37 +113,3 @@ func (f *File) FindTable(expectedNames, columnOrder []string) (*Table, error) {
 	}
 	return &Table{Names: columnOrder, firstLine: row.Line, body: *newScanner(f.text, separator)}, nil
 }
-
-// findHeader tries every separator on the first rows. Of the rows with the most
-// expected names it takes the widest, and of those the first.
-func (f *File) findHeader(expectedNames []string) (best *Table, bestMatchCount int) {
-	isExpected := map[string]bool{}
-	for _, name := range expectedNames {
-		isExpected[CollapseName(name)] = true
-	}
-	for _, separator := range []byte(separators) {
-		scanner, dataWidth := newScanner(f.text, separator), 0
-		for range maxTitleRowCount + 1 {
-			row, ok := scanner.scanRow()
-			if !ok {
-				break
-			}
-			matches := map[string]bool{}
-			for _, cell := range row.cells {
-				if name := CollapseName(cell); isExpected[name] {
-					matches[name] = true
-				}
-			}
-			width := countCells(row.cells)
-			isBetter := len(matches) > bestMatchCount || best != nil && len(matches) == bestMatchCount && width > countCells(best.header)
-			// Rows of numbers that are as wide as a later row are data, and must not be skipped as its title.
-			if isBetter && width > dataWidth {
-				best, bestMatchCount = &Table{Names: slices.Clone(row.cells), header: row.cells, firstLine: row.Line, body: *scanner}, len(matches)
-			}
-			if slices.ContainsFunc(row.cells, cells.IsNumber) {
-				dataWidth = max(dataWidth, width)
-			}
-		}
-	}
-	return best, bestMatchCount
-}

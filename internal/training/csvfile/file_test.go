@@ -14,8 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
-
-	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
 func readTable(t *testing.T, content string) (*Table, error) {
@@ -78,7 +76,10 @@ func TestVariantsEqualCleanFile(t *testing.T) {
 		"unread open quote":  "age,label,notes\n41,é,\"Mild\n,b,none\n",
 		"unread Latin-1":     "age,label,notes\n41,é,caf\xe9\n,b,\x00\n",
 		"unread line break":  "age,label,notes\n41,é,\"a,\n\"\"b\"\"\"\n,b,\n",
-		"trailing separator": "age,label,\n41,é\n,b,,\n",
+		"trailing separator": "age,label,\n41,é,\n,b,\n",
+		"header's separator": "age,label,\n41,é\n,b\n",
+		"unread address":     "age,label,address\n41,é,\"1 Le Loi\nHue, ward 2, VN\"\n,b,\n",
+		"grouped header":     "age,label\nage,label,notes\n41,é,\n,b,\n",
 	} {
 		rows, err := readCells(t, content)
 		require.NoError(t, err, name)
@@ -94,9 +95,17 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		"age,label\n4,1,a\n":                    "line 2: row has 3 cells",
 		"age,label\n41,\xe9\n":                  "line 2: cell 2 is not UTF-8",
 		"age,label\n41,\"a\n":                   "line 2",
-		"age,label,x\n1,a,\"\n2,b,\"\n3,c,\"\n": "line 4: a quote is not closed",
+		"age,label,x\n1,a,\"\n2,b,\"\n3,c,\"\n": "line 2: a quote begins a cell of several lines",
+		"age,label,x\n1,a,\"\nb\"\n3,c,\"\n":    "line 4: a quote is not closed",
 		"1,2\n3,age\n4,5\n":                     "line 1: no header names the column",
-		"id,age\n1,41\nTotal:,41\n":             "line 3: the last row begins with \"Total:\"",
+		"id,age\n1,41\nTotal:,41\n":             "line 3: the row begins with \"Total:\"",
+		"age,label,x\n1,a,\n2,5,b,\n":           "line 3: row has 4 cells, but line 1 has 3",
+		"age,label,\n1,a\n2,5,b\n":              "line 3: row has 3 cells, but line 2 has 2",
+		"age,label\n1,a\nlabel,age\nb,2\n":      "line 3: row is another header",
+		"age,label\n1,a\nage,label,x\n2,b,c\n":  "line 3: row has 3 cells",
+		"age,label\n1,a\nage;label\n2;b\n":      "line 3: row has 1 cells",
+		"age,label,x\n1,a,\"\n2,b,\"\n":         "line 2: a quote begins a cell of several lines",
+		"age,x,y\n1,\"a,1\n2,b,1\n3,2\",1\n":    "line 2: a quote begins a cell of several lines",
 		compressText(t, cleanText)[0:20]:        "unexpected EOF",
 	} {
 		_, err := readCells(t, content)
@@ -104,11 +113,30 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 	}
 }
 
+func TestRowOfTotalsIsRefusedAndAValueIsNot(t *testing.T) {
+	for rows, isRefused := range map[string]bool{
+		"01,80\nTotal,80\nkind,age\n02,70\nTotal,70\n": true,
+		"01,80\nTotal,80\n02,70\n":                     true,
+		"Hue,80\nHue,90\nTotal,170\nVinh,70\n":         true,
+		"Hue,80\nGrand Total,80\nVinh,70\n":            true,
+		"A1,2\nTổng cộng,2\n":                          true,
+		"Lan,80\nTotal,80\n":                           true,
+		"Total,60\nPartial,70\nTotal,60\n":             false,
+		"Total,60\n":                                   false,
+		"Vu,Lan\nSum,Mei\n":                            false,
+	} {
+		for _, indent := range []string{"", ","} {
+			_, err := readCells(t, indent+strings.ReplaceAll("kind,age\n"+rows, "\n", "\n"+indent))
+			require.Equal(t, isRefused, err != nil && strings.Contains(err.Error(), "row of totals"), "%q: %v", rows, err)
+		}
+	}
+}
+
 // parseNumbers returns the first column of rows, whose two cells are separated by a vertical bar.
 func parseNumbers(t *testing.T, rows string) (values []float32, err error) {
 	table, err := readTable(t, "age|other\n"+rows)
 	require.NoError(t, err)
-	separator, err := table.FindDecimalSeparator([]NumberColumn{{Index: 0, IsMissing: cells.IsMissing}, {Index: 1, IsMissing: cells.IsMissing}})
+	separator, err := table.FindDecimalSeparator([]NumberColumn{{Index: 0}, {Index: 1}})
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,20 @@ func (t *Table) MatchColumns(pattern string) []string {
 	return t.filterNames(func(name string) bool { return matchPattern(folded, FoldName(name)) })
 }
 
+// ListSimilarNames returns the names that have the same FoldName as another, different name.
+func (t *Table) ListSimilarNames() (names []string) {
+	spellings := map[string][]string{}
+	for _, name := range t.Names {
+		spellings[FoldName(name)] = append(spellings[FoldName(name)], name)
+	}
+	for _, name := range t.Names {
+		if slices.ContainsFunc(spellings[FoldName(name)], func(other string) bool { return other != name }) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func (t *Table) filterNames(isMatch func(name string) bool) []string {
 	return slices.DeleteFunc(slices.Clone(t.Names), func(name string) bool { return name == "" || !isMatch(name) })
 }

@@ -28,3 +28,10 @@ func checkDecimalSeparator(cell, decimalSeparator string) error {
 	}
 	return nil
 }
+
+// IsAmbiguousNumber reports whether the separator in a cell such as 1,000 may separate decimals or thousands.
+func IsAmbiguousNumber(cell string) bool {
+	withPoint, hasPointSyntax := cells.ParseNumber(cell, cells.DecimalPoint)
+	withComma, hasCommaSyntax := cells.ParseNumber(cell, cells.DecimalComma)
+	return hasPointSyntax && hasCommaSyntax && withPoint != withComma
+}

@@ -18,7 +18,8 @@ type Row struct {
 	cells []string
 	// strayQuoteIndexes are the cells that begin with a quote but are not enclosed in quotes.
 	strayQuoteIndexes []int
-	isMultiline       bool
+	// multilineText is the text of a row that has several lines, and otherwise empty.
+	multilineText string
 }
 
 // ReadCell returns a cell in Unicode NFC, without surrounding white space. Only
@@ -77,13 +78,15 @@ func newScanner(text string, separator byte) *scanner {
 // scanRow returns the next non-empty row, or false at the end of the text.
 func (s *scanner) scanRow() (Row, bool) {
 	for s.text != "" {
-		row := Row{Line: s.line, cells: make([]string, 0, s.previousWidth)}
+		row, text := Row{Line: s.line, cells: make([]string, 0, s.previousWidth)}, s.text
 		for hasNextCell := true; hasNextCell; {
 			s.scanCell(&row)
 			hasNextCell = s.text != "" && s.text[0] == s.separator
 			s.text = s.text[min(1, len(s.text)):]
 		}
-		row.isMultiline = s.line > row.Line
+		if s.line > row.Line {
+			row.multilineText = text[:len(text)-len(s.text)]
+		}
 		s.line, s.previousWidth = s.line+1, len(row.cells)
 		if countCells(row.cells) > 0 {
 			return row, true

@@ -1,18 +1,21 @@
 package csvfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 )
 
-var totalLabels = []string{"total", "totals", "grand total", "sum"}
+var errOtherHeader = errors.New("row is another header: give concatenated files the same columns in the same order")
 
 // Table is the header and the data rows of a File.
 type Table struct {
 	// Names has one name for each cell of a row. A column without a name has "".
 	Names []string
+	// ExactNames denote only a column with the same spelling, because another letter case is known to name another column.
+	ExactNames []string
 
 	// header is nil in a file without one.
 	header    []string
@@ -35,7 +38,7 @@ func (t *Table) FindColumns(names []string) ([]int, error) {
 	indexes, nameByIndex := make([]int, len(names)), map[int]string{}
 	for i, name := range names {
 		matches := exact[name]
-		if len(matches) == 0 {
+		if len(matches) == 0 && !slices.Contains(t.ExactNames, name) {
 			matches = folded[FoldName(name)]
 		}
 		switch {
@@ -54,19 +57,47 @@ func (t *Table) FindColumns(names []string) ([]int, error) {
 // ForEachRow calls handle with each data row, which has a cell for each of Names.
 // An error of handle is prefixed with the line number.
 func (t *Table) ForEachRow(handle func(Row) error) error {
-	scanner, minWidth := t.body, t.countRequiredCells()
-	var structure structureCheck
-	for row, ok := scanner.scanRow(); ok; row, ok = scanner.scanRow() {
-		// Concatenated exports repeat their header.
-		if t.header != nil && slices.EqualFunc(row.cells[:countCells(row.cells)], t.header[:minWidth], strings.EqualFold) {
-			continue
+	var quotes quoteCheck
+	var firstComplete Row
+	headerNames, hasRow, totalLabelIndex := newNameSet(t.header), false, -1
+	handleRow := func(row Row) error {
+		if t.isReorderedHeader(row, headerNames) {
+			return errOtherHeader
 		}
-		structure.addRow(row)
-		if err := t.handleRow(row, minWidth, handle); err != nil {
+		if err := cmp.Or(t.checkWidth(row, &firstComplete), quotes.addRow(row, t.body.separator)); err != nil {
+			return err
+		}
+		return t.handleSelectedRow(row, handle)
+	}
+	for row := range t.scanDataRows {
+		if hasRow = true; totalLabelIndex < 0 {
+			totalLabelIndex, _ = findTotalLabel(row)
+		}
+		if err := handleRow(row); err != nil {
 			return fmt.Errorf("line %d: %w", row.Line, err)
 		}
 	}
-	return structure.checkRows()
+	switch {
+	case !hasRow:
+		return errors.New("file has a header and no data rows")
+	case totalLabelIndex >= 0:
+		return cmp.Or(t.checkTotals(totalLabelIndex), quotes.checkRows())
+	}
+	return quotes.checkRows()
+}
+
+// scanDataRows is an iterator. It skips the repeated headers of concatenated exports.
+func (t *Table) scanDataRows(yield func(Row) bool) {
+	scanner, header := t.body, t.header[:countCells(t.header)]
+	// Where the letter case distinguishes two columns, it does so in every header.
+	isSameName := func(cell, name string) bool {
+		return cell == name || strings.EqualFold(cell, name) && !slices.Contains(header, cell) && !slices.Contains(t.ExactNames, name)
+	}
+	for row, ok := scanner.scanRow(); ok; row, ok = scanner.scanRow() {
+		if !slices.EqualFunc(row.cells[:countCells(row.cells)], header, isSameName) && !yield(row) {
+			return
+		}
+	}
 }
 
 func (t *Table) countRequiredCells() int {
@@ -76,14 +107,31 @@ func (t *Table) countRequiredCells() int {
 	return len(t.Names)
 }
 
-func (t *Table) handleRow(row Row, minWidth int, handle func(Row) error) error {
-	isTooWide := countCells(row.cells) > len(t.Names)
-	if t.selectRow != nil && !isTooWide {
+// checkWidth refuses a row in which an unquoted separator may have shifted the cells. Empty cells at its end count too.
+// Rows may omit the unnamed columns at the end of the header, but only if all do. It sets firstComplete once.
+func (t *Table) checkWidth(row Row, firstComplete *Row) error {
+	line, width := t.firstLine, len(t.Names)
+	switch {
+	case len(row.cells) > width:
+	case len(row.cells) < t.countRequiredCells() || len(row.cells) == len(firstComplete.cells):
+		return nil
+	case firstComplete.cells == nil:
+		*firstComplete = row
+		return nil
+	default:
+		line, width = firstComplete.Line, len(firstComplete.cells)
+	}
+	return fmt.Errorf("row has %d cells, but line %d has %d: put cells that contain %q in quotes, and end all rows and the header alike",
+		len(row.cells), line, width, t.body.separator)
+}
+
+func (t *Table) handleSelectedRow(row Row, handle func(Row) error) error {
+	if t.selectRow != nil {
 		if isSelected, err := t.selectRow(row); !isSelected || err != nil {
 			return err
 		}
 	}
-	if isTooWide || len(row.cells) < minWidth {
+	if minWidth := t.countRequiredCells(); len(row.cells) < minWidth {
 		return fmt.Errorf("row has %d cells, but line %d has %d (separator %q)", len(row.cells), t.firstLine, minWidth, t.body.separator)
 	}
 	row.cells = append(row.cells, make([]string, max(0, len(t.Names)-len(row.cells)))...)
@@ -95,41 +143,4 @@ func (t *Table) SelectCompleteRows() *Table {
 	selected, minWidth := *t, t.countRequiredCells()
 	selected.selectRow = func(row Row) (bool, error) { return len(row.cells) >= minWidth, nil }
 	return &selected
-}
-
-// structureCheck finds the errors that show only after the last row.
-type structureCheck struct {
-	last                          Row
-	totalRowCount                 int
-	strayQuoteLine, multilineLine int
-}
-
-func isTotalRow(row Row) bool {
-	return slices.Contains(totalLabels, strings.ToLower(strings.TrimSuffix(row.cells[0], ":")))
-}
-
-func (c *structureCheck) addRow(row Row) {
-	c.last = row
-	if isTotalRow(row) {
-		c.totalRowCount++
-	}
-	if slices.ContainsFunc(row.strayQuoteIndexes, func(index int) bool { return strings.Count(row.cells[index], `"`) == 1 }) {
-		c.strayQuoteLine = row.Line
-	}
-	if row.isMultiline {
-		c.multilineLine = row.Line
-	}
-}
-
-func (c *structureCheck) checkRows() error {
-	switch {
-	case c.last.cells == nil:
-		return errors.New("file has a header and no data rows")
-	// If other rows begin with "Total" too, it is a value, as in a column of knee replacements.
-	case isTotalRow(c.last) && c.totalRowCount == 1:
-		return fmt.Errorf("line %d: the last row begins with %q: remove the row of totals", c.last.Line, c.last.cells[0])
-	case c.strayQuoteLine != 0 && c.multilineLine != 0:
-		return fmt.Errorf("line %d: a quote is not closed, so the quotes that begin on line %d may enclose whole rows: close or remove it", c.strayQuoteLine, c.multilineLine)
-	}
-	return nil
 }

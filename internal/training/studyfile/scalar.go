@@ -1,8 +1,10 @@
 package studyfile
 
 import (
+	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -50,4 +52,33 @@ func (d *duration) UnmarshalYAML(node *yaml.Node) error {
 	}
 	*d = duration(value)
 	return nil
+}
+
+// octalPattern matches the integers that have another value in YAML than in decimal.
+var octalPattern = regexp.MustCompile(`^[-+]?0[0_]*[1-7]_*[0-7][0-7_]*$`)
+
+// decodeLiterally decodes a valid document again, without the two readings of YAML that change a value silently:
+// the decoder omits Null from a list or a map, and reads 0600 as 384.
+func (d *definition) decodeLiterally(data []byte) error {
+	var document yaml.Node
+	if err := yaml.Unmarshal(data, &document); err != nil {
+		return err
+	}
+	markLiteralText(&document)
+	err := document.Decode(d)
+	if typeErr, ok := errors.AsType[*yaml.TypeError](err); ok {
+		line, _, _ := strings.Cut(typeErr.Errors[0], ":")
+		return fmt.Errorf("%s: expected a number, without a leading zero", line)
+	}
+	return err
+}
+
+func markLiteralText(parent *yaml.Node) {
+	for i, node := range parent.Content {
+		isElementOrKey := parent.Kind == yaml.SequenceNode || parent.Kind == yaml.MappingNode && i%2 == 0
+		if node.Tag == "!!null" && node.Value != "" && isElementOrKey || node.Tag == "!!int" && octalPattern.MatchString(node.Value) {
+			node.Tag = "!!str"
+		}
+		markLiteralText(node)
+	}
 }

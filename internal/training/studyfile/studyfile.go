@@ -145,7 +145,7 @@ func (d *definition) decodeYAML(data []byte) error {
 	case !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF):
 		return errors.New("file has more than one YAML document")
 	}
-	return nil
+	return d.decodeLiterally(data)
 }
 
 // selectKeys returns the keys whose value is true, sorted.

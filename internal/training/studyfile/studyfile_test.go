@@ -191,3 +191,20 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+func TestNullAndLeadingZerosAreNotReadAsOtherValues(t *testing.T) {
+	loadModel := func(keys string) (string, error) {
+		definition := strings.NewReplacer("  fields: [pulse, motion]\n", "", "file: initial.safetensors", "{architecture: logistic, label: stage, "+keys+"}").Replace(validDefinition)
+		path, _ := writeStudy(t, definition)
+		request, err := loadRequest(path)
+		return strings.ReplaceAll(string(request.GetInitialModel()), `\`, ""), err
+	}
+	model, err := loadModel("classes: [Null, Present], categories: {NULL: [0600, null, 010]}")
+	require.NoError(t, err)
+	require.Contains(t, model, `"classes":["Null","Present"]`)
+	require.Contains(t, model, `"categories":{"NULL":["010","0600","null"]}`)
+	for _, keys := range []string{"ranges: {wake_time: [0600, 1100]}", "ranges: {x: [0, 1]}, epochs: 010"} {
+		_, err = loadModel("classes: [a, b], " + keys)
+		require.ErrorContains(t, err, "line 14: expected a number, without a leading zero")
+	}
+}

@@ -1,18 +1,21 @@
 package train
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
 	"github.com/vuong-health-commons/fedfence/model/cells"
+	"github.com/vuong-health-commons/fedfence/model/query"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // maxCodeDeviation is the number of the sample's standard deviations below its
-// mean at which an undeclared -999 in a data file is refused.
+// mean at which an undeclared -999 in a data file is refused, in a column without a declared range.
 const maxCodeDeviation = 6
 
 // oppositeAnswers maps the value of a label such as "relapse = Yes" to the only other value of its column.
@@ -27,8 +30,20 @@ type columnReader struct {
 	categories []string
 	// categoriesKey is the key of the study file that lists categories.
 	categoriesKey string
-	// missingValues is nil if the study declares none for the column.
-	missingValues []string
+	// declaresMissingValues is also set by an empty list, which makes a value such as -999 a measurement.
+	declaresMissingValues bool
+	missingValues         []string
+	missingCodes          csvfile.MissingCodes
+	// bounds is the declared range, or zero.
+	bounds query.Range
+	// magnitude is that of csvfile.NumberColumn.
+	magnitude float32
+	// declaredSeparator is Spec.DecimalSeparator.
+	declaredSeparator string
+	// possibleCode is the first cell such as -99 that may be a measurement, and hasOtherNegative is the evidence that it is.
+	possibleCode     string
+	possibleCodeLine int
+	hasOtherNegative bool
 	// threshold is Spec.LabelThreshold for the label.
 	threshold *protocol.Criterion
 }
@@ -45,11 +60,38 @@ func (s *Spec) newColumnReaders(source *csvfile.Table) ([]columnReader, error) {
 		readers[i] = columnReader{
 			Column: column, cellIndex: cellIndexes[i], missingValues: s.MissingValues[column.Name],
 			categories: s.Categories[column.Name], categoriesKey: "categories",
+			bounds: s.Ranges[column.Name], magnitude: column.getMagnitude(), declaredSeparator: s.DecimalSeparator,
 		}
 	}
 	label := &readers[len(readers)-1]
 	label.categories, label.categoriesKey, label.threshold = s.Classes, "classes", s.LabelThreshold
+	if label.threshold != nil {
+		label.magnitude = cmp.Or(s.LabelMagnitude, float32(max(label.bounds.Max, -label.bounds.Min)))
+		// Both readings of a number have the same sign, so any magnitude gives the right label.
+		if limit, _ := protocol.ParseCellNumber(label.threshold.Value); limit == 0 {
+			label.magnitude = 1
+		}
+	}
+	for i := range readers {
+		_, readers[i].declaresMissingValues = s.MissingValues[readers[i].Name]
+		readers[i].missingCodes = csvfile.NewMissingCodes(readers[i].missingValues, readers[i].readsNumbers())
+	}
 	return readers, nil
+}
+
+func (r *columnReader) readsNumbers() bool {
+	return len(r.categories) == 0 || r.threshold != nil && r.threshold.IsOrdering()
+}
+
+// isHeader reports whether row has text that is no value of its column for every feature, and a label that is not missing.
+func isHeader(row csvfile.Row, readers []columnReader, decimalSeparator string) bool {
+	for i, reader := range readers {
+		cell, _ := row.ReadCell(reader.cellIndex) // An unreadable cell counts as missing.
+		if _, err := reader.parseCell(cell, decimalSeparator); reader.isMissing(cell, decimalSeparator) || err == nil && i < len(readers)-1 {
+			return false
+		}
+	}
+	return true
 }
 
 // forEachCell calls handle with the cell of each reader, row by row. columnIndex is an index of readers.
@@ -71,27 +113,43 @@ func forEachCell(source *csvfile.Table, readers []columnReader, handle func(colu
 func listNumberColumns(readers []columnReader) []csvfile.NumberColumn {
 	var columns []csvfile.NumberColumn
 	for _, reader := range readers {
-		if len(reader.categories) == 0 || reader.threshold != nil && reader.threshold.IsOrdering() {
-			magnitude := math.Abs(float64(reader.Mean)) + float64(reader.Scale)
-			columns = append(columns, csvfile.NumberColumn{Index: reader.cellIndex, Magnitude: magnitude, IsMissing: reader.isMissing})
+		if reader.readsNumbers() {
+			columns = append(columns, csvfile.NumberColumn{Index: reader.cellIndex, Magnitude: float64(reader.magnitude), MissingCodes: reader.missingCodes})
 		}
 	}
 	return columns
 }
 
-func (r *columnReader) isMissing(cell string) bool {
-	return cells.IsMissing(cell) || cells.FindValue(r.missingValues, cell) >= 0
+func (r *columnReader) isMissing(cell, decimalSeparator string) bool {
+	return cells.IsMissing(cell) || r.missingCodes.MatchesCell(cell, decimalSeparator)
+}
+
+// findCategory returns the index of the cell's category, or -1. A cell such as 1,000 must have the same one in each possible reading.
+func (r *columnReader) findCategory(cell string) (int, error) {
+	if len(r.categories) == 0 || slices.Contains(r.categories, cell) || !csvfile.IsAmbiguousNumber(cell) {
+		return cells.FindValue(r.categories, cell), nil
+	}
+	findIndex := func(separator string) int {
+		return slices.IndexFunc(r.categories, func(category string) bool {
+			return cells.CompareValue(cell, "=", category, cmp.Or(r.declaredSeparator, separator))
+		})
+	}
+	withPoint, withComma := findIndex(cells.DecimalPoint), findIndex(cells.DecimalComma)
+	if withPoint != withComma && min(withPoint, withComma) >= 0 {
+		return 0, fmt.Errorf("%.40q may be %.40q or %.40q: remove the separator, or set the model's decimal_separator", cell, r.categories[withPoint], r.categories[withComma])
+	}
+	return max(withPoint, withComma), nil
 }
 
 func (r *columnReader) parseCell(cell, decimalSeparator string) (float32, error) {
-	if r.threshold != nil && !r.isMissing(cell) {
+	if r.threshold != nil && !r.isMissing(cell, decimalSeparator) {
 		return r.compareCell(cell, decimalSeparator)
 	}
 	// A listed category such as NA takes precedence over the marker of a missing value.
-	if index := cells.FindValue(r.categories, cell); index >= 0 {
-		return float32(index), nil
+	if index, err := r.findCategory(cell); index >= 0 {
+		return float32(index), err
 	}
-	if r.isMissing(cell) {
+	if r.isMissing(cell, decimalSeparator) {
 		return float32(math.NaN()), nil
 	}
 	if len(r.categories) > 0 {
@@ -128,7 +186,7 @@ func (r *columnReader) checkComparable(cell, decimalSeparator string) error {
 		return fmt.Errorf("%.40q resembles the label's value %.40q: use one spelling, or list all values under classes", cell, value)
 	case isAnswer && foldSpelling(cell) != opposite:
 		return fmt.Errorf("%.40q is neither %q nor %q: correct it, or list it under missing_values", cell, value, opposite)
-	case cells.IsNumber(value) && lacksDigit(cell) || r.missingValues == nil && isMissingCode(cell):
+	case cells.IsNumber(value) && lacksDigit(cell) || !r.declaresMissingValues && isMissingCode(cell):
 		return fmt.Errorf("%.40q may mark a missing value: leave the cell empty, or list it under missing_values", cell)
 	}
 	return nil
@@ -144,9 +202,32 @@ func formatNumber(value float32) string { return strconv.FormatFloat(float64(val
 
 func (r *columnReader) parseNumber(cell, decimalSeparator string) (float32, error) {
 	value, err := csvfile.ParseNumber(cell, decimalSeparator)
-	isOutlier := r.Scale > 0 && value < min(0, r.Mean-maxCodeDeviation*r.Scale)
-	if isOutlier && r.missingValues == nil && isMissingCode(cell) {
-		return 0, fmt.Errorf("%.40q is far below the values of the sample, and may mark a missing value: leave the cell empty, or list it under missing_values", cell)
+	if err != nil || value >= 0 || r.Scale == 0 || r.declaresMissingValues {
+		return value, err
 	}
-	return value, err
+	hasRange, lowest := r.bounds != query.Range{}, r.Mean-maxCodeDeviation*r.Scale
+	if hasRange {
+		lowest = float32(r.bounds.Min)
+	}
+	switch {
+	case value > -99 || !missingCodePattern.MatchString(formatNumber(value)):
+		r.hasOtherNegative = true
+	case value < lowest:
+		return 0, newUndeclaredCodeError(cell)
+	case !hasRange && r.Mean >= 0:
+		r.possibleCode = cmp.Or(r.possibleCode, cell)
+	}
+	return value, nil
+}
+
+// checkPossibleCode refuses a column whose only negative values resemble codes. It follows the last parseCell.
+func (r *columnReader) checkPossibleCode() error {
+	if r.possibleCode == "" || r.hasOtherNegative {
+		return nil
+	}
+	return fmt.Errorf("line %d: column %q: %w", r.possibleCodeLine, r.Name, newUndeclaredCodeError(r.possibleCode))
+}
+
+func newUndeclaredCodeError(cell string) error {
+	return fmt.Errorf("%.40q is far below the expected values, and may mark a missing value: leave the cell empty, or list it under missing_values", cell)
 }

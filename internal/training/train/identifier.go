@@ -3,7 +3,6 @@ package train
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 )
 
@@ -19,23 +18,31 @@ func isIdentifierName(name string) bool {
 	return identifierPattern.MatchString(joinWords(camelCasePattern.ReplaceAllString(name, "$1 $2")))
 }
 
+// integerSummary describes the cells of a column, if all are integers of at least 0.
+type integerSummary struct {
+	count, lowest, highest uint64
+	// length is that of every cell, with its leading zeros, or 0 if they differ.
+	length       int
+	hasOtherCell bool
+}
+
+func (s *integerSummary) addCell(cell string) {
+	number, err := strconv.ParseUint(cell, 10, 64)
+	if s.count++; s.count == 1 {
+		s.lowest, s.length = number, len(cell)
+	} else if len(cell) != s.length {
+		s.length = 0
+	}
+	s.lowest, s.highest, s.hasOtherCell = min(s.lowest, number), max(s.highest, number), s.hasOtherCell || err != nil
+}
+
 // checkNotIdentifier refuses a column of distinct integers that are consecutive, or all of one length of at least 6 digits.
 func (v distinctValues) checkNotIdentifier() error {
-	const minRowCount, minCode = 20, 100_000
-	if v.cellCount < minRowCount || len(v.firstLines) < v.cellCount {
+	const minRowCount, minLength = 20, 6
+	if v.cellCount < minRowCount || len(v.firstLines) < v.cellCount || v.integers.hasOtherCell {
 		return nil
 	}
-	var numbers []int
-	for value := range v.firstLines {
-		if number, err := strconv.Atoi(value); err == nil && number >= 0 {
-			numbers = append(numbers, number)
-		}
-	}
-	if len(numbers) < v.cellCount {
-		return nil
-	}
-	lowest, highest := slices.Min(numbers), slices.Max(numbers)
-	if highest-lowest < len(numbers) || lowest >= minCode && len(strconv.Itoa(lowest)) == len(strconv.Itoa(highest)) {
+	if v.integers.highest-v.integers.lowest < v.integers.count || v.integers.length >= minLength {
 		return fmt.Errorf("column %q has another integer in each row, and may be an identifier: list the model's columns under fields", v.column)
 	}
 	return nil

@@ -45,7 +45,7 @@ func (d Definition) describeSample(spec *Spec, file *csvfile.File) error {
 	if err != nil {
 		return d.explainDefaultFields(err)
 	}
-	return spec.fitStatistics(table)
+	return cmp.Or(spec.fitStatistics(table), spec.fitLabelMagnitude(source, table.decimalSeparator))
 }
 
 func (d Definition) explainDefaultFields(err error) error {
@@ -79,6 +79,7 @@ func (d Definition) describeColumns(spec *Spec, source *csvfile.Table) error {
 			spec.Features = append(spec.Features, Column{Name: name, Field: fieldByColumn[name]})
 		}
 	}
+	spec.ExactColumns = source.ListSimilarNames()
 	spec.ColumnOrder = make([]string, len(source.Names))
 	for i, name := range source.Names {
 		if fieldByColumn[name] != "" {

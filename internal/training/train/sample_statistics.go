@@ -8,6 +8,9 @@ import (
 	"slices"
 
 	"gonum.org/v1/gonum/stat"
+
+	"github.com/vuong-health-commons/fedfence/internal/training/csvfile"
+	"github.com/vuong-health-commons/fedfence/model/cells"
 )
 
 // missingCodePattern matches the numbers that data sets conventionally use for a missing value.
@@ -36,6 +39,31 @@ func (s *Spec) fitStatistics(table *Table) error {
 	}
 	return nil
 }
+
+// fitLabelMagnitude sets LabelMagnitude, as coarsely as the statistics of a feature.
+func (s *Spec) fitLabelMagnitude(source *csvfile.Table, decimalSeparator string) error {
+	readers, err := s.newColumnReaders(source)
+	if err != nil || s.LabelThreshold == nil || !s.LabelThreshold.IsOrdering() {
+		return err
+	}
+	var values []float32
+	label := readers[len(readers)-1:]
+	err = forEachCell(source, label, func(_ int, cell string, _ int) error {
+		if value, isNumber := cells.ParseNumber(cell, decimalSeparator); isNumber && !label[0].isMissing(cell, decimalSeparator) {
+			values = append(values, float32(value))
+		}
+		return nil
+	})
+	if len(values) > 0 {
+		var fitted Column
+		fitted.fitStandardization(values)
+		s.LabelMagnitude = fitted.getMagnitude()
+	}
+	return err
+}
+
+// getMagnitude returns the typical absolute value of a numeric column.
+func (c Column) getMagnitude() float32 { return min(max(c.Mean, -c.Mean)+c.Scale, math.MaxFloat32) }
 
 // findMissingCode returns a value such as -999 that is the only negative one, or
 // is further from the other values than those are from each other.

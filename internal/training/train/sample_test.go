@@ -68,7 +68,7 @@ func TestDistinctColumnsAreNotMerged(t *testing.T) {
 	_, err = spec.LoadFile(writeFile(t, "drug_1,Hb,HB,y\n1,3,4,0\n"))
 	require.ErrorContains(t, err, `no column is named "drug___1"`)
 	_, err = spec.LoadFile(writeFile(t, "drug___1,Hb,y\n2,3,0\n"))
-	require.ErrorContains(t, err, `"HB" and "Hb" are distinct columns`)
+	require.ErrorContains(t, err, `no column is named "HB"`)
 }
 
 func TestAmbiguousNumbersNeedDecimalSeparator(t *testing.T) {

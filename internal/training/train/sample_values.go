@@ -22,6 +22,8 @@ type distinctValues struct {
 	// firstLines has the line of each value's first occurrence, for at most maxClassCount + 1 values.
 	firstLines map[string]int
 	cellCount  int
+	// integers describes all cells, also those after the last of firstLines.
+	integers integerSummary
 }
 
 func (v distinctValues) listValues() []string {
@@ -58,7 +60,12 @@ func (s *Spec) collectValues(source *csvfile.Table) ([]distinctValues, error) {
 	}
 	return columns, forEachCell(source, readers, func(columnIndex int, cell string, line int) error {
 		values := &columns[columnIndex]
-		if len(values.firstLines) <= maxClassCount && !readers[columnIndex].isMissing(cell) {
+		// The column may turn out to have categories, so its codes are exact here.
+		if cells.IsMissing(cell) || cells.FindValue(readers[columnIndex].missingValues, cell) >= 0 {
+			return nil
+		}
+		values.integers.addCell(cell)
+		if len(values.firstLines) <= maxClassCount {
 			values.cellCount++
 			if value := cells.NormalizeValue(cell); values.firstLines[value] == 0 {
 				values.firstLines[value] = line

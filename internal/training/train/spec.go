@@ -54,10 +54,14 @@ type Spec struct {
 	Label    Column   `json:"label"`
 	// LabelThreshold, if set, turns a cell of Label into the class false or true.
 	LabelThreshold *protocol.Criterion `json:"label_threshold,omitempty"`
+	// LabelMagnitude is the typical absolute value of the cells that LabelThreshold orders, or 0 if it is unknown.
+	LabelMagnitude float32 `json:"label_magnitude,omitempty"`
 	// Classes are the values of Label, in the order of the outputs. Empty selects regression.
 	Classes []string `json:"classes,omitempty"`
 	// ColumnOrder names the columns of a file without a header. Unused columns have an empty name.
 	ColumnOrder []string `json:"column_order"`
+	// ExactColumns are the names in the sample that differ from another one only in letter case or spacing.
+	ExactColumns []string `json:"exact_columns,omitempty"`
 	// Categories are the values of each categorical feature column.
 	Categories map[string][]string `json:"categories,omitempty"`
 	// Ranges are those that the study file declares for numeric columns.

@@ -46,7 +46,9 @@ func groupRows(source *csvfile.Table, columnIndex int, lines []int) (groups [][]
 		if err != nil {
 			return fmt.Errorf("column %q: %w", source.Names[columnIndex], err)
 		}
-		subject, _ = cells.TrimZeroDecimals(subject)
+		if !csvfile.IsAmbiguousNumber(subject) {
+			subject, _ = cells.TrimZeroDecimals(subject)
+		}
 		if _, isKnown := groupIndexes[subject]; !isKnown {
 			groupIndexes[subject], groups = len(groups), append(groups, nil)
 		}

@@ -25,6 +25,8 @@ type Table struct {
 	lines []int
 	// recordStarts are the rows at which the column "record" of a beat table changes.
 	recordStarts []int
+	// decimalSeparator is that of a loaded file.
+	decimalSeparator string
 }
 
 func newTable(columns []Column) *Table {

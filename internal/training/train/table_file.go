@@ -1,6 +1,7 @@
 package train
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -83,6 +84,7 @@ func listNames(columns []Column) []string {
 }
 
 func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion) (*Table, error) {
+	source.ExactNames = s.ExactColumns
 	filter, err := source.NewFilter(criteria)
 	if err != nil {
 		return nil, err
@@ -97,19 +99,29 @@ func (s *Spec) loadTable(source *csvfile.Table, criteria []protocol.Criterion) (
 			return nil, err
 		}
 	}
-	missingValues := map[int][]string{}
-	for _, reader := range readers {
-		missingValues[reader.cellIndex] = reader.missingValues
+	reading := csvfile.Reading{
+		DecimalSeparator: decimalSeparator, MissingCodes: map[int]csvfile.MissingCodes{},
+		IsHeader: func(row csvfile.Row) bool { return isHeader(row, readers, decimalSeparator) },
 	}
-	eligible := filter.SelectRows(decimalSeparator, missingValues)
+	for _, reader := range readers {
+		reading.MissingCodes[reader.cellIndex] = reader.missingCodes
+	}
 	table, values := newTable(s.listTableColumns()), make([]float32, len(readers))
-	err = forEachCell(eligible, readers, func(columnIndex int, cell string, line int) (err error) {
-		values[columnIndex], err = readers[columnIndex].parseCell(cell, decimalSeparator)
+	table.decimalSeparator = decimalSeparator
+	err = forEachCell(filter.SelectRows(reading), readers, func(columnIndex int, cell string, line int) (err error) {
+		reader := &readers[columnIndex]
+		if reader.possibleCode == "" {
+			reader.possibleCodeLine = line
+		}
+		values[columnIndex], err = reader.parseCell(cell, decimalSeparator)
 		if err == nil && columnIndex == len(values)-1 {
 			table.appendLabeledRow(values, line)
 		}
 		return err
 	})
+	for i := range readers {
+		err = cmp.Or(err, readers[i].checkPossibleCode())
+	}
 	if err != nil {
 		return nil, err
 	}

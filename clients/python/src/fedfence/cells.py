@@ -11,12 +11,14 @@ import unicodedata
 from collections.abc import Sequence
 from typing import Any
 
+import numpy as np
+
 from fedfence.errors import InvalidDataError
 
 _MISSING_MARKERS = ("", "?", "na", "n/a", "#n/a", "nan", "null")
 _UNKNOWN_PATTERN = re.compile(r"(?i)unk|unknown|missing|not (known|reported|recorded|available)|\.|--+|[\u2013\u2014]")
 _NUMBER_PATTERN = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]+)?")
-_WHOLE_NUMBER_PATTERN = re.compile(r"(0|-?[1-9][0-9]*)(?:[.,]0+)?")
+_WHOLE_NUMBER_PATTERN = re.compile(r"(?!-?[1-9][0-9]{0,2},000$)(0|-?[1-9][0-9]*)(?:[.,]0+)?")
 _GROUPING_MARKS = "'\u2019 \u00a0\u1680\u2000-\u200a\u202f\u205f\u3000"
 _GROUPED_NUMBERS = {
     decimal: re.compile(rf"[+-]?[1-9][0-9]{{0,2}}(?:([{other}{_GROUPING_MARKS}])[0-9]{{3}})+(?:[{decimal}][0-9]+)?")
@@ -44,6 +46,8 @@ def _remove_grouping(text: str, decimal_separator: str) -> str:
 
 def parse_number(cell: Any, decimal_separator: str = ".") -> float | None:
     """Return None unless `cell` is a finite number, or the text of one, with or without thousands separators."""
+    if isinstance(cell, bool | np.bool_):
+        return float(cell)
     text = _remove_grouping(_normalize_value(cell), decimal_separator)
     if decimal_separator != "." and "." in text:
         return None
@@ -59,13 +63,14 @@ def find_value(values: Sequence[str], cell: Any) -> int:
     """Return the index of the value that `cell` has, or -1. Text is compared exactly, but 1.0 may be 1, and 0,5 0.5."""
     if not isinstance(cell, str) and is_missing(cell):
         return -1
-    if isinstance(cell, numbers.Real) and (number := parse_number(cell)) is not None:
+    text, normalized = _normalize_value(cell), [_normalize_value(value) for value in values]
+    is_number = text not in normalized if isinstance(cell, bool | np.bool_) else isinstance(cell, numbers.Real)
+    if is_number and (number := parse_number(cell)) is not None:
         # Parsing has removed the leading and trailing zeros that distinguish codes.
         matches = [value for value in values if parse_number(value) == number]
         if len(matches) > 1:
             raise InvalidDataError(f"a number cannot distinguish the codes {matches}: read the column as text")
         return values.index(matches[0]) if matches else -1
-    text, normalized = _normalize_value(cell), [_normalize_value(value) for value in values]
     if text not in normalized and (match := _WHOLE_NUMBER_PATTERN.fullmatch(text)):
         text = match[1]
     if text not in normalized and parse_number(text) is None:
@@ -92,6 +97,8 @@ def meets_criterion(
     if comparison in _ORDERINGS:
         if number is None and any(parse_number(cell, separator) is not None for separator in _GROUPED_NUMBERS):
             raise InvalidDataError(f"a number does not have the decimal_separator {decimal_separator!r}")
+        if number is None and isinstance(cell, str) and re.search("[0-9]", cell):
+            raise InvalidDataError(f"a cell compared with {comparison} {value} has digits but is not a number")
         return number is not None and bool(_ORDERINGS[comparison](number, float(value)))
     if is_numeric and may_be_code(comparison, value) and number == parse_number(value):
         return comparison == "="
