@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"math"
+	"time"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 )
@@ -26,10 +28,30 @@ func (c *Client) AddMember(ctx context.Context, name, address string, options ..
 	return err
 }
 
-// RemoveMember removes a replica. It requires the operator role.
+// RemoveMember removes a replica, if a majority of the other voters has all history. It requires the operator role.
 func (c *Client) RemoveMember(ctx context.Context, name string, options ...CallOption) error {
-	_, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).RemoveMember, &fedfencev1.RemoveMemberRequest{Name: name})
+	return c.removeMember(ctx, &fedfencev1.RemoveMemberRequest{Name: name}, options)
+}
+
+// ForceRemoveMember is RemoveMember without that condition. History that only the replica holds is lost.
+func (c *Client) ForceRemoveMember(ctx context.Context, name string, options ...CallOption) error {
+	return c.removeMember(ctx, &fedfencev1.RemoveMemberRequest{Name: name, AcceptHistoryLoss: true}, options)
+}
+
+func (c *Client) removeMember(ctx context.Context, request *fedfencev1.RemoveMemberRequest, options []CallOption) error {
+	_, err := callLedger(ctx, c, call{extraTimeout: slowCallTimeout}, options, (*controlServices).RemoveMember, request)
 	return err
+}
+
+// CheckHistory is GetReplicaStatus after a linearizable read at that replica. Unless minCheckTime is zero,
+// the status has FilesUnchecked until the replica has checked its files after that time. It requires the operator role.
+func (c *Client) CheckHistory(ctx context.Context, serverName string, minCheckTime time.Time, options ...CallOption) (*fedfencev1.ReplicaStatus, error) {
+	request := new(fedfencev1.CheckHistoryRequest)
+	if !minCheckTime.IsZero() {
+		request.MaxCheckAgeMs = new(uint32(min(max(time.Since(minCheckTime).Milliseconds(), 0), math.MaxUint32)))
+	}
+	response, err := callLedger(ctx, c, call{firstServer: serverName, pinned: true, extraTimeout: slowCallTimeout}, options, (*controlServices).CheckHistory, request)
+	return response.GetStatus(), err
 }
 
 // ListLostHistory returns the segments and models for which one replica found no source. It requires the operator role.

@@ -440,11 +440,101 @@ func (*AcceptHistoryLossResponse) Descriptor() ([]byte, []int) {
 	return file_fedfence_v1_history_service_proto_rawDescGZIP(), []int{8}
 }
 
+type CheckHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the replica checks its files again unless its last check began within this time.
+	// That check continues after the call.
+	MaxCheckAgeMs *uint32 `protobuf:"varint,1,opt,name=max_check_age_ms,json=maxCheckAgeMs,proto3,oneof" json:"max_check_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckHistoryRequest) Reset() {
+	*x = CheckHistoryRequest{}
+	mi := &file_fedfence_v1_history_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckHistoryRequest) ProtoMessage() {}
+
+func (x *CheckHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_history_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckHistoryRequest.ProtoReflect.Descriptor instead.
+func (*CheckHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_history_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CheckHistoryRequest) GetMaxCheckAgeMs() uint32 {
+	if x != nil && x.MaxCheckAgeMs != nil {
+		return *x.MaxCheckAgeMs
+	}
+	return 0
+}
+
+type CheckHistoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Status        *ReplicaStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckHistoryResponse) Reset() {
+	*x = CheckHistoryResponse{}
+	mi := &file_fedfence_v1_history_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckHistoryResponse) ProtoMessage() {}
+
+func (x *CheckHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fedfence_v1_history_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckHistoryResponse.ProtoReflect.Descriptor instead.
+func (*CheckHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_fedfence_v1_history_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CheckHistoryResponse) GetStatus() *ReplicaStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
 var File_fedfence_v1_history_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_history_service_proto_rawDesc = "" +
 	"\n" +
-	"!fedfence/v1/history_service.proto\x12\vfedfence.v1\x1a\x18fedfence/v1/record.proto\"\x1b\n" +
+	"!fedfence/v1/history_service.proto\x12\vfedfence.v1\x1a\"fedfence/v1/operator_service.proto\x1a\x18fedfence/v1/record.proto\"\x1b\n" +
 	"\x19ListMissingHistoryRequest\"\x92\x02\n" +
 	"\x1aListMissingHistoryResponse\x122\n" +
 	"\x15segment_hash_prefixes\x18\x01 \x03(\x06R\x13segmentHashPrefixes\x12w\n" +
@@ -469,11 +559,17 @@ const file_fedfence_v1_history_service_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12,\n" +
 	"\x04loss\x18\x02 \x01(\v2\x18.fedfence.v1.HistoryLossR\x04loss\"\x1b\n" +
-	"\x19AcceptHistoryLossResponse2\x91\x03\n" +
+	"\x19AcceptHistoryLossResponse\"X\n" +
+	"\x13CheckHistoryRequest\x12,\n" +
+	"\x10max_check_age_ms\x18\x01 \x01(\rH\x00R\rmaxCheckAgeMs\x88\x01\x01B\x13\n" +
+	"\x11_max_check_age_ms\"J\n" +
+	"\x14CheckHistoryResponse\x122\n" +
+	"\x06status\x18\x01 \x01(\v2\x1a.fedfence.v1.ReplicaStatusR\x06status2\xe6\x03\n" +
 	"\x0eHistoryService\x12e\n" +
 	"\x12ListMissingHistory\x12&.fedfence.v1.ListMissingHistoryRequest\x1a'.fedfence.v1.ListMissingHistoryResponse\x12\\\n" +
 	"\x0fListLostHistory\x12#.fedfence.v1.ListLostHistoryRequest\x1a$.fedfence.v1.ListLostHistoryResponse\x12V\n" +
-	"\rRepairHistory\x12!.fedfence.v1.RepairHistoryRequest\x1a\".fedfence.v1.RepairHistoryResponse\x12b\n" +
+	"\rRepairHistory\x12!.fedfence.v1.RepairHistoryRequest\x1a\".fedfence.v1.RepairHistoryResponse\x12S\n" +
+	"\fCheckHistory\x12 .fedfence.v1.CheckHistoryRequest\x1a!.fedfence.v1.CheckHistoryResponse\x12b\n" +
 	"\x11AcceptHistoryLoss\x12%.fedfence.v1.AcceptHistoryLossRequest\x1a&.fedfence.v1.AcceptHistoryLossResponseB\xb8\x01\n" +
 	"\x0fcom.fedfence.v1B\x13HistoryServiceProtoP\x01ZCgithub.com/vuong-health-commons/fedfence/api/fedfence/v1;fedfencev1\xa2\x02\x03FXX\xaa\x02\vFedfence.V1\xca\x02\vFedfence\\V1\xe2\x02\x17Fedfence\\V1\\GPBMetadata\xea\x02\fFedfence::V1b\x06proto3"
 
@@ -489,7 +585,7 @@ func file_fedfence_v1_history_service_proto_rawDescGZIP() []byte {
 	return file_fedfence_v1_history_service_proto_rawDescData
 }
 
-var file_fedfence_v1_history_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fedfence_v1_history_service_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fedfence_v1_history_service_proto_goTypes = []any{
 	(*ListMissingHistoryRequest)(nil),  // 0: fedfence.v1.ListMissingHistoryRequest
 	(*ListMissingHistoryResponse)(nil), // 1: fedfence.v1.ListMissingHistoryResponse
@@ -500,30 +596,36 @@ var file_fedfence_v1_history_service_proto_goTypes = []any{
 	(*RepairHistoryResponse)(nil),      // 6: fedfence.v1.RepairHistoryResponse
 	(*AcceptHistoryLossRequest)(nil),   // 7: fedfence.v1.AcceptHistoryLossRequest
 	(*AcceptHistoryLossResponse)(nil),  // 8: fedfence.v1.AcceptHistoryLossResponse
-	nil,                                // 9: fedfence.v1.ListMissingHistoryResponse.FirstMissingVersionsEntry
-	(*LostModel)(nil),                  // 10: fedfence.v1.LostModel
-	(*HistoryLoss)(nil),                // 11: fedfence.v1.HistoryLoss
+	(*CheckHistoryRequest)(nil),        // 9: fedfence.v1.CheckHistoryRequest
+	(*CheckHistoryResponse)(nil),       // 10: fedfence.v1.CheckHistoryResponse
+	nil,                                // 11: fedfence.v1.ListMissingHistoryResponse.FirstMissingVersionsEntry
+	(*LostModel)(nil),                  // 12: fedfence.v1.LostModel
+	(*HistoryLoss)(nil),                // 13: fedfence.v1.HistoryLoss
+	(*ReplicaStatus)(nil),              // 14: fedfence.v1.ReplicaStatus
 }
 var file_fedfence_v1_history_service_proto_depIdxs = []int32{
-	9,  // 0: fedfence.v1.ListMissingHistoryResponse.first_missing_versions:type_name -> fedfence.v1.ListMissingHistoryResponse.FirstMissingVersionsEntry
-	10, // 1: fedfence.v1.LostSegment.first_model:type_name -> fedfence.v1.LostModel
+	11, // 0: fedfence.v1.ListMissingHistoryResponse.first_missing_versions:type_name -> fedfence.v1.ListMissingHistoryResponse.FirstMissingVersionsEntry
+	12, // 1: fedfence.v1.LostSegment.first_model:type_name -> fedfence.v1.LostModel
 	2,  // 2: fedfence.v1.ListLostHistoryResponse.segments:type_name -> fedfence.v1.LostSegment
-	10, // 3: fedfence.v1.ListLostHistoryResponse.models:type_name -> fedfence.v1.LostModel
-	10, // 4: fedfence.v1.RepairHistoryRequest.model:type_name -> fedfence.v1.LostModel
-	11, // 5: fedfence.v1.AcceptHistoryLossRequest.loss:type_name -> fedfence.v1.HistoryLoss
-	0,  // 6: fedfence.v1.HistoryService.ListMissingHistory:input_type -> fedfence.v1.ListMissingHistoryRequest
-	3,  // 7: fedfence.v1.HistoryService.ListLostHistory:input_type -> fedfence.v1.ListLostHistoryRequest
-	5,  // 8: fedfence.v1.HistoryService.RepairHistory:input_type -> fedfence.v1.RepairHistoryRequest
-	7,  // 9: fedfence.v1.HistoryService.AcceptHistoryLoss:input_type -> fedfence.v1.AcceptHistoryLossRequest
-	1,  // 10: fedfence.v1.HistoryService.ListMissingHistory:output_type -> fedfence.v1.ListMissingHistoryResponse
-	4,  // 11: fedfence.v1.HistoryService.ListLostHistory:output_type -> fedfence.v1.ListLostHistoryResponse
-	6,  // 12: fedfence.v1.HistoryService.RepairHistory:output_type -> fedfence.v1.RepairHistoryResponse
-	8,  // 13: fedfence.v1.HistoryService.AcceptHistoryLoss:output_type -> fedfence.v1.AcceptHistoryLossResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 3: fedfence.v1.ListLostHistoryResponse.models:type_name -> fedfence.v1.LostModel
+	12, // 4: fedfence.v1.RepairHistoryRequest.model:type_name -> fedfence.v1.LostModel
+	13, // 5: fedfence.v1.AcceptHistoryLossRequest.loss:type_name -> fedfence.v1.HistoryLoss
+	14, // 6: fedfence.v1.CheckHistoryResponse.status:type_name -> fedfence.v1.ReplicaStatus
+	0,  // 7: fedfence.v1.HistoryService.ListMissingHistory:input_type -> fedfence.v1.ListMissingHistoryRequest
+	3,  // 8: fedfence.v1.HistoryService.ListLostHistory:input_type -> fedfence.v1.ListLostHistoryRequest
+	5,  // 9: fedfence.v1.HistoryService.RepairHistory:input_type -> fedfence.v1.RepairHistoryRequest
+	9,  // 10: fedfence.v1.HistoryService.CheckHistory:input_type -> fedfence.v1.CheckHistoryRequest
+	7,  // 11: fedfence.v1.HistoryService.AcceptHistoryLoss:input_type -> fedfence.v1.AcceptHistoryLossRequest
+	1,  // 12: fedfence.v1.HistoryService.ListMissingHistory:output_type -> fedfence.v1.ListMissingHistoryResponse
+	4,  // 13: fedfence.v1.HistoryService.ListLostHistory:output_type -> fedfence.v1.ListLostHistoryResponse
+	6,  // 14: fedfence.v1.HistoryService.RepairHistory:output_type -> fedfence.v1.RepairHistoryResponse
+	10, // 15: fedfence.v1.HistoryService.CheckHistory:output_type -> fedfence.v1.CheckHistoryResponse
+	8,  // 16: fedfence.v1.HistoryService.AcceptHistoryLoss:output_type -> fedfence.v1.AcceptHistoryLossResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fedfence_v1_history_service_proto_init() }
@@ -531,14 +633,16 @@ func file_fedfence_v1_history_service_proto_init() {
 	if File_fedfence_v1_history_service_proto != nil {
 		return
 	}
+	file_fedfence_v1_operator_service_proto_init()
 	file_fedfence_v1_record_proto_init()
+	file_fedfence_v1_history_service_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedfence_v1_history_service_proto_rawDesc), len(file_fedfence_v1_history_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

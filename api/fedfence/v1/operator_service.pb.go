@@ -42,7 +42,7 @@ type ReplicaStatus struct {
 	DisconnectedMembers []string `protobuf:"bytes,11,rep,name=disconnected_members,json=disconnectedMembers,proto3" json:"disconnected_members,omitempty"`
 	// Reachable members whose Merkle root differs from the replica's.
 	DivergedMembers []string `protobuf:"bytes,12,rep,name=diverged_members,json=divergedMembers,proto3" json:"diverged_members,omitempty"`
-	// An upper bound of the older models that the replica has yet to fetch. It votes meanwhile.
+	// An upper bound of the models that the replica has yet to fetch. It votes meanwhile.
 	MissingModelCount uint64 `protobuf:"varint,13,opt,name=missing_model_count,json=missingModelCount,proto3" json:"missing_model_count,omitempty"`
 	// The segments of history that the ledger refers to, those on this replica's disk,
 	// those that it has verified in the object store, and those that it has yet to fetch.
@@ -57,10 +57,14 @@ type ReplicaStatus struct {
 	AcceptedLossCount uint64 `protobuf:"varint,20,opt,name=accepted_loss_count,json=acceptedLossCount,proto3" json:"accepted_loss_count,omitempty"`
 	// An upload or a check of an object failed in the last pass.
 	ObjectStoreFailing bool `protobuf:"varint,21,opt,name=object_store_failing,json=objectStoreFailing,proto3" json:"object_store_failing,omitempty"`
+	// The replica has not finished checking its files, so the counts of missing history may be too low.
+	FilesUnchecked bool `protobuf:"varint,30,opt,name=files_unchecked,json=filesUnchecked,proto3" json:"files_unchecked,omitempty"`
 	// That of the role's secret which the replica uses.
 	SecretGeneration uint32 `protobuf:"varint,60,opt,name=secret_generation,json=secretGeneration,proto3" json:"secret_generation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the certificate which the replica uses, big-endian.
+	CertificateSerialNumber []byte `protobuf:"bytes,61,opt,name=certificate_serial_number,json=certificateSerialNumber,proto3" json:"certificate_serial_number,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -240,11 +244,25 @@ func (x *ReplicaStatus) GetObjectStoreFailing() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetFilesUnchecked() bool {
+	if x != nil {
+		return x.FilesUnchecked
+	}
+	return false
+}
+
 func (x *ReplicaStatus) GetSecretGeneration() uint32 {
 	if x != nil {
 		return x.SecretGeneration
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetCertificateSerialNumber() []byte {
+	if x != nil {
+		return x.CertificateSerialNumber
+	}
+	return nil
 }
 
 type GetReplicaStatusRequest struct {
@@ -528,10 +546,12 @@ func (*AddMemberResponse) Descriptor() ([]byte, []int) {
 }
 
 type RemoveMemberRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Unless this is set, a majority of the other voters must have all history.
+	AcceptHistoryLoss bool `protobuf:"varint,2,opt,name=accept_history_loss,json=acceptHistoryLoss,proto3" json:"accept_history_loss,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RemoveMemberRequest) Reset() {
@@ -569,6 +589,13 @@ func (x *RemoveMemberRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveMemberRequest) GetAcceptHistoryLoss() bool {
+	if x != nil {
+		return x.AcceptHistoryLoss
+	}
+	return false
 }
 
 type RemoveMemberResponse struct {
@@ -1038,7 +1065,7 @@ var File_fedfence_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\xa2\a\n" +
+	"\"fedfence/v1/operator_service.proto\x12\vfedfence.v1\x1a\x1cfedfence/v1/membership.proto\x1a\x18fedfence/v1/record.proto\"\x87\b\n" +
 	"\rReplicaStatus\x12+\n" +
 	"\x06member\x18\x01 \x01(\v2\x13.fedfence.v1.MemberR\x06member\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
@@ -1061,8 +1088,10 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\x12lost_segment_count\x18\x12 \x01(\x04R\x10lostSegmentCount\x12(\n" +
 	"\x10lost_model_count\x18\x13 \x01(\x04R\x0elostModelCount\x12.\n" +
 	"\x13accepted_loss_count\x18\x14 \x01(\x04R\x11acceptedLossCount\x120\n" +
-	"\x14object_store_failing\x18\x15 \x01(\bR\x12objectStoreFailing\x12+\n" +
-	"\x11secret_generation\x18< \x01(\rR\x10secretGeneration\"\x19\n" +
+	"\x14object_store_failing\x18\x15 \x01(\bR\x12objectStoreFailing\x12'\n" +
+	"\x0ffiles_unchecked\x18\x1e \x01(\bR\x0efilesUnchecked\x12+\n" +
+	"\x11secret_generation\x18< \x01(\rR\x10secretGeneration\x12:\n" +
+	"\x19certificate_serial_number\x18= \x01(\fR\x17certificateSerialNumber\"\x19\n" +
 	"\x17GetReplicaStatusRequest\"N\n" +
 	"\x18GetReplicaStatusResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.fedfence.v1.ReplicaStatusR\x06status\"\x19\n" +
@@ -1076,9 +1105,10 @@ const file_fedfence_v1_operator_service_proto_rawDesc = "" +
 	"\x10AddMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x13\n" +
-	"\x11AddMemberResponse\")\n" +
+	"\x11AddMemberResponse\"Y\n" +
 	"\x13RemoveMemberRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x13accept_history_loss\x18\x02 \x01(\bR\x11acceptHistoryLoss\"\x16\n" +
 	"\x14RemoveMemberResponse\"u\n" +
 	"\x17RevokeCredentialRequest\x12\x1d\n" +
 	"\n" +

@@ -1,13 +1,17 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
-	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 )
 
 // describeMissingHistory returns "" if the replica has its copy of every model and segment, and its object store works.
@@ -16,7 +20,9 @@ func describeMissingHistory(status *fedfencev1.ReplicaStatus) string {
 	case status.GetLostModelCount() > 0 || status.GetLostSegmentCount() > 0:
 		return fmt.Sprintf("%d models and %d segments are lost: run 'fedfence backup repair'", status.GetLostModelCount(), status.GetLostSegmentCount())
 	case status.GetMissingModelCount() > 0 || status.GetMissingSegmentCount() > 0:
-		return fmt.Sprintf("disk not yet recovered: copying %d older models and %d segments", status.GetMissingModelCount(), status.GetMissingSegmentCount())
+		return fmt.Sprintf("disk not yet recovered: copying %d models and %d segments", status.GetMissingModelCount(), status.GetMissingSegmentCount())
+	case status.GetFilesUnchecked():
+		return "checking the files of its history"
 	case status.GetModelsMissing():
 		return "disk not yet recovered: copying models"
 	case status.GetObjectStoreFailing():
@@ -27,13 +33,34 @@ func describeMissingHistory(status *fedfencev1.ReplicaStatus) string {
 	return ""
 }
 
-// getSettledStatus is getReplicaStatus. It asks a replica that lacks history again, after
-// the one maintenance pass in which a healthy one fetches the latest models.
+// getSettledStatus is getReplicaStatus. It gives a replica that lacks history the time in which a healthy one fetches the latest models.
 func getSettledStatus(ctx context.Context, exchange *client.Client, name string) (*fedfencev1.ReplicaStatus, error) {
-	const settleDelay = 1200 * time.Millisecond
 	status, err := getReplicaStatus(ctx, exchange, name)
-	if status.GetServing() && status.GetModelsMissing() && timeutil.Sleep(ctx, settleDelay) == nil {
-		return getReplicaStatus(ctx, exchange, name)
+	if status.GetServing() && status.GetLeader() != "" && status.GetModelsMissing() {
+		return cmp.Or(checkHistory(ctx, exchange, name, fileCheck{}), status), nil
 	}
 	return status, err
+}
+
+// fileCheck makes replicas check their files after startTime, and waits for that until deadline. The zero value accepts any earlier check.
+type fileCheck struct{ startTime, deadline time.Time }
+
+func newFileCheck(cmd *cobra.Command) (fileCheck, error) {
+	timeout, err := command.GetRetryTimeout(cmd)
+	return fileCheck{time.Now(), time.Now().Add(timeout)}, err
+}
+
+// checkHistory returns the status of a replica after it has applied every acknowledged write, or nil if it cannot confirm that.
+func checkHistory(ctx context.Context, exchange *client.Client, name string, check fileCheck) *fedfencev1.ReplicaStatus {
+	for {
+		var attemptErr error
+		status, _ := exchange.CheckHistory(ctx, name, check.startTime, client.MaxAttempts(1), client.Observe(func(attempt client.Attempt) { attemptErr = attempt.Err }))
+		// An earlier release does not know the procedure.
+		if connect.CodeOf(attemptErr) == connect.CodeUnimplemented && completesRead(ctx, exchange, name) {
+			status, _ = getReplicaStatus(ctx, exchange, name)
+		}
+		if !status.GetFilesUnchecked() || time.Now().After(check.deadline) {
+			return status
+		}
+	}
 }

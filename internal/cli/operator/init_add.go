@@ -52,6 +52,11 @@ func runInitAdd(cmd *cobra.Command, arguments []string) error {
 	}
 	planned.IsGateway = isGateway
 	directory := command.GetClusterDirectory(cmd)
+	unlock, err := provision.LockDirectory(cmd.Context(), directory)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	name, err := provision.AddNode(directory, planned)
 	if err != nil {
 		return err

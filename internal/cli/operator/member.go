@@ -13,6 +13,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
@@ -30,11 +31,11 @@ const gatewayRole = "gateway"
 type MemberRecord struct {
 	Name    command.UserText `json:"name"`
 	Address command.UserText `json:"address"`
-	// Role is leader or voter only for a replica that has just proved that it holds everything.
+	// Role is leader or voter only for a replica that has just proved that it holds everything that is not lost.
 	Role        string `json:"role"`
 	RaftID      uint64 `json:"raft_id"`
 	Incarnation uint64 `json:"incarnation"`
-	// Detail is why the replica does not count toward a majority.
+	// Detail is why the replica does not count toward a majority, or what history is lost.
 	Detail command.UserText `json:"detail"`
 	// The counts are those of fedfencev1.ReplicaStatus.
 	SegmentCount         uint64 `json:"segment_count"`
@@ -45,6 +46,7 @@ type MemberRecord struct {
 	LostSegmentCount     uint64 `json:"lost_segment_count"`
 	LostModelCount       uint64 `json:"lost_model_count"`
 	disconnectedMembers  []string
+	hasAllHistory        bool
 }
 
 func (m MemberRecord) isHealthyVoter() bool {
@@ -52,18 +54,24 @@ func (m MemberRecord) isHealthyVoter() bool {
 }
 
 // listMemberRecords asks each member itself, because the membership still names a voter that has lost its disk.
-func listMemberRecords(ctx context.Context, exchange *client.Client, status *fedfencev1.GetClusterStatusResponse) []MemberRecord {
+// It retries no failed call, and ctx must not end because another member does not answer.
+func listMemberRecords(ctx context.Context, exchange *client.Client, status *fedfencev1.GetClusterStatusResponse, check fileCheck) []MemberRecord {
 	records := make([]MemberRecord, len(status.GetMembers()))
 	var group sync.WaitGroup
 	for i, member := range status.GetMembers() {
-		group.Go(func() { records[i] = getMemberRecord(ctx, exchange, member) })
+		group.Go(func() { records[i] = getMemberRecord(ctx, exchange, member, check) })
 	}
 	group.Wait()
 	return records
 }
 
-func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfencev1.Member) MemberRecord {
+func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfencev1.Member, check fileCheck) MemberRecord {
 	status, err := getReplicaStatus(ctx, exchange, member.GetName())
+	var checked *fedfencev1.ReplicaStatus
+	if status.GetServing() && status.GetLeader() != "" {
+		checked = checkHistory(ctx, exchange, member.GetName(), check)
+		status = cmp.Or(checked, status)
+	}
 	role, detail := "recovering", ""
 	switch {
 	case err != nil:
@@ -72,16 +80,16 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 		detail = cmp.Or(status.GetRecoveryState(), "rejoining as a learner")
 	case len(status.GetDivergedMembers()) > 0:
 		role, detail = "diverged", "its records differ from those of "+strings.Join(status.GetDivergedMembers(), ", ")
-	case status.GetLeader() == "" || !completesRead(ctx, exchange, member.GetName()):
+	case checked == nil:
 		role, detail = "no_leader", "it cannot complete a linearizable read"
 	case protocol.IsGateway(member.GetName()):
 		role = gatewayRole
-	case status.GetModelsMissing():
+	case !archive.HasAllHistory(status):
 		detail = describeMissingHistory(status)
 	case status.GetLeader() == member.GetName():
-		role = "leader"
+		role, detail = "leader", describeMissingHistory(status)
 	default:
-		role = "voter"
+		role, detail = "voter", describeMissingHistory(status)
 	}
 	if !member.GetVoter() && !protocol.IsGateway(member.GetName()) {
 		role, detail = "learner", cmp.Or(detail, "waiting for its promotion")
@@ -91,7 +99,7 @@ func getMemberRecord(ctx context.Context, exchange *client.Client, member *fedfe
 		Incarnation: member.GetIncarnation(), Detail: command.UserText(detail), disconnectedMembers: status.GetDisconnectedMembers(),
 		SegmentCount: status.GetSegmentCount(), LocalSegmentCount: status.GetLocalSegmentCount(), UploadedSegmentCount: status.GetUploadedSegmentCount(),
 		MissingSegmentCount: status.GetMissingSegmentCount(), MissingModelCount: status.GetMissingModelCount(),
-		LostSegmentCount: status.GetLostSegmentCount(), LostModelCount: status.GetLostModelCount(),
+		LostSegmentCount: status.GetLostSegmentCount(), LostModelCount: status.GetLostModelCount(), hasAllHistory: archive.HasAllHistory(checked),
 	}
 }
 
@@ -106,7 +114,7 @@ func printMembers(ctx context.Context, cmd *cobra.Command, exchange *client.Clie
 	if err != nil {
 		return fmt.Errorf("list members: %w", err)
 	}
-	records := listMemberRecords(ctx, exchange, status)
+	records := listMemberRecords(cmd.Context(), exchange, status, fileCheck{})
 	return command.PrintResult(cmd, records, func(writer io.Writer) {
 		fmt.Fprintln(writer, "NAME\tADDRESS\tROLE\tRAFT ID\tINCARNATION\tDETAIL")
 		for _, member := range records {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -33,22 +34,33 @@ func newMemberSafeToStopCommand() *cobra.Command {
 		Long: `Check that the named replicas and aggregators can be stopped together, and their disks replaced.
 The exit status is 0 only if the other replicas include a connected majority of the members, each
 with every acknowledged write and every model, if no member is still copying history,
-and if another aggregator is ready to take over.
+and if another aggregator is ready to take over. Each member checks its files first.
 The check reserves nothing, so only one operator should stop nodes at a time.`,
 		Example: "  fedfence member safe-to-stop ledger-1 aggregator-1 --wait 10m",
 		Args:    command.RequireArguments(1, math.MaxInt),
 		RunE: func(cmd *cobra.Command, names []string) error {
-			return command.RunWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
-				deadline := time.Now().Add(waitTimeout)
-				reasons, err := listStopBlockingReasons(ctx, exchange, names)
-				for err == nil && len(reasons) > 0 && time.Now().Before(deadline) && timeutil.Sleep(ctx, stopCheckInterval) == nil {
-					reasons, err = listStopBlockingReasons(ctx, exchange, names)
-				}
-				if err != nil {
+			check, err := newFileCheck(cmd)
+			if err != nil {
+				return err
+			}
+			for deadline := time.Now().Add(waitTimeout); ; {
+				// Each check has its own --timeout.
+				reasons, err := command.FetchWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) ([]string, error) {
+					status, err := exchange.GetClusterStatus(ctx)
+					if err != nil {
+						return nil, err
+					}
+					return listStopBlockingReasons(listMemberRecords(cmd.Context(), exchange, status, check), listAggregatorRecords(exchange.Cluster(), status), names)
+				})
+				if _, isUnavailable := errors.AsType[*client.UnavailableError](err); isUnavailable {
+					reasons = strings.Split("no ledger majority answered: "+err.Error(), "\n")
+				} else if err != nil {
 					return err
 				}
-				return printStopCheck(cmd, command.UserText(strings.Join(names, ", ")), reasons)
-			})
+				if len(reasons) == 0 || !time.Now().Before(deadline) || timeutil.Sleep(cmd.Context(), stopCheckInterval) != nil {
+					return printStopCheck(cmd, command.UserText(strings.Join(names, ", ")), reasons)
+				}
+			}
 		},
 	}
 	cmd.Flags().DurationVar(&waitTimeout, "wait", 0, "repeat the check for up to this `duration`, until it succeeds")
@@ -71,12 +83,7 @@ func printStopCheck(cmd *cobra.Command, names command.UserText, reasons []string
 	return fmt.Errorf("it is not safe to stop %s", names)
 }
 
-func listStopBlockingReasons(ctx context.Context, exchange *client.Client, names []string) (reasons []string, err error) {
-	status, err := exchange.GetClusterStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
-	members, aggregators := listMemberRecords(ctx, exchange, status), listAggregatorRecords(exchange.Cluster(), status)
+func listStopBlockingReasons(members []MemberRecord, aggregators []aggregatorRecord, names []string) (reasons []string, err error) {
 	isGateway := func(member MemberRecord) bool { return protocol.IsGateway(string(member.Name)) }
 	votingMembers := slices.DeleteFunc(slices.Clone(members), isGateway)
 	memberCount, aggregatorCount := len(votingMembers), len(aggregators)
@@ -98,10 +105,10 @@ func listStopBlockingReasons(ctx context.Context, exchange *client.Client, names
 	return reasons, nil
 }
 
-// ListCopyBlockingReasons names each member that lacks history: a replica that stops may hold the only copy of it.
+// ListCopyBlockingReasons names each member that lacks history which is not lost: a replica that stops may hold the only copy of it.
 func ListCopyBlockingReasons(members []MemberRecord) (reasons []string) {
 	for _, member := range members {
-		if member.MissingModelCount > 0 || member.MissingSegmentCount > 0 {
+		if member.MissingModelCount > member.LostModelCount || member.MissingSegmentCount > member.LostSegmentCount {
 			reasons = append(reasons, fmt.Sprintf("%s lacks its copy of %d models and %d segments", member.Name, member.MissingModelCount, member.MissingSegmentCount))
 		}
 	}

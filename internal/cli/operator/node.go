@@ -11,6 +11,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/cli/command"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 	"github.com/vuong-health-commons/fedfence/internal/node/provision"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // NewNodeCommand returns the commands that recover from the theft of a node's directory.
@@ -44,6 +45,7 @@ It cannot be undone: 'fedfence init add' creates a replacement, under a new name
 		},
 	}
 	command.AddYesFlag(cmd)
+	addAcceptLossFlag(cmd)
 	return cmd
 }
 
@@ -64,17 +66,22 @@ credential can get the new secret too: after a theft, use 'fedfence node revoke'
 	return cmd
 }
 
+// loadRemainingCluster returns the cluster file without target, whose answers the command must not trust.
+func loadRemainingCluster(cmd *cobra.Command, target pki.Identity) (*protocol.Cluster, error) {
+	description, err := command.LoadCluster(cmd)
+	if err != nil || target.Name == "" {
+		return description, err
+	}
+	if description.RevokeNode(target.Name); len(description.Ledgers) == 0 || len(description.Aggregators) == 0 {
+		return nil, fmt.Errorf("%s is the only %s: add another first, with 'fedfence init add'", target.Name, target.Role)
+	}
+	return description, nil
+}
+
 // runRotation rotates the secret of target's role, and revokes target if it has a name.
 func runRotation(cmd *cobra.Command, target pki.Identity, question string) error {
-	description, err := command.LoadCluster(cmd)
-	if err != nil {
+	if _, err := loadRemainingCluster(cmd, target); err != nil {
 		return err
-	}
-	if target.Name != "" {
-		// The command itself must not trust the node's answers.
-		if description.RevokeNode(target.Name); len(description.Ledgers) == 0 || len(description.Aggregators) == 0 {
-			return fmt.Errorf("%s is the only %s: add another first, with 'fedfence init add'", target.Name, target.Role)
-		}
 	}
 	if target.Role == pki.RoleLedger {
 		question = "This cancels all unused enrollment codes. " + question
@@ -82,8 +89,18 @@ func runRotation(cmd *cobra.Command, target pki.Identity, question string) error
 	if err := command.ConfirmAction(cmd, question); err != nil {
 		return err
 	}
+	unlock, err := provision.LockDirectory(cmd.Context(), command.GetClusterDirectory(cmd))
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	// Another command may have changed the file before the lock was free.
+	description, err := loadRemainingCluster(cmd, target)
+	if err != nil {
+		return err
+	}
 	return command.RunWithCluster(cmd, description, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
-		r := &rotation{exchange: exchange, directory: command.GetClusterDirectory(cmd), target: target}
+		r := &rotation{cmd: cmd, exchange: exchange, directory: command.GetClusterDirectory(cmd), target: target}
 		if err := r.commitRotation(ctx); err != nil {
 			return err
 		}

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/audit"
@@ -27,6 +29,7 @@ const (
 
 // rotation replaces the secret of target's role, and revokes target if it has a name. Repeating it after an interruption is safe.
 type rotation struct {
+	cmd       *cobra.Command
 	exchange  *client.Client
 	directory string
 	target    pki.Identity
@@ -47,6 +50,9 @@ type RotationRecord struct {
 }
 
 func (r *rotation) commitRotation(ctx context.Context) (err error) {
+	if err := r.checkClusterVersion(ctx); err != nil {
+		return err
+	}
 	if r.trust, err = r.exchange.GetNodeTrust(ctx); err != nil {
 		return err
 	}
@@ -62,23 +68,37 @@ func (r *rotation) commitRotation(ctx context.Context) (err error) {
 		return err
 	}
 	// A voter goes first, because the leader refuses a removal that would leave no majority.
-	if err := r.removeMember(ctx); err != nil {
+	if err := r.removeMember(ctx, status); err != nil {
 		return err
 	}
 	r.record = RotationRecord{RevokedNode: r.target.Name, Role: r.target.Role, Generation: prepared.Command.GetGeneration()}
 	if r.record.Position, err = r.exchange.RotateSecret(ctx, prepared.Signed); err != nil {
+		if slices.ContainsFunc(status.GetMembers(), func(member *fedfencev1.Member) bool { return member.GetName() == r.target.Name }) {
+			return fmt.Errorf("%w\n%s is no longer a member, but may not be revoked. Run the command again to finish", err, r.target.Name)
+		}
 		return err
 	}
 	// A gateway may have joined again meanwhile.
-	if err := errors.Join(r.saveResult(ctx, prepared), r.removeMember(ctx)); err != nil {
+	if err := errors.Join(r.saveResult(ctx, prepared), r.removeMember(ctx, nil)); err != nil {
 		return fmt.Errorf("%w\nThe rotation is committed. Run the command again to finish", err)
 	}
 	return nil
 }
 
+// checkClusterVersion refuses a rotation that the ledger would reject only after the removal of the target.
+func (r *rotation) checkClusterVersion(ctx context.Context) error {
+	const rotationClusterVersion = 2
+	info, err := r.exchange.GetClusterInfo(ctx)
+	if err == nil && info.GetClusterVersion() < rotationClusterVersion {
+		return fmt.Errorf("cluster version is %d, and a rotation needs %d: upgrade every replica first", info.GetClusterVersion(), rotationClusterVersion)
+	}
+	return err
+}
+
 // removeMember succeeds if the target is no member afterwards. The ledger refuses to remove a non-member, also in a retry.
-func (r *rotation) removeMember(ctx context.Context) error {
-	removalErr := r.exchange.RemoveMember(ctx, r.target.Name)
+// status is nil once a voter has been removed.
+func (r *rotation) removeMember(ctx context.Context, status *fedfencev1.GetClusterStatusResponse) error {
+	removalErr := removeMember(ctx, r.cmd, r.exchange, status, r.target.Name)
 	names, err := r.exchange.ListMemberNames(ctx)
 	if slices.Contains(names, r.target.Name) {
 		return removalErr

@@ -64,7 +64,7 @@ majority answers, and every replica confirms that it votes, has the same records
 		Args: command.RequireArguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return command.RunWithClient(cmd, pki.RoleOperator, func(ctx context.Context, exchange *client.Client) error {
-				record, err := getStatus(ctx, exchange)
+				record, err := getStatus(ctx, cmd.Context(), exchange)
 				if _, unavailable := errors.AsType[*client.UnavailableError](err); err != nil && !unavailable {
 					return err
 				}
@@ -85,10 +85,11 @@ majority answers, and every replica confirms that it votes, has the same records
 }
 
 // getStatus returns what the replicas say about themselves, also with an error from the linearizable read.
-func getStatus(ctx context.Context, exchange *client.Client) (StatusRecord, error) {
+// That read can use up --timeout, which ends readCtx.
+func getStatus(readCtx, ctx context.Context, exchange *client.Client) (StatusRecord, error) {
 	description := exchange.Cluster()
 	// The reply updates the client's server list.
-	status, err := exchange.GetClusterStatus(ctx, client.MaxAttempts(len(description.Ledgers)+1))
+	status, err := exchange.GetClusterStatus(readCtx, client.MaxAttempts(len(description.Ledgers)+1))
 	servers := slices.Concat(exchange.ListServers().Ledgers, description.ListServers().Ledgers)
 	slices.SortStableFunc(servers, func(a, b protocol.Server) int { return cmp.Compare(a.Name, b.Name) })
 	servers = slices.CompactFunc(servers, func(a, b protocol.Server) bool { return a.Name == b.Name })

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
@@ -179,6 +180,9 @@ func (s *Store) materializeModel(model committedModel) ([]byte, error) {
 		lacksSource := model.version.SourceVersion != nil && errors.Is(err, ErrMissing)
 		if readErr != nil && !lacksSource && !errors.Is(err, errNoDerivation) {
 			s.config.Logger.Warn("model derivation is unreadable", "path", model.path, "error", err)
+		}
+		if readErr != nil && durable.IsAccessError(err) {
+			return data, err
 		}
 		return data, readErr
 	})

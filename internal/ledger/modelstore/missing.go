@@ -35,11 +35,7 @@ func (s *Store) setLost(model committedModel) {
 
 // ListLostModels returns the models that no source had at the last attempt that all answered.
 func (s *Store) ListLostModels() (models []*fedfencev1.LostModel) {
-	for _, study := range s.config.Ledger.ListStudies() {
-		for _, number := range s.getProgress(study.GetId()).LostVersions {
-			models = append(models, &fedfencev1.LostModel{StudyId: study.GetId(), Version: number})
-		}
-	}
+	_, models = s.DescribeMissingModels(s.config.Ledger.ListStudies())
 	return models
 }
 
@@ -55,28 +51,36 @@ func (s *Store) ListBacklogs() map[uint32]uint64 {
 }
 
 // CountMissingModels returns an upper bound of the models that need a file and have none, lost ones included.
-// It omits a head that RepairNewVersions has not covered, and is exact for a backlog of at most repairPageSize versions.
+// It is exact for a backlog of at most repairPageSize versions.
 func (s *Store) CountMissingModels() (missingCount uint64) {
-	for _, study := range s.config.Ledger.ListStudies() {
-		cursor := s.getProgress(study.GetId())
+	missingCount, _ = s.DescribeMissingModels(s.config.Ledger.ListStudies())
+	return missingCount
+}
+
+// DescribeMissingModels is CountMissingModels and ListLostModels, through the heads of studies.
+func (s *Store) DescribeMissingModels(studies []*fedfencev1.Study) (missingCount uint64, lost []*fedfencev1.LostModel) {
+	for _, study := range studies {
+		cursor, end := s.getProgress(study.GetId()), study.GetHeadVersion()+1
+		next := min(s.skipArchived(study.GetId(), cursor.NextVersion), end)
 		for _, number := range cursor.MissingVersions {
-			if number < cursor.NextVersion || number == study.GetHeadVersion() && cursor.LostVersions.hasVersion(number) {
+			if number < next {
 				missingCount++
 			}
+			if number < end && cursor.LostVersions.hasVersion(number) {
+				lost = append(lost, &fedfencev1.LostModel{StudyId: study.GetId(), Version: number})
+			}
 		}
-		next := s.skipArchived(study.GetId(), cursor.NextVersion)
-		backlogCount := study.GetHeadVersion() - min(next, study.GetHeadVersion())
-		if missingCount += backlogCount; backlogCount == 0 || backlogCount > repairPageSize {
+		if missingCount += end - next; next == end || end-next > repairPageSize {
 			continue
 		}
-		models, _ := s.listCommittedModels(study, next, int(backlogCount)) // After an error, all count as missing.
+		models, _ := s.listCommittedModels(study, next, int(end-next)) // After an error, all count as missing.
 		for _, model := range models {
-			if _, err := s.config.FS.Stat(model.path); err == nil {
+			if _, err := s.config.FS.Stat(model.path); err == nil && !cursor.MissingVersions.hasVersion(model.version.GetNumber()) {
 				missingCount--
 			}
 		}
 	}
-	return missingCount
+	return missingCount, lost
 }
 
 // RetryMissingModels tries again to fetch some of the models that a repair or the scrub found missing.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
@@ -37,7 +38,10 @@ func (s *Store) readStoredModel(model committedModel) ([]byte, error) {
 		if !errors.Is(err, fs.ErrNotExist) {
 			s.config.Logger.Warn("model file is unreadable", "path", model.path, "error", err)
 		}
-		return nil, fmt.Errorf("%v: %w", model, ErrMissing)
+		if !durable.IsAccessError(err) {
+			err = ErrMissing
+		}
+		return nil, fmt.Errorf("%v: %w", model, err)
 	}
 	return data, nil
 }
@@ -64,7 +68,7 @@ func (s *Store) ReadModel(ctx context.Context, studyID uint32, version uint64) (
 		if data, err = s.fetchModel(ctx, model); err != nil {
 			return nil, nil, err
 		}
-		if !s.needsLocalCopy(model) {
+		if s.config.KeepsNoCopies || !s.needsLocalCopy(model) {
 			return data, model.version.GetModelHash(), nil
 		}
 		if err := s.storeFetchedModel(model, data); err != nil {

@@ -42,9 +42,14 @@ func (s *Store) fetchModel(ctx context.Context, model committedModel) ([]byte, e
 	if err != nil && model.version.SourceVersion != nil {
 		data, _, err = s.ReadModel(ctx, model.version.GetStudyId(), model.version.GetSourceVersion())
 	}
-	if errors.Is(err, ErrMissing) {
-		s.setLost(model)
+	if !errors.Is(err, ErrMissing) {
+		return data, err
 	}
+	// The local file may be intact: its read may have failed, or it may have been written meanwhile.
+	if data, localErr := s.readStoredModel(model); !errors.Is(localErr, ErrMissing) {
+		return data, localErr
+	}
+	s.setLost(model)
 	return data, err
 }
 
@@ -208,9 +213,13 @@ func (s *Store) repairModels(ctx context.Context, study *fedfencev1.Study, model
 }
 
 func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error {
-	for next := s.getProgress(study.GetId()).NextVersion; next <= study.GetHeadVersion(); {
-		pageSize := repairPageSize
-		if next = s.skipArchived(study.GetId(), next); next == 0 && s.skipArchived(study.GetId(), 1) > 1 {
+	for {
+		cursor := s.getProgress(study.GetId()).NextVersion
+		if cursor > study.GetHeadVersion() {
+			return nil
+		}
+		next, pageSize := s.skipArchived(study.GetId(), cursor), repairPageSize
+		if next == 0 && s.skipArchived(study.GetId(), 1) > 1 {
 			pageSize = 1
 		}
 		models, err := s.listCommittedModels(study, next, pageSize)
@@ -223,10 +232,12 @@ func (s *Store) repairStudy(ctx context.Context, study *fedfencev1.Study) error 
 		if err := s.repairModels(ctx, study, models); err != nil {
 			return err
 		}
-		next += uint64(len(models))
-		s.updateProgress(study.GetId(), func(p *studyProgress) { p.NextVersion = max(p.NextVersion, next) })
+		s.updateProgress(study.GetId(), func(p *studyProgress) {
+			if p.NextVersion == cursor { // Otherwise CheckFiles has found an earlier model missing.
+				p.NextVersion = next + uint64(len(models))
+			}
+		})
 	}
-	return nil
 }
 
 // getModelSize estimates the bytes of a study's model.

@@ -24,8 +24,12 @@ func (s *Store) ScrubNextModel(ctx context.Context) (sizeBytes int, cycleComplet
 	if err != nil {
 		return 0, cycleComplete, err
 	}
+	var checkErr error
+	if _, err := s.config.FS.Stat(model.path); err != nil && s.needsLocalCopy(model) && s.repeatRepair(model) {
+		checkErr = s.CheckFiles(ctx, 0) // Losses come together.
+	}
 	sizeBytes, err = s.verifyModel(ctx, model, 0)
-	return sizeBytes, cycleComplete, err
+	return sizeBytes, cycleComplete, cmp.Or(err, checkErr)
 }
 
 func (s *Store) verifyModel(ctx context.Context, model committedModel, checkInterval time.Duration) (sizeBytes int, err error) {

@@ -23,7 +23,7 @@
 //
 // The package starts no background work and reads no clock: its owner calls
 // PrepareDirectories, DeleteEndedCandidates, RepairHeadModels, RepairNewVersions, RetryMissingModels, ScrubNextModel,
-// ArchiveModels, UploadModels and SaveProgress.
+// CheckFiles, ArchiveModels, UploadModels and SaveProgress.
 package modelstore
 
 import (
@@ -68,7 +68,7 @@ type Ledger interface {
 // ErrMissing only if that replica answered so.
 type Peer func(ctx context.Context, studyID uint32, version uint64) ([]byte, error)
 
-// Config holds the dependencies of a Store. All fields but Archive and Objects are required.
+// Config holds the dependencies of a Store. All fields but Archive, Objects and KeepsNoCopies are required.
 type Config struct {
 	FS        vfs.FS
 	Directory string
@@ -81,6 +81,8 @@ type Config struct {
 	CheckDiskSpace func(sizeBytes int64) error
 	Objects        objectstore.Store
 	Logger         *slog.Logger
+	// KeepsNoCopies is set for a gateway, where nothing would archive or delete a model that a read has fetched.
+	KeepsNoCopies bool
 }
 
 // Store is safe for concurrent use.
@@ -91,6 +93,8 @@ type Store struct {
 	preferredPeer    atomic.Int32
 	repairCount      atomic.Uint64
 	materializations singleflight.Group
+	// writingBytes is the size of the writes in progress, which the free space may not reflect yet.
+	writingBytes atomic.Int64
 
 	// mutex orders staging and cleanup. It is never held across an fsync or a fetch.
 	mutex    sync.Mutex
@@ -136,7 +140,8 @@ func (s *Store) storeModel(path string, model []byte, admit func() error) error 
 	if err := commit(func() error { return nil }); err != nil {
 		return err
 	}
-	if err := s.config.CheckDiskSpace(int64(len(model))); err != nil {
+	defer s.writingBytes.Add(-int64(len(model)))
+	if err := s.config.CheckDiskSpace(s.writingBytes.Add(int64(len(model)))); err != nil {
 		return err
 	}
 	return s.files.WriteFileIf(path, model, commit)

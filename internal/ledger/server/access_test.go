@@ -35,7 +35,7 @@ var expectedRoles = map[protoreflect.Name]string{
 	"GetVersion": "researcher reviewer auditor operator", "ListVersions": "researcher reviewer auditor operator",
 	"ListRounds": "researcher reviewer auditor operator", "WatchRounds": "researcher reviewer auditor operator",
 	"GetReceipt": "public", "GetCheckpoint": "public", "GetVersionReceipt": "researcher reviewer auditor operator",
-	"ListMissingHistory": "ledger", "ListLostHistory": "operator", "RepairHistory": "operator", "AcceptHistoryLoss": "operator",
+	"ListMissingHistory": "ledger", "ListLostHistory": "operator", "RepairHistory": "ledger operator", "CheckHistory": "ledger operator", "AcceptHistoryLoss": "operator",
 	"GetModel":             "researcher reviewer auditor operator aggregator",
 	"IssueEnrollmentCodes": "registrar", "RotateSecret": "operator", "GetNodeTrust": "operator", "ReportBackup": "auditor",
 	"ListAccesses": "auditor operator", "ListMemberNames": "auditor operator", "RollBackStudy": "researcher", "ExcludeMandates": "reviewer",

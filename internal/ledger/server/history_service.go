@@ -40,6 +40,13 @@ func (s historyService) ListMissingHistory(context.Context, *fedfencev1.ListMiss
 	return response, nil
 }
 
+func (s *server) newHistoryClient(member *fedfencev1.Member) fedfencev1connect.HistoryServiceClient {
+	if member.GetName() == s.name {
+		return historyService{s}
+	}
+	return fedfencev1connect.NewHistoryServiceClient(s.peerClient, "https://"+member.GetAddress(), connect.WithReadMaxBytes(modelRequestBytes))
+}
+
 // surveyPeers returns what each other replica lacks, or nil for one that does not answer.
 func (s *server) surveyPeers(ctx context.Context) []*fedfencev1.ListMissingHistoryResponse {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
@@ -48,8 +55,9 @@ func (s *server) surveyPeers(ctx context.Context) []*fedfencev1.ListMissingHisto
 	responses := make([]*fedfencev1.ListMissingHistoryResponse, len(members))
 	var calls sync.WaitGroup
 	for i, member := range members {
-		client := fedfencev1connect.NewHistoryServiceClient(s.peerClient, "https://"+member.GetAddress(), connect.WithReadMaxBytes(modelRequestBytes))
-		calls.Go(func() { responses[i], _ = client.ListMissingHistory(ctx, &fedfencev1.ListMissingHistoryRequest{}) })
+		calls.Go(func() {
+			responses[i], _ = s.newHistoryClient(member).ListMissingHistory(ctx, &fedfencev1.ListMissingHistoryRequest{})
+		})
 	}
 	calls.Wait()
 	return responses
@@ -97,6 +105,12 @@ func (s historyService) AcceptHistoryLoss(ctx context.Context, request *fedfence
 
 // describeHistory sets the fields of status that count copies. A gateway keeps no models.
 func (s *server) describeHistory(status *fedfencev1.ReplicaStatus) *fedfencev1.ReplicaStatus {
+	return s.describeHistoryThrough(status, s.ledger.ListStudies(), time.Time{})
+}
+
+// describeHistoryThrough counts the models through the heads of studies, and needs a check of the files after minCheckTime.
+func (s *server) describeHistoryThrough(status *fedfencev1.ReplicaStatus, studies []*fedfencev1.Study, minCheckTime time.Time) *fedfencev1.ReplicaStatus {
+	status.FilesUnchecked = !s.fileChecks.requestCheck(minCheckTime) // The counts must follow the check.
 	state, references := s.ledger.GetState(), s.listSegments()
 	if status.SegmentCount = uint64(len(references)); len(state.AcceptedLosses) > 0 {
 		references = slices.DeleteFunc(slices.Clone(references), func(reference segment.Reference) bool {
@@ -107,8 +121,8 @@ func (s *server) describeHistory(status *fedfencev1.ReplicaStatus) *fedfencev1.R
 	status.LocalSegmentCount, status.UploadedSegmentCount = counts.Local, counts.Uploaded
 	status.MissingSegmentCount, status.LostSegmentCount, status.AcceptedLossCount = counts.Missing, counts.Lost, status.GetSegmentCount()-counts.Total
 	if !protocol.IsGateway(s.name) {
-		lost := s.models.ListLostModels()
-		status.MissingModelCount = max(s.models.CountMissingModels(), uint64(len(lost)))
+		var lost []*fedfencev1.LostModel
+		status.MissingModelCount, lost = s.models.DescribeMissingModels(studies)
 		for _, model := range lost {
 			if state.IsModelLossAccepted(model.GetStudyId(), model.GetVersion()) {
 				status.MissingModelCount--
@@ -118,7 +132,7 @@ func (s *server) describeHistory(status *fedfencev1.ReplicaStatus) *fedfencev1.R
 			}
 		}
 	}
-	status.ModelsMissing = status.GetModelsMissing() || status.GetMissingModelCount() > 0 || counts.Missing > 0
+	status.ModelsMissing = !status.GetServing() || status.GetFilesUnchecked() || status.GetMissingModelCount() > 0 || counts.Missing > 0
 	status.ObjectStoreFailing = s.isObjectStoreFailing.Load()
 	return status
 }

@@ -27,9 +27,15 @@ const (
 type modelMaintainer struct {
 	*server
 	// hasHeadModels is whether the last pass, on a recovered replica, found each study's head model present.
-	hasHeadModels    *atomic.Bool
+	hasHeadModels    atomic.Bool
 	abandonedDeleted bool
 	scrubDebtBytes   int
+}
+
+// isPromotable reports whether a learner may vote. Signed records cannot be recomputed, so it needs
+// their segments too. hasHeadModels is false until m.server is set.
+func (m *modelMaintainer) isPromotable() bool {
+	return m.hasHeadModels.Load() && m.segments.HasPeerSegments(m.ledger.ListSegments())
 }
 
 // runUntilDone runs separate loops, because fetching the older models can take hours,
@@ -42,6 +48,7 @@ func (m *modelMaintainer) runUntilDone(ctx context.Context) {
 		loops.Go(func() { m.repeatPass(ctx, "model scrub", maintenanceInterval, m.scrubModels) })
 	}
 	loops.Go(func() { m.repeatPass(ctx, "segments", maintenanceInterval, m.maintainSegments) })
+	loops.Go(func() { m.repeatPass(ctx, "file check", recoveryPollInterval, m.checkFiles) })
 	if m.objects != nil {
 		loops.Go(func() { m.repeatPass(ctx, "object store", maintenanceInterval, m.uploadHistory) })
 	}
@@ -82,7 +89,6 @@ func (m *modelMaintainer) maintainHeadModels(ctx context.Context) error {
 	cleanupErr := errors.Join(m.models.PrepareDirectories(), m.models.DeleteEndedCandidates(), m.deleteAbandonedModels())
 	if protocol.IsGateway(m.name) {
 		// A gateway is no model holder. It fetches a model only when a client asks for it.
-		m.hasHeadModels.Store(true)
 		return cleanupErr
 	}
 	repairErr := m.runWithSegments(ctx, func() error { return m.models.RepairHeadModels(ctx) })
@@ -94,7 +100,7 @@ func (m *modelMaintainer) maintainOlderModels(ctx context.Context) error {
 	if !m.canFetchHistory() {
 		return errRecovering
 	}
-	if m.models.CountMissingModels() > 0 {
+	if len(m.models.ListBacklogs()) > 0 && m.models.CountMissingModels() > 0 {
 		for _, response := range m.surveyPeers(ctx) {
 			_ = m.models.RepairLastVersions(ctx, response.GetFirstMissingVersions()) // RepairNewVersions reports what still fails.
 		}

@@ -49,11 +49,38 @@ func (s *server) listModelPeers() []modelstore.Peer {
 // stageOnMajority sends an initial model to every voter, and returns once a
 // majority has fsynced it. Repair supplies the others.
 func (s *server) stageOnMajority(ctx context.Context, request *fedfencev1.StageInitialModelRequest) ([]*fedfencev1.ModelHolder, error) {
+	return s.storeOnMajority(ctx, "the initial model", func(ctx context.Context, member *fedfencev1.Member) (*fedfencev1.ModelHolder, error) {
+		var target fedfencev1connect.ModelTransferServiceClient = modelTransferService{s}
+		if member.GetName() != s.name {
+			target = s.newTransferClient(member)
+		}
+		response, err := target.StageInitialModel(ctx, request)
+		return response.GetHolder(), err
+	})
+}
+
+// replicateRollback gives a majority of the voters the model of a committed rollback. Only the object store may have its source.
+func (s *server) replicateRollback(ctx context.Context, studyID uint32, version uint64, model []byte) error {
+	request := &fedfencev1.RepairHistoryRequest{Data: model, Model: &fedfencev1.LostModel{StudyId: studyID, Version: version}}
+	_, err := s.storeOnMajority(ctx, "the model of the committed rollback", func(ctx context.Context, member *fedfencev1.Member) (*fedfencev1.ModelHolder, error) {
+		_, err := s.newHistoryClient(member).RepairHistory(ctx, request)
+		return nil, err
+	})
+	if s.ledger.GetState().ClusterVersion < historyClusterVersion {
+		return nil // A voter of an earlier release fetches the model itself.
+	}
+	return err
+}
+
+// storeOnMajority calls store for every voter, and returns the results of the first majority that succeeds.
+func (s *server) storeOnMajority(
+	ctx context.Context, description string, store func(context.Context, *fedfencev1.Member) (*fedfencev1.ModelHolder, error),
+) ([]*fedfencev1.ModelHolder, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
-		response *fedfencev1.StageInitialModelResponse
-		err      error
+		holder *fedfencev1.ModelHolder
+		err    error
 	}
 	members := s.replica.ListMembers()
 	replies := make(chan reply, len(members))
@@ -63,13 +90,9 @@ func (s *server) stageOnMajority(ctx context.Context, request *fedfencev1.StageI
 			continue
 		}
 		voterCount++
-		var target fedfencev1connect.ModelTransferServiceClient = modelTransferService{s}
-		if member.GetName() != s.name {
-			target = s.newTransferClient(member)
-		}
 		go func() {
-			response, err := target.StageInitialModel(ctx, request)
-			replies <- reply{response, err}
+			holder, err := store(ctx, member)
+			replies <- reply{holder, err}
 		}()
 	}
 	var holders []*fedfencev1.ModelHolder
@@ -77,9 +100,9 @@ func (s *server) stageOnMajority(ctx context.Context, request *fedfencev1.StageI
 	for range voterCount {
 		if r := <-replies; r.err != nil {
 			lastErr = r.err
-		} else if holders = append(holders, r.response.GetHolder()); len(holders) > voterCount/2 {
+		} else if holders = append(holders, r.holder); len(holders) > voterCount/2 {
 			return holders, nil
 		}
 	}
-	return nil, newUnavailableError(fmt.Sprintf("%d of %d voters stored the initial model, expected a majority (%v)", len(holders), voterCount, lastErr))
+	return nil, newUnavailableError(fmt.Sprintf("%d of %d voters stored %s, expected a majority (%v)", len(holders), voterCount, description, lastErr))
 }

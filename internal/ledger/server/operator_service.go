@@ -9,9 +9,14 @@ import (
 type operatorService struct{ *server }
 
 func (s operatorService) GetReplicaStatus(context.Context, *fedfencev1.GetReplicaStatusRequest) (*fedfencev1.GetReplicaStatusResponse, error) {
-	status := s.describeHistory(s.replica.GetStatus())
-	status.SecretGeneration = s.node.GetSecrets().Generation
-	return &fedfencev1.GetReplicaStatusResponse{Status: status}, nil
+	return &fedfencev1.GetReplicaStatusResponse{Status: s.describeHistory(s.getReplicaStatus())}, nil
+}
+
+// getReplicaStatus omits the fields of describeHistory.
+func (s *server) getReplicaStatus() *fedfencev1.ReplicaStatus {
+	status := s.replica.GetStatus()
+	status.SecretGeneration, status.CertificateSerialNumber = s.node.GetSecrets().Generation, s.node.GetCredential().Leaf.SerialNumber.Bytes()
+	return status
 }
 
 func (s operatorService) GetClusterStatus(ctx context.Context, _ *fedfencev1.GetClusterStatusRequest) (*fedfencev1.GetClusterStatusResponse, error) {
@@ -41,6 +46,11 @@ func (s operatorService) AddMember(ctx context.Context, request *fedfencev1.AddM
 }
 
 func (s operatorService) RemoveMember(ctx context.Context, request *fedfencev1.RemoveMemberRequest) (*fedfencev1.RemoveMemberResponse, error) {
+	if !request.GetAcceptHistoryLoss() {
+		if err := s.checkRemoval(ctx, request.GetName()); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.replica.RemoveMember(ctx, request.GetName()); err != nil {
 		return nil, err
 	}

@@ -50,6 +50,7 @@ var (
 	operators    = []pki.Role{pki.RoleOperator}
 	auditors     = []pki.Role{pki.RoleAuditor}
 	ledgers      = []pki.Role{pki.RoleLedger}
+	repairers    = []pki.Role{pki.RoleOperator, pki.RoleLedger}
 	logReaders   = []pki.Role{pki.RoleAuditor, pki.RoleOperator}
 	studyReaders = []pki.Role{pki.RoleResearcher, pki.RoleReviewer, pki.RoleAuditor, pki.RoleOperator}
 	modelReaders = []pki.Role{pki.RoleResearcher, pki.RoleReviewer, pki.RoleAuditor, pki.RoleOperator, pki.RoleAggregator}
@@ -120,7 +121,8 @@ var policies = map[string]policy{
 	rpc.HistoryServiceListMissingHistoryProcedure: {lane: statusLane, roles: ledgers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout, servedWhileRecovering: true},
 	rpc.HistoryServiceListLostHistoryProcedure:    {lane: statusLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 	rpc.HistoryServiceAcceptHistoryLossProcedure:  {lane: commandLane, roles: operators, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
-	rpc.HistoryServiceRepairHistoryProcedure:      {lane: commandLane, roles: operators, maxRequestBytes: maxRepairBytes, timeout: transferTimeout},
+	rpc.HistoryServiceRepairHistoryProcedure:      {lane: transferLane, roles: repairers, maxRequestBytes: maxRepairBytes, timeout: transferTimeout},
+	rpc.HistoryServiceCheckHistoryProcedure:       {lane: transferLane, roles: repairers, maxRequestBytes: smallRequestBytes, timeout: shortTimeout},
 
 	rpc.AuditorServiceExportRecordsProcedure: {lane: scanLane, roles: auditors, maxRequestBytes: smallRequestBytes},
 

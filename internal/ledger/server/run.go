@@ -8,7 +8,6 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +21,7 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/node"
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 const (
@@ -45,8 +45,8 @@ const (
 func RunNode(ctx context.Context, config *node.Config) (err error) {
 	draining, beginDrain := context.WithCancel(context.WithoutCancel(ctx))
 	defer beginDrain()
-	var hasHeadModels atomic.Bool
-	r, err := startReplica(config, hasHeadModels.Load)
+	maintainer := new(modelMaintainer)
+	r, err := startReplica(config, maintainer.isPromotable)
 	if err != nil {
 		return fmt.Errorf("start replica %s: %w", config.Name, err)
 	}
@@ -84,7 +84,8 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 	serveErr := make(chan error, 1)
 	go func() { serveErr <- httpServer.ServeListener(listener) }()
 	var maintenance sync.WaitGroup
-	maintenance.Go(func() { (&modelMaintainer{server: s, hasHeadModels: &hasHeadModels}).runUntilDone(draining) })
+	maintainer.server = s
+	maintenance.Go(func() { maintainer.runUntilDone(draining) })
 	maintenance.Go(func() { s.refreshServerList(draining, &config.ServerList) })
 	maintenance.Go(func() { s.followTrust(draining) })
 	maintenance.Go(func() { s.syncAccessLogs(draining) })
@@ -108,11 +109,11 @@ func RunNode(ctx context.Context, config *node.Config) (err error) {
 	return err
 }
 
-func startReplica(config *node.Config, hasHeadModels func() bool) (*replica.Replica, error) {
+func startReplica(config *node.Config, isPromotable func() bool) (*replica.Replica, error) {
 	return replica.Start(replica.Config{
 		Cluster: config.Cluster.ID,
 		Name:    config.Name, Address: config.Address, Seeds: config.ListLedgerMembers(), Directory: config.DataDirectory,
-		Now: config.ReadClock, AreModelsRepaired: hasHeadModels, Logger: config.Logger, Metrics: config.Metrics,
+		Now: config.ReadClock, AreModelsRepaired: isPromotable, Logger: config.Logger, Metrics: config.Metrics,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := config.DialPeer(ctx, pki.RoleLedger, address, replica.ALPN)
 			if err != nil {
@@ -140,6 +141,7 @@ func newServer(draining context.Context, config *node.Config, r *replica.Replica
 	if s.models, err = modelstore.Open(modelstore.Config{
 		FS: vfs.Default, Directory: filepath.Join(config.DataDirectory, node.ModelDirectoryName), Ledger: s.ledger, Archive: s.ledger,
 		ListPeers: s.listModelPeers, CheckDiskSpace: r.CheckDiskSpace, Objects: s.objects, Logger: config.Logger,
+		KeepsNoCopies: protocol.IsGateway(s.name),
 	}); err != nil {
 		return nil, err
 	}

@@ -52,6 +52,7 @@ type server struct {
 	objects              objectstore.Store
 	isObjectStoreFailing atomic.Bool
 	segmentFetches       singleflight.Group
+	fileChecks           fileChecks
 	peerClient           *http.Client
 	metrics              *metrics
 	// seeds are the members that the cluster file lists.

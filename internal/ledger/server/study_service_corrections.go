@@ -13,13 +13,17 @@ func (s studyService) RollBackStudy(ctx context.Context, request *fedfencev1.Rol
 		return nil, err
 	}
 	// Reading the model proves that an intact copy exists. Without one, no round could follow the rollback.
-	if _, rollback.ModelHash, err = s.readModel(ctx, rollback.StudyId, rollback.SourceVersion); err != nil {
+	var model []byte
+	if model, rollback.ModelHash, err = s.readModel(ctx, rollback.StudyId, rollback.SourceVersion); err != nil {
 		return nil, err
 	}
 	record, err := s.commitAsCaller(ctx, &fedfencev1.Command{
 		RequestId: request.GetRequestId(), Kind: &fedfencev1.Command_Rollback{Rollback: rollback},
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := s.replicateRollback(ctx, rollback.StudyId, record.GetVersion(), model); err != nil {
 		return nil, err
 	}
 	response, err := s.GetVersion(ctx, &fedfencev1.GetVersionRequest{StudyId: rollback.StudyId, Number: new(record.GetVersion())})

@@ -10,7 +10,9 @@
 package provision
 
 import (
+	"context"
 	"path/filepath"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/base/jsonfile"
@@ -48,4 +50,12 @@ func writeSecretFile(path string, data []byte) error {
 		return err
 	}
 	return durable.WriteFile(path, data, secretFileMode)
+}
+
+// LockDirectory waits for the lock that a command holds from its read of the cluster file or a node's settings until it has replaced them.
+func LockDirectory(ctx context.Context, directory string) (unlock func(), err error) {
+	const lockTimeout = 2 * time.Minute
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	return jsonfile.LockPath(ctx, GetClusterPath(directory))
 }

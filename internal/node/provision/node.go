@@ -128,6 +128,7 @@ func writeNode(directory, name string, planned Node, settings node.Settings, sig
 // AddNode adds a node with an empty data directory to a cluster directory, lists it
 // in the cluster file and returns its name. It needs the certificate authority and
 // the directory of one node of the same role. Running nodes are not contacted.
+// Concurrent callers must hold the lock of LockDirectory.
 func AddNode(directory string, planned Node) (string, error) {
 	signer, cluster, err := loadIssuer(directory)
 	if err != nil {

@@ -81,6 +81,7 @@ func (r *Rotation) CheckRecipient(name string) error {
 
 // SaveResult writes a committed rotation to the cluster directory: cluster as its cluster file, and the
 // secret and trust's revocations to each node directory, from which replaced and added nodes start.
+// The caller must have read cluster under the lock of LockDirectory.
 func (r *Rotation) SaveResult(cluster *protocol.Cluster, trust *fedfencev1.NodeTrust) error {
 	for _, server := range slices.Concat(cluster.Ledgers, cluster.Gateways, cluster.Aggregators) {
 		nodeDirectory := GetNodePath(r.directory, server.Name)

@@ -42,6 +42,9 @@ const (
 	// HistoryServiceRepairHistoryProcedure is the fully-qualified name of the HistoryService's
 	// RepairHistory RPC.
 	HistoryServiceRepairHistoryProcedure = "/fedfence.v1.HistoryService/RepairHistory"
+	// HistoryServiceCheckHistoryProcedure is the fully-qualified name of the HistoryService's
+	// CheckHistory RPC.
+	HistoryServiceCheckHistoryProcedure = "/fedfence.v1.HistoryService/CheckHistory"
 	// HistoryServiceAcceptHistoryLossProcedure is the fully-qualified name of the HistoryService's
 	// AcceptHistoryLoss RPC.
 	HistoryServiceAcceptHistoryLossProcedure = "/fedfence.v1.HistoryService/AcceptHistoryLoss"
@@ -53,8 +56,11 @@ type HistoryServiceClient interface {
 	ListMissingHistory(context.Context, *v1.ListMissingHistoryRequest) (*v1.ListMissingHistoryResponse, error)
 	// ListLostHistory names what neither a replica nor the object store has. Role: operator.
 	ListLostHistory(context.Context, *v1.ListLostHistoryRequest) (*v1.ListLostHistoryResponse, error)
-	// RepairHistory fsyncs a segment or a model, if the ledger refers to its hash. Role: operator.
+	// RepairHistory fsyncs a segment or a model, if the ledger refers to its hash. Roles: operator, ledger.
 	RepairHistory(context.Context, *v1.RepairHistoryRequest) (*v1.RepairHistoryResponse, error)
+	// CheckHistory describes the replica's copies of all history that was acknowledged before the call.
+	// It waits up to 3 s for them to be complete. Roles: operator, ledger.
+	CheckHistory(context.Context, *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error)
 	// AcceptHistoryLoss commits a HistoryLoss, which applies to all replicas. Role: operator.
 	AcceptHistoryLoss(context.Context, *v1.AcceptHistoryLossRequest) (*v1.AcceptHistoryLossResponse, error)
 }
@@ -88,6 +94,12 @@ func NewHistoryServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(historyServiceMethods.ByName("RepairHistory")),
 			connect.WithClientOptions(opts...),
 		),
+		checkHistory: connect.NewClient[v1.CheckHistoryRequest, v1.CheckHistoryResponse](
+			httpClient,
+			baseURL+HistoryServiceCheckHistoryProcedure,
+			connect.WithSchema(historyServiceMethods.ByName("CheckHistory")),
+			connect.WithClientOptions(opts...),
+		),
 		acceptHistoryLoss: connect.NewClient[v1.AcceptHistoryLossRequest, v1.AcceptHistoryLossResponse](
 			httpClient,
 			baseURL+HistoryServiceAcceptHistoryLossProcedure,
@@ -102,6 +114,7 @@ type historyServiceClient struct {
 	listMissingHistory *connect.Client[v1.ListMissingHistoryRequest, v1.ListMissingHistoryResponse]
 	listLostHistory    *connect.Client[v1.ListLostHistoryRequest, v1.ListLostHistoryResponse]
 	repairHistory      *connect.Client[v1.RepairHistoryRequest, v1.RepairHistoryResponse]
+	checkHistory       *connect.Client[v1.CheckHistoryRequest, v1.CheckHistoryResponse]
 	acceptHistoryLoss  *connect.Client[v1.AcceptHistoryLossRequest, v1.AcceptHistoryLossResponse]
 }
 
@@ -132,6 +145,15 @@ func (c *historyServiceClient) RepairHistory(ctx context.Context, req *v1.Repair
 	return nil, err
 }
 
+// CheckHistory calls fedfence.v1.HistoryService.CheckHistory.
+func (c *historyServiceClient) CheckHistory(ctx context.Context, req *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error) {
+	response, err := c.checkHistory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AcceptHistoryLoss calls fedfence.v1.HistoryService.AcceptHistoryLoss.
 func (c *historyServiceClient) AcceptHistoryLoss(ctx context.Context, req *v1.AcceptHistoryLossRequest) (*v1.AcceptHistoryLossResponse, error) {
 	response, err := c.acceptHistoryLoss.CallUnary(ctx, connect.NewRequest(req))
@@ -147,8 +169,11 @@ type HistoryServiceHandler interface {
 	ListMissingHistory(context.Context, *v1.ListMissingHistoryRequest) (*v1.ListMissingHistoryResponse, error)
 	// ListLostHistory names what neither a replica nor the object store has. Role: operator.
 	ListLostHistory(context.Context, *v1.ListLostHistoryRequest) (*v1.ListLostHistoryResponse, error)
-	// RepairHistory fsyncs a segment or a model, if the ledger refers to its hash. Role: operator.
+	// RepairHistory fsyncs a segment or a model, if the ledger refers to its hash. Roles: operator, ledger.
 	RepairHistory(context.Context, *v1.RepairHistoryRequest) (*v1.RepairHistoryResponse, error)
+	// CheckHistory describes the replica's copies of all history that was acknowledged before the call.
+	// It waits up to 3 s for them to be complete. Roles: operator, ledger.
+	CheckHistory(context.Context, *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error)
 	// AcceptHistoryLoss commits a HistoryLoss, which applies to all replicas. Role: operator.
 	AcceptHistoryLoss(context.Context, *v1.AcceptHistoryLossRequest) (*v1.AcceptHistoryLossResponse, error)
 }
@@ -178,6 +203,12 @@ func NewHistoryServiceHandler(svc HistoryServiceHandler, opts ...connect.Handler
 		connect.WithSchema(historyServiceMethods.ByName("RepairHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	historyServiceCheckHistoryHandler := connect.NewUnaryHandlerSimple(
+		HistoryServiceCheckHistoryProcedure,
+		svc.CheckHistory,
+		connect.WithSchema(historyServiceMethods.ByName("CheckHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	historyServiceAcceptHistoryLossHandler := connect.NewUnaryHandlerSimple(
 		HistoryServiceAcceptHistoryLossProcedure,
 		svc.AcceptHistoryLoss,
@@ -192,6 +223,8 @@ func NewHistoryServiceHandler(svc HistoryServiceHandler, opts ...connect.Handler
 			historyServiceListLostHistoryHandler.ServeHTTP(w, r)
 		case HistoryServiceRepairHistoryProcedure:
 			historyServiceRepairHistoryHandler.ServeHTTP(w, r)
+		case HistoryServiceCheckHistoryProcedure:
+			historyServiceCheckHistoryHandler.ServeHTTP(w, r)
 		case HistoryServiceAcceptHistoryLossProcedure:
 			historyServiceAcceptHistoryLossHandler.ServeHTTP(w, r)
 		default:
@@ -213,6 +246,10 @@ func (UnimplementedHistoryServiceHandler) ListLostHistory(context.Context, *v1.L
 
 func (UnimplementedHistoryServiceHandler) RepairHistory(context.Context, *v1.RepairHistoryRequest) (*v1.RepairHistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.HistoryService.RepairHistory is not implemented"))
+}
+
+func (UnimplementedHistoryServiceHandler) CheckHistory(context.Context, *v1.CheckHistoryRequest) (*v1.CheckHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fedfence.v1.HistoryService.CheckHistory is not implemented"))
 }
 
 func (UnimplementedHistoryServiceHandler) AcceptHistoryLoss(context.Context, *v1.AcceptHistoryLossRequest) (*v1.AcceptHistoryLossResponse, error) {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/vuong-health-commons/fedfence/internal/base/durable"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore"
 )
 
@@ -29,6 +30,8 @@ const (
 	planInterval = 5 * time.Second
 	// lostRetriesPerPass bounds the requests for segments that no source had.
 	lostRetriesPerPass = 4
+	// objectCheckTimeout bounds the read of an object's header.
+	objectCheckTimeout = 10 * time.Second
 )
 
 // ErrLost means that every source answered, and none has an intact copy.
@@ -48,6 +51,8 @@ type Replicator struct {
 	repairCount     atomic.Uint64
 	// lost has the Hash of each segment whose last repair ended with ErrLost.
 	lost sync.Map
+	// absentAtPeers is lost without regard to the object store.
+	absentAtPeers sync.Map
 
 	// objects may be nil.
 	objects objectstore.Store
@@ -123,40 +128,79 @@ func (r *Replicator) CountCopies(references []Reference) CopyCounts {
 // GetRepairCount returns the number of segments fetched so far.
 func (r *Replicator) GetRepairCount() uint64 { return r.repairCount.Load() }
 
-// RepairSegment stores an intact local copy. It begins with the source that last
-// succeeded, so that an unreachable one costs one timeout and not one per segment.
+// RepairSegment stores an intact local copy.
 func (r *Replicator) RepairSegment(ctx context.Context, reference Reference) error {
+	return r.repairSegment(ctx, reference, r.readObject)
+}
+
+func (r *Replicator) repairSegment(ctx context.Context, reference Reference, readObject Source) error {
 	// The read that failed may have had a transient cause, or another repair may have finished.
-	if _, err := r.store.ReadSegment(reference); err == nil {
+	_, readErr := r.store.ReadSegment(reference)
+	if readErr == nil {
 		r.store.present.Store(reference.Hash, true)
 		return nil
 	}
-	sources, firstIndex := r.listPeers(), int(r.preferredSource.Load())
-	if r.objects != nil {
-		sources = append(sources, r.readObject)
+	data, err := r.fetchCopy(ctx, reference, readObject)
+	if missing, _ := errors.AsType[*MissingError](readErr); errors.Is(err, ErrLost) && durable.IsAccessError(missing.cause) {
+		err = missing.cause
 	}
+	if errors.Is(err, ErrLost) {
+		r.lost.Store(reference.Hash, true)
+	}
+	if err != nil {
+		return fmt.Errorf("fetch segment %v: %w", reference.Hash, err)
+	}
+	r.repairCount.Add(1)
+	r.lost.Delete(reference.Hash)
+	r.absentAtPeers.Delete(reference.Hash)
+	return r.store.WriteSegment(reference, data)
+}
+
+// fetchCopy asks the object store first only for a segment that the peers delete, so that neither's outage delays what the other holds.
+func (r *Replicator) fetchCopy(ctx context.Context, reference Reference, readObject Source) ([]byte, error) {
+	sources := []Source{r.fetchFromPeers}
+	if r.objects != nil {
+		if sources = append(sources, readObject); !r.objects.IsRetainedLocally(reference.TimeMs) {
+			slices.Reverse(sources)
+		}
+	}
+	var unanswered []error
+	for _, fetch := range sources {
+		data, err := fetch(ctx, reference)
+		if err == nil {
+			return data, nil
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			unanswered = append(unanswered, err)
+		}
+	}
+	return nil, cmp.Or(errors.Join(unanswered...), ErrLost)
+}
+
+// fetchFromPeers returns fs.ErrNotExist if every peer answered without an intact copy. It begins with
+// the peer that last succeeded, so that an unreachable one costs one timeout and not one per segment.
+func (r *Replicator) fetchFromPeers(ctx context.Context, reference Reference) ([]byte, error) {
+	sources, firstIndex := r.listPeers(), int(r.preferredSource.Load())
 	var unanswered []error
 	for offset := range sources {
 		if ctx.Err() != nil {
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 		index := (firstIndex + offset) % len(sources)
 		data, err := sources[index](ctx, reference)
 		if err == nil && sha256.Sum256(data) == reference.Hash {
 			r.preferredSource.Store(int32(index))
-			r.repairCount.Add(1)
-			r.lost.Delete(reference.Hash)
-			return r.store.WriteSegment(reference, data)
+			return data, nil
 		}
 		r.preferredSource.Store(int32(index + 1))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			unanswered = append(unanswered, err)
 		}
 	}
-	if len(unanswered) == 0 {
-		r.lost.Store(reference.Hash, true)
+	if len(unanswered) > 0 {
+		return nil, errors.Join(unanswered...)
 	}
-	return fmt.Errorf("fetch segment %v: %w", reference.Hash, cmp.Or(errors.Join(unanswered...), ErrLost))
+	r.absentAtPeers.Store(reference.Hash, true)
+	return nil, fs.ErrNotExist
 }
 
 // RepairSegments fetches the missing ones of references, first those that the most peers lack too.
@@ -195,9 +239,11 @@ func (r *Replicator) RepairSegments(ctx context.Context, references []Reference,
 // ensureCopy fetches a segment, unless the object store's copy suffices.
 func (r *Replicator) ensureCopy(ctx context.Context, reference Reference, isObjectStoreFailing *atomic.Bool) error {
 	if r.objects != nil && !isObjectStoreFailing.Load() && !r.objects.IsRetainedLocally(reference.TimeMs) {
-		if err := r.checkObject(ctx, reference, 0); err == nil {
+		checkCtx, cancel := context.WithTimeout(ctx, objectCheckTimeout)
+		defer cancel()
+		if err := r.checkObject(checkCtx, reference, 0); err == nil {
 			return nil
-		} else if !errors.Is(err, fs.ErrNotExist) {
+		} else if errors.Is(err, objectstore.ErrUnreachable) {
 			isObjectStoreFailing.Store(true)
 		}
 	}
@@ -206,7 +252,13 @@ func (r *Replicator) ensureCopy(ctx context.Context, reference Reference, isObje
 			return err
 		}
 	}
-	return r.RepairSegment(ctx, reference)
+	return r.repairSegment(ctx, reference, func(ctx context.Context, reference Reference) ([]byte, error) {
+		// A learner's promotion waits for the pass, so an outage must cost one timeout and not one per segment.
+		if isObjectStoreFailing.Load() {
+			return nil, objectstore.ErrUnreachable
+		}
+		return r.readObject(ctx, reference)
+	})
 }
 
 // ScrubSegments verifies the next local copy of references, in a cycle, and marks a damaged one for repair.
@@ -218,6 +270,9 @@ func (r *Replicator) ScrubSegments(references []Reference) (err error) {
 			r.scrubDebtBytes = int64(reference.SizeBytes)
 			_, err = r.store.ReadSegment(reference)
 		}
+	}
+	if err != nil {
+		r.CheckFiles(references, 0) // Losses come together.
 	}
 	return err
 }

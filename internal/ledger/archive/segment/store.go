@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,6 +33,8 @@ type Store struct {
 	checkDiskSpace func(sizeBytes uint64) error
 	// present has the Hash of each file that no read has found missing or corrupt.
 	present sync.Map
+	// writingBytes is the size of the writes in progress, which the free space may not reflect yet.
+	writingBytes atomic.Uint64
 }
 
 // OpenStore creates directory if it is missing. An error of checkDiskSpace, which may be nil, refuses a write.
@@ -67,7 +70,8 @@ func (s *Store) WriteSegment(reference Reference, data []byte) (err error) {
 	if sha256.Sum256(data) != reference.Hash {
 		err = errHashMismatch
 	} else if s.checkDiskSpace != nil {
-		err = s.checkDiskSpace(reference.SizeBytes)
+		defer s.writingBytes.Add(-reference.SizeBytes)
+		err = s.checkDiskSpace(s.writingBytes.Add(reference.SizeBytes))
 	}
 	if err == nil {
 		err = s.files.WriteFile(s.getPath(reference.Hash), data)

@@ -1,0 +1,37 @@
+package segment
+
+import (
+	"context"
+	"slices"
+)
+
+// CheckFiles confirms that each local copy of references has a file of its size, and verifies the
+// content of the last maxReadBytes. It marks the others for repair.
+func (r *Replicator) CheckFiles(references []Reference, maxReadBytes uint64) {
+	for _, reference := range slices.Backward(references) {
+		if !r.store.hasSegment(reference.Hash) {
+			continue
+		}
+		if reference.SizeBytes <= maxReadBytes {
+			maxReadBytes -= reference.SizeBytes
+			_, _ = r.store.ReadSegment(reference) // A failure marks the segment.
+		} else if info, err := r.store.fs.Stat(r.store.getPath(reference.Hash)); err != nil || uint64(info.Size()) < reference.SizeBytes {
+			r.store.present.Delete(reference.Hash)
+		}
+	}
+}
+
+// RetryLostSegments asks every source for each lost one of references again, in a random order, until ctx ends.
+func (r *Replicator) RetryLostSegments(ctx context.Context, references []Reference) {
+	for lost := selectShuffled(references, r.IsLost); len(lost) > 0 && ctx.Err() == nil; lost = lost[1:] {
+		_ = r.RepairSegment(ctx, lost[0]) // After an error, the last complete answer stands.
+	}
+}
+
+// HasPeerSegments reports whether each of references has its copy, except those that every peer has reported as absent.
+func (r *Replicator) HasPeerSegments(references []Reference) bool {
+	return !slices.ContainsFunc(references, func(reference Reference) bool {
+		_, isAbsent := r.absentAtPeers.Load(reference.Hash)
+		return !isAbsent && r.isMissing(reference)
+	})
+}

@@ -1,0 +1,149 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive"
+	"github.com/vuong-health-commons/fedfence/protocol"
+)
+
+const (
+	// historyClusterVersion is the first at which every member serves HistoryService.
+	historyClusterVersion = 3
+	// maxCheckedBytes of models, and as many of segments, are hashed by one check of the files. The scrub reads the rest.
+	maxCheckedBytes = 128 << 20
+	// historyWaitTimeout spans several maintenance passes, in one of which a healthy replica fetches the latest models.
+	historyWaitTimeout  = 3 * time.Second
+	historyPollInterval = 20 * time.Millisecond
+	lostRetryTimeout    = 10 * time.Second
+)
+
+// fileChecks schedules the checks of the history's files: one after the start, and one for each later request.
+type fileChecks struct {
+	mutex sync.Mutex
+	// checkedTime is the beginning of the last complete check.
+	requestedTime, checkedTime time.Time
+}
+
+// requestCheck reports whether a check that began after minTime is complete, and otherwise makes one due.
+func (c *fileChecks) requestCheck(minTime time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if minTime.After(c.requestedTime) {
+		c.requestedTime = minTime
+	}
+	return c.checkedTime.After(minTime)
+}
+
+// runIfDue has one caller at a time.
+func (c *fileChecks) runIfDue(check func() error) error {
+	c.mutex.Lock()
+	startTime, isDue := time.Now(), !c.checkedTime.After(c.requestedTime)
+	c.mutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	if err := check(); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.checkedTime = startTime
+	return nil
+}
+
+func (s *server) checkFiles(ctx context.Context) error {
+	if !s.replica.IsServing() {
+		return errRecovering
+	}
+	return s.fileChecks.runIfDue(func() error {
+		s.segments.CheckFiles(s.listSegments(), maxCheckedBytes)
+		if protocol.IsGateway(s.name) {
+			return nil
+		}
+		s.retryLostHistory(ctx)
+		// A lost segment of versions hides their models, and is reported itself.
+		if err := s.runWithSegments(ctx, func() error { return s.models.CheckFiles(ctx, maxCheckedBytes) }); err != nil && connect.CodeOf(err) != connect.CodeDataLoss {
+			return errors.Join(err, timeutil.Sleep(ctx, maintenanceInterval))
+		}
+		return nil
+	})
+}
+
+// retryLostHistory continues while it finds copies, because a member may have got some back since they counted as lost.
+func (s *server) retryLostHistory(ctx context.Context) {
+	countLost := func() int { return len(s.models.ListLostModels()) + int(s.segments.CountCopies(s.listSegments()).Lost) }
+	for lostCount, previousCount := countLost(), math.MaxInt; lostCount > 0 && lostCount < previousCount; lostCount, previousCount = countLost(), lostCount {
+		retryCtx, cancel := context.WithTimeout(ctx, lostRetryTimeout)
+		s.segments.RetryLostSegments(retryCtx, s.listSegments())
+		s.models.RetryLostModels(retryCtx)
+		cancel()
+	}
+}
+
+func (s historyService) CheckHistory(ctx context.Context, request *fedfencev1.CheckHistoryRequest) (*fedfencev1.CheckHistoryResponse, error) {
+	var minCheckTime time.Time
+	if request.MaxCheckAgeMs != nil {
+		minCheckTime = time.Now().Add(-time.Duration(request.GetMaxCheckAgeMs()) * time.Millisecond)
+	}
+	if err := s.awaitBarrier(ctx); err != nil {
+		return nil, err
+	}
+	// Later versions do not count, or a replica that is always one version behind would never be complete.
+	studies := s.ledger.ListStudies()
+	waitCtx, cancel := context.WithTimeout(ctx, historyWaitTimeout)
+	defer cancel()
+	for delay := historyPollInterval; ; delay += historyPollInterval {
+		status := s.describeHistoryThrough(s.getReplicaStatus(), studies, minCheckTime)
+		if archive.HasAllHistory(status) || timeutil.Sleep(waitCtx, delay) != nil {
+			return &fedfencev1.CheckHistoryResponse{Status: status}, nil
+		}
+	}
+}
+
+// checkRemoval refuses to remove a member whose history the other voters may still need.
+func (s *server) checkRemoval(ctx context.Context, name string) error {
+	if err := s.awaitBarrier(ctx); err != nil {
+		return err
+	}
+	members := s.replica.ListMembers()
+	isMember := slices.ContainsFunc(members, func(member *fedfencev1.Member) bool { return member.GetName() == name })
+	if !isMember || protocol.IsGateway(name) || s.ledger.GetState().ClusterVersion < historyClusterVersion {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, historyWaitTimeout+surveyTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	isComplete := make([]bool, len(members))
+	checkAnswers := func() error {
+		return archive.CheckRemoval(members, name, func(index int) bool { return isComplete[index] })
+	}
+	for index, member := range members {
+		if !member.GetVoter() || member.GetName() == name {
+			continue
+		}
+		calls.Go(func() {
+			response, _ := s.newHistoryClient(member).CheckHistory(ctx, &fedfencev1.CheckHistoryRequest{}) // A voter that does not answer is no copy.
+			mutex.Lock()
+			defer mutex.Unlock()
+			if isComplete[index] = archive.HasAllHistory(response.GetStatus()); checkAnswers() == nil {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	if err := checkAnswers(); err != nil {
+		return rejectRequest(reasonInvalidArgument, "%v", err)
+	}
+	return nil
+}
