@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -14,6 +15,9 @@ const EvictionInterval = 100 * time.Millisecond
 
 // queueTimePerByte postpones a waiter by 1 s for each 4 MB, so small transfers pass large ones without starving them.
 const queueTimePerByte = 250 * time.Nanosecond
+
+// ErrTooManyWaiters ends a wait that LimitWaiters has displaced.
+var ErrTooManyWaiters = errors.New("too many transfers wait for memory")
 
 // Holder is the connection of a Reservation.
 type Holder interface {
@@ -28,6 +32,8 @@ type Holder interface {
 // algorithm, so partial transfers cannot deadlock. While any waits, stalled ones are evicted, the largest first.
 type Budget struct {
 	limitBytes int64
+	// maxWaiterCount is 0 for no limit.
+	maxWaiterCount int
 
 	mutex     sync.Mutex
 	freeBytes int64
@@ -42,14 +48,18 @@ func NewBudget(limitBytes int64) *Budget {
 	return &Budget{limitBytes: limitBytes, freeBytes: limitBytes, holders: make(map[*Reservation]struct{})}
 }
 
+// LimitWaiters makes each waiter beyond maxCount displace the one that needs the most memory, and of those the oldest.
+// It must precede the first reservation.
+func (b *Budget) LimitWaiters(maxCount int) { b.maxWaiterCount = maxCount }
+
 // Reservation is the memory of one transfer. It is not safe for concurrent use.
 type Reservation struct {
 	budget                       *Budget
 	holder                       Holder
 	chargedBytes, remainingBytes int64
-	// granted receives a value when a waiter has been charged requestedBytes.
+	// granted receives nil when a waiter has been charged requestedBytes, or ErrTooManyWaiters.
 	requestedBytes int64
-	granted        chan struct{}
+	granted        chan error
 	queueTime      time.Time
 }
 
@@ -58,7 +68,7 @@ func (b *Budget) NewReservation(holder Holder, maxBytes int64) *Reservation {
 	return &Reservation{budget: b, holder: holder, remainingBytes: min(maxBytes, b.limitBytes)}
 }
 
-// Grow charges byteCount more bytes, or returns the error of ctx.
+// Grow charges byteCount more bytes, or returns the error of ctx or ErrTooManyWaiters.
 func (r *Reservation) Grow(ctx context.Context, byteCount int64) error {
 	if r.chargeOrEnqueue(byteCount) {
 		return nil
@@ -67,8 +77,8 @@ func (r *Reservation) Grow(ctx context.Context, byteCount int64) error {
 	for {
 		r.budget.evictStalledHolders()
 		select {
-		case <-r.granted:
-			return nil
+		case err := <-r.granted:
+			return err
 		case <-ticks:
 		case <-ctx.Done():
 			r.leaveQueue()
@@ -107,9 +117,14 @@ func (r *Reservation) chargeOrEnqueue(byteCount int64) (isCharged bool) {
 	}
 	r.queueTime = arrivalTime.Add(time.Duration(r.remainingBytes) * queueTimePerByte)
 	index := sort.Search(len(b.waiters), func(i int) bool { return b.waiters[i].queueTime.After(r.queueTime) })
-	r.granted, b.waiters = make(chan struct{}, 1), slices.Insert(b.waiters, index, r)
+	r.granted, b.waiters = make(chan error, 1), slices.Insert(b.waiters, index, r)
 	if index == 0 {
 		b.wakeWaiters()
+	}
+	if b.maxWaiterCount > 0 && len(b.waiters) > b.maxWaiterCount {
+		largest := slices.MaxFunc(b.waiters, func(a, b *Reservation) int { return cmp.Compare(a.remainingBytes, b.remainingBytes) })
+		b.removeWaiter(largest)
+		largest.granted <- ErrTooManyWaiters
 	}
 	return false
 }
@@ -127,6 +142,10 @@ func (r *Reservation) leaveQueue() {
 	b := r.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.removeWaiter(r)
+}
+
+func (b *Budget) removeWaiter(r *Reservation) {
 	b.waiters = slices.DeleteFunc(b.waiters, func(waiter *Reservation) bool { return waiter == r })
 	b.wakeWaiters()
 }
@@ -161,7 +180,7 @@ func (b *Budget) wakeWaiters() {
 		waiter := b.waiters[0]
 		availableBytes -= waiter.remainingBytes
 		waiter.chargeRequestedBytes()
-		waiter.granted <- struct{}{}
+		waiter.granted <- nil
 	}
 }
 
@@ -179,6 +198,8 @@ func (b *Budget) evictStalledHolders() {
 	missingBytes := -b.freeBytes
 	if now := time.Now(); now.Sub(b.evictionTime) >= EvictionInterval/2 {
 		b.evictionTime = now
+		// The transfers that were resumed last may have sent nothing since.
+		b.wakeWaiters()
 		for r := range b.holders {
 			candidates = append(candidates, *r)
 		}

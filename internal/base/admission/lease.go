@@ -8,7 +8,7 @@ import (
 // leaseDuration lets any link of 2 Mbit/s receive a page of a list.
 const leaseDuration = time.Second
 
-// Lease is the Holder of a response to the public. Such a client counts as stalled leaseDuration after the
+// Lease is the Holder of a transfer from or to the public. Such a client counts as stalled leaseDuration after the
 // transfer began, whatever its progress: it can open any number of connections, so no minimum rate would free memory.
 // The zero value has no transfer.
 type Lease struct {

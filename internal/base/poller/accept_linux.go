@@ -76,6 +76,7 @@ func (l *loop) newConnection(descriptor int) *connection {
 	c := new(connection)
 	c.loop, c.owner, c.descriptor = l, c, descriptor
 	c.progress.Restart()
+	c.age.Restart()
 	l.openCount.Add(1)
 	l.handshakeCount.Add(1)
 	return c

@@ -8,8 +8,12 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/base/netconn"
 )
 
-// evictionDivisor makes one sweep of a full listener close at most an eighth of its connections.
-const evictionDivisor = 8
+const (
+	// evictionDivisor makes one sweep of a full listener close at most an eighth of its connections.
+	evictionDivisor = 8
+	// slowConnectionAge allows a handshake and a small call on a link with a round trip of 3 s.
+	slowConnectionAge = 10 * time.Second
+)
 
 // sweepConnections closes the connections whose timeout has passed, or all after a stop.
 func (l *loop) sweepConnections() {
@@ -49,12 +53,21 @@ func (l *loop) evictConnections(queueLength int) {
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
 	missingCount := min(queueLength, 1+int(l.openCount.Load())/evictionDivisor)
+	var slow []*connection
 	for _, c := range candidates {
 		if missingCount == 0 {
 			return
 		}
 		if c.EvictIfStalled() {
 			missingCount--
+		} else if l.config.Interactive != nil && c.getRank() == Anonymous && c.age.GetStallDuration() > slowConnectionAge {
+			slow = append(slow, c.connection)
+		}
+	}
+	// Anyone can keep all connections above the minimum rate, so that rate secures only half of them.
+	for _, c := range slow[:min(missingCount, max(0, len(slow)-l.config.MaxConnectionCount/2))] {
+		if c.waitsForClient.Load() {
+			c.EvictConnection()
 		}
 	}
 }
@@ -62,17 +75,13 @@ func (l *loop) evictConnections(queueLength int) {
 // EvictIfStalled implements admission.Holder. Any goroutine may call it.
 func (s *socket) EvictIfStalled() bool { return s.closeIfStalled(netconn.EvictionTimeout) }
 
-// EvictIfBehind is EvictIfStalled for one of the connection's calls, which has its own progress.
-func (s *socket) EvictIfBehind(progress *netconn.Progress) bool {
-	return s.closeIfBehind(progress, netconn.EvictionTimeout)
+// IsBehind reports whether one of the connection's calls, which has its own progress, is stalled as for EvictIfStalled.
+func (s *socket) IsBehind(progress *netconn.Progress) bool {
+	return progress.IsStalled(s.descriptor, netconn.EvictionTimeout)
 }
 
 func (s *socket) closeIfStalled(timeout time.Duration) bool {
-	return s.waitsForClient.Load() && s.closeIfBehind(&s.progress, timeout)
-}
-
-func (s *socket) closeIfBehind(progress *netconn.Progress, timeout time.Duration) bool {
-	if !progress.IsStalled(s.descriptor, timeout) {
+	if !s.waitsForClient.Load() || !s.progress.IsStalled(s.descriptor, timeout) {
 		return false
 	}
 	s.EvictConnection()

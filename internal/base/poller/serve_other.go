@@ -77,8 +77,8 @@ func (*socket) GrowReceiveWindow(int) {}
 // ResetOnClose does nothing here: the connection closes as usual.
 func (*socket) ResetOnClose() {}
 
-// EvictIfBehind evicts nothing, as EvictIfStalled.
-func (*socket) EvictIfBehind(*netconn.Progress) bool { return false }
+// IsBehind reports false, as EvictIfStalled.
+func (*socket) IsBehind(*netconn.Progress) bool { return false }
 
 // EvictConnection evicts nothing, as EvictIfStalled.
 func (*socket) EvictConnection() {}

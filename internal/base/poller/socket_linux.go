@@ -28,6 +28,8 @@ type socket struct {
 	// extraFlags are those of each send and receive.
 	extraFlags uintptr
 	progress   netconn.Progress
+	// age is never credited, so its stall duration is the time since the session began.
+	age netconn.Progress
 	// A timeout applies only while waitsForClient is set.
 	waitsForClient, isBetweenRequests, hasTimedOut atomic.Bool
 	// hungUp is set once the peer has closed. No event follows that one.

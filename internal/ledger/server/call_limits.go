@@ -1,11 +1,9 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
-	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -30,12 +28,12 @@ type admittedCall struct {
 	// caller is empty until the call counts toward its caller's share.
 	caller                       string
 	hasSlot, hasBarrier, isLarge bool
-	request, response            *admission.Reservation
+	request, response            admission.Reservations
 	// waitsForMajority is set by protocol.WaitHeader.
 	waitsForMajority bool
 	// credential is nil unless the call needs that of a client role.
 	credential *fedfencev1.Credential
-	// lease holds the response of a caller without a certificate.
+	// lease holds the large request or response of a caller without a certificate.
 	lease admission.Lease
 }
 
@@ -61,11 +59,23 @@ func (c *admittedCall) chargeCaller(caller string) error {
 	return nil
 }
 
+// newReservation charges a credential's holder to its own share too, so that one holder fills only part of the pool.
+func (c *admittedCall) newReservation(holder admission.Holder, maxBytes int64) admission.Reservations {
+	if c.isPublic || c.caller == "" {
+		return admission.Reservations{c.memory.NewReservation(holder, maxBytes)}
+	}
+	share, _ := c.callerMemory.LoadOrStore(c.caller, admission.NewBudget(c.lane.memoryBytes))
+	maxBytes = min(maxBytes, c.lane.memoryBytes)
+	return admission.Reservations{share.(*admission.Budget).NewReservation(holder, maxBytes), c.memory.NewReservation(holder, maxBytes)}
+}
+
+func (c *admittedCall) getQueueTimeout() time.Duration { return max(c.timeout/2, quorumTimeout) }
+
 // waitInQueue returns errBusy if acquire takes half of the call's timeout. A consent write is never refused.
 func (c *admittedCall) waitInQueue(ctx context.Context, amount int64, acquire func(context.Context, int64) error) error {
 	if c.lane != consentLane {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, max(c.timeout/2, quorumTimeout))
+		ctx, cancel = context.WithTimeout(ctx, c.getQueueTimeout())
 		defer cancel()
 	}
 	if acquire(ctx, amount) != nil {
@@ -101,6 +111,8 @@ func (c *admittedCall) tryReserveResponse(ctx context.Context, encodedBytes int)
 			return 0, errCallerShare
 		}
 		memoryBytes = min(memoryBytes, c.lane.memoryBytes/2)
+	} else if c.caller != "" {
+		memoryBytes = min(memoryBytes, c.lane.memoryBytes)
 	}
 	if c.response != nil && c.response.TryShrink(memoryBytes) {
 		return 0, nil
@@ -111,7 +123,7 @@ func (c *admittedCall) tryReserveResponse(ctx context.Context, encodedBytes int)
 	if !c.isPublic {
 		holder = httpserver.GetCall(ctx)
 	}
-	if c.response = c.memory.NewReservation(holder, memoryBytes); c.response.TryGrow(memoryBytes) {
+	if c.response = c.newReservation(holder, memoryBytes); c.response.TryGrow(memoryBytes) {
 		return 0, nil
 	}
 	return memoryBytes, nil
@@ -136,9 +148,8 @@ func (c *admittedCall) reserveResponse(ctx context.Context, encodedBytes int) er
 }
 
 func (c *admittedCall) releaseMemory() {
-	if held := cmp.Or(c.request, c.response); held != nil {
-		held.Release()
-	}
+	c.request.Release()
+	c.response.Release()
 	c.request, c.response = nil, nil
 }
 
@@ -219,34 +230,4 @@ func (c *admittedCall) buildResponse(ctx context.Context, build func() (connect.
 
 func isConsentWrite(procedure string) bool {
 	return procedure == rpc.PatientServiceWriteProcedure || procedure == rpc.PatientServiceWriteBatchProcedure
-}
-
-func (c *admittedCall) wrapBody(r *http.Request) io.ReadCloser {
-	body, maxBytes := &requestBody{ReadCloser: r.Body, ctx: r.Context()}, int64(c.maxRequestBytes)
-	if r.ContentLength >= 0 {
-		maxBytes = min(maxBytes, r.ContentLength)
-	}
-	if c.memory != nil && maxBytes > unchargedBytes {
-		body.reservation = c.memory.NewReservation(httpserver.GetCall(body.ctx), maxBytes*requestMemoryFactor)
-		c.request = body.reservation
-	}
-	return body
-}
-
-// requestBody makes the failure of a transfer retryable, and charges bytes to the reservation, if any, as they arrive.
-type requestBody struct {
-	io.ReadCloser
-	ctx         context.Context
-	reservation *admission.Reservation
-}
-
-func (b *requestBody) Read(buffer []byte) (int, error) {
-	count, err := b.ReadCloser.Read(buffer)
-	switch {
-	case err != nil && !errors.Is(err, io.EOF):
-		return 0, errInterrupted
-	case count > 0 && b.reservation != nil && b.reservation.Grow(b.ctx, int64(count)*requestMemoryFactor) != nil:
-		return 0, errBusy
-	}
-	return count, err
 }

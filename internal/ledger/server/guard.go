@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
 )
+
+// blockedStreamTimeout is how long a write to a stream may be blocked.
+const blockedStreamTimeout = 10 * time.Second
 
 // guard enforces policies before a request reaches its service.
 type guard struct {
@@ -57,6 +61,7 @@ func (g *guard) serveRequest(w http.ResponseWriter, r *http.Request) error {
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(g.server.draining, cancel)()
+		go httpserver.GetCall(ctx).EndWhenBlocked(ctx, blockedStreamTimeout)
 	}
 	// A patient's signature alone authorizes a consent write, whoever relays it.
 	if slices.Contains(pki.ClientRoles, role) && !isConsentWrite(procedure) {
@@ -87,7 +92,7 @@ func (w *guardedWriter) Write(data []byte) (int, error) {
 	}
 	// A slow link holds no slot.
 	if w.call.releaseSlot(); w.call.response != nil {
-		w.call.lease.BeginTransfer(w.transfer.EvictConnection)
+		w.call.lease.BeginTransfer(w.transfer.EvictCall)
 		defer w.call.lease.EndTransfer()
 	}
 	return w.ResponseWriter.Write(data)

@@ -54,6 +54,10 @@ const (
 	responseMemoryFactor = 3
 	// nodeMemoryFactor lets four aggregators or replicas fetch the largest model at once.
 	nodeMemoryFactor = 3
+	// One holder of a credential may use the lane's memoryBytes, and all of a role credentialMemoryFactor times that.
+	credentialMemoryFactor = 2
+	// maxWaitingBatchCount bounds the anonymous requests that wait for memory. Over HTTP/2 each has a full receive window.
+	maxWaitingBatchCount = 512
 	// These bound one caller's calls in a pool, their transfer included.
 	maxCallsPerCredential = 256
 	maxCallsPerPatient    = 8
@@ -72,6 +76,8 @@ type pool struct {
 	memory  *admission.Budget
 	callers *admission.KeyedLimit[string]
 	barrier sharedBarrier
+	// callerMemory maps the name in a credential to its *admission.Budget.
+	callerMemory sync.Map
 	// isPublic marks a pool of the callers without a certificate.
 	isPublic bool
 }
@@ -84,17 +90,23 @@ func (p *pools) getPool(l *lane, role pki.Role) *pool {
 		return existing.(*pool)
 	}
 	created, memoryBytes := &pool{callers: admission.NewKeyedLimit[string](maxCallsPerCredential)}, l.memoryBytes
-	if role == "" {
+	switch {
+	case role == "":
 		created.callers = admission.NewKeyedLimit[string](maxCallsPerPatient)
 		created.isPublic = true
-	} else if isNode(role) {
+	case isNode(role):
 		memoryBytes *= nodeMemoryFactor
+	case l != consentLane:
+		memoryBytes *= credentialMemoryFactor
 	}
 	if count := l.slotCount + int(math.Ceil(l.slotsPerCore*float64(runtime.GOMAXPROCS(0)))); count > 0 {
 		created.slots = semaphore.NewWeighted(int64(count))
 	}
 	if memoryBytes > 0 {
 		created.memory = admission.NewBudget(memoryBytes)
+	}
+	if created.isPublic && l == consentLane {
+		created.memory.LimitWaiters(maxWaitingBatchCount)
 	}
 	stored, _ := p.byKey.LoadOrStore(poolKey{l, role}, created)
 	return stored.(*pool)

@@ -8,6 +8,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/reader"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
@@ -84,6 +85,7 @@ func (s patientService) commitWrites(ctx context.Context, writes []*fedfencev1.S
 	if err := s.awaitWriteTokens(ctx, charges, commands, s.awaitBarrier, s.proposeCommands); err != nil {
 		return nil, err
 	}
+	defer httpserver.GetCall(ctx).ProtectConnection()()
 	results, err := s.proposeCommands(ctx, commands...)
 	if err != nil {
 		return nil, err

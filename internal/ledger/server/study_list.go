@@ -10,8 +10,8 @@ import (
 	"github.com/vuong-health-commons/fedfence/internal/ledger/schema"
 )
 
-// maxUnpagedListBytes bounds the answer to a client that does not ask for pages.
-const maxUnpagedListBytes = 4 << 20
+// maxUnpagedListBytes bounds the answer to a client that does not ask for pages. With its copies it fits in scanLane's memory.
+const maxUnpagedListBytes = 16 << 20
 
 func (s studyService) ListStudies(ctx context.Context, request *fedfencev1.ListStudiesRequest) (*fedfencev1.ListStudiesResponse, error) {
 	caller, response, sizeBytes := getCaller(ctx), &fedfencev1.ListStudiesResponse{Cluster: s.getClusterInfo()}, 0

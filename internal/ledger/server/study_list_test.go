@@ -26,7 +26,7 @@ func newLargeTerms() *protocol.Terms {
 
 func TestStudiesArePagedAndAWholeListIsNeverTruncated(t *testing.T) {
 	t.Parallel()
-	const studyCount = 10
+	const studyCount = 35
 	c, terms := startCluster(t), newLargeTerms()
 	c.createStudy()
 	researcher := c.connectAs(pki.RoleResearcher, 0)
@@ -54,7 +54,9 @@ func TestStudiesArePagedAndAWholeListIsNeverTruncated(t *testing.T) {
 		}
 		firstID = page.GetNextId()
 	}
-	require.Equal(t, []uint32{1, 2, 4, 5, 6, 7, 8, 9, 10}, ids)
+	require.Len(t, ids, studyCount-1)
+	require.IsIncreasing(t, ids)
+	require.NotContains(t, ids, uint32(3))
 }
 
 func TestKnownTermsAreNotSentAgain(t *testing.T) {

@@ -27,11 +27,13 @@ type connection struct {
 	server *Server
 	socket *poller.Conn
 	// tls is nil before the handshake, and for plain HTTP.
-	tls    *tls.Conn
-	isNode bool
+	tls  *tls.Conn
+	rank poller.Rank
 
 	callCount atomic.Int64
 	isClosed  atomic.Bool
+	// protectedCount is the number of calls within Call.ProtectConnection.
+	protectedCount atomic.Int64
 
 	mutex sync.Mutex
 	// processingCount of the calls in progress do not wait for the client.
@@ -77,7 +79,7 @@ func (c *connection) runSession() (err error) {
 	if err := c.socket.SetRank(rank); err != nil {
 		return err
 	}
-	c.isNode = rank == poller.Node
+	c.rank = rank
 	if len(state.PeerCertificates) > 0 || state.NegotiatedProtocol != "" && state.NegotiatedProtocol != http1ALPN {
 		return c.passToHTTPServer(c.tls)
 	}
@@ -107,7 +109,11 @@ func (c *connection) passToHTTPServer(conn net.Conn) error {
 		if c.tls != nil {
 			stopExpiryTimer = pki.CloseAtExpiry(c.tls.ConnectionState(), c.server.config.TLS.Time(), stream)
 		}
-		c.server.streams.offerConnection(conn)
+		if c.rank == poller.Anonymous {
+			c.server.anonymous.listener.offerConnection(conn)
+		} else {
+			c.server.authenticated.listener.offerConnection(conn)
+		}
 	})
 }
 

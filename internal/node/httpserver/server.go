@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"maps"
 	"net"
@@ -36,6 +37,11 @@ const (
 	// maxUnsentBytes bounds the kernel memory of a client that reads nothing, and the
 	// delay of a small call behind a transfer on the same connection.
 	maxUnsentBytes = 256 << 10
+	// net/http buffers a whole HTTP/2 frame, and a whole receive window of each body that its handler does not read.
+	// An anonymous client gets the protocol's initial values for both.
+	anonymousFrameBytes   = 16 << 10
+	anonymousWindowBytes  = 64 << 10
+	credentialWindowBytes = 1 << 20
 )
 
 // Config holds the parameters of New.
@@ -61,8 +67,9 @@ type Config struct {
 // Server serves one listener.
 type Server struct {
 	config  Config
-	http    *http.Server
-	streams streamListener
+	handler http.Handler
+	// Each serves the connections that sessions pass to net/http, without or with a verified certificate.
+	anonymous, authenticated streamServer
 	// streamOwners has a key for each *connection that net/http serves.
 	streamOwners sync.Map
 	// evicting is locked for admission.EvictionInterval after a search of them.
@@ -76,11 +83,27 @@ type Server struct {
 	callCount atomic.Int64
 }
 
+type streamServer struct {
+	*http.Server
+	listener streamListener
+}
+
 // New returns a server that is not yet serving.
 func New(config Config) *Server {
 	config.StallTimeout = cmp.Or(config.StallTimeout, netconn.StallTimeout)
-	s := &Server{config: config, streams: streamListener{make(chan net.Conn), make(chan struct{})}, http: &http.Server{
-		Handler: trackCalls(config.Handler), Protocols: new(http.Protocols), MaxHeaderBytes: maxHeaderBytes,
+	s := &Server{config: config, handler: trackCalls(config.Handler)}
+	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.anonymous = s.newStreamServer(anonymousFrameBytes, anonymousWindowBytes)
+	s.authenticated = s.newStreamServer(credentialWindowBytes, credentialWindowBytes)
+	if config.TLS != nil {
+		config.TLS.NextProtos = append(slices.Collect(maps.Keys(config.NodeProtocols)), "h2", http1ALPN)
+	}
+	return s
+}
+
+func (s *Server) newStreamServer(frameBytes, windowBytes int) streamServer {
+	server := &http.Server{
+		Handler: s.handler, Protocols: new(http.Protocols), MaxHeaderBytes: maxHeaderBytes,
 		TLSNextProto: make(map[string]func(*http.Server, *tls.Conn, http.Handler)),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, getConnection(conn))
@@ -91,31 +114,26 @@ func New(config Config) *Server {
 			}
 		},
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: 1024,
-			// A call that waits for a slot leaves its body unread. The connection's
+			MaxConcurrentStreams: 1024, MaxReadFrameSize: frameBytes,
+			// A call that waits for memory leaves its body unread. The connection's
 			// window is larger than a stream's, so that other calls still proceed.
-			MaxReceiveBufferPerStream: 1 << 20, MaxReceiveBufferPerConnection: 4<<20 - 1,
+			MaxReceiveBufferPerStream: windowBytes, MaxReceiveBufferPerConnection: 4*windowBytes - 1,
 		},
 		// Any client can cause protocol errors, so they are not worth a warning.
-		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
-	}}
-	s.lifetime, s.stop = context.WithCancel(context.Background())
-	s.http.Protocols.SetHTTP1(true)
-	if config.TLS == nil {
-		return s
+		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 	}
-	s.http.Protocols.SetHTTP2(true)
-	config.TLS.NextProtos = append(slices.Collect(maps.Keys(config.NodeProtocols)), "h2", http1ALPN)
-	for name, serve := range config.NodeProtocols {
-		s.http.TLSNextProto[name] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-			if c := getConnection(conn); c.isNode {
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(s.config.TLS != nil)
+	for name, serve := range s.config.NodeProtocols {
+		server.TLSNextProto[name] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+			if c := getConnection(conn); c.rank == poller.Node {
 				identity, _ := pki.GetPeerIdentity(new(conn.ConnectionState()))
 				c.addProcessingCalls(1)
 				serve(conn, identity)
 			}
 		}
 	}
-	return s
+	return streamServer{server, streamListener{make(chan net.Conn), make(chan struct{})}}
 }
 
 // ServeListener serves a TCP listener until Shutdown or Close, and closes it.
@@ -124,8 +142,10 @@ func (s *Server) ServeListener(listener net.Listener) error {
 	_ = netconn.LimitUnsentBytes(netconn.GetDescriptor(tcp), maxUnsentBytes) // Without it the kernel's larger limit applies.
 	s.serving.Lock()
 	defer s.serving.Unlock()
-	defer s.http.Close()
-	go func() { _ = s.http.Serve(s.streams) }() // It ends with ErrServerClosed.
+	for _, server := range []streamServer{s.anonymous, s.authenticated} {
+		defer server.Close()
+		go func() { _ = server.Serve(server.listener) }() // It ends with ErrServerClosed.
+	}
 	pendingCount := max(1, s.config.MaxConnectionCount/pendingDivisor)
 	return poller.ServeListener(s.lifetime, tcp, poller.Config{
 		NewSession: s.newSession, MaxConnectionCount: s.config.MaxConnectionCount - pendingCount,
@@ -143,7 +163,7 @@ func (s *Server) ServeListener(listener net.Listener) error {
 func (s *Server) Shutdown(timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	for err := s.http.Shutdown(ctx); err == nil && s.callCount.Load() > 0; {
+	for err := errors.Join(s.anonymous.Shutdown(ctx), s.authenticated.Shutdown(ctx)); err == nil && s.callCount.Load() > 0; {
 		err = timeutil.Sleep(ctx, pausePollInterval)
 	}
 	_ = s.Close()
@@ -154,7 +174,7 @@ func (s *Server) Close() error {
 	s.stop()
 	s.serving.Lock()
 	defer s.serving.Unlock()
-	return s.http.Close()
+	return errors.Join(s.anonymous.Close(), s.authenticated.Close())
 }
 
 func (s *Server) hasTooManyCalls() bool {

@@ -103,7 +103,7 @@ func (c *connection) answerCall(request *http.Request) error {
 	ctx, cancel := c.socket.NewContext()
 	defer cancel()
 	response := newResponseWriter(c.tls, request.Close)
-	c.server.http.Handler.ServeHTTP(response, request.WithContext(context.WithValue(ctx, connectionKey{}, c)))
+	c.server.handler.ServeHTTP(response, request.WithContext(context.WithValue(ctx, connectionKey{}, c)))
 	if err := response.finishResponse(); err != nil {
 		return err
 	}

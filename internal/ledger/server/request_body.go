@@ -1,0 +1,67 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
+)
+
+func (c *admittedCall) wrapBody(r *http.Request) io.ReadCloser {
+	body, maxBytes := &requestBody{ReadCloser: r.Body, ctx: r.Context(), call: c, transfer: httpserver.GetCall(r.Context())}, int64(c.maxRequestBytes)
+	if r.ContentLength >= 0 {
+		maxBytes = min(maxBytes, r.ContentLength)
+	}
+	if c.memory != nil && maxBytes > unchargedBytes {
+		c.request = c.newReservation(body, maxBytes*requestMemoryFactor)
+	}
+	return body
+}
+
+// requestBody makes the failure of a transfer retryable, and charges bytes to the call's reservation, if any, as they arrive.
+type requestBody struct {
+	io.ReadCloser
+	ctx      context.Context
+	call     *admittedCall
+	transfer *httpserver.Call
+	hasLease bool
+}
+
+// EvictIfStalled implements admission.Holder. The lease covers an anonymous body until it is complete.
+func (b *requestBody) EvictIfStalled() bool {
+	return b.call.lease.EvictIfStalled() || b.transfer.EvictIfStalled()
+}
+
+func (b *requestBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+		return 0, errInterrupted
+	case count > 0 && b.call.request != nil && b.chargeBytes(int64(count)*requestMemoryFactor) != nil:
+		return 0, errBusy
+	case err != nil:
+		b.call.lease.EndTransfer()
+	case b.call.request != nil && b.call.isPublic && !b.hasLease:
+		b.hasLease = true
+		var cancel context.CancelFunc
+		b.ctx, cancel = context.WithCancel(b.ctx)
+		b.call.lease.BeginTransfer(func() { cancel(); b.transfer.EvictCall() })
+	}
+	return count, err
+}
+
+// chargeBytes leaves an anonymous connection evictable while it waits, because nothing shows that the client will complete the request.
+func (b *requestBody) chargeBytes(byteCount int64) error {
+	if err := b.ctx.Err(); err != nil {
+		return err
+	}
+	if b.call.isPublic {
+		b.transfer.BeginWait()
+		defer b.transfer.EndWait()
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, b.call.getQueueTimeout())
+	defer cancel()
+	return b.call.request.Grow(ctx, byteCount)
+}

@@ -1,0 +1,98 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
+	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
+	"github.com/vuong-health-commons/fedfence/internal/node/pki"
+)
+
+// slowBody returns fastBytes at once, and then 500 bytes a second until ctx ends.
+type slowBody struct {
+	ctx       context.Context
+	fastBytes int
+}
+
+func (b *slowBody) Read(buffer []byte) (int, error) {
+	if count := min(len(buffer), b.fastBytes); count > 0 {
+		b.fastBytes -= count
+		return count, nil
+	}
+	return 50, timeutil.Sleep(b.ctx, 100*time.Millisecond)
+}
+
+// receiveBody reads a body of the procedure's maximum size, unless it is a *bytes.Reader.
+func receiveBody(ctx context.Context, all *pools, procedure string, caller pki.Identity, body io.Reader) error {
+	p := policies[procedure]
+	call := &admittedCall{policy: p, pool: all.getPool(p.lane, caller.Role)}
+	defer call.finishCall()
+	if caller.Name != "" {
+		if err := call.chargeCaller(caller.Name); err != nil {
+			return err
+		}
+	}
+	_, err := io.Copy(io.Discard, call.wrapBody(httptest.NewRequestWithContext(ctx, "POST", "/", body)))
+	return err
+}
+
+func TestSlowAnonymousBatchesYieldTheirMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowCount = 3 * maxWaitingBatchCount
+		var all pools
+		var endedCount atomic.Int64
+		for range slowCount {
+			go func() {
+				_ = receiveBody(t.Context(), &all, rpc.PatientServiceWriteBatchProcedure, pki.Identity{}, &slowBody{t.Context(), batchRequestBytes - 100_000})
+				endedCount.Add(1)
+			}()
+			synctest.Wait()
+		}
+		holderCount := consentLane.memoryBytes / requestMemoryFactor / batchRequestBytes
+		require.Equal(t, maxWaitingBatchCount+holderCount, slowCount-endedCount.Load())
+		time.Sleep(5 * time.Second)
+		require.NoError(t, receiveBody(t.Context(), &all, rpc.PatientServiceWriteBatchProcedure, pki.Identity{}, bytes.NewReader(make([]byte, 2<<20))))
+	})
+}
+
+func TestSlowBodiesOfOneResearcherDelayNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var all pools
+		for range 4 {
+			go func() {
+				_ = receiveBody(t.Context(), &all, rpc.StudyServiceCreateStudyProcedure, pki.Identity{Role: pki.RoleResearcher, Name: "slow"}, &slowBody{t.Context(), modelRequestBytes - 1<<20})
+			}()
+			synctest.Wait()
+		}
+		startTime := time.Now()
+		require.NoError(t, receiveBody(t.Context(), &all, rpc.StudyServiceCreateStudyProcedure, pki.Identity{Role: pki.RoleResearcher, Name: "other"}, bytes.NewReader(make([]byte, modelRequestBytes))))
+		require.Zero(t, time.Since(startTime))
+	})
+}
+
+func TestUnsentResponsesOfOneResearcherLeaveMemoryForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var all pools
+		p := policies[rpc.StudyServiceWatchRoundsProcedure]
+		reserve := func(researcher string) error {
+			call := &admittedCall{policy: p, pool: all.getPool(p.lane, pki.RoleResearcher)}
+			require.NoError(t, call.chargeCaller(researcher))
+			defer call.releaseSlot()
+			return call.reserveResponse(t.Context(), slotBytes)
+		}
+		for range p.lane.memoryBytes / responseMemoryFactor / slotBytes {
+			require.NoError(t, reserve("slow"))
+		}
+		require.ErrorIs(t, reserve("slow"), errBusy)
+		require.NoError(t, reserve("other"))
+	})
+}
