@@ -206,9 +206,11 @@ func (x *StageInitialModelResponse) GetHolder() *ModelHolder {
 }
 
 type FetchModelRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StudyId       uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StudyId uint32                 `protobuf:"varint,1,opt,name=study_id,json=studyId,proto3" json:"study_id,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// That of the caller's object store, or empty if it has none. A replica with another one also reads that.
+	ObjectStoreId *string `protobuf:"bytes,3,opt,name=object_store_id,json=objectStoreId,proto3,oneof" json:"object_store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +257,13 @@ func (x *FetchModelRequest) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *FetchModelRequest) GetObjectStoreId() string {
+	if x != nil && x.ObjectStoreId != nil {
+		return *x.ObjectStoreId
+	}
+	return ""
 }
 
 type FetchModelResponse struct {
@@ -304,8 +313,10 @@ func (x *FetchModelResponse) GetModel() []byte {
 type FetchSegmentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the segment.
-	Hash          []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Offset        uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Hash   []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// As in FetchModelRequest. The response then has up to 16 MiB.
+	ObjectStoreId *string `protobuf:"bytes,3,opt,name=object_store_id,json=objectStoreId,proto3,oneof" json:"object_store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +363,13 @@ func (x *FetchSegmentRequest) GetOffset() uint32 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *FetchSegmentRequest) GetObjectStoreId() string {
+	if x != nil && x.ObjectStoreId != nil {
+		return *x.ObjectStoreId
+	}
+	return ""
 }
 
 type FetchSegmentResponse struct {
@@ -414,15 +432,19 @@ const file_fedfence_v1_model_transfer_service_proto_rawDesc = "" +
 	"study_name\x18\x01 \x01(\tR\tstudyName\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\fR\x05model\"M\n" +
 	"\x19StageInitialModelResponse\x120\n" +
-	"\x06holder\x18\x01 \x01(\v2\x18.fedfence.v1.ModelHolderR\x06holder\"H\n" +
+	"\x06holder\x18\x01 \x01(\v2\x18.fedfence.v1.ModelHolderR\x06holder\"\x89\x01\n" +
 	"\x11FetchModelRequest\x12\x19\n" +
 	"\bstudy_id\x18\x01 \x01(\rR\astudyId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"*\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12+\n" +
+	"\x0fobject_store_id\x18\x03 \x01(\tH\x00R\robjectStoreId\x88\x01\x01B\x12\n" +
+	"\x10_object_store_id\"*\n" +
 	"\x12FetchModelResponse\x12\x14\n" +
-	"\x05model\x18\x01 \x01(\fR\x05model\"A\n" +
+	"\x05model\x18\x01 \x01(\fR\x05model\"\x82\x01\n" +
 	"\x13FetchSegmentRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\"*\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12+\n" +
+	"\x0fobject_store_id\x18\x03 \x01(\tH\x00R\robjectStoreId\x88\x01\x01B\x12\n" +
+	"\x10_object_store_id\"*\n" +
 	"\x14FetchSegmentResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data2\xf9\x02\n" +
 	"\x14ModelTransferService\x12b\n" +
@@ -480,6 +502,8 @@ func file_fedfence_v1_model_transfer_service_proto_init() {
 		return
 	}
 	file_fedfence_v1_record_proto_init()
+	file_fedfence_v1_model_transfer_service_proto_msgTypes[4].OneofWrappers = []any{}
+	file_fedfence_v1_model_transfer_service_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

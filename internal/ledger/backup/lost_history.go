@@ -9,6 +9,7 @@ import (
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	"github.com/vuong-health-commons/fedfence/client"
 	"github.com/vuong-health-commons/fedfence/internal/ledger/statemachine"
+	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
 // LostHistory is what the members of a running cluster report as lost, accepted losses included.
@@ -22,12 +23,14 @@ type LostHistory struct {
 	firstModels map[statemachine.HistoryItem]*fedfencev1.LostModel
 }
 
-// ListLostHistory asks every member. With an error, it also returns what the others reported.
+// ListLostHistory asks every member but the gateways, which count as no copy. With an error, it also returns what the others reported.
 func ListLostHistory(ctx context.Context, operator *client.Client) (*LostHistory, error) {
 	h := &LostHistory{operator, make(map[statemachine.HistoryItem][]string), make(map[int64]bool), make(map[statemachine.HistoryItem]*fedfencev1.LostModel)}
 	status, err := operator.GetClusterStatus(ctx, client.MaxAttempts(maxAttemptCount))
 	for _, member := range status.GetMembers() {
-		err = errors.Join(err, h.addItems(ctx, member.GetName()))
+		if !protocol.IsGateway(member.GetName()) {
+			err = errors.Join(err, h.addItems(ctx, member.GetName()))
+		}
 	}
 	return h, err
 }

@@ -118,6 +118,15 @@ func (s *Store) needsLocalCopy(model committedModel) bool {
 		model.version.GetNumber() >= study.GetHeadVersion()
 }
 
+// ReadObject returns the object store's copy of a committed model.
+func (s *Store) ReadObject(ctx context.Context, studyID uint32, version uint64) ([]byte, error) {
+	model, err := s.getCommittedModel(studyID, version)
+	if err != nil {
+		return nil, err
+	}
+	return s.readObject(ctx, model)
+}
+
 func (s *Store) readObject(ctx context.Context, model committedModel) ([]byte, error) {
 	data, err := s.config.Objects.ReadObject(ctx, model.getHash())
 	if errors.Is(err, fs.ErrNotExist) {

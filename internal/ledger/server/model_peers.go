@@ -33,7 +33,7 @@ func (s *server) listModelPeers() []modelstore.Peer {
 		peers = append(peers, func(ctx context.Context, studyID uint32, version uint64) ([]byte, error) {
 			ctx, cancel := node.WithProgressTimeout(ctx, longTimeout)
 			defer cancel()
-			response, err := s.newTransferClient(member).FetchModel(ctx, &fedfencev1.FetchModelRequest{StudyId: studyID, Version: version})
+			response, err := s.newTransferClient(member).FetchModel(ctx, &fedfencev1.FetchModelRequest{StudyId: studyID, Version: version, ObjectStoreId: s.getObjectStoreID()})
 			switch {
 			case err == nil:
 				return response.GetModel(), nil

@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"errors"
 
 	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
+	"github.com/vuong-health-commons/fedfence/internal/ledger/modelstore"
 	"github.com/vuong-health-commons/fedfence/model/tensor"
 )
 
@@ -26,8 +28,11 @@ func (s modelTransferService) StageInitialModel(ctx context.Context, request *fe
 	return &fedfencev1.StageInitialModelResponse{Holder: holder}, nil
 }
 
-func (s modelTransferService) FetchModel(_ context.Context, request *fedfencev1.FetchModelRequest) (*fedfencev1.FetchModelResponse, error) {
+func (s modelTransferService) FetchModel(ctx context.Context, request *fedfencev1.FetchModelRequest) (*fedfencev1.FetchModelResponse, error) {
 	model, err := s.models.ReadLocal(request.GetStudyId(), request.GetVersion())
+	if errors.Is(err, modelstore.ErrMissing) && s.relaysObjects(request.ObjectStoreId) {
+		model, err = s.models.ReadObject(ctx, request.GetStudyId(), request.GetVersion())
+	}
 	if err != nil {
 		return nil, err
 	}

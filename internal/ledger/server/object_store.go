@@ -65,3 +65,15 @@ func (s *server) ensureArchiveKey(ctx context.Context) error {
 	}
 	return err
 }
+
+func (s *server) getObjectStoreID() *string {
+	if s.objects == nil {
+		return new("")
+	}
+	return new(s.objects.GetID())
+}
+
+// relaysObjects reports whether a peer cannot read this replica's object store itself. It would take an evicted file for a lost one.
+func (s *server) relaysObjects(peerStoreID *string) bool {
+	return s.objects != nil && peerStoreID != nil && *peerStoreID != s.objects.GetID()
+}

@@ -14,13 +14,22 @@ import (
 	"github.com/vuong-health-commons/fedfence/protocol"
 )
 
-const segmentRangeBytes = 1 << 20
+const (
+	segmentRangeBytes = 1 << 20
+	// objectRangeBytes is larger, because each range costs a download of the whole object.
+	objectRangeBytes = 16 << 20
+)
 
-func (s modelTransferService) FetchSegment(_ context.Context, request *fedfencev1.FetchSegmentRequest) (*fedfencev1.FetchSegmentResponse, error) {
+func (s modelTransferService) FetchSegment(ctx context.Context, request *fedfencev1.FetchSegmentRequest) (*fedfencev1.FetchSegmentResponse, error) {
 	if len(request.GetHash()) != len(segment.Hash{}) {
 		return nil, rejectRequest(reasonInvalidArgument, "hash has %d bytes, expected %d", len(request.GetHash()), len(segment.Hash{}))
 	}
 	data, err := s.ledger.GetSegmentStore().ReadRange(segment.Hash(request.GetHash()), int64(request.GetOffset()), segmentRangeBytes)
+	if errors.Is(err, fs.ErrNotExist) && s.relaysObjects(request.ObjectStoreId) {
+		data, err = s.objects.ReadObject(ctx, segment.Hash(request.GetHash()))
+		data = data[min(int(request.GetOffset()), len(data)):]
+		data = data[:min(objectRangeBytes, len(data))]
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, rejectRequest(reasonNotFound, "segment %x is not on replica %s", request.GetHash(), s.name)
 	} else if err != nil {
@@ -33,17 +42,20 @@ func (s *server) listSegmentPeers() (sources []segment.Source) {
 	for _, member := range s.listOtherReplicas() {
 		sources = append(sources, func(ctx context.Context, reference segment.Reference) ([]byte, error) {
 			client, data := s.newTransferClient(member), make([]byte, 0, reference.SizeBytes)
-			for offset := uint64(0); offset < reference.SizeBytes; offset += segmentRangeBytes {
+			for uint64(len(data)) < reference.SizeBytes {
 				// Consent writes and reads get the cores first.
 				if err := s.cpuGate.AwaitTurn(ctx, admission.Bulk); err != nil {
 					return nil, err
 				}
 				rangeCtx, cancel := context.WithTimeout(ctx, shortTimeout)
-				response, err := client.FetchSegment(rangeCtx, &fedfencev1.FetchSegmentRequest{Hash: reference.Hash[:], Offset: uint32(offset)})
+				response, err := client.FetchSegment(rangeCtx, &fedfencev1.FetchSegmentRequest{Hash: reference.Hash[:], Offset: uint32(len(data)), ObjectStoreId: s.getObjectStoreID()})
 				if cancel(); connect.CodeOf(err) == connect.CodeNotFound {
 					return nil, fs.ErrNotExist
 				} else if err != nil {
 					return nil, fmt.Errorf("replica %s: %w", member.GetName(), err)
+				}
+				if len(response.GetData()) == 0 {
+					break // The peer's file is truncated.
 				}
 				data = append(data, response.GetData()...)
 			}

@@ -1,0 +1,40 @@
+package segment
+
+import (
+	"context"
+	"io/fs"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuong-health-commons/fedfence/internal/ledger/archive/objectstore/objectstoretest"
+)
+
+func TestCheckFindsDeletedTruncatedAndCorruptFiles(t *testing.T) {
+	references, contents := encodeSegments(4)
+	r := openReplicator(t, vfs.NewMem(), nil)
+	for _, reference := range references {
+		require.NoError(t, r.store.WriteSegment(reference, contents[reference.Hash]))
+	}
+	require.NoError(t, r.store.fs.Remove(r.store.getPath(references[1].Hash)))
+	require.NoError(t, r.store.files.WriteFile(r.store.getPath(references[2].Hash), nil))
+	require.NoError(t, r.store.files.WriteFile(r.store.getPath(references[3].Hash), make([]byte, references[3].SizeBytes)))
+	r.CheckFiles(references, references[3].SizeBytes)
+	require.ElementsMatch(t, references[1:], r.ListMissing(references))
+}
+
+func TestPromotionWaitsOnlyForSegmentsThatAPeerMayHold(t *testing.T) {
+	r := openReplicator(t, vfs.NewMem(), &objectstoretest.MemoryStore{IsUnreachable: true})
+	peerErr := context.DeadlineExceeded
+	r.listPeers = func() []Source {
+		return []Source{func(context.Context, Reference) ([]byte, error) { return nil, peerErr }}
+	}
+	require.Error(t, r.RepairSegments(t.Context(), testReferences, nil))
+	require.False(t, r.HasPeerSegments(testReferences))
+
+	peerErr = fs.ErrNotExist
+	require.Error(t, r.RepairSegments(t.Context(), testReferences, nil))
+	require.True(t, r.HasPeerSegments(testReferences))
+	require.False(t, r.IsLost(testReference), "the object store has not answered")
+}
