@@ -49,6 +49,7 @@ func NewBudget(limitBytes int64) *Budget {
 }
 
 // LimitWaiters makes each waiter beyond maxCount displace the one that needs the most memory, and of those the oldest.
+// Waiters are then ordered only by that need, so a flood of large ones delays no smaller one.
 // It must precede the first reservation.
 func (b *Budget) LimitWaiters(maxCount int) { b.maxWaiterCount = maxCount }
 
@@ -112,7 +113,7 @@ func (r *Reservation) chargeOrEnqueue(byteCount int64) (isCharged bool) {
 		return true
 	}
 	var arrivalTime time.Time
-	if r.chargedBytes == 0 {
+	if r.chargedBytes == 0 && b.maxWaiterCount == 0 {
 		arrivalTime = time.Now()
 	}
 	r.queueTime = arrivalTime.Add(time.Duration(r.remainingBytes) * queueTimePerByte)

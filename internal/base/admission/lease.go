@@ -24,6 +24,13 @@ func (l *Lease) BeginTransfer(abort func()) {
 	l.startTime, l.abort = time.Now(), abort
 }
 
+// ExtendTransfer lengthens the lease by a delay that the client did not cause.
+func (l *Lease) ExtendTransfer(delay time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.startTime = l.startTime.Add(delay)
+}
+
 // EndTransfer ends the lease.
 func (l *Lease) EndTransfer() { l.BeginTransfer(nil) }
 

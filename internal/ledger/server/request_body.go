@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
+	"time"
 
 	"github.com/vuong-health-commons/fedfence/internal/node/httpserver"
 )
@@ -27,11 +29,13 @@ type requestBody struct {
 	call     *admittedCall
 	transfer *httpserver.Call
 	hasLease bool
+	// isCharging is set while the body may wait for memory, which is not its client's fault.
+	isCharging atomic.Bool
 }
 
 // EvictIfStalled implements admission.Holder. The lease covers an anonymous body until it is complete.
 func (b *requestBody) EvictIfStalled() bool {
-	return b.call.lease.EvictIfStalled() || b.transfer.EvictIfStalled()
+	return !b.isCharging.Load() && (b.call.lease.EvictIfStalled() || b.transfer.EvictIfStalled())
 }
 
 func (b *requestBody) Read(buffer []byte) (int, error) {
@@ -57,6 +61,11 @@ func (b *requestBody) chargeBytes(byteCount int64) error {
 	if err := b.ctx.Err(); err != nil {
 		return err
 	}
+	b.isCharging.Store(true)
+	defer func(startTime time.Time) {
+		b.call.lease.ExtendTransfer(time.Since(startTime))
+		b.isCharging.Store(false)
+	}(time.Now())
 	if b.call.isPublic {
 		b.transfer.BeginWait()
 		defer b.transfer.EndWait()

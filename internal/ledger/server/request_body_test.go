@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"math"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	fedfencev1 "github.com/vuong-health-commons/fedfence/api/fedfence/v1"
 	rpc "github.com/vuong-health-commons/fedfence/api/fedfence/v1/fedfencev1connect"
 	"github.com/vuong-health-commons/fedfence/internal/base/timeutil"
 	"github.com/vuong-health-commons/fedfence/internal/node/pki"
@@ -94,5 +96,18 @@ func TestUnsentResponsesOfOneResearcherLeaveMemoryForOthers(t *testing.T) {
 		}
 		require.ErrorIs(t, reserve("slow"), errBusy)
 		require.NoError(t, reserve("other"))
+	})
+}
+
+func TestStreamMessageWaitsForMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := policies[rpc.StudyServiceWatchRoundsProcedure]
+		call := &admittedCall{policy: p, pool: new(pools).getPool(p.lane, pki.RoleResearcher)}
+		require.True(t, call.memory.NewReservation(&call.lease, math.MaxInt64).TryGrow(math.MaxInt64))
+		err := sendMessage(context.WithValue(t.Context(), admittedCallKey{}, call), new(server), nil, func(message *fedfencev1.WatchRoundsResponse) error {
+			message.Rounds = []*fedfencev1.Round{{Terms: &fedfencev1.Terms{Document: make([]byte, slotBytes)}}}
+			return nil
+		})
+		require.ErrorIs(t, err, errBusy)
 	})
 }

@@ -150,12 +150,12 @@ func (s *server) awaitBarrier(ctx context.Context) error {
 }
 
 func (s *server) proposeCommands(ctx context.Context, commands ...*fedfencev1.Command) ([]*fedfencev1.Result, error) {
-	if count := int64(len(commands)); count > 1 {
-		if err := s.bulkSlots.Acquire(ctx, count); err != nil {
-			return nil, errBusy
+	if len(commands) > 1 {
+		release, err := s.awaitBulkCapacity(ctx, commands)
+		if err != nil {
+			return nil, err
 		}
-		defer s.bulkSlots.Release(count)
-		s.replica.AwaitApplyCapacity(ctx)
+		defer release()
 	}
 	var results []*fedfencev1.Result
 	err := s.majority.runWhileReachable(ctx, func(ctx context.Context) (err error) {

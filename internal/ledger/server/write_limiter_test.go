@@ -203,3 +203,14 @@ func TestRejectedGrantsNeverCauseTheRefusalOfAValidOne(t *testing.T) {
 	require.Equal(t, fedfencev1.RejectionReason_REJECTION_REASON_QUOTA_EXCEEDED, response.GetOutcomes()[0].GetRejection().GetReason())
 	require.NotNil(t, response.GetOutcomes()[1].GetReceipt(), "one patient's quota must not withhold another's receipt")
 }
+
+func TestDeviceRevocationsDoNotUseTheQuotaOfGrants(t *testing.T) {
+	var quotas rateTables
+	header, now := protocol.Header{Patient: protocol.NewID(), KeyGeneration: 1}, time.Now()
+	takeBurst := func(payload protocol.Payload) bool {
+		return quotas.takeTokens([]charge{{patientWriteQuota, getSignerAccount(payload), int(patientWriteQuota.burst)}}, now)
+	}
+	require.True(t, takeBurst(&protocol.Revocation{Header: header, GrantPosition: 1}))
+	require.False(t, takeBurst(&protocol.Revocation{Header: header, GrantPosition: 1}))
+	require.True(t, takeBurst(&protocol.Grant{Header: header}))
+}
